@@ -10,7 +10,7 @@
 
 namespace ferry {
 
-// A worker's place in the farm, as the newest leader last described it.
+// What a worker knows of the farm and of its own place in it, from the newest leader's plans.
 struct ClusterView {
   struct Peer {
     Address address;
@@ -27,8 +27,8 @@ struct ClusterView {
   // The workers that are up, by number and by address. `set_live_workers` changes both.
   std::map<WorkerNumber, Peer> live_workers;
   std::unordered_map<Address, WorkerNumber> live_numbers;
-  std::vector<uint32_t> lineup;      // The numbers of the jobs being traced, the preferred first.
-  std::vector<uint32_t> brief_jobs;  // Those of them that have little work left.
+  std::vector<uint32_t> lineup;      // The numbers of the jobs being traced, by priority.
+  std::vector<uint32_t> brief_jobs;  // The jobs of the lineup that have little work left.
 
   void set_live_workers(std::map<WorkerNumber, Peer> workers) {
     live_workers = std::move(workers);
@@ -36,21 +36,20 @@ struct ClusterView {
     for (const auto& [worker, peer] : live_workers) live_numbers[peer.address] = worker;
   }
 
-  // Whether the farm is tracing any job.
   bool is_tracing() const { return !lineup.empty(); }
-  // Null if the worker is not up.
+  // Returns null if the worker is not up.
   const Address* address_of(uint32_t worker) const {
     const auto found = live_workers.find(static_cast<WorkerNumber>(worker));
     return found == live_workers.end() ? nullptr : &found->second.address;
   }
-  // kNoWorker if no worker that is up has that address.
+  // Returns kNoWorker if no worker that is up has that address.
   WorkerNumber number_of(const Address& address) const {
     const auto found = live_numbers.find(address);
     return found == live_numbers.end() ? kNoWorker : found->second;
   }
 
-  // Scales a timeout that suits a small farm to this one. On a big farm messages wait longer for
-  // each other, some link is always slow, and a false alarm costs every worker its attempts.
+  // Scales a timeout that suits a small farm to this farm's size. On a big farm messages queue for
+  // longer, some link is always slow, and a false timeout makes every worker retry its work.
   Duration stretched(Duration timeout) const {
     return timeout * static_cast<int>(clamp<size_t>(live_workers.size(), 40, 200)) / 40;
   }
