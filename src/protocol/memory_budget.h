@@ -23,6 +23,8 @@ struct MemoryBudget {
   uint64_t parked_rays() const { return rays / 4; }
   uint64_t unparked_rays() const { return rays - parked_rays(); }
   uint64_t queued_rays() const { return rays / 2; }
+  // The limit for a holder's referral trees. They are seldom full, and come out of the slack.
+  uint64_t referrals() const { return sending / 2; }
 
   uint64_t scene;       // The index, the frames and the regions.
   uint64_t frames;      // The most of `scene` that frames may take.

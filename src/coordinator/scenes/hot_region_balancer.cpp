@@ -305,20 +305,20 @@ void HotRegionBalancer::assign(const Farm& farm, double fair, Loads& loads) {
 // A region goes to the worker that has the last one before it, if that is a neighbour, or else to
 // the least loaded. Half of each worker's room is left for relieving overloaded servers.
 void HotRegionBalancer::assign_in_row(uint32_t row, const Farm& farm, double fair, Loads& loads) {
-  const std::ranges::subrange members(
-      loads.lower_bound(static_cast<WorkerNumber>(row * grid_columns_)),
-      loads.lower_bound(static_cast<WorkerNumber>((row + 1) * grid_columns_)));
-  auto chosen = members.end();
+  const auto first = loads.lower_bound(static_cast<WorkerNumber>(row * grid_columns_));
+  const auto end = loads.lower_bound(static_cast<WorkerNumber>((row + 1) * grid_columns_));
+  auto chosen = end;
   uint32_t last_region = 0;
   for (uint32_t region = 0; region < forwarded_.size(); ++region) {
     if (rays_from(row, region) < row_price(farm)) continue;
-    if (region - std::exchange(last_region, region) > kNeighbourhood) chosen = members.end();
+    if (region - last_region > kNeighbourhood) chosen = end;
+    last_region = region;
     const std::vector<Share> shares = shares_of(region, farm, Counting::kAllAssignees);
     const auto near =
         std::ranges::find(shares, row, [&](const Share& share) { return row_of(share.worker); });
     if (near != shares.end()) {
       chosen = loads.find(near->worker);
-      if (chosen == loads.end()) chosen = members.end();
+      if (chosen == loads.end()) chosen = end;
       continue;
     }
     const double time = time_[region] * rays_from(row, region) / max(forwarded_[region], 1.0);
@@ -326,9 +326,9 @@ void HotRegionBalancer::assign_in_row(uint32_t row, const Farm& farm, double fai
       const bool fit = one.second.assigned < most_assigned(farm) / 2 && one.first != farm.servers[region];
       return fit ? one.second.time + time : kInfinity;
     };
-    if (chosen == members.end() || load_with_it(*chosen) > fair)
-      chosen = std::ranges::min_element(members, {}, load_with_it);
-    if (chosen == members.end() || load_with_it(*chosen) > kUnfair * fair) continue;
+    if (chosen == end || load_with_it(*chosen) > fair)
+      chosen = std::ranges::min_element(first, end, {}, load_with_it);
+    if (chosen == end || load_with_it(*chosen) > kUnfair * fair) continue;
     charge(region, -1, farm, loads);
     assignees_[region].push_back({chosen->first});
     charge(region, 1, farm, loads);

@@ -135,7 +135,14 @@ inline void MergedCaster::finish(const MergedSearch& search, std::vector<Cast*>&
     return;
   }
   const bool is_unfinished = search.may_hit_unmerged_site() || search.may_hit_unmerged_part();
-  if (search.has_hit()) found_.push_back({&cast, search.best(), search.distance(), is_unfinished});
+  if (search.has_hit()) {
+    // Filled in place: copying a temporary would stall on the narrow stores that made it.
+    Found& found = found_.emplace_back();
+    found.cast = &cast;
+    found.triangle = search.best();
+    found.distance = search.distance();
+    found.is_unfinished = is_unfinished;
+  }
   if (!is_unfinished) return;
   cast.skips_merged = !search.may_hit_unmerged_part();
   unfinished.push_back(&cast);

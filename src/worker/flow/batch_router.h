@@ -14,8 +14,7 @@ namespace ferry {
 // A parcel is urgent if it has a run of an urgent job. Its link is then paced as if only the urgent
 // jobs were running, so that a draft's rays do not wait as long as a final's.
 //
-// A parcel is relayed once at most, on the grid of relay_grid.h. One that is large enough to be
-// worth a message of its own goes direct.
+// A parcel is relayed once at most, on the grid of relay_grid.h.
 //
 // Any batch may be lost, but a loss is always reported. A sender cannot know whose rays a broken
 // link held, so it sends every worker a kSomethingLost run. Losing that report causes another.
@@ -34,8 +33,6 @@ class BatchRouter {
   size_t add(WorkerNumber to, const Run& run);
   // Queues a small call or reply. Returns false if no live worker has that address.
   bool add(const Address& to, ByteView letter);
-  // Sends the worker's parcel now and directly, unless that would open too many links.
-  void send_at_once(WorkerNumber to);
   void receive(ByteView batch);
 
   void on_live_workers_change();
@@ -84,10 +81,8 @@ class BatchRouter {
   void relay(WorkerNumber to, ByteView parcel, bool is_urgent);
 
   void flush(WorkerNumber peer);
-  void take_shortcut(WorkerNumber to);
-  bool may_go_direct(WorkerNumber to);
   void pack(WorkerNumber to, Bytes& batch);
-  void send(WorkerNumber peer, Bytes batch, const Link* link);
+  void send(WorkerNumber peer, Bytes batch, const Link& link);
 
   uint32_t stamp() const;
   Duration spacing() const;  // The shortest spacing, which is the one told to peers.
@@ -109,7 +104,6 @@ class BatchRouter {
   std::vector<WorkerNumber> first_hops_;       // Indexed by destination.
   std::vector<Parcel> parcels_;                // Indexed by destination.
   std::map<WorkerNumber, Link> links_;         // Only the links in recent use.
-  std::map<WorkerNumber, Instant> shortcuts_;  // When each link off the grid was last used.
   size_t bytes_ = 0;
   Duration round_trip_{};
   CoalescingTimer loss_report_;

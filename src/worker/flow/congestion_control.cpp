@@ -1,7 +1,5 @@
 #include "worker/flow/congestion_control.h"
 
-#include "base/knob.h"
-
 namespace ferry {
 namespace {
 
@@ -16,7 +14,6 @@ constexpr uint64_t kFirstInflowPerThread = 200'000;
 struct __attribute__((packed)) CongestionControl::Probe {
   WorkerNumber sender = kNoWorker;
   uint64_t position = 0;
-  uint8_t is_urgent = 0;
   QueueLength queue = QueueLength::kShort;  // Set only in an echo.
 };
 
@@ -46,7 +43,7 @@ void CongestionControl::forward(WorkerNumber to, const Run& rays) {
         router_.add(to, {rays.ticket, RunKind::kRays, rays.records.first(going.bytes)});
   if (grant.probe) {
     send_probe(to, RunKind::kProbe, {rays.ticket.job, rays.ticket.age},
-               {context_.cluster.number, *grant.probe, grant.is_urgent});
+               {context_.cluster.number, *grant.probe});
   }
   if (going.rays < all.rays) return_home(rays.ticket, rays.records.subspan(going.bytes));
 }
@@ -55,10 +52,8 @@ void CongestionControl::receive(const Run& run, uint64_t free_memory) {
   if (run.kind == RunKind::kRays) return admit(run, free_memory);
   const auto probe = ByteReader(run.records).get<Probe>();
   if (run.kind == RunKind::kProbe) {
-    const QueueLength queue = queue_before(run.ticket);
-    const bool is_urgent = probe.is_urgent != 0 && queue == QueueLength::kShort;
     return send_probe(probe.sender, RunKind::kEcho, run.ticket,
-                      {context_.cluster.number, probe.position, is_urgent, queue});
+                      {context_.cluster.number, probe.position, queue_before(run.ticket)});
   }
   const auto windows = windows_.find({run.ticket.job, run.ticket.pass()});
   if (windows != windows_.end() && probe.sender < windows->second.size())
@@ -73,7 +68,7 @@ void CongestionControl::admit(const Run& rays, uint64_t free_memory) {
   const uint64_t pool = context_.budget.queued_rays();
   // Half of the free memory is kept for this home's own rays, which may be on their way back.
   uint64_t room = min(pool - min(pool, inbox_.memory()), free_memory / 2);
-  if (inbox_.rays_before(rays.ticket, context_.cluster.lineup) >= 2 * long_queue() && FERRY_KNOB(ADMIT, 1) != 0) room = 0;
+  if (inbox_.rays_before(rays.ticket, context_.cluster.lineup) >= 2 * long_queue()) room = 0;
   ByteView rest = rays.records;
   const size_t admitted = room < rest.size() ? RayRecord::measure(rest, room).bytes : rest.size();
   inbox_.add(rays.ticket, rest.first(admitted));
@@ -95,7 +90,6 @@ void CongestionControl::send_probe(WorkerNumber to, RunKind kind, const Ticket& 
                                    const Probe& probe) {
   if (context_.cluster.address_of(to) == nullptr) return;
   router_.add(to, {ticket, kind, bytes_of(std::span(&probe, 1))});
-  if (probe.is_urgent != 0 && FERRY_KNOB(URGENT_PROBES, 1) != 0) router_.send_at_once(to);
 }
 
 uint64_t CongestionControl::long_queue() const {

@@ -13,11 +13,6 @@ namespace {
 constexpr float kHysteresis = 2;
 // A replica is cold when it has less than this share of the visits that would buy it.
 constexpr float kColdShare = 1.0F / 32;
-constexpr float kVisitsInARetry = 0.25F;
-// The CPU time that forwarding a ray costs. A few rays cannot be to blame for a long stall, so a
-// stall adds at most kMostVisitsInARetry visits for each retry.
-constexpr Duration kVisitTime = 4us;
-constexpr float kMostVisitsInARetry = 16;
 constexpr float kAssignedVisits = 1e15F;
 constexpr size_t kMaxCandidates = 128;
 
@@ -55,18 +50,6 @@ void RentOrBuy::note_work(Duration time) {
   if (work_since_fading_ < kHalfLife * FERRY_KNOB(HALF_LIVES, 1)) return;
   work_since_fading_ = {};
   fade(0.5F);
-}
-
-void RentOrBuy::note_retries(uint32_t region, uint32_t count) {
-  visits_[region] += static_cast<float>(FERRY_KNOB(RETRY, kVisitsInARetry)) * static_cast<float>(count);
-}
-
-void RentOrBuy::note_stall(Duration time, std::span<const RegionVisits> retries) {
-  float all = 0;
-  for (const RegionVisits& retry : retries) all += static_cast<float>(retry.count);
-  if (all == 0 || FERRY_KNOB(STALL, 1) == 0) return;
-  const float each = min(static_cast<float>(time / kVisitTime) / all, kMostVisitsInARetry);
-  for (const auto& [region, count] : retries) visits_[region] += each * static_cast<float>(count);
 }
 
 void RentOrBuy::change_view() {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "runtime/runtime.h"
-#include "scene/visit_counter.h"
 #include "worker/replicas/replica_cache.h"
 
 namespace ferry {
@@ -28,13 +27,7 @@ class RentOrBuy {
   void note_visits(uint32_t region, uint32_t count) {
     visits_[region] += static_cast<float>(count);
   }
-  // Counts deferred rays that were retried and are still blocked. A ray may be retried several
-  // times, so a retry counts for less than a visit.
-  void note_retries(uint32_t region, uint32_t count);
   void note_work(Duration time);
-  // Counts the time for which threads were idle while rays for these regions were blocked. That
-  // time is rent too, so a worker that waits for a congested server copies the region sooner.
-  void note_stall(Duration time, std::span<const RegionVisits> retries);
   // If the cache is full, scales all visit counts down to what would have paid for the cache once.
   // So even a draft can displace the replicas of a view that was traced for a long time.
   void change_view();

@@ -25,7 +25,6 @@ Replicator::Replicator(const WorkerContext& context, JobStats& stats, BlobFetche
       replica_cache_(index_),
       policy_(replica_cache_),
       traced_(index_.regions().size()),
-      retried_(index_.regions().size()),
       forwarded_(index_.regions().size()) {}
 
 void Replicator::note(const Turn& turn) {
@@ -35,17 +34,13 @@ void Replicator::note(const Turn& turn) {
   };
   for (const auto& [region, count] : visits) traced_[region] += is_here(region) ? count : 0;
   if (is_first) put_first(job);
-  const std::vector<uint32_t>& lineup = context_.cluster.lineup;
-  if (!lineup.empty() && lineup.front() == job_number(job.id)) {
-    first_job_time_ += time;
-    for (const auto& [region, count] : retries) retried_.count(region, count);
-  }
   const bool has_weight = is_first || ++later_turns_ % kLaterTurnsForOne == 0;
   // Until the cache is full, the jobs do not compete for it.
   if (has_weight || !policy_.is_full()) {
     policy_.note_work(time / context_.options.threads);
     for (const auto& [region, count] : visits) policy_.note_visits(region, count);
-    for (const auto& [region, count] : retries) policy_.note_retries(region, count);
+    // A home whose rays are all deferred makes no visits, and has only its retries to learn from.
+    for (const auto& [region, count] : retries) policy_.note_visits(region, count);
     review_soon();
   }
   if (!has_weight) return;
@@ -136,16 +131,7 @@ void Replicator::review_soon() {
   next_review_.start(context_.runtime, kReviewPeriod, [this] { review(); });
 }
 
-// The time since the last review in which the threads had nothing of the first job to trace.
-Duration Replicator::take_stalled_time() {
-  const Instant now = context_.runtime.now();
-  const Duration elapsed = std::min(now - std::exchange(last_review_, now), 2 * kReviewPeriod);
-  const Duration capacity = elapsed * context_.options.threads;
-  return capacity - std::min(capacity, std::exchange(first_job_time_, {}));
-}
-
 void Replicator::review() {
-  policy_.note_stall(take_stalled_time(), retried_.take());
   if (const auto servers = planned_.servers(index_)) {
     if (servers != servers_) {
       servers_ = servers;

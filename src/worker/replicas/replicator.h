@@ -50,7 +50,6 @@ class Replicator {
   ReplicaSize room() const;
   void put_first(const LoadedJob& job);
   void review_soon();
-  Duration take_stalled_time();
   void review();
   void publish();
   void evict();
@@ -71,9 +70,6 @@ class Replicator {
   std::vector<uint32_t> assigned_;
   RouteOverrides route_overrides_;
   std::vector<uint64_t> traced_;  // The rays traced here, by region.
-  VisitCounter retried_;  // This and the next cover the lineup's first job, since the last review.
-  Duration first_job_time_{};
-  Instant last_review_;
   // This and the next two cover the time since the last report to the leader.
   VisitCounter forwarded_;
   Duration busy_{};

@@ -24,9 +24,8 @@ BlobFetcher::Sources live_first(BlobFetcher::Sources holders, const ClusterView&
 }  // namespace
 
 BlobFetcher::BlobFetcher(const WorkerContext& context, BlobService& disk_service)
-    : context_(context), disk_service_(disk_service) {
+    : context_(context), disk_service_(disk_service), referrals_(context.budget.referrals()) {
   lifetime_.every(context.runtime, 1s, [this] {
-    referrals_.forget_old(context_.runtime.now());
     std::erase_if(loaded_, [](const auto& entry) { return entry.second.expired(); });
   });
 }
@@ -175,7 +174,7 @@ void BlobFetcher::ask_for_referral(const pb::BlobRef& blob, const Sources& holde
 pb::Response BlobFetcher::refer(const pb::FindPeers& request) {
   if (request.asker() >= kMaxWorkers) throw BadInput("there is no worker {}", request.asker());
   const std::vector<WorkerNumber> ancestors = referrals_.refer(
-      blob_id(request.blob()), static_cast<WorkerNumber>(request.asker()), context_.runtime.now());
+      blob_id(request.blob()).low, static_cast<WorkerNumber>(request.asker()), context_.runtime.now());
   pb::Response response;
   response.mutable_peers()->Add(ancestors.begin(), ancestors.end());
   return response;

@@ -7,15 +7,19 @@
 
 namespace ferry {
 
-// Runs at a blob's holder, and arranges the workers that want the blob into a binary tree, in the
-// order in which they ask. The holder is the root, and each worker fetches from its parent. So
-// nobody sends the blob more than twice, and it reaches n workers in log n steps.
+// Runs at the holder of a blob or a texture page, and arranges the workers that want it into a
+// binary tree, in the order in which they ask. The holder is the root, and each worker fetches from
+// its parent. So nobody sends the data more than twice, and it reaches n workers in log n steps.
+//
+// A tree that nobody has joined lately is forgotten, since its members may have dropped the data.
 class ReferralTree {
  public:
-  // Adds the asker, and returns its ancestors, the parent first. The holder is left out.
-  std::vector<WorkerNumber> refer(const BlobId& blob, WorkerNumber asker, Instant now);
-  // Forgets the trees that nobody has joined lately, since their members may have dropped the blob.
-  void forget_old(Instant now);
+  // Once the trees take `memory` bytes, askers are still referred but are no longer added.
+  explicit ReferralTree(uint64_t memory) : memory_(memory) {}
+
+  // Adds the asker, and returns its ancestors, the parent first. The holder is left out. `key` is a
+  // hash that names the data.
+  std::vector<WorkerNumber> refer(uint64_t key, WorkerNumber asker, Instant now);
 
  private:
   struct Crowd {
@@ -23,7 +27,12 @@ class ReferralTree {
     Instant last_joined;
   };
 
-  std::map<BlobId, Crowd> crowds_;
+  void forget_old(Instant now);
+
+  const uint64_t memory_;
+  std::map<uint64_t, Crowd> crowds_;
+  uint64_t members_ = 0;
+  Instant last_swept_;
 };
 
 }  // namespace ferry

@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kMaxPagesRead = 256;
 // A page that is read alone costs five times as much, so calls wait this long to form a batch.
 constexpr Duration kGathering = 4ms;
+// A holder's allowance is one budget for sending in this time, and it may all be spent at once.
+constexpr Duration kAllowancePeriod = 4s;
 
 std::vector<PageName> names_in(const pb::ReadPages& request) {
   std::vector<PageName> names;
@@ -65,16 +67,19 @@ std::optional<WorkerNumber> PageServer::refer(const pb::ReadPages& request, cons
     return has && !is_link_full() ? std::nullopt : std::optional(kNoWorker);
   }
   const Instant now = context_.runtime.now();
-  const WorkerNumber peer =
-      request.mode() == pb::ReadPages::MAY_REFER ? referrals_.refer(name, asker, now) : kNoWorker;
-  if (context_.cluster.address_of(peer) == nullptr) {
-    referrals_.note_served(name, asker, now);
+  const Duration debt = std::max(allowance_spent_until_ - now, Duration{});
+  std::vector<WorkerNumber> ancestors;
+  if (request.mode() == pb::ReadPages::MAY_REFER && debt > kAllowancePeriod)
+    ancestors = referrals_.refer(hash_of(name.texture.low, name.offset), asker, now);
+  if (ancestors.empty() || context_.cluster.address_of(ancestors.front()) == nullptr) {
+    const Duration price = kAllowancePeriod * name.bytes / static_cast<int64_t>(context_.budget.sending);
+    allowance_spent_until_ = now + std::min(debt + price, 2 * kAllowancePeriod);
     return std::nullopt;
   }
   if (now - last_referral_ > 1min)
     context_.runtime.info("many workers want its textures, so it refers them to each other");
   last_referral_ = now;
-  return peer;
+  return ancestors.front();
 }
 
 void PageServer::fill_from_cache(Call& call) const {

@@ -2,19 +2,23 @@
 
 #include <deque>
 
+#include "protocol/wire/page_name.h"
 #include "scene/page_cache.h"
 #include "worker/common/context.h"
-#include "worker/textures/page_referrals.h"
+#include "worker/storage/referral_tree.h"
 
 namespace ferry {
 
 // Answers calls for texture pages, from the page cache if it can. The pages that several calls need
 // from the disk are read together, and cached for the next worker that asks. However many workers
 // ask at once, only a few answers are in memory.
+//
+// While it serves more than its allowance, it refers each asker of a page to its parent in that
+// page's ReferralTree. A referral costs the asker a round trip, so otherwise it makes none.
 class PageServer {
  public:
   PageServer(const WorkerContext& context, PageCache& cache)
-      : context_(context), cache_(cache), referrals_(context.budget.sending) {}
+      : context_(context), cache_(cache), referrals_(context.budget.referrals()) {}
 
   void serve(const pb::ReadPages& request, Endpoint::Respond respond);
 
@@ -43,7 +47,8 @@ class PageServer {
 
   const WorkerContext& context_;
   PageCache& cache_;
-  PageReferrals referrals_;
+  ReferralTree referrals_;
+  Instant allowance_spent_until_;
   Instant last_referral_;
   std::deque<Call> waiting_;
   bool is_under_way_ = false;  // Whether a disk read or a timer is pending.

@@ -43,8 +43,6 @@ class Home {
   uint64_t deferred_bytes() const;
   // What is left of the memory that the inbox shares with the deferred rays.
   uint64_t free_ray_memory() const;
-  // Whether the home will soon be unable to start paths, unless its rays come back.
-  bool is_short_of_credit() const { return credit_out_ > window_ / 2; }
   // The numbers of the jobs that are small or nearly done. Each will end when its rays come back,
   // so any delay to them is a delay to an artist.
   std::span<const uint32_t> urgent_jobs() const { return urgent_jobs_; }

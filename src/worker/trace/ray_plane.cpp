@@ -107,7 +107,7 @@ void RayPlane::pump() {
 // Whether delay to rays and pages would delay an artist, or soon idle a thread.
 bool RayPlane::is_in_a_hurry() const {
   return context_.runtime.now() - last_preview_turn_ < kPreviewHurry ||
-         (home_.is_short_of_credit() && FERRY_KNOB(CREDIT_HURRY, 1) != 0) || pages_.waiting_memory() > context_.budget.parked_rays() / 2;
+         pages_.waiting_memory() > context_.budget.parked_rays() / 2;
 }
 
 Wait RayPlane::cause_of_waiting() const {
@@ -147,7 +147,7 @@ bool RayPlane::start_turn() {
 bool RayPlane::may_start_short_turn() {
   if (meter_.turns() >= context_.options.threads) return false;
   const Instant now = context_.runtime.now();
-  if (now < next_short_turn_ && FERRY_KNOB(SHORT_TURNS, 1) != 0) {
+  if (now < next_short_turn_) {
     pump_after(next_short_turn_ - now);
     return false;
   }

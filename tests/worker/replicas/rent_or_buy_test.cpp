@@ -77,16 +77,6 @@ TEST_F(RentOrBuyTest, BuysOnceTheRentWouldHavePaidForTheCopy) {
   }
 }
 
-TEST_F(RentOrBuyTest, RetriesBuyARegionSoonerIfTheyLeaveTheThreadsIdle) {
-  const uint32_t region = sharing_.at(0);
-  const std::vector<RegionVisits> retries = {{region, price(region)}};
-  policy_.note_retries(region, price(region));
-  policy_.note_stall(0ms, retries);
-  EXPECT_EQ(shop(kGigabyte), 0);
-  policy_.note_stall(50ms, retries);
-  EXPECT_EQ(shop(kGigabyte), 1);
-}
-
 TEST_F(RentOrBuyTest, ANewViewForgetsNothingWhileThereIsRoom) {
   const uint32_t first = plain_.back();
   const uint32_t second = plain_.at(plain_.size() - 2);
