@@ -268,7 +268,7 @@ void Home::retry_or_fail(Tasks::iterator task) {
   restart(task, &JobCounters::untraceable_paths, true);
   if (!is_hopeless) return;
   const std::string reason = fmt::format(
-      "the rays of tile {} contradicted the scene {} times in a row, and the workers' logs say how; "
+      "the rays of tile {} contradicted the scene {} times, and the workers' logs say how; "
       "bake the scene again",
       piece.tile, kMostImpossibilities);
   context_.runtime.after({}, [this, piece, reason] { loader_.fail(piece.job, reason); });
