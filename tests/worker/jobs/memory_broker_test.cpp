@@ -25,7 +25,7 @@ TEST(MemoryBroker, FreesASceneOnlyOnceNoJobNeedsIt) {
   worker.trace(row_of_tiles(1, 1), {0});
   const std::string id = worker.scene.index->id().hex();
   const std::weak_ptr<LoadedScene> scene = worker.replicators.find(id)->scene();
-  worker.broker.unload_all();
+  worker.broker.unload(id);
   EXPECT_NE(worker.memory.find(id), nullptr);
   worker.loader.forget_job(WorkerParts::kJob);
   worker.loader.review();
