@@ -10,8 +10,9 @@
 namespace ferry {
 
 // The names of a scene's materials, or of its objects. Regions hold only their NameIds, so this
-// list is for people and for wildcards. Every node has it, so it leaves out long names and all past
-// a limit; which those are does not depend on the order of adding.
+// list is for people and for wildcards. Every node has it, so it leaves out long names, and all
+// names past a limit. Which ones are left out does not depend on the order in which they were
+// added.
 class NameList {
  public:
   static constexpr size_t kMost = 8192;
@@ -45,7 +46,8 @@ struct SceneNames {
 
 // All of a shot's area lights are one object.
 inline constexpr std::string_view kNameOfShotLights = "lights";
+inline constexpr std::string_view kNameOfFog = "fog";
 // What a shot adds to its scene, and lights can be linked to.
-inline constexpr std::string_view kNamesOfShotObjects[] = {kNameOfShotLights};
+inline constexpr std::string_view kNamesOfShotObjects[] = {kNameOfShotLights, kNameOfFog};
 
 }  // namespace ferry

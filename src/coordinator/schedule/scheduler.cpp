@@ -44,7 +44,7 @@ void Scheduler::review(const std::map<uint32_t, Job*>& jobs) {
   line_up(jobs);
   Waits waits = waits_for_memory();
   limit_jobs_per_artist(waits);
-  follow(choose_cast(waits), waits);
+  follow(choose_running(waits), waits);
 }
 
 // Charges artists for the time that their jobs have had, and orders the jobs that could be traced.
@@ -132,16 +132,22 @@ Scheduler::Waits Scheduler::waits_for_memory() {
   for (const Job* job : line_) {
     HeldScene& held = library_.scenes().at(job->record().scene());
     const pb::SceneRecord& scene = held.record();
-    const auto bytes = static_cast<uint64_t>(held.fullness() * static_cast<double>(least.scene));
+    const double fullness = held.fullness();
+    const double replicas = fullness - held.bare_fullness().value_or(fullness);
+    const auto bytes = [&](double part) {
+      return static_cast<uint64_t>(part * static_cast<double>(least.scene));
+    };
     claims.push_back({job->record().number(),
                       scene.index().id(),
                       scene.name(),
-                      {bytes, scene.index().bytes()},
+                      {bytes(fullness), scene.index().bytes(), bytes(replicas)},
                       job->paths_awaited() <= small_job_paths,
                       job->is_tracing(),
                       job->is_tracing() && has_progress(*job)});
   }
-  return turns_.review(claims, {least.scene, least.scene - least.frames}, context_.runtime.now());
+  const SceneTurns::Size room{least.scene, least.scene - least.frames,
+                              least.scene / MemoryBudget::kLeastReplicaShare};
+  return turns_.review(claims, room, context_.runtime.now());
 }
 
 // Jobs that wait for their scenes are passed over, so an artist's others can fill the farm.
@@ -157,20 +163,20 @@ void Scheduler::limit_jobs_per_artist(Waits& waits) const {
   }
 }
 
-Scheduler::Cast Scheduler::choose_cast(const Waits& waits) const {
-  Cast cast;
+Scheduler::Running Scheduler::choose_running(const Waits& waits) const {
+  Running running;
   for (size_t place = 0; place < line_.size(); ++place) {
-    if (line_[place]->is_tracing() && !waits.contains(places_[place].job)) cast.insert(place);
+    if (line_[place]->is_tracing() && !waits.contains(places_[place].job)) running.insert(place);
   }
   // Nothing overtakes a job that lacks room, or small frames would keep a big one out for ever.
   for (size_t place = 0; place < line_.size(); ++place) {
-    if (cast.contains(place) || waits.contains(places_[place].job)) continue;
-    if (!make_room(place, cast)) break;
+    if (running.contains(place) || waits.contains(places_[place].job)) continue;
+    if (!make_room(place, running)) break;
   }
-  return cast;
+  return running;
 }
 
-void Scheduler::follow(const Cast& cast, const Waits& waits) {
+void Scheduler::follow(const Running& running, const Waits& waits) {
   std::vector<uint32_t> lineup;
   std::vector<uint32_t> brief;
   // Each scene's replicas are chosen for its first job, unless that is brief and another is not.
@@ -178,7 +184,7 @@ void Scheduler::follow(const Cast& cast, const Waits& waits) {
   for (size_t place = 0; place < line_.size(); ++place) {
     Job& job = *line_[place];
     const uint32_t number = places_[place].job;
-    if (!cast.contains(place)) {
+    if (!running.contains(place)) {
       job.set_tracing(false, waits.contains(number) ? waits.at(number) : no_room_at(place));
       continue;
     }
@@ -215,8 +221,8 @@ bool Scheduler::has_progress(const Job& job) const {
 
 // Adds a job to the running set, preempting the last in line if need be. Returns false if it
 // cannot.
-bool Scheduler::make_room(size_t place, Cast& cast) const {
-  Cast next = cast;
+bool Scheduler::make_room(size_t place, Running& running) const {
+  Running next = running;
   next.insert(place);
   const auto fits = [&] {
     uint64_t bytes = 0;
@@ -224,12 +230,12 @@ bool Scheduler::make_room(size_t place, Cast& cast) const {
     return next.size() == 1 ||
            (next.size() <= kMaxTracedJobs && bytes <= frame_memory(membership_));
   };
-  for (auto last = cast.rbegin(); !fits(); ++last) {
-    if (last == cast.rend() || places_[*last].mark < places_[place].mark + kClearlyAhead)
+  for (auto last = running.rbegin(); !fits(); ++last) {
+    if (last == running.rend() || places_[*last].mark < places_[place].mark + kClearlyAhead)
       return false;
     if (may_stop(*line_[*last])) next.erase(*last);
   }
-  cast = std::move(next);
+  running = std::move(next);
   return true;
 }
 

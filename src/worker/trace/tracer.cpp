@@ -14,7 +14,7 @@ TraceOutput lose_turn(std::span<const Bundle> bundles, const Error& error) {
     bundle.for_each_share([&](const Ticket& ticket, ByteView) { tickets.insert(ticket); });
   const bool is_impossible = dynamic_cast<const ImpossibleRay*>(&error) != nullptr;
   for (const Ticket& ticket : tickets)
-    output.post.end_run(ticket.home, ticket, is_impossible ? RunKind::kImpossible : RunKind::kLost);
+    output.runs.end_run(ticket.home, ticket, is_impossible ? RunKind::kImpossible : RunKind::kLost);
   return output;
 }
 
