@@ -51,9 +51,6 @@ constexpr std::chrono::milliseconds heartbeat_spacing(size_t workers) {
   return std::chrono::milliseconds(min<size_t>(400, 20 + workers / 2));
 }
 
-// The width of the relay grid (worker/flow/relay_grid.h).
-inline constexpr uint32_t kRelayGridColumns = 24;
-
 // Forwarding a ray costs about as much as copying this many bytes of a region.
 inline constexpr uint64_t kRentBytes = 256;
 // How often a worker says where it has been sending rays, and the leader acts on it.

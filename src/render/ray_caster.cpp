@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "base/knob.h"
-
 namespace ferry {
 namespace {
 
@@ -164,8 +162,9 @@ inline void RayCaster::arrive(int place) {
   Slot& slot = slots_[place];
   const Site site = slot.itinerary.arrive();
   if ((stages_.leaving & bit(place)) != 0) {
-    const bool is_searched = site != kNoSite && slot.cast->skips_merged && merged_->has(site);
-    if (site == kNoSite || (is_searched && FERRY_KNOB(SKIP, 1) != 0)) {
+    // The cursor says how far off the next site is. One that the merged tree has searched can hold
+    // no nearer hit, so it does not count.
+    if (site == kNoSite || (slot.cast->skips_merged && merged_->has(site))) {
       stages_.choosing |= bit(place);
       return;
     }

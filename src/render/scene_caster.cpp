@@ -1,7 +1,5 @@
 #include "render/scene_caster.h"
 
-#include "base/knob.h"
-
 namespace ferry {
 namespace {
 
@@ -38,7 +36,7 @@ void SceneCaster::judge_tree(size_t rays, size_t unfinished) {
   trial_.rays += rays;
   trial_.unfinished += unfinished;
   if (trial_.rays < kRaysInTrial) return;
-  if (static_cast<double>(trial_.unfinished) > FERRY_KNOB(UNFINISHED, kMostUnfinished) * static_cast<double>(trial_.rays))
+  if (static_cast<double>(trial_.unfinished) > kMostUnfinished * static_cast<double>(trial_.rays))
     rays_to_bypass_ = kRaysToBypass;
   trial_ = {};
 }

@@ -1,12 +1,8 @@
 #include "scene/page_cache.h"
 
-#include <sys/mman.h>
-
 #include <cstring>
 
 #include "base/error.h"
-
-#include "base/knob.h"
 
 namespace ferry {
 namespace {
@@ -39,9 +35,7 @@ PageCache::PageCache(uint64_t bytes)
       index_(std::bit_ceil(size_t{capacity_} * 2)),
       keys_(capacity_),
       used_(capacity_),
-      pages_(capacity_) {
-  if (FERRY_KNOB(HUGE_TEXELS, 0) != 0) madvise(&pages_[0], size_t{capacity_} * kMaxPageBytes, MADV_HUGEPAGE);
-}
+      pages_(capacity_) {}
 
 bool PageCache::read(const BlobId& texture, const TexelQuad& quad, Texels& texels) const {
   const Key key = Key::of(texture, quad.page.offset);

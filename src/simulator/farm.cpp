@@ -17,11 +17,6 @@ constexpr Duration kSuspicion = 30s;
 // The promised 30 s, by a clock that runs a tenth fast.
 constexpr Duration kLoneWorkerPatience = 27s;
 
-uint32_t grid_columns(const Scenario& scenario) {
-  if (!scenario.relays) return kRelayGridColumns;
-  return static_cast<uint32_t>(std::ceil(std::sqrt(scenario.workers)));
-}
-
 }  // namespace
 
 Farm::Farm(Timeline& timeline, const Scenario& scenario, Sightings& sightings)
@@ -72,7 +67,6 @@ void Farm::start(Machine& machine) {
             .limits = {.unfinished_jobs = scenario_.max_waiting_jobs,
                        .keep_images = scenario_.has_hoarder ? Hoarder::kKeepImages : 1h},
             .replicas = {scenario_.replica_percent / 100},
-            .grid_columns = grid_columns(scenario_),
             .keep_unused = scenario_.has_janitor ? Janitor::kKeepUnused : 24h,
             .address = machine.name,
             .on_leader = [&gateway](const Address& at) { gateway.set_leader(at); }},
@@ -87,7 +81,8 @@ void Farm::start(Machine& machine) {
   options.on_refused = [this, &machine](const std::string& why) {
     if (!hears_lies) throw Violation("{} was turned away: {}", machine.name, why);
   };
-  options.grid_columns = grid_columns(scenario_);
+  if (scenario_.relays)
+    options.grid_columns = static_cast<uint32_t>(std::ceil(std::sqrt(scenario_.workers)));
   options.make_tracer = machine.make_tracer;
   node.worker.emplace(std::move(options), node.process, node.transport, machine.disk);
 }

@@ -3,7 +3,6 @@
 #include "coordinator/config/job_limits.h"
 #include "coordinator/config/replica_allowance.h"
 #include "net/transport.h"
-#include "protocol/terms.h"
 #include "runtime/runtime.h"
 
 namespace ferry {
@@ -23,7 +22,6 @@ struct CoordinatorOptions {
   uint64_t kernel = 0;  // This build's result of kernel_probe().
   JobLimits limits;
   ReplicaAllowance replicas;
-  uint32_t grid_columns = kRelayGridColumns;  // It must equal the workers' setting.
   Duration keep_unused = 24h;  // How long unnamed scenes and stray blobs are kept.
   Address address;             // Where it listens for workers and other coordinators.
   // Called with the leader's `address` whenever the leader changes.

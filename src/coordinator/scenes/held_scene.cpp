@@ -44,7 +44,7 @@ HeldScene::HeldScene(LeaderContext& context, const Membership& membership, pb::S
       record_(std::move(record)),
       copies_(context, membership, decode_placement(record_),
               record_.geometry_bytes() + record_.texture_bytes()),
-      balancer_(copies_.placement().size(), context.options.grid_columns, context.runtime.now()),
+      balancer_(copies_.placement().size(), context.runtime.now()),
       last_whole_(context.runtime.now()),
       shared_at_revision_(membership.revision()),
       blobs_(context.holds.hold_everything()),
@@ -104,7 +104,7 @@ void HeldScene::review_assignees() {
                                      least_room};
   if (!balancer_.review(farm, context_.runtime.now())) return;
   assignments_revision_ = context_.plan.stamp();
-  const bool is_in_force = balancer_.has_ready_assignee();
+  const bool is_in_force = std::ranges::count(balancer_.plan().ready(), true) > 0;
   const bool was_in_force = std::exchange(has_ready_assignee_, is_in_force);
   if (is_in_force && !was_in_force)
     context_.runtime.info("assigned replicas take some of the rays of scene {}",
@@ -338,7 +338,7 @@ void HeldScene::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan)
   }
   if (traced_ && assignments_revision_ > 0 &&
       max(servers_revision_, assignments_revision_) > since) {
-    pb::ReplicaAssignments& assignments = *plan.add_assignments() = balancer_.plan_for(worker);
+    pb::ReplicaAssignments& assignments = *plan.add_assignments() = balancer_.plan();
     assignments.set_scene(record_.index().id());
   }
 }

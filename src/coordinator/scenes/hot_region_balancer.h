@@ -14,11 +14,6 @@ namespace ferry {
 // replica, the others override their routes and send it the region's rays. Loads are measured in
 // time, because the cost of a ray and the speed of a machine both vary severalfold.
 //
-// A ray costs least if it stays in its row of the relay grid: it then needs no relay, and shares
-// its messages with many others. So a row gets assignees of its own for any region to which it
-// sends enough rays to pay for a copy. A view that is too big for one worker is then divided among
-// the workers of each row.
-//
 // An assignee never sends the region's rays to another assignee, and it is called ready only after
 // it has heard of its assignment. So a ray that is passed from one assignee to the next meets a
 // newer plan each time, and cannot go round in a circle.
@@ -33,12 +28,8 @@ class HotRegionBalancer {
 
   // At first it only listens, and adopts the assignments that an earlier leader made. It has no
   // plan until `review` has returned true.
-  HotRegionBalancer(size_t regions, uint32_t grid_columns, Instant now)
-      : grid_columns_(grid_columns),
-        fresh_(regions),
-        forwarded_(regions),
-        time_(regions),
-        last_deal_(now) {}
+  HotRegionBalancer(size_t regions, Instant now)
+      : fresh_(regions), forwarded_(regions), time_(regions), last_deal_(now) {}
 
   void hear(WorkerNumber worker, const pb::Traffic& traffic);
   void forget_worker(WorkerNumber worker);
@@ -48,11 +39,8 @@ class HotRegionBalancer {
   // Whether the plan has changed. What it knows fades only as more is heard, so it outlasts a
   // frame.
   bool review(const Farm& farm, Instant now);
-  bool has_ready_assignee() const;
 
-  // It names the assignees of that worker's row, and others only for a region that has none ready
-  // there.
-  pb::ReplicaAssignments plan_for(WorkerNumber worker) const;
+  const pb::ReplicaAssignments& plan() const { return plan_; }
 
  private:
   struct Assignee {
@@ -69,39 +57,27 @@ class HotRegionBalancer {
     double time = 0;
     uint64_t assigned = 0;
   };
-  enum class Counting { kReadyAssignees, kAllAssignees };
   using Loads = std::map<WorkerNumber, Load>;
 
-  // The part of a region's rays that a worker takes.
-  struct Share {
-    WorkerNumber worker;
-    double part;
-  };
-
-  uint32_t row_of(WorkerNumber worker) const { return worker / grid_columns_; }
-  double rays_from(uint32_t row, uint32_t region) const;
   void adopt(WorkerNumber worker, uint32_t region);
   void deal(const Farm& farm);
   void fade(double factor);
-  std::vector<Share> shares_of(uint32_t region, const Farm& farm, Counting counting) const;
+  std::vector<WorkerNumber> takers_of(uint32_t region, const Farm& farm) const;
   void price_regions(const Farm& farm);
   Loads weigh(const Farm& farm) const;
-  void charge(uint32_t region, int sign, const Farm& farm, Loads& loads) const;
   void hand_back(const Farm& farm, double fair, Loads& loads);
   void take_from_overloaded(const Farm& farm, double fair, Loads& loads);
   void assign(const Farm& farm, double fair, Loads& loads);
-  void assign_in_row(uint32_t row, const Farm& farm, double fair, Loads& loads);
   template <typename Predicate>
   void unassign_if(Predicate predicate);
 
-  uint32_t grid_columns_;
   // For each region: rays since the last deal, recent rays, and the time that those took.
   std::vector<double> fresh_;
   std::vector<double> forwarded_;
   std::vector<double> time_;
-  std::vector<std::vector<float>> forwarded_by_row_;  // Recent rays, by row and then by region.
   std::map<WorkerNumber, Host> hosts_;
   std::map<uint32_t, std::vector<Assignee>> assignees_;
+  pb::ReplicaAssignments plan_;
   std::string view_;
   bool heard_rays_ = false;
   bool is_listening_ = true;

@@ -4,7 +4,6 @@
 
 #include "bake/bake_task.h"
 #include "net/transport.h"
-#include "protocol/terms.h"
 
 namespace ferry {
 
@@ -24,7 +23,7 @@ struct WorkerOptions {
   uint64_t tls_bytes = 0;  // The part of `memory` that the transport needs for TLS.
   Generator generator;     // For bake tasks that have a recipe in place of a source.
   // The width of the relay grid. With this, a worker has 39 links among 400, and 64 among 1,000.
-  uint32_t grid_columns = kRelayGridColumns;
+  uint32_t grid_columns = 24;
   TracerFactory make_tracer;  // If set, it is used in place of BundleTracer.
 };
 

@@ -4,8 +4,6 @@
 
 #include "worker/flow/relay_grid.h"
 
-#include "base/knob.h"
-
 namespace ferry {
 namespace {
 
@@ -26,7 +24,7 @@ void put_with_length(Bytes& out, ByteView bytes) {
 ByteView take_with_length(ByteReader& reader) { return reader.take(reader.get<uint32_t>()); }
 
 // Whether two spacings differ enough to be worth a message that updates the peer.
-bool are_far_apart(Duration a, Duration b) { return FERRY_KNOB(NOTICES, 1) != 0 && std::max(a, b) > 2 * std::min(a, b) + 5ms; }
+bool are_far_apart(Duration a, Duration b) { return std::max(a, b) > 2 * std::min(a, b) + 5ms; }
 
 }  // namespace
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/knob.h"
 #include "runtime/runtime.h"
 
 namespace ferry {
@@ -26,15 +25,15 @@ struct FlushPolicy {
   Duration round_trip{};
 
   Duration spacing() const {
-    const double kHurriedRate = FERRY_KNOB(HURRIED, 400);
-    const double kIdleRate = FERRY_KNOB(IDLE, 2000);
-    const double kRelaxedSeconds = FERRY_KNOB(RELAXED, 0.25);
+    constexpr double kHurriedRate = 400;
+    constexpr double kIdleRate = 2000;
+    constexpr double kRelaxedSeconds = 0.25;
     constexpr int kRoundTripsApart = 4;
     const double hurried_rate = is_in_a_hurry ? kHurriedRate * threads : 0;
     const double rate = std::clamp(hurried_rate + idle_share * kIdleRate, 1.0, kIdleRate);
     const double affordable = std::min(static_cast<double>(links) / rate, kRelaxedSeconds);
     return std::max(Duration(static_cast<int64_t>(1e6 * affordable)),
-                    std::min(kRoundTripsApart * round_trip * static_cast<int>(FERRY_KNOB(BACK_OFF, 1)), kLongestSpacing));
+                    std::min(kRoundTripsApart * round_trip, kLongestSpacing));
   }
 };
 

@@ -5,6 +5,7 @@ namespace {
 
 // Bundles are small, so that a turn can be given nearly the number of rays that it wants.
 constexpr size_t kBundleBytes = 7 * kKilobyte;
+// A bundle's spare room is at most one part in this many of the inbox's memory.
 constexpr size_t kSpareShare = 16;
 
 }  // namespace
@@ -25,7 +26,7 @@ void RayInbox::add(const Ticket& ticket, ByteView rays) {
       place = bundles_.emplace_hint(place, key, Bundle());
       ++next_serial_;
     }
-    // Spare room saves allocations, but must stay a small part of the inbox's memory.
+    // Spare room saves allocations.
     const size_t filled = place->second.ray_bytes() + piece.bytes;
     const size_t spare = min(kBundleBytes - min(kBundleBytes, filled), min(4 * filled, memory_ / kSpareShare));
     place->second.add(ticket, rays.first(piece.bytes), piece.rays, spare);

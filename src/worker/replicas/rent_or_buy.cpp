@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "base/knob.h"
 #include "protocol/terms.h"
 
 namespace ferry {
@@ -16,7 +15,7 @@ constexpr float kColdShare = 1.0F / 32;
 constexpr float kAssignedVisits = 1e15F;
 constexpr size_t kMaxCandidates = 128;
 
-float price(uint64_t bytes) { return static_cast<float>(bytes) / kRentBytes * static_cast<float>(FERRY_KNOB(PRICE, 1)); }
+float price(uint64_t bytes) { return static_cast<float>(bytes) / kRentBytes; }
 
 }  // namespace
 
@@ -47,7 +46,7 @@ bool RentOrBuy::is_cold(uint32_t region) const { return worth(region) < kColdSha
 
 void RentOrBuy::note_work(Duration time) {
   work_since_fading_ += time;
-  if (work_since_fading_ < kHalfLife * FERRY_KNOB(HALF_LIVES, 1)) return;
+  if (work_since_fading_ < kHalfLife) return;
   work_since_fading_ = {};
   fade(0.5F);
 }

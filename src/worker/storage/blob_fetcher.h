@@ -54,7 +54,8 @@ class BlobFetcher {
   struct Arrival {
     std::shared_ptr<Bytes> received;  // The bytes so far, or null if they go to the disk.
     std::vector<Runtime::Task> followers;
-    uint32_t depth = 0;  // In its referral tree, where the holder's children have 1. Zero until then.
+    // The depth in the referral tree, which is 1 for the holder's children and 0 before a referral.
+    uint32_t depth = 0;
   };
   struct Reader {
     pb::Request request;

@@ -1,6 +1,5 @@
 #include "worker/tiles/home.h"
 
-#include "base/knob.h"
 #include "worker/tiles/pool_share.h"
 
 namespace ferry {
@@ -49,7 +48,7 @@ Home::Home(const WorkerContext& context, JobStats& stats, JobLoader& loader,
       wake_(std::move(wake)),
       scheduler_(scheduler),
       stealer_(stealer),
-      window_(min(static_cast<uint64_t>(FERRY_KNOB(WINDOW, 1) * kWindowPerThread) * context.options.threads,
+      window_(min(kWindowPerThread * context.options.threads,
                   kOvercommitment * context.budget.rays / 2 / kTypicalRayBytes)) {}
 
 void Home::review() {

@@ -1,6 +1,5 @@
 #include "worker/tiles/work_stealer.h"
 
-#include "base/knob.h"
 #include "protocol/view.h"
 #include "store/byte_stream.h"
 
@@ -88,7 +87,7 @@ void WorkStealer::ask(const Victim& victim, uint32_t own_pass) {
   steal.set_before_pass(own_pass);
   const bool is_familiar = familiar_.contains(view_of_job(victim.first), victim.second);
   steal.set_share_left(scheduler_.share_left(victim.first) *
-                       (is_familiar ? kBehindIfFamiliar : FERRY_KNOB(FAMILIAR, 1) != 0 ? kBehindIfNew : 1.15F));
+                       (is_familiar ? kBehindIfFamiliar : kBehindIfNew));
   steal.set_piece_milliseconds(static_cast<uint32_t>(scheduler_.own_piece_time() / 1ms));
   steal.set_paths(kPathsPerThread * context_.options.threads);
   being_asked_.insert(victim);
@@ -119,7 +118,7 @@ void WorkStealer::hear(const Victim& victim, const pb::Response& response) {
         (refusal.own_pass == kNoPass ? std::min(doubled, kLongestRest) : kLongestRest);
   } else {
     refusals_.erase(victim);
-    if (FERRY_KNOB(FAMILIAR, 1) != 0) familiar_.note(view_of_job(victim.first), victim.second);
+    familiar_.note(view_of_job(victim.first), victim.second);
   }
   wake_();
 }

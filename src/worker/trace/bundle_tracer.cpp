@@ -1,6 +1,5 @@
 #include "worker/trace/bundle_tracer.h"
 
-#include "base/knob.h"
 #include "base/system/activity.h"
 #include "render/panes.h"
 
@@ -43,8 +42,7 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
   const uint64_t evictions = regions_.evictions();
   try {
     const std::shared_ptr<MergedTreeCache> trees = scene_->regions.merged_trees();
-    const bool merges = recent_hops_ <= FERRY_KNOB(TREE_HOPS, 100) * recent_rays_;
-    caster_.set_tree(merges ? trees->tree() : nullptr);
+    caster_.set_tree(trees->tree());
     for (const Bundle& bundle : bundles) {
       bundle.for_each_share([&](const Ticket& ticket, ByteView records) {
         const Attempt attempt = outbox_.enter(ticket);
@@ -59,10 +57,7 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
     serve_waiting(evictions);
     output_.visits = visits_.take();
     output_.retries = retries_.take();
-    if (merges) trees->update(output_.visits, *this);
-    recent_rays_ = 0.98 * recent_rays_ + static_cast<double>(output_.rays);
-    recent_hops_ = 0.98 * recent_hops_ + static_cast<double>(outbox_.forwarded());
-    for (const RegionVisits& retry : output_.retries) recent_hops_ -= retry.count;
+    trees->update(output_.visits, *this);
     output_.runs = outbox_.take();
   } catch (const Error& error) {
     discard_rays();

@@ -81,8 +81,6 @@ class BundleTracer final : public Tracer,
   Wave<ShadowRay> shadows_;
   WaitingRoom waiting_;
   std::optional<uint32_t> admitted_;  // The one region that may now be read from disk.
-  double recent_rays_ = 0;
-  double recent_hops_ = 0;
   TraceOutbox outbox_;
   TraceOutput output_;
 };

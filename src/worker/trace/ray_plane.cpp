@@ -1,6 +1,5 @@
 #include "worker/trace/ray_plane.h"
 
-#include "base/knob.h"
 #include "base/system/activity.h"
 #include "worker/trace/bundle_tracer.h"
 #include "worker/trace/previews_first.h"
@@ -129,8 +128,7 @@ bool RayPlane::has_room_to_park() const {
 bool RayPlane::start_turn() {
   const bool may_park = has_room_to_park();
   const auto has_pieces = [&](const LoadedJob& job) { return home_.has_first_pass_work(job.id); };
-  const size_t scale = is_in_a_hurry() ? 1 : static_cast<size_t>(FERRY_KNOB(TURN, 1));
-  if (may_park) home_.feed(kPathsPerTurn * scale, previews_first(loader_, has_pieces));
+  if (may_park) home_.feed(kPathsPerTurn, previews_first(loader_, has_pieces));
   const std::vector<uint32_t> lineup = previews_first(
       loader_, [&](const LoadedJob& job) { return inbox_.has_first_pass(job_number(job.id)); });
   const auto rays_of = [&](uint32_t job) { return rays_in_a_turn(job, lineup); };

@@ -20,8 +20,8 @@ struct TraceOutput {
   bool error_is_final = false;
 };
 
-// The output of a turn that failed. It leaves no telling which rays were done, so it reports all
-// their attempts lost.
+// Returns the output of a turn that failed. It is not known which of its rays were done, so all
+// their attempts are reported lost.
 TraceOutput lose_turn(std::span<const Bundle> bundles, const Error& error);
 
 // Does one turn of a job's work on a compute thread. A worker uses BundleTracer. The simulator can

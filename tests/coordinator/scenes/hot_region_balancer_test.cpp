@@ -22,7 +22,7 @@ class HotRegionBalancerTest : public ::testing::Test {
   }
 
   void start_afresh() {
-    balancer_ = HotRegionBalancer(kRegions, grid_columns_, now_);
+    balancer_ = HotRegionBalancer(kRegions, now_);
     while (!review()) continue;
   }
 
@@ -47,39 +47,20 @@ class HotRegionBalancerTest : public ::testing::Test {
     return review();
   }
 
-  // A period in which one worker sends so many rays to each of the first worker's regions, which
-  // leaves that server and all the others time to spare.
-  bool forward_from(WorkerNumber sender, uint32_t rays) {
-    pb::Traffic traffic;
-    for (uint32_t region = 0; region < kRegionsEach; ++region) {
-      traffic.add_regions(region);
-      traffic.add_forwarded(rays);
-    }
-    balancer_.hear(sender, traffic);
-    for (WorkerNumber worker = 0; worker < kWorkers; ++worker) {
-      pb::Traffic own;
-      own.set_busy_microseconds(1'000'000);
-      if (worker == 0) own.set_guest_microseconds(rays * kRegionsEach);
-      balancer_.hear(worker, own);
-    }
-    return review();
-  }
-
   bool review() {
     now_ += traffic_period(kWorkers);
     return balancer_.review({servers_, candidates_, 256 * kKilobyte, replica_bytes_}, now_);
   }
 
-  std::map<uint32_t, std::vector<uint32_t>> assigned(WorkerNumber told = 0) const {
+  std::map<uint32_t, std::vector<uint32_t>> assigned() const {
     std::map<uint32_t, std::vector<uint32_t>> assigned;
-    const pb::ReplicaAssignments plan = balancer_.plan_for(told);
+    const pb::ReplicaAssignments& plan = balancer_.plan();
     for (int i = 0; i < plan.regions_size(); ++i)
       assigned[plan.assignees(i)].push_back(plan.regions(i));
     return assigned;
   }
 
-  uint32_t grid_columns_ = kWorkers;
-  HotRegionBalancer balancer_{kRegions, grid_columns_, {}};
+  HotRegionBalancer balancer_{kRegions, {}};
   std::vector<WorkerNumber> servers_;
   std::vector<WorkerNumber> candidates_ = std::vector<WorkerNumber>(kWorkers);
   uint64_t replica_bytes_ = 100 * kMegabyte;
@@ -119,38 +100,6 @@ TEST_F(HotRegionBalancerTest, ANewViewsOverloadedServerGivesUpRegionsAtOnce) {
   EXPECT_TRUE(forward(0, 80, 10'000, 0.5));
 }
 
-TEST_F(HotRegionBalancerTest, ARowGetsItsOwnCopiesWhileItsRaysPayForThem) {
-  grid_columns_ = kWorkers / 2;
-  start_afresh();
-  EXPECT_FALSE(forward_from(1, 2000)) << "the server is in the sender's row";
-  EXPECT_FALSE(forward_from(5, 100)) << "so few rays pay for no copy";
-  EXPECT_TRUE(forward_from(5, 2000));
-  size_t copies = 0;
-  for (const auto& [assignee, regions] : assigned(5)) {
-    EXPECT_GE(assignee, grid_columns_);
-    EXPECT_EQ(regions.back() - regions.front() + 1, regions.size());
-    copies += regions.size();
-  }
-  EXPECT_EQ(copies, kRegionsEach);
-  EXPECT_TRUE(assigned(1).empty());
-
-  for (int period = 0; period < 20; ++period) EXPECT_FALSE(forward_from(5, 100));
-  for (int period = 0; period < 100; ++period) forward_from(1, 100);
-  EXPECT_TRUE(assigned(5).empty());
-}
-
-TEST_F(HotRegionBalancerTest, ARowIsToldOfOtherRowsAssigneesOnlyUntilItsOwnIsReady) {
-  grid_columns_ = kWorkers / 2;
-  balancer_ = HotRegionBalancer(kRegions, grid_columns_, now_);
-  pb::Traffic has_it;
-  has_it.add_assigned_at_hand(799);
-  balancer_.hear(1, has_it);
-  EXPECT_TRUE(assigned(4).contains(1));
-  balancer_.hear(5, has_it);
-  EXPECT_EQ(assigned(4), (decltype(assigned()){{5, {799}}}));
-  EXPECT_EQ(assigned(0), (decltype(assigned()){{1, {799}}}));
-}
-
 TEST_F(HotRegionBalancerTest, OneVeryHotRegionGetsManyAssignees) {
   forward(5, 6, 1'000'000);
   EXPECT_EQ(assigned().size(), kWorkers - 1U);
@@ -165,7 +114,7 @@ TEST_F(HotRegionBalancerTest, AssignmentsTakeAThirdOfAWorkersReplicasAtMost) {
 
 TEST_F(HotRegionBalancerTest, AnAssigneeIsReadyOnlyWhileItSaysThatItHasTheRegion) {
   forward(0, 80, 10'000);
-  const auto ready = [&] { return std::ranges::count(balancer_.plan_for(0).ready(), true); };
+  const auto ready = [&] { return std::ranges::count(balancer_.plan().ready(), true); };
   EXPECT_EQ(ready(), 0);
   pb::Traffic traffic;
   traffic.add_assigned_at_hand(assigned().at(3).front());
@@ -189,14 +138,14 @@ TEST_F(HotRegionBalancerTest, ALostOrRestartedAssigneeIsDroppedAtOnce) {
 }
 
 TEST_F(HotRegionBalancerTest, ANewLeaderKeepsTheAssigneesThatAreAtWork) {
-  balancer_ = HotRegionBalancer(kRegions, grid_columns_, now_);
+  balancer_ = HotRegionBalancer(kRegions, now_);
   pb::Traffic traffic;
   traffic.add_assigned_at_hand(5);
   balancer_.hear(3, traffic);
   EXPECT_FALSE(review());
   EXPECT_TRUE(review());
   EXPECT_EQ(assigned(), (std::map<uint32_t, std::vector<uint32_t>>{{3, {5}}}));
-  EXPECT_TRUE(balancer_.plan_for(0).ready(0));
+  EXPECT_TRUE(balancer_.plan().ready(0));
 }
 
 TEST_F(HotRegionBalancerTest, AssignmentsOutlastAPauseButNotAChangeOfView) {
