@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "render/impossible_ray.h"
 #include "base/error.h"
+#include "render/impossible_ray.h"
 #include "render/path.h"
 #include "scene/step_queue.h"
 

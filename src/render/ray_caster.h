@@ -69,10 +69,10 @@ class RayCaster {
  public:
   RayCaster(const SceneMap& map, RegionCache::Reader& regions, RegionGate& gate);
 
-  // Throws ImpossibleRay if a cursor is not on its ray's way, and whatever reading a region throws. The
-  // casts are then in no useful state, but the caster is.
-  // The last few rays of a call are the dearest, so give it all that there are.
-  // `merged` is the tree that `Cast::skips_merged` speaks of.
+  // Throws ImpossibleRay if a cursor is not on its ray's way, and whatever reading a region throws.
+  // The casts are then in no useful state, but the caster is. The last few rays of a call are the
+  // dearest, so give it all that there are. `merged` is the tree that `Cast::skips_merged` speaks
+  // of.
   void cast(std::span<Cast> casts, std::span<Cast> more = {}, const MergedTree* merged = nullptr);
 
   // What the casts' hits and cursors refer to. The caller clears it when none of them is in use.

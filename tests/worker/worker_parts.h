@@ -23,7 +23,8 @@ struct WorkerParts {
         transport(world.timeline, world.network, process, address_of(number)),
         disk(world.timeline, ledger, number) {
     context.cluster.number = number;
-    context.cluster.set_live_workers({{0, {address_of(0)}}, {1, {address_of(1)}}, {2, {address_of(2)}}});
+    context.cluster.set_live_workers(
+        {{0, {address_of(0)}}, {1, {address_of(1)}}, {2, {address_of(2)}}});
     for (const auto& [id, blob] : scene.blobs.all()) {
       if (number == 0 || id == scene.index->id()) blobs.put(blob);
     }

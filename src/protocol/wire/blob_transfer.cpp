@@ -69,8 +69,8 @@ void upload_from(Endpoint& endpoint, const Address& to, const pb::BlobRef& name,
 
 }  // namespace
 
-void stream_blob(Endpoint& endpoint, const pb::BlobRef& blob, BlobRoute route,
-                 ChunkSink sink, TransferDone done) {
+void stream_blob(Endpoint& endpoint, const pb::BlobRef& blob, BlobRoute route, ChunkSink sink,
+                 TransferDone done) {
   const auto download = std::make_shared<Download>(endpoint, blob);
   download->route = std::move(route);
   download->sink = std::move(sink);
@@ -78,8 +78,8 @@ void stream_blob(Endpoint& endpoint, const pb::BlobRef& blob, BlobRoute route,
   download->try_next_source(fmt::format("no worker that is up has blob {}", blob.id()));
 }
 
-void download_into(Endpoint& endpoint, const pb::BlobRef& blob, BlobRoute route,
-                   Bytes& bytes, std::function<void()> on_chunk, TransferDone done) {
+void download_into(Endpoint& endpoint, const pb::BlobRef& blob, BlobRoute route, Bytes& bytes,
+                   std::function<void()> on_chunk, TransferDone done) {
   const auto keep = [&runtime = endpoint.runtime(), &bytes, blob, on_chunk = std::move(on_chunk)](
                         uint64_t offset, const std::string& chunk, const TransferDone& resume) {
     bytes.reserve(blob.bytes());

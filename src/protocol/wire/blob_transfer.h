@@ -21,13 +21,13 @@ struct BlobRoute {
 };
 
 // Streams a blob from the first source that gives all of it. Each source starts from zero.
-void stream_blob(Endpoint& endpoint, const pb::BlobRef& blob, BlobRoute route,
-                 ChunkSink sink, TransferDone done);
+void stream_blob(Endpoint& endpoint, const pb::BlobRef& blob, BlobRoute route, ChunkSink sink,
+                 TransferDone done);
 
 // Downloads a blob into `bytes`, which must outlive the transfer. `on_chunk` is called as whole
 // chunks arrive. On success the blob has been checked against its id, off the loop.
-void download_into(Endpoint& endpoint, const pb::BlobRef& blob, BlobRoute route,
-                   Bytes& bytes, std::function<void()> on_chunk, TransferDone done);
+void download_into(Endpoint& endpoint, const pb::BlobRef& blob, BlobRoute route, Bytes& bytes,
+                   std::function<void()> on_chunk, TransferDone done);
 
 // Downloads a blob and checks it, for a caller that has no use for a part.
 void download_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Address> sources,

@@ -57,7 +57,7 @@ struct FrameReport {
   double share_traced_again = 0;
   uint64_t longest_queue_bytes = 0;
   pb::JobCounters counters;
-  std::string failure;  // Empty unless the job failed.
+  std::string failure;               // Empty unless the job failed.
   pb::Explanation::Retries retries;  // As `ferry explain` is told of them.
 };
 

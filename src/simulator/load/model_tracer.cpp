@@ -27,7 +27,8 @@ ModelTracer::ModelTracer(const LoadedJob& job, WorkerNumber self, Process& proce
 
 TraceOutput ModelTracer::trace(std::span<const Bundle> bundles, const Routes& routes,
                                const HeldTexels* /*held*/) {
-  if (work_.meets_impossible_rays) return lose_turn(bundles, ImpossibleRay("the model has damaged a ray"));
+  if (work_.meets_impossible_rays)
+    return lose_turn(bundles, ImpossibleRay("the model has damaged a ray"));
   routes_ = &routes;
   steps_ = 0;
   last_row_.reset();

@@ -227,7 +227,8 @@ void BatchRouter::send(WorkerNumber peer, Bytes batch, const Link& link) {
     owes_a_stranger_ = true;
     return report_loss();
   }
-  Trailer trailer{cluster_.farm, cluster_.number, static_cast<uint32_t>(link.told.count()), stamp()};
+  Trailer trailer{cluster_.farm, cluster_.number, static_cast<uint32_t>(link.told.count()),
+                  stamp()};
   if (link.clock_offset) trailer.echo = trailer.stamp + *link.clock_offset;
   put(batch, trailer);
   endpoint_.send_batch(*address, std::move(batch));

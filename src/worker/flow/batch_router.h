@@ -54,7 +54,7 @@ class BatchRouter {
   struct Parcel {
     Bytes runs;
     Bytes letters;
-    size_t last_size = 0;  // The size of the last runs that left for this destination.
+    size_t last_size = 0;           // The size of the last runs that left for this destination.
     WorkerNumber link = kNoWorker;  // The first hop, whose batch it waits for.
     bool is_urgent = false;
 
@@ -101,9 +101,9 @@ class BatchRouter {
   bool is_in_a_hurry_ = false;
   std::vector<uint32_t> urgent_jobs_;
   IdleShare urgent_idle_share_;
-  std::vector<WorkerNumber> first_hops_;       // Indexed by destination.
-  std::vector<Parcel> parcels_;                // Indexed by destination.
-  std::map<WorkerNumber, Link> links_;         // Only the links in recent use.
+  std::vector<WorkerNumber> first_hops_;  // Indexed by destination.
+  std::vector<Parcel> parcels_;           // Indexed by destination.
+  std::map<WorkerNumber, Link> links_;    // Only the links in recent use.
   size_t bytes_ = 0;
   Duration round_trip_{};
   CoalescingTimer loss_report_;

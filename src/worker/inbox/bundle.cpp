@@ -28,7 +28,8 @@ void Bundle::drop_if(const std::function<bool(const Ticket&)>& is_useless) {
   Bundle kept;
   for_each_share([&](const Ticket& ticket, ByteView records) {
     if (!is_useless(ticket))
-      kept.add(ticket, records, RayRecord::measure(records, records.size()).rays, kept.rays_.size());
+      kept.add(ticket, records, RayRecord::measure(records, records.size()).rays,
+               kept.rays_.size());
   });
   *this = std::move(kept);
 }

@@ -28,7 +28,8 @@ void RayInbox::add(const Ticket& ticket, ByteView rays) {
     }
     // Spare room saves allocations.
     const size_t filled = place->second.ray_bytes() + piece.bytes;
-    const size_t spare = min(kBundleBytes - min(kBundleBytes, filled), min(4 * filled, memory_ / kSpareShare));
+    const size_t spare =
+        min(kBundleBytes - min(kBundleBytes, filled), min(4 * filled, memory_ / kSpareShare));
     place->second.add(ticket, rays.first(piece.bytes), piece.rays, spare);
     account(place->second, 1);
     rays = rays.subspan(piece.bytes);

@@ -173,8 +173,9 @@ void BlobFetcher::ask_for_referral(const pb::BlobRef& blob, const Sources& holde
 
 pb::Response BlobFetcher::refer(const pb::FindPeers& request) {
   if (request.asker() >= kMaxWorkers) throw BadInput("there is no worker {}", request.asker());
-  const std::vector<WorkerNumber> ancestors = referrals_.refer(
-      blob_id(request.blob()).low, static_cast<WorkerNumber>(request.asker()), context_.runtime.now());
+  const std::vector<WorkerNumber> ancestors =
+      referrals_.refer(blob_id(request.blob()).low, static_cast<WorkerNumber>(request.asker()),
+                       context_.runtime.now());
   pb::Response response;
   response.mutable_peers()->Add(ancestors.begin(), ancestors.end());
   return response;

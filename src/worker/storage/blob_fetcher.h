@@ -65,8 +65,7 @@ class BlobFetcher {
 
   Blob in_memory(const BlobId& id) const;
   void find_sources(const pb::BlobRef& blob, Sources holders, const Routed& done);
-  void ask_for_referral(const pb::BlobRef& blob, const Sources& holders,
-                        const Routed& done);
+  void ask_for_referral(const pb::BlobRef& blob, const Sources& holders, const Routed& done);
   void end_arrival(const BlobId& id);
   bool answer(Reader& reader);
   void answer_readers();

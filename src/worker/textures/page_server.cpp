@@ -72,7 +72,8 @@ std::optional<WorkerNumber> PageServer::refer(const pb::ReadPages& request, cons
   if (request.mode() == pb::ReadPages::MAY_REFER && debt > kAllowancePeriod)
     ancestors = referrals_.refer(hash_of(name.texture.low, name.offset), asker, now);
   if (ancestors.empty() || context_.cluster.address_of(ancestors.front()) == nullptr) {
-    const Duration price = kAllowancePeriod * name.bytes / static_cast<int64_t>(context_.budget.sending);
+    const Duration price =
+        kAllowancePeriod * name.bytes / static_cast<int64_t>(context_.budget.sending);
     allowance_spent_until_ = now + std::min(debt + price, 2 * kAllowancePeriod);
     return std::nullopt;
   }

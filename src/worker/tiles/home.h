@@ -21,8 +21,8 @@ namespace ferry {
 class Home {
  public:
   // `wake` asks for `feed` to be called soon.
-  Home(const WorkerContext& context, JobStats& stats, JobLoader& loader,
-       TileScheduler& scheduler, WorkStealer& stealer, RayInbox& inbox, std::function<void()> wake);
+  Home(const WorkerContext& context, JobStats& stats, JobLoader& loader, TileScheduler& scheduler,
+       WorkStealer& stealer, RayInbox& inbox, std::function<void()> wake);
 
   // Drops the pieces that their keepers no longer want, and asks to be fed.
   void review();

@@ -117,7 +117,8 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
       continue;
     }
     const Cursor cursor = RayRecord::read(reader, path, hit, caster_.carried());
-    if (path.scatterings() > frame_->shot.bounces) throw ImpossibleRay("a ray has bounced too often");
+    if (path.scatterings() > frame_->shot.bounces)
+      throw ImpossibleRay("a ray has bounced too often");
     if (path.extras.medium > frame_->materials.medium_count())
       throw ImpossibleRay("a ray is in no medium that the shot has");
     if (path.extras.retraced_group > frame_->film.groups().names().size())
@@ -363,7 +364,8 @@ const ResidentRegion* BundleTracer::find(uint32_t region) {
 
 SiteGeometry BundleTracer::geometry_of(const Hit& hit) {
   const SiteGeometry geometry{hit.site, caster_.carried().pose_of(hit, map_), resident(hit.site)};
-  if (!has_hit(geometry, hit)) throw ImpossibleRay("a ray's hit is not in the region that it names");
+  if (!has_hit(geometry, hit))
+    throw ImpossibleRay("a ray's hit is not in the region that it names");
   return geometry;
 }
 

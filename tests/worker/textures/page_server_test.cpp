@@ -16,7 +16,8 @@ std::map<WorkerNumber, uint32_t> ask_for_all(Duration apart) {
   World world;
   WorkerParts holder(world, 0);
   std::map<WorkerNumber, ClusterView::Peer> peers;
-  for (WorkerNumber peer = 0; peer < kWorkers; ++peer) peers[peer] = {WorkerParts::address_of(peer)};
+  for (WorkerNumber peer = 0; peer < kWorkers; ++peer)
+    peers[peer] = {WorkerParts::address_of(peer)};
   holder.context.cluster.set_live_workers(peers);
   holder.context.budget.sending = kMegabyte;
 
