@@ -1,6 +1,7 @@
 # Beside Cycles
 
-**Finding.** Ferry's kernel traces the kitchen faster than Cycles on the same cores, and with less noise.
+**Finding.** Ferry's kernel traces the kitchen faster than Cycles on the same cores, and with less noise. With every core busy it does 1.3 times
+the paths of Cycles 3.4, where the aim was 1.4, and 2.2 times those of Cycles 4.5.
 **Date:** 2027-01-04. **Status:** current.
 
 The first target was 150,000 paths/s/core on the kitchen at 8 bounces, on a core where Cycles does about
@@ -98,3 +99,16 @@ of a Zen 5 EPYC whose other cores were all busy with other work. Cycles 4.5 is t
 That meets the target, but it is not the setting of the last table, and the machine is a newer one: on it 1b1c61a already did 1.21 to 1.24 times Cycles 3.4.
 On all 32 cores of a quiet machine the kitchen became 1.39 to 1.55 times as fast as at 1b1c61a. Applied to the last table's 0.90 to 0.97, that would be
 1.25 to 1.50 times Cycles 3.4. Cycles itself was not run there.
+
+## With the merged tree, and every core busy
+
+`bench/cycles.py` at e288e14, at 1280 x 720, three times on all 32 cores of a machine that ran nothing else.
+
+| Run | Ferry, paths/s/core | Cycles 3.4 | Ratio | Cycles 4.5 | Ratio |
+|---|---|---|---|---|---|
+| 1 | 229,200 | 174,800 | **1.31** | 109,900 | 2.09 |
+| 2 | 234,200 | 182,200 | **1.29** | 106,400 | 2.20 |
+| 3 | 250,300 | 193,200 | **1.30** | 111,600 | 2.24 |
+
+**The target of 1.4 is missed in this setting,** so the 1.58 above flattered Ferry. Its noise was 0.181 and 0.335, against 0.198 and 0.357 for Cycles 3.4, and
+0.209 and 0.366 for 4.5. Ferry again loses more than Cycles does when every core is busy. No profile was taken on that machine.

@@ -138,6 +138,14 @@ Times are CPU time of the whole process, with loading and merging counted. The k
 The aim for the awkward scenes was 1.4. Every median meets it, and the worst pairs of `cheap` and `textures` miss it.
 [beside-cycles.md](beside-cycles.md) has the kitchen beside Cycles.
 
+The same comparison was repeated at e288e14 with `bench/awkward_speed.sh`. By then the merged caster no longer copied each hit through a temporary, which had
+stalled for 2.5% of `cheap`'s time. Every pair of the awkward scenes now meets the aim, though that change is smaller than the spread between pairs.
+
+| | Kitchen | `cheap` | `textures` | `instances` | `uneven` | `slivers` |
+|---|---|---|---|---|---|---|
+| Speed, the median pair | 1.49 | 1.48 | 1.49 | 1.70 | 1.76 | 2.17 |
+| Speed, the worst pair | 1.37 | 1.43 | 1.48 | 1.63 | 1.62 | 2.13 |
+
 **On a farm, the aim of a third less CPU time a path was missed.** These are frames at the `wide` size, one or two of each. The first two rows are core-seconds of
 tracing alone. Other changes went in between 1b1c61a and da028ff, so the last two rows show best what the tree itself does.
 
@@ -170,5 +178,5 @@ With the tree, `market` spends 51% of its time in it, 9% in `RayCaster`, 7% on t
 crossing nodes, a fifth to waiting for prefetches to be accepted, and a seventh each to triangles and to reading the final hit's id.
 
 - Light sampling, textures, starting paths and the film were profiled and left alone. None of their functions takes over 4.5% in the kitchen, `market`, `waterfront` or `cheap`.
-- Rays that come from another worker use `RayCaster` alone, so a shot with many hops gains nothing. A lower limit on unfinished rays, and no building while the tree is left out, are the next things to try on `market`.
+- Rays that come from another worker use `RayCaster` alone, so a shot with many hops gains nothing. Leaving the tree out wherever rays hop much was tried, and slowed cold frames ([market.md](market.md)).
 - A resident region that is not merged could be searched in place, without leaving the tree. That would remove the loss in short frames and the need to leave the tree out. It was not built.

@@ -61,3 +61,14 @@ The history checker hung one disk of five during a drain, and copying among the 
 copy after 43 s, and pushes timed out. A round of repair keeps the holders that the leader named at its start. Each fetch waited for the frozen holder's timeout and then
 succeeded at the other, so the round never failed and never asked again. A fetch now tries the holders that are up first. In the same trial no region was short after 23 s,
 or after 13 s when the holder was stopped by a signal. The fetches that are already waiting on the holder still take their timeout, once.
+
+## Two trees, and a circle of waits
+
+A parent always asked earlier than its child, but only within one tree. A shot has a tree at each of its holders, so two workers could each be the other's ancestor, and both then
+waited out their 10 s. A read now names the reader's depth, and a worker keeps only deeper readers waiting (e4c4b88).
+
+## Texture pages use the same tree
+
+A hot holder of texture pages had a scheme of its own, in which it served one asker in sixteen and referred the other fifteen to that one. It now keeps a `ReferralTree` for each
+page, while it is over its allowance (e288e14). In a test, 399 workers that want the same 32 pages get under a twentieth of them from the holder. A parent answers only from its cache, so a
+child that comes before its parent has the page goes back to the holder. That should be rare for a large texture, whose pages each worker asks for in another order. It has not been timed on real machines.

@@ -81,7 +81,8 @@ time (1 to 2 s in all), and 0.2 to 0.3% of a warm one's. The sockets' share is n
 A floor with one 22 MB normal map repeated across the screen, on 32 workers. Its holder sent 288 MB, and the
 median worker 4. Since 0fe1c7e a holder that is over its allowance refers askers to the last worker that got
 the page. The holder then sent 70 MB, the next busiest 20 and the median 8. A referral costs a round trip,
-which is why a holder within its allowance makes none.
+which is why a holder within its allowance makes none. The referrals now follow the same tree as blobs do
+([spreading-blobs.md](spreading-blobs.md)).
 
 ## Under a tight cap
 

@@ -3,7 +3,7 @@
 **Decision.** One policy says when a batch leaves (`worker/flow/flush_policy.h`): every 250 ms in the middle of a big frame, and sooner only for a worker
 that is in a hurry or idle. Workers form a grid that is always 24 wide.
 **Date:** 2027-01-05. **Status:** in use. The sections from "Pacing" on describe the
-earlier design, from which the grid, the shortcuts and the timing of round trips remain.
+earlier design, from which the grid and the timing of round trips remain. [market.md](market.md) says why the shortcuts went.
 
 ## One flush policy (22e7305)
 
@@ -30,7 +30,17 @@ The loop's CPU time over that of all other threads, for three frames of `aerial`
 | 32 | 6.5% | 1.9% | 2.2% |
 
 These frames had at most 0.14 hops a path. Four workers of 4 threads, at 0.45 hops, gave 5.2 to 6.6%. So one loop can feed about 16 threads of a view that hops, and 32 only if most paths stay.
-On the same 400 real cores, 100 workers of 4 threads took 10.9 s for a warm frame, and 400 of one thread 14.5 s. Workers of 8 and 32 threads have not been timed on a quiet machine; `bench/threads.sh` does that.
+On the same 400 real cores, 100 workers of 4 threads took 10.9 s for a warm frame, and 400 of one thread 14.5 s.
+
+`bench/threads.sh 32 1 4 8 32` ran three times at e288e14, on a machine that ran nothing else. It times two warm frames of `aerial` at 960 x 540 x 32.
+
+| Threads a worker | 1 | 4 | 8 | 32 |
+|---|---|---|---|---|
+| Seconds, the least and the most of six frames | 4.3 to 4.7 | 3.9 to 4.3 | 3.7 to 4.1 | 3.1 to 3.3 |
+| The share of its time for which a worker's loop ran | 9% | 19% | 23% | 31% |
+
+So the largest worker is the fastest, and its loop is idle for two thirds of the time. That worker is alone and forwards no rays, so all its results are of paths that never left.
+Summing them on the compute threads would not shorten the frame.
 
 ## The first design
 
