@@ -3,6 +3,7 @@
 #include "bake/bake_options.h"
 #include "base/system/resources.h"
 #include "cli/options/farm_option.h"
+#include "client/bake/reader_group.h"
 #include "client/scene_outline.h"
 #include "client/uploads.h"
 #include "import/importer.h"
@@ -15,6 +16,7 @@ struct PushOrder {
   std::string name;            // If not its own.
   BakeOptions bake{memory_limit() / 2};
   ImportOptions import;
+  ReaderPlace reader;
   // A push takes over a name, even if the farm holds the scene already.
   bool even_if_held = true;
   // May throw, so that a slip costs no upload. It may first be shown drafts, and then the real

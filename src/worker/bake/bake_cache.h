@@ -1,6 +1,6 @@
 #pragma once
 
-#include "worker/common/context.h"
+#include "worker/bake/disk_cache.h"
 
 namespace ferry {
 
@@ -13,28 +13,22 @@ class BakeCache {
   BakeCache(const WorkerContext& context, Disk& disk);
 
   // Records an encoded part whose blobs are already stored. Any thread may call this.
-  void write(const BlobId& key, ByteView part);
+  void write(const BlobId& key, ByteView part) { receipts_.write(key, part); }
   void serve(const pb::FindReceipts& request, const Endpoint::Respond& respond);
-  uint64_t bytes() const { return bytes_; }
+  uint64_t bytes() const { return receipts_.bytes(); }
 
  private:
   // A receipt's key, and one of the receipt's blobs that is not on this disk.
   using MissingBlob = std::pair<BlobId, BlobId>;
 
-  // These three block on the disk. They delete a receipt that is damaged or from another baker.
-  std::optional<Bytes> read(const BlobId& key);
-  void forget(const BlobId& key);
+  // This blocks on the disk.
   std::vector<MissingBlob> find_missing_blobs();
 
-  BlobId checksum_of(const BlobId& key, ByteView part) const;
   void sweep();
   void settle(std::vector<MissingBlob> missing);
 
   const WorkerContext& context_;
-  Disk& disk_;
-  std::mutex mutex_;
-  std::map<BlobId, uint64_t> sizes_;
-  std::atomic<uint64_t> bytes_ = 0;
+  DiskCache receipts_;
   BlobId swept_to_;
   bool sweeping_ = false;
   Lifetime lifetime_;
