@@ -3,7 +3,7 @@
 **Decision.** One policy says when a batch leaves (`worker/flow/flush_policy.h`): every 250 ms in the middle of a big frame, and sooner only for a worker
 that is in a hurry or idle. Workers form a grid that is always 24 wide.
 **Date:** 2027-01-05. **Status:** in use. The sections from "Pacing" on describe the
-earlier design, from which the grid and the timing of round trips remain. [market.md](market.md) says why the shortcuts went.
+earlier design, from which the grid and the timing of round trips remain. [market.md](market.md) says why heavy parcels no longer skip their relay.
 
 ## One flush policy (22e7305)
 

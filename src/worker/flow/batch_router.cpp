@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kFullBatchBytes = 56 * kKilobyte;
 // A new parcel reserves at most one part in this many of the router's memory.
 constexpr size_t kParcelsInMemory = 256;
+constexpr size_t kMaxShortcuts = 32;
+constexpr Duration kShortcutMemory = 5s;
 constexpr Duration kLinkMemory = 750ms;
 // While any link is in use, the spacing is recomputed this often.
 constexpr Duration kReviewPeriod = 20ms;
@@ -33,7 +35,7 @@ bool are_far_apart(Duration a, Duration b) { return std::max(a, b) > 2 * std::mi
 // their length. Times are in microseconds.
 struct __attribute__((packed)) BatchRouter::Trailer {
   uint64_t farm = 0;
-  WorkerNumber sender = kNoWorker;
+  WorkerNumber sender = kNoWorker;  // kNoWorker on a shortcut, which is not paced.
   uint32_t spacing = 0;
   uint32_t stamp = 0;
   uint32_t echo = 0;  // The receiver's last stamp plus its age, or zero. It gives the round trip.
@@ -210,26 +212,52 @@ void BatchRouter::flush(WorkerNumber peer) {
   link.is_urgent = false;
   link.last_sent = runtime_.now();
   link.told = spacing();
-  send(peer, std::move(batch), link);
+  send(peer, std::move(batch), &link);
+}
+
+void BatchRouter::send_at_once(WorkerNumber to) {
+  const WorkerNumber peer = parcels_.at(to).link;
+  if (peer == to) return flush(to);
+  if (peer == kNoWorker || !may_go_direct(to)) return;
+  Link& link = links_.at(peer);
+  std::erase(link.parcels, to);
+  link.bytes -= parcels_[to].size();
+  bytes_ -= parcels_[to].size();
+  Bytes alone;
+  pack(to, alone);
+  send(to, std::move(alone), nullptr);
+}
+
+bool BatchRouter::may_go_direct(WorkerNumber to) {
+  const Instant now = runtime_.now();
+  std::erase_if(shortcuts_, [&](const auto& link) { return now - link.second > kShortcutMemory; });
+  if (shortcuts_.size() >= kMaxShortcuts && !shortcuts_.contains(to)) return false;
+  shortcuts_[to] = now;
+  return true;
 }
 
 void BatchRouter::pack(WorkerNumber to, Bytes& batch) {
   const Parcel parcel = std::exchange(parcels_[to], {.last_size = parcels_[to].runs.size()});
+  batch.reserve(batch.size() + parcel.size() + 64);
   put(batch, to);
   put(batch, static_cast<uint8_t>(parcel.is_urgent));
   put_with_length(batch, parcel.runs);
   put_with_length(batch, parcel.letters);
 }
 
-void BatchRouter::send(WorkerNumber peer, Bytes batch, const Link& link) {
+void BatchRouter::send(WorkerNumber peer, Bytes batch, const Link* link) {
   const Address* address = cluster_.address_of(peer);
   if (address == nullptr) {
     owes_a_stranger_ = true;
     return report_loss();
   }
-  Trailer trailer{cluster_.farm, cluster_.number, static_cast<uint32_t>(link.told.count()),
-                  stamp()};
-  if (link.clock_offset) trailer.echo = trailer.stamp + *link.clock_offset;
+  Trailer trailer{cluster_.farm};
+  if (link != nullptr) {
+    trailer.sender = cluster_.number;
+    trailer.spacing = static_cast<uint32_t>(link->told.count());
+    trailer.stamp = stamp();
+    if (link->clock_offset) trailer.echo = trailer.stamp + *link->clock_offset;
+  }
   put(batch, trailer);
   endpoint_.send_batch(*address, std::move(batch));
   ++messages_sent_;

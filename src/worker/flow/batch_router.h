@@ -33,6 +33,8 @@ class BatchRouter {
   size_t add(WorkerNumber to, const Run& run);
   // Queues a small call or reply. Returns false if no live worker has that address.
   bool add(const Address& to, ByteView letter);
+  // Sends the worker's parcel now and directly, unless that would open too many links.
+  void send_at_once(WorkerNumber to);
   void receive(ByteView batch);
 
   void on_live_workers_change();
@@ -81,8 +83,9 @@ class BatchRouter {
   void relay(WorkerNumber to, ByteView parcel, bool is_urgent);
 
   void flush(WorkerNumber peer);
+  bool may_go_direct(WorkerNumber to);
   void pack(WorkerNumber to, Bytes& batch);
-  void send(WorkerNumber peer, Bytes batch, const Link& link);
+  void send(WorkerNumber peer, Bytes batch, const Link* link);
 
   uint32_t stamp() const;
   Duration spacing() const;  // The shortest spacing, which is the one told to peers.
@@ -101,9 +104,10 @@ class BatchRouter {
   bool is_in_a_hurry_ = false;
   std::vector<uint32_t> urgent_jobs_;
   IdleShare urgent_idle_share_;
-  std::vector<WorkerNumber> first_hops_;  // Indexed by destination.
-  std::vector<Parcel> parcels_;           // Indexed by destination.
-  std::map<WorkerNumber, Link> links_;    // Only the links in recent use.
+  std::vector<WorkerNumber> first_hops_;       // Indexed by destination.
+  std::vector<Parcel> parcels_;                // Indexed by destination.
+  std::map<WorkerNumber, Link> links_;         // Only the links in recent use.
+  std::map<WorkerNumber, Instant> shortcuts_;  // When each link off the grid was last used.
   size_t bytes_ = 0;
   Duration round_trip_{};
   CoalescingTimer loss_report_;

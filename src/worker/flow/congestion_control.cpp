@@ -14,6 +14,7 @@ constexpr uint64_t kFirstInflowPerThread = 200'000;
 struct __attribute__((packed)) CongestionControl::Probe {
   WorkerNumber sender = kNoWorker;
   uint64_t position = 0;
+  uint8_t is_urgent = 0;
   QueueLength queue = QueueLength::kShort;  // Set only in an echo.
 };
 
@@ -43,7 +44,7 @@ void CongestionControl::forward(WorkerNumber to, const Run& rays) {
         router_.add(to, {rays.ticket, RunKind::kRays, rays.records.first(going.bytes)});
   if (grant.probe) {
     send_probe(to, RunKind::kProbe, {rays.ticket.job, rays.ticket.age},
-               {context_.cluster.number, *grant.probe});
+               {context_.cluster.number, *grant.probe, grant.is_urgent});
   }
   if (going.rays < all.rays) return_home(rays.ticket, rays.records.subspan(going.bytes));
 }
@@ -52,8 +53,10 @@ void CongestionControl::receive(const Run& run, uint64_t free_memory) {
   if (run.kind == RunKind::kRays) return admit(run, free_memory);
   const auto probe = ByteReader(run.records).get<Probe>();
   if (run.kind == RunKind::kProbe) {
+    const QueueLength queue = queue_before(run.ticket);
+    const bool is_urgent = probe.is_urgent != 0 && queue == QueueLength::kShort;
     return send_probe(probe.sender, RunKind::kEcho, run.ticket,
-                      {context_.cluster.number, probe.position, queue_before(run.ticket)});
+                      {context_.cluster.number, probe.position, is_urgent, queue});
   }
   const auto windows = windows_.find({run.ticket.job, run.ticket.pass()});
   if (windows != windows_.end() && probe.sender < windows->second.size())
@@ -90,6 +93,7 @@ void CongestionControl::send_probe(WorkerNumber to, RunKind kind, const Ticket& 
                                    const Probe& probe) {
   if (context_.cluster.address_of(to) == nullptr) return;
   router_.add(to, {ticket, kind, bytes_of(std::span(&probe, 1))});
+  if (probe.is_urgent != 0) router_.send_at_once(to);
 }
 
 uint64_t CongestionControl::long_queue() const {

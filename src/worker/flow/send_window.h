@@ -23,6 +23,7 @@ class SendWindow {
   struct Grant {
     uint64_t rays = 0;
     std::optional<uint64_t> probe;  // If set, a probe with this position must follow the rays.
+    bool is_urgent = false;         // The probe and its echo should not wait for a batch.
   };
 
   explicit SendWindow(uint64_t size) : size_(max(size, kLeast)) {}
@@ -35,6 +36,7 @@ class SendWindow {
     const bool is_probe_due = probed_ < sent_ || now - probed_at_ >= kProbePatience;
     if (sent_ - probed_ >= size_ / 2 || (is_full && is_probe_due)) {
       grant.probe = probed_ = sent_;
+      grant.is_urgent = is_full && queue_ == QueueLength::kShort;
       probed_at_ = now;
     }
     return grant;
@@ -43,6 +45,7 @@ class SendWindow {
   void hear_echo(uint64_t position, QueueLength queue) {
     if (position > sent_ || position <= confirmed_) return;
     confirmed_ = position;
+    queue_ = queue;
     if (position <= round_end_) return;
     if (queue == QueueLength::kLong) {
       size_ = max(size_ / 2, kLeast);
@@ -64,6 +67,7 @@ class SendWindow {
   uint64_t confirmed_ = 0;
   uint64_t round_end_ = 0;
   Instant probed_at_;
+  QueueLength queue_ = QueueLength::kShort;
   bool was_full_ = false;
 };
 

@@ -232,6 +232,19 @@ TEST(BatchRouter, ACallThatWasLostFailsLongBeforeItsTimeout) {
   EXPECT_NE(error, "");
 }
 
+TEST(BatchRouter, OnlyAParcelThatIsSentAtOnceSkipsItsRelay) {
+  LiveWorkers live_workers(9, kGrid);
+  live_workers.send(0, 4, 50);
+  live_workers.nodes[0].router.send_at_once(4);
+  live_workers.pass(1s);
+  EXPECT_EQ(live_workers.nodes[4].bytes_from[0], 50);
+  EXPECT_EQ(live_workers.nodes[1].messages, 0);
+  live_workers.send(0, 4, 20'000);
+  live_workers.pass(1s);
+  EXPECT_EQ(live_workers.nodes[4].bytes_from[0], 20'050);
+  EXPECT_EQ(live_workers.nodes[1].messages, 1);
+}
+
 TEST(BatchRouter, FailsCallsAtOnceWhenARelayIsLostAndThenGoesRoundIt) {
   LiveWorkers live_workers(9, kGrid);
   std::vector<bool> answered;

@@ -41,12 +41,14 @@ TEST(SendWindow, FollowsThePeersQueue) {
   EXPECT_EQ(round_trip(window, QueueLength::kLong), 480);
   EXPECT_EQ(round_trip(window, QueueLength::kLong), 240);
   for (int i = 0; i < 20; ++i) EXPECT_GT(round_trip(window, QueueLength::kLong), 0);
+  EXPECT_FALSE(window.take(1000, kStart).is_urgent);
 }
 
 TEST(SendWindow, DoesNotGrowWhileItHoldsNothingBack) {
   SendWindow window(100);
   for (int i = 0; i < 50; ++i) {
     const SendWindow::Grant grant = window.take(10, kStart);
+    EXPECT_FALSE(grant.is_urgent);
     if (grant.probe) window.hear_echo(*grant.probe, QueueLength::kShort);
   }
   EXPECT_EQ(round_trip(window, QueueLength::kShort), 100);

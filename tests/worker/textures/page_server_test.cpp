@@ -15,11 +15,13 @@ constexpr uint32_t kPages = 32;
 std::map<WorkerNumber, uint32_t> ask_for_all(Duration apart) {
   World world;
   WorkerParts holder(world, 0);
+  // So small a worker has an allowance of about a megabyte.
+  WorkerContext context{
+      holder.options, holder.process, holder.endpoint, holder.blobs, {72 * kMegabyte, 1}};
   std::map<WorkerNumber, ClusterView::Peer> peers;
   for (WorkerNumber peer = 0; peer < kWorkers; ++peer)
     peers[peer] = {WorkerParts::address_of(peer)};
-  holder.context.cluster.set_live_workers(peers);
-  holder.context.budget.sending = kMegabyte;
+  context.cluster.set_live_workers(peers);
 
   PageCache cache(kMegabyte);
   std::vector<PageName> pages;
@@ -27,7 +29,7 @@ std::map<WorkerNumber, uint32_t> ask_for_all(Duration apart) {
     pages.push_back({{1, 2}, offset, kMaxPageBytes});
     cache.insert(pages.back().texture, offset, Bytes(kMaxPageBytes));
   }
-  PageServer server(holder.context, cache);
+  PageServer server(context, cache);
   std::map<WorkerNumber, uint32_t> sent;
   for (WorkerNumber asker = 1; asker < kWorkers; ++asker) {
     pb::ReadPages request;
