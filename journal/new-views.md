@@ -3,7 +3,7 @@
 **Decision.** Replicas use whatever memory a worker has free, and stay there while there is room. Each
 worker still chooses its own by rent or buy. A congested worker returns rays to their home, and a thief keeps to the victims
 whose replicas it has. The leader plans neither replicas nor patches.
-**Date:** 2027-01-05. **Status:** in use.
+**Date:** 2027-01-05. **Status:** in use, except that a retry now counts as a visit, and stalls are not rent ([market.md](market.md)).
 
 ## The problem
 

@@ -8,8 +8,6 @@ namespace ferry {
 namespace {
 
 constexpr size_t kFullBatchBytes = 56 * kKilobyte;
-// A new parcel reserves at most one part in this many of the router's memory.
-constexpr size_t kParcelsInMemory = 256;
 constexpr size_t kMaxShortcuts = 32;
 constexpr Duration kShortcutMemory = 5s;
 constexpr Duration kLinkMemory = 750ms;
@@ -75,7 +73,7 @@ BatchRouter::Parcel& BatchRouter::open_parcel(WorkerNumber to) {
   Parcel& parcel = parcels_[to];
   if (parcel.link == kNoWorker) {
     // Growing a buffer from nothing, a ray at a time, would allocate a dozen times.
-    parcel.runs.reserve(min<size_t>(parcel.last_size, options_.memory / kParcelsInMemory));
+    parcel.runs.reserve(min<size_t>(parcel.last_size, options_.memory / parcels_.size()));
     parcel.link = first_hop(to);
     links_[parcel.link].parcels.push_back(to);
   }
