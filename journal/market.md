@@ -77,8 +77,8 @@ These are shares of all the workers' time in A.
 | | Tracing | Shading, textures and film | Moving rays | Loading, and building trees | Waiting for a core | Waiting for rays |
 |---|---|---|---|---|---|---|
 | `market` | 32% | 14% | 23% | 5% | 15% | 10% |
-| Warm `waterfront` | 46% | 19% | 12% | 2% | 13% | 9% |
+| Warm `waterfront` | 44% | 19% | 11% | 2% | 12% | 9% |
 
 The machines' tunnels take most of the cores that are waited for. A profile has nothing else that stands out: after the two casters, no function takes 3%.
-Tracing, shading, textures and the film alone are 9.0 s of the warm frame and 29 s of `market`. So to meet either aim on these machines, moving rays and waiting would have to cost about half as much or less.
+Tracing, shading, textures and the film alone are 8.9 s of the warm frame and 29 s of `market`. So to meet either aim on these machines, moving rays and waiting would have to cost about half as much or less.
 What does help is a larger worker: the same cores as 100 workers of four threads took 10.9 s and 46.9 s.
