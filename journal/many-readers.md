@@ -32,6 +32,8 @@ of that kind, and so meshes that glow are read at every push. The code is `src/b
   the cache stops a file that was only touched from being sent again.
 - **An image is baked beside a cell that uses it,** which is where it will be kept. For a scene of 958 MB, the workers copied 0.99 GB. Baked
   anywhere else, each image is copied twice and stored three times.
+- **A share's summaries are also stored as one bundle.** Without that, each of 16 readers looked up all 9,191 files of a scene, in each step. A push
+  that had nothing to send took 16 s, and with bundles 9 s, in one run each of all 16 on one overloaded machine.
 - **Readers wait for each other, but not for ever.** A scheduler may never run all of them at once, so a silent reader's share is taken over.
 - **A stamp has the inode and the time of the last status change,** or an edit that sets the modification time back would give an old scene
   with no warning. Copies on several machines cannot have those alike, so leaving them out is an option, `--copies`.
@@ -41,9 +43,14 @@ of that kind, and so meshes that glow are read at every push. The code is `src/b
 The first fault test that killed a worker hung. That worker had the shard with the round's orders, so the readers waited for the orders and the
 driver for the readers. The driver now writes them again every two seconds while it waits.
 
+## Not done
+
+USD geometry comes from one translator in one stream, so every reader translates the whole stage. Skipping a payload would need a stamp for
+every layer that has an opinion on it, and a summary of its materials, instances and lights as well as of its triangles.
+
 ## The disk of a local bake
 
 A bake kept each triangle on disk in 128 bytes, and freed nothing until the end, so it needed 4.4 times the 38 bytes that a triangle bakes to.
 PLY files are now read twice, so their triangles are never spilled in double precision, and the disk can be checked first. Batches leave out
 the fields that all their records share, which makes 80 bytes with normals and texture coordinates, and 44 with neither. Cells are freed as their
-regions are written. Meshes from glTF and USD still take up to 116 bytes, so a scene of those with no textures is just over three times.
+regions are written. Large glTF primitives are treated alike. Meshes from USD still take up to 116 bytes, so a scene of those with no textures is just over three times.

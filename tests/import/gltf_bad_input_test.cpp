@@ -14,8 +14,6 @@ TEST_F(GltfBadInput, EachFaultIsNamedWithItsPlace) {
   const json sound = gltf;
   for (const auto& [path, value, mention] : std::initializer_list<Fault>{
            {"/asset/version", R"("1.0")", "/asset/version: Ferry reads glTF 2"},
-           {"/extensionsRequired", R"(["KHR_draco_mesh_compression"])", "requires KHR_draco"},
-           {"/extensionsRequired", R"(["EXT_meshopt_compression"])", "requires EXT_meshopt"},
            {"/extensionsRequired", R"(["ACME_splines"])", "requires ACME_splines"},
            {"/buffers", R"([{"uri": "absent.bin", "byteLength": 36}])", "absent.bin"},
            {"/buffers", R"([{"uri": "scene.gltf", "byteLength": 99999}])", "is cut short"},
@@ -58,12 +56,6 @@ TEST_F(GltfBadInput, APositionThatIsNotANumber) {
   expect_refusal("/accessors/1: element 2 is NaN");
 }
 
-TEST_F(GltfBadInput, OptionalDracoWithNoFallback) {
-  gltf["accessors"][0].erase("bufferView");
-  primitive()["extensions"]["KHR_draco_mesh_compression"] = json::object();
-  expect_refusal("compressed geometry");
-}
-
 // Any other exception, a failed assertion or a crash fails this.
 TEST_F(GltfBadInput, AnyValueMayBeReplacedByAnyOther) {
   const size_t texture = add_texture({1, 2});
@@ -80,7 +72,10 @@ TEST_F(GltfBadInput, AnyValueMayBeReplacedByAnyOther) {
     "cameras": [{"type": "perspective", "perspective": {"yfov": 1, "aspectRatio": 1}}],
     "nodes": [{"children": [1], "camera": 0, "scale": [1, 1, 1]},
               {"mesh": 0, "skin": 0, "weights": [1], "extensions":
-                {"EXT_mesh_gpu_instancing": {"attributes": {"SCALE": 0}}}}]})"_json);
+                {"EXT_mesh_gpu_instancing": {"attributes": {"SCALE": 0}}}}],
+    "animations": [{"samplers": [{"input": 1, "output": 0}],
+                    "channels": [{"sampler": 0, "target": {"node": 0, "path": "translation"}}]}]})"_json);
+  options.frame = 12;
   import();
 
   const json sound = gltf;

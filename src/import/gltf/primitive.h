@@ -1,6 +1,7 @@
 #pragma once
 
 #include "import/gltf/material.h"
+#include "import/gltf/primitive_source.h"
 #include "import/gltf/skin.h"
 
 namespace ferry::gltf {
@@ -15,12 +16,15 @@ struct Pose {
 // alone, however the indices jump about. Any thread may read.
 class Primitive {
  public:
-  // Throws BadInput for points, lines and compressed geometry.
-  Primitive(const Document& document, const Json& json, const ImportedMaterial& material,
-            const Pose& pose, Warnings& warnings);
+  // Throws BadInput for points and lines.
+  Primitive(const PrimitiveSource& source, const ImportedMaterial& material, const Pose& pose,
+            Warnings& warnings);
 
   uint32_t triangle_count() const;
   const std::string& place() const { return json_.place(); }
+  const std::shared_ptr<const Material>& material() const { return material_; }
+  // If it is not, its triangles depend only on the document's files, and not on the frame.
+  bool is_posed() const { return skin_ || !morph_targets_.empty(); }
 
   // Triangles [first, first + count), and only the vertices that they use. The id is left zero.
   Mesh read(uint32_t first, uint32_t count) const;
@@ -37,9 +41,9 @@ class Primitive {
 
   static Topology topology_of(const Json& primitive);
   uint32_t index_count() const { return indices_ ? indices_->count() : positions_.count(); }
-  std::optional<Accessor> attribute(const Document& document, const Json& reference,
+  std::optional<Accessor> attribute(const PrimitiveSource& source, const Json& reference,
                                     std::initializer_list<std::string_view> types) const;
-  void find_influences(const Document& document);
+  void find_influences(const PrimitiveSource& source);
   std::vector<uint32_t> read_indices(uint32_t first, uint32_t count) const;
   std::vector<uint32_t> read_corners(uint32_t first, uint32_t count) const;
 
