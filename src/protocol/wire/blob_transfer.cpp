@@ -9,7 +9,7 @@ struct Download : std::enable_shared_from_this<Download> {
   Download(Endpoint& via, pb::BlobRef wanted) : endpoint(via), blob(std::move(wanted)) {}
 
   void try_next_source(const std::string& error) {
-    if (next_source == sources.size()) return done(error);
+    if (next_source == route.sources.size()) return done(error);
     ++next_source;
     requested = taken = 0;
     arrived.clear();
@@ -22,13 +22,14 @@ struct Download : std::enable_shared_from_this<Download> {
       pb::Request request;
       *request.mutable_read_blob()->mutable_blob() = blob;
       request.mutable_read_blob()->set_offset(requested * kBlobChunkBytes);
+      request.mutable_read_blob()->set_depth(route.depth);
       const auto hear = [self = shared_from_this(), asked = next_source,
                          chunk = requested](pb::Response response) {
         if (asked != self->next_source) return;
         self->arrived[chunk] = std::move(response);
         if (chunk == self->taken) self->take_next();
       };
-      endpoint.call(sources[next_source - 1], std::move(request), kChunkTimeout, hear);
+      endpoint.call(route.sources[next_source - 1], std::move(request), kChunkTimeout, hear);
     }
   }
 
@@ -54,7 +55,7 @@ struct Download : std::enable_shared_from_this<Download> {
 
   Endpoint& endpoint;
   pb::BlobRef blob;
-  std::vector<Address> sources;
+  BlobRoute route;
   ChunkSink sink;
   TransferDone done;
   uint64_t window = 1;
@@ -85,18 +86,18 @@ void upload_from(Endpoint& endpoint, const Address& to, const pb::BlobRef& name,
 
 }  // namespace
 
-void stream_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Address> sources,
-                 ChunkSink sink, TransferDone done, uint32_t window) {
+void stream_blob(Endpoint& endpoint, const pb::BlobRef& blob, BlobRoute route, ChunkSink sink,
+                 TransferDone done, uint32_t window) {
   const auto download = std::make_shared<Download>(endpoint, blob);
-  download->sources = std::move(sources);
+  download->route = std::move(route);
   download->window = window;
   download->sink = std::move(sink);
   download->done = std::move(done);
   download->try_next_source(fmt::format("no worker that is up has blob {}", blob.id()));
 }
 
-void download_into(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Address> sources,
-                   Bytes& bytes, std::function<void()> on_chunk, TransferDone done) {
+void download_into(Endpoint& endpoint, const pb::BlobRef& blob, BlobRoute route, Bytes& bytes,
+                   std::function<void()> on_chunk, TransferDone done) {
   const auto keep = [&runtime = endpoint.runtime(), &bytes, blob, on_chunk = std::move(on_chunk)](
                         uint64_t offset, const std::string& chunk, const TransferDone& resume) {
     bytes.reserve(blob.bytes());
@@ -112,14 +113,14 @@ void download_into(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Addr
           resume(fmt::format("blob {} arrived damaged", id));
         });
   };
-  stream_blob(endpoint, blob, std::move(sources), keep, std::move(done));
+  stream_blob(endpoint, blob, std::move(route), keep, std::move(done));
 }
 
 void download_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Address> sources,
                    std::function<void(Result<Bytes>)> done) {
   const auto bytes = std::make_shared<Bytes>();
   download_into(
-      endpoint, blob, std::move(sources), *bytes, [] {},
+      endpoint, blob, {std::move(sources)}, *bytes, [] {},
       [bytes, done = std::move(done)](const std::string& error) {
         done(error.empty() ? Result<Bytes>{std::move(*bytes)} : Result<Bytes>{std::nullopt, error});
       });

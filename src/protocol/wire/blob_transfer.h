@@ -14,15 +14,21 @@ using TransferDone = std::function<void(const std::string& error)>;
 // Takes one chunk. It must call `resume` when it is ready for the next, or has failed.
 using ChunkSink = std::function<void(uint64_t offset, std::string chunk, TransferDone resume)>;
 
-// Streams a blob from the first of `sources` that gives all of it. Each source starts from zero.
+// The workers to ask for a blob, in order.
+struct BlobRoute {
+  std::vector<Address> sources;
+  uint32_t depth = 0;  // As in pb::ReadBlob.
+};
+
+// Streams a blob from the first source that gives all of it. Each source starts from zero.
 // Up to `window` chunks are on their way or in memory at once.
-void stream_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Address> sources,
-                 ChunkSink sink, TransferDone done, uint32_t window = 1);
+void stream_blob(Endpoint& endpoint, const pb::BlobRef& blob, BlobRoute route, ChunkSink sink,
+                 TransferDone done, uint32_t window = 1);
 
 // Downloads a blob into `bytes`, which must outlive the transfer. `on_chunk` is called as whole
 // chunks arrive. On success the blob has been checked against its id, off the loop.
-void download_into(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Address> sources,
-                   Bytes& bytes, std::function<void()> on_chunk, TransferDone done);
+void download_into(Endpoint& endpoint, const pb::BlobRef& blob, BlobRoute route, Bytes& bytes,
+                   std::function<void()> on_chunk, TransferDone done);
 
 // Downloads a blob and checks it, for a caller that has no use for a part.
 void download_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Address> sources,

@@ -8,8 +8,6 @@ namespace ferry {
 namespace {
 
 constexpr size_t kFullBatchBytes = 56 * kKilobyte;
-// Relaying a parcel of this size costs as much CPU time as sending it in a message of its own.
-constexpr size_t kHeavyParcelBytes = 16 * kKilobyte;
 constexpr size_t kMaxShortcuts = 32;
 constexpr Duration kShortcutMemory = 5s;
 constexpr Duration kLinkMemory = 750ms;
@@ -60,9 +58,9 @@ size_t BatchRouter::add(WorkerNumber to, const Run& run) {
 }
 
 bool BatchRouter::add(const Address& to, ByteView letter) {
-  const auto number = numbers_.find(to);
-  if (number == numbers_.end()) return false;
-  Parcel& parcel = open_parcel(number->second);
+  const WorkerNumber number = cluster_.number_of(to);
+  if (number == kNoWorker) return false;
+  Parcel& parcel = open_parcel(number);
   put_with_length(parcel.letters, letter);
   // A call does not say which job it is for, so it is urgent if any job is.
   parcel.is_urgent |= !urgent_jobs_.empty();
@@ -74,6 +72,8 @@ BatchRouter::Parcel& BatchRouter::open_parcel(WorkerNumber to) {
   if (to >= parcels_.size()) parcels_.resize(to + 1);
   Parcel& parcel = parcels_[to];
   if (parcel.link == kNoWorker) {
+    // Growing a buffer from nothing, a ray at a time, would allocate a dozen times.
+    parcel.runs.reserve(min<size_t>(parcel.last_size, options_.memory / parcels_.size()));
     parcel.link = first_hop(to);
     links_[parcel.link].parcels.push_back(to);
   }
@@ -165,9 +165,7 @@ void BatchRouter::relay(WorkerNumber to, ByteView parcel, bool is_urgent) {
 
 void BatchRouter::on_live_workers_change() {
   first_hops_.clear();
-  numbers_.clear();
   for (const auto& [number, peer] : cluster_.live_workers) {
-    numbers_[peer.address] = number;
     while (first_hops_.size() <= number) {
       const auto to = static_cast<WorkerNumber>(first_hops_.size());
       first_hops_.push_back(next_on_grid(cluster_, options_.grid_columns, to));
@@ -178,7 +176,7 @@ void BatchRouter::on_live_workers_change() {
 }
 
 void BatchRouter::on_broken(const Address& peer) {
-  if (numbers_.contains(peer)) report_loss();
+  if (cluster_.number_of(peer) != kNoWorker) report_loss();
 }
 
 void BatchRouter::report_loss() {
@@ -204,20 +202,12 @@ void BatchRouter::set_urgent_jobs(std::span<const uint32_t> jobs, bool is_idle) 
 
 void BatchRouter::flush(WorkerNumber peer) {
   Link& link = links_.at(peer);
-  const bool has_parcels = link.bytes > 0;
-  if (has_parcels) link.last_used = runtime_.now();
+  if (link.bytes > 0) link.last_used = runtime_.now();
   Bytes batch = std::exchange(link.relayed, {});
-  for (const WorkerNumber to : std::exchange(link.parcels, {})) {
-    if (to != peer && parcels_.at(to).size() >= kHeavyParcelBytes && may_go_direct(to)) {
-      take_shortcut(to);
-    } else {
-      batch.reserve(link.bytes + kKilobyte);
-      pack(to, batch);
-    }
-  }
+  batch.reserve(link.bytes + kKilobyte);
+  for (const WorkerNumber to : std::exchange(link.parcels, {})) pack(to, batch);
   bytes_ -= std::exchange(link.bytes, 0);
   link.is_urgent = false;
-  if (has_parcels && batch.empty()) return;
   link.last_sent = runtime_.now();
   link.told = spacing();
   send(peer, std::move(batch), &link);
@@ -231,10 +221,6 @@ void BatchRouter::send_at_once(WorkerNumber to) {
   std::erase(link.parcels, to);
   link.bytes -= parcels_[to].size();
   bytes_ -= parcels_[to].size();
-  take_shortcut(to);
-}
-
-void BatchRouter::take_shortcut(WorkerNumber to) {
   Bytes alone;
   pack(to, alone);
   send(to, std::move(alone), nullptr);
@@ -249,7 +235,7 @@ bool BatchRouter::may_go_direct(WorkerNumber to) {
 }
 
 void BatchRouter::pack(WorkerNumber to, Bytes& batch) {
-  const Parcel parcel = std::exchange(parcels_[to], {});
+  const Parcel parcel = std::exchange(parcels_[to], {.last_size = parcels_[to].runs.size()});
   batch.reserve(batch.size() + parcel.size() + 64);
   put(batch, to);
   put(batch, static_cast<uint8_t>(parcel.is_urgent));

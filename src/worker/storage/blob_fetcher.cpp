@@ -21,8 +21,7 @@ constexpr uint64_t kSendingMemoryPerCopy = 3 * kBulkWindow * kBlobChunkBytes;
 // holder costs a whole timeout for each blob. The others are kept, since they may have just joined.
 BlobFetcher::Sources live_first(BlobFetcher::Sources holders, const ClusterView& cluster) {
   std::stable_partition(holders.begin(), holders.end(), [&](const Address& holder) {
-    return std::ranges::any_of(cluster.live_workers,
-                               [&](const auto& peer) { return peer.second.address == holder; });
+    return cluster.number_of(holder) != kNoWorker;
   });
   return holders;
 }
@@ -30,9 +29,8 @@ BlobFetcher::Sources live_first(BlobFetcher::Sources holders, const ClusterView&
 }  // namespace
 
 BlobFetcher::BlobFetcher(const WorkerContext& context, BlobService& disk_service)
-    : context_(context), disk_service_(disk_service) {
+    : context_(context), disk_service_(disk_service), referrals_(context.budget.referrals()) {
   lifetime_.every(context.runtime, 1s, [this] {
-    referrals_.forget_old(context_.runtime.now());
     std::erase_if(loaded_, [](const auto& entry) { return entry.second.expired(); });
   });
 }
@@ -70,9 +68,10 @@ void BlobFetcher::load(const pb::BlobRef& blob, const Loaded& done, const Source
           finish(result.error);
         });
   }
-  const auto download = [this, blob, id, finish](Sources sources) {
+  const auto download = [this, blob, id, finish](BlobRoute route) {
+    arrivals_.at(id).depth = route.depth;
     download_into(
-        context_.endpoint, blob, std::move(sources), *arrivals_.at(id).received,
+        context_.endpoint, blob, std::move(route), *arrivals_.at(id).received,
         [this] { answer_readers(); }, finish);
   };
   if (holders.empty()) return find_sources(blob, {}, download);
@@ -124,8 +123,9 @@ void BlobFetcher::store(const pb::BlobRef& blob, const Sources& sources, const T
         },
         resume);
   };
-  find_sources(blob, sources, [this, blob, write, finish](Sources found) {
-    stream_blob(context_.endpoint, blob, std::move(found), write, finish,
+  find_sources(blob, sources, [this, blob, id, write, finish](BlobRoute route) {
+    arrivals_.at(id).depth = route.depth;
+    stream_blob(context_.endpoint, blob, std::move(route), write, finish,
                 can_copy_in_bulk() ? kBulkWindow : 1);
   });
 }
@@ -158,8 +158,7 @@ void BlobFetcher::locate(const std::vector<pb::BlobRef>& blobs,
   context_.endpoint.call(context_.cluster.leader, std::move(request), kCallTimeout, hear);
 }
 
-void BlobFetcher::find_sources(const pb::BlobRef& blob, Sources holders,
-                               std::function<void(Sources)> done) {
+void BlobFetcher::find_sources(const pb::BlobRef& blob, Sources holders, const Routed& done) {
   if (holders.empty()) {
     return locate({blob}, [this, blob, done](std::vector<Sources> found) {
       if (found[0].empty()) return done({});
@@ -167,12 +166,12 @@ void BlobFetcher::find_sources(const pb::BlobRef& blob, Sources holders,
     });
   }
   holders = live_first(std::move(holders), context_.cluster);
-  if (blob.bytes() < kLeastReferredBytes) return done(std::move(holders));
+  if (blob.bytes() < kLeastReferredBytes) return done({std::move(holders), 1});
   ask_for_referral(blob, holders, done);
 }
 
 void BlobFetcher::ask_for_referral(const pb::BlobRef& blob, const Sources& holders,
-                                   const std::function<void(Sources)>& done) {
+                                   const Routed& done) {
   pb::Request request;
   request.mutable_find_peers()->set_blob(blob.id());
   request.mutable_find_peers()->set_asker(context_.cluster.number);
@@ -184,15 +183,16 @@ void BlobFetcher::ask_for_referral(const pb::BlobRef& blob, const Sources& holde
       if (const Address* address = context_.cluster.address_of(peer)) sources.push_back(*address);
     }
     sources.insert(sources.end(), holders.begin(), holders.end());
-    done(std::move(sources));
+    done({std::move(sources), static_cast<uint32_t>(response.peers_size()) + 1});
   };
   context_.endpoint.call(holders[0], std::move(request), kCallTimeout, hear);
 }
 
 pb::Response BlobFetcher::refer(const pb::FindPeers& request) {
   if (request.asker() >= kMaxWorkers) throw BadInput("there is no worker {}", request.asker());
-  const std::vector<WorkerNumber> ancestors = referrals_.refer(
-      blob_id(request.blob()), static_cast<WorkerNumber>(request.asker()), context_.runtime.now());
+  const std::vector<WorkerNumber> ancestors =
+      referrals_.refer(blob_id(request.blob()).low, static_cast<WorkerNumber>(request.asker()),
+                       context_.runtime.now());
   pb::Response response;
   response.mutable_peers()->Add(ancestors.begin(), ancestors.end());
   return response;
@@ -217,8 +217,9 @@ bool BlobFetcher::answer(Reader& reader) {
   std::optional<ByteView> bytes;
   if (loaded) bytes = *loaded;
   if (!bytes && find_elsewhere_) bytes = find_elsewhere_(id);
-  const bool is_here = bytes || arrival != arrivals_.end();
-  if (!is_here || context_.runtime.now() >= reader.until) {
+  const bool is_coming =
+      arrival != arrivals_.end() && (read.depth() == 0 || arrival->second.depth < read.depth());
+  if ((!bytes && !is_coming) || context_.runtime.now() >= reader.until) {
     disk_service_.serve(std::move(reader.request), std::move(reader.respond));
     return true;
   }

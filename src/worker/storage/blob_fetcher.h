@@ -13,6 +13,9 @@ namespace ferry {
 // A worker passes each chunk on as it arrives in memory, or the whole blob once it is on disk. If
 // its parent in the tree fails, it tries the next ancestor, and in the end every holder.
 //
+// Each holder has a tree of its own, so two workers may each be the other's ancestor. A worker
+// therefore keeps only deeper workers waiting for a chunk, and so no wait goes round in a circle.
+//
 // Concurrent requests for one blob within a worker share one fetch.
 class BlobFetcher {
  public:
@@ -50,9 +53,12 @@ class BlobFetcher {
   int copies_at_once() const;
 
  private:
+  using Routed = std::function<void(BlobRoute)>;
   struct Arrival {
     std::shared_ptr<Bytes> received;  // The bytes so far, or null if they go to the disk.
     std::vector<Runtime::Task> followers;
+    // The depth in the referral tree, which is 1 for the holder's children and 0 before a referral.
+    uint32_t depth = 0;
   };
   struct Reader {
     pb::Request request;
@@ -62,9 +68,8 @@ class BlobFetcher {
 
   bool can_copy_in_bulk() const;
   Blob in_memory(const BlobId& id) const;
-  void find_sources(const pb::BlobRef& blob, Sources holders, std::function<void(Sources)> done);
-  void ask_for_referral(const pb::BlobRef& blob, const Sources& holders,
-                        const std::function<void(Sources)>& done);
+  void find_sources(const pb::BlobRef& blob, Sources holders, const Routed& done);
+  void ask_for_referral(const pb::BlobRef& blob, const Sources& holders, const Routed& done);
   void end_arrival(const BlobId& id);
   bool answer(Reader& reader);
   void answer_readers();

@@ -21,8 +21,8 @@ namespace ferry {
 class Home {
  public:
   // `wake` asks for `feed` to be called soon.
-  Home(const WorkerContext& context, JobStats& stats, const JobLoader& loader,
-       TileScheduler& scheduler, WorkStealer& stealer, RayInbox& inbox, std::function<void()> wake);
+  Home(const WorkerContext& context, JobStats& stats, JobLoader& loader, TileScheduler& scheduler,
+       WorkStealer& stealer, RayInbox& inbox, std::function<void()> wake);
 
   // Drops the pieces that their keepers no longer want, and asks to be fed.
   void review();
@@ -43,8 +43,6 @@ class Home {
   uint64_t deferred_bytes() const;
   // What is left of the memory that the inbox shares with the deferred rays.
   uint64_t free_ray_memory() const;
-  // Whether the home will soon be unable to start paths, unless its rays come back.
-  bool is_short_of_credit() const { return credit_out_ > window_ / 2; }
   // The numbers of the jobs that are small or nearly done. Each will end when its rays come back,
   // so any delay to them is a delay to an artist.
   std::span<const uint32_t> urgent_jobs() const { return urgent_jobs_; }
@@ -60,6 +58,7 @@ class Home {
     Instant last_news;
     Instant not_before;
     uint32_t restarts = 0;
+    uint32_t impossibilities = 0;
     uint32_t deferred_runs = 0;
   };
   using Tasks = std::map<uint32_t, Task>;  // By the number of the attempt.
@@ -91,6 +90,7 @@ class Home {
 
   Tasks::iterator find(const Ticket& ticket);
   void add_results_to(Tasks::iterator task, ByteView records);
+  void retry_or_fail(Tasks::iterator task);
   void relax_window(Holding& holding) const;
   void defer(Tasks::iterator task, const Run& run);
   void release_deferred();
@@ -101,7 +101,7 @@ class Home {
 
   const WorkerContext& context_;
   JobStats& stats_;
-  const JobLoader& loader_;
+  JobLoader& loader_;
   RayInbox& inbox_;
   std::function<void()> wake_;
   TileScheduler& scheduler_;
