@@ -33,6 +33,7 @@ the commits that it cites.
 | [replicas](replicas.md) † | Who chooses the replicas of hot regions? | Each worker, by rent or buy. The leader assigns more where a server is still overloaded. | `market` in 5.8 s with assigned replicas, 22.3 s without |
 | [new-views](new-views.md) | Why was a new view slow on 400 workers? | Rays queued at hot servers before any replica came. They now return home, and replicas use all free memory. | `aerial` in 18.8 s, down from 28.2 |
 | [balance](balance.md) † | How is every worker kept busy? | By work stealing, with speculation on overdue pieces. | The busiest worker does 1.05 times the mean on `waterfront`, down from 1.62 |
+| [market](market.md) | Can `market` be made faster on 400 workers? | Hardly. Replicas for each row of workers lost on real machines, and three controllers were deleted. | 61.7 s, against an aim of 45 |
 | [balancing-controllers](balancing-controllers.md) | Which balancing mechanisms pay? | Each was switched off in turn, and three were deleted. | Without assigned replicas `market` beside small jobs takes 13.9 s, not 7.8 |
 
 ## Sharing the farm
@@ -41,7 +42,8 @@ the commits that it cites.
 |---|---|---|---|
 | [fair-share](fair-share.md) † | In what order do artists' jobs run? | By fair queueing, with a head start for a job that is near its goal. | First previews in 1.1 s at p95, down from 26.3 |
 | [drafts-beside-a-final](drafts-beside-a-final.md) † | Why was a draft slow beside a final? | Replicas followed the final's rays. They now follow the first job in line. | Five small jobs in 10 to 12 s, down from 14 to 15 |
-| [several-scenes](several-scenes.md) | How do scenes share memory? | They share one pool, and take turns when they do not fit. | 2.2 GB read, against 254 GB with no turns |
+| [several-scenes](several-scenes.md) † | How do scenes share memory? | They share one pool, and take turns when they do not fit. | 2.2 GB read, against 254 GB with no turns |
+| [small-jobs-in-a-crowd](small-jobs-in-a-crowd.md) | Why did drafts still miss among thirty artists? | They waited for scenes' turns, and for finals' turns at each hop. | The worst drafts took 1.06 and 0.67 of their limit, down from 1.19 and 1.13 |
 | [admission](admission.md) | Whose job is refused when the farm is full? | An artist may take more only while holding less than is free. | One artist gets half of the queue at most |
 
 ## The control plane and faults
@@ -87,6 +89,7 @@ the commits that it cites.
 | Entry | Question | Answer | Key number |
 |---|---|---|---|
 | [material](material.md) | How is a layered material evaluated? | In closed form, with no random walk. | Within 4% of a walk for a smooth coat |
+| [material-extras](material-extras.md) | How are sheen, anisotropy and a second UV set added at no cost to other scenes? | In arrays that only an extended region stores. | 0.2% more instructions at most, and the same bytes |
 | [eight-hits-at-once](eight-hits-at-once.md) | Can shading use SIMD and keep its bits? | Yes, with one hit in each lane. | Whole frames 1.22 to 1.30 times as fast |
 | [light-tree](light-tree.md) | How is one light chosen from 100,000? | By a tree that weighs each cluster's mean light, and not a bound on it. | Noise of 0.22, down from 1.04 |
 | [light-shaping](light-shaping.md) | How are IES profiles and gobos sampled? | The last node of the light tree weighs each spot by its true beam. | Noise of 0.04 under 169 downlights, down from 0.16 |
@@ -113,6 +116,7 @@ the commits that it cites.
 | [coated-colours](coated-colours.md) | Why was coated orange redder than pbrt's? | pbrt is spectral, so the importer fits a spectrum. | Luminance 1.004 of pbrt's, down from 1.040 |
 | [udim-and-tx](udim-and-tx.md) | When is a UDIM tile chosen? | At import, by cutting triangles at tile borders. | 5% more triangles on a ball over 100 tiles |
 | [tessellation](tessellation.md) | How fine are subdivision surfaces and displacement? | As their own curvature needs, one face at a time, with no camera. | 38 M triangles in 67 MB |
+| [usd](usd.md) | How is a USD stage read, if it is larger than memory? | By a Python translator on Pixar's library, one payload at a time. | 2.4 GB in 201 MB |
 | [animated-geometry](animated-geometry.md) | How does geometry move from frame to frame? | Each frame is a scene, pushed as an edit of the one before. | The workers bake 1 to 2% of a scene for each later frame |
 
 ## Clients and operations
@@ -154,4 +158,4 @@ the commits that it cites.
 | [baseline](baseline.md) † | Where did the untuned farm stand? | Imbalance cost most, and forwarding came second. | 3 to 24 times as long as one process |
 | [speed](speed.md) † | How does a farm of 32 compare with one process? | It comes close once its replicas are warm. | 1.16 to 1.33 times as long |
 | [real-machines](real-machines.md) † | Does it scale from 16 machines to 64? | Warm frames do, and first frames fall short. | 3.4 to 5.3 times as fast when warm |
-| [beside-cycles](beside-cycles.md) | How fast is the kernel beside Cycles? | Faster on the kitchen, with less noise. | 1.58 times Cycles 3.4, in one run |
+| [beside-cycles](beside-cycles.md) | How fast is the kernel beside Cycles? | Faster on the kitchen, with less noise. | 1.3 times Cycles 3.4 and 2.2 times 4.5, with every core busy |

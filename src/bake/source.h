@@ -18,7 +18,13 @@ namespace ferry {
 struct Material {
   std::string name;
   SurfaceParameters parameters;
-  std::vector<TextureBinding> bindings;  // At most one for each target.
+  std::vector<TextureBinding> bindings;  // They apply in order, and several may have one target.
+  // One for each binding, or none. Emission and the cut-out may each have only one binding, and no
+  // math, because the light table and the hit test read them too.
+  std::vector<TextureMath> maths;
+  SurfaceExtras extras;
+
+  static constexpr size_t kMaxBindings = 32;
 };
 
 // A mesh, or a run of the triangles of one that is too big to hold at once.
@@ -33,6 +39,7 @@ struct Mesh {
   std::vector<Vec2f> uvs;      // One for each position, or none.
   std::vector<std::array<uint32_t, 3>> triangles;  // Counter-clockwise from outside.
   std::string object;  // What it is a part of. If empty, that is named after the material.
+  std::vector<Vec2f> second_uvs;  // One for each position, or none.
 };
 
 // Of all that an instance is, so that no edit renames another.
@@ -42,9 +49,9 @@ inline uint64_t instance_id(AssetKey prototype, const Transform& to_world,
   return hash_bytes(bytes_of(std::span(&to_world, 1)), prototype ^ hash_text(object)) | 1;
 }
 
-// Makes an image's texels. With a stamp, a push does not call it again while its files are
-// unchanged. A plain function converts to one without a stamp, so a stamp never outlives what it
-// describes.
+// Makes an image's texels. If it has a stamp, a push does not call it again while its files are
+// unchanged. A plain function converts to a loader without a stamp, so wrapping a loader drops a
+// stamp that would no longer be true.
 class ImageLoader {
  public:
   ImageLoader() = default;

@@ -9,6 +9,8 @@ namespace ferry {
 
 // Whether its name ends as that of a pbrt, glTF or USD file does.
 bool is_source_file(const std::filesystem::path& path);
+// Those endings, for messages: ".pbrt, .pbrt.gz, ... or .usdz".
+std::string source_endings();
 
 // The files of one scene. One gives the shot "default". Several must differ only in camera and
 // lights, and each gives a shot that is named after it. The scene is named after the first.
@@ -19,10 +21,12 @@ class SourceFiles {
               ImportOptions options = {});
 
   std::string scene_name() const;
-  // It may be done again and again. The shots are those of the first time.
+  // Passes the scene to the sink. It may be called repeatedly, and the shots are those of the first
+  // call.
   void pour(SceneSink& sink);
   void add_shots(SceneDescription& scene) const { add_shots(scene, warnings_); }
-  // As they would be in an empty scene: for checking a command's options before the bake.
+  // Returns the shots as they would be in an empty scene, for checking a command's options before
+  // the bake.
   std::vector<NamedShot> draft_shots() const;
   // Whether another frame may give another scene. It is known once they have been poured.
   bool is_animated() const;

@@ -71,9 +71,9 @@ class RayCaster {
   RayCaster(const SceneMap& map, RegionCache::Reader& regions, RegionGate& gate);
 
   // Casts the rays of both spans. The last few rays of a call are the slowest, so pass all that
-  // there are. `merged` is the tree that Cast::skips_merged refers to. Throws Failure if a cursor
-  // is not on its ray's way, and whatever reading a region throws. The casts are then unusable, but
-  // the caster is not.
+  // there are. `merged` is the tree that Cast::skips_merged refers to. Throws ImpossibleRay if a
+  // cursor is not on its ray's way, and whatever reading a region throws. The casts are then
+  // unusable, but the caster is not.
   void cast(std::span<Cast> casts, std::span<Cast> more = {}, const MergedTree* merged = nullptr);
 
   // What the casts' hits and cursors refer to. The caller clears it when none of them is in use.

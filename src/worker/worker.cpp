@@ -49,7 +49,7 @@ class Worker::Parts {
         keeper_(context_, disk, [this](JobId job) { on_film_change(job); }),
         memory_(blobs_, context_.budget),
         replicators_(context_, stats_, storage_.fetcher(), scenes_, memory_),
-        broker_(runtime, memory_, replicators_),
+        broker_(runtime, options_.memory, memory_, replicators_),
         loader_(context_, storage_.fetcher(), scenes_, memory_, broker_,
                 [this](JobId job) { on_loader_change(job); }),
         scheduler_(context_, stats_, loader_, keeper_, [this] { rays_.wake(); }),
@@ -175,7 +175,7 @@ class Worker::Parts {
       endpoint_.hang_up(peer.address);
       any_lost = any_lost || !peer.drained;
     }
-    context_.cluster.live_workers = std::move(peers);
+    context_.cluster.set_live_workers(std::move(peers));
     router_.on_live_workers_change();
     if (!any_lost) return;
     home_.on_worker_lost();

@@ -1,7 +1,22 @@
 """UsdPreviewSurface and MaterialX, in a stage's own shaders and in .mtlx files."""
 
 import numpy
-from usd_stages import BLACK, BLUE, GREEN, RED, UsdTest, bound, cell, glowing, material, prim, shader, square
+from usd_stages import (
+    BINDS,
+    BLACK,
+    BLUE,
+    GREEN,
+    RED,
+    UsdTest,
+    at,
+    bound,
+    cell,
+    glowing,
+    material,
+    prim,
+    shader,
+    square,
+)
 
 STANDARD, OPEN_PBR = "ND_standard_surface_surfaceshader", "ND_open_pbr_surface_surfaceshader"
 QUARTERS = [[(0, 0, 255), (255, 255, 255)], [(255, 0, 0), (0, 255, 0)]]  # Red is at the origin of uv.
@@ -21,7 +36,9 @@ class MaterialTest(UsdTest):
     def row_of(self, *looks, **size):
         """A square for each material, which must be named m0, m1 and so on."""
         step = size.get("size", 1)
-        return self.stage(*looks, *(square(f"s{i}", i * step, 0, bound(f"/m{i}"), **size) for i in range(len(looks))))
+        return self.stage(
+            *looks, *(square(f"s{i}", i * step, 0, bound(f"/m{i}"), **size) for i in range(len(looks)))
+        )
 
 
 class PreviewSurface(MaterialTest):
@@ -31,10 +48,14 @@ class PreviewSurface(MaterialTest):
 
         def moved(name, *inputs, wrap="repeat"):
             move = shader("move", "UsdTransform2d", "float2 in <- uv.result", *inputs)
-            return emitting(name, uv, move, texture("q.png", "float2 st <- move.result", f'token wrapS = "{wrap}"'))
+            return emitting(
+                name, uv, move, texture("q.png", "float2 st <- move.result", f'token wrapS = "{wrap}"')
+            )
 
         looks = moved("m0"), moved("m1", "float rotation = 90"), moved("m2", "float2 translation = (0.5, 0)")
-        emission = self.emission(self.row_of(*looks, moved("m3", "float2 translation = (1, 0)", wrap="mirror"), size=2))
+        emission = self.emission(
+            self.row_of(*looks, moved("m3", "float2 translation = (1, 0)", wrap="mirror"), size=2)
+        )
         self.assert_row(emission, [RED, GREEN, GREEN, WHITE, GREEN, RED, GREEN, RED])
         self.assert_row(emission, [BLUE, WHITE, RED, BLUE], y=1)
 
@@ -58,7 +79,9 @@ class PreviewSurface(MaterialTest):
     def test_udim_tiles_are_scaled_one_by_one_and_a_gap_has_the_fallback(self):
         for number, color in {1001: (255, 0, 0), 1002: (0, 255, 0), 1011: (255, 255, 255)}.items():
             self.image(f"t.{number}.png", [[color]])
-        look = emitting("m0", texture("t.<UDIM>.png", "float4 bias = (0, 0, 1, 0)", "float4 fallback = (0, 0, 0, 1)"))
+        look = emitting(
+            "m0", texture("t.<UDIM>.png", "float4 bias = (0, 0, 1, 0)", "float4 fallback = (0, 0, 0, 1)")
+        )
         emission = self.emission(self.row_of(look, size=2, uv_size=2))
         self.assert_row(emission, [(1, 0, 1), (0, 1, 1)])
         self.assert_row(emission, [(1, 1, 2), BLUE], y=1)
@@ -85,7 +108,9 @@ class PreviewSurface(MaterialTest):
 
         def tilted(name, green):
             decode = f"float4 scale = (2, {2 * green}, 2, 1)", f"float4 bias = (-1, {-green}, -1, 0)"
-            return material(name, "UsdPreviewSurface", "normal3f normal <- map.rgb", nodes=[texture("tilt.png", *decode)])
+            return material(
+                name, "UsdPreviewSurface", "normal3f normal <- map.rgb", nodes=[texture("tilt.png", *decode)]
+            )
 
         image = self.render(self.row_of(tilted("m0", 1), tilted("m1", -1), size=2), aovs=["normal"])
         normals = numpy.stack([image[f"normal.{axis}"] for axis in "XYZ"], -1)
@@ -130,7 +155,13 @@ class MaterialX(MaterialTest):
             ("divide_color3", "color3f in1 = (1, 1, 1.5)", "color3f in2 <- x.out", (4, 2, 2)),
             ("power_color3FA", "color3f in1 <- x.out", "float in2 = 0.5", (0.5, 0.707, 0.866)),
             ("clamp_color3FA", "color3f in <- x.out", "float low = 0.3", "float high = 0.6", (0.3, 0.5, 0.6)),
-            ("mix_color3_color3", "color3f bg = (1, 1, 1)", "color3f fg = (5, 3, 1)", "color3f mix <- x.out", (2, 2, 1)),
+            (
+                "mix_color3_color3",
+                "color3f bg = (1, 1, 1)",
+                "color3f fg = (5, 3, 1)",
+                "color3f mix <- x.out",
+                (2, 2, 1),
+            ),
             ("remap_color3FA", "color3f in <- x.out", "float inlow = 0.25", "float outhigh = 3", (0, 1, 2)),
             ("invert_color3", "color3f in <- x.out", (0.75, 0.5, 0.25)),
             ("extract_color3", "color3f in <- x.out", "int index = 2", [0.75] * 3),
@@ -139,6 +170,14 @@ class MaterialX(MaterialTest):
             ("smoothstep_color3", "color3f in <- x.out", (0.156, 0.5, 0.844)),
             ("modulo_color3FA", "color3f in1 <- x.out", "float in2 = 0.375", (0.25, 0.125, 0)),
             ("ifgreater_color3", "float value1 = 0", "color3f in2 <- x.out", (0.25, 0.5, 0.75)),
+            (
+                "colorcorrect_color3",
+                "color3f in <- x.out",
+                "float lift = 0.5",
+                "float exposure = 1",
+                (1.25, 1.5, 1.75),
+            ),
+            ("hsvadjust_color3", "color3f in <- x.out", "float3 amount = (0, 0.5, 2)", (1, 1.25, 1.5)),
             ("noise2d_color3", "color3f in <- x.out", (0.25, 0.5, 0.75)),
         ]
         for source in (
@@ -148,12 +187,93 @@ class MaterialX(MaterialTest):
             prims = []
             for i, (node, *inputs, _) in enumerate(cases):
                 nodes = [source, shader("y", f"ND_{node}", *inputs)]
-                prims += [material(f"m{i}", STANDARD, "float emission = 1", "color3f emission_color <- y.out", nodes=nodes)]
+                prims += [
+                    material(
+                        f"m{i}", STANDARD, "float emission = 1", "color3f emission_color <- y.out", nodes=nodes
+                    )
+                ]
                 prims += [square(f"s{i}", i % 8, i // 8, bound(f"/m{i}"))]
             emission = self.emission(self.stage(*prims))
-            for y in range(2):
+            for y in range(3):
                 self.assert_row(emission, [case[-1] for case in cases[8 * y : 8 * y + 8]], y, tolerance=0.02)
-            self.assert_warned_once("/m15/y: ", "ND_noise2d_color3")
+            self.assert_warned_once("/m17/y: ", "ND_noise2d_color3")
+
+    def test_images_with_different_mappings_and_uv_sets_are_stacked(self):
+        self.image("t.1001.exr", [[(1, 0.5, 0)]])
+        self.image("t.1002.exr", [[(0, 0.5, 1)]])
+        self.image("stripes.exr", [[(0.25, 0.25, 0.25), (0.5, 0.5, 0.5)]])
+        nodes = [
+            shader("tiles", "ND_image_color3", "asset file = @t.<UDIM>.exr@"),
+            shader("uv", "ND_geompropvalue_vector2", 'string geomprop = "detail"'),
+            shader("stripes", "ND_image_float", "asset file = @stripes.exr@", "float2 texcoord <- uv.out"),
+        ]
+        detail = f'texCoord2f[] primvars:detail = {[(0, 0), (2, 0), (2, 1), (0, 1)]} (interpolation = "vertex")'
+        tiles, stripes = numpy.repeat([(1, 0.5, 0), (0, 0.5, 1)], 2, 0), numpy.array([[0.25], [0.5]] * 2)
+        cases = {
+            ("multiply_color3FA", "color3f in1 <- tiles.out", "float in2 <- stripes.out"): tiles * stripes,
+            ("subtract_color3FA", "color3f in1 <- tiles.out", "float in2 <- stripes.out"): (tiles - stripes).clip(
+                0
+            ),
+            ("mix_color3", "color3f bg <- tiles.out", f"color3f fg = {GREEN}", "float mix <- stripes.out"): tiles
+            + (GREEN - tiles) * stripes,
+        }
+        for (node, *inputs), expected in cases.items():
+            with self.subTest(node):
+                half = "float base = 0.5", "color3f base_color <- y.out"
+                look = material("m", STANDARD, *half, nodes=[*nodes, shader("y", f"ND_{node}", *inputs)])
+                albedo = self.albedo(self.stage(look, square("s", 0, 0, bound("/m"), detail, size=4, uv_size=2)))
+                self.assert_row(albedo, expected / 2)
+                self.assertEqual(self.warnings, [])
+
+    def test_sheen_anisotropy_and_absorption_are_what_a_shot_would_set(self):
+        metal = "float base_metalness = 1", "float metalness = 1", "float specular_roughness = 0.3"
+        glass = "float transmission_weight = 1", "float specular_roughness = 0"
+        cases = [
+            (
+                STANDARD,
+                [],
+                ["float sheen = 0.5", f"color3f sheen_color = {RED}"],
+                {"sheen_color": [0.5, 0, 0], "sheen_roughness": 0.3},
+            ),
+            (
+                STANDARD,
+                metal,
+                ["float specular_anisotropy = 0.75", "float specular_rotation = 0.875"],
+                {"anisotropy": 0.75, "anisotropy_rotation": 45},
+            ),
+            (
+                OPEN_PBR,
+                metal,
+                ["float specular_roughness_anisotropy = 0.75", "float3 geometry_tangent = (1, 1, 0)"],
+                {"anisotropy": 0.75, "anisotropy_rotation": 45},
+            ),
+            (
+                OPEN_PBR,
+                glass,
+                [f"color3f transmission_color = {RED}", "float transmission_depth = 2"],
+                {"transmission_color": RED, "transmission_depth": 2},
+            ),
+        ]
+        self.image("white.png", [[(255, 255, 255)]])
+        lights = [*SKY, {"type": "point", "position": [4, 2, 5], "intensity": 50}]
+        for surface, common, inputs, override in cases:
+            with self.subTest(inputs[0]):
+
+                def render(*more, **shot):
+                    white = ["color3f base_color <- map.rgb", *common, *more]  # So that the mesh keeps its uvs.
+                    look = material("m", surface, *white, nodes=[texture("white.png")])
+                    cube = prim("Cube", "cube", "double size = 3", at(4, 2), bound("/m"), metadata=BINDS)
+                    return self.render(self.stage(look, cube), lights=lights, **shot).rgb
+
+                found = render(*inputs)
+                numpy.testing.assert_allclose(found, render(materials=[{"name": "/m", **override}]), rtol=1e-3)
+                self.assertGreater(abs(found - render()).max(), 0.005)
+
+    def test_solid_glass_tints_light_twice(self):
+        glass = "float transmission = 1", "float specular_IOR = 1", "color3f transmission_color = (1, 0.5, 0)"
+        look = material("m", STANDARD, *glass, "float specular_roughness = 0")
+        cube = prim("Cube", "cube", bound("/m"), metadata=BINDS)
+        self.assert_row(self.render(self.stage(look, cube), lights=SKY).rgb, [(1, 0.25, 0)])
 
     def test_a_referenced_file_is_composed_and_can_be_overridden(self):
         self.image("library/maps/q.png", QUARTERS)
@@ -171,15 +291,17 @@ class MaterialX(MaterialTest):
               </nodegraph>
               <open_pbr_surface name="surface" type="surfaceshader">
                 <input name="emission_luminance" type="float" value="0.5"/>
-                <input name="emission_color" type="color3" nodegraph="graph" output="color"/>
+                <input name="emission_color" type="color3" nodegraph="graph" output="color" channels="grb"/>
               </open_pbr_surface>
               <surfacematerial name="glow" type="material">
                 <input name="surfaceshader" type="surfaceshader" nodename="surface"/></surfacematerial>
             </materialx>""",
         )
         reference = "references = @library/looks.mtlx@</MaterialX/Materials/glow>"
-        looks = prim("", "m0", metadata=reference), prim("", "m1", "float inputs:emission_luminance = 1", metadata=reference)
-        self.assert_row(self.emission(self.row_of(*looks, size=2)), [RED, GREEN, (2, 0, 0), (0, 2, 0)])
+        looks = prim("", "m0", metadata=reference), prim(
+            "", "m1", "float inputs:emission_luminance = 1", metadata=reference
+        )
+        self.assert_row(self.emission(self.row_of(*looks, size=2)), [GREEN, RED, (0, 2, 0), (2, 0, 0)])
 
     def test_materialx_is_preferred_and_an_unknown_surface_falls_back(self):
         def with_both(name, surface):
@@ -187,6 +309,8 @@ class MaterialX(MaterialTest):
             other = shader("other", surface, "float emission = 1", f"color3f emission_color = {GREEN}")
             return glowing(name, RED).replace('def Shader "surface"', f'{own}\n{other}def Shader "surface"')
 
-        stage = self.row_of(with_both("m0", STANDARD), with_both("m1", "ND_lama_surface"), material("m2", "PxrSurface"))
+        stage = self.row_of(
+            with_both("m0", STANDARD), with_both("m1", "ND_lama_surface"), material("m2", "PxrSurface")
+        )
         self.assert_row(self.emission(stage), [GREEN, RED, BLACK])
         self.assert_warned_once("/m2: ", "displayColor")

@@ -1,3 +1,5 @@
+#include <malloc.h>
+
 #include "cli/commands/commands.h"
 #include "cli/ops/etcd/member_watch.h"
 #include "cli/ops/log_rotation.h"
@@ -85,8 +87,16 @@ void add_limit_options(CLI::App& command, JobLimits& limits) {
       ->default_str(fmt::format("{:.0f}", seconds(limits.keep_images)));
 }
 
+// A chunk passes through several buffers in a gateway, and each that is mapped afresh costs
+// hundreds of page faults.
+void keep_chunks_in_the_heap() {
+  mallopt(M_MMAP_THRESHOLD, 4 * kMegabyte);
+  mallopt(M_TRIM_THRESHOLD, 16 * kMegabyte);
+}
+
 void run_coordinator(const CoordinatorCommand& command) {
   if (command.http.port == 0) throw BadInput("--http: clients need a fixed port, not 0");
+  keep_chunks_in_the_heap();
   const NodeOptions& node = command.node;
   check_exposure("--http", command.http, node.secrets);
   const std::optional<Bits256> key = node.farm_key();
@@ -114,7 +124,7 @@ void run_coordinator(const CoordinatorCommand& command) {
                                    .address = transport.address(),
                                    .on_leader = [&](const Address& at) { gateway.set_leader(at); }};
   Coordinator coordinator(options, runtime, transport, metadata);
-  CoordinatorRegistry colleagues(options, runtime, metadata);
+  CoordinatorRegistry registry(options, runtime, metadata);
   const MemberWatch watch(command.etcd, tls);
   const auto handle = [&](pb::ApiRequest request, Reply::Answer answer) {
     if (is_for_a_gateway(request)) return gateway.handle(std::move(request), std::move(answer));
@@ -122,7 +132,7 @@ void run_coordinator(const CoordinatorCommand& command) {
       coordinator.handle(std::move(request), [&, answer](pb::ApiResponse response) {
         if (response.has_farm()) {
           *response.mutable_farm()->mutable_etcd() = watch.report();
-          for (const std::string& known : colleagues.urls())
+          for (const std::string& known : registry.urls())
             response.mutable_farm()->add_coordinators(known);
         }
         if (response.has_coordinator())

@@ -7,13 +7,13 @@ namespace {
 
 constexpr size_t kMaxEntries = 1 << 15;
 constexpr uint64_t kMaxBytes = 256 * kMegabyte;
-// Finding the oldest means looking at all, so this share of them goes at once.
+// Finding the oldest entry means scanning all of them, so one in this many is evicted at once.
 constexpr size_t kEvictedOneIn = 16;
 
 }  // namespace
 
 DiskCache::DiskCache(Disk& disk, std::string folder, uint64_t salt, uint64_t most_value_bytes)
-    : disk_(disk), folder_(std::move(folder)), salt_(salt), most_value_bytes_(most_value_bytes) {
+    : disk_(disk), folder_(std::move(folder)), salt_(salt) {
   for (const Disk::Entry& file : disk.list(folder_)) {
     if (const std::optional<BlobId> key = BlobId::parse(file.name)) {
       const uint64_t bytes = clamp<uint64_t>(file.bytes, 1, most_value_bytes + sizeof(BlobId));
@@ -66,7 +66,7 @@ std::optional<Bytes> DiskCache::read(const BlobId& key) {
     if (checksum == checksum_of(key, reader.rest()))
       return Bytes(reader.rest().begin(), reader.rest().end());
   } catch (const Error& unreadable) {
-    // It is no loss.
+    // This is only a cache, so an unreadable value counts as missing.
   }
   forget(key);
   return std::nullopt;

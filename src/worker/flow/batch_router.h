@@ -1,7 +1,5 @@
 #pragma once
 
-#include <unordered_map>
-
 #include "protocol/wire/ray_batch.h"
 #include "worker/common/context.h"
 #include "worker/flow/flush_policy.h"
@@ -16,8 +14,7 @@ namespace ferry {
 // A parcel is urgent if it has a run of an urgent job. Its link is then paced as if only the urgent
 // jobs were running, so that a draft's rays do not wait as long as a final's.
 //
-// A parcel is relayed once at most, on the grid of relay_grid.h. One that is large enough to be
-// worth a message of its own goes direct.
+// A parcel is relayed once at most, on the grid of relay_grid.h.
 //
 // Any batch may be lost, but a loss is always reported. A sender cannot know whose rays a broken
 // link held, so it sends every worker a kSomethingLost run. Losing that report causes another.
@@ -59,6 +56,7 @@ class BatchRouter {
   struct Parcel {
     Bytes runs;
     Bytes letters;
+    size_t last_size = 0;           // The size of the last runs that left for this destination.
     WorkerNumber link = kNoWorker;  // The first hop, whose batch it waits for.
     bool is_urgent = false;
 
@@ -85,7 +83,6 @@ class BatchRouter {
   void relay(WorkerNumber to, ByteView parcel, bool is_urgent);
 
   void flush(WorkerNumber peer);
-  void take_shortcut(WorkerNumber to);
   bool may_go_direct(WorkerNumber to);
   void pack(WorkerNumber to, Bytes& batch);
   void send(WorkerNumber peer, Bytes batch, const Link* link);
@@ -107,7 +104,6 @@ class BatchRouter {
   bool is_in_a_hurry_ = false;
   std::vector<uint32_t> urgent_jobs_;
   IdleShare urgent_idle_share_;
-  std::unordered_map<Address, WorkerNumber> numbers_;
   std::vector<WorkerNumber> first_hops_;       // Indexed by destination.
   std::vector<Parcel> parcels_;                // Indexed by destination.
   std::map<WorkerNumber, Link> links_;         // Only the links in recent use.

@@ -28,7 +28,8 @@ class Bundle {
   Bundle(const Ticket& ticket, const PathRange& starts)
       : shares_{{ticket}}, starts_(starts), ray_count_(starts.paths) {}
 
-  void add(const Ticket& ticket, ByteView records, size_t count);
+  // If the bundle must grow for the records, it makes room for `spare_bytes` more.
+  void add(const Ticket& ticket, ByteView records, size_t count, size_t spare_bytes = 0);
   // Adds a path whose hit is final. `instance` is given if the hit is in a part of a cut prototype.
   void add(const Ticket& ticket, const PathRay& path, const Hit& hit,
            const CarriedInstance* instance = nullptr);

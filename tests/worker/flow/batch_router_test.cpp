@@ -49,9 +49,10 @@ class LiveWorkers {
     for (WorkerNumber number = 0; number < size; ++number)
       nodes.emplace_back(*this, number,
                          is_grid ? static_cast<uint32_t>(std::ceil(std::sqrt(size))) : size);
+    std::map<WorkerNumber, ClusterView::Peer> peers;
+    for (WorkerNumber peer = 0; peer < size; ++peer) peers[peer] = {std::to_string(peer)};
     for (Node& node : nodes) {
-      for (WorkerNumber peer = 0; peer < size; ++peer)
-        node.cluster.live_workers[peer] = {std::to_string(peer)};
+      node.cluster.set_live_workers(peers);
       node.router.on_live_workers_change();
     }
   }
@@ -78,8 +79,10 @@ class LiveWorkers {
   void set_latency(Duration latency) { network_.latency = latency; }
   void lose(WorkerNumber lost) {
     network_.powered_off.insert(std::to_string(lost));
+    auto peers = nodes.front().cluster.live_workers;
+    peers.erase(lost);
     for (Node& node : nodes) {
-      node.cluster.live_workers.erase(lost);
+      node.cluster.set_live_workers(peers);
       node.endpoint.hang_up(std::to_string(lost));
       node.router.on_live_workers_change();
     }
@@ -229,13 +232,14 @@ TEST(BatchRouter, ACallThatWasLostFailsLongBeforeItsTimeout) {
   EXPECT_NE(error, "");
 }
 
-TEST(BatchRouter, AHeavyParcelSkipsItsRelay) {
+TEST(BatchRouter, OnlyAParcelThatIsSentAtOnceSkipsItsRelay) {
   LiveWorkers live_workers(9, kGrid);
-  live_workers.send(0, 4, 20'000);
-  live_workers.pass(1s);
-  EXPECT_EQ(live_workers.nodes[4].bytes_from[0], 20'000);
-  EXPECT_EQ(live_workers.nodes[1].messages, 0);
   live_workers.send(0, 4, 50);
+  live_workers.nodes[0].router.send_at_once(4);
+  live_workers.pass(1s);
+  EXPECT_EQ(live_workers.nodes[4].bytes_from[0], 50);
+  EXPECT_EQ(live_workers.nodes[1].messages, 0);
+  live_workers.send(0, 4, 20'000);
   live_workers.pass(1s);
   EXPECT_EQ(live_workers.nodes[4].bytes_from[0], 20'050);
   EXPECT_EQ(live_workers.nodes[1].messages, 1);

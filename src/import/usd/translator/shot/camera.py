@@ -5,10 +5,15 @@ import math
 import numpy
 from pxr import Sdf, Usd, UsdGeom
 
-from stream import StageError, blaming
+from stream import StageError, blaming, require_finite
 
 DEFAULT_WIDTH = 1280
 LENS_UNIT = 0.1  # USD gives apertures and focal lengths in tenths of the stage's unit.
+
+
+def _pose_at(camera, time):
+    _, up, back, position = numpy.array(UsdGeom.Camera(camera).ComputeLocalToWorldTransform(time))[:, :3]
+    return {"position": position, "look_at": position - back / math.hypot(*back), "up": up}
 
 
 class Framing:
@@ -20,7 +25,9 @@ class Framing:
         if asked_for and not (Sdf.Path.IsValidPathString(asked_for) and asked_for.startswith("/")):
             raise StageError(f"--camera {asked_for}: give a prim's whole path, such as /World/camera")
         # A hidden camera counts, unless it is in a payload: most tools hide their cameras.
-        cameras = (prim.GetPath() for prim in Usd.PrimRange.Stage(context.stage.usd) if prim.IsA(UsdGeom.Camera))
+        cameras = (
+            prim.GetPath() for prim in Usd.PrimRange.Stage(context.stage.usd) if prim.IsA(UsdGeom.Camera)
+        )
         chosen = [Sdf.Path(asked_for)] if asked_for else settings.targets("camera")
         self._path = chosen[0] if chosen else next(cameras, None)
 
@@ -43,8 +50,13 @@ class Framing:
             raise StageError(f"{self._path}: there is no camera at this path")
         with blaming(self._path):
             aperture = [self._context.get(prim, f"{side}Aperture") for side in ("horizontal", "vertical")]
-            width, height = resolution or (DEFAULT_WIDTH, max(1, round(DEFAULT_WIDTH * aperture[1] / aperture[0])))
-            camera = self._pose(prim) | self._lens(prim, aperture, width / height)
+            if not min(*aperture, self._context.get(prim, "focalLength")) > 0:
+                raise ValueError("its apertures and its focal length must be positive")
+            width, height = resolution or (
+                DEFAULT_WIDTH,
+                max(1, round(DEFAULT_WIDTH * aperture[1] / aperture[0])),
+            )
+            camera = require_finite(self._pose(prim) | self._lens(prim, aperture, width / height))
             self._warn_of_what_is_ignored(prim)
             return {"camera": camera} | self._window_keys(width, height)
 
@@ -52,15 +64,25 @@ class Framing:
         for path in prim.GetPath().GetPrefixes():
             xformable = UsdGeom.Xformable(prim.GetStage().GetPrimAtPath(path))
             if xformable and xformable.TransformMightBeTimeVarying():
-                self._context.note_motion(prim)
-        right, up, back, position = numpy.array(UsdGeom.Camera(prim).ComputeLocalToWorldTransform(self._context.time))[:, :3]
-        return {
-            "position": position.tolist(),
-            "look_at": (position - back / math.hypot(*back)).tolist(),
-            "up": up.tolist(),
-            "mirrored": bool((numpy.cross(right, up) * back).sum() < 0),
-            "exposure": UsdGeom.Camera(prim).ComputeLinearExposureScale(self._context.time),
+                self._context.is_animated = True
+        now = self._context.time.GetValue()
+        opens, closes = self._shutter(prim)
+        start, end = _pose_at(prim, now + opens), _pose_at(prim, now + closes)
+        keys = {key: value.tolist() for key, value in start.items()}
+        if any((end[key] != start[key]).any() for key in start):
+            keys["motion"] = {key: (end[key] - start[key]).tolist() for key in start}
+        camera = UsdGeom.Camera(prim)
+        self._context.value(camera.GetExposureAttr())  # It may be animated.
+        return keys | {
+            "mirrored": camera.ComputeLocalToWorldTransform(self._context.time).GetDeterminant3() < 0,
+            "exposure": camera.ComputeLinearExposureScale(self._context.time),
         }
+
+    def _shutter(self, prim):
+        """When it opens and closes, in time codes from the frame."""
+        opens, closes = (self._context.get(prim, f"shutter:{name}") for name in ("open", "close"))
+        is_off = self._settings.get("disableMotionBlur") or self._settings.get("instantaneousShutter")
+        return (opens, closes) if closes > opens and not is_off else (0, 0)
 
     def _lens(self, prim, aperture, aspect):
         def get(name):
@@ -68,11 +90,15 @@ class Framing:
 
         policy = self._settings.get("aspectRatioConformPolicy", "expandAperture")
         is_wider = aspect > aperture[0] / aperture[1]
-        keeps_height = {"adjustApertureWidth": True, "adjustApertureHeight": False, "cropAperture": not is_wider}.get(
-            policy, is_wider
-        )
+        keeps_height = {
+            "adjustApertureWidth": True,
+            "adjustApertureHeight": False,
+            "cropAperture": not is_wider,
+        }.get(policy, is_wider)
         if get("projection") == "orthographic":
-            return {"orthographic_height": LENS_UNIT * (aperture[1] if keeps_height else aperture[0] / aspect)}
+            return {
+                "orthographic_height": LENS_UNIT * (aperture[1] if keeps_height else aperture[0] / aspect)
+            }
         lens = {
             # Rounded, since the last bit of an arc tangent depends on the CPU.
             "fov": round(math.degrees(2 * math.atan(aperture[keeps_height] / (2 * get("focalLength")))), 10),
@@ -86,7 +112,9 @@ class Framing:
 
     def _window_keys(self, width, height):
         left, bottom, right, top = self._settings.get("dataWindowNDC", (0, 0, 1, 1))
-        x0, y0, x1, y1 = (round(value) for value in (left * width, (1 - top) * height, right * width, (1 - bottom) * height))
+        x0, y0, x1, y1 = (
+            round(value) for value in (left * width, (1 - top) * height, right * width, (1 - bottom) * height)
+        )
         keys = {"resolution": [width, height]}
         if x0 < 0 or y0 < 0 or x1 > width or y1 > height:
             keys["overscan"] = [max(0, -x0, x1 - width), max(0, -y0, y1 - height)]
@@ -100,7 +128,7 @@ class Framing:
             context.warn(prim, "the aperture's offset is ignored")
         if settings.get("pixelAspectRatio", 1) != 1:
             settings.warn("pixelAspectRatio is ignored: pixels are square")
-        is_open = context.get(prim, "shutter:close") > context.get(prim, "shutter:open")
-        blurs = is_open and not settings.get("disableMotionBlur") and not settings.get("instantaneousShutter")
-        if blurs and context.first_moving_prim:
-            context.stream.warn(context.first_moving_prim, "it moves while the shutter is open, and is not blurred")
+        if any(self._shutter(prim)) and context.first_moving_prim:
+            context.stream.warn(
+                context.first_moving_prim, "it moves while the shutter is open, and is not blurred"
+            )

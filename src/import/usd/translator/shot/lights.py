@@ -8,14 +8,20 @@ from pxr import UsdGeom, UsdLux
 
 from composition.assets import locate_image
 from shading import values
-from shot.linking import Link
-from stream import blaming
+from shot.linking import Link, ObjectLists
+from stream import blaming, require_finite
 
+LINKS = {"illuminates": "lightLink", "shadowed_by": "shadowLink"}
 CYLINDER_SEGMENTS = 16
 # The lights that can have a cone or a profile, and the angle of a cone that would cut nothing off.
 SHAPED = {"SphereLight": 180, "DiskLight": 90, "RectLight": 90}
 # Each renderer has its own attribute for a light's group.
-GROUP_ATTRIBUTES = ("inputs:lightGroup", "inputs:ri:light:lightGroup", "inputs:karma:light:lpetag", "primvars:arnold:aov")
+GROUP_ATTRIBUTES = (
+    "inputs:lightGroup",
+    "inputs:ri:light:lightGroup",
+    "inputs:karma:light:lpetag",
+    "primvars:arnold:aov",
+)
 # USD's sky has +z in the middle of its image, and Ferry's has -z. Points are rows.
 SKY_TURN = numpy.diag([-1.0, 1, -1])
 Y_TO_Z = numpy.array([[1.0, 0, 0], [0, 0, 1], [0, -1, 0]])
@@ -72,7 +78,7 @@ def read_light(context, prim):
         if kind != "PortalLight":  # A portal only guides the sampling of a dome.
             context.warn(prim, f"lights of the type {kind or 'LightAPI'} are left out")
         return None
-    links = {"illuminates": Link(prim, "lightLink"), "shadowed_by": Link(prim, "shadowLink")}
+    links = {key: Link(prim, name) for key, name in LINKS.items()}
     light = Light(
         path=str(prim.GetPath()),
         kind=kind,
@@ -113,8 +119,10 @@ def _keys_of(context, prim, kind):
         "visible_in_reflections": _input(context, prim, "specular") != 0,
         "casts_shadows": bool(_input(context, prim, "shadow:enable", True)),
     }
-    if _input(context, prim, "enableColorTemperature"):
-        keys["temperature"] = min(max(_input(context, prim, "colorTemperature"), 1000), 40000)
+    kelvin = _input(context, prim, "colorTemperature")
+    # Blender enables the temperature of every light, and leaves it at the default if it is not in use.
+    if _input(context, prim, "enableColorTemperature") and not (context.is_from_blender and kelvin == 6500):
+        keys["temperature"] = min(max(kelvin, 1000), 40000)
     if group := next(filter(None, (context.get(prim, name) for name in GROUP_ATTRIBUTES)), None):
         keys["group"] = "".join(letter if letter.isascii() and letter.isalnum() else "_" for letter in group)
     return keys
@@ -140,7 +148,7 @@ def _read_sky(context, prim, light):
 
 def place_lights(context, lights, objects):
     """Returns the shot's lights, and the files that they name."""
-    patterns = {}
+    lists = {key: ObjectLists(context, objects) for key in LINKS}
     placed = []
     for light, transform in lights:
         with blaming(light.path):
@@ -148,12 +156,11 @@ def place_lights(context, lights, objects):
             keys = PLACERS[light.kind](light, axes, position) if math.hypot(*axes[2]) > 0 else None
             if keys is None:
                 continue
+            keys = require_finite(keys) | light.keys
             for key, link in light.links.items():
-                if link.key not in patterns:
-                    patterns[link.key] = link.patterns(context, objects)
-                if patterns[link.key] is not None:
-                    keys[key] = patterns[link.key]
-        placed.append({key: numpy.asarray(value).tolist() for key, value in keys.items()} | light.keys)
+                if (patterns := lists[key].patterns_for(link)) is not None:
+                    keys[key] = patterns
+        placed.append(keys)
     files = {light.file["name"]: light.file for light, _ in lights if light.file}
     return placed, list(files.values())
 
@@ -168,7 +175,12 @@ def _area_light(light, area, seen_area, axes, position, **shape):
         if not light.cone:
             return {"type": "point", "position": position, "intensity": intensity}
         radius = math.sqrt(seen_area / math.pi)
-        cone = {"direction": -axes[2], "up": axes[1], "inner_angle": light.cone[0], "outer_angle": light.cone[1]}
+        cone = {
+            "direction": -axes[2],
+            "up": axes[1],
+            "inner_angle": light.cone[0],
+            "outer_angle": light.cone[1],
+        }
         return {"type": "spot", "position": position, "intensity": intensity, "radius": radius, **cone}
     return {"radiance": light.luminance / area if light.normalize else light.luminance, **shape}
 
@@ -182,7 +194,9 @@ def _sphere(light, axes, position):
 def _disk(light, axes, position):
     radius = light.sizes["radius"] * math.sqrt(math.hypot(*numpy.cross(axes[0], axes[1])))
     area = math.pi * radius**2
-    return _area_light(light, area, area, axes, position, type="disk", center=position, normal=-axes[2], radius=radius)
+    return _area_light(
+        light, area, area, axes, position, type="disk", center=position, normal=-axes[2], radius=radius
+    )
 
 
 def _rectangle(light, axes, position):
@@ -191,7 +205,9 @@ def _rectangle(light, axes, position):
     if (normal * axes[2]).sum() > 0:
         across = -across
     area = math.hypot(*normal)
-    return _area_light(light, area, area, axes, position, type="rectangle", center=position, edge_u=across, edge_v=up)
+    return _area_light(
+        light, area, area, axes, position, type="rectangle", center=position, edge_u=across, edge_v=up
+    )
 
 
 def _cylinder(light, axes, position):
@@ -202,11 +218,15 @@ def _cylinder(light, axes, position):
     ends = [position + axes[0] * light.sizes["length"] * side for side in (-0.5, 0.5)]
     points = numpy.array([end + out * light.sizes["radius"] for end in ends for out in ring])
     pairs = [(step, (step + 1) % count) for step in range(count)]
-    triangles = numpy.array([face for a, b in pairs for face in ((a, b, b + count), (a, b + count, a + count))])
+    triangles = numpy.array(
+        [face for a, b in pairs for face in ((a, b, b + count), (a, b + count, a + count))]
+    )
     if (numpy.cross(axes[0], axes[1]) * axes[2]).sum() < 0:
         triangles = triangles[:, ::-1]
     area = sum(math.hypot(*numpy.cross(b - a, c - a)) for a, b, c in points[triangles]) / 2
-    return _area_light(light, area, area / math.pi, axes, position, type="mesh", positions=points, triangles=triangles)
+    return _area_light(
+        light, area, area / math.pi, axes, position, type="mesh", positions=points, triangles=triangles
+    )
 
 
 def _distant(light, axes, _):
