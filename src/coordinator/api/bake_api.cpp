@@ -27,6 +27,14 @@ void check_room_for(const pb::FindBakedRequest& scene, const Membership& members
   check_capacity(burdens, membership);
 }
 
+// A worker refuses chunks that would take its disk's reserve. If all would, a push may still find
+// everything baked, so all are listed.
+std::vector<WorkerNumber> bakers_of(const Membership& membership) {
+  std::vector<WorkerNumber> bakers = membership.writable();
+  std::erase_if(bakers, [&](WorkerNumber w) { return membership[w].free_bytes <= kDiskReserve; });
+  return bakers.empty() ? membership.writable() : bakers;
+}
+
 }  // namespace
 
 std::optional<std::vector<BlobId>> blobs_of_part(const std::string& part) try {
@@ -100,7 +108,7 @@ void BakeApi::ask_workers(const pb::FindBakedRequest& request, const Reply& repl
   const auto search = std::make_shared<Search>();
   const auto count_one = [this, search, reply] {
     if (--search->calls > 0) return;
-    for (const WorkerNumber worker : membership_.writable()) {
+    for (const WorkerNumber worker : bakers_of(membership_)) {
       pb::BakerInfo& baker = *search->response.add_bakers();
       baker.set_worker(worker);
       baker.set_task_memory(task_memory(membership_[worker].budget()));
