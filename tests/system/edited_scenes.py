@@ -22,6 +22,7 @@ class Mesh:
     name: str
     vertices: numpy.ndarray  # Rows of x y z, and perhaps nx ny nz, and perhaps u v.
     triangles: numpy.ndarray
+    second_uvs = None
 
     @property
     def positions(self):
