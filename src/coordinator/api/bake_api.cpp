@@ -2,6 +2,7 @@
 
 #include "bake/bake_task.h"
 #include "coordinator/scenes/placement.h"
+#include "coordinator/scenes/shares.h"
 #include "protocol/wire/bake_terms.h"
 
 namespace ferry {
@@ -14,20 +15,24 @@ constexpr size_t kPartsReleasedAtOnce = 128;
 
 // Throws as check_capacity does. It can only estimate, since the scene has no regions yet.
 void check_room_for(const pb::FindBakedRequest& scene, const Membership& membership) {
-  double all_memory = 0;
-  for (const WorkerNumber worker : membership.writable())
-    all_memory += static_cast<double>(membership[worker].budget().scene);
+  const std::vector<double> shares = fair_shares(membership, scene.new_bytes());
   std::map<WorkerNumber, Burden> burdens;
-  for (const WorkerNumber worker : membership.writable()) {
-    const auto share_of = [&](uint64_t bytes) {
-      return static_cast<uint64_t>(static_cast<double>(min(bytes, kGigabyte * kMegabyte)) *
-                                   static_cast<double>(membership[worker].budget().scene) /
-                                   all_memory);
+  for (size_t place = 0; const WorkerNumber worker : membership.writable()) {
+    const auto share_of = [share = shares[place++]](uint64_t bytes) {
+      return static_cast<uint64_t>(static_cast<double>(min(bytes, kGigabyte * kMegabyte)) * share);
     };
     burdens[worker] = {share_of(scene.geometry_bytes()),
                        share_of(scene.new_bytes()) * membership.copies()};
   }
   check_capacity(burdens, membership);
+}
+
+// A worker refuses chunks that would take its disk's reserve. If all would, a push may still find
+// everything baked, so all are listed.
+std::vector<WorkerNumber> bakers_of(const Membership& membership) {
+  std::vector<WorkerNumber> bakers = membership.writable();
+  std::erase_if(bakers, [&](WorkerNumber w) { return membership[w].free_bytes <= kDiskReserve; });
+  return bakers.empty() ? membership.writable() : bakers;
 }
 
 }  // namespace
@@ -103,7 +108,7 @@ void BakeApi::ask_workers(const pb::FindBakedRequest& request, const Reply& repl
   const auto search = std::make_shared<Search>();
   const auto count_one = [this, search, reply] {
     if (--search->calls > 0) return;
-    for (const WorkerNumber worker : membership_.writable()) {
+    for (const WorkerNumber worker : bakers_of(membership_)) {
       pb::BakerInfo& baker = *search->response.add_bakers();
       baker.set_worker(worker);
       baker.set_task_memory(task_memory(membership_[worker].budget()));
