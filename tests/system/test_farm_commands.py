@@ -41,17 +41,26 @@ class Push(FarmTest):
         return {path.name: path for path in (self.folder / scene).glob("blobs/*/*")}
 
     def test_a_harbor_that_is_generated_again_takes_no_more_disk(self):
+        def is_on_every_worker(blob):
+            """The index and the shots' images are, so each worker that joins copies them."""
+            return blob.read_bytes().startswith((b"FerryIx", b"FerryIm"))
+
         def stored():
-            return sum(blob.stat().st_size for blob in self.farm.folder.glob("**/blobs/*"))
+            return sum(b.stat().st_size for b in self.farm.folder.glob("**/blobs/*") if not is_on_every_worker(b))
+
+        def receipts():
+            return {(receipt, receipt.stat().st_mtime_ns) for receipt in self.farm.folder.glob("**/receipts/*")}
 
         generate = ("generate", "harbor", "--size", "40MB", "--name", "harbor")
         self.start_farm(3, memory="192MB")
         self.ferry(*generate)
-        before = stored()
+        before, made = stored(), receipts()
         self.farm.down()
         self.farm.up("--workers", 6)
         self.ferry(*generate)
-        self.assertIn(stored(), range(before, before * 11 // 10))
+        self.assertEqual(stored(), before)
+        self.assertTrue(made)
+        self.assertEqual(receipts(), made, "a part was made again")
 
     def test_the_smallest_workers_that_can_generate_restore_only_the_lost_parts(self):
         def receipts(workers):

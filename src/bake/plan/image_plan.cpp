@@ -7,7 +7,7 @@
 namespace ferry {
 namespace {
 
-constexpr std::string_view kTag = "FerryIm1";
+constexpr std::string_view kTag = "FerryIs1";
 
 struct ImageSummary {
   BlobId digest;
