@@ -149,6 +149,7 @@ the commits that it cites.
 | [history-checker](history-checker.md) | Do real farms keep the promises? | Clients' histories are recorded under faults, and checked against each promise. | Four runs of 21 faults on real machines broke no rule |
 | [spin-models](spin-models.md) | Is every order of events safe? | Small Spin models are searched exhaustively. | 3.0 M states in the largest |
 | [fuzzing](fuzzing.md) | Can hostile bytes crash a node? | Fuzzers cover the inputs and the wire, under sanitizers. | 11 findings in the first runs |
+| [newcomer-check](newcomer-check.md) | Can a newcomer find the way from the README to the code? | Yes, but the two journeys had gaps, and some headers promised too much. | Ten behaviours were each found in 2 to 7 files |
 
 ## Measurements
 

@@ -3,7 +3,8 @@
 #include "render/intersect.h"
 
 // A pane is a sheet of glass so smooth that light goes straight through it. Light sampling sees
-// through panes, so the sun shines in at a window.
+// through panes, so the sun shines in at a window. A sheet is any thin-walled glass (`is_sheet`).
+// Only shading can tell whether a sheet is a pane, because its roughness may come from a texture.
 //
 // A shadow ray searches the regions in any order, and may meet one triangle twice, so it cannot
 // multiply up the panes' colours as it goes. It only notes that it met a sheet. If nothing opaque

@@ -22,7 +22,8 @@ struct Tenant {
   uint64_t tiles = 0;
 };
 
-// Throws NoRoom if the new job does not fit, with an estimate of when it will.
+// Throws NoRoom if the new job does not fit, with an estimate of when it will. The client gets
+// that as HTTP status 429, and `ferry submit` exits with 75.
 void check_room(std::span<const Tenant> tenants, std::string_view artist, uint64_t image_bytes,
                 uint64_t tiles, const JobLimits& limits);
 

@@ -14,9 +14,10 @@ namespace ferry {
 // replica, the others override their routes and send it the region's rays. Loads are measured in
 // time, because the cost of a ray and the speed of a machine both vary severalfold.
 //
-// An assignee never sends the region's rays to another assignee, and it is called ready only after
-// it has heard of its assignment. So a ray that is passed from one assignee to the next meets a
-// newer plan each time, and cannot go round in a circle.
+// A ray cannot go round in a circle of assignees. A worker is called ready only after it has heard
+// of its assignment, and while it has that assignment it sends the region's rays to no other
+// assignee. So a worker that does pass such a ray to another has lost its assignment in a plan that
+// is newer than the sender's, and the ray meets a newer plan at each such hop.
 class HotRegionBalancer {
  public:
   struct Farm {

@@ -9,9 +9,9 @@
 namespace ferry {
 
 // Applies backpressure to rays. It decides which rays may leave for a peer, and which may join this
-// worker's inbox. Any other ray is returned to its home, which keeps room for it. So congestion
-// costs time but destroys no work, and one overloaded worker delays no ray that is bound for
-// another.
+// worker's inbox. Any other ray is returned to its home, so one overloaded worker delays no ray
+// that is bound for another. Work is lost only if the way to that home is stalled, or the home has
+// no room for the ray (worker/tiles/home.h). Its pixel is then traced again.
 //
 // A ray's queue counts only the rays that would be traced before it, and each pass of each job has
 // its own send windows. So less urgent work delays neither a draft nor a first preview.

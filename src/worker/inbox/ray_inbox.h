@@ -11,6 +11,9 @@ namespace ferry {
 // The priority queue of work that waits for a compute thread. It is ordered by job, then by the
 // ticket's age, then by arrival. Attempts of the same age share bundles, so adding a run of one ray
 // costs little more than a copy.
+//
+// The inbox refuses nothing. Its callers keep it bounded: CongestionControl::admit for the rays
+// that arrive, and Home for new paths and deferred rays.
 class RayInbox {
  public:
   void add(const Ticket& ticket, ByteView rays);

@@ -13,8 +13,9 @@ namespace ferry {
 // paths, sums the light that comes back, and hands the piece over when all its credit is back.
 //
 // A fixed window of credit, set by the worker's memory, limits the rays that a home has in flight.
-// The home stores any of its rays that another worker has no room for, so congestion delays rays
-// but does not destroy them.
+// The home stores any of its rays that another worker has no room for, so congestion normally only
+// delays them. If the home has no room either, it drops their attempt's unfinished pixels, and
+// traces those later.
 //
 // A ray is never sent twice. If some may have been lost, their attempt takes a new ticket, so that
 // late results are ignored, and traces its unfinished pixels again.
@@ -36,6 +37,8 @@ class Home {
   void feed(size_t paths, std::span<const uint32_t> lineup);
   // Takes a run of results or returned rays, or a report of a loss.
   void receive(const Run& run);
+  // Resets the attempts' backoff, and restarts nothing. A death is reported like any other loss,
+  // and `check_deadlines` then restarts the attempts that fall silent.
   void on_worker_lost();
 
   // Estimates the paths in flight, from the credit that is out.
@@ -50,6 +53,7 @@ class Home {
   bool has_deferred_urgent_rays() const;
 
  private:
+  // A piece that this home is tracing, with its attempt and the attempt's present ticket.
   struct Task {
     Piece piece;
     Ticket ticket;

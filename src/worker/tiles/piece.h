@@ -5,7 +5,7 @@
 
 namespace ferry {
 
-// Some rows of a unit: the work that is traced, stolen and retried as one. Its sums are the
+// Some rows of a unit: the work that one home traces, and that a thief steals. Its sums are the
 // same whoever traces it.
 struct Piece {
   JobId job = 0;

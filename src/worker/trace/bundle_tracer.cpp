@@ -241,6 +241,7 @@ void BundleTracer::settle_shadows() {
   shadows_.clear();
 }
 
+// A shadow ray that met only sheets of glass is retraced (render/panes.h), and keeps its credit.
 void BundleTracer::end_shadow(Attempt attempt, const ShadowRay& shadow, const Hit& hit) {
   if (arrives(*frame_, shadow, hit)) {
     if (hit.site == Hit::kSheets) return launch(attempt, retrace(shadow));
