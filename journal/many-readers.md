@@ -75,5 +75,9 @@ every layer that has an opinion on it, and a summary of its materials, instances
 
 A bake kept each triangle on disk in 128 bytes, and freed nothing until the end, so it needed 4.4 times the 38 bytes that a triangle bakes to.
 PLY files are now read twice, so their triangles are never spilled in double precision, and the disk can be checked first. Batches leave out
-the fields that all their records share, which makes 80 bytes with normals and texture coordinates, and 44 with neither. Cells are freed as their
-regions are written. Large glTF primitives are treated alike. Meshes from USD still take up to 116 bytes, so a scene of those with no textures is just over three times.
+the fields that all their records share, and cells are freed as their regions are written. Large glTF primitives are treated as PLY files are.
+
+That left 80 bytes a triangle, which we took to be enough. But a large PLY file is itself spilled while it is read, and 2 M triangles in two files
+peaked at 2.95 to 3.04 times their baked size. Writing only full batches changed nothing. So a batch now names in one byte any word that it has just
+seen, as most of a shared corner's are. The peak is 1.75 times, for 20% more CPU time in a bake that has no textures. Faces in random order share
+nothing within a batch, and should still need about three times; that was not measured.

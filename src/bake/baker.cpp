@@ -14,8 +14,11 @@ constexpr size_t kMostBuffered = 32;
 // What a deferred file keeps in memory, and the share of the memory that all of them may.
 constexpr uint64_t kDeferredFileMemory = 2 * kKilobyte;
 constexpr uint64_t kDeferredOneIn = 32;
-// The least that a triangle takes while it is sorted on disk: its corners, and its name.
-constexpr uint64_t kLeastSpilledBytes = 44;
+// The least that a triangle takes while it is sorted on disk, and what its normals and its texture
+// coordinates add.
+constexpr uint64_t kLeastSpilledBytes = 20;
+constexpr uint64_t kLeastNormalBytes = 4;
+constexpr uint64_t kLeastUvBytes = 8;
 
 }  // namespace
 
@@ -140,8 +143,8 @@ void Baker::State::survey_deferred() {
         const PlacedMesh placed(mesh, to_world, survey.materials, place);
         survey.add_mesh(placed, 0, place);
         const bool has_uvs = !mesh.uvs.empty() && !placed.material().bindings.empty();
-        deferred_bytes += placed.size() * (kLeastSpilledBytes + (has_uvs ? 3 * sizeof(Vec2f) : 0) +
-                                           (mesh.normals.empty() ? 0 : 3 * sizeof(uint32_t)));
+        deferred_bytes += placed.size() * (kLeastSpilledBytes + (has_uvs ? kLeastUvBytes : 0) +
+                                           (mesh.normals.empty() ? 0 : kLeastNormalBytes));
       });
 }
 

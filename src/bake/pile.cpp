@@ -9,14 +9,27 @@ namespace ferry {
 namespace {
 
 constexpr size_t kWord = sizeof(uint32_t);
-// A packed batch has a mask of the words that vary, its first record, and then those words of each.
-constexpr size_t kMaskBytes = sizeof(uint64_t);
+constexpr size_t kSectorBytes = 512;
+static_assert(kBatchBytes / kSectorBytes <= UINT8_MAX);
 
-// Neighbouring words of a record that vary, in bytes.
-struct Field {
-  size_t offset;
-  size_t bytes;
+// The words that were seen lately. Neighbouring triangles share corners, so most are seen again.
+class RecentWords {
+ public:
+  static uint8_t slot_of(uint32_t word) { return static_cast<uint8_t>(word * 0x9e3779b1 >> 24); }
+
+  uint32_t at(uint8_t slot) const { return words_[slot]; }
+  void add(uint32_t word) { words_[slot_of(word)] = word; }
+
+ private:
+  std::array<uint32_t, 256> words_{};
 };
+
+template <PlainData T>
+T load(const uint8_t* from) {
+  T value;
+  std::memcpy(&value, from, sizeof(value));
+  return value;
+}
 
 uint64_t varying_words(ByteView records, size_t words) {
   std::array<uint32_t, 64> first{};
@@ -34,46 +47,58 @@ uint64_t varying_words(ByteView records, size_t words) {
   return mask;
 }
 
-std::vector<Field> fields_of(uint64_t mask) {
-  std::vector<Field> fields;
-  for (; mask != 0; mask &= mask - 1) {
-    const size_t offset = std::countr_zero(mask) * kWord;
-    if (fields.empty() || fields.back().offset + fields.back().bytes != offset)
-      fields.push_back({offset, 0});
-    fields.back().bytes += kWord;
-  }
-  return fields;
-}
+// A packed batch has a mask of the words that vary, and its first record. Then each record has a
+// bit for each of those words, and for each either its slot among the recent words or the word
+// itself. Values are read and written whole, and may run this far past what counts of them.
+constexpr size_t kOverrun = sizeof(uint64_t);
 
-size_t packed_bytes(size_t bytes, size_t words, size_t stored_words) {
-  return kMaskBytes + words * kWord + bytes / words * stored_words;
-}
-
-Bytes pack(ByteView records, size_t words, uint64_t mask) {
-  Bytes packed(packed_bytes(records.size(), words, std::popcount(mask)));
-  std::memcpy(packed.data(), &mask, kMaskBytes);
-  uint8_t* to = std::copy_n(records.data(), words * kWord, packed.data() + kMaskBytes);
-  const std::vector<Field> fields = fields_of(mask);
+Bytes pack(ByteView records, size_t words) {
+  const uint64_t mask = varying_words(records, words);
+  const size_t flag_bytes = divide_up<size_t>(std::popcount(mask), 8);
+  Bytes packed(sizeof(mask) + words * kWord + records.size() +
+               records.size() / (words * kWord) * flag_bytes + kOverrun);
+  std::memcpy(packed.data(), &mask, sizeof(mask));
+  uint8_t* to = std::copy_n(records.data(), words * kWord, packed.data() + sizeof(mask));
+  RecentWords recent;
   for (size_t start = 0; start < records.size(); start += words * kWord) {
-    for (const Field& field : fields)
-      to = std::copy_n(&records[start + field.offset], field.bytes, to);
+    uint8_t* const place_of_flags = to;
+    to += flag_bytes;
+    uint64_t flags = 0;
+    for (uint64_t left = mask, bit = 0; left != 0; left &= left - 1, ++bit) {
+      const auto word = load<uint32_t>(&records[start + std::countr_zero(left) * kWord]);
+      const uint32_t is_recent = recent.at(RecentWords::slot_of(word)) == word ? 1 : 0;
+      const uint32_t stored = (word & (is_recent - 1)) | (RecentWords::slot_of(word) & -is_recent);
+      std::memcpy(to, &stored, kWord);
+      to += kWord - 3 * is_recent;
+      flags |= uint64_t{is_recent} << bit;
+      recent.add(word);
+    }
+    for (size_t i = 0; i < flag_bytes; ++i)
+      place_of_flags[i] = static_cast<uint8_t>(flags >> 8 * i);
   }
+  packed.resize(divide_up<size_t>(to - packed.data() + kOverrun, kSectorBytes) * kSectorBytes);
   return packed;
 }
 
 void unpack(ByteView packed, size_t words, std::span<uint8_t> records) {
-  uint64_t mask = 0;
-  std::memcpy(&mask, packed.data(), kMaskBytes);
-  FERRY_ASSERT(std::bit_width(mask) <= words &&
-               packed.size() == packed_bytes(records.size(), words, std::popcount(mask)));
-  const uint8_t* first = packed.data() + kMaskBytes;
+  const auto mask = load<uint64_t>(packed.data());
+  FERRY_ASSERT(std::bit_width(mask) <= words);
+  const size_t flag_bytes = divide_up<size_t>(std::popcount(mask), 8);
+  const uint8_t* first = packed.data() + sizeof(mask);
   const uint8_t* from = first + words * kWord;
-  const std::vector<Field> fields = fields_of(mask);
+  RecentWords recent;
   for (size_t start = 0; start < records.size(); start += words * kWord) {
+    FERRY_ASSERT(from + kOverrun <= packed.data() + packed.size());
     std::copy_n(first, words * kWord, &records[start]);
-    for (const Field& field : fields) {
-      std::copy_n(from, field.bytes, &records[start + field.offset]);
-      from += field.bytes;
+    auto flags = load<uint64_t>(from);
+    from += flag_bytes;
+    for (uint64_t left = mask; left != 0; left &= left - 1, flags >>= 1) {
+      const uint32_t is_recent = flags & 1;
+      const uint32_t word =
+          (load<uint32_t>(from) & (is_recent - 1)) | (recent.at(*from) & -is_recent);
+      from += kWord - 3 * is_recent;
+      std::memcpy(&records[start + std::countr_zero(left) * kWord], &word, kWord);
+      recent.add(word);
     }
   }
 }
@@ -106,20 +131,19 @@ Scratch::Extent Scratch::find_room(uint32_t bytes) {
 Scratch::Extent Scratch::write(ByteView bytes, size_t record_words) {
   FERRY_ASSERT(bytes.size() <= kBatchBytes);
   Extent extent = find_room(static_cast<uint32_t>(bytes.size()));
-  const uint64_t mask = extent.is_slot ? varying_words(bytes, record_words) | 1 : ~uint64_t{0};
-  if (packed_bytes(bytes.size(), record_words, std::popcount(mask)) >= bytes.size()) {
-    files_[extent.file].write_at(extent.offset, bytes);
-    return extent;
+  const Bytes packed = extent.is_slot ? pack(bytes, record_words) : Bytes{};
+  if (!packed.empty() && packed.size() < bytes.size()) {
+    extent.packed_sectors = static_cast<uint8_t>(packed.size() / kSectorBytes);
+    bytes = packed;
   }
-  extent.stored_words = static_cast<uint8_t>(std::popcount(mask));
-  files_[extent.file].write_at(extent.offset, pack(bytes, record_words, mask));
+  files_[extent.file].write_at(extent.offset, bytes);
   return extent;
 }
 
 void Scratch::read(const Extent& extent, size_t record_words, void* into) const {
   const std::span<uint8_t> records(static_cast<uint8_t*>(into), extent.bytes);
-  if (extent.stored_words == 0) return files_[extent.file].read_at(extent.offset, records);
-  Bytes packed(packed_bytes(extent.bytes, record_words, extent.stored_words));
+  if (extent.packed_sectors == 0) return files_[extent.file].read_at(extent.offset, records);
+  Bytes packed(extent.packed_sectors * kSectorBytes);
   files_[extent.file].read_at(extent.offset, packed);
   unpack(packed, record_words, records);
 }

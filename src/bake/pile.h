@@ -18,15 +18,15 @@ inline constexpr size_t kBatchBytes = 120 * kKilobyte;
 
 // Temporary bytes on disk. Its files have no names, so they vanish however the process ends. It is
 // safe to share between threads. Large writes leave out the fields that all their records share,
-// such as the normals of flat meshes.
+// such as the normals of flat meshes, and name in one byte most words that have just been seen.
 class Scratch {
  public:
   struct Extent {
     uint64_t offset;
     uint32_t bytes;
     uint16_t file;
-    bool is_slot;          // It starts a space of kBatchBytes, which can be used again.
-    uint8_t stored_words;  // Of each record. Zero if they are stored whole.
+    bool is_slot;            // It starts a space of kBatchBytes, which can be used again.
+    uint8_t packed_sectors;  // Its size on the disk. Zero if it is not packed.
   };
 
   explicit Scratch(const std::filesystem::path& folder);

@@ -93,7 +93,7 @@ class FullDisk(FerryTest):
 
     def test_wherever_the_disk_fills(self):
         failures = self.failures_until_it_fits(f"size={megabytes}m" for megabytes in range(1, 60, 2))
-        self.assertRegex(failures[0], r"the disk is too small: baking needs 15\.\d MB more")
+        self.assertRegex(failures[0], r"the disk is too small: baking needs 6\.\d\d MB more")
         # These have room for the scratch files, but not for all the regions too.
         failures = self.failures_until_it_fits(f"nr_inodes={files}" for files in range(10, 400, 30))
         self.assertRegex(failures[-1], "blobs.*No space left")
