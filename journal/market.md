@@ -1,7 +1,7 @@
 # The market on 400 workers, and which flow controllers pay
 
 **Decision.** Rows of the relay grid get no assignees of their own, and the merged tree stays on wherever rays hop. Three controllers are deleted: the rent for
-stalls, the hurry when a home is short of credit, and the shortcut for heavy parcels. **`market` still misses its 45 s on the slower machines.**
+stalls, the hurry when a home is short of credit, and the shortcut for heavy parcels. **`market` still misses its 45 s on the slower machines, and is slower than it was at the standard size.**
 **Date:** 2027-01-05. **Status:** in use.
 
 ## The problem
@@ -82,3 +82,22 @@ These are shares of all the workers' time in A.
 The machines' tunnels take most of the cores that are waited for. A profile has nothing else that stands out: after the two casters, no function takes 3%.
 Tracing, shading, textures and the film alone are 8.9 s of the warm frame and 29 s of `market`. So to meet either aim on these machines, moving rays and waiting would have to cost about half as much or less.
 What does help is a larger worker: the same cores as 100 workers of four threads took 10.9 s and 46.9 s.
+
+## The standard size is slower than it was
+
+`bench/farm.py standard --harbor 10GB --shot market,spp=8 --repeats 2 --crops 1` ran in turn at 1b1c61a and 9fc0b63, on 32 workers of 512 MB in cgroups. The harbor has the standard geometry
+and fewer textures. The new code's third run passed the limit of 150 s for a whole run, where the others took 135 to 143 s, and left no figures. One crop of each frame was verified.
+
+| | 1b1c61a, three runs | 9fc0b63, two runs |
+|---|---|---|
+| The first frame, s | 31.4, 23.5, 23.1 | 29.1, 31.4 |
+| Its CPU seconds, and GB of replicas | 670, 568, 558; 2.4 | 639, 655; 4.3 |
+| The second frame, s | 19.8, 19.0, 19.2 | **22.3, 21.8** |
+| Its CPU seconds, and hops a path | 494, 505, 507; 3.2 | 559, 555; 2.8 |
+| Seconds that the machine's cores waited for its host, in the whole run | 405, 243, 231 | 418, 470 |
+
+**The aim was to be no slower, and it is missed.** The second frame takes 14% longer and 10% more CPU time, though its rays hop less. The host was busy, and more so during the new code's runs,
+so the first frames say little. But the second frame is slower even than in the old code's run that waited as long.
+
+The cause was not found, and no profile was taken. The merged tree is the first suspect: with so little spare memory it answered only about a twentieth of the rays, and yet it is built and
+tried again and again. Shading has also gained features since 1b1c61a.
