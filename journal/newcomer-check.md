@@ -43,8 +43,8 @@ readers, and its promise of equal bits made no exception for denoising.
 
 ## Names that still mislead
 
-- `Home::on_worker_lost` could be `reset_backoff`, and `Home::Task` could be `OpenPiece`, since a task belongs to a bake.
+- `Home::on_worker_lost` has since become `reset_backoff_after_a_loss`. `Home::Task` could be `OpenPiece`, since a task belongs to a bake.
 - `TraceOutbox::Attempt` is an index, and not the class `Attempt`.
-- `PlanClock::stamp` has nothing to do with a file's `Stamp`, nor `SummaryCache::keeper_of` with a tile's keeper.
+- `PlanClock::stamp` has nothing to do with a file's `Stamp`. `SummaryCache::keeper_of`, which had nothing to do with a tile's keeper, has since become `holder_of`.
 - "Deal" is said of tiles, replicas, files, triangles and bake tasks. "Window" is said of credit, of sending and of a shot's pixels.
 - `RayExtras::panes` counts panes on a path, but on a shadow ray it is a flag for sheets.

@@ -178,7 +178,7 @@ class Worker::Parts {
     context_.cluster.set_live_workers(std::move(peers));
     router_.on_live_workers_change();
     if (!any_lost) return;
-    home_.on_worker_lost();
+    home_.reset_backoff_after_a_loss();
     // The workers hear of the loss at different times, and each sends rays to the lost one until it
     // does. So each makes its own report.
     router_.report_loss();

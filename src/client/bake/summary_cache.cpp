@@ -123,7 +123,7 @@ std::optional<pb::ApiResponse> SummaryCache::ask(uint32_t shard, const pb::Cache
   *request.mutable_bake()->mutable_work()->mutable_cache() = access;
   const auto deadline = FarmClient::Clock::now() + kPatience;
   for (int tries = 0; tries < 2 || FarmClient::Clock::now() < deadline; ++tries) {
-    request.mutable_bake()->set_worker(keeper_of(shard, tries > 0));
+    request.mutable_bake()->set_worker(holder_of(shard, tries > 0));
     pb::ApiResponse response = farm_.ask(request);
     if (response.status() == pb::ApiResponse::OK) return response;
     std::this_thread::sleep_for(kRetryPause);
@@ -131,7 +131,7 @@ std::optional<pb::ApiResponse> SummaryCache::ask(uint32_t shard, const pb::Cache
   return std::nullopt;
 }
 
-uint32_t SummaryCache::keeper_of(uint32_t shard, bool is_in_doubt) {
+uint32_t SummaryCache::holder_of(uint32_t shard, bool is_in_doubt) {
   const std::lock_guard lock(mutex_);
   const auto age = FarmClient::Clock::now() - listed_at_;
   if (workers_.empty() || age > kListingPeriod || (is_in_doubt && age > kRetryPause)) {

@@ -34,7 +34,7 @@ class SummaryCache {
   void by_shard(std::vector<Piece>& pieces,
                 const std::function<void(uint32_t shard, std::span<Piece* const>)>& work);
   std::optional<pb::ApiResponse> ask(uint32_t shard, const pb::CacheAccess& access);
-  uint32_t keeper_of(uint32_t shard, bool is_in_doubt);
+  uint32_t holder_of(uint32_t shard, bool is_in_doubt);
 
   FarmClient& farm_;
   const uint64_t salt_;

@@ -319,7 +319,7 @@ void Home::release_deferred() {
     next_release_.start(context_.runtime, kReleasePeriod, [this] { release_deferred(); });
 }
 
-void Home::on_worker_lost() {
+void Home::reset_backoff_after_a_loss() {
   last_worker_lost_ = context_.runtime.now();
   // The lost worker probably caused the earlier restarts, so reset the backoff.
   for (auto& [number, task] : tasks_) task.restarts = 0;

@@ -39,7 +39,7 @@ class Home {
   void receive(const Run& run);
   // Resets the attempts' backoff, and restarts nothing. A death is reported like any other loss,
   // and `check_deadlines` then restarts the attempts that fall silent.
-  void on_worker_lost();
+  void reset_backoff_after_a_loss();
 
   // Estimates the paths in flight, from the credit that is out.
   uint64_t paths_out() const;

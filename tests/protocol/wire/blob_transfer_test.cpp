@@ -101,7 +101,7 @@ TEST_F(BlobTransferTest, AWindowOfChunksReachesASlowSinkInOrderAndOneAtATime) {
   std::vector<std::string> errors;
   stream_blob(
       client.endpoint, blob_ref(BlobId::of(large), large.size()),
-      {failing.address(), source_of(large)}, sink,
+      {{failing.address(), source_of(large)}}, sink,
       [&](const std::string& error) { errors.push_back(error); }, kWindow);
   ASSERT_TRUE(run_until(runtime, [&] { return !errors.empty(); }));
   EXPECT_THAT(errors, ::testing::ElementsAre(""));
