@@ -108,7 +108,7 @@ the commits that it cites.
 | [partition](partition.md) | Where are regions cut? | At planes that come from a sample and snap to a grid. | A 1% edit changes 2.8% of the bytes, against 87% with medians |
 | [streaming-bake](streaming-bake.md) | How is a scene larger than memory baked? | Cells are divided on disk, and each task waits for its memory. | 40 M triangles in 82 MB |
 | [baking-on-the-farm](baking-on-the-farm.md) | How do the workers bake a client's file? | The client deals triangles into cells, and sends only the cells that changed. | A 1% edit sends 3 to 9% of the first push, in the median |
-| [many-readers](many-readers.md) | How do many machines read one source, and a second push skip most of it? | Every step needs only a summary of each file, and the farm caches those by the file's stamp. | A changed mesh reads 4 of 98 files. |
+| [many-readers](many-readers.md) | How do many machines read one source, and a second push skip most of it? | Every step needs only a summary of each file, and the farm caches those by the file's stamp. | 16 readers push 100 GB in 125 s, of which the second copy takes 79. |
 | [meshes-larger-than-memory](meshes-larger-than-memory.md) | How is one huge mesh read? | Its arrays spill to disk, and are read back in runs. | 9.7 M shuffled triangles in 28 MB |
 | [gltf-reader](gltf-reader.md) | Why not tinygltf? | It holds whole buffers, and Ferry reads them by range. | A peak of 29 MB, against 826 |
 | [gltf-look](gltf-look.md) | How does a glTF file look right at once? | It gets default lights, and its units pass unchanged. | Within 0.001 of Cycles' mean on one sample scene |

@@ -59,14 +59,32 @@ The first try (e148c5a) had six workers and two gateways, and missed every targe
 | The largest mesh changed | | 5 | | |
 | A quarter of the textures changed, beside frames | 3.2 GB | 68 | 47 | |
 
-Frames that took 5.4 s alone took 5.2 to 6.9 s beside that push, with a median of 5.5. The bake of 8.6 GB took 10.6 GB of disk at its most.
+Frames that took 5.4 s alone took 5.2 to 6.9 s beside that push, with a median of 5.5; two of twelve were over 20% slower. The bake of 8.6 GB took 10.6 GB of disk at its most.
 
 We had guessed that the readers' cores would be the limit, and they were mostly idle. The workers made the second copy with two blobs at a time, and
 one chunk of each, so the two disks and the link took turns. Now a worker that traces nothing copies up to eight blobs at a time, with four chunks of each in flight.
 
+The full run (ce376fb) had that change, 28 workers, and a gateway on each worker's machine:
+
+| | Source | Seconds | Of which the second copy | MB/s | Target |
+|---|---|---|---|---|---|
+| 16 readers | 100 GB in 3,577 files | 125 | 79 | 804 | 2,000: **missed** |
+| One reader | 6.7 GB | 40 | 13 | 166 | 200, and no slower than a bake: **missed** |
+| `ferry bake` on such a machine, which gave the same id | 6.7 GB | 27 | | 246 | |
+| The largest texture changed, of 8,192 x 8,192, with 16 readers | 100 GB | 22 | 7.5 | | 15 s: **missed** |
+| The largest mesh changed | 100 GB | 12 | 3.4 | | 15 s: met |
+
+Until the second copy began, 16 readers ran at 2.2 GB/s, and one at 245 MB/s, which is the speed of the bake. So the second copy is now most of the shortfall. It moved
+about 5 GB to the average worker in 79 s, or 64 MB/s, which is no better than we took it to be before. We have no profile of that phase, and so do not know whether the wider
+window helped. One suspect is that regions are dealt by their geometry alone, so that the worker with the most textures ends last. Another is that a worker's four disk threads
+flush each megabyte and read each blob back. A large image is decoded by one thread and baked by one, which is the rest of the 22 s.
+
+**For 1.5 TB, this is a projection.** At the rate of the full run it would take 31 minutes, but such a farm has no room for it. On 200 machines each would get about twice as much
+to copy as here, in 3 minutes. If 16 readers and 28 gateways keep their 2.2 GB/s, reading takes 11.5, and the whole about 14 minutes. No push of source files has been tried on more than 28 workers.
+
 ## Not done
 
-The second copy starts only when the whole scene is baked, because the leader places regions from the index.
+The second copy starts only when the whole scene is baked, because the leader places regions from the index. Making it while the rest is read would hide much of it.
 
 USD geometry comes from one translator in one stream, so every reader translates the whole stage. Skipping a payload would need a stamp for
 every layer that has an opinion on it, and a summary of its materials, instances and lights as well as of its triangles.
