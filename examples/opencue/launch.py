@@ -3,14 +3,15 @@
 
     FERRY_FARM=/show/ann.json launch.py harbor /show/pan.json 1-24 /show/pan.####.exr --show demo
 
-OpenCue's hosts only wait and fetch. They need `ferry` on their PATH, and must see this folder, the
-farm file, the shot and the output's folder where this machine does.
+OpenCue's hosts only wait and fetch. They must see `ferry`, this folder, the farm file, the shot and
+the output's folder where this machine does.
 """
 
 import argparse
 import getpass
 import os
 import pathlib
+import re
 import shlex
 
 import ferry
@@ -27,14 +28,21 @@ def task_command(scene, shot_file, output):
     return [shlex.quote(word) for word in words]
 
 
-def launch(show, name, frames, command):
+def shot_name(shot_file):
+    """Cuebot refuses a name of under three characters, or one with spaces or most punctuation."""
+    return re.sub(r"[^A-Za-z0-9.]", "_", shot_file.stem).ljust(3, "_")
+
+
+def launch(show, shot, frames, command):
     import outline
     import outline.cuerun
     import outline.modules.shell
 
-    job = outline.Outline(name, shot=name, show=show, user=getpass.getuser())
+    job = outline.Outline("ferry", shot=shot, show=show, user=getpass.getuser())
+    # A frame's PATH has only the system's folders, to which OpenCue's host adds the layer's.
+    env = {"PATH": os.environ["PATH"]}
     job.add_layer(
-        outline.modules.shell.Shell("ferry", command=command, range=frames, chunk=1, cores=1)
+        outline.modules.shell.Shell("ferry", command=command, range=frames, chunk=1, cores=1, env=env)
     )
     outline.cuerun.launch(job, use_pycuerun=False)
 
@@ -50,7 +58,7 @@ def main():
     if "#" not in arguments.output:
         parser.error("every frame would be written to one file; put #### in its name")
     command = task_command(arguments.scene, arguments.shot, arguments.output)
-    launch(arguments.show, arguments.shot.stem, arguments.frames, command)
+    launch(arguments.show, shot_name(arguments.shot), arguments.frames, command)
 
 
 if __name__ == "__main__":

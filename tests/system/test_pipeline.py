@@ -224,6 +224,31 @@ class Examples(PipelineTest):
         self.assertIn("another shot", task.communicate()[1])
         self.assertEqual(task.returncode, 2)
 
+    def test_an_opencue_job_has_a_valid_name_and_runs_in_a_hosts_bare_environment(self):
+        """The environment is that which RQD 1.37 gave to a frame. PyOutline only records its calls."""
+        self.start_with_harbor()
+        shot = self.write("&.json", json.dumps(DRAFT))
+        outline = unittest.mock.Mock()
+        names = ("outline", "outline.cuerun", "outline.modules", "outline.modules.shell")
+        variables = {"FERRY_FARM": str(self.farm.file), "PATH": str(FERRY.parent)}
+        arguments = ["launch.py", "harbor", str(shot), "7", str(self.folder / "#.exr"), "--show", "demo"]
+        with (
+            unittest.mock.patch.dict(sys.modules, dict.fromkeys(names, outline)),
+            unittest.mock.patch.dict(os.environ, variables),
+            unittest.mock.patch.object(sys, "argv", arguments),
+        ):
+            launch.main()
+        for name in (outline.Outline.call_args.args[0], outline.Outline.call_args.kwargs["shot"]):
+            self.assertRegex(name, r"(?a)^[\w.]{3,}$")
+
+        layer = outline.modules.shell.Shell.call_args.kwargs
+        path = f"PATH=/usr/bin:/bin:{layer['env']['PATH']}"
+        cue = ("CUE_IFRAME=7", "CUE_LAYER_ID=3f2a-91", "CUE_USER=ann")
+        task = self.start("-i", path, *cue, "sh", "-c", " ".join(layer["command"]), program="env")
+        stderr = task.communicate()[1]
+        self.assertEqual(task.returncode, 0, stderr)
+        self.assert_same_image("7.exr", self.reference(self.scene, "--shot", shot, "--frames", 7))
+
     def test_the_documents_script(self):
         self.start_with_harbor()
         script = (ROOT / "docs/pipeline.md").read_text().split("```python")[1].split("```")[0]
