@@ -19,3 +19,7 @@ three times overloaded, so wall times (16 to 24 s) say nothing.
 |---|---|---|---|
 | Without | 44.2, 47.4, 51.9 | 0.41, 0.38, 0.39 | |
 | With `--display` | 43.6, 50.1 | 0.62, 0.66 | 100 MB, or ten whole pictures |
+
+**Against `tevclient`.** Ferry first sent a tile's channels one after another. The protocol allows that, but tev's own client
+interleaves them, and no tev was at hand to show that it reads both. Ferry now interleaves them too, so its packets can be
+compared with that client's byte for byte.

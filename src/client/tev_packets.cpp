@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstring>
+#include <vector>
 
 namespace ferry::tev {
 namespace {
@@ -54,13 +55,20 @@ Bytes update_image(const std::string& name, const Image& image, const PixelRect&
   Packet packet(Type::kUpdateImageV3, false, name);
   packet.add_channel_names(image);
   packet.add(std::array{rect.x0, rect.y0, rect.width(), rect.height()});
-  // Where each channel starts among the floats, and then the step between its pixels.
-  for (uint64_t i = 0; i < image.channels.size(); ++i) packet.add(i * rect.area());
-  for (uint64_t i = 0; i < image.channels.size(); ++i) packet.add(uint64_t{1});
-  for (const auto& [channel, values] : image.channels) {
-    for (uint32_t y = rect.y0; y < rect.y1; ++y)
-      packet.add_bytes(bytes_of(std::span(&values[image.place_of(rect.x0, y)], rect.width())));
+  // Where each channel starts among the floats, and then the step between its pixels. Channels are
+  // interleaved, as tev's own client sends them.
+  const uint64_t count = image.channels.size();
+  for (uint64_t i = 0; i < count; ++i) packet.add(i);
+  for (uint64_t i = 0; i < count; ++i) packet.add(count);
+  std::vector<float> pixels;
+  pixels.reserve(count * rect.area());
+  for (uint32_t y = rect.y0; y < rect.y1; ++y) {
+    for (uint32_t x = rect.x0; x < rect.x1; ++x) {
+      const size_t place = image.place_of(x, y);
+      for (const auto& [channel, values] : image.channels) pixels.push_back(values[place]);
+    }
   }
+  packet.add_bytes(bytes_of(pixels));
   return std::move(packet).finish();
 }
 

@@ -1,4 +1,4 @@
-"""--display, against a listener that reads tev's packets as tev's source says that it does."""
+"""--display, against packets recorded from tevclient, and a listener that reads them as tev does."""
 
 import io
 import socket
@@ -15,6 +15,19 @@ from test_layers import LIGHTS, VIEW, still_life
 CREATE_IMAGE, UPDATE_IMAGE_V3 = 4, 6
 EVERY_AOV = ("--aovs", "albedo,normal,depth,light_groups,cryptomatte")
 CROP = ("--resolution", "150x100", "--crop", "37,21,120,90")
+
+# What tevclient 1.0.4 sends for create_image("é.exr", 150, 100, names), and for
+# update_image("é.exr", pixels, names, 37, 21) up to its 3 x 2 pixels, whose channels it interleaves.
+TEVCLIENT_NAMES = ("A", "B", "G", "R", "samples")
+TEVCLIENT_CREATE = bytes.fromhex(
+    "29000000 04 01 c3a92e65787200 96000000 64000000 05000000 4100 4200 4700 5200 73616d706c657300"
+)
+TEVCLIENT_UPDATE = bytes.fromhex(
+    "f9000000 06 00 c3a92e65787200 05000000 4100 4200 4700 5200 73616d706c657300"
+    "25000000 15000000 03000000 02000000"
+    "0000000000000000 0100000000000000 0200000000000000 0300000000000000 0400000000000000"
+    "0500000000000000 0500000000000000 0500000000000000 0500000000000000 0500000000000000"
+)
 
 
 class Packet(io.BytesIO):
@@ -95,6 +108,18 @@ class Render(DisplayTest):
         self.ferry(*self.command(*EVERY_AOV, *CROP, "--spp", 2, "--frames", "1-2", "-o", "f#.exr"))
         for name in ("f1.exr", "f2.exr"):
             self.assert_shown(name, name)
+
+    def test_the_bytes_are_those_that_tevclient_sends(self):
+        self.tev.socket.listen()
+        crop = ("--resolution", "150x100", "--crop", "37,21,40,23")
+        self.ferry(*self.command(*crop, "--spp", 2, "-o", "é.exr"))
+        with self.tev.socket.accept()[0] as connection, connection.makefile("rb") as stream:
+            sent = stream.read()
+        image = read_exr(self.folder / "é.exr")
+        pixels = numpy.stack([image[name] for name in TEVCLIENT_NAMES], axis=-1)
+        update = TEVCLIENT_UPDATE + pixels.tobytes()
+        self.assertEqual(sent[: len(TEVCLIENT_CREATE)], TEVCLIENT_CREATE)
+        self.assertEqual(sent[-len(update) :], update)
 
     def test_a_viewer_that_is_absent_is_mentioned_once(self):
         said = self.ferry(*self.command("--spp", 1, "-o", "out.exr")).stderr
