@@ -43,8 +43,10 @@ std::vector<Bytes> seeds() {
   all.push_back(copy_of("PF\n2 2\n-1.0\n"));
   append(all.back(), bytes_of(values).first(48));
   const std::vector<float> plane(values.begin(), values.begin() + ptrdiff_t{kWidth} * kHeight);
-  all.push_back(encode_exr(
-      {kWidth, kHeight, {0, 0, kWidth, kHeight}, {{"R", plane}, {"G", plane}, {"B", plane}}}));
+  all.push_back(encode_exr({.width = kWidth,
+                            .height = kHeight,
+                            .window = {0, 0, kWidth, kHeight},
+                            .channels = {{"R", plane}, {"G", plane}, {"B", plane}}}));
   for (const char* name : {"tiled.exr", "bytes.tx", "planar_half.tx", "strips.tif"})
     all.push_back(seed_file(name));
   return all;

@@ -40,7 +40,7 @@ Bytes take_turn(const LoadedJob& job, WorkerNumber worker, const Bundle& bundle)
   const TraceOutput output = BundleTracer(job, worker).trace({&bundle, 1}, routes, nullptr);
   FERRY_ASSERT(!output.error_is_final);  // A wrong ray must not fail the job.
   Bytes onward;
-  output.post.for_each_run([&](WorkerNumber, const Run& run) {
+  output.runs.for_each_run([&](WorkerNumber, const Run& run) {
     if (run.kind == RunKind::kRays) append(onward, run.records);
   });
   return onward;
