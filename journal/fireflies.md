@@ -64,6 +64,9 @@ Crops of the 2 GB harbor at 4K and 256 samples, each 400 x 260, and whole frames
 | Street: a balcony beside a lamp | 183 | 1,606 | -3.8% |
 | Street: all, at 320 x 180 | 104 | 7,014 | -2.2% |
 
+Whole frames of the 20 GB harbor, at 4K and 256 samples, were then rendered on 25 machines (f5adb48). The waterfront met both limits; its figures were not kept. The street had
+45 specks in a million, against 10,753 with no clamp or regularization, and its luminance was 2.2% low. Those frames were counted by the script, and not looked at.
+
 The street's walls keep a fine grain, and it misses the benchmark's limit of 20 specks. Making its ironwork and flagstones rougher too gave 144 on the
 balcony and 52 in all, which was not worth the duller look.
 

@@ -68,7 +68,8 @@ Twice the window of credit made `market` take 22.3 s, and half or a quarter of i
   ([transport.md](transport.md), [hop-cost.md](hop-cost.md)). Familiar victims save copies of real neighbouring regions. The empty batches are the only way for a worker that
   sends nothing back to slow its senders down.
 
-The three deletions have not been run on real machines without the rows.
+On 400 real workers, without the rows and on machines a tenth slower, the code with these three deletions (0d69c61) took 21.7 s cold, 14.4 to 15.7 s with new lights, and 65.9 and then 47.1 s
+for `market`. So the deletions show no clear gain or loss there.
 
 ## Where the time goes
 

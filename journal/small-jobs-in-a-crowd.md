@@ -70,7 +70,7 @@ was run in turn with 133d50f, three times each, on three farms that shared 32 co
 | The quickest final alone, in the runs on a warm machine | 4.3 to 4.8 s | 5.0 to 6.7 s |
 
 That is too dear, probably because these virtual machines are slow to get memory back. So holes are now returned only when the resident
-size, with the program's file, passes the cap. **That last setting has not been measured,** nor has the limit on tracers by itself.
+size, with the program's file, passes the cap. With that setting the fullest worker had 174 MB in the full benchmark, where it had had 191. The limit on tracers was not measured by itself.
 
 ## What remains
 
@@ -78,6 +78,9 @@ size, with the program's file, passes the cap. **That last setting has not been 
   Its finals of `street` then took 1.26 and 1.36 times the CPU time with the same hops, which suggests that it slowed down. But finals of
   the other views also had 5 to 30 times their usual hops, because their views share one room for replicas.
 - In those short runs, whose drafts take only 0.3 to 1 s alone, the drafts' p95 at 70% with a worker lost missed every time, by 1.08 to 3.3.
-  The full benchmark has not been run since these changes.
-- In 5 of those 16 runs a small job took over 10 s on the idle farm, which is the timeout of a call for a blob.
+- The full benchmark at 3d78302, one run a phase, met both limits at 150%. The drafts' p95 was 1.00 of its limit at 70%, and 1.21 with a worker lost. Before the
+  changes on this page it was 0.73 and 0.97, so **they are not shown to help it** ([docs/performance.md](../docs/performance.md#thirty-artists)).
+- On 400 workers the worst draft beside six finals fell from 5.6 s (da028ff) to 2.4 s (0d69c61), but each final rose from 14.0 to 17.4 s, on machines a tenth slower.
+- In 5 of 16 short runs a small job took over 10 s on the idle farm, which is the timeout of a call for a blob. Circular waits for a blob have since been ruled out
+  (e4c4b88), but one draft at 70% still took 10.6 s, and its cause is not known.
 - A draft of a view that has no replicas is still held up by the few workers that serve it.
