@@ -176,6 +176,13 @@ class Interrupted(FarmBakeTest):
         self.farm.kill(max(self.farm.processes("worker"), key=lambda w: len(self.kept("receipts", [w]))))
         self.finish(push)
 
+    def test_a_drain_does_not_wait_for_it_and_it_makes_the_lost_parts_again(self):
+        push = self.push_until("receipts", 60)
+        worker = max(self.farm.processes("worker"), key=lambda w: len(self.kept("receipts", [w])))
+        self.ferry("drain", worker["name"])
+        self.farm.kill(worker)
+        self.finish(push)
+
     def test_the_leader_dies(self):
         push = self.push_until("chunks", 40)
         self.farm.kill(self.farm.leader()[0])

@@ -87,7 +87,7 @@ void BakeApi::hear_of(uint64_t bake) {
 void BakeApi::hold(uint64_t bake, std::vector<BlobId> part) {
   if (!bakes_.contains(bake)) return;
   BlobHold& hold = bakes_.at(bake).holds[BlobId::of(bytes_of(part))];
-  hold = context_.holds.hold(std::move(part));
+  hold = context_.holds.hold_replaceable(std::move(part));
 }
 
 void BakeApi::find_baked(const pb::FindBakedRequest& request, const Reply& reply) {

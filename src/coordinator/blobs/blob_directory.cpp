@@ -156,7 +156,7 @@ void BlobDirectory::count_relying_on_leavers(
   const auto visit = [this, counts](const BlobId& id, std::span<const BlobTable::Copy> copies) {
     for (const BlobTable::Copy& copy : copies) {
       const auto count = counts->find(copy.worker);
-      if (count != counts->end() && !has_enough_copies(id) && context_.holds.is_held(id))
+      if (count != counts->end() && !has_enough_copies(id) && context_.holds.is_needed(id))
         ++count->second;
     }
   };

@@ -26,6 +26,14 @@ BlobHold BlobHolds::hold(std::vector<BlobId> ids, bool is_transient) {
   return until_released([=](Table& table) { table.start({shared, false, is_transient}); });
 }
 
+BlobHold BlobHolds::hold_replaceable(std::vector<BlobId> ids) {
+  const auto shared = std::make_shared<const std::vector<BlobId>>(std::move(ids));
+  table_->start({.ids = shared, .is_hold = true, .is_replaceable = true});
+  return until_released([=](Table& table) {
+    table.start({.ids = shared, .is_hold = false, .is_replaceable = true});
+  });
+}
+
 // A hold and its release have the same size, so either both wait in the queue or neither does.
 void BlobHolds::Table::start(Change change) {
   if (change.ids->size() <= kIdsPerTick) {
@@ -40,6 +48,7 @@ size_t BlobHolds::Table::apply(Change& change, size_t most) {
   const Instant ripening = now() + kGrace;
   for (const BlobId& id : std::span(*change.ids).subspan(change.applied, count)) {
     Entry& entry = entries[id];
+    if (change.is_replaceable) entry.replaceable_holds += change.is_hold ? 1 : -1;
     if (change.is_hold) {
       ++entry.holds;
     } else if (--entry.holds == 0) {
@@ -76,9 +85,10 @@ void BlobHolds::give_up_strays() {
   strays_given_up_until_ = table_->now() + 1min;
 }
 
-bool BlobHolds::is_held(const BlobId& id) const {
+bool BlobHolds::is_needed(const BlobId& id) const {
   const auto entry = table_->entries.find(id);
-  return !table_->changes.empty() || (entry != table_->entries.end() && entry->second.holds > 0);
+  return !table_->changes.empty() ||
+         (entry != table_->entries.end() && entry->second.holds > entry->second.replaceable_holds);
 }
 
 bool BlobHolds::is_garbage(const BlobId& id) {

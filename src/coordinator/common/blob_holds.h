@@ -30,6 +30,8 @@ class BlobHolds {
 
   // Transient jobs have blobs by the thousand, so their entries are dropped soon after release.
   BlobHold hold(std::vector<BlobId> ids, bool is_transient = false);
+  // For the parts of an unfinished bake, which can be made again if they are lost.
+  BlobHold hold_replaceable(std::vector<BlobId> ids);
   // Stops all collection, for a caller that does not know its blobs' ids yet.
   BlobHold hold_everything();
   // For the next minute, any stray that `is_garbage` is asked about is garbage at once.
@@ -38,8 +40,8 @@ class BlobHolds {
   // Call it once a tick. It applies part of a large hold or release, and returns how many blobs.
   size_t advance();
 
-  // Whether the blob is held by its id. `hold_everything` does not count.
-  bool is_held(const BlobId& id) const;
+  // Whether `hold` holds the blob. `hold_replaceable` and `hold_everything` do not count.
+  bool is_needed(const BlobId& id) const;
   // A stray's grace period starts when it is first asked about.
   bool is_garbage(const BlobId& id);
   // When the most recently released blob became garbage, or will.
@@ -48,6 +50,7 @@ class BlobHolds {
  private:
   struct Entry {
     uint32_t holds = 0;
+    uint32_t replaceable_holds = 0;  // Among `holds`.
     bool is_stray = false;
     bool is_transient = false;
     Instant garbage_from;
@@ -56,6 +59,7 @@ class BlobHolds {
     std::shared_ptr<const std::vector<BlobId>> ids;
     bool is_hold;
     bool is_transient = false;
+    bool is_replaceable = false;
     size_t applied = 0;
   };
   // The table is shared, because a hold may outlive the leader.
