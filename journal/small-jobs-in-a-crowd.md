@@ -83,4 +83,5 @@ size, with the program's file, passes the cap. With that setting the fullest wor
 - On 400 workers the worst draft beside six finals fell from 5.6 s (da028ff) to 2.4 s (0d69c61), but each final rose from 14.0 to 17.4 s, on machines a tenth slower.
 - In 5 of 16 short runs a small job took over 10 s on the idle farm, which is the timeout of a call for a blob. Circular waits for a blob have since been ruled out
   (e4c4b88), but one draft at 70% still took 10.6 s, and its cause is not known.
+- Live lighting of `street` on 64 real workers still misses 0.7 s: its p95 was 0.98 s at 3d78302, on slower machines than the 0.78 s before.
 - A draft of a view that has no replicas is still held up by the few workers that serve it.
