@@ -1,5 +1,6 @@
 """Scenes of several kinds, edits to 1% of their triangles in one place, and what a push then costs."""
 
+import contextlib
 import dataclasses
 import json
 import re
@@ -218,8 +219,9 @@ class Cost:
 
 def stored_blobs(farm):
     """The size of each file, by worker and blob."""
-    return {
-        (worker["name"], path.name): path.stat().st_size
-        for worker in farm.processes("worker")
-        for path in farm.folder.joinpath(worker["data_dir"]).glob("blobs/*")
-    }
+    sizes = {}
+    for worker in farm.processes("worker"):
+        for path in farm.folder.joinpath(worker["data_dir"]).glob("blobs/*"):
+            with contextlib.suppress(FileNotFoundError):  # It has just been collected.
+                sizes[worker["name"], path.name] = path.stat().st_size
+    return sizes
