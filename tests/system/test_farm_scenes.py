@@ -99,6 +99,20 @@ class Removal(FarmTest):
         self.assertEqual([scene["jobs"] for scene in self.scenes() if scene["removed"]], [[1]])
         self.assert_farm_renders(frame, reference)
 
+    def test_a_mask_that_nothing_uses_has_two_copies_and_holds_up_no_drain(self):
+        farm = self.start_farm(3)
+        source = """WorldBegin Shape "disk" Texture "holes" "float" "bilerp" "float v00" 1
+            ObjectBegin "never placed" Shape "disk" "texture alpha" "holes" ObjectEnd"""
+        self.ferry("push", self.write("spare.pbrt", source))
+        [holder, *_] = masks = [
+            worker
+            for worker in farm.processes("worker")
+            for blob in pathlib.Path(worker["data_dir"], "blobs").iterdir()
+            if blob.read_bytes().startswith(b"FerryMk")
+        ]
+        self.assertGreaterEqual(len(masks), 2)
+        self.ferry("drain", holder["name"])
+
     def test_a_name_goes_alone_and_an_older_version_and_strays_stay_until_asked_for(self):
         farm = self.start_farm(2)
         older = self.push(self.make_harbor("older", "10MB", "--seed", 1), "harbor")

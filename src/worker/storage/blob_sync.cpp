@@ -65,16 +65,20 @@ void BlobSync::review() {
 std::vector<BlobSync::RegionBlobs> BlobSync::list_blobs(const SceneIndex& index,
                                                         std::span<const uint32_t> regions) {
   std::map<uint32_t, std::vector<Blob>> blobs;
+  std::vector<bool> is_companion(index.assets().size());
   for (const uint32_t region : regions) {
     if (region >= index.regions().size()) throw BadInput("the scene has no region {}", region);
     blobs[region] = {{index.regions()[region].blob, index.regions()[region].bytes}};
     for (const uint32_t companion : index.companions(region)) {
       const Asset& asset = index.assets()[companion].asset;
       blobs[region].push_back({asset.blob, asset.bytes});
+      is_companion[companion] = true;
     }
   }
-  for (const SceneIndex::AssetRecord& record : index.assets()) {
-    if (record.asset.kind != AssetKind::kTexture || !blobs.contains(record.home)) continue;
+  // A home region also keeps its textures, and any mask that no region uses.
+  for (size_t asset = 0; const SceneIndex::AssetRecord& record : index.assets()) {
+    const bool is_listed = is_companion[asset++] || record.asset.kind == AssetKind::kShotImage;
+    if (is_listed || !blobs.contains(record.home)) continue;
     blobs[record.home].push_back({record.asset.blob, record.asset.bytes});
   }
   std::vector<RegionBlobs> listed;
