@@ -58,9 +58,10 @@ ScenePart bake_image(const BakeTask& task, size_t chunks, const ChunkReader& rea
     }
     require_match(left == 0 && hasher.id() == task.digest);
   };
-  return {.assets = {task.kind == BakeTask::Kind::kMask
-                         ? bake_mask(0, task.shape, pour, blobs)
-                         : bake_texture(0, task.shape, pour, blobs)}};
+  if (task.kind == BakeTask::Kind::kMask)
+    return {.assets = {bake_mask(0, task.shape, pour, blobs)}};
+  const uint64_t fingerprint = texture_fingerprint(task.shape, task.digest);
+  return {.assets = {bake_texture(0, task.shape, fingerprint, pour, blobs)}};
 }
 
 ScenePart bake_items(const BakeTask& task, size_t chunks, const ChunkReader& read,

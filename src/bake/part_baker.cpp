@@ -55,13 +55,13 @@ uint64_t default_region_size(uint64_t geometry_bytes) {
   return std::bit_ceil(clamp(geometry_bytes / 16'000, 256 * kKilobyte, 4 * kMegabyte));
 }
 
-Asset bake_texture(AssetKey key, const TextureShape& shape, const PourTexels& pour,
-                   BlobSink& blobs) {
+Asset bake_texture(AssetKey key, const TextureShape& shape, uint64_t fingerprint,
+                   const PourTexels& pour, BlobSink& blobs) {
   const BlobId id = blobs.put_in_pieces(shape.blob_bytes(), [&](const WriteAt& write) {
-    TextureEncoder encoder(shape, write);
+    TextureEncoder encoder(shape, fingerprint, write);
     pour([&](std::span<const uint32_t> texels) { encoder.add(texels); });
   });
-  return {key, id, shape.blob_bytes(), AssetKind::kTexture, shape};
+  return {key, id, shape.blob_bytes(), AssetKind::kTexture, shape, fingerprint};
 }
 
 Asset bake_mask(AssetKey key, const TextureShape& shape, const PourTexels& pour, BlobSink& blobs) {
@@ -79,7 +79,8 @@ Asset bake_mask(AssetKey key, const TextureShape& shape, const PourTexels& pour,
 
 Asset bake_texture(AssetKey key, const TexelImage& image, BlobSink& blobs) {
   return bake_texture(
-      key, shape_of(image), [&](const auto& take) { take(image.texels); }, blobs);
+      key, shape_of(image), texture_fingerprint(image),
+      [&](const auto& take) { take(image.texels); }, blobs);
 }
 
 Asset bake_mask(AssetKey key, const TexelImage& image, BlobSink& blobs) {

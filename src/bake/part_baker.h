@@ -18,8 +18,8 @@ Asset bake_mask(AssetKey key, const TexelImage& image, BlobSink& blobs);
 
 // The same, for an image that is never in memory whole. Its texels come in order, in any runs.
 using PourTexels = std::function<void(const std::function<void(std::span<const uint32_t>)>&)>;
-Asset bake_texture(AssetKey key, const TextureShape& shape, const PourTexels& pour,
-                   BlobSink& blobs);
+Asset bake_texture(AssetKey key, const TextureShape& shape, uint64_t fingerprint,
+                   const PourTexels& pour, BlobSink& blobs);
 Asset bake_mask(AssetKey key, const TextureShape& shape, const PourTexels& pour, BlobSink& blobs);
 
 // A whole prototype is one blob, which is resident with the regions that use it. A cut one is made

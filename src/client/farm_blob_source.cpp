@@ -32,8 +32,10 @@ FarmBlobSource::FarmBlobSource(FarmClient& farm, const pb::JobInfo& job)
   uint32_t number = 0;
   for (const SceneIndex::RegionRecord& region : index_->regions())
     locations_.try_emplace(region.blob, Location{region.bytes, number++});
-  for (const SceneIndex::AssetRecord& record : index_->assets())
-    locations_.try_emplace(record.asset.blob, Location{record.asset.bytes, record.home});
+  for (const SceneIndex::AssetRecord& record : index_->assets()) {
+    const Asset& asset = record.asset;
+    locations_.try_emplace(asset.blob, Location{asset.bytes, record.home, asset.fingerprint});
+  }
 }
 
 Bytes FarmBlobSource::read(const BlobId& id) const {
@@ -54,7 +56,7 @@ Bytes FarmBlobSource::read(const BlobId& id) const {
 void FarmBlobSource::read_part(const BlobId& id, uint64_t offset, std::span<uint8_t> into) const {
   for (uint32_t copy = 0; copy < kCopiesTried; ++copy) {
     download(id, copy, offset, into);
-    if (is_intact_page(into, static_cast<uint32_t>(offset))) return;
+    if (is_intact_page(into, location_of(id).fingerprint, static_cast<uint32_t>(offset))) return;
   }
   throw RefusedForNow("{}: the farm's copies of a page fail their checksum", name_of(id));
 }

@@ -30,6 +30,7 @@ class FarmBlobSource final : public BlobSource {
   struct Location {
     uint64_t bytes;
     std::optional<uint32_t> region;  // That it is stored with.
+    uint64_t fingerprint = 0;        // Of a texture.
   };
 
   const Location& location_of(const BlobId& id) const;

@@ -6,9 +6,7 @@
 namespace ferry {
 namespace {
 
-constexpr std::string_view kTag = "FerryIx4";
-// The older format differs only in that its light table names no objects.
-constexpr std::string_view kOlderTag = "FerryIx3";
+constexpr std::string_view kTag = "FerryIx5";
 
 struct Header {
   Vec3d origin;
@@ -97,7 +95,7 @@ Bytes encode_index(SceneDescription scene) {
 
 SceneIndex::SceneIndex(Bytes blob, const std::string& name)
     : blob_(std::move(blob)), name_(name), id_(BlobId::of(blob_)) {
-  SectionReader reader(blob_, text_of(blob_).starts_with(kOlderTag) ? kOlderTag : kTag, name);
+  SectionReader reader(blob_, kTag, name);
   regions_ = reader.next<RegionRecord>();
   assets_ = reader.next<AssetRecord>();
   companions_ = reader.next<uint32_t>();
@@ -116,9 +114,16 @@ SceneIndex::SceneIndex(Bytes blob, const std::string& name)
         {std::string(text_of(reader.next_bytes())), std::string(text_of(reader.next_bytes()))});
   }
 
-  for (const RegionRecord& region : regions_) {
-    reader.require(size_t{region.first_companion} + region.companion_count <= companions_.size(),
+  // Nodes copy each region's companions, so ranges that overlap would swell far beyond the blob.
+  size_t listed = 0;
+  for (uint32_t region = 0; region < regions_.size(); ++region) {
+    reader.require(regions_[region].first_companion == listed &&
+                       regions_[region].companion_count <= companions_.size() - listed,
                    "a region's companions are not there");
+    const std::span<const uint32_t> own = companions(region);
+    reader.require(std::ranges::adjacent_find(own, std::greater_equal()) == own.end(),
+                   "a region's companions are repeated, or out of order");
+    listed += own.size();
   }
   for (const uint32_t companion : companions_) {
     reader.require(companion < assets_.size() && is_geometry(assets_[companion].asset.kind),

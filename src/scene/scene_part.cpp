@@ -7,7 +7,7 @@
 namespace ferry {
 namespace {
 
-constexpr std::string_view kTag = "FerryPt3";
+constexpr std::string_view kTag = "FerryPt4";
 
 struct RegionHeader {
   BlobId blob;

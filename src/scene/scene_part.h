@@ -19,9 +19,10 @@ struct Asset {
   BlobId blob;
   uint64_t bytes = 0;
   AssetKind kind = AssetKind::kTexture;
-  TextureShape shape;  // Of a texture.
+  TextureShape shape;  // These two are of a texture.
+  uint64_t fingerprint = 0;
 };
-static_assert(sizeof(Asset) == 48);
+static_assert(sizeof(Asset) == 56);
 
 // What the index needs to know of a region.
 struct RegionSummary {

@@ -40,8 +40,9 @@ struct LevelOf {
 };
 using Level = LevelOf<uint32_t>;
 
-uint32_t page_checksum(ByteView page, uint32_t offset) {
-  return static_cast<uint32_t>(hash_bytes(page.first(page.size() - 4), offset));
+uint32_t page_checksum(ByteView page, uint64_t fingerprint, uint32_t offset) {
+  return static_cast<uint32_t>(
+      hash_of(hash_bytes(page.first(page.size() - 4)), fingerprint, offset));
 }
 
 struct AxisLookups {
@@ -69,7 +70,8 @@ AxisLookups locate_on_axis(Floats coordinate, Words size,
 }
 
 // One row of pages. `band` has their texels, and then the row below.
-Bytes encode_pages(const TexelImage& band, const Level& level, uint32_t level_start, uint32_t row) {
+Bytes encode_pages(const TexelImage& band, uint64_t fingerprint, const Level& level,
+                   uint32_t level_start, uint32_t row) {
   Bytes pages;
   for (uint32_t column = 0; column < level.columns(); ++column) {
     const size_t start = pages.size();
@@ -82,8 +84,8 @@ Bytes encode_pages(const TexelImage& band, const Level& level, uint32_t level_st
       std::memcpy(out, line + left, size_t{own} * 4);
       std::memcpy(out + size_t{own} * 4, line + (left + own) % band.width, 4);
     }
-    const uint32_t checksum =
-        page_checksum(ByteView(pages).subspan(start), level.page_offset(level_start, column, row));
+    const uint32_t checksum = page_checksum(ByteView(pages).subspan(start), fingerprint,
+                                            level.page_offset(level_start, column, row));
     std::memcpy(out, &checksum, 4);
   }
   return pages;
@@ -203,15 +205,23 @@ Vec2f TexelPatch::gradient(int channel) const {
           mix(rise(0, 2), rise(1, 3), fraction.x) * texels_per_unit.y};
 }
 
-bool is_intact_page(ByteView page, uint32_t offset) {
+uint64_t texture_fingerprint(const TextureShape& shape, const BlobId& digest_of_texels) {
+  return hash_of(shape.width, shape.height, shape.format, digest_of_texels.low);
+}
+
+uint64_t texture_fingerprint(const TexelImage& image) {
+  return texture_fingerprint(shape_of(image), BlobId::of(bytes_of(image.texels)));
+}
+
+bool is_intact_page(ByteView page, uint64_t fingerprint, uint32_t offset) {
   if (page.size() < 8 || page.size() > kMaxPageBytes || page.size() % 4 != 0) return false;
   uint32_t stored = 0;
   std::memcpy(&stored, page.last(4).data(), 4);
-  return stored == page_checksum(page, offset);
+  return stored == page_checksum(page, fingerprint, offset);
 }
 
-TextureEncoder::TextureEncoder(const TextureShape& shape, WriteAt write)
-    : write_(std::move(write)) {
+TextureEncoder::TextureEncoder(const TextureShape& shape, uint64_t fingerprint, WriteAt write)
+    : fingerprint_(fingerprint), write_(std::move(write)) {
   FERRY_ASSERT(min(shape.width, shape.height) > 0);
   FERRY_ASSERT(max(shape.width, shape.height) <= kMaxTextureSide);
   Level level{shape.width, shape.height};
@@ -236,7 +246,7 @@ void TextureEncoder::add(size_t stage, std::span<const uint32_t> texels) {
 
     if (row == 0) top.assign(band.texels.begin(), band.texels.begin() + band.width);
     if (is_last) band.texels.insert(band.texels.end(), top.begin(), top.end());
-    write_(level.page_offset(start, 0, row), encode_pages(band, level, start, row));
+    write_(level.page_offset(start, 0, row), encode_pages(band, fingerprint_, level, start, row));
     if (stage + 1 < stages_.size()) add(stage + 1, halve(band, level, row));
     band.texels.erase(band.texels.begin(), band.texels.end() - band.width);
     ++row;
@@ -247,8 +257,9 @@ void TextureEncoder::add(size_t stage, std::span<const uint32_t> texels) {
 Bytes encode_texture(const TexelImage& image) {
   FERRY_ASSERT(image.texels.size() == size_t{image.width} * image.height);
   const TextureShape shape = shape_of(image);
-  return assemble(shape.blob_bytes(),
-                  [&](const WriteAt& write) { TextureEncoder(shape, write).add(image.texels); });
+  return assemble(shape.blob_bytes(), [&](const WriteAt& write) {
+    TextureEncoder(shape, texture_fingerprint(image), write).add(image.texels);
+  });
 }
 
 }  // namespace ferry

@@ -71,8 +71,13 @@ struct TexelPatch {
   Vec2f gradient(int channel) const;
 };
 
-// The checksum covers the page's place too, so that a page from elsewhere in the blob fails it.
-bool is_intact_page(ByteView page, uint32_t offset);
+// Tells a texture from all others. The blob's id cannot serve, since the checksums are in the blob.
+uint64_t texture_fingerprint(const TextureShape& shape, const BlobId& digest_of_texels);
+uint64_t texture_fingerprint(const TexelImage& image);
+
+// The checksum covers the texture's fingerprint and the page's place too, so that a page of another
+// texture, or from elsewhere in this one, fails it.
+bool is_intact_page(ByteView page, uint64_t fingerprint, uint32_t offset);
 
 // Builds the MIP levels from an image's texels as they come, and holds only a row of pages of each.
 // Neither side may be zero or above kMaxTextureSide.
@@ -82,7 +87,7 @@ class TextureEncoder {
     return uint64_t{shape.width} * 24 * kPageSide;
   }
 
-  TextureEncoder(const TextureShape& shape, WriteAt write);
+  TextureEncoder(const TextureShape& shape, uint64_t fingerprint, WriteAt write);
 
   // The next ones, however many. With the last, the whole blob has been written.
   void add(std::span<const uint32_t> texels) { add(0, texels); }
@@ -97,6 +102,7 @@ class TextureEncoder {
 
   void add(size_t stage, std::span<const uint32_t> texels);
 
+  uint64_t fingerprint_;
   WriteAt write_;
   std::vector<Stage> stages_;
 };

@@ -72,6 +72,20 @@ TEST(DamagedBlob, OfTheIndexIsRefusedOrHarmless) {
   });
 }
 
+TEST(DamagedBlob, AnIndexWhoseRegionsShareOrRepeatCompanionsIsRefused) {
+  ScenePart whole{.assets = {{1, {}, 1, AssetKind::kMask}, {2, {}, 1, AssetKind::kMask}}};
+  whole.regions.assign(2, {.boxes = {Box{{0, 0, 0}, {1, 1, 1}}}, .assets = {1, 2}});
+  const SceneIndex sound(encode_index({whole, {}, {{"default", "{}"}}}), "the-blob");
+  const auto with_zero_for = [&](const uint32_t& word) {
+    Bytes blob(sound.blob().begin(), sound.blob().end());
+    const auto* start = reinterpret_cast<const uint8_t*>(&word);
+    std::fill_n(blob.begin() + (start - sound.blob().data()), sizeof(word), 0);
+    return blob;
+  };
+  EXPECT_THROW(SceneIndex(with_zero_for(sound.regions()[1].first_companion), "shared"), BadInput);
+  EXPECT_THROW(SceneIndex(with_zero_for(sound.companions(0)[1]), "repeated"), BadInput);
+}
+
 TEST(DamagedBlob, AnIndexWhoseOriginIsOutOfRangeIsRefused) {
   for (const double far : {1e200, std::nan("")})
     EXPECT_THROW(SceneIndex(encode_index({{}, {0, far, 0}, {{"a", "{}"}}}), "index"), BadInput);

@@ -30,6 +30,7 @@ struct Texture {
       image.texels.push_back(encode_texel(shape.format, {Rgb::gray(random.uniform())}));
     }
     blob = encode_texture(image);
+    fingerprint = texture_fingerprint(image);
   }
 
   ByteView page(const TexelQuad& quad) const {
@@ -43,6 +44,7 @@ struct Texture {
   TextureShape shape;
   TexelImage image;
   Bytes blob;
+  uint64_t fingerprint;
 };
 
 // As a graphics card does it: by wrapping each texel's number.
@@ -118,7 +120,7 @@ TEST_P(Textures, KeepTheirMeanAtEveryLevelInPagesThatFillTheBlob) {
         };
         const Vec2f point = {across(x, width), across(y, height)};
         const TexelQuad quad = locate(shape_, point, footprint, Wrap::kRepeat, Wrap::kRepeat);
-        ASSERT_TRUE(is_intact_page(texture_.page(quad), quad.page.offset));
+        ASSERT_TRUE(is_intact_page(texture_.page(quad), texture_.fingerprint, quad.page.offset));
         pages[quad.page.offset] = quad.page.bytes;
         sum += texture_.patch(point, footprint, Wrap::kRepeat, Wrap::kRepeat).value()[0];
       }
@@ -152,13 +154,29 @@ TEST(TexturePage, FailsItsChecksumIfChangedCutShortOrMoved) {
   const Texture texture(64, 64);
   const TexelQuad quad = locate(texture.shape, {0.7f, 0.7f}, 0, Wrap::kRepeat, Wrap::kRepeat);
   const ByteView page = texture.page(quad);
-  EXPECT_FALSE(is_intact_page(page, 0));
-  EXPECT_FALSE(is_intact_page(page.first(page.size() - 4), quad.page.offset));
+  EXPECT_FALSE(is_intact_page(page, texture.fingerprint, 0));
+  EXPECT_FALSE(is_intact_page(page.first(page.size() - 4), texture.fingerprint, quad.page.offset));
   for (size_t place = 0; place < page.size(); ++place) {
     Bytes changed(page.begin(), page.end());
     changed[place] ^= 1 << place % 8;
-    ASSERT_FALSE(is_intact_page(changed, quad.page.offset));
+    ASSERT_FALSE(is_intact_page(changed, texture.fingerprint, quad.page.offset));
   }
+}
+
+TEST(TexturePage, FailsItsChecksumInAnotherTexture) {
+  const Texture texture(64, 64);
+  const TexelQuad quad = locate(texture.shape, {0.1f, 0.1f}, 0, Wrap::kRepeat, Wrap::kRepeat);
+  const auto passes_in = [&](const TexelImage& image) {
+    return is_intact_page(texture.page(quad), texture_fingerprint(image), quad.page.offset);
+  };
+  TexelImage other = texture.image;
+  EXPECT_TRUE(passes_in(other));
+  other.texels.back() ^= 1;
+  EXPECT_FALSE(passes_in(other));
+  other = texture.image;
+  other.format = TexelFormat::kSrgb8;
+  EXPECT_FALSE(passes_in(other));
+  EXPECT_FALSE(passes_in(Texture(128, 32).image));
 }
 
 struct Lookups {

@@ -9,10 +9,11 @@ struct PageName {
   BlobId texture;
   uint32_t offset = 0;
   uint32_t bytes = 0;
+  uint64_t fingerprint = 0;  // The texture's, which the page's checksum covers.
 
   friend auto operator<=>(const PageName&, const PageName&) = default;
 };
-static_assert(sizeof(PageName) == 24);
+static_assert(sizeof(PageName) == 32);
 
 inline constexpr size_t kMaxPagesInACall = 32;
 

@@ -17,8 +17,8 @@ constexpr int kMaxFailures = 4;
 constexpr Duration kPauseAfterAFailure = 100ms;
 
 PageName page_of(const LoadedJob& job, const TexelRead& read) {
-  return {job.frame->scene->assets()[read.asset].asset.blob, read.quad.page.offset,
-          read.quad.page.bytes};
+  const Asset& texture = job.frame->scene->assets()[read.asset].asset;
+  return {texture.blob, read.quad.page.offset, read.quad.page.bytes, texture.fingerprint};
 }
 
 }  // namespace
@@ -169,7 +169,7 @@ void PageFetcher::take_reply(const std::vector<PageName>& pages, const pb::Respo
     }
     const ByteView page = rest.first(min<size_t>(name.bytes, rest.size()));
     rest = rest.subspan(page.size());
-    if (page.size() == name.bytes && is_intact_page(page, name.offset)) {
+    if (page.size() == name.bytes && is_intact_page(page, name.fingerprint, name.offset)) {
       accept(name, page);
     } else {
       fail(name);

@@ -34,6 +34,7 @@ std::span<uint8_t> PageServer::Call::room_for(const PageName& name, size_t place
 void PageServer::serve(const pb::ReadPages& request, Endpoint::Respond respond) {
   const ScopedActivity doing(Activity::kPaging);
   Call call{.respond = std::move(respond)};
+  call.insists = request.mode() == pb::ReadPages::MUST_SERVE;
   uint32_t place = 0;
   for (const PageName& name : names_in(request)) {
     if (const std::optional<WorkerNumber> source = refer(request, name)) {
@@ -89,8 +90,11 @@ void PageServer::fill_from_cache(Call& call) const {
   call.pages.resize(bytes);
   size_t place = 0;
   for (const PageName& name : call.names) {
-    if (!cache_.copy(name.texture, name.offset, call.room_for(name, place)))
+    const std::span<uint8_t> page = call.room_for(name, place);
+    if (!cache_.copy(name.texture, name.offset, page) ||
+        (call.insists && !is_intact_page(page, name.fingerprint, name.offset))) {
       call.lacking.emplace_back(name, place);
+    }
     place += name.bytes;
   }
 }
@@ -150,7 +154,7 @@ void PageServer::read_lacking(const BlobStore& blobs, std::vector<Call>& calls) 
   for (Call& call : calls) {
     for (const auto& [name, place] : call.lacking) {
       const BlobStore::Part& part = *next++;
-      if (part.error.empty() && is_intact_page(part.into, name.offset)) continue;
+      if (part.error.empty() && is_intact_page(part.into, name.fingerprint, name.offset)) continue;
       call.error = part.error.empty()
                        ? blobs.name_of(name.texture) + " has a page that fails its checksum"
                        : part.error;

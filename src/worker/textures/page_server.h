@@ -30,6 +30,8 @@ class PageServer {
     std::string pages;
     // Cache misses, and their offsets in `pages`.
     std::vector<std::pair<PageName, size_t>> lacking;
+    // The asker may have refused a cached page. If its index is at fault, only the disk shows that.
+    bool insists = false;
     std::string error;
     std::string malformed;
 

@@ -1,0 +1,17 @@
+# An index that repeated a companion killed every worker
+
+**Status:** fixed. **Kind:** crash. **Reproductions:** `security/repeated-companions`.
+
+**How it showed.** An index of 8 MB, whose regions all shared one list of two million companions, took each worker past its cap
+after every restart.
+
+**Cause.** The index checked only that each region's range was within the list, and nodes copy each range.
+
+**Fix.** The ranges must follow each other, and each must rise, as the baker writes them. So all the copies together are no longer
+than the list.
+
+**Test.** `scene.DamagedBlob.AnIndexWhoseRegionsShareOrRepeatCompanionsIsRefused`.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.
