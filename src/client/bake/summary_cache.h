@@ -5,7 +5,7 @@
 
 namespace ferry {
 
-// A map from keys to values of any size, which every client of a farm sees. It is divided into
+// A map from keys to values of any size, which all of one artist's clients see. It is divided into
 // shards, each kept by one worker that is chosen by rendezvous hashing, so the leader stores
 // nothing and a change of workers loses only some of it. Any value may be lost, but none is ever
 // damaged. It throws only if the farm does not answer at all. It is safe from many threads.

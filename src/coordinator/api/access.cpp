@@ -1,6 +1,7 @@
 #include "coordinator/api/access.h"
 
 #include "base/error.h"
+#include "protocol/wire/bake_terms.h"
 
 namespace ferry {
 namespace {
@@ -20,6 +21,32 @@ const FieldDescriptor* field_named(const Message& message, const std::string& na
 
 bool is_operator(const pb::Caller& caller) { return caller.role() == pb::Caller::OPERATOR; }
 
+std::string keys_of_artist(const std::string& artist, const std::string& packed) {
+  std::vector<BlobId> keys = unpack_ids(packed, kMaxKeysPerRequest);
+  for (BlobId& key : keys) key = key_of_artist(artist, key);
+  return pack_ids(keys);
+}
+
+uint64_t number_of_artist(const std::string& artist, uint64_t number) {
+  return key_of_artist(artist, {0, number}).low;
+}
+
+void sign_search(pb::FindBakedRequest& search, const std::string& artist) {
+  search.set_bake(number_of_artist(artist, search.bake()));
+  search.set_keys(keys_of_artist(artist, search.keys()));
+}
+
+void sign_bake(pb::BakeRequest& bake, const std::string& artist) {
+  bake.set_bake(number_of_artist(artist, bake.bake()));
+  pb::BakeWork& work = *bake.mutable_work();
+  work.set_artist(artist);
+  work.set_round(number_of_artist(artist, work.round()));
+  if (!work.has_cache()) return;
+  pb::CacheAccess& cache = *work.mutable_cache();
+  cache.set_stored_keys(keys_of_artist(artist, cache.stored_keys()));
+  cache.set_wanted_keys(keys_of_artist(artist, cache.wanted_keys()));
+}
+
 }  // namespace
 
 bool may_use(const pb::Caller& caller, Access access) {
@@ -35,6 +62,8 @@ void sign(pb::ApiRequest& request, const pb::Caller& caller) {
     if (!submit.request_key().empty())
       submit.set_request_key(caller.name() + ":" + submit.request_key());
   }
+  if (request.has_find_baked()) sign_search(*request.mutable_find_baked(), caller.name());
+  if (request.has_bake()) sign_bake(*request.mutable_bake(), caller.name());
   if (route_of(request).access != Access::kOwnSceneName || is_operator(caller)) return;
   Message& naming =
       *pb::ApiRequest::GetReflection()->MutableMessage(&request, chosen_field(request));

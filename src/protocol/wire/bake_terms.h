@@ -21,6 +21,16 @@ inline uint64_t task_memory(const MemoryBudget& budget) { return budget.scene / 
 // amount. So a small worker runs a generated task alone, with all the memory that frames would use.
 inline uint64_t idle_memory(const MemoryBudget& budget) { return budget.scene + budget.pages; }
 
+// What a key stands for when this artist uses it. No artist can choose a key that is another's, so
+// what one writes to a cache never reaches another. A farm without tokens has no artists.
+inline BlobId key_of_artist(std::string_view artist, const BlobId& key) {
+  if (artist.empty()) return key;
+  BlobHasher hasher;
+  hasher.add(bytes_of(std::span(&key, 1)));
+  hasher.add(bytes_of(artist));
+  return hasher.id();
+}
+
 // Throws BadInput if there are more than `most` ids.
 inline std::vector<BlobId> unpack_ids(const std::string& packed, size_t most) {
   if (packed.size() > most * sizeof(BlobId)) throw BadInput("a list may have {} ids at most", most);

@@ -167,6 +167,7 @@ pb::Response BakeService::take_orders(const pb::BakeWork& work, Round& round) {
       Order order{{work.round(), given.task()},
                   BakeTask::decode(bytes_of(given.definition())),
                   unpack_ids(given.chunks(), kMaxChunksPerTask)};
+      order.receipt = key_of_artist(work.artist(), order.task.key());
       const MemoryBudget budget(context_.options.memory, context_.options.threads);
       const bool is_generated = order.task.kind == BakeTask::Kind::kGenerated;
       if (order.task.memory() > (is_generated ? idle_memory(budget) : task_memory(budget)))
@@ -245,7 +246,7 @@ pb::BakeOutcome BakeService::run(const Order& order, uint64_t assembly_memory) {
     const Bytes part = encode_part(
         run_task(order.task, order.chunks.size(), read, output, context_.options.generator));
     if (part.size() > kMaxPartBytes) throw BadInput("its regions are too many; make them larger");
-    receipts_.write(order.task.key(), part);
+    receipts_.write(order.receipt, part);
     outcome.set_part(part.data(), part.size());
   } catch (const BadInput& error) {
     outcome.set_bad_input(error.what());

@@ -27,6 +27,7 @@ class BakeService {
     Name name;
     BakeTask task;
     std::vector<BlobId> chunks;
+    BlobId receipt;  // The key that it is left under.
   };
   struct Round {
     Instant last_heard;

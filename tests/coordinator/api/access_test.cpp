@@ -35,6 +35,25 @@ pb::ApiRequest blank_request(const Route& route) {
   return request;
 }
 
+TEST(Signing, GivesEachArtistKeysAndRoundsThatNoOtherCanName) {
+  const auto signed_by = [](const std::string& name) {
+    pb::ApiRequest request;
+    pb::BakeWork& work = *request.mutable_bake()->mutable_work();
+    work.set_artist("bob");
+    work.mutable_cache()->set_stored_keys(std::string(sizeof(BlobId), 'k'));
+    work.mutable_cache()->set_wanted_keys(work.cache().stored_keys());
+    sign(request, caller(name, pb::Caller::ARTIST));
+    return request.bake();
+  };
+  const pb::BakeRequest anns = signed_by("ann");
+  const pb::BakeRequest bobs = signed_by("bob");
+  EXPECT_EQ(anns.work().artist(), "ann");
+  EXPECT_EQ(anns.work().cache().stored_keys(), anns.work().cache().wanted_keys());
+  EXPECT_NE(anns.work().cache().stored_keys(), bobs.work().cache().stored_keys());
+  EXPECT_NE(anns.work().round(), bobs.work().round());
+  EXPECT_NE(anns.bake(), bobs.bake());
+}
+
 class AccessTest : public ::testing::Test {
  protected:
   AccessTest() { write_file_atomically(tokens.file(), {}); }
