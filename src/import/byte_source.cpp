@@ -17,8 +17,10 @@ ByteSource ByteSource::of_file(const std::filesystem::path& path) {
   ByteSource source;
   source.name_ = path.string();
   source.path_ = path;
-  source.stamp_ = Stamp::of_file(path);
-  source.size_ = File::open(path).size();
+  source.stamp_ = source.file_stamp_ = Stamp::of_file(path);
+  const File file = File::open(path);
+  source.size_ = file.size();
+  source.file_stamp_.require_unchanged(file);
   return source;
 }
 
@@ -42,8 +44,9 @@ ByteSource ByteSource::held_open() const {
   if (reader_) return *this;
   ByteSource source = *this;
   const auto file = std::make_shared<const File>(File::open(path_));
-  source.reader_ = [file](uint64_t offset, std::span<uint8_t> into) {
+  source.reader_ = [file, stamp = file_stamp_](uint64_t offset, std::span<uint8_t> into) {
     file->read_at(offset, into);
+    stamp.require_unchanged(*file);
   };
   return source;
 }
@@ -70,7 +73,9 @@ void ByteSource::read_at(uint64_t offset, std::span<uint8_t> into) const {
   if (reader_) {
     reader_(start_ + offset, into);
   } else {
-    File::open(path_).read_at(start_ + offset, into);
+    const File file = File::open(path_);
+    file.read_at(start_ + offset, into);
+    file_stamp_.require_unchanged(file);
   }
 }
 

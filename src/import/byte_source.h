@@ -32,7 +32,7 @@ class ByteSource {
     return offset <= size_ && size <= size_ - offset;
   }
 
-  // These throw BadInput if the range runs past the end.
+  // These throw BadInput if the range runs past the end, or the file has changed since `of_file`.
   ByteSource slice(uint64_t offset, uint64_t size, std::string name) const;
   void read_at(uint64_t offset, std::span<uint8_t> into) const;
   Bytes read(uint64_t offset, uint64_t size) const;
@@ -47,6 +47,7 @@ class ByteSource {
   uint64_t start_ = 0;
   uint64_t size_ = 0;
   Stamp stamp_;
+  Stamp file_stamp_;  // Of the whole file.
 };
 
 }  // namespace ferry

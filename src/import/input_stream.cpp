@@ -1,5 +1,7 @@
 #include "import/input_stream.h"
 
+#include <fcntl.h>
+#include <unistd.h>
 #include <zlib.h>
 
 #include <cerrno>
@@ -14,14 +16,21 @@ constexpr size_t kWindowSize = 4 * InputStream::kMaxPeek;
 
 }  // namespace
 
-InputStream::InputStream(const std::filesystem::path& path)
-    : name_(path.string()), file_(nullptr, gzclose), window_(new char[kWindowSize]) {
+InputStream::InputStream(const std::filesystem::path& path, Stamp stamp)
+    : name_(path.string()), stamp_(stamp), file_(nullptr, gzclose), window_(new char[kWindowSize]) {
   std::error_code error;
   if (!std::filesystem::is_regular_file(path, error)) {
     throw BadInput("{}: cannot open: {}", name_, error ? error.message() : "it is not a file");
   }
-  file_.reset(gzopen(path.c_str(), "rbe"));
-  if (!file_) throw BadInput("{}: cannot open: {}", name_, std::generic_category().message(errno));
+  opened_ = File::open(path);
+  const int descriptor = ::fcntl(opened_->descriptor(), F_DUPFD_CLOEXEC, 0);
+  if (descriptor < 0)
+    throw Failure("{}: cannot open: {}", name_, std::generic_category().message(errno));
+  file_.reset(gzdopen(descriptor, "rb"));
+  if (!file_) {
+    ::close(descriptor);
+    throw std::bad_alloc();
+  }
 }
 
 void InputStream::refill() {
@@ -37,6 +46,7 @@ void InputStream::refill() {
   if (status == Z_ERRNO) {
     throw Failure("{}: cannot read: {}", name_, std::generic_category().message(errno));
   }
+  stamp_.require_unchanged(*opened_);
   if (count < 0 || status != Z_OK) {
     throw BadInput("{}: byte {}: the compressed data is {}", name_, gzoffset(file_.get()),
                    status == Z_BUF_ERROR ? "cut short" : "damaged");

@@ -2,19 +2,24 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string_view>
+
+#include "base/system/file.h"
+#include "base/system/stamp.h"
 
 struct gzFile_s;
 
 namespace ferry {
 
 // A file, gzipped or not, read from front to back through a window of fixed size. Throws BadInput,
-// naming the file, if it is missing or its compression is damaged.
+// naming the file, if it is missing or its compression is damaged, or it has lost the stamp that
+// was given.
 class InputStream {
  public:
   static constexpr size_t kMaxPeek = 1 << 16;
 
-  explicit InputStream(const std::filesystem::path& path);
+  explicit InputStream(const std::filesystem::path& path, Stamp stamp = {});
 
   // What comes next: at least `count` bytes, unless the file ends sooner. The view lasts until the
   // next call of `peek`.
@@ -32,6 +37,8 @@ class InputStream {
   void refill();
 
   std::string name_;
+  Stamp stamp_;
+  std::optional<File> opened_;  // What `file_` reads.
   std::unique_ptr<gzFile_s, int (*)(gzFile_s*)> file_;
   std::unique_ptr<char[]> window_;
   uint64_t window_offset_ = 0;

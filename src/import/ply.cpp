@@ -51,8 +51,11 @@ double load(PlyType type, const char* bytes, bool big_endian) {
 
 class PlyReader {
  public:
-  PlyReader(const std::filesystem::path& path, const std::filesystem::path& scratch)
-      : input_(path), header_(read_ply_header(input_)), line_(header_.lines + 1), mesh_(scratch) {}
+  PlyReader(const std::filesystem::path& path, const std::filesystem::path& scratch, Stamp stamp)
+      : input_(path, stamp),
+        header_(read_ply_header(input_)),
+        line_(header_.lines + 1),
+        mesh_(scratch) {}
 
   SourceMesh read() && {
     for (const char* name : {"vertex", "face"}) {
@@ -202,8 +205,9 @@ class PlyReader {
 
 }  // namespace
 
-SourceMesh read_ply(const std::filesystem::path& path, const std::filesystem::path& scratch) {
-  return PlyReader(path, scratch).read();
+SourceMesh read_ply(const std::filesystem::path& path, const std::filesystem::path& scratch,
+                    Stamp stamp) {
+  return PlyReader(path, scratch, stamp).read();
 }
 
 uint32_t count_ply_faces(const std::filesystem::path& path) {

@@ -5,6 +5,9 @@
 
 #include <thread>
 
+#include "base/error.h"
+#include "base/system/file.h"
+
 namespace ferry {
 namespace {
 
@@ -21,6 +24,16 @@ void wait_out_tick(const timespec& changed) {
   if (age > -tick && age < tick) std::this_thread::sleep_for(tick - age);
 }
 
+uint64_t hash_of_copy(const struct stat& status) {
+  return hash_of(status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
+}
+
+uint64_t exact_stamp(uint64_t of_copies, const struct stat& status) {
+  return hash_of(of_copies, hash_of_copy(status), status.st_ino, status.st_ctim.tv_sec,
+                 status.st_ctim.tv_nsec) |
+         1;
+}
+
 }  // namespace
 
 Stamp Stamp::of_file(const std::filesystem::path& path) {
@@ -29,10 +42,15 @@ Stamp Stamp::of_file(const std::filesystem::path& path) {
   struct stat status {};
   if (error || ::stat(path.c_str(), &status) != 0) return {};
   wait_out_tick(status.st_ctim);
-  const uint64_t copied = hash_of(hash_text(absolute.native()), status.st_size,
-                                  status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
-  return {hash_of(copied, status.st_ino, status.st_ctim.tv_sec, status.st_ctim.tv_nsec) | 1,
-          copied | 1};
+  const uint64_t of_copies = hash_of(hash_text(absolute.native()), hash_of_copy(status)) | 1;
+  return {exact_stamp(of_copies, status), of_copies};
+}
+
+void Stamp::require_unchanged(const File& file) const {
+  struct stat status {};
+  if (*this &&
+      (::fstat(file.descriptor(), &status) != 0 || exact_stamp(of_copies, status) != exact))
+    throw BadInput("{}: changed while it was being read", file.path().string());
 }
 
 // The program's notes include the linker's build id, which is a hash of all its code.

@@ -6,6 +6,8 @@
 
 namespace ferry {
 
+class File;
+
 // Stands for the content of some files, and for what is made from them, without reading them. It is
 // a hash of their paths, sizes and times, so equal stamps mean equal content, as they do for git.
 // A default Stamp is unknown, and so is any that is derived from it.
@@ -13,6 +15,10 @@ struct Stamp {
   // It is unknown if the file cannot be examined. If the file was written so lately that a further
   // write might leave its times as they are, this waits until that can no longer happen.
   static Stamp of_file(const std::filesystem::path& path);
+
+  // Call it after reading. If this stamp is known, it throws BadInput unless it is still that of
+  // the open file, so that nothing that was read is ever taken for the content of another.
+  void require_unchanged(const File& file) const;
 
   explicit operator bool() const { return exact != 0; }
 
@@ -28,7 +34,7 @@ struct Stamp {
 
   uint64_t exact = 0;
   // This leaves out the time of the last status change, which no copy of a file can keep. It misses
-  // an edit that keeps the size and sets the modification time back, as rsync does.
+  // an edit that keeps the size and the modification time, so it only names a file within one push.
   uint64_t of_copies = 0;
 };
 

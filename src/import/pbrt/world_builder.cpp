@@ -84,9 +84,11 @@ struct MeshJob {
 };
 
 MeshSource deferred(const std::shared_ptr<const MeshJob>& job, const Place& place) {
-  const auto pour = [job, place](SceneSink& sink) {
+  const Stamp stamp = Stamp::of_file(job->recipe.ply_file);
+  const auto pour = [job, place, stamp](SceneSink& sink) {
     const std::filesystem::path scratch = sink.scratch();
-    const SourceMesh source = place.blame([&] { return read_ply(job->recipe.ply_file, scratch); });
+    const SourceMesh source =
+        place.blame([&] { return read_ply(job->recipe.ply_file, scratch, stamp); });
     BoundedTasks tasks(task_limit(sink));
     for (size_t run = 1; run < source.run_count(); ++run)
       tasks.run([&, run] { job->send(source.run(run), sink); });
@@ -94,7 +96,7 @@ MeshSource deferred(const std::shared_ptr<const MeshJob>& job, const Place& plac
     tasks.finish();
   };
   std::error_code missing;  // Then the stamp is unknown, and the sink declines.
-  return {Stamp::of_file(job->recipe.ply_file).with(job->reversed),
+  return {stamp.with(hash_of(job->reversed, hash_text(job->recipe.object))),
           std::filesystem::file_size(job->recipe.ply_file, missing),
           job->material,
           job->to_world,
