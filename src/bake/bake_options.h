@@ -17,9 +17,7 @@ struct BakeOptions {
   bool reads_copies = false;  // Whether each reader has its own copy of the files.
 
   // Returns the part of a file's stamp that is the same for all readers.
-  uint64_t trusted(const Stamp& stamp) const {
-    return reads_copies ? stamp.of_copies : stamp.exact;
-  }
+  uint64_t common(const Stamp& stamp) const { return reads_copies ? stamp.of_copies : stamp.exact; }
 
   // Throws BadInput if there is too little.
   uint64_t working_memory() const;

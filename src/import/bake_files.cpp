@@ -138,6 +138,15 @@ std::vector<NamedShot> SourceFiles::draft_shots() const {
   return std::move(empty.shots);
 }
 
+uint64_t SourceFiles::hash_of_shots() const {
+  uint64_t hash = 0;
+  for (const ImportedShot& imported : shots_) {
+    hash = hash_of(hash, hash_text(shot_to_json(imported.shot)), imported.has_camera,
+                   imported.emission_may_be_ornament);
+  }
+  return hash;
+}
+
 bool SourceFiles::is_animated() const {
   return std::ranges::any_of(shots_, &ImportedShot::is_animated);
 }

@@ -28,6 +28,8 @@ class SourceFiles {
   // Returns the shots as they would be in an empty scene, for checking a command's options before
   // the bake.
   std::vector<NamedShot> draft_shots() const;
+  // A hash of the shots as the files have them, once they have been poured.
+  uint64_t hash_of_shots() const;
   // Whether another frame may give another scene. It is known once they have been poured.
   bool is_animated() const;
 

@@ -95,10 +95,7 @@ BakePlan::BakePlan(Source source, const BakeOptions& options, uint64_t task_memo
       images_(survey_.images, options, budget_, readers, tasks_),
       facts_(geometry_.files().size()),
       subjects_(images_.keys()) {
-  uint64_t files = hash_of(images_.hash(), options.region_size);
-  for (const SourceGeometry::File& file : geometry_.files()) files = hash_of(files, file.stamp);
-  readers.meet(files);
-
+  if (readers.count() > 1) meet_readers();
   survey_files();
   survey_.seal(options.region_size, budget_);
   options.require_room_for_index(survey_.expected_regions(), {});
@@ -112,13 +109,28 @@ BakePlan::BakePlan(Source source, const BakeOptions& options, uint64_t task_memo
   find_users_of_images();
 }
 
+// Readers take each other's scene for their own, so they meet on all that the scene depends on.
+void BakePlan::meet_readers() {
+  images_.read_unstamped();
+  uint64_t source = hash_of(geometry_.hash_of_root(), source_.hash_of_shots(), images_.hash(),
+                            options_.region_size);
+  uint64_t copy = images_.hash_of_copy();
+  for (const SourceGeometry::File& file : geometry_.files()) {
+    source = hash_of(source, file.common_stamp);
+    copy = hash_of(copy, file.exact_stamp);
+  }
+  readers_.meet(source, options_.reads_copies ? copy : 0);
+}
+
 std::vector<Bytes> BakePlan::summaries_of(Step step, std::span<const size_t> files,
                                           const std::function<uint64_t(size_t)>& context,
                                           const Summarize& make) {
   SummaryStep summing{hash_of(step)};
   for (const size_t file : files) {
-    summing.keys.push_back({hash_of(step, context(file)), geometry_.files()[file].stamp});
-    summing.shares.push_back(geometry_.files()[file].share);
+    const SourceGeometry::File& listed = geometry_.files()[file];
+    const uint64_t use = hash_of(step, context(file));
+    summing.keys.push_back({{use, listed.exact_stamp}, {use, listed.common_stamp}});
+    summing.shares.push_back(listed.share);
   }
   summing.read = [&](std::span<const size_t> places) {
     std::vector<size_t> unknown;

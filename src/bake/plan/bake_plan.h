@@ -26,6 +26,8 @@ class BakePlan final : public TaskPlan {
     std::filesystem::path scratch;  // For the importer.
     // It is called from many threads. The fraction is of the step, and is zero while surveying.
     std::function<void(Step, double)> on_progress = [](Step, double) {};
+    // A hash of all that the source has and that no sink is given. It is called after `pour`.
+    std::function<uint64_t()> hash_of_shots = [] { return 0; };
   };
 
   // Cells are cut to fit `task_memory` if they can be.
@@ -82,6 +84,7 @@ class BakePlan final : public TaskPlan {
   uint64_t hash_of_origin() const;
   void require_unchanged(bool is_unchanged) const;
 
+  void meet_readers();
   void survey_files();
   uint64_t ample_items(uint64_t task_memory) const;
   void divide(uint64_t task_memory, Inventory& inventory);

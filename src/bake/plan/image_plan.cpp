@@ -41,16 +41,26 @@ ImagePlan::ImagePlan(ImageBaker& images, const BakeOptions& options, BakeBudget&
     tasks.push_back({.kind = is_mask ? BakeTask::Kind::kMask : BakeTask::Kind::kTexture,
                      .shape = guessed_shape(source)});
     const Stamp& stamp = source.load.stamp();
-    summary_keys_.push_back(stamp ? BlobId{key, options.trusted(stamp)} : BlobId{});
+    summary_keys_.push_back(stamp ? SummaryKey{{key, stamp.exact}, {key, options.common(stamp)}}
+                                  : SummaryKey{});
     files.push_back({source.most_texels(), source.name, key});
   }
   shares_ = deal_files(files, readers.count());
 }
 
-uint64_t ImagePlan::hash() const { return hash_bytes(bytes_of(summary_keys_)); }
+uint64_t ImagePlan::hash() const {
+  uint64_t hash = 0;
+  for (size_t task = 0; task < keys_.size(); ++task) {
+    const BlobId content = has_stamp(task) ? summary_keys_[task].common : tasks_[task].key();
+    hash = hash_of(hash, keys_[task], content.low);
+  }
+  return hash;
+}
+
+uint64_t ImagePlan::hash_of_copy() const { return hash_bytes(bytes_of(summary_keys_)); }
 
 size_t ImagePlan::file_count() const {
-  return keys_.size() - std::ranges::count(summary_keys_, BlobId{});
+  return keys_.size() - std::ranges::count(summary_keys_, BlobId{}, &SummaryKey::exact);
 }
 
 void ImagePlan::load(std::span<const size_t> tasks,
@@ -60,10 +70,12 @@ void ImagePlan::load(std::span<const size_t> tasks,
   images_.load(keys, budget_, [&](size_t place, AssetKind, const TexelImage& image) {
     BakeTask& task = tasks_[tasks[place]];
     if (has_stamp(tasks[place])) ++files_read_;
-    // If it is known, the worker checks it, and so notices a file that has changed since.
-    if (task.is_unread()) {
-      task.digest = BlobId::of(bytes_of(image.texels));
-      task.shape = shape_of(image);
+    const BakeTask known = task;
+    task.digest = BlobId::of(bytes_of(image.texels));
+    task.shape = shape_of(image);
+    if (!known.is_unread() && task.key() != known.key()) {
+      throw BadInput("{}: changed while it was being read, or differs from another reader's copy",
+                     images_.source(keys_[tasks[place]]).name);
     }
     visit(tasks[place], image);
   });
@@ -84,20 +96,25 @@ void ImagePlan::take_summary(size_t task, const Bytes& summary) {
   images_.set_mean(keys_[task], mean);
 }
 
+void ImagePlan::read_unstamped() {
+  std::vector<size_t> tasks;
+  for (size_t task = 0; task < keys_.size(); ++task) {
+    if (!has_stamp(task) && tasks_[task].is_unread()) tasks.push_back(task);
+  }
+  load(tasks, [](size_t, const TexelImage&) {});
+}
+
 void ImagePlan::read_ahead(std::span<const AssetKey> needed) {
-  std::vector<size_t> unstamped;
+  read_unstamped();
   std::vector<size_t> shared;
   SummaryStep step{hash_text("images")};
   for (size_t task = 0; task < keys_.size(); ++task) {
-    if (!has_stamp(task)) {
-      unstamped.push_back(task);
-    } else if (std::ranges::binary_search(needed, keys_[task])) {
+    if (has_stamp(task) && std::ranges::binary_search(needed, keys_[task])) {
       shared.push_back(task);
       step.keys.push_back(summary_keys_[task]);
       step.shares.push_back(shares_[task]);
     }
   }
-  load(unstamped, [](size_t, const TexelImage&) {});
   step.read = [&](std::span<const size_t> places) {
     std::vector<size_t> tasks;
     for (const size_t place : places) tasks.push_back(shared[place]);
@@ -112,33 +129,60 @@ void ImagePlan::read_ahead(std::span<const AssetKey> needed) {
   }
 }
 
-void ImagePlan::learn(std::optional<uint32_t> share) {
-  std::vector<size_t> unread;
+std::vector<size_t> ImagePlan::look_up(std::span<const size_t> tasks,
+                                       const std::function<BlobId(size_t)>& key_of) {
   std::vector<BlobId> keys;
+  for (const size_t task : tasks) keys.push_back(key_of(task));
+  std::vector<size_t> missing;
+  for (size_t place = 0; const Bytes& summary : readers_.look_up(keys)) {
+    const size_t task = tasks[place++];
+    if (summary.empty()) {
+      missing.push_back(task);
+    } else {
+      take_summary(task, summary);
+    }
+  }
+  return missing;
+}
+
+void ImagePlan::learn() {
+  std::vector<size_t> unread;
   for (size_t task = 0; task < keys_.size(); ++task) {
-    if (!tasks_[task].is_unread() || shares_[task] != share.value_or(shares_[task])) continue;
-    unread.push_back(task);
-    keys.push_back(summary_keys_[task]);
+    if (tasks_[task].is_unread()) unread.push_back(task);
   }
-  const std::vector<Bytes> summaries = readers_.look_up(keys);
-  for (size_t place = 0; place < unread.size(); ++place) {
-    if (!summaries[place].empty()) take_summary(unread[place], summaries[place]);
-  }
+  look_up(unread, [&](size_t task) {
+    const uint64_t copy = readers_.copy_of(shares_[task]);
+    const SummaryKey& key = summary_keys_[task];
+    return copy == readers_.copy() ? key.exact : key_in_copy(key.common, copy);
+  });
+}
+
+void ImagePlan::publish(size_t task) {
+  if (!has_stamp(task)) return;
+  const SummaryKey& key = summary_keys_[task];
+  std::vector<Readers::Entry> entries{{key.exact, summary_of(task)}};
+  if (has_own_copy())
+    entries.push_back({key_in_copy(key.common, readers_.copy()), summary_of(task)});
+  readers_.store(entries);
 }
 
 void ImagePlan::send(uint32_t share, std::span<const size_t> wanted,
                      const TaskPlan::IsNeeded& is_needed, const TaskPlan::TakeChunk& take,
                      const TaskPlan::TaskSent& sent) {
-  const auto publish = [&](size_t task) {
-    if (has_stamp(task)) readers_.store({{{summary_keys_[task], summary_of(task)}}});
-  };
-  learn(share);
+  std::vector<size_t> own;
+  std::ranges::copy_if(wanted, std::back_inserter(own),
+                       [&](size_t task) { return task < keys_.size() && shares_[task] == share; });
+  std::vector<size_t> unread;
+  std::ranges::copy_if(own, std::back_inserter(unread),
+                       [&](size_t task) { return tasks_[task].is_unread(); });
+  // What was known before may be of another's copy, and must not be published as this one's.
+  std::vector<bool> must_read(keys_.size(), has_own_copy());
+  for (const size_t task : unread) must_read[task] = false;
+  for (const size_t task : look_up(unread, [&](size_t one) { return summary_keys_[one].exact; }))
+    must_read[task] = true;
   std::vector<size_t> to_load;
-  std::vector<bool> was_unread(keys_.size());
-  for (const size_t task : wanted) {
-    if (task >= keys_.size() || shares_[task] != share) continue;
-    was_unread[task] = tasks_[task].is_unread();
-    if (was_unread[task] || is_needed(task)) {
+  for (const size_t task : own) {
+    if (must_read[task] || is_needed(task)) {
       to_load.push_back(task);
     } else {
       publish(task);  // Whoever wants it cannot have seen its summary.
@@ -148,7 +192,7 @@ void ImagePlan::send(uint32_t share, std::span<const size_t> wanted,
   std::ranges::stable_sort(to_load, {}, [&](size_t task) { return ~tasks_[task].weight(); });
   load(to_load, [&](size_t task, const TexelImage& image) {
     publish(task);
-    if (was_unread[task] && !is_needed(task)) return;
+    if (must_read[task] && !is_needed(task)) return;
     for (ByteView rest = bytes_of(image.texels); !rest.empty();) {
       const ByteView chunk = rest.first(min(rest.size(), chunk_bytes_));
       take(task, {chunk.begin(), chunk.end()});

@@ -14,7 +14,7 @@ constexpr std::string_view kBundleTag = "FerryBu1";
 void obtain_each(Readers& readers, const SummaryStep& step, std::span<const size_t> places,
                  std::vector<Bytes>& summaries) {
   std::vector<BlobId> keys;
-  for (const size_t place : places) keys.push_back(step.keys[place]);
+  for (const size_t place : places) keys.push_back(step.keys[place].exact);
   std::vector<Bytes> found = readers.look_up(keys);
   std::vector<size_t> unknown;
   for (size_t i = 0; i < places.size(); ++i) {
@@ -24,19 +24,20 @@ void obtain_each(Readers& readers, const SummaryStep& step, std::span<const size
   std::vector<Bytes> read = step.read(unknown);
   std::vector<Readers::Entry> entries;
   for (size_t i = 0; i < unknown.size(); ++i)
-    entries.push_back({step.keys[unknown[i]], std::move(read[i])});
+    entries.push_back({step.keys[unknown[i]].exact, std::move(read[i])});
   readers.store(entries);
   for (size_t i = 0; i < unknown.size(); ++i) summaries[unknown[i]] = std::move(entries[i].value);
 }
 
 // A share's summaries are also stored as one bundle, or each reader would look up every file.
-void obtain_share(Readers& readers, const SummaryStep& step, std::span<const size_t> places,
-                  std::vector<Bytes>& summaries) {
+void obtain_share(Readers& readers, const SummaryStep& step, uint32_t share,
+                  std::span<const size_t> places, std::vector<Bytes>& summaries) {
   if (places.empty() || !summaries[places[0]].empty()) return;
   if (readers.count() == 1) return obtain_each(readers, step, places, summaries);
   BlobHasher keys;
-  for (const size_t place : places) keys.add(bytes_of(std::span(&step.keys[place], 1)));
-  if (const Bytes bundle = readers.look_up({{keys.id()}})[0]; !bundle.empty()) {
+  for (const size_t place : places) keys.add(bytes_of(std::span(&step.keys[place].common, 1)));
+  const BlobId key = key_in_copy(keys.id(), readers.copy_of(share));
+  if (const Bytes bundle = readers.look_up({{key}})[0]; !bundle.empty()) {
     SectionReader reader(bundle, kBundleTag, "a bundle of summaries");
     for (const size_t place : places) summaries[place] = reader.next_copy<uint8_t>();
     return;
@@ -44,7 +45,7 @@ void obtain_share(Readers& readers, const SummaryStep& step, std::span<const siz
   obtain_each(readers, step, places, summaries);
   SectionWriter writer(kBundleTag);
   for (const size_t place : places) writer.add(summaries[place]);
-  readers.store({{{keys.id(), std::move(writer).finish()}}});
+  readers.store({{{key_in_copy(keys.id(), readers.copy()), std::move(writer).finish()}}});
 }
 
 }  // namespace
@@ -67,7 +68,7 @@ std::vector<Bytes> summarize(Readers& readers, const SummaryStep& step) {
   for (size_t place = 0; place < step.keys.size(); ++place)
     places[step.shares[place]].push_back(place);
   const auto obtain = [&](uint32_t share) {
-    obtain_share(readers, step, places[share], summaries);
+    obtain_share(readers, step, share, places[share], summaries);
   };
   readers.share_out(step.step, obtain);
   // What the others have read is in the cache now. This reader makes up for any that it has lost.

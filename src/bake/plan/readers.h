@@ -21,8 +21,12 @@ class Readers {
   virtual ~Readers() = default;
 
   virtual uint32_t count() const { return 1; }
-  // Readers that give the same number work together from here on.
-  virtual void meet(uint64_t /*source*/) {}
+  // Readers that give the same `source` work together from here on. Each may have a copy of the
+  // files, which no stamp can show to be equal to another's. `copy` is a hash of its exact stamps.
+  virtual void meet(uint64_t /*source*/, uint64_t copy) { copy_ = copy; }
+  uint64_t copy() const { return copy_; }
+  // The copy that a share is being read from, as far as this reader knows.
+  virtual uint64_t copy_of(uint32_t /*share*/) const { return copy_; }
   // Returns once every share has been worked on for this step, here or by another reader.
   virtual void share_out(uint64_t /*step*/, const std::function<void(uint32_t share)>& work) {
     work(0);
@@ -33,7 +37,22 @@ class Readers {
     return std::vector<Bytes>(keys.size());
   }
   virtual void store(std::span<const Entry> /*entries*/) {}
+
+ private:
+  uint64_t copy_ = 0;
 };
+
+// The two keys of a file's summary. Each covers all that the summary depends on.
+struct SummaryKey {
+  // For what a reader has itself read. It has the file's exact stamp.
+  BlobId exact;
+  // The same for all the readers of a push. It names a summary only together with a copy.
+  BlobId common;
+};
+
+inline BlobId key_in_copy(const BlobId& common, uint64_t copy) {
+  return {hash_of(common.high, copy), hash_of(common.low, copy)};
+}
 
 // A file that a reader may be given.
 struct SharedFile {
@@ -49,7 +68,7 @@ std::vector<uint32_t> deal_files(std::span<const SharedFile> files, uint32_t sha
 // One step of a plan, which needs a summary of each of some files.
 struct SummaryStep {
   uint64_t step;
-  std::vector<BlobId> keys;  // Each covers all that its summary depends on.
+  std::vector<SummaryKey> keys;
   std::vector<uint32_t> shares;
   // Reads the files at those places in `keys`, and returns their summaries.
   std::function<std::vector<Bytes>(std::span<const size_t> places)> read;

@@ -13,6 +13,21 @@ uint64_t bytes_held_by(const Mesh& mesh) {
   return kPerMesh + mesh.positions.capacity() * kPerVertex + allocated_bytes(mesh.triangles);
 }
 
+uint64_t hash_of_triangles(const PlacedMesh& mesh, AssetKey prototype) {
+  uint64_t sum = 0;
+  for (size_t index = 0; index < mesh.size(); ++index) {
+    const UnroundedTriangle triangle = mesh.triangle(index);
+    sum += hash_of(hash_bytes(shape_of(triangle)), hash_bytes(bytes_of<Vec2f>(triangle.second_uvs)),
+                   triangle.mesh, triangle.index, mesh.material().fingerprint.low, prototype);
+  }
+  return sum;
+}
+
+uint64_t hash_of_instance(const UnplacedInstance& instance) {
+  return hash_of(instance.id, instance.prototype, instance.object,
+                 hash_bytes(bytes_of(std::span(&instance.to_world, 1))));
+}
+
 }  // namespace
 
 // One reading of one file.
@@ -56,9 +71,10 @@ class SourceGeometry::Sink final : public SceneSink {
     const BlobId material = alone.intern(*source.material, {}, source.place).material.fingerprint;
     const uint64_t placing =
         hash_bytes(bytes_of(std::span(&source.transform, 1)), source.prototype);
-    const uint64_t stamp = geometry_.options_.trusted(source.stamp);
+    const uint64_t common = geometry_.options_.common(source.stamp);
     const std::lock_guard lock(listing_->mutex);
-    listing_->files.push_back({source, hash_of(stamp, material.low, placing)});
+    listing_->files.push_back({source, hash_of(source.stamp.exact, material.low, placing),
+                               hash_of(common, material.low, placing)});
     return true;
   }
 
@@ -92,18 +108,23 @@ SourceGeometry::SourceGeometry(MeshSource root, std::filesystem::path scratch,
       room_(static_cast<int64_t>(options.kept_source)) {
   const Visitor surveyor{
       [&](const Mesh& mesh, const Transform& transform, AssetKey key, const std::string& place) {
-        survey.add_mesh(PlacedMesh(mesh, transform, survey.materials, place), key, place);
+        const PlacedMesh placed(mesh, transform, survey.materials, place);
+        survey.add_mesh(placed, key, place);
+        if (shares > 1) hash_of_root_ += hash_of_triangles(placed, key);
       },
-      std::bind_front(&Survey::add_instance, &survey)};
+      [&](const UnplacedInstance& instance) {
+        survey.add_instance(instance);
+        if (shares > 1) hash_of_root_ += hash_of_instance(instance);
+      }};
   Sink::Listing listing{survey, shot_images};
   Sink sink(*this, kept_[kRoot], options.importer_memory(), surveyor, &listing);
   root.pour(sink);
   kept_[kRoot].was_read = true;
 
-  std::ranges::sort(listing.files, {}, &File::stamp);
+  std::ranges::sort(listing.files, {}, &File::common_stamp);
   std::vector<SharedFile> shared;
   for (const File& file : listing.files)
-    shared.push_back({file.source.bytes, file.source.place, file.stamp});
+    shared.push_back({file.source.bytes, file.source.place, file.common_stamp});
   const std::vector<uint32_t> dealt = deal_files(shared, shares);
   files_.push_back({std::move(root)});
   for (size_t i = 0; i < dealt.size(); ++i)

@@ -19,8 +19,10 @@ class SourceGeometry {
   static constexpr size_t kRoot = 0;
 
   struct File {
-    MeshSource source;   // Of the root, only `place` and `pour`.
-    uint64_t stamp = 0;  // The stamp of all that the file gives. It is zero for the root.
+    MeshSource source;  // Of the root, only `place` and `pour`.
+    // The stamps of all that the file gives, as in SummaryKey. They are zero for the root.
+    uint64_t exact_stamp = 0;
+    uint64_t common_stamp = 0;
     uint32_t share = 0;
   };
   // These are called from many threads.
@@ -34,6 +36,9 @@ class SourceGeometry {
                  uint32_t shares, Survey& survey, BlobSink& shot_images);
 
   const std::vector<File>& files() const { return files_; }
+  // If there are several shares, a hash of the root's meshes and instances. It depends neither on
+  // their order nor on how meshes are divided into runs.
+  uint64_t hash_of_root() const { return hash_of_root_; }
   // How many files besides the root have had to be opened.
   size_t files_read() const;
 
@@ -68,6 +73,7 @@ class SourceGeometry {
   std::vector<File> files_;
   std::deque<Kept> kept_;  // For each file.
   std::atomic<int64_t> room_;
+  std::atomic<uint64_t> hash_of_root_ = 0;
 };
 
 }  // namespace ferry

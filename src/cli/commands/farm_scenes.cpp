@@ -103,11 +103,12 @@ std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder&
   ReaderGroup readers(farm, order.reader, purpose_of(order, name), [](const std::string& warning) {
     fmt::print(stderr, "warning: {}\n", warning);
   });
-  FarmBake bake(farm, readers, {order.path.string(), pour, scratch.path()}, options,
-                [&](const BakeProgress& progress) {
-                  bar.update(progress.fraction, fmt::format("{}, {} sent", progress.activity,
-                                                            format_size(progress.sent_bytes)));
-                });
+  BakePlan::Source source{order.path.string(), pour, scratch.path()};
+  source.hash_of_shots = [&] { return files.hash_of_shots(); };
+  FarmBake bake(farm, readers, source, options, [&](const BakeProgress& progress) {
+    bar.update(progress.fraction,
+               fmt::format("{}, {} sent", progress.activity, format_size(progress.sent_bytes)));
+  });
   std::optional<SceneDescription> scene = bake.bake();
   bar.finish();
   if (const std::optional<pb::SceneInfo> pushed = bake.pushed_by_another()) {

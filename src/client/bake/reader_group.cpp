@@ -9,7 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::string_view kTag = "FerryHb1";
+constexpr std::string_view kTag = "FerryHb2";
 // Every reader reads every heartbeat, all from one worker, so more readers must beat more slowly.
 constexpr auto kLeastPeriod = 100ms;
 constexpr auto kPeriodPerReader = 8ms;
@@ -27,9 +27,10 @@ ReaderGroup::ReaderGroup(FarmClient& farm, ReaderPlace place, uint64_t purpose, 
   own().beat = draw_number();
 }
 
-void ReaderGroup::meet(uint64_t source) {
+void ReaderGroup::meet(uint64_t source, uint64_t copy) {
+  Readers::meet(source, copy);
+  own().copy = copy;
   id_ = hash_of(id_, source);
-  if (count() == 1) return;
   // What the heartbeats were before this reader's first, which any other may act on.
   exchange_heartbeats();
   beating_ = std::jthread([this](const std::stop_token& stop) { keep_beating(stop); });
@@ -58,6 +59,7 @@ void ReaderGroup::exchange_heartbeats() {
   }
   heard_.notify_all();
   writer.add_one(++own().beat);
+  writer.add_one(own().copy);
   writer.add_one(own().notice.round);
   writer.add(own().notice.scene);
   writer.add(std::vector(own().done.begin(), own().done.end()));
@@ -70,6 +72,7 @@ void ReaderGroup::hear(uint32_t reader, const Bytes& heartbeat) {
   if (!heartbeat.empty()) {
     SectionReader sections(heartbeat, kTag, "a reader's heartbeat");
     heard.beat = sections.next_one<uint64_t>();
+    heard.copy = sections.next_one<uint64_t>();
     heard.notice = {sections.next_one<uint64_t>(), sections.next_copy<uint8_t>()};
     for (const uint64_t work : sections.next<uint64_t>()) heard.done.insert(work);
   }
@@ -95,6 +98,18 @@ std::vector<uint32_t> ReaderGroup::present() const {
   return readers;
 }
 
+uint32_t ReaderGroup::reader_of(uint32_t share) const {
+  if (!is_absent(share)) return share;
+  const std::vector<uint32_t> heirs = present();
+  return heirs[share % heirs.size()];
+}
+
+uint64_t ReaderGroup::copy_of(uint32_t share) const {
+  const std::lock_guard lock(mutex_);
+  const Heartbeat& heartbeat = peers_[reader_of(share)].believed;
+  return heartbeat.beat == 0 ? copy() : heartbeat.copy;
+}
+
 bool ReaderGroup::drives() const {
   const std::lock_guard lock(mutex_);
   return present()[0] == place_.index;
@@ -110,8 +125,7 @@ bool ReaderGroup::do_own_shares(uint64_t step, const std::function<void(uint32_t
   for (uint32_t turn = 0; turn < count() && !is_done(step); ++turn) {
     const uint32_t share = (place_.index + turn) % count();
     if (is_done(hash_of(step, share))) continue;
-    const std::vector<uint32_t> heirs = present();
-    if ((is_absent(share) ? heirs[share % heirs.size()] : share) != place_.index) {
+    if (reader_of(share) != place_.index) {
       is_all_done = false;
       continue;
     }

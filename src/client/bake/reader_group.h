@@ -40,7 +40,8 @@ class ReaderGroup final : public Readers {
                        Warn warn = {});
 
   uint32_t count() const override { return place_.count; }
-  void meet(uint64_t source) override;
+  void meet(uint64_t source, uint64_t copy) override;
+  uint64_t copy_of(uint32_t share) const override;
   void share_out(uint64_t step, const std::function<void(uint32_t share)>& work) override;
   std::vector<Bytes> look_up(std::span<const BlobId> keys) override { return cache_.look_up(keys); }
   void store(std::span<const Entry> entries) override { cache_.store(entries); }
@@ -66,6 +67,7 @@ class ReaderGroup final : public Readers {
  private:
   struct Heartbeat {
     uint64_t beat = 0;
+    uint64_t copy = 0;
     Notice notice;
     std::set<uint64_t> done;  // Steps, and steps for one share.
   };
@@ -77,6 +79,7 @@ class ReaderGroup final : public Readers {
 
   bool is_absent(uint32_t reader) const { return peers_[reader].silence >= kPatience; }
   std::vector<uint32_t> present() const;
+  uint32_t reader_of(uint32_t share) const;
   bool is_done(uint64_t work) const;
   Heartbeat& own() { return peers_[place_.index].believed; }
   void keep_beating(const std::stop_token& stop);
