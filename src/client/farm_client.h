@@ -46,6 +46,10 @@ class FarmClient {
   // One try at one coordinator. It is UNAVAILABLE within seconds if that one is frozen or gone.
   pb::ApiResponse ask_once(const pb::ApiRequest& request);
 
+  // For a caller that waits for the farm: tells the user why, or throws RefusedForNow if patience
+  // has run out.
+  void endure(const std::string& trouble, Seconds waited);
+
   // Connects to every gateway in the background, so that the first bulk data need not wait.
   void expect_bulk_data() { gateways_.probe_all(); }
 
@@ -56,6 +60,7 @@ class FarmClient {
   enum class Presence { kSilent, kStandsBy, kLeads };
 
   pb::ApiResponse ask_the_leader(const pb::ApiRequest& request);
+  pb::ApiResponse ask_at(const std::string& url, const pb::ApiRequest& request);
   Connection connect(const std::string& url) const;
   // Throws Failure if no answer comes.
   pb::ApiResponse exchange(WebClient& connection, const pb::ApiRequest& request,

@@ -4,7 +4,6 @@ farm's caches, and whoever else is pushing."""
 import os
 import struct
 
-from local_farm import wait_until
 from test_farm_bake import FarmBakeTest
 
 QUAD = """Shape "trianglemesh" "point3 P" [-1 -1 {0}  1 -1 {0}  1 1 {0}  -1 1 {0}] "integer indices" [0 1 2 0 2 3]
@@ -50,7 +49,6 @@ class IdentityTest(FarmBakeTest):
         self.assertEqual([push.returncode for push in pushes], [0] * len(pushes), said)
         for (stdout, _), wanted in zip(said, ids):
             self.assertIn(wanted, stdout)
-        return "".join(stderr for _, stderr in said)
 
 
 class Artists(IdentityTest):
@@ -92,9 +90,11 @@ class Meetings(IdentityTest):
         pushes, ids = [], []
         for number, edit in enumerate(({"light": 2}, {"depth": 1}, {"more": glow})):
             for reader, version in enumerate(({}, edit)):
-                source = self.write_source(f"set{number}.pbrt", **version)
+                name = f"set{number}.pbrt"
+                (self.folder / f"machine{reader}").mkdir(exist_ok=True)
+                source = self.write_source(f"machine{reader}/{name}", [self.folder / "a.pfm"], **version)
                 ids.append(self.baked_id(source))
-                before = set(self.kept("summaries"))
-                pushes.append(self.start("push", source, "--reader", f"{reader}/2"))
-                wait_until(lambda: set(self.kept("summaries")) - before, "the reader's first heartbeat")
+                # Each finds its own version at one path.
+                arguments = ("push", f"/proc/self/cwd/{name}", "--reader", f"{reader}/2")
+                pushes.append(self.start(*arguments, cwd=self.folder / f"machine{reader}"))
         self.assert_all_give(pushes, ids)

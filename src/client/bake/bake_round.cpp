@@ -179,7 +179,13 @@ void BakeRound::ask_for_outcomes(uint32_t worker) {
 
 void BakeRound::hear(uint32_t worker, const pb::BakeOutcome& outcome) {
   const std::lock_guard lock(mutex_);
+  std::optional<Clock::time_point>& held_up_since = workers_.at(worker).held_up_since;
+  if (outcome.has_holdup()) {
+    if (!held_up_since) held_up_since = Clock::now();
+    return farm_.endure("the bake must wait: " + outcome.holdup(), Clock::now() - *held_up_since);
+  }
   if (std::erase(workers_.at(worker).ready, outcome.task()) == 0) return;
+  held_up_since.reset();
   if (outcome.has_bad_input()) throw BadInput("{}: {}", plan_.source_name(), outcome.bad_input());
   if (outcome.has_part()) {
     handlers_.on_baked(outcome.task(), outcome.part());

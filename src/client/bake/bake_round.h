@@ -57,6 +57,7 @@ class BakeRound {
     // request does not ask for, so a newer task must never crowd an older one out.
     std::vector<size_t> ready;
     bool has_failed = false;
+    std::optional<FarmClient::Clock::time_point> held_up_since;
     FarmClient::Clock::time_point last_asked;
   };
   struct Delivery {

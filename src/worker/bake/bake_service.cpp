@@ -16,6 +16,22 @@ constexpr uint64_t kMaxHeldBytes = 4 * kMegabyte;
 constexpr uint32_t kShareBesideFrame = 8;
 // A task that took long may only have waited for the disk.
 constexpr Duration kLongestRest = 5s;
+// Most tasks end within this, and so are not stopped for a frame.
+constexpr Duration kGrace = 1s;
+constexpr Duration kSilentHoldup = 5s;
+// Each region takes at least this much of its task's part.
+constexpr uint64_t kLeastRegionRecordBytes = 56;
+
+// It is no Error, so that nothing on its way takes it for one.
+struct Stopped : std::exception {};
+
+void stop_if(const std::atomic<bool>& must_stop) {
+  if (must_stop) throw Stopped();
+}
+
+void require_few_regions(uint64_t part_bytes) {
+  if (part_bytes > kMaxPartBytes) throw BadInput("its regions are too many; make them larger");
+}
 
 std::string prefix_of(uint64_t round) { return fmt::format("{:016x}", round); }
 
@@ -53,15 +69,24 @@ void require_room(const Disk& disk, uint64_t bytes) {
 class Output final : public BlobSink {
  public:
   // A blob that is larger than `memory` is assembled in the file `scratch`.
-  Output(BlobStore& blobs, Disk& disk, std::string scratch, uint64_t memory)
-      : blobs_(blobs), disk_(disk), scratch_(std::move(scratch)), memory_(memory) {}
+  Output(BlobStore& blobs, Disk& disk, std::string scratch, uint64_t memory,
+         const std::atomic<bool>& must_stop)
+      : blobs_(blobs),
+        disk_(disk),
+        scratch_(std::move(scratch)),
+        memory_(memory),
+        must_stop_(must_stop) {}
   ~Output() override { disk_.remove(scratch_); }
 
-  BlobId put(ByteView blob) override try {
-    require_room(disk_, blob.size());
-    return blobs_.put(blob);
-  } catch (const BadInput& error) {
-    throw Failure("{}", error.what());
+  BlobId put(ByteView blob) override {
+    stop_if(must_stop_);
+    require_few_regions(++blob_count_ * kLeastRegionRecordBytes);
+    try {
+      require_room(disk_, blob.size());
+      return blobs_.put(blob);
+    } catch (const BadInput& error) {
+      throw Failure("{}", error.what());
+    }
   }
 
   BlobId put_in_pieces(uint64_t size, const FillBlob& fill) override {
@@ -98,6 +123,8 @@ class Output final : public BlobSink {
   Disk& disk_;
   std::string scratch_;
   uint64_t memory_;
+  const std::atomic<bool>& must_stop_;
+  uint64_t blob_count_ = 0;
 };
 
 }  // namespace
@@ -135,7 +162,8 @@ void BakeService::store(pb::BakeWork work, const Endpoint::Respond& respond) {
   const uint64_t bytes = work.ByteSizeLong();
   if (work.chunks_size() > kMaxChunksPerRequest || bytes > 2 * kMaxChunkBytes)
     throw BadInput("the chunks are too many, or too large");
-  if (bytes_in_hand_ > context_.budget.sending + 2 * kMaxChunkBytes)
+  const uint64_t share = context_.budget.sending - SummaryShard::share_of(context_.budget);
+  if (bytes_in_hand_ > share + 2 * kMaxChunkBytes)
     return respond(error_response("too many writes are waiting"));
   bytes_in_hand_ += bytes;
   context_.runtime.try_in(
@@ -162,7 +190,13 @@ pb::Response BakeService::take_orders(const pb::BakeWork& work, Round& round) {
   pb::Response response;
   for (const pb::BakeOrder& given : work.orders()) {
     if (const auto known = round.outcomes.find(given.task()); known != round.outcomes.end()) {
-      if (known->second) *response.add_outcomes() = *known->second;
+      if (known->second) {
+        *response.add_outcomes() = *known->second;
+      } else if (const std::string why = holdup_of({work.round(), given.task()}); !why.empty()) {
+        pb::BakeOutcome& outcome = *response.add_outcomes();
+        outcome.set_task(given.task());
+        outcome.set_holdup(why);
+      }
     } else if (round.outcomes.size() < kMaxOrdersPerRequest && bytes_held() < kMaxHeldBytes / 2) {
       Order order{{work.round(), given.task()},
                   BakeTask::decode(bytes_of(given.definition())),
@@ -190,39 +224,66 @@ uint64_t BakeService::bytes_held() const {
   return bytes;
 }
 
+std::string BakeService::holdup_of(const Name& name) const {
+  const auto order = std::ranges::find(waiting_, name, &Order::name);
+  const Instant now = context_.runtime.now();
+  if (order == waiting_.end() || !running_.empty() ||
+      now - order->lacks_memory_since.value_or(now) < kSilentHoldup)
+    return {};
+  return fmt::format("the frames on worker {} leave no room for a task of {}",
+                     context_.options.name, format_size(order->task.memory()));
+}
+
+// A task that is too large to run beside a frame must have the worker alone, and gets all there is.
+std::optional<uint64_t> BakeService::reserve(uint64_t memory) {
+  if (memory <= task_memory(context_.budget))
+    return broker_.reserve(memory) ? std::optional(memory) : std::nullopt;
+  if (context_.cluster.is_tracing() || !running_.empty()) return std::nullopt;
+  return broker_.reserve_all();
+}
+
 // Rays must never wait for a bake. So while a job is traced, one task runs at a time, on a disk
-// thread. A task that is too large to run beside a frame waits until it has the worker alone.
+// thread. A task that waits for the memory of other tasks keeps its turn, but one that waits for
+// that of frames is passed over.
 void BakeService::start_waiting() {
   const bool is_tracing = context_.cluster.is_tracing();
-  const Instant now = context_.runtime.now();
-  if (is_tracing && now < rest_until_) return;
-  while (!waiting_.empty() && running_ < (is_tracing ? 1 : context_.options.threads)) {
-    uint64_t memory = waiting_.front().task.memory();
+  if (is_tracing && context_.runtime.now() < rest_until_) return;
+  const size_t most = is_tracing ? 1 : context_.options.threads;
+  for (auto next = waiting_.begin(); next != waiting_.end() && running_.size() < most;) {
+    const BakeTask& task = next->task;
     // A texture that is assembled in memory is written to the disk once, and not twice.
-    uint64_t assembly = waiting_.front().task.weight();
+    uint64_t assembly = task.weight();
     const uint64_t per_thread = task_memory(context_.budget) / context_.options.threads;
-    if (is_tracing || !waiting_.front().task.is_image() || memory + assembly > per_thread)
-      assembly = 0;
-    memory += assembly;
-    if (memory > task_memory(context_.budget)) {
-      if (is_tracing || running_ > 0) return;
-      memory = broker_.reserve_all();
-    } else if (!broker_.reserve(memory)) {
-      return;
+    if (is_tracing || !task.is_image() || task.memory() + assembly > per_thread) assembly = 0;
+    if (const std::optional<uint64_t> memory = reserve(task.memory() + assembly)) {
+      start(std::move(*next), *memory, assembly);
+      next = waiting_.erase(next);
+      continue;
     }
-    const Name name = waiting_.front().name;
-    ++running_;
-    context_.runtime.offload(
-        is_tracing ? Runtime::Pool::kDisk : Runtime::Pool::kCompute,
-        [this, assembly, order = std::move(waiting_.front())] { return run(order, assembly); },
-        [this, name, memory, now](Result<pb::BakeOutcome> result) {
-          rest_after_task(now);
-          --running_;
-          broker_.release(memory);
-          finish(name, std::move(result.value).value());
-        });
-    waiting_.pop_front();
+    if (!running_.empty()) return;
+    if (!next->lacks_memory_since) next->lacks_memory_since = context_.runtime.now();
+    ++next;
   }
+}
+
+void BakeService::start(Order order, uint64_t memory, uint64_t assembly_memory) {
+  const bool is_tracing = context_.cluster.is_tracing();
+  const auto running = running_.emplace_back(
+      std::make_shared<Running>(std::move(order), context_.runtime.now(), !is_tracing));
+  context_.runtime.offload(
+      is_tracing ? Runtime::Pool::kDisk : Runtime::Pool::kCompute,
+      [this, running, assembly_memory] { return run(*running, assembly_memory); },
+      [this, running, memory](Result<std::optional<pb::BakeOutcome>> result) {
+        std::erase(running_, running);
+        broker_.release(memory);
+        if (result.value.value()) {
+          rest_after_task(running->began);
+          finish(running->order.name, std::move(**result.value));
+        } else if (rounds_.contains(running->order.name.first)) {
+          waiting_.push_front(running->order);
+        }
+        start_waiting();
+      });
 }
 
 void BakeService::rest_after_task(Instant began) {
@@ -234,20 +295,26 @@ void BakeService::rest_after_task(Instant began) {
                          lifetime_.guard([this] { start_waiting(); }));
 }
 
-pb::BakeOutcome BakeService::run(const Order& order, uint64_t assembly_memory) {
+std::optional<pb::BakeOutcome> BakeService::run(const Running& running, uint64_t assembly_memory) {
+  const Order& order = running.order;
   pb::BakeOutcome outcome;
   outcome.set_task(order.name.second);
   give_back_free_memory();  // The scenes have just freed memory for this task.
   try {
     const auto read = [&](size_t index) {
+      stop_if(running.must_stop);
       return read_chunk(disk_, file_of(order.name, order.chunks[index]), order.chunks[index]);
     };
-    Output output(context_.blobs, disk_, file_of(order.name, {}), assembly_memory);
+    Output output(context_.blobs, disk_, file_of(order.name, {}), assembly_memory,
+                  running.must_stop);
     const Bytes part = encode_part(
         run_task(order.task, order.chunks.size(), read, output, context_.options.generator));
-    if (part.size() > kMaxPartBytes) throw BadInput("its regions are too many; make them larger");
+    require_few_regions(part.size());
     receipts_.write(order.receipt, part);
     outcome.set_part(part.data(), part.size());
+  } catch (const Stopped&) {
+    give_back_free_memory();
+    return std::nullopt;
   } catch (const BadInput& error) {
     outcome.set_bad_input(error.what());
   } catch (const Error& error) {
@@ -263,7 +330,6 @@ void BakeService::finish(const Name& name, pb::BakeOutcome outcome) {
     outcome.set_failure("too many outcomes are waiting");  // The next round finds its receipt.
   if (const auto round = rounds_.find(name.first); round != rounds_.end())
     round->second.outcomes[name.second] = std::move(outcome);
-  start_waiting();
 }
 
 void BakeService::review() {
@@ -271,6 +337,11 @@ void BakeService::review() {
                    return context_.runtime.now() - entry.second.last_heard > kRoundSilence;
                  }) > 0;
   std::erase_if(waiting_, [&](const Order& order) { return !rounds_.contains(order.name.first); });
+  for (const std::shared_ptr<Running>& task : running_) {
+    const bool delays_rays = task->holds_compute_thread && context_.cluster.is_tracing() &&
+                             context_.runtime.now() - task->began > kGrace;
+    if (delays_rays || !rounds_.contains(task->order.name.first)) task->must_stop = true;
+  }
   if (has_strays_) {
     has_strays_ = false;
     remove_stray_chunks();

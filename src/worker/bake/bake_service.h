@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 
 #include "bake/bake_task.h"
@@ -12,7 +13,8 @@ namespace ferry {
 // Stores the chunks of source files that clients send, and runs their bake tasks, which write blobs
 // to this worker's disk. A task borrows its memory from the scenes, and can run while a frame is
 // traced. A chunk is deleted once its task has run, its round has ended or timed out, or the worker
-// has restarted.
+// has restarted. A task is stopped if its round is over. One that holds a compute thread when a
+// frame comes is stopped too, and begins again beside the frame.
 class BakeService {
  public:
   BakeService(const WorkerContext& context, Disk& disk, MemoryBroker& broker);
@@ -28,6 +30,13 @@ class BakeService {
     BakeTask task;
     std::vector<BlobId> chunks;
     BlobId receipt;  // The key that it is left under.
+    std::optional<Instant> lacks_memory_since;
+  };
+  struct Running {
+    Order order;
+    Instant began;
+    bool holds_compute_thread;
+    std::atomic<bool> must_stop = false;
   };
   struct Round {
     Instant last_heard;
@@ -38,9 +47,13 @@ class BakeService {
   void store(pb::BakeWork work, const Endpoint::Respond& respond);
   pb::Response take_orders(const pb::BakeWork& work, Round& round);
   uint64_t bytes_held() const;
+  std::string holdup_of(const Name& name) const;
+  std::optional<uint64_t> reserve(uint64_t memory);
   void start_waiting();
+  void start(Order order, uint64_t memory, uint64_t assembly_memory);
   void rest_after_task(Instant began);
-  pb::BakeOutcome run(const Order& order, uint64_t assembly_memory);
+  // Returns nothing if the task was stopped.
+  std::optional<pb::BakeOutcome> run(const Running& running, uint64_t assembly_memory);
   void finish(const Name& name, pb::BakeOutcome outcome);
   void review();
   void remove_stray_chunks();
@@ -52,7 +65,7 @@ class BakeService {
   SummaryShard summaries_;
   std::map<uint64_t, Round> rounds_;
   std::deque<Order> waiting_;
-  uint32_t running_ = 0;
+  std::vector<std::shared_ptr<Running>> running_;
   Instant rest_until_;  // No task starts beside a frame before this.
   uint64_t bytes_in_hand_ = 0;
   bool has_strays_ = false;

@@ -15,7 +15,7 @@ void SummaryShard::serve(pb::CacheAccess access, const Endpoint::Respond& respon
   }
   // Answers leave one at a time, so only the requests are counted.
   const uint64_t bytes = access.ByteSizeLong();
-  if (bytes_in_hand_ > context_.budget.sending)
+  if (bytes_in_hand_ > share_of(context_.budget))
     return respond(error_response("too many writes are waiting"));
   bytes_in_hand_ += bytes;
   context_.runtime.offload(

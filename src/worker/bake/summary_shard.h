@@ -10,6 +10,9 @@ class SummaryShard {
  public:
   SummaryShard(const WorkerContext& context, Disk& disk);
 
+  // Its part of the memory for messages that wait for the disk. A bake's chunks have the rest.
+  static uint64_t share_of(const MemoryBudget& budget) { return budget.sending / 4; }
+
   // Stores the request's entries, and then answers with the values of as many of its keys as fit.
   void serve(pb::CacheAccess access, const Endpoint::Respond& respond);
   uint64_t bytes() const { return cache_.bytes(); }

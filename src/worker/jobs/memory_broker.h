@@ -13,7 +13,8 @@ class MemoryBroker {
   MemoryBroker(Runtime& runtime, uint64_t cap, SceneMemory& memory, Replicators& replicators);
 
   void set_job_demand(SceneMemory::Demand demand);
-  // Takes memory from the regions and pages. Returns false if the jobs' frames leave too little.
+  // Takes memory from the regions, replicas and pages. Returns false if the jobs' frames leave too
+  // little.
   bool reserve(uint64_t bytes);
   // Frees the memory of all scenes and pages, and reserves as much as can be. Returns how much that
   // is. No job may be being traced.

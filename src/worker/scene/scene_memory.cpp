@@ -98,8 +98,7 @@ ReplicaSize SceneMemory::room_for_replicas(const LoadedScene& scene) const {
 }
 
 uint64_t SceneMemory::room_to_reserve() const {
-  uint64_t taken = budget_.scene / 8;  // So that some regions can still be traced.
-  for (const auto& [id, entry] : scenes_) taken += is_idle(id) ? 0 : entry.scene->replica_bytes;
+  const uint64_t taken = budget_.scene / 8;  // So that some regions can still be traced.
   return room() - min(room(), taken);
 }
 

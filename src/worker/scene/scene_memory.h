@@ -44,7 +44,7 @@ class SceneMemory {
   // or not those are in memory yet. An idle scene gets only what the busy scenes do not use.
   ReplicaSize room_for_replicas(const LoadedScene& scene) const;
 
-  // How much the demand could rise, at the cost of regions, pages and idle scenes alone.
+  // How much the demand could rise, at the cost of regions, replicas, pages and idle scenes.
   uint64_t room_to_reserve() const;
 
   // These three drop only idle scenes, and return true if they dropped any.

@@ -1,0 +1,18 @@
+# A bake task kept the compute threads from frames for minutes
+
+**Status:** fixed. **Kind:** hang. **Reproductions:** `security/endless-bake-task`.
+
+**How it showed.** Ann generated a harbor with regions of one byte, and pressed Ctrl-C. Bob's frame of 0.3 s had not finished 90 s
+later.
+
+**Cause.** An idle worker runs tasks on its compute threads, and nothing stopped one when a frame came or its round ended.
+
+**Fix.** A task looks at a flag before each chunk that it reads and each blob that it stores. The flag is set when its round is
+over, and when it has held a compute thread for a second and a frame is being traced. It then begins again on a disk thread. A
+task whose regions are too many is refused as soon as they are.
+
+**Test.** `worker.BakeServiceTest.ATaskStopsOnceItsRoundIsOver` and `ALongTaskGivesUpItsComputeThreadToAFrameAndEndsBesideIt`.
+
+**Cost.** A long task that a frame interrupts loses its work so far.
+
+**Attempts to break it.** None yet.
