@@ -143,9 +143,28 @@ bool FarmClient::is_suspect(const std::string& url) {
   return suspect_until_.contains(url) && Clock::now() < suspect_until_[url];
 }
 
+// A gateway that fails may only be cut off from the worker, so the others are tried too.
 pb::ApiResponse FarmClient::ask_once(const pb::ApiRequest& request) {
+  if (!is_for_a_gateway(request)) return ask_at(presumed_leader(), request);
+  std::set<std::string> tried{gateways_.acquire(presumed_leader())};
+  pb::ApiResponse first = ask_at(*tried.begin(), request);
+  if (first.status() != pb::ApiResponse::FAILED &&
+      first.status() != pb::ApiResponse::REFUSED_FOR_NOW)
+    return first;
+  while (const std::optional<std::string> url =
+             gateways_.acquire_another(presumed_leader(), tried)) {
+    pb::ApiResponse response = ask_at(*url, request);
+    if (response.status() == pb::ApiResponse::OK) {
+      for (const std::string& failed : tried) gateways_.shun(failed);
+      return response;
+    }
+    tried.insert(*url);
+  }
+  return first;
+}
+
+pb::ApiResponse FarmClient::ask_at(const std::string& url, const pb::ApiRequest& request) {
   const bool is_bulk = is_for_a_gateway(request);
-  const std::string url = is_bulk ? gateways_.acquire(presumed_leader()) : presumed_leader();
   Connection connection = take_connection(url);
   pb::ApiResponse response = exchange_while_alive(*connection, url, request);
   if (is_bulk) gateways_.release(url, response.status() == pb::ApiResponse::UNAVAILABLE);
@@ -212,6 +231,11 @@ FarmClient::Connection FarmClient::take_connection(const std::string& url) {
 void FarmClient::keep_connection(const std::string& url, Connection connection) {
   const std::lock_guard lock(idle_mutex_);
   if (idle_.count(url) < kMostIdleConnections) idle_.emplace(url, std::move(connection));
+}
+
+void FarmClient::endure(const std::string& trouble, Seconds waited) {
+  if (options_.patience && waited > *options_.patience) throw RefusedForNow("{}", trouble);
+  report_trouble(trouble);
 }
 
 void FarmClient::report_trouble(const std::string& trouble) {

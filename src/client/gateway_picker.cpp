@@ -6,6 +6,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kProbePeriod = 5s;
+constexpr auto kShunning = 2min;
 
 }  // namespace
 
@@ -20,15 +21,30 @@ void GatewayPicker::probe_all() {
 }
 
 std::string GatewayPicker::acquire(const std::string& leader) {
+  return acquire_another(leader, {}).value();
+}
+
+std::optional<std::string> GatewayPicker::acquire_another(const std::string& leader,
+                                                          const std::set<std::string>& tried) {
   const std::lock_guard lock(mutex_);
-  auto* best = &*candidates_.try_emplace(leader).first;
-  for (auto& entry : candidates_) {
-    if (entry.first == leader) continue;
-    review(entry.first, entry.second);
-    if (entry.second.is_sound && entry.second.in_flight <= best->second.in_flight) best = &entry;
+  candidates_.try_emplace(leader);
+  const auto rank = [&, now = Clock::now()](const std::string& url) {
+    const Candidate& candidate = candidates_.at(url);
+    return std::tuple(now < candidate.shunned_until, candidate.in_flight, url == leader);
+  };
+  std::optional<std::string> best;
+  for (auto& [url, candidate] : candidates_) {
+    if (url != leader) review(url, candidate);
+    if (tried.contains(url) || (url != leader && !candidate.is_sound)) continue;
+    if (!best || rank(url) <= rank(*best)) best = url;
   }
-  ++best->second.in_flight;
-  return best->first;
+  if (best) ++candidates_.at(*best).in_flight;
+  return best;
+}
+
+void GatewayPicker::shun(const std::string& url) {
+  const std::lock_guard lock(mutex_);
+  candidates_.at(url).shunned_until = Clock::now() + kShunning;
 }
 
 void GatewayPicker::release(const std::string& url, bool failed) {

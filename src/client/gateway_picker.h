@@ -5,6 +5,8 @@
 #include <future>
 #include <map>
 #include <mutex>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,6 +27,12 @@ class GatewayPicker {
   // `leader` is always a candidate, and need not be one of the URLs. Follow it with `release`.
   std::string acquire(const std::string& leader);
   void release(const std::string& url, bool failed);
+  // For a request that those in `tried` could not take to its worker. Returns nothing if no other
+  // is left.
+  std::optional<std::string> acquire_another(const std::string& leader,
+                                             const std::set<std::string>& tried);
+  // Another has reached a worker that this one could not, so for a while this one comes last.
+  void shun(const std::string& url);
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -33,6 +41,7 @@ class GatewayPicker {
     bool is_sound = false;
     size_t in_flight = 0;
     Clock::time_point next_probe;
+    Clock::time_point shunned_until;
     std::future<bool> probe;
   };
 

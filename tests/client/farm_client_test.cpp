@@ -36,6 +36,31 @@ uint32_t ask_for_job(FarmClient& farm) {
   return farm.call(request).job().job();
 }
 
+TEST(FarmClient, GoesRoundAGatewayThatCannotReachAWorker) {
+  for (const bool is_leader_cut : {false, true}) {
+    const auto gateway = [](bool leads, bool is_cut) {
+      return [=](const pb::ApiRequest& request) {
+        if (!request.has_upload()) return leads ? lead(request) : *point_to("")(request);
+        return is_cut ? api_refusal(pb::ApiResponse::FAILED, "no answer") : pb::ApiResponse();
+      };
+    };
+    FakeCoordinator leader(gateway(true, is_leader_cut));
+    FakeCoordinator standby(gateway(false, !is_leader_cut));
+    FarmClient farm({{{leader.url(), standby.url()}}});
+    pb::ApiRequest upload;
+    upload.mutable_upload();
+    const auto uploads_at = [](FakeCoordinator& server) {
+      return std::ranges::count_if(server.requests(), &pb::ApiRequest::has_upload);
+    };
+    // A standby is not used until it has answered a probe.
+    pb::ApiResponse response;
+    while (uploads_at(standby) == 0) response = farm.ask_once(upload);
+    EXPECT_EQ(response.status(), pb::ApiResponse::OK);
+    for (int i = 0; i < 10; ++i) EXPECT_EQ(farm.ask_once(upload).status(), pb::ApiResponse::OK);
+    EXPECT_EQ(uploads_at(standby), is_leader_cut ? 11 : 1);
+  }
+}
+
 TEST(FarmClient, FollowsAHintAndStaysWithTheLeader) {
   FakeCoordinator unlisted(lead);
   FakeCoordinator standby(point_to(unlisted.url()));
