@@ -107,6 +107,26 @@ TEST(WebServer, TakesOnNoMoreThanItsLimitEvenFromClientsThatHangUp) {
   }
 }
 
+TEST(WebServer, DropsLargeAnswersThatPileUpAndLeavesRoomForOtherClients) {
+  std::vector<WebServer::Respond> waiting;
+  // The one helper is busy here until every answer has been given.
+  const auto answer_all = [&](const std::string&, const WebServer::Respond& respond) {
+    waiting.push_back(respond);
+    if (waiting.size() < 4) return;
+    for (const WebServer::Respond& each : waiting) each([] { return WebResponse(); }, kMegabyte);
+  };
+  const WebServer server({"127.0.0.1", 0}, {.bytes = 4 * kMegabyte}, [&](const RequestHead& head) {
+    return WebServer::Admission{answer_all, 0, head.target};
+  });
+  std::deque<File> clients;
+  for (const std::string name : {"eve", "eve", "eve", "ann"})
+    clients.push_back(connect_and_say(server.port(), "GET /" + name + " HTTP/1.0\r\n\r\n"));
+  std::vector<std::string> statuses;
+  for (const File& client : clients) statuses.push_back(hear_out(client).substr(9, 3));
+  EXPECT_EQ(statuses.back(), "200");
+  EXPECT_EQ(std::ranges::count(statuses, "503"), 2);
+}
+
 class TlsTest : public ::testing::Test {
  protected:
   TlsTest() { std::signal(SIGPIPE, SIG_IGN); }

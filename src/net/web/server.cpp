@@ -36,10 +36,33 @@ struct BackOffice {
     if (helpers != nullptr) asio::post(*helpers, std::move(task));
   }
 
+  // Returns null if there is no room. A client may take more only while it has less than is left.
+  static std::shared_ptr<void> hold_answer(const std::shared_ptr<BackOffice>& office,
+                                           const std::string& client, uint64_t bytes,
+                                           uint64_t limit) {
+    const std::lock_guard lock(office->answers_mutex);
+    const auto own = office->answers.find(client);
+    if (office->answer_bytes + (own == office->answers.end() ? 0 : own->second) >= limit)
+      return nullptr;
+    office->answer_bytes += bytes;
+    office->answers[client] += bytes;
+    return {office.get(), [office, client, bytes](void*) {
+              const std::lock_guard releasing(office->answers_mutex);
+              office->answer_bytes -= bytes;
+              if ((office->answers[client] -= bytes) == 0) office->answers.erase(client);
+            }};
+  }
+
+  std::mutex answers_mutex;
+  uint64_t answer_bytes = 0;
+  std::map<std::string, uint64_t> answers;  // By client.
+
   std::mutex mutex;
   asio::thread_pool* helpers = nullptr;
   std::atomic<uint64_t> weight = 0;  // The total of the requests that may still be answered.
 };
+
+WebResponse busy() { return {kUnavailable, "the server is busy"}; }
 
 // OpenSSL writes to sockets without MSG_NOSIGNAL.
 void block_broken_pipe_signal() {
@@ -90,6 +113,10 @@ class WebServer::Connection {
  private:
   using Step = void (Connection::*)();
 
+  const std::string& client() const {
+    return admission_->client.empty() ? from_ : admission_->client;
+  }
+
   void await_request() {
     parser_.emplace();
     admission_.reset();
@@ -121,7 +148,7 @@ class WebServer::Connection {
     if (auto* refusal = std::get_if<WebResponse>(&verdict)) return refuse(*refusal);
     admission_ = std::get<Admission>(std::move(verdict));
     parser_->allow_body(admission_->max_body_bytes);
-    slot_.enter(impl_.clients, admission_->client.empty() ? from_ : admission_->client);
+    slot_.enter(impl_.clients, client());
     if (head.header("expect") != "100-continue") return soon(&Connection::parse);
     send("HTTP/1.1 100 Continue\r\n\r\n", &Connection::parse);
   }
@@ -131,18 +158,25 @@ class WebServer::Connection {
   void serve() {
     const std::shared_ptr<BackOffice>& office = impl_.office;
     const uint64_t weight = std::max(kLeastRequestWeight, parser_->body_bytes());
-    if (office->weight > impl_.options.bytes) return refuse({kUnavailable, "the server is busy"});
+    if (office->weight > impl_.options.bytes) return refuse(busy());
     office->weight += weight;
     const std::shared_ptr<void> burden(nullptr,
                                        [office, weight](void*) { office->weight -= weight; });
 
     const auto deliver = lifetime_.guard([this](const WebResponse& response) { answer(response); });
-    const Respond respond = [&loop = impl_.loop, office, burden, deliver](auto compose) {
-      office->help([&loop, burden, deliver, compose = std::move(compose)] {
-        asio::post(loop,
-                   [deliver = deliver, response = compose()]() mutable { deliver(response); });
+    const Respond respond{[&loop = impl_.loop, office, burden, deliver, client = client(),
+                           limit = impl_.options.bytes / 2](Respond::Compose compose,
+                                                            uint64_t bytes) {
+      std::shared_ptr<void> room;
+      if (bytes > kLeastRequestWeight) {
+        room = BackOffice::hold_answer(office, client, bytes, limit);
+        if (!room) compose = busy;
+      }
+      office->help([&loop, burden, room, deliver, compose = std::move(compose)] {
+        asio::post(
+            loop, [room, deliver = deliver, response = compose()]() mutable { deliver(response); });
       });
-    };
+    }};
     office->help([serve = std::move(admission_->serve), body = parser_->take_body(),
                   respond]() mutable { serve(std::move(body), respond); });
     set_deadline(kAnswerTimeout);

@@ -20,8 +20,15 @@ namespace ferry {
 class WebServer {
  public:
   // To be called once at most, from any thread, even after the server is gone. The response is
-  // composed on one of the server's helpers.
-  using Respond = std::function<void(std::function<WebResponse()> compose)>;
+  // composed on one of the server's helpers. `bytes` is what `compose` holds until then. If large
+  // answers are waiting already, a large one is dropped, and the client is told to try again.
+  struct Respond {
+    using Compose = std::function<WebResponse()>;
+
+    void operator()(Compose compose, uint64_t bytes = 0) const { take(std::move(compose), bytes); }
+
+    std::function<void(Compose, uint64_t)> take;
+  };
 
   struct Admission {
     // Called on a helper. Neither it nor `compose` may throw.
@@ -37,7 +44,8 @@ class WebServer {
   struct Options {
     std::shared_ptr<SSL_CTX> tls;  // See Tls::server_context. Without it, plain HTTP.
     size_t slots = 32;             // For strangers, and as many for clients.
-    // For what is on its way in or out, and as much again for the requests being served.
+    // For what is on its way in or out, as much again for the requests being served, and half as
+    // much for the answers that wait to be composed.
     uint64_t bytes = 2 * kMegabyte;
     uint32_t helpers = 1;
     // The time allowed for a handshake and a head. A body gets this, plus a second for each 32 KB.
