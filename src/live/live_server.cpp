@@ -116,7 +116,7 @@ std::string LiveServer::url() const {
 }
 
 WebServer::Verdict LiveServer::judge(const RequestHead& head) {
-  if (is_from_another_site(head) || !is_addressed_to_loopback(head))
+  if (is_from_another_site(head, "http") || !is_addressed_to_loopback(head))
     return refusal(403, "another site's page may not ask");
   const PageFile* file = find_page_file(head.target, "live/index.html");
   if (head.method == "GET" && file != nullptr) return response_with(*file);

@@ -45,10 +45,9 @@ WebResponse private_response(int status, std::string body, const std::string& me
 }
 
 // A browser names the origin of every request that could change something, or be read by a script.
-bool is_from_another_site(const RequestHead& head) {
+bool is_from_another_site(const RequestHead& head, std::string_view scheme) {
   if (!head.headers.contains("origin")) return false;
-  const std::string origin = head.header("origin");
-  return origin != "http://" + head.header("host") && origin != "https://" + head.header("host");
+  return head.header("origin") != std::string(scheme) + "://" + head.header("host");
 }
 
 bool is_addressed_to_loopback(const RequestHead& head) {

@@ -16,7 +16,9 @@ WebResponse private_response(int status, std::string body, const std::string& me
 
 // Whether a browser sent the request for another site's page (cross-site request forgery). A
 // browser adds its user's password to such a request, and can reach its machine's loopback.
-bool is_from_another_site(const RequestHead& head);
+// `scheme` is the server's own: anyone on the network can serve plain HTTP at a TLS server's
+// address.
+bool is_from_another_site(const RequestHead& head, std::string_view scheme);
 
 // Whether the Host header names loopback. If not, this may be DNS rebinding: a browser was given a
 // loopback address for another site's name, and takes this server for that site.

@@ -9,6 +9,7 @@
 #include "coordinator/election/coordinator_registry.h"
 #include "coordinator/gateway/gateway.h"
 #include "coordinator/http/http_server.h"
+#include "coordinator/http/revocation_list.h"
 #include "net/tcp_transport.h"
 #include "net/web/client.h"
 #include "protocol/probe/kernel_probe.h"
@@ -105,8 +106,8 @@ void run_coordinator(const CoordinatorCommand& command) {
   std::optional<HttpServer::Security> security;
   if (node.secrets) {
     tls = node.secrets->tls_for(advertised.host);
-    security = {*tls, node.secrets->tokens()};
-    security->tokens.entries();  // Reads the tokens now, so that a bad file fails at the start.
+    const TokenStore store = node.secrets->tokens();
+    security = {*tls, std::make_shared<TokenCache>(store, store.read())};
   }
   const std::string url = url_of(advertised, tls);
 
@@ -125,8 +126,12 @@ void run_coordinator(const CoordinatorCommand& command) {
                                    .on_leader = [&](const Address& at) { gateway.set_leader(at); }};
   Coordinator coordinator(options, runtime, transport, metadata);
   CoordinatorRegistry registry(options, runtime, metadata);
+  std::optional<RevocationList> revocations;
+  if (security) revocations.emplace(security->tokens, runtime, metadata);
   const MemberWatch watch(command.etcd, tls);
   const auto handle = [&](pb::ApiRequest request, Reply::Answer answer) {
+    if (revocations && !revocations->has_been_read() && !request.has_coordinator())
+      return answer(api_refusal(pb::ApiResponse::UNAVAILABLE, "it has not yet heard from etcd"));
     if (is_for_a_gateway(request)) return gateway.handle(std::move(request), std::move(answer));
     runtime.post([&, request = std::move(request), answer = std::move(answer)]() mutable {
       coordinator.handle(std::move(request), [&, answer](pb::ApiResponse response) {

@@ -73,7 +73,7 @@ WebServer::Admission admit_to(const PageFile& file, const std::optional<pb::Call
 HttpServer::HttpServer(const HostPort& bind_to, const std::optional<Security>& security,
                        Handler handle)
     : handle_(std::move(handle)),
-      tokens_(security ? std::make_optional<TokenCache>(security->tokens) : std::nullopt),
+      tokens_(security ? security->tokens : nullptr),
       server_(bind_to,
               {.tls = security ? security->tls.server_context(Tls::Clients::kAnyone) : nullptr,
                .slots = kSlots,
@@ -85,7 +85,7 @@ WebServer::Verdict HttpServer::judge(const RequestHead& head) const {
   const auto refuse = [&](Status::Status status, const std::string& message) {
     return refusal(encoding_named_by(head, "accept"), status, message);
   };
-  if (is_from_another_site(head))
+  if (is_from_another_site(head, tokens_ ? "https" : "http"))
     return refuse(Status::FORBIDDEN, "another site's page may not ask");
   if (!tokens_ && !is_addressed_to_loopback(head)) {
     return refuse(Status::FORBIDDEN,
@@ -129,9 +129,12 @@ WebServer::Admission HttpServer::admit(const Route& route, const RequestHead& he
                       target = page != nullptr ? std::string(route.path) : head.target](
                          std::string body, const WebServer::Respond& respond) {
     const auto answer = [&route, page, encoding, respond](pb::ApiResponse response) {
-      respond([&route, page, encoding, response = std::move(response)] {
-        return answer_to(route, page, encoding, response);
-      });
+      const uint64_t bytes = response.ByteSizeLong();
+      respond(
+          [&route, page, encoding, response = std::move(response)] {
+            return answer_to(route, page, encoding, response);
+          },
+          bytes);
     };
     try {
       pb::ApiRequest request =

@@ -18,7 +18,7 @@ class HttpServer {
 
   struct Security {
     Tls tls;
-    TokenStore tokens;
+    std::shared_ptr<TokenCache> tokens;
   };
 
   // Without security it serves anyone who addresses it as loopback. Throws Failure if it cannot
@@ -33,7 +33,7 @@ class HttpServer {
                              const std::optional<pb::Caller>& caller) const;
 
   const Handler handle_;
-  const std::optional<TokenCache> tokens_;
+  const std::shared_ptr<TokenCache> tokens_;
   WebServer server_;
 };
 

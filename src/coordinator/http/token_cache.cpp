@@ -13,30 +13,53 @@ constexpr auto kPatience = 1s;
 
 // The thread is detached, so that a hung disk cannot keep the coordinator from stopping.
 auto start_reading(const TokenStore& store) {
-  std::packaged_task<std::vector<TokenStore::Entry>()> read([store] { return store.entries(); });
-  auto entries = read.get_future().share();
+  std::packaged_task<TokenStore::Contents()> read([store] { return store.read(); });
+  auto contents = read.get_future();
   std::thread(std::move(read)).detach();
-  return entries;
+  return contents;
 }
 
 }  // namespace
 
+void TokenCache::take_reading() const try {
+  TokenStore::Contents read = reading_.get();
+  entries_ = std::move(read.entries);
+  revoke(read.revoked);
+  trouble_.clear();
+} catch (const Error& error) {
+  trouble_ = error.what();
+}
+
+void TokenCache::refresh() const {
+  if (reading_.valid()) {
+    if (reading_.wait_for(0s) != std::future_status::ready) return;
+    take_reading();
+  }
+  reading_ = start_reading(store_);
+  if (reading_.wait_for(kPatience) == std::future_status::ready) return take_reading();
+  trouble_ = store_.file().string() + ": its disk hangs";
+}
+
 std::optional<pb::Caller> TokenCache::bearer_of(std::string_view token) const {
   const std::lock_guard lock(mutex_);
-  if (overdue_.valid() && overdue_.wait_for(0s) == std::future_status::ready)
-    finished_ = std::move(overdue_);
-  if (!overdue_.valid()) {
-    Reading reading = start_reading(store_);
-    if (reading.wait_for(kPatience) == std::future_status::ready) {
-      finished_ = std::move(reading);
-    } else {
-      overdue_ = std::move(reading);
-    }
-  }
-  std::optional<pb::Caller> bearer;
-  if (finished_.valid()) bearer = TokenStore::bearer_among(finished_.get(), token);
-  if (!bearer && overdue_.valid()) throw Failure("{}: its disk hangs", store_.file().string());
+  refresh();
+  const std::lock_guard revoked_lock(revoked_mutex_);
+  if (revoked_.contains(sha256(bytes_of(token)))) return std::nullopt;
+  std::optional<pb::Caller> bearer = TokenStore::bearer_among(entries_, token);
+  if (!bearer && !trouble_.empty()) throw Failure("{}", trouble_);
   return bearer;
+}
+
+TokenCache::Report TokenCache::report() const {
+  const std::lock_guard lock(mutex_);
+  refresh();
+  const std::lock_guard revoked_lock(revoked_mutex_);
+  return {revoked_, trouble_};
+}
+
+void TokenCache::revoke(const std::set<Bits256>& digests) const {
+  const std::lock_guard lock(revoked_mutex_);
+  revoked_.insert(digests.begin(), digests.end());
 }
 
 }  // namespace ferry

@@ -9,22 +9,38 @@ namespace ferry {
 
 // Answers for a TokenStore without depending on its disk. The file is read afresh for every
 // question, on another thread, so a change counts at once. If the disk hangs, one question waits
-// for a second, and until the disk answers the tokens that were last read stay valid.
+// for a second. While it hangs or fails, the tokens that were last read stay valid. A token that is
+// known to be revoked stays so, whatever the file says later. It is safe from many threads.
 class TokenCache {
  public:
-  explicit TokenCache(TokenStore store) : store_(std::move(store)) {}
+  // `known` is what the file was last seen to have.
+  explicit TokenCache(TokenStore store, TokenStore::Contents known = {})
+      : store_(std::move(store)),
+        entries_(std::move(known.entries)),
+        revoked_(std::move(known.revoked)) {}
 
-  // Throws an Error if the file cannot be read. It also throws for an unknown token while the disk
-  // hangs, since that token may be new.
+  // Throws Failure for an unknown token while the file cannot be read, since that token may be new.
   std::optional<pb::Caller> bearer_of(std::string_view token) const;
 
+  struct Report {
+    std::set<Bits256> revoked;
+    std::string trouble;  // Why the file cannot be read, if it cannot.
+  };
+  Report report() const;
+  // This alone never waits for the disk.
+  void revoke(const std::set<Bits256>& digests) const;
+
  private:
-  using Reading = std::shared_future<std::vector<TokenStore::Entry>>;
+  void refresh() const;
+  void take_reading() const;
 
   const TokenStore store_;
   mutable std::mutex mutex_;
-  mutable Reading finished_;
-  mutable Reading overdue_;
+  mutable std::vector<TokenStore::Entry> entries_;
+  mutable std::future<TokenStore::Contents> reading_;
+  mutable std::string trouble_;
+  mutable std::mutex revoked_mutex_;
+  mutable std::set<Bits256> revoked_;
 };
 
 }  // namespace ferry

@@ -13,6 +13,7 @@ namespace {
 
 // The prefix lets scanners spot a leaked token.
 constexpr std::string_view kTokenPrefix = "ferry_";
+constexpr std::string_view kRevoked = "revoked";
 constexpr size_t kMaxTokens = 1024;
 constexpr size_t kMaxBearerLength = 64;
 constexpr std::array<std::string_view, pb::Caller::Role_ARRAYSIZE> kRoleNames = {"viewer", "artist",
@@ -29,30 +30,37 @@ void check_name(const std::string& name) {
   }
 }
 
-TokenStore::Entry parse_entry(const std::string& line) {
+void parse_line(const std::string& line, TokenStore::Contents& contents) {
   std::string digest;
   std::string role;
   TokenStore::Entry entry;
   std::istringstream(line) >> digest >> role >> *entry.bearer.mutable_name();
   const std::optional<Bits256> bits = from_hex(digest);
   if (!bits) throw BadInput("it does not start with a digest");
+  if (role == kRevoked) {
+    contents.revoked.insert(*bits);
+    return;
+  }
   entry.digest = *bits;
   entry.bearer.set_role(parse_role(role));
   check_name(entry.bearer.name());
-  return entry;
+  contents.entries.push_back(std::move(entry));
 }
 
 }  // namespace
 
-std::vector<TokenStore::Entry> TokenStore::entries() const {
-  std::vector<Entry> entries;
+TokenStore::Contents TokenStore::read() const {
+  Contents contents;
   std::istringstream lines{std::string(text_of(read_file(file_)))};
+  size_t number = 1;
   try {
-    for (std::string line; std::getline(lines, line);) entries.push_back(parse_entry(line));
+    for (std::string line; std::getline(lines, line); ++number) parse_line(line, contents);
   } catch (const BadInput& error) {
-    throw BadInput("{}:{}: {}", file_.string(), entries.size() + 1, error.what());
+    throw BadInput("{}:{}: {}", file_.string(), number, error.what());
   }
-  return entries;
+  std::erase_if(contents.entries,
+                [&](const Entry& entry) { return contents.revoked.contains(entry.digest); });
+  return contents;
 }
 
 std::optional<pb::Caller> TokenStore::bearer_among(std::span<const Entry> entries,
@@ -68,34 +76,42 @@ std::optional<pb::Caller> TokenStore::bearer_among(std::span<const Entry> entrie
 std::string TokenStore::issue(const pb::Caller& bearer) const {
   check_name(bearer.name());
   std::string token = std::string(kTokenPrefix) + to_hex(draw_secret());
-  amend([&](std::vector<Entry>& entries) {
-    if (entries.size() >= kMaxTokens) {
+  amend([&](Contents& contents) {
+    if (contents.entries.size() >= kMaxTokens) {
       throw BadInput("{}: has {} tokens, which is its limit; revoke some", file_.string(),
                      kMaxTokens);
     }
-    entries.push_back({sha256(bytes_of(token)), bearer});
+    contents.entries.push_back({sha256(bytes_of(token)), bearer});
   });
   return token;
 }
 
 size_t TokenStore::revoke(const std::string& name) const {
   size_t count = 0;
-  amend([&](std::vector<Entry>& entries) {
-    count = std::erase_if(entries, [&](const Entry& entry) { return entry.bearer.name() == name; });
+  amend([&](Contents& contents) {
+    for (const Entry& entry : contents.entries) {
+      if (entry.bearer.name() == name) contents.revoked.insert(entry.digest);
+    }
+    count = std::erase_if(contents.entries,
+                          [&](const Entry& entry) { return entry.bearer.name() == name; });
   });
   return count;
 }
 
-void TokenStore::amend(const std::function<void(std::vector<Entry>&)>& change) const {
-  const File folder = File::open(std::filesystem::absolute(file_).parent_path());
+// The file may be a link to one that several machines share, and it is that one which is replaced.
+void TokenStore::amend(const std::function<void(Contents&)>& change) const {
+  const TokenStore target(std::filesystem::weakly_canonical(std::filesystem::absolute(file_)));
+  const File folder = File::open(target.file_.parent_path());
   while (::flock(folder.descriptor(), LOCK_EX) != 0 && errno == EINTR) continue;
-  std::vector<Entry> amended = entries();
+  Contents amended = target.read();
   change(amended);
   std::string text;
-  for (const auto& [digest, bearer] : amended) {
+  for (const auto& [digest, bearer] : amended.entries) {
     text += fmt::format("{} {} {}\n", to_hex(digest), role_name(bearer.role()), bearer.name());
   }
-  write_file_atomically(file_, bytes_of(text));
+  for (const Bits256& digest : amended.revoked)
+    text += fmt::format("{} {}\n", to_hex(digest), kRevoked);
+  write_file_atomically(target.file_, bytes_of(text));
 }
 
 std::string role_name(pb::Caller::Role role) { return std::string(kRoleNames.at(role)); }

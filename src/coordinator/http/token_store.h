@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <vector>
 
 #include "net/crypto.h"
@@ -9,8 +10,8 @@
 namespace ferry {
 
 // The file of tokens, with a line "DIGEST ROLE NAME" for each. A token is 256 random bits, so its
-// SHA-256 digest tells a thief nothing. The file is read for every lookup, so a change takes effect
-// at once. Every method throws BadInput if the file cannot be read.
+// SHA-256 digest tells a thief nothing. A revoked token leaves a line "DIGEST revoked", which
+// outweighs any older copy of the file. Every method throws BadInput if the file cannot be read.
 class TokenStore {
  public:
   struct Entry {
@@ -18,10 +19,16 @@ class TokenStore {
     pb::Caller bearer;
   };
 
+  struct Contents {
+    std::vector<Entry> entries;
+    std::set<Bits256> revoked;
+  };
+
   explicit TokenStore(std::filesystem::path file) : file_(std::move(file)) {}
 
   const std::filesystem::path& file() const { return file_; }
-  std::vector<Entry> entries() const;
+  Contents read() const;
+  std::vector<Entry> entries() const { return read().entries; }
   // Finds the token's owner. The comparison takes constant time, to prevent timing attacks.
   static std::optional<pb::Caller> bearer_among(std::span<const Entry> entries,
                                                 std::string_view token);
@@ -36,7 +43,7 @@ class TokenStore {
 
  private:
   // Rewrites the file under a lock, so that several processes may do so.
-  void amend(const std::function<void(std::vector<Entry>&)>& change) const;
+  void amend(const std::function<void(Contents&)>& change) const;
 
   std::filesystem::path file_;
 };

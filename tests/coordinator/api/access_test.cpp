@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <httplib.h>
 
+#include "base/hash.h"
 #include "base/system/file.h"
 #include "client/farm_client.h"
 #include "net/authority.h"
@@ -79,7 +80,8 @@ class AccessTest : public ::testing::Test {
   const CertifiedKey authority = create_ca();
   const CertifiedKey own = certify_hosts(authority, {});
   FakeCoordinator server{[](const pb::ApiRequest&) { return pb::ApiResponse(); },
-                         {{Tls(authority.certificate, own.certificate, own.key), tokens}}};
+                         {{Tls(authority.certificate, own.certificate, own.key),
+                           std::make_shared<TokenCache>(tokens)}}};
 };
 
 TEST_F(AccessTest, EachRoleReachesItsRoutesAndNoOthers) {
@@ -97,6 +99,18 @@ TEST_F(AccessTest, EachRoleReachesItsRoutesAndNoOthers) {
               UnorderedElementsAreArray(expected));
   EXPECT_EQ(open_routes(tokens.issue(caller("otto", pb::Caller::OPERATOR))).size(),
             all_routes().size());
+}
+
+TEST_F(AccessTest, APageOverPlainHttpAtTheFarmsAddressIsAnotherSite) {
+  httplib::Client browser(server.url());
+  browser.enable_server_certificate_verification(false);
+  browser.set_basic_auth("otto", tokens.issue(caller("otto", pb::Caller::OPERATOR)));
+  const auto status_from = [&](const std::string& scheme) {
+    const std::string origin = fmt::format("{}://127.0.0.1:{}", scheme, server.port());
+    return browser.Post("/v1/farm/tidy", {{"Origin", origin}}, "", "text/plain")->status;
+  };
+  EXPECT_EQ(status_from("https"), 200);
+  EXPECT_EQ(status_from("http"), 403);
 }
 
 TEST_F(AccessTest, NothingIsOpenWithoutAGoodToken) {

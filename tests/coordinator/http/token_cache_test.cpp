@@ -44,5 +44,34 @@ TEST(TokenCache, KeepsTheLastTokensWhileTheDiskHangsAndThenFollowsTheFileAgain) 
   while (!is_revoked()) std::this_thread::yield();
 }
 
+TEST(TokenCache, KeepsTheTokensThatItBeganWithWhileTheFileCannotBeRead) {
+  const TemporaryFolder folder;
+  const TokenStore store(folder / "tokens");
+  write_file_atomically(store.file(), {});
+  pb::Caller ann;
+  ann.set_name("ann");
+  const std::string token = store.issue(ann);
+  const TokenCache cache(store, store.read());
+  std::filesystem::remove(store.file());
+  EXPECT_TRUE(cache.bearer_of(token));
+  EXPECT_THROW(cache.bearer_of("unknown"), Failure);
+  cache.revoke({sha256(bytes_of(token))});
+  EXPECT_FALSE(cache.bearer_of(token));
+}
+
+TEST(TokenStore, RevokesInTheFileThatALinkNames) {
+  const TemporaryFolder folder;
+  const TokenStore shared(folder / "shared");
+  const TokenStore linked(folder / "tokens");
+  write_file_atomically(shared.file(), {});
+  std::filesystem::create_symlink("shared", linked.file());
+  pb::Caller ann;
+  ann.set_name("ann");
+  const std::string token = shared.issue(ann);
+  EXPECT_EQ(linked.revoke("ann"), 1);
+  EXPECT_FALSE(shared.bearer_of(token));
+  EXPECT_TRUE(std::filesystem::is_symlink(linked.file()));
+}
+
 }  // namespace
 }  // namespace ferry::testing

@@ -1,0 +1,16 @@
+# A page over plain HTTP could give orders through an operator's browser
+
+**Status:** fixed. **Kind:** security. **Reproductions:** `security/http-origin`.
+
+**How it showed.** A farm with TLS took `http://HOST:PORT` for its own origin. Whoever could redirect packets served a form there,
+and the browser added the operator's token.
+
+**Cause.** `is_from_another_site` allowed both schemes.
+
+**Fix.** It allows only the server's own.
+
+**Test.** `coordinator.AccessTest.APageOverPlainHttpAtTheFarmsAddressIsAnotherSite`.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.

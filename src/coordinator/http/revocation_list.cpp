@@ -1,0 +1,49 @@
+#include "coordinator/http/revocation_list.h"
+
+namespace ferry {
+namespace {
+
+const std::string kPrefix = "/ferry/revoked/";
+constexpr Duration kPeriod = 1s;
+constexpr Duration kFirstRetry = 100ms;
+
+}  // namespace
+
+RevocationList::RevocationList(std::shared_ptr<TokenCache> tokens, Runtime& runtime,
+                               Metadata& metadata)
+    : tokens_(std::move(tokens)), runtime_(runtime), metadata_(metadata) {
+  runtime.after({}, lifetime_.guard([this] { review(); }));
+}
+
+void RevocationList::review() {
+  runtime_.offload(
+      Runtime::Pool::kDisk, [tokens = tokens_] { return tokens->report(); },
+      lifetime_.guard(
+          [this](const Result<TokenCache::Report>& report) { exchange(report.value.value()); }));
+}
+
+void RevocationList::exchange(const TokenCache::Report& report) {
+  if (!report.trouble.empty())
+    runtime_.warn("it goes on with the tokens that it last read: {}", report.trouble);
+  Transaction transaction{.read_prefixes = {kPrefix}};
+  for (const Bits256& digest : report.revoked) {
+    if (!listed_.contains(digest) && transaction.writes.size() < Transaction::kMaxOperations / 2)
+      transaction.writes.emplace(kPrefix + to_hex(digest), "revoked");
+  }
+  const auto hear = [this](const std::optional<TransactionOutcome>& outcome) {
+    if (outcome) take(outcome->entries);
+    runtime_.after(has_been_read_ ? kPeriod : kFirstRetry, lifetime_.guard([this] { review(); }));
+  };
+  metadata_.transact(std::move(transaction), lifetime_.guard(hear));
+}
+
+void RevocationList::take(const std::map<std::string, std::string>& entries) {
+  listed_.clear();
+  for (const auto& entry : entries) {
+    if (const auto digest = from_hex(entry.first.substr(kPrefix.size()))) listed_.insert(*digest);
+  }
+  tokens_->revoke(listed_);
+  has_been_read_ = true;
+}
+
+}  // namespace ferry
