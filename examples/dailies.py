@@ -30,6 +30,10 @@ def deliver(job, path):
 def render_dailies(name, folder, resolution, spp):
     farm = ferry.Farm()
     scene = farm.scene(name)
+    for named in scene["shots"]:
+        if "/" in named["name"] or not named["name"].isprintable():
+            print(f"dailies: the shot {named['name']!r} cannot name a file", file=sys.stderr)
+            sys.exit(2)
     folder.mkdir(parents=True, exist_ok=True)
 
     # A key says all that makes a frame what it is. So a new push of the scene gets new jobs.

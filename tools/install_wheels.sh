@@ -17,7 +17,15 @@ fail() {
 }
 
 known_groups() {
-  sed -n 's/^\[\([^]]*\)\].*/\1/p' "$list" | xargs
+  sed -n 's/^\[\([^]]*\)\].*/\1/p' "$list" | grep -vx hashes | xargs
+}
+
+# Prints a line of pip's requirements for each pin, with the hashes of the wheels that it may be.
+requirements() {
+  local pin
+  for pin in "$@"; do
+    awk -v pin="$pin" '$1 == pin && $2 ~ /^sha256:/ { hashes = hashes " --hash=" $2 } END { print pin hashes }' "$list"
+  done
 }
 
 # The file `installed` is written last and lists the wheels, so an environment that was interrupted
@@ -25,13 +33,15 @@ known_groups() {
 install_group() {
   local folder=$wheels/$1 pins
   mapfile -t pins < <(awk -v sections="$1" -f "$tools/section_entries.awk" "$list")
-  ((${#pins[@]} > 0)) || fail "wheels.txt has no group '$1'. It has: $(known_groups)"
+  [[ ${#pins[@]} -gt 0 && $1 != hashes ]] || fail "wheels.txt has no group '$1'. It has: $(known_groups)"
   if [[ -f $folder/installed && $(<"$folder/installed") == "${pins[*]}" ]]; then return; fi
 
   if $is_in_source; then "$tools/install_packages.sh" wheels; fi
   echo "Installing ${pins[*]}"
-  /usr/bin/python3 -m venv --clear "$folder" || fail "this needs Python 3.11 or later, with venv"
-  "$folder/bin/pip" install --quiet --no-deps --only-binary :all: "${pins[@]}" ||
+  /usr/bin/python3 -I -m venv --clear "$folder" || fail "this needs Python 3.11 or later, with venv"
+  requirements "${pins[@]}" >"$folder/requirements.txt"
+  "$folder/bin/python" -I -m pip install --quiet --no-deps --only-binary :all: --require-hashes \
+    --requirement "$folder/requirements.txt" ||
     fail "the wheels of '$1' could not be installed"
   echo "${pins[*]}" >"$folder/installed"
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 namespace ferry {
@@ -13,5 +14,10 @@ inline size_t start_of_character(std::string_view text, size_t byte) {
     ++byte;
   return byte;
 }
+
+// The text, with a question mark for each byte that is no part of a UTF-8 character.
+std::string as_utf8(std::string_view text);
+// The same, and also for each control character, which a terminal might obey.
+std::string as_plain_text(std::string_view text);
 
 }  // namespace ferry

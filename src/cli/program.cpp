@@ -1,5 +1,7 @@
 #include "cli/program.h"
 
+#include <google/protobuf/stubs/logging.h>
+
 #include <cerrno>
 #include <cstdio>
 #include <filesystem>
@@ -19,6 +21,15 @@ void add_group(CLI::App& program, const std::string& heading,
   for (CLI::App* command : program.get_subcommands(nullptr)) {
     if (command->get_group() == program.get_group()) command->group(heading);
   }
+}
+
+// Protobuf complains of what a peer has sent straight to standard error, where a node must never
+// wait. Its callers report the failure themselves.
+void quieten_protobuf() {
+  using google::protobuf::LogLevel;
+  google::protobuf::SetLogHandler([](LogLevel level, const char*, int, const std::string& message) {
+    if (level == LogLevel::LOGLEVEL_FATAL) fmt::print(stderr, "ferry: {}\n", message);
+  });
 }
 
 [[noreturn]] void reject_usage(const CLI::App& program, const CLI::ParseError& error) {
@@ -85,6 +96,7 @@ void define_program(CLI::App& program) {
 int run_program(int argc, char** argv) {
   try {
     handle_signals();
+    quieten_protobuf();
     const int exit_code = run_command(argc, argv);
     finish_output();
     return exit_code;

@@ -52,7 +52,11 @@ void make_durable_folder(const fs::path& folder) {
 }
 
 File claim(const fs::path& root) {
+  std::error_code error;
+  const bool is_new = !fs::exists(root, error);
   make_durable_folder(root);
+  // Not every file system has permissions, so a failure here is no reason to stop.
+  if (is_new) fs::permissions(root, fs::perms::owner_all, error);
   std::optional<File> lock = try_lock_folder(root);
   // A worker that was killed keeps its lock until the kernel has ended its reads.
   for (int tries = 0; !lock && tries < kLockTries; ++tries) {

@@ -9,10 +9,13 @@
 #include "base/error.h"
 #include "base/sampling/sampler.h"
 #include "base/system/file.h"
+#include "base/utf8.h"
 #include "cli/options/options.h"
 #include "import/default_shot.h"
 #include "import/shot_files.h"
+#include "scene/image_blob.h"
 #include "shading/shot_fields.h"
+#include "shading/shot_images.h"
 #include "shading/shot_json.h"
 #include "shading/shot_size.h"
 
@@ -32,6 +35,18 @@ std::vector<uint32_t> parse_pixels(std::string_view text, std::string_view form,
     start = end + 1;
   }
   return numbers;
+}
+
+// Whoever made the scene must not be able to have this machine read a file, and upload it.
+Shot parse_scene_shot(const NamedShot& named) {
+  const std::string source = fmt::format("the scene's shot '{}'", as_plain_text(named.name));
+  Shot shot = parse_shot(named.json, source);
+  for_each_image(shot, [&](const std::string& image, ShotFile /*kind*/) {
+    if (parse_blob_reference(image)) return;
+    throw BadInput("{}: names the file {}, but a scene must bring its own images", source,
+                   as_plain_text(image));
+  });
+  return shot;
 }
 
 Shot parse_shot_file(std::string_view text, const std::string& path,
@@ -58,18 +73,17 @@ ChosenShot find_shot(const std::string& choice, std::span<const NamedShot> scene
 }  // namespace
 
 std::string ChosenShot::label() const {
-  if (!is_from_file) return name;
-  // A farm takes a name of 200 bytes, and only as UTF-8.
+  if (!is_from_file) return as_plain_text(name);
+  // A farm takes a name of 200 bytes, and only as printable UTF-8.
   const nlohmann::json file = std::filesystem::path(name).filename().string();
   const std::string quoted = file.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  return fmt::format("{:.50}", nlohmann::json::parse(quoted).get<std::string>());
+  return fmt::format("{:.50}", as_plain_text(nlohmann::json::parse(quoted).get<std::string>()));
 }
 
 Shot named_shot(std::span<const NamedShot> scene_shots, const std::string& name) {
   std::vector<std::string_view> names;
   for (const NamedShot& named : scene_shots) {
-    if (named.name == name)
-      return parse_shot(named.json, fmt::format("the scene's shot '{}'", name));
+    if (named.name == name) return parse_scene_shot(named);
     names.push_back(named.name);
   }
   throw BadInput("--shot: the scene has no shot '{}'; choose {}one of: {}", name,

@@ -1,5 +1,6 @@
 #include "coordinator/api/api_handler.h"
 
+#include "base/utf8.h"
 #include "coordinator/api/access.h"
 #include "coordinator/jobs/job_requests.h"
 
@@ -103,6 +104,10 @@ void ApiHandler::submit(const pb::SubmitRequest& request, const Reply& reply) {
         "a job needs a request key, and that and the names of its artist and shot may have {} "
         "characters at most",
         kMaxNameLength);
+  }
+  for (const std::string& name : {request.artist(), request.shot_name()}) {
+    if (as_plain_text(name) != name)
+      throw BadInput("the name '{}' has a control character", as_plain_text(name));
   }
   if (request.refines() != 0) return refine(request, reply);
   const BlobId shot_id = BlobId::of(bytes_of(request.shot()));

@@ -1,8 +1,8 @@
 #include "coordinator/scenes/scene_library.h"
 
 #include <fmt/format.h>
-#include <boost/locale/encoding_utf.hpp>
 
+#include "base/utf8.h"
 #include "coordinator/scenes/push_plan.h"
 
 namespace ferry {
@@ -18,6 +18,7 @@ constexpr size_t kIndicesKept = 4;
 constexpr size_t kRegionsPerTick = 32'768;
 constexpr Duration kDropPeriod = 250ms;
 constexpr Duration kPauseAfterLostIndex = 2s;
+constexpr uint64_t kMostLoadingBytes = 128 * kMegabyte;
 constexpr Duration kReadingTime = 1min;
 // Each frame of an animation leaves a scene with no name, and a day's frames would reach the limit.
 constexpr size_t kCrowd = SceneLibrary::kMaxScenes / 2;
@@ -25,17 +26,16 @@ constexpr Duration kKeepUnusedInACrowd = 10min;
 // A push that is under way sends another request well within this time.
 constexpr Duration kMomentAgo = 5min;
 
-// A protobuf string cannot carry a name that is not UTF-8, so such names are left out. The
-// conversion drops invalid bytes, so a name is valid if it comes back unchanged.
+// A protobuf string cannot carry a name that is not UTF-8, so such names are left out.
 void list(const NameList& names, google::protobuf::RepeatedPtrField<std::string>& listed) {
   for (const std::string_view entry : names.entries()) {
     const std::string name(entry);
-    if (boost::locale::conv::utf_to_utf<char>(name) == name) *listed.Add() = name;
+    if (as_utf8(name) == name) *listed.Add() = name;
   }
 }
 
 void check_name(const std::string& name) {
-  const bool printable = std::ranges::none_of(name, [](unsigned char c) { return c < ' '; });
+  const bool printable = as_plain_text(name) == name;
   if (name.empty() || name.size() > kMaxNameLength || !printable) {
     throw BadInput("a scene's name must have from 1 to {} printable characters", kMaxNameLength);
   }
@@ -354,8 +354,8 @@ void SceneLibrary::describe(const std::string& scene, const Reply& reply) {
                  *response.mutable_scene() = info(find(index->id().hex()));
                  for (const NamedShot& shot : index->shots()) {
                    pb::SceneInfo::Shot& listed = *response.mutable_scene()->add_shots();
-                   listed.set_name(shot.name);
-                   listed.set_json(shot.json);
+                   listed.set_name(as_utf8(shot.name));
+                   listed.set_json(as_utf8(shot.json));
                  }
                  list(index->names().materials, *response.mutable_scene()->mutable_materials());
                  list(index->names().objects, *response.mutable_scene()->mutable_objects());
@@ -370,7 +370,14 @@ void SceneLibrary::load_index(const pb::BlobRef& blob, const Reply& reply, const
       kept != recent_indices_.end())
     return then(*kept);
 
-  const auto parsed = [this, then](const Result<std::shared_ptr<const SceneIndex>>& result) {
+  // Each request reads its own copy, so a flood of them must wait for the first to be kept.
+  if (*loading_bytes_ > kMostLoadingBytes) return reply.try_again("it is reading other indices");
+  const uint64_t bytes = min(blob.bytes(), kMostLoadingBytes + 1);
+  *loading_bytes_ += bytes;
+  const std::shared_ptr<void> loading(nullptr,
+                                      [all = loading_bytes_, bytes](void*) { *all -= bytes; });
+  const auto parsed = [this, then,
+                       loading](const Result<std::shared_ptr<const SceneIndex>>& result) {
     if (!result.value) throw BadInput("{}", result.error);
     if (recent_indices_.size() == kIndicesKept) recent_indices_.pop_back();
     recent_indices_.push_front(*result.value);
@@ -380,8 +387,8 @@ void SceneLibrary::load_index(const pb::BlobRef& blob, const Reply& reply, const
     if (!result.value) return reply.try_again(result.error);
     context_.runtime.offload(
         Runtime::Pool::kCompute,
-        [bytes = std::make_shared<Bytes>(std::move(*result.value))] {
-          return std::make_shared<const SceneIndex>(std::move(*bytes), "the scene's index");
+        [read = std::make_shared<Bytes>(std::move(*result.value))] {
+          return std::make_shared<const SceneIndex>(std::move(*read), "the scene's index");
         },
         lifetime_.guard(reply.catching(parsed)));
   };

@@ -86,6 +86,8 @@ class SceneLibrary {
   // A hash table from names and ids to the version of their last change, or this leader's first.
   std::vector<uint64_t> changed_at_;
   std::deque<std::shared_ptr<const SceneIndex>> recent_indices_;
+  const std::shared_ptr<std::atomic<uint64_t>> loading_bytes_ =
+      std::make_shared<std::atomic<uint64_t>>();
   std::string last_learned_;
   Instant next_index_read_;
   Instant next_drop_;

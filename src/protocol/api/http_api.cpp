@@ -8,6 +8,7 @@
 #include <charconv>
 
 #include "base/error.h"
+#include "base/utf8.h"
 #include "protocol/terms.h"
 
 namespace ferry {
@@ -135,6 +136,8 @@ void set_field(Message& message, std::string_view name, std::string_view encoded
       fields.AddUInt32(&message, field, parse_number<uint32_t>(number, 10));
     }
   } else if (field->type() == FieldDescriptor::TYPE_STRING) {
+    if (as_utf8(text) != text)
+      throw BadInput("the {} '{}' is not UTF-8", name, as_plain_text(text));
     fields.SetString(&message, field, text);
   } else {
     fields.SetUInt32(&message, field, parse_number<uint32_t>(text, 10));
@@ -160,7 +163,8 @@ std::string encode_body(const Message& message, Encoding encoding, bool with_def
 
 void decode_body(const std::string& body, Encoding encoding, Message& message) {
   if (encoding == Encoding::kProtobuf) {
-    if (!message.ParseFromString(body)) throw BadInput("the body is no {}", message.GetTypeName());
+    if (!message.ParseFromString(body))
+      throw BadInput("the body is no {}, or has a name that is not UTF-8", message.GetTypeName());
   } else if (const auto status = google::protobuf::util::JsonStringToMessage(body, &message);
              !status.ok()) {
     throw BadInput("the body is no {}: {}", message.GetTypeName(), std::string(status.message()));
@@ -270,10 +274,10 @@ std::string to_json(const Message& message, bool with_defaults) {
   return json;
 }
 
-Response api_refusal(Response::Status status, std::string message) {
+Response api_refusal(Response::Status status, std::string_view message) {
   Response refusal;
   refusal.set_status(status);
-  refusal.set_message(std::move(message));
+  refusal.set_message(as_utf8(message));
   return refusal;
 }
 

@@ -76,6 +76,6 @@ HttpResponse encode_refusal(const pb::ApiResponse& refusal, Encoding encoding);
 // Protobuf's own mapping, with the field names of the schema.
 std::string to_json(const google::protobuf::Message& message, bool with_defaults);
 
-pb::ApiResponse api_refusal(pb::ApiResponse::Status status, std::string message);
+pb::ApiResponse api_refusal(pb::ApiResponse::Status status, std::string_view message);
 
 }  // namespace ferry

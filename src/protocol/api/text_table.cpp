@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/utf8.h"
+
 namespace ferry {
 
 std::string align(const Table& table) {
@@ -13,7 +15,8 @@ std::string align(const Table& table) {
   }
   std::string text;
   for (const auto& row : table) {
-    for (size_t i = 0; i < row.size(); ++i) text += fmt::format("{:<{}}  ", row[i], widths[i]);
+    for (size_t i = 0; i < row.size(); ++i)
+      text += fmt::format("{:<{}}  ", as_plain_text(row[i]), widths[i]);
     text.erase(text.find_last_not_of(' ') + 1);
     text += '\n';
   }

@@ -25,6 +25,16 @@ ChosenShot choose(const std::string& arguments) {
   return options.choose(shots);
 }
 
+TEST(SceneShot, MayNameNoFileOfThisMachine) {
+  const auto with_sky = [](const std::string& image) {
+    const std::string json = R"({"lights": [{"type": "environment", "image": ")" + image + "\"}]}";
+    return named_shot({{{"default", json}}}, "default");
+  };
+  EXPECT_NO_THROW(with_sky("blob:" + BlobId{}.hex()));
+  EXPECT_THROW(with_sky("/home/bob/private.exr"), BadInput);
+  EXPECT_THROW(with_sky("private.exr"), BadInput);
+}
+
 TEST(ShotOptions, DefaultToTheFirstShotOrTheNamedOne) {
   EXPECT_EQ(choose("").name, "day");
   EXPECT_EQ(choose("").shot.samples, 7u);

@@ -113,6 +113,18 @@ TEST(HttpServer, WhatIsMalformedNeverReachesTheLeader) {
   EXPECT_TRUE(server.requests().empty());
 }
 
+TEST(HttpServer, ANameThatIsNotUtf8IsRefusedInWordsThatAClientCanRead) {
+  FakeCoordinator server([](const pb::ApiRequest&) {
+    return api_refusal(pb::ApiResponse::NOT_FOUND, "there is no caf\xe9");
+  });
+  FarmClient farm({{{server.url()}}});
+  pb::ApiRequest request;
+  request.mutable_scene()->set_scene("caf\xe9");
+  EXPECT_EQ(farm.ask_once(request).status(), pb::ApiResponse::BAD_INPUT);
+  request.mutable_scene()->set_scene("cafe");
+  EXPECT_EQ(farm.ask_once(request).status(), pb::ApiResponse::NOT_FOUND);
+}
+
 TEST(HttpServer, ServesThePageWithoutALeader) {
   FakeCoordinator server(always("status: UNAVAILABLE"));
   httplib::Client http(server.url());

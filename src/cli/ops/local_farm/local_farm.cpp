@@ -178,6 +178,7 @@ void start_processes(FarmRecord& farm) {
   const auto start = [&](FarmProcess& process) {
     if (!process.cgroup.empty()) make_memory_cgroup(process.cgroup, farm.settings.worker_memory);
     fs::create_directories(process.data_dir);
+    if (farm.settings.secure) fs::permissions(process.data_dir, fs::perms::owner_all);
     process.pid =
         start_detached(process, process.role == "worker" ? worker_niceness(farm.settings) : 0);
     if (const auto running = RunningProcess::with_pid(process.pid)) started.push_back(*running);

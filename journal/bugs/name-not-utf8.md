@@ -1,0 +1,19 @@
+# A name that was not UTF-8 was asked for without end, and with a hung log stopped the API
+
+**Status:** fixed. **Kind:** hang. **Reproductions:** `client/bad-name-retried-for-ever`, `coordinator/hung-log-stops-the-api`.
+
+**How it showed.** `ferry submit` of a missing file with a Latin-1 name never ended. With the leader's standard error blocked,
+four such requests stopped all the HTTP server's helpers.
+
+**Cause.** The refusal quoted the name, so the client could not parse it and tried again. Protobuf also complained straight to
+standard error.
+
+**Fix.** A URL's field that is not UTF-8 is refused, every refusal and every shot of a scene's description is made valid UTF-8,
+and protobuf's complaints are dropped.
+
+**Test.** `coordinator.HttpServer.ANameThatIsNotUtf8IsRefusedInWordsThatAClientCanRead`, and `system.hardening.Names`, which was
+seen to fail without the fix.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.
