@@ -11,6 +11,7 @@ and `timeout = SECONDS` replace the defaults below; CMake reads them from the te
 plain numbers, and are not inherited.
 """
 
+import contextlib
 import dataclasses
 import os
 import pathlib
@@ -126,6 +127,18 @@ class FerryTest(unittest.TestCase):
         self.assertGreater(peak, 0)
         if "FERRY_SANITIZED" not in os.environ:
             self.assertLess(peak, cap)
+
+    @contextlib.contextmanager
+    def known_bug(self, name):
+        """Marks the assertions within as expected to fail, by the open bug journal/bugs/NAME.md.
+
+        They may also hold, since many bugs need a race. All that is outside must hold as usual.
+        """
+        self.assertIn("**Status:** open", (ROOT / f"journal/bugs/{name}.md").read_text())
+        try:
+            yield
+        except AssertionError as failure:
+            print(f"Failed as expected, by the known bug {name}: {failure}", file=sys.stderr)
 
     def files(self):
         """Everything in the test's folder, hidden or not."""
