@@ -125,15 +125,28 @@ class Push(FarmTest):
         blobs = self.blobs(scene)
         farm = self.start_farm(3)
 
-        def arrived():
-            folders = [pathlib.Path(worker["data_dir"]) for worker in farm.processes("worker")]
-            return blobs.keys() & {path.name for f in folders for path in f.rglob("*")}
+        def stored():
+            """The size of each blob that each worker has put in its place."""
+            return {
+                worker["name"]: {
+                    file.name: file.stat().st_size
+                    for file in pathlib.Path(worker["data_dir"]).glob("blobs/*")
+                }
+                for worker in farm.processes("worker")
+            }
+
+        def confirmed():
+            """A blob in its place has arrived once its folder is synced, and its worker says so."""
+            reported = {w["name"]: int(w["disk_use"]["blobs"]) for w in self.status()["workers"]}
+            disks = stored()
+            is_settled = reported == {name: sum(disk.values()) for name, disk in disks.items()}
+            return is_settled and blobs.keys() & set().union(*disks.values())
 
         push = self.start("push", scene)
-        wait_until(lambda: len(arrived()) > 20, "some blobs")
+        wait_until(lambda: len(set().union(*stored().values())) > 20, "some blobs")
         push.kill()
         push.wait()
-        missing = len(blobs) - len(arrived())
+        missing = len(blobs) - len(wait_until(confirmed, "the uploads in flight to end"))
         self.assertLessEqual(self.push(scene), missing)
         self.assert_farm_renders(("harbor", *DRAFT), self.reference(scene, *DRAFT))
 

@@ -93,7 +93,15 @@ class SmallDisks(FarmTest, MadeSceneTest):
             space = os.statvfs(disk)
             with open(disk + "/ballast", "wb") as ballast:
                 ballast.write(bytes(space.f_bavail * space.f_frsize - 5 * MEGABYTE))
-        wait_until(lambda: not self.big_blobs(), "the old shots to go", seconds=120)
+
+        def is_emptied():
+            """A job that is past its time may stay only while the farm is under half full."""
+            room = self.status()["room"]
+            used = int(room["image_bytes"]) + int(room["shot_bytes"])
+            has_room = room["jobs"] <= 2 and used <= int(room["most_image_bytes"]) // 2
+            return has_room and len(self.big_blobs()) == 2 * room["jobs"]
+
+        wait_until(is_emptied, "the old shots to go", seconds=120)
         frame = ("baked", "--shot", self.write_shot(lights=[{"type": "environment"}]), *TINY_FRAME)
         wait_until(lambda: not any(w["cannot_write"] for w in self.status()["workers"]), "room")
         self.assert_farm_renders(frame, self.reference(*frame))

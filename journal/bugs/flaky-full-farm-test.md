@@ -1,0 +1,16 @@
+# The test of a full farm failed now and then
+
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** `known/flaky-full-farm-test`.
+
+**How it showed.** `SmallDisks.test_a_full_farm_empties_itself` waited in vain in 3 of 16 runs whose last submit was late.
+
+**Cause.** It waited for every shot to go. Once 19 have gone the farm is under half full, so the last job stays, as the manual says.
+
+**Fix.** It waits until at most two of the twenty jobs are left, the farm is under half full, and the disks hold no shot but theirs. The frame that
+follows is unchanged.
+
+**Test.** The test itself. It passed all 16 runs with a late submit.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.

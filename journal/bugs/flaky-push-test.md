@@ -1,0 +1,16 @@
+# The test of a resumed push failed now and then
+
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** `known/flaky-push-test`.
+
+**How it showed.** `Push.test_resumes_after_the_client_is_killed` failed once in six runs under load, and at once with slow syncs.
+
+**Cause.** The test took files in `incoming/`, and files whose folder was not yet synced, for blobs that had arrived.
+
+**Fix.** The test counts only blobs that are in their place, at a moment when each worker reports just the bytes that are there. It still demands that
+none of those is sent again.
+
+**Test.** The test itself. With slow syncs the old one failed, and the new one passes.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.
