@@ -86,6 +86,24 @@ std::vector<ImportedShot> import_all(std::span<const fs::path> files, SceneSink&
 
 bool is_source_file(const fs::path& path) { return find_format(path) != nullptr; }
 
+void check_import_options(const fs::path& scene, const ImportOptions& options) {
+  std::error_code ignored;
+  const Format* format = fs::is_regular_file(scene, ignored) ? find_format(scene) : nullptr;
+  const auto refuse = [&](std::string_view option, std::string_view needed) {
+    throw BadInput("{} needs {}, and {} is not one", option, needed, scene.string());
+  };
+  if (format == nullptr || format->import != import_usd) {
+    if (!options.camera.empty()) refuse("--camera", "the file of a USD stage");
+    if (!options.variants.empty()) refuse("--variant", "the file of a USD stage");
+  }
+  if ((format == nullptr || format->import != import_gltf) && !options.animation.empty())
+    refuse("--animation", "a glTF file");
+  if (format != nullptr) return;
+  if (options.frame) refuse("--time", "a source file");
+  if (options.frames_per_second != ImportOptions().frames_per_second)
+    refuse("--fps", "a source file");
+}
+
 std::string source_endings() {
   std::string text;
   for (const Format& format : kFormats) {

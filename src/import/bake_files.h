@@ -9,7 +9,10 @@ namespace ferry {
 
 // Whether its name ends as that of a pbrt, glTF or USD file does.
 bool is_source_file(const std::filesystem::path& path);
-// Those endings, for messages: ".pbrt, .pbrt.gz, ... or .usdz".
+// Throws BadInput if an option would be ignored. `scene` may also be a baked folder, or the name of
+// a scene on a farm, whose camera, variants and time were chosen when it was baked.
+void check_import_options(const std::filesystem::path& scene, const ImportOptions& options);
+// The endings of source files, for messages: ".pbrt, .pbrt.gz, ... or .usdz".
 std::string source_endings();
 
 // The files of one scene. One gives the shot "default". Several must differ only in camera and

@@ -34,7 +34,7 @@ class Warnings {
 };
 
 // Chooses among the scenes that one file can stand for. An importer ignores options that its format
-// lacks.
+// lacks, so commands first call `check_import_options`.
 struct ImportOptions {
   // USD's time code. By default a stage is at its first, and a glTF file is not animated.
   std::optional<double> frame;

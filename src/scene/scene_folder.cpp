@@ -15,6 +15,8 @@ namespace fs = std::filesystem;
 
 constexpr const char* kManifest = "scene.json";
 constexpr const char* kFormat = "ferry-scene-1";
+constexpr std::string_view kAnyFormat = "ferry-scene-";
+constexpr uint64_t kLargestManifest = 1 << 16;
 
 fs::path blob_path(const fs::path& folder, const BlobId& id) {
   const std::string hex = id.hex();
@@ -27,15 +29,35 @@ void make_folder(const fs::path& path) {
   if (error) throw Failure("{}: cannot make the folder: {}", path.string(), error.message());
 }
 
+// Whether it is one that some version of Ferry wrote, since a shot file may have the same name.
+bool is_manifest(const fs::path& path) {
+  std::error_code error;
+  if (!fs::is_regular_file(path, error) || fs::file_size(path, error) > kLargestManifest)
+    return false;
+  const auto manifest = nlohmann::json::parse(read_file(path), nullptr, false);
+  return manifest.contains("format") && manifest["format"].is_string() &&
+         manifest["format"].get<std::string>().starts_with(kAnyFormat);
+}
+
+bool holds_only_blobs(const fs::path& folder) {
+  const auto is_for_blobs = [](const fs::directory_entry& entry) {
+    return entry.is_directory() || BlobId::parse(entry.path().filename().string());
+  };
+  return fs::is_directory(folder) &&
+         std::all_of(fs::recursive_directory_iterator(folder), {}, is_for_blobs);
+}
+
+bool is_scene_file(const fs::directory_entry& entry) {
+  if (entry.path().filename() == kManifest) return is_manifest(entry);
+  return entry.path().filename() == "blobs" && holds_only_blobs(entry) &&
+         is_manifest(entry.path().parent_path() / kManifest);
+}
+
 // A new scene may replace an older scene, but nothing else.
 fs::path checked_destination(const fs::path& given) {
   fs::path folder = fs::weakly_canonical(fs::absolute(given));
   if (!folder.has_filename()) folder = folder.parent_path();
   if (!fs::exists(folder)) return folder;
-  const auto is_scene_file = [&](const fs::directory_entry& entry) {
-    return SceneFolder::exists_at(folder) &&
-           (entry.path().filename() == kManifest || entry.path().filename() == "blobs");
-  };
   if (!fs::is_directory(folder) ||
       !std::all_of(fs::directory_iterator(folder), {}, is_scene_file)) {
     throw BadInput("{}: holds something other than a baked scene; name a new or empty folder",
@@ -58,7 +80,8 @@ void sync_file_system(const fs::path& folder) {
 
 bool SceneFolder::exists_at(const fs::path& folder) {
   std::error_code ignored;
-  return fs::is_regular_file(folder / kManifest, ignored);
+  return is_manifest(folder / kManifest) ||
+         (fs::is_regular_file(folder / kManifest, ignored) && holds_only_blobs(folder / "blobs"));
 }
 
 SceneFolder::SceneFolder(fs::path folder) : folder_(std::move(folder)) {

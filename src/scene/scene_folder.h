@@ -14,6 +14,7 @@ namespace ferry {
 
 class SceneFolder final : public BlobSource {
  public:
+  // Whether the folder is meant to be one, though it may be damaged or of another version.
   static bool exists_at(const std::filesystem::path& folder);
 
   explicit SceneFolder(std::filesystem::path folder);

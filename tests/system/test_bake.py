@@ -176,6 +176,16 @@ class BadInput(BakeTest):
         self.scene("a.pbrt", world=WORLD + 'Shape "cone"')
         self.refuses("a.pbrt:9", "cone")
 
+    def test_a_folder_that_only_looks_like_a_baked_scene_is_spared(self):
+        self.scene("a.pbrt")
+        shot = self.write("out/scene.json", '{"spp": 256}')
+        self.refuses("something other than a baked scene")
+        self.assertEqual(shot.read_text(), '{"spp": 256}')
+        shot.unlink()
+        self.ferry("bake", "a.pbrt", "-o", "out")
+        self.write("out/blobs/metaballs.ply", "ply")
+        self.refuses("something other than a baked scene")
+
     def test_a_disk_that_fills(self):
         self.scene("a.pbrt")
         self.write("ground.ply", ground(400))

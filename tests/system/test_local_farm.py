@@ -213,6 +213,18 @@ class UpAndDown(LocalFarmTest):
         self.assertNotIn(None, [process.poll() for process in restarted])
         self.assertIsNone(stranger.poll())
 
+    def test_a_users_own_files_in_the_folder_stay_whole(self):
+        long_log = "a line\n" * 700_000
+        own = {"farm/lock": "held by ann", "farm/logs/lock": "too", "farm/logs/fluid.log": long_log}
+        for name, text in own.items():
+            self.write(name, text)
+        log = pathlib.Path(self.up("--workers", 1)["processes"][-1]["log"])
+        for _ in range(2):  # The second round starts after the first has seen every file.
+            with log.open("a") as file:
+                file.write(long_log)
+            self.wait_for(lambda: log.stat().st_size < len(long_log))
+        self.assertEqual([name for name in own if (self.folder / name).read_text() != own[name]], [])
+
     def test_farms_that_start_at_once_keep_apart(self):
         names = ["a", "b", "c"]
         for name in names:

@@ -107,6 +107,25 @@ class Errors(RenderTest):
         self.assert_fails([*days, "-o", "out.jpg"], "out.jpg", ".exr", ".png")
         self.assert_fails([*days, "-o", "out.exr", "--stats", "absent/s"], "absent/s", expect=1)
 
+    def test_stats_replace_neither_a_pipe_nor_a_link_to_a_stream_nor_the_image(self):
+        os.mkfifo(self.folder / "pipe")
+        self.assert_fails([*self.command, "--stats", "pipe"], "pipe or a device")
+        (self.folder / "stdout").symlink_to("/proc/self/fd/1")
+        with open(self.folder / "said", "w") as said:
+            self.assert_fails([*self.command, "--stats", "stdout"], "pipe or a device", stdout=said)
+        self.assert_fails([*self.command, "--stats", "./out.exr"], "would replace the image")
+
+    def test_an_option_of_importing_that_would_be_ignored_is_refused(self):
+        farm = ("--farm", "http://127.0.0.1:1", "--patience", 0)
+        of_usd = [("--camera", "/close"), ("--variant", "paint=blue")]
+        commands = [self.command, ["info", "baked"], ["push", "baked", *farm]]
+        commands += [[verb, "car", "--shot", "s.json", *farm] for verb in ("submit", "live", "shot")]
+        for option in [*of_usd, ("--time", 10), ("--animation", "walk"), ("--fps", 30)]:
+            for command in commands:
+                self.assert_fails([*command, *option], f"{option[0]} needs")
+        for option in of_usd:
+            self.assert_fails(["bake", self.source, "-o", "out", *option], f"{option[0]} needs")
+
     def test_a_disk_that_fills_keeps_the_older_image(self):
         def limit_files():
             resource.setrlimit(resource.RLIMIT_FSIZE, (1000, 1000))

@@ -23,6 +23,14 @@ constexpr const char* kOwnDescriptors = "/proc/self/fd";
   throw Failure("{}: cannot {}: {}", path.string(), action, last_error());
 }
 
+// A rename would put a plain file in the place of a pipe, a device, or a link such as /dev/stdout.
+const fs::path& replaceable(const fs::path& path) {
+  std::error_code ignored;
+  if (fs::is_other(path, ignored) || fs::read_symlink(path, ignored).native().starts_with("/proc/"))
+    throw BadInput("{}: is a pipe or a device, not a file", path.string());
+  return path;
+}
+
 }  // namespace
 
 File::File(fs::path path, int descriptor) : path_(std::move(path)), descriptor_(descriptor) {}
@@ -106,14 +114,16 @@ void File::punch_hole(uint64_t offset, uint64_t bytes) {
 }
 
 std::optional<File> try_lock_folder(const fs::path& folder) {
-  File lock = File::create(folder / "lock");
+  const fs::path path = folder / "lock";
+  File lock(path, ::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666));
+  if (lock.descriptor() < 0) fail(path, "create");
   if (::flock(lock.descriptor(), LOCK_EX | LOCK_NB) == 0) return lock;
   if (errno != EWOULDBLOCK) fail(folder, "lock");
   return std::nullopt;
 }
 
 AtomicFile::AtomicFile(const fs::path& path, Drafting drafting)
-    : draft_name_(path), draft_(create_draft(path, drafting)) {}
+    : draft_name_(replaceable(path)), draft_(create_draft(path, drafting)) {}
 
 File AtomicFile::create_draft(const fs::path& path, Drafting drafting) {
   if (drafting == Drafting::kNameless && fs::exists(kOwnDescriptors)) {
@@ -150,6 +160,17 @@ void write_file_atomically(const fs::path& path, ByteView bytes) {
   AtomicFile file(path);
   file.draft().append(bytes);
   file.commit();
+}
+
+void write_new_file(const fs::path& path, ByteView bytes) {
+  const File placeholder(path, ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+  if (placeholder.descriptor() < 0) fail(path, "create");
+  try {
+    write_file_atomically(path, bytes);
+  } catch (const Error&) {
+    ::unlink(path.c_str());
+    throw;
+  }
 }
 
 void check_writable(const fs::path& path) {

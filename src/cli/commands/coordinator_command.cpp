@@ -175,7 +175,8 @@ void add_coordinator_command(CLI::App& program) {
       .add_option(
           "--rotate-logs", options->logs,
           fmt::format(
-              "Keep each NAME.log in this folder under {}, with what came before in NAME.log.1",
+              "Keep each etcd-*.log, coordinator-*.log and worker-*.log in this folder under {}, "
+              "with what came before in *.log.1",
               format_size(kMaxLogBytes)))
       ->type_name("DIR");
   const auto take_time = [options](const std::string& text) {

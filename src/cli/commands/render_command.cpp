@@ -121,8 +121,8 @@ void render_frame(const RenderOptions& options, const SceneFolder& folder, Refer
 
 void render(const RenderOptions& options) {
   Clock::time_point start = Clock::now();
-  options.frames.check_output(options.output);
-  if (!options.stats.empty()) options.frames.check_output(options.stats);
+  check_import_options(options.scene, options.import);
+  options.frames.check_outputs(options.output, options.stats);
   const uint64_t memory = options.memory > 0 ? options.memory : memory_limit() / 4 * 3;
 
   const std::vector<FrameNumber>& frames = options.frames.frames();

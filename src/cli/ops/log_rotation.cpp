@@ -9,6 +9,12 @@ namespace fs = std::filesystem;
 
 constexpr std::chrono::seconds kGap{5};
 
+bool is_a_nodes_log(const fs::path& path) {
+  const std::string name = path.filename();
+  return name.ends_with(".log") && (name.starts_with("etcd-") || name.starts_with("coordinator-") ||
+                                    name.starts_with("worker-"));
+}
+
 void rotate(const fs::path& path) {
   const File log = File::open(path);
   Bytes end(kMaxLogBytes);
@@ -24,7 +30,7 @@ void rotate_logs(const fs::path& folder) {
   const std::optional<File> lock = try_lock_folder(folder);
   if (!lock) return;
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
-    if (entry.path().extension() == ".log" && entry.file_size() > kMaxLogBytes) rotate(entry);
+    if (is_a_nodes_log(entry) && entry.file_size() > kMaxLogBytes) rotate(entry);
   }
 }
 

@@ -66,6 +66,18 @@ void FramesOption::add_to(CLI::App& command) {
       ->type_name("LIST");
 }
 
+void FramesOption::check_outputs(const std::string& image, const std::string& stats) const {
+  if (!image.empty()) check_output(image);
+  if (!stats.empty()) check_output(stats);
+  if (image.empty() || stats.empty()) return;
+  const auto place = [&](const std::string& path) {
+    return std::filesystem::weakly_canonical(
+        std::filesystem::absolute(numbered(path, frames_.front())));
+  };
+  if (place(image) == place(stats))
+    throw BadInput("{}: --stats would replace the image; name another file", stats);
+}
+
 void FramesOption::check_output(const std::string& path) const {
   if (frames_.size() > 1 && path.find('#') == std::string::npos) {
     throw BadInput("{}: every frame would be written here; put #### where its number is to go",

@@ -20,10 +20,13 @@ class FramesOption {
 
   // One still, if the option was not given.
   const std::vector<FrameNumber>& frames() const { return frames_; }
-  // Throws now what would otherwise be found only after a frame is rendered.
-  void check_output(const std::string& path) const;
+  // Throws now what would otherwise be found only after a frame is rendered. Either name may be
+  // empty.
+  void check_outputs(const std::string& image, const std::string& stats) const;
 
  private:
+  void check_output(const std::string& path) const;
+
   std::vector<FrameNumber> frames_ = {std::nullopt};
 };
 

@@ -84,11 +84,8 @@ void Delivery::add_to(CLI::App& command) {
 }
 
 void Delivery::check_outputs(const FramesOption& frames) const {
-  if (!output_.empty()) {
-    frames.check_output(output_);
-    finishing_.check(output_);
-  }
-  if (!stats_.empty()) frames.check_output(stats_);
+  frames.check_outputs(output_, stats_);
+  if (!output_.empty()) finishing_.check(output_);
 }
 
 Delivery Delivery::of(FrameNumber frame) const {
