@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "base/system/stamp.h"
 #include "import/ies_file.h"
 #include "import/image_file.h"
 #include "scene/image_blob.h"
@@ -48,8 +49,8 @@ ShotFileCache::Blobs ShotFileCache::load(Shot& shot, const std::filesystem::path
   for (const std::string* path : paths) files.push_back(base / *path);
   if (files != files_) {
     files_ = std::move(files);
-    write_times_.clear();
-    for (const std::filesystem::path& file : files_) write_times_.try_emplace(file);
+    stamps_.clear();
+    for (const std::filesystem::path& file : files_) stamps_.try_emplace(file);
     blobs_ = nullptr;
   }
   poll();
@@ -64,11 +65,10 @@ ShotFileCache::Blobs ShotFileCache::load(Shot& shot, const std::filesystem::path
 
 bool ShotFileCache::poll() {
   bool has_changed = false;
-  for (auto& [file, known] : write_times_) {
-    std::error_code ignored;  // Loading a file that is missing says so better.
-    const auto written = std::filesystem::last_write_time(file, ignored);
-    if (written != known) has_changed = true;
-    known = written;
+  for (auto& [file, known] : stamps_) {
+    const uint64_t stamp = Stamp::of_file(file).exact;
+    if (stamp != known) has_changed = true;
+    known = stamp;
   }
   if (has_changed) blobs_ = nullptr;
   return has_changed;

@@ -28,7 +28,7 @@ class ShotFileCache {
 
  private:
   std::vector<std::filesystem::path> files_;  // One for each place where the shot names a file.
-  std::map<std::filesystem::path, std::filesystem::file_time_type> write_times_;
+  std::map<std::filesystem::path, uint64_t> stamps_;
   std::vector<std::string> references_;  // To the blob of each of `files_`.
   Blobs blobs_;                          // Null if the files have to be loaded again.
 };

@@ -16,13 +16,26 @@ uint64_t content_of(const Edit& edit, bool is_region) {
   return hash_without_mix(std::move(shot));
 }
 
+void darken_all_but(const std::set<std::string>& soloed, Shot& shot) {
+  const Mix mix = mix_of(shot);
+  std::erase_if(shot.groups,
+                [&](const GroupSetting& group) { return !soloed.contains(group.name); });
+  for (const auto& entry : mix) {
+    if (!soloed.contains(entry.first)) shot.groups.push_back({.name = entry.first, .gain = 0});
+  }
+}
+
 }  // namespace
 
 void Screen::prepare(Edit& edit) {
+  std::erase_if(soloed_, [groups = mix_of(edit.whole.shot)](const std::string& group) {
+    return !groups.contains(group);
+  });
+  if (!soloed_.empty() && !edit.whole.shot.aovs.light_groups)
+    darken_all_but(soloed_, edit.whole.shot);
   const Mix wanted = mix_of(edit.whole.shot);
   if (wanted != mix_) develop_again();
   mix_ = wanted;
-  std::erase_if(soloed_, [&](const std::string& group) { return !mix_.contains(group); });
   view_ = view_without_mix(edit.whole.shot);
   chosen_region_ = edit.region;
 

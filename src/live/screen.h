@@ -19,7 +19,8 @@ class Screen {
   };
 
   // Takes note of a new edit, and fills in what the previewer must know of the screen. If only the
-  // mix has changed, the screen shows the edit at once.
+  // mix has changed, the screen shows the edit at once. A solo becomes part of an edit that has no
+  // layers for its groups.
   void prepare(Edit& edit);
   // False if the picture is not wanted.
   bool show(const Edit& edit, Picture picture, bool is_region);

@@ -86,6 +86,7 @@ Json Session::state() const {
       {"scene", options_.scene_name},
       {"file", options_.file.filename().string()},
       {"file_error", file_error_},
+      {"notice", notice_},
       {"unsaved", is_unsaved_},
       {"can_undo", !undone_to_.empty()},
       {"edit", edit_},
@@ -116,33 +117,42 @@ Session::Print Session::print(uint32_t id, bool is_region) const {
   return {is_region ? screen_.region() : screen_.frame(), screen_.mix()};
 }
 
-std::string Session::poll_file() {
+std::vector<std::string> Session::poll_file() {
   const std::lock_guard lock(mutex_);
-  return read_file_if_saved();
+  read_file_if_saved();
+  return std::exchange(warnings_, {});
 }
 
-std::string Session::read_file_if_saved() try {
-  if (!file_.poll() && !options_.poll_named_files()) return {};
+void Session::read_file_if_saved() try {
+  if (!file_.poll() && !options_.poll_named_files()) return;
   const std::string& text = file_.text();
   const Shot shot = options_.read_shot(text).shot;
+  WorkingCopy rebased = copy_;
+  const bool has_kept_all =
+      rebased.rebase(text, shot, [&](const std::string& changed) { options_.read_shot(changed); });
+  if (!has_kept_all) {
+    notice_ = fmt::format("some of the page's changes do not fit the saved file; all are in {}",
+                          rescue_changes().string());
+    warnings_.push_back(notice_);
+  }
   if (text != saved_.text()) undone_to_.clear();
   saved_ = WorkingCopy(text, shot);
-  WorkingCopy rebased = copy_;
-  rebased.rebase(text, shot);
   file_error_.clear();
   gesture_.clear();
-  try {
-    adopt(std::move(rebased));
-  } catch (const BadInput&) {
-    adopt(saved_);  // The page's changes make no sense with this text, as when a light is now at
-                    // its target.
-  }
-  return {};
+  adopt(std::move(rebased));
 } catch (const Error& error) {
-  if (file_error_ == error.what()) return {};
+  if (file_error_ == error.what()) return;
   file_error_ = error.what();
+  warnings_.push_back(file_error_ + "; the picture stays as it was");
   announce();
-  return file_error_;
+}
+
+fs::path Session::rescue_changes() const {
+  fs::path path = fs::path(options_.file).replace_extension(".unsaved.json");
+  for (int number = 2; fs::exists(fs::symlink_status(path)); ++number)
+    path = fs::path(options_.file).replace_extension(fmt::format(".unsaved-{}.json", number));
+  write_new_file(path, bytes_of(copy_.text()));
+  return path;
 }
 
 void Session::change(const Json& patch, const std::string& gesture) {
@@ -176,6 +186,7 @@ void Session::set_region(std::optional<PixelRect> region) {
 void Session::solo(std::set<std::string> groups) {
   const std::lock_guard lock(mutex_);
   screen_.solo(std::move(groups));
+  if (!shot_.shot.aovs.light_groups) return render();
   announce();
 }
 
@@ -187,7 +198,7 @@ void Session::save(const std::string& name) {
     check_file_name(name);
     const fs::path path = options_.file.parent_path() / name;
     if (fs::exists(fs::symlink_status(path))) throw BadInput("there is a {} already", name);
-    return write_file_atomically(path, bytes_of(text));
+    return write_new_file(path, bytes_of(text));
   }
   if (!file_error_.empty())
     throw BadInput(
@@ -195,6 +206,7 @@ void Session::save(const std::string& name) {
   file_.save(text);
   copy_ = saved_ = WorkingCopy(text, shot_.shot);
   is_unsaved_ = false;
+  notice_.clear();
   announce();
 }
 
@@ -212,7 +224,9 @@ void Session::take_snapshot() {
 
 void Session::restore_snapshot(uint32_t id) {
   const std::lock_guard lock(mutex_);
-  adopt_undoably(snapshot(id).copy, "");
+  WorkingCopy restored = snapshot(id).copy;
+  restored.take_layout_of(saved_);
+  adopt_undoably(std::move(restored), "");
 }
 
 void Session::drop_snapshot(uint32_t id) {
@@ -232,9 +246,8 @@ std::string Session::close() try {
   previewer_.close();
   const std::lock_guard lock(mutex_);
   if (!is_unsaved_) return {};
-  const fs::path path = fs::path(options_.file).replace_extension(".unsaved.json");
-  write_file_atomically(path, bytes_of(copy_.text()));
-  return fmt::format("The page's last changes were not saved, so they are in {}.", path.string());
+  return fmt::format("The page's last changes were not saved, so they are in {}.",
+                     rescue_changes().string());
 } catch (const Error& error) {
   return fmt::format("The page's last changes are lost: {}.", error.what());
 }

@@ -48,9 +48,9 @@ class Session {
   // Null unless there is an OpenColorIO view.
   const DisplayTable* display() const { return display_.get(); }
 
-  // Renders the file again if it, or a file that it names, has been saved. Returns what is wrong
-  // with it, if that is news.
-  std::string poll_file();
+  // Renders the file again if it, or a file that it names, has been saved. Returns the warnings
+  // that are news.
+  std::vector<std::string> poll_file();
 
   // Each of these throws BadInput if it cannot be done. Changes of the same `gesture`, such as the
   // steps of one drag, are undone together.
@@ -80,7 +80,9 @@ class Session {
   void adopt(WorkingCopy copy);
   void adopt_undoably(WorkingCopy copy, const std::string& gesture);
   void render();
-  std::string read_file_if_saved();
+  void read_file_if_saved();
+  // Writes the working copy to a new file beside the shot's, and returns its path.
+  std::filesystem::path rescue_changes() const;
   void take_news(const Edit& edit, const Previewer::News& news);
   const Snapshot& snapshot(uint32_t id) const;
   void announce();
@@ -93,6 +95,8 @@ class Session {
 
   FileWatcher file_;
   std::string file_error_;
+  std::string notice_;  // Of changes that a save in the editor has dropped.
+  std::vector<std::string> warnings_;
   WorkingCopy saved_;  // The last valid text of the file.
   WorkingCopy copy_ = saved_;
   std::deque<WorkingCopy> undone_to_;  // The last is what `undo` goes back to.

@@ -24,7 +24,7 @@ WorkingCopy changed(const std::string& text, const char* patch) {
 
 Json rebased(const std::string& before, const char* patch, const std::string& after) {
   WorkingCopy copy = changed(before, patch);
-  copy.rebase(after, read(after));
+  copy.rebase(after, read(after), read);
   return copy.changes();
 }
 
@@ -124,6 +124,64 @@ TEST(WorkingCopy, AChangeFollowsItsLightOrGoesWithIt) {
   EXPECT_EQ(rebased(shot(key), patch, shot(sky)), Json::object());
   EXPECT_EQ(rebased(shot(sky), R"({"lights": {"0": {"exposure": 1}}})", shot(key + "," + sky)),
             Json::parse(R"({"lights": {"1": {"exposure": 1}}})"));
+}
+
+TEST(WorkingCopy, AChangeStaysWhenOneSaveEditsItsLightAndAddsOthers) {
+  const char* patch = R"({"lights": {"0": {"exposure": 1}}})";
+  EXPECT_EQ(
+      rebased(R"({"lights": [{"type": "point", "position": [1, 1, 3], "intensity": 9}]})", patch,
+              R"({"lights": [{"type": "point", "position": [0, 0, 1], "intensity": 2},
+                                   {"type": "point", "position": [1, 1, 3], "intensity": 20}]})"),
+      Json::parse(R"({"lights": {"1": {"exposure": 1}}})"));
+}
+
+TEST(WorkingCopy, AChangeToADeletedLightDoesNotPassToItsNeighbour) {
+  const std::string fill = R"({"type": "point", "position": [0, 0, 1], "intensity": 2})";
+  WorkingCopy copy = changed(
+      R"({"lights": [{"type": "point", "position": [1, 1, 3], "intensity": 2}, )" + fill + "]}",
+      R"({"lights": {"0": {"exposure": 1}}})");
+  const std::string after = R"({"lights": [)" + fill + "]}";
+  EXPECT_FALSE(copy.rebase(after, read(after), read));
+  EXPECT_EQ(copy.changes(), Json::object());
+}
+
+TEST(WorkingCopy, ASaveThatNamesABaseKeepsTheChanges) {
+  WorkingCopy copy = changed("{}", R"({"camera": {"fov": 5}, "lights": {"0": {"exposure": 1}}})");
+  const Json changes = copy.changes();
+  EXPECT_TRUE(copy.rebase(R"({"base": "default"})", read("{}"), [](const std::string&) {}));
+  EXPECT_EQ(copy.changes(), changes);
+}
+
+TEST(WorkingCopy, OnlyAChangeThatNoLongerMakesSenseIsDropped) {
+  const auto shot = [](const std::string& position) {
+    return R"({"lights": [{"type": "spot", "intensity": 1, "position": )" + position + "}]}";
+  };
+  WorkingCopy copy =
+      changed(shot("[1, 1, 3]"),
+              R"({"camera": {"fov": 5}, "lights": {"0": {"exposure": 1, "look_at": [0, 1, 0]}}})");
+  EXPECT_FALSE(copy.rebase(shot("[0, 1, 0]"), read(shot("[0, 1, 0]")), read));
+  EXPECT_EQ(copy.changes(),
+            Json::parse(R"({"camera": {"fov": 5}, "lights": {"0": {"exposure": 1}}})"));
+}
+
+TEST(WorkingCopy, AnotherFilesCommentsAreTakenWithNoneOfItsValues) {
+  const std::string sky = R"({"type": "environment"})";
+  WorkingCopy copy = changed(R"({"spp": 2, "seed": 7, "lights": [)" + sky + "]}", "{}");
+  copy.take_layout_of(changed(R"({
+  "bounces": 1,  // One.
+  "spp": 3,
+  "clamp": 4,
+  "lights": [
+    {"radiance": 2, "type": "environment"},  // Two.
+    {"type": "environment"}  // Three.
+  ],
+  "camera": {}
+})",
+                              "{}"));
+  EXPECT_EQ(Json::parse(copy.text(), nullptr, true, true),
+            Json::parse(R"({"spp": 2, "seed": 7, "lights": [)" + sky + "]}"));
+  for (const char* comment : {"// One.\n", "// Two.\n", "// Three.\n"})
+    EXPECT_NE(copy.text().find(comment), std::string::npos) << copy.text();
 }
 
 }  // namespace

@@ -136,6 +136,54 @@ class Files(LiveTest):
         self.assertIn('"fov": 20', (self.folder / "shots/shot.unsaved.json").read_text())
         self.assertEqual(self.status()["room"]["unfinished_jobs"], 0)
 
+    def test_a_sky_that_is_replaced_by_one_of_the_same_time_renders_again(self):
+        self.set_up()
+        sky, new = self.folder / "shots/sky.exr", self.folder / "new.exr"
+        for path, radiance in ((sky, 0.25), (new, 0.5)):
+            write_exr(path, {name: numpy.full((4, 8), radiance) for name in "RGB"})
+            os.utime(path, (1e9, 1e9))
+        shot = SHOT.replace('"radiance": 0.3', '"image": "sky.exr"')
+        self.assert_ends_as_the_file(self.edit_file(shot))
+        new.rename(sky)
+        self.edit_file(shot.replace("20}", "30}"))
+        state = self.live.await_state(lambda state: "30" in json.dumps(state["shot"]["groups"]))
+        self.assert_ends_as_the_file(state["edit"])
+
+    def test_a_solo_among_too_many_groups_for_layers_is_rendered(self):
+        lamps = [{"type": "point", "position": [n / 9, 2, 2], "intensity": 1, "group": f"g{n}"} for n in range(17)]
+        shot = {"resolution": [64, 32], "spp": 2, "lights": lamps}
+        self.set_up(shot=json.dumps(shot))
+        self.live.await_end(1)
+        for soloed, dark in ((["g0"], lamps[1:]), ([], [])):
+            self.live.await_end(self.live.ask("solo", groups=soloed)["edit"])
+            self.write("live.exr", self.live.picture("exr")[1])
+            groups = [{"name": lamp["group"], "gain": 0} for lamp in dark]
+            mixed = self.write("mixed.json", json.dumps(shot | {"groups": groups}))
+            self.assert_same_image("live.exr", self.reference("baked", "--shot", mixed))
+
+    def test_going_back_to_a_snapshot_keeps_the_comments_that_were_typed_since(self):
+        self.set_up()
+        self.live.await_end(1)
+        self.live.ask("snapshot")
+        noted = SHOT.replace('"spp": 4,', '"spp": 4,  // For now.')
+        self.live.await_end(self.edit_file(noted.replace('"fov": 40', '"fov": 50')))
+        self.live.ask("restore", snapshot=1)
+        self.live.ask("save")
+        self.assertEqual(self.file.read_text(), noted)
+
+    def test_changes_that_cannot_stay_are_rescued_and_replace_no_earlier_ones(self):
+        self.set_up()
+        earlier = self.write("shots/shot.unsaved.json", "of the last session")
+        self.live.change(camera={"fov": 31}, lights={"0": {"exposure": 2.5}})
+        state = self.live.await_end(self.edit_file(SHOT.replace('"spot"', '"point"')))
+        self.assertEqual(state["changes"], {"camera": {"fov": 31}})
+        self.assertIn("2.5", (self.folder / "shots/shot.unsaved-2.json").read_text())
+        self.assertIn("shot.unsaved-2.json", state["notice"])
+        self.live.process.send_signal(signal.SIGINT)
+        self.live.process.wait()
+        self.assertIn('"fov": 31', (self.folder / "shots/shot.unsaved-3.json").read_text())
+        self.assertEqual(earlier.read_text(), "of the last session")
+
     def test_only_its_own_page_may_ask_and_only_for_its_own_folder(self):
         self.set_up(secure=True)
         live = self.live

@@ -7,6 +7,7 @@
 #include "cli/options/finishing_options.h"
 #include "cli/options/options.h"
 #include "cli/options/shot_options.h"
+#include "import/bake_files.h"
 #include "import/shot_files.h"
 #include "live/live_server.h"
 
@@ -65,6 +66,7 @@ Session::Options session_options(const LiveOptions& options, const SceneOutline&
 }
 
 void live(const LiveOptions& options) {
+  check_import_options(options.scene, options.import);
   const SceneOutline scene = find_scene(options);
   FarmClient farm = options.farm.connect(FarmOption::Waiting::kForEver);
   farm.expect_bulk_data();
@@ -78,8 +80,8 @@ void live(const LiveOptions& options) {
   fmt::print("{}\n", server.url());
   std::fflush(stdout);
   while (true) {
-    if (const std::string error = session.poll_file(); !error.empty())
-      fmt::print(stderr, "warning: {}; the picture stays as it was\n", error);
+    for (const std::string& warning : session.poll_file())
+      fmt::print(stderr, "warning: {}\n", warning);
     server.release_old_waiters();
     std::this_thread::sleep_for(kPollPeriod);
   }

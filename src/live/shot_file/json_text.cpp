@@ -56,7 +56,6 @@ class Scanner {
     return entries;
   }
 
- private:
   // Past any white space and comments.
   size_t skip_blanks(size_t at) const {
     while (true) {
@@ -66,6 +65,7 @@ class Scanner {
     }
   }
 
+ private:
   size_t end_of_string(size_t at) const {
     for (++at; text_.at(at) != '"'; ++at) {
       if (text_[at] == '\\') ++at;
@@ -102,7 +102,54 @@ void append_entry(std::string& text, const Entry& last, const std::string& entry
   text.insert(last.end, 1, ',');
 }
 
+// Takes the entry and one comma out. The comments around it stay.
+void erase_entry(std::string& text, const Json::json_pointer& path) {
+  const Scanner scanner(text);
+  const std::vector<Entry> entries = scanner.entries_of(scanner.find(path.parent_pointer()));
+  const auto entry = std::ranges::find(entries, path.back(), &Entry::key);
+  const bool is_last = entry + 1 == entries.end();
+  const size_t comma =
+      scanner.skip_blanks(is_last && entries.size() > 1 ? entry[-1].end : entry->end);
+  // The white space before it goes too, unless that may end a comment.
+  const size_t gap =
+      entry == entries.begin() ? entry->start : scanner.skip_blanks(entry[-1].end) + 1;
+  const size_t start = text.find_first_not_of(kSpace, gap) == entry->start ? gap : entry->start;
+  if (!is_last) text.erase(comma, 1);
+  text.erase(start, entry->end - start);
+  if (is_last && entries.size() > 1) text.erase(comma, 1);
+}
+
+void set_values_at(std::string& text, const Json::json_pointer& path, const Json& old,
+                   std::string_view model, const Json& wanted) {
+  if (old == wanted) return;
+  if (old.is_primitive() || old.type() != wanted.type())
+    return set_json_text(text, path, json_text_at(model, path));
+  const auto has = [](const Json& container, const std::string& key) {
+    return container.contains(Json::json_pointer() / key);
+  };
+  std::vector<std::string> unwanted;
+  for (const auto& entry : old.items()) {
+    if (!has(wanted, entry.key())) unwanted.insert(unwanted.begin(), entry.key());
+  }
+  for (const std::string& key : unwanted) erase_entry(text, path / key);
+  for (const auto& entry : wanted.items()) {
+    const Json::json_pointer part = path / entry.key();
+    if (has(old, entry.key())) {
+      set_values_at(text, part, old[Json::json_pointer() / entry.key()], model, entry.value());
+    } else {
+      set_json_text(text, part, json_text_at(model, part));
+    }
+  }
+}
+
 }  // namespace
+
+void set_json_values(std::string& text, std::string_view model) {
+  const auto parse = [](std::string_view json) {
+    return Json::parse(json, nullptr, true, /*ignore_comments=*/true);
+  };
+  set_values_at(text, Json::json_pointer(), parse(text), model, parse(model));
+}
 
 std::string_view json_text_at(std::string_view text, const Json::json_pointer& path) {
   const Entry entry = Scanner(text).find(path);

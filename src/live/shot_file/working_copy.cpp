@@ -41,23 +41,33 @@ std::optional<size_t> index_of_name(const Json& list, const Json& name) {
   return std::nullopt;
 }
 
-// Where a light of the old list is in the new: the same light, or else the only one of its name, or
-// else the one in its place if nothing has been added or removed.
+// How sure it is that one light is the other after an edit. Zero means that it is not.
+size_t likeness(const Json& one, const Json& other) {
+  if (member(one, "type") != member(other, "type") || member(one, "name") != member(other, "name"))
+    return 0;
+  size_t equal = one == other ? 2 : 1;
+  for (const auto& value : one.items())
+    equal += member(other, value.key()) == value.value() ? 1 : 0;
+  return equal;
+}
+
+// Where a light of the old list is in the new. That is the one most like it, or of several the
+// nearest, unless that is itself more like another light of the old list.
 std::optional<size_t> follow_light(const Json& before, size_t index, const Json& after) {
-  const Json& light = before[index];
-  if (index < after.size() && after[index] == light) return index;
-  if (const auto same = std::find(after.begin(), after.end(), light); same != after.end())
-    return same - after.begin();
-  const Json& name = member(light, "name");
-  const auto has_the_name = [&](const Json& other) { return member(other, "name") == name; };
-  std::optional<size_t> found;
-  if (!name.is_null() && std::count_if(after.begin(), after.end(), has_the_name) == 1) {
-    found = index_of_name(after, name);
-  } else if (before.size() == after.size() && has_the_name(after[index])) {
-    found = index;
-  }
-  if (found && member(after[*found], "type") != member(light, "type")) return std::nullopt;
-  return found;
+  const auto closest = [](const Json& light, size_t place, const Json& list) {
+    std::optional<size_t> found;
+    std::pair<size_t, int64_t> best{1, std::numeric_limits<int64_t>::min()};
+    for (size_t other = 0; other < list.size(); ++other) {
+      const int64_t distance = std::abs(static_cast<int64_t>(other) - static_cast<int64_t>(place));
+      const std::pair rank(likeness(light, list[other]), -distance);
+      if (rank <= best) continue;
+      best = rank;
+      found = other;
+    }
+    return found;
+  };
+  const std::optional<size_t> now = closest(before[index], index, after);
+  return now && closest(after[*now], *now, before) == index ? now : std::nullopt;
 }
 
 Json without_conflicts(Json values, const Json& before, const Json& after) {
@@ -137,11 +147,11 @@ void WorkingCopy::change(const Json& patch) {
   drop_empty_objects(changes_);
 }
 
-void WorkingCopy::rebase(std::string text, const Shot& shot) {
+bool WorkingCopy::rebase(std::string text, const Shot& shot, const Check& check) {
   WorkingCopy next(std::move(text), shot);
   const Json& before = base_->document;
   const Json& after = next.base_->document;
-  if (member(before, "base") != member(after, "base")) changes_.clear();
+  bool has_kept_all = true;
 
   if (changes_.contains("camera"))
     next.changes_["camera"] =
@@ -151,6 +161,8 @@ void WorkingCopy::rebase(std::string text, const Shot& shot) {
     if (const std::optional<size_t> now = follow_light(before["lights"], index, after["lights"])) {
       next.changes_["lights"][std::to_string(*now)] =
           without_conflicts(light.value(), before["lights"][index], after["lights"][*now]);
+    } else {
+      has_kept_all = false;
     }
   }
   for (const auto& group : member(changes_, "groups").items()) {
@@ -159,12 +171,52 @@ void WorkingCopy::rebase(std::string text, const Shot& shot) {
       return index ? document["groups"][*index] : Json();
     };
     const auto is_in_it = [&](const Light& light) { return light.group == group.key(); };
-    if (group.key() != "default" && std::ranges::none_of(shot.lights, is_in_it)) continue;
+    if (group.key() != "default" && std::ranges::none_of(shot.lights, is_in_it)) {
+      has_kept_all = false;
+      continue;
+    }
     next.changes_["groups"][group.key()] =
         without_conflicts(group.value(), setting(before), setting(after));
   }
   drop_empty_objects(next.changes_);
   *this = std::move(next);
+  if (passes(check)) return has_kept_all;
+  keep_changes_that_pass(check);
+  return false;
+}
+
+bool WorkingCopy::passes(const Check& check) const try {
+  check(text());
+  return true;
+} catch (const BadInput&) {
+  return false;
+}
+
+void WorkingCopy::keep_changes_that_pass(const Check& check) {
+  const Json wanted = std::exchange(changes_, Json::object());
+  const auto try_each = [&](const Path& object) {
+    for (const auto& value : wanted[object].items()) {
+      WorkingCopy changed = *this;
+      const Json values = {{value.key(), value.value()}};
+      if (object == Path("/camera")) {
+        changed.change({{"camera", values}});
+      } else {
+        changed.change({{object.parent_pointer().back(), {{object.back(), values}}}});
+      }
+      if (changed.passes(check)) changes_ = std::move(changed.changes_);
+    }
+  };
+  if (wanted.contains("camera")) try_each(Path("/camera"));
+  for (const std::string part : {"lights", "groups"}) {
+    for (const auto& item : member(wanted, part).items()) try_each(Path() / part / item.key());
+  }
+}
+
+void WorkingCopy::take_layout_of(const WorkingCopy& other) {
+  Base base = *base_;
+  base.text = other.base_->text;
+  set_json_values(base.text, base_->text);
+  base_ = std::make_shared<const Base>(std::move(base));
 }
 
 std::string WorkingCopy::text() const {

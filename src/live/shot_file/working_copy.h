@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <nlohmann/json.hpp>
 
@@ -17,6 +18,8 @@ namespace ferry {
 // A null takes a change back. No value may be a string, so the page cannot name a file.
 class WorkingCopy {
  public:
+  using Check = std::function<void(const std::string& text)>;
+
   // `shot` is what the text means. It has the lights and groups that the text leaves to the scene.
   WorkingCopy(std::string text, const Shot& shot);
 
@@ -25,7 +28,11 @@ class WorkingCopy {
   void change(const nlohmann::json& patch);
   // The file has been saved by another program. A change stays unless the file has changed the same
   // value, and follows its light if that has moved in the list.
-  void rebase(std::string text, const Shot& shot);
+  // Returns false if it had to drop any other: one whose light or group has gone, or one that
+  // makes a text for which `check` throws BadInput.
+  bool rebase(std::string text, const Shot& shot, const Check& check);
+  // Keeps every value, and takes the comments and the layout from the other's file.
+  void take_layout_of(const WorkingCopy& other);
 
   // The file with the changes made. A value that has keys is changed at its first key.
   std::string text() const;
@@ -39,6 +46,9 @@ class WorkingCopy {
     nlohmann::json document;  // It has a camera, lights and groups, even if the text has not.
     std::map<std::string, std::string> inherited;  // The text of each of those that it had to add.
   };
+
+  bool passes(const Check& check) const;
+  void keep_changes_that_pass(const Check& check);
 
   std::shared_ptr<const Base> base_;
   nlohmann::json changes_ = nlohmann::json::object();

@@ -114,10 +114,11 @@ function clear() {
 }
 
 function showNotices() {
-  const {file_error: fileError, progress} = session.state ?? {};
+  const {file_error: fileError, notice, progress} = session.state ?? {};
   const notices = [
     session.trouble && {text: session.trouble, kind: 'failed'},
     fileError && {text: `\`${fileError}\``, kind: 'failed'},
+    notice && {text: notice, kind: 'paused'},
     progress?.trouble && {text: progress.trouble, kind: 'paused'},
     view.notice,
   ];

@@ -1,0 +1,18 @@
+# `ferry live` dropped the page's changes at an editor's save
+
+**Status:** fixed. **Kind:** lost data. **Reproductions:** `client/live-drops-page-changes`.
+
+**How it showed.** Changes were lost in silence when a save edited an unnamed light and added another, named a `base`, or made one change impossible.
+
+**Cause.** A light was followed only if it was unchanged, named or in a list of the same length. The other two cases cleared all the changes.
+
+**Fix.** A change follows the light that is most like its own. A new base clears nothing. If the result is no valid shot, only the values that make it
+so are dropped. Whenever any change is dropped that the save did not itself overwrite, the earlier working copy is written to a file, and the page and
+the terminal say where.
+
+**Test.** `system.live.Files.test_changes_that_cannot_stay_are_rescued_and_replace_no_earlier_ones`, which was seen to fail without the fix. Four new
+cases of `live.WorkingCopy` cover the merge.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.
