@@ -22,6 +22,7 @@ struct BakeCommandOptions {
 void bake(const BakeCommandOptions& options) {
   const auto start = std::chrono::steady_clock::now();
   const std::vector<std::filesystem::path> files(options.files.begin(), options.files.end());
+  for (const std::filesystem::path& file : files) check_import_options(file, options.import);
   Warnings warnings;
   const BlobId id = bake_files(files, options.output, options.bake, warnings, options.import);
   const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start;

@@ -147,6 +147,7 @@ void print_for_people(const Json& info) {
 }
 
 void show_info(const InfoOptions& options) {
+  check_import_options(options.scene, options.import);
   const LocalScene local(options.scene, {memory_limit() / 2}, options.import);
   const SceneFolder& scene = local.folder();
   Json info = describe(scene);

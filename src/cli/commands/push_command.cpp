@@ -5,6 +5,7 @@
 #include "cli/ops/signals.h"
 #include "cli/options/farm_option.h"
 #include "cli/options/options.h"
+#include "import/bake_files.h"
 
 namespace ferry {
 namespace {
@@ -24,6 +25,7 @@ ReaderPlace parse_reader(std::string_view text) {
 }
 
 void push(const PushOptions& options) {
+  check_import_options(options.order.path, options.order.import);
   FarmClient farm = options.farm.connect();
   const OnInterruption note =
       say_if_interrupted("The farm keeps what it has so far. The same command does the rest.");

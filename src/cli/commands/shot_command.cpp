@@ -28,6 +28,7 @@ SceneOutline find_scene(const ShotCommandOptions& options) {
 }
 
 void print_shot(const ShotCommandOptions& options) {
+  check_import_options(options.scene, options.import);
   const SceneOutline scene = find_scene(options);
   Shot shot =
       named_shot(scene.shots, options.name.empty() ? scene.shots.front().name : options.name);

@@ -7,6 +7,7 @@
 #include "cli/options/options.h"
 #include "cli/options/shot_options.h"
 #include "client/jobs.h"
+#include "import/bake_files.h"
 #include "shading/shot_json.h"
 
 namespace ferry {
@@ -74,6 +75,7 @@ uint32_t place(FarmClient& farm, const SceneOutline& scene, FrameNumber frame,
 
 // A refusal is final only if there is no frame of its own to wait for.
 void submit(const SubmitOptions& options) {
+  check_import_options(options.scene, options.import);
   Clock::time_point start = Clock::now();
   FarmClient farm = options.order.connect(options.frames);
   FrameScenes scenes(farm, options);
