@@ -55,6 +55,13 @@ class RefusedForNow(Error):
         self.retry_after = retry_after
 
 
+def _laid_over(old, new):
+    """Objects are merged key by key, at every depth. Anything else replaces what was there."""
+    if not (isinstance(old, dict) and isinstance(new, dict)):
+        return new
+    return old | {key: _laid_over(old.get(key), value) for key, value in new.items()}
+
+
 def _error_from(refusal):
     message, status = refusal.get("message", ""), refusal["status"]
     if status in ("REFUSED_FOR_NOW", "CONFLICT"):
@@ -115,10 +122,7 @@ class Farm:
         name = shot or next(iter(shots), None)
         if name not in shots:
             raise BadInput(f"{scene} has no shot {name}; it has {', '.join(shots)}", "BAD_INPUT")
-        whole = json.loads(shots[name])
-        for key, value in (changes or {}).items():
-            whole[key] = {**whole[key], **value} if key in ("camera", "filter") else value
-        text = json.dumps(whole, sort_keys=True)
+        text = json.dumps(_laid_over(json.loads(shots[name]), changes or {}), sort_keys=True)
         return self._order({"scene": held["id"], "shot": text, "shot_name": name}, **order)
 
     def call(self, method, path, body=None, patience=None):

@@ -79,6 +79,18 @@ class Client(PipelineTest):
         )
         self.assertRaisesRegex(ferry.BadInput, "farm file", ferry.Farm, shot)
 
+    def test_changes_are_merged_at_every_depth_as_a_shot_file_is(self):
+        farm = self.start_with_harbor()
+        changes = DRAFT | {
+            "fog": {"density": 0.01},
+            "filter": {"radius": 1},
+            "camera": {"fov": 25, "motion": {"fov": 1}},
+        }
+        for name in ("dusk", "street"):
+            farm.submit("harbor", name, changes).save(self.folder / "saved.exr")
+            shot = self.write("shot.json", json.dumps(changes | {"base": name}))
+            self.assert_is_render("saved.exr", shot, DRAFT)
+
     def test_a_full_farm_says_when_to_ask_again(self):
         farm = self.start_with_harbor(queue=1)
         endless = farm.submit("harbor", None, ENDLESS)
