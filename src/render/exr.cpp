@@ -6,7 +6,9 @@
 #include <ImfIO.h>
 #include <ImfInputFile.h>
 #include <ImfIntAttribute.h>
+#include <ImfMultiPartInputFile.h>
 #include <ImfOutputFile.h>
+#include <ImfPartType.h>
 #include <ImfStandardAttributes.h>
 #include <ImfStringAttribute.h>
 #include <ImfThreading.h>
@@ -156,6 +158,19 @@ Image image_of(const Imf::Header& header) {
   return image;
 }
 
+// Reading would leave out or round whatever an Image cannot hold.
+void require_plain_image(const Imf::MultiPartInputFile& file) {
+  if (file.parts() > 1) throw BadInput("it has {} parts, and Ferry reads one", file.parts());
+  const Imf::Header& header = file.header(0);
+  if (header.hasType() && Imf::isDeepData(header.type())) throw BadInput("it has deep pixels");
+  if (header.hasTileDescription() && header.tileDescription().mode != Imf::ONE_LEVEL)
+    throw BadInput("it has several levels, and Ferry reads one");
+  for (auto channel = header.channels().begin(); channel != header.channels().end(); ++channel) {
+    if (channel.channel().type == Imf::UINT)
+      throw BadInput("its channel {} holds integers", channel.name());
+  }
+}
+
 void require_exr(const File& file) {
   std::array<uint8_t, 4> magic{};
   if (file.size() >= magic.size()) file.read_at(0, magic);
@@ -202,6 +217,7 @@ Image read_exr(const std::filesystem::path& path) {
   require_exr(File::open(path));
   start_threads();
   try {
+    require_plain_image(Imf::MultiPartInputFile(path.c_str()));
     Imf::InputFile file(path.c_str());
     Image image = image_of(file.header());
     file.setFrameBuffer(frame_buffer_of(image));

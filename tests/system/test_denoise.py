@@ -40,6 +40,13 @@ class Denoise(PictureTest):
         noisy, smooth = (abs(rgb * 0.3 - 1).mean() for rgb in (image.rgb, layer(image, "denoised")))
         self.assertLess(smooth, min(0.03, noisy / 4))
 
+    def test_a_flat_field_stays_flat_in_the_narrowest_crops(self):
+        box = Gltf().add(cube().inside_out(), lambert(0, emission=1))
+        view = {"camera": camera((0, 0, 0), (0, 0, 1)), "resolution": (64, 64)}
+        for crop in ("9,9,10,10", "0,9,64,10", "9,0,10,64", "9,9,11,12"):
+            image = self.render(box, "--denoise", "--crop", crop, **view, spp=2)
+            numpy.testing.assert_allclose(layer(image, "denoised"), 1, atol=0.05, err_msg=crop)
+
     def test_the_layer_is_what_intels_program_makes_of_the_beauty_and_the_guides(self):
         image = self.render(still_life(), "--denoise", "--crop", "3,5,44,30", **VIEW, spp=4, lights=LIGHTS)
         normal = numpy.stack([image[f"normal.{axis}"] for axis in "XYZ"], -1)

@@ -1,4 +1,5 @@
 import numpy
+import OpenImageIO
 
 from harness import FerryTest, write_exr
 
@@ -23,6 +24,23 @@ class Diff(FerryTest):
     def test_equal_images_are_equal_even_with_a_nan(self):
         self.save("b.exr")
         self.assertIn("Equal", self.ferry("diff", "a.exr", "b.exr").stdout)
+
+    def test_a_file_that_would_be_read_in_part_or_rounded_is_refused(self):
+        def save_parts(name, kind, count):
+            specs = [OpenImageIO.ImageSpec(8, 8, 1, kind.replace("32", "")) for _ in range(count)]
+            for number, spec in enumerate(specs):
+                spec.attribute("name", f"part{number}")
+            path = str(self.folder / name)
+            file = OpenImageIO.ImageOutput.create(path)
+            file.open(path, specs)
+            for number, spec in enumerate(specs):
+                self.assertTrue(number == 0 or file.open(path, spec, "AppendSubimage"))
+                file.write_image(numpy.ones((8, 8, 1), kind))
+            file.close()
+            return ["diff", name, name]
+
+        self.assert_fails(save_parts("parts.exr", "float32", 2), "parts.exr", "2 parts")
+        self.assert_fails(save_parts("ids.exr", "uint32", 1), "ids.exr", "integers")
 
     def test_one_bit_of_the_last_pixel_differs(self):
         self.channels["depth"].view(numpy.uint32)[-1, -1] ^= 1

@@ -231,6 +231,25 @@ class Farm(PageTest):
         browser.await_text(f"{row} .badge", "cancelled")
         self.assertEqual([self.status(n)["state"] for n in (anns, job)], ["paused", "cancelled"])
 
+    def test_a_thumbnail_is_not_shown_for_another_job_of_the_same_number(self):
+        self.set_up(2)
+        job = self.finished_job("--resolution", "64x36", "--spp", 1)
+        self.browser.open(self.url, "queue")
+        canvas = f"document.querySelector('#job-{job} canvas')"
+        is_drawn = f"return {canvas}?.getContext('2d').getImageData(64, 36, 1, 1).data[3]"
+        wait_until(lambda: self.browser.run(is_drawn), "the thumbnail")
+        # From now on the farm's answers are those of one that was founded again.
+        self.browser.run("""
+            const fetchTruly = window.fetch;
+            window.fetch = async (url, options) => {
+              const answer = await fetchTruly(url, options);
+              window.askedAgain ||= /jobs\\/\\d+$/.test(url);
+              if (!/v1\\/farm/.test(url)) return answer;
+              const text = (await answer.text()).replace(/"submitted_at": ?/g, '$&1');
+              return new Response(text, answer);
+            };""")
+        wait_until(lambda: self.browser.run("return window.askedAgain"), "a new picture", seconds=60)
+
     def test_hot_regions_dead_workers_and_why_a_job_waits_for_them(self):
         self.set_up(4)
         job = self.detach("harbor", *ENDLESS)

@@ -16,12 +16,29 @@ constexpr int kThreeFloats = 3;
 // The library works in overlapping tiles to stay within this.
 constexpr int kScratchMegabytes = 1024;
 
+// The library takes what lies outside an image for black, which darkens a narrow one throughout.
+// So an image that is narrower than this gets a margin of as many pixels.
+constexpr uint32_t kMargin = 16;
+
 constexpr std::string_view kColor = "color";
 
 struct Input {
   const char* role;  // "color", "albedo" or "normal".
   std::vector<Rgb>* pixels;
 };
+
+// The pixels of another window. Where that reaches beyond the first, its edges are repeated.
+std::vector<Rgb> reframed(std::vector<Rgb> pixels, const PixelRect& from, const PixelRect& to) {
+  if (from == to) return pixels;
+  std::vector<Rgb> result;
+  result.reserve(to.area());
+  for (uint32_t y = to.y0; y < to.y1; ++y) {
+    const size_t row = size_t{clamp(y, from.y0, from.y1 - 1) - from.y0} * from.width();
+    for (uint32_t x = to.x0; x < to.x1; ++x)
+      result.push_back(pixels[row + clamp(x, from.x0, from.x1 - 1) - from.x0]);
+  }
+  return result;
+}
 
 // The library is never unloaded, since threads of TBB may outlive a call into it.
 void* load(const std::filesystem::path& path) {
@@ -111,22 +128,29 @@ bool Denoiser::has_guides(const Image& image) {
 // error.
 void Denoiser::denoise(Image& image) const {
   const Library::Owner device = library_->start_device();
-  std::vector<Rgb> color = image.colors(color_channels(""));
+  const uint32_t margin = min(image.window.width(), image.window.height()) < kMargin ? kMargin : 0;
+  const PixelRect own{margin, margin, margin + image.window.width(),
+                      margin + image.window.height()};
+  const PixelRect padded{0, 0, own.x1 + margin, own.y1 + margin};
+  const auto read = [&](const ChannelTriple& names) {
+    return reframed(image.colors(names), own, padded);
+  };
+  std::vector<Rgb> color = read(color_channels(""));
   std::vector<Rgb> albedo;
   std::vector<Rgb> normal;
   std::vector<Input> inputs = {{"color", &color}};
   if (has_guides(image)) {
-    albedo = image.colors(color_channels("albedo"));
-    normal = image.colors({"normal.X", "normal.Y", "normal.Z"});
+    albedo = read(color_channels("albedo"));
+    normal = read({"normal.X", "normal.Y", "normal.Z"});
     for (const Input& guide : {Input{"albedo", &albedo}, Input{"normal", &normal}}) {
-      library_->run_filter(device.get(), image.window, {guide});
+      library_->run_filter(device.get(), padded, {guide});
       inputs.push_back(guide);
     }
   }
-  library_->run_filter(device.get(), image.window, inputs);
+  library_->run_filter(device.get(), padded, inputs);
 
   const ChannelTriple names = color_channels(kDenoisedLayer);
-  image.set_colors(names, color);
+  image.set_colors(names, reframed(std::move(color), padded, own));
   if (image.half_channels.contains("R")) image.half_channels.insert(names.begin(), names.end());
 }
 

@@ -4,7 +4,7 @@ import {lookAtFarm, poll} from './api.js';
 import {h, meter, show} from './dom.js';
 import {byName, percent, plural, sentence, time} from './format.js';
 import {badge, controls, hasEnded, outlookOf, titleOf} from './job_parts.js';
-import {THUMBNAIL_SIZE, drawThumbnails, fetchNextThumbnail} from './thumbnails.js';
+import {THUMBNAIL_SIZE, drawThumbnails, fetchNextThumbnail, thumbnailKey} from './thumbnails.js';
 
 const PERIOD_MS = 2000;
 const THUMBNAIL_PERIOD_MS = 200;
@@ -36,7 +36,7 @@ export function queueView(main, signal) {
     return h('tr', {id: `job-${job.job}`},
         h('td', {class: 'number'}, h('a', link, job.job)),
         h('td', {class: 'picture'}, h('a', {...link, tabindex: -1, 'aria-hidden': 'true'}, h('canvas',
-            {class: 'thumbnail', ...THUMBNAIL_SIZE, 'data-job': job.state === 'DONE' && job.job}))),
+            {class: 'thumbnail', ...THUMBNAIL_SIZE, 'data-job': job.state === 'DONE' && thumbnailKey(job)}))),
         h('td', {class: 'title'}, h('a', link, titleOf(job)), h('p', {class: 'dim'}, sentence(job.reason))),
         h('td', {class: 'state'}, badge(job)),
         h('td', {class: 'progress'}, meter(job.progress, job.state.toLowerCase()),

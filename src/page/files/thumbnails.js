@@ -10,8 +10,8 @@ const MOST_KEPT = 200;
 
 const thumbnails = new Map();  // Null for a job that has no picture after all.
 
-async function fetchThumbnail(number, signal) {
-  const job = await ask(`/v1/jobs/${number}`, signal);
+async function fetchThumbnail(key, signal) {
+  const job = await ask(`/v1/jobs/${parseInt(key)}`, signal);
   const shot = JSON.parse(job.bare_shot);
   const [grid, film, look] = [new Grid(shot), new Film('beauty'), lookOf('beauty', 0, shot.camera)];
   const sheet = new OffscreenCanvas(Math.ceil(grid.width / MOST_STEP), Math.ceil(grid.height / MOST_STEP));
@@ -28,7 +28,10 @@ async function fetchThumbnail(number, signal) {
 
 const canvasesIn = (parent) => [...parent.querySelectorAll('canvas.thumbnail')];
 
-// Each canvas of the class "thumbnail" has its job's number as data-job, or none.
+// Numbers begin again when a farm is founded again, so a number alone names no picture.
+export const thumbnailKey = (job) => `${job.job}@${job.submitted_at}`;
+
+// Each canvas of the class "thumbnail" has its job's key as data-job, or none.
 export function drawThumbnails(parent) {
   for (const canvas of canvasesIn(parent)) {
     const bitmap = thumbnails.get(canvas.dataset.job);
@@ -39,12 +42,12 @@ export function drawThumbnails(parent) {
 }
 
 export async function fetchNextThumbnail(parent, signal) {
-  const number = canvasesIn(parent).find((canvas) => {
+  const key = canvasesIn(parent).find((canvas) => {
     const {top, bottom} = canvas.getBoundingClientRect();
     return canvas.dataset.job && !thumbnails.has(canvas.dataset.job) && bottom > 0 && top < innerHeight;
   })?.dataset.job;
-  if (!number) return;
-  thumbnails.set(number, await fetchThumbnail(number, signal).catch((error) => {
+  if (!key) return;
+  thumbnails.set(key, await fetchThumbnail(key, signal).catch((error) => {
     if (error instanceof Refusal) return null;
     throw error;
   }));

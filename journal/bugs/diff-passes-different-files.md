@@ -1,0 +1,17 @@
+# `ferry diff` passed files that differ
+
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** `client/diff-passes-different-files`.
+
+**How it showed.** It called two files equal whose second parts differ.
+
+**Cause.** `read_exr` read only the first part and the first level, and turned integers into floats.
+
+**Fix.** It refuses, with exit 2, a file with several parts or levels, deep pixels or a channel of integers. Ferry writes no such file.
+
+**Test.** `system.diff.Diff.test_a_file_that_would_be_read_in_part_or_rounded_is_refused`, which was seen to fail without the fix. The reproduction's
+third case is wrong, and still reports a bug: this OpenImageIO does not know the type `uint32`, so it writes halves, and the two files are equal byte
+for byte. The test has a true channel of integers.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.
