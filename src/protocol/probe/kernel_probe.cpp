@@ -13,6 +13,7 @@ namespace {
 
 constexpr AssetKey kPrototype = 100;
 constexpr uint64_t kRegionBytes = 4 * kKilobyte;  // So that rays cross several.
+constexpr uint64_t kPartBytes = kKilobyte;
 constexpr uint64_t kCacheBytes = 512 * kKilobyte;
 
 class BlobsInMemory final : public BlobSource, public BlobSink {
@@ -31,11 +32,19 @@ class BlobsInMemory final : public BlobSource, public BlobSink {
 };
 
 std::shared_ptr<const SceneIndex> bake(const ProbeScene& scene, BlobSink& blobs) {
-  const BakedPrototype prototype = bake_prototype(kPrototype, std::array{scene.prototype()}, blobs);
-  const Instance instance =
-      Instance::place(1, kPrototype, prototype.bounds, ProbeScene::prototype_to_world()).value();
-  ScenePart whole = bake_part(scene.meshes(), {&instance, 1}, {&prototype, 1}, kRegionBytes, blobs);
-  whole.assets.push_back(prototype.asset);
+  ScenePart parts;
+  const std::array<BakedPrototype, ProbeScene::kPrototypes> prototypes{
+      bake_prototype(kPrototype, std::array{scene.prototype(0)}, blobs),
+      bake_cut_prototype(kPrototype + 1, std::array{scene.prototype(1)}, kPartBytes, blobs, parts)};
+  std::vector<Instance> instances;
+  for (size_t i = 0; i < prototypes.size(); ++i) {
+    const Transform to_world = ProbeScene::prototype_to_world(i);
+    instances.push_back(Instance::place(i + 1, kPrototype + i, prototypes[i].bounds, to_world).value());
+    parts.names.objects.add(scene.materials[i].name);
+  }
+  ScenePart whole = bake_part(scene.meshes(), instances, prototypes, kRegionBytes, blobs);
+  whole.join(std::move(parts));
+  whole.assets.push_back(prototypes[0].asset);
   for (const auto& [key, image] : scene.masks) whole.assets.push_back(bake_mask(key, image, blobs));
   for (const auto& [key, image] : scene.textures) {
     whole.assets.push_back(bake_texture(key, image, blobs));
@@ -44,13 +53,18 @@ std::shared_ptr<const SceneIndex> bake(const ProbeScene& scene, BlobSink& blobs)
       encode_index({std::move(whole), {}, {{"kernel probe shot", "{}"}}}), "the probe's scene");
 }
 
+// Of the sums, and of the image that is developed from them and from the mattes.
 uint64_t hash_of_sums(const Frame& frame, const BlobSource& blobs) {
   RegionCache regions(*frame.scene, blobs, kCacheBytes);
   PageCache pages(kCacheBytes);
   LocalTracer tracer(frame, blobs, regions, pages);
   TileSums film(frame.shot.window(), frame.film.channel_count());
   tracer.add_samples(0, frame.shot.samples, film);
-  return hash_bytes(bytes_of<Sum>(film.sums()));
+  uint64_t hash = hash_bytes(bytes_of<Sum>(film.sums()));
+  Image image = blank_image(frame.shot, frame.scene->id());
+  develop(frame.film, film, frame.shot.samples, image);
+  for (const auto& channel : image.channels) hash = hash_bytes(bytes_of<float>(channel.second), hash);
+  return hash;
 }
 
 }  // namespace
@@ -59,8 +73,9 @@ ProbeHashes bake_and_render(const ProbeScene& scene) {
   BlobsInMemory blobs;
   const std::shared_ptr<const SceneIndex> index = bake(scene, blobs);
   ProbeHashes hashes{.blobs = index->id().low};
+  for (const TexelImage* image : {&scene.sky, &scene.ies_profile}) blobs.put(encode_image_blob(*image));
   for (const Shot& shot : scene.shots) {
-    const Frame frame(index, shot, [&](const BlobId&) { return encode_image_blob(scene.sky); });
+    const Frame frame(index, shot, [&](const BlobId& id) { return blobs.read(id); });
     hashes.sums = hash_of(hashes.sums, hash_of_sums(frame, blobs));
   }
   return hashes;

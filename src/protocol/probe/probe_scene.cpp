@@ -1,6 +1,7 @@
 #include "protocol/probe/probe_scene.h"
 
 #include "base/sampling/random.h"
+#include "protocol/probe/probe_shots.h"
 #include "scene/image_blob.h"
 
 namespace ferry {
@@ -8,7 +9,7 @@ namespace {
 
 enum Key : AssetKey { kColours = 1, kData, kGlow, kHeights, kHoles };
 
-constexpr size_t kColumns = 4;
+constexpr size_t kColumns = 5;
 
 TexelImage noise(uint32_t width, uint32_t height, TexelFormat format) {
   Random random(width);
@@ -35,6 +36,7 @@ std::vector<Material> probe_materials() {
        {.specular_weight = 0.9f, .specular_color = kAmber},
        {bind(kColours, kBaseColor), bind(kData, kSpecularWeight, 1),
         bind(kColours, kSpecularColor)}},
+      {"lantern", {.emission = kTeal, .emits_both_sides = 1}},
       {"metal",
        {.base_color = kAmber, .metalness = 1, .specular_color = kTeal},
        {bind(kData, kMetalness, 2), bind(kData, kRoughness, 3, Wrap::kMirror)}},
@@ -54,7 +56,6 @@ std::vector<Material> probe_materials() {
       {"varnish", {.coat_weight = 1, .coat_ior = 1.7f, .coat_darkening = 0.5f}},
       {"plaster", {}, {bind(kHeights, kBump)}},
       {"ember", {.emission = kAmber}, {bind(kGlow, kEmission)}},
-      {"lantern", {.emission = kTeal, .emits_both_sides = 1}},
       {"brushed",
        {.base_color = kAmber, .metalness = 1},
        {bind(kData, kAnisotropy), bind(kData, kAnisotropyRotation, 1),
@@ -67,56 +68,19 @@ std::vector<Material> probe_materials() {
         bind(kData, kCoatAnisotropy), bind(kColours, kCoatColor)},
        {{}, {kTeal, kTeal, TextureBlend::kMix}, {}, {}, {}, {}},
        {.sheen_color = kAmber, .coat_anisotropy = -0.7f}},
+      {"smudged",
+       {.roughness = 0.1f, .transmission_weight = 1, .thin_walled = 1},
+       {bind(kData, kRoughness)}},
+      {"spun",
+       {.roughness = 0.4f, .specular_weight = 1, .transmission_weight = 0.5f, .coat_weight = 0.5f},
+       {bind(kColours, kBaseColor)},
+       {{kTeal, kAmber, TextureBlend::kAdd, 1, 1}},
+       {.sheen_color = kTeal,
+        .sheen_roughness = 0.8f,
+        .anisotropy = 0.8f,
+        .anisotropy_model = AnisotropyModel::kGltf,
+        .coat_color = kAmber}},
   };
-}
-
-std::vector<Light> probe_lights(const std::string& sky) {
-  using Mapping = EnvironmentLight::Mapping;
-  constexpr Rgb kWarm{6, 5, 3};
-  constexpr Rgb kDim{0.2f, 0.3f, 0.4f};
-  const MeshShape tent{{{2, 3, 3}, {3, 3, 3}, {2, 3.5, 4}, {3, 2.5, 4}}, {{0, 1, 2}, {1, 3, 2}}};
-  return {
-      {"point", PointLight{{-2, 3, 0}, kWarm}},
-      {"spot", SpotLight{{2, 4, 0}, {0, -1, 0}, kWarm, 15, 50}},
-      {"sun", DistantLight{{0.6, -0.8, 0}, kDim, 5}},
-      {"beam", DistantLight{{0, -0.8, 0.6}, kDim}},
-      {"haze", EnvironmentLight{kDim}},
-      {"sky", EnvironmentLight{kDim, sky, Mapping::kLatitudeLongitude}},
-      {"square sky", EnvironmentLight{kDim, sky, Mapping::kEqualArea}},
-      {"sphere", AreaLight{SphereShape{{0, 1.5, -1}, 0.4}, kWarm, kDim}},
-      {"disk", AreaLight{DiskShape{{-3, 3, 3}, {0, -1, 0}, 0.7}, kWarm}},
-      {"rectangle", AreaLight{RectangleShape{{0, 3, -3.5}}, kWarm}},
-      {"mesh", AreaLight{tent, kWarm, kDim, true}},
-  };
-}
-
-std::vector<Shot> probe_shots(const std::string& sky) {
-  const Shot lens{.camera = {.position = {0.3, 9, 3}, .look_at = {}, .lens_radius = 0.05},
-                  .lights = probe_lights(sky),
-                  .width = 32,
-                  .height = 24,
-                  .samples = 2,
-                  .bounces = 6,
-                  .seed = 7,
-                  .aovs = {true, true, true}};
-  Shot pinhole = lens;
-  pinhole.camera = {.position = {-5, 3, 6}, .look_at = {}, .mirrored = true, .exposure = 1.3};
-  pinhole.filter = {PixelFilter::Shape::kTriangle, 1};
-  pinhole.crop = {12, 8, 20, 16};
-  pinhole.clamp = 0.5;
-  pinhole.regularize = true;
-  pinhole.lights.front().exposure = 0.7f;
-  pinhole.lights.back().casts_shadows = false;
-  pinhole.lights.front().temperature = 2700;
-  pinhole.lights[1].source = SpotLight{{2, 4, 0}, {0, -1, 0}, {6, 5, 3}, 15, 50, 0.3, "", sky};
-  Shot plan = pinhole;
-  plan.camera = {.position = {1, 9, 1}, .look_at = {}, .orthographic_height = 12};
-  plan.filter = {PixelFilter::Shape::kBox, 0.5};
-  Shot misty = pinhole;
-  misty.camera.motion = {.position = {0.2, 0, 0}, .fov = 3};
-  misty.fog = {.density = 0.1, .color = Rgb::gray(0.9f), .anisotropy = 0.5f, .falloff = 2};
-  misty.materials = {{.name = "*", .transmission_color = Rgb{0.3f, 0.6f, 0.9f}}};
-  return {lens, pinhole, plan, misty};
 }
 
 // An octahedron. Every other one is smooth.
@@ -138,7 +102,11 @@ Mesh stone(size_t number, const Material& material, const Transform& transform) 
 Transform place_of(size_t number) {
   const size_t row = number / kColumns;
   return Transform::translate(
-      {2.0 * static_cast<double>(number % kColumns) - 3, 0.3, 2.0 * static_cast<double>(row) - 2});
+      {2.0 * static_cast<double>(number % kColumns) - 4, 0.3, 2.0 * static_cast<double>(row) - 2.5});
+}
+
+std::string reference_to(const TexelImage& image) {
+  return blob_reference(BlobId::of(encode_image_blob(image)));
 }
 
 }  // namespace
@@ -151,19 +119,21 @@ ProbeScene::ProbeScene()
                {kHeights, noise(9, 8, TexelFormat::kFloat)}},
       masks{{kHoles, noise(6, 6, TexelFormat::kLinear8)}},
       sky(noise(8, 8, TexelFormat::kRgbe)),
-      shots(probe_shots(blob_reference(BlobId::of(encode_image_blob(sky))))) {}
+      ies_profile(noise(4, 7, TexelFormat::kFloat)),
+      shots(probe_shots(reference_to(sky), reference_to(ies_profile))) {}
 
 std::vector<Mesh> ProbeScene::meshes() const {
   const Transform flat = Transform::translate({0, -1, 0}) * Transform::scale({7, 0.2, 6});
-  std::vector<Mesh> all{stone(materials.size(), {}, flat)};
-  for (size_t i = 1; i < materials.size(); ++i) all.push_back(stone(i, materials[i], place_of(i)));
+  std::vector<Mesh> all{stone(materials.size(), {"floor"}, flat)};
+  for (size_t i = kPrototypes; i < materials.size(); ++i)
+    all.push_back(stone(i, materials[i], place_of(i)));
   return all;
 }
 
-Mesh ProbeScene::prototype() const { return stone(0, materials.front(), {}); }
+Mesh ProbeScene::prototype(size_t number) const { return stone(number, materials[number], {}); }
 
-Transform ProbeScene::prototype_to_world() {
-  return place_of(0) * Transform::rotate(25, {1, 2, 3}) * Transform::scale({-1.1, 0.8, 1});
+Transform ProbeScene::prototype_to_world(size_t number) {
+  return place_of(number) * Transform::rotate(25, {1, 2, 3}) * Transform::scale({-1.1, 0.8, 1});
 }
 
 }  // namespace ferry

@@ -7,22 +7,24 @@
 
 namespace ferry {
 
-// A tiny scene in which every material lobe, texture target, texel format, kind of light, camera
-// and filter shows. A feature that is added to the kernel must be added here.
+// A tiny scene in which every material lobe, texture target, texel format, kind of instance
+// and key of a shot shows. A feature that is added to the kernel must be added here.
 struct ProbeScene {
   ProbeScene();
 
   std::vector<Material> materials;  // Each is given to one stone, in a grid that fills the view.
   std::map<AssetKey, TexelImage> textures;
   std::map<AssetKey, TexelImage> masks;
-  TexelImage sky;  // Every environment's image.
+  TexelImage sky;  // Every environment's image, and the gobo.
+  TexelImage ies_profile;
   std::vector<Shot> shots;
 
   // The floor, and the stones that are not instances.
   std::vector<Mesh> meshes() const;
-  // The first stone is an instance of this prototype, with the transform below.
-  Mesh prototype() const;
-  static Transform prototype_to_world();
+  // The first stones are instances: one of a whole prototype, and one of a cut one.
+  static constexpr size_t kPrototypes = 2;
+  Mesh prototype(size_t number) const;
+  static Transform prototype_to_world(size_t number);
 };
 
 }  // namespace ferry

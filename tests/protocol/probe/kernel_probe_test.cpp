@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <bit>
 #include <cmath>
 #include <set>
 
@@ -31,6 +32,29 @@ TEST(KernelProbe, NoticesTheLastBitOfAnyMaterialsColour) {
         color[channel] = std::nextafter(color[channel], 0.0f);
     })) << materials[i].name;
   }
+}
+
+// Both records are made of four-byte words, with no padding.
+template <typename Record>
+void expect_every_word_to_show(Record Material::*record) {
+  using Words = std::array<uint32_t, sizeof(Record) / 4>;
+  const auto defaults = std::bit_cast<Words>(Record{});
+  const std::vector<Material> materials = ProbeScene().materials;
+  for (size_t word = 0; word < defaults.size(); ++word) {
+    bool is_shown = false;
+    for (size_t i = 0; i < materials.size() && !is_shown; ++i) {
+      auto words = std::bit_cast<Words>(materials[i].*record);
+      if (words[word] == defaults[word]) continue;
+      words[word] = defaults[word];
+      is_shown = shows([&](ProbeScene& scene) { scene.materials[i].*record = std::bit_cast<Record>(words); });
+    }
+    EXPECT_TRUE(is_shown) << "word " << word;
+  }
+}
+
+TEST(KernelProbe, ShowsEveryParameterOfTheMaterial) {
+  expect_every_word_to_show(&Material::parameters);
+  expect_every_word_to_show(&Material::extras);
 }
 
 TEST(KernelProbe, ShowsATextureOnEveryTarget) {

@@ -1,0 +1,120 @@
+#include "protocol/probe/probe_shots.h"
+
+#include "shading/shot_fields.h"
+
+namespace ferry {
+namespace {
+
+constexpr Rgb kWarm{6, 5, 3};
+constexpr Rgb kDim{0.2f, 0.3f, 0.4f};
+
+std::vector<Light> every_kind_of_light(const std::string& sky) {
+  using Mapping = EnvironmentLight::Mapping;
+  const MeshShape tent{{{2, 3, 3}, {3, 3, 3}, {2, 3.5, 4}, {3, 2.5, 4}}, {{0, 1, 2}, {1, 3, 2}}};
+  const Matrix3d turned = Transform::rotate(40, {1, 2, 0}).linear;
+  return {
+      {"point", PointLight{{-2, 3, 0}, kWarm}},
+      {"spot", SpotLight{{2, 4, 0}, {0.2, -1, 0}, kWarm, 15, 50}},
+      {"sun", DistantLight{{0.6, -0.8, 0}, kDim, 5}},
+      {"beam", DistantLight{{0, -0.8, 0.6}, kDim}},
+      {"haze", EnvironmentLight{kDim}},
+      {"sky", EnvironmentLight{kDim, sky, Mapping::kLatitudeLongitude, turned}},
+      {"square sky", EnvironmentLight{kDim, sky, Mapping::kEqualArea}},
+      {"sphere", AreaLight{SphereShape{{0, 1.5, -1}, 0.4}, kWarm, kDim}},
+      {"disk", AreaLight{DiskShape{{-3, 3, 3}, {0.3, -1, 0}, 0.7}, kWarm}},
+      {"rectangle", AreaLight{RectangleShape{{0, 3, -3.5}, {1.2, 0, 0}, {0, 0.2, 1}}, kWarm}},
+      {"mesh", AreaLight{tent, kWarm, kDim, true}},
+  };
+}
+
+// Groups, links and the settings of objects, in ACEScg.
+Shot linked(Shot shot, const std::string& sky, const std::string& ies_profile) {
+  shot.color_space = ColorSpace::kAcescg;
+  shot.overscan = {1, 2};
+  shot.transparent_sky = shot.half_floats = true;
+  for (bool Aovs::*flag : shot_fields::kAovFlags) shot.aovs.*flag = true;
+  shot.camera.fov = 70;
+  shot.camera.fov_axis = CameraSettings::FovAxis::kHorizontal;
+  const AreaLight panel{RectangleShape{{0, 3, 1}, {3, 0, 0}, {0, 0, 2}}, kWarm};
+  shot.lights = {
+      {.source = SpotLight{{2, 4, 0}, {0, -1, 0}, kWarm, 40, 70, 0.3, ies_profile, sky, {1, 0, 1}, false},
+       .group = "key",
+       .temperature = 3200,
+       .shadowed_by = {{"!g*", "!lights"}}},
+      {.source = panel, .group = "fill", .visible_to_camera = false, .illuminates = {{"!floor"}}},
+      {.source = AreaLight{SphereShape{{-3, 2, 0}, 0.8}, kWarm}, .visible_in_reflections = false},
+      {.source = EnvironmentLight{kDim, sky}},
+  };
+  shot.groups = {{"key", 1.5f, {1, 0.8f, 0.6f}}, {"default", 0.7f}};
+  shot.objects = {{.name = "pl*", .visible = false},
+                  {.name = "l?a*", .visible_to_camera = false},
+                  {.name = "m*", .holdout = true}};
+  return shot;
+}
+
+// Every change to a material, in colours that are ACEScg already.
+Shot redressed(Shot shot) {
+  shot.color_space = ColorSpace::kAcescg;
+  shot.convert_colors = false;
+  shot.camera.fov_axis = CameraSettings::FovAxis::kShorter;
+  shot.lights.front().temperature = 9000;
+  shot.materials = {{.name = "floor",
+                     .base_color = kDim,
+                     .metalness = 0.4f,
+                     .roughness = 0.6f,
+                     .specular_weight = 0.8f,
+                     .ior = 1.8f,
+                     .transmission_weight = 0.3f,
+                     .coat_weight = 0.7f,
+                     .coat_roughness = 0.2f,
+                     .coat_color = Rgb{0.9f, 0.8f, 0.7f},
+                     .sheen_color = kDim,
+                     .sheen_roughness = 0.3f,
+                     .anisotropy = 0.6f,
+                     .anisotropy_rotation = 30},
+                    {.name = "glass", .thin_walled = true}};
+  return shot;
+}
+
+Shot misty(Shot shot) {
+  shot.camera.motion = {{0.2, 0, 0}, {0, 0.1, 0}, {0.1, 0, 0}, 3};
+  shot.fog = {0.1, Rgb::gray(0.9f), 0.5f, 0.5, 2, {0.1, 1, 0}};
+  shot.materials = {
+      {.name = "*", .transmission_color = Rgb{0.3f, 0.6f, 0.9f}, .transmission_depth = 0.8f}};
+  return shot;
+}
+
+}  // namespace
+
+std::vector<Shot> probe_shots(const std::string& sky, const std::string& ies_profile) {
+  const Shot lens{.camera = {.position = {0.3, 10, 3},
+                             .look_at = {0, 0, 0.5},
+                             .up = {0.1, 1, 0},
+                             .lens_radius = 0.05,
+                             .focus_distance = 8},
+                  .lights = every_kind_of_light(sky),
+                  .width = 32,
+                  .height = 24,
+                  .samples = 2,
+                  .bounces = 6,
+                  .seed = 7,
+                  .aovs = {true, true, true}};
+  Shot coarse = lens;
+  coarse.width = 16;
+  coarse.height = 12;
+  Shot pinhole = lens;
+  pinhole.camera = {.position = {-5, 3, 6}, .look_at = {}, .mirrored = true, .exposure = 1.3};
+  pinhole.filter = {PixelFilter::Shape::kTriangle, 1};
+  pinhole.crop = {12, 8, 20, 16};
+  pinhole.clamp = 0.5;
+  pinhole.regularize = true;
+  pinhole.lights.front().exposure = 0.7f;
+  pinhole.lights.back().casts_shadows = false;
+  pinhole.lights.front().temperature = 2700;
+  Shot plan = pinhole;
+  plan.camera = {.position = {1, 9, 1}, .look_at = {}, .orthographic_height = 12};
+  plan.filter = {PixelFilter::Shape::kBox, 0.5};
+  return {lens, pinhole, plan, linked(coarse, sky, ies_profile), redressed(coarse), misty(pinhole)};
+}
+
+}  // namespace ferry

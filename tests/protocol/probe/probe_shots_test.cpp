@@ -1,0 +1,168 @@
+#include <gtest/gtest.h>
+
+#include <ranges>
+#include <set>
+
+#include "protocol/probe/kernel_probe.h"
+#include "protocol/probe/probe_scene.h"
+#include "shading/shot_fields.h"
+#include "shading/shot_json.h"
+
+namespace ferry::testing {
+namespace {
+
+using shot_fields::Is;
+
+// One key of one record in a shot.
+struct Key {
+  std::string name;  // Such as lights.spot.radius.
+  bool is_required;
+  std::function<void()> leave_out;
+};
+
+std::string kind_of(const auto& /*record*/) { return ""; }
+std::string kind_of(const Light& light) {
+  const auto* area = std::get_if<AreaLight>(&light.source);
+  const size_t type = light.source.index() + (area != nullptr ? area->shape.index() : 0);
+  return fmt::format("{}.", shot_fields::kLightTypes[type]);
+}
+
+template <typename Record>
+Record defaults_for(const Record& /*record*/) {
+  return {};
+}
+Light defaults_for(const Light& light) {
+  Light defaults{.source = light.source};
+  const auto clear = [](auto& value) { value = {}; };
+  if (auto* area = std::get_if<AreaLight>(&defaults.source)) {
+    std::visit(clear, area->shape);
+    *area = {area->shape};
+  } else {
+    std::visit(clear, defaults.source);
+  }
+  return defaults;
+}
+
+template <typename Value>
+concept Record = Is<Value, CameraSettings> || Is<Value, CameraMotion> || Is<Value, PixelFilter> ||
+                 Is<Value, FogSettings> || Is<Value, Light> || Is<Value, GroupSetting> ||
+                 Is<Value, ObjectSetting> || Is<Value, MaterialOverride>;
+
+template <typename Value>
+Value default_of(auto defaults, std::string_view key) {
+  Value found{};
+  auto find = [&]<typename Other>(std::string_view name, Other& value, shot_fields::Rule) {
+    if constexpr (std::is_same_v<Other, Value>) {
+      if (name == key) found = value;
+    }
+  };
+  shot_fields::describe(defaults, find);
+  return found;
+}
+
+// Walks the list that the reader walks, so a key that is added there is found here.
+void for_each_key(auto& record, const std::string& prefix, const std::function<void(Key)>& visit) {
+  static const std::set<std::string_view> kOfEveryLight = [] {
+    std::set<std::string_view> names;
+    Light point;
+    auto note = [&](std::string_view name, auto&, shot_fields::Rule rule) {
+      if (!rule.required) names.insert(name);
+    };
+    shot_fields::describe(point, note);
+    return names;
+  }();
+  auto field = [&]<typename Value>(std::string_view key, Value& value, shot_fields::Rule rule) {
+    const std::string kind = kOfEveryLight.contains(key) ? "" : kind_of(record);
+    const std::string name = fmt::format("{}{}{}", prefix, kind, key);
+    if constexpr (Record<Value>) {
+      for_each_key(value, name + ".", visit);
+    } else if constexpr (requires { requires Record<typename Value::value_type>; }) {
+      for (auto& item : value) for_each_key(item, name + ".", visit);
+    } else if constexpr (Is<Value, Aovs>) {
+      for (size_t i = 0; i < std::size(shot_fields::kAovNames); ++i) {
+        visit({fmt::format("aovs.{}", shot_fields::kAovNames[i]), false,
+               [&] { value.*shot_fields::kAovFlags[i] = false; }});
+      }
+    } else {
+      visit({name, rule.required, [&] { value = default_of<Value>(defaults_for(record), key); }});
+    }
+  };
+  shot_fields::describe(record, field);
+}
+
+// The keys that all area lights share count once.
+std::string shared_name(const std::string& name) {
+  for (const char* key : {".reflectance", ".two_sided"}) {
+    if (name.ends_with(key)) return fmt::format("lights{}", key);
+  }
+  return name;
+}
+
+// A probe that left a key at its default would not run the code behind that key.
+TEST(ProbeShots, EveryKeyOfAShotChangesTheProbeIfItIsLeftOut) {
+  ProbeScene scene;
+  const std::vector<Shot> shots = scene.shots;
+  const auto render = [&](const Shot& shot) {
+    scene.shots = {shot};
+    return bake_and_render(scene).sums;
+  };
+  std::set<std::string> kinds;
+  std::set<std::string> unseen;
+  std::set<std::string> seen = {"lights.name"};  // It is only for people.
+  for (const Shot& usual : shots | std::views::reverse) {
+    check_shot(usual, "the probe");
+    for (const Light& light : usual.lights) kinds.insert(kind_of(light));
+    const uint64_t sums = render(usual);
+    Shot shot = usual;
+    std::vector<std::string> names;
+    for_each_key(shot, "", [&](const Key& key) { names.push_back(shared_name(key.name)); });
+    for (size_t place = 0; place < names.size(); ++place) {
+      const std::string& name = names[place];
+      if (seen.contains(name)) continue;
+      shot = usual;
+      bool is_required = false;
+      size_t count = 0;
+      for_each_key(shot, "", [&](const Key& key) {
+        if (count++ != place) return;
+        is_required = key.is_required;
+        key.leave_out();
+      });
+      if (name == "resolution") shot.width = shot.height = 32;
+      bool shows = false;
+      try {
+        check_shot(shot, "the probe");
+        shows = shot_to_json(shot) != shot_to_json(usual) && render(shot) != sums;
+      } catch (const BadInput&) {
+        shows = is_required;
+      }
+      (shows ? seen : unseen).insert(name);
+    }
+  }
+  std::erase_if(unseen, [&](const std::string& name) { return seen.contains(name); });
+  EXPECT_EQ(unseen, std::set<std::string>{});
+  EXPECT_EQ(kinds.size(), std::size(shot_fields::kLightTypes));
+  for (const char* name : {"groups.gain", "objects.holdout", "materials.ior", "fog.up"})
+    EXPECT_TRUE(seen.contains(name)) << name;
+}
+
+TEST(ProbeShots, UseEveryValueOfEachChoice) {
+  std::set<CameraSettings::FovAxis> axes;
+  std::set<PixelFilter::Shape> filters;
+  std::set<ColorSpace> spaces;
+  std::set<EnvironmentLight::Mapping> mappings;
+  for (const Shot& shot : ProbeScene().shots) {
+    axes.insert(shot.camera.fov_axis);
+    filters.insert(shot.filter.shape);
+    spaces.insert(shot.color_space);
+    for (const Light& light : shot.lights) {
+      if (const auto* sky = std::get_if<EnvironmentLight>(&light.source)) mappings.insert(sky->mapping);
+    }
+  }
+  const auto is_whole = [](const auto& used) {
+    return used.size() == shot_fields::names_of(*used.begin()).size();
+  };
+  EXPECT_TRUE(is_whole(axes) && is_whole(filters) && is_whole(spaces) && is_whole(mappings));
+}
+
+}  // namespace
+}  // namespace ferry::testing
