@@ -39,7 +39,8 @@ std::shared_ptr<const SceneIndex> bake(const ProbeScene& scene, BlobSink& blobs)
   std::vector<Instance> instances;
   for (size_t i = 0; i < prototypes.size(); ++i) {
     const Transform to_world = ProbeScene::prototype_to_world(i);
-    instances.push_back(Instance::place(i + 1, kPrototype + i, prototypes[i].bounds, to_world).value());
+    instances.push_back(
+        Instance::place(i + 1, kPrototype + i, prototypes[i].bounds, to_world).value());
     parts.names.objects.add(scene.materials[i].name);
   }
   ScenePart whole = bake_part(scene.meshes(), instances, prototypes, kRegionBytes, blobs);
@@ -63,7 +64,8 @@ uint64_t hash_of_sums(const Frame& frame, const BlobSource& blobs) {
   uint64_t hash = hash_bytes(bytes_of<Sum>(film.sums()));
   Image image = blank_image(frame.shot, frame.scene->id());
   develop(frame.film, film, frame.shot.samples, image);
-  for (const auto& channel : image.channels) hash = hash_bytes(bytes_of<float>(channel.second), hash);
+  for (const auto& channel : image.channels)
+    hash = hash_bytes(bytes_of<float>(channel.second), hash);
   return hash;
 }
 
@@ -73,7 +75,8 @@ ProbeHashes bake_and_render(const ProbeScene& scene) {
   BlobsInMemory blobs;
   const std::shared_ptr<const SceneIndex> index = bake(scene, blobs);
   ProbeHashes hashes{.blobs = index->id().low};
-  for (const TexelImage* image : {&scene.sky, &scene.ies_profile}) blobs.put(encode_image_blob(*image));
+  for (const TexelImage* image : {&scene.sky, &scene.ies_profile})
+    blobs.put(encode_image_blob(*image));
   for (const Shot& shot : scene.shots) {
     const Frame frame(index, shot, [&](const BlobId& id) { return blobs.read(id); });
     hashes.sums = hash_of(hashes.sums, hash_of_sums(frame, blobs));

@@ -101,8 +101,8 @@ Mesh stone(size_t number, const Material& material, const Transform& transform) 
 
 Transform place_of(size_t number) {
   const size_t row = number / kColumns;
-  return Transform::translate(
-      {2.0 * static_cast<double>(number % kColumns) - 4, 0.3, 2.0 * static_cast<double>(row) - 2.5});
+  return Transform::translate({2.0 * static_cast<double>(number % kColumns) - 4, 0.3,
+                               2.0 * static_cast<double>(row) - 2.5});
 }
 
 std::string reference_to(const TexelImage& image) {

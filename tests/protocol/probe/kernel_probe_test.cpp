@@ -46,7 +46,8 @@ void expect_every_word_to_show(Record Material::*record) {
       auto words = std::bit_cast<Words>(materials[i].*record);
       if (words[word] == defaults[word]) continue;
       words[word] = defaults[word];
-      is_shown = shows([&](ProbeScene& scene) { scene.materials[i].*record = std::bit_cast<Record>(words); });
+      is_shown = shows(
+          [&](ProbeScene& scene) { scene.materials[i].*record = std::bit_cast<Record>(words); });
     }
     EXPECT_TRUE(is_shown) << "word " << word;
   }

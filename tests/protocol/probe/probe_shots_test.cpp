@@ -45,8 +45,8 @@ Light defaults_for(const Light& light) {
 
 template <typename Value>
 concept Record = Is<Value, CameraSettings> || Is<Value, CameraMotion> || Is<Value, PixelFilter> ||
-                 Is<Value, FogSettings> || Is<Value, Light> || Is<Value, GroupSetting> ||
-                 Is<Value, ObjectSetting> || Is<Value, MaterialOverride>;
+    Is<Value, FogSettings> || Is<Value, Light> || Is<Value, GroupSetting> ||
+    Is<Value, ObjectSetting> || Is<Value, MaterialOverride>;
 
 template <typename Value>
 Value default_of(auto defaults, std::string_view key) {
@@ -155,7 +155,8 @@ TEST(ProbeShots, UseEveryValueOfEachChoice) {
     filters.insert(shot.filter.shape);
     spaces.insert(shot.color_space);
     for (const Light& light : shot.lights) {
-      if (const auto* sky = std::get_if<EnvironmentLight>(&light.source)) mappings.insert(sky->mapping);
+      if (const auto* sky = std::get_if<EnvironmentLight>(&light.source))
+        mappings.insert(sky->mapping);
     }
   }
   const auto is_whole = [](const auto& used) {
