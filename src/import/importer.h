@@ -42,6 +42,7 @@ struct ImportOptions {
   std::string camera;                 // A prim's path.
   std::string animation;              // The name of the only one of a glTF file's that plays.
   double frames_per_second = 24;      // For glTF, whose times are seconds.
+  bool leave_out_unreadable = false;  // A prim that cannot be drawn is then no error.
 };
 
 struct ImportedShot {

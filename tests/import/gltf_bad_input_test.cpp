@@ -27,6 +27,7 @@ TEST_F(GltfBadInput, EachFaultIsNamedWithItsPlace) {
            {"/accessors/0/count", "-3", "/accessors/0/count"},
            {"/accessors/0/type", R"("VEC2")", "/accessors/0/type: must be VEC3"},
            {"/accessors/0", R"({"type": "VEC3", "componentType": 5126, "count": 3e9})", "/count"},
+           {"/accessors/0", R"({"type": "VEC3", "componentType": 5126, "count": 3})", "buffer view"},
            {"/meshes/0/primitives/0/mode", "0", "/mode: Ferry renders triangles"},
            {"/meshes/0/primitives/0/mode", "3", "/mode: Ferry renders triangles"},
            {"/meshes/0/primitives/0/material", "0", "there are 0 materials"},

@@ -128,6 +128,17 @@ class Composition(UsdTest):
             self.info("here/stage.usda")["id"], self.info("over/there/stage.usda", "--threads", 1)["id"]
         )
 
+    def test_a_stage_that_names_absolute_paths_bakes_to_the_same_scene_in_any_folder(self):
+        for name, color in {"a": (255, 0, 0), "b": (0, 0, 255)}.items():
+            self.image(f"{name}/color.png", [[color]])
+            texture = shader("map", "UsdUVTexture", "asset file = @./color.png@")
+            look = material("m", "UsdPreviewSurface", "color3f emissiveColor <- map.rgb", nodes=[texture])
+            self.layer(f"{name}/asset.usda", prim("Xform", "a", look, square("s", 0, 0, bound("/a/m"))))
+        arc = "instanceable = true\nreferences = @{}/asset.usda@</a>"
+        stage = self.stage(*(prim("", n, at(x, 0), metadata=arc.format(self.folder / n)) for x, n in enumerate("ab")))
+        self.assert_row(self.emission(stage), [RED, BLUE])
+        self.assertEqual(self.info(stage)["id"], self.info(self.write("x/y/stage.usda", stage.read_text()))["id"])
+
 
 class Instances(UsdTest):
     def assert_counts(self, stage, triangles, instances):
@@ -269,8 +280,8 @@ class BrokenStages(UsdTest):
         stage.write_text(
             stage.read_text().replace("token projection", "double shutter:close = 0.5\ntoken projection")
         )
-        self.emission(stage)
-        self.assert_warned_once("/fog: volumes")
+        self.emission(stage, "--leave-out-unreadable")
+        self.assert_warned_once("/fog: ", "Volume", "left out")
         self.assert_warned_once("/car/body: ", "not blurred")
         self.assert_warned_once("/wax/surface: subsurface")
         self.assertEqual(len(self.warnings), 3)

@@ -76,6 +76,20 @@ class PreviewSurface(MaterialTest):
         self.assert_row(emission, [[0.216] * 3, [0.502] * 3, [0.251] * 3, (3, 0, 0.5), (1.705, 0, 0), GREEN])
         self.assert_warned_once("/m5/map: ", "lost.png")
 
+    def test_a_udim_set_has_all_its_tiles_beside_the_layer_that_names_it(self):
+        self.image("asset/skin.1001.png", [[(255, 0, 0)]])
+        self.image("asset/skin.1101.png", [[(0, 255, 0)]])
+        texture = shader("map", "UsdUVTexture", "asset file = @./skin.<UDIM>.png@")
+        look = material("m", "UsdPreviewSurface", "color3f emissiveColor <- map.rgb", nodes=[texture])
+        high = square("high", 1, 0, bound("/m")).replace(
+            "[(0, 0), (1, 0), (1, 1), (0, 1)]", "[(0, 10), (1, 10), (1, 11), (0, 11)]"
+        )
+        self.layer("asset/asset.usda", look, square("low", 0, 0, bound("/m")), high)
+        tag = prim("", "map", 'asset inputs:file (colorSpace = "srgb_texture")', specifier="over")
+        for overs in ([], [prim("", "m", tag, specifier="over")]):
+            stage = self.stage(*overs, metadata="subLayers = [@asset/asset.usda@]")
+            self.assert_row(self.emission(stage), [RED, GREEN])
+
     def test_udim_tiles_are_scaled_one_by_one_and_a_gap_has_the_fallback(self):
         for number, color in {1001: (255, 0, 0), 1002: (0, 255, 0), 1011: (255, 255, 255)}.items():
             self.image(f"t.{number}.png", [[color]])

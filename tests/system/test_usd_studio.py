@@ -32,6 +32,17 @@ SAMPLES = [
     ("ratboy-mohawk/mohawk.usda", (), []),
     ("arnold-light-linking/data/test.usda", (), ["lambert1"]),
 ]
+WRITE_PEBBLES = """
+import numpy
+from pxr import Usd, UsdGeom, Vt
+stage = Usd.Stage.CreateNew("pebbles.usdc")
+pebbles = UsdGeom.PointInstancer.Define(stage, "/pebbles")
+pebbles.CreatePrototypesRel().SetTargets([UsdGeom.Cube.Define(stage, "/pebbles/cube").GetPath()])
+positions = numpy.random.default_rng(1).uniform(0, 1000, (1_500_000, 3)).astype("f")
+pebbles.CreatePositionsAttr(Vt.Vec3fArray.FromNumpy(positions))
+pebbles.CreateProtoIndicesAttr(Vt.IntArray(len(positions)))
+stage.Save()
+"""
 
 
 class Samples(FarmTest):
@@ -111,6 +122,13 @@ class LargerThanMemory(UsdTest):
         self.assertEqual(bake.info["instances"], 240)
         self.assertLess(bake.info["triangles"] - 240 * 2 * 180**2, 1000, "the tree is stored once")
         self.assertGreater(bake.info["triangles"], 240 * 2 * 180**2)
+
+    def test_an_instancer_whose_arrays_are_a_tenth_of_the_memory(self):
+        subprocess.run([self.python, "-c", WRITE_PEBBLES], cwd=self.folder, check=True)
+        options = ("--memory", "256MB", "--threads", 2)
+        bake = measure_bake(FERRY, self.folder / "pebbles.usdc", self.folder / "baked", *options)
+        self.assert_memory_under(bake.peak_bytes, 256 * MEGABYTE)
+        self.assertEqual(bake.info["instances"], 1_500_000)
 
     def test_the_scene_is_the_same_however_often_payloads_are_unloaded(self):
         city = self.write_city(40, 60, "usda")

@@ -80,11 +80,11 @@ pb::SceneInfo push_baked_here(FarmClient& farm, const PushOrder& order) {
 // Two sources may share every mesh and image file, and their readers must still not meet.
 uint64_t purpose_of(const PushOrder& order, const std::string& name) {
   const ImportOptions& import = order.import;
-  return hash_text(fmt::format("{}\n{}\n{}\n{}\n{}\n{}\n{}", name,
+  return hash_text(fmt::format("{}\n{}\n{}\n{}\n{}\n{}\n{}\n{}", name,
                                std::filesystem::absolute(order.path).lexically_normal().string(),
                                import.frame ? fmt::to_string(*import.frame) : "",
                                fmt::join(import.variants, "\n"), import.camera, import.animation,
-                               import.frames_per_second));
+                               import.frames_per_second, import.leave_out_unreadable));
 }
 
 std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder& order,

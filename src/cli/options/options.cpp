@@ -75,6 +75,8 @@ void add_import_options(CLI::App& command, ImportOptions& options) {
       ->allow_extra_args(false);
   command.add_option("--camera", options.camera, "Look through this camera of a USD stage")
       ->type_name("PRIM");
+  command.add_flag("--leave-out-unreadable", options.leave_out_unreadable,
+                   "Do without the prims of a USD stage that Ferry cannot draw, such as volumes");
   const auto set_time = [&options](const std::string& text) {
     options.frame = parse_number<double>(text);
     if (!options.frame || !std::isfinite(*options.frame)) throw BadInput("must be a number");

@@ -31,6 +31,8 @@ class Accessor {
   // Of elements that were decompressed, and lie one after another.
   Accessor(Json json, uint64_t component_type, uint32_t components, ByteSource elements);
 
+  // Whether the file has its elements. If not, they are all zero.
+  bool has_data() const { return dense_ || sparse_ || count_ == 0; }
   uint32_t count() const { return count_; }
   uint32_t components() const { return components_; }
   const Json& json() const { return json_; }

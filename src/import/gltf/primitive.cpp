@@ -65,6 +65,10 @@ Primitive::Primitive(const PrimitiveSource& source, const ImportedMaterial& mate
   if (topology_ == Topology::kList && index_count() % 3 != 0) {
     json_.fail("its {} corners do not make whole triangles", index_count());
   }
+  // A compression that the file does not list as required leaves such accessors.
+  if ((!positions_.has_data() && !json_["targets"]) || (indices_ && !indices_->has_data())) {
+    json_.fail("its positions or indices are not in any buffer view that Ferry can read");
+  }
 
   const Json attributes = json_["attributes"];
   const auto uv_sets_of = [&](const Json& owner) {

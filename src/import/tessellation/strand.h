@@ -15,7 +15,10 @@ class Strand {
   size_t values_before(Curves::Rate rate) const;
 
   int64_t spans() const;
-  bool is_closed() const { return curves_->ends == Curves::Ends::kPeriodic; }
+  // A periodic Bezier curve that has the points of an open one ends at its last point.
+  bool is_closed() const {
+    return is_periodic() && (curves_->basis != Curves::Basis::kBezier || size() % 3 != 1);
+  }
 
   Vec3d position(int64_t span, double t) const {
     return blend<Vec3d>(span, t, [&](size_t i) { return to_double(curves_->points[i]); });
@@ -34,7 +37,8 @@ class Strand {
 
  private:
   uint32_t size() const { return curves_->counts[index_]; }
-  int64_t span_ends() const { return spans() + (is_closed() ? 0 : 1); }
+  bool is_periodic() const { return curves_->ends == Curves::Ends::kPeriodic; }
+  int64_t span_ends() const { return spans() + (is_periodic() ? 0 : 1); }
   // The first of the four points that shape a span, and the weights of all four.
   std::pair<int64_t, std::array<double, 4>> weights(int64_t span, double t) const;
 

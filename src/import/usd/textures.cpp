@@ -60,7 +60,8 @@ std::array<Layer, 2> vertex_color_layers() { return {ramp(0), ramp(1)}; }
 ByteSource open_file(const Json& file) {
   const ByteSource whole = ByteSource::of_file(file["path"].text());
   if (!file["size"]) return whole;
-  return whole.slice(file["offset"].integer(), file["size"].integer(), file["name"].text());
+  return whole.slice(file["offset"].integer(), file["size"].integer(),
+                     fmt::format("{}[{}]", whole.name(), file["name"].text()));
 }
 
 Layer Textures::read(const Json& json, TextureUse use) {

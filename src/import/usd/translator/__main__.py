@@ -16,7 +16,7 @@ os.environ["USD_SHADE_MATERIAL_BINDING_API_CHECK"] = "allowMissingAPI"
 
 def main():
     from request import Request
-    from stream import StageError, Stream
+    from stream import StageError, Stream, blaming
     from translation import translate
 
     # Ferry ends the translator, or closes its pipe, when it has no more use for it.
@@ -28,7 +28,8 @@ def main():
 
     stream = Stream(output)
     try:
-        translate(Request(**json.loads(sys.argv[1])), stream)
+        with blaming("cannot be read"):
+            translate(Request(**json.loads(sys.argv[1])), stream)
     except StageError as error:
         stream.write("error", text=str(error))
     output.flush()

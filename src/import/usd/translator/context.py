@@ -1,25 +1,33 @@
 """What every part of the translator is given."""
 
 import numpy
-from pxr import Usd
+
+from stream import StageError
+
+
+def _is_from_blender(layer):
+    try:
+        return layer.documentation.startswith("Blender")
+    except UnicodeError:
+        return False
 
 
 class Context:
     """A composed stage at one time, and the stream that it is translated to."""
 
-    def __init__(self, stage, stream, frame):
+    def __init__(self, stage, stream, request):
         self.stage = stage
         self.stream = stream
-        self.time = Usd.TimeCode(stage.usd.GetStartTimeCode() if frame is None else frame)
-        self.is_from_blender = stage.usd.GetRootLayer().documentation.startswith("Blender")
-        self.is_animated = False  # Whether anything that has been read may differ at another time.
+        self.time = stage.time
+        self.request = request
+        self.is_from_blender = _is_from_blender(stage.usd.GetRootLayer())
         self.first_moving_prim = None
 
     def value(self, attribute, default=None):
         """Of an attribute or a primvar, which may be absent."""
         if not attribute:
             return default
-        self.is_animated = self.is_animated or attribute.ValueMightBeTimeVarying()
+        self.stage.is_animated = self.stage.is_animated or attribute.ValueMightBeTimeVarying()
         value = attribute.Get(self.time)
         return default if value is None else value
 
@@ -37,8 +45,14 @@ class Context:
         return values.view(numpy.uint32)
 
     def note_motion(self, prim):
-        self.is_animated = True
+        self.stage.is_animated = True
         self.first_moving_prim = self.first_moving_prim or prim.GetPath()
+
+    def cannot_read(self, prim, reason):
+        """An error, unless the user has allowed leaving out what cannot be read."""
+        if not self.request.leave_out_unreadable:
+            raise StageError(f"{prim.GetPath()}: {reason}; to do without it, give --leave-out-unreadable")
+        self.warn(prim, f"{reason}, so it is left out")
 
     def warn(self, prim, text):
         self.stream.warn(prim.GetPath(), text)

@@ -1,22 +1,29 @@
 """Divides what a stage shows into the world and prototypes, and writes both."""
 
 import dataclasses
+import hashlib
+from collections.abc import Iterable
 
 import numpy
 from pxr import UsdGeom, UsdLux, UsdSkel
 
 from composition.identity import identity_of
+from composition.prim_types import may_draw, procedural_of, type_of
+from composition.targets import load_bindings, load_inherited_bindings
 from composition.traversal import compose
 from geometry.curves import read_curves
 from geometry.instancers import MOST_VARIATIONS, PointInstancer, sphere_transforms
 from geometry.meshes import read_mesh, subsets_of
+from geometry.points import points_of, rig_of, rigid_pose
 from geometry.primvars import Primvars
 from geometry.shapes import SHAPES, read_shape, unit_sphere
 from shading.looks import Looks
-from shot.lights import read_light
+from shot.lights import read_light, require_room_for_lights
 from stream import StageError, blaming, digest
 
-INSTANCES_A_RECORD = 1 << 12
+ONE_COPY = (numpy.identity(4)[None],)
+# What an instance may give to the geometry of its prototype, besides texture coordinates.
+SHAPING_PRIMVARS = ("widths", "normals", "skel:jointIndices", "skel:jointWeights", "skel:geomBindTransform")
 
 
 @dataclasses.dataclass
@@ -45,7 +52,7 @@ class Copies:
     prim: object
     scope: object
     prototype: Space
-    transforms: numpy.ndarray
+    transforms: Iterable = ONE_COPY  # In batches, which may be made as they are asked for.
 
 
 class SceneWriter:
@@ -62,6 +69,7 @@ class SceneWriter:
         self._last_read = {}  # By identity and inherited binding.
         self._known = {}  # By those, and the values of the primvars that it read.
         self._identities = {}
+        self._particular = set()  # The roots of the prototypes that depend on more than their traits.
         self.world = Space(None)
         self.objects = []  # The paths of the world's prims that draw something.
 
@@ -77,32 +85,46 @@ class SceneWriter:
     def _items_of(self, prim, scope):
         """Writes the materials and prototypes that a prim needs, and returns what it adds to its space."""
         with blaming(prim.GetPath()):
-            items = list(self._own_items(prim, scope))
+            items = []
+            if self._traversal.is_drawn(scope):
+                items += self._own_items(prim, self._posed(prim, scope))
             if prim.IsInstance() and not prim.IsA(UsdGeom.PointInstancer):
-                prototype = self._native_prototype(prim, scope)
-                items.append(Copies(prim, scope, prototype, numpy.identity(4)[None]))
+                items.append(Copies(prim, scope, self._native_prototype(prim, scope)))
         if items and scope.is_moving:
             self._context.note_motion(prim)
+        if items and scope.is_reset:
+            self._particular.update(root for root, _ in scope.prototypes)
         return items
 
+    def _posed(self, prim, scope):
+        """The scope of a prim that a skeleton moves as a whole."""
+        if not (rig := rig_of(self._context, prim, scope)):
+            return scope
+        skeleton = rig[0].GetPath()
+        self._particular.update(root for root, _ in scope.prototypes if not skeleton.HasPrefix(root))
+        if prim.IsA(UsdGeom.PointBased):
+            return scope
+        pose = rigid_pose(self._context, prim, *rig)
+        return dataclasses.replace(scope, transform=compose(pose, scope.transform))
+
     def _own_items(self, prim, scope):
-        kind = prim.GetTypeName()
+        context, kind = self._context, type_of(prim)
+        if procedural := procedural_of(prim):
+            context.cannot_read(prim, f"what its {procedural} makes cannot be rendered")
         if kind in ("Mesh", "BasisCurves"):
-            looks = [self._looks.of(prim, scope, subset) for subset in [None, *subsets_of(prim)]]
+            looks = [self._looks.of(prim, scope, subset) for subset in [None, *subsets_of(context, prim)]]
             yield Surface(prim, scope, looks)
         elif kind in SHAPES:
             yield Surface(prim, scope, [self._looks.of(prim, scope, may_vary=False)])
         elif kind in ("Sphere", "Points"):
-            transforms = sphere_transforms(self._context, self._primvars, prim, scope)
+            transforms = sphere_transforms(context, self._primvars, prim, scope)
             yield Copies(prim, scope, self._sphere(self._looks.of(prim, scope, may_vary=False)), transforms)
         elif kind == "PointInstancer":
             yield from self._instances_of(prim, scope)
-        elif kind == "Volume":
-            self._context.warn(prim, "volumes cannot be rendered, and are left out")
-        elif prim.IsA(UsdGeom.Gprim) or kind == "GenerativeProcedural":
-            self._context.warn(prim, f"prims of the type {kind} cannot be rendered, and are left out")
-        elif prim.HasAPI(UsdLux.LightAPI) and (light := read_light(self._context, prim)):
-            yield Copies(prim, scope, Space("", lights=[(light, numpy.identity(4))]), numpy.identity(4)[None])
+        elif may_draw(prim):
+            context.cannot_read(prim, f"a prim of the type {kind} cannot be rendered")
+        elif prim.HasAPI(UsdLux.LightAPI) and (light := read_light(context, prim)):
+            yield Copies(prim, scope, Space("", lights=[(light, numpy.identity(4))]))
 
     def _sphere(self, look):
         key = digest("sphere", look.key)
@@ -114,12 +136,9 @@ class SceneWriter:
     def _native_prototype(self, instance, scope):
         shared = instance.GetPrototype().GetPath()
         if shared not in self._identities:
-            self._identities[shared] = identity_of(self._context, instance)
-        identity = self._identities[shared]
-        if scope.skeletons and (animation := UsdSkel.BindingAPI(instance).GetInheritedAnimationSource()):
-            path = animation.GetPath()
-            identity = digest(identity, str(path.ReplacePrefix(instance.GetPath(), "/")))
-        return self._prototype(instance, identity, scope, self._traversal.under)
+            self._identities[shared] = identity_of(self._context.stage, instance)
+        scope = dataclasses.replace(scope, placements=(*scope.placements, scope.transform))
+        return self._prototype(instance, self._identities[shared], scope, self._traversal.under)
 
     def _instances_of(self, prim, scope):
         instancer = PointInstancer(self._context, self._primvars, prim)
@@ -138,11 +157,11 @@ class SceneWriter:
                 text = f"its instances' primvars are rounded to {MOST_VARIATIONS} values for each prototype"
                 self._context.warn(prim, text)
             for group in groups:
-                yield Copies(prim, scope, prototype_for(group[0]), instancer.transforms[group])
+                yield Copies(prim, scope, prototype_for(group[0]), instancer.transforms_of(group))
 
     def _point_prototype(self, instancer, path, scope):
         root = self._context.stage.find(path, needed_by=instancer)
-        if not root:
+        if not root or not (root.HasDefiningSpecifier() or root.GetTypeName() or root.GetAllChildren()):
             raise StageError(f"{instancer}: its prototype {path} does not exist")
         if any(path == outer for outer, _ in scope.prototypes):
             raise StageError(f"{instancer}: its prototype {path} contains it")
@@ -153,42 +172,66 @@ class SceneWriter:
             if path.HasPrefix(outer)
         ]
         identity = digest(names[-1] if names else str(path))
+        if not root.IsActive():
+            return Space(identity)
+        stage = self._context.stage
+        root = stage.load_whole(root)
+        binds_collections = load_inherited_bindings(stage, root) | load_bindings(stage, root)
+        scope = dataclasses.replace(
+            scope, binds_collections=scope.binds_collections or binds_collections, placements=()
+        )
+        return self._prototype(root, identity, scope, self._traversal.at)
 
-        def walk(prim, inner):
-            return self._traversal.at(prim, inner, must_be_defined=False)
-
-        return self._prototype(self._context.stage.load_whole(root), identity, scope, walk)
+    def _traits_of(self, root, identity, scope):
+        """What a prototype takes from its instance, besides primvars."""
+        material, rank = self._looks.binding_of(root)
+        binding = UsdSkel.BindingAPI(root)
+        rig = (binding.GetInheritedSkeleton().GetPrim(), binding.GetInheritedAnimationSource())
+        paths = [prim and prim.GetPath() for prim in (material, *rig)]
+        within = root.GetPath()
+        paths = [path.MakeRelativePath(within) if path and path.HasPrefix(within) else path for path in paths]
+        return identity, scope.purpose, rank, bool(scope.skeletons), *(path or None for path in paths)
 
     def _prototype(self, root, identity, scope, walk):
-        material, strength = self._looks.binding_of(root)
-        traits = (identity, material and material.GetPath(), strength, scope.purpose)
+        """Its key is made from all that is in it. Its traits and primvars only save reading it again."""
+        traits = self._traits_of(root, identity, scope)
 
-        def key_for(names):
-            found = (self._primvars.find(root, name, scope) for name in sorted(names))
-            return traits, names, digest([primvar and primvar.values[0] for primvar in found])
+        def values_of(entries):
+            found = (self._primvars.find_again(root, entry, scope) for entry in sorted(entries))
+            return digest([primvar and primvar.values[0] for primvar in found])
 
         # A collection can bind a material to any prim of any one instance.
-        if traits in self._last_read and not scope.binds_collections:
-            if known := self._known.get(key_for(self._last_read[traits])):
+        if (entries := self._last_read.get(traits)) and not scope.binds_collections:
+            if known := self._known.get((traits, entries, values_of(entries))):
                 return known
         inner = dataclasses.replace(
             scope,
             transform=numpy.identity(4),
             is_moving=False,
+            is_reset=False,
             prototypes=(*scope.prototypes, (root.GetPath(), identity)),
         )
-        with self._primvars.logging() as names:
+        with self._primvars.logging() as log:
             items = [item for found in walk(root, inner) for item in self._items_of(*found)]
-            # This is the one primvar that an instance can give to change the shape of its prototype.
-            widths = self._primvars.find(root, "widths", scope)
-        key = digest(identity, scope.purpose, widths and widths.values[0], list(map(_signature_of, items)))
+            shaping = values_of((name, False) for name in {*SHAPING_PRIMVARS, *_uv_sets_of(items)})
+        key = digest(identity, scope.purpose, shaping, list(map(self._signature_of, items)))
         if key not in self._prototypes:
-            self._prototypes[key] = Space(key, primvars=frozenset(names))
+            self._prototypes[key] = Space(key, primvars=frozenset(name for name, is_read in log if is_read))
             for item in items:
                 self._write(item, self._prototypes[key])
-        self._last_read[traits] = frozenset(names)
-        self._known[key_for(frozenset(names))] = self._prototypes[key]
+        unshared = (self._particular, self._context.stage.instances_in_use)
+        if not scope.binds_collections and not any(root.GetPath() in roots for roots in unshared):
+            entries = self._last_read[traits] = frozenset(log)
+            self._known[traits, entries, values_of(entries)] = self._prototypes[key]
         return self._prototypes[key]
+
+    def _signature_of(self, item):
+        shown = [look.key for look in item.looks] if isinstance(item, Surface) else item.prototype.key
+        pose = None
+        with blaming(item.prim.GetPath()):
+            if item.prim.IsA(UsdGeom.PointBased) and rig_of(self._context, item.prim, item.scope):
+                pose = hashlib.blake2b(points_of(self._context, item.prim, item.scope)[0].tobytes()).hexdigest()
+        return shown, item.scope.transform, pose
 
     def _write(self, item, space):
         """Returns whether the item draws anything."""
@@ -202,7 +245,7 @@ class SceneWriter:
         return drew
 
     def _write_surface(self, surface, fields):
-        kind = surface.prim.GetTypeName()
+        kind = type_of(surface.prim)
         if kind in SHAPES:
             geometry = read_shape(self._context, surface.prim)
         else:
@@ -220,16 +263,18 @@ class SceneWriter:
 
     def _write_copies(self, copies, space, fields):
         prototype = copies.prototype
-        for first in range(0, len(copies.transforms), INSTANCES_A_RECORD):
-            batch = copies.transforms[first : first + INSTANCES_A_RECORD]
+        drew = False
+        for batch in copies.transforms if prototype.has_geometry or prototype.lights else ():
             transforms = compose(batch, copies.scope.transform)
-            if prototype.has_geometry:
+            if drew := prototype.has_geometry:
                 columns = transforms[..., :3]
                 self._stream.write("instances", prototype=prototype.key, transforms=columns, **fields)
             for light, transform in prototype.lights:
+                require_room_for_lights(self._context, len(space.lights) + len(transforms))
                 space.lights += [(light, placed) for placed in compose(transform, transforms)]
-        return prototype.has_geometry and len(copies.transforms) > 0
+        return drew
 
 
-def _signature_of(item):
-    return [look.key for look in item.looks] if isinstance(item, Surface) else item.prototype.key
+def _uv_sets_of(items):
+    looks = (look for item in items if isinstance(item, Surface) for look in item.looks)
+    return {name for look in looks for name in look.uv_sets if isinstance(name, str)}

@@ -17,7 +17,7 @@ from stream import blaming
 def translate(request, stream):
     Work.SetConcurrencyLimit(request.threads)
     stage = Stage(request, stream)
-    context = Context(stage, stream, request.frame)
+    context = Context(stage, stream, request)
     with blaming("its render settings"):
         settings = RenderSettings(context)
     framing = Framing(context, settings, request.camera)
@@ -35,11 +35,12 @@ def translate(request, stream):
         settings.shot_keys | framing.shot_keys() | {"lights": lights, "materials": writer.material_overrides}
     )
     stage.report_complaints("/")
+    stage.check_packages()
     stage.variants.check_all_were_found()
     stream.write(
         "shot",
         shot=json.dumps(shot),
         files=files,
         has_camera=framing.has_camera,
-        is_animated=context.is_animated,
+        is_animated=stage.is_animated,
     )

@@ -5,8 +5,11 @@ import re
 
 from pxr import Pcp, Sdf, Usd, UsdShade, UsdSkel, UsdUtils
 
+from composition.clips import missing_clip
+from composition.file_names import FileNames
 from composition.materialx_layers import MaterialXLayers
 from composition.memory import MemoryLimit
+from composition.packages import Packages
 from composition.variants import VariantChoices
 from stream import StageError, blaming
 
@@ -15,14 +18,17 @@ FATAL_ERRORS = {
     Pcp.ErrorType_ArcCapacityExceeded,
     Pcp.ErrorType_ArcCycle,
     Pcp.ErrorType_ArcNamespaceDepthCapacityExceeded,
+    Pcp.ErrorType_ArcPermissionDenied,
     Pcp.ErrorType_IndexCapacityExceeded,
     Pcp.ErrorType_InvalidAssetPath,
     Pcp.ErrorType_InvalidPrimPath,
     Pcp.ErrorType_InvalidSublayerPath,
+    Pcp.ErrorType_InvalidVariantSelection,
     Pcp.ErrorType_SublayerCycle,
     Pcp.ErrorType_UnresolvedPrimPath,
     Pcp.ErrorType_VariableExpressionError,
 }
+FAULT_OF_CLIPS = re.compile("clip layer|clip manifest|Invalid clips")
 SMALLEST_BATCH, LARGEST_BATCH = 16, 1024
 ACTIVE_PRIMS = Usd.TraverseInstanceProxies(Usd.PrimIsActive)
 
@@ -33,6 +39,14 @@ def _asset_of(instance):
         instance.GetMetadata("payload"),
         instance.GetMetadata("variantSelection"),
     )
+
+
+def _text_of(complaint):
+    return " ".join(complaint.commentary.split())
+
+
+class UnreadablePayload(StageError):
+    """It has been unloaded again, so the rest of the stage can still be read."""
 
 
 class Stage:
@@ -53,19 +67,30 @@ class Stage:
         self._batch_size = SMALLEST_BATCH
         self._complainers = set()
         self.variants = VariantChoices(request.variants)
-        self.folder = os.path.dirname(os.path.abspath(request.file))
+        self.packages = Packages()
+        self.file_names = FileNames()
+        self.is_animated = False  # Whether any prim that has been used may differ at another time.
+        self.instances_in_use = set()  # The paths of those whose own properties are targets.
         with blaming("cannot be opened"):
             self.usd = Usd.Stage.Open(os.path.abspath(request.file), Usd.Stage.LoadNone)
+        self.time = Usd.TimeCode(self.usd.GetStartTimeCode() if request.frame is None else request.frame)
+        self.check_packages()
         self._settle([Sdf.Path.absoluteRootPath])
         self._memory.give_back_what_is_free()
 
     def load(self, prim):
         """Loads a prim's own payload, and returns the prim as it then is. An instance, a material and the
-        root of skeletons are of use only whole, so the payloads under those are loaded too."""
+        root of skeletons are of use only whole, so the payloads under those are loaded too.
+
+        Every prim comes through here before it is used.
+        """
         if not prim.IsLoaded() and not prim.IsInstanceable():
             prim = self._load([prim.GetPath()], Usd.LoadWithoutDescendants)
         is_unit = prim.IsInstanceable() or prim.IsA(UsdShade.Material) or prim.IsA(UsdSkel.Root)
-        return self.load_whole(prim) if is_unit else prim
+        if is_unit:
+            prim = self.load_whole(prim)
+        self._look_at_times(prim)
+        return prim
 
     def load_whole(self, prim):
         """Loads every payload at or under a prim, and returns the prim as it then is."""
@@ -86,14 +111,18 @@ class Stage:
         prim = self.usd.GetPseudoRoot()
         for prefix in path.GetPrimPath().GetPrefixes():
             prim = self.usd.GetPrimAtPath(prefix)
-            if not prim:
-                break
+            if not prim or not prim.IsActive():
+                return prim if prefix == path.GetPrimPath() else Usd.Prim()
             if not prim.IsLoaded():
                 self._finished.append(prefix)
             prim = self.load(prim)
             if needed_by and not needed_by.HasPrefix(prefix):
                 self._needed.add(prefix)
         return prim
+
+    def note_use_of_properties(self, prim):
+        if prim.IsInstance():
+            self.instances_in_use.add(prim.GetPath())
 
     def finish(self, path):
         """Says that no prim at or under a path is in use any more."""
@@ -106,26 +135,47 @@ class Stage:
             return
         above = set(in_use.GetParentPath().GetPrefixes())
         paths = [path for path in self._finished if path not in self._needed and path not in above]
-        self.usd.LoadAndUnload([], Sdf.Path.RemoveDescendentPaths(paths))
-        self._diagnostics.TakeUncoalescedDiagnostics()  # Any errors of composition have been told.
+        self.report_complaints(in_use)
+        self.check_packages()
+        self._unload(paths)
         self._finished.clear()
-        self._complete_prototypes.clear()
         self._batch_size = max(self._batch_size // 4, SMALLEST_BATCH)
         self._memory.give_back_what_is_free()
 
     def report_complaints(self, place):
         """Passes on what USD has said while values were read, once for each of its functions."""
-        for complaint in self._diagnostics.TakeUncoalescedDiagnostics():
-            text = " ".join(complaint.commentary.split())
-            if "clip layer" in text:  # Value clips are opened only when they are read.
-                raise StageError(f"{place}: {text}")
+        for complaint in self._take_complaints(place):
             if complaint.sourceFunction not in self._complainers:
                 self._complainers.add(complaint.sourceFunction)
-                self._stream.warn(place, f"USD says: {text}")
+                self._stream.warn(place, f"USD says: {_text_of(complaint)}")
 
-    def relative_name(self, path):
-        """A name for a file that does not depend on where the stage's folder is."""
-        return os.path.relpath(path, self.folder)
+    def check_packages(self):
+        """Of the layers that are loaded."""
+        for path in sorted(layer.realPath for layer in self.usd.GetUsedLayers()):
+            self.packages.require_whole(path)
+
+    def name_of_layer(self, layer):
+        if layer == self.usd.GetRootLayer():
+            return ""
+        label = os.path.basename(layer.GetDisplayName() if layer.anonymous else layer.identifier)
+        return self.file_names.of(layer.identifier, f"{label} {layer.defaultPrim}")
+
+    def _look_at_times(self, prim):
+        """USD's own functions read many attributes, so every one that a prim has counts."""
+        if prim.HasAuthoredMetadata("clips"):
+            self.is_animated = True
+            with blaming(prim.GetPath()):
+                if file := missing_clip(prim, self.time.GetValue()):
+                    raise ValueError(f"{file}, which its value clips need, is missing")
+        if not self.is_animated:
+            self.is_animated = any(map(Usd.Attribute.ValueMightBeTimeVarying, prim.GetAuthoredAttributes()))
+
+    def _take_complaints(self, place):
+        """A value clip may be opened as a prim is composed, or not until it is read."""
+        complaints = self._diagnostics.TakeUncoalescedDiagnostics()
+        if of_clips := [text for text in map(_text_of, complaints) if FAULT_OF_CLIPS.search(text)]:
+            raise StageError(f"{place}: {min(of_clips)}")
+        return complaints
 
     def _later_copies_of(self, prim):
         """Nearby siblings that are instances of the same asset, and so take no more memory to load too.
@@ -147,20 +197,29 @@ class Stage:
     def _load(self, paths, policy):
         """Returns the first prim."""
         self.report_complaints(paths[0])
-        with blaming(paths[0]):
-            self.usd.LoadAndUnload(paths, [], policy)
-        self._settle(paths)
+        try:
+            with blaming(paths[0]):
+                self.usd.LoadAndUnload(paths, [], policy)
+            self._settle(paths)
+        except StageError as error:
+            self._unload(paths)
+            raise UnreadablePayload(error) from error
         return self.usd.GetPrimAtPath(paths[0])
+
+    def _unload(self, paths):
+        self.usd.LoadAndUnload([], Sdf.Path.RemoveDescendentPaths(paths))
+        self._diagnostics.TakeUncoalescedDiagnostics()  # What is recomposed has been judged before.
+        self._complete_prototypes.clear()
 
     def _settle(self, paths):
         with blaming(paths[0]):
             for path in paths:
                 self.variants.apply_under(self.usd.GetPrimAtPath(path), self._stream)
             # Listing the errors visits every prim, so it is done only if USD has complained.
-            if not self._diagnostics.TakeUncoalescedDiagnostics():
+            if not self._take_complaints(paths[0]):
                 return
             self._materialx.stand_in_for_files(self.usd)
-            self._diagnostics.TakeUncoalescedDiagnostics()
+            self._take_complaints(paths[0])
         for place, text, is_fatal in sorted(map(self._explain, self.usd.GetCompositionErrors())):
             if is_fatal:
                 raise StageError(f"{place}: {text}")

@@ -3,9 +3,10 @@
 import dataclasses
 
 import numpy
-from pxr import Sdf, UsdGeom, UsdShade, UsdSkel
+from pxr import Gf, Sdf, UsdGeom, UsdShade, UsdSkel
 
-from composition.stage import ACTIVE_PRIMS
+from composition.stage import ACTIVE_PRIMS, UnreadablePayload
+from composition.targets import load_bindings, load_rig
 from stream import blaming
 
 
@@ -23,6 +24,9 @@ class Scope:
     instance_primvars: dict = dataclasses.field(default_factory=dict)
     # The prototypes that are being read, from the outermost in: (the root's path, its identity).
     prototypes: tuple = ()
+    # The transforms of the native instances that are being read, which a reset of the stack undoes.
+    placements: tuple = ()
+    is_reset: bool = False
 
 
 class Traversal:
@@ -31,59 +35,91 @@ class Traversal:
         self._stage = context.stage
         self._purposes = purposes
 
+    def is_drawn(self, scope):
+        return scope.purpose in self._purposes
+
     def under(self, prim, scope):
         """Yields the visible descendants of a prim, each with its scope, but none that is under an
-        instance or a point instancer. Outside a prototype, each is valid only until the next is asked for."""
-        for path in [child.GetPath() for child in prim.GetFilteredChildren(ACTIVE_PRIMS)]:
-            child = self._stage.usd.GetPrimAtPath(path)
-            if not child.IsAbstract() or scope.prototypes:
-                yield from self.at(child, scope)
+        instance or a point instancer. Each is drawn, or is an instance, whose parts may have another
+        purpose. Outside a prototype, each is valid only until the next is asked for."""
+        return self._walk(self._children_of(prim, scope))
 
-    def at(self, prim, outer, must_be_defined=True):
-        """The same, starting with the prim itself."""
-        path = prim.GetPath()
-        has_payload = prim.HasPayload() or prim.IsInstance() or prim.IsA(UsdSkel.Root)
-        with blaming(path):
-            if prim.IsA(UsdShade.NodeGraph) or not (prim.IsLoaded() or self._is_wanted(prim, outer)):
-                return
-            prim = self._stage.load(prim)
-            is_defined = prim.IsActive() and (prim.GetSpecifier() == Sdf.SpecifierDef or not must_be_defined)
-            is_shown = is_defined and self._is_visible(prim)
-            scope = self._scope_of(prim, outer) if is_shown else None
-        if is_shown:
+    def at(self, root, scope):
+        """The same, starting with the root of a point instancer's prototype."""
+        return self._walk([(root.GetPath(), scope)], root.GetPath())
+
+    def _children_of(self, prim, scope):
+        """From the last to the first."""
+        children = reversed(prim.GetFilteredChildren(ACTIVE_PRIMS))
+        return [(child.GetPath(), scope) for child in children if scope.prototypes or not child.IsAbstract()]
+
+    def _walk(self, pending, root=None):
+        """A path with no scope stands for the end of a payload."""
+        while pending:
+            path, outer = pending.pop()
+            if outer is None:
+                self._stage.finish(path)
+                continue
+            prim = self._stage.usd.GetPrimAtPath(path)
+            if not outer.prototypes and (prim.HasPayload() or prim.IsInstance() or prim.IsA(UsdSkel.Root)):
+                pending.append((path, None))
+            with blaming(path):
+                prim = self._load_if_shown(prim, outer)
+                if not prim or (prim.GetSpecifier() != Sdf.SpecifierDef and path != root):
+                    continue
+                scope = self._scope_of(prim, outer)
             has_children = not prim.IsInstance() and not prim.IsA(UsdGeom.PointInstancer)
-            if scope.purpose in self._purposes:
+            if self.is_drawn(scope) or prim.IsInstance():
                 yield prim, scope
             if has_children:
-                yield from self.under(self._stage.usd.GetPrimAtPath(path), scope)
-        if has_payload and not outer.prototypes:
-            self._stage.finish(path)
+                pending += self._children_of(self._stage.usd.GetPrimAtPath(path), scope)
+
+    def _load_if_shown(self, prim, outer):
+        if not prim.IsActive() or prim.IsA(UsdShade.NodeGraph) or not self._is_visible(prim):
+            return None
+        # A proxy's payload may hold prims that are for rendering, but it need not exist.
+        may_be_absent = not prim.IsLoaded() and purpose_of(prim, outer) not in self._purposes
+        try:
+            prim = self._stage.load(prim)
+        except UnreadablePayload:
+            if may_be_absent:
+                return None
+            raise
+        return prim if prim.IsActive() and self._is_visible(prim) else None
 
     def _is_visible(self, prim):
         return self._context.get(prim, "visibility") != "invisible"
-
-    def _is_wanted(self, prim, outer):
-        return self._is_visible(prim) and purpose_of(prim, outer) in self._purposes
 
     def _scope_of(self, prim, outer):
         changes = {"purpose": purpose_of(prim, outer)}
         if xformable := UsdGeom.Xformable(prim):
             local = numpy.array(xformable.GetLocalTransformation(self._context.time))
-            changes["transform"] = (
-                local if xformable.GetResetXformStack() else compose(local, outer.transform)
-            )
+            if xformable.GetResetXformStack():
+                changes |= {"transform": _undo(outer.placements, local), "is_reset": True}
+            else:
+                changes["transform"] = compose(local, outer.transform)
             if xformable.TransformMightBeTimeVarying():
-                self._context.is_animated = changes["is_moving"] = True
+                changes["is_moving"] = True
+        if load_bindings(self._stage, prim):
+            changes["binds_collections"] = True
         if prim.IsA(UsdSkel.Root):
+            load_rig(self._stage, prim)
             changes["skeletons"] = UsdSkel.Cache()
             changes["skeletons"].Populate(UsdSkel.Root(prim), ACTIVE_PRIMS)
-        for link in prim.GetAuthoredRelationships():
-            if link.GetName().startswith("material:binding:") and ":collection:" in link.GetName():
-                changes["binds_collections"] = True
-            if link.GetName().startswith(("material:binding", "skel:")):
-                for target in link.GetForwardedTargets():
-                    self._stage.find(target, needed_by=prim.GetPath())
         return dataclasses.replace(outer, **changes)
+
+
+def _undo(placements, transform):
+    for placement in placements:
+        transform = compose(transform, inverse_of(placement))
+    return transform
+
+
+def inverse_of(transform):
+    matrix = Gf.Matrix4d(numpy.ascontiguousarray(transform))
+    if matrix.GetDeterminant() == 0:
+        raise ValueError("it is placed by undoing a transform that has no inverse")
+    return numpy.array(matrix.GetInverse())
 
 
 def purpose_of(prim, outer):

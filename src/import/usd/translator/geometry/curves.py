@@ -2,18 +2,21 @@
 
 import numpy
 
-from geometry.points import points_of
+from geometry.points import is_complete, points_of
 from geometry.primvars import UV_FIELDS
 
 
 def read_curves(context, primvars, prim, scope, looks):
     """It is None if there are no curves."""
     points, _ = points_of(context, prim, scope)
-    counts = context.indices(prim, "curveVertexCounts")
-    if not len(points) or not len(counts):
+    if not is_complete(context, prim, points, "curveVertexCounts"):
         return None
+    counts = context.indices(prim, "curveVertexCounts")
     basis = "linear" if context.get(prim, "type") == "linear" else context.get(prim, "basis")
     ends = context.get(prim, "wrap")
+    if (is_short := _leaves_points_out(counts, basis, ends)).any():
+        count = counts[is_short.argmax()]
+        context.cannot_read(prim, f"a {ends} {basis} curve of {count} points has a span that is not whole")
     sizes = {
         "constant": 1,
         "vertex": len(points),
@@ -45,6 +48,17 @@ def read_curves(context, primvars, prim, scope, looks):
         "normals": fields_of(primvars.built_in(prim, "normals")),
         **{field: fields_of(uvs) for field, uvs in zip(UV_FIELDS, uv_sets)},
     }
+
+
+def _leaves_points_out(counts, basis, ends):
+    """For each curve, whether some of its points shape no span. A single point has no length to lose."""
+    if ends == "periodic":
+        is_whole = (counts >= 3) & ((counts % 3 != 2) | (basis != "bezier"))
+    elif basis == "bezier":
+        is_whole = counts % 3 == 1
+    else:
+        is_whole = (counts >= 4) | (basis == "linear" or ends == "pinned")
+    return ~is_whole & (counts > 1)
 
 
 def _span_ends(counts, basis, ends):

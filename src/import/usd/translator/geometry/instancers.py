@@ -1,37 +1,48 @@
 """Where point instancers, points and spheres put their copies."""
 
 import numpy
-from pxr import UsdGeom
+from pxr import Usd, UsdGeom
 
+from composition.targets import load_targets
 from geometry.points import points_of
 
 MOST_VARIATIONS = 16  # Of one prototype of one instancer. Each is a copy of the geometry.
-VARYING_ATTRIBUTES = ("positions", "orientations", "orientationsf", "scales", "protoIndices", "invisibleIds")
+COPIES_A_BATCH = 1 << 12  # A matrix takes ten times the room of a position, so few are made at once.
+POSES = ("positions", "orientations", "orientationsf", "scales")
+SPEEDS = ("velocities", "angularVelocities", "accelerations")
+
+
+def batches_of(array):
+    return (array[first : first + COPIES_A_BATCH] for first in range(0, len(array), COPIES_A_BATCH))
 
 
 class PointInstancer:
     """The instances that are not masked: for each, its transform, its prototype and its primvars."""
 
     def __init__(self, context, primvars, prim):
+        self._context = context
         instancer = UsdGeom.PointInstancer(prim)
+        load_targets(context.stage, instancer.GetPrototypesRel().GetPath())
         self.prototypes = instancer.GetPrototypesRel().GetForwardedTargets()
         indices = context.indices(prim, "protoIndices")
         if indices.size and indices.max() >= len(self.prototypes):
             raise ValueError(
                 f"protoIndices has {indices.max()}, but there are {len(self.prototypes)} prototypes"
             )
-        if any(prim.GetAttribute(name).ValueMightBeTimeVarying() for name in VARYING_ATTRIBUTES) or any(
-            prim.GetAttribute(name).HasAuthoredValue() for name in ("velocities", "angularVelocities")
+        if not indices.size and len(context.get(prim, "positions", ())):
+            context.cannot_read(prim, "it has positions, but no protoIndices at this time")
+        varying = (prim.GetAttribute(name) for name in (*POSES, "protoIndices", "invisibleIds"))
+        if any(attribute.ValueMightBeTimeVarying() for attribute in varying) or any(
+            prim.GetAttribute(name).HasAuthoredValue() for name in SPEEDS
         ):
             context.note_motion(prim)
-        transforms = instancer.ComputeInstanceTransformsAtTime(
-            context.time, context.time, instancer.ExcludeProtoXform, instancer.IgnoreMask
-        )
-        if len(transforms) != len(indices):
-            raise ValueError("its positions, orientations and scales are not as many as its protoIndices")
-        self.transforms = numpy.asarray(transforms).reshape(-1, 4, 4)
-        mask = instancer.ComputeMaskAtTime(context.time)
+        mask = instancer.ComputeMaskAtTime(context.time) if indices.size else ()
         self._indices = numpy.where(mask, indices, len(self.prototypes)) if len(mask) else indices
+        self._samples = {name: self._samples_of(prim.GetAttribute(name)) for name in (*POSES, *SPEEDS)}
+        for name in POSES if indices.size else ():
+            count = len(next(iter(self._samples[name].values()), ()))
+            if count != len(indices) and (count or name == "positions"):
+                raise ValueError(f"it has {len(indices)} protoIndices, but {count} {name}")
 
         self._primvars = {}
         for authored in UsdGeom.PrimvarsAPI(prim).GetPrimvarsWithAuthoredValues():
@@ -42,6 +53,38 @@ class PointInstancer:
     def members_of(self, prototype):
         """The numbers of the instances of the prototype that has this index."""
         return numpy.flatnonzero(self._indices == prototype)
+
+    def transforms_of(self, members):
+        """In batches. USD computes each from an instancer that has only those members."""
+        stage = Usd.Stage.CreateInMemory()
+        stage.SetTimeCodesPerSecond(self._context.stage.usd.GetTimeCodesPerSecond())
+        part = UsdGeom.PointInstancer.Define(stage, "/part")
+        time = self._context.time
+        for batch in batches_of(members):
+            part.GetProtoIndicesAttr().Set([0] * len(batch))
+            for name, samples in self._samples.items():
+                for when, array in samples.items():
+                    part.GetPrim().GetAttribute(name).Set(self._chosen(array, batch), when)
+            transforms = part.ComputeInstanceTransformsAtTime(time, time, part.ExcludeProtoXform)
+            if len(transforms) != len(batch):
+                raise ValueError("USD cannot compute the transforms of its instances")
+            yield numpy.asarray(transforms).reshape(-1, 4, 4)
+
+    def _samples_of(self, attribute):
+        """By their times, those that USD looks at. Of the one after this very time, it needs only that."""
+        time = self._context.time.GetValue()
+        times = attribute.GetBracketingTimeSamples(time) or [Usd.TimeCode.Default()]
+        samples = {when: array for when in times if (array := attribute.Get(when)) is not None}
+        if time in samples:
+            _, after = attribute.GetBracketingTimeSamples(time + Usd.TimeCode.SafeStep())
+            samples.setdefault(after, type(samples[time])())
+        return samples
+
+    def _chosen(self, array, batch):
+        """An array of the wrong length stays so."""
+        if len(array) != len(self._indices):
+            return type(array)(len(batch) + 1 if len(array) else 0)
+        return type(array).FromNumpy(numpy.asarray(array)[batch])
 
     def primvars_of(self, member):
         return {name: values[member % len(values)] for name, values in self._primvars.items()}
@@ -73,15 +116,22 @@ class PointInstancer:
 
 
 def sphere_transforms(context, primvars, prim, scope):
-    """Of the unit spheres that make up a Sphere or a Points prim."""
+    """In batches, of the unit spheres that make up a Sphere or a Points prim."""
     if prim.IsA(UsdGeom.Sphere):
         centres, radii = numpy.zeros((1, 3)), context.get(prim, "radius")
     else:
         centres, _ = points_of(context, prim, scope)
         widths = primvars.built_in(prim, "widths")
         radii = widths.flattened().values[:, 0] / 2 if widths else 0.5
-    transforms = numpy.tile(numpy.identity(4), (len(centres), 1, 1))
-    for axis in range(3):
-        transforms[:, axis, axis] = radii
-    transforms[:, 3, :3] = centres
-    return transforms
+        if not len(centres):
+            if context.get(prim, "points") is None and (widths or len(context.get(prim, "ids", ()))):
+                context.cannot_read(prim, "it has widths or ids, but no points at this time")
+            return
+        if numpy.size(radii) not in (1, len(centres)):
+            raise ValueError(f"it has {len(centres)} points, but {len(radii)} widths")
+    for some, their_radii in zip(batches_of(centres), batches_of(numpy.broadcast_to(radii, len(centres)))):
+        transforms = numpy.tile(numpy.identity(4), (len(some), 1, 1))
+        for axis in range(3):
+            transforms[:, axis, axis] = their_radii
+        transforms[:, 3, :3] = some
+        yield transforms

@@ -1,24 +1,33 @@
 """A mesh, as the fields of its record. Ferry subdivides and triangulates it."""
 
 import numpy
-from pxr import UsdGeom, UsdShade
+from pxr import Sdf, UsdGeom
 
-from geometry.points import points_of
+from composition.stage import ACTIVE_PRIMS
+from composition.targets import load_bindings
+from geometry.points import is_complete, points_of
 from geometry.primvars import UV_FIELDS, Primvar
 
 
-def subsets_of(prim):
-    """Those that bind materials to faces."""
-    subsets = UsdShade.MaterialBindingAPI(prim).GetMaterialBindSubsets() if prim.IsA(UsdGeom.Mesh) else ()
-    return [subset.GetPrim() for subset in subsets if subset.GetElementTypeAttr().Get() == "face"]
+def subsets_of(context, prim):
+    """Those that bind materials to faces. USD's own list is empty under a class."""
+    subsets = []
+    for child in prim.GetFilteredChildren(ACTIVE_PRIMS) if prim.IsA(UsdGeom.Mesh) else ():
+        if not child.IsA(UsdGeom.Subset) or child.GetSpecifier() != Sdf.SpecifierDef:
+            continue
+        subset = context.stage.load(child)
+        if [context.get(subset, name) for name in ("familyName", "elementType")] == ["materialBind", "face"]:
+            load_bindings(context.stage, subset)
+            subsets.append(subset)
+    return subsets
 
 
 def read_mesh(context, primvars, prim, scope, looks):
     """`looks` has the mesh's own, and then one for each of its subsets. It is None if the mesh is empty."""
     points, is_posed = points_of(context, prim, scope)
-    faces = Faces(context, prim, len(points))
-    if not len(faces.sizes) or not len(points):
+    if not is_complete(context, prim, points, "faceVertexCounts", "faceVertexIndices"):
         return None
+    faces = Faces(context, prim, len(points))
     parts = _parts_of(context, prim, len(faces.sizes))
     scheme = context.get(prim, "subdivisionScheme")
     fields = {
@@ -58,7 +67,7 @@ def read_mesh(context, primvars, prim, scope, looks):
 
 def _parts_of(context, prim, face_count):
     """For each face, the index of its look; or None if there is only one."""
-    subsets = subsets_of(prim)
+    subsets = subsets_of(context, prim)
     parts = numpy.zeros(face_count, numpy.uint32) if subsets else None
     for number, subset in enumerate(subsets, 1):
         faces = context.indices(subset, "indices")
@@ -91,11 +100,11 @@ class Faces:
         self._point_count = point_count
         self.sizes = context.indices(prim, "faceVertexCounts")
         self.points = context.indices(prim, "faceVertexIndices")
-        if point_count and self.sizes.sum() != len(self.points):
+        if self.sizes.sum() != len(self.points):
             raise ValueError(
                 f"its faces have {self.sizes.sum()} corners, but it has {len(self.points)} indices"
             )
-        if point_count and self.points.size and self.points.max() >= point_count:
+        if self.points.size and self.points.max() >= point_count:
             raise ValueError(f"a face has the index {self.points.max()}, but there are {point_count} points")
 
     def fit(self, primvar, width):

@@ -60,8 +60,7 @@ class Primvars:
 
     def find(self, prim, name, scope, subset=None):
         """The primvar that a material reads on a prim, or None."""
-        for log in self._logs:
-            log.add(name)
+        self._log(name, is_for_material=True)
         if subset and (own := self.constant(subset, name)):
             return own
         primvar = UsdGeom.PrimvarsAPI(prim).FindPrimvarWithInheritance(name)
@@ -73,10 +72,20 @@ class Primvars:
                 return Primvar("constant", value[None])
         return self.read(primvar)
 
+    def inherited(self, prim, name):
+        """A primvar that is part of a prim's geometry, which no point instancer can vary, or None."""
+        self._log(name, is_for_material=False)
+        return self.read(UsdGeom.PrimvarsAPI(prim).FindPrimvarWithInheritance(name))
+
+    def find_again(self, prim, entry, scope):
+        """Of an entry in a log."""
+        name, is_for_material = entry
+        return self.find(prim, name, scope) if is_for_material else self.inherited(prim, name)
+
     def texture_coordinates(self, prim, name):
         """A prim that lacks the primvar of that name gives the first that is meant for textures."""
         primvars = UsdGeom.PrimvarsAPI(prim)
-        found = self.read(primvars.FindPrimvarWithInheritance(name))
+        found = self.inherited(prim, name)
         for other in primvars.GetPrimvarsWithAuthoredValues() if found is None else ():
             if other.GetTypeName().role == "TextureCoordinate" or other.GetPrimvarName() in (
                 "st",
@@ -91,7 +100,7 @@ class Primvars:
 
     def built_in(self, prim, name):
         """Normals or widths, which may be a primvar or a plain attribute."""
-        if found := self.read(UsdGeom.PrimvarsAPI(prim).FindPrimvarWithInheritance(name)):
+        if found := self.inherited(prim, name):
             return found
         values = self._context.array(prim, name, numpy.float32)
         if values.size == 0:
@@ -101,9 +110,13 @@ class Primvars:
 
     @contextlib.contextmanager
     def logging(self):
-        """Gives a set, which gains the name of each primvar that is looked for meanwhile."""
+        """Gives a set, which gains an entry for each primvar that is looked for meanwhile."""
         self._logs.append(set())
         try:
             yield self._logs[-1]
         finally:
             self._logs.pop()
+
+    def _log(self, name, is_for_material):
+        for log in self._logs:
+            log.add((name, is_for_material))

@@ -36,11 +36,12 @@ class Looks:
         self.overrides = {}  # For the shot, by name.
 
     def binding_of(self, prim):
-        """The material that is bound to a prim, or None, and whether it overrules those of descendants."""
+        """The material that is bound to a prim, or None, and what decides whether it overrules those of
+        descendants: the binding's strength, and its name, which has its purpose."""
         material, binding = UsdShade.MaterialBindingAPI(prim).ComputeBoundMaterial(self._binding_purpose)
         if binding and not material and binding.GetTargets():
             self._context.warn(prim, f"it is bound to {binding.GetTargets()[-1]}, which is not a material")
-        return material or None, bool(binding) and binding.GetMetadata("bindMaterialAs")
+        return material or None, bool(binding) and (binding.GetMetadata("bindMaterialAs"), binding.GetName())
 
     def of(self, gprim, scope, subset=None, may_vary=True):
         """Unless the look `may_vary` over the prim, each primvar gives its mean."""
@@ -162,7 +163,8 @@ class _PrimvarReader:
 
 def _shaders_of(material, network, terminal):
     outputs = (material.GetOutput(f"{context}:{terminal}".lstrip(":")) for context in RENDER_CONTEXTS)
-    return [Shader(network, source.GetPrim()) for source in map(source_of, outputs) if source]
+    sources = (source_of(network.context.stage, output) for output in outputs)
+    return [Shader(network, source.GetPrim()) for source in sources if source]
 
 
 def _name_of(material):

@@ -4,6 +4,7 @@ import re
 
 from pxr import Sdf, UsdShade
 
+from composition.targets import load_targets
 from shading import values
 from shading.color_spaces import find_space, to_rec709
 from shading.nodes import NODES
@@ -16,9 +17,12 @@ TYPE_SUFFIX = re.compile(
 )
 
 
-def source_of(port):
+def source_of(stage, port):
     """The attribute that gives an input or an output its value, through any node graphs, or None."""
-    sources = UsdShade.Utils.GetValueProducingAttributes(port) if port else []
+    if not port:
+        return None
+    load_targets(stage, port.GetAttr().GetPath())
+    sources = UsdShade.Utils.GetValueProducingAttributes(port)
     return sources[0] if sources else None
 
 
@@ -67,7 +71,7 @@ class Shader:
         self.context.warn(self.prim, text)
 
     def source(self, name):
-        return source_of(self._shader.GetInput(name))
+        return source_of(self.context.stage, self._shader.GetInput(name))
 
     def setting(self, name, default=None):
         """An input that cannot vary over a surface, such as a name, as USD gives it."""

@@ -61,10 +61,6 @@ class Framing:
             return {"camera": camera} | self._window_keys(width, height)
 
     def _pose(self, prim):
-        for path in prim.GetPath().GetPrefixes():
-            xformable = UsdGeom.Xformable(prim.GetStage().GetPrimAtPath(path))
-            if xformable and xformable.TransformMightBeTimeVarying():
-                self._context.is_animated = True
         now = self._context.time.GetValue()
         opens, closes = self._shutter(prim)
         start, end = _pose_at(prim, now + opens), _pose_at(prim, now + closes)
@@ -72,7 +68,6 @@ class Framing:
         if any((end[key] != start[key]).any() for key in start):
             keys["motion"] = {key: (end[key] - start[key]).tolist() for key in start}
         camera = UsdGeom.Camera(prim)
-        self._context.value(camera.GetExposureAttr())  # It may be animated.
         return keys | {
             "mirrored": camera.ComputeLocalToWorldTransform(self._context.time).GetDeterminant3() < 0,
             "exposure": camera.ComputeLinearExposureScale(self._context.time),

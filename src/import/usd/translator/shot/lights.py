@@ -7,12 +7,15 @@ import numpy
 from pxr import UsdGeom, UsdLux
 
 from composition.assets import locate_image
+from composition.prim_types import type_of
 from shading import values
 from shot.linking import Link, ObjectLists
 from stream import blaming, require_finite
 
 LINKS = {"illuminates": "lightLink", "shadowed_by": "shadowLink"}
 CYLINDER_SEGMENTS = 16
+BYTES_A_LIGHT = 2048  # As Python holds it, with its text.
+LEAST_ROOM = 64 << 20
 # The lights that can have a cone or a profile, and the angle of a cone that would cut nothing off.
 SHAPED = {"SphereLight": 180, "DiskLight": 90, "RectLight": 90}
 # Each renderer has its own attribute for a light's group.
@@ -59,7 +62,8 @@ def glow_of(context, gprim):
     """The emission of a surface that is a light itself, or None."""
     if not gprim.HasAPI(UsdLux.LightAPI):
         return None
-    if _input(context, gprim, "normalize") or not Link(gprim, "lightLink").includes_everything:
+    is_unlinked = Link(context.stage, gprim, "lightLink").includes_everything
+    if _input(context, gprim, "normalize") or not is_unlinked:
         context.warn(gprim, "a mesh light is baked as an emissive surface, without normalize or links")
     luminance = _luminance(context, gprim)
     if _input(context, gprim, "enableColorTemperature"):
@@ -73,12 +77,12 @@ def read_light(context, prim):
     def get(name, default=None):
         return _input(context, prim, name, default)
 
-    kind = prim.GetTypeName().removesuffix("_1")
+    kind = type_of(prim).removesuffix("_1")
     if kind not in PLACERS:
         if kind != "PortalLight":  # A portal only guides the sampling of a dome.
-            context.warn(prim, f"lights of the type {kind or 'LightAPI'} are left out")
+            context.cannot_read(prim, f"a light of the type {kind or 'LightAPI'} cannot be rendered")
         return None
-    links = {key: Link(prim, name) for key, name in LINKS.items()}
+    links = {key: Link(context.stage, prim, name) for key, name in LINKS.items()}
     light = Light(
         path=str(prim.GetPath()),
         kind=kind,
@@ -144,6 +148,12 @@ def _read_sky(context, prim, light):
     light.file = next(filter(None, (locate_image(context, attribute) for attribute in attributes)), None)
     if light.file and _input(context, prim, "texture:format") not in ("automatic", "latlong"):
         context.warn(prim, "a dome's image is taken to be a latitude-longitude map")
+
+
+def require_room_for_lights(context, count):
+    needed = count * BYTES_A_LIGHT
+    if needed > max(context.request.memory, LEAST_ROOM):
+        raise ValueError(f"it brings the lights to {count} or more, which need more --memory")
 
 
 def place_lights(context, lights, objects):

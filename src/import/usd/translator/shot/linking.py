@@ -2,6 +2,8 @@
 
 from pxr import Sdf, Usd
 
+from composition.targets import load_targets
+
 MOST_NAMES = 8192  # In one list.
 MOST_LISTS = 16  # Of one kind.
 
@@ -9,10 +11,11 @@ MOST_LISTS = 16  # Of one kind.
 class Link:
     """One collection of one light. It outlives the payload that the light is in."""
 
-    def __init__(self, light, name):
+    def __init__(self, stage, light, name):
         self.light = light.GetPath()
         self.name = name
         collection = Usd.CollectionAPI(light, name)
+        load_targets(stage, collection.GetCollectionPath())
         self._query = collection.ComputeMembershipQuery()
         self.rules = self._query.GetAsPathExpansionRuleMap()
         self._is_expression = not self._query.UsesPathExpansionRuleMap()

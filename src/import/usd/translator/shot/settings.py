@@ -2,6 +2,7 @@
 
 from pxr import Sdf, Usd, UsdRender
 
+from composition.targets import load_targets
 from shading.color_spaces import SPACES
 
 # Render variables are named by no standard. These are the usual names, in lower case.
@@ -36,7 +37,7 @@ class RenderSettings:
 
     def targets(self, name):
         found = (prim.GetRelationship(name) for prim in self._prims)
-        return next((targets for link in found if link and (targets := link.GetForwardedTargets())), [])
+        return next((targets for link in found if link and (targets := self._targets_of(link))), [])
 
     def warn(self, text):
         self._context.warn(self._prims[0], text)
@@ -51,8 +52,13 @@ class RenderSettings:
             )
         if not settings:
             return []
-        products = UsdRender.Settings(settings).GetProductsRel().GetForwardedTargets()
+        stage.load(settings)
+        products = self._targets_of(link) if (link := settings.GetRelationship("products")) else []
         return [prim for prim in [*map(self._keep, products[:1]), settings] if prim]
+
+    def _targets_of(self, link):
+        load_targets(self._context.stage, link.GetPath())
+        return link.GetForwardedTargets()
 
     def _keep(self, path):
         return self._context.stage.find(path, needed_by=Sdf.Path.absoluteRootPath)

@@ -1,0 +1,18 @@
+# A missing value clip made its mesh vanish
+
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** `import/missing-value-clip`.
+
+**How it showed.** A mesh that took its points from clips was not drawn if a clip's file was absent, with exit 0.
+
+**Cause.** With no manifest, USD opens the clips as it composes, and the translator threw those complaints away. Of a template's missing files USD
+says nothing.
+
+**Fix.** Every complaint that is taken is checked for clips. `composition/clips.py` looks for the manifest, and for a template's files on either side
+of the frame. A mesh with faces and no points is an error too.
+
+**Test.** `test_a_missing_value_clip_is_named_with_no_manifest_and_in_a_template` of `system.usd_omissions.WhatCannotBeRead`, which was seen to fail
+without the fix.
+
+**Cost.** A template with gaps is refused at the frames of the gaps, where USD would hold the nearest file.
+
+**Attempts to break it.** None yet.

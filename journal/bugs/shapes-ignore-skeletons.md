@@ -1,0 +1,17 @@
+# A rigged shape, and a reset transform in an instance, were misplaced
+
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** `import/shapes-ignore-skeletons`.
+
+**How it showed.** A cube that was bound to a joint stood still. A prim with `!resetXformStack!` moved with its instance.
+
+**Cause.** Only points were skinned, and a reset went back only to the prototype's space.
+
+**Fix.** A prim with no points takes USD's skinned transform. A reset undoes the transforms of the instances that it is in, each of which gets a
+prototype of its own.
+
+**Test.** `test_a_shape_follows_its_joint` and `test_by_a_part_that_resets_its_transforms` of `system.usd_omissions.InstancesThatDiffer`, which was
+seen to fail without the fix.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.

@@ -1,0 +1,16 @@
+# Subsets lost their materials in a prototype under a class
+
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** `import/subsets-of-class-prototypes`.
+
+**How it showed.** The faces were grey.
+
+**Cause.** USD's list of a mesh's subsets skips abstract prims.
+
+**Fix.** The subsets are listed with the walk's own predicate.
+
+**Test.** `test_subsets_bind_their_materials_in_a_prototype_under_a_class` of `system.usd_omissions.InstancesThatDiffer`, which was seen to fail
+without the fix.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.

@@ -1,0 +1,48 @@
+"""Value clips that are missing. USD passes over some of them without a word."""
+
+import math
+import re
+
+from pxr import Ar
+
+FRAME_NUMBER = re.compile(r"(#+)(?:\.(#+))?(?=[^/]*$)")
+
+
+def specs_with_clips(prim):
+    """Each spec of a prim that has clips, with its layer's offset, from the strongest."""
+    return [pair for pair in prim.GetPrimStackWithLayerOffsets() if pair[0].HasInfo("clips")]
+
+
+def missing_clip(prim, time):
+    """The name of a file that a prim's clips need at that time, if there is none such."""
+    for name, fields in prim.GetMetadata("clips").items():
+        manifest = fields.get("manifestAssetPath")
+        if manifest and manifest.path and not manifest.resolvedPath:
+            return manifest.path
+        if "assetPaths" in fields or "templateAssetPath" not in fields:
+            continue
+        for spec, offset in specs_with_clips(prim):
+            if "templateAssetPath" in spec.GetInfo("clips").get(name, ()):
+                for file in _files_of_template(fields, offset.GetInverse() * time):
+                    if not Ar.GetResolver().Resolve(spec.layer.ComputeAbsolutePath(file)):
+                        return file
+                break
+    return None
+
+
+def _files_of_template(fields, time):
+    """Those on either side of a time. USD would take the nearest files that exist in their place."""
+    start, end, stride = (fields.get(f"template{name}") for name in ("StartTime", "EndTime", "Stride"))
+    if None in (start, end, stride) or not (stride > 0 and start <= end):
+        raise ValueError("its template of value clips has no proper start, end and stride")
+    last = math.floor(round((end - start) / stride, 6))
+    place = min(max(round((time - start) / stride, 6), 0), last)
+    return [
+        FRAME_NUMBER.sub(lambda marks: _number(start + step * stride, marks), fields["templateAssetPath"])
+        for step in {math.floor(place), math.ceil(place)}
+    ]
+
+
+def _number(time, marks):
+    whole = f"{int(round(time, 6)):0{len(marks[1])}d}"
+    return whole + "." + f"{time:.{len(marks[2])}f}".partition(".")[2] if marks[2] else whole

@@ -1,0 +1,53 @@
+"""Whether a prim of a type that Ferry does not read would draw something.
+
+The library has the schemas of no renderer and no studio, so a type that it does not know is judged by its
+name. Where that leaves a doubt, the prim may draw.
+"""
+
+import re
+
+from pxr import UsdGeom
+
+WORD = re.compile(r"[A-Z]+(?![a-z])|[A-Z]?[a-z]+")
+DRAWING_WORDS = set(
+    "alembic archive cloud crowd curve curves fur geo geometry groom hair implicit instancer light lights mesh "
+    "ocean particles points procedural proxy reference shape sky standin text volume".split()
+)
+# What describes a render, a layer, a network of nodes, a sound or a simulation.
+IDLE_WORDS = set(
+    "action anchor animation annotation aov attachment audio backdrop behavior bookmark bxdf camera channel "
+    "collection collider config configuration constraint cryptomatte display driver filter force globals graph "
+    "imager info integrator joint listener locator look manager marker material metadata note notes operator "
+    "option options output pass pattern physics physx preferences product projection sampler setting settings "
+    "shader sound timeline tracer track trigger var".split()
+)
+IDLE_TYPES = re.compile(
+    r"HoudiniFieldAsset|RealityKit(Custom)?(Component|Struct|Dict).*|Preliminary_ReferenceImage"
+    r"|Pxr(Unified|VCM|Visualizer|Occlusion|DirectLighting|Default|Barn|Blocker|Cookie|Gobo|Ramp|Rod)"
+)
+RENDER_SCOPE = "/Render"  # By convention it holds settings alone.
+
+
+def type_of(prim):
+    """A stage may name a known type to take the place of one that is not known."""
+    return prim.GetPrimTypeInfo().GetSchemaTypeName() or prim.GetTypeName()
+
+
+def may_draw(prim):
+    """Of a prim that is none of the shapes or the lights that the library and Ferry both know."""
+    kind = type_of(prim)
+    if not kind or prim.GetPrimTypeInfo().GetSchemaTypeName():
+        return prim.IsA(UsdGeom.Gprim) or kind == "GenerativeProcedural"
+    if any(map(prim.HasProperty, ("points", "positions", "material:binding"))):
+        return True
+    words = [word.lower() for word in WORD.findall(kind)]
+    if IDLE_TYPES.fullmatch(kind) or IDLE_WORDS.intersection(words[-1:]):
+        return False
+    if DRAWING_WORDS.intersection(words) or prim.HasAttribute("extent"):
+        return True
+    return not IDLE_WORDS.intersection(words) and not prim.GetPath().HasPrefix(RENDER_SCOPE)
+
+
+def procedural_of(prim):
+    """The name of a schema that has a renderer make geometry at this prim, or None."""
+    return next((name for name in prim.GetPrimTypeInfo().GetAppliedAPISchemas() if "Procedural" in name), None)
