@@ -66,8 +66,8 @@ Primitive::Primitive(const PrimitiveSource& source, const ImportedMaterial& mate
     json_.fail("its {} corners do not make whole triangles", index_count());
   }
   // A compression that the file does not list as required leaves such accessors.
-  if ((!positions_.has_data() && !json_["targets"]) || (indices_ && !indices_->has_data())) {
-    json_.fail("its positions or indices are not in any buffer view that Ferry can read");
+  if (!positions_.has_data() && !json_["targets"]) {
+    json_.fail("its positions are not in any buffer view that Ferry can read");
   }
 
   const Json attributes = json_["attributes"];
