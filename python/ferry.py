@@ -26,6 +26,7 @@ _FIRST_TIMEOUT = 2
 _LAST_TIMEOUT = 40
 _RETRY_SECONDS = 0.25
 _POLL_SECONDS = 0.5
+_API_VERSION = "2"
 _LONGEST_ABSENCE = 60  # Retry-After is a guess, and a job that is cancelled makes room at once.
 
 
@@ -155,7 +156,7 @@ class Farm:
     def _exchange(self, url, method, path, body, timeout):
         """The HTTP status and the answer. All that is not a coordinator's answer counts as 503."""
         host = urllib.parse.urlsplit(url).netloc
-        headers = {"Content-Type": "application/json"}
+        headers = {"Content-Type": "application/json", "Ferry-API-Version": _API_VERSION}
         if self._tls:
             connection = http.client.HTTPSConnection(host, timeout=timeout, context=self._tls)
             headers["Authorization"] = "Bearer " + self._token

@@ -1,11 +1,11 @@
 #include "bake/source_chunk.h"
 
 #include "bake/numbering.h"
+#include "base/formats.h"
 
 namespace ferry {
 namespace {
 
-constexpr std::string_view kTag = "FerrySc3";
 
 struct ChunkTriangle {
   std::array<uint16_t, 3> vertices;
@@ -121,7 +121,7 @@ Bytes encode_chunk(const Items& items, const Survey& survey) {
     instances.push_back(chunk_instance(instance, survey.find(instance.prototype)->baked));
   }
 
-  SectionWriter writer(kTag);
+  SectionWriter writer(kChunkTag);
   add_materials(materials.records(), survey.materials, writer);
   writer.add(vertices.records());
   writer.add(triangles);
@@ -132,7 +132,7 @@ Bytes encode_chunk(const Items& items, const Survey& survey) {
 }
 
 Items ChunkDecoder::decode(ByteView chunk) {
-  SectionReader reader(chunk, kTag, "a chunk of the source");
+  SectionReader reader(chunk, kChunkTag, "a chunk of the source");
   return {read_triangles(reader), read_instances(reader)};
 }
 

@@ -5,6 +5,7 @@
 #include "bake/partition.h"
 #include "base/error.h"
 #include "scene/image_blob.h"
+#include "base/formats.h"
 
 namespace ferry {
 namespace {
@@ -31,7 +32,6 @@ constexpr uint64_t kNominalWorkers = 32;
 // Each cut prototype has at least one region, and a farm places only so many.
 constexpr size_t kMostCutPrototypes = 40'000;
 
-constexpr std::string_view kSummaryTag = "FerrySv1";
 
 struct PrototypeSummary {
   AssetKey key;
@@ -125,7 +125,7 @@ Bytes Survey::summary() const {
     const BakedPrototype& baked = prototype.baked;
     listed.push_back({key, baked.bounds, baked.triangles, baked.emissive_triangles});
   }
-  SectionWriter writer(kSummaryTag);
+  SectionWriter writer(kSurveyTag);
   writer.add(used);
   writer.add_one(uint64_t{materials.all().size()});
   writer.add(std::vector<Intake>(intakes_.begin(), intakes_.end()));
@@ -136,11 +136,11 @@ Bytes Survey::summary() const {
 }
 
 std::vector<AssetKey> Survey::images_in(ByteView summary) {
-  return SectionReader(summary, kSummaryTag, "a summary").next_copy<AssetKey>();
+  return SectionReader(summary, kSurveyTag, "a summary").next_copy<AssetKey>();
 }
 
 void Survey::add_summary(ByteView summary, const std::string& place) {
-  SectionReader reader(summary, kSummaryTag, "the summary of " + place);
+  SectionReader reader(summary, kSurveyTag, "the summary of " + place);
   reader.next<AssetKey>();
   const std::lock_guard lock(mutex_);
   most_materials_ += reader.next_one<uint64_t>();

@@ -23,7 +23,7 @@ SectionReader::SectionReader(ByteView blob, std::string_view tag, std::string na
     : blob_(blob), position_(tag.size()), name_(std::move(name)) {
   FERRY_ASSERT(reinterpret_cast<uintptr_t>(blob.data()) % kSectionAlignment == 0);
   require(text_of(blob).starts_with(tag),
-          "it is of another kind, or from another version of Ferry");
+          "it is of another kind, or from another version of Ferry; bake the scene and push it again");
 }
 
 ByteView SectionReader::next_bytes() {

@@ -21,6 +21,13 @@ constexpr auto kRetryPause = 250ms;
 
 }  // namespace
 
+FarmBlobSource::FarmBlobSource(FarmClient& farm, const pb::BlobRef& blob)
+    : farm_(farm), locations_{{blob_id(blob), Location{blob.bytes()}}} {}
+
+Bytes FarmBlobSource::read_one(FarmClient& farm, const pb::BlobRef& blob) {
+  return FarmBlobSource(farm, blob).read(blob_id(blob));
+}
+
 FarmBlobSource::FarmBlobSource(FarmClient& farm, const pb::JobInfo& job)
     : farm_(farm), scene_(job.scene()) {
   for (const pb::BlobRef& blob : {job.index(), job.shot()})

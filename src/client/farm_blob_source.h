@@ -15,6 +15,8 @@ class FarmBlobSource final : public BlobSource {
  public:
   // `job` is the answer about that one job. This downloads the index.
   FarmBlobSource(FarmClient& farm, const pb::JobInfo& job);
+  // Reads a blob that is not stored with a region, such as an index.
+  static Bytes read_one(FarmClient& farm, const pb::BlobRef& blob);
 
   const std::shared_ptr<const SceneIndex>& index() const { return index_; }
   uint64_t bytes_read() const { return bytes_read_; }
@@ -32,6 +34,7 @@ class FarmBlobSource final : public BlobSource {
     std::optional<uint32_t> region;  // That it is stored with.
   };
 
+  FarmBlobSource(FarmClient& farm, const pb::BlobRef& blob);
   const Location& location_of(const BlobId& id) const;
   void download(const BlobId& id, uint32_t copy, uint64_t offset, std::span<uint8_t> into) const;
 

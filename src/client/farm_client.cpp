@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/units.h"
 #include "protocol/api/http_api.h"
+#include "protocol/versions.h"
 
 namespace ferry {
 namespace {
@@ -83,11 +84,21 @@ pb::ApiResponse FarmClient::exchange(WebClient& connection, const pb::ApiRequest
                                      std::chrono::milliseconds timeout) const {
   HttpRequest http = encode_request(request);
   WebRequest web{http.method, http.target, std::move(http.body), {{"Accept", kProtobufMediaType}}};
+  web.headers[kApiVersionHeader] = std::to_string(kApiVersion);
   if (web.method != "GET") web.headers["Content-Type"] = kProtobufMediaType;
   if (tls_) web.headers["Authorization"] = "Bearer " + options_.farm.token;
   WebResponse response = connection.send(
       web, {std::min<std::chrono::milliseconds>(timeout, kConnectTimeout), timeout});
-  return decode_response(route_of(request), {response.status, std::move(response.body)});
+  pb::ApiResponse answer =
+      decode_response(route_of(request), {response.status, std::move(response.body)});
+  // A farm of version 1 does not look at a request's version, and could never take these.
+  if ((request.has_find_baked() || request.has_push() || request.has_upload()) &&
+      answer.status() == pb::ApiResponse::OK && answer.api_version() == 0) {
+    return api_refusal(pb::ApiResponse::BAD_INPUT,
+                       "the farm runs an earlier version of Ferry; install the same version here");
+  }
+  answer.clear_api_version();
+  return answer;
 }
 
 // The connection is kept, which saves the next request a handshake.

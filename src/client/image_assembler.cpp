@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "client/scene_outline.h"
+#include "client/farm_blob_source.h"
+#include "client/jobs.h"
 #include "client/side_by_side.h"
 #include "protocol/terms.h"
 #include "protocol/wire/tile_pixels.h"
@@ -15,21 +16,37 @@ namespace {
 constexpr size_t kLanes = 8;
 constexpr size_t kLeastBatch = 8;
 
+const pb::JobInfo& fetchable(const pb::JobInfo& job) {
+  if (job.unfetchable().empty()) return job;
+  throw Failure("job {}'s image cannot be fetched: {}", job.job(), job.unfetchable());
+}
+
+// A job keeps its scene's index, even if the scene is removed or is of another version.
+NameList object_names_of(FarmClient& farm, const pb::JobInfo& job) {
+  for (;;) {
+    try {
+      return object_names_in(FarmBlobSource::read_one(farm, job.index()));
+    } catch (const RefusedForNow& refusal) {
+      if (farm.options().patience) throw;
+      farm.options().on_trouble(fmt::format("waiting for the objects' names: {}", refusal.what()));
+      check_not_abandoned(fetchable(look_up_job(farm, job.job())));
+    }
+  }
+}
+
 }  // namespace
 
 ImageAssembler::ImageAssembler(FarmClient& farm, const pb::JobInfo& job, const Outputs& outputs)
     : farm_(farm),
       outputs_(outputs),
-      job_(job),
-      shot_(parse_shot(job.bare_shot(), fmt::format("the shot of job {}", job.job()))),
+      job_(fetchable(job)),
+      shot_(parse_recorded_shot(job.bare_shot(), fmt::format("the shot of job {}", job.job()))),
       tiles_(film_tiles(shot_)),
       image_(image_header(shot_, blob_id(job.scene()))),
       samples_(tiles_.count()) {
   FERRY_ASSERT(outputs.keeps_image || outputs.viewer == nullptr);
-  if (shot_.aovs.cryptomatte) {
-    if (const auto scene = SceneOutline::look_up(farm, job.scene()))
-      add_cryptomatte_manifest(scene->names.objects, image_);
-  }
+  if (shot_.aovs.cryptomatte && outputs.has_manifest)
+    add_cryptomatte_manifest(object_names_of(farm, job), image_);
   if (outputs.keeps_image) image_.allocate();
   if (!outputs.final_exr.empty()) exr_.emplace(outputs.final_exr, image_, kTileSide);
 }
@@ -38,6 +55,7 @@ std::optional<std::string> ImageAssembler::fetch(const pb::JobInfo& job, uint32_
   if (job.submitted_at() != job_.submitted_at() || job.bare_shot() != job_.bare_shot()) {
     throw Failure("job {} is now another job: the farm has been replaced", job_.job());
   }
+  fetchable(job);
   const auto is_behind = [&](uint32_t tile) {
     const uint32_t recorded =
         std::cmp_less(tile, job.counts_size()) ? job.counts()[static_cast<int>(tile)] : 0;
@@ -71,7 +89,7 @@ std::optional<std::string> ImageAssembler::fetch(const pb::JobInfo& job, uint32_
 
   if (std::ranges::any_of(
           lost, [&](uint32_t tile) { return tile < tiles_.count() && is_behind(tile); })) {
-    return fmt::format("{} tiles were lost, and are being traced again", lost.size());
+    return fmt::format("{} tiles were lost, and must be traced again", lost.size());
   }
   for (const std::string& refusal : refusals) {
     if (!refusal.empty()) return refusal;

@@ -17,6 +17,7 @@ class ImageAssembler {
     std::string final_exr;
     bool keeps_image = true;
     Viewer* viewer = nullptr;  // It is shown each tile, and needs the image to be kept.
+    bool has_manifest = true;  // A Cryptomatte's, which takes a download of the scene's index.
   };
 
   // `job` is the answer about that one job. The image starts black, with no samples.

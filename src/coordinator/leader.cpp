@@ -4,11 +4,13 @@ namespace ferry {
 namespace {
 
 constexpr Duration kSettlingTime = 3s;
+constexpr Duration kTimeToMissTheOldWorkers = 8s;
 constexpr uint32_t kMaxForgottenJobs = 1 << 20;
 constexpr size_t kPlansAtOnce = 32;
 constexpr uint64_t kMaxPlanBacklog = 16 * kMegabyte;
 
-// A farm adopts this build's kernel only while no job is unfinished, so that no image mixes two.
+// A farm keeps its kernel while a job of that kernel is unfinished, if this build can talk to that
+// kernel's workers. Otherwise it adopts this build's, and any job of another kernel pauses.
 FarmState load_farm(const CoordinatorOptions& options, Runtime& runtime,
                     const Election::Entries& entries) {
   pb::FarmRecord farm;
@@ -16,10 +18,15 @@ FarmState load_farm(const CoordinatorOptions& options, Runtime& runtime,
   farm.set_next_job(1);
   for (const pb::FarmRecord& recorded : parse_records<pb::FarmRecord>(entries, FarmState::kKey))
     farm = recorded;
-  const auto jobs = parse_records<pb::JobRecord>(entries, Job::kPrefix);
-  if (std::ranges::count(jobs, pb::JobRecord::NONE, &pb::JobRecord::ending) == 0)
-    farm.set_kernel(options.kernel);
-  return FarmState(farm);
+  const auto needs_the_kernel = [&](const auto& entry) {
+    pb::JobRecord job;
+    return entry.first.starts_with(Job::kPrefix) && job.ParseFromString(entry.second) &&
+           job.ending() == pb::JobRecord::NONE && job.kernel() == farm.kernel();
+  };
+  FarmState state(farm);
+  if (farm.protocol() != kProtocolVersion || std::ranges::none_of(entries, needs_the_kernel))
+    state.adopt_kernel(options.kernel);
+  return state;
 }
 
 }  // namespace
@@ -51,6 +58,7 @@ void Leader::load_jobs() {
 
 void Leader::hear(const Address& from, const pb::Heartbeat& heartbeat) {
   if (!is_loaded_) return;
+  if (is_successor(heartbeat) && !adopt_own_kernel()) return;
   Membership::Member* member = nullptr;
   try {
     member = membership_.hear(heartbeat);
@@ -88,6 +96,23 @@ void Leader::hear(const Address& from, const pb::Heartbeat& heartbeat) {
       scene->second.hear(static_cast<WorkerNumber>(member->record.number()), traffic);
   }
   send_plan(*member);
+}
+
+// Whether the worker has this build's kernel, and no worker is up that has the farm's.
+bool Leader::is_successor(const pb::Heartbeat& heartbeat) const {
+  return heartbeat.kernel() == context_.options.kernel &&
+         heartbeat.kernel() != context_.farm.kernel() && membership_.up().empty();
+}
+
+// Nobody is left to finish the old kernel's jobs, so they pause, and the farm goes on without them.
+// Returns false while the old workers may still be on their way.
+bool Leader::adopt_own_kernel() {
+  if (!settled_ || context_.runtime.now() - last_staffed_ < kTimeToMissTheOldWorkers) return false;
+  context_.runtime.warn("no worker has the farm's kernel, so the farm adopts this coordinator's");
+  context_.farm.adopt_kernel(context_.options.kernel);
+  context_.election.write({{FarmState::kKey, context_.farm.serialized()}}, [] {});
+  board_.review();  // No plan may tell a new worker to trace an old job.
+  return true;
 }
 
 void Leader::take_reports(Membership::Member& member, const pb::Heartbeat& heartbeat) {
@@ -157,6 +182,7 @@ bool Leader::settle() {
 // tests/simulator/leader_work_test.cpp holds a leader of the studio's size to these costs.
 void Leader::tick() {
   membership_.review();
+  if (!membership_.up().empty()) last_staffed_ = context_.runtime.now();
   context_.election.set_workers(membership_.count_heard());
   bool has_shrunk = false;
   if (membership_revision_ != membership_.revision()) has_shrunk = hang_up_on_the_lost();

@@ -21,6 +21,8 @@ class Leader {
 
  private:
   void load_jobs();
+  bool is_successor(const pb::Heartbeat& heartbeat) const;
+  bool adopt_own_kernel();
   void take_reports(Membership::Member& member, const pb::Heartbeat& heartbeat);
   void forget_worker(WorkerNumber worker);
   bool settle();
@@ -48,6 +50,7 @@ class Leader {
   bool farm_recorded_ = false;
   CoalescingTimer jobs_review_;
   Instant elected_at_;
+  Instant last_staffed_ = elected_at_;  // When a worker was last up.
   // Each live worker's address and session.
   std::map<WorkerNumber, std::pair<Address, uint32_t>> in_touch_;
   uint64_t membership_revision_ = 0;

@@ -4,7 +4,14 @@
 
 namespace ferry {
 
+JobId new_job_id(const pb::JobRecord& job, uint64_t farm) {
+  const uint64_t hash = hash_of(farm, hash_text(job.scene()), hash_text(job.shot().id()),
+                                hash_text(job.bare_shot()), job.kernel());
+  return uint64_t{job.number()} << 32 | hash >> 32;
+}
+
 JobId job_id(const pb::JobRecord& job) {
+  if (job.id() != 0) return job.id();
   const uint64_t hash = hash_of(hash_text(job.scene()), hash_text(job.shot().id()), job.kernel());
   return uint64_t{job.number()} << 32 | hash >> 32;
 }

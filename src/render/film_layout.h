@@ -32,6 +32,9 @@ inline Sum to_sum(float value) {
 // of it. So the groups add up to the beauty exactly, and so do the passes.
 class FilmLayout {
  public:
+  // Raise it if a shot's sums change their order, scale or meaning. Finished images are kept as
+  // sums, so a version that raises it should go on developing the formats before.
+  static constexpr uint8_t kFormat = 1;
   static constexpr uint32_t kMaxChannels = 17 + 3 * LightGroups::kMost;
 
   struct Channel {

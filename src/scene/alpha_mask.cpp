@@ -2,11 +2,11 @@
 
 #include "base/sections.h"
 #include "scene/wrap.h"
+#include "base/formats.h"
 
 namespace ferry {
 namespace {
 
-constexpr std::string_view kTag = "FerryMk1";
 
 using Size = std::array<uint32_t, 2>;
 
@@ -28,14 +28,14 @@ Bytes AlphaMask::encode(uint32_t width, uint32_t height, Bytes coverage) {
     width = divide_up(width, 2U);
     height = divide_up(height, 2U);
   }
-  SectionWriter writer(kTag);
+  SectionWriter writer(kMaskTag);
   writer.add_one(Size{width, height});
   writer.add(coverage);
   return std::move(writer).finish();
 }
 
 AlphaMask::AlphaMask(Bytes blob, const std::string& name) : blob_(std::move(blob)) {
-  SectionReader reader(blob_, kTag, name);
+  SectionReader reader(blob_, kMaskTag, name);
   const Size size = reader.next_one<Size>();
   width_ = size[0];
   height_ = size[1];

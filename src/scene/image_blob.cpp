@@ -2,24 +2,24 @@
 
 #include "base/sections.h"
 #include "scene/texture.h"
+#include "base/formats.h"
 
 namespace ferry {
 namespace {
 
-constexpr std::string_view kTag = "FerryIm1";
 constexpr std::string_view kReferencePrefix = "blob:";
 
 }  // namespace
 
 Bytes encode_image_blob(const TexelImage& image) {
-  SectionWriter writer(kTag);
+  SectionWriter writer(kImageTag);
   writer.add_one(TextureShape{image.width, image.height, image.format});
   writer.add(image.texels);
   return std::move(writer).finish();
 }
 
 TexelImage decode_image_blob(ByteView blob, const std::string& name) {
-  SectionReader reader(blob, kTag, name);
+  SectionReader reader(blob, kImageTag, name);
   const TextureShape shape = reader.next_one<TextureShape>();
   TexelImage image{shape.width, shape.height, shape.format, reader.next_copy<uint32_t>()};
   reader.require(!image.texels.empty() &&

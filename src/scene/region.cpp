@@ -3,12 +3,11 @@
 #include <algorithm>
 
 #include "base/sections.h"
+#include "base/formats.h"
 
 namespace ferry {
 namespace {
 
-constexpr std::string_view kTag = "FerryRg2";
-constexpr std::string_view kExtendedTag = "FerryRx1";
 
 template <typename Arrays, typename Visit>
 void for_each_array(Arrays& region, bool is_extended, Visit visit) {
@@ -73,14 +72,14 @@ void check(const Region& region, const SectionReader& reader) {
 }  // namespace
 
 Bytes encode_region(const RegionContents& contents) {
-  SectionWriter writer(contents.is_extended() ? kExtendedTag : kTag);
+  SectionWriter writer(contents.is_extended() ? kExtendedRegionTag : kRegionTag);
   for_each_array(contents, contents.is_extended(), [&](const auto& array) { writer.add(array); });
   return std::move(writer).finish();
 }
 
 Region::Region(SettledBytes blob, const std::string& name) : blob_(std::move(blob)) {
-  const bool has_extension = text_of(blob_.view()).starts_with(kExtendedTag);
-  SectionReader reader(blob_.view(), has_extension ? kExtendedTag : kTag, name);
+  const bool has_extension = text_of(blob_.view()).starts_with(kExtendedRegionTag);
+  SectionReader reader(blob_.view(), has_extension ? kExtendedRegionTag : kRegionTag, name);
   for_each_array(*this, has_extension,
                  [&]<typename T>(std::span<const T>& array) { array = reader.next<T>(); });
   check(*this, reader);

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 #include <utility>
+#include "base/formats.h"
 
 namespace ferry {
 namespace {
 
-constexpr std::string_view kTag = "FerryIx4";
 // The older format differs only in that its light table names no objects.
 constexpr std::string_view kOlderTag = "FerryIx3";
 
@@ -79,7 +79,7 @@ Bytes encode_index(SceneDescription scene) {
   std::ranges::sort(whole.lights, {}, &EmissiveTriangle::id);
   const Tables tables = make_tables(whole);
 
-  SectionWriter writer(kTag);
+  SectionWriter writer(kIndexTag);
   writer.add(tables.regions);
   writer.add(tables.assets);
   writer.add(tables.companions);
@@ -97,7 +97,7 @@ Bytes encode_index(SceneDescription scene) {
 
 SceneIndex::SceneIndex(Bytes blob, const std::string& name)
     : blob_(std::move(blob)), name_(name), id_(BlobId::of(blob_)) {
-  SectionReader reader(blob_, text_of(blob_).starts_with(kOlderTag) ? kOlderTag : kTag, name);
+  SectionReader reader(blob_, text_of(blob_).starts_with(kOlderTag) ? kOlderTag : kIndexTag, name);
   regions_ = reader.next<RegionRecord>();
   assets_ = reader.next<AssetRecord>();
   companions_ = reader.next<uint32_t>();
@@ -133,6 +133,16 @@ SceneIndex::SceneIndex(Bytes blob, const std::string& name)
                        (asset.kind != AssetKind::kTexture || is_sound_texture(asset)),
                    "an asset's record makes no sense");
   }
+}
+
+NameList object_names_in(ByteView index) {
+  // The regions, assets, companions and lights, three of the map's, and the materials' names.
+  constexpr int kSectionsBefore = 8;
+  std::string tag(kIndexTag);
+  if (index.size() >= tag.size()) tag.back() = static_cast<char>(index[tag.size() - 1]);
+  SectionReader reader(index, tag, "the scene's index");
+  for (int section = 0; section < kSectionsBefore; ++section) reader.next_bytes();
+  return NameList(reader);
 }
 
 uint64_t SceneIndex::resident_bytes() const {

@@ -3,11 +3,11 @@
 #include <algorithm>
 
 #include "base/sections.h"
+#include "base/formats.h"
 
 namespace ferry {
 namespace {
 
-constexpr std::string_view kTag = "FerryPt3";
 
 struct RegionHeader {
   BlobId blob;
@@ -65,7 +65,7 @@ void ScenePart::trim_lights() {
 }
 
 Bytes encode_part(const ScenePart& part) {
-  SectionWriter writer(kTag);
+  SectionWriter writer(kPartTag);
   writer.add_one(part.counts);
   writer.add(part.assets);
   writer.add(part.lights);
@@ -81,7 +81,7 @@ Bytes encode_part(const ScenePart& part) {
 }
 
 ScenePart decode_part(ByteView blob, const std::string& name) {
-  SectionReader reader(blob, kTag, name);
+  SectionReader reader(blob, kPartTag, name);
   ScenePart part;
   part.counts = reader.next_one<SceneCounts>();
   part.assets = reader.next_copy<Asset>();

@@ -17,7 +17,10 @@ namespace ferry::shot_fields {
 // Where a value is, such as lights[3].radius. It is spelled out only for an error.
 class Place {
  public:
-  explicit Place(std::string_view source) : name_(source) {}
+  // A recorded shot may have been written by a version with other keys.
+  explicit Place(std::string_view source, bool is_recorded = false)
+      : name_(source), is_recorded_(is_recorded) {}
+  bool is_recorded() const { return is_recorded_; }
   Place operator/(std::string_view key) const { return {this, key, 0}; }
   Place operator[](size_t index) const { return {this, {}, index}; }
 
@@ -28,7 +31,7 @@ class Place {
 
  private:
   Place(const Place* parent, std::string_view name, size_t index)
-      : parent_(parent), name_(name), index_(index) {}
+      : parent_(parent), name_(name), index_(index), is_recorded_(parent->is_recorded_) {}
 
   std::string text() const {
     if (!parent_) return std::string(name_);
@@ -39,6 +42,7 @@ class Place {
   const Place* parent_ = nullptr;
   std::string_view name_;
   size_t index_ = 0;
+  bool is_recorded_ = false;
 };
 
 // What a key must be. The range, ends included, applies to every number under the key.

@@ -22,6 +22,10 @@ using ShotFinder = std::function<Shot(const std::string& name)>;
 Shot parse_shot(std::string_view json, const std::string& source, const Shot& defaults = {},
                 std::optional<int> frame = {}, const ShotFinder& find_base = {});
 
+// Reads a job's bare shot, which any version of Ferry may have recorded, in order to develop its
+// tiles. Unknown keys are passed over, and only the shape of the film is checked. Throws BadInput.
+Shot parse_recorded_shot(std::string_view json, const std::string& source);
+
 // Complete and exact: parsing it gives back the same numbers, and equal shots give equal text.
 std::string shot_to_json(const Shot& shot);
 std::string camera_to_json(const CameraSettings& camera);

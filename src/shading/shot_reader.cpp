@@ -7,6 +7,7 @@
 #include "shading/lights/aim.h"
 #include "shading/shot_json.h"
 #include "shading/strict_json.h"
+#include "shading/light_groups.h"
 
 namespace ferry {
 namespace {
@@ -166,6 +167,7 @@ class ObjectReader {
 
   // A misspelt key also causes a missing one, and the misspelling is the more useful to report.
   void finish() const {
+    if (place_.is_recorded()) return;
     for (auto item = json_.begin(); item != json_.end(); ++item) {
       if (std::ranges::find(known_, item.key()) != known_.end()) continue;
       place_.fail("unknown key \"{:.40}\"; the keys are {}", item.key(), fmt::join(known_, ", "));
@@ -341,6 +343,18 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
   object.finish();
   if (document.contains("lights")) shot.lights = std::move(lights);
   check_shot(shot, source);
+  return shot;
+}
+
+Shot parse_recorded_shot(std::string_view json, const std::string& source) {
+  const Place place(source, true);
+  Shot shot;
+  read_record(parse_strict_json(json, source, {"", [](const Json&) {}}), place, shot);
+  Shot frame{.width = shot.width, .height = shot.height, .samples = shot.samples};
+  frame.crop = shot.crop;
+  frame.overscan = shot.overscan;
+  check_shot(frame, source);
+  if (LightGroups(shot).names().size() > LightGroups::kMost) place.fail("has too many groups");
   return shot;
 }
 

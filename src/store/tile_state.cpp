@@ -7,6 +7,15 @@ namespace ferry {
 namespace {
 
 constexpr size_t kChecksumBytes = sizeof(uint64_t);
+// No sum begins with this byte, which tells a state with a format from the first states, with none.
+constexpr uint8_t kFormatFollows = 0xff;
+constexpr uint8_t kFirstFormat = 1;
+
+uint8_t take_format(ByteReader& reader) {
+  if (ByteReader(reader.rest()).get<uint8_t>() != kFormatFollows) return kFirstFormat;
+  reader.take(sizeof(kFormatFollows));
+  return reader.get<uint8_t>();
+}
 
 }  // namespace
 
@@ -14,6 +23,8 @@ Bytes encode_tile_state(const TileStateName& name, const TileSums& sums) {
   Bytes state;
   state.reserve(sums.sums().size() * 6);
   put(state, name);
+  put(state, kFormatFollows);
+  put(state, FilmLayout::kFormat);
   put_tile(state, sums);
   put(state, hash_bytes(state));
   return state;
@@ -41,6 +52,8 @@ Bytes rename_tile_state(ByteView state, uint64_t job) {
 void add_tile_state(ByteView state, TileSums& sums) {
   ByteReader reader(state);
   reader.take(sizeof(TileStateName));
+  if (take_format(reader) != FilmLayout::kFormat)
+    throw BadInput("a tile's state is from another version of Ferry");
   reader.add_tile(sums);
   if (reader.rest().size() != kChecksumBytes) throw BadInput("a tile's state has the wrong size");
 }

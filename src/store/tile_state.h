@@ -3,7 +3,7 @@
 #include "base/bytes.h"
 #include "render/film.h"
 
-// The sum of a tile's samples [0, n), as it is stored and sent. It names itself and carries its own
+// The sum of a tile's samples [0, n), as it is stored and sent. It names itself and its format, and carries its own
 // checksum. Two states with the same name are equal, whoever traced them, so copies need no
 // agreement and may come from anywhere.
 namespace ferry {
@@ -27,7 +27,7 @@ TileStateName name_of_tile_state(ByteView state);
 // Returns the same sums under another job's id.
 Bytes rename_tile_state(ByteView state, uint64_t job);
 
-// Throws BadInput if it is not of the tile's shape.
+// Throws BadInput if it is not of the tile's shape, or of this version's format.
 void add_tile_state(ByteView state, TileSums& sums);
 
 }  // namespace ferry

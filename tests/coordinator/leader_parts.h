@@ -19,6 +19,7 @@ struct LeaderParts {
 
   static Election::Entries entries() {
     pb::SceneRecord record;
+    record.set_format(kRecordFormat);
     *record.mutable_index() = blob_ref(blob_id(scene_id()), 1000);
     record.set_name("yard");
     record.set_regions(kRegions);

@@ -1,9 +1,11 @@
 """The upgrade of docs/operations.md, to a version with another kernel probe."""
 
 import pathlib
+import re
+import shutil
 
 from farm import FarmTest
-from harness import FERRY
+from harness import FERRY, FerryTest
 from local_farm import wait_until
 
 
@@ -45,3 +47,136 @@ class Upgrade(FarmTest):
         self.ferry("wait", finished, "-o", "after.exr")
         self.assert_same_image("after.exr", reference)
         self.assert_farm_renders(("harbor", *shot), reference)
+
+
+TAG = rb"Ferry[A-Z][a-z][0-9]"
+OTHER_PROBE = (b"kernel probe sho", b"x" * 16)
+
+
+def other_format(kind):
+    """The replacement that gives a version another format of one kind of blob."""
+    tag = max(re.findall(kind + rb"[0-9]", FERRY.read_bytes()))
+    return tag, tag[:-1] + b"X"
+
+
+def another_version(test, *replacements):
+    data = FERRY.read_bytes()
+    for old, new in replacements:
+        test.assertIn(old, data)
+        data = data.replace(old, new)
+    program = test.write("later", data)
+    program.chmod(0o755)
+    return program
+
+
+class Versions(FerryTest):
+    def test_the_tag_of_every_format_is_in_the_probe(self):
+        sources = pathlib.Path(__file__).parents[2].glob("src/**/*.[ch]*")
+        tags = {tag for file in sources for tag in re.findall(b'"(%s)"' % TAG, file.read_bytes())}
+        self.assertGreater(len(tags), 10)
+        probes = {self.ferry("doctor", expect=None).stdout.splitlines()[-1]}
+        for tag in tags:
+            later = another_version(self, (tag, tag[:-1] + b"X"))
+            probes.add(self.ferry("doctor", expect=None, program=later).stdout.splitlines()[-1])
+        self.assertEqual(len(probes), len(tags) + 1)
+
+
+class LaterVersion(FarmTest):
+    """The later version is this program with a few strings changed."""
+
+    program = FERRY
+
+    def start(self, *arguments, **options):
+        return super().start(*arguments, **({"program": self.program} | options))
+
+    def upgrade(self, *replacements):
+        self.farm.down()
+        self.program = another_version(self, *replacements)
+        self.farm.ferry = str(self.program)
+        self.farm.up()
+
+    def triangle(self, name, shift=0):
+        return self.write(
+            f"{name}.pbrt",
+            'LookAt 0 0 5 0 0 0 0 1 0 Camera "perspective" '
+            'Film "rgb" "integer xresolution" 64 "integer yresolution" 64 '
+            'WorldBegin LightSource "infinite" "rgb L" [1 1 1] ObjectBegin "sail" '
+            f'Shape "trianglemesh" "point3 P" [-1 -1 0 1 -1 0 {shift} 1 0] '
+            '"integer indices" [0 1 2] ObjectEnd ObjectInstance "sail"',
+        )
+
+    def finish(self, *arguments):
+        job = self.detach(*arguments, "--spp", 2)
+        self.ferry("wait", job, "-o", f"before-{job}.exr")
+        return job
+
+    def assert_image_stays(self, job):
+        self.ferry("wait", job, "-o", "after.exr")
+        self.assert_same_image("after.exr", f"before-{job}.exr")
+        before, after = (self.manifests(name) for name in (f"before-{job}.exr", "after.exr"))
+        self.assertEqual(after, before)
+        return after
+
+    def manifests(self, name):
+        return re.findall(rb'/manifest\0string\0....(\{".*?"\})', (self.folder / name).read_bytes())
+
+    def test_a_new_format_of_index_costs_only_a_push_of_each_scene(self):
+        self.start_farm(workers=3)
+        for shift in range(4):
+            self.ferry("push", self.triangle("old", shift), "--name", f"old-{shift}")
+        job = self.finish("old-0", "--aovs", "cryptomatte")
+        self.upgrade(other_format(b"FerryIx"), (b"regularize\0", b"regularise\0"))
+
+        self.assertEqual(len(self.assert_image_stays(job)), 1)
+        self.assert_fails(["submit", "old-0", "-o", "no.exr"], "another version", "push it again")
+        for shift in range(3):
+            source = self.triangle("new", shift)
+            self.ferry("push", source, "--name", f"old-{shift}")
+        self.assert_farm_renders([f"old-{shift}"], self.reference(source))
+        wait_until(lambda: "from another version" in self.ferry("scenes").stdout, "the old scene")
+        self.assert_image_stays(job)
+
+    def test_a_cryptomatte_keeps_its_names_when_its_scene_is_removed(self):
+        self.start_farm(workers=2)
+        self.ferry("push", self.triangle("sail"))
+        job = self.finish("sail", "--aovs", "cryptomatte")
+        self.ferry("remove", "sail")
+        self.assertEqual(len(self.assert_image_stays(job)), 1)
+
+    def test_another_build_does_not_take_this_ones_receipts(self):
+        self.start_farm(workers=2, memory="256MB")
+        source = self.triangle("sail")
+        self.assertIn("Workers baked", self.ferry("push", source).stderr)
+        self.assertNotIn("Workers baked", self.ferry("push", source).stderr)
+        note = re.search(rb"\x03\0\0\0GNU\0.{8}", FERRY.read_bytes(), re.DOTALL)[0]
+        self.upgrade((note, note[:-1] + bytes([note[-1] ^ 1])))
+        self.assertIn("Workers baked", self.ferry("push", source).stderr)
+
+    def test_an_unfinished_job_pauses_until_the_farm_goes_back(self):
+        self.start_farm(workers=2)
+        source = self.triangle("sail")
+        self.ferry("push", source)
+        finished = self.finish("sail")
+        unfinished = self.detach("sail", "--resolution", "640x360", "--spp", 60000)
+        self.upgrade(OTHER_PROBE)
+
+        status = self.status(unfinished)
+        self.assertEqual(status["state"], "paused")
+        self.assertIn("begun by another version", status["reason"])
+        self.assert_image_stays(finished)
+        self.assert_farm_renders(["sail"], self.reference(source))
+        self.assertEqual(self.status(unfinished)["progress"], status["progress"])
+
+        self.upgrade()
+        self.await_status(unfinished, lambda s: s["state"] == "running", "the job to go on")
+
+    def test_nobody_waits_for_an_old_image_that_has_lost_tiles(self):
+        farm = self.start_farm(workers=2)
+        job = self.finish(self.triangle("sail"))
+        farm.down()
+        for worker in farm.processes("worker"):
+            shutil.rmtree(pathlib.Path(worker["data_dir"], "tiles"))
+        self.upgrade(OTHER_PROBE)
+        self.assert_fails(["wait", job, "-o", "no.exr"], "lost tiles", "submit it again", expect=1)
+        self.assert_fails(["preview", job, "-o", "no.exr"], "lost tiles", expect=1)
+        self.assertIn("cannot be fetched", self.ferry("doctor", "farm", expect=None).stdout)

@@ -3,6 +3,7 @@
 #include "bake/emitters.h"
 #include "bake/partition.h"
 #include "bake/plan/outboxes.h"
+#include "base/formats.h"
 
 namespace ferry {
 namespace {
@@ -19,8 +20,6 @@ constexpr uint64_t kSampleMemory = 160;
 // For the items that wait until they fill a chunk.
 constexpr uint64_t kMostWaitingBytes = kGigabyte;
 
-constexpr std::string_view kSampleTag = "FerrySa1";
-constexpr std::string_view kSumsTag = "FerrySu1";
 
 // What one file has for one task.
 struct PartialSum {

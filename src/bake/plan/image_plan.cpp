@@ -3,11 +3,11 @@
 #include <numeric>
 
 #include "base/sections.h"
+#include "base/formats.h"
 
 namespace ferry {
 namespace {
 
-constexpr std::string_view kTag = "FerryIs1";
 
 struct ImageSummary {
   BlobId digest;
@@ -70,7 +70,7 @@ void ImagePlan::load(std::span<const size_t> tasks,
 }
 
 Bytes ImagePlan::summary_of(size_t task) const {
-  SectionWriter writer(kTag);
+  SectionWriter writer(kImageSummaryTag);
   writer.add_one(
       ImageSummary{tasks_[task].digest, tasks_[task].shape, images_.mean_of(keys_[task])});
   return std::move(writer).finish();
@@ -78,7 +78,7 @@ Bytes ImagePlan::summary_of(size_t task) const {
 
 void ImagePlan::take_summary(size_t task, const Bytes& summary) {
   const auto [digest, shape, mean] =
-      SectionReader(summary, kTag, "an image's summary").next_one<ImageSummary>();
+      SectionReader(summary, kImageSummaryTag, "an image's summary").next_one<ImageSummary>();
   tasks_[task].digest = digest;
   tasks_[task].shape = shape;
   images_.set_mean(keys_[task], mean);

@@ -4,11 +4,11 @@
 #include <numeric>
 
 #include "base/sections.h"
+#include "base/formats.h"
 
 namespace ferry {
 namespace {
 
-constexpr std::string_view kBundleTag = "FerryBu1";
 
 // Fills in the summaries at those places, from the cache or else from the files.
 void obtain_each(Readers& readers, const SummaryStep& step, std::span<const size_t> places,

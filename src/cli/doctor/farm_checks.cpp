@@ -145,7 +145,10 @@ void check_copies(const pb::FarmInfo& farm, Findings& findings) {
   const size_t before = findings.all().size();
   for (const pb::SceneInfo& scene : farm.scenes()) {
     const std::string name = scene.name().empty() ? scene.id() : scene.name();
-    if (!scene.was_held()) {
+    if (!scene.unreadable().empty()) {
+      if (!scene.names().empty())
+        findings.warning("copies", name + " is from another version of Ferry", "Push it again, or remove it");
+    } else if (!scene.was_held()) {
       findings.warning("copies", name + " has not all arrived",
                        "If nobody is pushing it, push it again or remove it");
     } else if (scene.lost_regions() > 0) {
@@ -156,6 +159,15 @@ void check_copies(const pb::FarmInfo& farm, Findings& findings) {
       findings.warning("copies", fmt::format("some regions of {} have only one", name),
                        "They are copied by themselves, if a worker in another domain has room");
     }
+  }
+  std::vector<uint32_t> spoilt;
+  for (const pb::JobInfo& job : farm.jobs()) {
+    if (job.state() == pb::JobInfo::DONE && !job.unfetchable().empty()) spoilt.push_back(job.job());
+  }
+  if (!spoilt.empty()) {
+    findings.warning("copies",
+                     fmt::format("{} finished image(s) cannot be fetched, the last of job {}", spoilt.size(), spoilt.back()),
+                     "`ferry status JOB` says why");
   }
   if (findings.all().size() == before)
     findings.fine("copies", fmt::format("two of everything, in {} scene(s)", farm.scenes_size()));

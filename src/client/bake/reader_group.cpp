@@ -3,13 +3,13 @@
 #include "base/sections.h"
 #include "base/system/stamp.h"
 #include "client/bake/bake_round.h"
+#include "base/formats.h"
 
 namespace ferry {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::string_view kTag = "FerryHb1";
 // Every reader reads every heartbeat, all from one worker, so more readers must beat more slowly.
 constexpr auto kLeastPeriod = 100ms;
 constexpr auto kPeriodPerReader = 8ms;
@@ -51,7 +51,7 @@ void ReaderGroup::exchange_heartbeats() {
   for (uint32_t reader = 0; reader < count(); ++reader) keys.push_back({reader, id_});
   const std::vector<Bytes> heartbeats = cache_.look_up(keys);
 
-  SectionWriter writer(kTag);
+  SectionWriter writer(kReaderTag);
   std::unique_lock lock(mutex_);
   for (uint32_t reader = 0; reader < count(); ++reader) {
     if (reader != place_.index) hear(reader, heartbeats[reader]);
@@ -68,7 +68,7 @@ void ReaderGroup::exchange_heartbeats() {
 void ReaderGroup::hear(uint32_t reader, const Bytes& heartbeat) {
   Heartbeat heard;
   if (!heartbeat.empty()) {
-    SectionReader sections(heartbeat, kTag, "a reader's heartbeat");
+    SectionReader sections(heartbeat, kReaderTag, "a reader's heartbeat");
     heard.beat = sections.next_one<uint64_t>();
     heard.notice = {sections.next_one<uint64_t>(), sections.next_copy<uint8_t>()};
     for (const uint64_t work : sections.next<uint64_t>()) heard.done.insert(work);

@@ -1,12 +1,11 @@
 #include "client/bake/round_messages.h"
 
 #include "base/sections.h"
+#include "base/formats.h"
 
 namespace ferry {
 namespace {
 
-constexpr std::string_view kOrdersTag = "FerryRo1";
-constexpr std::string_view kDeliveredTag = "FerryRd1";
 
 struct DealtTask {
   uint32_t task;

@@ -127,6 +127,7 @@ void ApiHandler::submit(const pb::SubmitRequest& request, const Reply& reply) {
     throw BadInput("the shot is {}, and a farm takes {} at most",
                    format_size(request.shot().size()), format_size(kMaxSubmittedShotBytes));
   }
+  library_.find(request.scene()).require_readable();
   const pb::SceneRecord& scene = library_.find(request.scene()).record();
 
   const auto shot = std::make_shared<const Bytes>(request.shot().begin(), request.shot().end());
@@ -157,7 +158,7 @@ void ApiHandler::refine(const pb::SubmitRequest& request, const Reply& reply) {
   }
   membership_.require_writers();
   const Job& finished = board_.find(request.refines());
-  if (finished.record().kernel() != context_.farm.kernel())
+  if (!finished.is_of_this_version())
     throw BadInput("job {} was rendered by another version of Ferry; submit its shot again",
                    request.refines());
   show_job(board_.add(new_refinement_record(request, finished)), reply);

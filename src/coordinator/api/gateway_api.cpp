@@ -48,6 +48,11 @@ bool GatewayApi::are_final(const pb::LocateTiles& request) const {
 
 pb::Response GatewayApi::tile_locations(const pb::LocateTiles& request) const {
   const Job& job = board_.find(request.job());
+  const auto require_fetchable = [&] {
+    if (const std::string why = job.why_unfetchable(); !why.empty())
+      throw Failure("job {}'s image cannot be fetched: {}", request.job(), why);
+  };
+  if (!job.is_readable()) require_fetchable();
   const std::vector<uint32_t>& recorded = job.film().recorded();
   pb::Response response;
   pb::TileLocations& locations = *response.mutable_gateway()->mutable_tiles();
@@ -62,8 +67,9 @@ pb::Response GatewayApi::tile_locations(const pb::LocateTiles& request) const {
     location.set_samples(recorded[tile]);
     for (const WorkerNumber holder : job.film().holders(tile))
       location.add_holders(membership_[holder].record.address());
-    if (location.holders().empty())
-      throw RefusedForNow("tile {} has lost both its copies, and must be traced again", tile);
+    if (!location.holders().empty()) continue;
+    require_fetchable();
+    throw RefusedForNow("tile {} has lost both its copies, and must be traced again", tile);
   }
   return response;
 }

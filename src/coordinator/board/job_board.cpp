@@ -1,5 +1,8 @@
 #include "coordinator/board/job_board.h"
 
+#include <charconv>
+#include "coordinator/film/counts_record.h"
+
 namespace ferry {
 namespace {
 
@@ -21,9 +24,36 @@ JobBoard::JobBoard(LeaderContext& context, const Membership& membership,
       directory_(directory),
       library_(library),
       on_new_job_(std::move(on_new_job)) {
-  for (pb::JobRecord& record : parse_records<pb::JobRecord>(entries, Job::kPrefix)) {
-    const auto counts = parse_records<pb::CountsRecord>(entries, Job::counts_key(record.number()));
-    unloaded_.emplace_back(std::move(record), counts.empty() ? pb::CountsRecord() : counts[0]);
+  for (auto entry = entries.lower_bound(Job::kPrefix);
+       entry != entries.end() && entry->first.starts_with(Job::kPrefix); ++entry) {
+    uint32_t number = 0;
+    const std::string_view digits = std::string_view(entry->first).substr(strlen(Job::kPrefix));
+    std::from_chars(digits.begin(), digits.end(), number);
+    read_records(number, entry->second, entries);
+  }
+}
+
+// A job whose records are of no use is left in etcd as it is, for a later leader to try again.
+void JobBoard::read_records(uint32_t number, const std::string& text,
+                            const Election::Entries& entries) {
+  pb::JobRecord record;
+  pb::CountsRecord counts;
+  const bool is_parsed = record.ParseFromString(text) && record.number() == number;
+  try {
+    if (!is_parsed || record.tiles() > kMaxTiles) throw BadInput("its record is malformed");
+    job_blobs(record);  // Throws BadInput if an id is malformed.
+    if (const auto found = entries.find(Job::counts_key(number)); found != entries.end()) {
+      if (!counts.ParseFromString(found->second)) throw BadInput("its counts are malformed");
+      if (record.tiles() > 0) decode_counts(counts, record.tiles(), 0);
+    }
+    if (!library_.scenes().contains(record.scene()))
+      throw BadInput("its scene has no record that can be read");
+    unloaded_.emplace_back(std::move(record), std::move(counts));
+  } catch (const BadInput& error) {
+    context_.runtime.warn("job {} is set aside: {}", LogField("job", number), error.what());
+    set_aside_[number] = error.what();
+    // The workers keep the tiles of any job that is listed.
+    if (is_parsed) list_.add(job_id(record));
   }
 }
 
@@ -63,6 +93,8 @@ Job& JobBoard::find(uint32_t number) {
       throw NotYetKnown("the workers have yet to report on job {}", number);
     return job;
   }
+  if (const auto aside = set_aside_.find(number); aside != set_aside_.end())
+    throw Failure("job {} cannot be read: {}; submit it again", number, aside->second);
   if (number > 0 && number < context_.farm.next_job())
     throw NotFound("job {} has expired; `ferry status` says how long images are kept", number);
   throw NotFound("the farm has no job {}", number);
@@ -99,6 +131,7 @@ uint32_t JobBoard::add(pb::JobRecord record, const std::shared_ptr<const Bytes>&
   record.set_number(number);
   library_.find(record.scene()).pin(number);
   record.set_kernel(context_.farm.kernel());
+  record.set_id(new_job_id(record, context_.farm.id()));
   record.set_submitted_at(context_.runtime.unix_seconds());
   context_.farm.raise_next_job(number + 1);
   numbers_by_key_[record.request_key()] = number;

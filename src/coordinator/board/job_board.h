@@ -22,7 +22,7 @@ class JobBoard {
   std::map<uint32_t, Job>& jobs() { return jobs_; }
   const std::map<uint32_t, Job*>& open_jobs() const { return open_.jobs(); }
   // Opens the job and returns it. Throws NotFound, or NotYetKnown until workers have reported on
-  // it.
+  // it, or Failure if its record is malformed.
   Job& find(uint32_t number);
   // Finds the job with this request key, among those that are recorded or being recorded.
   std::optional<uint32_t> number_for(const std::string& request_key) const;
@@ -48,6 +48,7 @@ class JobBoard {
   void add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const;
 
  private:
+  void read_records(uint32_t number, const std::string& text, const Election::Entries& entries);
   void put_on_board(const pb::JobRecord& record, const pb::CountsRecord& counts);
   void review_in_turn(bool traced, int64_t tiles, uint32_t& cursor);
   void expire();
@@ -59,6 +60,7 @@ class JobBoard {
   const std::function<void()> on_new_job_;
   std::deque<std::pair<pb::JobRecord, pb::CountsRecord>> unloaded_;
   std::map<uint32_t, Job> jobs_;
+  std::map<uint32_t, std::string> set_aside_;  // Why each of these jobs' records is of no use.
   JobList list_{context_};
   OpenJobs open_{context_, membership_, jobs_, list_};
   // The last traced job and the last untraced job to be reviewed.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/records.pb.h"
+#include "protocol/versions.h"
 
 namespace ferry {
 
@@ -18,6 +19,10 @@ class FarmState {
 
   uint64_t id() const { return record_.id(); }
   uint64_t kernel() const { return record_.kernel(); }
+  void adopt_kernel(uint64_t kernel) {
+    record_.set_kernel(kernel);
+    record_.set_protocol(kProtocolVersion);
+  }
   std::string serialized() const { return record_.SerializeAsString(); }
 
   uint32_t next_job() const { return record_.next_job(); }

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/error.h"
+#include <utility>
 
 namespace ferry {
 
@@ -31,17 +32,25 @@ pb::CountsRecord encode_counts(std::span<const uint32_t> counts) {
 
 std::vector<uint32_t> decode_counts(const pb::CountsRecord& record, uint32_t tiles,
                                     uint32_t uniform_count) {
-  if (!record.samples().empty()) return {record.samples().begin(), record.samples().end()};
+  const auto require = [](bool condition) {
+    if (!condition) throw BadInput("its counts are malformed");
+  };
+  if (!record.samples().empty()) {
+    require(std::cmp_equal(record.samples_size(), tiles));
+    return {record.samples().begin(), record.samples().end()};
+  }
   std::vector<uint32_t> counts(tiles, uniform_count);
   if (record.values().empty()) return counts;
   const auto width = static_cast<uint32_t>(std::bit_width(record.values_size() - 1U));
-  FERRY_ASSERT(8 * record.indices().size() >= size_t{tiles} * width);
+  require(8 * record.indices().size() >= size_t{tiles} * width);
   auto next = record.indices().begin();
   uint64_t bits = 0;
   uint32_t held = 0;
   for (uint32_t& count : counts) {
     for (; held < width; held += 8) bits |= uint64_t{static_cast<uint8_t>(*next++)} << held;
-    count = record.values().at(static_cast<int>(bits & ((1U << width) - 1)));
+    const auto index = static_cast<int>(bits & ((1U << width) - 1));
+    require(index < record.values_size());
+    count = record.values(index);
     bits >>= width;
     held -= width;
   }

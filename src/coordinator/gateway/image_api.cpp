@@ -35,7 +35,7 @@ pb::GatewayQuery locate_tiles(uint32_t job, const std::set<uint32_t>& tiles) {
   return query;
 }
 
-Shot shot_of(const pb::TileLocations& job) { return parse_shot(job.bare_shot(), "a job's shot"); }
+Shot shot_of(const pb::TileLocations& job) { return parse_recorded_shot(job.bare_shot(), "a job's shot"); }
 
 }  // namespace
 
@@ -64,10 +64,7 @@ struct ImageApi::Band {
   }
 
   std::string encode() {
-    if (!index.empty()) {
-      const SceneIndex parsed(std::move(index), "the scene's index");
-      add_cryptomatte_manifest(parsed.names().objects, image);
-    }
+    if (!index.empty()) add_cryptomatte_manifest(object_names_in(index), image);
     return std::string(text_of(encode_exr(image)));
   }
 

@@ -4,6 +4,8 @@
 #include "coordinator/http/credentials.h"
 #include "coordinator/http/metrics.h"
 #include "page/serving.h"
+#include "protocol/versions.h"
+#include <set>
 
 namespace ferry {
 namespace {
@@ -61,6 +63,21 @@ WebResponse answer_to(const Route& route, const Page* page, Encoding encoding,
   return refusal(encoding, Status::FAILED, error.what());
 }
 
+// A request that states no version is served, for the sake of curl and of scripts. But the `ferry`
+// of version 1 stated none either. It is the one client that asks for protobuf with no header
+// beyond these.
+std::string api_version_of(const RequestHead& head) {
+  static const std::set<std::string> kHeadersOfVersion1 = {"accept", "authorization", "content-length",
+                                                           "content-type", "host"};
+  const auto is_of_version_1 = [](const auto& header) {
+    return kHeadersOfVersion1.contains(header.first);
+  };
+  if (head.header("accept") == kProtobufMediaType && std::ranges::all_of(head.headers, is_of_version_1))
+    return "1";
+  const std::string stated = head.header(kApiVersionHeader);
+  return stated.empty() ? std::to_string(kApiVersion) : stated;
+}
+
 WebServer::Admission admit_to(const PageFile& file, const std::optional<pb::Caller>& caller) {
   const auto serve = [&file](const std::string&, const WebServer::Respond& respond) {
     respond([&file] { return response_with(file); });
@@ -103,6 +120,13 @@ WebServer::Verdict HttpServer::judge(const RequestHead& head) const {
                   "the token is missing, unknown or revoked; an operator makes a farm file with "
                   "`ferry token issue`");
   }
+  if (const std::string version = api_version_of(head); version != std::to_string(kApiVersion)) {
+    const bool is_a_number = version.find_first_not_of("0123456789") == std::string::npos;
+    return refuse(Status::BAD_INPUT,
+                  fmt::format("this client speaks version {:.9} of the API, and the farm version {}; "
+                              "install the farm's version of Ferry, or in a browser reload the page",
+                              is_a_number ? version : "?", kApiVersion));
+  }
   if (head.method != "GET" && head.method != "POST") return WebResponse{kMethodNotAllowed};
   const PageFile* file = find_page_file(head.target, "index.html");
   if (head.method == "GET" && file != nullptr) return admit_to(*file, caller);
@@ -129,6 +153,7 @@ WebServer::Admission HttpServer::admit(const Route& route, const RequestHead& he
                       target = page != nullptr ? std::string(route.path) : head.target](
                          std::string body, const WebServer::Respond& respond) {
     const auto answer = [&route, page, encoding, respond](pb::ApiResponse response) {
+      if (encoding == Encoding::kProtobuf) response.set_api_version(kApiVersion);
       respond([&route, page, encoding, response = std::move(response)] {
         return answer_to(route, page, encoding, response);
       });

@@ -17,6 +17,27 @@ constexpr Duration kBlobPatience = 2s;
 constexpr double kNearlyDone = 0.95;
 constexpr size_t kMaxShotBytesInAPlan = 16 * kKilobyte;
 
+// A shot that has only the job's numbers of tiles and samples, which is enough to keep its copies.
+Shot stand_in_shot(const pb::JobRecord& record) {
+  const uint32_t tiles = clamp(record.tiles(), 1U, kMaxTiles);
+  uint32_t rows = 1;
+  for (uint32_t divisor = 2; divisor * divisor <= tiles; ++divisor)
+    rows = tiles % divisor == 0 ? divisor : rows;
+  return {.width = tiles / rows * kTileSide,
+          .height = rows * kTileSide,
+          .samples = max(record.samples(), 1U)};
+}
+
+Shot recorded_shot(const pb::JobRecord& record) {
+  if (record.format() > kRecordFormat) throw BadInput("its record is of a later format");
+  if (max(record.film_format(), 1U) != FilmLayout::kFormat)
+    throw BadInput("its tiles are of another format");
+  Shot shot = parse_recorded_shot(record.bare_shot(), "its shot");
+  if (record.tiles() != 0 && film_tiles(shot).count() != record.tiles())
+    throw BadInput("its shot has another number of tiles than was recorded");
+  return shot;
+}
+
 }  // namespace
 
 Job::Job(LeaderContext& context, const Membership& membership, const BlobDirectory& directory,
@@ -50,7 +71,15 @@ void Job::offer_shot(ByteView text) {
 
 void Job::open() {
   if (is_open()) return;
-  shot_ = std::make_unique<Shot>(parse_shot(record_.bare_shot(), "a job's record"));
+  try {
+    shot_ = std::make_unique<Shot>(recorded_shot(record_));
+  } catch (const BadInput& error) {
+    shot_ = std::make_unique<Shot>(stand_in_shot(record_));
+    unreadable_ = fmt::format(
+        "this version of Ferry cannot read it ({:.300}); go back to the version that took it, or "
+        "submit it again",
+        error.what());
+  }
   view_ = record_.scene() + view_of(*shot_);
   film_ = std::make_unique<FilmLedger>(
       membership_, film_tiles(*shot_), shot_->samples,
@@ -312,16 +341,41 @@ uint64_t Job::paths_awaited() const {
 }
 
 bool Job::is_paused() const {
-  return !has_ended() && (record_.paused() || scene_.is_missing_blobs() || missing_blob_ ||
+  return !has_ended() && (record_.paused() || !is_of_this_version() || scene_.is_missing_blobs() || missing_blob_ ||
                           (scene_.is_whole() && membership_.writable().empty()));
 }
 
+bool Job::is_of_this_version() const {
+  return record_.kernel() == context_.farm.kernel() && unreadable_.empty();
+}
+
+// A worker that is down may yet bring a lost tile back.
+std::string Job::why_unfetchable() const {
+  if (!unreadable_.empty() || is_of_this_version()) return unreadable_;
+  const auto is_up = [&](const auto& entry) { return membership_.is_up(entry.second); };
+  const bool has_lost_tiles =
+      is_open() ? !film_->lost_tiles().empty()
+                : findings_.has_lost_tiles && audited_at_ == membership_.copies_revision();
+  if (!has_lost_tiles || !membership_.all_have_reported_on(record_.number()) ||
+      !std::ranges::all_of(membership_.known(), is_up))
+    return {};
+  return "it has lost tiles that only the version of Ferry that rendered it could trace again; "
+         "submit it again";
+}
+
 std::string Job::obstacle() const {
+  if (!unreadable_.empty()) return unreadable_;
+  if (!is_of_this_version()) {
+    if (!has_ended()) {
+      return "it was begun by another version of Ferry, and no image may mix two; cancel it and "
+             "submit it again, or go back to that version";
+    }
+    return "it has lost tiles that only the version of Ferry that rendered it could trace again; "
+           "it waits for the workers that are down, until they are back or forgotten";
+  }
   if (record_.paused() && !has_ended())
     return fmt::format("it was paused by request; `ferry resume {}` lets it go on",
                        record_.number());
-  if (record_.kernel() != context_.farm.kernel())
-    return "it has lost tiles that only the version of Ferry that rendered it could trace again";
   if (!scene_.is_whole())
     return scene_.is_missing_blobs() ? scene_.describe_loss() : "waiting for the workers to report";
   if (membership_.writable().empty()) return "no worker is up that can write to its disk";
@@ -351,7 +405,9 @@ std::string Job::reason() const {
 pb::JobInfo Job::info(bool in_detail) const {
   pb::JobInfo info;
   info.set_job(record_.number());
-  info.set_reason(reason());
+  info.set_unfetchable(why_unfetchable());
+  const bool is_spoilt = record_.ending() == pb::JobRecord::DONE && !info.unfetchable().empty();
+  info.set_reason(is_spoilt ? info.unfetchable() : reason());
   info.set_progress(record_.progress());
   switch (record_.ending()) {
     case pb::JobRecord::DONE: info.set_state(pb::JobInfo::DONE); break;
@@ -399,7 +455,7 @@ pb::JobInfo Job::info(bool in_detail) const {
     info.set_reason(fmt::format("{} tiles have lost both their copies{}", info.lost_tiles_size(),
                                 needs_tracing() ? ", and are being traced again" : ""));
   }
-  if (needs_tracing() && scene_.is_missing_blobs())
+  if (needs_tracing() && scene_.is_missing_blobs() && scene_.is_readable())
     info.mutable_lost_regions()->Add(scene_.lost_regions().begin(), scene_.lost_regions().end());
   accounts_.add_counters(info);
   return info;

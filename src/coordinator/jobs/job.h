@@ -67,6 +67,12 @@ class Job {
   uint64_t paths_awaited() const;
   // Returns why the job could not be traced even on an idle farm, or an empty string.
   std::string obstacle() const;
+  // Whether the farm's kernel is the job's, and so may add samples to it.
+  bool is_of_this_version() const;
+  // Whether its tiles can be developed. If not, `shot` has only their number and their samples.
+  bool is_readable() const { return unreadable_.empty(); }
+  // Returns why its whole image cannot be had however long one waits, or an empty string.
+  std::string why_unfetchable() const;
   // `waiting_for` is why a job that needs tracing is not being traced.
   void set_tracing(bool tracing, std::string waiting_for);
   void set_estimate(std::optional<Estimate> estimate) { estimate_ = estimate; }
@@ -133,6 +139,7 @@ class Job {
   std::unique_ptr<const Shot> shot_;
   std::string shot_text_;  // The full shot, until a tile has a state or the job has to wait.
   std::string view_;
+  std::string unreadable_;  // Why this version cannot read its record, if it cannot.
   JobId refined_ = 0;
   uint32_t next_try_ = 0;
   pb::JobRecord record_;

@@ -13,6 +13,8 @@ constexpr size_t kMaxRecordBytes = 32 * kKilobyte;
 
 pb::JobRecord signed_record(const pb::SubmitRequest& request) {
   pb::JobRecord record;
+  record.set_format(kRecordFormat);
+  record.set_film_format(FilmLayout::kFormat);
   record.set_request_key(request.request_key());
   record.set_artist(request.artist());
   record.set_priority(request.priority());
@@ -63,7 +65,7 @@ pb::JobRecord new_job_record(const pb::SubmitRequest& request, const pb::SceneRe
         record.images_size());
   }
   // Check that it parses, since every later leader must be able to read the record.
-  parse_shot(record.bare_shot(), "the shot, as the farm would record it");
+  parse_recorded_shot(record.bare_shot(), "the shot, as the farm would record it");
   return record;
 }
 

@@ -51,7 +51,33 @@ HeldScene::HeldScene(LeaderContext& context, const Membership& membership, pb::S
       last_use_(context.runtime.now()),
       last_save_(context.runtime.now()),
       first_revision_(first_revision),
-      revision_(context.plan.stamp_urgent()) {}
+      revision_(context.plan.stamp_urgent()) {
+  if (record_.format() > kRecordFormat) set_unreadable();
+}
+
+pb::SceneRecord HeldScene::parse_record(const std::string& key, const std::string& text) {
+  pb::SceneRecord record;
+  if (!record.ParseFromString(text) || key != kPrefix + blob_id(record.index()).hex() ||
+      decode_placement(record).size() != record.regions())
+    throw BadInput("it is malformed");
+  for (const pb::BlobRef& image : record.images()) blob_id(image);  // It throws for a bad id.
+  return record;
+}
+
+// Its other blobs become strays, which last long enough for the farm to go back to their version.
+void HeldScene::set_unreadable() {
+  if (!is_readable_) return;
+  is_readable_ = false;
+  std::vector<BlobId> kept = {blob_id(record_.index())};
+  for (const pb::BlobRef& image : record_.images()) kept.push_back(blob_id(image));
+  blobs_ = context_.holds.hold(std::move(kept));
+  revision_ = context_.plan.stamp_urgent();
+  context_.runtime.warn("{}", describe_loss());
+}
+
+void HeldScene::require_readable() const {
+  if (!is_readable_) throw BadInput("{}", describe_loss());
+}
 
 void HeldScene::hear(WorkerNumber worker, const pb::SceneReport& report) {
   copies_.hear(worker, {report.whole_regions().begin(), report.whole_regions().end()});
@@ -85,6 +111,7 @@ size_t HeldScene::count_relying_on(WorkerNumber worker) const {
 }
 
 size_t HeldScene::review() {
+  if (!is_readable_) return survey();
   size_t work = review_copies();
   work += review_shares();
   if (saved_revision_ != copies_.revision() &&
@@ -272,6 +299,10 @@ bool HeldScene::is_missing_blobs() const {
 }
 
 std::string HeldScene::describe_loss() const {
+  if (!is_readable_) {
+    return fmt::format("scene {} was baked by another version of Ferry; push it again",
+                       record_.name());
+  }
   const std::string remedy = "the job resumes when a copy is back, or the scene is pushed again";
   if (lost_regions().empty())
     return fmt::format("no worker that is up has the index and images of scene {}; {}",
@@ -324,6 +355,11 @@ pb::SceneInfo HeldScene::info() const {
   info.set_removed(record_.removed());
   info.set_used_at(record_.used_at());
   info.mutable_jobs()->Add(pins_.begin(), pins_.end());
+  if (!is_readable_) {
+    info.set_unreadable(describe_loss());
+    info.clear_lost_regions();
+    info.clear_regions_short_of_copies();
+  }
   return info;
 }
 
@@ -349,7 +385,7 @@ pb::ScenePlan HeldScene::plan_for(WorkerNumber worker) const {
   *plan.mutable_images() = record_.images();
   plan.set_repair(record_.state() != pb::SceneRecord::UPLOADING);
   const std::span<const uint32_t> regions = copies_.regions_of(worker);
-  plan.mutable_regions()->Add(regions.begin(), regions.end());
+  if (is_readable_) plan.mutable_regions()->Add(regions.begin(), regions.end());
   plan.set_replica_bytes(context_.options.replicas.most_bytes(record_.geometry_bytes()));
   return plan;
 }

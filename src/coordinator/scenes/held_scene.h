@@ -17,6 +17,14 @@ class HeldScene {
 
   HeldScene(LeaderContext& context, const Membership& membership, pb::SceneRecord record,
             uint64_t first_revision);
+  // Throws BadInput if etcd's value is not a sound record for that key.
+  static pb::SceneRecord parse_record(const std::string& key, const std::string& text);
+
+  // A scene of another version of Ferry is never whole. The farm keeps only its index and images,
+  // for the sake of its finished jobs.
+  void set_unreadable();
+  bool is_readable() const { return is_readable_; }
+  void require_readable() const;  // Throws BadInput.
 
   void hear(WorkerNumber worker, const pb::SceneReport& report);
   void hear(WorkerNumber worker, const pb::Traffic& traffic) { balancer_.hear(worker, traffic); }
@@ -45,7 +53,7 @@ class HeldScene {
   void pin(uint32_t job) { pins_.insert(job); }
   void unpin(uint32_t job) { pins_.erase(job); }
   bool is_pinned() const { return !pins_.empty(); }
-  bool knows_its_blobs() const { return footprint_.has_value(); }
+  bool knows_its_blobs() const { return footprint_.has_value() || !is_readable_; }
   // The largest fraction of any worker's scene memory that this scene needs.
   double fullness();
   // The same without replicas, as of the last `fullness`. It is empty until the index has been
@@ -65,7 +73,7 @@ class HeldScene {
   // Returns the region's holders that are up and have all its blobs.
   Holders sound_holders(uint32_t region) const { return copies_.sound_holders(region); }
   // Whether every blob of the scene has a copy on a live worker.
-  bool is_whole() const { return lost_regions().empty() && common_copies_ > 0; }
+  bool is_whole() const { return is_readable_ && lost_regions().empty() && common_copies_ > 0; }
   bool has_its_index() const { return common_copies_ > 0; }
   bool is_held() const { return record_.state() == pb::SceneRecord::HELD && is_whole(); }
   // Whether the scene has not been whole for longer than workers take to report.
@@ -107,6 +115,7 @@ class HeldScene {
   uint64_t steady_revision_ = 0;
   Instant next_sharing_;
   bool traced_ = false;
+  bool is_readable_ = true;
 
   BlobHold blobs_;
   std::optional<Footprint> footprint_;

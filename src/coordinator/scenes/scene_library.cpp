@@ -49,9 +49,15 @@ SceneLibrary::SceneLibrary(LeaderContext& context, const Membership& membership,
       membership_(membership),
       directory_(directory),
       changed_at_(kVersionSlots, context.farm.scenes_version()) {
-  for (const pb::SceneRecord& record :
-       parse_records<pb::SceneRecord>(entries, HeldScene::kPrefix)) {
-    scenes_.try_emplace(record.index().id(), context, membership, record, 0);
+  for (const auto& [key, text] : entries) {
+    if (!key.starts_with(HeldScene::kPrefix)) continue;
+    try {
+      const pb::SceneRecord record = HeldScene::parse_record(key, text);
+      scenes_.try_emplace(record.index().id(), context, membership, record, 0);
+    } catch (const BadInput& error) {
+      context.runtime.warn("the record {} is set aside: {}; push the scene again", key,
+                           error.what());
+    }
   }
   for (const auto& [key, id] : entries) {
     if (key.starts_with(kNamePrefix)) ids_by_name_[key.substr(kNamePrefix.size())] = id;
@@ -216,7 +222,9 @@ void SceneLibrary::load_last_version(const Push& push) {
       directory_.holders(blob_id(earlier->first)).empty()) {
     return locate_blobs(push);
   }
-  load_index(earlier->second.record().index(), push.reply, [this, push](const auto& last_version) {
+  // The last version is only a hint for the placement.
+  const Reply without_it([this, push](const pb::ApiResponse&) { locate_blobs(push); });
+  load_index(earlier->second.record().index(), without_it, [this, push](const auto& last_version) {
     locate_blobs({push.request, push.reply, push.index, last_version});
   });
 }
@@ -324,6 +332,7 @@ void SceneLibrary::add(const SceneIndex& index, const std::string& name,
     throw BadInput("the farm already holds {} scenes, which is its limit; see `ferry remove`",
                    kMaxScenes);
   pb::SceneRecord record;
+  record.set_format(kRecordFormat);
   *record.mutable_index() = blob_ref(index.id(), index.blob().size());
   record.set_name(name);
   record.set_used_at(context_.runtime.unix_seconds());
@@ -366,11 +375,18 @@ void SceneLibrary::describe(const std::string& scene, const Reply& reply) {
 
 void SceneLibrary::load_index(const pb::BlobRef& blob, const Reply& reply, const WithIndex& then) {
   const BlobId id = blob_id(blob);
+  if (const auto scene = scenes_.find(id.hex()); scene != scenes_.end() && !scene->second.is_readable())
+    return reply.fail(pb::ApiResponse::BAD_INPUT, scene->second.describe_loss());
   if (const auto kept = std::ranges::find(recent_indices_, id, &SceneIndex::id);
       kept != recent_indices_.end())
     return then(*kept);
 
-  const auto parsed = [this, then](const Result<std::shared_ptr<const SceneIndex>>& result) {
+  const auto parsed = [this, id, then](const Result<std::shared_ptr<const SceneIndex>>& result) {
+    // The index of a scene that is recorded has been read before, so that was by another version.
+    if (const auto scene = scenes_.find(id.hex()); scene != scenes_.end() && !result.value) {
+      scene->second.set_unreadable();
+      scene->second.require_readable();
+    }
     if (!result.value) throw BadInput("{}", result.error);
     if (recent_indices_.size() == kIndicesKept) recent_indices_.pop_back();
     recent_indices_.push_front(*result.value);

@@ -38,7 +38,7 @@ std::optional<Pick> Picker::pick(const Shot& shot, uint32_t x, uint32_t y) {
   const Shot probe = probe_of(shot, x, y);
   const auto deadline = FarmClient::Clock::now() + kPatience;
   const pb::JobInfo job = chain_.submit({probe}, [] { return true; }).value();
-  ImageAssembler assembler(farm_, job, {});
+  ImageAssembler assembler(farm_, job, {.has_manifest = false});
   await_job(farm_, job, &assembler, [&](const pb::JobInfo& news) {
     if (FarmClient::Clock::now() > deadline)
       throw RefusedForNow("the farm has not traced the click: {}", news.reason());

@@ -124,7 +124,7 @@ bool Previewer::render_level(const Edit& edit, const Level& level) {
 
 void Previewer::follow_job(const Edit& edit, const Level& level, const pb::JobInfo& job) {
   const Shot& shot = level.shot.shot;
-  ImageAssembler assembler(farm_, job, {});
+  ImageAssembler assembler(farm_, job, {.has_manifest = false});
   uint32_t samples_shown = 0;
   const auto show = [&] {
     samples_shown = assembler.least_samples();

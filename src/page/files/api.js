@@ -3,6 +3,7 @@
 
 import {h, show} from './dom.js';
 
+const API_VERSION = '2';
 const ANSWER_MS = 30000;
 const PULSE_MS = 3000;
 const RETRY_MS = 1000;
@@ -84,6 +85,7 @@ async function askOnce(path, body) {
   try {
     const response = await fetch(location.origin + path, {
       ...(body && {method: 'POST', body: JSON.stringify(body)}),
+      headers: {'Ferry-API-Version': API_VERSION},
       signal: AbortSignal.timeout(ANSWER_MS),
     });
     const answer = await response.json();

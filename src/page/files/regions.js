@@ -147,7 +147,7 @@ export function regionsView(main, signal, asked) {
   // Unless one is asked for, the scene is that of the newest job.
   poll(PERIOD_MS, signal, async () => {
     const farm = await lookAtFarm(signal);
-    scenes = farm.scenes.filter(({was_held: wasHeld, removed}) => wasHeld && !removed);
+    scenes = farm.scenes.filter((scene) => scene.was_held && !scene.removed && !scene.unreadable);
     const id = asked || scene?.id || farm.jobs.at(-1)?.scene;
     const chosen = scenes.find((one) => one.id === id) ?? scenes[0];
     if (chosen) {

@@ -43,6 +43,7 @@ std::string scene_name(const pb::SceneInfo& scene) {
 
 std::string scene_state(const pb::SceneInfo& scene) {
   if (scene.removed()) return "removed";
+  if (!scene.unreadable().empty()) return "from another version; push it again";
   if (scene.lost_regions() > 0) return fmt::format("{} regions lost", scene.lost_regions());
   if (!scene.held()) return percent(scene.progress()) + " there";
   if (scene.regions_short_of_copies() > 0) {

@@ -7,6 +7,9 @@
 #include "protocol/probe/probe_scene.h"
 #include "render/local_tracer.h"
 #include "scene/image_blob.h"
+#include "base/formats.h"
+#include "render/film_layout.h"
+#include "protocol/versions.h"
 
 namespace ferry {
 namespace {
@@ -68,7 +71,9 @@ ProbeHashes bake_and_render(const ProbeScene& scene) {
 
 uint64_t kernel_probe() {
   const ProbeHashes hashes = bake_and_render(ProbeScene());
-  return hash_of(kProtocolVersion, hashes.blobs, hashes.sums);
+  uint64_t formats = hash_of(kProtocolVersion, FilmLayout::kFormat);
+  for (const std::string_view tag : kFormatTags) formats = hash_bytes(bytes_of(tag), formats);
+  return hash_of(formats, hashes.blobs, hashes.sums);
 }
 
 }  // namespace ferry

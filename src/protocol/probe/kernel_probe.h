@@ -6,9 +6,6 @@ namespace ferry {
 
 struct ProbeScene;
 
-// Raise it with any change to the messages that an older node would misread.
-inline constexpr uint32_t kProtocolVersion = 36;
-
 // Returns a hash that is equal on two nodes only if they speak the same protocol, and bake and
 // render the probe scene to the same bits. It catches another version, a miscompiled build and a
 // faulty CPU alike.

@@ -2,6 +2,7 @@
 
 #include "bake/bake_task.h"
 #include "protocol/wire/bake_terms.h"
+#include "base/system/stamp.h"
 
 namespace ferry {
 namespace {
@@ -11,9 +12,9 @@ constexpr size_t kSweptAtOnce = 256;
 
 }  // namespace
 
-// The kernel probe's hash changes with the baker's output, so another baker's receipts are ignored.
+// Another build's receipts are ignored. The probe's small scene cannot show every change to a bake.
 BakeCache::BakeCache(const WorkerContext& context, Disk& disk)
-    : context_(context), receipts_(disk, "receipts", context.options.kernel, kMaxPartBytes) {
+    : context_(context), receipts_(disk, "receipts", hash_of(context.options.kernel, program_hash()), kMaxPartBytes) {
   lifetime_.every(context.runtime, kSweepPeriod, [this] { sweep(); });
 }
 

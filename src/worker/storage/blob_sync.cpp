@@ -90,7 +90,8 @@ std::vector<BlobSync::RegionBlobs> BlobSync::list_blobs(const SceneIndex& index,
 // Scenes are listed one at a time, since each needs its index in memory for a moment.
 void BlobSync::list_next_scene() {
   const auto next = std::ranges::find_if(scenes_, [&](const auto& entry) {
-    return !entry.second.listed && context_.blobs.has(entry.second.common[0].id);
+    return !entry.second.listed && context_.runtime.now() >= entry.second.next_listing &&
+           context_.blobs.has(entry.second.common[0].id);
   });
   if (listing_ || next == scenes_.end()) return;
   listing_ = true;
@@ -103,6 +104,7 @@ void BlobSync::list_next_scene() {
       Runtime::Pool::kDisk,
       [&blobs = context_.blobs, id = blob.id, loaded = std::move(loaded),
        planned = next->second.planned] {
+        if (planned.empty()) return std::vector<RegionBlobs>();
         if (loaded) return list_blobs(*loaded, planned);
         give_back_free_memory();  // Return the memory of evicted regions to the system.
         return list_blobs(SceneIndex(blobs.read(id), blobs.name_of(id)), planned);
@@ -111,15 +113,18 @@ void BlobSync::list_next_scene() {
        planned = next->second.planned](Result<std::vector<RegionBlobs>> result) {
         listing_ = false;
         if (borrowed > 0) index_memory_.give_back(borrowed);
-        if (!result.value)
-          return context_.runtime.warn("cannot read scene {}: {}", LogField("scene", id),
-                                       result.error);
-        if (const auto scene = scenes_.find(id); scene != scenes_.end()) {
+        const auto scene = scenes_.find(id);
+        if (scene == scenes_.end()) return;
+        if (result.value) {
           scene->second.regions = std::move(*result.value);
           scene->second.listed = scene->second.planned == planned;
           stale_ = true;
-          review();
+        } else {
+          // If another version made the index, the leader finds that too, and plans no regions.
+          context_.runtime.warn("cannot read scene {}: {}", LogField("scene", id), result.error);
+          scene->second.next_listing = context_.runtime.now() + kPauseAfterFailure;
         }
+        review();
       });
 }
 

@@ -45,6 +45,7 @@ class BlobSync {
     std::vector<uint32_t> planned;
     bool repair = false;
     bool listed = false;  // Whether `regions` is up to date with `planned`.
+    Instant next_listing;  // After a failure, so that other scenes have their turn.
     std::vector<RegionBlobs> regions;
     pb::SceneReport report;
   };

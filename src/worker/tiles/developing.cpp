@@ -23,7 +23,7 @@ void for_each_tile(std::span<const TileStore::State> states, const Shot& shot,
 }
 
 pb::Response as_proofs(std::span<const TileStore::State> states, const pb::ProofOrder& order) {
-  const Shot shot = parse_shot(order.bare_shot(), "the shot of a proof");
+  const Shot shot = parse_recorded_shot(order.bare_shot(), "the shot of a proof");
   const PreviewEncoder encoder(shot, order.layer(), order.step());
   pb::Response response;
   for_each_tile(states, shot, [&](const TileStateName& name, const TileSums& sums) {
@@ -37,7 +37,7 @@ pb::Response as_proofs(std::span<const TileStore::State> states, const pb::Proof
 }
 
 pb::Response as_pixels(std::span<const TileStore::State> states, const std::string& bare_shot) {
-  const Shot shot = parse_shot(bare_shot, "the shot of some tiles");
+  const Shot shot = parse_recorded_shot(bare_shot, "the shot of some tiles");
   TilePixelsEncoder encoder(shot);
   pb::Response response;
   for_each_tile(states, shot, [&](const TileStateName& name, const TileSums& sums) {

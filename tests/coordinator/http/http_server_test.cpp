@@ -129,5 +129,26 @@ TEST(HttpServer, DoesNotShareAPort) {
   EXPECT_THROW(HttpServer({"127.0.0.1", static_cast<uint16_t>(first.port())}, {}, {}), Failure);
 }
 
+TEST(HttpServer, RefusesAClientOfAnotherVersionAndServesOneThatStatesNone) {
+  FakeCoordinator server(always("farm { term: 2 }"));
+  httplib::Client http(server.url());
+  const auto stating = [&](uint32_t version) {
+    return http.Get("/v1/farm", {{"Ferry-API-Version", std::to_string(version)}});
+  };
+  EXPECT_EQ(stating(kApiVersion)->status, 200);
+  EXPECT_EQ(stating(kApiVersion - 1)->status, 400);
+  EXPECT_THAT(stating(kApiVersion + 1)->body, HasSubstr("install the farm's version"));
+  EXPECT_EQ(http.Get("/v1/farm")->status, 200);
+  EXPECT_EQ(http.Get("/v1/farm", {{"Accept", kProtobufMediaType}})->status, 200);
+
+  // The `ferry` of version 1 sent this and no more.
+  WebClient first(address_in(server.url(), std::nullopt), std::nullopt);
+  const std::chrono::seconds patience(60);
+  EXPECT_THAT(
+      first.send({"GET", "/v1/farm", "", {{"Accept", kProtobufMediaType}}}, {patience, patience}).body,
+      HasSubstr("speaks version 1"));
+  EXPECT_EQ(server.requests().size(), 3);
+}
+
 }  // namespace
 }  // namespace ferry

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <string_view>
+
+// The tag of each kind of structured blob (sections.h). Its digit must change with the layout, or
+// with what the layout means. The kernel probe hashes every tag, so two versions that differ in one
+// never share a farm.
+namespace ferry {
+
+// The blobs of a scene.
+inline constexpr std::string_view kIndexTag = "FerryIx4";
+inline constexpr std::string_view kRegionTag = "FerryRg2";
+inline constexpr std::string_view kExtendedRegionTag = "FerryRx1";
+inline constexpr std::string_view kMaskTag = "FerryMk1";
+inline constexpr std::string_view kImageTag = "FerryIm1";
+
+// What a client and a worker exchange in a bake. A change to these also raises kApiVersion.
+inline constexpr std::string_view kChunkTag = "FerrySc3";
+inline constexpr std::string_view kPartTag = "FerryPt3";
+
+// What the readers of a source keep, and tell each other.
+inline constexpr std::string_view kSurveyTag = "FerrySv1";
+inline constexpr std::string_view kBundleTag = "FerryBu1";
+inline constexpr std::string_view kSampleTag = "FerrySa1";
+inline constexpr std::string_view kSumsTag = "FerrySu1";
+inline constexpr std::string_view kImageSummaryTag = "FerryIs1";
+inline constexpr std::string_view kOrdersTag = "FerryRo1";
+inline constexpr std::string_view kDeliveredTag = "FerryRd1";
+inline constexpr std::string_view kReaderTag = "FerryHb1";
+
+inline constexpr std::string_view kFormatTags[] = {kIndexTag, kRegionTag, kExtendedRegionTag, kMaskTag, kImageTag, kChunkTag, kPartTag, kSurveyTag, kBundleTag, kSampleTag, kSumsTag, kImageSummaryTag, kOrdersTag, kDeliveredTag, kReaderTag};
+
+}  // namespace ferry
