@@ -4,7 +4,6 @@ namespace ferry {
 namespace {
 
 constexpr Duration kSettlingTime = 3s;
-constexpr Duration kTimeToMissTheOldWorkers = 8s;
 constexpr uint32_t kMaxForgottenJobs = 1 << 20;
 constexpr size_t kPlansAtOnce = 32;
 constexpr uint64_t kMaxPlanBacklog = 16 * kMegabyte;
@@ -107,7 +106,7 @@ bool Leader::is_successor(const pb::Heartbeat& heartbeat) const {
 // Nobody is left to finish the old kernel's jobs, so they pause, and the farm goes on without them.
 // Returns false while the old workers may still be on their way.
 bool Leader::adopt_own_kernel() {
-  if (!settled_ || context_.runtime.now() - last_staffed_ < kTimeToMissTheOldWorkers) return false;
+  if (!settled_ || context_.runtime.now() - last_staffed_ < kSettlingTime) return false;
   context_.runtime.warn("no worker has the farm's kernel, so the farm adopts this coordinator's");
   context_.farm.adopt_kernel(context_.options.kernel);
   context_.election.write({{FarmState::kKey, context_.farm.serialized()}}, [] {});

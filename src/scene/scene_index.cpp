@@ -7,8 +7,6 @@
 namespace ferry {
 namespace {
 
-// The older format differs only in that its light table names no objects.
-constexpr std::string_view kOlderTag = "FerryIx3";
 
 struct Header {
   Vec3d origin;
@@ -97,7 +95,7 @@ Bytes encode_index(SceneDescription scene) {
 
 SceneIndex::SceneIndex(Bytes blob, const std::string& name)
     : blob_(std::move(blob)), name_(name), id_(BlobId::of(blob_)) {
-  SectionReader reader(blob_, text_of(blob_).starts_with(kOlderTag) ? kOlderTag : kIndexTag, name);
+  SectionReader reader(blob_, kIndexTag, name);
   regions_ = reader.next<RegionRecord>();
   assets_ = reader.next<AssetRecord>();
   companions_ = reader.next<uint32_t>();

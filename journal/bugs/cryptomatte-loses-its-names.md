@@ -1,0 +1,19 @@
+# A finished Cryptomatte lost its names, or could not be fetched
+
+**Status:** fixed. **Kind:** lost data. **Reproductions:** `operator/old-cryptomatte-cannot-be-fetched`, `client/removal-drops-matte-names`, `promises/manifest-lost-after-removal`.
+
+**How it showed.** After `ferry remove`, the image came with no manifest and no warning. After a change to the index's
+format, it did not come at all.
+
+**Cause.** `ImageAssembler` asked the leader to describe the scene, which needs a scene that is not removed and an index
+that parses whole.
+
+**Fix.** The client and the gateway read the names from the job's own index, which the farm keeps as long as the job.
+`object_names_in` reads that one section, from an index of any version. If the index cannot be had, no file is written.
+
+**Test.** `system.upgrade.LaterVersion` (`test_a_cryptomatte_keeps_its_names_when_its_scene_is_removed` and
+`test_a_new_format_of_index_costs_only_a_push_of_each_scene`), which were seen to fail without the fix.
+
+**Cost.** Fetching an image with a Cryptomatte downloads its scene's index.
+
+**Attempts to break it.** None yet.

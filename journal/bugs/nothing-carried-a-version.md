@@ -1,0 +1,20 @@
+# Requests, tile states and job records carried no version
+
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** finding 9 of `operator`, which has no script.
+
+**How it showed.** A client of another version sent for 60 s and exited 75, or had its job accepted and then exited 2.
+By reading, a version with another layout of sums would have developed kept images wrongly.
+
+**Cause.** Nothing said which version had made a request, a state or a record.
+
+**Fix.** `ferry`, the Python client and the page send `Ferry-API-Version`, and the farm refuses another with 400. A
+request with none is served, unless it has just the headers that the first `ferry` sent. `ferry` refuses to push to a
+farm that states no version. A tile state has `FilmLayout::kFormat`, and a job's record has that and its own format.
+
+**Test.** `coordinator.HttpServer.RefusesAClientOfAnotherVersionAndServesOneThatStatesNone`, `store.TileStateFormat.*`,
+`render.FilmFormat.*` and `coordinator.OldRecords.*`. They use the new constants, so they do not build without the fix.
+
+**Cost.** The protocol's version is 37, and the API's 2, so artists must install the new `ferry`. A tile state is two
+bytes longer. States with no format are still read.
+
+**Attempts to break it.** None yet.
