@@ -8,7 +8,7 @@ up for `ferry cancel`.
 **Cause.** A farm kept its old kernel for an unfinished job even if no worker had that kernel any more, or if the leader
 could not talk to those that had.
 
-**Fix.** A leader adopts its own kernel if the farm's is of another protocol, or if no worker has been up for 3 s and
+**Fix.** A leader adopts its own kernel if the farm's is of another protocol, or if no worker has been up for 8 s and
 one with its own kernel asks to join. Jobs of another kernel pause, and say why. Nothing of them is deleted, so they go
 on if the farm goes back.
 

@@ -6,7 +6,6 @@
 namespace ferry {
 namespace {
 
-
 struct ChunkTriangle {
   std::array<uint16_t, 3> vertices;
   uint16_t material;

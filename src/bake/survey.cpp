@@ -4,8 +4,8 @@
 #include "bake/emitters.h"
 #include "bake/partition.h"
 #include "base/error.h"
-#include "scene/image_blob.h"
 #include "base/formats.h"
+#include "scene/image_blob.h"
 
 namespace ferry {
 namespace {
@@ -31,7 +31,6 @@ constexpr uint64_t kWholeAllowance = 16;
 constexpr uint64_t kNominalWorkers = 32;
 // Each cut prototype has at least one region, and a farm places only so many.
 constexpr size_t kMostCutPrototypes = 40'000;
-
 
 struct PrototypeSummary {
   AssetKey key;

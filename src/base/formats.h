@@ -28,6 +28,9 @@ inline constexpr std::string_view kOrdersTag = "FerryRo1";
 inline constexpr std::string_view kDeliveredTag = "FerryRd1";
 inline constexpr std::string_view kReaderTag = "FerryHb1";
 
-inline constexpr std::string_view kFormatTags[] = {kIndexTag, kRegionTag, kExtendedRegionTag, kMaskTag, kImageTag, kChunkTag, kPartTag, kSurveyTag, kBundleTag, kSampleTag, kSumsTag, kImageSummaryTag, kOrdersTag, kDeliveredTag, kReaderTag};
+inline constexpr std::string_view kFormatTags[] = {
+    kIndexTag, kRegionTag,       kExtendedRegionTag, kMaskTag,      kImageTag,
+    kChunkTag, kPartTag,         kSurveyTag,         kBundleTag,    kSampleTag,
+    kSumsTag,  kImageSummaryTag, kOrdersTag,         kDeliveredTag, kReaderTag};
 
 }  // namespace ferry

@@ -22,8 +22,9 @@ void SectionWriter::add_bytes(ByteView section) {
 SectionReader::SectionReader(ByteView blob, std::string_view tag, std::string name)
     : blob_(blob), position_(tag.size()), name_(std::move(name)) {
   FERRY_ASSERT(reinterpret_cast<uintptr_t>(blob.data()) % kSectionAlignment == 0);
-  require(text_of(blob).starts_with(tag),
-          "it is of another kind, or from another version of Ferry; bake the scene and push it again");
+  require(
+      text_of(blob).starts_with(tag),
+      "it is of another kind, or from another version of Ferry; bake the scene and push it again");
 }
 
 ByteView SectionReader::next_bytes() {

@@ -4,6 +4,7 @@ namespace ferry {
 namespace {
 
 constexpr Duration kSettlingTime = 3s;
+constexpr Duration kTimeToMissTheOldWorkers = 8s;
 constexpr uint32_t kMaxForgottenJobs = 1 << 20;
 constexpr size_t kPlansAtOnce = 32;
 constexpr uint64_t kMaxPlanBacklog = 16 * kMegabyte;
@@ -57,17 +58,13 @@ void Leader::load_jobs() {
 
 void Leader::hear(const Address& from, const pb::Heartbeat& heartbeat) {
   if (!is_loaded_) return;
-  if (is_successor(heartbeat) && !adopt_own_kernel()) return;
+  if (is_successor(heartbeat) && !adopt_own_kernel()) return turn_away(from, heartbeat, "");
   Membership::Member* member = nullptr;
   try {
     member = membership_.hear(heartbeat);
   } catch (const BadInput& refusal) {
     context_.logbook.note_refusal(heartbeat.worker().name(), refusal.what());
-    pb::Envelope envelope;
-    envelope.mutable_plan()->set_term(context_.election.term());
-    envelope.mutable_plan()->set_incarnation(heartbeat.worker().incarnation());
-    envelope.mutable_plan()->set_refusal(refusal.what());
-    context_.endpoint.notify(from, std::move(envelope));
+    turn_away(from, heartbeat, refusal.what());
   }
   if (member == nullptr) return;
   // If etcd has lost a job, its number must not be reused, or it would name another artist's image.
@@ -97,6 +94,16 @@ void Leader::hear(const Address& from, const pb::Heartbeat& heartbeat) {
   send_plan(*member);
 }
 
+// With no refusal the worker waits, and does not look for another leader.
+void Leader::turn_away(const Address& from, const pb::Heartbeat& heartbeat,
+                       const std::string& refusal) {
+  pb::Envelope envelope;
+  envelope.mutable_plan()->set_term(context_.election.term());
+  envelope.mutable_plan()->set_incarnation(heartbeat.worker().incarnation());
+  envelope.mutable_plan()->set_refusal(refusal);
+  context_.endpoint.notify(from, std::move(envelope));
+}
+
 // Whether the worker has this build's kernel, and no worker is up that has the farm's.
 bool Leader::is_successor(const pb::Heartbeat& heartbeat) const {
   return heartbeat.kernel() == context_.options.kernel &&
@@ -106,7 +113,7 @@ bool Leader::is_successor(const pb::Heartbeat& heartbeat) const {
 // Nobody is left to finish the old kernel's jobs, so they pause, and the farm goes on without them.
 // Returns false while the old workers may still be on their way.
 bool Leader::adopt_own_kernel() {
-  if (!settled_ || context_.runtime.now() - last_staffed_ < kSettlingTime) return false;
+  if (!settled_ || context_.runtime.now() - last_staffed_ < kTimeToMissTheOldWorkers) return false;
   context_.runtime.warn("no worker has the farm's kernel, so the farm adopts this coordinator's");
   context_.farm.adopt_kernel(context_.options.kernel);
   context_.election.write({{FarmState::kKey, context_.farm.serialized()}}, [] {});

@@ -21,6 +21,7 @@ class Leader {
 
  private:
   void load_jobs();
+  void turn_away(const Address& from, const pb::Heartbeat& heartbeat, const std::string& refusal);
   bool is_successor(const pb::Heartbeat& heartbeat) const;
   bool adopt_own_kernel();
   void take_reports(Membership::Member& member, const pb::Heartbeat& heartbeat);

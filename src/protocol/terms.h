@@ -6,8 +6,8 @@
 #include "base/units.h"
 #include "protocol/records.pb.h"
 #include "protocol/schedule.h"
-#include "render/tile_grid.h"
 #include "protocol/versions.h"
+#include "render/tile_grid.h"
 
 // The names, sizes and conventions on which all nodes and clients agree.
 namespace ferry {
@@ -16,9 +16,9 @@ using WorkerNumber = uint16_t;
 inline constexpr WorkerNumber kNoWorker = 0xffff;
 inline constexpr size_t kMaxWorkers = 8192;
 
-// A job's number in the high half, and in the low half a hash of its farm and of all that its pixels depend on. So
-// a tile state that another farm's job of the same number left on a disk is never mistaken for
-// ours.
+// A job's number in the high half, and in the low half a hash of its farm and of all that its
+// pixels depend on. So a tile state that another farm's job of the same number left on a disk is
+// never mistaken for ours.
 using JobId = uint64_t;
 JobId new_job_id(const pb::JobRecord& job, uint64_t farm);
 JobId job_id(const pb::JobRecord& job);

@@ -1,12 +1,11 @@
 #include "scene/alpha_mask.h"
 
+#include "base/formats.h"
 #include "base/sections.h"
 #include "scene/wrap.h"
-#include "base/formats.h"
 
 namespace ferry {
 namespace {
-
 
 using Size = std::array<uint32_t, 2>;
 

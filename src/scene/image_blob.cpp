@@ -1,8 +1,8 @@
 #include "scene/image_blob.h"
 
+#include "base/formats.h"
 #include "base/sections.h"
 #include "scene/texture.h"
-#include "base/formats.h"
 
 namespace ferry {
 namespace {

@@ -2,12 +2,11 @@
 
 #include <algorithm>
 
-#include "base/sections.h"
 #include "base/formats.h"
+#include "base/sections.h"
 
 namespace ferry {
 namespace {
-
 
 template <typename Arrays, typename Visit>
 void for_each_array(Arrays& region, bool is_extended, Visit visit) {

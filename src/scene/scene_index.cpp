@@ -7,7 +7,6 @@
 namespace ferry {
 namespace {
 
-
 struct Header {
   Vec3d origin;
   Box bounds;

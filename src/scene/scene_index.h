@@ -88,8 +88,8 @@ class SceneIndex {
   std::vector<uint32_t> assets_by_key_;
 };
 
-// Reads only the objects' names, from an index of any version. Finished Cryptomattes need them after
-// an upgrade, so every format keeps them in the same section. Throws BadInput.
+// Reads only the objects' names, from an index of any version. Finished Cryptomattes need them
+// after an upgrade, so every format keeps them in the same section. Throws BadInput.
 NameList object_names_in(ByteView index);
 
 }  // namespace ferry

@@ -4,10 +4,10 @@
 
 #include "base/units.h"
 #include "shading/keyframes.h"
+#include "shading/light_groups.h"
 #include "shading/lights/aim.h"
 #include "shading/shot_json.h"
 #include "shading/strict_json.h"
-#include "shading/light_groups.h"
 
 namespace ferry {
 namespace {

@@ -3,9 +3,9 @@
 #include "base/bytes.h"
 #include "render/film.h"
 
-// The sum of a tile's samples [0, n), as it is stored and sent. It names itself and its format, and carries its own
-// checksum. Two states with the same name are equal, whoever traced them, so copies need no
-// agreement and may come from anywhere.
+// The sum of a tile's samples [0, n), as it is stored and sent. It names itself and its format, and
+// carries its own checksum. Two states with the same name are equal, whoever traced them, so copies
+// need no agreement and may come from anywhere.
 namespace ferry {
 
 struct TileStateName {

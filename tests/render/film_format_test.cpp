@@ -11,7 +11,8 @@ namespace {
 TEST(FilmFormat, DevelopsTheSumsOfItsFormatAsItAlwaysHas) {
   Shot shot;
   shot.aovs = parse_aovs("albedo,normal,depth,position,diffuse,specular,emission,light_groups");
-  shot.lights = {{.source = PointLight{}, .group = "rim"}, {.source = PointLight{}, .group = "key"}};
+  shot.lights = {{.source = PointLight{}, .group = "rim"},
+                 {.source = PointLight{}, .group = "key"}};
   const FilmLayout layout(shot);
   std::vector<Sum> sums;
   while (sums.size() < layout.channel_count()) sums.push_back(Sum{sums.size() + 1} << 41);

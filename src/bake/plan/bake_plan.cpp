@@ -20,7 +20,6 @@ constexpr uint64_t kSampleMemory = 160;
 // For the items that wait until they fill a chunk.
 constexpr uint64_t kMostWaitingBytes = kGigabyte;
 
-
 // What one file has for one task.
 struct PartialSum {
   uint64_t place;  // Of the task, among those that the file's bounds reach.

@@ -2,12 +2,11 @@
 
 #include <numeric>
 
-#include "base/sections.h"
 #include "base/formats.h"
+#include "base/sections.h"
 
 namespace ferry {
 namespace {
-
 
 struct ImageSummary {
   BlobId digest;

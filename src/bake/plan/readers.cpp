@@ -3,12 +3,11 @@
 #include <algorithm>
 #include <numeric>
 
-#include "base/sections.h"
 #include "base/formats.h"
+#include "base/sections.h"
 
 namespace ferry {
 namespace {
-
 
 // Fills in the summaries at those places, from the cache or else from the files.
 void obtain_each(Readers& readers, const SummaryStep& step, std::span<const size_t> places,

@@ -147,7 +147,8 @@ void check_copies(const pb::FarmInfo& farm, Findings& findings) {
     const std::string name = scene.name().empty() ? scene.id() : scene.name();
     if (!scene.unreadable().empty()) {
       if (!scene.names().empty())
-        findings.warning("copies", name + " is from another version of Ferry", "Push it again, or remove it");
+        findings.warning("copies", name + " is from another version of Ferry",
+                         "Push it again, or remove it");
     } else if (!scene.was_held()) {
       findings.warning("copies", name + " has not all arrived",
                        "If nobody is pushing it, push it again or remove it");
@@ -166,7 +167,8 @@ void check_copies(const pb::FarmInfo& farm, Findings& findings) {
   }
   if (!spoilt.empty()) {
     findings.warning("copies",
-                     fmt::format("{} finished image(s) cannot be fetched, the last of job {}", spoilt.size(), spoilt.back()),
+                     fmt::format("{} finished image(s) cannot be fetched, the last of job {}",
+                                 spoilt.size(), spoilt.back()),
                      "`ferry status JOB` says why");
   }
   if (findings.all().size() == before)

@@ -1,9 +1,9 @@
 #include "client/bake/reader_group.h"
 
+#include "base/formats.h"
 #include "base/sections.h"
 #include "base/system/stamp.h"
 #include "client/bake/bake_round.h"
-#include "base/formats.h"
 
 namespace ferry {
 namespace {

@@ -1,11 +1,10 @@
 #include "client/bake/round_messages.h"
 
-#include "base/sections.h"
 #include "base/formats.h"
+#include "base/sections.h"
 
 namespace ferry {
 namespace {
-
 
 struct DealtTask {
   uint32_t task;

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <bit>
 
-#include "base/error.h"
 #include <utility>
+#include "base/error.h"
 
 namespace ferry {
 

@@ -35,7 +35,9 @@ pb::GatewayQuery locate_tiles(uint32_t job, const std::set<uint32_t>& tiles) {
   return query;
 }
 
-Shot shot_of(const pb::TileLocations& job) { return parse_recorded_shot(job.bare_shot(), "a job's shot"); }
+Shot shot_of(const pb::TileLocations& job) {
+  return parse_recorded_shot(job.bare_shot(), "a job's shot");
+}
 
 }  // namespace
 

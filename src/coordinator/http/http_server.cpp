@@ -1,11 +1,11 @@
 #include "coordinator/http/http_server.h"
 
+#include <set>
 #include "coordinator/api/access.h"
 #include "coordinator/http/credentials.h"
 #include "coordinator/http/metrics.h"
 #include "page/serving.h"
 #include "protocol/versions.h"
-#include <set>
 
 namespace ferry {
 namespace {
@@ -67,12 +67,13 @@ WebResponse answer_to(const Route& route, const Page* page, Encoding encoding,
 // of version 1 stated none either. It is the one client that asks for protobuf with no header
 // beyond these.
 std::string api_version_of(const RequestHead& head) {
-  static const std::set<std::string> kHeadersOfVersion1 = {"accept", "authorization", "content-length",
-                                                           "content-type", "host"};
+  static const std::set<std::string> kHeadersOfVersion1 = {
+      "accept", "authorization", "content-length", "content-type", "host"};
   const auto is_of_version_1 = [](const auto& header) {
     return kHeadersOfVersion1.contains(header.first);
   };
-  if (head.header("accept") == kProtobufMediaType && std::ranges::all_of(head.headers, is_of_version_1))
+  if (head.header("accept") == kProtobufMediaType &&
+      std::ranges::all_of(head.headers, is_of_version_1))
     return "1";
   const std::string stated = head.header(kApiVersionHeader);
   return stated.empty() ? std::to_string(kApiVersion) : stated;
@@ -122,10 +123,11 @@ WebServer::Verdict HttpServer::judge(const RequestHead& head) const {
   }
   if (const std::string version = api_version_of(head); version != std::to_string(kApiVersion)) {
     const bool is_a_number = version.find_first_not_of("0123456789") == std::string::npos;
-    return refuse(Status::BAD_INPUT,
-                  fmt::format("this client speaks version {:.9} of the API, and the farm version {}; "
-                              "install the farm's version of Ferry, or in a browser reload the page",
-                              is_a_number ? version : "?", kApiVersion));
+    return refuse(
+        Status::BAD_INPUT,
+        fmt::format("this client speaks version {:.9} of the API, and the farm version {}; "
+                    "install the farm's version of Ferry, or in a browser reload the page",
+                    is_a_number ? version : "?", kApiVersion));
   }
   if (head.method != "GET" && head.method != "POST") return WebResponse{kMethodNotAllowed};
   const PageFile* file = find_page_file(head.target, "index.html");

@@ -341,8 +341,8 @@ uint64_t Job::paths_awaited() const {
 }
 
 bool Job::is_paused() const {
-  return !has_ended() && (record_.paused() || !is_of_this_version() || scene_.is_missing_blobs() || missing_blob_ ||
-                          (scene_.is_whole() && membership_.writable().empty()));
+  return !has_ended() && (record_.paused() || !is_of_this_version() || scene_.is_missing_blobs() ||
+                          missing_blob_ || (scene_.is_whole() && membership_.writable().empty()));
 }
 
 bool Job::is_of_this_version() const {

@@ -375,7 +375,8 @@ void SceneLibrary::describe(const std::string& scene, const Reply& reply) {
 
 void SceneLibrary::load_index(const pb::BlobRef& blob, const Reply& reply, const WithIndex& then) {
   const BlobId id = blob_id(blob);
-  if (const auto scene = scenes_.find(id.hex()); scene != scenes_.end() && !scene->second.is_readable())
+  if (const auto scene = scenes_.find(id.hex());
+      scene != scenes_.end() && !scene->second.is_readable())
     return reply.fail(pb::ApiResponse::BAD_INPUT, scene->second.describe_loss());
   if (const auto kept = std::ranges::find(recent_indices_, id, &SceneIndex::id);
       kept != recent_indices_.end())

@@ -3,13 +3,13 @@
 #include <algorithm>
 
 #include "bake/part_baker.h"
+#include "base/formats.h"
 #include "base/units.h"
 #include "protocol/probe/probe_scene.h"
+#include "protocol/versions.h"
+#include "render/film_layout.h"
 #include "render/local_tracer.h"
 #include "scene/image_blob.h"
-#include "base/formats.h"
-#include "render/film_layout.h"
-#include "protocol/versions.h"
 
 namespace ferry {
 namespace {

@@ -1,8 +1,8 @@
 #include "worker/bake/bake_cache.h"
 
 #include "bake/bake_task.h"
-#include "protocol/wire/bake_terms.h"
 #include "base/system/stamp.h"
+#include "protocol/wire/bake_terms.h"
 
 namespace ferry {
 namespace {
@@ -14,7 +14,8 @@ constexpr size_t kSweptAtOnce = 256;
 
 // Another build's receipts are ignored. The probe's small scene cannot show every change to a bake.
 BakeCache::BakeCache(const WorkerContext& context, Disk& disk)
-    : context_(context), receipts_(disk, "receipts", hash_of(context.options.kernel, program_hash()), kMaxPartBytes) {
+    : context_(context),
+      receipts_(disk, "receipts", hash_of(context.options.kernel, program_hash()), kMaxPartBytes) {
   lifetime_.every(context.runtime, kSweepPeriod, [this] { sweep(); });
 }
 

@@ -44,7 +44,7 @@ class BlobSync {
     std::vector<Blob> common;  // The blobs that every worker holds. The index is first.
     std::vector<uint32_t> planned;
     bool repair = false;
-    bool listed = false;  // Whether `regions` is up to date with `planned`.
+    bool listed = false;   // Whether `regions` is up to date with `planned`.
     Instant next_listing;  // After a failure, so that other scenes have their turn.
     std::vector<RegionBlobs> regions;
     pb::SceneReport report;

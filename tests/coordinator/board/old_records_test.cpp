@@ -35,7 +35,8 @@ class OldRecords : public ::testing::Test {
 
   JobBoard& elect() {
     library_.emplace(leader_.context, leader_.membership, leader_.directory, entries_);
-    board_.emplace(leader_.context, leader_.membership, leader_.directory, *library_, entries_, [] {});
+    board_.emplace(leader_.context, leader_.membership, leader_.directory, *library_, entries_,
+                   [] {});
     while (!board_->load_some()) {
     }
     return *board_;

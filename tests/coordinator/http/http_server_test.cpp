@@ -145,7 +145,8 @@ TEST(HttpServer, RefusesAClientOfAnotherVersionAndServesOneThatStatesNone) {
   WebClient first(address_in(server.url(), std::nullopt), std::nullopt);
   const std::chrono::seconds patience(60);
   EXPECT_THAT(
-      first.send({"GET", "/v1/farm", "", {{"Accept", kProtobufMediaType}}}, {patience, patience}).body,
+      first.send({"GET", "/v1/farm", "", {{"Accept", kProtobufMediaType}}}, {patience, patience})
+          .body,
       HasSubstr("speaks version 1"));
   EXPECT_EQ(server.requests().size(), 3);
 }
