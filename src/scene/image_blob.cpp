@@ -1,25 +1,25 @@
 #include "scene/image_blob.h"
 
+#include "base/formats.h"
 #include "base/sections.h"
 #include "scene/texture.h"
 
 namespace ferry {
 namespace {
 
-constexpr std::string_view kTag = "FerryIm1";
 constexpr std::string_view kReferencePrefix = "blob:";
 
 }  // namespace
 
 Bytes encode_image_blob(const TexelImage& image) {
-  SectionWriter writer(kTag);
+  SectionWriter writer(kImageTag);
   writer.add_one(TextureShape{image.width, image.height, image.format});
   writer.add(image.texels);
   return std::move(writer).finish();
 }
 
 TexelImage decode_image_blob(ByteView blob, const std::string& name) {
-  SectionReader reader(blob, kTag, name);
+  SectionReader reader(blob, kImageTag, name);
   const TextureShape shape = reader.next_one<TextureShape>();
   TexelImage image{shape.width, shape.height, shape.format, reader.next_copy<uint32_t>()};
   reader.require(!image.texels.empty() &&
