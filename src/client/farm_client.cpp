@@ -15,15 +15,15 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto kConnectTimeout = 2s;
+constexpr auto kConnectTimeout = 10s;  // The probe ends the wait for one that is gone.
 constexpr auto kAnswerTimeout = 40s;  // A leader answers within half a minute.
 constexpr auto kProbeInterval = 600ms;
 constexpr auto kProbeTimeout = 2s;
+constexpr auto kLongestProbe = 8s;
 // This timeout applies to the requests with which a client follows a frame, which are cheap to
 // repeat.
 constexpr auto kShortProbeTimeout = 800ms;
-// For this long after a coordinator fails a probe, it gets no request until it passes a quick probe
-// (a glance).
+// For this long after a coordinator fails a probe, it gets no request until it passes a quick one.
 constexpr auto kSuspicion = 5s;
 constexpr auto kGlanceTimeout = 200ms;
 constexpr int kConnectionsOpenedAhead = 4;  // To each gateway.
@@ -90,22 +90,37 @@ pb::ApiResponse FarmClient::exchange(WebClient& connection, const pb::ApiRequest
   return decode_response(route_of(request), {response.status, std::move(response.body)});
 }
 
-// The connection is kept, which saves the next request a handshake.
-FarmClient::Presence FarmClient::probe(const std::string& url,
-                                       std::chrono::milliseconds timeout) try {
+FarmClient::Presence FarmClient::ask_who_leads(WebClient& connection,
+                                               std::chrono::milliseconds timeout) const try {
   pb::ApiRequest request;
   request.mutable_leader();
-  Connection connection = connect(url);
-  const pb::ApiResponse answer = exchange(*connection, request, timeout);
-  keep_connection(url, std::move(connection));
+  const pb::ApiResponse answer = exchange(connection, request, timeout);
   return answer.status() == pb::ApiResponse::UNAVAILABLE ? Presence::kStandsBy : Presence::kLeads;
 } catch (const Failure&) {
   return Presence::kSilent;
 }
 
+// The connection is kept, which saves the next request a handshake.
+FarmClient::Presence FarmClient::glance(const std::string& url) {
+  Connection connection = connect(url);
+  const Presence presence = ask_who_leads(*connection, kGlanceTimeout);
+  if (presence != Presence::kSilent) keep_connection(url, std::move(connection));
+  return presence;
+}
+
+FarmClient::Presence FarmClient::probe(const std::string& url, std::chrono::milliseconds timeout) {
+  const auto ask = [this](WebClient& connection) {
+    return ask_who_leads(connection, kLongestProbe);
+  };
+  std::unique_lock lock(mutex_);
+  CoordinatorProbe& shared = probes_.try_emplace(url, connect(url), ask).first->second;
+  lock.unlock();
+  return shared.check(timeout);
+}
+
 bool FarmClient::open_connections(const std::string& url) {
   for (int opened = 0; opened < kConnectionsOpenedAhead; ++opened) {
-    if (probe(url, kGlanceTimeout) == Presence::kSilent) return opened > 0;
+    if (glance(url) == Presence::kSilent) return opened > 0;
   }
   return true;
 }
@@ -178,7 +193,7 @@ std::string FarmClient::presumed_leader() {
   const std::lock_guard lock(mutex_);
   if (!leader_.empty()) return leader_;
   const std::vector<std::string>& listed = options_.farm.coordinators;
-  while (turn_ + 1 < listed.size() && probe(listed[turn_], kGlanceTimeout) != Presence::kLeads)
+  while (turn_ + 1 < listed.size() && glance(listed[turn_]) != Presence::kLeads)
     ++turn_;
   leader_ = listed[turn_];
   return leader_;

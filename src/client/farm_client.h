@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "client/coordinator_probe.h"
 #include "client/farm_address.h"
 #include "client/gateway_picker.h"
 #include "net/web/client.h"
@@ -53,13 +54,15 @@ class FarmClient {
 
  private:
   using Connection = std::unique_ptr<WebClient>;
-  enum class Presence { kSilent, kStandsBy, kLeads };
+  using Presence = CoordinatorProbe::Presence;
 
   pb::ApiResponse ask_the_leader(const pb::ApiRequest& request);
   Connection connect(const std::string& url) const;
   // Throws Failure if no answer comes.
   pb::ApiResponse exchange(WebClient& connection, const pb::ApiRequest& request,
                            std::chrono::milliseconds timeout) const;
+  Presence ask_who_leads(WebClient& connection, std::chrono::milliseconds timeout) const;
+  Presence glance(const std::string& url);
   Presence probe(const std::string& url, std::chrono::milliseconds timeout);
   bool open_connections(const std::string& url);
   pb::ApiResponse exchange_while_alive(WebClient& connection, const std::string& url,
@@ -83,6 +86,7 @@ class FarmClient {
   Clock::time_point next_report_;
   std::mutex idle_mutex_;
   std::multimap<std::string, Connection> idle_;
+  std::map<std::string, CoordinatorProbe> probes_;  // Under `mutex_`. None is ever erased.
   GatewayPicker gateways_;  // Last, because its probes use the rest until it is destroyed.
 };
 

@@ -18,9 +18,7 @@ bool MetadataCluster::holds(const Transaction::Condition& condition) const {
 
 TransactionOutcome MetadataCluster::apply(const Transaction& transaction, const Address& from) {
   const size_t operations = transaction.writes.size() + transaction.read_prefixes.size();
-  size_t bytes = 0;
-  for (const auto& [key, value] : transaction.writes)
-    bytes += key.size() + (value ? value->size() : 0);
+  const size_t bytes = transaction.written_bytes();
   if (operations > Transaction::kMaxOperations || bytes > Transaction::kMaxBytes)
     throw Violation("a transaction has {} operations and {} bytes", operations, bytes);
   if (transaction.condition && !holds(*transaction.condition)) return {};
@@ -32,8 +30,9 @@ TransactionOutcome MetadataCluster::apply(const Transaction& transaction, const 
   }
   TransactionOutcome outcome{true};
   for (const std::string& prefix : transaction.read_prefixes) {
-    for (auto entry = entries_.lower_bound(prefix);
-         entry != entries_.end() && entry->first.starts_with(prefix); ++entry) {
+    size_t left = transaction.read_limit > 0 ? transaction.read_limit : entries_.size();
+    for (auto entry = entries_.lower_bound(std::max(prefix, transaction.read_after + '\0'));
+         left > 0 && entry != entries_.end() && entry->first.starts_with(prefix); ++entry, --left) {
       outcome.entries.insert(*entry);
     }
   }

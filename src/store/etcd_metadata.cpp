@@ -1,163 +1,220 @@
 #include "store/etcd_metadata.h"
 
-#include <nlohmann/json.hpp>
+#include <algorithm>
+#include <future>
 
-#include "net/crypto.h"
+#include "base/units.h"
 
 namespace ferry {
 namespace {
 
-using nlohmann::json;
+using Clock = std::chrono::steady_clock;
 
-// The timeout for getting a thread, for connecting, and for each silence on a connection.
+// The timeout for getting a thread, and for each silence of a prompt cluster.
 constexpr Duration kPatience = 1500ms;
-constexpr Duration kLongestRest = 1s;
-// For a slow cluster, the timeout is this many times its slowest recent answer. The cap is below
-// the time after which a leader that cannot write is replaced.
+// etcd itself gives a transaction up after seven seconds.
+constexpr Duration kMostPatience = 10s;
+// For a slow cluster, the timeout is this many times its slowest recent answer.
 constexpr int kTimesTheSlowest = 4;
-constexpr Duration kMostPatienceWhenSlow = 4s;
-constexpr size_t kMaxPatienceFactor = 6;
-constexpr size_t kMaxQuotedBytes = 200;
+constexpr Duration kLongestRest = 1s;
+constexpr Duration kSlowAnswer = 500ms;
+// For this long, a member that has failed does not take the place of one that is only slow.
+constexpr Duration kDistrust = 30s;
+// With fewer members, to need two would mean that none could be spared.
+constexpr size_t kMembersForAWitness = 3;
+// etcd keeps between one and two such spans of history.
+constexpr uint64_t kBytesBetweenCompactions = 4 * kMegabyte;
+constexpr Duration kTimeBetweenCompactions = 30s;
+constexpr Duration kPauseAfterMakingRoom = 2s;
 
-std::string field_of(const json& entry, const char* name) {
-  std::optional<std::string> plain = from_base64(entry.value(name, ""));
-  if (!plain) throw Failure("its answer is not in base64");
-  return std::move(*plain);
-}
-
-// To etcd, a zero byte means no bound.
-json range_of(std::string prefix) {
-  const std::string unbounded(1, '\0');
-  const std::string first = prefix.empty() ? unbounded : prefix;
-  while (prefix.ends_with('\xff')) prefix.pop_back();
-  if (!prefix.empty()) prefix.back() = static_cast<char>(prefix.back() + 1);
-  return {{"key", to_base64(first)}, {"range_end", to_base64(prefix.empty() ? unbounded : prefix)}};
-}
-
-json comparison_of(const Transaction::Condition& condition) {
-  using Kind = Transaction::Condition::Kind;
-  const std::string key = to_base64(condition.key);
-  if (condition.kind == Kind::kAbsent) {
-    return {{"key", key}, {"target", "CREATE"}, {"result", "EQUAL"}, {"create_revision", 0}};
-  }
-  return {{"key", key},
-          {"target", "VALUE"},
-          {"result", condition.kind == Kind::kEquals ? "EQUAL" : "LESS"},
-          {"value", to_base64(condition.value)}};
-}
-
-std::string encode(const Transaction& transaction) {
-  json request;
-  if (transaction.condition) request["compare"].push_back(comparison_of(*transaction.condition));
-  const auto add = [&](const char* branch, const char* kind, json operation) {
-    request[branch].push_back(json::object({{kind, std::move(operation)}}));
-  };
-  for (const auto& [key, value] : transaction.writes) {
-    json operation = json::object({{"key", to_base64(key)}});
-    if (value) operation["value"] = to_base64(*value);
-    add("success", value ? "request_put" : "request_delete_range", std::move(operation));
-  }
-  for (const std::string& prefix : transaction.read_prefixes) {
-    add("success", "request_range", range_of(prefix));
-  }
-  // If a transaction has no operation, a member evaluates its condition on its own copy, which may
-  // be stale. So each gets a dummy read.
-  add("failure", "request_range", {{"key", to_base64("-")}, {"count_only", true}});
-  return request.dump();
-}
-
-// etcd's JSON gateway leaves out every field that is false or empty.
-TransactionOutcome decode(const std::string& body) try {
-  json answer = json::parse(body);
-  if (!answer.contains("header")) throw Failure("its answer is not etcd's");
-  TransactionOutcome outcome{answer.value("succeeded", false)};
-  for (json& response : answer["responses"]) {
-    for (const json& entry : response["response_range"]["kvs"]) {
-      outcome.entries[field_of(entry, "key")] = field_of(entry, "value");
-    }
-  }
-  return outcome;
-} catch (const json::exception& error) {
-  throw Failure("its answer makes no sense: {}", error.what());
-}
-
-TransactionOutcome ask(WebClient& member, const Transaction& transaction, Duration patience) {
-  const WebResponse response = member.send(
-      {"POST", "/v3/kv/txn", encode(transaction), {{"Content-Type", "application/json"}}},
-      {kPatience, patience});
-  if (response.status != 200) {
-    throw Failure("status {}: {}", response.status, response.body.substr(0, kMaxQuotedBytes));
-  }
-  return decode(response.body);
+// Whether the condition is all that a witness need check, and is the same before and after.
+bool only_tests_its_condition(const Transaction& transaction) {
+  const Transaction::Condition& condition = *transaction.condition;
+  return transaction.read_prefixes.empty() &&
+         std::ranges::all_of(transaction.writes, [&](const auto& write) {
+           return condition.kind == Transaction::Condition::Kind::kSortsBefore &&
+                  write.first == condition.key && write.second && *write.second < condition.value;
+         });
 }
 
 }  // namespace
 
+struct EtcdMetadata::Call {
+  template <typename Ask>
+  void make(Ask ask) {
+    const Clock::time_point start = Clock::now();
+    try {
+      answer = ask(*connection);
+    } catch (const Failure& failure) {
+      error = failure.what();
+    }
+    took = std::chrono::duration_cast<Duration>(Clock::now() - start);
+  }
+
+  size_t member = 0;
+  Connection connection;  // Null if there is no such call.
+  std::optional<etcd::Answer> answer;
+  std::string error;
+  Duration took{};
+};
+
+struct EtcdMetadata::Exchange {
+  // Blocks until both members have answered or failed.
+  void carry_out() {
+    const auto run = [this](WebClient& member) { return etcd::run(member, transaction, patience); };
+    const auto test = [this](WebClient& member) {
+      return etcd::run(member, {transaction.condition}, patience);
+    };
+    if (!witness.connection) {
+      first.make(run);
+      return;
+    }
+    if (only_tests_its_condition(transaction)) {
+      const auto beside = std::async(std::launch::async, [&] { witness.make(test); });
+      first.make(run);
+      beside.wait();
+    } else {
+      first.make(run);
+      if (!first.answer) return;
+      if (first.answer->outcome.succeeded) return read_back();
+      witness.make(test);
+    }
+    is_contradicted = first.answer && witness.answer &&
+                      first.answer->outcome.succeeded != witness.answer->outcome.succeeded;
+  }
+
+  void read_back() {
+    witness.make([this](WebClient& member) {
+      return etcd::read_back(member, transaction, first.answer->revision, patience);
+    });
+    is_contradicted = witness.answer && witness.answer != first.answer;
+  }
+
+  Transaction transaction;
+  Duration patience;
+  Call first;
+  Call witness;
+  bool is_contradicted = false;
+};
+
 EtcdMetadata::EtcdMetadata(Runtime& runtime, std::vector<std::string> members,
                            std::optional<Tls> tls)
-    : runtime_(runtime), members_(std::move(members)), tls_(std::move(tls)) {
+    : runtime_(runtime),
+      members_(std::move(members)),
+      tls_(std::move(tls)),
+      failed_at_(members_.size()) {
   FERRY_ASSERT(!members_.empty());
-  for (const std::string& member : members_) address_in(member, tls_);
+  for (const std::string& member : members_) {
+    address_in(member, tls_);
+    line_.push_back(line_.size());
+  }
 }
 
 void EtcdMetadata::transact(Transaction transaction, Done done) {
-  using Clock = std::chrono::steady_clock;
-  const std::vector<std::string> prefixes = transaction.read_prefixes;
-  const Connection connection = take_connection();
-  runtime_.offload(
+  const auto exchange = std::make_shared<Exchange>(
+      Exchange{std::move(transaction), patience(), {line_[0], take_connection(line_[0])}});
+  if (exchange->transaction.condition && members_.size() >= kMembersForAWitness)
+    exchange->witness = {line_[1], take_connection(line_[1])};
+  runtime_.run_in(
       Runtime::Pool::kDisk,
-      [connection, transaction = std::move(transaction), patience = patience_for(prefixes),
-       asked = Clock::now()] {
-        if (Clock::now() - asked > kPatience) throw Failure("earlier calls took too long");
-        return ask(*connection, transaction, patience);
+      [exchange, asked = Clock::now()] {
+        if (Clock::now() - asked <= exchange->patience) exchange->carry_out();
       },
-      lifetime_.guard([this, member = current_, connection, prefixes, started = runtime_.now(),
-                       done = std::move(done)](Result<TransactionOutcome> result) {
-        if (result.value) {
-          failed_reads_.erase(prefixes);
-          slowest_lately_ = std::max(runtime_.now() - started, slowest_lately_ * 9 / 10);
-          idle_.push_back({connection, member, runtime_.now()});
-        } else if (!prefixes.empty()) {
-          ++failed_reads_[prefixes];
-        }
-        note_outcome(member, result.error);
-        done(std::move(result.value));
-      }));
+      lifetime_.guard([this, exchange, done = std::move(done)] { done(conclude(*exchange)); }));
 }
 
 // A handshake costs more than the transaction, but a connection that has rested may have gone
 // stale.
-EtcdMetadata::Connection EtcdMetadata::take_connection() {
-  std::erase_if(idle_, [this](const Idle& idle) {
-    return idle.member != current_ || runtime_.now() - idle.since > kLongestRest;
-  });
-  if (idle_.empty()) return std::make_shared<WebClient>(address_in(members_[current_], tls_), tls_);
-  Connection connection = std::move(idle_.back().connection);
-  idle_.pop_back();
+EtcdMetadata::Connection EtcdMetadata::take_connection(size_t member) {
+  std::erase_if(idle_,
+                [this](const Idle& idle) { return runtime_.now() - idle.since > kLongestRest; });
+  const auto idle = std::ranges::find(idle_, member, &Idle::member);
+  if (idle == idle_.end())
+    return std::make_shared<WebClient>(address_in(members_[member], tls_), tls_);
+  Connection connection = std::move(idle->connection);
+  idle_.erase(idle);
   return connection;
 }
 
-// etcd is silent until it has a whole answer ready, so a read that no member gave in time may just
-// be big. Without more time, it could never succeed.
-Duration EtcdMetadata::patience_for(const std::vector<std::string>& prefixes) const {
-  const auto failed = failed_reads_.find(prefixes);
-  const size_t rounds = failed == failed_reads_.end() ? 0 : failed->second / members_.size();
-  return std::max(kPatience * static_cast<int>(std::min(1 + rounds, kMaxPatienceFactor)),
-                  std::min(kTimesTheSlowest * slowest_lately_, kMostPatienceWhenSlow));
+// Two timeouts may come of one silent member. More show that the whole cluster is slow, or that the
+// answer is big, and without more time no call could succeed.
+Duration EtcdMetadata::patience() const {
+  return std::min(kMostPatience, std::max(backed_off(kPatience, timeouts_in_a_row_ / 2),
+                                          kTimesTheSlowest * slowest_lately_));
 }
 
-void EtcdMetadata::note_outcome(size_t member, const std::string& error) {
-  if (member != current_) return;
-  if (error.empty()) {
-    if (failures_in_a_row_ > 0)
-      runtime_.info("etcd at {} answers", LogField("peer", members_[member]));
-    failures_in_a_row_ = 0;
-    return;
+std::optional<TransactionOutcome> EtcdMetadata::conclude(Exchange& exchange) {
+  Call& first = exchange.first;
+  const Call& witness = exchange.witness;
+  for (const Call* call : {&std::as_const(first), &witness}) {
+    if (call->answer) idle_.push_back({call->connection, call->member, runtime_.now()});
+    if (!call->error.empty()) note_failure(call->member, call->error);
   }
-  if (++failures_in_a_row_ <= members_.size()) {
+  const Call& slowest = first.took >= witness.took ? first : witness;
+  if (!first.answer || (witness.connection && !witness.answer)) {
+    if (slowest.took >= exchange.patience) ++timeouts_in_a_row_;
+    if (etcd::means_full(first.error)) make_room();
+    return std::nullopt;
+  }
+  if (exchange.is_contradicted) {
+    note_failure(first.member, fmt::format("{} says otherwise", members_[witness.member]));
+    return std::nullopt;
+  }
+  note_answer(slowest);
+  if (exchange.transaction.condition && first.answer->outcome.succeeded)
+    drop_history(exchange.transaction, first.answer->revision);
+  return std::move(first.answer->outcome);
+}
+
+void EtcdMetadata::note_failure(size_t member, const std::string& error) {
+  if (++failures_in_a_row_ <= members_.size())
     runtime_.warn("etcd at {}: {}", LogField("peer", members_[member]), error);
-  }
-  current_ = (current_ + 1) % members_.size();
+  failed_at_[member] = runtime_.now();
+  send_to_back(member);
+}
+
+void EtcdMetadata::note_answer(const Call& slowest) {
+  if (failures_in_a_row_ > 0)
+    runtime_.info("etcd at {} answers", LogField("peer", members_[slowest.member]));
+  failures_in_a_row_ = 0;
+  timeouts_in_a_row_ = 0;
+  slowest_lately_ = std::max(slowest.took, slowest_lately_ * 9 / 10);
+  if (slowest.took > kSlowAnswer && runtime_.now() - failed_at_[line_.back()] > kDistrust)
+    send_to_back(slowest.member);
+}
+
+void EtcdMetadata::send_to_back(size_t member) {
+  std::erase(line_, member);
+  line_.push_back(member);
+}
+
+// It stays one span behind, so that a witness can still read what was just written. A compaction
+// that fails is made good by the next.
+void EtcdMetadata::drop_history(const Transaction& written, uint64_t revision) {
+  bytes_since_compaction_ += written.written_bytes();
+  if (is_compacting_ || (bytes_since_compaction_ < kBytesBetweenCompactions &&
+                         runtime_.now() - compacted_at_ < kTimeBetweenCompactions))
+    return;
+  bytes_since_compaction_ = 0;
+  compacted_at_ = runtime_.now();
+  const uint64_t oldest_kept = std::exchange(next_compaction_, revision);
+  if (oldest_kept == 0) return;
+  is_compacting_ = true;
+  runtime_.try_in(
+      Runtime::Pool::kDisk,
+      [connection = take_connection(line_[0]), oldest_kept] {
+        etcd::compact(*connection, oldest_kept, kMostPatience);
+      },
+      lifetime_.guard([this](const std::string&) { is_compacting_ = false; }));
+}
+
+void EtcdMetadata::make_room() {
+  if (runtime_.now() < next_room_making_) return;
+  next_room_making_ = Instant::max();
+  runtime_.warn("etcd has reached its quota; dropping its history, and shrinking its files");
+  runtime_.run_in(
+      Runtime::Pool::kDisk, [members = members_, tls = tls_] { etcd::make_room(members, tls); },
+      lifetime_.guard([this] { next_room_making_ = runtime_.now() + kPauseAfterMakingRoom; }));
 }
 
 }  // namespace ferry

@@ -1,15 +1,18 @@
 #pragma once
 
-#include "net/web/client.h"
-#include "runtime/runtime.h"
-#include "store/metadata.h"
+#include "store/etcd_calls.h"
 
 namespace ferry {
 
-// Metadata in an etcd cluster (3.4 or later), through its JSON gateway. Calls block threads of the
-// disk pool, for which a coordinator has no other use. A transaction goes to one member, once; if
-// that fails or is silent, the next transaction goes to the next member. A cluster that has lately
-// been slow is given longer, since to repeat its transactions would only add to its load.
+// Metadata in an etcd cluster. Calls block threads of the disk pool.
+//
+// A transaction goes to one member, once. etcd's store has no checksums, so a member can be wrong
+// without knowing it. If there are three or more, the outcome of a transaction with a condition
+// therefore counts only when a second member bears it out, and is unknown otherwise. A member that
+// fails, is slow or is contradicted goes to the back of the line. A cluster that has lately been
+// slow is given longer, since to repeat its transactions would only add to its load.
+//
+// Whoever writes also drops the history that it leaves, and makes room if the quota is reached.
 class EtcdMetadata final : public Metadata {
  public:
   // Each is "http://HOST:PORT", or "https://HOST:PORT" with TLS. Throws BadInput if not.
@@ -24,19 +27,33 @@ class EtcdMetadata final : public Metadata {
     size_t member;
     Instant since;
   };
+  struct Call;
+  struct Exchange;
 
-  Connection take_connection();
-  Duration patience_for(const std::vector<std::string>& prefixes) const;
-  void note_outcome(size_t member, const std::string& error);
+  Connection take_connection(size_t member);
+  Duration patience() const;
+  std::optional<TransactionOutcome> conclude(Exchange& exchange);
+  void note_failure(size_t member, const std::string& error);
+  void note_answer(const Call& slowest);
+  void send_to_back(size_t member);
+  void drop_history(const Transaction& written, uint64_t revision);
+  void make_room();
 
   Runtime& runtime_;
   std::vector<std::string> members_;
   std::optional<Tls> tls_;
+  std::vector<size_t> line_;  // The first is asked, and the second bears it out.
+  std::vector<Instant> failed_at_;
   std::vector<Idle> idle_;
-  size_t current_ = 0;
-  Duration slowest_lately_{};  // Of the transactions that were answered.
+  Duration slowest_lately_{};  // Of the calls that were answered.
   size_t failures_in_a_row_ = 0;
-  std::map<std::vector<std::string>, size_t> failed_reads_;  // In a row, by their prefixes.
+  uint32_t timeouts_in_a_row_ = 0;
+
+  uint64_t next_compaction_ = 0;  // A revision, or zero.
+  uint64_t bytes_since_compaction_ = 0;
+  Instant compacted_at_;
+  bool is_compacting_ = false;
+  Instant next_room_making_;
   Lifetime lifetime_;
 };
 

@@ -22,22 +22,34 @@ struct Transaction {
     std::string value;
   };
 
+  size_t written_bytes() const {
+    size_t bytes = 0;
+    for (const auto& [key, value] : writes) bytes += key.size() + (value ? value->size() : 0);
+    return bytes;
+  }
+
   std::optional<Condition> condition;
   // The writes and reads happen only if the condition holds. A write without a value erases its
   // key.
   std::map<std::string, std::optional<std::string>> writes;
   std::vector<std::string> read_prefixes;
+  // Of each prefix, only the keys after this one are read, and unless it is zero only so many.
+  std::string read_after;
+  size_t read_limit = 0;
 };
 
 struct TransactionOutcome {
   bool succeeded = false;
   std::map<std::string, std::string> entries;  // What was read.
+
+  bool operator==(const TransactionOutcome&) const = default;
 };
 
-// The store of everything that needs agreement: etcd. Used on the loop.
+// The store of everything that needs agreement: etcd. Used on the loop. One damaged member
+// cannot falsify the outcome of a transaction that has a condition. What any other reads is a hint.
 class Metadata {
  public:
-  // Called once, within a few seconds. An empty outcome is unknown: the transaction may have
+  // Called once, within some seconds. An empty outcome is unknown: the transaction may have
   // committed, or may still.
   using Done = std::function<void(std::optional<TransactionOutcome>)>;
 

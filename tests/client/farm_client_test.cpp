@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "base/error.h"
 #include "client/farm_address.h"
 #include "protocol/api/http_api.h"
@@ -82,6 +84,32 @@ TEST(FarmClient, LeavesALeaderThatFreezesOnceAProbeFails) {
   FarmClient farm({{{successor.url()}}});
   EXPECT_EQ(ask_for_job(farm), 7);
   EXPECT_EQ(frozen.requests().size(), 2) << "the request, and one probe";
+}
+
+TEST(FarmClient, LearnsToWaitForALeaderThatIsSlowAtEverything) {
+  using namespace std::chrono_literals;
+  std::vector<std::jthread> answers;
+  std::mutex mutex;
+  const HttpServer slow({"127.0.0.1", 0}, {}, [&](const pb::ApiRequest& request, auto answer) {
+    const std::lock_guard lock(mutex);
+    answers.emplace_back([request, answer] {
+      std::this_thread::sleep_for(request.has_leader() ? 2500ms : 3500ms);
+      answer(lead(request));
+    });
+  });
+  FarmClient farm({{{fmt::format("http://127.0.0.1:{}", slow.port())}}, FarmClient::Seconds(60)});
+  EXPECT_EQ(ask_for_job(farm), 7);
+}
+
+TEST(FarmClient, ItsThreadsShareOneProbe) {
+  FakeCoordinator frozen([](const pb::ApiRequest&) { return std::nullopt; });
+  FarmClient farm({{{frozen.url()}}});
+  pb::ApiRequest request;
+  request.mutable_job();
+  std::vector<std::jthread> threads(32);
+  for (std::jthread& thread : threads) thread = std::jthread([&] { farm.ask_once(request); });
+  threads.clear();
+  EXPECT_LT(std::ranges::count_if(frozen.requests(), &pb::ApiRequest::has_leader), 8);
 }
 
 pb::ApiRequest bulk_request() {

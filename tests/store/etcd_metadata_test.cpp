@@ -29,7 +29,6 @@ class EtcdMetadataTest : public ::testing::Test {
     plan_farm(farm, own_program().parent_path() / "ferry", ports);
     prepare_etcd(farm);
     std::filesystem::create_directory(folder / "logs");
-    std::vector<std::string> urls;
     for (const FarmProcess& process : farm.processes) {
       if (process.role != "etcd") continue;
       members.push_back(start_detached(process, 0));
@@ -66,6 +65,7 @@ class EtcdMetadataTest : public ::testing::Test {
   TemporaryFolder folder;
   PortBlocks ports{ports_needed({}), {}};
   std::vector<pid_t> members;
+  std::vector<std::string> urls;
   AsioRuntime runtime{"test", 1};
   std::optional<EtcdMetadata> metadata;
 };
@@ -105,6 +105,29 @@ TEST_F(EtcdMetadataTest, TakesTheBiggestTransactionsAndReadsManyOfThemAtOnce) {
     EXPECT_TRUE(insist(transaction).succeeded);
   }
   EXPECT_TRUE(read("big/") == all);
+}
+
+TEST_F(EtcdMetadataTest, ReadsInPages) {
+  insist({.writes = {{"a/1", "1"}, {"a/2", "2"}, {"a/3", "3"}, {"b", ""}}});
+  Transaction page{.condition = {{"c"}}, .read_prefixes = {"a/"}, .read_limit = 2};
+  EXPECT_EQ(insist(page).entries, (Entries{{"a/1", "1"}, {"a/2", "2"}}));
+  page.read_after = "a/2";
+  EXPECT_EQ(insist(page).entries, (Entries{{"a/3", "3"}}));
+}
+
+TEST_F(EtcdMetadataTest, KeepsOnlyAFewMegabytesOfHistory) {
+  const Transaction write{{{"absent"}}, {{"key", std::string(kMegabyte / 2, 'x')}}};
+  std::string error;
+  for (int writes = 0; writes < 100 && error.find("compacted") == std::string::npos; ++writes) {
+    insist(write);
+    try {
+      WebClient member(address_in(urls[0], {}), {});
+      etcd::read_back(member, {}, 2, 10s);
+    } catch (const Failure& failure) {
+      error = failure.what();
+    }
+  }
+  EXPECT_NE(error.find("compacted"), std::string::npos);
 }
 
 TEST_F(EtcdMetadataTest, WaitsLongerForAClusterThatHasBeenSlow) {

@@ -49,6 +49,9 @@ std::string ApiHandler::scene_meant(const pb::ApiRequest& request, const std::st
 // The requests named here either confirm the term at a later step of their own, or need not.
 void ApiHandler::dispatch(const pb::ApiRequest& request, const Reply& reply) {
   switch (request.request_case()) {
+    case pb::ApiRequest::kLeader:
+      if (context_.election.is_in_doubt()) return reply.try_again("it has no answer from etcd");
+      return reply.send({});
     case pb::ApiRequest::kPush: return library_.push(request.push(), reply);
     case pb::ApiRequest::kFindBaked: return bakes_.find_baked(request.find_baked(), reply);
     case pb::ApiRequest::kScene:
@@ -88,7 +91,6 @@ void ApiHandler::dispatch_confirmed(pb::ApiRequest request, const Reply& reply) 
       *response.mutable_explanation() = board_.find(request.explain().job()).explain();
       return reply.send(std::move(response));
     }
-    case pb::ApiRequest::kLeader: return reply.send({});
     case pb::ApiRequest::kTidy:
     case pb::ApiRequest::kFarm: return show_farm(request.caller(), reply);
     default: throw BadInput("the request is empty");

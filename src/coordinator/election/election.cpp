@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <sstream>
 
+#include "base/units.h"
+
 namespace ferry {
 namespace {
 
@@ -14,24 +16,58 @@ constexpr Duration kBeatPeriod = 350ms;
 constexpr Duration kProbeAfter = 800ms;
 // A leader whose process still runs is replaced after this much silence.
 constexpr Duration kTakeoverSilence = 4600ms;
-// A leader resigns after this long without etcd. That is longer than etcd's own elections take.
-constexpr Duration kResignationSilence = 5s;
+// After this long without etcd, which is longer than its own elections take, a leader sends its
+// clients elsewhere. It resigns only later, since its term goes on if etcd answers after all.
+constexpr Duration kDoubtSilence = 5s;
+constexpr Duration kResignationSilence = 10s;
+// All three grow by twice what etcd has lately taken, up to this.
+constexpr Duration kMostSlack = 20s;
+constexpr Duration kRetryPause = 50ms;
 constexpr Duration kOrphanTime = 5s;
 constexpr Duration kOrphanSilence = 2s;
 
+// A leader publishes this count until it has loaded the records and listens to its workers.
+constexpr size_t kUncounted = UINT32_MAX;
+constexpr uint64_t kBytesParsedInASecond = 10 * kMegabyte;
+// etcd limits a read by its keys, so a page's length is steered toward a size.
+constexpr size_t kLongestPage = 256;
+constexpr size_t kShortestPage = 4;
+constexpr uint64_t kPageBytes = 4 * kMegabyte;
+
+constexpr int64_t kMeanTransactionBytes = 16 * kKilobyte;
+constexpr int64_t kMostAllowance = 32 * kMegabyte;
+// Below this the allowance is built up again, and no write is made at leisure.
+constexpr int64_t kLowAllowance = kMostAllowance / 2;
+constexpr uint64_t kLeisurelyBytesAtOnce = 64 * kKilobyte;
+
 struct Mark {
   explicit Mark(const std::string& text) {
-    std::istringstream(text) >> std::hex >> term >> sequence >> workers >> address;
+    std::istringstream words(text);
+    words >> std::hex >> term >> sequence >> workers >> address >> std::ws;
+    uint16_t seconds = 0;
+    if (words.get() == '+') words >> seconds;  // Older versions ask for no grace.
+    grace = 1s * seconds;
   }
 
   uint64_t term = 0;
   uint64_t sequence = 0;
   size_t workers = 0;
   Address address;
+  Duration grace{};
 };
 
 std::string position(uint64_t term, uint64_t sequence) {
   return fmt::format("{:016x} {:016x}", term, sequence);
+}
+
+Transaction::Condition not_past(uint64_t term, uint64_t sequence) {
+  return {kLeaderKey, Transaction::Condition::Kind::kSortsBefore, position(term, sequence + 1)};
+}
+
+size_t bytes_in(const Election::Writes& writes) {
+  size_t bytes = 0;
+  for (const auto& [key, value] : writes) bytes += key.size() + (value ? value->size() : 0);
+  return bytes;
 }
 
 }  // namespace
@@ -42,14 +78,36 @@ Election::Election(const CoordinatorOptions& options, Runtime& runtime, Metadata
       runtime_(runtime),
       metadata_(metadata),
       transport_(transport),
-      handlers_(std::move(handlers)) {
+      handlers_(std::move(handlers)),
+      page_length_(kLongestPage),
+      allowance_(kMostAllowance) {
   lifetime_.every(runtime, kTick, [this] { tick(); });
   runtime.after({}, [this] { tick(); });
 }
 
-std::string Election::mark(uint64_t term, uint64_t sequence) const {
-  return fmt::format("{} {:x} {} {} {}", position(term, sequence), workers_, options_.address,
-                     options_.name, options_.url);
+std::string Election::mark(uint64_t term, uint64_t sequence, Duration grace) const {
+  return fmt::format("{} {:x} {} +{:x} {} {}", position(term, sequence), workers_, options_.address,
+                     grace / 1s, options_.name, options_.url);
+}
+
+Duration Election::slack() const { return std::min(2 * slowest_lately_, kMostSlack); }
+
+Duration Election::grace() const {
+  if (workers_ != kUncounted) return slack();
+  return slack() + 1s * static_cast<int64_t>(record_bytes_ / kBytesParsedInASecond);
+}
+
+bool Election::is_in_doubt() const {
+  return in_flight_ && runtime_.now() - last_asked_ >= kDoubtSilence + slack();
+}
+
+void Election::transact(Transaction transaction, Metadata::Done done) {
+  in_flight_ = true;
+  metadata_.transact(std::move(transaction), [this, done = std::move(done), asked = runtime_.now()](
+                                                 std::optional<TransactionOutcome> outcome) {
+    if (outcome) slowest_lately_ = std::max(runtime_.now() - asked, slowest_lately_ * 9 / 10);
+    done(std::move(outcome));
+  });
 }
 
 void Election::tick() {
@@ -57,13 +115,13 @@ void Election::tick() {
     return runtime_.now() - entry.second.last_heard > kOrphanSilence;
   });
   probe_leader();
+  run_leisurely_tasks();
   if (in_flight_) return;
   if (term_ != 0) {
     if (runtime_.now() - last_write_ >= kBeatPeriod) confirm([] {});
     return;
   }
-  in_flight_ = true;
-  metadata_.transact({.read_prefixes = {kLeaderKey}},
+  transact({.read_prefixes = {kLeaderKey}},
                      [this](std::optional<TransactionOutcome> outcome) {
                        in_flight_ = false;
                        if (!outcome) {
@@ -95,7 +153,9 @@ void Election::observe(const std::optional<std::string>& held) {
   // answer was lost.
   const bool own = *held == last_claim_ ||
                    (!seen_ && held->ends_with(fmt::format(" {} {}", options_.name, options_.url)));
-  if (Mark(*held).term != Mark(seen_.value_or("")).term) orphans_.clear();
+  const Mark leader(*held);
+  if (leader.term != Mark(seen_.value_or("")).term || leader.workers == kUncounted)
+    orphans_.clear();
   if (seen_ != held) {
     seen_ = held;
     seen_since_ = runtime_.now();
@@ -103,9 +163,9 @@ void Election::observe(const std::optional<std::string>& held) {
     leader_is_gone_ = false;
   }
   leader_url_ = held->substr(held->rfind(' ') + 1);
-  note_leader(Mark(*held).address);
-  const bool silent = runtime_.now() - seen_since_ >= kTakeoverSilence;
-  if (own || leader_is_gone_ || silent || has_many_orphans(Mark(*held).workers)) claim(held);
+  note_leader(leader.address);
+  const bool silent = runtime_.now() - seen_since_ >= kTakeoverSilence + std::max(slack(), leader.grace);
+  if (own || leader_is_gone_ || silent || has_many_orphans(leader.workers)) claim(held);
 }
 
 void Election::note_leader(const Address& address) {
@@ -131,31 +191,69 @@ bool Election::has_many_orphans(size_t workers_led) const {
   return 2 * orphans > workers_led;
 }
 
+// A claim whose answer was lost is taken up under the same term, in which nobody has led.
 void Election::claim(const std::optional<std::string>& held) {
   using Kind = Transaction::Condition::Kind;
-  const uint64_t term = Mark(held.value_or("")).term + 1;
-  last_claim_ = mark(term, 0);
-  in_flight_ = true;
-  metadata_.transact(
-      {Transaction::Condition{kLeaderKey, held ? Kind::kEquals : Kind::kAbsent, held.value_or("")},
-       {{kLeaderKey, last_claim_}},
-       {kDataPrefix}},
-      [this, term](const std::optional<TransactionOutcome>& outcome) {
-        in_flight_ = false;
-        if (!outcome || !outcome->succeeded) return;
-        runtime_.info("leading, in term {}", LogField("term", term));
-        term_ = term;
-        sequence_ = 0;
-        leader_url_.clear();
-        note_leader(options_.address);
-        Entries entries;
-        for (const auto& [key, value] : outcome->entries)
-          entries[key.substr(kDataPrefix.size())] = value;
-        record_sizes_.clear();
-        record_bytes_ = 0;
-        for (const auto& [key, value] : entries) count_record(key, value.size());
-        handlers_.on_elected(entries);
-      });
+  uint64_t term = Mark(last_claim_).term;
+  if (held != last_claim_) {
+    term = Mark(held.value_or("")).term + 1;
+    workers_ = kUncounted;
+    last_claim_ = mark(term, 0, {});
+  }
+  sequence_ = 0;
+  loaded_.clear();
+  record_sizes_.clear();
+  record_bytes_ = 0;
+  read_page(term, {Transaction::Condition{kLeaderKey, held ? Kind::kEquals : Kind::kAbsent,
+                                          held.value_or("")},
+                   {{kLeaderKey, last_claim_}}});
+}
+
+// Since the claim no other coordinator can have written a record, so the pages fit together.
+void Election::read_page(uint64_t term, Transaction transaction) {
+  transaction.read_prefixes = {kDataPrefix};
+  if (!loaded_.empty()) transaction.read_after = kDataPrefix + loaded_.rbegin()->first;
+  transaction.read_limit = page_length_;
+  transact(transaction, [this, term, transaction](std::optional<TransactionOutcome> outcome) {
+    if (outcome && outcome->succeeded) return take_page(term, std::move(outcome->entries));
+    if (!outcome) page_length_ = std::max(page_length_ / 2, kShortestPage);
+    if (!outcome && sequence_ > 0 &&
+        runtime_.now() - last_asked_ < kResignationSilence + slack()) {
+      return runtime_.after(kRetryPause,
+                            [this, term, transaction] { read_page(term, transaction); });
+    }
+    if (sequence_ > 0) seen_.reset();
+    loaded_.clear();
+    in_flight_ = false;
+  });
+}
+
+void Election::take_page(uint64_t term, Entries page) {
+  const uint64_t bytes_before = record_bytes_;
+  for (auto& [key, value] : page) {
+    const std::string name = key.substr(kDataPrefix.size());
+    count_record(name, value.size());
+    loaded_[name] = std::move(value);
+  }
+  const bool is_last = page.size() < page_length_;
+  const uint64_t fitting = page_length_ * kPageBytes / (record_bytes_ - bytes_before + 1);
+  page_length_ = std::clamp<size_t>(fitting, kShortestPage, kLongestPage);
+  // The next transaction would publish the grace for this page only after it had been parsed.
+  if (is_last && record_bytes_ / kBytesParsedInASecond <= bytes_before / kBytesParsedInASecond)
+    return begin_term(term);
+  ++sequence_;
+  last_asked_ = runtime_.now();
+  read_page(term, {not_past(term, sequence_), {{kLeaderKey, mark(term, sequence_, grace())}}});
+}
+
+void Election::begin_term(uint64_t term) {
+  runtime_.info("leading, in term {}", LogField("term", term));
+  in_flight_ = false;
+  term_ = term;
+  last_claim_.clear();
+  leader_url_.clear();
+  note_leader(options_.address);
+  handlers_.on_elected(std::exchange(loaded_, {}));
 }
 
 void Election::write(Writes writes, std::function<void()> done) {
@@ -163,6 +261,19 @@ void Election::write(Writes writes, std::function<void()> done) {
   for (const auto& [key, value] : writes) count_record(key, value ? value->size() : 0);
   pending_.push_back({std::move(writes), std::move(done)});
   send_pending();
+}
+
+void Election::run_leisurely_tasks() {
+  const auto has_leisure = [this] {
+    size_t waiting = 0;
+    for (const Pending& pending : pending_) waiting += bytes_in(pending.writes);
+    return waiting < kLeisurelyBytesAtOnce && allowance_ >= kLowAllowance;
+  };
+  while (!leisurely_.empty() && has_leisure()) {
+    const Runtime::Task task = std::move(leisurely_.front());
+    leisurely_.pop_front();
+    task();
+  }
 }
 
 void Election::count_record(const std::string& key, uint64_t bytes) {
@@ -178,44 +289,46 @@ void Election::resign() {
   seen_since_ = runtime_.now();
   seen_ = "";
   pending_.clear();
+  leisurely_.clear();
   observers_.clear();
   handlers_.on_deposed();
 }
 
 // Group commit: all waiting writes go in one transaction, as far as etcd's limits allow.
 void Election::send_pending() {
-  if (in_flight_ || pending_.empty()) return;
+  const bool is_low = allowance_ < kLowAllowance;
+  if (in_flight_ || term_ == 0 || (pending_.empty() && !is_low)) return;
   ++sequence_;
-  Transaction transaction;
-  transaction.condition = {kLeaderKey, Transaction::Condition::Kind::kSortsBefore,
-                           position(term_, sequence_ + 1)};
+  Transaction transaction{not_past(term_, sequence_)};
   size_t count = 0;
   for (size_t bytes = 0; count < pending_.size(); ++count) {
     const Writes& writes = pending_[count].writes;
-    for (const auto& [key, value] : writes) bytes += key.size() + (value ? value->size() : 0);
+    bytes += bytes_in(writes);
+    if (bytes > 0 && allowance_ < 0) break;
     const size_t operations = transaction.writes.size() + writes.size();
     if (count > 0 && (bytes > Transaction::kMaxBytes || operations >= Transaction::kMaxOperations))
       break;
     for (const auto& [key, value] : writes) transaction.writes[kDataPrefix + key] = value;
   }
-  if (!transaction.writes.empty() || runtime_.now() - last_write_ >= kBeatPeriod) {
-    transaction.writes[kLeaderKey] = mark(term_, sequence_);
+  if (!transaction.writes.empty() || is_low || runtime_.now() - last_write_ >= kBeatPeriod) {
+    transaction.writes[kLeaderKey] = mark(term_, sequence_, grace());
     last_write_ = runtime_.now();
+    const auto bytes = static_cast<int64_t>(transaction.written_bytes());
+    allowance_ = std::min(allowance_ + kMeanTransactionBytes - bytes, kMostAllowance);
   }
-  in_flight_ = true;
   last_asked_ = runtime_.now();
   send(transaction, count);
 }
 
 void Election::send(const Transaction& transaction, size_t count) {
-  metadata_.transact(transaction, [this, transaction, count,
+  transact(transaction, [this, transaction, count,
                                    term = term_](const std::optional<TransactionOutcome>& outcome) {
-    if (!outcome && runtime_.now() - last_asked_ >= kResignationSilence) {
+    if (!outcome && runtime_.now() - last_asked_ >= kResignationSilence + slack()) {
       resign();
       seen_.reset();  // If nobody has taken over, this one may claim again at once.
     }
     if (!outcome && term_ == term)
-      return runtime_.after(50ms, [this, transaction, count, term] {
+      return runtime_.after(kRetryPause, [this, transaction, count, term] {
         if (term_ == term) return send(transaction, count);
         in_flight_ = false;
       });

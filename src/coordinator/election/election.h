@@ -10,9 +10,10 @@ namespace ferry {
 
 // Leader election over etcd, and the leader's only way to write there.
 //
-// One key holds the term, a sequence number, and the leader's worker count, address, name and URL.
-// The leader raises the sequence number with every write, and a few times a second besides. A
-// standby that sees the key stop changing takes the next term by compare-and-set.
+// One key holds the term, a sequence number, and the leader's worker count, address, grace, name and
+// URL. The leader raises the sequence number with every write, and a few times a second besides. A
+// standby that sees the key stop changing takes the next term by compare-and-set. It then reads the
+// records in pages, each of which raises the sequence number too.
 //
 // The key is also a fencing token. Each write commits only if the key is not yet past that write's
 // own term and sequence number. So a deposed leader's writes fail, and so does a delayed write that
@@ -20,10 +21,15 @@ namespace ferry {
 // affects only how soon a takeover happens, never safety.
 //
 // When the key stops changing, standbys probe the leader's port. If its process is gone, it is
-// replaced at once. Otherwise it may only be busy, and gets several more seconds.
+// replaced at once. Otherwise it may only be busy, and gets several more seconds. Its grace is
+// the time that it asks for beyond those, because etcd is slow or it has many records to parse.
 //
 // A leader needs both etcd and the workers. One that cannot reach etcd resigns, and one that many
 // workers cannot reach is replaced by a standby that they can reach.
+//
+// Each etcd member keeps its last 10,000 transactions in memory, whatever their size. So the leader
+// holds their mean size down, by following a run of big ones with some that only raise the sequence
+// number.
 class Election {
  public:
   using Entries = std::map<std::string, std::string>;
@@ -39,9 +45,15 @@ class Election {
 
   uint64_t term() const { return term_; }  // Zero unless this coordinator leads.
   const std::string& leader_url() const { return leader_url_; }
+  // Whether etcd has left this leader without an answer for so long that another may have taken
+  // over.
+  bool is_in_doubt() const;
 
   // Writes commit in order, each atomically. If the term ends first, `done` is never called.
   void write(Writes writes, std::function<void()> done);
+  // For a write that nothing waits for. `task` makes it, when that will hold up no other. Tasks run
+  // in order, and not at all if the term ends first.
+  void write_at_leisure(Runtime::Task task) { leisurely_.push_back(std::move(task)); }
   // Calls back once all earlier writes have committed, and etcd has confirmed that this coordinator
   // still led at some moment after the call. Reading the leader's memory is then linearizable.
   void confirm(std::function<void()> done) { write({}, std::move(done)); }
@@ -69,12 +81,19 @@ class Election {
   };
 
   void tick();
+  void transact(Transaction transaction, Metadata::Done done);
+  Duration slack() const;
   void probe_leader();
   void observe(const std::optional<std::string>& held);
   bool has_many_orphans(size_t workers_led) const;
   void note_leader(const Address& address);
   void claim(const std::optional<std::string>& held);
-  std::string mark(uint64_t term, uint64_t sequence) const;
+  void read_page(uint64_t term, Transaction transaction);
+  void take_page(uint64_t term, Entries page);
+  void begin_term(uint64_t term);
+  std::string mark(uint64_t term, uint64_t sequence, Duration grace) const;
+  Duration grace() const;
+  void run_leisurely_tasks();
   void count_record(const std::string& key, uint64_t bytes);
   void send_pending();
   void send(const Transaction& transaction, size_t count);
@@ -85,12 +104,15 @@ class Election {
   Transport& transport_;
   Handlers handlers_;
   bool in_flight_ = false;
+  Duration slowest_lately_{};  // Of the transactions that were answered.
 
   std::optional<std::string> seen_;
   Instant seen_since_;  // When the key last changed, or etcd last failed to answer.
   Instant probe_at_;
   bool leader_is_gone_ = false;  // Whether a probe has failed since the key last changed.
-  std::string last_claim_;
+  std::string last_claim_;  // Empty once its term has begun.
+  Entries loaded_;
+  size_t page_length_;
   std::string leader_url_;
   Address leader_address_;
   std::map<Address, Orphan> orphans_;
@@ -103,6 +125,8 @@ class Election {
   std::map<std::string, uint64_t> record_sizes_;
   uint64_t record_bytes_ = 0;
   std::deque<Pending> pending_;
+  std::deque<Runtime::Task> leisurely_;
+  int64_t allowance_;  // The bytes that may be written before small transactions must follow.
   std::vector<std::function<void()>> observers_;
   Lifetime lifetime_;
 };

@@ -22,6 +22,8 @@ void GatewayContext::set_leader(const Address& leader) {
 
 void GatewayContext::ask_leader(pb::GatewayQuery query, const Reply& reply, WithAnswer then) {
   if (leader_.empty()) return reply.try_again("this coordinator knows of no leader yet");
+  // The leader asks etcd before it locates tiles. The wait ends early if another is elected.
+  const Duration timeout = query.has_locate_tiles() ? Reply::kTimeout : kCallTimeout;
   pb::Request request;
   *request.mutable_gateway() = std::move(query);
   const auto hear = [reply, then = std::move(then)](pb::Response response) {
@@ -33,7 +35,7 @@ void GatewayContext::ask_leader(pb::GatewayQuery query, const Reply& reply, With
       throw Failure("the leader's refusal cannot be read");
     reply.send(std::move(refusal));
   };
-  endpoint.call(leader_, std::move(request), kCallTimeout, reply.catching(hear));
+  endpoint.call(leader_, std::move(request), timeout, reply.catching(hear));
 }
 
 }  // namespace ferry

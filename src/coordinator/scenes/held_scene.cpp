@@ -87,9 +87,14 @@ size_t HeldScene::count_relying_on(WorkerNumber worker) const {
 size_t HeldScene::review() {
   size_t work = review_copies();
   work += review_shares();
-  if (saved_revision_ != copies_.revision() &&
-      context_.runtime.now() - last_save_ >= kPlacementPeriod)
-    save();
+  if (saved_revision_ != copies_.revision() && !awaits_saving_ &&
+      context_.runtime.now() - last_save_ >= kPlacementPeriod) {
+    awaits_saving_ = true;
+    context_.election.write_at_leisure(lifetime_.guard([this] {
+      awaits_saving_ = false;
+      if (saved_revision_ != copies_.revision()) save();
+    }));
+  }
   if (traced_) review_assignees();
   return work;
 }

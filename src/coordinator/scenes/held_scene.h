@@ -94,6 +94,7 @@ class HeldScene {
   pb::SceneRecord record_;
   RegionCopies copies_;
   uint64_t saved_revision_ = 0;  // The placement's revision when it was last saved.
+  bool awaits_saving_ = false;
   std::set<WorkerNumber> with_common_;
 
   ServerTableLog server_log_;
@@ -123,6 +124,7 @@ class HeldScene {
   bool common_is_counted_ = false;
   uint64_t membership_revision_ = 0;
   uint64_t revision_;  // When the part of the plan that all workers get last changed.
+  Lifetime lifetime_;
 };
 
 }  // namespace ferry

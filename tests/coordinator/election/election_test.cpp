@@ -111,6 +111,87 @@ TEST_F(ElectionTest, ALeaderCutOffFromEtcdResigns) {
   EXPECT_TRUE(standby->leads());
 }
 
+TEST_F(ElectionTest, ALeaderThatEtcdLeavesWaitingSendsClientsAwayAndThenGoesOn) {
+  cut("leader", simulator::MetadataCluster::kAddress);
+  cut("standby", simulator::MetadataCluster::kAddress);
+  run_for(7s);
+  EXPECT_TRUE(leader.election.is_in_doubt());
+  network.cuts.clear();
+  run_for(10s);
+  EXPECT_EQ(leader.election.term(), 1);
+  EXPECT_FALSE(leader.election.is_in_doubt());
+}
+
+TEST_F(ElectionTest, ALeaderKeepsItsTermWhileEtcdTakesManySeconds) {
+  for (etcd.latency = 500ms; etcd.latency <= 4s; etcd.latency *= 2) run_for(5min);
+  EXPECT_EQ(leader.election.term(), 1);
+}
+
+TEST_F(ElectionTest, AClaimWhoseAnswerIsLostWastesNoTerm) {
+  standby.reset();
+  for (uint64_t term = 2; term < 40; ++term) {
+    leader.election.resign();
+    run_for(4500ms);  // Just short of its next claim.
+    etcd.doubt = 0.3f;
+    run_for(1s);
+    etcd.doubt = 0;
+    run_for(15s);
+    ASSERT_EQ(leader.election.term(), term);
+  }
+}
+
+TEST_F(ElectionTest, ANewLeaderIsLeftAloneWhileItLoadsManyRecords) {
+  Election::Entries records;
+  for (int i = 0; i < 4000; ++i) {
+    const std::string value(i % 20 == 0 ? 400 * kKilobyte : 1, static_cast<char>(i));
+    leader.election.write({{std::to_string(i), records[std::to_string(i)] = value}}, [] {});
+  }
+  run_for(1min);
+  etcd.latency = 300ms;
+  leader.process.pause();
+  while (!standby->leads()) run_for(10ms);
+  EXPECT_TRUE(standby->entries == records);
+
+  standby->process.pause();  // As parsing them would.
+  leader.process.resume();
+  for (int i = 0; i < 20; ++i) {
+    leader.election.hear_orphan("worker", 1h);
+    run_for(400ms);
+  }
+  standby->process.resume();
+  run_for(10s);
+  EXPECT_EQ(standby->election.term(), 2);
+}
+
+TEST_F(ElectionTest, AnyTenThousandTransactionsFitAMembersMemory) {
+  const auto transactions = [this] {
+    return std::stoull(etcd.entries().at("/ferry/leader").substr(17), nullptr, 16);
+  };
+  uint64_t bytes = 0;
+  while (transactions() < 10'000) {
+    bool has_landed = false;
+    leader.election.write({{"key", std::string(kMegabyte / 2, 'x')}}, [&] { has_landed = true; });
+    while (!has_landed) timeline.step();
+    ASSERT_LT(bytes += kMegabyte / 2, 256 * kMegabyte);
+  }
+}
+
+TEST_F(ElectionTest, WritesAtLeisureAllLandAndHoldUpNoOther) {
+  etcd.latency = 200ms;
+  int landed = 0;
+  for (int i = 0; i < 200; ++i) {
+    leader.election.write_at_leisure([&] {
+      leader.election.write({{"key", std::string(200 * kKilobyte, 'x')}}, [&] { ++landed; });
+    });
+  }
+  while (landed < 200) {
+    bool is_confirmed = false;
+    leader.election.confirm([&] { is_confirmed = true; });
+    run_for(2s);
+    ASSERT_TRUE(is_confirmed);
+  }
+}
+
 TEST_F(ElectionTest, AStandbyTakesOverIfManyWorkersCannotReachTheLeader) {
   leader.election.set_workers(8);
   call_on_standby(4, 20s);

@@ -1,0 +1,19 @@
+# A member whose store was damaged while it ran gave wrong records
+
+**Status:** fixed. **Kind:** lost data. **Reproductions:** D3 of `known/ledger.md`.
+
+**How it showed.** Some bytes of one member's `snap/db` were overwritten while it ran. The next leader loaded the changed record,
+and a job had another artist.
+
+**Cause.** etcd's store has no checksums, and a coordinator believed one member. Each member also judges a transaction's condition
+by its own store, so a damaged one could acknowledge a write that the others had refused.
+
+**Fix.** `EtcdMetadata` has a second member bear out every transaction that has a condition, and tries the next pair if they
+differ. No stored format changes.
+
+**Test.** `system.etcd_upkeep.Damaged`, which was seen to fail without the fix.
+
+**Cost.** Each write takes one more read from etcd, and a new leader reads the records twice. A coordinator must reach two members
+to lead. With one member damaged and another down, the farm waits.
+
+**Attempts to break it.** None yet.

@@ -1,0 +1,22 @@
+# When etcd was slow or the records were large, no leader lasted
+
+**Status:** fixed. **Kind:** hang. **Reproductions:** `scale/thousand-workers-no-leader`, `coordinator/big-records-stop-elections`.
+
+**How it showed.** With syncs of some seconds, the term rose again and again, and some terms were never led. With 240 MB of
+records, one crash of the leader started elections that never ended.
+
+**Cause.** The limits for resigning and for taking over were fixed. A write that timed out was never given longer. A claim whose
+answer was lost was made again under a new term. The claim read every record, and the key stood still until all were parsed.
+
+**Fix.** Timeouts double while etcd stays silent, and the election's limits grow with what it has lately taken. A leader without
+an answer first only sends its clients away, and keeps its term if etcd answers within 10 s. A lost claim is taken up. Records are
+read in pages that each advance the key, and the key asks for time to parse them. No standby counts orphans meanwhile.
+
+**Test.** In `coordinator.ElectionTest`: `ALeaderKeepsItsTermWhileEtcdTakesManySeconds`,
+`ALeaderThatEtcdLeavesWaitingSendsClientsAwayAndThenGoesOn`, `AClaimWhoseAnswerIsLostWastesNoTerm` and
+`ANewLeaderIsLeftAloneWhileItLoadsManyRecords`.
+
+**Cost.** The leader's key has one more word, which older versions pass over. A frozen leader is replaced later by its grace,
+which is zero while etcd is prompt.
+
+**Attempts to break it.** None yet.
