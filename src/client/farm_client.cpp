@@ -16,7 +16,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kConnectTimeout = 10s;  // The probe ends the wait for one that is gone.
-constexpr auto kAnswerTimeout = 40s;  // A leader answers within half a minute.
+constexpr auto kAnswerTimeout = 40s;   // A leader answers within half a minute.
 constexpr auto kProbeInterval = 600ms;
 constexpr auto kProbeTimeout = 2s;
 constexpr auto kLongestProbe = 8s;
@@ -193,8 +193,7 @@ std::string FarmClient::presumed_leader() {
   const std::lock_guard lock(mutex_);
   if (!leader_.empty()) return leader_;
   const std::vector<std::string>& listed = options_.farm.coordinators;
-  while (turn_ + 1 < listed.size() && glance(listed[turn_]) != Presence::kLeads)
-    ++turn_;
+  while (turn_ + 1 < listed.size() && glance(listed[turn_]) != Presence::kLeads) ++turn_;
   leader_ = listed[turn_];
   return leader_;
 }

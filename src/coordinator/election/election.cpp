@@ -121,20 +121,19 @@ void Election::tick() {
     if (runtime_.now() - last_write_ >= kBeatPeriod) confirm([] {});
     return;
   }
-  transact({.read_prefixes = {kLeaderKey}},
-                     [this](std::optional<TransactionOutcome> outcome) {
-                       in_flight_ = false;
-                       if (!outcome) {
-                         // The leader may be cut off from etcd too, so its silence proves nothing.
-                         seen_since_ = runtime_.now();
-                         orphans_.clear();
-                       } else if (const auto held = outcome->entries.find(kLeaderKey);
-                                  held != outcome->entries.end()) {
-                         observe(held->second);
-                       } else {
-                         observe(std::nullopt);
-                       }
-                     });
+  transact({.read_prefixes = {kLeaderKey}}, [this](std::optional<TransactionOutcome> outcome) {
+    in_flight_ = false;
+    if (!outcome) {
+      // The leader may be cut off from etcd too, so its silence proves nothing.
+      seen_since_ = runtime_.now();
+      orphans_.clear();
+    } else if (const auto held = outcome->entries.find(kLeaderKey);
+               held != outcome->entries.end()) {
+      observe(held->second);
+    } else {
+      observe(std::nullopt);
+    }
+  });
 }
 
 // Probes go on while a read of the key is waiting, since an etcd member may have died with the
@@ -164,7 +163,8 @@ void Election::observe(const std::optional<std::string>& held) {
   }
   leader_url_ = held->substr(held->rfind(' ') + 1);
   note_leader(leader.address);
-  const bool silent = runtime_.now() - seen_since_ >= kTakeoverSilence + std::max(slack(), leader.grace);
+  const bool silent =
+      runtime_.now() - seen_since_ >= kTakeoverSilence + std::max(slack(), leader.grace);
   if (own || leader_is_gone_ || silent || has_many_orphans(leader.workers)) claim(held);
 }
 
@@ -217,8 +217,7 @@ void Election::read_page(uint64_t term, Transaction transaction) {
   transact(transaction, [this, term, transaction](std::optional<TransactionOutcome> outcome) {
     if (outcome && outcome->succeeded) return take_page(term, std::move(outcome->entries));
     if (!outcome) page_length_ = std::max(page_length_ / 2, kShortestPage);
-    if (!outcome && sequence_ > 0 &&
-        runtime_.now() - last_asked_ < kResignationSilence + slack()) {
+    if (!outcome && sequence_ > 0 && runtime_.now() - last_asked_ < kResignationSilence + slack()) {
       return runtime_.after(kRetryPause,
                             [this, term, transaction] { read_page(term, transaction); });
     }
@@ -322,7 +321,7 @@ void Election::send_pending() {
 
 void Election::send(const Transaction& transaction, size_t count) {
   transact(transaction, [this, transaction, count,
-                                   term = term_](const std::optional<TransactionOutcome>& outcome) {
+                         term = term_](const std::optional<TransactionOutcome>& outcome) {
     if (!outcome && runtime_.now() - last_asked_ >= kResignationSilence + slack()) {
       resign();
       seen_.reset();  // If nobody has taken over, this one may claim again at once.

@@ -10,10 +10,10 @@ namespace ferry {
 
 // Leader election over etcd, and the leader's only way to write there.
 //
-// One key holds the term, a sequence number, and the leader's worker count, address, grace, name and
-// URL. The leader raises the sequence number with every write, and a few times a second besides. A
-// standby that sees the key stop changing takes the next term by compare-and-set. It then reads the
-// records in pages, each of which raises the sequence number too.
+// One key holds the term, a sequence number, and the leader's worker count, address, grace, name
+// and URL. The leader raises the sequence number with every write, and a few times a second
+// besides. A standby that sees the key stop changing takes the next term by compare-and-set. It
+// then reads the records in pages, each of which raises the sequence number too.
 //
 // The key is also a fencing token. Each write commits only if the key is not yet past that write's
 // own term and sequence number. So a deposed leader's writes fail, and so does a delayed write that
@@ -110,7 +110,7 @@ class Election {
   Instant seen_since_;  // When the key last changed, or etcd last failed to answer.
   Instant probe_at_;
   bool leader_is_gone_ = false;  // Whether a probe has failed since the key last changed.
-  std::string last_claim_;  // Empty once its term has begun.
+  std::string last_claim_;       // Empty once its term has begun.
   Entries loaded_;
   size_t page_length_;
   std::string leader_url_;
