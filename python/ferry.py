@@ -26,6 +26,7 @@ _FIRST_TIMEOUT = 2
 _LAST_TIMEOUT = 40
 _RETRY_SECONDS = 0.25
 _POLL_SECONDS = 0.5
+_API_VERSION = "2"
 _LONGEST_ABSENCE = 60  # Retry-After is a guess, and a job that is cancelled makes room at once.
 
 
@@ -53,6 +54,13 @@ class RefusedForNow(Error):
     def __init__(self, message, status="REFUSED_FOR_NOW", retry_after=1):
         super().__init__(message, status)
         self.retry_after = retry_after
+
+
+def _laid_over(old, new):
+    """Objects are merged key by key, at every depth. Anything else replaces what was there."""
+    if not (isinstance(old, dict) and isinstance(new, dict)):
+        return new
+    return old | {key: _laid_over(old.get(key), value) for key, value in new.items()}
 
 
 def _error_from(refusal):
@@ -115,10 +123,7 @@ class Farm:
         name = shot or next(iter(shots), None)
         if name not in shots:
             raise BadInput(f"{scene} has no shot {name}; it has {', '.join(shots)}", "BAD_INPUT")
-        whole = json.loads(shots[name])
-        for key, value in (changes or {}).items():
-            whole[key] = {**whole[key], **value} if key in ("camera", "filter") else value
-        text = json.dumps(whole, sort_keys=True)
+        text = json.dumps(_laid_over(json.loads(shots[name]), changes or {}), sort_keys=True)
         return self._order({"scene": held["id"], "shot": text, "shot_name": name}, **order)
 
     def call(self, method, path, body=None, patience=None):
@@ -155,7 +160,7 @@ class Farm:
     def _exchange(self, url, method, path, body, timeout):
         """The HTTP status and the answer. All that is not a coordinator's answer counts as 503."""
         host = urllib.parse.urlsplit(url).netloc
-        headers = {"Content-Type": "application/json"}
+        headers = {"Content-Type": "application/json", "Ferry-API-Version": _API_VERSION}
         if self._tls:
             connection = http.client.HTTPSConnection(host, timeout=timeout, context=self._tls)
             headers["Authorization"] = "Bearer " + self._token
