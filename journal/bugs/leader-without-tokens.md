@@ -10,6 +10,8 @@ before its first request had no tokens at all.
 **Fix.** `TokenCache` starts with that reading, and keeps the last good one through a failure as through a hang. The log says so.
 Revocations still arrive, from the other coordinators.
 
+A file that has been removed from a sound folder is taken for an order, and still admits nobody.
+
 **Test.** `coordinator.TokenCache.KeepsTheTokensThatItBeganWithWhileTheFileCannotBeRead`.
 
 **Cost.** None. A token that is issued meanwhile is refused at that coordinator, with the reason, until its file is mended.

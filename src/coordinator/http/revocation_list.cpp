@@ -23,8 +23,7 @@ void RevocationList::review() {
 }
 
 void RevocationList::exchange(const TokenCache::Report& report) {
-  if (!report.trouble.empty())
-    runtime_.warn("it goes on with the tokens that it last read: {}", report.trouble);
+  if (!report.trouble.empty()) runtime_.warn("it cannot read its tokens: {}", report.trouble);
   Transaction transaction{.read_prefixes = {kPrefix}};
   for (const Bits256& digest : report.revoked) {
     if (!listed_.contains(digest) && transaction.writes.size() < Transaction::kMaxOperations / 2)

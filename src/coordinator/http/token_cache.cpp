@@ -11,23 +11,36 @@ using namespace std::chrono_literals;
 
 constexpr auto kPatience = 1s;
 
-// The thread is detached, so that a hung disk cannot keep the coordinator from stopping.
-auto start_reading(const TokenStore& store) {
-  std::packaged_task<TokenStore::Contents()> read([store] { return store.read(); });
-  auto contents = read.get_future();
-  std::thread(std::move(read)).detach();
-  return contents;
+// A disk that fails or is unmounted takes the folder too, or leaves a link that names nothing.
+bool has_been_removed(const std::filesystem::path& file) {
+  std::error_code error;
+  return std::filesystem::symlink_status(file, error).type() ==
+             std::filesystem::file_type::not_found &&
+         std::filesystem::is_directory(file.parent_path(), error);
 }
 
 }  // namespace
 
-void TokenCache::take_reading() const try {
-  TokenStore::Contents read = reading_.get();
-  entries_ = std::move(read.entries);
-  revoke(read.revoked);
-  trouble_.clear();
-} catch (const Error& error) {
-  trouble_ = error.what();
+// The thread is detached, so that a hung disk cannot keep the coordinator from stopping.
+void TokenCache::start_reading() const {
+  std::packaged_task<Reading()> read([store = store_]() -> Reading {
+    try {
+      return {store.read()};
+    } catch (const Error& error) {
+      if (has_been_removed(store.file())) return {TokenStore::Contents{}, error.what()};
+      return {std::nullopt, error.what()};
+    }
+  });
+  reading_ = read.get_future();
+  std::thread(std::move(read)).detach();
+}
+
+void TokenCache::take_reading() const {
+  Reading reading = reading_.get();
+  trouble_ = std::move(reading.trouble);
+  if (!reading.contents) return;
+  entries_ = std::move(reading.contents->entries);
+  revoke(reading.contents->revoked);
 }
 
 void TokenCache::refresh() const {
@@ -35,7 +48,7 @@ void TokenCache::refresh() const {
     if (reading_.wait_for(0s) != std::future_status::ready) return;
     take_reading();
   }
-  reading_ = start_reading(store_);
+  start_reading();
   if (reading_.wait_for(kPatience) == std::future_status::ready) return take_reading();
   trouble_ = store_.file().string() + ": its disk hangs";
 }

@@ -9,7 +9,8 @@ namespace ferry {
 
 // Answers for a TokenStore without depending on its disk. The file is read afresh for every
 // question, on another thread, so a change counts at once. If the disk hangs, one question waits
-// for a second. While it hangs or fails, the tokens that were last read stay valid. A token that is
+// for a second. While it hangs or fails, the tokens that were last read stay valid, but none
+// does once the file has been removed. A token that is
 // known to be revoked stays so, whatever the file says later. It is safe from many threads.
 class TokenCache {
  public:
@@ -31,13 +32,19 @@ class TokenCache {
   void revoke(const std::set<Bits256>& digests) const;
 
  private:
+  struct Reading {
+    std::optional<TokenStore::Contents> contents;
+    std::string trouble;
+  };
+
   void refresh() const;
+  void start_reading() const;
   void take_reading() const;
 
   const TokenStore store_;
   mutable std::mutex mutex_;
   mutable std::vector<TokenStore::Entry> entries_;
-  mutable std::future<TokenStore::Contents> reading_;
+  mutable std::future<Reading> reading_;
   mutable std::string trouble_;
   mutable std::mutex revoked_mutex_;
   mutable std::set<Bits256> revoked_;

@@ -53,6 +53,7 @@ TEST(TokenCache, KeepsTheTokensThatItBeganWithWhileTheFileCannotBeRead) {
   const std::string token = store.issue(ann);
   const TokenCache cache(store, store.read());
   std::filesystem::remove(store.file());
+  std::filesystem::create_symlink("tokens", store.file());
   EXPECT_TRUE(cache.bearer_of(token));
   EXPECT_THROW(cache.bearer_of("unknown"), Failure);
   cache.revoke({sha256(bytes_of(token))});
