@@ -268,8 +268,10 @@ void BakeService::start_waiting() {
 
 void BakeService::start(Order order, uint64_t memory, uint64_t assembly_memory) {
   const bool is_tracing = context_.cluster.is_tracing();
-  const auto running = running_.emplace_back(
-      std::make_shared<Running>(std::move(order), context_.runtime.now(), !is_tracing));
+  const auto running = running_.emplace_back(std::make_shared<Running>());
+  running->order = std::move(order);
+  running->began = context_.runtime.now();
+  running->holds_compute_thread = !is_tracing;
   context_.runtime.offload(
       is_tracing ? Runtime::Pool::kDisk : Runtime::Pool::kCompute,
       [this, running, assembly_memory] { return run(*running, assembly_memory); },

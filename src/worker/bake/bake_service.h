@@ -35,7 +35,7 @@ class BakeService {
   struct Running {
     Order order;
     Instant began;
-    bool holds_compute_thread;
+    bool holds_compute_thread = false;
     std::atomic<bool> must_stop = false;
   };
   struct Round {
