@@ -44,6 +44,7 @@ void SimulatedDisk::write_at(const std::string& name, uint64_t offset, ByteView 
       std::make_shared<Bytes>(old == files_.end() ? Bytes{} : *old->second.content);
   content->resize(max<size_t>(content->size(), offset + bytes.size()));
   std::ranges::copy(bytes, content->data() + offset);
+  if (garbling_ && !bytes.empty()) (*content)[offset + timeline_.random().below(bytes.size())] ^= 1;
   place(name, {content});
   if (is_full) throw Failure("{}: no space left on the device", name);
 }

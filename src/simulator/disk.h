@@ -46,7 +46,9 @@ class SimulatedDisk final : public Disk {
   void set_full(bool full) { full_ = full; }
   // Reads and writes fail, and the files are none the worse.
   void set_failing(bool failing) { failing_ = failing; }
-  bool is_sound() const { return !full_ && !failing_ && latency.is_sound(); }
+  // Writes succeed, but change a bit of what they are given.
+  void set_garbling(bool garbling) { garbling_ = garbling; }
+  bool is_sound() const { return !full_ && !failing_ && !garbling_ && latency.is_sound(); }
 
   // After this many more calls that would change it, the disk takes no more and calls `on_blown`,
   // which is to crash its process. So a crash can fall between any two calls of one task.
@@ -74,6 +76,7 @@ class SimulatedDisk final : public Disk {
   std::optional<uint64_t> capacity_;
   bool full_ = false;
   bool failing_ = false;
+  bool garbling_ = false;
   std::optional<Fuse> fuse_;
 };
 

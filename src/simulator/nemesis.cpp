@@ -129,6 +129,7 @@ void Nemesis::inflict(Fault fault, Machine& worker, Machine& leader) {
     case Fault::kHungDisk: return hang_disk(worker);
     case Fault::kSlowDisk: return slow_down({&worker}, timeline_.spread(100ms, 6s));
     case Fault::kBusyDisks: return slow_down(farm_.remaining(kWorker), timeline_.between(6s, 14s));
+    case Fault::kGarblingDisk: return garble(worker);
     case Fault::kOutcast: return cast_out(worker);
     case Fault::kFickleClient: return;
   }
@@ -184,6 +185,19 @@ void Nemesis::hang_disk(Machine& worker) {
   farm_.outcast = &worker;
   ++troubles_;
   take_back_outcast_ = thaw;
+}
+
+// This fault too may outlast the others.
+void Nemesis::garble(Machine& worker) {
+  if (!worker.disk.is_sound()) return;
+  worker.disk.set_garbling(true);
+  const auto mend = [&worker] { worker.disk.set_garbling(false); };
+  const bool may_stay = scenario_.has(Fault::kOutcast) && farm_.outcast == nullptr &&
+                        farm_.remaining(kWorker).size() >= 2;
+  if (!may_stay || !timeline_.random().chance(0.5f)) return trouble_until_undone(mend);
+  farm_.outcast = &worker;
+  ++troubles_;
+  take_back_outcast_ = mend;
 }
 
 void Nemesis::slow_down(const std::vector<Machine*>& workers, Duration delay) {

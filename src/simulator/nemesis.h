@@ -35,6 +35,7 @@ class Nemesis {
   void inflict(Fault fault, Machine& worker, Machine& leader);
   void cast_out(Machine& worker);
   void hang_disk(Machine& worker);
+  void garble(Machine& worker);
   void slow_down(const std::vector<Machine*>& workers, Duration delay);
   void crash(Machine& machine, Task meanwhile = nullptr);
   void crash_in_write(Machine& machine);

@@ -8,6 +8,8 @@ namespace ferry {
 namespace {
 
 constexpr uint32_t kScrubsBetweenRetries = 8;
+// After so many blobs in a row that cannot be read, the whole disk is suspect.
+constexpr uint32_t kFailuresOfADeadDisk = 4;
 
 std::string final_name(const BlobId& id) { return "blobs/" + id.hex(); }
 std::string partial_name(const BlobId& id) { return "incoming/" + id.hex(); }
@@ -130,11 +132,13 @@ BlobId BlobStore::put(ByteView blob) {
   return id;
 }
 
-void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, ByteView chunk) {
+void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, ByteView chunk,
+                            uint64_t reserve) {
   if (offset > size || chunk.size() > size - offset)
     throw BadInput("{} has no such chunk", name_of(id));
   const std::lock_guard one_writer(writer_of(id));
   if (vouch_for(id)) return;
+  if (reserve > 0) disk_.require_room(chunk.size() + reserve);
   if (chunk.size() < size) {
     const std::lock_guard lock(mutex_);
     arriving_.insert(id);
@@ -153,10 +157,12 @@ void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, By
                            ? BlobId::of(chunk) == id
                            : matches(partial, id, size, {}) && !has_byte(disk_, partial, size);
     if (!whole) {
+      if (offset > 0) disk_.verify(partial, offset, chunk);
       disk_.remove(partial);
       throw BadInput("{} arrived damaged or incomplete", name_of(id));
     }
     disk_.commit(partial, final_name(id));
+    if (offset == 0) disk_.verify(final_name(id), 0, chunk);
   } catch (const Failure&) {
     ++write_failures_;
     disk_.remove(partial);
@@ -164,6 +170,7 @@ void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, By
   }
   const std::lock_guard lock(mutex_);
   if (const auto replaced = doubted_.extract(id)) bytes_ -= replaced.mapped();
+  untried_.erase(id);
   listed_[id] = size;
   bytes_ += size;
   note_change(id);
@@ -171,11 +178,15 @@ void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, By
 
 void BlobStore::doubt(const BlobId& id) const {
   const std::lock_guard lock(mutex_);
-  if (auto entry = listed_.extract(id)) {
-    doubted_.insert(std::move(entry));
-    note_change(id);
-    distrust_all();
-  }
+  if (!listed_.contains(id)) return;
+  unlist(id);
+  distrust_all();
+}
+
+void BlobStore::unlist(const BlobId& id) const {
+  doubted_.insert(listed_.extract(id));
+  untried_.insert(id);
+  note_change(id);
 }
 
 void BlobStore::note_change(const BlobId& id) const {
@@ -228,6 +239,7 @@ bool BlobStore::scrub() {
   const std::lock_guard one_writer(writer_of(id));
   lock.lock();
   unread_.erase(id);
+  const bool is_retry = untried_.erase(id) == 0 && doubted_.contains(id);
   if (!listed_.contains(id) && !doubted_.contains(id)) return true;
   const uint64_t size = listed_.contains(id) ? listed_[id] : doubted_[id];
   lock.unlock();
@@ -240,11 +252,17 @@ bool BlobStore::scrub() {
   } catch (const Failure&) {
     doubt(id);
     lock.lock();
-    unreadable_.insert(id);
+    note_unreadable(id, is_retry);
     throw;
   }
   if (!intact) disk_.remove(final_name(id));
   lock.lock();
+  failures_in_a_row_ = 0;
+  // The disk has mended, so the others that it failed to read are tried at once.
+  if (is_retry) {
+    for (const auto& entry : doubted_) untried_.insert(entry.first);
+  }
+  untried_.erase(id);
   const bool was_listed = listed_.contains(id);
   if (!intact || !was_listed) note_change(id);
   doubted_.erase(id);
@@ -255,15 +273,34 @@ bool BlobStore::scrub() {
   return true;
 }
 
+// A dead disk may take seconds to fail each read, so its blobs do not wait for their turns to stop
+// counting as copies. Each is listed again if it can be read.
+void BlobStore::note_unreadable(const BlobId& id, bool is_retry) {
+  untried_.erase(id);
+  if (is_retry || ++failures_in_a_row_ < kFailuresOfADeadDisk) return;
+  for (const BlobId& unread : std::exchange(unread_, {})) {
+    if (listed_.contains(unread)) unlist(unread);
+  }
+}
+
 BlobId BlobStore::next_to_scrub() {
-  for (const auto& [id, size] : doubted_) {
-    if (!unreadable_.contains(id)) return id;
-  }
-  if (unread_.empty() || ++scrubbed_since_retry_ == kScrubsBetweenRetries) {
-    scrubbed_since_retry_ = 0;
-    unreadable_.clear();
-  }
-  return unread_.empty() ? doubted_.begin()->first : *unread_.begin();
+  const std::set<BlobId>& waiting = untried_.empty() ? unread_ : untried_;
+  const bool has_unreadable = doubted_.size() > untried_.size();
+  if (!waiting.empty() && (!has_unreadable || ++scrubbed_since_retry_ < kScrubsBetweenRetries))
+    return *waiting.begin();
+  scrubbed_since_retry_ = 0;
+  const auto next = doubted_.upper_bound(retried_);
+  return retried_ = (next == doubted_.end() ? doubted_.begin() : next)->first;
+}
+
+bool BlobStore::has_untried_blobs() const {
+  const std::lock_guard lock(mutex_);
+  return !untried_.empty() || !unread_.empty();
+}
+
+void BlobStore::scrub_all_again() {
+  const std::lock_guard lock(mutex_);
+  for (const auto& entry : listed_) unread_.insert(entry.first);
 }
 
 void BlobStore::scrub_again(const BlobId& id) {
@@ -305,6 +342,7 @@ bool BlobStore::discard(const BlobId& id, uint64_t offer) {
   }
   lock.lock();
   doubted_[id] = size;
+  untried_.insert(id);
   bytes_ += size;
   note_change(id);
   return false;

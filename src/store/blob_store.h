@@ -65,8 +65,10 @@ class BlobStore final : public BlobSource, public BlobSink {
   std::string name_of(const BlobId& id) const override { return "blob " + id.hex(); }
 
   BlobId put(ByteView blob) override;
-  // Chunks must come in order. The last one verifies the whole blob and commits it.
-  void write_chunk(const BlobId& id, uint64_t size, uint64_t offset, ByteView chunk);
+  // Chunks must come in order. The last one commits the blob, and verifies it as the disk has it. A
+  // chunk is refused unless it leaves `reserve` bytes of the disk free.
+  void write_chunk(const BlobId& id, uint64_t size, uint64_t offset, ByteView chunk,
+                   uint64_t reserve = 0);
 
   // Unlists a blob that looks damaged, until `scrub` has verified it. All the others are then
   // scrubbed too.
@@ -75,6 +77,9 @@ class BlobStore final : public BlobSource, public BlobSink {
   // false if there was none.
   bool scrub();
   void scrub_again(const BlobId& id);
+  void scrub_all_again();
+  // Whether `scrub` has a blob to read that the disk has not failed to read before.
+  bool has_untried_blobs() const;
 
   // Offers to discard the first `most` blobs after `after` that are not wanted, in place of any
   // earlier offer. A blob leaves the offer when it is written again or vouched for.
@@ -90,6 +95,8 @@ class BlobStore final : public BlobSource, public BlobSink {
   bool matches(const std::string& file, const BlobId& id, uint64_t size,
                const Part& in_place) const;
   BlobId next_to_scrub();
+  void note_unreadable(const BlobId& id, bool is_retry);
+  void unlist(const BlobId& id) const;
   void distrust_all() const;
   void note_change(const BlobId& id) const;
   uint64_t size_of(const BlobId& id) const;
@@ -103,7 +110,10 @@ class BlobStore final : public BlobSource, public BlobSink {
   mutable std::map<BlobId, uint64_t> doubted_;
   mutable std::set<BlobId> unread_;
   mutable std::set<BlobId> unreported_;
-  std::set<BlobId> unreadable_;  // The scrub tries these again only after some of the rest.
+  // The blobs in doubt that the scrub has yet to try. It retries the others in turn, now and then.
+  mutable std::set<BlobId> untried_;
+  BlobId retried_;
+  uint32_t failures_in_a_row_ = 0;
   uint64_t offer_ = 0;
   std::set<BlobId> offered_;
   std::set<BlobId> arriving_;

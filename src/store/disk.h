@@ -40,10 +40,15 @@ class Disk {
   virtual void write_at(const std::string& name, uint64_t offset, ByteView bytes) = 0;
   // Syncs a file and renames it. Once this returns, both survive a power loss.
   virtual void commit(const std::string& from, const std::string& to) = 0;
+  // Throws Failure unless the file has these bytes, which were just written to it. The file is then
+  // removed, so that a disk that garbles its writes is never thought to have a copy.
+  void verify(const std::string& name, uint64_t offset, ByteView written);
   // Never throws. A power loss may bring the file back.
   virtual void remove(const std::string& name) = 0;
 
   virtual Space space() const = 0;
+  // Throws Failure unless that many bytes are free.
+  void require_room(uint64_t bytes) const;
 
   // The longest that a call in progress has gone without an answer from the device; a big transfer
   // is answered once a megabyte. This is the one call that never blocks.

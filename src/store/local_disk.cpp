@@ -179,7 +179,8 @@ Disk::Space LocalDisk::space() const {
   const CallTimer::Call call(timer_);
   std::error_code error;
   const fs::space_info space = fs::space(root_, error);
-  return {error ? 0 : space.available, volume_};
+  if (error) fail(root_, "measure", error);
+  return {space.available, volume_};
 }
 
 fs::path LocalDisk::prepare(const std::string& name) {

@@ -170,6 +170,7 @@ void TileStore::write_next() {
     disk.remove(kDraft);
     disk.write_at(kDraft, 0, content);
     disk.commit(kDraft, file_name(file));
+    disk.verify(file_name(file), 0, content);
     return true;
   };
   runtime_.offload(Runtime::Pool::kDisk, write, [this, file, batch](const Result<bool>& result) {
@@ -228,7 +229,7 @@ void TileStore::get(const TileStateName& name, std::function<void(State)> done) 
           drop(still, std::next(still));
           // Damage comes in clusters, and only damage that is found gets repaired, so scrub at
           // once.
-          if (result.value) scrub(kUrgentScrubGap);
+          scrub(kUrgentScrubGap);
         }
         done(state);
       });

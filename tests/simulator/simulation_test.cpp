@@ -62,6 +62,10 @@ TEST(Simulation, RepairsBadDisks) {
       {kDamageFound, kShortOfCopies});
 }
 
+TEST(Simulation, GoesOnWithoutADiskThatGarblesItsWrites) {
+  expect_promises_kept({.faults = "garbling-disk,outcast"}, 30, {kFrame});
+}
+
 TEST(Simulation, GoesOnWithoutADiskThatHangs) {
   expect_promises_kept({.faults = "hung-disk,slow-disk"}, 40,
                        {kHungDisk, kThawedDisk, kSlowDisk, kShortOfCopies, kFrame});

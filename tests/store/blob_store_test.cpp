@@ -190,5 +190,27 @@ TEST_F(BlobStoreTest, ABlobThatCannotBeReadIsKeptAndDoesNotHoldUpTheScrub) {
   EXPECT_EQ(listed(restarted), (std::vector{ids[0], ids[1]}));
 }
 
+TEST_F(BlobStoreTest, AFewFailedReadsInARowUnlistEveryBlobUntilItHasBeenRead) {
+  for (uint64_t seed = 0; seed < 50; ++seed)
+    disk.unreadable.insert(file_of(store.put(noise(10, seed))));
+  store.scrub_again(listed(store)[0]);
+  for (int turn = 0; turn < 5; ++turn) EXPECT_THROW(store.scrub(), Failure);
+  EXPECT_TRUE(listed(store).empty());
+
+  disk.unreadable.clear();
+  while (store.scrub()) continue;
+  EXPECT_EQ(listed(store).size(), 50);
+}
+
+TEST_F(BlobStoreTest, WhatTheDiskGarblesIsNotListedAndCountsAsAFailure) {
+  disk.garbles_writes = true;
+  EXPECT_THROW(store.put(blob), Failure);
+  for (const size_t third : {0, 1}) write_third(third);
+  EXPECT_THROW(write_third(2), Failure);
+  EXPECT_EQ(store.write_failures(), 2);
+  EXPECT_FALSE(store.has(id));
+  EXPECT_TRUE(disk.list("blobs").empty());
+}
+
 }  // namespace
 }  // namespace ferry::testing

@@ -11,6 +11,7 @@ class FailingDisk final : public Disk {
  public:
   std::set<std::string> unreadable;
   bool refuses_commits = false;
+  bool garbles_writes = false;
 
   void flip_bit(const std::string& name, uint64_t offset) {
     uint8_t byte = 0;
@@ -25,7 +26,9 @@ class FailingDisk final : public Disk {
     disk_.read_at(name, offset, into);
   }
   void write_at(const std::string& name, uint64_t offset, ByteView bytes) override {
-    disk_.write_at(name, offset, bytes);
+    Bytes written(bytes.begin(), bytes.end());
+    if (garbles_writes) written[written.size() / 2] ^= 1;
+    disk_.write_at(name, offset, written);
   }
   void commit(const std::string& from, const std::string& to) override {
     if (refuses_commits) throw Failure("{}: cannot sync", from);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "store/byte_stream.h"
+
 namespace ferry {
 namespace {
 
@@ -17,11 +19,13 @@ struct Measurement {
   bool probe_failed;
 };
 
-void probe(Disk& disk) {
-  Bytes content(kProbeBytes);
+// Each probe writes other bytes, so that a disk which drops its writes fails too.
+void probe(Disk& disk, uint64_t seed) {
+  Bytes content;
+  while (content.size() < kProbeBytes) put(content, hash_of(seed, content.size()));
   disk.write_at("trial/draft", 0, content);
   disk.commit("trial/draft", "trial/synced");
-  disk.read_at("trial/synced", 0, content);
+  disk.verify("trial/synced", 0, content);
 }
 
 uint64_t count_temporary_bytes(const Disk& disk) {
@@ -34,7 +38,7 @@ uint64_t count_temporary_bytes(const Disk& disk) {
 
 }  // namespace
 
-DiskHealth::DiskHealth(const WorkerContext& context, Disk& disk, const TileStore& tiles)
+DiskHealth::DiskHealth(const WorkerContext& context, Disk& disk, TileStore& tiles)
     : context_(context),
       disk_(disk),
       tiles_(tiles),
@@ -83,6 +87,17 @@ bool DiskHealth::has_failed_lately() const {
   return context_.runtime.now() - last_write_failure_ < kWriteFailureMemory;
 }
 
+// A disk that has begun to fail its writes may fail its reads too, and then has no copies.
+void DiskHealth::note_probe(bool failed) {
+  if (failed) last_write_failure_ = context_.runtime.now();
+  if (failed && !probe_failed_) {
+    context_.runtime.warn("the disk fails a trial write, so all that it has is verified");
+    context_.blobs.scrub_all_again();
+    tiles_.scrub(1ms);
+  }
+  probe_failed_ = failed;
+}
+
 void DiskHealth::measure() {
   if (measuring_) return;
   measuring_ = true;
@@ -92,12 +107,12 @@ void DiskHealth::measure() {
   if (probes) next_probe_ = now + kProbePeriod;
   context_.runtime.offload(
       Runtime::Pool::kDisk,
-      [this, probes] {
+      [this, probes, seed = ++measurements_] {
         // A full disk fails the probe, and its space must be measured all the same.
         bool has_failed = false;
         try {
           if (probes) {
-            probe(disk_);
+            probe(disk_, seed);
             temporary_bytes_ = count_temporary_bytes(disk_);
           }
         } catch (const std::exception&) {
@@ -107,8 +122,7 @@ void DiskHealth::measure() {
       },
       [this, probes](const Result<Measurement>& result) {
         measuring_ = false;
-        if (probes && (!result.value || result.value->probe_failed))
-          last_write_failure_ = context_.runtime.now();
+        if (probes) note_probe(!result.value || result.value->probe_failed);
         if (!result.value) return;
         space_ = result.value->space;
         blob_bytes_when_measured_ = context_.blobs.bytes();

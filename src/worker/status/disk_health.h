@@ -16,7 +16,7 @@ namespace ferry {
 class DiskHealth {
  public:
   // The constructor blocks, to measure the free space.
-  DiskHealth(const WorkerContext& context, Disk& disk, const TileStore& tiles);
+  DiskHealth(const WorkerContext& context, Disk& disk, TileStore& tiles);
 
   void describe(pb::Heartbeat& heartbeat);
 
@@ -24,15 +24,18 @@ class DiskHealth {
   void sample_wait();
   Duration recent_wait() const;
   bool has_failed_lately() const;
+  void note_probe(bool failed);
   void measure();
 
   const WorkerContext& context_;
   Disk& disk_;
-  const TileStore& tiles_;
+  TileStore& tiles_;
   Disk::Space space_;
   uint64_t blob_bytes_when_measured_;
   std::atomic<uint64_t> temporary_bytes_ = 0;
   bool measuring_ = false;
+  uint64_t measurements_ = 0;
+  bool probe_failed_ = false;
   uint64_t write_failures_ = 0;
   Instant last_write_failure_;
   Instant next_probe_;

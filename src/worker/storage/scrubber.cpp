@@ -24,7 +24,7 @@ void Scrubber::step() {
       Runtime::Pool::kDisk, [&blobs = context_.blobs] { return blobs.scrub(); },
       [this](const Result<bool>& result) {
         if (!result.value) context_.runtime.warn("cannot check a blob: {}", result.error);
-        Duration sleep = kLongestSleep;
+        Duration sleep = context_.blobs.has_untried_blobs() ? 1ms : kLongestSleep;
         if (result.value) {
           sleep = *result.value
                       ? 1ms

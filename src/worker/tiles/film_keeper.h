@@ -46,6 +46,7 @@ class FilmKeeper {
   // here.
   void describe_duties(JobId job, pb::JobReport& report) const;
   const TileStore& store() const { return store_; }
+  TileStore& store() { return store_; }
 
  private:
   struct Film {
