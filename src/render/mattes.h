@@ -25,6 +25,11 @@ class Mattes {
     friend bool operator==(const Cover&, const Cover&) = default;
   };
 
+  // The most objects that a pixel has at the end of any unit of a frame with so many samples.
+  static constexpr uint32_t most_covers(uint32_t samples) {
+    return samples < kSamplesInARound ? samples : kRemembered + samples % kSamplesInARound;
+  }
+
   void add(const Cover& cover);
   // Ends a round. Call it when the mattes have exactly the samples [0, end) of every pixel.
   void settle(uint32_t end);

@@ -114,6 +114,14 @@ std::vector<Machine*> Farm::remaining(Machine::Role role) {
   return found;
 }
 
+bool Farm::is_down_to_one() {
+  std::set<std::string_view> domains;
+  for (const Machine* worker : remaining(Machine::Role::kWorker)) {
+    if (worker != outcast) domains.insert(worker->domain);
+  }
+  return outcast != nullptr && domains.size() == 1;
+}
+
 Machine& Farm::leader() {
   const auto found = std::ranges::find(machines_, etcd.last_writer(), &Machine::name);
   return found != machines_.end() ? *found : machines_.front();

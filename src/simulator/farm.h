@@ -64,16 +64,18 @@ class Farm {
   // Or the last to have led.
   Machine& leader();
 
-  // Whether the outcast leaves one worker.
-  bool is_down_to_one() {
-    return outcast != nullptr && remaining(Machine::Role::kWorker).size() == 2;
-  }
+  // Whether the outcast leaves one failure domain.
+  bool is_down_to_one();
 
   // Call it after each fault, and a few times a second, once the farm has formed.
   void note_health();
-  // Whether two failure domains have it, counting copies that faults took. One domain will do if,
-  // at some time since it was made, the farm may have had no other. One copy never will, unless
+  // Whether two failure domains have it, counting copies that faults took. One copy will do only if
   // the farm began with one worker.
+  bool was_kept_apart(Ledger::Item item) const {
+    return are_enough(ledger_.holders_but_for_faults(item));
+  }
+  // The same, but two copies in one domain will do if, at some time since it was made, the farm may
+  // have had no other.
   bool was_made_safe(Ledger::Item item) const;
   // Whether a job may have gone on with one copy of it, because the farm may have had one worker:
   // for 30 s on end, unless it began with two at most.

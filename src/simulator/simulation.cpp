@@ -119,9 +119,9 @@ class Simulation {
     }
   }
 
-  // A lone worker must finish every job that was acknowledged, but may refuse new ones for as long
-  // as it is alone. Once another worker joins, those must be accepted, and finished within the same
-  // limits.
+  // A lone worker or failure domain must finish every job that was acknowledged, but may refuse new
+  // ones for as long as it is alone. Once another joins, those must be accepted, and finished
+  // within the same limits.
   void relieve_a_lone_worker() {
     if (!farm_.is_down_to_one() || farm_.outcast->gone || farm_.outcast->hardware.slowness > 1)
       return;

@@ -91,7 +91,9 @@ class Worker::Parts {
       case pb::Request::kReadPages: return page_server_.serve(request.read_pages(), respond);
       case pb::Request::kReadTiles: return keeper_.serve(request.read_tiles(), respond);
       case pb::Request::kSteal: return respond(scheduler_.serve(request.steal()));
-      case pb::Request::kBake: return bakes_.serve(std::move(*request.mutable_bake()), respond);
+      case pb::Request::kBake:
+        bakes_.set_reserve(request.reserve());
+        return bakes_.serve(std::move(*request.mutable_bake()), respond);
       case pb::Request::kFindReceipts:
         return bakes_.receipts().serve(request.find_receipts(), respond);
       case pb::Request::kPing: return respond({});

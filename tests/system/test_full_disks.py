@@ -1,12 +1,16 @@
 """Workers with small disks, and more shots than would fit on them."""
 
+import base64
 import contextlib
+import json
 import os
 import subprocess
+import urllib.error
+import urllib.request
 
 from edited_scenes import as_plys, terrain
 from farm import FarmTest
-from local_farm import wait_until
+from local_farm import HTTP, wait_until
 from made_scenes import Gltf, MadeSceneTest, ball, lambert
 
 MEGABYTE = 1 << 20
@@ -112,6 +116,22 @@ class SmallDisks(FarmTest, MadeSceneTest):
             source = as_plys(self.folder, [terrain("land", cells)])
             self.ferry("push", source, "--name", "land", "--region-size", "32KB")
         self.assert_farm_renders(("land", *TINY_FRAME), self.reference(source, *TINY_FRAME))
+
+    def test_uploads_that_nobody_asked_for_leave_the_reserve(self):
+        self.start_small_farm(2, keep_images=3600)
+        url = self.farm.leader()[1] + "/v1/blobs"
+        data = base64.b64encode(bytes(MEGABYTE)).decode()
+        for number in range(DISK_BYTES // MEGABYTE):
+            chunk = {"blob": {"id": f"{number + 1:032x}", "bytes": 2 * MEGABYTE}, "data": data}
+            body = json.dumps({"chunk": chunk, "worker": 0}).encode()
+            request = urllib.request.Request(url, body, {"Content-Type": "application/json"})
+            try:
+                HTTP.open(request).close()
+            except urllib.error.HTTPError as refusal:
+                self.assertIn("its disk is full", refusal.read().decode())
+                break
+        for space in map(os.statvfs, self.disks()):
+            self.assertGreater(space.f_bavail * space.f_frsize, 63 * MEGABYTE)
 
     def test_a_finished_shot_is_copied_again_when_a_holder_is_lost(self):
         self.start_small_farm(3, keep_images=3600)

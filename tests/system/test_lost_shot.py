@@ -41,9 +41,31 @@ class LostShot(FarmTest, MadeSceneTest):
         for file in lost:
             file.unlink()
         farm.up()
-        job = int(self.ferry("refine", first, "--spp", 4, "--detach").stdout)
-        # The leader need not have noticed yet that the new job is stuck.
+        refusal = self.ferry("refine", first, "--spp", 4, "--detach", expect=75)
+        self.assertIn("submit the same shot again", refusal.stderr)
         self.assertEqual(self.detach(*order), first)
         self.assertEqual(len(self.blob_files() - of_the_scene), 4)
-        self.ferry("wait", job, "-o", "refined.exr")
+        self.ferry("refine", first, "--spp", 4, "-o", "refined.exr")
         self.assert_same_image("refined.exr", self.reference(*frame, "--spp", 4))
+
+    def test_an_unfinished_job_says_what_it_lacks_and_ends_once_it_is_submitted_again(self):
+        farm = self.farm
+        # These keep it from being traced before it is paused.
+        for _ in range(4):
+            self.detach("baked", "--resolution", "256x256", "--spp", 60000, "--priority", 1)
+        ahead, of_others = [job["job"] for job in self.status()["jobs"]], self.blob_files()
+        order = (*self.frame, "--spp", 4, "--request-key", "first")
+        job = self.detach(*order)
+        self.ferry("pause", job)
+        for other in ahead:
+            self.ferry("cancel", other)
+
+        farm.down()
+        for file in self.blob_files() - of_others:
+            file.unlink()
+        farm.up()
+        self.ferry("resume", job)
+        self.await_status(job, lambda s: "no worker that is up has" in s["reason"], "the reason")
+        self.assertEqual(self.detach(*order), job)
+        self.ferry("wait", job, "-o", "out.exr")
+        self.assert_same_image("out.exr", self.reference(*self.frame, "--spp", 4))

@@ -160,27 +160,38 @@ void ApiHandler::refine(const pb::SubmitRequest& request, const Reply& reply) {
   if (finished.record().kernel() != context_.farm.kernel())
     throw BadInput("job {} was rendered by another version of Ferry; submit its shot again",
                    request.refines());
-  show_job(board_.add(new_refinement_record(request, finished)), reply);
+  pb::JobRecord record = new_refinement_record(request, finished);
+  for (const BlobId& id : job_blobs(record)) {
+    if (directory_.has_enough_copies(id)) continue;
+    if (!directory_.is_complete() || !directory_.holders(id).empty())
+      throw NotYetKnown("the shot of job {} is being copied", request.refines());
+    throw RefusedForNow(
+        "no worker that is up has blob {}, which job {} needs; bring one back, or submit the same "
+        "shot again",
+        id.hex(), request.refines());
+  }
+  show_job(board_.add(std::move(record)), reply);
 }
 
 // Keeps the job's blobs from garbage collection until the reply, when the job itself holds them. If
 // the reply asks for uploads, they are kept until the client has had time to send them.
 Reply ApiHandler::holding_blobs(const pb::JobRecord& record, const Reply& reply) {
-  return Reply(lifetime_.guard([this, key = record.request_key(), reply,
-                                hold = context_.holds.hold(job_blobs(record), record.transient())](
-                                   pb::ApiResponse response) {
-    if (response.has_job()) uploads_.erase(key);
-    if (!response.wanted().empty()) {
-      const Duration time = std::min(kUploadTime, context_.options.keep_unused);
-      uploads_[key] = {hold, context_.runtime.now() + time};
-      context_.runtime.after(time, lifetime_.guard([this] {
-        std::erase_if(uploads_, [&](const auto& entry) {
-          return entry.second.until <= context_.runtime.now();
-        });
+  return Reply(
+      lifetime_.guard([this, key = record.request_key(), reply,
+                       hold = context_.holds.hold_shot(job_blobs(record), record.transient())](
+                          pb::ApiResponse response) {
+        if (response.has_job()) uploads_.erase(key);
+        if (!response.wanted().empty()) {
+          const Duration time = std::min(kUploadTime, context_.options.keep_unused);
+          uploads_[key] = {hold, context_.runtime.now() + time};
+          context_.runtime.after(time, lifetime_.guard([this] {
+            std::erase_if(uploads_, [&](const auto& entry) {
+              return entry.second.until <= context_.runtime.now();
+            });
+          }));
+        }
+        reply.send(std::move(response));
       }));
-    }
-    reply.send(std::move(response));
-  }));
 }
 
 // A job is recorded only after all that it needs has been synced on two workers.
@@ -251,7 +262,7 @@ pb::ApiResponse ApiHandler::describe_job(uint32_t number) {
   const Job& job = board_.find(number);
   pb::ApiResponse response;
   *response.mutable_job() = board_.info(job, true);
-  response.mutable_job()->set_copies(membership_.copies());
+  response.mutable_job()->set_copies(membership_.independent_copies());
   response.mutable_job()->set_etag(JobWatcher::etag_of(job));
   return response;
 }
@@ -262,6 +273,9 @@ void ApiHandler::show_job(uint32_t number, const Reply& reply) {
 }
 
 void ApiHandler::show_farm(const pb::Caller& caller, const Reply& reply) {
+  for (const auto& entry : library_.scenes()) {
+    if (entry.second.awaits_reports()) throw NotYetKnown("the workers are listing their regions");
+  }
   pb::ApiResponse response;
   *response.mutable_farm() = describe_farm();
   response.mutable_farm()->set_caller(caller.name());

@@ -31,7 +31,8 @@ void check_room_for(const pb::FindBakedRequest& scene, const Membership& members
 // everything baked, so all are listed.
 std::vector<WorkerNumber> bakers_of(const Membership& membership) {
   std::vector<WorkerNumber> bakers = membership.writable();
-  std::erase_if(bakers, [&](WorkerNumber w) { return membership[w].free_bytes <= kDiskReserve; });
+  std::erase_if(bakers,
+                [&](WorkerNumber w) { return membership[w].free_bytes <= membership.reserve(w); });
   return bakers.empty() ? membership.writable() : bakers;
 }
 

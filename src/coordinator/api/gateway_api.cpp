@@ -12,6 +12,15 @@ Reply refusals_to(const Endpoint::Respond& respond) {
   });
 }
 
+void add_target(const pb::WorkerRecord& worker, uint64_t reserve, pb::Response& response) {
+  pb::UploadTarget& target = *response.mutable_gateway()->add_targets();
+  target.set_worker(worker.number());
+  target.set_session(worker.session());
+  target.set_address(worker.address());
+  target.set_name(worker.name());
+  target.set_reserve(reserve);
+}
+
 }  // namespace
 
 void GatewayApi::serve(const pb::GatewayQuery& query, const Endpoint::Respond& respond) {
@@ -97,14 +106,10 @@ pb::Response GatewayApi::place_upload(const pb::PlaceUpload& request) const {
   if (workers.empty()) throw Failure("no worker is up that can write to its disk");
   pb::Response response;
   for (const WorkerNumber worker : workers) {
-    if (!membership_.is_up(worker))
-      throw Failure("the worker that should take it is not up, or cannot write");
-    const pb::WorkerRecord& record = membership_[worker].record;
-    pb::UploadTarget& target = *response.mutable_gateway()->add_targets();
-    target.set_worker(worker);
-    target.set_session(record.session());
-    target.set_address(record.address());
-    target.set_name(record.name());
+    if (!membership_.is_staying(worker))
+      throw Failure("the worker that should take it is not up, or is leaving");
+    add_target(membership_[worker].record, directory_.reserve_for(blob_id(request.blob()), worker),
+               response);
   }
   return response;
 }
@@ -122,11 +127,13 @@ void GatewayApi::note_upload(const pb::NoteUpload& note, const Endpoint::Respond
 }
 
 pb::Response GatewayApi::place_bake(const pb::PlaceBake& request) {
-  if (!membership_.is_up(request.worker())) throw NotFound("worker {} is not up", request.worker());
+  if (!membership_.is_staying(request.worker()))
+    throw NotFound("worker {} is not up, or is leaving", request.worker());
   bakes_.hear_of(request.bake());
-  pb::PlaceUpload upload;
-  upload.set_worker(request.worker());
-  return place_upload(upload);
+  const auto worker = static_cast<WorkerNumber>(request.worker());
+  pb::Response response;
+  add_target(membership_[worker].record, membership_.reserve(worker), response);
+  return response;
 }
 
 void GatewayApi::note_baked(const pb::NoteBaked& note, const Endpoint::Respond& respond) {

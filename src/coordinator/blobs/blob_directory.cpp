@@ -181,9 +181,15 @@ void BlobDirectory::serve(const pb::LocateBlobs& request, const Endpoint::Respon
   answer();
 }
 
+// A blob that no scene or job has asked for was not counted when the room was shared out.
+uint64_t BlobDirectory::reserve_for(const BlobId& id, WorkerNumber worker) const {
+  return context_.holds.is_held(id) ? membership_.reserve_of_jobs(worker)
+                                    : membership_.reserve(worker);
+}
+
 // Rendezvous hashing, among the workers with room if there are any.
 BlobDirectory::Workers BlobDirectory::choose_holders(const pb::BlobRef& blob, Workers have) const {
-  const uint64_t lot = blob_id(blob).low;
+  const BlobId id = blob_id(blob);
   Workers chosen;
   while (membership_.copies_among(have) < membership_.copies()) {
     WorkerNumber best = kNoWorker;
@@ -191,8 +197,8 @@ BlobDirectory::Workers BlobDirectory::choose_holders(const pb::BlobRef& blob, Wo
     for (const WorkerNumber worker : membership_.writable()) {
       if (!have.empty() && !membership_.are_apart(have[0], worker)) continue;
       const uint64_t free_bytes = membership_[worker].free_bytes;
-      const std::pair rank(free_bytes - min(free_bytes, kDiskReserveOfJobs) >= blob.bytes(),
-                           hash_of(lot, worker));
+      const std::pair rank(free_bytes - min(free_bytes, reserve_for(id, worker)) >= blob.bytes(),
+                           hash_of(id.low, worker));
       if (best != kNoWorker && rank < best_rank) continue;
       best = worker;
       best_rank = rank;

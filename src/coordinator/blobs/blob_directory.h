@@ -54,6 +54,8 @@ class BlobDirectory {
 
   void serve(const pb::LocateBlobs& request, const Endpoint::Respond& respond);
 
+  // The bytes that a client's upload of this blob must leave free on the worker's disk.
+  uint64_t reserve_for(const BlobId& id, WorkerNumber worker) const;
   // Chooses holders for a blob that belongs to no region: an index, a shot or a shot's image. They
   // are the workers that must get it, besides those that `have` it, for it to have enough copies.
   // The choice is stable while they can write and have room. It is short if the farm has too few.

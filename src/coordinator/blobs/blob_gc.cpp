@@ -86,9 +86,12 @@ void BlobGc::carry_out(const Verdict& verdict) {
     pb::Request request;
     request.mutable_discard()->set_number(verdict.offer);
     request.mutable_discard()->set_spare(pack_ids(verdict.condemned));
-    context_.endpoint.call(
-        membership_[verdict.worker].record.address(), std::move(request), kSlowCallTimeout,
-        lifetime_.guard([this, verdict](const pb::Response&) { end_page(verdict); }));
+    context_.endpoint.call(membership_[verdict.worker].record.address(), std::move(request),
+                           kSlowCallTimeout,
+                           lifetime_.guard([this, verdict](const pb::Response& response) {
+                             copies_deleted_ += unpack_ids(response.data()).size();
+                             end_page(verdict);
+                           }));
   });
 }
 
@@ -105,12 +108,10 @@ void BlobGc::end_page(const Verdict& verdict) {
 // A worker may have withdrawn its offer, so only another sweep can tell that the blobs have gone.
 void BlobGc::end_sweep() {
   not_before_ = due_ = context_.runtime.now() + kLeastGap;
-  if (copies_taken_ == 0) {
-    due_ += kRest;
-    return;
-  }
-  context_.runtime.info("collected {} unused copies of blobs", copies_taken_);
-  copies_taken_ = 0;
+  if (copies_taken_ == 0) due_ += kRest;
+  if (copies_deleted_ > 0)
+    context_.runtime.info("collected {} unused copies of blobs", copies_deleted_);
+  copies_taken_ = copies_deleted_ = 0;
 }
 
 }  // namespace ferry

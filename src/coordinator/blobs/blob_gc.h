@@ -45,6 +45,7 @@ class BlobGc {
   std::deque<Page> pages_;  // The pages that have not been asked for yet.
   size_t workers_left_ = 0;
   size_t copies_taken_ = 0;  // The copies condemned in the current sweep.
+  size_t copies_deleted_ = 0;
   // The blobs for which vouchers are being asked. Each is judged for one worker at a time, because
   // two workers that vouched for each other would both withdraw their offers.
   std::set<BlobId> maybe_surplus_;

@@ -108,8 +108,11 @@ uint32_t JobBoard::add(pb::JobRecord record, const std::shared_ptr<const Bytes>&
   std::function<void()> retire = [] {};
   if (const auto old = jobs_.find(record.supersedes()); old != jobs_.end())
     retire = old->second.supersede(number, writes);
+  // Whatever holds the blobs now, such as the job that is refined, may go before the write commits.
+  const BlobHold hold = context_.holds.hold_shot(job_blobs(record), record.transient());
   being_recorded_[number] = std::move(record);
-  context_.election.write(std::move(writes), [this, number, retire, shot] {
+  retention_.claim_room(being_recorded_);
+  context_.election.write(std::move(writes), [this, number, retire, shot, hold] {
     retire();
     put_on_board(being_recorded_.extract(number).mapped(), {});
     if (shot) jobs_.at(number).offer_shot(*shot);
@@ -167,6 +170,7 @@ void JobBoard::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) 
 void JobBoard::expire() {
   if (context_.runtime.now() - last_expiry_ < kExpiryPeriod) return;
   last_expiry_ = context_.runtime.now();
+  retention_.claim_room(being_recorded_);
   std::vector<uint32_t> expired = retention_.review();
   expired.resize(min(expired.size(), kMaxExpiredAtOnce));
   for (const uint32_t number : expired) forget(number);

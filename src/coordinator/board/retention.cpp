@@ -1,5 +1,9 @@
 #include "coordinator/board/retention.h"
 
+#include <numeric>
+
+#include "coordinator/board/disk_room.h"
+
 namespace ferry {
 namespace {
 
@@ -7,7 +11,9 @@ namespace {
 constexpr Duration kKeptBriefly = 5min;
 // There are two copies of a tile, and two states of each while it is traced.
 constexpr uint64_t kDiskBytesPerImageByte = 4;
-constexpr uint64_t kLargestDisk = uint64_t{1} << 50;  // A cap, so that sums cannot overflow.
+constexpr uint64_t kDiskBytesPerFinishedByte = 2;
+// The time that workers take to delete an expired job, and to report the room.
+constexpr std::chrono::seconds kTimeToFree = 10s;
 // With less room than this, for longer than images are kept, the farm counts as full.
 constexpr uint64_t kLeastUsefulRoom = 4 * kMegabyte;
 constexpr Duration kLeastTimeFull = 10s;
@@ -35,51 +41,59 @@ uint64_t Retention::bytes_of(const Job& job) const {
   return image_bytes(job) + shots_.bytes_charged_to(job.record());
 }
 
-// Returns how many more bytes of images and shots the disks could take, or nothing while too many
-// workers are down to tell.
-std::optional<uint64_t> Retention::spare_room() const {
-  std::vector<WorkerNumber> workers = membership_.up();
-  std::erase_if(workers, [&](WorkerNumber worker) { return !membership_.is_staying(worker); });
-  if (workers.size() < clamp<size_t>(membership_.known().size(), 1, 2)) return std::nullopt;
-  std::map<uint64_t, uint64_t> sharers;
-  std::set<std::string_view> domains;
-  for (const WorkerNumber worker : workers) {
-    ++sharers[membership_[worker].volume];
-    // With room in one domain only, the farm puts both copies there.
-    if (membership_[worker].free_bytes > kDiskReserveOfJobs)
-      domains.insert(membership_[worker].record.domain());
+// Returns the workers that are staying, and those that have been down for less than `absence`.
+Retention::Workers Retention::workers_expected(Duration absence) const {
+  Workers workers;
+  for (const auto& [name, worker] : membership_.known()) {
+    if (membership_.is_staying(worker) || membership_.is_briefly_down(worker, absence))
+      workers.push_back(worker);
   }
-  std::map<std::string_view, uint64_t> spare;  // By domain, or by worker if there is one domain.
-  uint64_t all = 0;
-  uint64_t most = 0;
-  for (const WorkerNumber worker : workers) {
-    const Membership::Member& member = membership_[worker];
-    const uint64_t share =
-        (clamp(member.free_bytes, kDiskReserveOfJobs, kLargestDisk) - kDiskReserveOfJobs) /
-        sharers[member.volume];
-    all += share;
-    most = max(most,
-               spare[domains.size() > 1 ? member.record.domain() : member.record.name()] += share);
-  }
-  if (spare.size() > 1) all = min(all, 2 * (all - most));
-  return all / kDiskBytesPerImageByte;
+  return workers;
 }
 
-JobLimits Retention::limits() const {
+// Returns how many more bytes of images and shots these workers' disks could take, or nothing if
+// they are too few to tell.
+std::optional<uint64_t> Retention::spare_room(const Workers& workers) const {
+  if (workers.size() < clamp<size_t>(membership_.known().size(), 1, 2)) return std::nullopt;
+  const std::vector<uint64_t> rooms = room_for_jobs(membership_, workers);
+  return std::reduce(rooms.begin(), rooms.end()) / kDiskBytesPerImageByte;
+}
+
+JobLimits Retention::limits(const Workers& workers) const {
   JobLimits limits = context_.options.limits;
-  if (std::optional<uint64_t> room = spare_room()) {
-    *room += shots_.bytes();
-    for (const auto& entry : jobs_)
-      *room += entry.second.has_ended() ? image_bytes(entry.second) : 0;
-    limits.image_bytes = min(limits.image_bytes, *room);
-  }
-  if (!membership_.can_take_new_data()) return limits;
+  std::optional<uint64_t> room = spare_room(workers);
+  if (!room) return limits;
+  *room += shots_.bytes();
+  for (const auto& entry : jobs_) *room += entry.second.has_ended() ? image_bytes(entry.second) : 0;
+  limits.image_bytes = min(limits.image_bytes, *room);
   // Second copies are spread evenly, so the smallest worker sets the limit.
-  const std::vector<WorkerNumber>& keepers = membership_.writable();
-  for (const WorkerNumber worker : keepers)
-    limits.tiles = min(limits.tiles, membership_[worker].budget().kept_tiles * keepers.size() /
-                                         membership_.copies());
+  const size_t copies = min<size_t>(workers.size(), 2);
+  for (const WorkerNumber worker : workers) {
+    limits.tiles =
+        min(limits.tiles, membership_[worker].budget().kept_tiles * workers.size() / copies);
+  }
   return limits;
+}
+
+uint64_t Retention::unfinished_bytes(const std::map<uint32_t, pb::JobRecord>& arriving) const {
+  uint64_t bytes = 0;
+  for (const auto& entry : jobs_) bytes += entry.second.has_ended() ? 0 : image_bytes(entry.second);
+  for (const auto& entry : arriving) bytes += entry.second.film_bytes();
+  return bytes;
+}
+
+void Retention::claim_room(const std::map<uint32_t, pb::JobRecord>& arriving) {
+  const Workers& workers = membership_.writable();
+  const std::vector<uint64_t> rooms = room_for_jobs(membership_, workers);
+  const double share = static_cast<double>(kDiskBytesPerImageByte * unfinished_bytes(arriving)) /
+                       static_cast<double>(std::reduce(rooms.begin(), rooms.end()) + 1);
+  std::map<uint64_t, uint64_t> by_volume;
+  for (size_t i = 0; i < workers.size(); ++i) {
+    by_volume[membership_[workers[i]].volume] +=
+        static_cast<uint64_t>(static_cast<double>(rooms[i]) * min(share, 1.0));
+  }
+  for (const auto& [name, worker] : membership_.known())
+    context_.claimed_bytes[worker] = by_volume[membership_[worker].volume];
 }
 
 void Retention::check_room_for(const pb::JobRecord& record,
@@ -109,14 +123,22 @@ void Retention::check_room_for(const pb::JobRecord& record,
     tenants.push_back({other.artist(), other.film_bytes() + shots_.bytes_charged_to(other),
                        guess(kMostSecondsGuessed), stated.keep_images, other.tiles()});
   }
-  check_room(tenants, record.artist(), bytes, record.tiles(), limits());
+  check_room(tenants, record.artist(), bytes, record.tiles(), limits(membership_.writable()));
+  // That counts the room of images which are past their time, but a job must have it beforehand.
+  const uint64_t needed = unfinished_bytes(arriving) + bytes;
+  if (const uint64_t spare = spare_room(membership_.writable()).value_or(needed); needed > spare) {
+    membership_.want_room(kDiskBytesPerImageByte * (needed - spare));
+    throw NoRoom("the disks have no room for its images and shots until older ones have gone",
+                 kTimeToFree);
+  }
 }
 
 // Blobs that the leader cannot account for are kept for a day, in case etcd has lost a scene. But
 // they may be the shots of jobs that an earlier leader expired, so they go early if disks are full.
 void Retention::give_up_strays_if_full() {
   const Instant now = context_.runtime.now();
-  if (spare_room().value_or(kLeastUsefulRoom) >= kLeastUsefulRoom) last_room_ = now;
+  const std::optional<uint64_t> room = spare_room(workers_expected(kBootingTime));
+  if (room.value_or(kLeastUsefulRoom) >= kLeastUsefulRoom) last_room_ = now;
   if (now - last_room_ <= std::max(context_.options.limits.keep_images, kLeastTimeFull)) return;
   last_room_ = now;
   context_.runtime.warn("the disks are full, so blobs of no scene or job are collected early");
@@ -137,21 +159,69 @@ std::vector<uint32_t> Retention::review() {
     context_.farm.raise_kept_long_enough(job->record().ending_order());
   }
 
-  const pb::RoomInfo room = info();
-  uint64_t bytes = room.image_bytes() + room.shot_bytes();
-  const uint64_t most_tiles = limits().tiles;
+  std::erase_if(ended, [&](const Job* job) { return kept_for(*job) > Duration{}; });
+  JobLimits most = limits(workers_expected(Duration::max()));
+  // A small worker that is down does not make the farm smaller.
+  if (membership_.can_take_new_data())
+    most.tiles = max(most.tiles, limits(membership_.writable()).tiles);
+  uint64_t bytes = shots_.bytes();
   uint64_t tiles = 0;
-  for (const auto& entry : jobs_) tiles += tiles_of(entry.second);
+  for (const auto& entry : jobs_) {
+    bytes += image_bytes(entry.second);
+    tiles += tiles_of(entry.second);
+  }
   std::vector<uint32_t> expired;
   for (const Job* job : ended) {
-    const bool has_room = room.jobs() - expired.size() <= room.most_jobs() / 2 &&
-                          bytes <= room.most_image_bytes() / 2 && tiles <= most_tiles / 2;
-    if ((has_room && !job->record().transient()) || kept_for(*job) > Duration{}) continue;
+    const bool has_room = jobs_.size() - expired.size() <= most.jobs / 2 &&
+                          bytes <= most.image_bytes / 2 && tiles <= most.tiles / 2;
+    if (has_room && !job->record().transient()) continue;
     bytes -= bytes_of(*job);
     tiles -= tiles_of(*job);
     expired.push_back(job->record().number());
   }
+  make_way(ended, expired);
   return expired;
+}
+
+// Adds to `expired` the oldest of the `old` jobs, if the workers that are left are short of room:
+// for a request that was refused, for the unfinished jobs and repairs, or for the tiles' records.
+void Retention::make_way(std::span<const Job* const> old, std::vector<uint32_t>& expired) {
+  uint64_t wanted = std::exchange(context_.wanted_bytes, 0);
+  const Workers workers = workers_expected(kBootingTime);
+  const std::optional<uint64_t> spare = spare_room(workers);
+  if (!spare || context_.runtime.now() < next_making_way_) return;
+  const auto excess = [](uint64_t amount, uint64_t limit) { return amount - min(amount, limit); };
+  const uint64_t coming_back = excess(*spare, spare_room(membership_.writable()).value_or(0));
+  wanted = excess(wanted, kDiskBytesPerImageByte * coming_back);
+
+  const std::set<uint32_t> going(expired.begin(), expired.end());
+  std::vector<const Job*> candidates;
+  uint64_t freeable = 0;
+  uint64_t tiles = 0;
+  for (const auto& [number, job] : jobs_) {
+    if (!going.contains(number) && (!job.has_ended() || job.is_at_hand())) tiles += tiles_of(job);
+  }
+  for (const Job* job : old) {
+    const uint64_t bytes = kDiskBytesPerFinishedByte * bytes_of(*job);
+    if (going.contains(job->record().number())) {
+      wanted = excess(wanted, bytes);
+    } else if (job->is_at_hand()) {
+      candidates.push_back(job);
+      freeable += bytes;
+    }
+  }
+  if (wanted > freeable) wanted = 0;
+  wanted = max(wanted, kDiskBytesPerImageByte * excess(unfinished_bytes({}), *spare));
+  if (*spare == 0) wanted = max(wanted, freeable / 2);
+
+  const uint64_t most_tiles = limits(workers).tiles;
+  for (const Job* job : candidates) {
+    if (wanted == 0 && tiles <= most_tiles) break;
+    wanted = excess(wanted, kDiskBytesPerFinishedByte * bytes_of(*job));
+    tiles -= tiles_of(*job);
+    expired.push_back(job->record().number());
+    next_making_way_ = context_.runtime.now() + kTimeToFree;
+  }
 }
 
 pb::RoomInfo Retention::info() const {
@@ -160,7 +230,8 @@ pb::RoomInfo Retention::info() const {
     info.set_unfinished_jobs(info.unfinished_jobs() + (job.has_ended() ? 0 : 1));
     info.set_image_bytes(info.image_bytes() + image_bytes(job));
   }
-  const JobLimits most = limits();
+  const JobLimits most = limits(
+      membership_.can_take_new_data() ? membership_.writable() : workers_expected(Duration::max()));
   info.set_shot_bytes(shots_.bytes());
   info.set_jobs(static_cast<uint32_t>(jobs_.size()));
   info.set_most_unfinished_jobs(most.unfinished_jobs);

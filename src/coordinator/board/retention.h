@@ -13,6 +13,10 @@ namespace ferry {
 //
 // A job takes room for its image, its shot and the images that the shot brought. The room is what
 // the workers' disks have to spare, so jobs expire no matter what is filling the disks.
+//
+// Jobs are admitted by the room of the workers that can write now. But the farm is half full only
+// if it would be with all its workers, since those that are down may be late to boot. If they stay
+// away, an image expires only when its room is wanted, and if that frees room on those that are up.
 class Retention {
  public:
   Retention(LeaderContext& context, const Membership& membership,
@@ -25,13 +29,20 @@ class Retention {
   // accepted but not yet on the board.
   void check_room_for(const pb::JobRecord& record,
                       const std::map<uint32_t, pb::JobRecord>& arriving) const;
+  // Sets aside, on each disk, its part of what the unfinished and `arriving` jobs may yet write.
+  void claim_room(const std::map<uint32_t, pb::JobRecord>& arriving);
   // Returns the jobs that should expire now.
   std::vector<uint32_t> review();
   pb::RoomInfo info() const;
 
  private:
-  JobLimits limits() const;
-  std::optional<uint64_t> spare_room() const;
+  using Workers = std::vector<WorkerNumber>;
+
+  Workers workers_expected(Duration absence) const;
+  JobLimits limits(const Workers& workers) const;
+  std::optional<uint64_t> spare_room(const Workers& workers) const;
+  uint64_t unfinished_bytes(const std::map<uint32_t, pb::JobRecord>& arriving) const;
+  void make_way(std::span<const Job* const> old, std::vector<uint32_t>& expired);
   uint64_t bytes_of(const Job& job) const;
   void give_up_strays_if_full();
 
@@ -40,6 +51,7 @@ class Retention {
   const std::map<uint32_t, Job>& jobs_;
   const ShotStore& shots_;
   Instant last_room_ = context_.runtime.now();  // When the disks were last not full.
+  Instant next_making_way_;
 };
 
 }  // namespace ferry

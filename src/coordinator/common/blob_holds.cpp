@@ -20,18 +20,20 @@ BlobHold BlobHolds::until_released(std::function<void(Table&)> release) const {
           }};
 }
 
-BlobHold BlobHolds::hold(std::vector<BlobId> ids, bool is_transient) {
+BlobHold BlobHolds::hold(std::vector<BlobId> ids, Kind kind) {
   const auto shared = std::make_shared<const std::vector<BlobId>>(std::move(ids));
-  table_->start({shared, true});
-  return until_released([=](Table& table) { table.start({shared, false, is_transient}); });
+  table_->start({shared, true, kind});
+  return until_released([=](Table& table) { table.start({shared, false, kind}); });
+}
+
+BlobHold BlobHolds::hold(std::vector<BlobId> ids) { return hold(std::move(ids), Kind::kScene); }
+
+BlobHold BlobHolds::hold_shot(std::vector<BlobId> ids, bool is_transient) {
+  return hold(std::move(ids), is_transient ? Kind::kTransientShot : Kind::kShot);
 }
 
 BlobHold BlobHolds::hold_replaceable(std::vector<BlobId> ids) {
-  const auto shared = std::make_shared<const std::vector<BlobId>>(std::move(ids));
-  table_->start({.ids = shared, .is_hold = true, .is_replaceable = true});
-  return until_released([=](Table& table) {
-    table.start({.ids = shared, .is_hold = false, .is_replaceable = true});
-  });
+  return hold(std::move(ids), Kind::kReplaceable);
 }
 
 // A hold and its release have the same size, so either both wait in the queue or neither does.
@@ -48,11 +50,11 @@ size_t BlobHolds::Table::apply(Change& change, size_t most) {
   const Instant ripening = now() + kGrace;
   for (const BlobId& id : std::span(*change.ids).subspan(change.applied, count)) {
     Entry& entry = entries[id];
-    if (change.is_replaceable) entry.replaceable_holds += change.is_hold ? 1 : -1;
+    if (change.kind == Kind::kReplaceable) entry.replaceable_holds += change.is_hold ? 1 : -1;
     if (change.is_hold) {
       ++entry.holds;
     } else if (--entry.holds == 0) {
-      entry = {.is_transient = change.is_transient, .garbage_from = ripening};
+      entry = {.last_kind = change.kind, .garbage_from = ripening};
       last_ripening = ripening;
     }
   }
@@ -85,10 +87,21 @@ void BlobHolds::give_up_strays() {
   strays_given_up_until_ = table_->now() + 1min;
 }
 
-bool BlobHolds::is_needed(const BlobId& id) const {
+bool BlobHolds::Table::may_be_of_an_unread_scene(const Entry& entry) const {
+  return holds_on_everything > 0 && entry.last_kind != Kind::kShot &&
+         entry.last_kind != Kind::kTransientShot;
+}
+
+bool BlobHolds::is_held(const BlobId& id) const {
   const auto entry = table_->entries.find(id);
-  return !table_->changes.empty() ||
-         (entry != table_->entries.end() && entry->second.holds > entry->second.replaceable_holds);
+  return entry != table_->entries.end() && entry->second.holds > 0;
+}
+
+bool BlobHolds::is_needed(const BlobId& id) const {
+  const auto found = table_->entries.find(id);
+  const Entry entry = found == table_->entries.end() ? Entry{} : found->second;
+  return !table_->changes.empty() || entry.holds > entry.replaceable_holds ||
+         table_->may_be_of_an_unread_scene(entry);
 }
 
 bool BlobHolds::is_garbage(const BlobId& id) {
@@ -96,7 +109,7 @@ bool BlobHolds::is_garbage(const BlobId& id) {
   const Entry stray{.is_stray = true, .garbage_from = now + keep_strays_};
   Entry& entry = table_->entries.try_emplace(id, stray).first->second;
   if (entry.is_stray && now < strays_given_up_until_) entry.garbage_from = now;
-  return entry.holds == 0 && table_->holds_on_everything == 0 && table_->changes.empty() &&
+  return entry.holds == 0 && !table_->may_be_of_an_unread_scene(entry) && table_->changes.empty() &&
          now >= entry.garbage_from;
 }
 
@@ -109,8 +122,8 @@ void BlobHolds::forget_old_garbage() {
   for (size_t i = 0; i < kEntriesAgedPerTick && next != entries.end(); ++i) {
     aged_to_ = next->first;
     const Entry& entry = next->second;
-    const bool is_old = entry.holds == 0 &&
-                        now - entry.garbage_from > (entry.is_transient ? kTransientMemory : memory);
+    const Duration kept = entry.last_kind == Kind::kTransientShot ? kTransientMemory : memory;
+    const bool is_old = entry.holds == 0 && now - entry.garbage_from > kept;
     next = is_old ? entries.erase(next) : std::next(next);
   }
   if (next == entries.end()) aged_to_ = {};

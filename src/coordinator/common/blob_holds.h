@@ -28,11 +28,13 @@ class BlobHolds {
 
   BlobHolds(Clock now, Duration keep_strays);
 
-  // Transient jobs have blobs by the thousand, so their entries are dropped soon after release.
-  BlobHold hold(std::vector<BlobId> ids, bool is_transient = false);
-  // For the parts of an unfinished bake, which can be made again if they are lost.
+  BlobHold hold(std::vector<BlobId> ids);
+  // For a job's shot and images. Transient jobs have blobs by the thousand, so their entries are
+  // dropped soon after release.
+  BlobHold hold_shot(std::vector<BlobId> ids, bool is_transient);
+  // For the parts of an unfinished bake or push, of which nothing has been confirmed as saved.
   BlobHold hold_replaceable(std::vector<BlobId> ids);
-  // Stops all collection, for a caller that does not know its blobs' ids yet.
+  // For a scene whose index has not been read. It holds every blob, except those of `hold_shot`.
   BlobHold hold_everything();
   // For the next minute, any stray that `is_garbage` is asked about is garbage at once.
   void give_up_strays();
@@ -40,7 +42,9 @@ class BlobHolds {
   // Call it once a tick. It applies part of a large hold or release, and returns how many blobs.
   size_t advance();
 
-  // Whether `hold` holds the blob. `hold_replaceable` and `hold_everything` do not count.
+  // Whether any hold names the blob.
+  bool is_held(const BlobId& id) const;
+  // Whether the blob may be one that must not be lost: any hold counts but `hold_replaceable`.
   bool is_needed(const BlobId& id) const;
   // A stray's grace period starts when it is first asked about.
   bool is_garbage(const BlobId& id);
@@ -48,24 +52,25 @@ class BlobHolds {
   Instant last_ripening() const { return table_->last_ripening; }
 
  private:
+  enum class Kind : uint8_t { kScene, kReplaceable, kShot, kTransientShot };
   struct Entry {
     uint32_t holds = 0;
     uint32_t replaceable_holds = 0;  // Among `holds`.
     bool is_stray = false;
-    bool is_transient = false;
+    Kind last_kind = Kind::kScene;  // Of the hold that was released last.
     Instant garbage_from;
   };
   struct Change {
     std::shared_ptr<const std::vector<BlobId>> ids;
     bool is_hold;
-    bool is_transient = false;
-    bool is_replaceable = false;
+    Kind kind;
     size_t applied = 0;
   };
   // The table is shared, because a hold may outlive the leader.
   struct Table {
     void start(Change change);
     size_t apply(Change& change, size_t most);
+    bool may_be_of_an_unread_scene(const Entry& entry) const;
 
     Clock now;
     std::map<BlobId, Entry> entries;
@@ -74,6 +79,7 @@ class BlobHolds {
     Instant last_ripening;
   };
 
+  BlobHold hold(std::vector<BlobId> ids, Kind kind);
   BlobHold until_released(std::function<void(Table&)> release) const;
   void forget_old_garbage();
 

@@ -28,6 +28,10 @@ struct LeaderContext {
   // By worker: about how many bytes of regions it has been told to hold and has not yet reported.
   // RegionCopies keeps the count, and Membership takes it off the worker's free space.
   std::vector<int64_t> awaited_bytes = std::vector<int64_t>(kMaxWorkers);
+  // By worker: the bytes of its disk that are set aside for unfinished jobs. Retention sets them.
+  std::vector<uint64_t> claimed_bytes = std::vector<uint64_t>(kMaxWorkers);
+  // The bytes that the disks lacked for a request that was refused. Retention tries to free them.
+  uint64_t wanted_bytes = 0;
   // How many blobs the leader has listed, located, held or judged. A test bounds it for each tick.
   uint64_t blob_steps = 0;
 };

@@ -11,6 +11,9 @@ namespace ferry {
 // progress never wait for this: they move at once.
 inline constexpr Duration kRepairDelay = 10s;
 
+// For this long a worker that is down is taken to be booting, and the farm to have its room.
+inline constexpr Duration kBootingTime = 10min;
+
 // How often a leader reviews its state.
 inline constexpr Duration kLeaderTick = 20ms;
 // The limit for the name of a scene, an artist or a shot, and for a request key.

@@ -107,7 +107,9 @@ std::string Drainer::need_for(WorkerNumber worker) {
 }
 
 // Another worker's copy may be about to be deleted as surplus because a leaving worker vouched for
-// the blob. So all offers to delete are withdrawn before the count.
+// the blob. So all offers to delete are withdrawn before the count. A leaving worker is not asked
+// to vouch, so that is needed only after a change of workers, and collection goes on beside a
+// drain.
 void Drainer::count_blobs() {
   if (context_.runtime.now() < next_count_) return;
   next_count_ = Instant::max();
@@ -120,11 +122,15 @@ void Drainer::count_blobs() {
       if (counts.contains(worker)) counts.at(worker)->blobs = blobs;
     }
   };
-  const auto count = [this, keep](bool all_answered) {
+  const auto count = [this, keep, revision = membership_.revision()](bool all_answered) {
     if (!all_answered) return keep({});
+    offers_withdrawn_at_ = revision;
     directory_.count_relying_on_leavers(lifetime_.guard(keep));
   };
-  directory_.catch_up(membership_.up(), lifetime_.guard(count), BlobListings::Offers::kWithdraw);
+  using Offers = BlobListings::Offers;
+  const bool withdraws = offers_withdrawn_at_ != membership_.revision();
+  directory_.catch_up(membership_.up(), lifetime_.guard(count),
+                      withdraws ? Offers::kWithdraw : Offers::kKeep);
 }
 
 }  // namespace ferry

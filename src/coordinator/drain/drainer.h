@@ -33,6 +33,7 @@ class Drainer {
   SceneLibrary& library_;
   JobBoard& board_;
   uint64_t membership_revision_ = 0;
+  uint64_t offers_withdrawn_at_ = 0;  // The membership's revision then.
   Instant last_review_;
   Instant next_count_;
   // The count for a worker that was already leaving when the last count began.

@@ -39,6 +39,7 @@ void relay_bake(GatewayContext& context, pb::BakeRequest request, const Reply& r
       reply.fail(pb::ApiResponse::REFUSED_FOR_NOW,
                  fmt::format("worker {}: {}", name, answer.error()));
     };
+    call->set_reserve(worker.reserve());
     context.endpoint.call(worker.address(), std::move(*call), kChunkTimeout, hear);
   };
   context.ask_leader(query, reply, send);

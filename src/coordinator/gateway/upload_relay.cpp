@@ -31,6 +31,7 @@ void write_to_targets(GatewayContext& context, const std::shared_ptr<Relay>& rel
         relay->error = fmt::format("worker {}: {}", name, response.error());
       count_one();
     };
+    relay->write.set_reserve(target.reserve());
     context.endpoint.call(target.address(), relay->write, kChunkTimeout, hear);
   }
   relay->write.Clear();

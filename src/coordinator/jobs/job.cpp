@@ -26,7 +26,7 @@ Job::Job(LeaderContext& context, const Membership& membership, const BlobDirecto
       directory_(directory),
       scene_(scene),
       id_(job_id(record)),
-      blobs_(context.holds.hold(job_blobs(record), record.transient())),
+      blobs_(context.holds.hold_shot(job_blobs(record), record.transient())),
       record_(record),
       intended_(record),
       counts_(counts),

@@ -53,6 +53,10 @@ class Job {
   void audit();
   // Whether the last audit found a tile that must be copied, or traced again.
   bool needs_attention() const;
+  // Whether it has ended, and an audit has just found every tile on a worker that is up.
+  bool is_at_hand() const {
+    return audited_at_ == membership_.copies_revision() && !findings_.has_lost_tiles;
+  }
   // Counts the tiles for which a leaving worker may still be needed.
   size_t count_relying_on(WorkerNumber worker) const;
 

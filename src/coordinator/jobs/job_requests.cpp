@@ -2,14 +2,24 @@
 
 #include "base/sampling/sampler.h"
 #include "render/frame.h"
+#include "render/mattes.h"
 #include "shading/shot_json.h"
 
 namespace ferry {
 namespace {
 
 constexpr uint64_t kUsualSumBytes = 8;
+constexpr uint64_t kCoverBytes = sizeof(Pixel) + sizeof(NameId) + 2;
 // With this limit, the most jobs and scenes that a farm keeps fit in etcd's quota of 2 GB.
 constexpr size_t kMaxRecordBytes = 32 * kKilobyte;
+
+// A sum takes twice its usual size at most, and a job is given room for two states of each tile.
+// Mattes have no usual size, so they count in full.
+uint64_t film_bytes(const Shot& shot) {
+  const uint64_t covers = shot.aovs.cryptomatte ? Mattes::most_covers(shot.samples) : 0;
+  return shot.window().area() *
+         (FilmLayout(shot).channel_count() * kUsualSumBytes + covers * kCoverBytes);
+}
 
 pb::JobRecord signed_record(const pb::SubmitRequest& request) {
   pb::JobRecord record;
@@ -33,7 +43,7 @@ pb::JobRecord new_job_record(const pb::SubmitRequest& request, const pb::SceneRe
   }
   pb::JobRecord record = signed_record(request);
   record.set_shot_name(request.shot_name());
-  record.set_film_bytes(shot.window().area() * FilmLayout(shot).channel_count() * kUsualSumBytes);
+  record.set_film_bytes(film_bytes(shot));
   record.set_tiles(film_tiles(shot).count());
   record.set_scene(scene.index().id());
   *record.mutable_shot() = blob_ref(BlobId::of(bytes_of(request.shot())), request.shot().size());
@@ -89,7 +99,7 @@ pb::JobRecord new_refinement_record(const pb::SubmitRequest& request, const Job&
   record.set_shot_name(old.shot_name());
   record.set_bare_shot(shot_to_json(shot));
   record.set_frame_bytes(old.frame_bytes());
-  record.set_film_bytes(old.film_bytes());
+  record.set_film_bytes(film_bytes(shot));
   record.set_tiles(old.tiles());
   return record;
 }

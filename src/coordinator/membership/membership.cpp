@@ -216,6 +216,9 @@ void Membership::list_traits() {
   for (uint32_t worker = 0; worker < members_.size(); ++worker)
     traits_[worker].domain =
         domains.emplace(members_[worker].record.domain(), worker).first->second;
+  knows_domains_ = std::ranges::any_of(numbers_, [&](const auto& entry) {
+    return traits_[entry.second].domain != traits_[numbers_.begin()->second].domain;
+  });
 }
 
 void Membership::review_absences() {
@@ -281,14 +284,19 @@ size_t Membership::count_heard() const {
 }
 
 void Membership::require_writers() const {
-  if (!can_take_new_data())
-    throw RefusedForNow("too few workers are up that can write to their disks");
+  if (can_take_new_data()) return;
+  constexpr const char* kTooFew = "too few workers are up that can write to their disks";
+  if (!has_enough_writers()) throw RefusedForNow("{}", kTooFew);
+  throw RefusedForNow(
+      "{}: all are in the failure domain {}; start one in another, or `ferry forget` those that "
+      "have left",
+      kTooFew, members_[writable_[0]].record.domain());
 }
 
-bool Membership::is_briefly_down(WorkerNumber worker) const {
+bool Membership::is_briefly_down(WorkerNumber worker, Duration time) const {
   const Member& member = members_[worker];
   return !member.up && !member.record.draining() && !member.record.forgotten() &&
-         context_.runtime.now() - member.down_since < kRepairDelay;
+         context_.runtime.now() - member.down_since < time;
 }
 
 uint32_t Membership::copies_among(std::span<const WorkerNumber> workers) const {

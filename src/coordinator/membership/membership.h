@@ -40,16 +40,31 @@ class Membership {
   bool can_write(uint32_t worker) const {
     return worker < traits_.size() && traits_[worker].writable;
   }
-  // The bytes that its disk will have free above the reserve once it has all the regions that it
-  // has been told to hold. It may be negative.
-  double spare_disk(WorkerNumber worker) const {
+  // About how many bytes of regions it has been told to hold, and lacks.
+  uint64_t awaited_bytes(WorkerNumber worker) const { return context_.awaited_bytes[worker]; }
+  // The bytes that its disk will have free once it has those. It may be negative.
+  double unpromised_disk(WorkerNumber worker) const {
     return static_cast<double>(members_[worker].free_bytes) -
-           static_cast<double>(context_.awaited_bytes[worker]) - static_cast<double>(kDiskReserve);
+           static_cast<double>(awaited_bytes(worker));
+  }
+  // The bytes that must stay free on its disk so that the accepted jobs can finish.
+  uint64_t reserve_of_jobs(WorkerNumber worker) const {
+    return kDiskReserveOfJobs + context_.claimed_bytes[worker];
+  }
+  // The bytes that a new scene must leave free.
+  uint64_t reserve(WorkerNumber worker) const { return max(kDiskReserve, reserve_of_jobs(worker)); }
+  double spare_disk(WorkerNumber worker) const {
+    return unpromised_disk(worker) - static_cast<double>(reserve(worker));
+  }
+  // Asks for old images to make way, after a refusal for want of so many bytes on all the disks.
+  void want_room(uint64_t bytes) const {
+    context_.wanted_bytes = max(context_.wanted_bytes, bytes);
   }
   // Counts the workers whose heartbeats arrive, whether or not they are up.
   size_t count_heard() const;
   bool seems_to_run(WorkerNumber worker) const { return detector_.seems_to_run(members_[worker]); }
-  bool is_briefly_down(WorkerNumber worker) const;
+  // Whether the worker is expected back, and has been down for less than `time`.
+  bool is_briefly_down(WorkerNumber worker, Duration time = kRepairDelay) const;
   // Whether every worker that is up, or may be about to come up, has said what it has of this job.
   bool all_have_reported_on(uint32_t job) const { return job >= unreported_below_; }
   // Changes whenever a copy may have stopped counting: when `revision` changes, and when a worker
@@ -71,11 +86,15 @@ class Membership {
   // How many copies anything must have before it counts as saved. It is two, unless only one worker
   // can write, and the farm either knows two workers at most or has been down to one for a while.
   uint32_t copies() const { return copies_; }
-  // Existing data may live on with one copy, but a farm that has known two workers never
-  // acknowledges a new job or scene on one. `require_writers` throws RefusedForNow in that case.
-  bool can_take_new_data() const { return writable_.size() >= (numbers_.size() > 1 ? 2 : 1); }
+  // The same for clients, to whom two copies in one of the farm's several domains are one.
+  uint32_t independent_copies() const { return is_in_one_domain() ? 1 : copies_; }
+  // Existing data may live on with one copy, or in one failure domain. But a farm that has known
+  // two workers, or two domains, never acknowledges a new job or scene on one. `require_writers`
+  // throws RefusedForNow in that case.
+  bool can_take_new_data() const { return has_enough_writers() && !is_in_one_domain(); }
   void require_writers() const;
-  // Whether copies on these two count as two: they differ in domain, if the farm has more than one.
+  bool spans_domains(std::span<const WorkerNumber> workers) const;
+  // Whether copies on these two count as two: they differ in domain, if more than one can write.
   bool are_apart(WorkerNumber a, WorkerNumber b) const {
     return a != b && (!has_domains_ || traits_[a].domain != traits_[b].domain);
   }
@@ -111,7 +130,8 @@ class Membership {
   WorkerNumber enroll(const std::string& name);
   uint32_t next_version() const;
   void save(const Member& member);
-  bool spans_domains(std::span<const WorkerNumber> workers) const;
+  bool has_enough_writers() const { return writable_.size() >= (numbers_.size() > 1 ? 2 : 1); }
+  bool is_in_one_domain() const { return knows_domains_ && !has_domains_; }
   void admit(Member& member, const pb::WorkerRecord& claimed);
   void list_live_workers();
 
@@ -130,7 +150,8 @@ class Membership {
   Instant next_straggler_review_;
   uint32_t copies_ = 2;
   Instant last_not_alone_;
-  bool has_domains_ = false;
+  bool has_domains_ = false;    // Among the writable workers.
+  bool knows_domains_ = false;  // Among all that are not forgotten.
   bool live_workers_changed_ = false;
   uint64_t revision_ = 1;
   uint64_t copies_revision_ = 1;

@@ -9,6 +9,8 @@ namespace ferry {
 namespace {
 
 constexpr Duration kReportingTime = 2s;
+// How long clients and jobs wait for a worker that is up, and is still reading the scene's index.
+constexpr Duration kListingTime = 10s;
 constexpr Duration kUseRecordPeriod = 10min;
 constexpr Duration kSharingPeriod = 1s;
 // While regions move, the placement is saved and `fullness` is recomputed this often at most.
@@ -43,18 +45,29 @@ HeldScene::HeldScene(LeaderContext& context, const Membership& membership, pb::S
       membership_(membership),
       record_(std::move(record)),
       copies_(context, membership, decode_placement(record_),
-              record_.geometry_bytes() + record_.texture_bytes()),
+              record_.geometry_bytes() + record_.texture_bytes(), first_revision != 0),
       balancer_(copies_.placement().size(), context.runtime.now()),
+      last_reported_(context.runtime.now()),
       last_whole_(context.runtime.now()),
       shared_at_revision_(membership.revision()),
-      blobs_(context.holds.hold_everything()),
       last_use_(context.runtime.now()),
       last_save_(context.runtime.now()),
       first_revision_(first_revision),
-      revision_(context.plan.stamp_urgent()) {}
+      revision_(context.plan.stamp_urgent()) {
+  if (record_.was_held()) hold_unread_blobs();
+}
+
+// The images are named, because a job's shot may have them too.
+void HeldScene::hold_unread_blobs() {
+  std::vector<BlobId> named = {blob_id(record_.index())};
+  for (const pb::BlobRef& image : record_.images()) named.push_back(blob_id(image));
+  blobs_ = context_.holds.hold(std::move(named));
+  unread_blobs_ = context_.holds.hold_everything();
+}
 
 void HeldScene::hear(WorkerNumber worker, const pb::SceneReport& report) {
-  copies_.hear(worker, {report.whole_regions().begin(), report.whole_regions().end()});
+  copies_.hear(worker, {report.whole_regions().begin(), report.whole_regions().end()},
+               report.is_listing());
   if (report.has_common_blobs() == with_common_.contains(worker)) return;
   if (report.has_common_blobs()) {
     with_common_.insert(worker);
@@ -66,6 +79,7 @@ void HeldScene::hear(WorkerNumber worker, const pb::SceneReport& report) {
 
 void HeldScene::forget_worker(WorkerNumber worker) {
   hear(worker, pb::SceneReport());
+  copies_.forget_worker(worker);
   balancer_.forget_worker(worker);
 }
 
@@ -75,6 +89,7 @@ uint64_t HeldScene::replica_bytes(WorkerNumber worker) const {
 }
 
 size_t HeldScene::count_relying_on(WorkerNumber worker) const {
+  if (!record_.was_held()) return 0;
   return std::ranges::count_if(copies_.reported_by(worker), [&](uint32_t region) {
     Holders others = holders(region);
     std::erase_if(others, [&](WorkerNumber other) {
@@ -113,13 +128,15 @@ void HeldScene::review_assignees() {
 
 size_t HeldScene::review_copies() {
   if (is_whole()) last_whole_ = context_.runtime.now();
+  if (!lacks_only_reports()) last_reported_ = context_.runtime.now();
   size_t work = survey();
   if (record_.state() != pb::SceneRecord::UPLOADING) work += copies_.mend(kMendingPerReview);
   work += survey();
   note_forgotten_holders();
-  if (record_.state() == pb::SceneRecord::COPYING && copies_.count_short_of_copies() == 0 &&
-      common_copies_ >= membership_.copies() &&
+  if (record_.state() == pb::SceneRecord::COPYING && is_fully_copied() &&
       (record_.was_held() || membership_.can_take_new_data())) {
+    if (!footprint_) hold_unread_blobs();
+    if (!unsaved_blobs_.empty()) blobs_ = context_.holds.hold(std::exchange(unsaved_blobs_, {}));
     record_.set_state(pb::SceneRecord::HELD);
     record_.set_was_held(true);
     save();
@@ -178,6 +195,8 @@ size_t HeldScene::survey() {
     Holders up(with_common_.begin(), with_common_.end());
     std::erase_if(up, [&](WorkerNumber worker) { return !membership_.is_up(worker); });
     common_copies_ = membership_.copies_among(up);
+    std::erase_if(up, [&](WorkerNumber worker) { return !membership_.is_staying(worker); });
+    staying_common_copies_ = membership_.copies_among(up);
   }
   const size_t looked_at = copies_.survey();
   if (looked_at == 0) return 0;
@@ -217,7 +236,13 @@ void HeldScene::set_traced(bool traced) {
 void HeldScene::hold_blobs(const SceneIndex& index) {
   if (footprint_) return;
   footprint_.emplace(index);
-  blobs_ = context_.holds.hold(blobs_of(index));
+  if (record_.was_held()) {
+    blobs_ = context_.holds.hold(blobs_of(index));
+  } else {
+    unsaved_blobs_ = blobs_of(index);
+    blobs_ = context_.holds.hold_replaceable(unsaved_blobs_);
+  }
+  unread_blobs_.reset();
 }
 
 // A new leader uses the recorded figure until it has read the index, or it would stop scenes that
@@ -267,8 +292,21 @@ void HeldScene::save() {
   context_.election.write({{kPrefix + record_.index().id(), record_.SerializeAsString()}}, [] {});
 }
 
+bool HeldScene::is_fully_copied() const {
+  return copies_.count_short_of_copies() == 0 && staying_common_copies_ >= membership_.copies();
+}
+
+bool HeldScene::lacks_only_reports() const {
+  return !lost_regions().empty() && copies_.count_unreported() == lost_regions().size();
+}
+
+bool HeldScene::awaits_reports() const {
+  return record_.was_held() && lacks_only_reports() &&
+         context_.runtime.now() - last_reported_ < kListingTime;
+}
+
 bool HeldScene::is_missing_blobs() const {
-  return !is_whole() && context_.runtime.now() - last_whole_ >= kReportingTime;
+  return !is_whole() && !awaits_reports() && context_.runtime.now() - last_whole_ >= kReportingTime;
 }
 
 std::string HeldScene::describe_loss() const {
@@ -313,10 +351,10 @@ pb::SceneInfo HeldScene::info() const {
   const double missing =
       static_cast<double>(lost_regions().size() + copies_.count_short_of_copies()) /
       static_cast<double>(2 * copies_.placement().size() + 1);
-  info.set_progress(is_held() ? 1 : min(0.99, 1 - missing));
-  info.set_copies(membership_.copies());
+  info.set_progress(is_held() && is_fully_copied() ? 1 : min(0.99, 1 - missing));
+  info.set_copies(membership_.independent_copies());
   info.set_regions(record_.regions());
-  info.set_lost_regions(static_cast<uint32_t>(lost_regions().size()));
+  info.set_lost_regions(static_cast<uint32_t>(lost_regions().size()) - copies_.count_unreported());
   info.set_regions_short_of_copies(copies_.count_short_of_copies());
   info.set_triangles(record_.triangles());
   info.set_geometry_bytes(record_.geometry_bytes());

@@ -36,7 +36,8 @@ class HeldScene {
   void set_traced(bool traced);
   // Sets the view of the scene's first job in the lineup.
   void set_view(const std::string& view) { balancer_.set_view(view); }
-  // Until this is called the scene's blobs cannot be told from garbage, so nothing is collected.
+  // Until this is called the blobs of a scene that has been held cannot be told from garbage, so
+  // only shots are collected.
   void hold_blobs(const SceneIndex& index);
   void note_use();
   void set_removed(bool removed);
@@ -68,6 +69,10 @@ class HeldScene {
   bool is_whole() const { return lost_regions().empty() && common_copies_ > 0; }
   bool has_its_index() const { return common_copies_ > 0; }
   bool is_held() const { return record_.state() == pb::SceneRecord::HELD && is_whole(); }
+  // Whether every blob has all its copies, on workers that are up and staying.
+  bool is_fully_copied() const;
+  // Whether it has just ceased to be whole, and only for want of reports that are about to come.
+  bool awaits_reports() const;
   // Whether the scene has not been whole for longer than workers take to report.
   bool is_missing_blobs() const;
   const std::vector<uint32_t>& lost_regions() const { return copies_.lost(); }
@@ -81,6 +86,8 @@ class HeldScene {
 
  private:
   uint64_t replica_bytes(WorkerNumber worker) const;
+  bool lacks_only_reports() const;
+  void hold_unread_blobs();
   size_t review_copies();
   size_t review_shares();
   void review_assignees();
@@ -102,6 +109,8 @@ class HeldScene {
   uint64_t assignments_revision_ = 0;  // Zero until there is a plan.
   bool has_ready_assignee_ = false;
   uint32_t common_copies_ = 0;
+  uint32_t staying_common_copies_ = 0;
+  Instant last_reported_;  // When it last lacked no report.
   Instant last_whole_;
   uint64_t shared_at_revision_;  // The membership's revision when shares were last level.
   uint64_t steady_revision_ = 0;
@@ -109,6 +118,8 @@ class HeldScene {
   bool traced_ = false;
 
   BlobHold blobs_;
+  BlobHold unread_blobs_;
+  std::vector<BlobId> unsaved_blobs_;  // Its blobs, until it is first held.
   std::optional<Footprint> footprint_;
   std::optional<double> fullness_;
   std::optional<double> bare_fullness_;

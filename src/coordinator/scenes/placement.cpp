@@ -160,9 +160,40 @@ std::optional<size_t> enough_workers(const Burden& burden, size_t workers, uint6
 bool has_absent_workers(const Membership& membership) {
   return std::ranges::any_of(membership.known(), [&](const auto& entry) {
     const WorkerNumber worker = entry.second;
-    return membership.is_briefly_down(worker) ||
+    return membership.is_briefly_down(worker, kBootingTime) ||
            (membership.is_up(worker) && !membership.can_write(worker));
   });
+}
+
+// A file system, which several workers may share.
+struct Volume {
+  uint64_t lacking() const {
+    const uint64_t all = needed == 0 ? 0 : needed + reserve + awaited;
+    return all - min(all, free);
+  }
+
+  std::string worker;
+  uint64_t needed = 0;
+  uint64_t free = 0;
+  uint64_t reserve = 0;
+  uint64_t awaited = 0;  // Of other scenes.
+  uint64_t used = 0;     // By the farm.
+};
+
+std::map<uint64_t, Volume> volumes_of(const std::map<WorkerNumber, Burden>& burdens,
+                                      const Membership& membership) {
+  std::map<uint64_t, Volume> volumes;
+  for (const auto& [worker, burden] : burdens) {
+    const Membership::Member& member = membership[worker];
+    Volume& volume = volumes[member.volume];
+    volume.worker = member.record.name();
+    volume.needed += burden.disk;
+    volume.free = member.free_bytes;
+    volume.reserve = membership.reserve(worker);
+    volume.awaited += membership.awaited_bytes(worker);
+    volume.used += member.disk_use.blobs() + member.disk_use.tiles() + member.disk_use.temporary();
+  }
+  return volumes;
 }
 
 std::string describe_shortage(const Burden& burden, uint64_t all_memory,
@@ -249,12 +280,8 @@ std::map<WorkerNumber, Burden> burdens_of(
 }
 
 void check_capacity(const std::map<WorkerNumber, Burden>& burdens, const Membership& membership) {
-  std::map<uint64_t, uint64_t> by_volume;
   uint64_t all_memory = 0;
-  for (const auto& [worker, burden] : burdens) {
-    by_volume[membership[worker].volume] += burden.disk;
-    all_memory += burden.memory;
-  }
+  for (const auto& entry : burdens) all_memory += entry.second.memory;
   // The worker that lacks most comes first, so that a refusal's advice is enough for them all.
   std::vector<std::pair<WorkerNumber, Burden>> neediest_first(burdens.begin(), burdens.end());
   std::ranges::stable_sort(neediest_first, std::greater(), [&](const auto& entry) {
@@ -273,15 +300,32 @@ void check_capacity(const std::map<WorkerNumber, Burden>& burdens, const Members
         throw RefusedForNow("{}; but some workers are down or take no data just now", shortage);
       throw BadInput("{}", shortage);
     }
-    if (const uint64_t needed = by_volume[member.volume];
-        needed > 0 && needed + kDiskReserve > member.free_bytes) {
-      throw BadInput(
-          "the farm cannot hold the scene: with its copies it needs {} on the disk of {}, which "
-          "has {} "
-          "free; free some space, or add workers with disks of their own",
-          format_size(needed + kDiskReserve), member.record.name(), format_size(member.free_bytes));
-    }
   }
+  const std::map<uint64_t, Volume> volumes = volumes_of(burdens, membership);
+  if (volumes.empty()) return;
+  const Volume& fullest = std::ranges::max_element(volumes, {}, [](const auto& entry) {
+                            return entry.second.lacking();
+                          })->second;
+  if (fullest.lacking() == 0) return;
+  const std::string why = fmt::format(
+      "the farm cannot hold the scene: with its copies it needs {} on the disk of {}, which has {} "
+      "free, and must keep {} for jobs and repairs; free some space, or add workers with disks of "
+      "their own",
+      format_size(fullest.needed), fullest.worker, format_size(fullest.free),
+      format_size(fullest.reserve + fullest.awaited));
+  if (fullest.needed + kDiskReserve > fullest.free + fullest.used) throw BadInput("{}", why);
+  membership.want_room(fullest.lacking() * volumes.size());
+  throw NoRoom(why, std::chrono::ceil<std::chrono::seconds>(kRepairDelay));
+}
+
+bool has_capacity(const std::map<WorkerNumber, Burden>& burdens, const Membership& membership) {
+  const auto can_bear = [&](const auto& entry) {
+    const Membership::Member& member = membership[entry.first];
+    return !member.cannot_write && room_needed(entry.second) <= member.budget().scene;
+  };
+  return std::ranges::all_of(burdens, can_bear) &&
+         std::ranges::all_of(volumes_of(burdens, membership),
+                             [](const auto& entry) { return entry.second.lacking() == 0; });
 }
 
 bool mend_holders(Holders& holders, uint32_t region, uint64_t region_bytes,

@@ -35,7 +35,12 @@ std::map<WorkerNumber, Burden> burdens_of(
 // Throws BadInput, with the figures and a remedy, unless the workers can bear these burdens. The
 // memory must fit, and after the loss of any one worker it may be an eighth short at most. While
 // some workers are briefly down or cannot write, a lack of memory throws RefusedForNow instead.
+//
+// A disk must keep its reserve, and room for the scenes and jobs that were accepted before. If it
+// could with less of the farm's own data on it, this throws NoRoom, and old images make way.
 void check_capacity(const std::map<WorkerNumber, Burden>& burdens, const Membership& membership);
+// Whether `check_capacity` would pass.
+bool has_capacity(const std::map<WorkerNumber, Burden>& burdens, const Membership& membership);
 
 // Adds stand-ins for holders that are lost or leaving, and drops those that are no longer needed.
 // `is_whole` says whether a worker has all of the region. A stand-in is a worker with

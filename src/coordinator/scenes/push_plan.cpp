@@ -118,13 +118,9 @@ PlacementChoice::PlacementChoice(const SceneIndex& scene, Placement fresh,
 }
 
 const Placement& PlacementChoice::best_that_fits(const Membership& membership) const {
-  try {
-    check_capacity(sticky_burdens_, membership);
-    return sticky_;
-  } catch (const BadInput& too_uneven) {
-    check_capacity(fresh_burdens_, membership);
-    return fresh_;
-  }
+  if (has_capacity(sticky_burdens_, membership)) return sticky_;
+  check_capacity(fresh_burdens_, membership);
+  return fresh_;
 }
 
 pb::ApiResponse needs_of(const SceneIndex& scene, const Placement& placement,

@@ -24,7 +24,7 @@ uint32_t RegionCopies::Queue::take() {
 }
 
 RegionCopies::RegionCopies(LeaderContext& context, const Membership& membership,
-                           Placement placement, uint64_t scene_bytes)
+                           Placement placement, uint64_t scene_bytes, bool is_new)
     : context_(context),
       membership_(membership),
       placement_(std::move(placement)),
@@ -34,7 +34,9 @@ RegionCopies::RegionCopies(LeaderContext& context, const Membership& membership,
       servers_(placement_.size(), kNoWorker),
       is_short_(placement_.size(), true),
       lost_(placement_.size()),
-      short_of_copies_(static_cast<uint32_t>(placement_.size())) {
+      short_of_copies_(static_cast<uint32_t>(placement_.size())),
+      is_unreported_(placement_.size()) {
+  holdings_.resize(membership.size(), {.is_known = is_new});
   std::iota(lost_.begin(), lost_.end(), 0);
   for (uint32_t region = 0; region < placement_.size(); ++region) {
     for (const WorkerNumber holder : placement_[region]) {
@@ -54,7 +56,8 @@ RegionCopies::~RegionCopies() {
 
 void RegionCopies::add_awaited(WorkerNumber worker, int64_t regions) {
   holding(worker).awaited += regions;
-  context_.awaited_bytes.at(worker) += regions * static_cast<int64_t>(region_bytes_);
+  if (holding(worker).is_known)
+    context_.awaited_bytes.at(worker) += regions * static_cast<int64_t>(region_bytes_);
 }
 
 RegionCopies::Holding& RegionCopies::holding(WorkerNumber worker) {
@@ -81,7 +84,18 @@ void RegionCopies::touch(uint32_t region) {
   unmended_.add(region);
 }
 
-void RegionCopies::hear(WorkerNumber worker, std::vector<uint32_t> whole) {
+void RegionCopies::set_known(WorkerNumber worker, bool is_known) {
+  Holding& own = holding(worker);
+  if (own.is_known == is_known) return;
+  const int64_t awaited = own.awaited;
+  add_awaited(worker, -awaited);
+  own.is_known = is_known;
+  add_awaited(worker, awaited);
+  for (const uint32_t region : own.planned) touch(region);
+}
+
+void RegionCopies::hear(WorkerNumber worker, std::vector<uint32_t> whole, bool is_listing) {
+  if (!is_listing) set_known(worker, true);
   std::erase_if(whole, [&](uint32_t region) { return region >= placement_.size(); });
   std::ranges::sort(whole);
   whole.erase(std::unique(whole.begin(), whole.end()), whole.end());
@@ -148,6 +162,13 @@ void RegionCopies::survey(uint32_t region, Holders& sound) {
   });
   if (server == sound.end()) server = sound.begin();
   servers_[region] = sound.empty() ? kNoWorker : *server;
+  const auto may_have_it = [&](WorkerNumber worker) {
+    return membership_.is_up(worker) && !holdings_[worker].is_known;
+  };
+  if (is_unreported_[region]) --unreported_;
+  is_unreported_[region] = sound.empty() && std::ranges::any_of(placement_[region], may_have_it);
+  if (is_unreported_[region]) ++unreported_;
+  std::erase_if(sound, [&](WorkerNumber worker) { return !membership_.is_staying(worker); });
   if (is_short_[region]) --short_of_copies_;
   is_short_[region] = membership_.copies_among(sound) < membership_.copies();
   if (is_short_[region]) ++short_of_copies_;

@@ -10,18 +10,21 @@ namespace ferry {
 // chooses each region's server. It is incremental: it revisits only the regions that a report, a
 // move or a change of holder touches, so its work does not grow with the size of the scene.
 //
-// It counts each copy that is planned but not yet reported in the context's `awaited_bytes`, at the
-// size of an average region. So two scenes cannot both be promised the same free disk space.
+// It counts each planned copy that a worker is known to lack in the context's `awaited_bytes`, at
+// the size of an average region. So two scenes cannot both be promised the same free disk space.
 class RegionCopies {
  public:
+  // No worker has any of a scene that `is_new`. Of any other, nothing is known until they report.
   RegionCopies(LeaderContext& context, const Membership& membership, Placement placement,
-               uint64_t scene_bytes);
+               uint64_t scene_bytes, bool is_new = true);
   RegionCopies(const RegionCopies&) = delete;
   RegionCopies& operator=(const RegionCopies&) = delete;
   ~RegionCopies();
 
   // Replaces the worker's last report with `whole`, the regions of which it has every blob.
-  void hear(WorkerNumber worker, std::vector<uint32_t> whole);
+  // A worker that `is_listing` has yet to look for them.
+  void hear(WorkerNumber worker, std::vector<uint32_t> whole, bool is_listing = false);
+  void forget_worker(WorkerNumber worker) { set_known(worker, false); }
   // Brings the servers and the counts below up to date. Returns how many regions it looked at.
   size_t survey();
   // Replaces lost holders and drops spare ones, for about `most_work` regions' worth of time. It
@@ -47,7 +50,10 @@ class RegionCopies {
   Holders sound_holders(uint32_t region) const;
 
   const std::vector<WorkerNumber>& servers() const { return servers_; }
+  // The regions that have no server.
   const std::vector<uint32_t>& lost() const { return lost_; }
+  // How many of those have a holder that is up, and has yet to say whether it has them.
+  uint32_t count_unreported() const { return unreported_; }
   uint32_t count_short_of_copies() const { return short_of_copies_; }
   // Returns the forgotten workers that were found to be holders of lost regions since the last
   // call.
@@ -58,6 +64,7 @@ class RegionCopies {
     std::vector<uint32_t> planned;  // This and the next are sorted.
     std::vector<uint32_t> whole;
     int64_t awaited = 0;  // How many are planned and not whole.
+    bool is_known = false;
     uint64_t revision = 0;
     uint64_t state_hash = 0;  // Membership::state_hash when the worker was last looked at.
   };
@@ -77,6 +84,7 @@ class RegionCopies {
 
   Holding& holding(WorkerNumber worker);
   void add_awaited(WorkerNumber worker, int64_t regions);
+  void set_known(WorkerNumber worker, bool is_known);
   void touch(uint32_t region);
   void notice_changed_workers();
   void survey(uint32_t region, Holders& sound);
@@ -97,6 +105,8 @@ class RegionCopies {
   std::vector<bool> is_short_;
   std::vector<uint32_t> lost_;
   uint32_t short_of_copies_;
+  std::vector<bool> is_unreported_;
+  uint32_t unreported_ = 0;
   std::set<std::string> forgotten_holders_;
 };
 

@@ -193,6 +193,7 @@ void SceneLibrary::push(const pb::PushRequest& request, const Reply& reply) {
   if (const auto known = scenes_.find(id.hex());
       known != scenes_.end() && known->second.is_whole() &&
       known->second.record().state() != pb::SceneRecord::UPLOADING) {
+    if (known->second.is_held()) known->second.replace_absent_holders();
     return answer_push(known->second, request, {}, reply);
   }
   if (membership_.writable().empty()) membership_.require_writers();
@@ -303,7 +304,8 @@ void SceneLibrary::answer_push(HeldScene& scene, const pb::PushRequest& request,
   scene.note_use();
   scene.set_removed(false);
   std::string replaced;
-  if (scene.is_held() && response.wanted().empty()) {
+  const bool is_saved = scene.is_held() && scene.is_fully_copied() && response.wanted().empty();
+  if (is_saved) {
     scene.set_name(name);
     if (ids_by_name_[name] != id) {
       replaced = ids_by_name_[name];
@@ -313,7 +315,7 @@ void SceneLibrary::answer_push(HeldScene& scene, const pb::PushRequest& request,
   }
   *response.mutable_scene() = info(scene);
   response.mutable_scene()->set_replaces(replaced);
-  if (!response.wanted().empty()) response.mutable_scene()->set_held(false);
+  response.mutable_scene()->set_held(is_saved);
   context_.election.write(std::move(writes),
                           [reply, response = std::move(response)] { reply.send(response); });
 }

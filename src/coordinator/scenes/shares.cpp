@@ -86,7 +86,7 @@ std::vector<double> fair_shares(const Membership& membership, uint64_t bytes,
   std::vector<double> most;
   for (const WorkerNumber worker : membership.writable()) {
     const Membership::Member& member = membership[worker];
-    const uint64_t free = member.free_bytes - min(member.free_bytes, kDiskReserve);
+    const uint64_t free = member.free_bytes - min(member.free_bytes, membership.reserve(worker));
     const double room = static_cast<double>(free) +
                         static_cast<double>(held.contains(worker) ? held.at(worker) : 0);
     weights.push_back(static_cast<double>(member.budget().scene) + 1);

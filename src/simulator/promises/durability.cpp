@@ -56,8 +56,8 @@ class Durability final : public Promise {
  private:
   void check_copies(const BlobShelf& blobs, const std::string& whose) const {
     for (const auto& entry : blobs.all()) {
-      if (!truth_.farm.was_made_safe(Ledger::blob(entry.first)))
-        throw Violation("blob {} of {} was never synced twice", entry.first.hex(), whose);
+      if (!truth_.farm.was_kept_apart(Ledger::blob(entry.first)))
+        throw Violation("blob {} of {} was never synced in two domains", entry.first.hex(), whose);
     }
   }
 

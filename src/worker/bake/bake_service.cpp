@@ -45,20 +45,21 @@ Bytes read_chunk(const Disk& disk, const std::string& file, const BlobId& id) {
   throw Failure("a chunk of the source was lost");
 }
 
-void require_room(const Disk& disk, uint64_t bytes) {
-  if (disk.space().free_bytes < bytes + kDiskReserve) throw Failure("its disk is full");
-}
-
 // Stores a task's blobs. It reports a disk error as a Failure, so that the input is not blamed.
 class Output final : public BlobSink {
  public:
   // A blob that is larger than `memory` is assembled in the file `scratch`.
-  Output(BlobStore& blobs, Disk& disk, std::string scratch, uint64_t memory)
-      : blobs_(blobs), disk_(disk), scratch_(std::move(scratch)), memory_(memory) {}
+  Output(BlobStore& blobs, Disk& disk, std::string scratch, uint64_t memory,
+         const std::atomic<uint64_t>& reserve)
+      : blobs_(blobs),
+        disk_(disk),
+        scratch_(std::move(scratch)),
+        memory_(memory),
+        reserve_(reserve) {}
   ~Output() override { disk_.remove(scratch_); }
 
   BlobId put(ByteView blob) override try {
-    require_room(disk_, blob.size());
+    disk_.require_room(blob.size() + reserve_);
     return blobs_.put(blob);
   } catch (const BadInput& error) {
     throw Failure("{}", error.what());
@@ -66,7 +67,7 @@ class Output final : public BlobSink {
 
   BlobId put_in_pieces(uint64_t size, const FillBlob& fill) override {
     if (size <= max(memory_, kBlobChunkBytes)) return BlobSink::put_in_pieces(size, fill);
-    require_room(disk_, 2 * size);
+    disk_.require_room(2 * size + reserve_);
     // Each piece is hashed, to detect damage in the scratch file before the blob has its own id.
     std::map<uint64_t, std::pair<size_t, BlobId>> pieces;
     fill([&](uint64_t offset, ByteView bytes) {
@@ -98,6 +99,7 @@ class Output final : public BlobSink {
   Disk& disk_;
   std::string scratch_;
   uint64_t memory_;
+  const std::atomic<uint64_t>& reserve_;
 };
 
 }  // namespace
@@ -140,8 +142,8 @@ void BakeService::store(pb::BakeWork work, const Endpoint::Respond& respond) {
   bytes_in_hand_ += bytes;
   context_.runtime.try_in(
       Runtime::Pool::kDisk,
-      [&disk = disk_, bytes, work = std::move(work)] {
-        require_room(disk, bytes);
+      [&disk = disk_, room = bytes + reserve_, work = std::move(work)] {
+        disk.require_room(room);
         for (const pb::SourceChunk& chunk : work.chunks())
           write_chunk(disk, {work.round(), chunk.task()}, bytes_of(chunk.data()));
       },
@@ -241,7 +243,7 @@ pb::BakeOutcome BakeService::run(const Order& order, uint64_t assembly_memory) {
     const auto read = [&](size_t index) {
       return read_chunk(disk_, file_of(order.name, order.chunks[index]), order.chunks[index]);
     };
-    Output output(context_.blobs, disk_, file_of(order.name, {}), assembly_memory);
+    Output output(context_.blobs, disk_, file_of(order.name, {}), assembly_memory, reserve_);
     const Bytes part = encode_part(
         run_task(order.task, order.chunks.size(), read, output, context_.options.generator));
     if (part.size() > kMaxPartBytes) throw BadInput("its regions are too many; make them larger");

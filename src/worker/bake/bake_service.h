@@ -18,6 +18,8 @@ class BakeService {
   BakeService(const WorkerContext& context, Disk& disk, MemoryBroker& broker);
 
   void serve(pb::BakeWork work, const Endpoint::Respond& respond);
+  // Chunks and the blobs that are made of them must leave this many bytes of the disk free.
+  void set_reserve(uint64_t bytes) { reserve_ = max(bytes, kDiskReserve); }
   BakeCache& receipts() { return receipts_; }
   uint64_t cached_bytes() const { return receipts_.bytes() + summaries_.bytes(); }
 
@@ -54,6 +56,7 @@ class BakeService {
   uint32_t running_ = 0;
   Instant rest_until_;  // No task starts beside a frame before this.
   uint64_t bytes_in_hand_ = 0;
+  std::atomic<uint64_t> reserve_ = kDiskReserve;
   bool has_strays_ = false;
   Lifetime lifetime_;
 };

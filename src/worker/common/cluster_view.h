@@ -37,6 +37,10 @@ struct ClusterView {
   }
 
   bool is_tracing() const { return !lineup.empty(); }
+  bool is_drained() const {
+    const auto self = live_workers.find(number);
+    return self != live_workers.end() && self->second.drained;
+  }
   // Returns null if the worker is not up.
   const Address* address_of(uint32_t worker) const {
     const auto found = live_workers.find(static_cast<WorkerNumber>(worker));

@@ -43,12 +43,16 @@ pb::Response BlobGcAgent::vouch(const pb::Vouch& request) {
 }
 
 void BlobGcAgent::discard(const pb::Offer& condemned, const Endpoint::Respond& respond) {
-  context_.runtime.try_in(
+  context_.runtime.offload(
       Runtime::Pool::kDisk,
       [&blobs = context_.blobs, ids = unpack_ids(condemned.spare()), offer = condemned.number()] {
-        for (const BlobId& id : ids) blobs.discard(id, offer);
+        std::vector<BlobId> deleted = ids;
+        std::erase_if(deleted, [&](const BlobId& id) { return !blobs.discard(id, offer); });
+        pb::Response response;
+        response.set_data(pack_ids(deleted));
+        return response;
       },
-      [respond](const std::string& error) { respond(error_response(error)); });
+      [respond](Result<pb::Response> result) { respond(response_of(std::move(result))); });
 }
 
 }  // namespace ferry

@@ -43,7 +43,7 @@ pb::Response carry_out(BlobStore& blobs, const pb::Request& request) {
   } else {
     const pb::BlobChunk& chunk = request.write_blob();
     blobs.write_chunk(blob_id(chunk.blob()), chunk.blob().bytes(), chunk.offset(),
-                      bytes_of(chunk.data()));
+                      bytes_of(chunk.data()), request.reserve());
   }
   return response;
 }

@@ -111,6 +111,7 @@ void BlobSync::list_next_scene() {
        planned = next->second.planned](Result<std::vector<RegionBlobs>> result) {
         listing_ = false;
         if (borrowed > 0) index_memory_.give_back(borrowed);
+        if (scenes_.contains(id)) scenes_.at(id).was_read = stale_ = true;
         if (!result.value)
           return context_.runtime.warn("cannot read scene {}: {}", LogField("scene", id),
                                        result.error);
@@ -132,6 +133,7 @@ void BlobSync::update_reports() {
     pb::SceneReport report;
     report.set_scene(id);
     report.set_has_common_blobs(has_all(scene.common));
+    report.set_is_listing(!scene.was_read && context_.blobs.has(scene.common[0].id));
     for (const RegionBlobs& region : scene.regions) {
       if (has_all(region.blobs)) report.add_whole_regions(region.region);
     }
@@ -165,7 +167,9 @@ std::vector<pb::BlobRef> BlobSync::lacking() const {
   return chosen;
 }
 
+// A drained worker fetches nothing, so that the farm does not come to rely on it again.
 void BlobSync::start_round() {
+  if (context_.cluster.is_drained()) return;
   if (satisfied_ || fetching_ > 0 || context_.runtime.now() < next_round_) return;
   const std::vector<pb::BlobRef> blobs = lacking();
   satisfied_ = blobs.empty();

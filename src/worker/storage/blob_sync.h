@@ -44,7 +44,8 @@ class BlobSync {
     std::vector<Blob> common;  // The blobs that every worker holds. The index is first.
     std::vector<uint32_t> planned;
     bool repair = false;
-    bool listed = false;  // Whether `regions` is up to date with `planned`.
+    bool listed = false;    // Whether `regions` is up to date with `planned`.
+    bool was_read = false;  // Whether it has tried to read the index, even if in vain.
     std::vector<RegionBlobs> regions;
     pb::SceneReport report;
   };

@@ -94,7 +94,7 @@ TEST_F(BlobGcTest, ALargeHoldCountsFromTheStart) {
 TEST_F(BlobGcTest, TheBlobsOfTransientJobsAreSoonForgotten) {
   const BlobId transient = BlobId::of(noise(7));
   holds_.hold({kBlob});
-  holds_.hold({transient}, /*is_transient=*/true);
+  holds_.hold_shot({transient}, /*is_transient=*/true);
   now_ += 1min;
   holds_.advance();
   EXPECT_TRUE(holds_.is_garbage(transient));
@@ -141,6 +141,20 @@ TEST(BlobHolds, AHoldMayOutliveTheLeader) {
   const BlobHold hold = holds->hold({kBlob});
   holds.reset();
   EXPECT_EQ(hold.use_count(), 1);
+}
+
+TEST_F(BlobGcTest, AnyBlobMayBeNeededWhileEverythingIsHeld) {
+  BlobHold everything = holds_.hold_everything();
+  EXPECT_TRUE(holds_.is_needed(kBlob));
+  everything.reset();
+  EXPECT_FALSE(holds_.is_needed(kBlob));
+}
+
+TEST_F(BlobGcTest, ASceneWhoseIndexIsLostKeepsNoExpiredShot) {
+  const BlobHold everything = holds_.hold_everything();
+  holds_.hold_shot({kBlob}, /*is_transient=*/false);
+  now_ = holds_.last_ripening();
+  EXPECT_TRUE(holds_.is_garbage(kBlob));
 }
 
 }  // namespace

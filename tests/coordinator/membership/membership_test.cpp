@@ -82,5 +82,15 @@ TEST(Membership, TheHeirToANumberRepeatsNoSessionOrVersionAndIsNotDraining) {
   EXPECT_GT(membership.get()[1].record.version(), old.version());
 }
 
+TEST(Membership, AFarmThatKnowsTwoDomainsTakesNothingNewInOne) {
+  TestMembership membership({"a", "a", "b"});
+  membership.silence(2, 1min);
+  EXPECT_THROW(membership.get().require_writers(), RefusedForNow);
+  EXPECT_TRUE(membership.get().are_apart(0, 1)) << "what was acknowledged goes on";
+  membership.get().forget(2);
+  membership.run_for(1s);
+  EXPECT_TRUE(membership.get().can_take_new_data());
+}
+
 }  // namespace
 }  // namespace ferry::testing

@@ -55,5 +55,30 @@ TEST_F(HeldSceneTest, AWorkerThatIsUpToDateIsSentNothing) {
   EXPECT_EQ(plan_for(0, revision).ByteSizeLong(), 0);
 }
 
+TEST_F(HeldSceneTest, ARegionIsNotLostWhileAHolderIsStillListingItsOwn) {
+  HeldScene& scene = leader_.scene();
+  pb::SceneReport listing;
+  listing.set_is_listing(true);
+  for (const WorkerNumber worker : {1, 2}) {
+    scene.forget_worker(worker);
+    scene.hear(worker, listing);
+  }
+  leader_.run_for(5s);
+  EXPECT_TRUE(scene.awaits_reports());
+  EXPECT_FALSE(scene.is_missing_blobs());
+  EXPECT_EQ(scene.info().lost_regions(), 0);
+
+  for (const WorkerNumber worker : {1, 2}) leader_.report_regions(worker, {});
+  EXPECT_FALSE(scene.awaits_reports());
+  EXPECT_TRUE(scene.is_missing_blobs());
+  EXPECT_EQ(scene.info().lost_regions(), 1);
+}
+
+TEST_F(HeldSceneTest, ACopyOnAWorkerThatIsLeavingDoesNotCount) {
+  leader_.workers.get().set_draining(1, true);
+  leader_.run_for(200ms);
+  EXPECT_EQ(leader_.scene().info().regions_short_of_copies(), 2);
+}
+
 }  // namespace
 }  // namespace ferry::testing

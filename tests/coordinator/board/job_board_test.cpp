@@ -1,0 +1,46 @@
+#include "coordinator/board/job_board.h"
+
+#include <gtest/gtest.h>
+
+#include "coordinator/leader_parts.h"
+#include "store/byte_stream.h"
+
+namespace ferry::testing {
+namespace {
+
+pb::JobRecord record_of(const Shot& shot, LeaderParts& leader) {
+  pb::SubmitRequest request;
+  request.set_request_key("key");
+  request.set_shot(shot_to_json(shot));
+  return new_job_record(request, leader.scene().record());
+}
+
+TEST(JobBoard, AJobHoldsItsShotWhileItIsBeingRecorded) {
+  LeaderParts leader;
+  leader.context.farm.raise_next_job(1);
+  JobBoard board(leader.context, leader.membership, leader.directory, leader.library, {}, [] {});
+  const pb::JobRecord record = record_of({.width = 8, .height = 8}, leader);
+  board.add(record);
+  ASSERT_TRUE(board.jobs().empty());
+  EXPECT_TRUE(leader.context.holds.is_held(blob_id(record.shot())));
+}
+
+TEST(JobBoard, AJobIsGivenRoomForTheLargestMattesThatItCouldHave) {
+  LeaderParts leader;
+  for (const uint32_t samples : {1, 31, 32, 63, 100, 4096}) {
+    Shot shot{.width = 1, .height = 1, .samples = samples};
+    shot.aovs.cryptomatte = true;
+    TileSums tile({0, 0, 1, 1}, FilmLayout(shot).channel_count());
+    for (uint32_t sample = 0; sample < samples;) {
+      const uint32_t end = unit_end(sample, samples);
+      for (; sample < end; ++sample) tile.mattes().add({{0, 0}, sample, 1});
+      tile.mattes().settle(end);
+    }
+    Bytes state;
+    put_tile(state, tile);
+    EXPECT_GE(record_of(shot, leader).film_bytes(), state.size()) << samples;
+  }
+}
+
+}  // namespace
+}  // namespace ferry::testing

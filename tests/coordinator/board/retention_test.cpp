@@ -1,0 +1,132 @@
+#include "coordinator/board/retention.h"
+
+#include <gmock/gmock.h>
+
+#include "coordinator/leader_parts.h"
+
+namespace ferry::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr WorkerNumber kWorkers = 8;
+
+// Eight workers, each with a disk of its own that has 1 GB free: room for 2 GB of images.
+class RetentionTest : public ::testing::Test {
+ protected:
+  RetentionTest() {
+    for (WorkerNumber worker = 0; worker < kWorkers; ++worker)
+      workers_.heartbeat(worker).set_volume(worker);
+    workers_.run_for(1s);
+  }
+
+  pb::JobRecord record_of(uint64_t bytes) {
+    pb::SubmitRequest request;
+    request.set_artist(std::to_string(jobs_.size()));
+    request.set_shot(shot_to_json({.width = kTileSide, .height = kTileSide, .samples = 1}));
+    pb::JobRecord record = new_job_record(request, scene_.record());
+    record.set_number(static_cast<uint32_t>(jobs_.size() + 1));
+    record.set_film_bytes(bytes);
+    return record;
+  }
+
+  Job& add(const pb::JobRecord& record) {
+    shots_.add(record);
+    return jobs_
+        .try_emplace(record.number(), context_, membership_, directory_, scene_, record,
+                     pb::CountsRecord())
+        .first->second;
+  }
+
+  // An image that is past its time, with its tile on this worker and the next.
+  void add_old_image(uint64_t bytes, WorkerNumber keeper = 0) {
+    pb::JobRecord record = record_of(bytes);
+    record.set_ending(pb::JobRecord::DONE);
+    record.set_ending_order(record.number());
+    record.set_started_at(1);
+    record.set_least_samples(1);
+    context_.farm.raise_kept_long_enough(record.number());
+    pb::JobReport report;
+    report.add_tiles(0);
+    report.add_samples(1);
+    Job& job = add(record);
+    job.hear(keeper, report);
+    job.hear(keeper + 1, report);
+  }
+
+  void keep_only(WorkerNumber count, Duration time) {
+    for (WorkerNumber worker = count; worker < kWorkers; ++worker) workers_.silence(worker, {});
+    workers_.run_for(time);
+  }
+
+  std::vector<uint32_t> review() {
+    for (auto& entry : jobs_) entry.second.audit();
+    return retention_.review();
+  }
+
+  TestMembership workers_{{"a", "b", "c", "d", "e", "f", "g", "h"}};
+  LeaderContext& context_ = workers_.context();
+  const Membership& membership_ = workers_.get();
+  BlobDirectory directory_{context_, membership_};
+  SceneLibrary library_{context_, membership_, directory_, LeaderParts::entries()};
+  const HeldScene& scene_ = library_.scenes().at(LeaderParts::scene_id());
+  ShotStore shots_{context_, membership_, directory_};
+  std::map<uint32_t, Job> jobs_;
+  Retention retention_{context_, membership_, jobs_, shots_};
+};
+
+TEST_F(RetentionTest, TheOldestImagesGoOnceTheFarmIsHalfFull) {
+  for (int image = 0; image < 3; ++image) add_old_image(600 * kMegabyte);
+  EXPECT_THAT(review(), IsEmpty());
+  add_old_image(600 * kMegabyte);
+  EXPECT_THAT(review(), ElementsAre(1));
+}
+
+TEST_F(RetentionTest, WorkersThatAreDownDoNotMakeTheFarmFull) {
+  for (int image = 0; image < 3; ++image) add_old_image(600 * kMegabyte);
+  for (const Duration time : {Duration(5s), Duration(1h)}) {
+    keep_only(2, time);
+    EXPECT_THAT(review(), IsEmpty());
+  }
+}
+
+TEST_F(RetentionTest, AJobWaitsForTheRoomOfWorkersThatMayBeBootingAndThenOldImagesMakeWay) {
+  add_old_image(400 * kMegabyte, 4);
+  for (int image = 0; image < 3; ++image) add_old_image(400 * kMegabyte);
+  const pb::JobRecord job = record_of(600 * kMegabyte);
+  keep_only(2, 1min);
+  EXPECT_THROW(retention_.check_room_for(job, {}), NoRoom);
+  EXPECT_THAT(review(), IsEmpty());
+  keep_only(2, 10min);
+  EXPECT_THROW(retention_.check_room_for(job, {}), NoRoom);
+  EXPECT_THAT(review(), ElementsAre(2)) << "the first is on workers that are down";
+}
+
+TEST_F(RetentionTest, OldImagesMakeWayForAPushButOnlyIfThatHelps) {
+  for (int image = 0; image < 3; ++image) add_old_image(100 * kMegabyte);
+  workers_.heartbeat(0).mutable_disk_use()->set_blobs(10 * kGigabyte);
+  workers_.run_for(1s);
+  EXPECT_THROW(check_capacity({{0, {.disk = 5 * kGigabyte}}}, membership_), NoRoom);
+  EXPECT_THAT(review(), IsEmpty());
+  EXPECT_THROW(check_capacity({{0, {.disk = 1200 * kMegabyte}}}, membership_), NoRoom);
+  EXPECT_THAT(review(), ElementsAre(1, 2));
+}
+
+TEST_F(RetentionTest, APushCannotTakeTheRoomOfAnAcceptedJob) {
+  const auto push = [&](uint64_t bytes) { check_capacity({{0, {.disk = bytes}}}, membership_); };
+  push(900 * kMegabyte);
+  add(record_of(kGigabyte));
+  retention_.claim_room({});
+  push(400 * kMegabyte);
+  EXPECT_THROW(push(600 * kMegabyte), NoRoom);
+}
+
+TEST_F(RetentionTest, NothingTakesTheRoomOfASceneThatIsOnItsWay) {
+  const RegionCopies arriving(context_, membership_, Placement(4, {0, 1, 2, 3}), 900 * kMegabyte);
+  EXPECT_THROW(check_capacity({{0, {.disk = 500 * kMegabyte}}}, membership_), NoRoom);
+  EXPECT_THROW(retention_.check_room_for(record_of(1500 * kMegabyte), {}), NoRoom);
+}
+
+}  // namespace
+}  // namespace ferry::testing

@@ -1,0 +1,87 @@
+"""What the farm calls saved, drained or lost agrees with what its disks have."""
+
+import collections
+import os
+import pathlib
+import shutil
+
+from farm import FarmTest
+from local_farm import wait_until
+
+DRAFT = ("--shot", "street", "--resolution", "96x64", "--spp", 4)
+
+
+class CopiesTest(FarmTest):
+    def copies(self, workers):
+        """How many of these workers have each blob."""
+        folders = (pathlib.Path(worker["data_dir"], "blobs") for worker in workers)
+        return collections.Counter(
+            name for folder in folders if folder.exists() for name in os.listdir(folder)
+        )
+
+    def await_up(self, count):
+        def is_so():
+            return sum(worker["up"] for worker in self.status()["workers"]) == count
+
+        wait_until(is_so, f"{count} workers to be up")
+
+    def destroy(self, worker):
+        self.farm.kill(worker)
+        shutil.rmtree(worker["data_dir"])
+
+
+class Pushes(CopiesTest):
+    def test_a_push_of_a_known_scene_waits_for_its_second_copies(self):
+        scene = self.make_harbor(size="10MB")
+        *left, lost = self.start_farm(3).processes("worker")
+        self.ferry("push", scene, "--name", "draft")
+        self.destroy(lost)
+        self.await_up(2)
+        self.ferry("push", scene, "--name", "final")
+        self.assertEqual(set(self.copies(left).values()), {2})
+
+    def test_a_push_that_was_abandoned_holds_up_no_drain(self):
+        scene = self.folder / self.make_harbor(size="10MB")
+        workers = self.start_farm(3).processes("worker")
+        # The push cannot get past a blob that is damaged.
+        damaged = min(scene.glob("blobs/*/*"), key=lambda blob: blob.stat().st_size)
+        damaged.chmod(0o644)
+        damaged.write_bytes(bytes(damaged.stat().st_size))
+        self.ferry("push", scene, expect=2)
+        self.assertFalse(self.status()["scenes"][0]["was_held"])
+        leaver = max(workers, key=lambda worker: len(self.copies([worker])))
+        self.ferry("drain", leaver["name"], "--detach")
+        wait_until(lambda: any(w["drained"] for w in self.status()["workers"]), "the drain", 60)
+
+
+class Restarts(CopiesTest):
+    def test_no_region_is_called_lost_because_its_holders_have_just_started(self):
+        self.start_farm(6)
+        for seed in range(3):
+            recipe = ("--size", "10MB", "--region-size", "64KB", "--seed", seed)
+            self.ferry("generate", "harbor", *recipe, "--name", f"harbor-{seed}")
+        for _ in range(2):
+            self.farm.down()
+            self.farm.up()
+            self.assertEqual([scene["lost_regions"] for scene in self.status()["scenes"]], [0] * 3)
+
+
+class LoneWorker(CopiesTest):
+    def test_an_image_that_was_finished_on_one_disk_outlives_that_disk(self):
+        scene = self.make_harbor(size="10MB")
+        first, second = self.start_farm(2).processes("worker")
+        self.ferry("push", scene)
+        # Four jobs that go first keep it from being traced while the farm has two workers.
+        long = ("harbor", "--shot", "street", "--spp", 60000, "--priority", 1)
+        ahead = [self.detach(*long) for _ in range(4)]
+        job = self.detach("harbor", *DRAFT)
+        self.farm.kill(first)
+        for other in ahead:
+            self.ferry("cancel", other)
+        self.ferry("wait", job, "-o", "before.exr")
+
+        self.destroy(second)
+        self.farm.restart(first)
+        self.assertEqual(self.status(job)["least_samples"], 4)
+        self.ferry("wait", job, "-o", "after.exr")
+        self.assert_same_image("after.exr", self.reference(scene, *DRAFT))
