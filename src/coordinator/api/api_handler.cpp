@@ -127,6 +127,7 @@ void ApiHandler::submit(const pb::SubmitRequest& request, const Reply& reply) {
     throw BadInput("the shot is {}, and a farm takes {} at most",
                    format_size(request.shot().size()), format_size(kMaxSubmittedShotBytes));
   }
+  library_.find(request.scene()).require_readable();
   const pb::SceneRecord& scene = library_.find(request.scene()).record();
 
   const auto shot = std::make_shared<const Bytes>(request.shot().begin(), request.shot().end());
@@ -157,7 +158,7 @@ void ApiHandler::refine(const pb::SubmitRequest& request, const Reply& reply) {
   }
   membership_.require_writers();
   const Job& finished = board_.find(request.refines());
-  if (finished.record().kernel() != context_.farm.kernel())
+  if (!finished.is_of_this_version())
     throw BadInput("job {} was rendered by another version of Ferry; submit its shot again",
                    request.refines());
   pb::JobRecord record = new_refinement_record(request, finished);
@@ -176,22 +177,21 @@ void ApiHandler::refine(const pb::SubmitRequest& request, const Reply& reply) {
 // Keeps the job's blobs from garbage collection until the reply, when the job itself holds them. If
 // the reply asks for uploads, they are kept until the client has had time to send them.
 Reply ApiHandler::holding_blobs(const pb::JobRecord& record, const Reply& reply) {
-  return Reply(
-      lifetime_.guard([this, key = record.request_key(), reply,
-                       hold = context_.holds.hold_shot(job_blobs(record), record.transient())](
-                          pb::ApiResponse response) {
-        if (response.has_job()) uploads_.erase(key);
-        if (!response.wanted().empty()) {
-          const Duration time = std::min(kUploadTime, context_.options.keep_unused);
-          uploads_[key] = {hold, context_.runtime.now() + time};
-          context_.runtime.after(time, lifetime_.guard([this] {
-            std::erase_if(uploads_, [&](const auto& entry) {
-              return entry.second.until <= context_.runtime.now();
-            });
-          }));
-        }
-        reply.send(std::move(response));
+  const BlobHold hold = context_.holds.hold_shot(job_blobs(record), record.transient());
+  const std::string& key = record.request_key();
+  return Reply(lifetime_.guard([this, key, reply, hold](pb::ApiResponse response) {
+    if (response.has_job()) uploads_.erase(key);
+    if (!response.wanted().empty()) {
+      const Duration time = std::min(kUploadTime, context_.options.keep_unused);
+      uploads_[key] = {hold, context_.runtime.now() + time};
+      context_.runtime.after(time, lifetime_.guard([this] {
+        std::erase_if(uploads_, [&](const auto& entry) {
+          return entry.second.until <= context_.runtime.now();
+        });
       }));
+    }
+    reply.send(std::move(response));
+  }));
 }
 
 // A job is recorded only after all that it needs has been synced on two workers.

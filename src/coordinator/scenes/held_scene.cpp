@@ -55,6 +55,7 @@ HeldScene::HeldScene(LeaderContext& context, const Membership& membership, pb::S
       first_revision_(first_revision),
       revision_(context.plan.stamp_urgent()) {
   if (record_.was_held()) hold_unread_blobs();
+  if (record_.format() > kRecordFormat) set_unreadable();
 }
 
 // The images are named, because a job's shot may have them too.
@@ -65,9 +66,33 @@ void HeldScene::hold_unread_blobs() {
   unread_blobs_ = context_.holds.hold_everything();
 }
 
+pb::SceneRecord HeldScene::parse_record(const std::string& key, const std::string& text) {
+  pb::SceneRecord record;
+  if (!record.ParseFromString(text) || key != kPrefix + blob_id(record.index()).hex() ||
+      decode_placement(record).size() != record.regions())
+    throw BadInput("it is malformed");
+  for (const pb::BlobRef& image : record.images()) blob_id(image);  // It throws for a bad id.
+  return record;
+}
+
+// Its other blobs become strays, which last long enough for the farm to go back to their version.
+void HeldScene::set_unreadable() {
+  if (!is_readable_) return;
+  is_readable_ = false;
+  hold_unread_blobs();
+  unread_blobs_.reset();
+  for (const auto& entry : membership_.known()) copies_.forget_worker(entry.second);
+  revision_ = context_.plan.stamp_urgent();
+  context_.runtime.warn("{}", describe_loss());
+}
+
+void HeldScene::require_readable() const {
+  if (!is_readable_) throw BadInput("{}", describe_loss());
+}
+
 void HeldScene::hear(WorkerNumber worker, const pb::SceneReport& report) {
   copies_.hear(worker, {report.whole_regions().begin(), report.whole_regions().end()},
-               report.is_listing());
+               report.is_listing() || !is_readable_);
   if (report.has_common_blobs() == with_common_.contains(worker)) return;
   if (report.has_common_blobs()) {
     with_common_.insert(worker);
@@ -100,6 +125,7 @@ size_t HeldScene::count_relying_on(WorkerNumber worker) const {
 }
 
 size_t HeldScene::review() {
+  if (!is_readable_) return survey();
   size_t work = review_copies();
   work += review_shares();
   if (saved_revision_ != copies_.revision() &&
@@ -301,7 +327,7 @@ bool HeldScene::lacks_only_reports() const {
 }
 
 bool HeldScene::awaits_reports() const {
-  return record_.was_held() && lacks_only_reports() &&
+  return is_readable_ && record_.was_held() && lacks_only_reports() &&
          context_.runtime.now() - last_reported_ < kListingTime;
 }
 
@@ -310,6 +336,10 @@ bool HeldScene::is_missing_blobs() const {
 }
 
 std::string HeldScene::describe_loss() const {
+  if (!is_readable_) {
+    return fmt::format("scene {} was baked by another version of Ferry; push it again",
+                       record_.name());
+  }
   const std::string remedy = "the job resumes when a copy is back, or the scene is pushed again";
   if (lost_regions().empty())
     return fmt::format("no worker that is up has the index and images of scene {}; {}",
@@ -362,6 +392,11 @@ pb::SceneInfo HeldScene::info() const {
   info.set_removed(record_.removed());
   info.set_used_at(record_.used_at());
   info.mutable_jobs()->Add(pins_.begin(), pins_.end());
+  if (!is_readable_) {
+    info.set_unreadable(describe_loss());
+    info.clear_lost_regions();
+    info.clear_regions_short_of_copies();
+  }
   return info;
 }
 
@@ -387,7 +422,7 @@ pb::ScenePlan HeldScene::plan_for(WorkerNumber worker) const {
   *plan.mutable_images() = record_.images();
   plan.set_repair(record_.state() != pb::SceneRecord::UPLOADING);
   const std::span<const uint32_t> regions = copies_.regions_of(worker);
-  plan.mutable_regions()->Add(regions.begin(), regions.end());
+  if (is_readable_) plan.mutable_regions()->Add(regions.begin(), regions.end());
   plan.set_replica_bytes(context_.options.replicas.most_bytes(record_.geometry_bytes()));
   return plan;
 }
