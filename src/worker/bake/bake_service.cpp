@@ -61,20 +61,17 @@ Bytes read_chunk(const Disk& disk, const std::string& file, const BlobId& id) {
   throw Failure("a chunk of the source was lost");
 }
 
-void require_room(const Disk& disk, uint64_t bytes) {
-  if (disk.space().free_bytes < bytes + kDiskReserve) throw Failure("its disk is full");
-}
-
 // Stores a task's blobs. It reports a disk error as a Failure, so that the input is not blamed.
 class Output final : public BlobSink {
  public:
   // A blob that is larger than `memory` is assembled in the file `scratch`.
   Output(BlobStore& blobs, Disk& disk, std::string scratch, uint64_t memory,
-         const std::atomic<bool>& must_stop)
+         const std::atomic<uint64_t>& reserve, const std::atomic<bool>& must_stop)
       : blobs_(blobs),
         disk_(disk),
         scratch_(std::move(scratch)),
         memory_(memory),
+        reserve_(reserve),
         must_stop_(must_stop) {}
   ~Output() override { disk_.remove(scratch_); }
 
@@ -82,7 +79,7 @@ class Output final : public BlobSink {
     stop_if(must_stop_);
     require_few_regions(++blob_count_ * kLeastRegionRecordBytes);
     try {
-      require_room(disk_, blob.size());
+      disk_.require_room(blob.size() + reserve_);
       return blobs_.put(blob);
     } catch (const BadInput& error) {
       throw Failure("{}", error.what());
@@ -91,7 +88,7 @@ class Output final : public BlobSink {
 
   BlobId put_in_pieces(uint64_t size, const FillBlob& fill) override {
     if (size <= max(memory_, kBlobChunkBytes)) return BlobSink::put_in_pieces(size, fill);
-    require_room(disk_, 2 * size);
+    disk_.require_room(2 * size + reserve_);
     // Each piece is hashed, to detect damage in the scratch file before the blob has its own id.
     std::map<uint64_t, std::pair<size_t, BlobId>> pieces;
     fill([&](uint64_t offset, ByteView bytes) {
@@ -123,6 +120,7 @@ class Output final : public BlobSink {
   Disk& disk_;
   std::string scratch_;
   uint64_t memory_;
+  const std::atomic<uint64_t>& reserve_;
   const std::atomic<bool>& must_stop_;
   uint64_t blob_count_ = 0;
 };
@@ -168,8 +166,8 @@ void BakeService::store(pb::BakeWork work, const Endpoint::Respond& respond) {
   bytes_in_hand_ += bytes;
   context_.runtime.try_in(
       Runtime::Pool::kDisk,
-      [&disk = disk_, bytes, work = std::move(work)] {
-        require_room(disk, bytes);
+      [&disk = disk_, room = bytes + reserve_, work = std::move(work)] {
+        disk.require_room(room);
         for (const pb::SourceChunk& chunk : work.chunks())
           write_chunk(disk, {work.round(), chunk.task()}, bytes_of(chunk.data()));
       },
@@ -307,7 +305,7 @@ std::optional<pb::BakeOutcome> BakeService::run(const Running& running, uint64_t
       stop_if(running.must_stop);
       return read_chunk(disk_, file_of(order.name, order.chunks[index]), order.chunks[index]);
     };
-    Output output(context_.blobs, disk_, file_of(order.name, {}), assembly_memory,
+    Output output(context_.blobs, disk_, file_of(order.name, {}), assembly_memory, reserve_,
                   running.must_stop);
     const Bytes part = encode_part(
         run_task(order.task, order.chunks.size(), read, output, context_.options.generator));
