@@ -1,5 +1,6 @@
 #include "base/system/stamp.h"
 
+#include <fcntl.h>
 #include <link.h>
 #include <sys/stat.h>
 
@@ -39,8 +40,12 @@ uint64_t exact_stamp(uint64_t of_copies, const struct stat& status) {
 Stamp Stamp::of_file(const std::filesystem::path& path) {
   std::error_code error;
   const std::filesystem::path absolute = std::filesystem::absolute(path, error).lexically_normal();
+  // NFS may answer `stat` from its cache for a minute after an edit, but asks its server at `open`.
+  const int descriptor = error ? -1 : ::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
+  if (descriptor < 0) return {};
+  const File file(path, descriptor);
   struct stat status {};
-  if (error || ::stat(path.c_str(), &status) != 0) return {};
+  if (::fstat(descriptor, &status) != 0) return {};
   wait_out_tick(status.st_ctim);
   const uint64_t of_copies = hash_of(hash_text(absolute.native()), hash_of_copy(status)) | 1;
   return {exact_stamp(of_copies, status), of_copies};
