@@ -8,7 +8,7 @@ four such requests stopped all the HTTP server's helpers.
 **Cause.** The refusal quoted the name, so the client could not parse it and tried again. Protobuf also complained straight to
 standard error.
 
-**Fix.** A URL's field that is not UTF-8 is refused, every refusal and every shot of a scene's description is made valid UTF-8,
+**Fix.** A query that is not UTF-8 is refused, every refusal and every shot of a scene's description is made valid UTF-8,
 and protobuf's complaints are dropped.
 
 **Test.** `coordinator.HttpServer.ANameThatIsNotUtf8IsRefusedInWordsThatAClientCanRead`, and `system.hardening.Names`, which was

@@ -79,7 +79,7 @@ class Names(FarmTest):
             self.assertIn("control character", self.refusal("/v1/jobs", json.dumps(order).encode()))
 
     def test_no_request_makes_a_library_write_past_the_log_where_it_might_block(self):
-        self.assert_fails(("submit", os.fsdecode(b"caf\xe9.glb"), "--detach"), "not UTF-8")
+        self.assert_fails(("submit", os.fsdecode(b"caf\xe9.glb"), "--detach"), "or a scene on the farm")
         for field in range(1, 4):
             self.refusal("/v1/jobs", bytes([field << 3 | 2, 1, 0xE9]), "application/x-protobuf")
         for log in (self.farm.folder / "logs").glob("coordinator*"):

@@ -136,8 +136,6 @@ void set_field(Message& message, std::string_view name, std::string_view encoded
       fields.AddUInt32(&message, field, parse_number<uint32_t>(number, 10));
     }
   } else if (field->type() == FieldDescriptor::TYPE_STRING) {
-    if (as_utf8(text) != text)
-      throw BadInput("the {} '{}' is not UTF-8", name, as_plain_text(text));
     fields.SetString(&message, field, text);
   } else {
     fields.SetUInt32(&message, field, parse_number<uint32_t>(text, 10));
@@ -242,6 +240,9 @@ Request decode_request(const Route& route, const HttpRequest& http, Encoding enc
   const auto [path, query] = cut(http.target, '?');
   for (const std::string_view parameter : split(route.method == "GET" ? query : "", '&')) {
     const auto [name, text] = cut(parameter, '=');
+    // A name in the path is only looked up, but a parameter may be passed on to a worker.
+    if (const std::string plain = percent_decode(text); as_utf8(plain) != plain)
+      throw BadInput("the query is not UTF-8");
     set_field(message, name, text);
   }
   const std::vector<std::string_view> patterns = split(route.path, '/');

@@ -120,9 +120,9 @@ TEST(HttpServer, ANameThatIsNotUtf8IsRefusedInWordsThatAClientCanRead) {
   FarmClient farm({{{server.url()}}});
   pb::ApiRequest request;
   request.mutable_scene()->set_scene("caf\xe9");
-  EXPECT_EQ(farm.ask_once(request).status(), pb::ApiResponse::BAD_INPUT);
-  request.mutable_scene()->set_scene("cafe");
   EXPECT_EQ(farm.ask_once(request).status(), pb::ApiResponse::NOT_FOUND);
+  request.mutable_proofs()->set_layer("caf\xe9");
+  EXPECT_EQ(farm.ask_once(request).status(), pb::ApiResponse::BAD_INPUT);
 }
 
 TEST(HttpServer, ServesThePageWithoutALeader) {
