@@ -10,8 +10,10 @@ by its own store, so a damaged one could acknowledge a write that the others had
 
 **Fix.** `EtcdMetadata` has a second member bear out every transaction that has a condition, and tries the next pair if they
 differ. No stored format changes.
+The warden beside each member compares its store with the other two, and stops it if they outvote it, so that the damage cannot lie in wait for a
+second fault. The gate then replaces it. The gate's own comparison goes by pages, where a large store had made it time out and pass.
 
-**Test.** `system.etcd_upkeep.Damaged`, which was seen to fail without the fix.
+**Test.** `system.etcd_upkeep.Damaged` and `system.etcd_recovery.Warden`, which were seen to fail without the fix.
 
 **Cost.** Each write takes one more read from etcd, and a new leader reads the records twice. A coordinator must reach two members
 to lead. With one member damaged and another down, the farm waits.

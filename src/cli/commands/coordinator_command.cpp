@@ -125,9 +125,8 @@ void run_coordinator(const CoordinatorCommand& command) {
                                    .on_leader = [&](const Address& at) { gateway.set_leader(at); }};
   Coordinator coordinator(options, runtime, transport, metadata);
   CoordinatorRegistry registry(options, runtime, metadata);
-  const MemberWatch watch(command.etcd, tls);
-  const auto handle = [&](pb::ApiRequest request, Reply::Answer answer) {
-    if (is_for_a_gateway(request)) return gateway.handle(std::move(request), std::move(answer));
+  MemberWatch watch(command.etcd, tls);
+  const auto handle_on_loop = [&](pb::ApiRequest request, Reply::Answer answer) {
     runtime.post([&, request = std::move(request), answer = std::move(answer)]() mutable {
       coordinator.handle(std::move(request), [&, answer](pb::ApiResponse response) {
         if (response.has_farm()) {
@@ -140,6 +139,12 @@ void run_coordinator(const CoordinatorCommand& command) {
         answer(std::move(response));
       });
     });
+  };
+  const auto handle = [&](pb::ApiRequest request, Reply::Answer answer) {
+    if (is_for_a_gateway(request)) return gateway.handle(std::move(request), std::move(answer));
+    if (!request.has_coordinator()) return handle_on_loop(std::move(request), std::move(answer));
+    // The doctor asks this, and a rolling restart goes by its word.
+    watch.refresh([handle_on_loop, request, answer] { handle_on_loop(request, answer); });
   };
   const HttpServer server(command.http, security, handle);
   const std::jthread rotation =

@@ -5,6 +5,7 @@
 #include "cli/commands/commands.h"
 #include "cli/ops/etcd/gate.h"
 #include "cli/ops/etcd/member_folder.h"
+#include "cli/ops/etcd/warden.h"
 #include "cli/options/node_options.h"
 
 namespace ferry {
@@ -21,6 +22,7 @@ struct EtcdCommand {
   uint32_t grace = 15;
   bool init = false;
   bool vouch = false;
+  std::vector<std::string> warden_of;
   LogStyle log;
 };
 
@@ -61,6 +63,11 @@ MemberSettings settings_of(const EtcdCommand& command) {
 
 void run_etcd(const EtcdCommand& command) {
   const MemberSettings settings = settings_of(command);
+  if (!command.warden_of.empty()) {
+    Log log(command.name, command.log);
+    run_warden(settings, HostPort::parse(command.warden_of.front()),
+               HostPort::parse(command.warden_of.back()), log);
+  }
   require_known_etcd(settings.program);
   const MemberFolder folder(settings.data_dir);
   if (command.init) {
@@ -70,7 +77,7 @@ void run_etcd(const EtcdCommand& command) {
   } else if (command.vouch) {
     if (folder.log_end().is_empty())
       throw BadInput("{}: has no log to vouch for", command.data_dir);
-    folder.seal().affix();
+    folder.seal();
     fmt::print(stderr, "{} may now go on without a silent member.\n", command.name);
   } else {
     Log log(command.name, command.log);
@@ -127,6 +134,10 @@ void add_etcd_command(CLI::App& program) {
       .add_option("--program", options->program, "etcd itself (default: beside ferry, or on PATH)")
       ->type_name("FILE")
       ->check(CLI::ExistingFile.description(""));
+  command.add_option(Warden::kOption, options->warden_of)
+      ->delimiter(',')
+      ->configurable(false)
+      ->group("");
   command.footer(
       "It waits until its vote can do no harm, and then becomes etcd. On an empty, old or damaged\n"
       "disk it catches up from the other two. Off loopback it needs --secrets, from its first "

@@ -31,6 +31,13 @@ Channel::Channel(int socket, SSL_CTX* tls, End end) : socket_(socket) {
 
 Channel::Progress Channel::shake_hands() { return tls_progress(SSL_do_handshake(tls_.get())); }
 
+bool Channel::has_agreed_protocol() const {
+  const unsigned char* name = nullptr;
+  unsigned int length = 0;
+  if (tls_) SSL_get0_alpn_selected(tls_.get(), &name, &length);
+  return length > 0;
+}
+
 Channel::Progress Channel::read(std::span<char> into) {
   if (tls_) return tls_progress(SSL_read(tls_.get(), into.data(), static_cast<int>(into.size())));
   return plain_progress(recv(socket_, into.data(), into.size(), 0), Socket::wait_read);

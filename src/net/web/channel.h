@@ -26,6 +26,8 @@ class Channel {
   // Counts as one byte of progress once the TLS handshake is complete. Reads and writes also
   // shake hands if they must.
   Progress shake_hands();
+  // Whether the two ends chose an application protocol in their handshake.
+  bool has_agreed_protocol() const;
   Progress read(std::span<char> into);
   // After a wait, call it again with the same bytes.
   Progress write(std::string_view bytes);

@@ -4,18 +4,23 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/units.h"
 #include "cli/ops/etcd/lobby.h"
+#include "cli/ops/etcd/store_comparison.h"
+#include "cli/ops/etcd/warden.h"
 #include "cli/ops/port_blocks.h"
 
 namespace ferry {
 namespace {
 
-using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
 constexpr auto kPollGap = 50ms;
 constexpr auto kTrialTimeout = 60s;
 constexpr auto kRetrialGap = 30s;
+constexpr auto kWaitForRoom = 5s;
+// etcd allocates a segment of its log, and the next, before it writes either.
+constexpr uint64_t kNewLogBytes = 2 * 64 * kMegabyte;
 // This is longer than a restart, and much shorter than the usual grace.
 constexpr auto kOutOfSight = 2s;
 constexpr const char* kHowToVouch =
@@ -53,7 +58,9 @@ class Gate {
   enum class Verdict { kFit, kUnfit, kNotYet };
 
   struct Sight {
+    bool is_there() const { return runs || notice; }
     bool is_on_probation() const { return notice && notice->on_probation; }
+    bool has_lost_its_log() const { return notice && notice->end.is_empty(); }
 
     bool runs = false;
     std::optional<Lobby::Notice> notice;
@@ -66,10 +73,9 @@ class Gate {
   }
 
   bool others_serve() const {
-    return std::ranges::all_of(settings_.others, &EtcdMember::is_running) &&
-           std::ranges::all_of(settings_.others, [](const EtcdMember& other) {
-             return other.read_revision().has_value();
-           });
+    if (!std::ranges::all_of(settings_.others, &EtcdMember::is_running)) return false;
+    const std::optional<std::string> cluster = settings_.others.front().read_cluster();
+    return cluster && cluster == settings_.others.back().read_cluster();
   }
 
   // Asks etcd first and the lobby second, since a member announces its probation before its etcd
@@ -85,7 +91,8 @@ class Gate {
   // Members start in the order of their logs, the most up to date first, and the last only once the
   // other two serve. So the best log takes part in every election. Only a member whose seal shows
   // that it has lost no writes may stop waiting for the others, and not while it might elect one
-  // that is on probation.
+  // that is on probation. A member that has lost its log may have had the best, so to one that is
+  // not sealed it is no better than a silent one.
   Turn await_turn(LogEnd end) {
     const Lobby lobby(settings_, {end});
     std::vector<Clock::time_point> heard(settings_.others.size(), Clock::now());
@@ -93,8 +100,9 @@ class Gate {
     Clock::time_point probation_seen = Clock::now();
     for (;; std::this_thread::sleep_for(kPollGap)) {
       const std::vector<Sight> sights = look_at_others();
-      if (std::ranges::any_of(sights, &Sight::is_on_probation)) probation_seen = Clock::now();
-      const bool sealed = folder_.seal().is_intact();
+      const bool sees_probation = std::ranges::any_of(sights, &Sight::is_on_probation);
+      if (sees_probation) probation_seen = Clock::now();
+      const bool sealed = folder_.is_sealed(end);
       std::string holdup;
       const auto wait_for = [&](const std::string& what, Clock::time_point since) {
         if (Clock::now() - std::max(since, probation_seen) < settings_.grace) {
@@ -109,6 +117,9 @@ class Gate {
         if (sights[i].runs || sights[i].is_on_probation()) {
           heard[i] = Clock::now();
           ++running;
+        } else if (sights[i].has_lost_its_log() && (!sealed || sees_probation)) {
+          heard[i] = Clock::now();
+          holdup = other.name + ", which has no usable log" + (sealed ? "" : kHowToVouch);
         } else if (const std::optional<Lobby::Notice>& theirs = sights[i].notice) {
           heard[i] = Clock::now();
           if (std::tie(theirs->end, other.name) > std::tie(end, settings_.self.name)) {
@@ -131,58 +142,57 @@ class Gate {
 
   // A member that may have lost writes is on probation: until it has caught up, it runs only while
   // both others answer. Otherwise the best log could drop out of the election after all. Its lobby
-  // stays open, so that the others see it however long etcd takes to load, and its etcd answers no
-  // client but the gate.
+  // stays open, so that the others see it however long etcd takes to load. On any trial, etcd
+  // answers no client but the gate.
   Verdict try_disk(Turn turn, LogEnd end) {
     say(turn == Turn::kBehindQuorum ? "the others serve; trying its disk"
                                     : "its turn has come; trying its disk");
     const bool unproven = turn == Turn::kNeededButUnproven;
     std::optional<Lobby> lobby;
+    if (unproven) lobby.emplace(settings_, Lobby::Notice{end, true});
     EtcdMember self = settings_.self;
-    if (unproven) {
-      lobby.emplace(settings_, Lobby::Notice{end, true});
-      self.client = spare_address();
-    }
-    TrialRun trial(settings_, unproven ? self.client : settings_.listen_client);
+    self.client = spare_address();
+    TrialRun trial(settings_, self.client);
     const Clock::time_point deadline = Clock::now() + kTrialTimeout;
     for (Clock::time_point all_seen = Clock::now(); !trial.has_ended() && Clock::now() < deadline;
          std::this_thread::sleep_for(kPollGap)) {
-      if (!unproven || are_others_in_sight()) all_seen = Clock::now();
-      if (Clock::now() - all_seen > kOutOfSight) return Verdict::kNotYet;
+      const std::vector<Sight> sights = unproven ? look_at_others() : std::vector<Sight>();
+      if (std::ranges::all_of(sights, &Sight::is_there)) all_seen = Clock::now();
+      if (Clock::now() - all_seen > kOutOfSight ||
+          std::ranges::any_of(sights, &Sight::has_lost_its_log))
+        return Verdict::kNotYet;
       if (!self.is_running()) continue;
+      const bool serves = turn != Turn::kNeededForQuorum && self.read_revision();
+      if (is_of_another_cluster(self, serves)) {
+        say("its data is of another cluster than --members; see the manual for how to restore one");
+        return Verdict::kUnfit;
+      }
       if (turn == Turn::kNeededForQuorum) return Verdict::kFit;
-      if (const auto revision = self.read_revision()) {
-        if (!is_outvoted_at(self, *revision)) return Verdict::kFit;
+      if (!serves) continue;
+      if (is_outvoted(self, settings_.others)) {
         say("its store differs from the one that the others agree on");
         return Verdict::kUnfit;
       }
+      // Reading a damaged store can crash etcd.
+      if (self.read_revision()) return Verdict::kFit;
     }
     if (trial.was_killed() || (unproven && self.is_running())) return Verdict::kNotYet;
     say("etcd cannot work from this disk");
     return Verdict::kUnfit;
   }
 
-  bool are_others_in_sight() const {
-    return std::ranges::all_of(settings_.others, [](const EtcdMember& other) {
-      return other.is_running() || Lobby::ask(other);
-    });
-  }
-
-  // Whether this member's store differs from one that both others agree on. etcd's log has
-  // checksums, but its store has none. And if the others went on from an old disk, they may have
-  // reused a term, after which Raft mistakes different logs for the same.
-  bool is_outvoted_at(const EtcdMember& self, uint64_t revision) const {
-    const auto is_short = [&](const EtcdMember& other) {
-      return other.read_revision().value_or(revision) < revision;
-    };
-    if (std::ranges::all_of(settings_.others, is_short)) return true;
-    const std::optional<std::string> theirs = settings_.others.front().contents_at(revision);
-    if (!theirs || theirs == self.contents_at(revision)) return false;
-    return theirs == settings_.others.back().contents_at(revision);
+  // Until etcd serves, it may know only some of its members.
+  bool is_of_another_cluster(const EtcdMember& self, bool serves) const {
+    const std::vector<std::string> urls = self.known_peers();
+    return (serves && urls.size() == 1) || std::ranges::any_of(urls, [&](const std::string& url) {
+             return url != self.peer_url() &&
+                    std::ranges::count(settings_.others, url, &EtcdMember::peer_url) == 0;
+           });
   }
 
   // Joins under a new member id, which has cast no votes and acknowledged no writes. Returns false
-  // if the others did not serve in time.
+  // if the others did not serve in time, or the disk has no room. Lack of room may be all that
+  // stopped etcd, and the old data is good again once there is some.
   bool rejoin(Clock::time_point deadline) {
     const Lobby lobby(settings_, {});
     for (; Clock::now() < deadline; std::this_thread::sleep_for(kPollGap)) {
@@ -190,6 +200,13 @@ class Gate {
         say("it has no usable log; waiting for both other members to serve (on a new farm, run "
             "this command once with --init)");
         continue;
+      }
+      const uint64_t needed = kNewLogBytes + settings_.others.front().store_bytes();
+      if (folder_.free_bytes() < needed) {
+        say(fmt::format("waiting for room on its disk; a new copy of the data would need {}",
+                        format_size(needed)));
+        std::this_thread::sleep_for(kWaitForRoom);
+        return false;
       }
       set_aside();
       try {
@@ -232,13 +249,24 @@ class Gate {
 void run_etcd_member(const MemberSettings& settings, Log& log) {
   FERRY_ASSERT(settings.others.size() == kEtcdMembers - 1);
   const Cluster cluster = Gate(settings, log).pass();
+  const MemberFolder folder(settings.data_dir);
   try {
-    MemberFolder(settings.data_dir).seal().affix();
+    folder.seal();
   } catch (const std::runtime_error& error) {
     // The disk may be full. etcd starts all the same, because the others may need this log.
     log.write(LogEntry::of(LogEntry::Level::kWarning, "cannot seal its disk: {}", error.what()));
   }
-  become_etcd(settings, cluster);
+  if (!folder.watermark().write(folder.log_end())) {
+    log.write(LogEntry::of(LogEntry::Level::kWarning,
+                           "cannot write to /dev/shm, so only its seal shows an old disk"));
+  }
+  MemberSettings etcd = settings;
+  if (settings.secrets) {
+    etcd.listen_peer = spare_address();
+    while ((etcd.listen_client = spare_address()).port == etcd.listen_peer.port) continue;
+  }
+  const Warden warden(etcd);
+  become_etcd(etcd, cluster);
 }
 
 }  // namespace ferry

@@ -3,23 +3,22 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "net/crypto.h"
+#include "store/etcd_calls.h"
 
 namespace ferry {
 namespace {
 
-using namespace std::chrono_literals;
 using nlohmann::json;
 
 constexpr const char* kNoBound = "AA==";  // A zero byte, in base64.
+constexpr int kPageLength = 32;
 
-json ask(const EtcdMember& member, const std::string& verb, const json& request) try {
-  const WebResponse response =
-      WebClient(member.client, member.tls)
-          .send({"POST", "/v3/" + verb, request.dump(), {{"Content-Type", "application/json"}}},
-                {1s, 3s});
-  json answer = json::parse(response.body, nullptr, false);
-  if (response.status != 200 || !answer.contains("header"))
-    throw Failure("it answers {}", response.body);
+json ask(const EtcdMember& member, const std::string& verb, const json& request,
+         Duration patience = 3s) try {
+  WebClient connection(member.client, member.tls);
+  json answer = etcd::call(connection, verb, request, patience);
+  if (!answer["header"].is_object()) throw Failure("its answer is not etcd's");
   return answer;
 } catch (const Failure& failure) {
   throw Failure("{}: {}", member.name, failure.what());
@@ -54,11 +53,39 @@ std::optional<uint64_t> EtcdMember::read_revision() const try {
   return std::nullopt;
 }
 
-std::optional<std::string> EtcdMember::contents_at(uint64_t revision) const try {
-  const json everything{{"key", kNoBound}, {"range_end", kNoBound}, {"revision", revision}};
-  return ask(*this, "kv/range", everything)["kvs"].dump();
+std::optional<std::string> EtcdMember::read_cluster() const try {
+  return ask(*this, "kv/range", {{"key", kNoBound}})["header"].value("cluster_id", "0");
 } catch (const Failure&) {
   return std::nullopt;
+}
+
+std::optional<EtcdMember::Page> EtcdMember::page_at(uint64_t revision,
+                                                    const std::string& after) const try {
+  const json range{{"key", to_base64(after + '\0')},
+                   {"range_end", kNoBound},
+                   {"revision", revision},
+                   {"limit", kPageLength}};
+  const json entries = std::move(ask(*this, "kv/range", range, 10s)["kvs"]);
+  if (entries.empty()) return Page{};
+  return Page{entries.dump(), from_base64(entries.back().value("key", "")).value_or("")};
+} catch (const Failure&) {
+  return std::nullopt;
+}
+
+uint64_t EtcdMember::store_bytes() const try {
+  return std::stoull(ask(*this, "maintenance/status", json::object()).value("dbSize", "0"));
+} catch (const Failure&) {
+  return 0;
+}
+
+std::vector<std::string> EtcdMember::known_peers() const try {
+  std::vector<std::string> urls;
+  for (const json& listed : json::parse(fetch(peer, "/members").value_or("[]"))) {
+    for (const json& url : listed.at("peerURLs")) urls.push_back(url.get<std::string>());
+  }
+  return urls;
+} catch (const json::exception&) {
+  return {};
 }
 
 void EtcdMember::remove_any_at(const std::string& url) const {

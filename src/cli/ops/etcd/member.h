@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "net/web/client.h"
 
@@ -13,6 +14,14 @@ constexpr size_t kEtcdMembers = 3;
 
 // An etcd member as others reach it. Each call blocks, for a few seconds at most.
 struct EtcdMember {
+  // Some keys and their values, in a form that is the same for all undamaged members.
+  struct Page {
+    std::string contents;
+    std::string last_key;  // Empty if none is left.
+
+    bool operator==(const Page&) const = default;
+  };
+
   // Parses "NAME=HOST:PEERPORT:CLIENTPORT". Throws BadInput.
   static EtcdMember parse(std::string_view text);
   // Makes a member of which only the client URL is known.
@@ -26,8 +35,13 @@ struct EtcdMember {
   // The revision of a linearizable read. A member that gives one is in its leader's term, and has
   // every write that was committed before the call.
   std::optional<uint64_t> read_revision() const;
-  // Returns every key and value, in a form that is the same for all undamaged members.
-  std::optional<std::string> contents_at(uint64_t revision) const;
+  // The id of its cluster, by such a read.
+  std::optional<std::string> read_cluster() const;
+  std::optional<Page> page_at(uint64_t revision, const std::string& after) const;
+  // The size of its store's file, or zero.
+  uint64_t store_bytes() const;
+  // The peer URLs of the members that it knows of so far. Empty if it does not say.
+  std::vector<std::string> known_peers() const;
 
   // These change the membership of this member's cluster. They throw Failure, and may have taken
   // effect even so.

@@ -1,32 +1,29 @@
 #pragma once
 
-#include <compare>
-#include <cstdint>
 #include <filesystem>
 #include <optional>
 
 #include "cli/ops/etcd/seal.h"
+#include "cli/ops/etcd/watermark.h"
 
 namespace ferry {
 
-// Where a Raft log ends. A later end is what Raft calls more up to date.
-struct LogEnd {
-  uint64_t term = 0;
-  uint64_t index = 0;
-
-  bool is_empty() const { return index == 0; }
-  auto operator<=>(const LogEnd&) const = default;
-};
-
-// An etcd member's data folder, while etcd is not running on it.
+// An etcd member's data folder. Nothing here may change it while etcd runs.
 class MemberFolder {
  public:
   // Creates it if need be.
   explicit MemberFolder(std::filesystem::path path);
 
-  // Reads the log as far as it can be parsed. Only etcd can say whether it is undamaged.
-  LogEnd log_end() const;
-  Seal seal() const;
+  LogFollower follow_log() const;
+  LogEnd log_end() const;  // Empty if the log cannot be read.
+  Watermark watermark() const;
+  uint64_t free_bytes() const;
+
+  // The caller must know that the data holds every vote and write that this member has
+  // acknowledged.
+  void seal() const;
+  // Whether that is still so, by the seal and by the watermark. `end` is what `log_end` gave.
+  bool is_sealed(LogEnd end) const;
 
   // Lets the next start, and only that one, found a cluster. Throws BadInput if there is a log.
   void allow_founding() const;

@@ -1,35 +1,41 @@
 #pragma once
 
-#include <atomic>
-#include <list>
-#include <optional>
-#include <string>
+#include <condition_variable>
+#include <functional>
+#include <mutex>
 #include <thread>
 #include <vector>
 
-#include "net/tls.h"
+#include "cli/ops/etcd/member.h"
 #include "protocol/api.pb.h"
 
 namespace ferry {
 
 // Asks each etcd member for a read every few seconds, so that an operator learns when the farm
-// could not survive losing another. Nothing else depends on what it finds.
+// could not survive losing another. A member that serves another cluster than most counts as down.
+// Nothing else depends on what it finds. Any thread may call it.
 class MemberWatch {
  public:
   // Each is "http://HOST:PORT".
   MemberWatch(const std::vector<std::string>& urls, const std::optional<Tls>& tls);
 
-  // Any thread may call this.
+  // Calls back, on any thread, once no member is reported as up that has not served since the call.
+  void refresh(std::function<void()> done);
   google::protobuf::RepeatedPtrField<pb::EtcdMemberInfo> report() const;
 
  private:
   struct Watched {
-    std::string url;
-    std::atomic<bool> up = true;
-    std::jthread thread;
+    EtcdMember member;
+    std::optional<std::string> cluster = "";  // Its id, if it serves. Empty until it is asked.
+    std::vector<std::shared_ptr<void>> waiters;  // The last copy of each calls back.
   };
 
-  std::list<Watched> members_;
+  void watch(Watched& watched, const std::stop_token& stop);
+
+  mutable std::mutex mutex_;
+  std::condition_variable_any is_wanted_;
+  std::vector<Watched> members_;
+  std::vector<std::jthread> threads_;
 };
 
 }  // namespace ferry

@@ -11,7 +11,7 @@
 #include "base/error.h"
 #include "base/system/installation.h"
 #include "base/system/resources.h"
-#include "cli/ops/etcd/etcd_process.h"
+#include "cli/ops/etcd/warden.h"
 #include "cli/ops/local_farm/etcd_members.h"
 #include "cli/ops/local_farm/farm_plan.h"
 #include "cli/ops/local_farm/memory_cgroup.h"
@@ -80,6 +80,11 @@ bool runs_as(const Command& command, const FarmProcess& process) {
          std::equal(signature.begin(), signature.end(), command.begin() + 1);
 }
 
+bool is_warden_of(const Command& command, const FarmProcess& process) {
+  return command.size() == process.command.size() + 2 && command.end()[-2] == Warden::kOption &&
+         std::equal(process.command.begin() + 1, process.command.end(), command.begin() + 1);
+}
+
 // By their commands, since anyone may have restarted one, and its old pid may be a stranger's now.
 size_t stop_processes(const FarmRecord& farm, const fs::path& dir) {
   const bool is_a_copy = farm.dir != dir && fs::exists(FarmRecord::path_in(farm.dir));
@@ -95,6 +100,11 @@ size_t stop_processes(const FarmRecord& farm, const fs::path& dir) {
     stop_all(running, etcd ? 0s : kGrace);
     count += running.size();
   }
+  const auto is_a_warden = [&](const Command& command) {
+    return std::ranges::any_of(
+        farm.processes, [&](const FarmProcess& process) { return is_warden_of(command, process); });
+  };
+  stop_all(find_running(is_a_warden), kGrace);
   remove_cgroups(farm);
   return count;
 }

@@ -1,0 +1,17 @@
+# The doctor passed while an etcd member was dead
+
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** `operator/doctor-passes-dead-member`.
+
+**How it showed.** For up to 2 s after a member was stopped, `ferry doctor farm` passed, so a rolling restart could stop a second.
+
+**Cause.** The coordinator reported what it had last seen. A member also answered clients during its trial, just before the gate
+restarted it.
+
+**Fix.** `/v1/coordinator` is answered only once each member that was up has been asked afresh. A member on trial listens on a
+port that only the gate knows.
+
+**Test.** `system.etcd_recovery.Doctor`, which was seen to fail without the fix.
+
+**Cost.** The doctor and `/metrics` wait for one read from etcd: up to 3 s, once, when a member has just frozen.
+
+**Attempts to break it.** None yet.

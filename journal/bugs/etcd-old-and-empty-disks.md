@@ -1,0 +1,18 @@
+# One old etcd disk and one empty one lost a job in silence
+
+**Status:** fixed. **Kind:** lost data. **Reproductions:** D1 of `known/ledger.md`.
+
+**How it showed.** A job was on two members' disks. One came back old, and the other empty, as when its volume is not mounted. The
+old one and the laggard elected a leader without the job.
+
+**Cause.** A member that had no log counted as having answered, although it could be no witness.
+
+**Fix.** A member that is not sealed waits for one that has lost its log as for a silent one, and ends its probation at once on
+seeing one. The job is kept if that disk returns. If it is gone for good, no copy is left, and the operator chooses to go on.
+
+**Test.** `system.etcd_recovery.TwoBadDisks`, whose first test was seen to fail without the fix.
+
+**Cost.** If a member's disk is lost and another member is rebooted before the first has rejoined, as in a power loss that ruins a
+disk, the farm waits for `--vouch`.
+
+**Attempts to break it.** None yet.

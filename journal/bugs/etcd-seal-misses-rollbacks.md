@@ -1,0 +1,21 @@
+# The seal took a disk that had gone back in time for a good one
+
+**Status:** fixed. **Kind:** lost data. **Reproductions:** D2 of `known/ledger.md`.
+
+**How it showed.** One member lagged, a job was acknowledged, and the other two stopped. One of them came back with its log as it
+had been, under the same inodes. It elected the laggard, and the job was gone. Before Linux 6.8, a disk that is rolled back and
+mounted again looks just so. So did the member's own earlier folder, renamed back.
+
+**Cause.** All of the seal's evidence was on the disk, or was a mount id that such kernels reuse.
+
+**Fix.** A warden beside etcd follows its log, and keeps its end in `/dev/shm` as a watermark. A member whose log ends before its
+watermark is not sealed. This needs nothing of the kernel or the file system. A virtual machine that is put back with its memory
+cannot be noticed from within, by any means.
+
+**Test.** Both tests of `system.etcd_recovery.RolledBack`, which were seen to fail without the fix. They put the files back in
+place; no kernel before 6.8 was run.
+
+**Cost.** One more process for each member, and a file of 16 bytes in `/dev/shm`. A member that was started by an older version
+has neither until it is restarted.
+
+**Attempts to break it.** None yet.

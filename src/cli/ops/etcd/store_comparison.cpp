@@ -1,0 +1,40 @@
+#include "cli/ops/etcd/store_comparison.h"
+
+#include <algorithm>
+
+namespace ferry {
+namespace {
+
+// A linearizable read has a revision no lower than any read before it.
+bool is_out_of_step(const EtcdMember& member, std::span<const EtcdMember> others) {
+  const std::optional<uint64_t> first = others.front().read_revision();
+  const std::optional<uint64_t> second = others.back().read_revision();
+  const std::optional<uint64_t> own = member.read_revision();
+  if (!first || !second || !own) return false;
+  return *own < std::min(*first, *second) || std::ranges::all_of(others, [&](const auto& other) {
+           return other.read_revision().value_or(*own) < *own;
+         });
+}
+
+}  // namespace
+
+// Each page is compared at a revision of its own, since history is soon dropped.
+bool is_outvoted(const EtcdMember& member, std::span<const EtcdMember> others) {
+  if (is_out_of_step(member, others)) return true;
+  for (std::string after;;) {
+    const std::optional<uint64_t> revision = member.read_revision();
+    if (!revision) return false;
+    const std::optional<EtcdMember::Page> own = member.page_at(*revision, after);
+    if (!own) return false;
+    const std::optional<EtcdMember::Page> theirs = others.front().page_at(*revision, after);
+    if (!theirs) return false;
+    if (own != theirs) {
+      const std::optional<EtcdMember::Page> third = others.back().page_at(*revision, after);
+      if (own != third) return theirs == third;
+    }
+    if (own->last_key <= after) return false;
+    after = own->last_key;
+  }
+}
+
+}  // namespace ferry

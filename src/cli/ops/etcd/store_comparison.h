@@ -1,0 +1,15 @@
+#pragma once
+
+#include <span>
+
+#include "cli/ops/etcd/member.h"
+
+namespace ferry {
+
+// Whether a member's store differs from one that both others agree on. etcd's log has checksums,
+// but its store has none. And if the others went on from an old disk, they may have reused a term,
+// after which Raft mistakes different logs for the same. Silence proves nothing, so the answer is
+// false unless all three serve.
+bool is_outvoted(const EtcdMember& member, std::span<const EtcdMember> others);
+
+}  // namespace ferry

@@ -1,0 +1,251 @@
+"""What the seal alone would miss, the warden, and the manual's last resort."""
+
+import contextlib
+import os
+import pathlib
+import re
+import resource
+import shutil
+import signal
+import socket
+import subprocess
+import time
+
+from farm import FarmTest
+from harness import ROOT
+from local_farm import wait_until
+from test_etcd_members import (
+    ELECTION_SECONDS,
+    Amnesia,
+    MembersTest,
+    ask,
+    encode,
+    folder,
+    log,
+    option,
+    serves,
+    vouch_for,
+)
+from test_etcd_upkeep import damage_in_place, write_store_out
+
+
+def has_ended(pid):
+    try:
+        return not os.listdir(f"/proc/{pid}/fd")
+    except OSError:
+        return True
+
+
+def warden_of(member):
+    pid = member["pid"]
+    return int(pathlib.Path(f"/proc/{pid}/task/{pid}/children").read_text())
+
+
+class RolledBack(Amnesia):
+    def stop(self, *processes):
+        """Returns once their wardens have ended too."""
+        wardens = []
+        for process in processes:
+            with contextlib.suppress(ValueError):
+                wardens.append(warden_of(process))
+        super().stop(*processes)
+        wait_until(lambda: all(map(has_ended, wardens)), "the wardens to end")
+
+    def test_a_disk_that_goes_back_under_the_same_inodes_waits_for_the_witness(self):
+        """As one does that is rolled back and mounted again, under the same mount id."""
+        old = self.members[0]
+        self.farm.signal(old, signal.SIGSTOP)
+        files = [*folder(old).glob("member/wal/*.wal"), folder(old) / "member/snap/db"]
+        copies = {path: shutil.copy(path, self.folder) for path in files}
+        self.farm.signal(old, signal.SIGCONT)
+        self.shorten_grace()
+        self.lose_power_while_one_lags(self.members[1])
+        for path, copy in copies.items():
+            shutil.copyfile(copy, path)
+        self.check_that_it_waits_for_the_witness(*self.members)
+
+    def test_so_does_its_own_earlier_folder_that_is_renamed_back(self):
+        old, aside = self.members[0], self.folder / "aside"
+        self.stop(old)
+        folder(old).rename(aside)
+        shutil.copytree(aside, folder(old))
+        self.restart(old)
+        self.await_service(old)
+        self.shorten_grace()
+        self.lose_power_while_one_lags(self.members[1])
+        shutil.rmtree(folder(old))
+        aside.rename(folder(old))
+        self.check_that_it_waits_for_the_witness(*self.members)
+
+
+class TwoBadDisks(Amnesia):
+    def forget_a_job(self):
+        """Only the witness has it now, and all three are stopped."""
+        restore = self.back_up(self.members[0])
+        self.shorten_grace()
+        self.lose_power_while_one_lags(self.members[1])
+        restore()
+
+    def test_an_old_disk_elects_no_laggard_while_the_witness_has_no_log(self):
+        self.forget_a_job()
+        witness = self.members[2]
+        unmounted = shutil.move(folder(witness), self.folder / "unmounted")
+        self.restart(*self.members)
+        time.sleep(ELECTION_SECONDS)
+        self.assertFalse(any(map(serves, self.members)))
+
+        self.stop(witness)
+        shutil.rmtree(folder(witness))
+        shutil.move(unmounted, folder(witness))
+        self.restart(witness)
+        self.assert_counts(self.members[0])
+
+    def test_a_wrong_vouch_forgets_no_job(self):
+        self.forget_a_job()
+        vouch_for(self.members[0])
+        self.restart(*self.members[:2])
+        self.await_service(*self.members[:2])
+        with self.known_bug("wrong-vouch-forgets-jobs"):
+            self.assert_nothing_forgotten()
+
+
+class Warden(MembersTest):
+    def test_a_member_whose_store_is_damaged_stops_and_then_catches_up(self):
+        member, key = self.members[1], encode(b"~")
+        wait_until(lambda: ask(member, "kv/put", key=key, value=encode(b"the truth")), "a put")
+        write_store_out(member)
+        damage_in_place(folder(member) / "member/snap/db", b"the truth", b"the trash")
+        wait_until(lambda: has_ended(member["pid"]), "the member to stop", 120)
+        self.restart(member)
+        self.assert_counts(member)
+        stored = wait_until(lambda: ask(member, "kv/range", key=key), "a read")
+        self.assertEqual(stored["kvs"][0]["value"], encode(b"the truth"))
+
+    def test_neither_outlives_the_other(self):
+        first, second, _ = self.members
+        warden = warden_of(first)
+        self.stop(first)
+        wait_until(lambda: has_ended(warden), "the warden to end")
+        os.kill(warden_of(second), signal.SIGKILL)
+        wait_until(lambda: has_ended(second["pid"]), "etcd to end")
+
+
+class Doctor(MembersTest):
+    def test_it_never_passes_once_a_member_is_dead(self):
+        for member in self.members:
+            wait_until(lambda: self.ferry("doctor", "farm", expect=None).returncode == 0, "health")
+            self.stop(member)
+            self.ferry("doctor", "farm", expect=1)
+            self.restart(member)
+
+
+class FullDisk(MembersTest):
+    def test_a_member_keeps_its_data_until_there_is_room_again(self):
+        member = self.members[2]
+        identity = self.identity(member)
+        self.stop(member)
+        saved = shutil.move(folder(member), self.folder / "saved")
+        folder(member).mkdir()
+        # What stands in for etcd fails for as long as the disk is full.
+        disk, etcd = folder(member), option(member, "--program")
+        failing = self.write(
+            "etcd", f'#!/bin/sh\n[ -e "{disk}/filler" ] && exit 1\nexec "{etcd}" "$@"\n'
+        )
+        (self.folder / failing).chmod(0o755)
+        member["command"][member["command"].index("--program") + 1] = str(self.folder / failing)
+        script = (
+            f'mount -t tmpfs -o size=192m small "{disk}" && cp -r "{saved}"/* "{disk}" && '
+            f'{{ cat /dev/zero > "{disk}/filler"; exec "$@"; }}'
+        )
+        on_small_disk = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "sh"]
+        confined = member | {"command": on_small_disk + member["command"]}
+        self.restart(confined)
+        self.addCleanup(self.stop, confined)
+        wait_until(lambda: "etcd cannot work from this disk" in log(member), "a failed trial")
+        wait_until(lambda: re.search("waiting for room|old data is now", log(member)), "a verdict")
+        os.unlink(f"/proc/{confined['pid']}/root{disk}/filler")
+        self.assertNotIn("old data is now", log(member))
+        self.assertEqual(self.identity(confined), identity)
+
+
+class LastResort(MembersTest):
+    def lose_two_disks(self):
+        """Returns a copy of the third."""
+        self.submit()
+        self.stop(*self.farm.record["processes"])
+        copy = shutil.copytree(folder(self.members[0]), self.folder / "copy")
+        for member in self.members:
+            shutil.rmtree(folder(member))
+        return copy
+
+    def restore(self, copy, member, *options):
+        command = ["etcdctl", "snapshot", "restore", "--skip-hash-check", copy / "member/snap/db"]
+        subprocess.run(
+            [*command, "--data-dir", folder(member), *options], check=True, capture_output=True
+        )
+
+    def test_members_that_were_restored_as_clusters_of_their_own_do_not_start(self):
+        copy = self.lose_two_disks()
+        for member in self.members:
+            self.restore(copy, member)
+        self.restart(*self.members)
+
+        def has_verdict(member):
+            return "of another cluster" in log(member) or serves(member)
+
+        wait_until(lambda: any(map(has_verdict, self.members)), "a verdict")
+        time.sleep(ELECTION_SECONDS)
+        self.assertFalse(any(map(serves, self.members)))
+
+    def test_the_manuals_recipe_keeps_the_jobs_and_makes_one_cluster(self):
+        manual = (ROOT / "docs/operations.md").read_text()
+        for word in "--force-new-cluster", "--initial-cluster", "--initial-advertise-peer-urls":
+            self.assertIn(word, manual)
+        copy = self.lose_two_disks()
+        first = self.members[0]
+        client, peer = option(first, "--listen-client-urls"), option(first, "--listen-peer-urls")
+        command = [option(first, "--program"), "--force-new-cluster", "--data-dir", copy]
+        command += ["--listen-client-urls", client, "--advertise-client-urls", client]
+        command += ["--listen-peer-urls", peer]
+        with subprocess.Popen(command, stderr=subprocess.DEVNULL) as alone:
+            try:
+                wait_until(lambda: ask(first, "kv/range", key=encode(b"-")), "the log's replay")
+            finally:
+                alone.terminate()
+
+        peers = {member["name"]: option(member, "--listen-peer-urls") for member in self.members}
+        cluster = ",".join(f"{name}={url}" for name, url in peers.items())
+        for member, (name, url) in zip(self.members, peers.items()):
+            options = "--name", name, "--initial-advertise-peer-urls", url
+            self.restore(copy, member, *options, "--initial-cluster", cluster)
+        self.restart(*self.farm.record["processes"])
+        self.assert_counts(first)
+
+
+class Strangers(FarmTest):
+    def test_silent_connections_use_up_none_of_etcds_descriptors(self):
+        most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+        self.start_farm(2, secure=True)
+        for member in self.farm.processes("etcd"):
+            resource.prlimit(member["pid"], resource.RLIMIT_NOFILE, (200, 200))
+            for port in "--listen-client-urls", "--listen-peer-urls":
+                host, number = option(member, port).removeprefix("https://").split(":")
+                for _ in range(300):
+                    stranger = self.enterContext(socket.create_connection((host, int(number))))
+                    stranger.send(b"\x16")
+        for coordinator in self.farm.processes("coordinator"):
+            self.farm.kill(coordinator)
+            self.farm.restart(coordinator)
+        self.assertEqual(len(self.status("--patience", 60)["workers"]), 2)
+        for member in self.farm.processes("etcd"):
+            self.assertLess(len(os.listdir(f"/proc/{member['pid']}/fd")), 200)
+
+    def test_etcds_own_client_is_served_if_it_has_the_certificate(self):
+        self.start_farm(2, secure=True)
+        url = option(self.farm.processes("etcd")[0], "--listen-client-urls")
+        secrets = self.farm.folder / "secrets"
+        command = ["etcdctl", "--endpoints", url, "--cacert", secrets / "ca.pem"]
+        command += ["--cert", secrets / "server.pem", "--key", secrets / "server.key"]
+        command += ["--dial-timeout", "60s", "--command-timeout", "60s"]
+        self.assertIn(b"coordinator", subprocess.check_output([*command, "get", "/ferry/leader"]))
