@@ -72,7 +72,10 @@ class CertifiedRelay::Connection {
   using Place = std::list<Connection>::iterator;
 
   Connection(Impl& impl, tcp::socket socket)
-      : impl_(impl), client_{std::move(socket)}, server_{tcp::socket(impl.loop)}, timer_(impl.loop) {
+      : impl_(impl),
+        client_{std::move(socket)},
+        server_{tcp::socket(impl.loop)},
+        timer_(impl.loop) {
     client_.channel = {client_.socket.native_handle(), impl.as_server.get(), Channel::End::kServer};
   }
 
@@ -140,7 +143,9 @@ class CertifiedRelay::Connection {
   }
 
   // Runs the step after the other connections have had their turn.
-  void soon(std::function<void()> step) { asio::post(impl_.loop, lifetime_.guard(std::move(step))); }
+  void soon(std::function<void()> step) {
+    asio::post(impl_.loop, lifetime_.guard(std::move(step)));
+  }
 
   void wait_or_close(End& end, const Channel::Progress& progress, std::function<void()> step) {
     if (!progress.wait) return close();

@@ -36,18 +36,19 @@ def has_ended(pid):
         return True
 
 
-def warden_of(member):
-    pid = member["pid"]
-    return int(pathlib.Path(f"/proc/{pid}/task/{pid}/children").read_text())
+def children_of(process):
+    children = []
+    for stat in pathlib.Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError):
+            if int(stat.read_bytes().rpartition(b")")[2].split()[1]) == process["pid"]:
+                children.append(int(stat.parent.name))
+    return children
 
 
 class RolledBack(Amnesia):
     def stop(self, *processes):
         """Returns once their wardens have ended too."""
-        wardens = []
-        for process in processes:
-            with contextlib.suppress(ValueError):
-                wardens.append(warden_of(process))
+        wardens = [child for process in processes for child in children_of(process)]
         super().stop(*processes)
         wait_until(lambda: all(map(has_ended, wardens)), "the wardens to end")
 
@@ -123,10 +124,10 @@ class Warden(MembersTest):
 
     def test_neither_outlives_the_other(self):
         first, second, _ = self.members
-        warden = warden_of(first)
+        [warden] = children_of(first)
         self.stop(first)
         wait_until(lambda: has_ended(warden), "the warden to end")
-        os.kill(warden_of(second), signal.SIGKILL)
+        os.kill(children_of(second)[0], signal.SIGKILL)
         wait_until(lambda: has_ended(second["pid"]), "etcd to end")
 
 
@@ -141,6 +142,8 @@ class Doctor(MembersTest):
 
 class FullDisk(MembersTest):
     def test_a_member_keeps_its_data_until_there_is_room_again(self):
+        if subprocess.run(["unshare", "--map-root-user", "--mount", "true"]).returncode != 0:
+            self.skipTest("this user may not make mount namespaces")
         member = self.members[2]
         identity = self.identity(member)
         self.stop(member)
@@ -172,6 +175,8 @@ class LastResort(MembersTest):
     def lose_two_disks(self):
         """Returns a copy of the third."""
         self.submit()
+        for _ in range(2):  # After these its log has the job, and says that it is committed.
+            wait_until(lambda: ask(self.members[0], "kv/put", key=encode(b"~")), "a put")
         self.stop(*self.farm.record["processes"])
         copy = shutil.copytree(folder(self.members[0]), self.folder / "copy")
         for member in self.members:

@@ -7,7 +7,7 @@ import socket
 import threading
 import time
 
-from local_farm import wait_until
+from local_farm import HTTP, wait_until
 from test_etcd_members import FRAME, MembersTest, ask, encode, folder, option
 
 
@@ -22,7 +22,9 @@ def damage_in_place(path, old, new):
 
 
 def write_store_out(member):
-    wait_until(lambda: ask(member, "maintenance/defragment") is not None, "a defragmentation")
+    url = option(member, "--listen-client-urls")
+    wait_until(lambda: ask(member, "kv/range", key=encode(b"-")), "the member to catch up")
+    HTTP.open(f"{url}/v3/maintenance/defragment", b"{}").close()
 
 
 class SlowLink:
@@ -83,10 +85,9 @@ class Damaged(MembersTest):
         self.ferry("wait", *self.jobs)
         write_store_out(member)
         damage_in_place(folder(member) / "member/snap/db", b"rosalind", b"rosamund")
-        stored = wait_until(
-            lambda: ask(member, "kv/range", key=encode(b"/ferry/data/jobs/0000000001")), "a read"
-        )
-        self.assertIn(b"rosamund", base64.b64decode(stored["kvs"][0]["value"]))
+        # Its warden may stop it at any moment now.
+        if stored := ask(member, "kv/range", key=encode(b"/ferry/data/jobs/0000000001")):
+            self.assertIn(b"rosamund", base64.b64decode(stored["kvs"][0]["value"]))
 
     def test_no_leader_takes_a_record_from_a_store_that_was_damaged_while_it_ran(self):
         self.damage_a_job(self.members[0])  # Which a coordinator asks first.

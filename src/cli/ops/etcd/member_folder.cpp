@@ -19,9 +19,7 @@ MemberFolder::MemberFolder(fs::path path) : path_(std::move(path)) {
 
 LogFollower MemberFolder::follow_log() const { return LogFollower(path_ / kData / "wal"); }
 
-LogEnd MemberFolder::log_end() const try {
-  return follow_log().read_on();
-} catch (const Error&) {
+LogEnd MemberFolder::log_end() const try { return follow_log().read_on(); } catch (const Error&) {
   return {};
 }
 

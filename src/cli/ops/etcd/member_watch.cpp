@@ -47,8 +47,9 @@ google::protobuf::RepeatedPtrField<pb::EtcdMemberInfo> MemberWatch::report() con
   const auto count_in = [this](const std::string& cluster) {
     return std::ranges::count(members_, cluster, &Watched::cluster);
   };
-  const auto serving = std::ranges::count_if(
-      members_, [](const Watched& watched) { return watched.cluster && !watched.cluster->empty(); });
+  const auto serving = std::ranges::count_if(members_, [](const Watched& watched) {
+    return watched.cluster && !watched.cluster->empty();
+  });
   google::protobuf::RepeatedPtrField<pb::EtcdMemberInfo> members;
   for (const Watched& watched : members_) {
     pb::EtcdMemberInfo& member = *members.Add();

@@ -26,7 +26,7 @@ class MemberWatch {
  private:
   struct Watched {
     EtcdMember member;
-    std::optional<std::string> cluster = "";  // Its id, if it serves. Empty until it is asked.
+    std::optional<std::string> cluster = "";     // Its id, if it serves. Empty until it is asked.
     std::vector<std::shared_ptr<void>> waiters;  // The last copy of each calls back.
   };
 

@@ -12,8 +12,8 @@ bool is_out_of_step(const EtcdMember& member, std::span<const EtcdMember> others
   const std::optional<uint64_t> own = member.read_revision();
   if (!first || !second || !own) return false;
   return *own < std::min(*first, *second) || std::ranges::all_of(others, [&](const auto& other) {
-           return other.read_revision().value_or(*own) < *own;
-         });
+    return other.read_revision().value_or(*own) < *own;
+  });
 }
 
 }  // namespace
