@@ -14,8 +14,9 @@ Coordinator::Coordinator(CoordinatorOptions options, Runtime& runtime, Transport
   };
   on_wire.on_notice = [this](const pb::Envelope& notice) {
     if (!notice.has_heartbeat()) return;
+    election_->hear_of_term(notice.heartbeat().term());
     if (!leader_) return election_->hear_orphan(notice.from(), 1ms * notice.heartbeat().unled_ms());
-    if (notice.heartbeat().term() > election_->term()) return election_->resign();
+    if (leader_->is_outranked_by(notice.heartbeat())) return election_->resign();
     leader_->hear(notice.from(), notice.heartbeat());
   };
   endpoint_ = std::make_unique<Endpoint>(runtime, transport, std::move(on_wire));

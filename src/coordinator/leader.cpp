@@ -49,16 +49,36 @@ void Leader::load_jobs() {
   lifetime_.every(context_.runtime, kLeaderTick, [this] { tick(); });
 }
 
+bool Leader::is_of_another_farm(const pb::Heartbeat& heartbeat) const {
+  return heartbeat.farm() != 0 && heartbeat.farm() != context_.farm.id();
+}
+
+bool Leader::is_outranked_by(const pb::Heartbeat& heartbeat) const {
+  return !is_of_another_farm(heartbeat) && heartbeat.term() >= context_.election.term() &&
+         (heartbeat.term() != context_.election.term() || heartbeat.leadership() != leadership_);
+}
+
+pb::Envelope Leader::bare_plan(const pb::WorkerRecord& worker) const {
+  pb::Envelope envelope;
+  pb::Plan& plan = *envelope.mutable_plan();
+  if (farm_recorded_) plan.set_farm(context_.farm.id());
+  plan.set_term(context_.election.term());
+  plan.set_leadership(leadership_);
+  plan.set_incarnation(worker.incarnation());
+  return envelope;
+}
+
 void Leader::hear(const Address& from, const pb::Heartbeat& heartbeat) {
   if (!is_loaded_) return;
+  // Such a worker starts afresh when it learns whose leader this is, and joins then.
+  if (is_of_another_farm(heartbeat))
+    return context_.endpoint.notify(from, bare_plan(heartbeat.worker()));
   Membership::Member* member = nullptr;
   try {
     member = membership_.hear(heartbeat);
   } catch (const BadInput& refusal) {
     context_.logbook.note_refusal(heartbeat.worker().name(), refusal.what());
-    pb::Envelope envelope;
-    envelope.mutable_plan()->set_term(context_.election.term());
-    envelope.mutable_plan()->set_incarnation(heartbeat.worker().incarnation());
+    pb::Envelope envelope = bare_plan(heartbeat.worker());
     envelope.mutable_plan()->set_refusal(refusal.what());
     context_.endpoint.notify(from, std::move(envelope));
   }
@@ -228,10 +248,8 @@ bool Leader::hang_up_on_the_lost() {
 void Leader::send_plan(Membership::Member& member) {
   const Address& address = member.record.address();
   if (context_.endpoint.transport().backlog(address) > kMaxPlanBacklog) return;
-  pb::Envelope envelope;
+  pb::Envelope envelope = bare_plan(member.record);
   pb::Plan& plan = *envelope.mutable_plan();
-  plan.set_term(context_.election.term());
-  plan.set_incarnation(member.record.incarnation());
   plan.set_acknowledged(member.reported);
   plan.set_farewell(member.said_goodbye);
   if (!member.up) plan.mutable_accusers()->Add(member.accusers.begin(), member.accusers.end());
@@ -240,7 +258,6 @@ void Leader::send_plan(Membership::Member& member) {
     const uint64_t since = std::exchange(member.sent, context_.plan.revision());
     plan.set_since(since);
     plan.set_revision(context_.plan.revision());
-    plan.set_farm(context_.farm.id());
     plan.set_number(worker);
     plan.set_session(member.record.session());
     if (membership_.revision() > since)

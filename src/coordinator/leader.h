@@ -14,6 +14,8 @@ class Leader {
   Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& endpoint,
          Election& election, const Election::Entries& entries);
 
+  // Whether the worker follows another leader of this farm, whose term is no older than this one's.
+  bool is_outranked_by(const pb::Heartbeat& heartbeat) const;
   void hear(const Address& from, const pb::Heartbeat& heartbeat);
   void serve(const pb::Request& request, const Endpoint::Respond& respond);
   void handle(const pb::ApiRequest& request, const Reply& reply);
@@ -21,6 +23,9 @@ class Leader {
 
  private:
   void load_jobs();
+  bool is_of_another_farm(const pb::Heartbeat& heartbeat) const;
+  // A plan that only says who sends it, and to which process.
+  pb::Envelope bare_plan(const pb::WorkerRecord& worker) const;
   void take_reports(Membership::Member& member, const pb::Heartbeat& heartbeat);
   void forget_worker(WorkerNumber worker);
   bool settle();
@@ -48,6 +53,7 @@ class Leader {
   bool farm_recorded_ = false;
   CoalescingTimer jobs_review_;
   Instant elected_at_;
+  const uint64_t leadership_ = context_.runtime.random();
   // Each live worker's address and session.
   std::map<WorkerNumber, std::pair<Address, uint32_t>> in_touch_;
   uint64_t membership_revision_ = 0;

@@ -81,6 +81,14 @@ void Farm::start(Machine& machine) {
   options.on_refused = [this, &machine](const std::string& why) {
     if (!hears_lies) throw Violation("{} was turned away: {}", machine.name, why);
   };
+  options.on_new_identity = [this, &machine, &node](const std::string& why) {
+    timeline_.log(machine.name, "starts afresh: {}", why);
+    sightings_.note(Sighting::kNewIdentity);
+    timeline_.after({}, node.lifetime.guard([this, &machine] {
+      crash(machine, Crash::kKill);
+      start(machine);
+    }));
+  };
   if (scenario_.relays)
     options.grid_columns = static_cast<uint32_t>(std::ceil(std::sqrt(scenario_.workers)));
   options.make_tracer = machine.make_tracer;

@@ -29,6 +29,7 @@ struct Machine {
     std::optional<SimulatedTransport> gateway_transport;
     std::optional<Gateway> gateway;
     std::optional<Coordinator> coordinator;
+    Lifetime lifetime;
   };
 
   const Role role;

@@ -53,6 +53,7 @@ enum class Sighting {
   kSceneGone,
   kCollection,
   kTurn,
+  kNewIdentity,
 };
 inline constexpr auto kSightingNames =
     std::to_array<std::string_view>({"a whole frame",
@@ -99,7 +100,8 @@ inline constexpr auto kSightingNames =
                                      "a receipt",
                                      "a scene leaving",
                                      "blobs being collected",
-                                     "a scene waiting its turn"});
+                                     "a scene waiting its turn",
+"a worker starting afresh"});
 
 struct Sightings {
   void note(Sighting sighting, bool seen = true) { counts[static_cast<size_t>(sighting)] += seen; }

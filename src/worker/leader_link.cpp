@@ -25,14 +25,24 @@ LeaderLink::LeaderLink(WorkerContext& context, Handlers handlers)
 }
 
 void LeaderLink::receive(const Address& from, const pb::Plan& plan) {
-  if (plan.incarnation() != incarnation_ || plan.term() < term_) return;
+  if (plan.incarnation() != incarnation_) return;
+  const uint64_t farm = context_.cluster.farm;
+  if (farm != 0 && plan.farm() != 0 && plan.farm() != farm) {
+    if (!is_led()) start_afresh("its coordinators now lead another farm");
+    return;
+  }
+  if (plan.term() < term_ || (plan.term() == term_ && plan.leadership() != leadership_)) return;
   if (!plan.refusal().empty()) return context_.options.on_refused(plan.refusal());
   if (plan.farewell() && on_farewell_) return on_farewell_();
+  const WorkerNumber number = context_.cluster.number;
+  if (plan.revision() != 0 && number != kNoWorker && plan.number() != number)
+    return start_afresh("the farm has given it another number");
   const bool reports_are_lost = plan.term() > term_ || plan.acknowledged() < acknowledged_;
   if (plan.term() > term_) {
     context_.runtime.info("following the leader of term {} at {}", LogField("term", plan.term()),
                           LogField("peer", from));
     term_ = plan.term();
+    leadership_ = plan.leadership();
     revision_ = 0;
     beat_soon();
   }
@@ -49,6 +59,12 @@ void LeaderLink::receive(const Address& from, const pb::Plan& plan) {
   if (plan.since() > revision_ || plan.revision() <= revision_) return;
   revision_ = plan.revision();
   handlers_.on_plan(plan);
+}
+
+bool LeaderLink::is_led() const { return context_.runtime.now() - last_plan_ < kLeaderSilence; }
+
+void LeaderLink::start_afresh(const std::string& reason) const {
+  if (!on_farewell_) context_.options.on_new_identity(reason);
 }
 
 void LeaderLink::touch_scene(const std::string& scene) {
@@ -118,15 +134,16 @@ void LeaderLink::beat() {
   self.set_incarnation(incarnation_);
   heartbeat.set_kernel(options.kernel);
   heartbeat.set_goodbye(on_farewell_ != nullptr);
+  heartbeat.set_farm(context_.cluster.farm);
   heartbeat.set_term(term_);
+  heartbeat.set_leadership(leadership_);
   heartbeat.set_revision(revision_);
   add_reports(heartbeat);
 
   last_beat_ = context_.runtime.now();
-  const bool led = last_beat_ - last_plan_ < kLeaderSilence;
   heartbeat.set_unled_ms(
       static_cast<uint32_t>(std::min<Duration>(last_beat_ - last_plan_, 1h) / 1ms));
-  for (const Address& to : led ? std::vector{context_.cluster.leader} : options.coordinators) {
+  for (const Address& to : is_led() ? std::vector{context_.cluster.leader} : options.coordinators) {
     if (context_.endpoint.transport().backlog(to) < kMaxBacklog)
       context_.endpoint.notify(to, envelope);
   }

@@ -8,7 +8,9 @@ namespace ferry {
 
 // A worker's side of its exchange with the leader: it sends heartbeats and receives plans. Each
 // heartbeat repeats the reports that the leader has not acknowledged, so a lost message, a restart
-// or a new leader needs no special case. Plans from an older term are ignored.
+// or a new leader needs no special case. Plans from an older term are ignored, and so are those of
+// a second leader of the same term. A plan that gives the worker another farm or number is never
+// applied: the worker starts afresh.
 //
 // A leader that knows nothing of this worker is told of its finished jobs a page at a time, newest
 // first, so that heartbeats stay small however many images the farm keeps.
@@ -44,6 +46,8 @@ class LeaderLink {
   void say_goodbye(std::function<void()> on_heard);
 
  private:
+  bool is_led() const;
+  void start_afresh(const std::string& reason) const;
   void beat_soon();
   void beat();
   void add_reports(pb::Heartbeat& heartbeat);
@@ -52,6 +56,7 @@ class LeaderLink {
   Handlers handlers_;
   const uint64_t incarnation_;
   uint64_t term_ = 0;
+  uint64_t leadership_ = 0;
   uint64_t revision_ = 0;
   uint64_t sequence_ = 1;
   uint64_t acknowledged_ = 0;

@@ -6,6 +6,7 @@
 #include "base/system/resources.h"
 #include "base/system/settled_bytes.h"
 #include "cli/commands/commands.h"
+#include "cli/ops/restart.h"
 #include "cli/options/node_options.h"
 #include "cli/options/options.h"
 #include "harbor/harbor_plan.h"
@@ -77,9 +78,16 @@ void run_worker(const WorkerCommand& command) {
   const auto give_up = [&runtime](const std::string& reason) {
     runtime.post([reason] { throw Failure("the farm refuses this worker: {}", reason); });
   };
-  Worker worker({node.name, command.domain, command.coordinators, memory, threads, kernel, give_up,
-                 key ? TcpTransport::kTlsBytes : 0, harbor_generator()},
-                runtime, transport, disk);
+  WorkerOptions options{node.name, command.domain, command.coordinators, memory, threads, kernel, give_up,
+                 key ? TcpTransport::kTlsBytes : 0, harbor_generator()};
+  options.on_new_identity = [&runtime](const std::string& reason) {
+    runtime.post([&runtime, reason] {
+      runtime.warn("starting afresh: {}", reason);
+      runtime.flush_log();
+      restart_this_process();
+    });
+  };
+  Worker worker(std::move(options), runtime, transport, disk);
   run_until_stopped(runtime,
                     fmt::format("at {}, with {} and {} thread(s); kernel {:016x}",
                                 transport.address(), format_size(memory), threads, kernel),

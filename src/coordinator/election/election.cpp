@@ -133,7 +133,9 @@ bool Election::has_many_orphans(size_t workers_led) const {
 
 void Election::claim(const std::optional<std::string>& held) {
   using Kind = Transaction::Condition::Kind;
-  const uint64_t term = Mark(held.value_or("")).term + 1;
+  constexpr uint64_t kLongestLeap = 1 << 20;  // So that no heartbeat can use up the terms.
+  const uint64_t last = Mark(held.value_or("")).term;
+  const uint64_t term = std::clamp(highest_term_heard_, last, last + kLongestLeap) + 1;
   last_claim_ = mark(term, 0);
   in_flight_ = true;
   metadata_.transact(

@@ -52,6 +52,9 @@ class Election {
   // Ends this coordinator's term. Call it on hearing of a newer one.
   void resign();
 
+  // Notes a term that a worker has followed. The next claim is above it, whatever etcd remembers.
+  void hear_of_term(uint64_t term) { highest_term_heard_ = std::max(highest_term_heard_, term); }
+
   // Sets the number of workers that the leader publishes in its key.
   void set_workers(size_t workers) { workers_ = workers; }
   // Tells a standby of an orphan: a worker that has had no answer from any leader for `unled`.
@@ -94,6 +97,7 @@ class Election {
   std::string leader_url_;
   Address leader_address_;
   std::map<Address, Orphan> orphans_;
+  uint64_t highest_term_heard_ = 0;
 
   uint64_t term_ = 0;
   uint64_t sequence_ = 0;

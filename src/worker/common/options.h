@@ -25,6 +25,9 @@ struct WorkerOptions {
   // The width of the relay grid. With this, a worker has 39 links among 400, and 64 among 1,000.
   uint32_t grid_columns = 24;
   TracerFactory make_tracer;  // If set, it is used in place of BundleTracer.
+  // Called, with the reason, once the worker has another number or farm than it began with. Its
+  // tickets, routes and duties all name the old ones, so it must be started again, as after a kill.
+  std::function<void(const std::string&)> on_new_identity;
 };
 
 }  // namespace ferry

@@ -16,6 +16,7 @@ size_t count_rays(const Run& run) {
 }  // namespace
 
 void DeferredRays::add(const Run& run) {
+  rays_ += count_rays(run);  // This throws if the run is malformed, so it comes first.
   const size_t size = run.records.size() + kMostHeaderBytes;
   if (chunks_.empty() || chunks_.back().size() + size > chunks_.back().capacity()) {
     if (!chunks_.empty()) chunks_.back().shrink_to_fit();
@@ -24,7 +25,6 @@ void DeferredRays::add(const Run& run) {
   const size_t before = chunks_.back().size();
   run.write(chunks_.back());
   bytes_ += chunks_.back().size() - before;
-  rays_ += count_rays(run);
 }
 
 void DeferredRays::release(size_t least, size_t most_bytes,

@@ -33,6 +33,8 @@ JobLoader::JobLoader(const WorkerContext& context, BlobFetcher& fetcher,
 void JobLoader::apply(const pb::JobPlan& plan) {
   if (!plan.tracing()) return forget_job(plan.job());
   if (find(plan.job()) != nullptr) return;
+  // A malformed id is refused here, since a later review would have nobody to throw to.
+  for (const pb::BlobRef& blob : blobs_of(plan)) blob_id(blob);
   Job& job = jobs_[job_number(plan.job())] = {plan, {plan.job()}};
   job.plan.clear_tiles();
   job.plan.clear_shot_text();

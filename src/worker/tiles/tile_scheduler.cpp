@@ -188,9 +188,12 @@ bool TileScheduler::has_room_for(JobId job) const {
 std::optional<Piece> TileScheduler::give(Taker taker, Rank bound) {
   std::optional<Choice> choice = choose(taker, bound);
   if (!choice) return std::nullopt;
-  if (choice->preference == Preference::kNewUnit)
-    choice->unit =
-        open(next_units_.extract(unit_to_open(taker.number, choice->rank)).value(), taker.number);
+  if (choice->preference == Preference::kNewUnit) {
+    const NextUnit next = next_units_.extract(unit_to_open(taker.number, choice->rank)).value();
+    choice->unit = open(next, taker.number);
+    // A tile that has lost a state is traced again, and may reach a unit that is still committing.
+    if (units_.at(choice->unit).slots.front().times_given > 0) return give(taker, bound);
+  }
 
   Unit& unit = units_.at(choice->unit);
   Slot& slot = unit.slots[choice->slot];

@@ -300,7 +300,8 @@ void BundleTracer::carry_on(Attempt attempt, const Landing& landing) {
   const uint32_t passed_on = (scatter.shadow ? 1 : 0) + (scatter.fog_shadow ? 1 : 0) +
                              (scatter.next ? path_credit(*scatter.next, frame_->shot) : 0);
   // Light that went home without credit could arrive after its pixel was taken to be complete.
-  FERRY_ASSERT(passed_on < held || (passed_on == held && scatter.light.color == Rgb{}));
+  if (passed_on > held || (passed_on == held && scatter.light.color != Rgb{}))
+    throw ImpossibleRay("a ray has too little credit for what it casts");
   outbox_.add_credit(attempt, path.pixel, held - passed_on);
   outbox_.add_light(attempt, path.pixel, scatter.light);
   for (const Contribution& light : scatter.more_light)
