@@ -202,7 +202,19 @@ void Leader::tick() {
 
 void Leader::review_jobs() {
   board_.review();
+  relieve_the_hindered();
   send_urgent_plans();
+}
+
+// Rays are routed by scene and not by job, so a worker that cannot trace one job is spared all.
+void Leader::relieve_the_hindered() {
+  std::map<WorkerNumber, std::string> hindered;
+  for (const auto& [number, job] : board_.open_jobs()) {
+    if (!job->is_tracing()) continue;
+    for (const auto& [worker, trouble] : job->stalls().hindered())
+      hindered[worker] = fmt::format("it gets nowhere with job {}: {}", number, trouble);
+  }
+  membership_.set_hindered(std::move(hindered));
 }
 
 // An artist waits for a job's start and for its end, so neither waits for the next tick.

@@ -31,6 +31,7 @@ class Leader {
   bool settle();
   void tick();
   void review_jobs();
+  void relieve_the_hindered();
   void review_jobs_soon();
   void review_storage();
   bool hang_up_on_the_lost();

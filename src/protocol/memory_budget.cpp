@@ -23,6 +23,7 @@ MemoryBudget::MemoryBudget(uint64_t cap, uint32_t threads, uint64_t tls_bytes) {
   // With this much a home can keep every ray that its window allows.
   rays = min(7 * percent, 128 * kMegabyte * threads);
   sending = min(rays / 3, 12 * kMegabyte * threads);
+  tracers = threads * kThreadBytes + 4 * percent;
   sockets = 12 * percent;
   units = min(3 * percent, 16 * kMegabyte * threads);
   kept_tiles = clamp(sockets / 2 / kTileRecordBytes, kLeastKeptTiles, kMostKeptTiles);

@@ -36,6 +36,7 @@ RayCaster::RayCaster(const SceneMap& map, RegionCache::Reader& regions, RegionGa
       start(place, next < casts.size() ? casts[next] : more[next - casts.size()]);
       ++next;
     }
+    meter_.count(std::popcount(stages_.in_use()));
     step_through_map();
     if (stages_.at_instances != 0) step_through_instances();
     step_through_sites(enter_sites());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "render/cast_meter.h"
 #include "render/instance_walk.h"
 #include "render/site_search.h"
 #include "scene/itinerary.h"
@@ -78,6 +79,7 @@ class RayCaster {
 
   // What the casts' hits and cursors refer to. The caller clears it when none of them is in use.
   CarriedInstances& carried() { return carried_; }
+  CastMeter& meter() { return meter_; }
   // The region that a cast which has stopped needs next.
   Site next_site(const Cast& cast) const;
   // Returns a cursor that has a new ray search this instance before it reads the map. `part` is any
@@ -150,6 +152,7 @@ class RayCaster {
   std::unique_ptr<InstanceWalk[]> walks_;  // One for each slot.
   std::unique_ptr<Candidate[]> candidates_;
   CarriedInstances carried_;
+  CastMeter meter_;
 };
 
 }  // namespace ferry

@@ -13,7 +13,7 @@ constexpr size_t kRaysToBypass = 24 * kRaysInTrial;
 
 SceneCaster::SceneCaster(const SceneMap& map, RegionCache::Reader& regions, RegionGate& gate,
                          RegionFinder& finder, VisitCounter& visits)
-    : plain_(map, regions, gate), merged_(finder, plain_.carried(), visits) {}
+    : plain_(map, regions, gate), merged_(finder, plain_.carried(), visits, plain_.meter()) {}
 
 void SceneCaster::cast(std::span<Cast> casts, std::span<Cast> more) {
   if (!uses_tree()) {

@@ -15,9 +15,10 @@ class SceneCaster {
   SceneCaster(const SceneMap& map, RegionCache::Reader& regions, RegionGate& gate,
               RegionFinder& finder, VisitCounter& visits);
 
-  // These three are as RayCaster's.
+  // These are as RayCaster's.
   void cast(std::span<Cast> casts, std::span<Cast> more = {});
   CarriedInstances& carried() { return plain_.carried(); }
+  CastMeter& meter() { return plain_.meter(); }
   Cursor start_in_instance(const CarriedInstance& instance, Site part) {
     return plain_.start_in_instance(instance, part);
   }

@@ -139,6 +139,9 @@ class Worker::Parts {
       stealer_.apply(job);
     }
     loader_.review();
+    for (const pb::JobPlan& job : plan.jobs()) {
+      if (job.tracing() && !loader_.has_room_for(job_number(job.job()))) link_.touch_job(job.job());
+    }
     for (const pb::ReplicaAssignments& assignments : plan.assignments())
       replicators_.apply(assignments);
     review_tracing();
@@ -255,6 +258,7 @@ class Worker::Parts {
     keeper_.describe(job, report);
     if (link_.awaits_first_plan() && loader_.is_planned(job_number(job)))
       keeper_.describe_duties(job, report);
+    rays_.describe(job_number(job), report);
     loader_.describe(job, report);
     stats_.describe(job_number(job), report);
     return report;

@@ -161,6 +161,14 @@ void check_copies(const pb::FarmInfo& farm, Findings& findings) {
     findings.fine("copies", fmt::format("two of everything, in {} scene(s)", farm.scenes_size()));
 }
 
+void check_jobs(const pb::FarmInfo& farm, Findings& findings) {
+  for (const pb::JobInfo& job : farm.jobs()) {
+    if (!job.stalled()) continue;
+    findings.problem("jobs", fmt::format("job {} is stalled: {}", job.job(), job.reason()),
+                     "It goes on trying. Read the logs of the workers, or cancel it");
+  }
+}
+
 void check_room(const pb::RoomInfo& room, Findings& findings) {
   const auto is_tight = [](uint64_t taken, uint64_t most) { return taken > most / 10 * 9; };
   const uint64_t bytes = room.image_bytes() + room.shot_bytes();
@@ -259,6 +267,7 @@ Findings check_farm(const std::vector<Visit>& visits) {
   check_workers(leader->farm(), findings);
   check_domains(leader->farm(), findings);
   check_copies(leader->farm(), findings);
+  check_jobs(leader->farm(), findings);
   check_room(leader->farm().room(), findings);
   check_versions(visits, *leader, findings);
   check_clocks(visits, leader->farm(), findings);

@@ -124,10 +124,72 @@ bool FilmLedger::mend(bool wait_for_the_absent) {
         !membership_.is_slow(tile.second)) {
       std::swap(tile.first, tile.second);
     }
+    if (!shunned_.empty()) replace_shunned(place);
     FERRY_ASSERT(tile.second == kNoWorker || membership_.are_apart(tile.first, tile.second));
     changed |= std::pair(tile.first, tile.second) != before;
   }
   return changed;
+}
+
+bool FilmLedger::shun(std::set<WorkerNumber> workers) {
+  if (workers == shunned_) return false;
+  shunned_ = std::move(workers);
+  return true;
+}
+
+// A shunned first keeper becomes the second, and a shunned second is replaced. Both may be shunned.
+void FilmLedger::replace_shunned(uint32_t place) {
+  const uint32_t index = patches_.order()[place];
+  Tile& tile = tiles_[index];
+  if (tile.second == kNoWorker || (recorded_[index] == samples_ && best_count(tile) == samples_)) return;
+  const std::vector<WorkerNumber>& workers = membership_.writable();
+  for (int round = 0; round < 2; ++round) {
+    if (shunned_.contains(tile.first) && !shunned_.contains(tile.second))
+      std::swap(tile.first, tile.second);
+    for (size_t i = 0; i < workers.size() && shunned_.contains(tile.second); ++i) {
+      const WorkerNumber other = workers[(place + i) % workers.size()];
+      if (!shunned_.contains(other) && membership_.are_apart(tile.first, other)) tile.second = other;
+    }
+  }
+  // Only the first keeper traces, so it matters more. The others may all be in the first's domain.
+  for (size_t i = 0; i < workers.size() && shunned_.contains(tile.first); ++i) {
+    const WorkerNumber other = workers[(place + i) % workers.size()];
+    if (!shunned_.contains(other) && membership_.are_apart(other, tile.second)) tile.first = other;
+  }
+}
+
+std::set<WorkerNumber> FilmLedger::laggards(bool blames_sources) const {
+  std::set<WorkerNumber> workers;
+  for (uint32_t index = 0; index < tiles_.size(); ++index) {
+    const Tile& tile = tiles_[index];
+    const Copy best = best_copy(tile, [](WorkerNumber) { return true; });
+    if (recorded_[index] == samples_ && best.samples == samples_) continue;
+    const auto lacks_it = [&](WorkerNumber keeper) {
+      return keeper != kNoWorker && best.samples > 0 &&
+             std::ranges::count(tile.copies, Copy{keeper, best.samples}) == 0;
+    };
+    if (!lacks_it(tile.first) && !lacks_it(tile.second)) {
+      workers.insert(tile.first);
+    } else if (blames_sources) {
+      workers.insert(best.worker);
+    } else {
+      workers.insert(lacks_it(tile.first) ? tile.first : tile.second);
+    }
+  }
+  workers.erase(kNoWorker);
+  return workers;
+}
+
+// A keeper waits for any state that it is told of. So a shunned worker's is named only if no other
+// has the recorded count.
+FilmLedger::Copy FilmLedger::source_for(WorkerNumber worker, uint32_t tile) const {
+  const Copy best = best_copy(tiles_[tile], [&](WorkerNumber other) { return other != worker; });
+  if (!shunned_.contains(best.worker)) return best;
+  const Copy sound = best_copy(tiles_[tile], [&](WorkerNumber other) {
+    return other != worker && !shunned_.contains(other);
+  });
+  const auto is_own = [&](WorkerNumber other) { return other == worker; };
+  return max(sound.samples, best_copy(tiles_[tile], is_own).samples) >= recorded_[tile] ? sound : best;
 }
 
 std::vector<uint32_t> FilmLedger::recordable() const {
@@ -233,9 +295,8 @@ void FilmLedger::publish(const FilmLedger* refined, uint64_t revision, bool is_t
       if (worker == kNoWorker) return;
       std::vector<Duty>& duties = all_duties[worker];
       if (!duties.empty() && duties.back().tile == index) return;
-      const auto others = [&](WorkerNumber other) { return other != worker; };
       duties.push_back({index, duty, partner, recorded_[index],
-                        inherits ? inherited : best_copy(tile, others), inherits});
+                        inherits ? inherited : source_for(worker, index), inherits});
     };
     tell(tile.first, pb::TilePlan::FIRST, tile.second);
     tell(tile.second, pb::TilePlan::SECOND, tile.first);

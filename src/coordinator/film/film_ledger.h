@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <boost/container/small_vector.hpp>
 
 #include "coordinator/film/patches.h"
@@ -30,6 +31,12 @@ class FilmLedger {
   // Replaces keepers that cannot serve, preferring workers that already have the tile. Returns true
   // if any keeper changed.
   bool mend(bool wait_for_the_absent);
+  // The keepers that some unfinished tile waits for. Where a state has yet to be copied, that is the
+  // keeper that lacks it, or else with `blames_sources` the worker that has it.
+  std::set<WorkerNumber> laggards(bool blames_sources) const;
+  // From the next `mend` on, these workers keep unfinished tiles only if no other can. Returns true
+  // if that is a change.
+  bool shun(std::set<WorkerNumber> workers);
 
   const std::vector<uint32_t>& recorded() const { return recorded_; }
   // Returns each tile's highest count that is synced on enough workers, or else its recorded count.
@@ -101,6 +108,9 @@ class FilmLedger {
   Copy best_copy(const Tile& tile, Accepts accepts) const;
   uint32_t best_count(const Tile& tile) const;
   WorkerNumber choose_keeper(uint32_t place, WorkerNumber other, bool wait_for_the_absent) const;
+  void replace_shunned(uint32_t place);
+  // The best state that `worker` should fetch.
+  Copy source_for(WorkerNumber worker, uint32_t tile) const;
   bool is_at_rest(uint32_t tile) const;
 
   // Returns the refined job's best state of the tile, if that is ahead of this job's own.
@@ -114,6 +124,7 @@ class FilmLedger {
   uint32_t samples_;
   Patches patches_;
   std::vector<Tile> tiles_;
+  std::set<WorkerNumber> shunned_;
   std::vector<uint32_t> recorded_;
   double progress_ = 0;
   std::vector<std::vector<uint32_t>> reports_;  // By worker: the tiles that it has states of.

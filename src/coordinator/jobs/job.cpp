@@ -106,6 +106,7 @@ void Job::hear(WorkerNumber worker, const pb::JobReport& report) {
   accounts_.hear(worker, report);
   if (!is_open()) return;
   if (!has_ended()) film_->adopt_keepers(worker, report);
+  stalls_.hear(worker, report);
   if (report.waiting_for().empty()) {
     stuck_.erase(worker);
   } else {
@@ -172,6 +173,8 @@ bool Job::review_keepers() {
   }
   if (!tracing_ && !dealt_to_.empty()) changed = true;
   dealt_to_ = tracing_ ? membership_.homes() : std::vector<WorkerNumber>{};
+  if (tracing_) stalls_.review(*film_);
+  changed |= film_->shun(stalls_.shunned());
   if (changed) unmended_ = true;
   if (unmended_ && (tracing_ || film_->is_started())) {
     unmended_ = false;
@@ -326,6 +329,7 @@ std::string Job::obstacle() const {
     return scene_.is_missing_blobs() ? scene_.describe_loss() : "waiting for the workers to report";
   if (membership_.writable().empty()) return "no worker is up that can write to its disk";
   if (missing_blob_) return describe_missing_blob();
+  if (stalls_.is_resting()) return stalls_.reason();
   return {};
 }
 
@@ -335,7 +339,10 @@ void Job::set_tracing(bool tracing, std::string waiting_for) {
     intended_.set_started_at(context_.runtime.unix_seconds());
   // A loss that stops the job is noted before it stops.
   incidents_.review(tracing_ && !is_ending(), intended_);
-  if (tracing != tracing_) revision_ = context_.plan.stamp_urgent();
+  if (tracing != tracing_) {
+    revision_ = context_.plan.stamp_urgent();
+    stalls_.reset();
+  }
   tracing_ = tracing;
 }
 
@@ -345,13 +352,17 @@ std::string Job::reason() const {
     return fmt::format("superseded by job {}", record_.superseded_by());
   if (is_paused()) return obstacle();
   if (!needs_tracing()) return "";
-  return tracing_ && waiting_for_.empty() ? scene_.shortage() : waiting_for_;
+  if (!tracing_ || !waiting_for_.empty()) return waiting_for_;
+  const std::string stall = stalls_.reason();
+  const std::string shortage = scene_.shortage();
+  return stall + (stall.empty() || shortage.empty() ? "" : "; ") + shortage;
 }
 
 pb::JobInfo Job::info(bool in_detail) const {
   pb::JobInfo info;
   info.set_job(record_.number());
   info.set_reason(reason());
+  info.set_stalled(needs_tracing() && !is_paused() && !stalls_.reason().empty());
   info.set_progress(record_.progress());
   switch (record_.ending()) {
     case pb::JobRecord::DONE: info.set_state(pb::JobInfo::DONE); break;

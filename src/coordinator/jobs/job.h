@@ -5,6 +5,7 @@
 #include "coordinator/film/tile_reports.h"
 #include "coordinator/jobs/incident_log.h"
 #include "coordinator/jobs/job_accounts.h"
+#include "coordinator/jobs/stall_watch.h"
 
 namespace ferry {
 
@@ -65,7 +66,7 @@ class Job {
   bool needs_tracing() const;
   // The paths still to trace for the first preview, or after that for the whole image.
   uint64_t paths_awaited() const;
-  // Returns why the job could not be traced even on an idle farm, or an empty string.
+  // Returns why the job cannot be traced whatever its place in line, or an empty string.
   std::string obstacle() const;
   // `waiting_for` is why a job that needs tracing is not being traced.
   void set_tracing(bool tracing, std::string waiting_for);
@@ -91,6 +92,7 @@ class Job {
   const Shot& shot() const { return *shot_; }  // The bare shot, which has no lights.
   const HeldScene& scene() const { return scene_; }
   const FilmLedger& film() const { return *film_; }
+  StallWatch& stalls() { return stalls_; }
   const Effort& effort() const { return accounts_.effort(); }
   Effort take_unpaid_effort() { return accounts_.take_unpaid_effort(); }
   // A job has no estimate while it has an obstacle.
@@ -150,6 +152,7 @@ class Job {
   std::optional<Estimate> estimate_;
   JobAccounts accounts_{membership_};
   IncidentLog incidents_{context_, membership_};
+  StallWatch stalls_{context_.runtime, membership_};
 
   // Workers that cannot find one of the job's own blobs, and since when.
   std::map<WorkerNumber, std::pair<BlobId, Instant>> stuck_;

@@ -181,7 +181,7 @@ void Membership::review() {
     if (!member.up) continue;
     up.push_back(number);
     if (!leaves && !member.cannot_write) writable.push_back(number);
-    if (stragglers_.is_slow(number, now)) slow.push_back(number);
+    if (stragglers_.is_slow(number, now) || hindered_.contains(number)) slow.push_back(number);
   }
   if (writable.size() != 1) last_not_alone_ = now;
   const bool alone = writable.size() == 1 &&
@@ -374,7 +374,9 @@ pb::WorkerInfo Membership::info(WorkerNumber worker) const {
     info.set_trouble(fmt::format("its disk is slow, as most are: a call has waited for {:.0f} s",
                                  info.disk_wait_s()));
   } else if (is_slow(worker)) {
-    info.set_trouble("it is much slower than the others");
+    const auto hindrance = hindered_.find(worker);
+    info.set_trouble(hindrance != hindered_.end() ? hindrance->second
+                                                  : "it is much slower than the others");
   }
   return info;
 }

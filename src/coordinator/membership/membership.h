@@ -29,6 +29,8 @@ class Membership {
   void set_draining(WorkerNumber worker, bool draining);
   void forget(WorkerNumber worker);
   void set_needed_for(WorkerNumber worker, std::string need);
+  // Names the workers that get nowhere with some job, and says why. They count as slow.
+  void set_hindered(std::map<WorkerNumber, std::string> workers) { hindered_ = std::move(workers); }
 
   // One more than the highest worker number.
   size_t size() const { return members_.size(); }
@@ -127,6 +129,7 @@ class Membership {
   std::vector<WorkerNumber> slow_;
   std::vector<WorkerNumber> homes_;
   Stragglers stragglers_;
+  std::map<WorkerNumber, std::string> hindered_;
   Instant next_straggler_review_;
   uint32_t copies_ = 2;
   Instant last_not_alone_;

@@ -41,10 +41,41 @@ uint64_t frame_memory(const Membership& membership) {
 }
 
 void Scheduler::review(const std::map<uint32_t, Job*>& jobs) {
+  clear_the_way(jobs);
   line_up(jobs);
   Waits waits = waits_for_memory();
   limit_jobs_per_artist(waits);
   follow(choose_running(waits), waits);
+  excuse_those_behind();
+}
+
+// A job that gets nowhere rests while it is in the way of others, and only then.
+void Scheduler::clear_the_way(const std::map<uint32_t, Job*>& jobs) const {
+  std::vector<Job*> line;
+  for (const uint32_t number : wanting_) {
+    if (const auto found = jobs.find(number); found != jobs.end()) line.push_back(found->second);
+  }
+  if (line.empty()) {
+    for (const auto& entry : jobs) entry.second->stalls().end_rest();
+  }
+  if (line.size() < 2) return;
+  const bool some_wait = !std::ranges::all_of(line, &Job::is_tracing);
+  for (Job* job : line) {
+    if (job->is_tracing() && job->stalls().is_in_the_way(some_wait)) return job->stalls().rest();
+  }
+}
+
+// The workers' time goes to costly jobs, and otherwise to the first job that can use it.
+void Scheduler::excuse_those_behind() const {
+  const bool any_is_costly = std::ranges::any_of(
+      line_, [](Job* job) { return job->is_tracing() && job->stalls().is_costly(); });
+  bool is_behind = false;
+  for (Job* job : line_) {
+    if (!job->is_tracing()) continue;
+    StallWatch& stalls = job->stalls();
+    stalls.set_excused(any_is_costly ? !stalls.is_costly() : is_behind && !stalls.has_trouble());
+    is_behind |= !stalls.is_stalled();
+  }
 }
 
 // Charges artists for the time that their jobs have had, and orders the jobs that could be traced.

@@ -29,6 +29,8 @@ class Scheduler {
   // Why some jobs must wait even if the workers have room for them, by their numbers.
   using Waits = std::map<uint32_t, std::string>;
 
+  void clear_the_way(const std::map<uint32_t, Job*>& jobs) const;
+  void excuse_those_behind() const;
   void line_up(const std::map<uint32_t, Job*>& jobs);
   void charge(const std::map<uint32_t, Job*>& jobs);
   std::vector<Claim> claims_of(std::span<Job* const> wanting) const;

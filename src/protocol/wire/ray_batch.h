@@ -67,6 +67,7 @@ class ResultMerger {
 
   // Appends the records, and starts afresh. Returns false if there were none.
   bool take(Bytes& records);
+  size_t memory() const { return allocated_bytes(sums_, credits_, channels_, touched_); }
 
  private:
   // `add(sums)` adds to the pixel's sums, and returns how many channels it spans.

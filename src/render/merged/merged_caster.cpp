@@ -10,8 +10,8 @@ const Record& record_at(const char* records, MergedLink link) {
 
 }  // namespace
 
-MergedCaster::MergedCaster(RegionFinder& regions, CarriedInstances& carried, VisitCounter& visits)
-    : regions_(regions), carried_(carried), visits_(visits), slots_(new MergedSearch[kSlots]) {}
+MergedCaster::MergedCaster(RegionFinder& regions, CarriedInstances& carried, VisitCounter& visits, CastMeter& meter)
+    : regions_(regions), carried_(carried), visits_(visits), meter_(meter), slots_(new MergedSearch[kSlots]) {}
 
 [[gnu::flatten]] void MergedCaster::cast(const MergedTree& tree, std::span<Cast* const> casts,
                                          std::vector<Cast*>& unfinished) {
@@ -32,6 +32,7 @@ MergedCaster::MergedCaster(RegionFinder& regions, CarriedInstances& carried, Vis
   while (next.at_node.size + next.at_leaf.size + next.elsewhere.size != 0) {
     std::swap(now, next);
     next.at_node.size = next.at_leaf.size = next.elsewhere.size = 0;
+    meter_.count(now.at_node.size + now.at_leaf.size + now.elsewhere.size);
     sample_visit(casts.size());
     for (const MergedSearch* search : now.elsewhere.all()) tree.fetch_if_map_node(search->at());
     for (MergedSearch* search : now.at_node.all())

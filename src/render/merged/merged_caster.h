@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "render/cast_meter.h"
 #include "render/merged/merged_search.h"
 #include "scene/visit_counter.h"
 
@@ -13,7 +14,7 @@ class MergedCaster {
  public:
   // The poses of hits in cut prototypes go into `carried`. It adds to `visits` an estimate of how
   // often rays tested the triangles of each region.
-  MergedCaster(RegionFinder& regions, CarriedInstances& carried, VisitCounter& visits);
+  MergedCaster(RegionFinder& regions, CarriedInstances& carried, VisitCounter& visits, CastMeter& meter);
 
   // The casts must have no cursor and no hit. Those that RayCaster must finish are added to
   // `unfinished`, perhaps with a hit so far and with `skips_merged` set.
@@ -56,6 +57,7 @@ class MergedCaster {
   RegionFinder& regions_;
   CarriedInstances& carried_;
   VisitCounter& visits_;
+  CastMeter& meter_;
   uint32_t last_visited_ = kNoSite;  // By the ray in the first slot.
   const MergedTree* tree_ = nullptr;
   const char* records_ = nullptr;

@@ -24,6 +24,8 @@ class ModelTracer final : public Tracer {
 
   uint32_t job() const override { return job_; }
   bool serves(const LoadedJob& job) const override { return job.frame == frame_; }
+  uint64_t memory() const override { return 0; }
+  CastMeter& meter() override { return meter_; }
   TraceOutput trace(std::span<const Bundle> bundles, const Routes& routes,
                     const HeldTexels* held) override;
 
@@ -52,6 +54,7 @@ class ModelTracer final : public Tracer {
   VisitCounter visits_;
   VisitCounter retries_;
   TraceOutbox outbox_;
+  CastMeter meter_;
   // The routes of the last row of a cell that was started in this turn, by sample.
   std::optional<std::tuple<Pixel, uint32_t>> last_row_;
   std::vector<Stretch> last_routes_;

@@ -48,6 +48,7 @@ void JobLoader::forget_job(JobId job) {
 }
 
 void JobLoader::review() {
+  find_room();
   broker_.set_job_demand(memory_demand());
   load_jobs();
   for (auto& [number, job] : jobs_) {
@@ -55,11 +56,31 @@ void JobLoader::review() {
   }
 }
 
+// The leader traces only what fits the smallest worker that was up at the time, and this one may
+// have come later. A job keeps the room that it has been given.
+void JobLoader::find_room() {
+  uint64_t taken = 0;
+  for (const auto& [number, job] : jobs_) taken += job.has_room ? job.plan.frame_bytes() : 0;
+  for (auto& [number, job] : jobs_) {
+    const PlannedScenes::Scene* scene = scenes_.find(job.plan.scene());
+    if (job.has_room || taken + job.plan.frame_bytes() > context_.budget.frames ||
+        (scene != nullptr && scene->index.bytes() > context_.budget.scene))
+      continue;
+    job.has_room = true;
+    taken += job.plan.frame_bytes();
+  }
+}
+
+bool JobLoader::has_room_for(uint32_t job) const {
+  const auto found = jobs_.find(job);
+  return found != jobs_.end() && found->second.has_room;
+}
+
 SceneMemory::Demand JobLoader::memory_demand() const {
   SceneMemory::Demand demand{.bytes = fetcher_.cached_bytes()};
   for (const auto& [number, job] : jobs_) {
     const PlannedScenes::Scene* scene = scenes_.find(job.plan.scene());
-    if (scene == nullptr) continue;
+    if (scene == nullptr || !job.has_room) continue;
     demand.bytes += job.loaded.frame ? job.frame_bytes : job.plan.frame_bytes();
     if (!demand.scenes.insert(job.plan.scene()).second) continue;
     const std::shared_ptr<LoadedScene> in_memory = memory_.find(job.plan.scene());
@@ -117,6 +138,11 @@ void JobLoader::describe(JobId job, pb::JobReport& report) const {
   if (const auto found = jobs_.find(job_number(job)); found != jobs_.end()) {
     report.set_waiting_for(found->second.waiting_for);
     report.set_failure(found->second.failure);
+    report.set_lacks_room(!found->second.has_room);
+    if (ready(job_number(job)) == nullptr) {
+      report.set_trouble(report.lacks_room() ? "there is too little memory for its shot or scene"
+                                             : "its scene or shot has not been loaded");
+    }
   }
 }
 
@@ -128,7 +154,7 @@ JobLoader::Job* JobLoader::find(JobId job) {
 // `review` has already reserved the memory that these jobs take once they are loaded.
 void JobLoader::load_jobs() {
   for (const uint32_t number : context_.cluster.lineup) {
-    if (!is_planned(number)) continue;
+    if (!has_room_for(number)) continue;
     Job& job = jobs_.at(number);
     const PlannedScenes::Scene* scene = scenes_.find(job.plan.scene());
     if (scene == nullptr || job.loaded.frame || job.is_building || !job.failure.empty()) continue;

@@ -17,9 +17,11 @@ class JobLoader {
   // Reserves memory for the jobs, and starts to load whatever they lack. Call it after each plan.
   void review();
 
-  // These two take a job's number. `ready` returns null until the job can be traced.
+  // These three take a job's number. `ready` returns null until the job can be traced.
   bool is_planned(uint32_t job) const { return jobs_.contains(job); }
   const LoadedJob* ready(uint32_t job) const;
+  // Whether the job is planned, and fits this worker's memory. Otherwise it is not loaded.
+  bool has_room_for(uint32_t job) const;
   std::vector<JobId> planned() const;
   // Returns the numbers of the jobs that are ready, by priority.
   std::vector<uint32_t> lineup() const;
@@ -44,12 +46,14 @@ class JobLoader {
     // kept, so that peers who are referred here can fetch them.
     Blobs blobs;
     std::set<BlobId> requested;
+    bool has_room = false;
     bool is_building = false;
     uint64_t frame_bytes = 0;
     std::string waiting_for;
     std::string failure;
   };
 
+  void find_room();
   void load_jobs();
   // Returns true if the job already has all its blobs.
   bool fetch_blobs(Job& job);

@@ -28,7 +28,8 @@ constexpr uint64_t kLeastReleasePerThread = 512;  // In rays, for each pass that
 
 // An attempt that has credit out restarts if it hears nothing for this long. The first timeout
 // applies after a loss has been reported. The second is a last resort, and is long so that it does
-// not expire on rays that are queued behind more urgent ones. Each restart doubles both.
+// not expire on rays that are queued behind more urgent ones. Each restart doubles both, up to
+// a limit. The second has no limit while it keeps expiring, or very costly rays would never finish.
 constexpr Duration kPatienceAfterALoss = 1s;
 constexpr Duration kPatience = 12s;
 // A piece whose rays contradict the scene this often fails its job. The pauses add up to 5 s.
@@ -322,7 +323,7 @@ void Home::release_deferred() {
 void Home::reset_backoff_after_a_loss() {
   last_worker_lost_ = context_.runtime.now();
   // The lost worker probably caused the earlier restarts, so reset the backoff.
-  for (auto& [number, task] : tasks_) task.restarts = 0;
+  for (auto& [number, task] : tasks_) task.restarts = task.timeouts = 0;
 }
 
 // Credit and memory are counted by task, by job and in total. The three counts must agree.
@@ -357,7 +358,9 @@ void Home::check_deadlines() {
       const bool follows_a_death = now - last_worker_lost_ < kAftermath;
       restart(task, follows_a_death ? &JobCounters::lost_worker_paths : &JobCounters::dropped_paths,
               false);
-    } else if (silence >= backed_off(kPatience, own.restarts)) {
+    } else if (silence >= std::max(backed_off(kPatience, own.restarts),
+                                   kPatience * (1 << min(own.timeouts, 20U)))) {
+      ++task->second.timeouts;
       context_.runtime.warn("tile {} of job {} heard nothing for {:.1f} s, and starts again",
                             LogField("tile", own.piece.tile), LogField("job", own.ticket.job),
                             seconds(silence));

@@ -62,6 +62,7 @@ class Home {
     Instant last_news;
     Instant not_before;
     uint32_t restarts = 0;
+    uint32_t timeouts = 0;
     uint32_t impossibilities = 0;
     uint32_t deferred_runs = 0;
   };

@@ -34,6 +34,14 @@ BundleTracer::BundleTracer(const LoadedJob& job, WorkerNumber self)
       shader_(*frame_, *this),
       outbox_(frame_->shot) {}
 
+uint64_t BundleTracer::memory() const {
+  // The reader of regions and the two counters each have an entry for every region.
+  constexpr uint64_t kBytesPerRegion = sizeof(std::shared_ptr<void>) + 2 * sizeof(uint32_t);
+  constexpr uint64_t kCasterBytes = 256 * kKilobyte;
+  return sizeof(*this) + kCasterBytes + kBytesPerRegion * map_.region_count() + paths_.memory() +
+         landed_.memory() + shadows_.memory() + allocated_bytes(landings_) + outbox_.memory();
+}
+
 TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& routes,
                                 const HeldTexels* held) {
   const ScopedActivity doing(Activity::kForwarding);

@@ -23,6 +23,8 @@ class BundleTracer final : public Tracer,
 
   uint32_t job() const override { return job_; }
   bool serves(const LoadedJob& job) const override { return job.frame == frame_; }
+  uint64_t memory() const override;
+  CastMeter& meter() override { return caster_.meter(); }
   TraceOutput trace(std::span<const Bundle> bundles, const Routes& routes,
                     const HeldTexels* held) override;
 

@@ -1,7 +1,6 @@
 #include "worker/trace/ray_plane.h"
 
 #include "base/system/activity.h"
-#include "worker/trace/bundle_tracer.h"
 #include "worker/trace/previews_first.h"
 
 namespace ferry {
@@ -14,9 +13,8 @@ constexpr size_t kPathsPerTurn = 1024;
 // take turns of this size. With more threads they are larger, or the loop could not keep up.
 constexpr size_t kRaysBehindAnUrgentJob = 256;
 constexpr size_t kRaysPerThreadBehindAnUrgentJob = 64;
-// A tracer is for one job, and keeps the buffers of its largest turn. So only the most recently
-// used are kept, however many jobs there are.
-constexpr size_t kSpareTracersPerThread = 8;
+// A loss of rays is reported for this long.
+constexpr Duration kTroubleMemory = 30s;
 // A turn costs two wake-ups and starts with cold caches, so turns of few rays are spaced out.
 constexpr Duration kShortTurnSpacing = 4ms;
 // An artist waits for the first pass, so a worker hurries for this long after tracing some of it.
@@ -52,9 +50,11 @@ RayPlane::RayPlane(const WorkerContext& context, JobStats& stats, JobLoader& loa
       pages_(context, stats, loader, page_cache,
              {[this] { wake(); },
               [this](const Ticket& ticket) {
+                note_loss(ticket.job, "a texture page could not be fetched");
                 send_to_home({ticket, RunKind::kLost});
               },
               [this](JobId job, const std::string& reason) { loader_.fail(job, reason); }}),
+      tracers_(context, loader),
       meter_(context.options.threads),
       congestion_(context, stats, router, inbox_, meter_,
                   [this](const Run& run) { home_.receive(run); }) {
@@ -72,12 +72,21 @@ void RayPlane::receive(const Run& run) {
 }
 
 void RayPlane::review() {
-  std::erase_if(spare_tracers_, [&](const auto& tracer) {
-    const LoadedJob* job = loader_.ready(tracer->job());
-    return job == nullptr || !tracer->serves(*job);
-  });
+  tracers_.review();
+  std::erase_if(losses_, [&](const auto& entry) { return !loader_.is_planned(entry.first); });
   congestion_.forget_jobs_if([&](uint32_t job) { return !loader_.is_planned(job); });
   wake();
+}
+
+void RayPlane::describe(uint32_t job, pb::JobReport& report) const {
+  const auto loss = losses_.find(job);
+  if (loss != losses_.end() && context_.runtime.now() - loss->second.at < kTroubleMemory)
+    report.set_trouble(fmt::format("its rays are lost: {:.200}", loss->second.why));
+  tracers_.describe(job, report);
+}
+
+void RayPlane::note_loss(uint32_t job, const std::string& why) {
+  if (loader_.is_planned(job)) losses_[job] = {context_.runtime.now(), why};
 }
 
 void RayPlane::send_to_home(const Run& run) {
@@ -96,7 +105,7 @@ void RayPlane::pump_after(Duration delay) {
 // Keeps two turns queued for each compute thread, so that a thread never waits for the loop.
 void RayPlane::pump() {
   const ScopedActivity doing(Activity::kForwarding);
-  while (meter_.turns() < 2 * context_.options.threads) {
+  while (meter_.turns() < 2 * context_.options.threads && tracers_.has_room_for_a_turn()) {
     if (context_.endpoint.transport().backlog() > context_.budget.sending) {
       meter_.wait(context_.runtime.now(), Wait::kForNetwork);
       return pump_after(2ms);
@@ -168,28 +177,9 @@ bool RayPlane::may_start_short_turn() {
   return true;
 }
 
-std::shared_ptr<Tracer> RayPlane::take_tracer(const LoadedJob& job) {
-  const auto spare =
-      std::ranges::find_if(spare_tracers_, [&](const auto& tracer) { return tracer->serves(job); });
-  if (spare != spare_tracers_.end()) {
-    std::shared_ptr<Tracer> tracer = std::move(*spare);
-    spare_tracers_.erase(spare);
-    return tracer;
-  }
-  const WorkerNumber self = context_.cluster.number;
-  if (context_.options.make_tracer) return context_.options.make_tracer(job, self);
-  return std::make_shared<BundleTracer>(job, self);
-}
-
-void RayPlane::keep_spare(std::shared_ptr<Tracer> tracer) {
-  spare_tracers_.push_back(std::move(tracer));
-  if (spare_tracers_.size() > kSpareTracersPerThread * context_.options.threads)
-    spare_tracers_.erase(spare_tracers_.begin());
-}
-
 void RayPlane::trace(const LoadedJob& job, std::vector<Bundle> bundles,
                      const std::shared_ptr<PageFetcher::Ready>& parked) {
-  const std::shared_ptr<Tracer> tracer = take_tracer(job);
+  const std::shared_ptr<Tracer> tracer = tracers_.begin_turn(job);
   size_t taken = 0;
   size_t started = 0;
   for (const Bundle& bundle : bundles) {
@@ -219,8 +209,9 @@ void RayPlane::trace(const LoadedJob& job, std::vector<Bundle> bundles,
           replicator->note({job, loader_.is_first_of_its_scene(job), *routes, result.value->visits,
                             result.value->retries, time, guest_share});
         }
-        const LoadedJob* current = loader_.ready(tracer->job());
-        if (current != nullptr && tracer->serves(*current)) keep_spare(tracer);
+        if (tracer->meter().is_stopped() && !result.value->error_is_final)
+          result.value->error.clear();
+        tracers_.end_turn(tracer);
         finish_turn(job, *routes, std::move(*result.value), time);
         if (!pump_now_.is_pending()) pump();
       });
@@ -243,6 +234,7 @@ void RayPlane::finish_turn(const LoadedJob& job, const Routes& routes, TraceOutp
   } else if (!output.error.empty()) {
     context_.runtime.warn("some rays of job {} are lost: {}", LogField("job", job_number(job.id)),
                           output.error);
+    note_loss(job_number(job.id), output.error);
   }
   output.runs.for_each_run([&](WorkerNumber to, const Run& run) {
     if (run.kind == RunKind::kRays && to == context_.cluster.number) {
@@ -256,19 +248,19 @@ void RayPlane::finish_turn(const LoadedJob& job, const Routes& routes, TraceOutp
   pages_.park(std::move(output.parked));
 }
 
-// Drops the rays of jobs that have no plan. Rays can arrive before their job's plan, so they are
+// Drops the rays of jobs that this worker will not trace. Rays can arrive before their job's plan, so they are
 // dropped only at the second look.
 void RayPlane::drop_strays() {
   const std::set<uint32_t> suspects = std::exchange(stray_jobs_, {});
   std::set<Ticket> dropped;
   inbox_.drop_if([&](const Ticket& ticket) {
-    if (!suspects.contains(ticket.job) || loader_.is_planned(ticket.job)) return false;
+    if (!suspects.contains(ticket.job) || loader_.has_room_for(ticket.job)) return false;
     dropped.insert(ticket);
     return true;
   });
   for (const Ticket& ticket : dropped) send_to_home({ticket, RunKind::kLost});
   for (const uint32_t job : inbox_.jobs()) {
-    if (!loader_.is_planned(job)) stray_jobs_.insert(job);
+    if (!loader_.has_room_for(job)) stray_jobs_.insert(job);
   }
 }
 

@@ -6,7 +6,7 @@
 #include "worker/status/thread_meter.h"
 #include "worker/textures/page_fetcher.h"
 #include "worker/tiles/home.h"
-#include "worker/trace/tracer.h"
+#include "worker/trace/tracer_pool.h"
 
 namespace ferry {
 
@@ -22,16 +22,24 @@ class RayPlane {
            BatchRouter& router, RayInbox& inbox, Home& home, Replicators& replicators);
 
   void receive(const Run& run);
-  // Frees what it holds for jobs that have ended, and looks for work.
+  // Stops the turns of jobs that have ended, frees what it holds for them, and looks for work.
   void review();
   // Looks for work soon. Call it when there may be something new to trace.
   void wake();
+  // Reports whatever keeps the job's rays from being traced here.
+  void describe(uint32_t job, pb::JobReport& report) const;
 
   const ThreadMeter& meter() const { return meter_; }
   const WaitSeconds& waits() { return meter_.waits(context_.runtime.now()); }
   uint64_t queued_bytes() const { return inbox_.memory() + home_.deferred_bytes(); }
 
  private:
+  struct Loss {
+    Instant at;
+    std::string why;
+  };
+
+  void note_loss(uint32_t job, const std::string& why);
   void send_to_home(const Run& run);
   void pump_after(Duration delay);
   void pump();
@@ -41,8 +49,6 @@ class RayPlane {
   bool start_turn();
   size_t rays_in_a_turn(uint32_t job, std::span<const uint32_t> lineup) const;
   bool may_start_short_turn();
-  std::shared_ptr<Tracer> take_tracer(const LoadedJob& job);
-  void keep_spare(std::shared_ptr<Tracer> tracer);
   void trace(const LoadedJob& job, std::vector<Bundle> bundles,
              const std::shared_ptr<PageFetcher::Ready>& parked);
   void finish_turn(const LoadedJob& job, const Routes& routes, TraceOutput output, Duration length);
@@ -57,7 +63,7 @@ class RayPlane {
   Replicators& replicators_;
   PageFetcher pages_;
 
-  std::vector<std::shared_ptr<Tracer>> spare_tracers_;
+  TracerPool tracers_;
   ThreadMeter meter_;
   CongestionControl congestion_;
   Duration busy_noted_{};
@@ -67,6 +73,7 @@ class RayPlane {
   Instant next_short_turn_;
   Instant last_preview_turn_;
   std::set<uint32_t> stray_jobs_;  // Jobs that had rays here but no plan at the last look.
+  std::map<uint32_t, Loss> losses_;  // The last of each job.
   Lifetime lifetime_;
 };
 

@@ -74,6 +74,10 @@ class TraceOutbox {
         {uint64_t{to} << 32 | attempt, start, static_cast<uint32_t>(leaving_.size()) - start});
   }
 
+  size_t memory() const {
+    return allocated_bytes(accounts_, credits_, lights_, first_hits_, leaving_, departures_) +
+           merger_.memory();
+  }
   size_t forwarded() const { return departures_.size(); }
   RunBuffer take();
   void clear();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "render/cast_meter.h"
 #include "scene/visit_counter.h"
 #include "worker/inbox/bundle.h"
 #include "worker/scene/routes.h"
@@ -33,6 +34,10 @@ class Tracer {
   virtual uint32_t job() const = 0;
   // Whether the tracer can be used again, for this job.
   virtual bool serves(const LoadedJob& job) const = 0;
+  // About how much memory it keeps between turns. Call it only between them.
+  virtual uint64_t memory() const = 0;
+  // The loop may use this during a turn.
+  virtual CastMeter& meter() = 0;
   // `held` is null unless some of the rays are parked hits whose pages have arrived.
   virtual TraceOutput trace(std::span<const Bundle> bundles, const Routes& routes,
                             const HeldTexels* held) = 0;

@@ -16,6 +16,7 @@ struct Wave {
   std::vector<Cast> casts;
 
   size_t size() const { return casts.size(); }
+  size_t memory() const { return allocated_bytes(records, attempts, casts); }
   void add(TraceOutbox::Attempt attempt, const Record& record, const Cast& cast) {
     records.push_back(record);
     attempts.push_back(attempt);

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <set>
+
+#include "coordinator/film/film_ledger.h"
+
+namespace ferry {
+
+// Notices when a job that is being traced gets nowhere, whatever the cause, and says why.
+//
+// If a few workers seem to blame, their work goes to others. If the job is in the way of other
+// jobs, it rests for a while. The leader cannot tell a job that is stuck from one that is only
+// slow, and both remedies throw away work in hand. So each waits twice as long the next time, and a
+// slow job still finishes.
+class StallWatch {
+ public:
+  static constexpr Duration kPatience = 30s;
+
+  StallWatch(const Runtime& runtime, const Membership& membership)
+      : runtime_(runtime), membership_(membership) {}
+
+  void hear(WorkerNumber worker, const pb::JobReport& report);
+  // Call it when the job starts or stops being traced.
+  void reset();
+  // A job is not expected to get on while others have the workers' time.
+  void set_excused(bool is_excused) { is_excused_ = is_excused; }
+  // Call it often while the job is traced.
+  void review(const FilmLedger& film);
+
+  bool is_stalled() const { return idle_ >= kPatience; }
+  bool has_trouble() const { return !troubles_.empty(); }
+  // Whether its turns keep threads from other jobs for seconds at a time.
+  bool is_costly() const;
+  // Empty unless the job is stalled or resting.
+  std::string reason() const;
+
+  // The workers that should be sent none of the job's rays, with their troubles.
+  std::map<WorkerNumber, std::string> hindered() const;
+  // The workers that should keep none of its tiles.
+  std::set<WorkerNumber> shunned() const;
+
+  // Whether it should rest, given that there are other jobs.
+  bool is_in_the_way(bool others_lack_room) const;
+  void rest();
+  void end_rest() { rests_until_ = {}; }
+  bool is_resting() const { return runtime_.now() < rests_until_; }
+
+ private:
+  struct Trouble {
+    std::string what;
+    bool lacks_room = false;
+    bool is_costly = false;
+  };
+
+  void blame(const FilmLedger& film);
+  std::string describe_troubles() const;
+
+  const Runtime& runtime_;
+  const Membership& membership_;
+  std::map<WorkerNumber, Trouble> troubles_;
+  bool is_excused_ = false;
+
+  // These are since the job last started.
+  Instant started_at_;
+  Instant last_review_;
+  Duration idle_{};  // Since it last got on, less the time for which it was excused.
+  bool has_got_on_ = false;
+  double progress_ = 0;
+  uint64_t fewest_paths_left_ = 0;
+  uint64_t membership_revision_ = 0;
+  std::map<WorkerNumber, std::string> relieved_;
+  std::set<WorkerNumber> laggards_;
+
+  uint32_t times_blamed_ = 0;
+  uint32_t fruitless_starts_ = 0;
+  Instant rests_until_;
+  std::string why_it_rests_;
+};
+
+}  // namespace ferry
