@@ -20,14 +20,6 @@ constexpr Duration kRedialPause = 100ms;
 constexpr Duration kSweepPeriod = 1s;
 constexpr int kLargestSegment = 65535;
 
-// Returns nothing unless the address is numeric, and so needs no DNS lookup.
-std::optional<tcp::endpoint> numeric_endpoint(const HostPort& address) {
-  std::error_code not_numeric;
-  const asio::ip::address host = asio::ip::make_address(address.host, not_numeric);
-  if (not_numeric) return std::nullopt;
-  return tcp::endpoint(host, address.port);
-}
-
 // Returns how much the socket took, or nothing if the connection has failed.
 std::optional<size_t> write_some(tcp::socket& socket, ByteView bytes, int flags = 0) {
   const ssize_t count =
@@ -39,8 +31,8 @@ std::optional<size_t> write_some(tcp::socket& socket, ByteView bytes, int flags 
 
 }  // namespace
 
-Dialler::Dialler(AsioRuntime& runtime, int buffer_bytes, const LinkTls* tls)
-    : runtime_(runtime), buffer_bytes_(buffer_bytes), tls_(tls), resolver_(runtime.loop()) {
+Dialler::Dialler(AsioRuntime& runtime, NameCache& names, int buffer_bytes, const LinkTls* tls)
+    : runtime_(runtime), names_(names), buffer_bytes_(buffer_bytes), tls_(tls) {
   lifetime_.every(runtime, kSweepPeriod, [this] { close_unused(); });
 }
 
@@ -92,12 +84,11 @@ void Dialler::dial(Link& link) {
     return fail(link);
   }
   set_deadline(link);
-  if (const auto endpoint = numeric_endpoint(address)) return connect(link, {*endpoint});
-  resolver_.async_resolve(
-      address.host, std::to_string(address.port), tcp::resolver::numeric_service,
-      link.lifetime.guard([this, &link](std::error_code, const tcp::resolver::results_type& found) {
-        connect(link, {found.begin(), found.end()});
-      }));
+  // A link that fails meanwhile leaves the lookup running, for the next link to use.
+  names_.resolve(address, link.lifetime.guard([this, &link](Endpoints found) {
+    set_deadline(link);
+    connect(link, std::move(found));
+  }), link.lifetime.guard([this, &link] { fail(link); }));
 }
 
 // Tries each endpoint in turn.

@@ -19,7 +19,7 @@ class Dialler {
   static constexpr size_t kLinksKeptOpen = 100;
 
   // `tls` is null on a farm without secrets.
-  Dialler(AsioRuntime& runtime, int buffer_bytes, const LinkTls* tls);
+  Dialler(AsioRuntime& runtime, NameCache& names, int buffer_bytes, const LinkTls* tls);
 
   void report_to(std::function<void(const Address&)> on_broken);
 
@@ -49,7 +49,7 @@ class Dialler {
     uint32_t idle_sweeps = 0;
     Lifetime lifetime;
   };
-  using Endpoints = std::vector<asio::ip::tcp::endpoint>;
+  using Endpoints = NameCache::Endpoints;
 
   Link& add_link(const Address& to, Duration pause);
   void dial(Link& link);
@@ -66,9 +66,9 @@ class Dialler {
   void close_unused();
 
   AsioRuntime& runtime_;
+  NameCache& names_;
   const int buffer_bytes_;
   const LinkTls* const tls_;
-  asio::ip::tcp::resolver resolver_;  // It has a thread of its own, from the first name on.
   std::function<void(const Address&)> on_broken_;
   std::unordered_map<Address, Link> links_;
   size_t backlog_ = 0;

@@ -35,15 +35,13 @@ void PortProber::probe(const Address& to, std::function<void(bool)> done) {
   } catch (const BadInput&) {
     return runtime_.after({}, lifetime_.guard([probe] { probe->finish(false); }));
   }
-  resolver_.async_resolve(
-      address.host, std::to_string(address.port), tcp::resolver::numeric_service,
-      lifetime_.guard([this, probe](std::error_code, const tcp::resolver::results_type& found) {
-        connect(probe, found);
-      }));
+  names_.resolve(address, lifetime_.guard([this, probe](const NameCache::Endpoints& found) {
+    connect(probe, found);
+  }));
 }
 
 void PortProber::connect(const std::shared_ptr<Probe>& probe,
-                         const tcp::resolver::results_type& endpoints) {
+                         const NameCache::Endpoints& endpoints) {
   auto judge = lifetime_.guard([probe](std::error_code error) {
     // Running out of descriptors here is no evidence that the peer is down.
     if (!error || error == asio::error::no_descriptors) return probe->finish(true);
@@ -51,7 +49,7 @@ void PortProber::connect(const std::shared_ptr<Probe>& probe,
   });
   for (const auto& endpoint : endpoints) {
     for (int i = 0; i < kConnectionsPerAddress; ++i)
-      probe->sockets.emplace_back(runtime_.loop()).async_connect(endpoint.endpoint(), judge);
+      probe->sockets.emplace_back(runtime_.loop()).async_connect(endpoint, judge);
   }
   // This loop may be late, and not yet have been told of a connection that was made in time.
   runtime_.after(Transport::kProbeTime, lifetime_.guard([probe] {

@@ -2,6 +2,7 @@
 
 #include <asio.hpp>
 
+#include "net/name_cache.h"
 #include "net/transport.h"
 #include "runtime/asio_runtime.h"
 
@@ -10,7 +11,7 @@ namespace ferry {
 // Transport::probe over TCP: it opens connections to the port, and closes them unused.
 class PortProber {
  public:
-  explicit PortProber(AsioRuntime& runtime) : runtime_(runtime), resolver_(runtime.loop()) {}
+  PortProber(AsioRuntime& runtime, NameCache& names) : runtime_(runtime), names_(names) {}
 
   void probe(const Address& to, std::function<void(bool)> done);
 
@@ -18,10 +19,10 @@ class PortProber {
   struct Probe;
 
   void connect(const std::shared_ptr<Probe>& probe,
-               const asio::ip::tcp::resolver::results_type& endpoints);
+               const NameCache::Endpoints& endpoints);
 
   AsioRuntime& runtime_;
-  asio::ip::tcp::resolver resolver_;
+  NameCache& names_;
   Lifetime lifetime_;
 };
 

@@ -9,6 +9,7 @@ namespace ferry {
 
 class Dialler;
 class Listener;
+class NameCache;
 class PortProber;
 
 struct LinkOptions {
@@ -46,6 +47,7 @@ class TcpTransport final : public Transport {
   std::unique_ptr<const LinkTls> tls_;  // Null without a key.
   std::unique_ptr<Listener> listener_;
   Address address_;
+  std::unique_ptr<NameCache> names_;
   std::unique_ptr<Dialler> dialler_;
   std::unique_ptr<PortProber> prober_;
 };

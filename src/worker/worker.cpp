@@ -94,7 +94,7 @@ class Worker::Parts {
       case pb::Request::kBake: return bakes_.serve(std::move(*request.mutable_bake()), respond);
       case pb::Request::kFindReceipts:
         return bakes_.receipts().serve(request.find_receipts(), respond);
-      case pb::Request::kPing: return respond({});
+      case pb::Request::kPing: return respond(Health::echo(request.ping()));
       default: return storage_.serve(std::move(request), std::move(respond));
     }
   }

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kPingPeriod = 250ms;
 constexpr Duration kPingPatience = 2s;
 constexpr size_t kWitnesses = 3;
+constexpr size_t kPingBytes = 10 * kKilobyte;  // More than a jumbo frame holds.
 
 }  // namespace
 
@@ -50,8 +51,9 @@ void Health::ping_suspects() {
   std::erase_if(suspects_, [&live_workers = context_.cluster.live_workers](const auto& entry) {
     return !live_workers.contains(entry.first) || live_workers.at(entry.first) != entry.second.peer;
   });
+  if (suspects_.empty()) return;
   pb::Request request;
-  request.mutable_ping();
+  request.mutable_ping()->mutable_padding()->resize(kPingBytes);
   for (auto& [number, suspect] : suspects_) {
     if (suspect.is_asked) continue;
     suspect.is_asked = true;
@@ -63,6 +65,12 @@ void Health::ping_suspects() {
                              if (response.error().empty()) suspects_.erase(found);
                            });
   }
+}
+
+pb::Response Health::echo(const pb::Ping& ping) {
+  pb::Response response;
+  response.set_data(ping.padding().substr(0, kPingBytes));
+  return response;
 }
 
 void Health::describe(pb::Heartbeat& heartbeat) {

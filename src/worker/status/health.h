@@ -14,6 +14,7 @@ class Health {
 
   void note_broken(const Address& peer);
   void suspect(WorkerNumber peer);
+  static pb::Response echo(const pb::Ping& ping);
   void describe(pb::Heartbeat& heartbeat);
 
  private:
