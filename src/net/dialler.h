@@ -7,6 +7,7 @@
 
 #include "net/framing.h"
 #include "net/link_tls.h"
+#include "net/name_cache.h"
 #include "runtime/asio_runtime.h"
 
 namespace ferry {

@@ -13,6 +13,7 @@ class Artist {
   Artist(Timeline& timeline, Farm& farm, Order& order, bool fickle, Client::Listener witness);
 
   void begin();
+  void never_cancel() { cancels_ = false; }
   void settle_down() { fickle_ = false; }
 
   bool is_satisfied() const { return phase_ == Phase::kSatisfied; }
@@ -42,7 +43,7 @@ class Artist {
   Client client_;
   Client onlooker_;
   bool fickle_;
-  const bool cancels_;
+  bool cancels_;
   const int32_t priority_;
   const Duration patience_;  // With a job that is paused.
 

@@ -96,6 +96,9 @@ class SimulatedTransport::Link : public std::enable_shared_from_this<Link> {
     if (messages_.empty()) return;
     if (messages_.front().due > timeline_.now()) return carry_at(messages_.front().due);
     if (!network_.is_open(from_, to_)) return stall();
+    const auto narrow = network_.narrow_links.find({from_, to_});
+    if (narrow != network_.narrow_links.end() && messages_.front().bytes.size() > narrow->second)
+      return stall();
     if (network_.resetting.contains(from_)) return refuse();
     const auto listener = network_.listeners.find(to_);
     if (listener == network_.listeners.end()) return refuse();

@@ -31,6 +31,8 @@ struct Network {
   float loss = 0;
   Meddler meddler;  // If there is one, it may change each message as it arrives.
   std::map<uint64_t, Cut> cuts;
+  // A wrong MTU: from one address to another, a message of more bytes than this stalls its link.
+  std::map<std::pair<Address, Address>, size_t> narrow_links;
   Hosts powered_off;
   Hosts resetting;  // Their connections break when they are used, and lose all that they held.
   // If there is one, it gives the size for which a message is charged.

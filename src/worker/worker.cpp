@@ -80,7 +80,7 @@ class Worker::Parts {
               const std::shared_ptr<LoadedScene> scene = memory_.find(id);
               return scene ? scene->index : nullptr;
             },
-            [this](uint64_t bytes) { return broker_.reserve(bytes); },
+            [this](uint64_t bytes) { return broker_.reserve_before_replicas(bytes); },
             [this](uint64_t bytes) { broker_.release(bytes); }};
   }
 

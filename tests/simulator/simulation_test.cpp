@@ -62,6 +62,10 @@ TEST(Simulation, RepairsBadDisks) {
       {kDamageFound, kShortOfCopies});
 }
 
+TEST(Simulation, SurvivesDisksThatFillInMidFrame) {
+  expect_promises_kept({.faults = "full-disk", .memory = 64 * kMegabyte}, 240, {kFrame});
+}
+
 TEST(Simulation, GoesOnWithoutADiskThatHangs) {
   expect_promises_kept({.faults = "hung-disk,slow-disk"}, 40,
                        {kHungDisk, kThawedDisk, kSlowDisk, kShortOfCopies, kFrame});

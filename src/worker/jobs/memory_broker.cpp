@@ -15,10 +15,10 @@ MemoryBroker::MemoryBroker(Runtime& runtime, uint64_t cap, SceneMemory& memory,
                            Replicators& replicators)
     : runtime_(runtime), memory_(memory), replicators_(replicators) {
   lifetime_.every(runtime, kIdleReviewPeriod, [this] { make_room(); });
-  // This is a last resort, because memory that was returned is slow to get back. The resident size
-  // includes the program's own file, which leaves some warning before a cgroup's limit is reached.
+  // This is a last resort, because memory that was returned is slow to get back. It starts below the
+  // cap, since a cgroup kills at the cap, and counts the kernel's buffers too.
   lifetime_.every(runtime, kTrimPeriod, [this, cap] {
-    if (!job_demand_.scenes.empty() && runtime_.usage().resident_bytes > cap)
+    if (!job_demand_.scenes.empty() && runtime_.usage().resident_bytes > cap - cap / 8)
       runtime_.run_in(Runtime::Pool::kDisk, give_back_free_memory, [] {});
   });
 }
@@ -31,10 +31,20 @@ void MemoryBroker::set_job_demand(SceneMemory::Demand demand) {
 
 bool MemoryBroker::reserve(uint64_t bytes) {
   if (bytes > memory_.room_to_reserve()) return false;
+  take(bytes);
+  return true;
+}
+
+bool MemoryBroker::reserve_before_replicas(uint64_t bytes) {
+  if (bytes > memory_.room() && (reserved_ > 0 || !job_demand_.scenes.empty())) return false;
+  take(bytes);
+  return true;
+}
+
+void MemoryBroker::take(uint64_t bytes) {
   reserved_ += bytes;
   divide();
   make_room();
-  return true;
 }
 
 uint64_t MemoryBroker::reserve_all() {

@@ -5,7 +5,7 @@
 namespace ferry {
 
 // Finds memory for jobs, and for other work such as baking, within the budget of SceneMemory. It
-// takes memory from replicas first, and then from the scenes that no job is using. At the
+// takes memory from replicas first, and then from the scenes that no job is using. Near the
 // cap it also has the allocator return the holes that evicted regions and ended jobs have left.
 class MemoryBroker {
  public:
@@ -15,6 +15,8 @@ class MemoryBroker {
   void set_job_demand(SceneMemory::Demand demand);
   // Takes memory from the regions and pages. Returns false if the jobs' frames leave too little.
   bool reserve(uint64_t bytes);
+  // As `reserve`, but replicas make way too, and it succeeds if nothing else needs any memory.
+  bool reserve_before_replicas(uint64_t bytes);
   // Frees the memory of all scenes and pages, and reserves as much as can be. Returns how much that
   // is. No job may be being traced.
   uint64_t reserve_all();
@@ -25,6 +27,7 @@ class MemoryBroker {
   void unload(const std::string& scene);
 
  private:
+  void take(uint64_t bytes);
   void divide();
   void make_room();
   void reclaim();

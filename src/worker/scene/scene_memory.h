@@ -44,6 +44,8 @@ class SceneMemory {
   // or not those are in memory yet. An idle scene gets only what the busy scenes do not use.
   ReplicaSize room_for_replicas(const LoadedScene& scene) const;
 
+  // What the demand leaves of the budget.
+  uint64_t room() const { return budget_.scene - min(budget_.scene, demand_.bytes); }
   // How much the demand could rise, at the cost of regions, pages and idle scenes alone.
   uint64_t room_to_reserve() const;
 
@@ -72,7 +74,6 @@ class SceneMemory {
 
   Use use_of(bool idle) const;
   bool is_idle(const std::string& scene) const { return !demand_.scenes.contains(scene); }
-  uint64_t room() const { return budget_.scene - min(budget_.scene, demand_.bytes); }
 
   const BlobSource& blobs_;
   const MemoryBudget budget_;

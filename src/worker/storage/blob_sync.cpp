@@ -93,12 +93,21 @@ void BlobSync::list_next_scene() {
     return !entry.second.listed && context_.blobs.has(entry.second.common[0].id);
   });
   if (listing_ || next == scenes_.end()) return;
-  listing_ = true;
+  if (next->second.planned.empty()) {
+    next->second.regions.clear();
+    next->second.listed = stale_ = true;
+    return list_next_scene();
+  }
   const Blob& blob = next->second.common[0];
   std::shared_ptr<const SceneIndex> loaded = index_memory_.find(next->first);
-  // A parsed index takes 1.5 times its blob's size. It is read even if that cannot be borrowed.
-  const uint64_t needed = blob.bytes + blob.bytes / 2;
-  const uint64_t borrowed = !loaded && index_memory_.borrow(needed) ? needed : 0;
+  if (blob.bytes > context_.budget.scene) {
+    return context_.options.on_refused(
+        fmt::format("its memory cannot hold even the index of scene {}; give it more", next->first));
+  }
+  // A parsed index takes 1.5 times its blob's size. It waits while running frames leave too little.
+  const uint64_t borrowed = loaded ? 0 : blob.bytes + blob.bytes / 2;
+  if (borrowed > 0 && !index_memory_.borrow(borrowed)) return;
+  listing_ = true;
   context_.runtime.offload(
       Runtime::Pool::kDisk,
       [&blobs = context_.blobs, id = blob.id, loaded = std::move(loaded),

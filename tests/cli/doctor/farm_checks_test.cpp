@@ -89,5 +89,13 @@ TEST_F(FarmChecks, SlowAndFullWorkersAreNamedUpToAFew) {
   expect(Verdict::kWarning, "of disk left: w11.");
 }
 
+TEST_F(FarmChecks, AStalledJobIsAProblem) {
+  pb::JobInfo& job = *farm().add_jobs();
+  job.set_job(7);
+  job.set_stalled(true);
+  job.set_reason("its rays are lost");
+  expect(Verdict::kProblem, "job 7 is stalled: its rays are lost");
+}
+
 }  // namespace
 }  // namespace ferry

@@ -43,5 +43,14 @@ TEST(DeferredRays, TriesFewWhileAllComeBack) {
   }
 }
 
+TEST(DeferredRays, KeepsNothingOfAMalformedRun) {
+  DeferredRays deferred;
+  Bytes ray;
+  RayRecord::write(ray, ShadowRay{}, Cursor{1});
+  ray.pop_back();
+  EXPECT_THROW(deferred.add({{}, RunKind::kRays, ray}), BadInput);
+  EXPECT_EQ(deferred.bytes(), 0);
+}
+
 }  // namespace
 }  // namespace ferry

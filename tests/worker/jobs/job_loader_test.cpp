@@ -89,5 +89,29 @@ TEST_F(JobLoaderTest, JobsThatShareAnImageFetchItOnceAndOnlyTheIndexGoesToDisk) 
   EXPECT_EQ(farm_[1].blobs.bytes(), index_.blob().size());
 }
 
+TEST_F(JobLoaderTest, KeepsNothingOfAPlanWithAMalformedId) {
+  pb::JobPlan plan = plan_for(1);
+  plan.add_images()->set_id("nonsense");
+  EXPECT_THROW(loader_.apply(plan), BadInput);
+  EXPECT_FALSE(loader_.is_planned(1));
+}
+
+TEST_F(JobLoaderTest, LoadsOnlyTheJobsThatFitAndSaysSo) {
+  std::vector<pb::JobPlan> plans = {plan_for(1), plan_for(2)};
+  for (pb::JobPlan& plan : plans) plan.set_frame_bytes(node_.context.budget.frames / 3 * 2);
+  start(plans);
+  farm_.run_for(5s);
+  EXPECT_NE(loader_.ready(1), nullptr);
+  EXPECT_EQ(loader_.ready(2), nullptr);
+  pb::JobReport report;
+  loader_.describe(plans[1].job(), report);
+  EXPECT_TRUE(report.lacks_room());
+
+  loader_.forget_job(plans[0].job());
+  loader_.review();
+  farm_.run_for(5s);
+  EXPECT_NE(loader_.ready(2), nullptr);
+}
+
 }  // namespace
 }  // namespace ferry::testing

@@ -33,5 +33,23 @@ TEST(MemoryBroker, FreesASceneOnlyOnceNoJobNeedsIt) {
   EXPECT_TRUE(scene.expired()) << "its replicator must let go too";
 }
 
+TEST(MemoryBroker, AnIndexIsReadOnlyOnceItsMemoryCanBeBorrowed) {
+  World world;
+  WorkerParts worker(world, 0);
+  bool lends = false;
+  BlobSync sync(worker.context, worker.storage.fetcher(),
+                {[](const std::string&) { return nullptr; }, [&](uint64_t) { return lends; }, [](uint64_t) {}},
+                [](const std::string&) {});
+  pb::ScenePlan plan;
+  *plan.mutable_index() = blob_ref(worker.scene.index->id(), worker.scene.index->blob().size());
+  plan.add_regions(0);
+  sync.apply(plan);
+  world.run_for(1s);
+  EXPECT_EQ(sync.report(plan.index().id()).whole_regions_size(), 0);
+  lends = true;
+  world.run_for(1s);
+  EXPECT_EQ(sync.report(plan.index().id()).whole_regions_size(), 1);
+}
+
 }  // namespace
 }  // namespace ferry::testing

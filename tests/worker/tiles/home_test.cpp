@@ -130,5 +130,20 @@ TEST_F(HomeTest, LetsGoOfEverythingWhenTheJobEnds) {
   EXPECT_EQ(worker_.home.paths_out(), 0);
 }
 
+TEST_F(HomeTest, WaitsInTheEndForRaysThatTakeAnHour) {
+  std::vector<Started> out = {leave_one_bundle_out()};
+  int minutes_out = 0;
+  for (int minute = 0; minute < 600 && minutes_out < 60; ++minute, ++minutes_out) {
+    wait(1min);
+    std::vector<Started> again = start_paths(worker_);
+    if (again.empty()) continue;
+    out = std::move(again);
+    minutes_out = 0;
+  }
+  ASSERT_EQ(minutes_out, 60);
+  send_credit_home(worker_, out);
+  EXPECT_EQ(worker_.keeper.progress(kJob, 0), 1);
+}
+
 }  // namespace
 }  // namespace ferry::testing

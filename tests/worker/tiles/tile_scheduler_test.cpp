@@ -102,5 +102,29 @@ TEST_F(TileSchedulerTest, ADeadThiefsPieceIsFreeAtOnce) {
   EXPECT_TRUE(scheduler_.take(kJob));
 }
 
+TEST_F(TileSchedulerTest, ATileThatLosesItsStateIsTracedAgainPastAUnitThatIsCommitting) {
+  keeper_.trace(row_of_tiles(1, 8), {0});
+  finish(scheduler_.take(kJob).value());
+  const Piece second = scheduler_.take(kJob).value();
+  scheduler_.add(second, keeper_.blank_sums(second));
+  keeper_.keeper.forget_job(kJob);
+  keeper_.trace(row_of_tiles(1, 8), {0});
+
+  std::vector<Piece> again;
+  while (const std::optional<Piece> piece = scheduler_.take(kJob)) again.push_back(*piece);
+  EXPECT_EQ(again.front().first_sample, 0);
+  EXPECT_EQ(std::ranges::count(again, second.first_sample, &Piece::first_sample), 0);
+  for (const Piece& piece : again) finish(piece);
+  scheduler_.review();
+  while (const std::optional<Piece> piece = scheduler_.take(kJob)) finish(*piece);
+  EXPECT_EQ(keeper_.keeper.progress(kJob, 0), 8);
+}
+
+TEST_F(TileSchedulerTest, GivesOutATileOnceThoughThePlanListsItTwice) {
+  keeper_.trace(row_of_tiles(1, 1), {0, 0});
+  EXPECT_TRUE(scheduler_.take(kJob));
+  EXPECT_FALSE(scheduler_.take(kJob));
+}
+
 }  // namespace
 }  // namespace ferry::testing

@@ -1,0 +1,113 @@
+#include "coordinator/jobs/stall_watch.h"
+
+#include <gmock/gmock.h>
+
+#include "coordinator/leader_parts.h"
+
+namespace ferry::testing {
+namespace {
+
+using ::testing::HasSubstr;
+
+class StallWatchTest : public ::testing::Test {
+ protected:
+  StallWatchTest() { leader_.run_for(1s); }
+
+  WorkerNumber keeper(pb::TilePlan::Duty duty) const {
+    for (const WorkerNumber worker : {0, 1, 2}) {
+      pb::Plan plan;
+      job_.add_to_plan(worker, 0, plan);
+      if (plan.jobs(0).tiles_size() == 1 && plan.jobs(0).tiles(0).duty() == duty) return worker;
+    }
+    return kNoWorker;
+  }
+
+  void report_state(WorkerNumber worker, uint32_t samples) {
+    pb::JobReport report;
+    report.add_tiles(0);
+    report.add_samples(samples);
+    job_.hear(worker, report);
+  }
+
+  void report_costly_rays() {
+    pb::JobReport report;
+    report.set_trouble("its rays are costly");
+    report.set_is_costly(true);
+    for (const WorkerNumber worker : {0, 1, 2}) job_.hear(worker, report);
+  }
+
+  LeaderParts leader_;
+  Job& job_ = leader_.add_job("ann", 16);
+};
+
+TEST_F(StallWatchTest, TakesATileFromAFirstKeeperThatGetsNowhere) {
+  const WorkerNumber idler = keeper(pb::TilePlan::FIRST);
+  leader_.run_for(20s);
+  EXPECT_EQ(job_.info(false).reason(), "");
+  leader_.run_for(15s);
+  EXPECT_TRUE(job_.info(false).stalled());
+  EXPECT_THAT(job_.info(false).reason(), HasSubstr("got nowhere"));
+  EXPECT_NE(keeper(pb::TilePlan::FIRST), idler);
+  EXPECT_NE(keeper(pb::TilePlan::SECOND), idler);
+
+  report_state(keeper(pb::TilePlan::FIRST), 1);
+  leader_.run_for(1s);
+  EXPECT_FALSE(job_.info(false).stalled());
+}
+
+TEST_F(StallWatchTest, TakesATileFromASecondKeeperThatStoresNothing) {
+  const WorkerNumber first = keeper(pb::TilePlan::FIRST);
+  const WorkerNumber idler = keeper(pb::TilePlan::SECOND);
+  report_state(first, 16);
+  leader_.run_for(35s);
+  EXPECT_EQ(keeper(pb::TilePlan::FIRST), first);
+  EXPECT_NE(keeper(pb::TilePlan::SECOND), idler);
+}
+
+TEST_F(StallWatchTest, LeavesASlowTileWithOneKeeperForLongerAndLonger) {
+  Duration kept{};
+  for (int step = 0; step < 360 && kept < 10min; ++step) {
+    const WorkerNumber before = keeper(pb::TilePlan::FIRST);
+    leader_.run_for(10s);
+    kept = keeper(pb::TilePlan::FIRST) == before ? kept + 10s : 0s;
+  }
+  EXPECT_EQ(kept, 10min);
+}
+
+TEST_F(StallWatchTest, ACostlyJobRestsOnlyWhileThereAreOthers) {
+  report_costly_rays();
+  leader_.run_for(60s);
+  EXPECT_TRUE(job_.is_tracing());
+  Job& other = leader_.add_job("bob");
+  leader_.run_for(1s);
+  EXPECT_FALSE(job_.is_tracing());
+  EXPECT_TRUE(job_.info(false).stalled());
+  EXPECT_THAT(job_.info(false).reason(), HasSubstr("its rays are costly"));
+  other.end(pb::JobRecord::CANCELLED, "");
+  leader_.run_for(1s);
+  EXPECT_TRUE(job_.is_tracing());
+}
+
+TEST_F(StallWatchTest, ACostlyJobGetsLongerAndLongerBesideOthers) {
+  report_costly_rays();
+  leader_.add_job("bob");
+  Duration traced{};
+  for (int step = 0; step < 2000 && traced < 100s; ++step) {
+    leader_.run_for(1s);
+    traced = job_.is_tracing() ? traced + 1s : 0s;
+  }
+  EXPECT_EQ(traced, 100s);
+}
+
+TEST_F(StallWatchTest, JobsThatGetNowhereKeepNoOtherOut) {
+  for (int i = 0; i < 15; ++i) leader_.add_job(fmt::format("artist {}", i));
+  leader_.run_for(1s);
+  const Job& late = leader_.add_job("bob");
+  leader_.run_for(10s);
+  ASSERT_FALSE(late.is_tracing());
+  leader_.run_for(60s);
+  EXPECT_TRUE(late.is_tracing());
+}
+
+}  // namespace
+}  // namespace ferry::testing

@@ -1,0 +1,182 @@
+#include <gmock/gmock.h>
+
+#include "simulator/artist.h"
+#include "simulator/farm.h"
+#include "worker/trace/tracer.h"
+
+namespace ferry::simulator {
+namespace {
+
+using ::testing::HasSubstr;
+
+// Loses every ray, in a way that is worth retrying.
+class LosingTracer final : public Tracer {
+ public:
+  explicit LosingTracer(const LoadedJob& job) : job_(job) {}
+
+  uint32_t job() const override { return job_number(job_.id); }
+  bool serves(const LoadedJob& job) const override { return job.frame == job_.frame; }
+  uint64_t memory() const override { return 0; }
+  CastMeter& meter() override { return meter_; }
+  TraceOutput trace(std::span<const Bundle> bundles, const Routes&, const HeldTexels*) override {
+    return lose_turn(bundles, Failure("a region cannot be read"));
+  }
+
+ private:
+  const LoadedJob job_;
+  CastMeter meter_;
+};
+
+// The real roles, with four workers, and no faults but those that a test makes.
+class Stalls : public ::testing::Test {
+ protected:
+  Stalls() { run_for(5s); }
+
+  static Scenario scenario() {
+    Scenario calm = Variation{.workers = 4, .faults = "none", .memory = 64 * kMegabyte}.scenario();
+    calm.workers_per_domain = 1;
+    calm.compute_time = 20ms;
+    calm.replica_percent = 0;
+    calm.relays = false;
+    return calm;
+  }
+
+  void run_for(Duration duration) {
+    bool is_over = false;
+    timeline_.after(duration, [&] { is_over = true; });
+    while (!is_over) timeline_.step();
+  }
+  bool run_until(const std::function<bool()>& condition, Duration limit) {
+    for (const Time end = timeline_.now() + limit; !condition() && timeline_.now() < end;)
+      run_for(10ms);
+    return condition();
+  }
+
+  Artist& order() {
+    Order& order = orders_.emplace_back(fmt::format("ann/{}", orders_.size()), toy_scenes().front(),
+                                        12, 8, timeline_.random());
+    Artist& artist =
+        artists_.emplace_back(timeline_, farm_, order, false, [this](const Exchange& seen) {
+          if (seen.job() != nullptr) job_ = *seen.job();
+        });
+    artist.never_cancel();
+    artist.begin();
+    return artist;
+  }
+  bool finishes(const Artist& artist, Duration limit) {
+    return run_until([&] { return artist.is_satisfied(); }, limit) &&
+           job_.state() == pb::JobInfo::DONE;
+  }
+
+  Machine& worker(size_t index) { return *farm_.remaining(Machine::Role::kWorker)[index]; }
+  void restart(Machine& machine) {
+    farm_.crash(machine, Farm::Crash::kKill);
+    farm_.start(machine);
+  }
+  void restart_coordinators(const std::function<void()>& meanwhile) {
+    const std::vector<Machine*> all = farm_.remaining(Machine::Role::kCoordinator);
+    for (Machine* machine : all) farm_.crash(*machine, Farm::Crash::kKill);
+    run_for(1s);
+    meanwhile();
+    for (Machine* machine : all) farm_.start(*machine);
+    run_for(10s);
+  }
+  void lose_rays_on(Machine& machine) {
+    machine.make_tracer = [](const LoadedJob& job, uint16_t) {
+      return std::make_shared<LosingTracer>(job);
+    };
+    restart(machine);
+    run_for(3s);
+  }
+  void forget(const Machine& machine) {
+    pb::ApiRequest request;
+    request.mutable_farm();
+    const auto ask = [&] {
+      std::optional<pb::ApiResponse> answer;
+      while (!answer) {
+        bool is_over = false;
+        operator_.ask(nullptr, request, [&](const Exchange& exchange) {
+          if (exchange.is_ok()) answer = exchange.response;
+          is_over = true;
+        });
+        while (!is_over) timeline_.step();
+      }
+      return *answer;
+    };
+    const pb::FarmInfo farm = ask().farm();
+    pb::WorkerChange& change = *request.mutable_change_worker();
+    change.set_worker(machine.name);
+    change.set_version(
+        std::ranges::find(farm.workers(), machine.name, &pb::WorkerInfo::name)->version());
+    change.set_action(pb::WorkerChange::FORGET);
+    ask();
+  }
+
+  const Scenario scenario_ = scenario();
+  Sightings sightings_;
+  Timeline timeline_{1, false};
+  Farm farm_{timeline_, scenario_, sightings_};
+  Client operator_{timeline_, farm_, "operator", [](const Exchange&) {}};
+  std::deque<Order> orders_;
+  std::deque<Artist> artists_;
+  pb::JobInfo job_;  // As an artist last saw it.
+};
+
+TEST_F(Stalls, AForgottenWorkerThatComesBackUnderAnotherNumberStartsAfresh) {
+  ASSERT_TRUE(finishes(order(), 25s));
+  worker(0).running->process.pause();
+  run_for(5s);
+  forget(worker(0));
+  farm_.start(farm_.add(Machine::Role::kWorker));
+  run_for(3s);
+  worker(0).running->process.resume();
+  run_for(5s);
+  EXPECT_EQ(sightings_[Sighting::kNewIdentity], 1);
+  EXPECT_TRUE(finishes(order(), 25s));
+}
+
+TEST_F(Stalls, WorkersThatOutliveTheirFarmJoinTheNextOne) {
+  for (int term = 0; term < 3; ++term) restart_coordinators([] {});
+  ASSERT_TRUE(finishes(order(), 25s));
+  restart_coordinators([&] { farm_.etcd = {}; });
+  EXPECT_EQ(sightings_[Sighting::kNewIdentity], 4);
+  EXPECT_TRUE(finishes(order(), 25s));
+}
+
+TEST_F(Stalls, ALeaderWhoseEtcdWentBackInTimeUsesNoTermAgain) {
+  for (const int lost_terms : {1, 20}) {
+    const MetadataCluster backup = farm_.etcd;
+    for (int term = 0; term < lost_terms; ++term) restart_coordinators([] {});
+    for (int job = 0; job < 3; ++job) ASSERT_TRUE(finishes(order(), 25s));
+    restart_coordinators([&] { farm_.etcd = backup; });
+    EXPECT_TRUE(finishes(order(), 25s));
+  }
+  EXPECT_EQ(sightings_[Sighting::kNewIdentity], 0);
+}
+
+TEST_F(Stalls, AWorkerThatLosesEveryRayIsRelievedOfItsWork) {
+  lose_rays_on(worker(1));
+  EXPECT_TRUE(finishes(order(), 120s));
+}
+
+TEST_F(Stalls, AJobWhoseRaysAreAlwaysLostSaysWhy) {
+  for (size_t index = 0; index < 4; ++index) lose_rays_on(worker(index));
+  const Artist& artist = order();
+  ASSERT_TRUE(run_until([&] { return job_.stalled(); }, 60s));
+  EXPECT_THAT(job_.reason(), HasSubstr("a region cannot be read"));
+  for (size_t index = 0; index < 4; ++index) {
+    worker(index).make_tracer = nullptr;
+    restart(worker(index));
+  }
+  EXPECT_TRUE(finishes(artist, 25s));
+}
+
+TEST_F(Stalls, ALinkThatDropsLargePacketsCountsAsCut) {
+  ASSERT_TRUE(finishes(order(), 25s));
+  farm_.network.narrow_links[{worker(1).name, worker(2).name}] = 200;
+  EXPECT_TRUE(finishes(order(), 120s));
+  EXPECT_GT(sightings_[Sighting::kQuarantine], 0U);
+}
+
+}  // namespace
+}  // namespace ferry::simulator
