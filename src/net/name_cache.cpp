@@ -1,5 +1,6 @@
 #include "net/name_cache.h"
 
+#include <algorithm>
 #include <thread>
 
 namespace ferry {

@@ -1,6 +1,7 @@
 """A real Prometheus scrapes a real farm, with the config and the rules that Ferry ships."""
 
 import json
+import os
 import re
 import subprocess
 import urllib.parse
@@ -63,7 +64,8 @@ class Scraping(FarmTest):
             "sum(up) == 2 and sum(ferry_leader) == 1 and sum(ferry_etcd_member_up) == 6",
             "sum(ferry_worker_up) == 3 and sum(ferry_scene_held) == 1",
             f"sum(ferry_worker_rays_total) >= {stats['rays']} < {2 * stats['rays']}",
-            "min(ferry_worker_resident_bytes / ferry_worker_memory_cap_bytes) > 0.01 < 1",
+            "min(ferry_worker_resident_bytes / ferry_worker_memory_cap_bytes) > 0.01"
+            + ("" if "FERRY_SANITIZED" in os.environ else " < 1"),  # A sanitizer's memory counts too.
             "min(ferry_worker_cpu_seconds_total) > 0 and min(ferry_worker_disk_free_bytes) > 0",
             'ferry_jobs_ended_total{state="done"} == 1',
             "ferry_job_start_seconds_count == 1 and ferry_job_done_seconds_count == 1",

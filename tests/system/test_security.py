@@ -332,7 +332,7 @@ class OffLoopback(FarmTest):
         scene = self.make_harbor()
         stats = self.assert_farm_renders((scene, *FRAME), self.reference(scene, *FRAME))
         self.assertGreater(stats["hops"], 0)
-        self.assertLess(stats["peak_worker_bytes"], 96e6)
+        self.assert_memory_under(stats["peak_worker_bytes"], 96e6)
         self.assertIsNone(strangers.poll())
         for worker in workers:
             self.assertLess(len(os.listdir(f"/proc/{worker.pid}/fd")), 200)

@@ -1,0 +1,19 @@
+# A job with very costly rays kept the compute threads, even after it was cancelled
+
+**Status:** fixed. **Kind:** hang. **Reproductions:** `security/endless-turn`.
+
+**How it showed.** A scene of 8,000 overlapping instances held every thread for many minutes, and another artist's small frame
+waited.
+
+**Cause.** A turn is a number of rays, whatever they cost, and nothing could stop one.
+
+**Fix.** The casters count their steps in a `CastMeter`, and stop when the loop says that the job is no longer traced. A job whose
+turn has taken some seconds' steps rests while other jobs want the farm, in slices that double for as long as it gets nowhere in
+them.
+
+**Test.** `system.farm_stalls.CostlyRays`, and `coordinator.StallWatchTest.ACostlyJobRestsOnlyWhileThereAreOthers`.
+
+**Cost.** Each round of a caster, of up to 64 rays, has one more addition and test. Such a job gets a quarter of a busy farm's
+time, and other jobs wait for its slice, which is 5 s at first and grows until it makes progress.
+
+**Attempts to break it.** None yet.

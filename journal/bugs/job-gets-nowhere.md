@@ -1,0 +1,21 @@
+# A job could get nowhere for ever, with no reason, and keep others out
+
+**Status:** fixed. **Kind:** hang. **Reproductions:** H6 of `known/ledger.md`.
+
+**How it showed.** Whatever made one worker useless while it stayed up, or lost a job's rays every time, left the job `running`
+with no reason. `doctor` passed, and a job that had recorded nothing could not be preempted.
+
+**Cause.** The leader judged workers only by their heartbeats, and never judged a job's progress. A home also gave up on its rays
+after 192 s at most, so slower ones could never finish.
+
+**Fix.** Workers report their trouble with each job, and `StallWatch` acts after 30 s without progress, as
+[protocol.md](../../docs/protocol.md#a-job-that-gets-nowhere) describes. All its limits double, and so does the home's, so a slow
+frame still finishes.
+
+**Test.** `coordinator.StallWatchTest`, `simulator.Stalls.AWorkerThatLosesEveryRayIsRelievedOfItsWork` and
+`AJobWhoseRaysAreAlwaysLostSaysWhy`, and `worker.HomeTest.WaitsInTheEndForRaysThatTakeAnHour`.
+
+**Cost.** A frame whose units take over 30 s is called stalled between them, and may lose some work in hand. Job reports have new
+fields, and the API has `stalled`.
+
+**Attempts to break it.** None yet.

@@ -1,0 +1,17 @@
+# A failed read or a full disk aborted the worker
+
+**Status:** fixed. **Kind:** crash. **Reproductions:** `worker/failed-read-aborts-keeper`, `known/full-disk-abort`.
+
+**How it showed.** A worker whose disk failed a read or a write of a tile state died at an assertion in `TileScheduler::give`.
+
+**Cause.** The tile was traced again from an earlier count, and reached a unit that was still being committed. That unit was then
+given out as if it were new.
+
+**Fix.** The scheduler passes over a unit that it already has. That also covers a plan that lists a tile twice.
+
+**Test.** `worker.TileSchedulerTest.ATileThatLosesItsStateIsTracedAgainPastAUnitThatIsCommitting` and
+`GivesOutATileOnceThoughThePlanListsItTwice`. The suite also simulates 240 farms whose only fault is a full disk.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.

@@ -1,0 +1,17 @@
+# A small worker loaded a shot that was twice its cap
+
+**Status:** fixed. **Kind:** crash. **Reproductions:** `coordinator/small-worker-over-cap`, `promises/small-worker-passes-cap`.
+
+**How it showed.** A worker of 64 MB joined a farm that had accepted a large sky, and was killed for memory at every restart.
+
+**Cause.** A shot was measured only against the workers that were up at its submit, and a worker loaded whatever it was told.
+
+**Fix.** A worker loads only the jobs that fit its budget, and reports the others. The leader gives its rays and tiles to other
+workers while such a job is traced.
+
+**Test.** `worker.JobLoaderTest.LoadsOnlyTheJobsThatFitAndSaysSo`, and
+`system.farm_stalls.Caps.test_a_small_newcomer_leaves_a_big_shot_to_the_others`.
+
+**Cost.** Meanwhile that worker is spared the other jobs too, since rays are routed by scene.
+
+**Attempts to break it.** None yet.

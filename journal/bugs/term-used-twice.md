@@ -1,0 +1,17 @@
+# After etcd went back in time, the workers ignored the new leader
+
+**Status:** fixed. **Kind:** hang. **Reproductions:** `coordinator/restored-etcd-reuses-term`.
+
+**How it showed.** Every worker was up, and a new job stayed `running` with no reason.
+
+**Cause.** Coordinators raised the term by one until it equalled the workers', and so used it twice. The workers dropped the new
+leader's plans, whose revisions were lower.
+
+**Fix.** Plans and heartbeats carry a random number for each leadership. A leader resigns on hearing of another with its own term
+or a later one, and a claim is above every term that a worker has named.
+
+**Test.** `simulator.Stalls.ALeaderWhoseEtcdWentBackInTimeUsesNoTermAgain`.
+
+**Cost.** Heartbeats and plans have a new field. There may be one more election after such a restore.
+
+**Attempts to break it.** None yet.
