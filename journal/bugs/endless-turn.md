@@ -11,6 +11,8 @@ waited.
 turn has taken some seconds' steps rests while other jobs want the farm, in slices that double for as long as it gets nowhere in
 them.
 
+A job whose rays instead make thousands of hops keeps the homes' credit. It rests in the same way, once it has starved a job ahead of it for 10 s.
+
 **Test.** `system.farm_stalls.CostlyRays`, and `coordinator.StallWatchTest.ACostlyJobRestsOnlyWhileThereAreOthers`.
 
 **Cost.** Each round of a caster, of up to 64 rays, has one more addition and test. Such a job gets a quarter of a busy farm's

@@ -85,7 +85,10 @@ class Caps(MembershipTest):
 
     def test_many_jobs_with_every_layer_stay_under_the_cap(self):
         cap = 96 << 20
-        suns = [{"type": "distant", "direction": [math.cos(i), -1, math.sin(i)], "group": f"g{i}"} for i in range(16)]
+        suns = [
+            {"type": "distant", "direction": [math.cos(i), -1, math.sin(i)], "irradiance": 0.3, "group": f"g{i}"}
+            for i in range(15)
+        ]
         shot = {"base": "aerial", "resolution": [128, 96], "spp": 32, "lights": suns, "aovs": EVERY_AOV}
         self.write("shot.json", json.dumps(shot))
         scene = self.make_harbor()

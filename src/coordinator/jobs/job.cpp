@@ -173,7 +173,7 @@ bool Job::review_keepers() {
   }
   if (!tracing_ && !dealt_to_.empty()) changed = true;
   dealt_to_ = tracing_ ? membership_.homes() : std::vector<WorkerNumber>{};
-  if (tracing_) stalls_.review(*film_);
+  if (tracing_) stalls_.review(*film_, effort().thread_seconds);
   changed |= film_->shun(stalls_.shunned());
   if (changed) unmended_ = true;
   if (unmended_ && (tracing_ || film_->is_started())) {

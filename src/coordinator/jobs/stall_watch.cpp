@@ -5,9 +5,11 @@ namespace {
 
 // A longer gap between reviews means that the leader itself was paused.
 constexpr Duration kLongestGap = 1s;
-// How long a job may be in the way at first, if it is costly, and if it is only stalled.
-constexpr Duration kTimeForACostlyJob = 5s;
-constexpr Duration kTimeForAStalledJob = 2 * StallWatch::kPatience;
+// How long a job may be in the way at first: if its turns are long, if it starves a job that is
+// ahead of it, and if it only takes up room.
+constexpr Duration kTimeForLongTurns = 5s;
+constexpr Duration kTimeForStarving = 10s;
+constexpr Duration kTimeForTakingRoom = 2 * StallWatch::kPatience;
 // It then rests for this many times as long.
 constexpr int kRestFactor = 3;
 
@@ -25,15 +27,16 @@ void StallWatch::hear(WorkerNumber worker, const pb::JobReport& report) {
 }
 
 void StallWatch::reset() {
-  started_at_ = last_review_ = runtime_.now();
+  started_at_ = last_review_ = got_on_at_ = runtime_.now();
   idle_ = {};
-  has_got_on_ = false;
+  thread_seconds_then_ = thread_seconds_;
   membership_revision_ = 0;
   relieved_.clear();
   laggards_.clear();
 }
 
-void StallWatch::review(const FilmLedger& film) {
+void StallWatch::review(const FilmLedger& film, double thread_seconds) {
+  thread_seconds_ = thread_seconds;
   const Instant now = runtime_.now();
   if (!is_excused_) idle_ += std::min(now - last_review_, kLongestGap);
   last_review_ = now;
@@ -48,7 +51,8 @@ void StallWatch::review(const FilmLedger& film) {
     progress_ = film.progress();
     fewest_paths_left_ = min(fewest_paths_left_, film.paths_left());
     idle_ = {};
-    has_got_on_ = true;
+    got_on_at_ = now;
+    thread_seconds_then_ = thread_seconds;
   }
   if (idle_ >= doubled(kPatience, times_blamed_)) blame(film);
 }
@@ -101,18 +105,31 @@ std::string StallWatch::reason() const {
   return fmt::format("it has got nowhere for {:.0f} s; {}", seconds(idle_), describe_troubles());
 }
 
-bool StallWatch::is_in_the_way(bool others_lack_room) const {
-  if (is_costly())
-    return runtime_.now() - started_at_ >= doubled(kTimeForACostlyJob, fruitless_starts_);
-  return others_lack_room && idle_ >= doubled(kTimeForAStalledJob, fruitless_starts_);
+// Rays that take very long to come home keep their credit, and leave other jobs none.
+bool StallWatch::starves(const StallWatch& other) const {
+  constexpr double kTimesAsMuch = 4;
+  return !other.has_trouble() && runtime_.now() - other.got_on_at_ >= kTimeForStarving &&
+         thread_seconds_ - thread_seconds_then_ >
+             kTimesAsMuch * max(0.0, other.thread_seconds_ - other.thread_seconds_then_);
 }
 
-void StallWatch::rest() {
-  const Duration had =
-      doubled(is_costly() ? kTimeForACostlyJob : kTimeForAStalledJob, fruitless_starts_);
-  rests_until_ = runtime_.now() + kRestFactor * had;
+bool StallWatch::make_way(std::span<const StallWatch* const> ahead, bool others_lack_room) {
+  const Instant now = runtime_.now();
+  const auto is_starved = [&](const StallWatch* other) { return starves(*other); };
+  Duration allowed = doubled(kTimeForTakingRoom, fruitless_starts_);
+  Duration had = others_lack_room ? idle_ : Duration{};
+  if (is_costly()) {
+    allowed = doubled(kTimeForLongTurns, fruitless_starts_);
+    had = now - started_at_;
+  } else if (std::ranges::any_of(ahead, is_starved)) {
+    allowed = doubled(kTimeForStarving, fruitless_starts_);
+    had = now - got_on_at_;
+  }
+  if (had < allowed) return false;
+  rests_until_ = now + kRestFactor * allowed;
   why_it_rests_ = describe_troubles();
-  if (!has_got_on_ || is_stalled()) ++fruitless_starts_;
+  if (now - got_on_at_ >= allowed) ++fruitless_starts_;
+  return true;
 }
 
 }  // namespace ferry

@@ -24,8 +24,8 @@ class StallWatch {
   void reset();
   // A job is not expected to get on while others have the workers' time.
   void set_excused(bool is_excused) { is_excused_ = is_excused; }
-  // Call it often while the job is traced.
-  void review(const FilmLedger& film);
+  // Call it often while the job is traced. `thread_seconds` is all the time that it has had.
+  void review(const FilmLedger& film, double thread_seconds);
 
   bool is_stalled() const { return idle_ >= kPatience; }
   bool has_trouble() const { return !troubles_.empty(); }
@@ -39,9 +39,9 @@ class StallWatch {
   // The workers that should keep none of its tiles.
   std::set<WorkerNumber> shunned() const;
 
-  // Whether it should rest, given that there are other jobs.
-  bool is_in_the_way(bool others_lack_room) const;
-  void rest();
+  // Has the job rest if it is in the way, given that there are other jobs, and returns true if so.
+  // `ahead` are those that are traced before it.
+  bool make_way(std::span<const StallWatch* const> ahead, bool others_lack_room);
   void end_rest() { rests_until_ = {}; }
   bool is_resting() const { return runtime_.now() < rests_until_; }
 
@@ -52,6 +52,7 @@ class StallWatch {
     bool is_costly = false;
   };
 
+  bool starves(const StallWatch& other) const;
   void blame(const FilmLedger& film);
   std::string describe_troubles() const;
 
@@ -63,8 +64,10 @@ class StallWatch {
   // These are since the job last started.
   Instant started_at_;
   Instant last_review_;
-  Duration idle_{};  // Since it last got on, less the time for which it was excused.
-  bool has_got_on_ = false;
+  Instant got_on_at_;  // Or when it started.
+  Duration idle_{};  // Since then, less the time for which it was excused.
+  double thread_seconds_ = 0;
+  double thread_seconds_then_ = 0;
   double progress_ = 0;
   uint64_t fewest_paths_left_ = 0;
   uint64_t membership_revision_ = 0;

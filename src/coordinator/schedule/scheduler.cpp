@@ -52,16 +52,19 @@ void Scheduler::review(const std::map<uint32_t, Job*>& jobs) {
 // A job that gets nowhere rests while it is in the way of others, and only then.
 void Scheduler::clear_the_way(const std::map<uint32_t, Job*>& jobs) const {
   std::vector<Job*> line;
-  for (const uint32_t number : wanting_) {
-    if (const auto found = jobs.find(number); found != jobs.end()) line.push_back(found->second);
+  for (const Place& place : places_) {
+    if (const auto found = jobs.find(place.job); found != jobs.end()) line.push_back(found->second);
   }
   if (line.empty()) {
     for (const auto& entry : jobs) entry.second->stalls().end_rest();
   }
   if (line.size() < 2) return;
   const bool some_wait = !std::ranges::all_of(line, &Job::is_tracing);
+  std::vector<const StallWatch*> ahead;
   for (Job* job : line) {
-    if (job->is_tracing() && job->stalls().is_in_the_way(some_wait)) return job->stalls().rest();
+    if (!job->is_tracing()) continue;
+    if (job->stalls().make_way(ahead, some_wait)) return;
+    ahead.push_back(&job->stalls());
   }
 }
 

@@ -99,6 +99,18 @@ TEST_F(StallWatchTest, ACostlyJobGetsLongerAndLongerBesideOthers) {
   EXPECT_EQ(traced, 100s);
 }
 
+TEST_F(StallWatchTest, AJobThatTakesAllTheTimeAndGetsNowhereMakesWayForOneAheadOfIt) {
+  const Job& starved = leader_.add_job("bob");
+  pb::JobReport report;
+  for (uint64_t second = 1; second <= 12; ++second) {
+    report.mutable_counters()->set_busy_microseconds(second * 1'000'000);
+    for (const WorkerNumber worker : {0, 1, 2}) job_.hear(worker, report);
+    leader_.run_for(1s);
+  }
+  EXPECT_FALSE(job_.is_tracing());
+  EXPECT_TRUE(starved.is_tracing());
+}
+
 TEST_F(StallWatchTest, JobsThatGetNowhereKeepNoOtherOut) {
   for (int i = 0; i < 15; ++i) leader_.add_job(fmt::format("artist {}", i));
   leader_.run_for(1s);
