@@ -26,6 +26,9 @@ class Leader {
   bool is_of_another_farm(const pb::Heartbeat& heartbeat) const;
   // A plan that only says who sends it, and to which process.
   pb::Envelope bare_plan(const pb::WorkerRecord& worker) const;
+  void turn_away(const Address& from, const pb::Heartbeat& heartbeat, const std::string& refusal);
+  bool is_successor(const pb::Heartbeat& heartbeat) const;
+  bool adopt_own_kernel();
   void take_reports(Membership::Member& member, const pb::Heartbeat& heartbeat);
   void forget_worker(WorkerNumber worker);
   bool settle();
@@ -55,6 +58,7 @@ class Leader {
   CoalescingTimer jobs_review_;
   Instant elected_at_;
   const uint64_t leadership_ = context_.runtime.random();
+  Instant last_staffed_ = elected_at_;  // When a worker was last up.
   // Each live worker's address and session.
   std::map<WorkerNumber, std::pair<Address, uint32_t>> in_touch_;
   uint64_t membership_revision_ = 0;

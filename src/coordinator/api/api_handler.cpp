@@ -49,6 +49,9 @@ std::string ApiHandler::scene_meant(const pb::ApiRequest& request, const std::st
 // The requests named here either confirm the term at a later step of their own, or need not.
 void ApiHandler::dispatch(const pb::ApiRequest& request, const Reply& reply) {
   switch (request.request_case()) {
+    case pb::ApiRequest::kLeader:
+      if (context_.election.is_in_doubt()) return reply.try_again("it has no answer from etcd");
+      return reply.send({});
     case pb::ApiRequest::kPush: return library_.push(request.push(), reply);
     case pb::ApiRequest::kFindBaked: return bakes_.find_baked(request.find_baked(), reply);
     case pb::ApiRequest::kScene:
@@ -88,7 +91,6 @@ void ApiHandler::dispatch_confirmed(pb::ApiRequest request, const Reply& reply) 
       *response.mutable_explanation() = board_.find(request.explain().job()).explain();
       return reply.send(std::move(response));
     }
-    case pb::ApiRequest::kLeader: return reply.send({});
     case pb::ApiRequest::kTidy:
     case pb::ApiRequest::kFarm: return show_farm(request.caller(), reply);
     default: throw BadInput("the request is empty");
@@ -127,6 +129,7 @@ void ApiHandler::submit(const pb::SubmitRequest& request, const Reply& reply) {
     throw BadInput("the shot is {}, and a farm takes {} at most",
                    format_size(request.shot().size()), format_size(kMaxSubmittedShotBytes));
   }
+  library_.find(request.scene()).require_readable();
   const pb::SceneRecord& scene = library_.find(request.scene()).record();
 
   const auto shot = std::make_shared<const Bytes>(request.shot().begin(), request.shot().end());
@@ -157,7 +160,7 @@ void ApiHandler::refine(const pb::SubmitRequest& request, const Reply& reply) {
   }
   membership_.require_writers();
   const Job& finished = board_.find(request.refines());
-  if (finished.record().kernel() != context_.farm.kernel())
+  if (!finished.is_of_this_version())
     throw BadInput("job {} was rendered by another version of Ferry; submit its shot again",
                    request.refines());
   show_job(board_.add(new_refinement_record(request, finished)), reply);
