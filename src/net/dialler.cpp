@@ -88,7 +88,8 @@ void Dialler::dial(Link& link) {
   names_.resolve(address, link.lifetime.guard([this, &link](Endpoints found) {
     set_deadline(link);
     connect(link, std::move(found));
-  }), link.lifetime.guard([this, &link] { fail(link); }));
+  }),
+                 link.lifetime.guard([this, &link] { fail(link); }));
 }
 
 // Tries each endpoint in turn.

@@ -23,8 +23,8 @@ class NameCache {
   explicit NameCache(AsioRuntime& runtime, Lookup lookup = ask_the_system);
   ~NameCache();
 
-  // Calls `done` later, with no endpoints if the name is unknown. If that answer was an old one, and
-  // proves to be out of date, `on_moved` is then called too.
+  // Calls `done` later, with no endpoints if the name is unknown. If that answer was an old one,
+  // and proves to be out of date, `on_moved` is then called too.
   void resolve(const HostPort& address, std::function<void(Endpoints)> done,
                Runtime::Task on_moved = nullptr);
 

@@ -18,8 +18,7 @@ class PortProber {
  private:
   struct Probe;
 
-  void connect(const std::shared_ptr<Probe>& probe,
-               const NameCache::Endpoints& endpoints);
+  void connect(const std::shared_ptr<Probe>& probe, const NameCache::Endpoints& endpoints);
 
   AsioRuntime& runtime_;
   NameCache& names_;

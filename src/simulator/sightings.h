@@ -101,7 +101,7 @@ inline constexpr auto kSightingNames =
                                      "a scene leaving",
                                      "blobs being collected",
                                      "a scene waiting its turn",
-"a worker starting afresh"});
+                                     "a worker starting afresh"});
 
 struct Sightings {
   void note(Sighting sighting, bool seen = true) { counts[static_cast<size_t>(sighting)] += seen; }

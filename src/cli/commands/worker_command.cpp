@@ -78,8 +78,15 @@ void run_worker(const WorkerCommand& command) {
   const auto give_up = [&runtime](const std::string& reason) {
     runtime.post([reason] { throw Failure("the farm refuses this worker: {}", reason); });
   };
-  WorkerOptions options{node.name, command.domain, command.coordinators, memory, threads, kernel, give_up,
-                 key ? TcpTransport::kTlsBytes : 0, harbor_generator()};
+  WorkerOptions options{node.name,
+                        command.domain,
+                        command.coordinators,
+                        memory,
+                        threads,
+                        kernel,
+                        give_up,
+                        key ? TcpTransport::kTlsBytes : 0,
+                        harbor_generator()};
   options.on_new_identity = [&runtime](const std::string& reason) {
     runtime.post([&runtime, reason] {
       runtime.warn("starting afresh: {}", reason);

@@ -141,14 +141,16 @@ bool FilmLedger::shun(std::set<WorkerNumber> workers) {
 void FilmLedger::replace_shunned(uint32_t place) {
   const uint32_t index = patches_.order()[place];
   Tile& tile = tiles_[index];
-  if (tile.second == kNoWorker || (recorded_[index] == samples_ && best_count(tile) == samples_)) return;
+  if (tile.second == kNoWorker || (recorded_[index] == samples_ && best_count(tile) == samples_))
+    return;
   const std::vector<WorkerNumber>& workers = membership_.writable();
   for (int round = 0; round < 2; ++round) {
     if (shunned_.contains(tile.first) && !shunned_.contains(tile.second))
       std::swap(tile.first, tile.second);
     for (size_t i = 0; i < workers.size() && shunned_.contains(tile.second); ++i) {
       const WorkerNumber other = workers[(place + i) % workers.size()];
-      if (!shunned_.contains(other) && membership_.are_apart(tile.first, other)) tile.second = other;
+      if (!shunned_.contains(other) && membership_.are_apart(tile.first, other))
+        tile.second = other;
     }
   }
   // Only the first keeper traces, so it matters more. The others may all be in the first's domain.
@@ -189,7 +191,8 @@ FilmLedger::Copy FilmLedger::source_for(WorkerNumber worker, uint32_t tile) cons
     return other != worker && !shunned_.contains(other);
   });
   const auto is_own = [&](WorkerNumber other) { return other == worker; };
-  return max(sound.samples, best_copy(tiles_[tile], is_own).samples) >= recorded_[tile] ? sound : best;
+  return max(sound.samples, best_copy(tiles_[tile], is_own).samples) >= recorded_[tile] ? sound
+                                                                                        : best;
 }
 
 std::vector<uint32_t> FilmLedger::recordable() const {

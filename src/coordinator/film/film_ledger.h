@@ -1,7 +1,7 @@
 #pragma once
 
-#include <set>
 #include <boost/container/small_vector.hpp>
+#include <set>
 
 #include "coordinator/film/patches.h"
 #include "coordinator/film/steal_targets.h"
@@ -31,8 +31,8 @@ class FilmLedger {
   // Replaces keepers that cannot serve, preferring workers that already have the tile. Returns true
   // if any keeper changed.
   bool mend(bool wait_for_the_absent);
-  // The keepers that some unfinished tile waits for. Where a state has yet to be copied, that is the
-  // keeper that lacks it, or else with `blames_sources` the worker that has it.
+  // The keepers that some unfinished tile waits for. Where a state has yet to be copied, that is
+  // the keeper that lacks it, or else with `blames_sources` the worker that has it.
   std::set<WorkerNumber> laggards(bool blames_sources) const;
   // From the next `mend` on, these workers keep unfinished tiles only if no other can. Returns true
   // if that is a change.

@@ -65,7 +65,7 @@ class StallWatch {
   Instant started_at_;
   Instant last_review_;
   Instant got_on_at_;  // Or when it started.
-  Duration idle_{};  // Since then, less the time for which it was excused.
+  Duration idle_{};    // Since then, less the time for which it was excused.
   double thread_seconds_ = 0;
   double thread_seconds_then_ = 0;
   double progress_ = 0;

@@ -10,8 +10,13 @@ const Record& record_at(const char* records, MergedLink link) {
 
 }  // namespace
 
-MergedCaster::MergedCaster(RegionFinder& regions, CarriedInstances& carried, VisitCounter& visits, CastMeter& meter)
-    : regions_(regions), carried_(carried), visits_(visits), meter_(meter), slots_(new MergedSearch[kSlots]) {}
+MergedCaster::MergedCaster(RegionFinder& regions, CarriedInstances& carried, VisitCounter& visits,
+                           CastMeter& meter)
+    : regions_(regions),
+      carried_(carried),
+      visits_(visits),
+      meter_(meter),
+      slots_(new MergedSearch[kSlots]) {}
 
 [[gnu::flatten]] void MergedCaster::cast(const MergedTree& tree, std::span<Cast* const> casts,
                                          std::vector<Cast*>& unfinished) {

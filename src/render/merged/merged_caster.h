@@ -14,7 +14,8 @@ class MergedCaster {
  public:
   // The poses of hits in cut prototypes go into `carried`. It adds to `visits` an estimate of how
   // often rays tested the triangles of each region.
-  MergedCaster(RegionFinder& regions, CarriedInstances& carried, VisitCounter& visits, CastMeter& meter);
+  MergedCaster(RegionFinder& regions, CarriedInstances& carried, VisitCounter& visits,
+               CastMeter& meter);
 
   // The casts must have no cursor and no hit. Those that RayCaster must finish are added to
   // `unfinished`, perhaps with a hit so far and with `skips_merged` set.

@@ -15,8 +15,8 @@ MemoryBroker::MemoryBroker(Runtime& runtime, uint64_t cap, SceneMemory& memory,
                            Replicators& replicators)
     : runtime_(runtime), memory_(memory), replicators_(replicators) {
   lifetime_.every(runtime, kIdleReviewPeriod, [this] { make_room(); });
-  // This is a last resort, because memory that was returned is slow to get back. It starts below the
-  // cap, since a cgroup kills at the cap, and counts the kernel's buffers too.
+  // This is a last resort, because memory that was returned is slow to get back. It starts below
+  // the cap, since a cgroup kills at the cap, and counts the kernel's buffers too.
   lifetime_.every(runtime, kTrimPeriod, [this, cap] {
     if (!job_demand_.scenes.empty() && runtime_.usage().resident_bytes > cap - cap / 8)
       runtime_.run_in(Runtime::Pool::kDisk, give_back_free_memory, [] {});

@@ -102,8 +102,8 @@ void BlobSync::list_next_scene() {
   const Blob& blob = next->second.common[0];
   std::shared_ptr<const SceneIndex> loaded = index_memory_.find(next->first);
   if (blob.bytes > context_.budget.scene) {
-    return context_.options.on_refused(
-        fmt::format("its memory cannot hold even the index of scene {}; give it more", next->first));
+    return context_.options.on_refused(fmt::format(
+        "its memory cannot hold even the index of scene {}; give it more", next->first));
   }
   // A parsed index takes 1.5 times its blob's size. It waits while running frames leave too little.
   const uint64_t borrowed = loaded ? 0 : blob.bytes + blob.bytes / 2;

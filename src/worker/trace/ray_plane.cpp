@@ -248,8 +248,8 @@ void RayPlane::finish_turn(const LoadedJob& job, const Routes& routes, TraceOutp
   pages_.park(std::move(output.parked));
 }
 
-// Drops the rays of jobs that this worker will not trace. Rays can arrive before their job's plan, so they are
-// dropped only at the second look.
+// Drops the rays of jobs that this worker will not trace. Rays can arrive before their job's plan,
+// so they are dropped only at the second look.
 void RayPlane::drop_strays() {
   const std::set<uint32_t> suspects = std::exchange(stray_jobs_, {});
   std::set<Ticket> dropped;

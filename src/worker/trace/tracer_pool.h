@@ -7,8 +7,8 @@
 namespace ferry {
 
 // A worker's tracers: one for each turn under way, and some spares. A tracer is for one job, and
-// keeps the buffers of its largest turn. Together they stay within MemoryBudget::tracers, or pass it
-// by one tracer, however many jobs and threads there are.
+// keeps the buffers of its largest turn. Together they stay within MemoryBudget::tracers, or pass
+// it by one tracer, however many jobs and threads there are.
 class TracerPool {
  public:
   TracerPool(const WorkerContext& context, const JobLoader& loader)

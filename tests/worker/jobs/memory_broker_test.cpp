@@ -38,7 +38,8 @@ TEST(MemoryBroker, AnIndexIsReadOnlyOnceItsMemoryCanBeBorrowed) {
   WorkerParts worker(world, 0);
   bool lends = false;
   BlobSync sync(worker.context, worker.storage.fetcher(),
-                {[](const std::string&) { return nullptr; }, [&](uint64_t) { return lends; }, [](uint64_t) {}},
+                {[](const std::string&) { return nullptr; }, [&](uint64_t) { return lends; },
+                 [](uint64_t) {}},
                 [](const std::string&) {});
   pb::ScenePlan plan;
   *plan.mutable_index() = blob_ref(worker.scene.index->id(), worker.scene.index->blob().size());
