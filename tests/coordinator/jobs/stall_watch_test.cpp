@@ -104,6 +104,7 @@ TEST_F(StallWatchTest, AJobThatTakesAllTheTimeAndGetsNowhereMakesWayForOneAheadO
   pb::JobReport report;
   for (uint64_t second = 1; second <= 12; ++second) {
     report.mutable_counters()->set_busy_microseconds(second * 1'000'000);
+    report.mutable_counters()->set_cpu_microseconds(second);
     for (const WorkerNumber worker : {0, 1, 2}) job_.hear(worker, report);
     leader_.run_for(1s);
   }
