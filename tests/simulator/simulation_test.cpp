@@ -66,6 +66,10 @@ TEST(Simulation, SurvivesDisksThatFillInMidFrame) {
   expect_promises_kept({.faults = "full-disk", .memory = 64 * kMegabyte}, 240, {kFrame});
 }
 
+TEST(Simulation, GoesOnWithoutADiskThatGarblesItsWrites) {
+  expect_promises_kept({.faults = "garbling-disk,outcast"}, 30, {kFrame});
+}
+
 TEST(Simulation, GoesOnWithoutADiskThatHangs) {
   expect_promises_kept({.faults = "hung-disk,slow-disk"}, 40,
                        {kHungDisk, kThawedDisk, kSlowDisk, kShortOfCopies, kFrame});
