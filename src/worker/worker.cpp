@@ -80,7 +80,7 @@ class Worker::Parts {
               const std::shared_ptr<LoadedScene> scene = memory_.find(id);
               return scene ? scene->index : nullptr;
             },
-            [this](uint64_t bytes) { return broker_.reserve(bytes); },
+            [this](uint64_t bytes) { return broker_.reserve_before_replicas(bytes); },
             [this](uint64_t bytes) { broker_.release(bytes); }};
   }
 
@@ -96,7 +96,7 @@ class Worker::Parts {
         return bakes_.serve(std::move(*request.mutable_bake()), respond);
       case pb::Request::kFindReceipts:
         return bakes_.receipts().serve(request.find_receipts(), respond);
-      case pb::Request::kPing: return respond({});
+      case pb::Request::kPing: return respond(Health::echo(request.ping()));
       default: return storage_.serve(std::move(request), std::move(respond));
     }
   }
@@ -141,6 +141,9 @@ class Worker::Parts {
       stealer_.apply(job);
     }
     loader_.review();
+    for (const pb::JobPlan& job : plan.jobs()) {
+      if (job.tracing() && !loader_.has_room_for(job_number(job.job()))) link_.touch_job(job.job());
+    }
     for (const pb::ReplicaAssignments& assignments : plan.assignments())
       replicators_.apply(assignments);
     review_tracing();
@@ -257,6 +260,7 @@ class Worker::Parts {
     keeper_.describe(job, report);
     if (link_.awaits_first_plan() && loader_.is_planned(job_number(job)))
       keeper_.describe_duties(job, report);
+    rays_.describe(job_number(job), report);
     loader_.describe(job, report);
     stats_.describe(job_number(job), report);
     return report;
