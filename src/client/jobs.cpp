@@ -46,15 +46,14 @@ pb::JobInfo change_job(FarmClient& farm, pb::JobChange change) {
 }
 
 uint32_t previous_try(const pb::FarmInfo& farm, const pb::SubmitRequest& request) {
-  const auto scene = std::ranges::find(farm.scenes(), request.scene(), &pb::SceneInfo::id);
-  if (scene == farm.scenes().end()) return 0;
   const std::string& artist = farm.caller().empty() ? request.artist() : farm.caller();
   uint32_t latest = 0;
   for (const pb::JobInfo& job : farm.jobs()) {
-    if (job.artist() == artist && job.scene_name() == scene->name() &&
-        job.shot_name() == request.shot_name()) {
+    const bool by_name = !job.submitted_as().empty() && !request.scene_name().empty();
+    const bool same_scene =
+        by_name ? job.submitted_as() == request.scene_name() : job.scene() == request.scene();
+    if (job.artist() == artist && same_scene && job.shot_name() == request.shot_name())
       latest = std::max(latest, job.job());
-    }
   }
   return latest;
 }

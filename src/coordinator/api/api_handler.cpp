@@ -73,7 +73,7 @@ void ApiHandler::dispatch_confirmed(pb::ApiRequest request, const Reply& reply) 
     case pb::ApiRequest::kRemove: return remove(request, reply);
     case pb::ApiRequest::kSubmit:
       request.mutable_submit()->set_scene(scene_meant(request, request.submit().scene()));
-      return submit(request.submit(), reply);
+      return submit(std::move(*request.mutable_submit()), reply);
     case pb::ApiRequest::kWatch: return watcher_.watch(request.watch(), reply);
     case pb::ApiRequest::kCancel:
       board_.find(request.cancel().job()).end(pb::JobRecord::CANCELLED, "");
@@ -95,31 +95,27 @@ void ApiHandler::dispatch_confirmed(pb::ApiRequest request, const Reply& reply) 
   }
 }
 
-void ApiHandler::submit(const pb::SubmitRequest& request, const Reply& reply) {
+void ApiHandler::submit(pb::SubmitRequest request, const Reply& reply) {
   if (request.request_key().empty() ||
-      std::max({request.request_key().size(), request.artist().size(),
-                request.shot_name().size()}) > kMaxNameLength) {
+      std::max({request.request_key().size(), request.artist().size(), request.shot_name().size(),
+                request.scene_name().size()}) > kMaxNameLength) {
     throw BadInput(
-        "a job needs a request key, and that and the names of its artist and shot may have {} "
-        "characters at most",
+        "a job needs a request key, and that and the names of its artist, scene and shot may have "
+        "{} characters at most",
         kMaxNameLength);
   }
+  if (!is_printable(request.scene_name())) throw BadInput("a scene's name must be printable");
   if (request.refines() != 0) return refine(request, reply);
-  const BlobId shot_id = BlobId::of(bytes_of(request.shot()));
-  const std::optional<uint32_t> number = board_.number_for(request.request_key());
-  if (number && board_.jobs().contains(*number) &&
-      (board_.find(*number).record().shot().id() != shot_id.hex() ||
-       board_.find(*number).record().refines() != 0)) {
-    throw BadInput("the request key belongs to job {}, which has another shot; use a new key",
-                   *number);
+  if (const std::optional<std::string> id = library_.id_named(request.scene())) {
+    request.set_scene_name(request.scene());
+    request.set_scene(*id);
   }
+  pb::JobRecord least = outline_of(request);
+  least.mutable_shot()->set_bytes(0);
+  const pb::JobRecord* twin = board_.twin_of(least);
   // If the farm has lost this shot, it is stored again even on a repeated request or a full queue.
-  if (!board_.awaits_shot(shot_id)) {
-    if (number) return show_job(*number, reply);
-    pb::JobRecord least;
-    least.set_artist(request.artist());
-    least.set_supersedes(request.supersedes());
-    *least.mutable_shot() = blob_ref(shot_id, 0);
+  if (!board_.awaits_shot(blob_id(least.shot()))) {
+    if (twin != nullptr) return show_job(twin->number(), reply);
     // With too few writers the request is refused further on, with that as the reason.
     if (membership_.can_take_new_data()) board_.check_room(least);
   }
@@ -127,7 +123,8 @@ void ApiHandler::submit(const pb::SubmitRequest& request, const Reply& reply) {
     throw BadInput("the shot is {}, and a farm takes {} at most",
                    format_size(request.shot().size()), format_size(kMaxSubmittedShotBytes));
   }
-  const pb::SceneRecord& scene = library_.find(request.scene()).record();
+  const pb::SceneRecord& scene = twin != nullptr ? library_.find_kept(twin->scene()).record()
+                                                 : library_.find_by_id(request.scene()).record();
 
   const auto shot = std::make_shared<const Bytes>(request.shot().begin(), request.shot().end());
   context_.runtime.offload(
@@ -146,15 +143,8 @@ void ApiHandler::submit(const pb::SubmitRequest& request, const Reply& reply) {
 
 // A refinement needs no uploads, because the finished job has kept all the blobs.
 void ApiHandler::refine(const pb::SubmitRequest& request, const Reply& reply) {
-  if (const std::optional<uint32_t> number = board_.number_for(request.request_key())) {
-    const auto twin = board_.jobs().find(*number);
-    if (twin != board_.jobs().end() && (twin->second.record().refines() != request.refines() ||
-                                        twin->second.record().samples() != request.samples())) {
-      throw BadInput("the request key belongs to job {}, which is another frame; use a new key",
-                     *number);
-    }
-    return show_job(*number, reply);
-  }
+  if (const pb::JobRecord* twin = board_.twin_of(outline_of(request)))
+    return show_job(twin->number(), reply);
   membership_.require_writers();
   const Job& finished = board_.find(request.refines());
   if (finished.record().kernel() != context_.farm.kernel())
@@ -186,7 +176,7 @@ Reply ApiHandler::holding_blobs(const pb::JobRecord& record, const Reply& reply)
 // A job is recorded only after all that it needs has been synced on two workers.
 void ApiHandler::secure_blobs(const Submission& submission, const Reply& reply) {
   const pb::JobRecord& record = submission.record;
-  if (!board_.number_for(record.request_key())) {
+  if (board_.twin_of(record) == nullptr) {
     membership_.require_writers();
     // Nothing is stored for a job that would be refused, unless an accepted one has lost it.
     if (!board_.awaits_shot(blob_id(record.shot()))) board_.check_room(record);
@@ -209,12 +199,12 @@ void ApiHandler::secure_blobs(const Submission& submission, const Reply& reply) 
 
 void ApiHandler::store_shot(const Submission& submission, const Reply& reply) {
   // A worker may have gone while the holders of the images were asked.
-  if (!board_.number_for(submission.record.request_key())) membership_.require_writers();
+  if (board_.twin_of(submission.record) == nullptr) membership_.require_writers();
   const auto record_job = [this, submission, reply](const std::string& error) {
     if (!error.empty()) return reply.try_again(error);
-    std::optional<uint32_t> job = board_.number_for(submission.record.request_key());
-    if (!job) job = board_.add(submission.record, submission.shot);
-    show_job(*job, reply);
+    const pb::JobRecord* twin = board_.twin_of(submission.record);
+    if (twin != nullptr) return show_job(twin->number(), reply);
+    show_job(board_.add(submission.record, submission.shot), reply);
   };
   directory_.store_common(submission.shot, submission.record.shot(), reply.catching(record_job));
 }

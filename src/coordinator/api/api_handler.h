@@ -29,7 +29,7 @@ class ApiHandler {
   std::string scene_meant(const pb::ApiRequest& request, const std::string& scene) const;
   void dispatch(const pb::ApiRequest& request, const Reply& reply);
   void dispatch_confirmed(pb::ApiRequest request, const Reply& reply);
-  void submit(const pb::SubmitRequest& request, const Reply& reply);
+  void submit(pb::SubmitRequest request, const Reply& reply);
   void refine(const pb::SubmitRequest& request, const Reply& reply);
   void secure_blobs(const Submission& submission, const Reply& reply);
   void store_shot(const Submission& submission, const Reply& reply);

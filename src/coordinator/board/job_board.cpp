@@ -1,5 +1,7 @@
 #include "coordinator/board/job_board.h"
 
+#include "coordinator/jobs/job_requests.h"
+
 namespace ferry {
 namespace {
 
@@ -68,9 +70,17 @@ Job& JobBoard::find(uint32_t number) {
   throw NotFound("the farm has no job {}", number);
 }
 
-std::optional<uint32_t> JobBoard::number_for(const std::string& request_key) const {
-  const auto found = numbers_by_key_.find(request_key);
-  return found == numbers_by_key_.end() ? std::nullopt : std::optional(found->second);
+const pb::JobRecord* JobBoard::twin_of(const pb::JobRecord& asked) const {
+  const auto found = numbers_by_key_.find(asked.request_key());
+  if (found == numbers_by_key_.end()) return nullptr;
+  const auto job = jobs_.find(found->second);
+  const pb::JobRecord& twin =
+      job != jobs_.end() ? job->second.record() : being_recorded_.at(found->second);
+  if (const std::string_view difference = difference_between(asked, twin); !difference.empty()) {
+    throw BadInput("the request key belongs to job {}, which {}; use a new key", twin.number(),
+                   difference);
+  }
+  return &twin;
 }
 
 bool JobBoard::awaits_shot(const BlobId& shot) const {
@@ -97,7 +107,7 @@ uint32_t JobBoard::add(pb::JobRecord record, const std::shared_ptr<const Bytes>&
   check_room(record);
   const uint32_t number = context_.farm.next_job();
   record.set_number(number);
-  library_.find(record.scene()).pin(number);
+  library_.find_by_id(record.scene()).pin(number);
   record.set_kernel(context_.farm.kernel());
   record.set_submitted_at(context_.runtime.unix_seconds());
   context_.farm.raise_next_job(number + 1);

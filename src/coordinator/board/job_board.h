@@ -24,8 +24,9 @@ class JobBoard {
   // Opens the job and returns it. Throws NotFound, or NotYetKnown until workers have reported on
   // it.
   Job& find(uint32_t number);
-  // Finds the job with this request key, among those that are recorded or being recorded.
-  std::optional<uint32_t> number_for(const std::string& request_key) const;
+  // Finds the job that has the request key of `asked`, among those that are recorded or being
+  // recorded, or returns null. Throws BadInput if that job is another frame than `asked`.
+  const pb::JobRecord* twin_of(const pb::JobRecord& asked) const;
 
   // Whether an open job has this shot, and the shot or one of its images has no live copy.
   bool awaits_shot(const BlobId& shot) const;

@@ -366,7 +366,8 @@ pb::JobInfo Job::info(bool in_detail) const {
   info.set_artist(record_.artist());
   info.set_priority(record_.priority());
   info.set_scene(record_.scene());
-  info.set_scene_name(scene_.record().name());
+  info.set_scene_name(record_.scene_name().empty() ? scene_.record().name() : record_.scene_name());
+  info.set_submitted_as(record_.scene_name());
   info.set_samples(record_.samples());
   info.set_least_samples(record_.least_samples());
   info.set_paths(record_.pixels() * record_.samples());

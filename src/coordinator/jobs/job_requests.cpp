@@ -11,17 +11,37 @@ constexpr uint64_t kUsualSumBytes = 8;
 // With this limit, the most jobs and scenes that a farm keeps fit in etcd's quota of 2 GB.
 constexpr size_t kMaxRecordBytes = 32 * kKilobyte;
 
-pb::JobRecord signed_record(const pb::SubmitRequest& request) {
+}  // namespace
+
+pb::JobRecord outline_of(const pb::SubmitRequest& request) {
   pb::JobRecord record;
   record.set_request_key(request.request_key());
   record.set_artist(request.artist());
   record.set_priority(request.priority());
   record.set_supersedes(request.supersedes());
   record.set_transient(request.transient());
+  if (request.refines() != 0) {
+    record.set_refines(request.refines());
+    record.set_samples(request.samples());
+  } else {
+    record.set_scene(request.scene());
+    record.set_scene_name(request.scene_name());
+    *record.mutable_shot() = blob_ref(BlobId::of(bytes_of(request.shot())), request.shot().size());
+  }
   return record;
 }
 
-}  // namespace
+std::string_view difference_between(const pb::JobRecord& asked, const pb::JobRecord& job) {
+  if (asked.transient() != job.transient())
+    return job.transient() ? "is transient" : "is not transient";
+  if (asked.refines() != 0) {
+    const bool is_same = asked.refines() == job.refines() && asked.samples() == job.samples();
+    return is_same ? "" : "is another frame";
+  }
+  if (job.refines() != 0 || asked.shot().id() != job.shot().id()) return "has another shot";
+  const bool by_a_removed_name = !BlobId::parse(asked.scene()) && asked.scene() == job.scene_name();
+  return asked.scene() == job.scene() || by_a_removed_name ? "" : "has another scene";
+}
 
 pb::JobRecord new_job_record(const pb::SubmitRequest& request, const pb::SceneRecord& scene) {
   Shot shot = parse_shot(request.shot(), "the shot");
@@ -31,12 +51,11 @@ pb::JobRecord new_job_record(const pb::SubmitRequest& request, const pb::SceneRe
         "crops",
         tiles.count(), kTileSide, kMaxTiles);
   }
-  pb::JobRecord record = signed_record(request);
+  pb::JobRecord record = outline_of(request);
   record.set_shot_name(request.shot_name());
   record.set_film_bytes(shot.window().area() * FilmLayout(shot).channel_count() * kUsualSumBytes);
   record.set_tiles(film_tiles(shot).count());
   record.set_scene(scene.index().id());
-  *record.mutable_shot() = blob_ref(BlobId::of(bytes_of(request.shot())), request.shot().size());
 
   std::map<std::string, pb::BlobRef> offered;
   for (const pb::BlobRef& image : request.images()) offered[image.id()] = image;
@@ -79,10 +98,10 @@ pb::JobRecord new_refinement_record(const pb::SubmitRequest& request, const Job&
   }
   shot.samples = request.samples();
 
-  pb::JobRecord record = signed_record(request);
-  record.set_refines(old.number());
+  pb::JobRecord record = outline_of(request);
   record.set_inherited_samples(finished.shot().samples);
   record.set_scene(old.scene());
+  record.set_scene_name(old.scene_name());
   *record.mutable_shot() = old.shot();
   *record.mutable_images() = old.images();
   record.set_scene_images(old.scene_images());
