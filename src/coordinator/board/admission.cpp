@@ -54,7 +54,7 @@ class Resource {
 }  // namespace
 
 void check_room(std::span<const Tenant> tenants, std::string_view artist, uint64_t image_bytes,
-                uint64_t tiles, const JobLimits& limits) {
+                uint64_t tiles, const JobLimits& limits, bool inherits_a_place) {
   Resource queue(limits.unfinished_jobs);
   Resource board(limits.jobs);
   Resource disks(limits.image_bytes);
@@ -79,7 +79,7 @@ void check_room(std::span<const Tenant> tenants, std::string_view artist, uint64
                             artist, held, limit)
               : fmt::format("the farm has {}, and room for {}", held, limit);
   };
-  if (const auto lack = std::move(queue).shortage(1))
+  if (const auto lack = std::move(queue).shortage(1); lack && !inherits_a_place)
     note(*lack, fmt::format("{} unfinished jobs", lack->held),
          std::to_string(limits.unfinished_jobs));
   if (const auto lack = std::move(board).shortage(1))

@@ -109,7 +109,9 @@ void Retention::check_room_for(const pb::JobRecord& record,
     tenants.push_back({other.artist(), other.film_bytes() + shots_.bytes_charged_to(other),
                        guess(kMostSecondsGuessed), stated.keep_images, other.tiles()});
   }
-  check_room(tenants, record.artist(), bytes, record.tiles(), limits());
+  const auto old = jobs_.find(record.supersedes());
+  check_room(tenants, record.artist(), bytes, record.tiles(), limits(),
+             old != jobs_.end() && !old->second.is_ending());
 }
 
 // Blobs that the leader cannot account for are kept for a day, in case etcd has lost a scene. But
