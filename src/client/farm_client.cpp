@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <future>
+#include <random>
 #include <set>
 #include <thread>
 
@@ -31,8 +32,19 @@ constexpr size_t kMostIdleConnections = 64;
 constexpr auto kRetryPause = 50ms;
 constexpr auto kSilentTrouble = 2s;
 constexpr auto kReportInterval = 30s;
+constexpr uint64_t kNoVersion = ~uint64_t{0};
+
+void set_version(auto& change, uint64_t version) {
+  change.set_version(version);
+  if (change.change_key() == 0) change.set_change_key(draw_change_key());
+}
 
 }  // namespace
+
+uint64_t draw_change_key() {
+  std::random_device random;
+  return uint64_t{random()} << 32 | random() | 1;
+}
 
 FarmClient::FarmClient(Options options)
     : options_(std::move(options)),
@@ -44,14 +56,20 @@ FarmClient::FarmClient(Options options)
 
 FarmClient::~FarmClient() = default;
 
+// The first try has a version that the farm cannot have, and only finds out the true one. A
+// conflict is tried again only if the farm is sure that no earlier try has had an effect.
 pb::ApiResponse FarmClient::ask(const pb::ApiRequest& request) {
-  if (!request.has_push() && !request.has_remove()) return ask_the_leader(request);
-  for (pb::ApiRequest versioned = request;;) {
-    if (request.has_push()) versioned.mutable_push()->set_version(scenes_version_);
-    if (request.has_remove()) versioned.mutable_remove()->set_version(scenes_version_);
+  if (!request.has_push() && !request.has_remove() && !request.has_tidy())
+    return ask_the_leader(request);
+  pb::ApiRequest versioned = request;
+  for (uint64_t version = kNoVersion;;) {
+    if (request.has_push()) set_version(*versioned.mutable_push(), version);
+    if (request.has_remove()) set_version(*versioned.mutable_remove(), version);
+    if (request.has_tidy()) set_version(*versioned.mutable_tidy(), version);
     pb::ApiResponse response = ask_the_leader(versioned);
     if (response.status() != pb::ApiResponse::CONFLICT) return response;
-    scenes_version_ = response.scenes_version();
+    if (version != kNoVersion && response.may_have_been_made()) return response;
+    version = response.scenes_version();
   }
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <chrono>
 #include <functional>
 #include <map>
@@ -39,7 +38,7 @@ class FarmClient {
   const Options& options() const { return options_; }
 
   // The leader's answer, whatever its status. Throws RefusedForNow when patience runs out. It
-  // gives a push or a removal its `version`.
+  // gives a push or a removal its `version`, and a `change_key` if it has none.
   pb::ApiResponse ask(const pb::ApiRequest& request);
   // The same, but any status other than OK is thrown as the Error that it stands for.
   pb::ApiResponse call(const pb::ApiRequest& request) { return accepted(ask(request)); }
@@ -75,7 +74,6 @@ class FarmClient {
   const Options options_;
   const std::optional<Tls> tls_;
 
-  std::atomic<uint64_t> scenes_version_ = 0;
   std::mutex mutex_;
   std::string leader_;  // Presumed; empty until the first request.
   size_t turn_ = 0;     // Which of the coordinators to try when nothing better is known.
@@ -85,5 +83,7 @@ class FarmClient {
   std::multimap<std::string, Connection> idle_;
   GatewayPicker gateways_;  // Last, because its probes use the rest until it is destroyed.
 };
+
+uint64_t draw_change_key();
 
 }  // namespace ferry

@@ -14,7 +14,8 @@ std::optional<SceneOutline> SceneOutline::look_up(FarmClient& farm, const std::s
     throw RefusedForNow("the farm cannot read scene '{}' for now; pushing it again will mend that",
                         scene);
   }
-  SceneOutline outline{info.id()};
+  SceneOutline outline{.id = info.id(), .is_removed = info.removed()};
+  if (scene != info.id()) outline.name = info.name();
   for (const pb::SceneInfo::Shot& shot : info.shots())
     outline.shots.push_back({shot.name(), shot.json()});
   for (const std::string& name : info.materials()) outline.names.materials.add(name);

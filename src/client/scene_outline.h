@@ -21,6 +21,8 @@ struct SceneOutline {
   std::string id;
   std::vector<NamedShot> shots;
   SceneNames names;
+  std::string name;  // In full, if the scene was found on a farm by a name.
+  bool is_removed = false;
 };
 
 }  // namespace ferry

@@ -140,24 +140,31 @@ class Uploader {
   std::string trouble_;
 };
 
+pb::ApiRequest push_request(const pb::BlobRef& index, const Naming& naming) {
+  pb::ApiRequest request;
+  pb::PushRequest& push = *request.mutable_push();
+  *push.mutable_index() = index;
+  push.set_name(naming.name);
+  push.set_source(naming.source);
+  push.set_is_for_a_job(naming.is_for_a_job);
+  push.set_change_key(draw_change_key());
+  return request;
+}
+
 }  // namespace
 
-pb::SceneInfo push_scene(FarmClient& farm, const SceneFolder& folder, const std::string& name,
+pb::SceneInfo push_scene(FarmClient& farm, const SceneFolder& folder, const Naming& naming,
                          const OnUploadProgress& on_progress) {
   const SceneIndex& index = *folder.index();
-  pb::ApiRequest request;
-  *request.mutable_push()->mutable_index() = blob_ref(index.id(), index.blob().size());
-  request.mutable_push()->set_name(name);
+  const pb::ApiRequest request = push_request(blob_ref(index.id(), index.blob().size()), naming);
   const uint64_t bytes = index.blob().size() + index.geometry_bytes() + index.texture_bytes();
   return Uploader(farm, folder, on_progress, bytes).repeat_until_content(request).scene();
 }
 
-pb::ApiResponse push_index(FarmClient& farm, std::span<const Bytes> blobs, const std::string& name,
+pb::ApiResponse push_index(FarmClient& farm, std::span<const Bytes> blobs, const Naming& naming,
                            const OnUploadProgress& on_progress) {
-  pb::ApiRequest request;
-  *request.mutable_push()->mutable_index() =
-      blob_ref(BlobId::of(blobs.back()), blobs.back().size());
-  request.mutable_push()->set_name(name);
+  const pb::ApiRequest request =
+      push_request(blob_ref(BlobId::of(blobs.back()), blobs.back().size()), naming);
   const BlobsInMemory own(blobs);
   return Uploader(farm, own, on_progress)
       .repeat_until_content(request, [&](const pb::WantedBlob& wanted) {

@@ -18,13 +18,20 @@ struct UploadProgress {
 // Called from several threads, one at a time.
 using OnUploadProgress = std::function<void(const UploadProgress&)>;
 
+// The name that a push gives its scene. The fields are as in PushRequest.
+struct Naming {
+  std::string name;
+  uint64_t source = 0;
+  bool is_for_a_job = false;
+};
+
 // Returns once the scene is held.
-pb::SceneInfo push_scene(FarmClient& farm, const SceneFolder& folder, const std::string& name,
+pb::SceneInfo push_scene(FarmClient& farm, const SceneFolder& folder, const Naming& naming,
                          const OnUploadProgress& on_progress);
 
 // For a scene that is on the workers already, but for `blobs`, of which its index is the last. It
 // returns the answer that has the scene held, or that wants some other blob.
-pb::ApiResponse push_index(FarmClient& farm, std::span<const Bytes> blobs, const std::string& name,
+pb::ApiResponse push_index(FarmClient& farm, std::span<const Bytes> blobs, const Naming& naming,
                            const OnUploadProgress& on_progress);
 
 // Returns once the job is acknowledged. `images` are the shot's own; they are added to the request.

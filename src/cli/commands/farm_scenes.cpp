@@ -4,6 +4,7 @@
 
 #include "base/units.h"
 #include "cli/commands/local_scene.h"
+#include "cli/options/shot_options.h"
 #include "cli/output/progress_bar.h"
 #include "client/bake/farm_bake.h"
 #include "client/jobs.h"
@@ -21,14 +22,52 @@ struct Pushed {
   UploadProgress sent;
 };
 
-// Nothing is sent if the order has no need to.
-Pushed push_with_progress(FarmClient& farm, const PushOrder& order, const BlobId& id,
-                          const Push& push) {
-  if (!order.even_if_held) {
-    const pb::FarmInfo seen = look_up_farm(farm);
-    for (const pb::SceneInfo& scene : seen.scenes()) {
-      if (scene.id() == id.hex() && scene.held() && !scene.removed()) return {scene};
+std::string full_path_of(const PushOrder& order) {
+  return (std::filesystem::absolute(order.path) / "").lexically_normal().parent_path();
+}
+
+// A file may be named by a hash, but a scene may not.
+Naming naming_of(const PushOrder& order, const std::string& own_name) {
+  const std::string name = BlobId::parse(own_name) ? "scene-" + own_name : own_name;
+  return {order.name.empty() ? name : order.name, hash_text(full_path_of(order)),
+          order.is_for_a_job};
+}
+
+// Finds the scene that the name means to this client, with that name in full, and only its source.
+std::optional<pb::SceneInfo> scene_named(const pb::FarmInfo& farm, const std::string& name) {
+  for (const std::string& full : {farm.caller() + "/" + name, name}) {
+    for (const pb::SceneInfo& scene : farm.scenes()) {
+      for (int i = 0; i < min(scene.names_size(), scene.sources_size()); ++i) {
+        if (scene.names(i) != full) continue;
+        pb::SceneInfo found = scene;
+        found.set_name(full);
+        found.clear_sources();
+        found.add_sources(scene.sources(i));
+        return found;
+      }
     }
+  }
+  return std::nullopt;
+}
+
+void check_unambiguous(FarmClient& farm, const PushOrder& order) {
+  const std::string text = order.path;
+  if (order.path.is_absolute() || text.starts_with("./") || text.starts_with("../")) return;
+  const std::optional<pb::SceneInfo> other = scene_named(look_up_farm(farm), text);
+  if (!other || other->sources(0) == hash_text(full_path_of(order))) return;
+  if (SceneFolder::exists_at(text) && SceneFolder(text).index()->id().hex() == other->id()) return;
+  throw BadInput(
+      "{0}: is here, and is also the name of another scene on the farm; give ./{0} for this one, "
+      "or {1} for the farm's",
+      text, other->id());
+}
+
+// Nothing is sent if the order has no need to.
+Pushed push_with_progress(FarmClient& farm, const Naming& naming, const BlobId& id,
+                          const Push& push) {
+  if (naming.is_for_a_job) {
+    const std::optional<pb::SceneInfo> scene = scene_named(look_up_farm(farm), naming.name);
+    if (scene && scene->id() == id.hex() && scene->held()) return {*scene};
   }
   ProgressBar bar("Pushing");
   Pushed pushed;
@@ -47,7 +86,7 @@ Pushed push_with_progress(FarmClient& farm, const PushOrder& order, const BlobId
 void report(const PushOrder& order, const Pushed& pushed, const BakeProgress& baked = {}) {
   const uint64_t sent = pushed.sent.sent_bytes + baked.sent_bytes;
   if (sent == 0) {
-    if (order.even_if_held) fmt::print(stderr, "Sent nothing: the farm had it all.\n");
+    if (!order.is_for_a_job) fmt::print(stderr, "Sent nothing: the farm had it all.\n");
     return;
   }
   const uint64_t whole = pushed.scene.geometry_bytes() + pushed.scene.texture_bytes();
@@ -60,7 +99,7 @@ void report(const PushOrder& order, const Pushed& pushed, const BakeProgress& ba
 }
 
 void report_reading(const PushOrder& order, const BakeProgress& baked) {
-  if (!order.even_if_held || baked.files == 0) return;
+  if (order.is_for_a_job || baked.files == 0) return;
   fmt::print(stderr, "Read {} of {} mesh and image files.\n", baked.files_read, baked.files);
 }
 
@@ -69,10 +108,10 @@ pb::SceneInfo push_baked_here(FarmClient& farm, const PushOrder& order) {
   const SceneFolder& folder = local.folder();
   if (local.is_animated()) order.on_animated();
   order.check_shots(folder.index()->shots());
-  const Pushed pushed =
-      push_with_progress(farm, order, folder.index()->id(), [&](const OnUploadProgress& show) {
-        return push_scene(farm, folder, order.name.empty() ? folder.name() : order.name, show);
-      });
+  const Naming naming = naming_of(order, folder.name());
+  const Pushed pushed = push_with_progress(
+      farm, naming, folder.index()->id(),
+      [&](const OnUploadProgress& show) { return push_scene(farm, folder, naming, show); });
   report(order, pushed);
   return pushed.scene;
 }
@@ -99,10 +138,10 @@ std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder&
   };
   const TemporaryDraft scratch;
   ProgressBar bar("Baking");
-  const std::string name = order.name.empty() ? files.scene_name() : order.name;
-  ReaderGroup readers(farm, order.reader, purpose_of(order, name), [](const std::string& warning) {
-    fmt::print(stderr, "warning: {}\n", warning);
-  });
+  const Naming naming = naming_of(order, files.scene_name());
+  ReaderGroup readers(
+      farm, order.reader, purpose_of(order, naming.name),
+      [](const std::string& warning) { fmt::print(stderr, "warning: {}\n", warning); });
   FarmBake bake(farm, readers, {order.path.string(), pour, scratch.path()}, options,
                 [&](const BakeProgress& progress) {
                   bar.update(progress.fraction, fmt::format("{}, {} sent", progress.activity,
@@ -127,8 +166,8 @@ std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder&
   const auto baked_at = FarmClient::Clock::now();
   Bytes index = encode_index(std::move(*scene));
   const Pushed pushed = push_with_progress(
-      farm, order, BlobId::of(index),
-      [&](const OnUploadProgress& show) { return bake.push(std::move(index), name, show); });
+      farm, naming, BlobId::of(index),
+      [&](const OnUploadProgress& show) { return bake.push(std::move(index), naming, show); });
   bake.finish(pushed.scene);
   if (const FarmClient::Seconds copying = FarmClient::Clock::now() - baked_at;
       copying > kLongCopying)
@@ -160,6 +199,20 @@ pb::SceneInfo push_from_disk(FarmClient& farm, const PushOrder& order) {
   if (order.reader.count > 1)
     throw BadInput("{}: --reader needs a source file", order.path.string());
   return push_baked_here(farm, order);
+}
+
+SceneOutline push_for_a_job(FarmClient& farm, const FarmOption& option, PushOrder order) {
+  order.is_for_a_job = true;
+  check_unambiguous(farm, order);
+  const pb::SceneInfo pushed = push_from_disk(farm, order);
+  SceneOutline scene = find_on_farm(farm, option, pushed.id());
+  scene.name = pushed.name();
+  if (std::ranges::count(pushed.names(), pushed.name()) == 0) {
+    fmt::print(stderr, "The name '{}' stays with another scene; `ferry push` would move it.\n",
+               pushed.name());
+    scene.name = fit_for_a_farm(full_path_of(order));
+  }
+  return scene;
 }
 
 bool is_local_scene(const std::string& scene) {

@@ -17,8 +17,9 @@ struct PushOrder {
   BakeOptions bake{memory_limit() / 2};
   ImportOptions import;
   ReaderPlace reader;
-  // A push takes over a name, even if the farm holds the scene already.
-  bool even_if_held = true;
+  // Such a push is left out if its name means the scene already. It does not take a name that was
+  // given on purpose to a scene from another path.
+  bool is_for_a_job = false;
   // May throw, so that a slip costs no upload. It may first be shown drafts, and then the real
   // ones.
   std::function<void(std::span<const NamedShot>)> check_shots = [](std::span<const NamedShot>) {};
@@ -30,6 +31,10 @@ struct PushOrder {
 // A source file is baked on the farm, unless some part of it is too much for every worker. It says
 // on standard error what was sent.
 pb::SceneInfo push_from_disk(FarmClient& farm, const PushOrder& order);
+
+// Pushes the scene of a job. Throws BadInput if the path is also the name of another scene on the
+// farm. If the push does not get its name, the outline has the path as its name.
+SceneOutline push_for_a_job(FarmClient& farm, const FarmOption& option, PushOrder order);
 
 // A folder or file that is no scene does not hide the farm's scene of that name.
 bool is_local_scene(const std::string& scene);

@@ -76,7 +76,7 @@ void generate_on_farm(const GenerateOptions& options) {
   // Nothing was sent, so the bar has that share left for the workers' copying.
   const double baked = bake.progress().fraction;
   const pb::SceneInfo scene = bake.push(
-      std::move(index), options.name.empty() ? options.scene : options.name,
+      std::move(index), {options.name.empty() ? options.scene : options.name},
       [&](const UploadProgress& copied) { bar.update(baked + (1 - baked) * copied.fraction); });
   bake.finish(scene);
   bar.finish();

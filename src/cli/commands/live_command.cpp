@@ -28,17 +28,17 @@ struct LiveOptions {
 // Only now may a silent farm end the command. Later, an outage of any length is waited out.
 SceneOutline find_scene(const LiveOptions& options) {
   FarmClient farm = options.farm.connect();
-  std::string name = options.scene;
-  if (is_local_scene(name)) {
+  if (is_local_scene(options.scene)) {
     const auto check = [&](std::span<const NamedShot> shots) { options.shot.file(shots); };
-    name = push_from_disk(farm, {.path = name,
-                                 .import = options.import,
-                                 .even_if_held = false,
-                                 .check_shots = check,
-                                 .muted_warnings = options.shot.moot_warnings()})
-               .id();
+    return push_for_a_job(farm, options.farm,
+                          {.path = options.scene,
+                           .import = options.import,
+                           .check_shots = check,
+                           .muted_warnings = options.shot.moot_warnings()});
   }
-  return find_on_farm(farm, options.farm, name);
+  SceneOutline scene = find_on_farm(farm, options.farm, options.scene);
+  if (scene.is_removed) throw BadInput("scene {} has been removed, and takes no new job", scene.id);
+  return scene;
 }
 
 Session::Options session_options(const LiveOptions& options, const SceneOutline& scene) {
@@ -52,6 +52,7 @@ Session::Options session_options(const LiveOptions& options, const SceneOutline&
   };
   pb::SubmitRequest order;
   order.set_scene(scene.id);
+  order.set_scene_name(scene.name);
   order.set_artist(options.artist.name());
   // With another name than `ferry submit` would give it, --supersede does not take it for a try.
   order.set_shot_name(ChosenShot{.name = file, .is_from_file = true}.label() + " (live)");

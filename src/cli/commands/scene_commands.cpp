@@ -48,6 +48,10 @@ void announce_removal(const std::string& text, const pb::ApiResponse& response) 
   if (!scene.names().empty()) {
     fmt::print(stderr, "Removed the name {}. The scene stays, as {}.\n", text,
                fmt::join(scene.names(), " and "));
+  } else if (response.has_scene() && !scene.removed()) {
+    fmt::print(stderr,
+               "Removed what was yours of {}. The scene stays for now, as an older version.\n",
+               text);
   } else if (scene.jobs().empty()) {
     fmt::print(stderr, "Removed {}. The workers are deleting what no other scene shares.\n", text);
   } else {

@@ -34,21 +34,22 @@ class FrameScenes {
 
   const SceneOutline& of(FrameNumber frame) {
     if (scene_ && (!is_animated_ || frame == frame_)) return *scene_;
-    const std::string name = is_local_scene(options_.scene) ? push(frame) : options_.scene;
+    scene_ = is_local_scene(options_.scene)
+                 ? push(frame)
+                 : find_on_farm(farm_, options_.order.farm(), options_.scene);
     frame_ = frame;
-    return scene_.emplace(find_on_farm(farm_, options_.order.farm(), name));
+    return *scene_;
   }
 
  private:
-  std::string push(FrameNumber frame) {
+  SceneOutline push(FrameNumber frame) {
     const auto check = [&](std::span<const NamedShot> shots) { options_.shot.choose(shots); };
-    return push_from_disk(farm_, {.path = options_.scene,
-                                  .import = at_frame(options_.import, frame),
-                                  .even_if_held = false,
-                                  .check_shots = check,
-                                  .muted_warnings = options_.shot.moot_warnings(),
-                                  .on_animated = [&] { is_animated_ = !options_.import.frame; }})
-        .id();
+    return push_for_a_job(farm_, options_.order.farm(),
+                          {.path = options_.scene,
+                           .import = at_frame(options_.import, frame),
+                           .check_shots = check,
+                           .muted_warnings = options_.shot.moot_warnings(),
+                           .on_animated = [&] { is_animated_ = !options_.import.frame; }});
   }
 
   FarmClient& farm_;
@@ -66,6 +67,7 @@ uint32_t place(FarmClient& farm, const SceneOutline& scene, FrameNumber frame,
   scene.check_names(chosen.shot, chosen.name);
   pb::SubmitRequest request = options.order.request(frame);
   request.set_scene(scene.id);
+  request.set_scene_name(scene.name);
   request.set_shot(shot_to_json(chosen.shot));
   request.set_shot_name(chosen.label());
   if (options.supersede) request.set_supersedes(previous_try(look_up_farm(farm), request));

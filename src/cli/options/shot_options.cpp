@@ -57,12 +57,22 @@ ChosenShot find_shot(const std::string& choice, std::span<const NamedShot> scene
 
 }  // namespace
 
+// A farm takes a name of 200 bytes, and only as printable UTF-8. This leaves room for a suffix.
+std::string fit_for_a_farm(const std::string& name) {
+  constexpr size_t kMostBytes = 190;
+  constexpr size_t kBytesBeforeHash = kMostBytes - 17;
+  const std::string quoted =
+      nlohmann::json(name).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  std::string fit = nlohmann::json::parse(quoted).get<std::string>();
+  std::erase_if(fit, [](unsigned char c) { return c < ' ' || c == 0x7F; });
+  if (fit == name && fit.size() <= kMostBytes) return fit;
+  size_t end = min(fit.size(), kBytesBeforeHash);
+  while (end < fit.size() && (static_cast<uint8_t>(fit[end]) & 0xC0) == 0x80) --end;
+  return fmt::format("{}~{:016x}", fit.substr(0, end), hash_text(name));
+}
+
 std::string ChosenShot::label() const {
-  if (!is_from_file) return name;
-  // A farm takes a name of 200 bytes, and only as UTF-8.
-  const nlohmann::json file = std::filesystem::path(name).filename().string();
-  const std::string quoted = file.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  return fmt::format("{:.50}", nlohmann::json::parse(quoted).get<std::string>());
+  return is_from_file ? fit_for_a_farm(std::filesystem::path(name).filename()) : name;
 }
 
 Shot named_shot(std::span<const NamedShot> scene_shots, const std::string& name) {

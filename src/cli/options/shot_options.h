@@ -12,6 +12,10 @@
 
 namespace ferry {
 
+// Returns the name, if a farm would take it. Otherwise it returns what fits, with a hash of the
+// whole, so that different names stay different.
+std::string fit_for_a_farm(const std::string& name);
+
 struct ChosenShot {
   // Returns the name to give a job: that of the scene's shot, or of the file without its folder.
   std::string label() const;

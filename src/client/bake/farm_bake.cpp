@@ -307,11 +307,11 @@ std::optional<SceneDescription> FarmBake::bake() {
   return plan_->join(parts);
 }
 
-pb::SceneInfo FarmBake::push(Bytes index, const std::string& name,
+pb::SceneInfo FarmBake::push(Bytes index, const Naming& naming,
                              const OnUploadProgress& on_progress) {
   own_.blobs.push_back(std::move(index));
   for (;;) {
-    const pb::ApiResponse response = push_index(farm_, own_.blobs, name, on_progress);
+    const pb::ApiResponse response = push_index(farm_, own_.blobs, naming, on_progress);
     if (response.wanted().empty()) return response.scene();
     std::set<BlobId> lost;
     for (const pb::WantedBlob& wanted : response.wanted()) lost.insert(blob_id(wanted.blob()));

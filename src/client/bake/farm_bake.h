@@ -42,7 +42,7 @@ class FarmBake {
   std::optional<SceneDescription> bake();
   std::optional<pb::SceneInfo> pushed_by_another() const;
   // Returns once the scene is held. Any blob that has been lost meanwhile is baked again.
-  pb::SceneInfo push(Bytes index, const std::string& name, const OnUploadProgress& on_progress);
+  pb::SceneInfo push(Bytes index, const Naming& naming, const OnUploadProgress& on_progress);
   // Tells the other readers, and lets the farm collect whatever no scene names. Without this, the
   // farm waits for the bake to be resumed.
   void finish(const pb::SceneInfo& scene);

@@ -8,6 +8,11 @@ namespace {
 
 constexpr Duration kUploadTime = 5min;
 
+// The caller's name, unless the caller may do anything.
+std::string artist_in(const pb::ApiRequest& request) {
+  return request.caller().role() == pb::Caller::OPERATOR ? "" : request.caller().name();
+}
+
 }  // namespace
 
 struct ApiHandler::Submission {
@@ -49,7 +54,7 @@ std::string ApiHandler::scene_meant(const pb::ApiRequest& request, const std::st
 // The requests named here either confirm the term at a later step of their own, or need not.
 void ApiHandler::dispatch(const pb::ApiRequest& request, const Reply& reply) {
   switch (request.request_case()) {
-    case pb::ApiRequest::kPush: return library_.push(request.push(), reply);
+    case pb::ApiRequest::kPush: return library_.push(request.push(), artist_in(request), reply);
     case pb::ApiRequest::kFindBaked: return bakes_.find_baked(request.find_baked(), reply);
     case pb::ApiRequest::kScene:
       return library_.describe(scene_meant(request, request.scene().scene()), reply);
@@ -57,8 +62,7 @@ void ApiHandler::dispatch(const pb::ApiRequest& request, const Reply& reply) {
     case pb::ApiRequest::kRegions:
       return heat_maps_.send(scene_meant(request, request.regions().scene()), reply);
     case pb::ApiRequest::kTidy:
-      library_.remove_nameless();
-      context_.holds.give_up_strays();
+      if (!library_.tidy(request.tidy(), reply)) return;
       break;
     default: break;
   }
@@ -209,25 +213,13 @@ void ApiHandler::store_shot(const Submission& submission, const Reply& reply) {
   directory_.store_common(submission.shot, submission.record.shot(), reply.catching(record_job));
 }
 
-// An artist may remove only their own names for a scene, and only their own jobs' images.
 void ApiHandler::remove(const pb::ApiRequest& request, const Reply& reply) {
   const pb::RemoveRequest& removal = request.remove();
   const std::string id = blob_id(removal.scene()).hex();
-  if (library_.is_late(removal, id, reply)) return;
-  const bool is_artist = request.has_caller() && request.caller().role() != pb::Caller::OPERATOR;
-  if (const auto scene = library_.scenes().find(id); scene != library_.scenes().end()) {
-    if (!is_artist || std::ranges::count(library_.names_of(id), removal.name()) > 0) {
-      library_.remove(scene->second, removal.name());
-    } else if (!scene->second.record().removed()) {
-      throw BadInput("an artist can remove a scene only by a name of their own; ask an operator");
-    }
-  }
-  for (const uint32_t number : removal.jobs()) {
-    const auto job = board_.jobs().find(number);
-    if (job == board_.jobs().end() || !job->second.has_ended()) continue;
-    const pb::JobRecord& record = job->second.record();
-    if (record.scene() == id && (!is_artist || record.artist() == request.caller().name()))
-      board_.forget(number);
+  if (!library_.has_made(removal.change_key())) {
+    if (library_.is_late(removal, id, reply)) return;
+    if (const auto scene = library_.scenes().find(id); scene != library_.scenes().end())
+      remove(scene->second, removal, artist_in(request));
   }
   context_.election.confirm([this, id, reply] {
     pb::ApiResponse response;
@@ -235,6 +227,26 @@ void ApiHandler::remove(const pb::ApiRequest& request, const Reply& reply) {
       *response.mutable_scene() = library_.info(scene->second);
     reply.send(std::move(response));
   });
+}
+
+// An artist may remove only their own names for a scene, and only their own jobs' images. The
+// images go first, so that a removal that etcd has is complete.
+void ApiHandler::remove(HeldScene& scene, const pb::RemoveRequest& removal,
+                        const std::string& artist) {
+  const std::string& id = scene.record().index().id();
+  const std::vector<std::string> names = library_.names_of(id);
+  const bool may_remove = artist.empty() || std::ranges::count(names, removal.name()) > 0;
+  const bool wants_only_images = names.empty() && !removal.jobs().empty();
+  if (!may_remove && !wants_only_images && !scene.record().removed())
+    throw BadInput("an artist can remove a scene only by a name of their own; ask an operator");
+  for (const uint32_t number : removal.jobs()) {
+    const auto job = board_.jobs().find(number);
+    if (job == board_.jobs().end() || !job->second.has_ended()) continue;
+    const pb::JobRecord& record = job->second.record();
+    if (record.scene() == id && (artist.empty() || record.artist() == artist))
+      board_.forget(number);
+  }
+  if (may_remove) library_.remove(scene, removal.name(), removal.change_key(), !artist.empty());
 }
 
 pb::ApiResponse ApiHandler::describe_job(uint32_t number) {

@@ -35,6 +35,7 @@ class ApiHandler {
   void store_shot(const Submission& submission, const Reply& reply);
   Reply holding_blobs(const pb::JobRecord& record, const Reply& reply);
   void remove(const pb::ApiRequest& request, const Reply& reply);
+  void remove(HeldScene& scene, const pb::RemoveRequest& removal, const std::string& artist);
   pb::ApiResponse describe_job(uint32_t number);
   void show_job(uint32_t number, const Reply& reply);
   void show_farm(const pb::Caller& caller, const Reply& reply);

@@ -67,7 +67,7 @@ bool RegionHeatMap::join(const std::string& id, const Reply& reply) {
 
 void RegionHeatMap::begin(const std::string& id, pb::RegionAtlas places, const Reply& reply) {
   if (surveys_.size() >= kMaxSurveys) throw RefusedForNow("too many scenes are being surveyed");
-  const HeldScene& scene = library_.find(id);
+  const HeldScene& scene = library_.find_by_id(id);
   for (uint32_t region = 0; region < scene.record().regions(); ++region)
     places.add_copies(static_cast<uint32_t>(scene.sound_holders(region).size()));
   surveys_[id] = {.atlas = std::move(places), .unasked = membership_.up(), .waiting = {reply}};

@@ -2,7 +2,6 @@
 
 #include "coordinator/jobs/job.h"
 
-// These two build a new job's record from its request. Both throw BadInput.
 namespace ferry {
 
 // The part of a job's record that is known without reading the shot, or looking at the farm.
@@ -10,6 +9,7 @@ pb::JobRecord outline_of(const pb::SubmitRequest& request);
 // Says how the job differs from the outline of what is asked for, or nothing if it does not.
 std::string_view difference_between(const pb::JobRecord& asked, const pb::JobRecord& job);
 
+// These two build a new job's record from its request. Both throw BadInput.
 pb::JobRecord new_job_record(const pb::SubmitRequest& request, const pb::SceneRecord& scene);
 pb::JobRecord new_refinement_record(const pb::SubmitRequest& request, const Job& finished);
 

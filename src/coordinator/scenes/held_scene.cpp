@@ -200,12 +200,6 @@ void HeldScene::await_copies() {
   save();
 }
 
-void HeldScene::set_name(const std::string& name) {
-  if (name == record_.name()) return;
-  record_.set_name(name);
-  save();
-}
-
 void HeldScene::set_traced(bool traced) {
   if (traced) note_use();
   if (traced_ == traced) return;
@@ -254,10 +248,20 @@ void HeldScene::note_use() {
   if (last_use_ - last_save_ >= kUseRecordPeriod) save();
 }
 
-void HeldScene::set_removed(bool removed) {
-  if (removed == record_.removed()) return;
-  record_.set_removed(removed);
-  save();
+void HeldScene::set_standing(const pb::SceneStanding& standing, Election::Writes& writes) {
+  if (standing.SerializeAsString() == this->standing().SerializeAsString()) return;
+  record_.set_name(standing.name());
+  record_.set_removed(standing.removed());
+  is_shared_ = standing.is_shared();
+  writes[kStandingPrefix + record_.index().id()] = standing.SerializeAsString();
+}
+
+pb::SceneStanding HeldScene::standing() const {
+  pb::SceneStanding standing;
+  standing.set_name(record_.name());
+  standing.set_removed(record_.removed());
+  standing.set_is_shared(is_shared_);
+  return standing;
 }
 
 void HeldScene::save() {

@@ -14,6 +14,7 @@ namespace ferry {
 class HeldScene {
  public:
   static constexpr const char* kPrefix = "scenes/";
+  static constexpr const char* kStandingPrefix = "standing/";
 
   HeldScene(LeaderContext& context, const Membership& membership, pb::SceneRecord record,
             uint64_t first_revision);
@@ -32,18 +33,20 @@ class HeldScene {
   void replace_absent_holders() { copies_.replace_absent_holders(); }
   // Moves the scene to the state COPYING, from which `review` moves it on to HELD.
   void await_copies();
-  void set_name(const std::string& name);
   void set_traced(bool traced);
   // Sets the view of the scene's first job in the lineup.
   void set_view(const std::string& view) { balancer_.set_view(view); }
   // Until this is called the scene's blobs cannot be told from garbage, so nothing is collected.
   void hold_blobs(const SceneIndex& index);
   void note_use();
-  void set_removed(bool removed);
+  // Adds the standing to `writes`, if it differs from the one that the scene has.
+  void set_standing(const pb::SceneStanding& standing, Election::Writes& writes);
+  pb::SceneStanding standing() const;
 
   // A job keeps its scene on the farm, from before it is recorded until it expires.
   void pin(uint32_t job) { pins_.insert(job); }
   void unpin(uint32_t job) { pins_.erase(job); }
+  const std::set<uint32_t>& pins() const { return pins_; }
   bool is_pinned() const { return !pins_.empty(); }
   bool knows_its_blobs() const { return footprint_.has_value(); }
   // The largest fraction of any worker's scene memory that this scene needs.
@@ -92,6 +95,7 @@ class HeldScene {
   LeaderContext& context_;
   const Membership& membership_;
   pb::SceneRecord record_;
+  bool is_shared_ = false;
   RegionCopies copies_;
   uint64_t saved_revision_ = 0;  // The placement's revision when it was last saved.
   std::set<WorkerNumber> with_common_;

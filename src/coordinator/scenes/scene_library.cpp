@@ -8,11 +8,8 @@
 namespace ferry {
 namespace {
 
-const std::string kNamePrefix = "names/";
-
 constexpr size_t kMaxNames = 4 * SceneLibrary::kMaxScenes;
 constexpr uint64_t kMaxIndexBytes = 512 * kMegabyte;
-constexpr size_t kVersionSlots = 4096;
 constexpr size_t kIndicesKept = 4;
 // Once a tick has looked at this many regions, scenes that are not being traced wait for the next.
 constexpr size_t kRegionsPerTick = 32'768;
@@ -34,11 +31,18 @@ void list(const NameList& names, google::protobuf::RepeatedPtrField<std::string>
   }
 }
 
-void check_name(const std::string& name) {
-  const bool printable = std::ranges::none_of(name, [](unsigned char c) { return c < ' '; });
-  if (name.empty() || name.size() > kMaxNameLength || !printable) {
-    throw BadInput("a scene's name must have from 1 to {} printable characters", kMaxNameLength);
+// A scene that has been removed is nobody's. Any other keeps its name when another artist pushes
+// it.
+pb::SceneStanding standing_after_push(pb::SceneStanding standing, const std::string& name,
+                                      const std::string& artist, bool is_complete) {
+  if (standing.removed()) {
+    standing.Clear();
+    standing.set_name(name);
   }
+  const bool is_anothers = artist_of(standing.name()) != artist_of(name);
+  if (is_anothers) standing.set_is_shared(true);
+  if (is_complete && (!is_anothers || artist.empty())) standing.set_name(name);
+  return standing;
 }
 
 }  // namespace
@@ -48,40 +52,61 @@ SceneLibrary::SceneLibrary(LeaderContext& context, const Membership& membership,
     : context_(context),
       membership_(membership),
       directory_(directory),
-      changed_at_(kVersionSlots, context.farm.scenes_version()) {
+      names_(entries),
+      changes_(context, entries) {
   for (const pb::SceneRecord& record :
        parse_records<pb::SceneRecord>(entries, HeldScene::kPrefix)) {
     scenes_.try_emplace(record.index().id(), context, membership, record, 0);
   }
-  for (const auto& [key, id] : entries) {
-    if (key.starts_with(kNamePrefix)) ids_by_name_[key.substr(kNamePrefix.size())] = id;
+  for (auto& [id, scene] : scenes_) {
+    const auto recorded = entries.find(HeldScene::kStandingPrefix + id);
+    pb::SceneStanding standing;
+    Election::Writes made_already;
+    if (recorded != entries.end() && standing.ParseFromString(recorded->second))
+      scene.set_standing(standing, made_already);
+    if (scene.record().removed()) names_.erase_all_of(id, context.election);
   }
 }
 
-HeldScene& SceneLibrary::find(const std::string& scene) {
-  const bool by_name = !scenes_.contains(scene) && ids_by_name_.contains(scene);
-  const auto found = scenes_.find(by_name ? ids_by_name_[scene] : scene);
+std::optional<std::string> SceneLibrary::id_named(const std::string& text) const {
+  const pb::NameRecord* named = names_.find(text);
+  if (named == nullptr || scenes_.contains(text)) return std::nullopt;
+  return named->scene();
+}
+
+HeldScene& SceneLibrary::find_by_id(const std::string& id) {
+  HeldScene& scene = find_kept(id);
+  if (scene.record().removed())
+    throw NotFound("the farm holds no scene '{}' for new jobs: it has been removed", id);
+  return scene;
+}
+
+HeldScene& SceneLibrary::find_kept(const std::string& id) {
+  const auto found = scenes_.find(id);
   if (found != scenes_.end() && found->second.record().was_held() &&
-      !found->second.record().removed())
+      (!found->second.record().removed() || found->second.is_pinned()))
     return found->second;
   std::vector<std::string> names;
-  for (const auto& entry : ids_by_name_) names.push_back(entry.first);
+  for (const auto& entry : names_.all()) names.push_back(entry.first);
   if (names.empty())
-    throw NotFound("the farm holds no scene '{:.200}', nor any other; push one first", scene);
-  throw NotFound("the farm holds no scene '{:.200}'; it has {}", scene, fmt::join(names, ", "));
+    throw NotFound("the farm holds no scene '{:.200}', nor any other; push one first", id);
+  throw NotFound("the farm holds no scene '{:.200}'; it has {}", id, fmt::join(names, ", "));
 }
 
-std::vector<std::string> SceneLibrary::names_of(const std::string& id) const {
-  std::vector<std::string> names;
-  for (const auto& [name, named] : ids_by_name_) {
-    if (named == id) names.push_back(name);
-  }
-  return names;
+// A name that the scene has, or else the last that it had.
+std::string SceneLibrary::name_of(const HeldScene& scene) const {
+  const std::vector<std::string> names = names_of(scene.record().index().id());
+  const std::string& last = scene.record().name();
+  return names.empty() || std::ranges::count(names, last) > 0 ? last : names.front();
 }
 
 pb::SceneInfo SceneLibrary::info(const HeldScene& scene) const {
   pb::SceneInfo info = scene.info();
-  for (std::string& name : names_of(info.id())) info.add_names(std::move(name));
+  info.set_name(name_of(scene));
+  for (const std::string& name : names_of(info.id())) {
+    info.add_names(name);
+    info.add_sources(names_.find(name)->source());
+  }
   return info;
 }
 
@@ -132,58 +157,94 @@ void SceneLibrary::learn_blobs() {
 void SceneLibrary::drop_unwanted() {
   const Instant now = context_.runtime.now();
   next_drop_ = now + kDropPeriod;
-  std::set<std::string_view> named;
-  for (const auto& entry : ids_by_name_) named.insert(entry.second);
   Duration keep = context_.options.keep_unused;
   if (scenes_.size() > kCrowd) keep = std::min(keep, kKeepUnusedInACrowd);
   std::erase_if(scenes_, [&](const auto& entry) {
     const auto& [id, scene] = entry;
-    const bool is_stale = !named.contains(id) && now - scene.last_use() >= keep;
+    const bool is_stale = !names_.is_named(id) && now - scene.last_use() >= keep;
     // Wait for its index to be read, or its blobs would be left behind as strays.
     const bool is_being_read =
         !scene.knows_its_blobs() && scene.has_its_index() && now - scene.last_use() < kReadingTime;
     if (scene.is_pinned() || is_being_read || !(scene.record().removed() || is_stale)) return false;
     context_.runtime.info("scene {} ({}) leaves the farm", LogField("scene", scene.record().name()),
                           id);
-    context_.election.write({{HeldScene::kPrefix + id, std::nullopt}}, [] {});
+    context_.election.write(
+        {{HeldScene::kPrefix + id, std::nullopt}, {HeldScene::kStandingPrefix + id, std::nullopt}},
+        [] {});
     catalog_revision_ = context_.plan.stamp_urgent();
     return true;
   });
 }
 
-void SceneLibrary::remove(HeldScene& scene, const std::string& name) {
-  std::vector<std::string> changed = names_of(scene.record().index().id());
-  changed.push_back(scene.record().index().id());
+void SceneLibrary::remove(HeldScene& scene, const std::string& name, uint64_t change_key,
+                          bool by_an_artist) {
+  const std::string& id = scene.record().index().id();
+  std::vector<std::string> subjects = names_of(id);
+  const bool has_the_name = std::ranges::count(subjects, name) > 0;
+  subjects.push_back(id);
   Election::Writes writes;
-  raise_version(changed, writes);
-  bool is_still_named = false;
-  for (const std::string& own : names_of(scene.record().index().id())) {
-    if (!name.empty() && own != name) {
-      is_still_named = true;
-      scene.set_name(own);
-      continue;
-    }
-    ids_by_name_.erase(own);
-    writes[kNamePrefix + own] = std::nullopt;
+  changes_.record(change_key, subjects, writes);
+  if (has_the_name) names_.erase(name, writes);
+  pb::SceneStanding standing = scene.standing();
+  if (name.empty() || (!names_.is_named(id) && !(by_an_artist && standing.is_shared()))) {
+    standing.set_removed(true);
+    if (has_the_name) standing.set_name(name);
+    scene.set_standing(standing, writes);
   }
   context_.election.write(std::move(writes), [] {});
-  if (!is_still_named) scene.set_removed(true);
+  if (standing.removed()) names_.erase_all_of(id, context_.election);
 }
 
-void SceneLibrary::remove_nameless() {
+bool SceneLibrary::tidy(const pb::TidyRequest& request, const Reply& reply) {
+  if (changes_.has_made(request.change_key())) return true;
+  const uint64_t version =
+      request.has_version() ? request.version() : context_.farm.scenes_version();
+  if (changes_.is_late(version, {}) || !changes_.remembers(version)) {
+    changes_.turn_away(version, reply);
+    return false;
+  }
   const Duration moment = std::min(kMomentAgo, context_.options.keep_unused);
+  std::vector<std::string> removed;
   for (auto& [id, scene] : scenes_) {
     const bool is_being_pushed =
         !scene.record().was_held() && context_.runtime.now() - scene.last_use() < moment;
-    if (names_of(id).empty() && !is_being_pushed) scene.set_removed(true);
+    if (names_.is_named(id) || is_being_pushed || changes_.is_late(version, {id})) continue;
+    pb::SceneStanding standing = scene.standing();
+    standing.set_removed(true);
+    Election::Writes writes;
+    scene.set_standing(standing, writes);
+    context_.election.write(std::move(writes), [] {});
+    removed.push_back(id);
   }
+  Election::Writes writes;
+  changes_.record(request.change_key(), removed, writes);
+  context_.election.write(std::move(writes), [] {});
+  context_.holds.give_up_strays();
+  return true;
 }
 
-void SceneLibrary::push(const pb::PushRequest& request, const Reply& reply) {
-  check_name(request.name());
+// Answers a push that has been made already, or that is late. Every step of a push begins with it.
+bool SceneLibrary::is_settled(const Push& push) const {
+  const std::string id = blob_id(push.request.index()).hex();
+  if (!changes_.has_made(push.request.change_key())) return is_late(push.request, id, push.reply);
+  pb::ApiResponse response;
+  pb::SceneInfo& made = *response.mutable_scene();
+  if (const auto scene = scenes_.find(id); scene != scenes_.end()) made = info(scene->second);
+  made.set_id(id);
+  made.set_name(push.request.name());
+  made.set_copies(membership_.copies());
+  made.set_held(true);
+  context_.election.confirm([reply = push.reply, response] { reply.send(response); });
+  return true;
+}
+
+void SceneLibrary::push(const pb::PushRequest& request, const std::string& artist,
+                        const Reply& reply) {
+  check_scene_name(request.name());
   const BlobId id = blob_id(request.index());
-  if (is_late(request, id.hex(), reply)) return;
-  if (ids_by_name_.size() >= kMaxNames && !ids_by_name_.contains(request.name()))
+  const Push push{request, artist, reply};
+  if (is_settled(push)) return;
+  if (names_.all().size() >= kMaxNames && !has_name(request.name()))
     throw BadInput("the farm has {} names for scenes, which is its limit; reuse one", kMaxNames);
   if (request.index().bytes() > kMaxIndexBytes)
     throw BadInput("a scene's index may be {} at most", format_size(kMaxIndexBytes));
@@ -193,31 +254,31 @@ void SceneLibrary::push(const pb::PushRequest& request, const Reply& reply) {
   if (const auto known = scenes_.find(id.hex());
       known != scenes_.end() && known->second.is_whole() &&
       known->second.record().state() != pb::SceneRecord::UPLOADING) {
-    return answer_push(known->second, request, {}, reply);
+    return answer_push(known->second, push, {});
   }
   if (membership_.writable().empty()) membership_.require_writers();
 
-  directory_.when_complete(reply.catching([this, id, request, reply] {
+  directory_.when_complete(reply.catching([this, id, push] {
     if (directory_.holders(id).empty()) {
       pb::ApiResponse response;
-      *response.add_wanted()->mutable_blob() = request.index();
-      return reply.send(std::move(response));
+      *response.add_wanted()->mutable_blob() = push.request.index();
+      return push.reply.send(std::move(response));
     }
-    load_index(request.index(), reply, [this, request, reply](const auto& index) {
-      load_last_version({request, reply, index});
+    load_index(push.request.index(), push.reply, [this, push](const auto& index) {
+      load_last_version({push.request, push.artist, push.reply, index});
     });
   }));
 }
 
 void SceneLibrary::load_last_version(const Push& push) {
-  const auto named = ids_by_name_.find(push.request.name());
-  const auto earlier = named == ids_by_name_.end() ? scenes_.end() : scenes_.find(named->second);
+  const pb::NameRecord* named = names_.find(push.request.name());
+  const auto earlier = named == nullptr ? scenes_.end() : scenes_.find(named->scene());
   if (scenes_.contains(push.index->id().hex()) || earlier == scenes_.end() ||
       directory_.holders(blob_id(earlier->first)).empty()) {
     return locate_blobs(push);
   }
   load_index(earlier->second.record().index(), push.reply, [this, push](const auto& last_version) {
-    locate_blobs({push.request, push.reply, push.index, last_version});
+    locate_blobs({push.request, push.artist, push.reply, push.index, last_version});
   });
 }
 
@@ -237,7 +298,7 @@ void SceneLibrary::place(const Push& push) {
   const auto choose = [this, push](const Result<PlacementChoice>& choice) {
     if (!choice.value) throw BadInput("{}", choice.error);
     if (choice.value->is_stale(membership_)) return place(push);
-    if (is_late(push.request, push.index->id().hex(), push.reply)) return;
+    if (is_settled(push)) return;
     if (!scenes_.contains(push.index->id().hex()))
       add(*push.index, push.request.name(), choice.value->best_that_fits(membership_));
     list_needs(push);
@@ -255,17 +316,18 @@ void SceneLibrary::place(const Push& push) {
 
 void SceneLibrary::list_needs(const Push& push) {
   const std::string id = push.index->id().hex();
-  if (is_late(push.request, id, push.reply)) return;
+  if (is_settled(push)) return;
   HeldScene& scene = scenes_.at(id);
   scene.hold_blobs(*push.index);
   scene.replace_absent_holders();
   const auto answer = [this, push, id](Result<pb::ApiResponse> needs) {
-    if (is_late(push.request, id, push.reply)) return;
+    if (!needs.value) throw Failure("{}", needs.error);
+    if (is_settled(push)) return;
     if (!scenes_.contains(id)) return push.reply.try_again("the scene has just left the farm");
     HeldScene& pushed = scenes_.at(id);
     const bool uploading = pushed.record().state() == pb::SceneRecord::UPLOADING;
     if (uploading == needs.value->wanted().empty()) pushed.await_copies();
-    answer_push(pushed, push.request, std::move(*needs.value), push.reply);
+    answer_push(pushed, push, std::move(*needs.value));
   };
   context_.runtime.offload(
       Runtime::Pool::kDisk,
@@ -276,46 +338,48 @@ void SceneLibrary::list_needs(const Push& push) {
       lifetime_.guard(push.reply.catching(answer)));
 }
 
-void SceneLibrary::tell_the_version(const Reply& reply) const {
-  pb::ApiResponse response = api_refusal(
-      pb::ApiResponse::CONFLICT, "the scenes have changed meanwhile; ask again with this version");
-  response.set_scenes_version(context_.farm.scenes_version());
-  context_.election.confirm([reply, response] { reply.send(response); });
+// An artist's own name hides the farm's from them, so a push for a job must respect that one too.
+bool SceneLibrary::takes_its_name(const Push& push) const {
+  const std::string& name = push.request.name();
+  const pb::NameRecord* taken = names_.find(name);
+  if (taken == nullptr && !push.artist.empty())
+    taken = names_.find(name.substr(name.find('/') + 1));
+  return !push.request.is_for_a_job() || taken == nullptr || !taken->is_kept() ||
+         taken->source() == push.request.source();
 }
 
-size_t SceneLibrary::slot_of(const std::string& name_or_id) const {
-  return BlobId::of(bytes_of(name_or_id)).low % changed_at_.size();
+// Returns the id of the scene that loses the name, if one does.
+std::string SceneLibrary::give_name(const Push& push, Election::Writes& writes) {
+  const pb::NameRecord* found = names_.find(push.request.name());
+  const pb::NameRecord before = found != nullptr ? *found : pb::NameRecord();
+  pb::NameRecord record;
+  record.set_scene(blob_id(push.request.index()).hex());
+  record.set_source(push.request.source());
+  record.set_is_kept(before.is_kept() || !push.request.is_for_a_job());
+  names_.give(push.request.name(), record, writes);
+  return before.scene() == record.scene() ? "" : before.scene();
 }
 
-// Even a change that alters nothing raises the version, so that delayed duplicates are refused.
-void SceneLibrary::raise_version(const std::vector<std::string>& changed,
-                                 Election::Writes& writes) {
-  context_.farm.raise_scenes_version();
-  for (const std::string& one : changed) changed_at_[slot_of(one)] = context_.farm.scenes_version();
-  writes[FarmState::kKey] = context_.farm.serialized();
-}
-
-void SceneLibrary::answer_push(HeldScene& scene, const pb::PushRequest& request,
-                               pb::ApiResponse response, const Reply& reply) {
-  const std::string& name = request.name();
+void SceneLibrary::answer_push(HeldScene& scene, const Push& push, pb::ApiResponse response) {
+  const std::string& name = push.request.name();
+  const bool is_complete = scene.is_held() && response.wanted().empty();
   Election::Writes writes;
-  const std::string& id = scene.record().index().id();
-  scene.note_use();
-  scene.set_removed(false);
   std::string replaced;
-  if (scene.is_held() && response.wanted().empty()) {
-    scene.set_name(name);
-    if (ids_by_name_[name] != id) {
-      replaced = ids_by_name_[name];
-      writes[kNamePrefix + name] = ids_by_name_[name] = id;
-    }
-    raise_version({name, id}, writes);
+  if (is_complete) {
+    if (takes_its_name(push)) replaced = give_name(push, writes);
+    std::vector<std::string> subjects = {name, scene.record().index().id()};
+    if (!replaced.empty()) subjects.push_back(replaced);
+    changes_.record(push.request.change_key(), subjects, writes);
   }
-  *response.mutable_scene() = info(scene);
-  response.mutable_scene()->set_replaces(replaced);
-  if (!response.wanted().empty()) response.mutable_scene()->set_held(false);
-  context_.election.write(std::move(writes),
-                          [reply, response = std::move(response)] { reply.send(response); });
+  scene.note_use();
+  scene.set_standing(standing_after_push(scene.standing(), name, push.artist, is_complete), writes);
+  pb::SceneInfo& pushed = *response.mutable_scene() = info(scene);
+  pushed.set_name(name);
+  pushed.set_replaces(replaced);
+  pushed.set_held(is_complete);
+  context_.election.write(std::move(writes), [reply = push.reply, response = std::move(response)] {
+    reply.send(response);
+  });
 }
 
 void SceneLibrary::add(const SceneIndex& index, const std::string& name,
@@ -339,7 +403,8 @@ void SceneLibrary::add(const SceneIndex& index, const std::string& name,
   encode_placement(placement, record);
   if (record.ByteSizeLong() > Transaction::kMaxBytes / 2)
     throw BadInput("the scene has too many regions and shot images to record");
-  context_.election.write({{HeldScene::kPrefix + index.id().hex(), record.SerializeAsString()}},
+  context_.election.write({{HeldScene::kPrefix + index.id().hex(), record.SerializeAsString()},
+                           {HeldScene::kStandingPrefix + index.id().hex(), std::nullopt}},
                           [] {});
   catalog_revision_ = context_.plan.stamp_urgent();
   scenes_.try_emplace(index.id().hex(), context_, membership_, std::move(record),
@@ -348,10 +413,12 @@ void SceneLibrary::add(const SceneIndex& index, const std::string& name,
 
 void SceneLibrary::describe(const std::string& scene, const Reply& reply) {
   context_.election.confirm(reply.catching([this, scene, reply] {
-    load_index(find(scene).record().index(), reply,
-               [this, reply](const std::shared_ptr<const SceneIndex>& index) {
+    const std::optional<std::string> named = id_named(scene);
+    load_index(find_kept(named.value_or(scene)).record().index(), reply,
+               [this, scene, named, reply](const std::shared_ptr<const SceneIndex>& index) {
                  pb::ApiResponse response;
-                 *response.mutable_scene() = info(find(index->id().hex()));
+                 *response.mutable_scene() = info(find_kept(index->id().hex()));
+                 if (named) response.mutable_scene()->set_name(scene);
                  for (const NamedShot& shot : index->shots()) {
                    pb::SceneInfo::Shot& listed = *response.mutable_scene()->add_shots();
                    listed.set_name(shot.name);

@@ -3,6 +3,8 @@
 #include "coordinator/blobs/blob_directory.h"
 #include "coordinator/common/reply.h"
 #include "coordinator/scenes/held_scene.h"
+#include "coordinator/scenes/name_table.h"
+#include "coordinator/scenes/scene_changes.h"
 
 namespace ferry {
 
@@ -22,9 +24,14 @@ class SceneLibrary {
 
   std::map<std::string, HeldScene>& scenes() { return scenes_; }
   // Finds a scene by name or id, if it has ever been held and is not removed. Throws NotFound.
-  HeldScene& find(const std::string& scene);
-  bool has_name(const std::string& name) const { return ids_by_name_.contains(name); }
-  std::vector<std::string> names_of(const std::string& id) const;
+  HeldScene& find(const std::string& scene) { return find_by_id(id_named(scene).value_or(scene)); }
+  HeldScene& find_by_id(const std::string& id);
+  // The same, but it also finds a scene that has been removed, and that jobs still keep.
+  HeldScene& find_kept(const std::string& id);
+  // Returns nothing if the text is no name.
+  std::optional<std::string> id_named(const std::string& text) const;
+  bool has_name(const std::string& name) const { return names_.find(name) != nullptr; }
+  std::vector<std::string> names_of(const std::string& id) const { return names_.of(id); }
   pb::SceneInfo info(const HeldScene& scene) const;
 
   // Lets a new leader find every scene's servers without changing anything. Returns true when done.
@@ -33,37 +40,41 @@ class SceneLibrary {
   void review();
   void add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const;
 
-  void push(const pb::PushRequest& request, const Reply& reply);
+  // `artist` is empty for an operator, and on a farm without tokens.
+  void push(const pb::PushRequest& request, const std::string& artist, const Reply& reply);
   void describe(const std::string& scene, const Reply& reply);
   // Loads an index from a small cache, or else from the workers. A failure goes to `reply`.
   void load_index(const pb::BlobRef& blob, const Reply& reply, const WithIndex& then);
 
-  // Removes one of the scene's names, or all if `name` is empty. The scene goes with its last name.
-  void remove(HeldScene& scene, const std::string& name);
-  // Removes the scenes that have no name, except any that are being pushed.
-  void remove_nameless();
+  // Removes one of the scene's names, or all if `name` is empty. The scene goes with its last name,
+  // unless an artist removes that, and someone else has pushed the scene too.
+  void remove(HeldScene& scene, const std::string& name, uint64_t change_key = 0,
+              bool by_an_artist = false);
+  // Removes the scenes that have no name, except any that are being pushed, and gives up the stray
+  // blobs. Returns false if the request is late, and has been answered.
+  bool tidy(const pb::TidyRequest& request, const Reply& reply);
 
-  // Optimistic concurrency control: if the request's version is from before a change to its name or
-  // to the scene `id`, this answers with a conflict and returns true. Changes to other scenes do
-  // not count, or a busy farm would never finish a push.
+  bool has_made(uint64_t change_key) const { return changes_.has_made(change_key); }
+  // If a push or a removal of the scene `id` is late, this answers it and returns true.
   bool is_late(const auto& request, const std::string& id, const Reply& reply) const {
-    const uint64_t least = max(changed_at_[slot_of(request.name())], changed_at_[slot_of(id)]);
-    const bool late = request.has_version() && (request.version() < least ||
-                                                request.version() > context_.farm.scenes_version());
-    if (late) tell_the_version(reply);
-    return late;
+    if (!request.has_version() || !changes_.is_late(request.version(), {request.name(), id}))
+      return false;
+    changes_.turn_away(request.version(), reply);
+    return true;
   }
 
  private:
   // One request of a push, on its way through the steps that are too long for the loop.
   struct Push {
     pb::PushRequest request;
+    std::string artist;
     Reply reply;
     std::shared_ptr<const SceneIndex> index;
     std::shared_ptr<const SceneIndex> last_version;  // The scene that has the name now, if any.
     std::shared_ptr<const BlobLocations> locations;
   };
 
+  bool is_settled(const Push& push) const;
   void load_last_version(const Push& push);
   void locate_blobs(Push push);
   void place(const Push& push);
@@ -71,20 +82,18 @@ class SceneLibrary {
   void learn_blobs();
   void drop_unwanted();
   void add(const SceneIndex& index, const std::string& name, const Placement& placement);
-  void tell_the_version(const Reply& reply) const;
-  size_t slot_of(const std::string& name_or_id) const;
-  void raise_version(const std::vector<std::string>& changed, Election::Writes& writes);
-  void answer_push(HeldScene& scene, const pb::PushRequest& request, pb::ApiResponse response,
-                   const Reply& reply);
+  std::string name_of(const HeldScene& scene) const;
+  bool takes_its_name(const Push& push) const;
+  std::string give_name(const Push& push, Election::Writes& writes);
+  void answer_push(HeldScene& scene, const Push& push, pb::ApiResponse response);
 
   LeaderContext& context_;
   const Membership& membership_;
   BlobDirectory& directory_;
   std::map<std::string, HeldScene> scenes_;
   uint64_t catalog_revision_ = 1;  // When a scene last came or went.
-  std::map<std::string, std::string> ids_by_name_;
-  // A hash table from names and ids to the version of their last change, or this leader's first.
-  std::vector<uint64_t> changed_at_;
+  NameTable names_;
+  SceneChanges changes_;
   std::deque<std::shared_ptr<const SceneIndex>> recent_indices_;
   std::string last_learned_;
   Instant next_index_read_;
