@@ -186,6 +186,8 @@ void add_coordinator_command(CLI::App& program) {
       "Keep older versions of scenes, abandoned pushes and blobs of no scene this long")
       ->type_name("SECONDS")
       ->default_str(fmt::format("{:.0f}", seconds(options->keep_unused)));
+  add_size_option(command, "--library-memory", options->library_memory,
+                  "The most memory for what the leader knows of all the farm's scenes");
   add_limit_options(command, options->limits);
   command.footer(
       "Run two or more. One is elected to lead, and the others stand by. All carry bulk data.");

@@ -284,7 +284,7 @@ pb::FarmInfo ApiHandler::describe_farm() const {
   }
   *farm.mutable_room() = board_.room();
   farm.mutable_room()->set_record_bytes(context_.election.record_bytes());
-  farm.mutable_room()->set_most_scenes(SceneLibrary::kMaxScenes);
+  farm.mutable_room()->set_most_scenes(kMaxScenes);
   return farm;
 }
 

@@ -180,6 +180,14 @@ void JobBoard::expire() {
   std::vector<uint32_t> expired = retention_.review();
   expired.resize(min(expired.size(), kMaxExpiredAtOnce));
   for (const uint32_t number : expired) forget(number);
+
+  expired = library_.jobs_in_the_way([this](uint32_t number) {
+    const auto job = jobs_.find(number);
+    return job != jobs_.end() && job->second.has_ended() &&
+           retention_.kept_for(job->second) == Duration{};
+  });
+  expired.resize(min(expired.size(), kMaxExpiredAtOnce));
+  for (const uint32_t number : expired) forget(number);
 }
 
 // Workers delete a job's tiles when it leaves the job list. If this term ends before the erasure

@@ -22,8 +22,9 @@ struct CoordinatorOptions {
   uint64_t kernel = 0;  // This build's result of kernel_probe().
   JobLimits limits;
   ReplicaAllowance replicas;
-  Duration keep_unused = 24h;  // How long unnamed scenes and stray blobs are kept.
-  Address address;             // Where it listens for workers and other coordinators.
+  Duration keep_unused = 24h;                 // How long unnamed scenes and stray blobs are kept.
+  uint64_t library_memory = 600 * kMegabyte;  // For what the leader knows of all scenes.
+  Address address;  // Where it listens for workers and other coordinators.
   // Called with the leader's `address` whenever the leader changes.
   std::function<void(const Address&)> on_leader = [](const Address&) {};
 };

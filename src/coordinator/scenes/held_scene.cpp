@@ -209,6 +209,7 @@ void HeldScene::set_traced(bool traced) {
 }
 
 void HeldScene::hold_blobs(const SceneIndex& index) {
+  record_.set_blobs(index.regions().size() + index.assets().size());
   if (footprint_) return;
   footprint_.emplace(index);
   blobs_ = context_.holds.hold(blobs_of(index));

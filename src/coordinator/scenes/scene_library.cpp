@@ -8,7 +8,6 @@
 namespace ferry {
 namespace {
 
-constexpr size_t kMaxNames = 4 * SceneLibrary::kMaxScenes;
 constexpr uint64_t kMaxIndexBytes = 512 * kMegabyte;
 constexpr size_t kIndicesKept = 4;
 // Once a tick has looked at this many regions, scenes that are not being traced wait for the next.
@@ -17,7 +16,6 @@ constexpr Duration kDropPeriod = 250ms;
 constexpr Duration kPauseAfterLostIndex = 2s;
 constexpr Duration kReadingTime = 1min;
 // Each frame of an animation leaves a scene with no name, and a day's frames would reach the limit.
-constexpr size_t kCrowd = SceneLibrary::kMaxScenes / 2;
 constexpr Duration kKeepUnusedInACrowd = 10min;
 // A push that is under way sends another request well within this time.
 constexpr Duration kMomentAgo = 5min;
@@ -29,6 +27,29 @@ void list(const NameList& names, google::protobuf::RepeatedPtrField<std::string>
     const std::string name(entry);
     if (boost::locale::conv::utf_to_utf<char>(name) == name) *listed.Add() = name;
   }
+}
+
+// A worker that this leader has never heard from may have any amount of room.
+bool are_disks_half_full(const Membership& membership) {
+  double used = 0;
+  double free = 0;
+  for (const auto& [name, worker] : membership.known()) {
+    const Membership::Member& member = membership[worker];
+    if (member.free_bytes == 0 && !member.up) return false;
+    used += static_cast<double>(member.disk_use.blobs());
+    free += static_cast<double>(member.free_bytes);
+  }
+  return used > free;
+}
+
+// The room for one copy of new blobs.
+uint64_t free_bytes_of(const Membership& membership) {
+  std::map<uint64_t, uint64_t> by_volume;
+  for (const WorkerNumber worker : membership.writable())
+    by_volume[membership[worker].volume] = membership[worker].free_bytes;
+  uint64_t free = 0;
+  for (const auto& entry : by_volume) free += entry.second / max(membership.copies(), 1U);
+  return free;
 }
 
 // A scene that has been removed is nobody's. Any other keeps its name when another artist pushes
@@ -154,18 +175,54 @@ void SceneLibrary::learn_blobs() {
              });
 }
 
+SceneLoad SceneLibrary::load() const {
+  SceneLoad all;
+  for (const auto& entry : scenes_) all.add(entry.second.record());
+  return all;
+}
+
+bool SceneLibrary::is_unwanted(const HeldScene& scene, bool in_a_crowd) const {
+  Duration keep = context_.options.keep_unused;
+  if (in_a_crowd) keep = std::min(keep, kKeepUnusedInACrowd);
+  return scene.record().removed() || (!names_.is_named(scene.record().index().id()) &&
+                                      context_.runtime.now() - scene.last_use() >= keep);
+}
+
+// In a crowd, the scenes that were used longest ago go first, until there is none. Disks that are
+// half full are cleared of every scene that only such jobs keep.
+std::vector<uint32_t> SceneLibrary::jobs_in_the_way(
+    const std::function<bool(uint32_t)>& is_past_its_time) const {
+  SceneLoad all = load();
+  const bool is_a_crowd = all.is_a_crowd(context_.options);
+  const bool disks_are_crowded = are_disks_half_full(membership_);
+  if (!is_a_crowd && !disks_are_crowded) return {};
+  std::vector<const HeldScene*> unwanted;
+  for (const auto& [id, scene] : scenes_) {
+    if (is_unwanted(scene, is_a_crowd) && std::ranges::all_of(scene.pins(), is_past_its_time))
+      unwanted.push_back(&scene);
+  }
+  std::ranges::stable_sort(unwanted, {}, [](const HeldScene* scene) {
+    return std::pair(scene->is_pinned(), scene->record().used_at());
+  });
+  std::vector<uint32_t> jobs;
+  for (const HeldScene* scene : unwanted) {
+    if (!all.is_a_crowd(context_.options) && !disks_are_crowded) break;
+    all.subtract(scene->record());
+    jobs.insert(jobs.end(), scene->pins().begin(), scene->pins().end());
+  }
+  return jobs;
+}
+
 void SceneLibrary::drop_unwanted() {
   const Instant now = context_.runtime.now();
   next_drop_ = now + kDropPeriod;
-  Duration keep = context_.options.keep_unused;
-  if (scenes_.size() > kCrowd) keep = std::min(keep, kKeepUnusedInACrowd);
+  const bool is_a_crowd = load().is_a_crowd(context_.options);
   std::erase_if(scenes_, [&](const auto& entry) {
     const auto& [id, scene] = entry;
-    const bool is_stale = !names_.is_named(id) && now - scene.last_use() >= keep;
     // Wait for its index to be read, or its blobs would be left behind as strays.
     const bool is_being_read =
         !scene.knows_its_blobs() && scene.has_its_index() && now - scene.last_use() < kReadingTime;
-    if (scene.is_pinned() || is_being_read || !(scene.record().removed() || is_stale)) return false;
+    if (scene.is_pinned() || is_being_read || !is_unwanted(scene, is_a_crowd)) return false;
     context_.runtime.info("scene {} ({}) leaves the farm", LogField("scene", scene.record().name()),
                           id);
     context_.election.write(
@@ -244,8 +301,7 @@ void SceneLibrary::push(const pb::PushRequest& request, const std::string& artis
   const BlobId id = blob_id(request.index());
   const Push push{request, artist, reply};
   if (is_settled(push)) return;
-  if (names_.all().size() >= kMaxNames && !has_name(request.name()))
-    throw BadInput("the farm has {} names for scenes, which is its limit; reuse one", kMaxNames);
+  check_room_for_name_of(push);
   if (request.index().bytes() > kMaxIndexBytes)
     throw BadInput("a scene's index may be {} at most", format_size(kMaxIndexBytes));
   // A scene that has been held may be restored on whatever workers are left.
@@ -295,19 +351,21 @@ void SceneLibrary::place(const Push& push) {
   Placement earlier;
   if (push.last_version && scenes_.contains(push.last_version->id().hex()))
     earlier = scenes_.at(push.last_version->id().hex()).placement();
-  const auto choose = [this, push](const Result<PlacementChoice>& choice) {
+  const auto new_bytes = std::make_shared<uint64_t>();
+  const auto choose = [this, push, new_bytes](const Result<PlacementChoice>& choice) {
     if (!choice.value) throw BadInput("{}", choice.error);
     if (choice.value->is_stale(membership_)) return place(push);
     if (is_settled(push)) return;
     if (!scenes_.contains(push.index->id().hex()))
-      add(*push.index, push.request.name(), choice.value->best_that_fits(membership_));
+      add(push, choice.value->best_that_fits(membership_), *new_bytes);
     list_needs(push);
   };
   context_.runtime.offload(
       Runtime::Pool::kDisk,
       [index = push.index, last_version = push.last_version, locations = push.locations,
        fresh = place_regions(*push.index, membership_), earlier = std::move(earlier),
-       workers = WorkerSnapshot(membership_)] {
+       workers = WorkerSnapshot(membership_), new_bytes] {
+        *new_bytes = bytes_new_to_the_farm(*index, *locations);
         return PlacementChoice(*index, fresh, holders_by_blob(last_version.get(), earlier), workers,
                                *locations);
       },
@@ -363,6 +421,7 @@ std::string SceneLibrary::give_name(const Push& push, Election::Writes& writes) 
 void SceneLibrary::answer_push(HeldScene& scene, const Push& push, pb::ApiResponse response) {
   const std::string& name = push.request.name();
   const bool is_complete = scene.is_held() && response.wanted().empty();
+  check_room_for_name_of(push);
   Election::Writes writes;
   std::string replaced;
   if (is_complete) {
@@ -382,14 +441,27 @@ void SceneLibrary::answer_push(HeldScene& scene, const Push& push, pb::ApiRespon
   });
 }
 
-void SceneLibrary::add(const SceneIndex& index, const std::string& name,
-                       const Placement& placement) {
-  if (scenes_.size() >= kMaxScenes)
-    throw BadInput("the farm already holds {} scenes, which is its limit; see `ferry remove`",
-                   kMaxScenes);
+void SceneLibrary::check_room_for(const pb::SceneRecord& record, const std::string& artist) const {
+  SceneLoad own;
+  for (const auto& [id, scene] : scenes_) {
+    if (!artist.empty() && artist_of(name_of(scene)) == artist) own.add(scene.record());
+  }
+  check_room_for_scene(record, load(), own, free_bytes_of(membership_), artist, context_.options);
+}
+
+void SceneLibrary::check_room_for_name_of(const Push& push) const {
+  if (has_name(push.request.name()) || !takes_its_name(push)) return;
+  const size_t own = std::ranges::count_if(names_.all(), [&](const auto& entry) {
+    return !push.artist.empty() && artist_of(entry.first) == push.artist;
+  });
+  check_room_for_name(names_.all().size(), own, push.artist);
+}
+
+void SceneLibrary::add(const Push& push, const Placement& placement, uint64_t new_bytes) {
+  const SceneIndex& index = *push.index;
   pb::SceneRecord record;
   *record.mutable_index() = blob_ref(index.id(), index.blob().size());
-  record.set_name(name);
+  record.set_name(push.request.name());
   record.set_used_at(context_.runtime.unix_seconds());
   for (const SceneIndex::AssetRecord& asset : index.assets()) {
     if (asset.asset.kind == AssetKind::kShotImage)
@@ -400,6 +472,9 @@ void SceneLibrary::add(const SceneIndex& index, const std::string& name,
   record.set_geometry_bytes(index.geometry_bytes());
   record.set_texture_bytes(index.texture_bytes());
   record.set_table_lights(index.lights().size());
+  record.set_blobs(index.regions().size() + index.assets().size());
+  record.set_new_bytes(new_bytes);
+  check_room_for(record, push.artist);
   encode_placement(placement, record);
   if (record.ByteSizeLong() > Transaction::kMaxBytes / 2)
     throw BadInput("the scene has too many regions and shot images to record");

@@ -5,6 +5,7 @@
 #include "coordinator/scenes/held_scene.h"
 #include "coordinator/scenes/name_table.h"
 #include "coordinator/scenes/scene_changes.h"
+#include "coordinator/scenes/scene_limits.h"
 
 namespace ferry {
 
@@ -16,7 +17,6 @@ namespace ferry {
 // for a long time. That is how older versions and abandoned pushes are cleaned up.
 class SceneLibrary {
  public:
-  static constexpr uint32_t kMaxScenes = 1024;
   using WithIndex = std::function<void(const std::shared_ptr<const SceneIndex>&)>;
 
   SceneLibrary(LeaderContext& context, const Membership& membership, BlobDirectory& directory,
@@ -38,6 +38,9 @@ class SceneLibrary {
   bool survey();
   // Reviews each scene, and drops those that are no longer wanted.
   void review();
+  // Returns the jobs that alone keep scenes whose room is needed. They are all past their time.
+  std::vector<uint32_t> jobs_in_the_way(
+      const std::function<bool(uint32_t)>& is_past_its_time) const;
   void add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const;
 
   // `artist` is empty for an operator, and on a farm without tokens.
@@ -81,7 +84,11 @@ class SceneLibrary {
   void list_needs(const Push& push);
   void learn_blobs();
   void drop_unwanted();
-  void add(const SceneIndex& index, const std::string& name, const Placement& placement);
+  SceneLoad load() const;
+  bool is_unwanted(const HeldScene& scene, bool in_a_crowd) const;
+  void check_room_for(const pb::SceneRecord& record, const std::string& artist) const;
+  void check_room_for_name_of(const Push& push) const;
+  void add(const Push& push, const Placement& placement, uint64_t new_bytes);
   std::string name_of(const HeldScene& scene) const;
   bool takes_its_name(const Push& push) const;
   std::string give_name(const Push& push, Election::Writes& writes);

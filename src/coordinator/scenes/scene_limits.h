@@ -1,0 +1,38 @@
+#pragma once
+
+#include "coordinator/common/refusals.h"
+#include "coordinator/config/options.h"
+#include "protocol/records.pb.h"
+
+// Admission control for scenes. Each takes one of the farm's places for scenes, some of the
+// leader's memory and some of the workers' disks, and each of its names takes a place for a name.
+//
+// One rule shares out each of these: an artist may take more only while holding less than twice
+// what is free. So one artist takes two thirds at most. The library starts to clear out older
+// versions when it is half full, which is before anyone is refused. The rule does not bind an
+// operator, or anyone on a farm without tokens, for whom `artist` is empty.
+namespace ferry {
+
+inline constexpr uint32_t kMaxScenes = 1024;
+inline constexpr size_t kMaxNames = 4 * size_t{kMaxScenes};
+
+// What some scenes take together.
+struct SceneLoad {
+  void add(const pb::SceneRecord& scene);
+  void subtract(const pb::SceneRecord& scene);
+  bool is_a_crowd(const CoordinatorOptions& options) const;
+
+  uint64_t scenes = 0;
+  uint64_t memory = 0;
+  uint64_t new_bytes = 0;
+  uint64_t most_new_bytes = 0;  // Of any scene that was added.
+};
+
+// These throw NoRoom, or BadInput if the scene could never fit. `own` is the artist's part of
+// `all`, and `free_bytes` is the room on the disks for one copy of new blobs.
+void check_room_for_scene(const pb::SceneRecord& scene, const SceneLoad& all, const SceneLoad& own,
+                          uint64_t free_bytes, std::string_view artist,
+                          const CoordinatorOptions& options);
+void check_room_for_name(size_t all, size_t own, std::string_view artist);
+
+}  // namespace ferry
