@@ -58,11 +58,15 @@ std::optional<std::pair<BlobId, uint64_t>> BlobStore::first_after(const BlobId& 
   return *next;
 }
 
-uint64_t BlobStore::size_of(const BlobId& id) const {
+std::optional<uint64_t> BlobStore::find_size(const BlobId& id) const {
   const std::lock_guard lock(mutex_);
   const auto found = listed_.find(id);
-  if (found == listed_.end()) throw Failure("{} is not here", name_of(id));
-  return found->second;
+  return found == listed_.end() ? std::nullopt : std::optional(found->second);
+}
+
+uint64_t BlobStore::size_of(const BlobId& id) const {
+  if (const std::optional<uint64_t> size = find_size(id)) return *size;
+  throw Failure("{} is not here", name_of(id));
 }
 
 Bytes BlobStore::read(const BlobId& id) const {

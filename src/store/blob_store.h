@@ -35,6 +35,7 @@ class BlobStore final : public BlobSource, public BlobSink {
   explicit BlobStore(Disk& disk);
 
   bool has(const BlobId& id) const;
+  std::optional<uint64_t> find_size(const BlobId& id) const;
   // Whether the blob is here, and has been verified since the last cause for doubt.
   bool is_checked(const BlobId& id) const;
   // Like `has`, for a caller that will rely on the answer. It withdraws any offer to delete the

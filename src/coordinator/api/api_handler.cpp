@@ -189,16 +189,21 @@ void ApiHandler::secure_blobs(const Submission& submission, const Reply& reply) 
   for (int i = static_cast<int>(record.scene_images()); i < record.images_size(); ++i)
     own_images.push_back(blob_id(record.images(i)));
   if (own_images.empty()) return store_shot(submission, reply);
-  directory_.confirm(own_images,
-                     reply.catching([this, submission, reply](const std::set<BlobId>& lacking) {
-                       if (lacking.empty()) return store_shot(submission, reply);
-                       pb::ApiResponse response;
-                       for (const pb::BlobRef& image : submission.record.images()) {
-                         if (lacking.contains(blob_id(image)))
-                           *response.add_wanted()->mutable_blob() = image;
-                       }
-                       reply.send(std::move(response));
-                     }));
+  const auto judge = [this, submission, reply](const std::set<BlobId>& lacking,
+                                               const BlobDirectory::Sizes& sizes) {
+    pb::ApiResponse response;
+    for (const pb::BlobRef& image : submission.record.images()) {
+      if (const auto real = sizes.find(blob_id(image));
+          real != sizes.end() && real->second != image.bytes()) {
+        throw BadInput("the image {} has {} bytes, and the request says {}", image.id(),
+                       real->second, image.bytes());
+      }
+      if (lacking.contains(blob_id(image))) *response.add_wanted()->mutable_blob() = image;
+    }
+    if (lacking.empty()) return store_shot(submission, reply);
+    reply.send(std::move(response));
+  };
+  directory_.confirm(own_images, reply.catching(judge));
 }
 
 void ApiHandler::store_shot(const Submission& submission, const Reply& reply) {

@@ -87,24 +87,27 @@ bool BlobDirectory::has_enough_copies(const BlobId& id) const {
 }
 
 void BlobDirectory::confirm(const std::vector<BlobId>& ids,
-                            std::function<void(std::set<BlobId>)> done) {
+                            std::function<void(std::set<BlobId>, Sizes)> done) {
   when_complete([this, ids, done = std::move(done)] {
     std::map<WorkerNumber, std::vector<BlobId>> questions;
     for (const BlobId& id : ids) {
       for (const WorkerNumber worker : witnesses(id)) questions[worker].push_back(id);
     }
-    ask_to_vouch(questions, Proof::kListed, [this, ids, done](Vouchers vouchers) {
+    const auto sizes = std::make_shared<Sizes>();
+    const auto judge = [this, ids, done, sizes](Vouchers vouchers) {
       std::set<BlobId> lacking;
       for (const BlobId& id : ids) {
         if (membership_.copies_among(vouchers[id]) < membership_.copies()) lacking.insert(id);
       }
-      done(std::move(lacking));
-    });
+      done(std::move(lacking), *sizes);
+    };
+    ask_to_vouch(questions, Proof::kListed, judge, sizes);
   });
 }
 
 void BlobDirectory::ask_to_vouch(const std::map<WorkerNumber, std::vector<BlobId>>& questions,
-                                 Proof proof, std::function<void(Vouchers)> done) {
+                                 Proof proof, std::function<void(Vouchers)> done,
+                                 const std::shared_ptr<Sizes>& sizes) {
   if (questions.empty()) return done({});
   const auto vouchers = std::make_shared<Vouchers>();
   const auto count_one = countdown(
@@ -114,10 +117,13 @@ void BlobDirectory::ask_to_vouch(const std::map<WorkerNumber, std::vector<BlobId
     request.mutable_vouch()->set_ids(pack_ids(ids));
     request.mutable_vouch()->set_only_checked(proof == Proof::kChecked);
     const pb::WorkerRecord& record = membership_[worker].record;
-    const auto hear = [this, vouchers, count_one, worker = worker,
+    const auto hear = [this, vouchers, sizes, count_one, worker = worker,
                        session = record.session()](const pb::Response& response) {
       if (membership_[worker].record.session() == session) {
-        for (const BlobId& id : unpack_ids(response.data())) (*vouchers)[id].push_back(worker);
+        for (int i = 0; const BlobId& id : unpack_ids(response.data())) {
+          (*vouchers)[id].push_back(worker);
+          if (sizes && i < response.sizes_size()) (*sizes)[id] = response.sizes(i++);
+        }
       }
       count_one();
     };

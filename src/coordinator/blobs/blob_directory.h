@@ -16,6 +16,7 @@ class BlobDirectory {
   using Workers = std::vector<WorkerNumber>;
   using WithLocations = std::function<void(std::shared_ptr<const BlobLocations>)>;
   using Vouchers = std::map<BlobId, Workers>;
+  using Sizes = std::map<BlobId, uint64_t>;
   // How sure a worker must be of a copy to vouch for it. kListed means that the copy was synced.
   // kChecked means that it has also been verified since the last cause for doubt, such as a
   // restart.
@@ -44,9 +45,11 @@ class BlobDirectory {
 
   // Asks each worker to vouch for some blobs. Vouching withdraws any offer to delete that copy.
   void ask_to_vouch(const std::map<WorkerNumber, std::vector<BlobId>>& questions, Proof proof,
-                    std::function<void(Vouchers)> done);
-  // Asks the blobs' holders to vouch, and calls back with the blobs that have too few copies.
-  void confirm(const std::vector<BlobId>& ids, std::function<void(std::set<BlobId>)> done);
+                    std::function<void(Vouchers)> done,
+                    const std::shared_ptr<Sizes>& sizes = nullptr);
+  // Asks the blobs' holders to vouch, and calls back with the blobs that have too few copies,
+  // and the sizes of those that have any.
+  void confirm(const std::vector<BlobId>& ids, std::function<void(std::set<BlobId>, Sizes)> done);
   // Finds the holders of any number of blobs, over several ticks.
   void locate(std::vector<BlobId> ids, WithLocations done);
   // Counts, for each leaving worker, the needed blobs that would be short of copies without it.

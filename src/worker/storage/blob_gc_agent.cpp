@@ -32,12 +32,15 @@ pb::Response BlobGcAgent::offer_spare(const pb::OfferSpare& request) {
 }
 
 pb::Response BlobGcAgent::vouch(const pb::Vouch& request) {
-  std::vector<BlobId> ids = unpack_ids(request.ids());
-  std::erase_if(ids, [&](const BlobId& id) {
-    return !context_.blobs.vouch_for(id) ||
-           (request.only_checked() && !context_.blobs.is_checked(id));
-  });
   pb::Response response;
+  std::vector<BlobId> ids;
+  for (const BlobId& id : unpack_ids(request.ids())) {
+    const std::optional<uint64_t> size = context_.blobs.find_size(id);
+    if (!context_.blobs.vouch_for(id) || !size) continue;
+    if (request.only_checked() && !context_.blobs.is_checked(id)) continue;
+    ids.push_back(id);
+    response.add_sizes(*size);
+  }
   response.set_data(pack_ids(ids));
   return response;
 }

@@ -24,6 +24,8 @@ std::string read_chunk(BlobStore& blobs, const pb::ReadBlob& request) {
   const ScopedActivity doing(Activity::kLoading);
   const BlobId id = blob_id(request.blob());
   const uint64_t size = request.blob().bytes();
+  if (const uint64_t real = blobs.find_size(id).value_or(size); real != size)
+    throw BadInput("{} has {} bytes, and not {}", blobs.name_of(id), real, size);
   if (size <= kBlobChunkBytes) return std::string(text_of(blobs.read(id)));
   if (request.offset() + kBlobChunkBytes >= size) blobs.scrub_again(id);
   std::string data(min(kBlobChunkBytes, size - min(size, request.offset())), '\0');

@@ -125,7 +125,10 @@ void BlobSync::list_next_scene() {
 
 void BlobSync::update_reports() {
   const auto has_all = [&](const std::vector<Blob>& blobs) {
-    const auto vouch = [&](const Blob& blob) { return context_.blobs.vouch_for(blob.id); };
+    // Memory is budgeted by the sizes in the index, so a scene that misstates one is never whole.
+    const auto vouch = [&](const Blob& blob) {
+      return context_.blobs.vouch_for(blob.id) && context_.blobs.find_size(blob.id) == blob.bytes;
+    };
     return std::ranges::count_if(blobs, vouch) == std::ssize(blobs);
   };
   for (auto& [id, scene] : scenes_) {
