@@ -59,6 +59,26 @@ TEST(FarmClient, GivesARemovalTheVersionThatItIsTold) {
   EXPECT_EQ(leader.requests().back().remove().version(), 7);
 }
 
+TEST(FarmClient, DoesNotRepeatAChangeThatMayHaveBeenMade) {
+  FakeCoordinator leader([tries = 0](const pb::ApiRequest& request) mutable {
+    if (!request.has_tidy() || ++tries > 3) return pb::ApiResponse();
+    pb::ApiResponse response = api_refusal(pb::ApiResponse::CONFLICT, "changed");
+    response.set_scenes_version(tries);
+    response.set_may_have_been_made(tries != 2);
+    return response;
+  });
+  FarmClient farm({{{leader.url()}}});
+  pb::ApiRequest request;
+  request.mutable_tidy();
+  EXPECT_THROW(farm.call(request), RefusedForNow);
+  std::set<uint64_t> keys;
+  for (const pb::ApiRequest& sent : leader.requests()) {
+    if (sent.has_tidy()) keys.insert(sent.tidy().change_key());
+  }
+  EXPECT_THAT(keys, ElementsAre(testing::Ne(0)));
+  EXPECT_EQ(leader.requests().back().tidy().version(), 2);
+}
+
 TEST(FarmClient, IsNotTrappedByAStaleHint) {
   FakeCoordinator leader(lead);
   FakeCoordinator standby(point_to(kNobody));

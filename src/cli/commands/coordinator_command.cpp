@@ -28,6 +28,7 @@ struct CoordinatorCommand {
   ReplicaAllowance replicas;
   std::string logs;
   Duration keep_unused = CoordinatorOptions().keep_unused;
+  uint64_t library_memory = CoordinatorOptions().library_memory;
   JobLimits limits;
 };
 
@@ -121,6 +122,7 @@ void run_coordinator(const CoordinatorCommand& command) {
                                    .limits = command.limits,
                                    .replicas = command.replicas,
                                    .keep_unused = command.keep_unused,
+                                   .library_memory = command.library_memory,
                                    .address = transport.address(),
                                    .on_leader = [&](const Address& at) { gateway.set_leader(at); }};
   Coordinator coordinator(options, runtime, transport, metadata);

@@ -62,5 +62,91 @@ TEST(SceneLibrary, OnlyARequestThatWasSentBeforeAChangeToItsOwnSceneIsLate) {
   EXPECT_FALSE(is_late("another", "another id", before));
 }
 
+TEST(SceneLibrary, RemovesASceneWithAnyNumberOfNames) {
+  LeaderParts leader;
+  Election::Entries entries = LeaderParts::entries();
+  for (int shot = 0; shot < 300; ++shot)
+    entries[fmt::format("names/sh{}", shot)] = LeaderParts::scene_id();
+  SceneLibrary library(leader.context, leader.membership, leader.directory, entries);
+  library.remove(library.find("sh299"), "");
+  leader.workers.run_for(1s);
+  EXPECT_TRUE(library.names_of(LeaderParts::scene_id()).empty());
+}
+
+TEST(SceneLibrary, ANewLeaderFinishesARemoval) {
+  LeaderParts leader;
+  Election::Entries entries = LeaderParts::entries();
+  pb::SceneStanding standing;
+  standing.set_removed(true);
+  entries[HeldScene::kStandingPrefix + LeaderParts::scene_id()] = standing.SerializeAsString();
+  SceneLibrary library(leader.context, leader.membership, leader.directory, entries);
+  EXPECT_FALSE(library.has_name("yard"));
+  EXPECT_THROW(library.find(LeaderParts::scene_id()), NotFound);
+}
+
+TEST(SceneLibrary, AnIdIsNeverTakenForAName) {
+  LeaderParts leader;
+  const std::string id = BlobId::of(bytes_of(std::string("gone"))).hex();
+  Election::Entries entries = LeaderParts::entries();
+  entries["names/" + id] = LeaderParts::scene_id();
+  SceneLibrary library(leader.context, leader.membership, leader.directory, entries);
+  EXPECT_THROW(library.find_by_id(id), NotFound);
+  EXPECT_THROW(check_scene_name(id), BadInput);
+  EXPECT_THROW(check_scene_name("ann/" + id), BadInput);
+}
+
+Election::Entries with_older_versions(int count, uint32_t regions) {
+  Election::Entries entries = LeaderParts::entries();
+  pb::SceneRecord record;
+  record.ParseFromString(entries.at(HeldScene::kPrefix + LeaderParts::scene_id()));
+  record.set_regions(regions);
+  encode_placement(Placement(regions, {0, 1}), record);
+  for (int version = 1; version <= count; ++version) {
+    const BlobId id = BlobId::of(bytes_of(std::to_string(version)));
+    *record.mutable_index() = blob_ref(id, 1000);
+    record.set_used_at(version);
+    entries[HeldScene::kPrefix + id.hex()] = record.SerializeAsString();
+  }
+  return entries;
+}
+
+TEST(SceneLibrary, TheOldestJobsThatArePastTheirTimeGiveWayInACrowd) {
+  LeaderParts leader;
+  SceneLibrary library(leader.context, leader.membership, leader.directory,
+                       with_older_versions(513, 3));
+  for (auto& [id, scene] : library.scenes())
+    scene.pin(static_cast<uint32_t>(scene.record().used_at()));
+  const auto is_past_its_time = [](uint32_t job) { return job != 2; };
+  EXPECT_THAT(library.jobs_in_the_way(is_past_its_time), ::testing::IsEmpty());
+  leader.workers.run_for(11min);
+  EXPECT_THAT(library.jobs_in_the_way(is_past_its_time), ::testing::ElementsAre(1, 3));
+}
+
+TEST(SceneLibrary, AFewLargeScenesAreACrowd) {
+  LeaderParts leader;
+  SceneLibrary library(leader.context, leader.membership, leader.directory,
+                       with_older_versions(16, 100'000));
+  leader.workers.run_for(11min);
+  library.review();
+  EXPECT_EQ(library.scenes().size(), 1);
+}
+
+TEST(SceneLibrary, ARepeatedTidyLeavesWhatLostItsNameSince) {
+  LeaderParts leader;
+  const Reply ignored([](const pb::ApiResponse&) {});
+  pb::TidyRequest request;
+  request.set_version(leader.context.farm.scenes_version());
+  pb::SceneStanding shared = leader.scene().standing();
+  shared.set_is_shared(true);
+  Election::Writes writes;
+  leader.scene().set_standing(shared, writes);
+  leader.library.remove(leader.scene(), "yard", 0, true);
+  EXPECT_TRUE(leader.library.tidy(request, ignored));
+  EXPECT_FALSE(leader.scene().record().removed());
+  request.set_version(leader.context.farm.scenes_version());
+  EXPECT_TRUE(leader.library.tidy(request, ignored));
+  EXPECT_TRUE(leader.scene().record().removed());
+}
+
 }  // namespace
 }  // namespace ferry::testing

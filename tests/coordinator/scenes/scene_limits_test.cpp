@@ -1,0 +1,58 @@
+#include "coordinator/scenes/scene_limits.h"
+
+#include <gmock/gmock.h>
+
+namespace ferry::testing {
+namespace {
+
+// Returns how many such scenes the artist gets onto the farm.
+uint64_t flood(SceneLoad& all, const std::string& artist, uint32_t regions, uint64_t bytes = 0,
+               uint64_t disk = 0) {
+  pb::SceneRecord scene;
+  scene.set_regions(regions);
+  scene.set_new_bytes(bytes);
+  SceneLoad own;
+  for (uint64_t count = 0;; ++count) {
+    try {
+      check_room_for_scene(scene, all, own, disk - all.new_bytes, artist, {});
+    } catch (const NoRoom&) {
+      return count;
+    }
+    all.add(scene);
+    if (!artist.empty()) own.add(scene);
+  }
+}
+
+TEST(SceneLimits, OneArtistLeavesAThirdOfTheScenesAndOfTheNames) {
+  SceneLoad all;
+  EXPECT_EQ(flood(all, "ann", 1), 683);
+  EXPECT_TRUE(all.is_a_crowd({}));
+  EXPECT_EQ(flood(all, "", 1), kMaxScenes - 683);
+  EXPECT_NO_THROW(check_room_for_name(2730, 2730, "ann"));
+  EXPECT_THROW(check_room_for_name(2731, 2731, "ann"), NoRoom);
+  EXPECT_NO_THROW(check_room_for_name(kMaxNames - 1, 0, "bob"));
+  EXPECT_THROW(check_room_for_name(kMaxNames, 0, "bob"), NoRoom);
+}
+
+TEST(SceneLimits, LargeScenesAreBoundedByTheLeadersMemory) {
+  SceneLoad all;
+  EXPECT_EQ(flood(all, "ann", 100'000), 21);
+  EXPECT_EQ(flood(all, "", 100'000), 10);
+  EXPECT_THROW(flood(all, "", 2'000'000), BadInput);
+}
+
+TEST(SceneLimits, OneArtistLeavesSomeOfTheDisksButMayEditASceneThatFillsThem) {
+  SceneLoad all;
+  EXPECT_EQ(flood(all, "ann", 1, 10, 100), 6);
+  EXPECT_GT(flood(all, "bob", 1, 10, 100), 0);
+
+  pb::SceneRecord scene;
+  scene.set_new_bytes(90);
+  SceneLoad own;
+  own.add(scene);
+  scene.set_new_bytes(1);
+  EXPECT_NO_THROW(check_room_for_scene(scene, own, own, 10, "ann", {}));
+}
+
+}  // namespace
+}  // namespace ferry::testing

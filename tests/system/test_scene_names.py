@@ -1,0 +1,272 @@
+"""What a request key and a scene's name mean, and that each push and removal takes effect once."""
+
+import concurrent.futures
+import contextlib
+import http.client
+import http.server
+import json
+import threading
+import urllib.error
+
+from farm import FarmTest
+from local_farm import wait_until
+
+TINY = ("--resolution", "8x8", "--spp", 1)
+ENDLESS = ("--resolution", "512x512", "--spp", 60000)
+
+
+class LibraryTest(FarmTest):
+    def source(self, path, version):
+        return self.write(path, f'WorldBegin LightSource "infinite" Shape "disk" "float radius" {version}')
+
+    def scenes(self):
+        return json.loads(self.ferry("scenes", "--json").stdout)
+
+    def id_of(self, name):
+        return next((scene["id"] for scene in self.scenes() if name in scene["names"]), None)
+
+    def push(self, name, version, *options):
+        """Returns the scene's id."""
+        return self.ferry("push", self.source(f"{name}.pbrt", version), *options).stdout.split()[-1]
+
+    def hold(self, *arguments):
+        """Submits a job that stays unfinished, and takes no time."""
+        job = self.detach(*arguments, *ENDLESS)
+        self.ferry("pause", job)
+        return job
+
+    def call(self, route, body=None):
+        """Returns the HTTP status and the answer."""
+        try:
+            with self.farm.open(self.farm.leader()[1] + route, body and json.dumps(body).encode()) as answer:
+                return answer.status, json.load(answer)
+        except urllib.error.HTTPError as error:
+            return error.code, json.load(error)
+
+    def shot_of(self, scene):
+        return json.loads(self.ferry("shot", scene).stdout) | {"resolution": [8, 8], "spp": 1}
+
+
+class RequestKeys(LibraryTest):
+    def setUp(self):
+        super().setUp()
+        self.start_farm(2)
+        self.scene = self.push("set", 1)
+
+    def test_a_key_is_refused_with_another_scene(self):
+        order = (*TINY, "--request-key", "frame")
+        job = self.detach("set.pbrt", *order)
+        self.assertEqual(self.detach("set", *order), job)
+        self.assert_fails(["submit", self.source("set.pbrt", 2), *order, "--detach"], "another scene")
+
+    def test_a_key_is_one_frame_even_in_a_race(self):
+        shot = self.shot_of("set")
+
+        def submit(key, seed):
+            request = {"request_key": key, "scene": "set", "shot": json.dumps(shot | {"seed": seed})}
+            return self.call("/v1/jobs", request)[0]
+
+        with concurrent.futures.ThreadPoolExecutor(4) as pool:
+            for key in map(str, range(10)):
+                self.assertEqual(sorted(pool.map(submit, [key] * 4, range(4))), [200, 400, 400, 400])
+
+    def test_a_key_finds_its_job_after_the_scene_is_removed(self):
+        by_id = (self.scene, *TINY, "--request-key", "by id")
+        by_name = {"request_key": "by name", "scene": "set", "shot": json.dumps(self.shot_of("set"))}
+        jobs = self.detach(*by_id), self.call("/v1/jobs", by_name)[1]["job"]["job"]
+        self.ferry("remove", "set")
+        self.assertEqual((self.detach(*by_id), self.call("/v1/jobs", by_name)[1]["job"]["job"]), jobs)
+        self.assert_fails(["submit", self.scene, *TINY, "--detach"], "has been removed")
+
+
+class Names(LibraryTest):
+    def setUp(self):
+        super().setUp()
+        self.start_farm(2)
+
+    def test_a_name_follows_its_file_back_to_an_older_version(self):
+        self.push("set", 1)
+        for version in (2, 1, 2):
+            job = self.detach(self.source("set.pbrt", version), *TINY)
+            self.assertEqual(self.id_of("set"), self.status(job)["scene"])
+
+    def test_a_submit_neither_hides_nor_renames_a_scene_that_was_pushed_from_elsewhere(self):
+        pushed = self.push("set", 1)
+        final = self.hold("set")
+        self.ferry("bake", self.source("mine/set.pbrt", 2), "-o", "set")
+        self.assert_fails(["submit", "set", *TINY, "--detach"], "./set", pushed)
+        first_try = self.hold("./set", "--supersede")
+        self.assertNotEqual(self.status(first_try)["scene"], pushed)
+        self.detach("./set", *TINY, "--supersede")
+        self.assertEqual([self.status(job)["state"] for job in (final, first_try)], ["paused", "cancelled"])
+        self.assertEqual(self.id_of("set"), pushed)
+
+        self.ferry("push", "set")
+        self.ferry("bake", self.source("mine/set.pbrt", 3), "-o", "set")
+        self.assertEqual(self.status(self.detach("set", *TINY))["scene"], self.id_of("set"))
+
+    def test_a_name_is_never_an_id_though_a_file_may_be_called_like_one(self):
+        scene = self.push("set", 1)
+        self.assert_fails(["push", "set.pbrt", "--name", scene], "id")
+        self.assertEqual(self.push(scene, 2), self.id_of("scene-" + scene))
+
+    def test_a_try_supersedes_only_one_on_the_same_name(self):
+        self.push("approved", 1)
+        final = self.hold("approved")
+        for version in (1, 2):
+            self.push("wip", version)
+        first_try = self.hold("wip", "--supersede")
+        self.push("alias", 2)
+        self.detach("wip", *TINY, "--supersede")
+        seen = [(job["scene_name"], job["state"]) for job in map(self.status, (final, first_try))]
+        self.assertEqual(seen, [("approved", "paused"), ("wip", "cancelled")])
+
+    def test_a_try_supersedes_only_one_from_the_same_shot_file(self):
+        self.push("set", 1)
+        for stem in ("a" * 60, "é" * 110):
+            day, night = (self.write(f"{stem}_{time}.json", "{}") for time in ("day", "night"))
+            job = self.hold("set", "--shot", day)
+            self.detach("set", "--shot", night, *TINY, "--supersede")
+            self.assertEqual(self.status(job)["state"], "paused")
+            self.detach("set", "--shot", day, *TINY, "--supersede")
+            self.assertEqual(self.status(job)["state"], "cancelled")
+
+    def test_a_full_queue_lets_a_try_replace_another(self):
+        self.give_coordinators("--queue", 4)
+        self.push("set", 1)
+        for artist in ("ann", "ann", "bob", "cy"):
+            self.hold("set", "--artist", artist)
+        self.hold("set", "--artist", "ann", "--supersede")
+        self.ferry("submit", "set", *TINY, "--artist", "ann", "--detach", expect=75)
+
+
+class OthersScenes(LibraryTest):
+    def test_an_artist_can_neither_rename_nor_remove_what_another_has_pushed(self):
+        farm = self.start_farm(2, secure=True)
+        for name in ("ann", "bob"):
+            self.ferry("token", "issue", name, "--secrets", farm.folder / "secrets", "-o", f"{name}.json")
+        ann, bob = ("--farm", "ann.json"), ("--farm", "bob.json")
+        older = self.push("box", 1, *bob)
+        draft = self.detach("box", *TINY, *bob)
+        self.ferry("wait", draft, "-o", "draft.exr")
+        self.push("box", 2, *bob)
+        self.push("mine", 1, *ann)
+        farm.kill(farm.leader()[0])
+        self.ferry("remove", "mine", *ann)
+        self.assertIn(("bob/box", older, False), [(s["name"], s["id"], s["removed"]) for s in self.scenes()])
+        self.ferry("refine", draft, "--spp", 2, "--detach", *bob)
+
+        own = self.push("mine", 3, *ann)
+        self.ferry("remove", "mine", *ann)
+        wait_until(lambda: own not in [scene["id"] for scene in self.scenes()], "her own scene to go")
+
+
+class LostAnswers(LibraryTest):
+    @contextlib.contextmanager
+    def relay(self, is_lost):
+        """Gives the options that reach the leader through a relay. It drops the connection, in place
+        of answering, after the first POST for which `is_lost()` is true."""
+        test, lost, one_post_at_a_time = self, [], threading.Lock()
+
+        class Relay(http.server.BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1"
+
+            def do_GET(self):
+                body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                headers = {key: value for key, value in self.headers.items() if key.lower() != "host"}
+                leader = test.farm.leader()[1].removeprefix("http://")
+                try:
+                    with contextlib.closing(http.client.HTTPConnection(leader)) as link:
+                        link.request(self.command, self.path, body or None, headers)
+                        response = link.getresponse()
+                        answer = response.read()
+                    if self.command == "POST" and not lost and is_lost():
+                        lost.append(self.path)
+                        raise ConnectionAbortedError
+                    self.send_response(response.status)
+                    self.send_header("Content-Length", len(answer))
+                    self.end_headers()
+                    self.wfile.write(answer)
+                except (OSError, http.client.HTTPException):
+                    self.close_connection = True
+
+            def do_POST(self):
+                with one_post_at_a_time:
+                    self.do_GET()
+
+            def log_message(self, *_):
+                pass
+
+        with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Relay) as server:
+            threading.Thread(target=server.serve_forever, daemon=True).start()
+            yield "--farm", f"http://127.0.0.1:{server.server_port}"
+            server.shutdown()
+        self.assertTrue(lost)
+
+    def lose_the_answer(self, command, has_acted, meanwhile):
+        """Once the command has acted, and before it can ask again, `meanwhile` runs and the leader changes."""
+
+        def is_lost():
+            if not has_acted():
+                return False
+            meanwhile()
+            leader = self.farm.leader()[0]
+            self.farm.kill(leader)
+            self.farm.restart(leader)
+            return True
+
+        with self.relay(is_lost) as farm:
+            self.ferry(*command, *farm, "--patience", 300)
+
+    def setUp(self):
+        super().setUp()
+        self.start_farm(2)
+        self.new = self.push("set", 2)
+
+    def test_a_repeated_removal_leaves_a_later_push(self):
+        self.lose_the_answer(["remove", "set"], lambda: not self.id_of("set"), lambda: self.push("set", 2))
+        self.assertEqual(self.id_of("set"), self.new)
+
+    def test_a_repeated_push_leaves_a_later_push(self):
+        command = ["push", self.source("old/set.pbrt", 1)]
+        self.lose_the_answer(command, lambda: self.id_of("set") != self.new, lambda: self.push("set", 2))
+        self.assertEqual(self.id_of("set"), self.new)
+
+    def test_a_repeated_tidy_leaves_a_later_older_version(self):
+        kept = self.push("set", 3)
+        self.detach(self.new, *TINY)
+        self.detach(kept, *TINY)
+        removed = lambda: [scene["id"] for scene in self.scenes() if scene["removed"]]
+        self.lose_the_answer(["remove", "--unused"], removed, lambda: self.push("set", 4))
+        self.assertEqual(removed(), [self.new])
+
+
+class Room(LibraryTest):
+    def test_a_full_library_refuses_for_now_and_old_jobs_give_way(self):
+        self.start_farm(2)
+        self.give_coordinators("--keep-images", 1, "--keep-unused", 60, "--library-memory", "1KB")
+        jobs = []
+        for version in range(1, 10):
+            done = self.ferry("submit", self.source("set.pbrt", version), *TINY, "--detach", expect=None)
+            if done.returncode != 0:
+                break
+            jobs.append(int(done.stdout))
+        self.assertEqual(done.returncode, 75, done.stderr)
+        self.assertIn("--library-memory", done.stderr)
+        self.ferry("remove", "--unused")
+        wait_until(lambda: self.ferry("push", "set.pbrt", expect=None).returncode == 0, "room")
+        self.assertIn("expired", self.ferry("status", jobs[0], expect=2).stderr)
+        self.ferry("status", jobs[-1])
+
+    def test_an_image_is_refused_with_a_size_that_is_not_its_own(self):
+        self.start_farm(2)
+        self.push("set", 1)
+        self.write("sky.pfm", b"PF\n2 1\n-1\n" + bytes(24))
+        shot = self.shot_of("set") | {"lights": [{"type": "environment", "image": "sky.pfm"}]}
+        job = self.detach("set", "--shot", self.write("sky.json", json.dumps(shot)))
+        [sky] = self.call(f"/v1/jobs/{job}")[1]["images"]
+        shot["lights"][0]["image"] = "blob:" + sky["id"]
+        for error, status in ((-1, 400), (10**6, 400), (0, 200)):
+            image = {"id": sky["id"], "bytes": int(sky["bytes"]) + error}
+            request = {"request_key": str(error), "scene": "set", "shot": json.dumps(shot), "images": [image]}
+            self.assertEqual(self.call("/v1/jobs", request)[0], status)
