@@ -17,7 +17,8 @@ ENDLESS = ("--resolution", "512x512", "--spp", 60000)
 
 class LibraryTest(FarmTest):
     def source(self, path, version):
-        return self.write(path, f'WorldBegin LightSource "infinite" Shape "disk" "float radius" {version}')
+        world = f'WorldBegin LightSource "infinite" Translate 0 0 9 Shape "disk" "float radius" {version}'
+        return self.write(path, f'Camera "perspective" {world}')
 
     def scenes(self):
         return json.loads(self.ferry("scenes", "--json").stdout)

@@ -62,12 +62,25 @@ void check_unambiguous(FarmClient& farm, const PushOrder& order) {
       text, other->id());
 }
 
-// Nothing is sent if the order has no need to.
+// A job needs no push if the farm holds its scene, unless the name means another. The result has
+// the name in full, among its `names` even if the farm has yet to give it.
+std::optional<pb::SceneInfo> find_held(const pb::FarmInfo& farm, const std::string& name,
+                                       const BlobId& id) {
+  std::optional<pb::SceneInfo> scene = scene_named(farm, name);
+  const auto same = std::ranges::find(farm.scenes(), id.hex(), &pb::SceneInfo::id);
+  if (!scene && same != farm.scenes().end()) {
+    scene = *same;
+    scene->set_name(farm.caller_is_artist() ? farm.caller() + "/" + name : name);
+    scene->add_names(scene->name());
+  }
+  if (scene && scene->id() == id.hex() && scene->held() && !scene->removed()) return scene;
+  return std::nullopt;
+}
+
 Pushed push_with_progress(FarmClient& farm, const Naming& naming, const BlobId& id,
                           const Push& push) {
   if (naming.is_for_a_job) {
-    const std::optional<pb::SceneInfo> scene = scene_named(look_up_farm(farm), naming.name);
-    if (scene && scene->id() == id.hex() && scene->held()) return {*scene};
+    if (const auto held = find_held(look_up_farm(farm), naming.name, id)) return {*held};
   }
   ProgressBar bar("Pushing");
   Pushed pushed;

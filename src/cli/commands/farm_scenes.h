@@ -17,8 +17,8 @@ struct PushOrder {
   BakeOptions bake{memory_limit() / 2};
   ImportOptions import;
   ReaderPlace reader;
-  // Such a push is left out if its name means the scene already. It does not take a name that was
-  // given on purpose to a scene from another path.
+  // Such a push is left out if the farm holds the scene, and its name means no other. It does not
+  // take a name that was given on purpose to a scene from another path.
   bool is_for_a_job = false;
   // May throw, so that a slip costs no upload. It may first be shown drafts, and then the real
   // ones.

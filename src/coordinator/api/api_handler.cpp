@@ -272,6 +272,7 @@ void ApiHandler::show_farm(const pb::Caller& caller, const Reply& reply) {
   pb::ApiResponse response;
   *response.mutable_farm() = describe_farm();
   response.mutable_farm()->set_caller(caller.name());
+  response.mutable_farm()->set_caller_is_artist(caller.role() == pb::Caller::ARTIST);
   reply.send(std::move(response));
 }
 

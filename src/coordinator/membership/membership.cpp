@@ -23,7 +23,13 @@ Membership::Membership(LeaderContext& context, const Election::Entries& entries,
       last_not_alone_(context.runtime.now()),
       last_review_(context.runtime.now()) {
   for (const pb::WorkerRecord& record : parse_records<pb::WorkerRecord>(entries, kPrefix)) {
-    FERRY_ASSERT(record.number() == members_.size());
+    if (record.number() < members_.size() || record.number() >= kMaxWorkers) continue;
+    // A number whose record is missing is vacant, and its worker enrolls again.
+    for (auto vacant = static_cast<uint32_t>(members_.size()); vacant < record.number(); ++vacant) {
+      Member& member = members_.emplace_back();
+      member.record.set_number(vacant);
+      member.record.set_forgotten(true);
+    }
     if (!record.forgotten()) numbers_[record.name()] = static_cast<WorkerNumber>(record.number());
     members_.push_back({.record = record, .recorded = true, .down_since = last_review_});
   }

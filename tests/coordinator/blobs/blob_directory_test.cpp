@@ -49,7 +49,8 @@ TEST(BlobDirectory, ASubmitAsksOnlyTheHoldersAndBelievesOnlyThem) {
   const size_t listings = farm.count_calls(pb::Request::kListBlobs);
   farm[9].blobs.doubt(ids[1]);
   std::optional<std::set<BlobId>> lacking;
-  farm.directory.confirm(ids, [&](std::set<BlobId> found) { lacking = std::move(found); });
+  farm.directory.confirm(ids,
+                         [&](std::set<BlobId> found, const auto&) { lacking = std::move(found); });
   farm.world.run_for(10ms);
   EXPECT_EQ(lacking, std::set{ids[1]});
   EXPECT_EQ(farm.count_calls(pb::Request::kVouch), 2);

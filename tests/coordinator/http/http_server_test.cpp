@@ -59,7 +59,7 @@ TEST(HttpServer, EveryRequestAndItsAnswerSurviveTheTrip) {
   for (const auto& [request_text, response_text] : exchanges) {
     FakeCoordinator server(always(response_text));
     const auto request = parsed<pb::ApiRequest>(request_text);
-    EXPECT_EQ(FarmClient({{{server.url()}}}).ask(request).DebugString(),
+    EXPECT_EQ(FarmClient({{{server.url()}}}).ask_once(request).DebugString(),
               parsed<pb::ApiResponse>(response_text).DebugString());
     EXPECT_EQ(server.requests().at(0).DebugString(), request.DebugString());
     cases.insert(request.request_case());

@@ -82,5 +82,20 @@ TEST(Membership, TheHeirToANumberRepeatsNoSessionOrVersionAndIsNotDraining) {
   EXPECT_GT(membership.get()[1].record.version(), old.version());
 }
 
+TEST(Membership, ANumberWhoseRecordIsMissingIsVacant) {
+  TestMembership farm({});
+  Election::Entries entries;
+  for (const uint32_t number : {0, 2, 99'999}) {
+    pb::WorkerRecord record;
+    record.set_name(fmt::format("worker-{}", number));
+    record.set_number(number);
+    entries[fmt::format("workers/{:05}", number)] = record.SerializeAsString();
+  }
+  const Membership membership(farm.context(), entries, [](WorkerNumber) {});
+  ASSERT_EQ(membership.size(), 3);
+  EXPECT_TRUE(membership[1].record.forgotten());
+  EXPECT_EQ(membership.known().at("worker-2"), 2);
+}
+
 }  // namespace
 }  // namespace ferry::testing

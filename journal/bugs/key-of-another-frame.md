@@ -1,0 +1,20 @@
+# A request key gave the image of another scene or shot
+
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** `coordinator/one-key-two-frames`, `client/key-ignores-scene`, `promises/key-of-another-scene`.
+
+**How it showed.** A frame that was submitted again with its key, after an edit to the scene, exited 0 with the old picture. Two submits
+with one key and different seeds, made together, were acknowledged as one job.
+
+**Cause.** Only the shot was compared, and only with a job that was already on the board. The later steps of a submit took any job that had
+the key.
+
+**Fix.** `JobBoard::twin_of` is the one place where a key is matched. It compares the scene, the shot, the job that is refined, its samples
+and `transient`, also with jobs that are being recorded, and refuses a difference.
+
+**Test.** In `tests/system/test_scene_names.py`, `RequestKeys.test_a_key_is_refused_with_another_scene` and
+`test_a_key_is_one_frame_even_in_a_race`. They were seen to fail without the fix.
+
+**Cost.** A retry that gives a name is refused if the name has come to mean another scene. A pipeline should give the id, as
+docs/pipeline.md says.
+
+**Attempts to break it.** None yet.

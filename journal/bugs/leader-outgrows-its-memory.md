@@ -1,0 +1,18 @@
+# The leader's memory grew with every version of a big scene
+
+**Status:** fixed. **Kind:** crash. **Reproductions:** `limits/leader-outgrows-its-memory`.
+
+**How it showed.** After 56 versions of a scene of 99,000 regions the leader had 1,273 MB, where the manual allows it 1 GB.
+
+**Cause.** The library counted scenes, and not their size.
+
+**Fix.** Each scene is charged for its regions, blobs and images, against `--library-memory`. Above half of that, older versions go after
+ten minutes, and at the limit a push exits 75.
+
+**Test.** `coordinator.SceneLimits.LargeScenesAreBoundedByTheLeadersMemory` and `coordinator.SceneLibrary.AFewLargeScenesAreACrowd`. They
+were not run without the fix; the reproduction was.
+
+**Cost.** With the default of 600 MB a farm holds about 30 versions of that scene at once. A studio that needs more must give its
+coordinators more memory, and raise the option.
+
+**Attempts to break it.** None yet.

@@ -1,0 +1,16 @@
+# A missing record of a worker would have stopped every leader
+
+**Status:** fixed. **Kind:** crash. **Reproductions:** none; it was found by reading.
+
+**How it showed.** It did not. Every `FERRY_ASSERT` and `.at(` of the coordinator was traced back to its inputs. Apart from the records of
+jobs and scenes, only this one could be reached, by a damaged etcd.
+
+**Cause.** `Membership` asserted that the workers' records are numbered without a gap.
+
+**Fix.** A number with no record is vacant, and its worker enrolls again.
+
+**Test.** `coordinator.Membership.ANumberWhoseRecordIsMissingIsVacant`. It was not run without the fix.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.

@@ -1,0 +1,17 @@
+# A retry could not find its job once the scene was removed
+
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** `promises/retry-after-removal`.
+
+**How it showed.** A task with a fixed key and a scene's id exited 2 on its retry after `ferry remove`, though its job and image were there.
+
+**Cause.** The client asks for the scene before it sends the key, and the leader hid a removed scene.
+
+**Fix.** The leader describes by its id a removed scene that jobs still keep, and refuses only a new job on it. A request that gives the
+removed name finds its job too.
+
+**Test.** In `tests/system/test_scene_names.py`, `RequestKeys.test_a_key_finds_its_job_after_the_scene_is_removed`. It was seen to fail
+without the fix.
+
+**Cost.** `GET /v1/scenes/ID` answers 200, with `removed`, where it answered 404.
+
+**Attempts to break it.** None yet.

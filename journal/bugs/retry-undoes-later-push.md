@@ -1,0 +1,21 @@
+# A repeated push or removal undid a later push
+
+**Status:** fixed. **Kind:** lost data. **Reproductions:** `coordinator/repeated-removal-undoes-push`, `client/retry-undoes-later-push`, D6 of the ledger.
+
+**How it showed.** The answer to a removal was lost, and another artist pushed the scene again. The client repeated the removal, and the
+scene went. A repeated push took back its name in the same way, and `remove --unused` carried no version at all.
+
+**Cause.** The client met every conflict by taking the new version and asking again. It could not do otherwise, since every election is a
+conflict too.
+
+**Fix.** Each change has a key, and etcd has the keys of the last 512 (`SceneChanges`). A repeat of a change that was made succeeds and does
+nothing. The client takes a new version only if the leader knows that its change was not made, and otherwise exits 75. `remove --unused` has
+a key and a version, and leaves any scene that has changed since.
+
+**Test.** In `tests/system/test_scene_names.py`, the three tests of `LostAnswers`, each with an election before the repeat. They were seen
+to fail without the fix. Also `coordinator.SceneChanges.*` and `client.FarmClient.DoesNotRepeatAChangeThatMayHaveBeenMade`.
+
+**Cost.** Each request of a push or a removal takes one more round trip, to learn the version. etcd has a new record, `scene-changes`, of 4
+KB.
+
+**Attempts to break it.** None yet.

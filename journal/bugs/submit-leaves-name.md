@@ -1,0 +1,16 @@
+# A submit of an older version left the name on the newer one
+
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** `client/submit-leaves-name`, W1 of the ledger.
+
+**How it showed.** After an edit was undone and the file submitted again, `ferry submit NAME` rendered the undone version.
+
+**Cause.** The push was left out if any held scene had the id.
+
+**Fix.** It is left out only if the name means that scene already.
+
+**Test.** In `tests/system/test_scene_names.py`, `Names.test_a_name_follows_its_file_back_to_an_older_version`. It was seen to fail without
+the fix.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.
