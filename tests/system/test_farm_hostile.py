@@ -19,12 +19,18 @@ DRAFT = ("--resolution", "32x32", "--spp", 1)
 FRAME = ("--shot", "waterfront", "--resolution", "160x90", "--spp", 256)
 
 
+def varint(number):
+    encoded = b""
+    while number >= 128:
+        encoded, number = encoded + bytes([number & 127 | 128]), number >> 7
+    return encoded + bytes([number])
+
+
 def field(number, content):
-    """A protobuf field of bytes."""
-    encoded, length = bytes([number << 3 | 2]), len(content)
-    while length >= 128:
-        encoded, length = encoded + bytes([length & 127 | 128]), length >> 7
-    return encoded + bytes([length]) + content
+    """A protobuf field of bytes, or a number."""
+    if isinstance(content, int):
+        return varint(number << 3) + varint(content)
+    return varint(number << 3 | 2) + varint(len(content)) + content
 
 
 def peak_bytes(process):
@@ -86,7 +92,8 @@ class HostileClient(FarmTest):
 
         # Its image is no image, and carries an unknown field that is more than etcd would take.
         shot = {"resolution": [8, 8], "lights": [{"type": "environment", "image": f"blob:{index}"}]}
-        image = field(1, index.encode()) + field(15, bytes(4 << 20))
+        size = json.loads(self.ferry("info", scene, "--json").stdout)["map_bytes"]
+        image = field(1, index.encode()) + field(2, size) + field(15, bytes(4 << 20))
         body = field(1, b"key") + field(2, b"harbor") + field(3, json.dumps(shot).encode())
         status, answer = self.ask("/v1/jobs", body + field(4, image))
         self.assertEqual(status, 200, answer)
