@@ -2,12 +2,11 @@
 
 #include <algorithm>
 
+#include "base/formats.h"
 #include "base/sections.h"
 
 namespace ferry {
 namespace {
-
-constexpr std::string_view kTag = "FerryPt3";
 
 struct RegionHeader {
   BlobId blob;
@@ -65,7 +64,7 @@ void ScenePart::trim_lights() {
 }
 
 Bytes encode_part(const ScenePart& part) {
-  SectionWriter writer(kTag);
+  SectionWriter writer(kPartTag);
   writer.add_one(part.counts);
   writer.add(part.assets);
   writer.add(part.lights);
@@ -81,7 +80,7 @@ Bytes encode_part(const ScenePart& part) {
 }
 
 ScenePart decode_part(ByteView blob, const std::string& name) {
-  SectionReader reader(blob, kTag, name);
+  SectionReader reader(blob, kPartTag, name);
   ScenePart part;
   part.counts = reader.next_one<SceneCounts>();
   part.assets = reader.next_copy<Asset>();

@@ -127,8 +127,10 @@ void ApiHandler::submit(pb::SubmitRequest request, const Reply& reply) {
     throw BadInput("the shot is {}, and a farm takes {} at most",
                    format_size(request.shot().size()), format_size(kMaxSubmittedShotBytes));
   }
-  const pb::SceneRecord& scene = twin != nullptr ? library_.find_kept(twin->scene()).record()
-                                                 : library_.find_by_id(request.scene()).record();
+  const HeldScene& held =
+      twin != nullptr ? library_.find_kept(twin->scene()) : library_.find_by_id(request.scene());
+  held.require_readable();
+  const pb::SceneRecord& scene = held.record();
 
   const auto shot = std::make_shared<const Bytes>(request.shot().begin(), request.shot().end());
   context_.runtime.offload(
@@ -151,7 +153,7 @@ void ApiHandler::refine(const pb::SubmitRequest& request, const Reply& reply) {
     return show_job(twin->number(), reply);
   membership_.require_writers();
   const Job& finished = board_.find(request.refines());
-  if (finished.record().kernel() != context_.farm.kernel())
+  if (!finished.is_of_this_version())
     throw BadInput("job {} was rendered by another version of Ferry; submit its shot again",
                    request.refines());
   show_job(board_.add(new_refinement_record(request, finished)), reply);
