@@ -316,6 +316,7 @@ void SceneLibrary::push(const pb::PushRequest& request, const std::string& artis
   if (const auto known = scenes_.find(id.hex());
       known != scenes_.end() && known->second.is_whole() &&
       known->second.record().state() != pb::SceneRecord::UPLOADING) {
+    if (known->second.is_held()) known->second.replace_absent_holders();
     return answer_push(known->second, push, {});
   }
   if (membership_.writable().empty()) membership_.require_writers();
@@ -428,7 +429,7 @@ std::string SceneLibrary::give_name(const Push& push, Election::Writes& writes) 
 
 void SceneLibrary::answer_push(HeldScene& scene, const Push& push, pb::ApiResponse response) {
   const std::string& name = push.request.name();
-  const bool is_complete = scene.is_held() && response.wanted().empty();
+  const bool is_complete = scene.is_held() && scene.is_fully_copied() && response.wanted().empty();
   check_room_for_name_of(push);
   Election::Writes writes;
   std::string replaced;
