@@ -28,6 +28,7 @@ struct CoordinatorCommand {
   ReplicaAllowance replicas;
   std::string logs;
   Duration keep_unused = CoordinatorOptions().keep_unused;
+  uint64_t library_memory = CoordinatorOptions().library_memory;
   JobLimits limits;
 };
 
@@ -121,6 +122,7 @@ void run_coordinator(const CoordinatorCommand& command) {
                                    .limits = command.limits,
                                    .replicas = command.replicas,
                                    .keep_unused = command.keep_unused,
+                                   .library_memory = command.library_memory,
                                    .address = transport.address(),
                                    .on_leader = [&](const Address& at) { gateway.set_leader(at); }};
   Coordinator coordinator(options, runtime, transport, metadata);
@@ -192,6 +194,8 @@ void add_coordinator_command(CLI::App& program) {
       "Keep older versions of scenes, abandoned pushes and blobs of no scene this long")
       ->type_name("SECONDS")
       ->default_str(fmt::format("{:.0f}", seconds(options->keep_unused)));
+  add_size_option(command, "--library-memory", options->library_memory,
+                  "The most memory for what the leader knows of all the farm's scenes");
   add_limit_options(command, options->limits);
   command.footer(
       "Run two or more. One is elected to lead, and the others stand by. All carry bulk data.");

@@ -8,6 +8,11 @@ namespace {
 
 constexpr Duration kUploadTime = 5min;
 
+// The caller's name, unless the caller may do anything.
+std::string artist_in(const pb::ApiRequest& request) {
+  return request.caller().role() == pb::Caller::OPERATOR ? "" : request.caller().name();
+}
+
 }  // namespace
 
 struct ApiHandler::Submission {
@@ -52,7 +57,7 @@ void ApiHandler::dispatch(const pb::ApiRequest& request, const Reply& reply) {
     case pb::ApiRequest::kLeader:
       if (context_.election.is_in_doubt()) return reply.try_again("it has no answer from etcd");
       return reply.send({});
-    case pb::ApiRequest::kPush: return library_.push(request.push(), reply);
+    case pb::ApiRequest::kPush: return library_.push(request.push(), artist_in(request), reply);
     case pb::ApiRequest::kFindBaked: return bakes_.find_baked(request.find_baked(), reply);
     case pb::ApiRequest::kScene:
       return library_.describe(scene_meant(request, request.scene().scene()), reply);
@@ -60,8 +65,7 @@ void ApiHandler::dispatch(const pb::ApiRequest& request, const Reply& reply) {
     case pb::ApiRequest::kRegions:
       return heat_maps_.send(scene_meant(request, request.regions().scene()), reply);
     case pb::ApiRequest::kTidy:
-      library_.remove_nameless();
-      context_.holds.give_up_strays();
+      if (!library_.tidy(request.tidy(), reply)) return;
       break;
     default: break;
   }
@@ -76,7 +80,7 @@ void ApiHandler::dispatch_confirmed(pb::ApiRequest request, const Reply& reply) 
     case pb::ApiRequest::kRemove: return remove(request, reply);
     case pb::ApiRequest::kSubmit:
       request.mutable_submit()->set_scene(scene_meant(request, request.submit().scene()));
-      return submit(request.submit(), reply);
+      return submit(std::move(*request.mutable_submit()), reply);
     case pb::ApiRequest::kWatch: return watcher_.watch(request.watch(), reply);
     case pb::ApiRequest::kCancel:
       board_.find(request.cancel().job()).end(pb::JobRecord::CANCELLED, "");
@@ -97,31 +101,27 @@ void ApiHandler::dispatch_confirmed(pb::ApiRequest request, const Reply& reply) 
   }
 }
 
-void ApiHandler::submit(const pb::SubmitRequest& request, const Reply& reply) {
+void ApiHandler::submit(pb::SubmitRequest request, const Reply& reply) {
   if (request.request_key().empty() ||
-      std::max({request.request_key().size(), request.artist().size(),
-                request.shot_name().size()}) > kMaxNameLength) {
+      std::max({request.request_key().size(), request.artist().size(), request.shot_name().size(),
+                request.scene_name().size()}) > kMaxNameLength) {
     throw BadInput(
-        "a job needs a request key, and that and the names of its artist and shot may have {} "
-        "characters at most",
+        "a job needs a request key, and that and the names of its artist, scene and shot may have "
+        "{} characters at most",
         kMaxNameLength);
   }
+  if (!is_printable(request.scene_name())) throw BadInput("a scene's name must be printable");
   if (request.refines() != 0) return refine(request, reply);
-  const BlobId shot_id = BlobId::of(bytes_of(request.shot()));
-  const std::optional<uint32_t> number = board_.number_for(request.request_key());
-  if (number && board_.jobs().contains(*number) &&
-      (board_.find(*number).record().shot().id() != shot_id.hex() ||
-       board_.find(*number).record().refines() != 0)) {
-    throw BadInput("the request key belongs to job {}, which has another shot; use a new key",
-                   *number);
+  if (const std::optional<std::string> id = library_.id_named(request.scene())) {
+    request.set_scene_name(request.scene());
+    request.set_scene(*id);
   }
+  pb::JobRecord least = outline_of(request);
+  least.mutable_shot()->set_bytes(0);
+  const pb::JobRecord* twin = board_.twin_of(least);
   // If the farm has lost this shot, it is stored again even on a repeated request or a full queue.
-  if (!board_.awaits_shot(shot_id)) {
-    if (number) return show_job(*number, reply);
-    pb::JobRecord least;
-    least.set_artist(request.artist());
-    least.set_supersedes(request.supersedes());
-    *least.mutable_shot() = blob_ref(shot_id, 0);
+  if (!board_.awaits_shot(blob_id(least.shot()))) {
+    if (twin != nullptr) return show_job(twin->number(), reply);
     // With too few writers the request is refused further on, with that as the reason.
     if (membership_.can_take_new_data()) board_.check_room(least);
   }
@@ -129,8 +129,10 @@ void ApiHandler::submit(const pb::SubmitRequest& request, const Reply& reply) {
     throw BadInput("the shot is {}, and a farm takes {} at most",
                    format_size(request.shot().size()), format_size(kMaxSubmittedShotBytes));
   }
-  library_.find(request.scene()).require_readable();
-  const pb::SceneRecord& scene = library_.find(request.scene()).record();
+  const HeldScene& held =
+      twin != nullptr ? library_.find_kept(twin->scene()) : library_.find_by_id(request.scene());
+  held.require_readable();
+  const pb::SceneRecord& scene = held.record();
 
   const auto shot = std::make_shared<const Bytes>(request.shot().begin(), request.shot().end());
   context_.runtime.offload(
@@ -149,15 +151,8 @@ void ApiHandler::submit(const pb::SubmitRequest& request, const Reply& reply) {
 
 // A refinement needs no uploads, because the finished job has kept all the blobs.
 void ApiHandler::refine(const pb::SubmitRequest& request, const Reply& reply) {
-  if (const std::optional<uint32_t> number = board_.number_for(request.request_key())) {
-    const auto twin = board_.jobs().find(*number);
-    if (twin != board_.jobs().end() && (twin->second.record().refines() != request.refines() ||
-                                        twin->second.record().samples() != request.samples())) {
-      throw BadInput("the request key belongs to job {}, which is another frame; use a new key",
-                     *number);
-    }
-    return show_job(*number, reply);
-  }
+  if (const pb::JobRecord* twin = board_.twin_of(outline_of(request)))
+    return show_job(twin->number(), reply);
   membership_.require_writers();
   const Job& finished = board_.find(request.refines());
   if (!finished.is_of_this_version())
@@ -199,7 +194,7 @@ Reply ApiHandler::holding_blobs(const pb::JobRecord& record, const Reply& reply)
 // A job is recorded only after all that it needs has been synced on two workers.
 void ApiHandler::secure_blobs(const Submission& submission, const Reply& reply) {
   const pb::JobRecord& record = submission.record;
-  if (!board_.number_for(record.request_key())) {
+  if (board_.twin_of(record) == nullptr) {
     membership_.require_writers();
     // Nothing is stored for a job that would be refused, unless an accepted one has lost it.
     if (!board_.awaits_shot(blob_id(record.shot()))) board_.check_room(record);
@@ -208,49 +203,42 @@ void ApiHandler::secure_blobs(const Submission& submission, const Reply& reply) 
   for (int i = static_cast<int>(record.scene_images()); i < record.images_size(); ++i)
     own_images.push_back(blob_id(record.images(i)));
   if (own_images.empty()) return store_shot(submission, reply);
-  directory_.confirm(own_images,
-                     reply.catching([this, submission, reply](const std::set<BlobId>& lacking) {
-                       if (lacking.empty()) return store_shot(submission, reply);
-                       pb::ApiResponse response;
-                       for (const pb::BlobRef& image : submission.record.images()) {
-                         if (lacking.contains(blob_id(image)))
-                           *response.add_wanted()->mutable_blob() = image;
-                       }
-                       reply.send(std::move(response));
-                     }));
+  const auto judge = [this, submission, reply](const std::set<BlobId>& lacking,
+                                               const BlobDirectory::Sizes& sizes) {
+    pb::ApiResponse response;
+    for (const pb::BlobRef& image : submission.record.images()) {
+      if (const auto real = sizes.find(blob_id(image));
+          real != sizes.end() && real->second != image.bytes()) {
+        throw BadInput("the image {} has {} bytes, and the request says {}", image.id(),
+                       real->second, image.bytes());
+      }
+      if (lacking.contains(blob_id(image))) *response.add_wanted()->mutable_blob() = image;
+    }
+    if (lacking.empty()) return store_shot(submission, reply);
+    reply.send(std::move(response));
+  };
+  directory_.confirm(own_images, reply.catching(judge));
 }
 
 void ApiHandler::store_shot(const Submission& submission, const Reply& reply) {
   // A worker may have gone while the holders of the images were asked.
-  if (!board_.number_for(submission.record.request_key())) membership_.require_writers();
+  if (board_.twin_of(submission.record) == nullptr) membership_.require_writers();
   const auto record_job = [this, submission, reply](const std::string& error) {
     if (!error.empty()) return reply.try_again(error);
-    std::optional<uint32_t> job = board_.number_for(submission.record.request_key());
-    if (!job) job = board_.add(submission.record, submission.shot);
-    show_job(*job, reply);
+    const pb::JobRecord* twin = board_.twin_of(submission.record);
+    if (twin != nullptr) return show_job(twin->number(), reply);
+    show_job(board_.add(submission.record, submission.shot), reply);
   };
   directory_.store_common(submission.shot, submission.record.shot(), reply.catching(record_job));
 }
 
-// An artist may remove only their own names for a scene, and only their own jobs' images.
 void ApiHandler::remove(const pb::ApiRequest& request, const Reply& reply) {
   const pb::RemoveRequest& removal = request.remove();
   const std::string id = blob_id(removal.scene()).hex();
-  if (library_.is_late(removal, id, reply)) return;
-  const bool is_artist = request.has_caller() && request.caller().role() != pb::Caller::OPERATOR;
-  if (const auto scene = library_.scenes().find(id); scene != library_.scenes().end()) {
-    if (!is_artist || std::ranges::count(library_.names_of(id), removal.name()) > 0) {
-      library_.remove(scene->second, removal.name());
-    } else if (!scene->second.record().removed()) {
-      throw BadInput("an artist can remove a scene only by a name of their own; ask an operator");
-    }
-  }
-  for (const uint32_t number : removal.jobs()) {
-    const auto job = board_.jobs().find(number);
-    if (job == board_.jobs().end() || !job->second.has_ended()) continue;
-    const pb::JobRecord& record = job->second.record();
-    if (record.scene() == id && (!is_artist || record.artist() == request.caller().name()))
-      board_.forget(number);
+  if (!library_.has_made(removal.change_key())) {
+    if (library_.is_late(removal, id, reply)) return;
+    if (const auto scene = library_.scenes().find(id); scene != library_.scenes().end())
+      remove(scene->second, removal, artist_in(request));
   }
   context_.election.confirm([this, id, reply] {
     pb::ApiResponse response;
@@ -258,6 +246,26 @@ void ApiHandler::remove(const pb::ApiRequest& request, const Reply& reply) {
       *response.mutable_scene() = library_.info(scene->second);
     reply.send(std::move(response));
   });
+}
+
+// An artist may remove only their own names for a scene, and only their own jobs' images. The
+// images go first, so that a removal that etcd has is complete.
+void ApiHandler::remove(HeldScene& scene, const pb::RemoveRequest& removal,
+                        const std::string& artist) {
+  const std::string& id = scene.record().index().id();
+  const std::vector<std::string> names = library_.names_of(id);
+  const bool may_remove = artist.empty() || std::ranges::count(names, removal.name()) > 0;
+  const bool wants_only_images = names.empty() && !removal.jobs().empty();
+  if (!may_remove && !wants_only_images && !scene.record().removed())
+    throw BadInput("an artist can remove a scene only by a name of their own; ask an operator");
+  for (const uint32_t number : removal.jobs()) {
+    const auto job = board_.jobs().find(number);
+    if (job == board_.jobs().end() || !job->second.has_ended()) continue;
+    const pb::JobRecord& record = job->second.record();
+    if (record.scene() == id && (artist.empty() || record.artist() == artist))
+      board_.forget(number);
+  }
+  if (may_remove) library_.remove(scene, removal.name(), removal.change_key(), !artist.empty());
 }
 
 pb::ApiResponse ApiHandler::describe_job(uint32_t number) {
@@ -281,6 +289,7 @@ void ApiHandler::show_farm(const pb::Caller& caller, const Reply& reply) {
   pb::ApiResponse response;
   *response.mutable_farm() = describe_farm();
   response.mutable_farm()->set_caller(caller.name());
+  response.mutable_farm()->set_caller_is_artist(caller.role() == pb::Caller::ARTIST);
   reply.send(std::move(response));
 }
 
@@ -298,7 +307,7 @@ pb::FarmInfo ApiHandler::describe_farm() const {
   }
   *farm.mutable_room() = board_.room();
   farm.mutable_room()->set_record_bytes(context_.election.record_bytes());
-  farm.mutable_room()->set_most_scenes(SceneLibrary::kMaxScenes);
+  farm.mutable_room()->set_most_scenes(kMaxScenes);
   return farm;
 }
 
