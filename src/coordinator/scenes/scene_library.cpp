@@ -8,11 +8,7 @@
 namespace ferry {
 namespace {
 
-const std::string kNamePrefix = "names/";
-
-constexpr size_t kMaxNames = 4 * SceneLibrary::kMaxScenes;
 constexpr uint64_t kMaxIndexBytes = 512 * kMegabyte;
-constexpr size_t kVersionSlots = 4096;
 constexpr size_t kIndicesKept = 4;
 // Once a tick has looked at this many regions, scenes that are not being traced wait for the next.
 constexpr size_t kRegionsPerTick = 32'768;
@@ -21,7 +17,6 @@ constexpr Duration kPauseAfterLostIndex = 2s;
 constexpr uint64_t kMostLoadingBytes = 128 * kMegabyte;
 constexpr Duration kReadingTime = 1min;
 // Each frame of an animation leaves a scene with no name, and a day's frames would reach the limit.
-constexpr size_t kCrowd = SceneLibrary::kMaxScenes / 2;
 constexpr Duration kKeepUnusedInACrowd = 10min;
 // A push that is under way sends another request well within this time.
 constexpr Duration kMomentAgo = 5min;
@@ -34,11 +29,41 @@ void list(const NameList& names, google::protobuf::RepeatedPtrField<std::string>
   }
 }
 
-void check_name(const std::string& name) {
-  const bool printable = as_plain_text(name) == name;
-  if (name.empty() || name.size() > kMaxNameLength || !printable) {
-    throw BadInput("a scene's name must have from 1 to {} printable characters", kMaxNameLength);
+// A worker that this leader has never heard from may have any amount of room.
+bool are_disks_half_full(const Membership& membership) {
+  double used = 0;
+  double free = 0;
+  for (const auto& [name, worker] : membership.known()) {
+    const Membership::Member& member = membership[worker];
+    if (member.free_bytes == 0 && !member.up) return false;
+    used += static_cast<double>(member.disk_use.blobs());
+    free += static_cast<double>(member.free_bytes);
   }
+  return used > free;
+}
+
+// The room for one copy of new blobs.
+uint64_t free_bytes_of(const Membership& membership) {
+  std::map<uint64_t, uint64_t> by_volume;
+  for (const WorkerNumber worker : membership.writable())
+    by_volume[membership[worker].volume] = membership[worker].free_bytes;
+  uint64_t free = 0;
+  for (const auto& entry : by_volume) free += entry.second / max(membership.copies(), 1U);
+  return free;
+}
+
+// A scene that has been removed is nobody's. Any other keeps its name when another artist pushes
+// it.
+pb::SceneStanding standing_after_push(pb::SceneStanding standing, const std::string& name,
+                                      const std::string& artist, bool is_complete) {
+  if (standing.removed()) {
+    standing.Clear();
+    standing.set_name(name);
+  }
+  const bool is_anothers = artist_of(standing.name()) != artist_of(name);
+  if (is_anothers) standing.set_is_shared(true);
+  if (is_complete && (!is_anothers || artist.empty())) standing.set_name(name);
+  return standing;
 }
 
 }  // namespace
@@ -48,7 +73,8 @@ SceneLibrary::SceneLibrary(LeaderContext& context, const Membership& membership,
     : context_(context),
       membership_(membership),
       directory_(directory),
-      changed_at_(kVersionSlots, context.farm.scenes_version()) {
+      names_(entries),
+      changes_(context, entries) {
   for (const auto& [key, text] : entries) {
     if (!key.starts_with(HeldScene::kPrefix)) continue;
     try {
@@ -59,35 +85,55 @@ SceneLibrary::SceneLibrary(LeaderContext& context, const Membership& membership,
                            error.what());
     }
   }
-  for (const auto& [key, id] : entries) {
-    if (key.starts_with(kNamePrefix)) ids_by_name_[key.substr(kNamePrefix.size())] = id;
+  for (auto& [id, scene] : scenes_) {
+    const auto recorded = entries.find(HeldScene::kStandingPrefix + id);
+    pb::SceneStanding standing;
+    Election::Writes made_already;
+    if (recorded != entries.end() && standing.ParseFromString(recorded->second))
+      scene.set_standing(standing, made_already);
+    if (scene.record().removed()) names_.erase_all_of(id, context.election);
   }
 }
 
-HeldScene& SceneLibrary::find(const std::string& scene) {
-  const bool by_name = !scenes_.contains(scene) && ids_by_name_.contains(scene);
-  const auto found = scenes_.find(by_name ? ids_by_name_[scene] : scene);
+std::optional<std::string> SceneLibrary::id_named(const std::string& text) const {
+  const pb::NameRecord* named = names_.find(text);
+  if (named == nullptr || scenes_.contains(text)) return std::nullopt;
+  return named->scene();
+}
+
+HeldScene& SceneLibrary::find_by_id(const std::string& id) {
+  HeldScene& scene = find_kept(id);
+  if (scene.record().removed())
+    throw NotFound("the farm holds no scene '{}' for new jobs: it has been removed", id);
+  return scene;
+}
+
+HeldScene& SceneLibrary::find_kept(const std::string& id) {
+  const auto found = scenes_.find(id);
   if (found != scenes_.end() && found->second.record().was_held() &&
-      !found->second.record().removed())
+      (!found->second.record().removed() || found->second.is_pinned()))
     return found->second;
   std::vector<std::string> names;
-  for (const auto& entry : ids_by_name_) names.push_back(entry.first);
+  for (const auto& entry : names_.all()) names.push_back(entry.first);
   if (names.empty())
-    throw NotFound("the farm holds no scene '{:.200}', nor any other; push one first", scene);
-  throw NotFound("the farm holds no scene '{:.200}'; it has {}", scene, fmt::join(names, ", "));
+    throw NotFound("the farm holds no scene '{:.200}', nor any other; push one first", id);
+  throw NotFound("the farm holds no scene '{:.200}'; it has {}", id, fmt::join(names, ", "));
 }
 
-std::vector<std::string> SceneLibrary::names_of(const std::string& id) const {
-  std::vector<std::string> names;
-  for (const auto& [name, named] : ids_by_name_) {
-    if (named == id) names.push_back(name);
-  }
-  return names;
+// A name that the scene has, or else the last that it had.
+std::string SceneLibrary::name_of(const HeldScene& scene) const {
+  const std::vector<std::string> names = names_of(scene.record().index().id());
+  const std::string& last = scene.record().name();
+  return names.empty() || std::ranges::count(names, last) > 0 ? last : names.front();
 }
 
 pb::SceneInfo SceneLibrary::info(const HeldScene& scene) const {
   pb::SceneInfo info = scene.info();
-  for (std::string& name : names_of(info.id())) info.add_names(std::move(name));
+  info.set_name(name_of(scene));
+  for (const std::string& name : names_of(info.id())) {
+    info.add_names(name);
+    info.add_sources(names_.find(name)->source());
+  }
   return info;
 }
 
@@ -135,62 +181,133 @@ void SceneLibrary::learn_blobs() {
              });
 }
 
+SceneLoad SceneLibrary::load() const {
+  SceneLoad all;
+  for (const auto& entry : scenes_) all.add(entry.second.record());
+  return all;
+}
+
+bool SceneLibrary::is_unwanted(const HeldScene& scene, bool in_a_crowd) const {
+  Duration keep = context_.options.keep_unused;
+  if (in_a_crowd) keep = std::min(keep, kKeepUnusedInACrowd);
+  return scene.record().removed() || (!names_.is_named(scene.record().index().id()) &&
+                                      context_.runtime.now() - scene.last_use() >= keep);
+}
+
+// In a crowd, the scenes that were used longest ago go first, until there is none. Disks that are
+// half full are cleared of every scene that only such jobs keep.
+std::vector<uint32_t> SceneLibrary::jobs_in_the_way(
+    const std::function<bool(uint32_t)>& is_past_its_time) const {
+  SceneLoad all = load();
+  const bool is_a_crowd = all.is_a_crowd(context_.options);
+  const bool disks_are_crowded = are_disks_half_full(membership_);
+  if (!is_a_crowd && !disks_are_crowded) return {};
+  std::vector<const HeldScene*> unwanted;
+  for (const auto& [id, scene] : scenes_) {
+    if (is_unwanted(scene, is_a_crowd) && std::ranges::all_of(scene.pins(), is_past_its_time))
+      unwanted.push_back(&scene);
+  }
+  std::ranges::stable_sort(unwanted, {}, [](const HeldScene* scene) {
+    return std::pair(scene->is_pinned(), scene->record().used_at());
+  });
+  std::vector<uint32_t> jobs;
+  for (const HeldScene* scene : unwanted) {
+    if (!all.is_a_crowd(context_.options) && !disks_are_crowded) break;
+    all.subtract(scene->record());
+    jobs.insert(jobs.end(), scene->pins().begin(), scene->pins().end());
+  }
+  return jobs;
+}
+
 void SceneLibrary::drop_unwanted() {
   const Instant now = context_.runtime.now();
   next_drop_ = now + kDropPeriod;
-  std::set<std::string_view> named;
-  for (const auto& entry : ids_by_name_) named.insert(entry.second);
-  Duration keep = context_.options.keep_unused;
-  if (scenes_.size() > kCrowd) keep = std::min(keep, kKeepUnusedInACrowd);
+  const bool is_a_crowd = load().is_a_crowd(context_.options);
   std::erase_if(scenes_, [&](const auto& entry) {
     const auto& [id, scene] = entry;
-    const bool is_stale = !named.contains(id) && now - scene.last_use() >= keep;
     // Wait for its index to be read, or its blobs would be left behind as strays.
     const bool is_being_read =
         !scene.knows_its_blobs() && scene.has_its_index() && now - scene.last_use() < kReadingTime;
-    if (scene.is_pinned() || is_being_read || !(scene.record().removed() || is_stale)) return false;
+    if (scene.is_pinned() || is_being_read || !is_unwanted(scene, is_a_crowd)) return false;
     context_.runtime.info("scene {} ({}) leaves the farm", LogField("scene", scene.record().name()),
                           id);
-    context_.election.write({{HeldScene::kPrefix + id, std::nullopt}}, [] {});
+    context_.election.write(
+        {{HeldScene::kPrefix + id, std::nullopt}, {HeldScene::kStandingPrefix + id, std::nullopt}},
+        [] {});
     catalog_revision_ = context_.plan.stamp_urgent();
     return true;
   });
 }
 
-void SceneLibrary::remove(HeldScene& scene, const std::string& name) {
-  std::vector<std::string> changed = names_of(scene.record().index().id());
-  changed.push_back(scene.record().index().id());
+void SceneLibrary::remove(HeldScene& scene, const std::string& name, uint64_t change_key,
+                          bool by_an_artist) {
+  const std::string& id = scene.record().index().id();
+  std::vector<std::string> subjects = names_of(id);
+  const bool has_the_name = std::ranges::count(subjects, name) > 0;
+  subjects.push_back(id);
   Election::Writes writes;
-  raise_version(changed, writes);
-  bool is_still_named = false;
-  for (const std::string& own : names_of(scene.record().index().id())) {
-    if (!name.empty() && own != name) {
-      is_still_named = true;
-      scene.set_name(own);
-      continue;
-    }
-    ids_by_name_.erase(own);
-    writes[kNamePrefix + own] = std::nullopt;
+  changes_.record(change_key, subjects, writes);
+  if (has_the_name) names_.erase(name, writes);
+  pb::SceneStanding standing = scene.standing();
+  if (name.empty() || (!names_.is_named(id) && !(by_an_artist && standing.is_shared()))) {
+    standing.set_removed(true);
+    if (has_the_name) standing.set_name(name);
+    scene.set_standing(standing, writes);
   }
   context_.election.write(std::move(writes), [] {});
-  if (!is_still_named) scene.set_removed(true);
+  if (standing.removed()) names_.erase_all_of(id, context_.election);
 }
 
-void SceneLibrary::remove_nameless() {
+bool SceneLibrary::tidy(const pb::TidyRequest& request, const Reply& reply) {
+  if (changes_.has_made(request.change_key())) return true;
+  const uint64_t version =
+      request.has_version() ? request.version() : context_.farm.scenes_version();
+  if (changes_.is_late(version, {}) || !changes_.remembers(version)) {
+    changes_.turn_away(version, reply);
+    return false;
+  }
   const Duration moment = std::min(kMomentAgo, context_.options.keep_unused);
+  std::vector<std::string> removed;
   for (auto& [id, scene] : scenes_) {
     const bool is_being_pushed =
         !scene.record().was_held() && context_.runtime.now() - scene.last_use() < moment;
-    if (names_of(id).empty() && !is_being_pushed) scene.set_removed(true);
+    if (names_.is_named(id) || is_being_pushed || changes_.is_late(version, {id})) continue;
+    pb::SceneStanding standing = scene.standing();
+    standing.set_removed(true);
+    Election::Writes writes;
+    scene.set_standing(standing, writes);
+    context_.election.write(std::move(writes), [] {});
+    removed.push_back(id);
   }
+  Election::Writes writes;
+  changes_.record(request.change_key(), removed, writes);
+  context_.election.write(std::move(writes), [] {});
+  context_.holds.give_up_strays();
+  return true;
 }
 
-void SceneLibrary::push(const pb::PushRequest& request, const Reply& reply) {
-  check_name(request.name());
+// Answers a push that has been made already, or that is late. Every step of a push begins with it.
+bool SceneLibrary::is_settled(const Push& push) const {
+  const std::string id = blob_id(push.request.index()).hex();
+  if (!changes_.has_made(push.request.change_key())) return is_late(push.request, id, push.reply);
+  pb::ApiResponse response;
+  pb::SceneInfo& made = *response.mutable_scene();
+  if (const auto scene = scenes_.find(id); scene != scenes_.end()) made = info(scene->second);
+  made.set_id(id);
+  made.set_name(push.request.name());
+  made.set_copies(membership_.copies());
+  made.set_held(true);
+  context_.election.confirm([reply = push.reply, response] { reply.send(response); });
+  return true;
+}
+
+void SceneLibrary::push(const pb::PushRequest& request, const std::string& artist,
+                        const Reply& reply) {
+  check_scene_name(request.name());
   const BlobId id = blob_id(request.index());
-  if (is_late(request, id.hex(), reply)) return;
-  if (ids_by_name_.size() >= kMaxNames && !ids_by_name_.contains(request.name()))
-    throw BadInput("the farm has {} names for scenes, which is its limit; reuse one", kMaxNames);
+  const Push push{request, artist, reply};
+  if (is_settled(push)) return;
+  check_room_for_name_of(push);
   if (request.index().bytes() > kMaxIndexBytes)
     throw BadInput("a scene's index may be {} at most", format_size(kMaxIndexBytes));
   // A scene that has been held may be restored on whatever workers are left.
@@ -200,25 +317,25 @@ void SceneLibrary::push(const pb::PushRequest& request, const Reply& reply) {
       known != scenes_.end() && known->second.is_whole() &&
       known->second.record().state() != pb::SceneRecord::UPLOADING) {
     if (known->second.is_held()) known->second.replace_absent_holders();
-    return answer_push(known->second, request, {}, reply);
+    return answer_push(known->second, push, {});
   }
   if (membership_.writable().empty()) membership_.require_writers();
 
-  directory_.when_complete(reply.catching([this, id, request, reply] {
+  directory_.when_complete(reply.catching([this, id, push] {
     if (directory_.holders(id).empty()) {
       pb::ApiResponse response;
-      *response.add_wanted()->mutable_blob() = request.index();
-      return reply.send(std::move(response));
+      *response.add_wanted()->mutable_blob() = push.request.index();
+      return push.reply.send(std::move(response));
     }
-    load_index(request.index(), reply, [this, request, reply](const auto& index) {
-      load_last_version({request, reply, index});
+    load_index(push.request.index(), push.reply, [this, push](const auto& index) {
+      load_last_version({push.request, push.artist, push.reply, index});
     });
   }));
 }
 
 void SceneLibrary::load_last_version(const Push& push) {
-  const auto named = ids_by_name_.find(push.request.name());
-  const auto earlier = named == ids_by_name_.end() ? scenes_.end() : scenes_.find(named->second);
+  const pb::NameRecord* named = names_.find(push.request.name());
+  const auto earlier = named == nullptr ? scenes_.end() : scenes_.find(named->scene());
   if (scenes_.contains(push.index->id().hex()) || earlier == scenes_.end() ||
       directory_.holders(blob_id(earlier->first)).empty()) {
     return locate_blobs(push);
@@ -226,7 +343,7 @@ void SceneLibrary::load_last_version(const Push& push) {
   // The last version is only a hint for the placement.
   const Reply without_it([this, push](const pb::ApiResponse&) { locate_blobs(push); });
   load_index(earlier->second.record().index(), without_it, [this, push](const auto& last_version) {
-    locate_blobs({push.request, push.reply, push.index, last_version});
+    locate_blobs({push.request, push.artist, push.reply, push.index, last_version});
   });
 }
 
@@ -243,19 +360,21 @@ void SceneLibrary::place(const Push& push) {
   Placement earlier;
   if (push.last_version && scenes_.contains(push.last_version->id().hex()))
     earlier = scenes_.at(push.last_version->id().hex()).placement();
-  const auto choose = [this, push](const Result<PlacementChoice>& choice) {
+  const auto new_bytes = std::make_shared<uint64_t>();
+  const auto choose = [this, push, new_bytes](const Result<PlacementChoice>& choice) {
     if (!choice.value) throw BadInput("{}", choice.error);
     if (choice.value->is_stale(membership_)) return place(push);
-    if (is_late(push.request, push.index->id().hex(), push.reply)) return;
+    if (is_settled(push)) return;
     if (!scenes_.contains(push.index->id().hex()))
-      add(*push.index, push.request.name(), choice.value->best_that_fits(membership_));
+      add(push, choice.value->best_that_fits(membership_), *new_bytes);
     list_needs(push);
   };
   context_.runtime.offload(
       Runtime::Pool::kDisk,
       [index = push.index, last_version = push.last_version, locations = push.locations,
        fresh = place_regions(*push.index, membership_), earlier = std::move(earlier),
-       workers = WorkerSnapshot(membership_)] {
+       workers = WorkerSnapshot(membership_), new_bytes] {
+        *new_bytes = bytes_new_to_the_farm(*index, *locations);
         return PlacementChoice(*index, fresh, holders_by_blob(last_version.get(), earlier), workers,
                                *locations);
       },
@@ -264,17 +383,18 @@ void SceneLibrary::place(const Push& push) {
 
 void SceneLibrary::list_needs(const Push& push) {
   const std::string id = push.index->id().hex();
-  if (is_late(push.request, id, push.reply)) return;
+  if (is_settled(push)) return;
   HeldScene& scene = scenes_.at(id);
   scene.hold_blobs(*push.index);
   scene.replace_absent_holders();
   const auto answer = [this, push, id](Result<pb::ApiResponse> needs) {
-    if (is_late(push.request, id, push.reply)) return;
+    if (!needs.value) throw Failure("{}", needs.error);
+    if (is_settled(push)) return;
     if (!scenes_.contains(id)) return push.reply.try_again("the scene has just left the farm");
     HeldScene& pushed = scenes_.at(id);
     const bool uploading = pushed.record().state() == pb::SceneRecord::UPLOADING;
     if (uploading == needs.value->wanted().empty()) pushed.await_copies();
-    answer_push(pushed, push.request, std::move(*needs.value), push.reply);
+    answer_push(pushed, push, std::move(*needs.value));
   };
   context_.runtime.offload(
       Runtime::Pool::kDisk,
@@ -285,58 +405,73 @@ void SceneLibrary::list_needs(const Push& push) {
       lifetime_.guard(push.reply.catching(answer)));
 }
 
-void SceneLibrary::tell_the_version(const Reply& reply) const {
-  pb::ApiResponse response = api_refusal(
-      pb::ApiResponse::CONFLICT, "the scenes have changed meanwhile; ask again with this version");
-  response.set_scenes_version(context_.farm.scenes_version());
-  context_.election.confirm([reply, response] { reply.send(response); });
+// An artist's own name hides the farm's from them, so a push for a job must respect that one too.
+bool SceneLibrary::takes_its_name(const Push& push) const {
+  const std::string& name = push.request.name();
+  const pb::NameRecord* taken = names_.find(name);
+  if (taken == nullptr && !push.artist.empty())
+    taken = names_.find(name.substr(name.find('/') + 1));
+  return !push.request.is_for_a_job() || taken == nullptr || !taken->is_kept() ||
+         taken->source() == push.request.source();
 }
 
-size_t SceneLibrary::slot_of(const std::string& name_or_id) const {
-  return BlobId::of(bytes_of(name_or_id)).low % changed_at_.size();
+// Returns the id of the scene that loses the name, if one does.
+std::string SceneLibrary::give_name(const Push& push, Election::Writes& writes) {
+  const pb::NameRecord* found = names_.find(push.request.name());
+  const pb::NameRecord before = found != nullptr ? *found : pb::NameRecord();
+  pb::NameRecord record;
+  record.set_scene(blob_id(push.request.index()).hex());
+  record.set_source(push.request.source());
+  record.set_is_kept(before.is_kept() || !push.request.is_for_a_job());
+  names_.give(push.request.name(), record, writes);
+  return before.scene() == record.scene() ? "" : before.scene();
 }
 
-// Even a change that alters nothing raises the version, so that delayed duplicates are refused.
-void SceneLibrary::raise_version(const std::vector<std::string>& changed,
-                                 Election::Writes& writes) {
-  context_.farm.raise_scenes_version();
-  for (const std::string& one : changed) changed_at_[slot_of(one)] = context_.farm.scenes_version();
-  writes[FarmState::kKey] = context_.farm.serialized();
-}
-
-void SceneLibrary::answer_push(HeldScene& scene, const pb::PushRequest& request,
-                               pb::ApiResponse response, const Reply& reply) {
-  const std::string& name = request.name();
+void SceneLibrary::answer_push(HeldScene& scene, const Push& push, pb::ApiResponse response) {
+  const std::string& name = push.request.name();
+  const bool is_complete = scene.is_held() && scene.is_fully_copied() && response.wanted().empty();
+  check_room_for_name_of(push);
   Election::Writes writes;
-  const std::string& id = scene.record().index().id();
-  scene.note_use();
-  scene.set_removed(false);
   std::string replaced;
-  const bool is_saved = scene.is_held() && scene.is_fully_copied() && response.wanted().empty();
-  if (is_saved) {
-    scene.set_name(name);
-    if (ids_by_name_[name] != id) {
-      replaced = ids_by_name_[name];
-      writes[kNamePrefix + name] = ids_by_name_[name] = id;
-    }
-    raise_version({name, id}, writes);
+  if (is_complete) {
+    if (takes_its_name(push)) replaced = give_name(push, writes);
+    std::vector<std::string> subjects = {name, scene.record().index().id()};
+    if (!replaced.empty()) subjects.push_back(replaced);
+    changes_.record(push.request.change_key(), subjects, writes);
   }
-  *response.mutable_scene() = info(scene);
-  response.mutable_scene()->set_replaces(replaced);
-  response.mutable_scene()->set_held(is_saved);
-  context_.election.write(std::move(writes),
-                          [reply, response = std::move(response)] { reply.send(response); });
+  scene.note_use();
+  scene.set_standing(standing_after_push(scene.standing(), name, push.artist, is_complete), writes);
+  pb::SceneInfo& pushed = *response.mutable_scene() = info(scene);
+  pushed.set_name(name);
+  pushed.set_replaces(replaced);
+  pushed.set_held(is_complete);
+  context_.election.write(std::move(writes), [reply = push.reply, response = std::move(response)] {
+    reply.send(response);
+  });
 }
 
-void SceneLibrary::add(const SceneIndex& index, const std::string& name,
-                       const Placement& placement) {
-  if (scenes_.size() >= kMaxScenes)
-    throw BadInput("the farm already holds {} scenes, which is its limit; see `ferry remove`",
-                   kMaxScenes);
+void SceneLibrary::check_room_for(const pb::SceneRecord& record, const std::string& artist) const {
+  SceneLoad own;
+  for (const auto& [id, scene] : scenes_) {
+    if (!artist.empty() && artist_of(name_of(scene)) == artist) own.add(scene.record());
+  }
+  check_room_for_scene(record, load(), own, free_bytes_of(membership_), artist, context_.options);
+}
+
+void SceneLibrary::check_room_for_name_of(const Push& push) const {
+  if (has_name(push.request.name()) || !takes_its_name(push)) return;
+  const size_t own = std::ranges::count_if(names_.all(), [&](const auto& entry) {
+    return !push.artist.empty() && artist_of(entry.first) == push.artist;
+  });
+  check_room_for_name(names_.all().size(), own, push.artist);
+}
+
+void SceneLibrary::add(const Push& push, const Placement& placement, uint64_t new_bytes) {
+  const SceneIndex& index = *push.index;
   pb::SceneRecord record;
   record.set_format(kRecordFormat);
   *record.mutable_index() = blob_ref(index.id(), index.blob().size());
-  record.set_name(name);
+  record.set_name(push.request.name());
   record.set_used_at(context_.runtime.unix_seconds());
   for (const SceneIndex::AssetRecord& asset : index.assets()) {
     if (asset.asset.kind == AssetKind::kShotImage)
@@ -347,10 +482,14 @@ void SceneLibrary::add(const SceneIndex& index, const std::string& name,
   record.set_geometry_bytes(index.geometry_bytes());
   record.set_texture_bytes(index.texture_bytes());
   record.set_table_lights(index.lights().size());
+  record.set_blobs(index.regions().size() + index.assets().size());
+  record.set_new_bytes(new_bytes);
+  check_room_for(record, push.artist);
   encode_placement(placement, record);
   if (record.ByteSizeLong() > Transaction::kMaxBytes / 2)
     throw BadInput("the scene has too many regions and shot images to record");
-  context_.election.write({{HeldScene::kPrefix + index.id().hex(), record.SerializeAsString()}},
+  context_.election.write({{HeldScene::kPrefix + index.id().hex(), record.SerializeAsString()},
+                           {HeldScene::kStandingPrefix + index.id().hex(), std::nullopt}},
                           [] {});
   catalog_revision_ = context_.plan.stamp_urgent();
   scenes_.try_emplace(index.id().hex(), context_, membership_, std::move(record),
@@ -359,10 +498,12 @@ void SceneLibrary::add(const SceneIndex& index, const std::string& name,
 
 void SceneLibrary::describe(const std::string& scene, const Reply& reply) {
   context_.election.confirm(reply.catching([this, scene, reply] {
-    load_index(find(scene).record().index(), reply,
-               [this, reply](const std::shared_ptr<const SceneIndex>& index) {
+    const std::optional<std::string> named = id_named(scene);
+    load_index(find_kept(named.value_or(scene)).record().index(), reply,
+               [this, scene, named, reply](const std::shared_ptr<const SceneIndex>& index) {
                  pb::ApiResponse response;
-                 *response.mutable_scene() = info(find(index->id().hex()));
+                 *response.mutable_scene() = info(find_kept(index->id().hex()));
+                 if (named) response.mutable_scene()->set_name(scene);
                  for (const NamedShot& shot : index->shots()) {
                    pb::SceneInfo::Shot& listed = *response.mutable_scene()->add_shots();
                    listed.set_name(as_utf8(shot.name));

@@ -1,0 +1,135 @@
+#include "coordinator/jobs/stall_watch.h"
+
+namespace ferry {
+namespace {
+
+// A longer gap between reviews means that the leader itself was paused.
+constexpr Duration kLongestGap = 1s;
+// How long a job may be in the way at first: if its turns are long, if it starves a job that is
+// ahead of it, and if it only takes up room.
+constexpr Duration kTimeForLongTurns = 5s;
+constexpr Duration kTimeForStarving = 10s;
+constexpr Duration kTimeForTakingRoom = 2 * StallWatch::kPatience;
+// It then rests for this many times as long.
+constexpr int kRestFactor = 3;
+
+Duration doubled(Duration first, uint32_t times) { return first * (1 << min(times, 20U)); }
+
+}  // namespace
+
+void StallWatch::hear(WorkerNumber worker, const pb::JobReport& report) {
+  if (report.trouble().empty()) {
+    troubles_.erase(worker);
+  } else {
+    troubles_[worker] = {fmt::format("{:.300}", report.trouble()), report.lacks_room(),
+                         report.is_costly()};
+  }
+}
+
+void StallWatch::reset() {
+  started_at_ = last_review_ = got_on_at_ = runtime_.now();
+  idle_ = {};
+  thread_seconds_then_ = thread_seconds_;
+  membership_revision_ = 0;
+  relieved_.clear();
+  laggards_.clear();
+}
+
+void StallWatch::review(const FilmLedger& film, double thread_seconds) {
+  thread_seconds_ = thread_seconds;
+  const Instant now = runtime_.now();
+  if (!is_excused_) idle_ += std::min(now - last_review_, kLongestGap);
+  last_review_ = now;
+  std::erase_if(troubles_, [&](const auto& entry) { return !membership_.is_up(entry.first); });
+  // Tiles that were lost with a worker are traced again below their recorded counts.
+  if (membership_revision_ != membership_.revision()) {
+    if (membership_revision_ == 0) progress_ = film.progress();
+    membership_revision_ = membership_.revision();
+    fewest_paths_left_ = film.paths_left();
+  }
+  if (film.progress() > progress_ || film.paths_left() < fewest_paths_left_) {
+    progress_ = film.progress();
+    fewest_paths_left_ = min(fewest_paths_left_, film.paths_left());
+    idle_ = {};
+    got_on_at_ = now;
+    thread_seconds_then_ = thread_seconds;
+  }
+  if (idle_ >= doubled(kPatience, times_blamed_)) blame(film);
+}
+
+// What most workers suffer from is the job's own trouble, and would only follow its work.
+void StallWatch::blame(const FilmLedger& film) {
+  const auto are_few = [&](size_t workers) { return 2 * workers <= membership_.up().size(); };
+  const bool blames_sources = times_blamed_++ % 2 == 1;
+  const size_t before = relieved_.size();
+  if (are_few(troubles_.size())) {
+    for (const auto& [worker, trouble] : troubles_) relieved_[worker] = trouble.what;
+  }
+  if (relieved_.size() > before) return;
+  const std::set<WorkerNumber> suspects = film.laggards(blames_sources);
+  if (!are_few(suspects.size())) return;
+  laggards_.insert(suspects.begin(), suspects.end());
+  if (!are_few(laggards_.size())) laggards_ = suspects;
+}
+
+bool StallWatch::is_costly() const {
+  return std::ranges::any_of(troubles_, [](const auto& entry) { return entry.second.is_costly; });
+}
+
+std::map<WorkerNumber, std::string> StallWatch::hindered() const {
+  std::map<WorkerNumber, std::string> workers = relieved_;
+  for (const auto& [worker, trouble] : troubles_) {
+    if (trouble.lacks_room) workers[worker] = trouble.what;
+  }
+  return workers;
+}
+
+std::set<WorkerNumber> StallWatch::shunned() const {
+  std::set<WorkerNumber> workers = laggards_;
+  for (const auto& entry : hindered()) workers.insert(entry.first);
+  return workers;
+}
+
+std::string StallWatch::describe_troubles() const {
+  if (troubles_.empty()) return "no worker reports any trouble, so it may only be slow";
+  const auto& [worker, trouble] = *std::ranges::max_element(
+      troubles_, {}, [](const auto& entry) { return entry.second.is_costly; });
+  return fmt::format("on {}, {} ({} of {} workers report trouble)",
+                     membership_[worker].record.name(), trouble.what, troubles_.size(),
+                     membership_.up().size());
+}
+
+std::string StallWatch::reason() const {
+  if (is_resting()) return "it makes way for other jobs for a while; " + why_it_rests_;
+  if (!is_stalled()) return {};
+  return fmt::format("it has got nowhere for {:.0f} s; {}", seconds(idle_), describe_troubles());
+}
+
+// Rays that take very long to come home keep their credit, and leave other jobs none.
+bool StallWatch::starves(const StallWatch& other) const {
+  constexpr double kTimesAsMuch = 4;
+  return !other.has_trouble() && runtime_.now() - other.got_on_at_ >= kTimeForStarving &&
+         thread_seconds_ - thread_seconds_then_ >
+             kTimesAsMuch * max(0.0, other.thread_seconds_ - other.thread_seconds_then_);
+}
+
+bool StallWatch::make_way(std::span<const StallWatch* const> ahead, bool others_lack_room) {
+  const Instant now = runtime_.now();
+  const auto is_starved = [&](const StallWatch* other) { return starves(*other); };
+  Duration allowed = doubled(kTimeForTakingRoom, fruitless_starts_);
+  Duration had = others_lack_room ? idle_ : Duration{};
+  if (is_costly()) {
+    allowed = doubled(kTimeForLongTurns, fruitless_starts_);
+    had = now - started_at_;
+  } else if (std::ranges::any_of(ahead, is_starved)) {
+    allowed = doubled(kTimeForStarving, fruitless_starts_);
+    had = now - got_on_at_;
+  }
+  if (had < allowed) return false;
+  rests_until_ = now + kRestFactor * allowed;
+  why_it_rests_ = describe_troubles();
+  if (now - got_on_at_ >= allowed) ++fruitless_starts_;
+  return true;
+}
+
+}  // namespace ferry
