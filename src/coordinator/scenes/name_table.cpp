@@ -1,8 +1,7 @@
 #include "coordinator/scenes/name_table.h"
 
-#include "base/utf8.h"
-
 #include "base/hash.h"
+#include "base/utf8.h"
 
 namespace ferry {
 namespace {
