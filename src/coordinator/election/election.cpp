@@ -196,7 +196,9 @@ void Election::claim(const std::optional<std::string>& held) {
   using Kind = Transaction::Condition::Kind;
   uint64_t term = Mark(last_claim_).term;
   if (held != last_claim_) {
-    term = Mark(held.value_or("")).term + 1;
+    constexpr uint64_t kLongestLeap = 1 << 20;  // So that no heartbeat can use up the terms.
+    const uint64_t last = Mark(held.value_or("")).term;
+    term = std::clamp(highest_term_heard_, last, last + kLongestLeap) + 1;
     workers_ = kUncounted;
     last_claim_ = mark(term, 0, {});
   }
