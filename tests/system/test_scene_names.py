@@ -161,6 +161,16 @@ class OthersScenes(LibraryTest):
         self.ferry("remove", "mine", *ann)
         wait_until(lambda: own not in [scene["id"] for scene in self.scenes()], "her own scene to go")
 
+    def test_an_artist_cannot_upload_what_would_fill_the_disks(self):
+        farm = self.start_farm(2, secure=True)
+        self.ferry("token", "issue", "ann", "--secrets", farm.folder / "secrets", "-o", "ann.json")
+        free = self.status()["workers"][0]["free_bytes"]
+        farm.record["token"] = json.loads((self.folder / "ann.json").read_text())["token"]
+        chunks = [{"blob": {"id": f"{number:032x}", "bytes": free // 10}, "data": "AA=="} for number in range(1, 20)]
+        answers = [self.call("/v1/blobs", {"chunk": chunk})[0] for chunk in chunks]
+        self.assertEqual((answers[0], answers[-1]), (200, 429))
+        self.push("set", 1)
+
 
 class LostAnswers(LibraryTest):
     @contextlib.contextmanager

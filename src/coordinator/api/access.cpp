@@ -54,6 +54,10 @@ std::optional<uint32_t> job_to_own(const pb::ApiRequest& request) {
   return change.GetReflection()->GetUInt32(change, field_named(change, "job"));
 }
 
+std::string artist_in(const pb::ApiRequest& request) {
+  return is_operator(request.caller()) ? "" : request.caller().name();
+}
+
 std::string own_scene_name(const pb::Caller& caller, const std::string& name) {
   const std::string prefix = caller.name() + "/";
   return name.starts_with(prefix) ? name : prefix + name;

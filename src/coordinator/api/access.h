@@ -18,6 +18,9 @@ void sign(pb::ApiRequest& request, const pb::Caller& caller);
 // Returns the job that the caller must own to make this request, if any. The leader checks that.
 std::optional<uint32_t> job_to_own(const pb::ApiRequest& request);
 
+// Returns the caller's name, or nothing if the caller may do anything.
+std::string artist_in(const pb::ApiRequest& request);
+
 // Returns "ARTIST/NAME", the name under which the farm keeps an artist's scene.
 std::string own_scene_name(const pb::Caller& caller, const std::string& name);
 

@@ -8,11 +8,6 @@ namespace {
 
 constexpr Duration kUploadTime = 5min;
 
-// The caller's name, unless the caller may do anything.
-std::string artist_in(const pb::ApiRequest& request) {
-  return request.caller().role() == pb::Caller::OPERATOR ? "" : request.caller().name();
-}
-
 }  // namespace
 
 struct ApiHandler::Submission {

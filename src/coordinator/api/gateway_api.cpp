@@ -28,10 +28,13 @@ void GatewayApi::serve(const pb::GatewayQuery& query, const Endpoint::Respond& r
     switch (query.query_case()) {
       case pb::GatewayQuery::kLocateTiles: return locate_tiles(query.locate_tiles(), respond);
       case pb::GatewayQuery::kLocateBlob: return locate_blob(query.locate_blob(), respond);
-      case pb::GatewayQuery::kPlaceUpload: return respond(place_upload(query.place_upload()));
+      case pb::GatewayQuery::kPlaceUpload:
+        return respond(place_upload(query.place_upload(), query.artist()));
       case pb::GatewayQuery::kNoteUpload: return note_upload(query.note_upload(), respond);
-      case pb::GatewayQuery::kPlaceBake: return respond(place_bake(query.place_bake()));
-      case pb::GatewayQuery::kNoteBaked: return note_baked(query.note_baked(), respond);
+      case pb::GatewayQuery::kPlaceBake:
+        return respond(place_bake(query.place_bake(), query.artist()));
+      case pb::GatewayQuery::kNoteBaked:
+        return note_baked(query.note_baked(), query.artist(), respond);
       default: throw BadInput("the query is empty");
     }
   })();
@@ -105,7 +108,7 @@ void GatewayApi::locate_blob(const pb::LocateBlob& request, const Endpoint::Resp
   respond(std::move(response));
 }
 
-pb::Response GatewayApi::place_upload(const pb::PlaceUpload& request) const {
+pb::Response GatewayApi::place_upload(const pb::PlaceUpload& request, const std::string& artist) {
   const auto named = static_cast<WorkerNumber>(min<uint32_t>(request.worker(), kNoWorker));
   const std::vector<WorkerNumber> workers =
       request.has_worker() ? std::vector{named} : directory_.choose_holders(request.blob());
@@ -117,6 +120,7 @@ pb::Response GatewayApi::place_upload(const pb::PlaceUpload& request) const {
     add_target(membership_[worker].record, directory_.reserve_for(blob_id(request.blob()), worker),
                response);
   }
+  unclaimed_.admit_upload(artist, request.blob(), workers.size());
   return response;
 }
 
@@ -132,9 +136,10 @@ void GatewayApi::note_upload(const pb::NoteUpload& note, const Endpoint::Respond
   directory_.catch_up(workers, [respond](bool /*all_answered*/) { respond({}); });
 }
 
-pb::Response GatewayApi::place_bake(const pb::PlaceBake& request) {
+pb::Response GatewayApi::place_bake(const pb::PlaceBake& request, const std::string& artist) {
   if (!membership_.is_staying(request.worker()))
     throw NotFound("worker {} is not up, or is leaving", request.worker());
+  unclaimed_.admit_bake(artist);
   bakes_.hear_of(request.bake());
   const auto worker = static_cast<WorkerNumber>(request.worker());
   pb::Response response;
@@ -142,10 +147,16 @@ pb::Response GatewayApi::place_bake(const pb::PlaceBake& request) {
   return response;
 }
 
-void GatewayApi::note_baked(const pb::NoteBaked& note, const Endpoint::Respond& respond) {
+void GatewayApi::note_baked(const pb::NoteBaked& note, const std::string& artist,
+                            const Endpoint::Respond& respond) {
   if (!membership_.is_up(note.worker())) throw NotFound("worker {} is not up", note.worker());
   bakes_.hear_of(note.bake());
-  for (const std::string& part : note.parts()) bakes_.hold(note.bake(), unpack_ids(part));
+  for (int next = 0; const std::string& part : note.parts()) {
+    bakes_.hold(note.bake(), unpack_ids(part));
+    for (const BlobId& id : unpack_ids(part)) {
+      if (next < note.sizes_size()) unclaimed_.note_baked(artist, id, note.sizes(next++));
+    }
+  }
   const auto worker = static_cast<WorkerNumber>(note.worker());
   directory_.catch_up({&worker, 1}, [respond](bool /*all_answered*/) { respond({}); });
 }

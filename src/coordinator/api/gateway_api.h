@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/api/bake_api.h"
+#include "coordinator/api/unclaimed_blobs.h"
 #include "coordinator/board/job_board.h"
 
 namespace ferry {
@@ -25,10 +26,11 @@ class GatewayApi {
   bool are_final(const pb::LocateTiles& request) const;
   pb::Response tile_locations(const pb::LocateTiles& request) const;
   void locate_blob(const pb::LocateBlob& request, const Endpoint::Respond& respond);
-  pb::Response place_upload(const pb::PlaceUpload& request) const;
+  pb::Response place_upload(const pb::PlaceUpload& request, const std::string& artist);
   void note_upload(const pb::NoteUpload& note, const Endpoint::Respond& respond);
-  pb::Response place_bake(const pb::PlaceBake& request);
-  void note_baked(const pb::NoteBaked& note, const Endpoint::Respond& respond);
+  pb::Response place_bake(const pb::PlaceBake& request, const std::string& artist);
+  void note_baked(const pb::NoteBaked& note, const std::string& artist,
+                  const Endpoint::Respond& respond);
 
   LeaderContext& context_;
   const Membership& membership_;
@@ -36,6 +38,7 @@ class GatewayApi {
   SceneLibrary& library_;
   JobBoard& board_;
   BakeApi& bakes_;
+  UnclaimedBlobs unclaimed_{context_, membership_, directory_};
 };
 
 }  // namespace ferry

@@ -1,22 +1,32 @@
 #include "coordinator/gateway/bake_relay.h"
 
-#include "coordinator/api/bake_api.h"
+#include "bake/bake_task.h"
+#include "protocol/wire/blob_transfer.h"
 
 namespace ferry {
 namespace {
 
-void show_outcomes(GatewayContext& context, const pb::PlaceBake& place, pb::Response answer,
+// What is no part is left out.
+void add_part(const std::string& encoded, pb::NoteBaked& note) try {
+  const ScenePart part = decode_part(Bytes(encoded.begin(), encoded.end()), "a part");
+  note.add_parts(pack_ids(blobs_of(part)));
+  for (const RegionSummary& region : part.regions) note.add_sizes(region.bytes);
+  for (const Asset& asset : part.assets) note.add_sizes(asset.bytes);
+} catch (const BadInput&) {
+  return;
+}
+
+void show_outcomes(GatewayContext& context, const pb::GatewayQuery& place, pb::Response answer,
                    const Reply& reply) {
   pb::ApiResponse response;
   response.mutable_cached()->Swap(answer.mutable_cached());
   if (answer.outcomes().empty()) return reply.send(std::move(response));
   pb::GatewayQuery query;
   pb::NoteBaked& note = *query.mutable_note_baked();
-  note.set_bake(place.bake());
-  note.set_worker(place.worker());
-  for (const pb::BakeOutcome& outcome : answer.outcomes()) {
-    if (const auto blobs = blobs_of_part(outcome.part())) note.add_parts(pack_ids(*blobs));
-  }
+  query.set_artist(place.artist());
+  note.set_bake(place.place_bake().bake());
+  note.set_worker(place.place_bake().worker());
+  for (const pb::BakeOutcome& outcome : answer.outcomes()) add_part(outcome.part(), note);
   response.mutable_outcomes()->Swap(answer.mutable_outcomes());
   context.ask_leader(std::move(query), reply,
                      [reply, response](const pb::GatewayAnswer&) { reply.send(response); });
@@ -24,14 +34,16 @@ void show_outcomes(GatewayContext& context, const pb::PlaceBake& place, pb::Resp
 
 }  // namespace
 
-void relay_bake(GatewayContext& context, pb::BakeRequest request, const Reply& reply) {
+void relay_bake(GatewayContext& context, pb::BakeRequest request, const std::string& artist,
+                const Reply& reply) {
   request.DiscardUnknownFields();
   pb::GatewayQuery query;
+  query.set_artist(artist);
   query.mutable_place_bake()->set_bake(request.bake());
   query.mutable_place_bake()->set_worker(request.worker());
   const auto call = std::make_shared<pb::Request>();
   call->mutable_bake()->Swap(request.mutable_work());
-  const auto send = [&context, place = query.place_bake(), call, reply](pb::GatewayAnswer found) {
+  const auto send = [&context, place = query, call, reply](pb::GatewayAnswer found) {
     if (found.targets().empty()) throw Failure("the leader names no worker");
     const pb::UploadTarget& worker = found.targets(0);
     const auto hear = [&context, place, reply, name = worker.name()](pb::Response answer) {

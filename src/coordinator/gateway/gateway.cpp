@@ -1,5 +1,6 @@
 #include "coordinator/gateway/gateway.h"
 
+#include "coordinator/api/access.h"
 #include "coordinator/gateway/bake_relay.h"
 #include "coordinator/gateway/upload_relay.h"
 
@@ -15,9 +16,10 @@ void Gateway::handle(pb::ApiRequest request, Reply::Answer answer) {
 void Gateway::dispatch(pb::ApiRequest request, const Reply& reply) {
   switch (request.request_case()) {
     case pb::ApiRequest::kUpload:
-      return relay_upload(context_, std::move(*request.mutable_upload()), reply);
+      return relay_upload(context_, std::move(*request.mutable_upload()), artist_in(request),
+                          reply);
     case pb::ApiRequest::kBake:
-      return relay_bake(context_, std::move(*request.mutable_bake()), reply);
+      return relay_bake(context_, std::move(*request.mutable_bake()), artist_in(request), reply);
     case pb::ApiRequest::kDownload: return blobs_.send(request.download(), reply);
     case pb::ApiRequest::kTiles: return images_.send_states(request.tiles(), reply);
     case pb::ApiRequest::kPixels: return images_.send_pixels(request.pixels(), reply);

@@ -39,7 +39,8 @@ void write_to_targets(GatewayContext& context, const std::shared_ptr<Relay>& rel
 
 }  // namespace
 
-void relay_upload(GatewayContext& context, pb::UploadRequest upload, const Reply& reply) {
+void relay_upload(GatewayContext& context, pb::UploadRequest upload, const std::string& artist,
+                  const Reply& reply) {
   upload.DiscardUnknownFields();
   const pb::BlobChunk& chunk = upload.chunk();
   if (chunk.data().size() > kBlobChunkBytes)
@@ -50,6 +51,7 @@ void relay_upload(GatewayContext& context, pb::UploadRequest upload, const Reply
   *relay->write.mutable_write_blob() = std::move(*upload.mutable_chunk());
 
   pb::GatewayQuery query;
+  query.set_artist(artist);
   *query.mutable_place_upload()->mutable_blob() = relay->write.write_blob().blob();
   if (upload.has_worker()) query.mutable_place_upload()->set_worker(upload.worker());
   context.ask_leader(std::move(query), reply, [&context, relay, reply](pb::GatewayAnswer answer) {

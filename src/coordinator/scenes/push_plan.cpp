@@ -95,14 +95,16 @@ std::vector<BlobId> blobs_of(const SceneIndex& scene) {
   return ids;
 }
 
-uint64_t bytes_new_to_the_farm(const SceneIndex& scene, const BlobLocations& locations) {
-  uint64_t all = 0;
+NewBytes bytes_new_to_the_farm(const SceneIndex& scene, const BlobLocations& locations) {
+  NewBytes found;
   const auto count = [&](const BlobId& id, uint64_t bytes) {
-    if (locations.holders(id).size() < 2) all += bytes;
+    const size_t copies = locations.holders(id).size();
+    if (copies < 2) found.all += bytes;
+    if (copies == 1) found.on_one_disk += bytes;
   };
   for (const auto& region : scene.regions()) count(region.blob, region.bytes);
   for (const auto& record : scene.assets()) count(record.asset.blob, record.asset.bytes);
-  return all;
+  return found;
 }
 
 std::map<BlobId, Holders> holders_by_blob(const SceneIndex* scene, const Placement& placement) {

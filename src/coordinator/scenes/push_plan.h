@@ -23,7 +23,11 @@ struct WorkerSnapshot {
 // Returns the ids of the index, the regions and the assets.
 std::vector<BlobId> blobs_of(const SceneIndex& scene);
 // Adds up the scene's blobs that have no second copy yet, as those of a new push or bake.
-uint64_t bytes_new_to_the_farm(const SceneIndex& scene, const BlobLocations& locations);
+struct NewBytes {
+  uint64_t all = 0;
+  uint64_t on_one_disk = 0;
+};
+NewBytes bytes_new_to_the_farm(const SceneIndex& scene, const BlobLocations& locations);
 // The holders of each region, by its blob. Empty if there is no scene, or no placement.
 std::map<BlobId, Holders> holders_by_blob(const SceneIndex* scene, const Placement& placement);
 

@@ -360,7 +360,7 @@ void SceneLibrary::place(const Push& push) {
   Placement earlier;
   if (push.last_version && scenes_.contains(push.last_version->id().hex()))
     earlier = scenes_.at(push.last_version->id().hex()).placement();
-  const auto new_bytes = std::make_shared<uint64_t>();
+  const auto new_bytes = std::make_shared<NewBytes>();
   const auto choose = [this, push, new_bytes](const Result<PlacementChoice>& choice) {
     if (!choice.value) throw BadInput("{}", choice.error);
     if (choice.value->is_stale(membership_)) return place(push);
@@ -450,12 +450,15 @@ void SceneLibrary::answer_push(HeldScene& scene, const Push& push, pb::ApiRespon
   });
 }
 
-void SceneLibrary::check_room_for(const pb::SceneRecord& record, const std::string& artist) const {
+void SceneLibrary::check_room_for(const pb::SceneRecord& record, uint64_t on_one_disk,
+                                  const std::string& artist) const {
   SceneLoad own;
   for (const auto& [id, scene] : scenes_) {
     if (!artist.empty() && artist_of(name_of(scene)) == artist) own.add(scene.record());
   }
-  check_room_for_scene(record, load(), own, free_bytes_of(membership_), artist, context_.options);
+  check_room_for_scene(record, load(), own,
+                       free_bytes_of(membership_) + on_one_disk / membership_.copies(), artist,
+                       context_.options);
 }
 
 void SceneLibrary::check_room_for_name_of(const Push& push) const {
@@ -466,7 +469,7 @@ void SceneLibrary::check_room_for_name_of(const Push& push) const {
   check_room_for_name(names_.all().size(), own, push.artist);
 }
 
-void SceneLibrary::add(const Push& push, const Placement& placement, uint64_t new_bytes) {
+void SceneLibrary::add(const Push& push, const Placement& placement, const NewBytes& new_bytes) {
   const SceneIndex& index = *push.index;
   pb::SceneRecord record;
   record.set_format(kRecordFormat);
@@ -483,8 +486,8 @@ void SceneLibrary::add(const Push& push, const Placement& placement, uint64_t ne
   record.set_texture_bytes(index.texture_bytes());
   record.set_table_lights(index.lights().size());
   record.set_blobs(index.regions().size() + index.assets().size());
-  record.set_new_bytes(new_bytes);
-  check_room_for(record, push.artist);
+  record.set_new_bytes(new_bytes.all);
+  check_room_for(record, new_bytes.on_one_disk, push.artist);
   encode_placement(placement, record);
   if (record.ByteSizeLong() > Transaction::kMaxBytes / 2)
     throw BadInput("the scene has too many regions and shot images to record");

@@ -9,6 +9,8 @@
 
 namespace ferry {
 
+struct NewBytes;
+
 // Holds the farm's scenes and their names, and answers pushes of new scenes. A push is stateless:
 // each request is answered from what the workers have at that moment, so any client can resume it
 // with any leader.
@@ -86,9 +88,10 @@ class SceneLibrary {
   void drop_unwanted();
   SceneLoad load() const;
   bool is_unwanted(const HeldScene& scene, bool in_a_crowd) const;
-  void check_room_for(const pb::SceneRecord& record, const std::string& artist) const;
+  void check_room_for(const pb::SceneRecord& record, uint64_t on_one_disk,
+                      const std::string& artist) const;
   void check_room_for_name_of(const Push& push) const;
-  void add(const Push& push, const Placement& placement, uint64_t new_bytes);
+  void add(const Push& push, const Placement& placement, const NewBytes& new_bytes);
   std::string name_of(const HeldScene& scene) const;
   bool takes_its_name(const Push& push) const;
   std::string give_name(const Push& push, Election::Writes& writes);

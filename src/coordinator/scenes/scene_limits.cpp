@@ -64,6 +64,9 @@ void check_room_for_scene(const pb::SceneRecord& scene, const SceneLoad& all, co
     refuse_share(artist, fmt::format("{} of the farm's {} scenes", own.scenes, kMaxScenes));
   if (has_a_full_share(own.memory, most_memory - all.memory))
     refuse_share(artist, format_size(own.memory) + " of the leader's memory for scenes");
+  if (!artist.empty() && scene.new_bytes() > free_bytes - free_bytes / 10) {
+    refuse("only an operator may push a scene that takes over nine tenths of the free disk");
+  }
   // An artist's largest scene does not count, or one that fills most of the farm could not be
   // edited.
   SceneLoad after = own;

@@ -47,7 +47,9 @@ TEST(SceneLimits, OneArtistLeavesSomeOfTheDisksButMayEditASceneThatFillsThem) {
   EXPECT_GT(flood(all, "bob", 1, 10, 100), 0);
 
   pb::SceneRecord scene;
-  scene.set_new_bytes(90);
+  scene.set_new_bytes(91);
+  EXPECT_THROW(check_room_for_scene(scene, {}, {}, 100, "ann", {}), NoRoom);
+  EXPECT_NO_THROW(check_room_for_scene(scene, {}, {}, 100, "", {}));
   SceneLoad own;
   own.add(scene);
   scene.set_new_bytes(1);
