@@ -1,5 +1,6 @@
 #include "import/ply.h"
 
+#include "import/byte_source.h"
 #include "import/parse_number.h"
 #include "import/ply_header.h"
 #include "import/polygon.h"
@@ -9,6 +10,7 @@ namespace {
 
 constexpr size_t kMaxPolygonCorners = 1024;
 constexpr size_t kMaxNumberLength = 512;
+constexpr size_t kWordsOfABatch = 1 << 15;
 
 // Where in a vertex a property's value goes.
 enum Slot { kX, kY, kZ, kNormalX, kNormalY, kNormalZ, kU, kV, kUnused, kSlots };
@@ -52,11 +54,19 @@ double load(PlyType type, const char* bytes, bool big_endian) {
 class PlyReader {
  public:
   PlyReader(const std::filesystem::path& path, const std::filesystem::path& scratch)
-      : input_(path), header_(read_ply_header(input_)), line_(header_.lines + 1), mesh_(scratch) {}
+      : input_(path),
+        header_(read_ply_header(input_)),
+        line_(header_.lines + 1),
+        mesh_(scratch),
+        waiting_(scratch) {}
 
   SourceMesh read() && {
     for (const char* name : {"vertex", "face"}) {
       if (!header_.find(name)) throw BadInput("{}: has no \"{}\" element", input_.name(), name);
+    }
+    if (header_.find("face")->count == 0 && header_.find("vertex")->count > 0 &&
+        !header_.find("tristrips")) {
+      throw BadInput("{}: has vertices, but no faces", input_.name());
     }
     for (const PlyElement& element : header_.elements) {
       element_ = &element;
@@ -72,6 +82,8 @@ class PlyReader {
         }
       }
     }
+    if (has_more_data()) throw BadInput("{}: has more data than its header lists", input_.name());
+    for (uint64_t next = 0; next < waiting_.size();) next += cut_faces(next);
     return std::move(mesh_);
   }
 
@@ -94,13 +106,28 @@ class PlyReader {
     return load(type, bytes.data(), header_.format == PlyHeader::Format::kBigEndian);
   }
 
-  // NaN for a word that is not a finite number, which matters only if the value is used.
-  double next_text() {
+  // A few stray bytes, or words, are no face.
+  bool has_more_data() {
+    constexpr size_t kLeastFaceBytes = 4;
+    if (is_text()) return skip_blanks().find_first_of("0123456789") == 0;
+    constexpr std::string_view kPadding("\0\r\n ", 4);
+    const std::string_view rest = input_.peek(kLeastFaceBytes);
+    return rest.size() >= kLeastFaceBytes && rest.find_first_not_of(kPadding) < kLeastFaceBytes;
+  }
+
+  // Returns the text that follows them.
+  std::string_view skip_blanks() {
     std::string_view text = input_.peek(kMaxNumberLength);
     for (; !text.empty() && text[0] <= ' '; text = input_.peek(kMaxNumberLength)) {
       line_ += text[0] == '\n';
       input_.skip(1);
     }
+    return text;
+  }
+
+  // NaN for a word that is not a finite number, which matters only if the value is used.
+  double next_text() {
+    const std::string_view text = skip_blanks();
     if (text.empty()) fail("the file is cut short");
     size_t length = 1;
     while (length < text.size() && text[length] > ' ') ++length;
@@ -177,19 +204,39 @@ class PlyReader {
 
   void add_face(const std::vector<uint32_t>& corners) {
     if (corners.size() < 3) fail(fmt::format("it has only {} corners", corners.size()));
-    if (mesh_.triangles.size() + corners.size() > UINT32_MAX) fail("there are too many triangles");
-    // Quads are pbrt's bilinear patches, which only make sense if they are convex.
-    if (corners.size() <= 4 || mesh_.positions.empty()) {
-      for (size_t i = 2; i < corners.size(); ++i) {
-        mesh_.triangles.push_back({corners[0], corners[i - 1], corners[i]});
-      }
-      return;
+    triangles_ += corners.size() - 2;
+    if (triangles_ > UINT32_MAX) fail("there are too many triangles");
+    if (corners.size() == 3 && waiting_.empty()) {
+      return mesh_.triangles.push_back({corners[0], corners[1], corners[2]});
     }
+    waiting_.push_back(corners.size());
+    for (const uint32_t corner : corners) waiting_.push_back(corner);
+  }
+
+  // Cuts a batch of the waiting faces into triangles, and returns how many words they took.
+  size_t cut_faces(uint64_t first) {
+    const std::vector<uint32_t> words =
+        waiting_.read(first, min<uint64_t>(kWordsOfABatch, waiting_.size() - first));
+    std::vector<std::span<const uint32_t>> faces;
+    std::vector<uint32_t> used;
+    size_t end = 0;
+    for (; end < words.size() && end + words[end] < words.size(); end += 1 + words[end]) {
+      faces.push_back(std::span(words).subspan(end + 1, words[end]));
+      if (words[end] > 3) used.insert(used.end(), faces.back().begin(), faces.back().end());
+    }
+    std::ranges::sort(used);
+    used.erase(std::unique(used.begin(), used.end()), used.end());
+    const std::vector<Vec3f> positions = mesh_.positions.gather(used);
+
     std::vector<Vec3f> outline;
-    for (const uint32_t corner : corners) outline.push_back(mesh_.positions.at(corner));
-    for (const auto [a, b, c] : triangulate_polygon(outline)) {
-      mesh_.triangles.push_back({corners[a], corners[b], corners[c]});
+    for (const std::span<const uint32_t> corners : faces) {
+      outline.assign(corners.size(), {});
+      for (size_t i = 0; corners.size() > 3 && i < corners.size(); ++i)
+        outline[i] = positions[std::ranges::lower_bound(used, corners[i]) - used.begin()];
+      for (const auto [a, b, c] : triangulate_polygon(outline))
+        mesh_.triangles.push_back({corners[a], corners[b], corners[c]});
     }
+    return end;
   }
 
   InputStream input_;
@@ -198,12 +245,23 @@ class PlyReader {
   const PlyElement* element_ = nullptr;
   uint32_t row_ = 0;
   SourceMesh mesh_;
+  // From the first polygon on, each face's number of corners and then those. They are cut when the
+  // vertices have been read, many at a time, since those may be on disk.
+  SpillArray<uint32_t> waiting_;
+  uint64_t triangles_ = 0;
 };
 
 }  // namespace
 
 SourceMesh read_ply(const std::filesystem::path& path, const std::filesystem::path& scratch) {
   return PlyReader(path, scratch).read();
+}
+
+bool may_end_within_a_number(const std::filesystem::path& path) {
+  const ByteSource file = ByteSource::of_file(path);
+  if (file.size() < 4 || std::isdigit(file.read(file.size() - 1, 1)[0]) == 0) return false;
+  InputStream input(path);
+  return file.read(0, 1)[0] == 'p' && read_ply_header(input).format == PlyHeader::Format::kAscii;
 }
 
 uint32_t count_ply_faces(const std::filesystem::path& path) {

@@ -85,6 +85,34 @@ TEST_F(Ply, AConcavePolygonKeepsItsShape) {
   EXPECT_EQ(area, 3);
 }
 
+TEST_F(Ply, AConcaveQuadKeepsItsShapeWhereverItsDentIsAndWhateverComesFirst) {
+  const std::string vertices = "-3 -3 0\n0 2 0\n3 -3 0\n0 3 0\n";
+  constexpr int kFaces = 10000;  // More than are cut at once.
+  std::string faces;
+  for (int i = 0; i < kFaces; ++i)
+    faces += fmt::format("4 {} {} {} {}\n", i % 4, (i + 1) % 4, (i + 2) % 4, (i + 3) % 4);
+  const std::string faces_first =
+      fmt::format("ply\nformat ascii 1.0\nelement face {}\n{}element vertex 4\n{}end_header\n{}{}",
+                  kFaces, kCorners, kPositions, faces, vertices);
+  for (const std::string& file :
+       {text_file("4", std::to_string(kFaces), vertices + faces), faces_first}) {
+    const Mesh mesh = read(file);
+    const std::vector<Vec3f>& p = mesh.positions;
+    double area = 0;
+    for (const auto& [a, b, c] : mesh.triangles)
+      area += std::abs(cross(p[b] - p[a], p[c] - p[a]).z) / 2;
+    EXPECT_EQ(area, 3 * kFaces);
+  }
+}
+
+TEST_F(Ply, FacesThatItsHeaderDoesNotCountAreAnError) {
+  const std::string data = "0 0 0\n1 0 0\n0 1 0\n3 0 1 2\n3 2 1 0\n";
+  EXPECT_THAT(error_of(text_file("3", "0", data)), HasSubstr("no faces"));
+  EXPECT_THAT(error_of(text_file("3", "1", data)), HasSubstr("more data"));
+  EXPECT_THAT(error_of(binary_file(false) + "\x09\x04\x01\x01\x01"), HasSubstr("more data"));
+  EXPECT_EQ(error_of(binary_file(false) + "\r\n"), "no error");
+}
+
 TEST_F(Ply, EveryCutIsAnError) {
   const std::string whole = binary_file(false);
   for (size_t length = 3; length < whole.size(); ++length) {

@@ -7,8 +7,6 @@ namespace ferry {
 namespace {
 
 constexpr size_t kFacesPerBatch = 4096;
-// Clipping ears takes cubic time at worst, so a face with more points than this becomes a fan.
-constexpr uint32_t kMostClippedPoints = 4096;
 
 class FlatSurface final : public PatchSource {
  public:
@@ -48,11 +46,7 @@ class FlatSurface final : public PatchSource {
 }  // namespace
 
 std::vector<RunBuilder::Triangle> triangles_of(const Cage& cage, uint32_t first, uint32_t size) {
-  if (size == 3 || size > kMostClippedPoints) {
-    std::vector<RunBuilder::Triangle> fan;
-    for (uint32_t i = 2; i < size; ++i) fan.push_back({0, i - 1, i});
-    return fan;
-  }
+  if (size == 3) return {{0, 1, 2}};
   std::vector<Vec3f> outline(size);
   for (uint32_t i = 0; i < size; ++i) outline[i] = cage.points[cage.face_points[first + i]];
   return triangulate_polygon(outline);
