@@ -202,5 +202,18 @@ TEST(ImageFile, AMissingFileIsNamed) {
               ThrowsMessage<BadInput>(HasSubstr("no/such.png")));
 }
 
+TEST(ImageFile, AnExrIsItsDisplayWindowWhateverItsDataWindow) {
+  const TexelImage cropped = decode(
+      encode_exr({.width = 4, .height = 3, .window = {1, 1, 3, 2}, .channels = {{"Y", {1, 2}}}}));
+  ASSERT_EQ(std::pair(cropped.width, cropped.height), std::pair(4U, 3U));
+  for (uint32_t i = 0; i < 12; ++i)
+    EXPECT_EQ(cropped.at(i % 4, i / 4).color.g, i == 5 ? 1 : i == 6 ? 2 : 0);
+
+  const TexelImage overscanned = decode(encode_exr(
+      {.width = 1, .height = 1, .window = {0, 0, 2, 2}, .channels = {{"Y", {1, 2, 4, 8}}}}));
+  EXPECT_EQ(overscanned.texels.size(), 1);
+  EXPECT_EQ(overscanned.at(0, 0).color.g, 1);
+}
+
 }  // namespace
 }  // namespace ferry

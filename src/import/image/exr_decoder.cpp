@@ -97,6 +97,10 @@ uint64_t decoding_memory(const Imf::Header& header, uint32_t width, uint32_t hei
   return (min(kStripRows, height) + 3 * chunk_rows) * width * max(texel_bytes, sizeof(Rgba));
 }
 
+std::pair<uint32_t, uint32_t> size_of(const Imath::Box2i& window) {
+  return {window.size().x + 1U, window.size().y + 1U};
+}
+
 // Opening the whole file would allocate by the header's unchecked sizes, so this reads the header
 // alone.
 ImageHeader probe(const ByteSource& file) {
@@ -111,38 +115,54 @@ ImageHeader probe(const ByteSource& file) {
     header.readFrom(stream, version);
     header.sanityCheck(header.hasTileDescription());
 
-    const Imath::V2i last = header.dataWindow().size();
-    const uint32_t width = last.x + 1U;
-    const uint32_t height = last.y + 1U;
-    return ImageHeader{width, height, decoding_memory(header, width, height)};
+    const auto [width, height] = size_of(header.displayWindow());
+    const auto [data_width, data_height] = size_of(header.dataWindow());
+    if (max(data_width, data_height) > kMaxImageSide) return ImageHeader{data_width, data_height};
+    return ImageHeader{width, height,
+                       decoding_memory(header, max(width, data_width), max(height, data_height))};
   });
 }
 
+// The image is the display window. Where that has no data it is black, and clear if it has alpha.
 void decode(const ByteSource& file, TexelWriter& writer) {
   with_stream(file, [&](ExrStream& stream) {
     Imf::InputFile input(stream, /*numThreads=*/0);
     const std::vector<std::string> names = color_channels(input.header().channels());
-    const Imath::V2i corner = input.header().dataWindow().min;
+    const bool has_alpha = names[0] != "A" && input.header().channels().findChannel("A") != nullptr;
+    const Imath::Box2i data = input.header().dataWindow();
+    const Imath::Box2i shown = input.header().displayWindow();
+    const uint32_t data_width = size_of(data).first;
     std::vector<Rgba> strip;
-    for (uint32_t y = 0; y < writer.height(); y += kStripRows) {
-      const uint32_t rows = min(kStripRows, writer.height() - y);
-      const int top = corner.y + static_cast<int>(y);
-      strip.resize(size_t{rows} * writer.width());
+    const auto read_strip = [&](int top, int bottom) {
+      const int rows = bottom - top + 1;
+      strip.resize(size_t{data_width} * rows);
       Imf::FrameBuffer buffer;
       const auto add_slice = [&](const std::string& name, float& first) {
-        buffer.insert(name, Imf::Slice::Make(Imf::FLOAT, &first, {corner.x, top}, writer.width(),
-                                             rows, sizeof(Rgba), sizeof(Rgba) * writer.width()));
+        buffer.insert(name, Imf::Slice::Make(Imf::FLOAT, &first, {data.min.x, top}, data_width,
+                                             rows, sizeof(Rgba), sizeof(Rgba) * data_width));
       };
       for (int i = 0; i < std::ssize(names); ++i) add_slice(names[i], strip[0].color[i]);
-      if (names[0] != "A" && input.header().channels().findChannel("A") != nullptr) {
-        add_slice("A", strip[0].alpha);
-      }
+      if (has_alpha) add_slice("A", strip[0].alpha);
       input.setFrameBuffer(buffer);
-      input.readPixels(top, top + static_cast<int>(rows) - 1);
-      if (names.size() == 1) {
-        for (Rgba& value : strip) value.color = Rgb::gray(value.color.r);
+      input.readPixels(top, bottom);
+      if (names.size() > 1) return;
+      for (Rgba& value : strip) value.color = Rgb::gray(value.color.r);
+    };
+
+    const int left = max(data.min.x, shown.min.x);
+    const int right = min(data.max.x, shown.max.x);
+    const int top = max(data.min.y, shown.min.y);
+    const int bottom = min(data.max.y, shown.max.y);
+    std::vector<Rgba> row;
+    for (int y = shown.min.y; y <= shown.max.y; ++y) {
+      row.assign(writer.width(), {{}, has_alpha ? 0.0f : 1.0f});
+      if (y >= top && y <= bottom && left <= right) {
+        const size_t place = (y - top) % kStripRows;
+        if (place == 0) read_strip(y, min<int>(y + kStripRows - 1, bottom));
+        std::copy_n(&strip[place * data_width + (left - data.min.x)], right - left + 1,
+                    &row[left - shown.min.x]);
       }
-      writer.write_floats(y, strip);
+      writer.write_floats(y - shown.min.y, row);
     }
   });
 }
