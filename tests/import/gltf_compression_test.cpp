@@ -172,5 +172,18 @@ TEST_F(GltfCompression, DamagedMeshopt) {
   expect_refusal("cannot have");
 }
 
+TEST_F(GltfCompression, ADracoHeaderMayNotClaimMoreThanTheMemory) {
+  using namespace std::string_literals;
+  compress_with_draco();
+  const std::string many = "\x80\x80\x80\x04";  // 2^23
+  const std::string edgebreaker = "DRACO\2\2\1\1\0\0\0"s + many + many + "\1" + many;
+  const std::string sequential = "DRACO\2\2\1\0\0\0\0"s + many;
+  for (const std::string& header : {edgebreaker, sequential}) {
+    primitive()["extensions"]["KHR_draco_mesh_compression"]["bufferView"] =
+        add_view(bytes_of(std::string_view(header + std::string(64, '\0'))));
+    expect_refusal("--memory leaves");
+  }
+}
+
 }  // namespace
 }  // namespace ferry::testing

@@ -1,6 +1,9 @@
 #include "import/gltf/primitive_source.h"
 
 #include <draco/compression/decode.h>
+#include <draco/compression/point_cloud/point_cloud_decoder.h>
+#include <draco/core/varint_decoding.h>
+#include <draco/metadata/metadata_decoder.h>
 
 namespace ferry::gltf {
 namespace {
@@ -8,6 +11,42 @@ namespace {
 constexpr std::string_view kExtension = "KHR_draco_mesh_compression";
 // With the tables that the library builds as it decodes.
 constexpr uint64_t kBytesPerVertex = 256;
+constexpr uint64_t kBytesPerFace = 48;
+constexpr uint64_t kBytesPerFaceAndAttribute = 20;
+
+// The library makes its tables by the counts at the start of a stream, whatever follows them. This
+// is zero if they cannot be read, which the library then finds too.
+uint64_t memory_claimed_by(draco::DecoderBuffer buffer) {
+  draco::DracoHeader header{};
+  if (!draco::PointCloudDecoder::DecodeHeader(&buffer, &header).ok()) return 0;
+  const std::pair<int, int> version(header.version_major, header.version_minor);
+  buffer.set_bitstream_version(DRACO_BITSTREAM_VERSION(header.version_major, header.version_minor));
+  draco::GeometryMetadata metadata;
+  if (version >= std::pair(1, 3) && (header.flags & METADATA_FLAG_MASK) != 0 &&
+      !draco::MetadataDecoder().DecodeGeometryMetadata(&buffer, &metadata)) {
+    return 0;
+  }
+  const bool is_sequential = header.encoder_method == draco::MESH_SEQUENTIAL_ENCODING;
+  const auto next_count = [&]() -> uint64_t {
+    uint32_t count = 0;
+    const bool is_packed = version >= std::pair(2, is_sequential ? 2 : 0);
+    return (is_packed ? draco::DecodeVarint(&count, &buffer) : buffer.Decode(&count)) ? count : 0;
+  };
+  const auto next_byte = [&]() -> uint64_t {
+    uint8_t byte = 0;
+    return buffer.Decode(&byte) ? byte : 0;
+  };
+  if (is_sequential) {
+    const uint64_t faces = next_count();
+    return max(faces * kBytesPerFace, next_count() * kBytesPerVertex);
+  }
+  next_byte();  // The kind of traversal.
+  if (version < std::pair(2, 2)) next_count();
+  const uint64_t vertices = next_count();
+  const uint64_t faces = next_count();
+  return max(vertices * kBytesPerVertex,
+             faces * (kBytesPerFace + next_byte() * kBytesPerFaceAndAttribute));
+}
 
 // Draco's value, for every point, as the accessor's type of component.
 template <typename Component>
@@ -48,6 +87,7 @@ void PrimitiveSource::decode(const Json& positions) {
   draco::DecoderBuffer buffer;
   buffer.Init(reinterpret_cast<const char*>(compressed.data()), compressed.size());
   try {
+    document_.decoded().require_room(extension_, view.size() + memory_claimed_by(buffer));
     draco::StatusOr<std::unique_ptr<draco::Mesh>> decoded =
         draco::Decoder().DecodeMeshFromBuffer(&buffer);
     if (!decoded.ok())

@@ -1,0 +1,16 @@
+# A Draco header of a few bytes took gigabytes
+
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** `import/draco-header-eats-memory`.
+
+**How it showed.** A file of 635 bytes took 1.46 GB with `--memory 400MB` before it was refused.
+
+**Cause.** Ferry checked the count in the JSON, and the library fills its tables by the counts in its own stream.
+
+**Fix.** Those counts are read first, for both of Draco's encodings, and must fit in `--memory`. The number and width of a stream's attributes come
+after its faces, and are still not checked.
+
+**Test.** `import.GltfCompression.ADracoHeaderMayNotClaimMoreThanTheMemory`, which was seen to fail without the fix.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.
