@@ -68,6 +68,14 @@ void move_look_at_into_scene(CameraSettings& camera, const SceneDescription& sce
   }
 }
 
+// A far plane that hides nothing is forgotten, so that a shot can move the camera back.
+void forget_idle_far_plane(CameraSettings& camera, const SceneDescription& scene) {
+  const Box bounds = world_bounds(scene.whole);
+  const double reach = length(scene.origin + to_double(bounds.center()) - camera.position) +
+                       length(to_double(bounds.extent())) / 2 + length(camera.motion.position);
+  if (camera.far_clip > reach) camera.far_clip = 0;
+}
+
 // The lights follow the camera, so that what is seen is lit whichever way is up. They are broad,
 // which gives metal something to reflect and makes no fireflies, and all are out of view.
 std::vector<Light> studio_lights(const CameraSettings& camera) {
@@ -129,6 +137,7 @@ Shot complete_shot(ImportedShot imported, const SceneDescription& scene, const s
   forget_absent_names(shot, scene.whole.names);
   if (imported.has_camera) {
     move_look_at_into_scene(shot.camera, scene);
+    forget_idle_far_plane(shot.camera, scene);
   } else {
     frame(shot, scene);
     warnings.warn(file, kNoCameraWarning);

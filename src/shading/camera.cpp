@@ -52,6 +52,14 @@ Ray Camera::ray(uint32_t pixel_x, uint32_t pixel_y, Vec2f u_filter, Vec2f u_lens
   return ray_from(still_, x, y, u_lens);
 }
 
+Interval Camera::visible_span(Vec3f direction, float time) const {
+  constexpr double kLeastCosine = 1e-9;
+  const Vec3d forward = moves_ ? view_at(time).forward : still_.forward;
+  const double cosine = max(dot(to_double(direction), forward), kLeastCosine);
+  return {to_float(settings_.near_clip / cosine),
+          settings_.far_clip > 0 ? to_float(settings_.far_clip / cosine) : kInfinity};
+}
+
 inline Ray Camera::ray_from(const View& view, double x, double y, Vec2f u_lens) const {
   const Vec3d on_film = view.right * (x * view.pixel_size) - view.up * (y * view.pixel_size);
   Vec3d origin = orthographic_ ? view.position + on_film : view.position;

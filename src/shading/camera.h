@@ -1,6 +1,7 @@
 #pragma once
 
 #include "geometry/ray.h"
+#include "geometry/slab.h"
 #include "shading/pixel_filter.h"
 #include "shading/shot.h"
 
@@ -17,6 +18,10 @@ class Camera {
 
   // The direction has unit length. `time` runs from 0 to 1 while the shutter is open.
   Ray ray(uint32_t pixel_x, uint32_t pixel_y, Vec2f u_filter, Vec2f u_lens, float time = 0) const;
+
+  bool clips() const { return settings_.near_clip > 0 || settings_.far_clip > 0; }
+  // How far from the lens a ray of that direction meets the near plane and the far one.
+  Interval visible_span(Vec3f direction, float time = 0) const;
 
   // A pixel's footprint is pixel_width() + pixel_spread() * distance across.
   float pixel_width() const { return orthographic_ ? static_cast<float>(still_.pixel_size) : 0; }

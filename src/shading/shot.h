@@ -38,6 +38,9 @@ struct CameraSettings {
   double orthographic_height = 0;  // Above zero, rays are parallel and this is the view's height.
   double exposure = 1;             // Multiplies all light.
   CameraMotion motion;
+  // The camera sees only what is between two planes, this far along the view. Zero is for none.
+  double near_clip = 0;
+  double far_clip = 0;
 };
 
 struct PixelFilter {

@@ -35,6 +35,9 @@ void check_relations(const CameraSettings& camera, const Place& place) {
   if (are_parallel(forward, camera.up)) {
     (place / "up").fail("must not be zero, or along the direction in which the camera looks");
   }
+  if (camera.far_clip > 0 && camera.far_clip <= camera.near_clip) {
+    (place / "far_clip").fail("must be zero, or beyond near_clip");
+  }
 }
 
 void check_relations(const FogSettings& fog, const Place& place) {

@@ -7,7 +7,7 @@ import numpy
 from farm import FarmTest
 from harness import FERRY, ROOT, read_exr
 from spanning_scene import measure_bake
-from usd_stages import UsdTest, bound, material, shader, square
+from usd_stages import UsdTest, at, bound, material, prim, shader, square
 
 MEGABYTE = 1 << 20
 DRAFT = ("--resolution", "96x64", "--spp", 2)
@@ -56,13 +56,22 @@ class Samples(FarmTest):
                 stage = self.sample_scene(f"usd/{name}")
                 said = self.ferry("render", stage, *options, *DRAFT, "--threads", 4, "-o", "here.exr").stderr
                 warnings = [line for line in said.splitlines() if line.startswith(f"warning: {stage}: /")]
-                self.assertEqual([prim for line in warnings for prim in prims if prim in line], prims)
+                self.assertEqual([name for line in warnings for name in prims if name in line], prims)
                 self.assertEqual(len(warnings), len(prims), warnings)
                 self.assertGreater(read_exr(self.folder / "here.exr")["A"].mean(), 0.001)
                 self.assert_farm_renders((stage, *options, *DRAFT), "here.exr")
 
 
 class OnAFarm(FarmTest, UsdTest):
+    def test_a_camera_that_clips_gives_the_same_bits(self):
+        balls = [prim("Sphere", f"s{i}", at(i, 2, -3 * i), f"double radius = {1 + i / 8}") for i in range(8)]
+        lens = prim("Camera", "lens", at(2, 2, 8), "float focalLength = 20\nfloat2 clippingRange = (7.5, 22)")
+        stage = self.layer("stage.usda", lens, prim("DomeLight", "sky"), *balls)
+        self.ferry("bake", stage, "-o", "baked", "--region-size", "16KB")
+        frame = ("baked", *DRAFT, "--aovs", "depth")
+        self.start_farm(3)
+        self.assert_farm_renders(frame, self.reference(*frame))
+
     def test_readers_share_a_stage_and_a_push_sees_every_edit(self):
         def write(bias):
             texture = shader("map", "UsdUVTexture", "asset file = @color.png@", f"float4 bias = (0, 0, {bias}, 0)")

@@ -8,6 +8,7 @@ from pxr import Sdf, Usd, UsdGeom
 from stream import StageError, blaming, require_finite
 
 DEFAULT_WIDTH = 1280
+FARTHEST = 1e12  # No scene reaches so far.
 LENS_UNIT = 0.1  # USD gives apertures and focal lengths in tenths of the stage's unit.
 
 
@@ -57,6 +58,7 @@ class Framing:
                 max(1, round(DEFAULT_WIDTH * aperture[1] / aperture[0])),
             )
             camera = require_finite(self._pose(prim) | self._lens(prim, aperture, width / height))
+            camera |= self._clipping(prim, camera)
             self._warn_of_what_is_ignored(prim)
             return {"camera": camera} | self._window_keys(width, height)
 
@@ -104,6 +106,19 @@ class Framing:
             if get("fStop") > 0 and not self._settings.get("disableDepthOfField"):
                 lens["lens_radius"] = LENS_UNIT * get("focalLength") / (2 * get("fStop"))
         return lens
+
+    def _clipping(self, prim, camera):
+        if len(self._context.get(prim, "clippingPlanes", ())):
+            self._context.cannot_read(prim, "a clipping plane other than the near and the far cannot be applied")
+        near, far = self._context.get(prim, "clippingRange")
+        if not far > max(near, 0):
+            raise ValueError("its clippingRange is empty")
+        keys = {"near_clip": max(near, 0), "far_clip": far if far < FARTHEST else 0}
+        if near < 0 and "orthographic_height" in camera:  # It sees what is behind it.
+            back = (numpy.array(camera["look_at"]) - camera["position"]) * near
+            keys |= {key: back + camera[key] for key in ("position", "look_at")}
+            keys["far_clip"] = far - near if far - near < FARTHEST else 0
+        return require_finite(keys)
 
     def _window_keys(self, width, height):
         left, bottom, right, top = self._settings.get("dataWindowNDC", (0, 0, 1, 1))
