@@ -47,7 +47,7 @@ TexelImage decode_image(const ByteSource& file, ImageUse use) {
 ImageSource image_source(AssetKey key, const ByteSource& file, ImageUse use) {
   const ImageHeader header = probe_image(file);
   const ImageLoader load([file, use] { return decode_image(file, use); },
-                         file.stamp().with(hash_of(use.kind, use.srgb)));
+                         file.stamp().with(hash_of(use.kind, use.srgb, use.channel)));
   return {key, file.name(), header.memory, load, uint64_t{header.width} * header.height};
 }
 

@@ -15,12 +15,15 @@ struct ImageUse {
   enum class Kind {
     kColor,     // kSrgb8 or kLinear8 from a file of integers, kRgbe from a file of floats.
     kBytes,     // kSrgb8 or kLinear8 from any file, and so with its alpha.
-    kScalar,    // kFloat: the mean of red, green and blue, at the file's full precision.
+    kScalar,    // kFloat: `channel`, at the file's full precision and with its sign.
     kCoverage,  // kLinear8, whose alpha is the file's; if that is all ones, the scalar above.
   };
 
   Kind kind = Kind::kColor;
   bool srgb = true;  // Whether integer colour is under the sRGB curve. Floats and alpha never are.
+  int channel = kMean;
+
+  static constexpr int kMean = -1;  // Of red, green and blue.
 };
 
 inline constexpr ImageUse kColorImage{ImageUse::Kind::kColor, true};

@@ -238,6 +238,14 @@ TEST_F(GltfShot, AnOrthographicCamerasMagnificationIsHalfItsView) {
   EXPECT_EQ(imported.shot.width, imported.shot.height * 4);
 }
 
+TEST_F(GltfShot, ACameraKeepsItsClippingPlanes) {
+  gltf["cameras"] =
+      R"([{"type": "perspective", "perspective": {"yfov": 1, "znear": 2, "zfar": 5}}])"_json;
+  import_with_node({{"camera", 0}});
+  EXPECT_EQ(imported.shot.camera.near_clip, 2);
+  EXPECT_EQ(imported.shot.camera.far_clip, 5);
+}
+
 TEST_F(GltfShot, LightsKeepTheirNumbersAndIgnoreScale) {
   const auto point =
       import_light<PointLight>(R"({"type": "point", "intensity": 400, "color": [1, 0.5, 0]})");
@@ -249,11 +257,13 @@ TEST_F(GltfShot, LightsKeepTheirNumbersAndIgnoreScale) {
   EXPECT_NEAR(spot.outer_angle, 45, 1e-9);
 }
 
-TEST_F(GltfShot, BvictimsLumensAreTurnedBackIntoWatts) {
+TEST_F(GltfShot, BlendersLumensAreTurnedBackIntoWatts) {
   constexpr const char* kSun = R"({"type": "directional", "intensity": 1366})";
   gltf["asset"]["generator"] = "Khronos glTF Blender I/O v4.2.57";
   EXPECT_EQ(import_light<DistantLight>(kSun).irradiance, Rgb::gray(2));
   EXPECT_THAT(warnings, ElementsAre(HasSubstr("683")));
+  constexpr const char* kMoon = R"({"type": "directional", "intensity": 42.6875})";
+  EXPECT_EQ(import_light<DistantLight>(kMoon).irradiance, Rgb::gray(0.0625f));
   gltf["asset"]["generator"] = "Khronos glTF Blender I/O v3.3.27";
   EXPECT_EQ(import_light<DistantLight>(kSun).irradiance, Rgb::gray(1366));
 }

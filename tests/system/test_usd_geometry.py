@@ -92,6 +92,29 @@ class Geometry(UsdTest):
         )
         self.assertAlmostEqual(self.covered_area(self.stage(mesh)), 5, delta=0.01)
 
+    def test_a_face_of_thousands_of_points_covers_only_itself(self):
+        angles = numpy.linspace(0.5, 2 * math.pi - 0.5, 2500)
+        outer, inner = ([(4 + r * math.cos(a), 2 + r * math.sin(a), 0) for a in angles] for r in (2, 1))
+        sector = (math.pi - 0.5) * 4
+        for outline, area in ((outer + inner[::-1], sector * 3 / 4), ([(4, 2, 0), *outer, *outer[-1:] * 2000], sector)):
+            faces = f"int[] faceVertexCounts = [{len(outline)}]\nint[] faceVertexIndices = {[*range(len(outline))]}"
+            mesh = prim("Mesh", "c", f"point3f[] points = {outline}", faces, 'uniform token subdivisionScheme = "none"')
+            self.assertAlmostEqual(self.covered_area(self.stage(mesh)), area, delta=0.05)
+
+    def test_a_height_or_a_normal_is_its_own_channel_with_its_sign(self):
+        def seen(file, texel, target, aov):
+            self.image(file, [[texel]])
+            texture = shader("map", "UsdUVTexture", f"asset file = @{file}@")
+            look = material("m", "UsdPreviewSurface", target, nodes=[texture])
+            image = self.render(self.stage(look, square("s", 0, 0, bound("/m"))), aovs=[aov])
+            return [cell(image[f"{aov}.{axis}"], 0, 0) for axis in "XYZ"]
+
+        for file, texel, scale in (("h.png", (255, 0, 51, 102), 255), ("h.exr", (3, -1, 0.01, -2), 1)):
+            heights = [seen(file, texel, f"float displacement <- map.{c}", "position")[2] for c in "rgba"]
+            numpy.testing.assert_allclose(heights, numpy.divide(texel, scale), atol=1e-3)
+        normal = seen("n.exr", (-0.6, 0, 0.8), "normal3f normal <- map.rgb", "normal")
+        numpy.testing.assert_allclose(normal, (-0.6, 0, 0.8), atol=0.02)
+
     def test_a_mesh_is_subdivided_by_default_and_keeps_its_creases(self):
         def cube(*body):
             corners = [(x, y, z) for x in (0, 2) for y in (0, 2) for z in (0, 2)]

@@ -39,6 +39,58 @@ class Lights(UsdTest):
                 normalized = self.irradiance(kind, ABOVE, size, bright, inputs(normalize=1))
                 self.assertAlmostEqual(normalized * area / shown, 1, delta=0.03)
 
+    def test_a_stretched_or_flattened_light_keeps_its_shape(self):
+        """A small sphere shows the area of the ellipse that it is stretched into."""
+
+        def lit(kind, scale, size):
+            order = f'"xformOp:translate", "xformOp:scale"]\nfloat3 xformOp:scale = {scale}'
+            return self.irradiance(kind, ABOVE.replace('"xformOp:translate"]', order), size, inputs(intensity=100))
+
+        self.assertAlmostEqual(lit("RectLight", (1, 1, 0), inputs(width=0.2, height=0.3)) / 0.06, 1, delta=0.03)
+        self.assertAlmostEqual(lit("SphereLight", (8, 1, 1), inputs(radius=0.05)) / (math.pi * 0.02), 1, delta=0.06)
+        # A long thin ellipse, as the integral along it of its width times cos^4.
+        x = numpy.linspace(-10, 10, 2001)
+        expected = numpy.trapz(0.2 * numpy.sqrt(1 - (x / 10) ** 2) / (1 + (x / 10) ** 2) ** 2, x)
+        self.assertAlmostEqual(lit("DiskLight", (100, 1, 1), inputs(radius=0.1)) / expected, 1, delta=0.03)
+        self.assertEqual(self.warnings, [])
+
+    def test_shaping_that_is_not_used_and_a_light_with_no_area_are_warned_of(self):
+        tube = prim("CylinderLight", "tube", "float inputs:shaping:cone:angle = 5")
+        self.render(self.stage(*WALL, tube, prim("RectLight", "line", inputs(width=0, normalize=1))))
+        self.assert_warned_once("/tube: ", "cone")
+        self.assert_warned_once("/line: ", "no area")
+
+    def test_colours_and_a_domes_image_are_converted_from_their_spaces(self):
+        grey, linear = '(0.5, 0.5, 0.5)', ((0.5 + 0.055) / 1.055) ** 2.4
+        tag = '(colorSpace = "srgb_texture")'
+        tagged = square("s", 0, 0, f"color3f[] primvars:displayColor = [{grey}] {tag}")
+        inherited = prim(
+            "Xform",
+            "set",
+            'uniform token colorSpace:name = "srgb_rec709_scene"',
+            square("s", 1, 0, f"color3f[] primvars:displayColor = [{grey}]"),
+            metadata='prepend apiSchemas = ["ColorSpaceAPI"]',
+        )
+        self.assert_row(self.albedo(self.stage(tagged, inherited)), [[linear] * 3] * 2)
+        self.image("sky.exr", [[(0.5, 0.25, 0.25)]])
+        self.image("sky.png", [[(51, 51, 51)]])
+        skies = {
+            f"color3f inputs:color = {grey} {tag}": [linear] * 3,
+            'asset inputs:texture:file = @sky.exr@ (colorSpace = "lin_ap1")': (0.676, 0.217, 0.244),
+            'asset inputs:texture:file = @sky.png@ (colorSpace = "raw")': [0.2] * 3,
+        }
+        for text, expected in skies.items():
+            self.assert_row(self.render(self.stage(square("s", 5), prim("DomeLight", "sky", text))).rgb, [expected])
+
+    def test_blenders_lamps_are_as_bright_in_centimetres_as_in_metres(self):
+        def radiance(scale):
+            lamp = prim("RectLight", "lamp", inputs(intensity=7, normalize=1))
+            scaled = f'float3 xformOp:scale = {(scale,) * 3}\nuniform token[] xformOpOrder = ["xformOp:scale"]'
+            metadata = f'doc = "Blender v4.5.0"\nmetersPerUnit = {1 / scale}'
+            return self.shot(self.stage(prim("Xform", "root", scaled, lamp), metadata=metadata))["lights"][0]["radiance"]
+
+        numpy.testing.assert_allclose(radiance(100), radiance(1), rtol=1e-6)
+
     def test_a_distant_light_a_point_and_a_cone(self):
         self.assertAlmostEqual(
             self.irradiance("DistantLight"), 50000 * math.pi * math.sin(math.radians(0.265)) ** 2, 2
@@ -123,6 +175,21 @@ class Lights(UsdTest):
 
 
 class Cameras(UsdTest):
+    def test_it_sees_only_between_its_clipping_planes_and_depth_is_from_the_lens(self):
+        def wall(name, z, color):
+            corner = at(-50, -50, z)
+            return prim("Xform", name, corner, square("s", 0, 0, f"color3f[] primvars:displayColor = [{color}]", size=100))
+
+        walls = wall("near", -4.9, RED), wall("set", -5.1, GREEN)
+        for projection in ("perspective", "orthographic"):
+            for planes, expected in {(1, 9): RED, (5, 9): GREEN, (5, 5.05): BLACK}.items():
+                lens = f'float focalLength = 10\ntoken projection = "{projection}"'
+                stage = self.layer("stage.usda", prim("Camera", "c", lens, f"float2 clippingRange = {planes}"), *walls)
+                albedo = self.albedo(stage)
+                numpy.testing.assert_allclose(albedo, numpy.broadcast_to(expected, albedo.shape), atol=0.01)
+        stage.write_text(stage.read_text().replace("5.05", "9"))
+        numpy.testing.assert_allclose(self.render(stage, aovs=["depth"])["depth.Z"], 5.1, atol=1e-3)
+
     def test_render_settings_choose_the_camera_and_the_frame(self):
         lens = "float focalLength = 20\nfloat horizontalAperture = 40\nfloat verticalAperture = 20"
         settings = prim(

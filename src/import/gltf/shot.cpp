@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <sstream>
 
+#include "geometry/slab.h"
+
 namespace ferry::gltf {
 namespace {
 
@@ -10,8 +12,6 @@ constexpr std::string_view kLights = "KHR_lights_punctual";
 constexpr double kDegreesPerRadian = 180 / std::numbers::pi;
 constexpr double kMaxIntensity = 1e15;
 constexpr double kLumensPerWatt = 683;
-// Blender can also write plain watts a steradian, and few lamps give this many.
-constexpr double kLeastConvertedIntensity = 100;
 
 // Cameras and lights look down their -z, and ignore scale.
 Vec3d forward_of(const Transform& to_world) { return normalize_or(-to_world.linear.z, {0, 0, -1}); }
@@ -49,6 +49,11 @@ void read_camera(const Json& json, const Transform& to_world, Shot& shot) {
   } else {
     json["type"].fail("must be perspective or orthographic, and is {}", type);
   }
+  camera.near_clip = clamp(lens["znear"].number_or(0), 0.0, double{kMaxCoordinate});
+  if (lens["zfar"] && lens["zfar"].number() <= camera.near_clip)
+    lens["zfar"].fail("must be beyond znear");
+  const double far = lens["zfar"].number_or(0);
+  camera.far_clip = far < kMaxCoordinate ? far : 0;
 }
 
 bool is_from_photometric_blender(const Document& document) {
@@ -64,11 +69,7 @@ bool is_from_photometric_blender(const Document& document) {
 // Candelas, lux and nits all go into the image as they are, as in glTF's viewers. But Blender
 // multiplies its lights, and not its emission, by 683 as it exports, and that is undone.
 double light_scale(const Document& document, const Json& lights, Warnings& warnings) {
-  const auto is_converted = [](const Json& light) {
-    return light["intensity"].number_or(1) >= kLeastConvertedIntensity;
-  };
-  if (!is_from_photometric_blender(document)) return 1;
-  if (std::ranges::none_of(lights.elements(), is_converted)) return 1;
+  if (lights.size() == 0 || !is_from_photometric_blender(document)) return 1;
   warnings.warn(lights.place(),
                 "Blender's lights are divided by 683, to be as bright as they were");
   return 1 / kLumensPerWatt;

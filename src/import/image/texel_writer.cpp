@@ -26,7 +26,9 @@ std::span<uint32_t> TexelWriter::begin(bool from_floats, uint32_t y, size_t coun
 }
 
 uint32_t TexelWriter::encode(Rgba value) const {
-  if (!keeps_color()) {
+  if (use_.channel != ImageUse::kMean) {
+    value.color = Rgb::gray(value[use_.channel]);
+  } else if (!keeps_color()) {
     const Vec3d c = to_double(Vec3f{value.color.r, value.color.g, value.color.b});
     value.color = Rgb::gray(static_cast<float>((c.x + c.y + c.z) / 3));
   }

@@ -3,7 +3,6 @@
 #include "base/units.h"
 #include "import/bounded_tasks.h"
 #include "import/ies_file.h"
-#include "import/image_file.h"
 #include "import/invertible.h"
 #include "import/usd/geometry.h"
 #include "import/usd/prototypes.h"
@@ -92,9 +91,8 @@ class StreamReader {
 
   std::string store(const Json& file, ShotFile kind, const std::string& place) {
     return blaming(place, [&] {
-      const ByteSource bytes = open_file(file);
-      return sink_.add_shot_image(kind == ShotFile::kIesProfile ? decode_ies(bytes)
-                                                                : decode_image(bytes, kColorImage));
+      return sink_.add_shot_image(kind == ShotFile::kIesProfile ? decode_ies(open_file(file))
+                                                                : read_sky(file));
     });
   }
 

@@ -6,7 +6,7 @@
 namespace ferry::usd {
 namespace {
 
-constexpr size_t kMaxImagesOfALayer = 16;
+constexpr size_t kMaxImagesOfALayer = 64;
 constexpr uint64_t kLastUdim = 9999;
 
 Wrap wrap_of(const Json& mode) {
@@ -64,6 +64,19 @@ ByteSource open_file(const Json& file) {
                      fmt::format("{}[{}]", whole.name(), file["name"].text()));
 }
 
+TexelImage read_sky(const Json& file) {
+  TexelImage image = decode_image(open_file(file), {.srgb = file["srgb"].boolean_or(true)});
+  if (const Json steps = file["steps"]) {
+    const TexelProgram program(steps, 1);
+    for (uint32_t& texel : image.texels) {
+      const Rgba value = decode_texel(image.format, texel);
+      texel = encode_texel(TexelFormat::kRgbe, {program({&value, 1})});
+    }
+    image.format = TexelFormat::kRgbe;
+  }
+  return image;
+}
+
 Layer Textures::read(const Json& json, TextureUse use) {
   const Json images = json["images"];
   if (images.size() == 0 || images.size() > kMaxImagesOfALayer)
@@ -104,16 +117,19 @@ Texture Textures::read_image(const Json& image) {
 }
 
 std::shared_ptr<const Pattern> Textures::read_pattern(const Json& file, const Json& image) {
-  const bool reads_alpha = image["reads_alpha"].boolean_or(false);
-  const ImageUse use{reads_alpha                            ? ImageUse::Kind::kBytes
-                     : image["is_height"].boolean_or(false) ? ImageUse::Kind::kScalar
-                                                            : ImageUse::Kind::kColor,
-                     image["srgb"].boolean_or(false)};
+  ImageUse use{.srgb = image["srgb"].boolean_or(false)};
+  if (const Json channel = image["channel"]) {
+    use.kind = ImageUse::Kind::kScalar;
+    use.channel = static_cast<int>(channel.integer() % 4);
+  } else if (image["reads_alpha"].boolean_or(false)) {
+    use.kind = ImageUse::Kind::kBytes;
+  }
   const std::string& name = file["name"].text();
   const Json tiles = file["tiles"];
   const Rgba gap = tiles ? Rgba{rgb_of(image["gap"]), image["gap"].at(3).factor_or(1)} : Rgba{};
-  const AssetKey key =
-      hash_of(hash_text(name), use.kind, use.srgb, encode_texel(TexelFormat::kLinear8, gap)) | 1;
+  const AssetKey key = hash_of(hash_text(name), use.kind, use.srgb, use.channel,
+                               encode_texel(TexelFormat::kLinear8, gap)) |
+                       1;
   if (const auto found = patterns_.find(key); found != patterns_.end()) return found->second;
 
   Pattern pattern{udim_gap(key, name, gap), 1, 1};

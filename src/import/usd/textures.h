@@ -8,6 +8,8 @@ namespace ferry::usd {
 
 // A file that the translator has found, which may be a range of a .usdz.
 ByteSource open_file(const Json& file);
+// The image of a dome, in linear Rec. 709.
+TexelImage read_sky(const Json& file);
 
 // One of the textures that make up an input of a material.
 struct Layer {

@@ -1,15 +1,19 @@
 """What every part of the translator is given."""
 
+import re
+
 import numpy
 
 from stream import StageError
 
 
-def _is_from_blender(layer):
+def _blender_version(layer):
+    """Of the Blender that wrote a layer, as two numbers, or None if it is not Blender's."""
     try:
-        return layer.documentation.startswith("Blender")
+        found = re.match(r"Blender(?: v(\d+)\.(\d+))?", layer.documentation)
     except UnicodeError:
-        return False
+        return None
+    return found and tuple(map(int, found.groups("0")))
 
 
 class Context:
@@ -20,7 +24,8 @@ class Context:
         self.stream = stream
         self.time = stage.time
         self.request = request
-        self.is_from_blender = _is_from_blender(stage.usd.GetRootLayer())
+        self.blender_version = _blender_version(stage.usd.GetRootLayer())
+        self.is_from_blender = self.blender_version is not None
         self.first_moving_prim = None
 
     def value(self, attribute, default=None):

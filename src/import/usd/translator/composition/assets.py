@@ -1,5 +1,6 @@
 """Where the bytes of an image are, for Ferry to read by itself."""
 
+import contextlib
 import os
 import re
 
@@ -7,6 +8,7 @@ from pxr import Ar, Sdf
 
 UDIM_MARK = re.compile(r"<UDIM>|<udim>|%\(UDIM\)d")
 FIRST_TILE = 1001
+FLOAT_FORMATS = (b"v/1", b"PF", b"Pf", b"II", b"MM", b"#?")  # How EXR, PFM, TIFF and HDR files start.
 
 
 def locate(path):
@@ -41,6 +43,16 @@ def locate_image(context, attribute):
         return {"name": stage.file_names.of(asset.resolvedPath, label), **locate(asset.resolvedPath)}
     context.warn(attribute.GetPrim(), f"{asset.path} is missing, so a default takes its place")
     return None
+
+
+def may_hold_floats(file):
+    """Of what `locate_image` has found. Ferry reports a file that cannot be read."""
+    for part in file.get("tiles", [file]):
+        with contextlib.suppress(OSError), open(part["path"], "rb") as stream:
+            stream.seek(part.get("offset", 0))
+            if stream.read(3).startswith(FLOAT_FORMATS):
+                return True
+    return False
 
 
 def _layer_with_value(attribute, time):

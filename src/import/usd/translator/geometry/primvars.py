@@ -6,6 +6,9 @@ import dataclasses
 import numpy
 from pxr import UsdGeom
 
+from shading.color_spaces import space_of, to_rec709
+from shading.values import lanes
+
 UV_FIELDS = ("uvs", "second_uvs")  # Of a record.
 
 
@@ -43,6 +46,8 @@ class Primvars:
         rows = values.astype(numpy.float32, copy=False).reshape(
             len(values) if primvar.GetTypeName().isArray else 1, -1
         )
+        if space := space_of(self._context, primvar.GetAttr()):
+            rows = to_rec709(lanes(rows), *space)[:, : rows.shape[1]].astype(numpy.float32)
         indices = numpy.asarray(primvar.GetIndices(self._context.time)) if primvar.IsIndexed() else None
         if indices is not None and indices.size and not 0 <= indices.min() <= indices.max() < len(rows):
             raise ValueError(f"{primvar.GetName()} has an index that is out of range")

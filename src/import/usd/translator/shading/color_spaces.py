@@ -1,6 +1,7 @@
 """The colour spaces that MaterialX and USD name, and the way from each to linear Rec. 709."""
 
 import numpy
+from pxr import Sdf, Usd
 
 from shading import values
 
@@ -32,6 +33,14 @@ def find_space(context, prim, name):
     if name and name != "auto" and name.lower() not in SPACES:
         context.warn(prim, f'the colour space "{name}" is not known, and is ignored')
     return SPACES.get(name.lower())
+
+
+def space_of(context, attribute):
+    """Of an attribute that holds colours. It may name one, or else a prim above it may."""
+    if attribute.GetTypeName().role != Sdf.ValueRoleNames.Color:
+        return None
+    space = find_space(context, attribute.GetPrim(), Usd.ColorSpaceAPI.ComputeColorSpaceName(attribute, None))
+    return None if space == (1, "rec709") else space
 
 
 def to_rec709(color, curve, primaries):

@@ -2,11 +2,11 @@
 
 import re
 
-from pxr import Sdf, UsdShade
+from pxr import UsdShade
 
 from composition.targets import load_targets
 from shading import values
-from shading.color_spaces import find_space, to_rec709
+from shading.color_spaces import space_of, to_rec709
 from shading.nodes import NODES
 from stream import blaming
 
@@ -103,7 +103,6 @@ class Shader:
         value = self.context.value(source)
         if value is None:
             return None
-        if source.GetTypeName().role == Sdf.ValueRoleNames.Color and source.HasColorSpace():
-            if space := find_space(self.context, self.prim, source.GetColorSpace()):
-                return to_rec709(values.lanes(value), *space)
+        if space := space_of(self.context, source):
+            return to_rec709(values.lanes(value), *space)
         return values.lanes(value)

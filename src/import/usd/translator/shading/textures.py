@@ -5,12 +5,15 @@ Otherwise it is a program of `steps`, which Ferry runs on every texel of its `im
 has several layers only if its images are mapped in different ways.
 """
 
+import functools
+
 import numpy
 
+from composition.assets import may_hold_floats
 from shading import values
 
 COLOR, EMISSION, NUMBER, NORMAL, MASK, HEIGHT = "color", "emission", "number", "normal", "mask", "height"
-MOST_IMAGES = 16  # Of a layer. ../../textures.cpp has the same limit.
+MOST_IMAGES = 64  # Of a layer, where each channel that is read alone counts as one. ../../textures.cpp has the same limit.
 MOST_STEPS = 256  # And ../../texel_program.h this one.
 MOST_LAYERS = 6
 
@@ -133,6 +136,22 @@ def _image_for(node, use, reads_alpha):
     return image | {"srgb": srgb, "reads_alpha": reads_alpha}
 
 
+def _by_channels(image, wanted):
+    """The same texel, from a grey image for each of those lanes."""
+
+    def read(channel):
+        gap = [image["gap"][channel]] * 3 + [1]
+        grey = values.Node("image", image=image | {"channel": channel, "gap": gap})
+        return values.linear(grey, numpy.outer(values.IDENTITY[channel], values.IDENTITY[0]))
+
+    return functools.reduce(values.add, map(read, wanted))
+
+
+def steps_of(color):
+    """The program of a colour that is computed from one image, read whole."""
+    return _Program(color, EMISSION).fields["steps"]
+
+
 class _Program:
     """Each step gives a value, from the steps before it whose numbers are its `inputs`."""
 
@@ -146,30 +165,38 @@ class _Program:
             raise CannotEncode("so large a network")
         self.fields = {"images": self._images, "steps": self._steps}
 
-    def _add(self, value, wanted):
+    def _add(self, value, wanted, is_shifted=False):
         """`wanted` lists the lanes that matter. Ferry keeps an image's alpha only if it is among them."""
         if not values.is_node(value):
             self._steps.append({"operation": "constant", "value": value.tolist()})
             return len(self._steps) - 1
         if value.operation == "mix":
             return self._add(values.expand_mix(*value.inputs), wanted)
+        if value.operation == "image" and self._needs_every_bit(value.details["image"], wanted, is_shifted):
+            return self._add(_by_channels(value.details["image"], wanted), wanted)
         key = (value.key, *wanted)
         if key not in self._numbers:
             self._steps.append({"operation": value.operation, **self._operands_of(value, wanted)})
             self._numbers[key] = len(self._steps) - 1
         return self._numbers[key]
 
+    def _needs_every_bit(self, image, wanted, is_shifted):
+        """Read whole, an image has 8 bits a channel and no sign, and with its alpha it stops at one."""
+        if "channel" in image or not wanted:
+            return False
+        is_plain_color = self._use in (COLOR, EMISSION) and not is_shifted and 3 not in wanted
+        return self._use == HEIGHT or (not is_plain_color and may_hold_floats(image["file"]))
+
     def _operands_of(self, node, wanted):
         if node.operation == "uv":
             raise CannotEncode("a pattern that is computed from uv")
         if node.operation == "image":
             image = _image_for(node, self._use, reads_alpha=3 in wanted)
-            image["is_height"] = self._use == HEIGHT and wanted == [0]
             if image not in self._images:
                 self._images.append(image)
             return {"image": self._images.index(image)}
         if node.operation != "linear":
             return {"inputs": [self._add(value, wanted) for value in node.inputs]}
         source, matrix, offset = values.as_linear(node)
-        inputs = [self._add(source, matrix[wanted].any(axis=0).nonzero()[0].tolist())]
+        inputs = [self._add(source, matrix[wanted].any(axis=0).nonzero()[0].tolist(), offset.any())]
         return {"inputs": inputs, "matrix": matrix.ravel().tolist(), "offset": offset.tolist()}

@@ -1,7 +1,7 @@
 """UsdLux. A light's luminance is its colour times intensity * 2^exposure, and a pixel of 1 is one nit."""
 
 import dataclasses
-import math
+import functools
 
 import numpy
 from pxr import UsdGeom, UsdLux
@@ -9,13 +9,17 @@ from pxr import UsdGeom, UsdLux
 from composition.assets import locate_image
 from composition.prim_types import type_of
 from shading import values
+from shading.color_spaces import SRGB_CURVE, find_space, space_of, to_rec709
+from shading.textures import steps_of
+from shot.light_shapes import PLACERS, place
 from shot.linking import Link, ObjectLists
 from stream import blaming, require_finite
 
 LINKS = {"illuminates": "lightLink", "shadowed_by": "shadowLink"}
-CYLINDER_SEGMENTS = 16
 BYTES_A_LIGHT = 2048  # As Python holds it, with its text.
+TRIANGLES_A_LIGHT = 8  # These take about as much.
 LEAST_ROOM = 64 << 20
+BLENDER_WITH_UNITS = (4, 4)
 # The lights that can have a cone or a profile, and the angle of a cone that would cut nothing off.
 SHAPED = {"SphereLight": 180, "DiskLight": 90, "RectLight": 90}
 # Each renderer has its own attribute for a light's group.
@@ -46,16 +50,23 @@ class Light:
     sky_turn: numpy.ndarray | None = None
 
 
-def _input(context, prim, name, default=None):
+def _attribute(prim, name):
     """Files from before 2021 have no prefix on a light's inputs."""
     current, old = prim.GetAttribute(f"inputs:{name}"), prim.GetAttribute(name)
     is_old = old and old.HasAuthoredValue() and not (current and current.HasAuthoredValue())
-    return context.value(old if is_old else current, default)
+    return old if is_old else current
+
+
+def _input(context, prim, name, default=None):
+    return context.value(_attribute(prim, name), default)
 
 
 def _luminance(context, prim):
+    color = values.lanes(_input(context, prim, "color", (1, 1, 1)))
+    if (attribute := _attribute(prim, "color")) and (space := space_of(context, attribute)):
+        color = to_rec709(color, *space)
     brightness = _input(context, prim, "intensity", 1) * 2 ** _input(context, prim, "exposure", 0)
-    return numpy.maximum(numpy.array(_input(context, prim, "color", (1, 1, 1)), float) * brightness, 0)
+    return numpy.maximum(color[:3] * brightness, 0)
 
 
 def glow_of(context, gprim):
@@ -101,6 +112,8 @@ def read_light(context, prim):
         light.file = profile
         light.cone = light.cone or (180, 180)
         light.keys |= {"ies": profile["name"], "ies_normalized": bool(get("shaping:ies:normalize"))}
+    if kind not in SHAPED and (get("shaping:cone:angle", 180) < 180 or get("shaping:ies:file")):
+        context.warn(prim, f"a {kind}'s cone and profile are ignored")
     if light.cone and kind != "SphereLight":
         context.warn(prim, "a flat light with a cone or a profile becomes a round spot of the same area")
     if kind == "DomeLight":
@@ -113,6 +126,9 @@ def read_light(context, prim):
         # Blender exports a quarter of its sun's strength, and half of its angle.
         light.luminance *= 4
         light.sizes["angle"] *= 2
+    if kind in SHAPED and light.normalize and (context.blender_version or ()) >= BLENDER_WITH_UNITS:
+        # It scales the scene to the stage's unit, and leaves a lamp's power as it is for metres.
+        light.luminance /= UsdGeom.GetStageMetersPerUnit(prim.GetStage()) ** 2
     return light
 
 
@@ -144,28 +160,40 @@ def _read_sky(context, prim, light):
     pole = context.get(prim, "poleAxis", "Y")
     is_z_up = (UsdGeom.GetStageUpAxis(prim.GetStage()) if pole == "scene" else pole) == "Z"
     light.sky_turn = SKY_TURN @ Y_TO_Z if is_z_up else SKY_TURN
-    attributes = (prim.GetAttribute(name) for name in ("inputs:texture:file", "texture:file"))
-    light.file = next(filter(None, (locate_image(context, attribute) for attribute in attributes)), None)
-    if light.file and _input(context, prim, "texture:format") not in ("automatic", "latlong"):
+    attribute = _attribute(prim, "texture:file")
+    light.file = locate_image(context, attribute)
+    if not light.file:
+        return
+    if _input(context, prim, "texture:format") not in ("automatic", "latlong"):
         context.warn(prim, "a dome's image is taken to be a latitude-longitude map")
+    if space := find_space(context, prim, attribute.GetColorSpace()):
+        curve, primaries = space
+        image = {"file": light.file, "srgb": curve == SRGB_CURVE, "primvar": "", "transform": [], "wraps": []}
+        texel = values.Node("image", image=image)
+        color = to_rec709(texel, 1 if image["srgb"] else curve, primaries)
+        light.file = light.file | {"name": f"{light.file['name']} {curve} {primaries}", "srgb": image["srgb"]}
+        if color is not texel:
+            light.file["steps"] = steps_of(color)
 
 
 def require_room_for_lights(context, count):
-    needed = count * BYTES_A_LIGHT
-    if needed > max(context.request.memory, LEAST_ROOM):
-        raise ValueError(f"it brings the lights to {count} or more, which need more --memory")
+    room = max(context.request.memory, LEAST_ROOM)
+    if count * BYTES_A_LIGHT > room:
+        raise ValueError(f"with it, the stage's lights need more --memory than {room >> 20} MB for the translator")
 
 
 def place_lights(context, lights, objects):
     """Returns the shot's lights, and the files that they name."""
     lists = {key: ObjectLists(context, objects) for key in LINKS}
     placed = []
+    room = 0
     for light, transform in lights:
         with blaming(light.path):
-            axes, position = transform[:3, :3], transform[3, :3]
-            keys = PLACERS[light.kind](light, axes, position) if math.hypot(*axes[2]) > 0 else None
+            keys = place(light, transform, functools.partial(context.stream.warn, light.path))
             if keys is None:
                 continue
+            room += 1 + len(keys.get("triangles", ())) // TRIANGLES_A_LIGHT
+            require_room_for_lights(context, room)
             keys = require_finite(keys) | light.keys
             for key, link in light.links.items():
                 if (patterns := lists[key].patterns_for(link)) is not None:
@@ -173,93 +201,3 @@ def place_lights(context, lights, objects):
         placed.append(keys)
     files = {light.file["name"]: light.file for light, _ in lights if light.file}
     return placed, list(files.values())
-
-
-def _area_light(light, area, seen_area, axes, position, **shape):
-    """`seen_area` is the part of the area that shows from along the axis."""
-    if light.cone or area == 0:
-        share = seen_area / area if area > 0 else 1 / 4 if light.kind == "SphereLight" else 0
-        intensity = light.luminance * (share if light.normalize else seen_area)
-        if not intensity.any():
-            return None
-        if not light.cone:
-            return {"type": "point", "position": position, "intensity": intensity}
-        radius = math.sqrt(seen_area / math.pi)
-        cone = {
-            "direction": -axes[2],
-            "up": axes[1],
-            "inner_angle": light.cone[0],
-            "outer_angle": light.cone[1],
-        }
-        return {"type": "spot", "position": position, "intensity": intensity, "radius": radius, **cone}
-    return {"radiance": light.luminance / area if light.normalize else light.luminance, **shape}
-
-
-def _sphere(light, axes, position):
-    radius = light.sizes["radius"] * sum(math.hypot(*axis) for axis in axes) / 3
-    seen = math.pi * radius**2
-    return _area_light(light, 4 * seen, seen, axes, position, type="sphere", center=position, radius=radius)
-
-
-def _disk(light, axes, position):
-    radius = light.sizes["radius"] * math.sqrt(math.hypot(*numpy.cross(axes[0], axes[1])))
-    area = math.pi * radius**2
-    return _area_light(
-        light, area, area, axes, position, type="disk", center=position, normal=-axes[2], radius=radius
-    )
-
-
-def _rectangle(light, axes, position):
-    across, up = axes[0] * light.sizes["width"], axes[1] * light.sizes["height"]
-    normal = numpy.cross(across, up)
-    if (normal * axes[2]).sum() > 0:
-        across = -across
-    area = math.hypot(*normal)
-    return _area_light(
-        light, area, area, axes, position, type="rectangle", center=position, edge_u=across, edge_v=up
-    )
-
-
-def _cylinder(light, axes, position):
-    """It lies along x, and its ends are open."""
-    count = CYLINDER_SEGMENTS
-    turns = [2 * math.pi * step / count for step in range(count)]
-    ring = [axes[1] * round(math.cos(turn), 12) + axes[2] * round(math.sin(turn), 12) for turn in turns]
-    ends = [position + axes[0] * light.sizes["length"] * side for side in (-0.5, 0.5)]
-    points = numpy.array([end + out * light.sizes["radius"] for end in ends for out in ring])
-    pairs = [(step, (step + 1) % count) for step in range(count)]
-    triangles = numpy.array(
-        [face for a, b in pairs for face in ((a, b, b + count), (a, b + count, a + count))]
-    )
-    if (numpy.cross(axes[0], axes[1]) * axes[2]).sum() < 0:
-        triangles = triangles[:, ::-1]
-    area = sum(math.hypot(*numpy.cross(b - a, c - a)) for a, b, c in points[triangles]) / 2
-    return _area_light(
-        light, area, area / math.pi, axes, position, type="mesh", positions=points, triangles=triangles
-    )
-
-
-def _distant(light, axes, _):
-    """With `normalize`, or with no size, its intensity is an illuminance."""
-    angle = min(max(light.sizes["angle"], 0), 180)
-    is_illuminance = light.normalize or angle == 0
-    size = 1 if is_illuminance else math.pi * round(math.sin(math.radians(angle / 2)), 14) ** 2
-    return {"type": "distant", "direction": -axes[2], "irradiance": light.luminance * size, "angle": angle}
-
-
-def _dome(light, axes, _):
-    keys = {"type": "environment", "radiance": light.luminance}
-    if light.file:
-        turn = light.sky_turn @ (axes / [[math.hypot(*axis)] for axis in axes])
-        keys |= {"image": light.file["name"], "matrix": turn.T}
-    return keys
-
-
-PLACERS = {
-    "SphereLight": _sphere,
-    "DiskLight": _disk,
-    "RectLight": _rectangle,
-    "CylinderLight": _cylinder,
-    "DistantLight": _distant,
-    "DomeLight": _dome,
-}

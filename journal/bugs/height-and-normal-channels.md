@@ -1,0 +1,17 @@
+# Displacement read the wrong channel, and float images lost their sign
+
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** `import/height-and-normal-channels`.
+
+**How it showed.** A height from `outputs:r` was the mean of three channels. Negative heights in other channels, and negative tilts in a float normal
+map, became zero.
+
+**Cause.** An image was decoded either to the mean of its channels, or to a colour that has no sign.
+
+**Fix.** `ImageUse` has a channel. A texel program reads each channel that it needs as floats, for any height, and for any file that may hold floats
+unless that only gives a colour.
+
+**Test.** `test_a_height_or_a_normal_is_its_own_channel_with_its_sign` of `system.usd_geometry.Geometry`, which was seen to fail without the fix.
+
+**Cost.** Such a file is decoded once for each channel.
+
+**Attempts to break it.** None yet.

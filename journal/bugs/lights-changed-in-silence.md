@@ -1,0 +1,17 @@
+# USD lights were changed or dropped in silence
+
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** `import/lights-changed-in-silence`.
+
+**How it showed.** Stretched disks and spheres became round, a flat light with no scale in z was dropped, and a cylinder's cone was ignored.
+
+**Cause.** Radii were averaged, and a light with no z axis was skipped.
+
+**Fix.** Stretched disks and spheres become mesh lights. A flat light takes its normal from x and y. Shaping that is not used, and a light that has no
+area, get warnings.
+
+**Test.** `test_a_stretched_or_flattened_light_keeps_its_shape` and `test_shaping_that_is_not_used_and_a_light_with_no_area_are_warned_of` of
+`system.usd_shots.Lights`, which were seen to fail without the fix.
+
+**Cost.** An ellipse is 32 of a shot's emitters, and an ellipsoid 224.
+
+**Attempts to break it.** None yet.

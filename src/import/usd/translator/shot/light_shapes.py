@@ -1,0 +1,160 @@
+"""A light and its transform, as the keys of a shot's light that depend on where it is."""
+
+import math
+
+import numpy
+
+CYLINDER_SEGMENTS = 16
+ELLIPSE_SEGMENTS = 32
+ELLIPSOID_SEGMENTS = 16
+ROUNDNESS = 1e-3  # Axes that differ by less than this share make a circle or a sphere.
+
+
+def place(light, transform, warn):
+    """It is None if the light is scaled to nothing."""
+    axes, position = transform[:3, :3].copy(), transform[3, :3]
+    if not axes[2].any() and light.kind not in ("SphereLight", "CylinderLight"):
+        axes[2] = numpy.cross(axes[0], axes[1])  # Only its direction counts.
+    if light.cone and light.kind == "SphereLight" and not _is_round(axes):
+        warn("a stretched sphere with a cone or a profile becomes a round spot")
+    is_shaped = {"DomeLight": not light.file or axes.any(axis=1).all(), "DistantLight": axes[2].any()}
+    keys = PLACERS[light.kind](light, axes, position) if is_shaped.get(light.kind, axes.any()) else None
+    if keys is None and light.luminance.any():
+        warn("a light that has no area or no direction gives no light")
+    return keys
+
+
+def _is_round(axes):
+    products = numpy.array([[(a * b).sum() for b in axes] for a in axes])
+    mean = products.trace() / len(axes)
+    return abs(products - mean * numpy.identity(len(axes))).max() <= ROUNDNESS * mean
+
+
+def _circle(count):
+    turns = [2 * math.pi * step / count for step in range(count)]
+    return [(round(math.cos(turn), 12), round(math.sin(turn), 12)) for turn in turns]
+
+
+def _band(count, first=0):
+    """The triangles between two rings of points."""
+    pairs = [(first + step, first + (step + 1) % count) for step in range(count)]
+    return [face for a, b in pairs for face in ((a, b, b + count), (a, b + count, a + count))]
+
+
+def _area_of(corners):
+    return sum(math.hypot(*numpy.cross(b - a, c - a)) for a, b, c in corners) / 2
+
+
+def _mirrors(axes):
+    return (numpy.cross(axes[0], axes[1]) * axes[2]).sum() < 0
+
+
+def _mesh(light, axes, position, points, triangles):
+    """`points` are in the light's own space."""
+    points = position + sum(numpy.array(points)[:, axis, None] * axes[axis] for axis in range(3))
+    triangles = numpy.array(triangles)[:, :: -1 if _mirrors(axes) else 1]
+    area = _area_of(points[triangles])
+    return _area_light(light, area, 0, axes, position, type="mesh", positions=points, triangles=triangles)
+
+
+def _area_light(light, area, seen_area, axes, position, **shape):
+    """`seen_area` is the part of the area that shows from along the axis."""
+    if light.cone or area == 0:
+        share = seen_area / area if area > 0 else 1 / 4 if light.kind == "SphereLight" else 0
+        intensity = light.luminance * (share if light.normalize else seen_area)
+        if not intensity.any():
+            return None
+        if not light.cone:
+            return {"type": "point", "position": position, "intensity": intensity}
+        radius = math.sqrt(seen_area / math.pi)
+        cone = {
+            "direction": -axes[2],
+            "up": axes[1],
+            "inner_angle": light.cone[0],
+            "outer_angle": light.cone[1],
+        }
+        return {"type": "spot", "position": position, "intensity": intensity, "radius": radius, **cone}
+    return {"radiance": light.luminance / area if light.normalize else light.luminance, **shape}
+
+
+def _sphere(light, axes, position):
+    if light.sizes["radius"] > 0 and not light.cone and not _is_round(axes):
+        return _ellipsoid(light, axes, position)
+    radius = light.sizes["radius"] * sum(math.hypot(*axis) for axis in axes) / 3
+    seen = math.pi * radius**2
+    return _area_light(light, 4 * seen, seen, axes, position, type="sphere", center=position, radius=radius)
+
+
+def _ellipsoid(light, axes, position):
+    """Before it is stretched, the mesh has the area of the sphere."""
+    count = ELLIPSOID_SEGMENTS
+    circle = _circle(count)
+    points = numpy.array([(out * x, out * y, -down) for down, out in circle[: count // 2 + 1] for x, y in circle])
+    triangles = [face for ring in range(count // 2) for face in _band(count, ring * count)]
+    triangles = [face for face in triangles if _area_of([points[list(face)]]) > 0]
+    radius = light.sizes["radius"] * math.sqrt(4 * math.pi / _area_of(points[numpy.array(triangles)]))
+    return _mesh(light, axes, position, points * radius, triangles)
+
+
+def _disk(light, axes, position):
+    normal = numpy.cross(axes[0], axes[1])
+    if not light.cone and not _is_round(axes[:2]):
+        return _ellipse(light, axes, position)
+    radius = light.sizes["radius"] * math.sqrt(math.hypot(*normal))
+    area = math.pi * radius**2
+    normal = normal if _mirrors(axes) else -normal
+    return _area_light(light, area, area, axes, position, type="disk", center=position, normal=normal, radius=radius)
+
+
+def _ellipse(light, axes, position):
+    """A polygon of the same area."""
+    count = ELLIPSE_SEGMENTS
+    circle = _circle(count)
+    radius = light.sizes["radius"] * math.sqrt(2 * math.pi / count / circle[1][1])
+    points = [(radius * x, radius * y, 0) for x, y in circle] + [(0, 0, 0)]
+    return _mesh(light, axes, position, points, [(count, (step + 1) % count, step) for step in range(count)])
+
+
+def _rectangle(light, axes, position):
+    across, up = axes[0] * light.sizes["width"], axes[1] * light.sizes["height"]
+    normal = numpy.cross(across, up)
+    if (normal * axes[2]).sum() > 0:
+        across = -across
+    area = math.hypot(*normal)
+    return _area_light(
+        light, area, area, axes, position, type="rectangle", center=position, edge_u=across, edge_v=up
+    )
+
+
+def _cylinder(light, axes, position):
+    """It lies along x, and its ends are open."""
+    radius, length = light.sizes["radius"], light.sizes["length"]
+    ring = _circle(CYLINDER_SEGMENTS)
+    points = [(length * side, radius * y, radius * z) for side in (-0.5, 0.5) for y, z in ring]
+    return _mesh(light, axes, position, points, _band(CYLINDER_SEGMENTS))
+
+
+def _distant(light, axes, _):
+    """With `normalize`, or with no size, its intensity is an illuminance."""
+    angle = min(max(light.sizes["angle"], 0), 180)
+    is_illuminance = light.normalize or angle == 0
+    size = 1 if is_illuminance else math.pi * round(math.sin(math.radians(angle / 2)), 14) ** 2
+    return {"type": "distant", "direction": -axes[2], "irradiance": light.luminance * size, "angle": angle}
+
+
+def _dome(light, axes, _):
+    keys = {"type": "environment", "radiance": light.luminance}
+    if light.file:
+        turn = light.sky_turn @ (axes / [[math.hypot(*axis)] for axis in axes])
+        keys |= {"image": light.file["name"], "matrix": turn.T}
+    return keys
+
+
+PLACERS = {
+    "SphereLight": _sphere,
+    "DiskLight": _disk,
+    "RectLight": _rectangle,
+    "CylinderLight": _cylinder,
+    "DistantLight": _distant,
+    "DomeLight": _dome,
+}
