@@ -361,6 +361,13 @@ bool mend_holders(Holders& holders, uint32_t region, uint64_t region_bytes,
   const WorkerNumber stand_in =
       pick_stand_in(membership, hash_of(region, holders.back()), kept, region_bytes);
   if (stand_in == kNoWorker) return holders != before;
+  // A full disk would stop the accepted jobs. But they need at least one copy of the region.
+  const uint64_t room = region_bytes + membership.reserve_of_jobs(stand_in);
+  if (membership.unpromised_disk(stand_in) < static_cast<double>(room) &&
+      std::ranges::any_of(holders, is_at_hand)) {
+    membership.want_room(region_bytes * membership.writable().size());
+    return holders != before;
+  }
   if (holders.size() == kMaxHolders) {
     const auto worth = [&](WorkerNumber worker) {
       return std::pair(worker == kept, is_at_hand(worker));

@@ -44,7 +44,8 @@ bool has_capacity(const std::map<WorkerNumber, Burden>& burdens, const Membershi
 
 // Adds stand-ins for holders that are lost or leaving, and drops those that are no longer needed.
 // `is_whole` says whether a worker has all of the region. A stand-in is a worker with
-// `region_bytes` of disk to spare, or else the one with most. Returns true if anything changed.
+// `region_bytes` of disk to spare, or else the one with most, as long as that leaves the room of
+// the accepted jobs. Returns true if anything changed.
 bool mend_holders(Holders& holders, uint32_t region, uint64_t region_bytes,
                   const Membership& membership, bool wait_for_the_absent,
                   const std::function<bool(WorkerNumber)>& is_whole);

@@ -119,7 +119,12 @@ void RegionCopies::notice_changed_workers() {
     own.state_hash = state_hash;
     for (const uint32_t region : own.planned) touch(region);
   }
-  // A worker that has joined may be the stand-in that these regions lacked.
+  remember_short_regions();
+}
+
+// A worker that has joined, or whose disk has room again, may be the stand-in that they lacked.
+void RegionCopies::remember_short_regions() {
+  next_retry_ = context_.runtime.now() + kRepairDelay;
   for (uint32_t region = 0; region < placement_.size(); ++region) {
     if (is_short_[region] || placement_[region].size() < 2) unmended_.add(region);
   }
@@ -176,6 +181,7 @@ void RegionCopies::survey(uint32_t region, Holders& sound) {
 
 size_t RegionCopies::mend(size_t most_work) {
   notice_changed_workers();
+  if (short_of_copies_ > 0 && context_.runtime.now() >= next_retry_) remember_short_regions();
   size_t work = 0;
   for (; !unmended_.empty() && work < most_work; ++work) {
     if (mend(unmended_.take(), true)) work += membership_.size() / kWorkersWeighedPerUnit;

@@ -87,6 +87,7 @@ class RegionCopies {
   void set_known(WorkerNumber worker, bool is_known);
   void touch(uint32_t region);
   void notice_changed_workers();
+  void remember_short_regions();
   void survey(uint32_t region, Holders& sound);
   bool mend(uint32_t region, bool wait_for_the_absent);
   void place(uint32_t region, const Holders& holders);
@@ -99,6 +100,7 @@ class RegionCopies {
   Queue unsurveyed_;
   Queue unmended_;
   uint64_t membership_revision_ = 0;
+  Instant next_retry_;
   uint64_t revision_ = 0;
 
   std::vector<WorkerNumber> servers_;

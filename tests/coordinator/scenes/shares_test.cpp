@@ -167,5 +167,27 @@ TEST(DiskRoom, ASecondCopyMayUseTheReserveIfNoDiskHasMoreToSpare) {
   EXPECT_EQ(scene.count_short_of_copies(), 0);
 }
 
+TEST(DiskRoom, ARepairLeavesTheRoomOfJobsAndGoesOnOnceThereIsMore) {
+  TestMembership membership({"a", "b", "c", "d"});
+  for (const WorkerNumber worker : {1, 2, 3})
+    membership.heartbeat(worker).set_free_bytes(kDiskReserveOfJobs + 5 * kMegabyte);
+  WholeScene scene(membership);
+  membership.silence(0, 20s);
+  const auto repair = [&] {
+    scene.survey();
+    scene.mend(1000);
+    for (const WorkerNumber worker : {1, 2, 3}) {
+      EXPECT_GE(membership.get().spare_disk(worker) + kDiskReserve, kDiskReserveOfJobs);
+      report_all(scene, worker);
+    }
+    scene.survey();
+    return scene.count_short_of_copies();
+  };
+  EXPECT_GT(repair(), 0);
+  set_spare_disk(membership, 3, kGigabyte);
+  membership.run_for(kRepairDelay);
+  EXPECT_EQ(repair(), 0);
+}
+
 }  // namespace
 }  // namespace ferry::testing
