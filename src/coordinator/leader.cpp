@@ -67,6 +67,7 @@ void Leader::hear(const Address& from, const pb::Heartbeat& heartbeat) {
     turn_away(from, heartbeat, refusal.what());
   }
   if (member == nullptr) return;
+  rollbacks_.hear(heartbeat.library_mark());
   // If etcd has lost a job, its number must not be reused, or it would name another artist's image.
   const uint32_t next_job = context_.farm.next_job();
   if (heartbeat.next_job() > next_job && heartbeat.next_job() - next_job < kMaxForgottenJobs) {
@@ -224,6 +225,7 @@ void Leader::review_jobs_soon() {
 
 void Leader::review_storage() {
   board_.review_storage();
+  rollbacks_.review();
   blob_gc_.review();
   drainer_.review();
 }
@@ -277,6 +279,7 @@ void Leader::send_plan(Membership::Member& member) {
     plan.set_session(member.record.session());
     if (membership_.revision() > since)
       *plan.mutable_live_workers() = membership_.live_workers(since);
+    rollbacks_.add_to_plan(since, plan);
     library_.add_to_plan(worker, since, plan);
     board_.add_to_plan(worker, since, plan);
   }

@@ -3,6 +3,7 @@
 #include "coordinator/api/api_handler.h"
 #include "coordinator/api/gateway_api.h"
 #include "coordinator/blobs/blob_gc.h"
+#include "coordinator/scenes/rollback_detector.h"
 
 namespace ferry {
 
@@ -39,6 +40,7 @@ class Leader {
   Membership membership_;
   BlobDirectory directory_;
   BlobGc blob_gc_;
+  RollbackDetector rollbacks_{context_};
   SceneLibrary library_;
   JobBoard board_;
   Drainer drainer_;

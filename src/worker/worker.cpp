@@ -5,6 +5,7 @@
 #include "worker/leader_link.h"
 #include "worker/status/disk_health.h"
 #include "worker/status/health.h"
+#include "worker/storage/mark_keeper.h"
 #include "worker/storage/scrubber.h"
 #include "worker/storage/worker_storage.h"
 #include "worker/textures/page_server.h"
@@ -59,6 +60,7 @@ class Worker::Parts {
         page_server_(context_, memory_.pages()),
         bakes_(context_, disk, broker_),
         scrubber_(context_),
+        marks_(runtime, disk),
         disk_health_(context_, disk, keeper_.store()),
         health_(context_, rays_.meter(), stats_) {
     for (const JobId job : keeper_.store().jobs()) jobs_.add_stored(job);
@@ -124,6 +126,7 @@ class Worker::Parts {
       cluster.brief_jobs.assign(plan.lineup().brief().begin(), plan.lineup().brief().end());
     }
     if (plan.has_job_list()) apply(plan.job_list());
+    if (plan.has_library_mark()) marks_.keep(plan.library_mark());
     if (plan.has_catalog()) apply(plan.catalog());
     for (const pb::ScenePlan& scene : plan.scenes()) {
       storage_.sync().apply(scene);
@@ -219,6 +222,7 @@ class Worker::Parts {
     pb::DiskUse& use = *heartbeat.mutable_disk_use();
     use.set_temporary(use.temporary() + bakes_.cached_bytes());
     heartbeat.set_blob_changes(blobs_.changes());
+    *heartbeat.mutable_library_mark() = marks_.mark();
     heartbeat.set_next_job(jobs_.next_job());
   }
 
@@ -284,6 +288,7 @@ class Worker::Parts {
   PageServer page_server_;
   BakeService bakes_;
   Scrubber scrubber_;
+  MarkKeeper marks_;
   DiskHealth disk_health_;
   Health health_;
 

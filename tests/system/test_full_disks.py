@@ -4,6 +4,7 @@ import base64
 import contextlib
 import json
 import os
+import pathlib
 import subprocess
 import urllib.error
 import urllib.request
@@ -140,6 +141,44 @@ class SmallDisks(FarmTest, MadeSceneTest):
                 break
         for space in map(os.statvfs, self.disks()):
             self.assertGreater(space.f_bavail * space.f_frsize, 63 * MEGABYTE)
+
+    def ask_etcd(self, call, **request):
+        command = self.farm.processes("coordinator")[0]["command"]
+        url = command[command.index("--etcd") + 1].split(",")[0]
+        with self.farm.open(f"{url}/v3/kv/{call}", json.dumps(request).encode()) as answer:
+            return json.load(answer)
+
+    def test_a_full_farm_keeps_the_scenes_that_etcd_forgot(self):
+        self.start_small_farm(2, keep_images=1)
+        records = {"key": b"/ferry/data/", "range_end": b"/ferry/data0"}
+        records = {name: base64.b64encode(key).decode() for name, key in records.items()}
+        backup = self.ask_etcd("range", **records)["kvs"]
+        source = as_plys(self.folder, [terrain("land", 30)])
+        self.ferry("push", source, "--name", "land")
+        self.assert_farm_renders(("land", *TINY_FRAME), self.reference(source, *TINY_FRAME))
+        blobs = [set(os.listdir(disk + "/blobs")) for disk in self.disks()]
+        [land] = [scene["id"] for scene in self.status()["scenes"] if scene["name"] == "land"]
+        self.assertIn(land, blobs[0])
+
+        coordinators = self.farm.processes("coordinator")
+        for coordinator in coordinators:
+            self.farm.kill(coordinator)
+        self.ask_etcd("deleterange", **records)
+        for record in backup:
+            self.ask_etcd("put", key=record["key"], value=record["value"])
+        for disk in self.disks():
+            space = os.statvfs(disk)
+            with open(disk + "/ballast", "wb") as ballast:
+                ballast.write(bytes(space.f_bavail * space.f_frsize - 12 * MEGABYTE))
+        for coordinator in coordinators:
+            self.farm.restart(coordinator)
+
+        def times_found_full():
+            logs = (pathlib.Path(coordinator["log"]).read_text() for coordinator in coordinators)
+            return sum(log.count("the disks are full") for log in logs)
+
+        wait_until(lambda: times_found_full() >= 2, "the farm to have been full for a while")
+        self.assertEqual([set(os.listdir(disk + "/blobs")) for disk in self.disks()], blobs)
 
     def test_a_finished_shot_is_copied_again_when_a_holder_is_lost(self):
         self.start_small_farm(3, keep_images=3600)

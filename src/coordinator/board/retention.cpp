@@ -134,13 +134,19 @@ void Retention::check_room_for(const pb::JobRecord& record,
 }
 
 // Blobs that the leader cannot account for are kept for a day, in case etcd has lost a scene. But
-// they may be the shots of jobs that an earlier leader expired, so they go early if disks are full.
+// they may be the shots of jobs that an earlier leader expired, so they go early if disks are full
+// and etcd has lost nothing.
 void Retention::give_up_strays_if_full() {
   const Instant now = context_.runtime.now();
   const std::optional<uint64_t> room = spare_room(workers_expected(kBootingTime));
   if (room.value_or(kLeastUsefulRoom) >= kLeastUsefulRoom) last_room_ = now;
   if (now - last_room_ <= std::max(context_.options.limits.keep_images, kLeastTimeFull)) return;
   last_room_ = now;
+  if (context_.farm.has_forgotten_scenes()) {
+    return context_.runtime.warn(
+        "the disks are full, but keep the scenes that etcd forgot; push those again, and then run "
+        "`ferry remove --unused`");
+  }
   context_.runtime.warn("the disks are full, so blobs of no scene or job are collected early");
   context_.holds.give_up_strays();
 }

@@ -30,6 +30,8 @@ class FarmState {
 
   uint64_t scenes_version() const { return record_.scenes_version(); }
   void raise_scenes_version() { record_.set_scenes_version(scenes_version() + 1); }
+  bool has_forgotten_scenes() const { return record_.has_forgotten_scenes(); }
+  void set_has_forgotten_scenes(bool has) { record_.set_has_forgotten_scenes(has); }
 
   // Jobs are numbered a second time as they end, which is the order in which they expire.
   uint64_t next_ending() { return ++last_ending_; }

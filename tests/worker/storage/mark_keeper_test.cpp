@@ -1,0 +1,30 @@
+#include "worker/storage/mark_keeper.h"
+
+#include <gtest/gtest.h>
+
+#include "coordinator/candidate.h"
+#include "simulator/disk.h"
+
+namespace ferry::testing {
+namespace {
+
+TEST(MarkKeeper, TheLastMarkOutlastsAPowerLossAndADamagedOneIsNone) {
+  World world;
+  simulator::Ledger ledger(world.timeline);
+  simulator::SimulatedDisk disk(world.timeline, ledger, 0);
+  simulator::Process process(world.timeline, world.hardware, 0, [](const std::string&) {});
+  MarkKeeper keeper(process, disk);
+  pb::LibraryMark mark;
+  for (const uint64_t version : {1, 2, 3}) {
+    mark.set_scenes_version(version);
+    keeper.keep(mark);
+  }
+  world.run_for(1s);
+  disk.lose_power();
+  EXPECT_EQ(MarkKeeper(process, disk).mark().scenes_version(), 3);
+  disk.corrupt(1);
+  EXPECT_EQ(MarkKeeper(process, disk).mark().scenes_version(), 0);
+}
+
+}  // namespace
+}  // namespace ferry::testing
