@@ -1,0 +1,20 @@
+# A worker was called drained while others lacked its blobs
+
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** `coordinator/drained-too-soon-after-restart`,
+`known/drained-too-soon`, and seeds 7000828, 11001636, 11003204 and 11006148.
+
+**How it showed.** After a restart in mid-drain, a worker was called safe to stop while half of its blobs were on only one other.
+In other seeds a drained worker gained a blob and stayed drained.
+
+**Cause.** A blob of a scene whose index the leader had not read was counted as not needed. A drained worker went on fetching,
+could be sent uploads and bakes, and its copies counted toward a scene being held.
+
+**Fix.** Any blob counts as needed while an index is unread. A drained worker fetches nothing, a leaving one is sent nothing, and
+its copies do not count.
+
+**Test.** `coordinator.BlobGcTest.AnyBlobMayBeNeededWhileEverythingIsHeld` and
+`coordinator.HeldSceneTest.ACopyOnAWorkerThatIsLeavingDoesNotCount`, which were seen to fail without the fix.
+
+**Cost.** A drain waits for a new leader to read every index. `status` shows regions as short of a copy during a drain.
+
+**Attempts to break it.** None yet.

@@ -1,0 +1,16 @@
+# A push of a known scene succeeded with blobs on one disk
+
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** `client/repeated-push-one-copy`.
+
+**How it showed.** Just after a worker had lost its disk, a push under a new name exited 0 with most blobs on one disk.
+
+**Cause.** A scene that had once been held was answered as held if every region had one copy.
+
+**Fix.** A push succeeds only when every region and the index have all their copies. It has the copies of workers that are down
+made again at once.
+
+**Test.** `test_copies.Pushes.test_a_push_of_a_known_scene_waits_for_its_second_copies`, which was seen to fail without the fix.
+
+**Cost.** A push, or a submit of a file, waits for the repair after a crash or during a drain. A submit by name does not.
+
+**Attempts to break it.** None yet.
