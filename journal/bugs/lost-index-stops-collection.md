@@ -12,7 +12,7 @@ cannot name. Other blobs must stay: without the index, those of a removed scene 
 to stay. `status` names the scene, and pushing or removing it ends that. A stray's day still starts again with each leader, which
 only delays it, since a full farm gives strays up.
 
-**Test.** `coordinator.BlobGcTest.ASceneWhoseIndexIsLostKeepsNoExpiredShot`.
+**Test.** `coordinator.BlobGcTest.ASceneWhoseIndexIsLostKeepsNoExpiredShot`, which was seen to fail without the fix.
 
 **Cost.** None.
 

@@ -62,6 +62,10 @@ TEST(Simulation, RepairsBadDisks) {
       {kDamageFound, kShortOfCopies});
 }
 
+TEST(Simulation, SurvivesDisksThatFillInMidFrame) {
+  expect_promises_kept({.faults = "full-disk", .memory = 64 * kMegabyte}, 240, {kFrame});
+}
+
 TEST(Simulation, GoesOnWithoutADiskThatGarblesItsWrites) {
   expect_promises_kept({.faults = "garbling-disk,outcast"}, 30, {kFrame});
 }

@@ -28,6 +28,7 @@ struct CoordinatorCommand {
   ReplicaAllowance replicas;
   std::string logs;
   Duration keep_unused = CoordinatorOptions().keep_unused;
+  uint64_t library_memory = CoordinatorOptions().library_memory;
   JobLimits limits;
 };
 
@@ -121,13 +122,13 @@ void run_coordinator(const CoordinatorCommand& command) {
                                    .limits = command.limits,
                                    .replicas = command.replicas,
                                    .keep_unused = command.keep_unused,
+                                   .library_memory = command.library_memory,
                                    .address = transport.address(),
                                    .on_leader = [&](const Address& at) { gateway.set_leader(at); }};
   Coordinator coordinator(options, runtime, transport, metadata);
   CoordinatorRegistry registry(options, runtime, metadata);
-  const MemberWatch watch(command.etcd, tls);
-  const auto handle = [&](pb::ApiRequest request, Reply::Answer answer) {
-    if (is_for_a_gateway(request)) return gateway.handle(std::move(request), std::move(answer));
+  MemberWatch watch(command.etcd, tls);
+  const auto handle_on_loop = [&](pb::ApiRequest request, Reply::Answer answer) {
     runtime.post([&, request = std::move(request), answer = std::move(answer)]() mutable {
       coordinator.handle(std::move(request), [&, answer](pb::ApiResponse response) {
         if (response.has_farm()) {
@@ -140,6 +141,12 @@ void run_coordinator(const CoordinatorCommand& command) {
         answer(std::move(response));
       });
     });
+  };
+  const auto handle = [&](pb::ApiRequest request, Reply::Answer answer) {
+    if (is_for_a_gateway(request)) return gateway.handle(std::move(request), std::move(answer));
+    if (!request.has_coordinator()) return handle_on_loop(std::move(request), std::move(answer));
+    // The doctor asks this, and a rolling restart goes by its word.
+    watch.refresh([handle_on_loop, request, answer] { handle_on_loop(request, answer); });
   };
   const HttpServer server(command.http, security, handle);
   const std::jthread rotation =
@@ -187,6 +194,8 @@ void add_coordinator_command(CLI::App& program) {
       "Keep older versions of scenes, abandoned pushes and blobs of no scene this long")
       ->type_name("SECONDS")
       ->default_str(fmt::format("{:.0f}", seconds(options->keep_unused)));
+  add_size_option(command, "--library-memory", options->library_memory,
+                  "The most memory for what the leader knows of all the farm's scenes");
   add_limit_options(command, options->limits);
   command.footer(
       "Run two or more. One is elected to lead, and the others stand by. All carry bulk data.");
