@@ -1,1 +1,1 @@
-ferry_layer(base PUBLIC fmt::fmt Threads::Threads PRIVATE PkgConfig::xxhash)
+ferry_layer(base PUBLIC fmt::fmt Threads::Threads PRIVATE PkgConfig::openssl PkgConfig::xxhash)

@@ -1,20 +1,49 @@
 #include "base/hash.h"
 
+// OpenSSL's newer interface would load its providers, which costs a small worker megabytes.
+#define OPENSSL_API_COMPAT 10101
+
 #include <fmt/core.h>
+#include <openssl/sha.h>
 #include <xxhash.h>
 
+#include <array>
 #include <charconv>
 
 namespace ferry {
+namespace {
+
+using Digest = std::array<uint8_t, SHA256_DIGEST_LENGTH>;
+
+Digest digest_of(SHA256_CTX state) {
+  Digest digest{};
+  SHA256_Final(digest.data(), &state);
+  return digest;
+}
+
+Digest digest_of(ByteView bytes) {
+  SHA256_CTX state;
+  SHA256_Init(&state);
+  SHA256_Update(&state, bytes.data(), bytes.size());
+  return digest_of(state);
+}
+
+BlobId id_at(const Digest& digest, size_t start) {
+  BlobId id;
+  for (size_t i = start; i < start + sizeof(id.high); ++i) {
+    id.high = id.high << 8 | digest[i];
+    id.low = id.low << 8 | digest[i + sizeof(id.high)];
+  }
+  return id;
+}
+
+}  // namespace
 
 uint64_t hash_bytes(ByteView bytes, uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
-BlobId BlobId::of(ByteView bytes) {
-  const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
-  return {hash.high64, hash.low64};
-}
+BlobId BlobId::of(ByteView bytes) { return id_at(digest_of(bytes), 0); }
 
 std::optional<BlobId> BlobId::parse(std::string_view hex) {
   const auto parse_half = [](const char* digits, uint64_t& value) {
@@ -29,19 +58,15 @@ std::optional<BlobId> BlobId::parse(std::string_view hex) {
 
 std::string BlobId::hex() const { return fmt::format("{:016x}{:016x}", high, low); }
 
-BlobHasher::BlobHasher()
-    : state_(XXH3_createState(), [](XXH3_state_t* state) { XXH3_freeState(state); }) {
-  if (!state_) throw std::bad_alloc();
-  XXH3_128bits_reset(state_.get());
+BlobHasher::BlobHasher() : state_(new SHA256_CTX, [](SHA256_CTX* state) { delete state; }) {
+  SHA256_Init(state_.get());
 }
 
-void BlobHasher::add(ByteView piece) {
-  XXH3_128bits_update(state_.get(), piece.data(), piece.size());
-}
+void BlobHasher::add(ByteView piece) { SHA256_Update(state_.get(), piece.data(), piece.size()); }
 
-BlobId BlobHasher::id() const {
-  const XXH128_hash_t hash = XXH3_128bits_digest(state_.get());
-  return {hash.high64, hash.low64};
-}
+BlobId BlobHasher::id() const { return id_at(digest_of(*state_), 0); }
+
+// An id is the first half of a digest. This is the second, so no bytes can be made to have it.
+BlobId BlobId::alias() const { return id_at(digest_of(bytes_of(hex())), sizeof(BlobId)); }
 
 }  // namespace ferry

@@ -8,7 +8,7 @@
 
 #include "base/bytes.h"
 
-struct XXH3_state_s;
+struct SHA256state_st;
 
 namespace ferry {
 
@@ -30,10 +30,12 @@ constexpr uint64_t hash_of(Integers... values) {
 // In [0, 1), from the high bits.
 constexpr float unit_float(uint64_t hash) { return static_cast<float>(hash >> 40) * 0x1p-24f; }
 
+// Fast, and good against accidents only: it is easy to make two inputs with the same hash.
 uint64_t hash_bytes(ByteView bytes, uint64_t seed = 0);
 inline uint64_t hash_text(std::string_view text) { return hash_bytes(bytes_of(text)); }
 
-// The name of some bytes, and their checksum: XXH3-128.
+// The name of some bytes, and their checksum: the first 128 bits of their SHA-256. Nobody can make
+// other bytes with the same name.
 struct BlobId {
   uint64_t high = 0;
   uint64_t low = 0;
@@ -41,6 +43,8 @@ struct BlobId {
   static BlobId of(ByteView bytes);
   static std::optional<BlobId> parse(std::string_view hex);
   std::string hex() const;
+  // The name under which a farm keeps the blob that had this as its former id (former_ids.h).
+  BlobId alias() const;
 
   friend auto operator<=>(const BlobId&, const BlobId&) = default;
 };
@@ -53,7 +57,7 @@ class BlobHasher {
   BlobId id() const;
 
  private:
-  std::unique_ptr<XXH3_state_s, void (*)(XXH3_state_s*)> state_;
+  std::unique_ptr<SHA256state_st, void (*)(SHA256state_st*)> state_;
 };
 
 }  // namespace ferry

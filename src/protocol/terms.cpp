@@ -22,8 +22,9 @@ BlobId blob_id(const std::string& hex) {
 }
 
 std::vector<BlobId> job_blobs(const pb::JobRecord& job) {
-  std::vector<BlobId> ids = {blob_id(job.shot())};
-  for (const pb::BlobRef& image : job.images()) ids.push_back(blob_id(image));
+  std::vector<BlobId> ids = {blob_id(as_stored(job.shot(), job.format()))};
+  for (const pb::BlobRef& image : job.images())
+    ids.push_back(blob_id(as_stored(image, job.format())));
   return ids;
 }
 
@@ -32,6 +33,10 @@ pb::BlobRef blob_ref(const BlobId& id, uint64_t bytes) {
   blob.set_id(id.hex());
   blob.set_bytes(bytes);
   return blob;
+}
+
+pb::BlobRef as_stored(const pb::BlobRef& blob, uint32_t record_format) {
+  return record_format == 0 ? blob_ref(blob_id(blob).alias(), blob.bytes()) : blob;
 }
 
 }  // namespace ferry

@@ -63,8 +63,10 @@ constexpr std::chrono::milliseconds traffic_period(size_t workers) {
 // These two throw BadInput if the text is not an id.
 BlobId blob_id(const std::string& hex);
 inline BlobId blob_id(const pb::BlobRef& blob) { return blob_id(blob.id()); }
-// Returns the ids of a job's shot, and of the images that the shot names.
+// Returns the ids of a job's shot, and of the images that the shot names, as they are stored.
 std::vector<BlobId> job_blobs(const pb::JobRecord& job);
 pb::BlobRef blob_ref(const BlobId& id, uint64_t bytes);
+// The name under which workers keep a blob that a record of this format names.
+pb::BlobRef as_stored(const pb::BlobRef& blob, uint32_t record_format);
 
 }  // namespace ferry

@@ -14,7 +14,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kManifest = "scene.json";
-constexpr const char* kFormat = "ferry-scene-1";
+constexpr const char* kFormat = "ferry-scene-2";
 constexpr std::string_view kAnyFormat = "ferry-scene-";
 constexpr uint64_t kLargestManifest = 1 << 16;
 

@@ -1,6 +1,7 @@
 #include "store/blob_store.h"
 
 #include "base/error.h"
+#include "base/former_ids.h"
 #include "base/math/math.h"
 #include "base/units.h"
 
@@ -9,7 +10,6 @@ namespace {
 
 constexpr uint32_t kScrubsBetweenRetries = 8;
 
-std::string final_name(const BlobId& id) { return "blobs/" + id.hex(); }
 std::string partial_name(const BlobId& id) { return "incoming/" + id.hex(); }
 
 bool has_byte(const Disk& disk, const std::string& file, uint64_t offset) {
@@ -33,6 +33,12 @@ BlobStore::BlobStore(Disk& disk) : disk_(disk) {
       unread_.insert(*id);
     }
   }
+}
+
+std::string BlobStore::final_name(const BlobId& id) const {
+  const std::lock_guard lock(mutex_);
+  const auto former = former_ids_.find(id);
+  return "blobs/" + (former == former_ids_.end() ? id : former->second).hex();
 }
 
 bool BlobStore::has(const BlobId& id) const {
@@ -68,7 +74,7 @@ uint64_t BlobStore::size_of(const BlobId& id) const {
 Bytes BlobStore::read(const BlobId& id) const {
   Bytes blob(size_of(id));
   read_part(id, 0, blob);
-  if (BlobId::of(blob) != id) {
+  if (!is_sound_copy(id, blob)) {
     doubt(id);
     throw Failure("{} fails its checksum", name_of(id));
   }
@@ -117,8 +123,8 @@ bool BlobStore::is_as_made(const Part& part) const {
   lock.unlock();
   try {
     if (part.offset + part.into.size() > size)
-      return matches(final_name(part.id), part.id, size, {});
-    return part.error.empty() && matches(final_name(part.id), part.id, size, part);
+      return hash_file(final_name(part.id), size, {}).allow(part.id);
+    return part.error.empty() && hash_file(final_name(part.id), size, part).allow(part.id);
   } catch (const Failure&) {
     return false;
   }
@@ -130,7 +136,8 @@ BlobId BlobStore::put(ByteView blob) {
   return id;
 }
 
-void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, ByteView chunk) {
+void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, ByteView chunk,
+                            Sender sender) {
   if (offset > size || chunk.size() > size - offset)
     throw BadInput("{} has no such chunk", name_of(id));
   const std::lock_guard one_writer(writer_of(id));
@@ -138,6 +145,7 @@ void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, By
   if (chunk.size() < size) {
     const std::lock_guard lock(mutex_);
     arriving_.insert(id);
+    if (sender == Sender::kAnyone) uploading_.insert(id);
   }
   const std::string partial = partial_name(id);
   try {
@@ -149,13 +157,17 @@ void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, By
     if (chunk.size() == size) disk_.remove(partial);
     disk_.write_at(partial, offset, chunk);
     if (offset + chunk.size() < size) return;
-    const bool whole = offset == 0
-                           ? BlobId::of(chunk) == id
-                           : matches(partial, id, size, {}) && !has_byte(disk_, partial, size);
+    const bool takes_alias = end_upload(id) && sender == Sender::kWorker;
+    const Names names =
+        offset == 0 ? Names{BlobId::of(chunk), former_id_of(chunk)} : hash_file(partial, size, {});
+    const bool whole = (takes_alias ? names.allow(id) : names.id == id) &&
+                       (offset == 0 || !has_byte(disk_, partial, size));
     if (!whole) {
       disk_.remove(partial);
+      if (names.former_id == id) throw BadInput("{} is not named by its SHA-256", name_of(id));
       throw BadInput("{} arrived damaged or incomplete", name_of(id));
     }
+    unlist_alias_of(id);
     disk_.commit(partial, final_name(id));
   } catch (const Failure&) {
     ++write_failures_;
@@ -167,6 +179,39 @@ void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, By
   listed_[id] = size;
   bytes_ += size;
   note_change(id);
+}
+
+// Returns true if only workers have written to the blob's partial file.
+bool BlobStore::end_upload(const BlobId& id) {
+  const std::lock_guard lock(mutex_);
+  return uploading_.erase(id) == 0;
+}
+
+// The file keeps its name, so that the farm can still go back to the version that wrote it. Returns
+// false if the blob is here under its alias already.
+bool BlobStore::list_under_alias(const BlobId& id, uint64_t size) {
+  const BlobId alias = id.alias();
+  const std::lock_guard lock(mutex_);
+  if (listed_.contains(alias) || doubted_.contains(alias)) return false;
+  listed_.erase(id);
+  doubted_.erase(id);
+  unread_.erase(id);
+  note_change(id);
+  former_ids_[alias] = id;
+  listed_[alias] = size;
+  note_change(alias);
+  return true;
+}
+
+// A forged blob with this former id has the file that the true one is about to take.
+void BlobStore::unlist_alias_of(const BlobId& id) {
+  const BlobId alias = id.alias();
+  const std::lock_guard lock(mutex_);
+  if (former_ids_.erase(alias) == 0) return;
+  for (auto* sizes : {&listed_, &doubted_}) {
+    if (const auto entry = sizes->extract(alias)) bytes_ -= entry.mapped();
+  }
+  note_change(alias);
 }
 
 void BlobStore::doubt(const BlobId& id) const {
@@ -236,7 +281,9 @@ bool BlobStore::scrub() {
   // deleted.
   bool intact = false;
   try {
-    intact = matches(final_name(id), id, size, {});
+    const Names names = hash_file(final_name(id), size, {});
+    if (names.former_id == id && list_under_alias(id, size)) return true;
+    intact = names.allow(id);
   } catch (const Failure&) {
     doubt(id);
     lock.lock();
@@ -317,6 +364,7 @@ void BlobStore::drop_stalled_uploads() {
     const std::lock_guard one_writer(writer_of(*id));
     if (const std::lock_guard lock(mutex_); arriving_.contains(*id)) continue;
     disk_.remove(partial_name(*id));
+    end_upload(*id);
   }
   const std::lock_guard lock(mutex_);
   arriving_.clear();
@@ -324,9 +372,10 @@ void BlobStore::drop_stalled_uploads() {
 
 // Hashes the file, but uses the bytes of `in_place` for the range that they cover, since a second
 // read might give different ones.
-bool BlobStore::matches(const std::string& file, const BlobId& id, uint64_t size,
-                        const Part& in_place) const {
+BlobStore::Names BlobStore::hash_file(const std::string& file, uint64_t size,
+                                      const Part& in_place) const {
   BlobHasher hasher;
+  FormerHasher former;
   Bytes piece;
   try {
     for (uint64_t offset = 0; offset < size; offset += piece.size()) {
@@ -336,11 +385,12 @@ bool BlobStore::matches(const std::string& file, const BlobId& id, uint64_t size
       for (uint64_t place = max(offset, in_place.offset); place < end; ++place)
         piece[place - offset] = in_place.into[place - in_place.offset];
       hasher.add(piece);
+      former.add(piece);
     }
   } catch (const BadInput&) {
-    return false;
+    return {};
   }
-  return hasher.id() == id;
+  return {hasher.id(), former.id()};
 }
 
 }  // namespace ferry

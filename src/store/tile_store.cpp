@@ -20,7 +20,6 @@ struct Row {
 
 constexpr size_t kMaxRows = 256;
 constexpr size_t kMaxFileBytes = 2 * kMegabyte;
-constexpr uint64_t kMaxStateBytes = kMegabyte;
 constexpr const char* kDraft = "tiles/draft";
 
 std::string file_name(uint64_t file) { return fmt::format("tiles/{:016x}", file); }
@@ -64,7 +63,7 @@ TileStore::Entries TileStore::read_rows(const Disk& disk, uint64_t file, uint64_
   Entries entries;
   for (uint64_t offset = head_bytes(count); !rows.empty();) {
     const Row row = rows.get<Row>();
-    if (row.bytes > kMaxStateBytes || offset + row.bytes > bytes) break;
+    if (offset > bytes || row.bytes > bytes - offset) break;
     entries[row.name] = {nullptr, file, static_cast<uint32_t>(offset),
                          static_cast<uint32_t>(row.bytes)};
     offset += row.bytes;
@@ -143,7 +142,7 @@ void TileStore::scrub_after(const TileStateName& name, uint64_t round) {
 }
 
 void TileStore::put(const TileStateName& name, State state) {
-  if (state->size() > kMaxStateBytes || !entries_.emplace(name, Entry{state}).second) return;
+  if (!entries_.emplace(name, Entry{state}).second) return;
   unsynced_bytes_ += state->size();
   waiting_.emplace_back(name, std::move(state));
   write_next();
@@ -232,6 +231,12 @@ void TileStore::get(const TileStateName& name, std::function<void(State)> done) 
         }
         done(state);
       });
+}
+
+uint64_t TileStore::size_of(const TileStateName& name) const {
+  const auto found = entries_.find(name);
+  if (found == entries_.end()) return 0;
+  return found->second.unsynced ? found->second.unsynced->size() : found->second.bytes;
 }
 
 uint32_t TileStore::highest(uint64_t job, uint32_t tile) const {

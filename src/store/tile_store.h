@@ -27,6 +27,8 @@ class TileStore {
   void get(const TileStateName& name, std::function<void(State)> done);
 
   bool has(const TileStateName& name) const { return entries_.contains(name); }
+  // Zero if the state is not here.
+  uint64_t size_of(const TileStateName& name) const;
   bool has_job(uint64_t job) const {
     const auto first = entries_.lower_bound({job});
     return first != entries_.end() && first->first.job == job;

@@ -189,5 +189,17 @@ TEST_F(TileStoreTest, DoesNotDeleteAFileThatItMerelyFailedToRead) {
   EXPECT_EQ(get(name), state_of(name));
 }
 
+TEST_F(TileStoreTest, KeepsTheLargestStateThatATileCanHave) {
+  const TileStateName name{kJob, 0, 1};
+  TileSums sums({0, 0, 32, 32}, FilmLayout::kMaxChannels);
+  std::ranges::fill(sums.sums(), (Sum{1} << 115) - 1);
+  const Bytes state = encode_tile_state(name, sums);
+  ASSERT_GT(state.size(), 1 << 20);
+  store->put(name, std::make_shared<Bytes>(state));
+  runtime.settle();
+  restart();
+  EXPECT_TRUE(get(name) == state);
+}
+
 }  // namespace
 }  // namespace ferry::testing

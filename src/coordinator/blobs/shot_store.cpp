@@ -12,9 +12,12 @@ constexpr Duration kTimeToReport = 1s;
 
 // Returns the sizes of a job's shot and images, except the images that belong to its scene.
 std::map<BlobId, uint64_t> own_blobs(const pb::JobRecord& job) {
-  std::map<BlobId, uint64_t> sizes = {{blob_id(job.shot()), job.shot().bytes()}};
+  const auto id_of = [&](const pb::BlobRef& blob) {
+    return blob_id(as_stored(blob, job.format()));
+  };
+  std::map<BlobId, uint64_t> sizes = {{id_of(job.shot()), job.shot().bytes()}};
   for (int i = static_cast<int>(job.scene_images()); i < job.images_size(); ++i)
-    sizes[blob_id(job.images(i))] = job.images(i).bytes();
+    sizes[id_of(job.images(i))] = job.images(i).bytes();
   return sizes;
 }
 

@@ -50,6 +50,7 @@ struct ImageApi::Gathering {
   pb::ApiResponse response;
   uint32_t round = 0;
   size_t calls = 0;
+  bool is_cut_short = false;  // Whether a keeper gave some tiles in this round, and has more.
 };
 
 struct ImageApi::Band {
@@ -210,26 +211,32 @@ void ImageApi::ask_for_tiles(const Address& keeper, pb::ReadTiles request,
                              const std::shared_ptr<Gathering>& gathering) {
   const auto next_round = [this, gathering] { gather(gathering); };
   const Duration timeout = gathering->round == 1 ? kFirstTileTimeout : kTileTimeout;
-  tiles_.read(keeper, std::move(request), timeout,
-              [this, gathering, next_round](pb::Response response) {
-                for (std::string& state : *response.mutable_states()) {
-                  const std::optional<TileStateName> name = check_tile_state(bytes_of(state));
-                  if (name && gathering->tiles.erase(name->tile) > 0)
-                    gathering->response.add_states(std::move(state));
-                }
-                for (pb::Proof& proof : *response.mutable_proofs()) {
-                  if (gathering->tiles.erase(proof.tile()) > 0)
-                    *gathering->response.add_proofs() = std::move(proof);
-                }
-                for (pb::TilePixels& pixels : *response.mutable_pixels()) {
-                  if (gathering->tiles.erase(pixels.tile()) > 0)
-                    *gathering->response.add_pixels() = std::move(pixels);
-                }
-                if (--gathering->calls > 0) return;
-                if (gathering->tiles.empty())
-                  return gathering->reply.send(std::move(gathering->response));
-                context_.runtime.after(100ms * (gathering->round - 1), next_round);
-              });
+  tiles_.read(
+      keeper, std::move(request), timeout, [this, gathering, next_round](pb::Response response) {
+        const size_t wanted = gathering->tiles.size();
+        for (std::string& state : *response.mutable_states()) {
+          const std::optional<TileStateName> name = check_tile_state(bytes_of(state));
+          if (name && gathering->tiles.erase(name->tile) > 0)
+            gathering->response.add_states(std::move(state));
+        }
+        for (pb::Proof& proof : *response.mutable_proofs()) {
+          if (gathering->tiles.erase(proof.tile()) > 0)
+            *gathering->response.add_proofs() = std::move(proof);
+        }
+        for (pb::TilePixels& pixels : *response.mutable_pixels()) {
+          if (gathering->tiles.erase(pixels.tile()) > 0)
+            *gathering->response.add_pixels() = std::move(pixels);
+        }
+        gathering->is_cut_short |= response.tiles_left() > 0 && gathering->tiles.size() < wanted;
+        if (--gathering->calls > 0) return;
+        if (gathering->tiles.empty()) return gathering->reply.send(std::move(gathering->response));
+        if (gathering->is_cut_short) {
+          gathering->is_cut_short = false;
+          --gathering->round;  // It does not count as a failed try.
+          return next_round();
+        }
+        context_.runtime.after(100ms * (gathering->round - 1), next_round);
+      });
 }
 
 }  // namespace ferry

@@ -444,9 +444,10 @@ pb::JobInfo Job::info(bool in_detail) const {
   if (!in_detail) return info;
 
   info.set_bare_shot(record_.bare_shot());
-  *info.mutable_index() = scene_.record().index();
-  *info.mutable_shot() = record_.shot();
-  *info.mutable_images() = record_.images();
+  *info.mutable_index() = scene_.stored_index();
+  *info.mutable_shot() = as_stored(record_.shot(), record_.format());
+  for (const pb::BlobRef& image : record_.images())
+    *info.add_images() = as_stored(image, record_.format());
   info.set_kernel(record_.kernel());
   for (const std::string& layer : layers_of(*shot_)) info.add_layers(layer);
   info.mutable_counts()->Add(film_->recorded().begin(), film_->recorded().end());

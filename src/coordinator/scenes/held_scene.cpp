@@ -52,7 +52,7 @@ HeldScene::HeldScene(LeaderContext& context, const Membership& membership, pb::S
       last_save_(context.runtime.now()),
       first_revision_(first_revision),
       revision_(context.plan.stamp_urgent()) {
-  if (record_.format() > kRecordFormat) set_unreadable();
+  if (record_.format() != kRecordFormat) set_unreadable();
 }
 
 pb::SceneRecord HeldScene::parse_record(const std::string& key, const std::string& text) {
@@ -68,8 +68,9 @@ pb::SceneRecord HeldScene::parse_record(const std::string& key, const std::strin
 void HeldScene::set_unreadable() {
   if (!is_readable_) return;
   is_readable_ = false;
-  std::vector<BlobId> kept = {blob_id(record_.index())};
-  for (const pb::BlobRef& image : record_.images()) kept.push_back(blob_id(image));
+  std::vector<BlobId> kept = {blob_id(stored_index())};
+  for (const pb::BlobRef& image : record_.images())
+    kept.push_back(blob_id(as_stored(image, record_.format())));
   blobs_ = context_.holds.hold(std::move(kept));
   revision_ = context_.plan.stamp_urgent();
   context_.runtime.warn("{}", describe_loss());
@@ -383,6 +384,7 @@ pb::ScenePlan HeldScene::plan_for(WorkerNumber worker) const {
   pb::ScenePlan plan;
   *plan.mutable_index() = record_.index();
   *plan.mutable_images() = record_.images();
+  plan.set_has_former_ids(record_.format() == 0);
   plan.set_repair(record_.state() != pb::SceneRecord::UPLOADING);
   const std::span<const uint32_t> regions = copies_.regions_of(worker);
   if (is_readable_) plan.mutable_regions()->Add(regions.begin(), regions.end());

@@ -1,5 +1,6 @@
 #include "protocol/wire/blob_transfer.h"
 
+#include "base/former_ids.h"
 #include "store/byte_stream.h"
 
 namespace ferry {
@@ -106,9 +107,9 @@ void download_into(Endpoint& endpoint, const pb::BlobRef& blob, BlobRoute route,
     on_chunk();
     if (bytes.size() < blob.bytes()) return resume("");
     runtime.offload(
-        Runtime::Pool::kCompute, [&bytes] { return BlobId::of(bytes); },
-        [&bytes, id = blob.id(), resume](const Result<BlobId>& found) {
-          if (found.value->hex() == id) return resume("");
+        Runtime::Pool::kCompute, [&bytes, blob] { return is_sound_copy(blob_id(blob), bytes); },
+        [&bytes, id = blob.id(), resume](const Result<bool>& is_sound) {
+          if (is_sound.value.value_or(false)) return resume("");
           bytes.clear();
           resume(fmt::format("blob {} arrived damaged", id));
         });

@@ -119,7 +119,8 @@ void BlobFetcher::store(const pb::BlobRef& blob, const Sources& sources, const T
     context_.runtime.try_in(
         Runtime::Pool::kDisk,
         [&blobs = context_.blobs, blob, offset, chunk = std::move(chunk)] {
-          blobs.write_chunk(blob_id(blob), blob.bytes(), offset, bytes_of(chunk));
+          blobs.write_chunk(blob_id(blob), blob.bytes(), offset, bytes_of(chunk),
+                            BlobStore::Sender::kWorker);
         },
         resume);
   };

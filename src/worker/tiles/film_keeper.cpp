@@ -9,6 +9,7 @@ namespace {
 constexpr int kMaxFetches = 4;
 constexpr int kTilesPerFetch = 8;
 constexpr size_t kMaxWaitingReads = 1024;
+constexpr uint64_t kMostBytesARead = 4 * kMegabyte;
 
 pb::Response as_they_are(std::span<const TileStore::State> states) {
   pb::Response response;
@@ -157,9 +158,15 @@ void FilmKeeper::serve(const pb::ReadTiles& request, const Endpoint::Respond& re
   start_reads();
 }
 
-// However many clients fetch images at once, only the states of a request or two are in memory.
+// The most bytes of states in one answer, unless a single state has more.
+uint64_t FilmKeeper::bytes_a_read() const {
+  return clamp(context_.budget.sending, kMegabyte, kMostBytesARead);
+}
+
+// However many clients fetch images at once, only the states of an answer or two are in memory.
 void FilmKeeper::start_reads() {
-  while (!waiting_reads_.empty() && states_in_hand_ < kMaxTilesPerRequest) {
+  while (!waiting_reads_.empty() && states_in_hand_ < kMaxTilesPerRequest &&
+         bytes_in_hand_ < bytes_a_read()) {
     if (context_.endpoint.transport().backlog() > 2 * context_.budget.sending)
       return next_look_.start(context_.runtime, 2ms, [this] { start_reads(); });
     read(waiting_reads_.front().first, waiting_reads_.front().second);
@@ -168,11 +175,22 @@ void FilmKeeper::start_reads() {
 }
 
 void FilmKeeper::read(const pb::ReadTiles& request, const Endpoint::Respond& respond) {
-  const int count = request.tiles_size();
+  int count = 0;
+  uint64_t bytes = 0;
+  for (; count < request.tiles_size(); ++count) {
+    const uint64_t size =
+        store_.size_of({request.job(), request.tiles(count), request.samples(count)});
+    if (bytes > 0 && bytes + size > bytes_a_read()) break;
+    bytes += size;
+  }
   states_in_hand_ += count;
-  const auto finish = [this, count, respond](Result<pb::Response> result) {
+  bytes_in_hand_ += bytes;
+  const auto finish = [this, count, bytes, left = request.tiles_size() - count,
+                       respond](Result<pb::Response> result) {
+    if (result.value) result.value->set_tiles_left(left);
     respond(response_of(std::move(result)));
     states_in_hand_ -= count;
+    bytes_in_hand_ -= bytes;
     start_reads();
   };
   const auto states = std::make_shared<std::vector<TileStore::State>>();
@@ -234,8 +252,11 @@ void FilmKeeper::fetch_wanted() {
     }
     if (source == nullptr) continue;
     ++fetches_;
-    const auto take = [this, job, owner = read.job()](const pb::Response& response) {
+    const auto take = [this, job, owner = read.job(),
+                       tiles = read.tiles()](const pb::Response& response) {
       --fetches_;
+      const auto left = static_cast<int>(min<uint32_t>(response.tiles_left(), tiles.size() - 1));
+      for (int i = tiles.size() - left; i < tiles.size(); ++i) wanted_.emplace(job, tiles[i]);
       for (const std::string& state : response.states()) receive_for(job, owner, bytes_of(state));
       fetch_wanted();
     };

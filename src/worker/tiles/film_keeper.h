@@ -39,6 +39,7 @@ class FilmKeeper {
   // Stores a state from a peer, unless it is damaged or not wanted here.
   void receive(ByteView state);
   // Answers with those of the requested states that are here, or with their proofs or pixels.
+  // If they are large it answers for the first few, and says how many are left.
   void serve(const pb::ReadTiles& request, const Endpoint::Respond& respond);
 
   void describe(JobId job, pb::JobReport& report) const;
@@ -58,6 +59,7 @@ class FilmKeeper {
 
   const pb::TilePlan* plan_of(JobId job, uint32_t tile) const;
   void keep(const TileStateName& name, const TileStore::State& state);
+  uint64_t bytes_a_read() const;
   void start_reads();
   void read(const pb::ReadTiles& request, const Endpoint::Respond& respond);
   void drop_old_states(JobId job);
@@ -72,6 +74,7 @@ class FilmKeeper {
   int fetches_ = 0;
   std::deque<std::pair<pb::ReadTiles, Endpoint::Respond>> waiting_reads_;
   int states_in_hand_ = 0;
+  uint64_t bytes_in_hand_ = 0;
   CoalescingTimer next_look_;
   Lifetime lifetime_;
 };

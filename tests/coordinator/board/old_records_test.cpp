@@ -104,5 +104,32 @@ TEST_F(OldRecords, AMalformedRecordCostsOnlyItsOwnJobOrScene) {
   EXPECT_EQ(info(4).state(), pb::JobInfo::DONE);
 }
 
+TEST_F(OldRecords, AJobOfFormatZeroHasItsBlobsHeldUnderTheirAliases) {
+  pb::SceneRecord scene = leader_.scene().record();
+  scene.clear_format();
+  entries_[HeldScene::kPrefix + scene.index().id()] = scene.SerializeAsString();
+  pb::JobRecord record = finished_job(1);
+  record.clear_format();
+  store(record);
+  elect();
+
+  EXPECT_THAT(library_->find("yard").info().unreadable(), HasSubstr("push it again"));
+  EXPECT_EQ(blob_id(info(1).index()), blob_id(scene.index()).alias());
+  EXPECT_EQ(blob_id(info(1).shot()), blob_id(record.shot()).alias());
+  for (const pb::BlobRef& blob : {info(1).index(), info(1).shot()})
+    EXPECT_TRUE(leader_.context.holds.is_needed(blob_id(blob)));
+}
+
+TEST_F(OldRecords, AJobsIdDependsOnItsFarmAndItsSamplesUnlessItIsOfFormatZero) {
+  pb::JobRecord record = finished_job(1);
+  const JobId id = new_job_id(record, 1);
+  EXPECT_NE(new_job_id(record, 2), id);
+  replace(record, "\"spp\": 4", "\"spp\": 8");
+  EXPECT_NE(new_job_id(record, 1), id);
+
+  const uint64_t hash = hash_of(hash_text(record.scene()), hash_text(record.shot().id()), 0);
+  EXPECT_EQ(job_id(record), uint64_t{1} << 32 | hash >> 32);
+}
+
 }  // namespace
 }  // namespace ferry::testing

@@ -84,5 +84,30 @@ TEST_F(GatewayTest, ItAnswersOnceWhenNoKeeperDoes) {
   EXPECT_EQ(answers[0].status(), pb::ApiResponse::UNAVAILABLE);
 }
 
+TEST_F(GatewayTest, AsksAgainForAsLongAsAKeeperGivesSomeAndHasMore) {
+  constexpr uint32_t kTiles = 20;
+  uint32_t given = 0;
+  const Node keeper(world, "keeper", [&] {
+    pb::Response response;
+    response.add_pixels()->set_tile(given++);
+    response.set_tiles_left(kTiles - given);
+    return response;
+  });
+  const Node other_leader(world, "other leader", [&] {
+    pb::Response response;
+    for (uint32_t number = given; number < kTiles; ++number) {
+      pb::TileLocations::Tile& tile = *response.mutable_gateway()->mutable_tiles()->add_tiles();
+      tile.set_tile(number);
+      tile.add_holders("keeper");
+    }
+    return response;
+  });
+  gateway.set_leader("other leader");
+  ask_for_the_tile();
+  world.run_for(20s);
+  ASSERT_EQ(answers.size(), 1);
+  EXPECT_EQ(answers[0].pixels_size(), kTiles);
+}
+
 }  // namespace
 }  // namespace ferry::testing

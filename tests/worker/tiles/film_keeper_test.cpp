@@ -8,21 +8,25 @@
 namespace ferry::simulator {
 namespace {
 
-TEST(FilmKeeper, ReachesAGoalWhenItsLastTileHasItsFirstOrFinalStateOnDisk) {
-  constexpr JobId kJob = 7;
-  Timeline timeline(1, false);
+constexpr JobId kJob = 7;
+
+class FilmKeeperTest : public ::testing::Test {
+ protected:
+  Timeline timeline{1, false};
   const Hardware hardware;
   Network network;
-  Process process(timeline, hardware, 0, [](const std::string&) {});
-  SimulatedTransport transport(timeline, network, process, "worker");
-  Ledger ledger(timeline);
-  SimulatedDisk disk(timeline, ledger, 0);
-  BlobStore blobs(disk);
-  Endpoint endpoint(process, transport, {});
+  Process process{timeline, hardware, 0, [](const std::string&) {}};
+  SimulatedTransport transport{timeline, network, process, "worker"};
+  Ledger ledger{timeline};
+  SimulatedDisk disk{timeline, ledger, 0};
+  BlobStore blobs{disk};
+  Endpoint endpoint{process, transport, {}};
   const WorkerOptions options;
   WorkerContext context{options, process, endpoint, blobs, {kGigabyte, 1}};
-  FilmKeeper keeper(context, disk, [](JobId) {});
+  FilmKeeper keeper{context, disk, [](JobId) {}};
+};
 
+TEST_F(FilmKeeperTest, ReachesAGoalWhenItsLastTileHasItsFirstOrFinalStateOnDisk) {
   pb::JobPlan plan;
   plan.set_job(kJob);
   plan.set_tracing(true);
@@ -43,6 +47,32 @@ TEST(FilmKeeper, ReachesAGoalWhenItsLastTileHasItsFirstOrFinalStateOnDisk) {
     }
   }
   EXPECT_THAT(reached, ::testing::ElementsAre(false, true, false, false, false, true));
+}
+
+TEST_F(FilmKeeperTest, AnswersForAFewLargeStatesAndSaysHowManyAreLeft) {
+  pb::JobPlan plan;
+  plan.set_job(kJob);
+  pb::ReadTiles request;
+  request.set_job(kJob);
+  for (uint32_t tile = 0; tile < 10; ++tile) {
+    plan.add_tiles()->set_tile(tile);
+    request.add_tiles(tile);
+    request.add_samples(1);
+  }
+  keeper.apply(plan);
+  TileSums sums({0, 0, 32, 32}, FilmLayout::kMaxChannels);
+  std::ranges::fill(sums.sums(), (Sum{1} << 80) - 1);
+  for (const uint32_t tile : request.tiles()) {
+    keeper.receive(encode_tile_state({kJob, tile, 1}, sums));
+    while (keeper.store().unsynced_bytes() > 0) timeline.step();
+  }
+
+  std::optional<pb::Response> answer;
+  keeper.serve(request, [&](pb::Response response) { answer = std::move(response); });
+  while (!answer) timeline.step();
+  EXPECT_LE(answer->ByteSizeLong(), 4 * kMegabyte);
+  EXPECT_GT(answer->states_size(), 0);
+  EXPECT_EQ(answer->states_size() + answer->tiles_left(), 10);
 }
 
 }  // namespace
