@@ -74,7 +74,7 @@ class Trial:
 
     def push(self, scene):
         if scene == "harbor":
-            self.ferry("generate", *HARBOR)
+            self.ferry("generate", *HARBOR, "--name", scene)
         else:
             self.ferry("push", f"{scene}.pbrt")
 

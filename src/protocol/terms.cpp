@@ -22,9 +22,8 @@ BlobId blob_id(const std::string& hex) {
 }
 
 std::vector<BlobId> job_blobs(const pb::JobRecord& job) {
-  std::vector<BlobId> ids = {blob_id(as_stored(job.shot(), job.format()))};
-  for (const pb::BlobRef& image : job.images())
-    ids.push_back(blob_id(as_stored(image, job.format())));
+  std::vector<BlobId> ids = {blob_id(job.shot())};
+  for (const pb::BlobRef& image : job.images()) ids.push_back(blob_id(image));
   return ids;
 }
 
@@ -37,6 +36,12 @@ pb::BlobRef blob_ref(const BlobId& id, uint64_t bytes) {
 
 pb::BlobRef as_stored(const pb::BlobRef& blob, uint32_t record_format) {
   return record_format == 0 ? blob_ref(blob_id(blob).alias(), blob.bytes()) : blob;
+}
+
+std::vector<BlobId> with_aliases(std::vector<BlobId> ids, uint32_t record_format) {
+  if (record_format != 0) return ids;
+  for (const BlobId& id : std::vector(ids)) ids.push_back(id.alias());
+  return ids;
 }
 
 }  // namespace ferry

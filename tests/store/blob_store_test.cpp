@@ -197,8 +197,7 @@ TEST_F(BlobStoreTest, KeepsWhatAnEarlierVersionLeftButOnlyUnderItsAlias) {
   for (int start = 0; start < 2; ++start) {
     BlobStore upgraded(disk);
     EXPECT_THROW(upgraded.read(former), Failure);
-    while (upgraded.scrub()) {
-    }
+    while (upgraded.scrub()) continue;
     EXPECT_EQ(listed(upgraded), std::vector{former.alias()});
     EXPECT_EQ(upgraded.read(former.alias()), blob);
     EXPECT_EQ(upgraded.bytes(), blob.size());
@@ -214,8 +213,8 @@ TEST_F(BlobStoreTest, TakesNothingUnderAFormerIdAndAnAliasOnlyFromAWorker) {
   using enum BlobStore::Sender;
   const BlobId former = former_id_of(blob);
   const auto write = [&](const BlobId& name, BlobStore::Sender first, BlobStore::Sender second) {
-    store.write_chunk(name, blob.size(), 0, ByteView(blob).first(1000), first);
-    store.write_chunk(name, blob.size(), 1000, ByteView(blob).subspan(1000), second);
+    store.write_chunk(name, blob.size(), 0, ByteView(blob).first(1000), 0, first);
+    store.write_chunk(name, blob.size(), 1000, ByteView(blob).subspan(1000), 0, second);
   };
   for (const BlobId& name : {former, former.alias()}) {
     EXPECT_THROW(store.write_chunk(name, blob.size(), 0, blob), BadInput);
@@ -227,9 +226,30 @@ TEST_F(BlobStoreTest, TakesNothingUnderAFormerIdAndAnAliasOnlyFromAWorker) {
   write(former.alias(), kWorker, kWorker);
 
   BlobStore restarted(disk);
-  while (restarted.scrub()) {
-  }
+  while (restarted.scrub()) continue;
   EXPECT_EQ(restarted.read(former.alias()), blob);
+}
+
+TEST_F(BlobStoreTest, AFewFailedReadsInARowUnlistEveryBlobUntilItHasBeenRead) {
+  for (uint64_t seed = 0; seed < 50; ++seed)
+    disk.unreadable.insert(file_of(store.put(noise(10, seed))));
+  store.scrub_again(listed(store)[0]);
+  for (int turn = 0; turn < 5; ++turn) EXPECT_THROW(store.scrub(), Failure);
+  EXPECT_TRUE(listed(store).empty());
+
+  disk.unreadable.clear();
+  while (store.scrub()) continue;
+  EXPECT_EQ(listed(store).size(), 50);
+}
+
+TEST_F(BlobStoreTest, WhatTheDiskGarblesIsNotListedAndCountsAsAFailure) {
+  disk.garbles_writes = true;
+  EXPECT_THROW(store.put(blob), Failure);
+  for (const size_t third : {0, 1}) write_third(third);
+  EXPECT_THROW(write_third(2), Failure);
+  EXPECT_EQ(store.write_failures(), 2);
+  EXPECT_FALSE(store.has(id));
+  EXPECT_TRUE(disk.list("blobs").empty());
 }
 
 }  // namespace

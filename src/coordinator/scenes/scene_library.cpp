@@ -4,6 +4,7 @@
 #include <boost/locale/encoding_utf.hpp>
 
 #include "coordinator/scenes/push_plan.h"
+#include "base/formats.h"
 
 namespace ferry {
 namespace {
@@ -199,6 +200,7 @@ void SceneLibrary::push(const pb::PushRequest& request, const Reply& reply) {
   if (const auto known = scenes_.find(id.hex());
       known != scenes_.end() && known->second.is_whole() &&
       known->second.record().state() != pb::SceneRecord::UPLOADING) {
+    if (known->second.is_held()) known->second.replace_absent_holders();
     return answer_push(known->second, request, {}, reply);
   }
   if (membership_.writable().empty()) membership_.require_writers();
@@ -311,7 +313,8 @@ void SceneLibrary::answer_push(HeldScene& scene, const pb::PushRequest& request,
   scene.note_use();
   scene.set_removed(false);
   std::string replaced;
-  if (scene.is_held() && response.wanted().empty()) {
+  const bool is_saved = scene.is_held() && scene.is_fully_copied() && response.wanted().empty();
+  if (is_saved) {
     scene.set_name(name);
     if (ids_by_name_[name] != id) {
       replaced = ids_by_name_[name];
@@ -321,7 +324,7 @@ void SceneLibrary::answer_push(HeldScene& scene, const pb::PushRequest& request,
   }
   *response.mutable_scene() = info(scene);
   response.mutable_scene()->set_replaces(replaced);
-  if (!response.wanted().empty()) response.mutable_scene()->set_held(false);
+  response.mutable_scene()->set_held(is_saved);
   context_.election.write(std::move(writes),
                           [reply, response = std::move(response)] { reply.send(response); });
 }
@@ -382,19 +385,19 @@ void SceneLibrary::load_index(const pb::BlobRef& blob, const Reply& reply, const
       kept != recent_indices_.end())
     return then(*kept);
 
-  const auto parsed = [this, id, then](const Result<std::shared_ptr<const SceneIndex>>& result) {
-    // The index of a scene that is recorded has been read before, so that was by another version.
-    if (const auto scene = scenes_.find(id.hex()); scene != scenes_.end() && !result.value) {
-      scene->second.set_unreadable();
-      scene->second.require_readable();
-    }
+  const auto parsed = [this, then](const Result<std::shared_ptr<const SceneIndex>>& result) {
     if (!result.value) throw BadInput("{}", result.error);
     if (recent_indices_.size() == kIndicesKept) recent_indices_.pop_back();
     recent_indices_.push_front(*result.value);
     then(*result.value);
   };
-  const auto downloaded = [this, reply, parsed](Result<Bytes> result) {
+  const auto downloaded = [this, id, reply, parsed](Result<Bytes> result) {
     if (!result.value) return reply.try_again(result.error);
+    if (const auto scene = scenes_.find(id.hex());
+        scene != scenes_.end() && !text_of(*result.value).starts_with(kIndexTag)) {
+      scene->second.set_unreadable();
+      return reply.fail(pb::ApiResponse::BAD_INPUT, scene->second.describe_loss());
+    }
     context_.runtime.offload(
         Runtime::Pool::kCompute,
         [bytes = std::make_shared<Bytes>(std::move(*result.value))] {
