@@ -139,7 +139,7 @@ BlobId BlobStore::put(ByteView blob) {
 }
 
 void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, ByteView chunk,
-uint64_t reserve, Sender sender) {
+                            uint64_t reserve, Sender sender) {
   if (offset > size || chunk.size() > size - offset)
     throw BadInput("{} has no such chunk", name_of(id));
   const std::lock_guard one_writer(writer_of(id));

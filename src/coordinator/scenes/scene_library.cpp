@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 #include <boost/locale/encoding_utf.hpp>
 
-#include "coordinator/scenes/push_plan.h"
 #include "base/formats.h"
+#include "coordinator/scenes/push_plan.h"
 
 namespace ferry {
 namespace {
