@@ -8,8 +8,8 @@ its name exited 2. Nothing was collected, and the doctor called its regions lost
 **Cause.** `BlobSync::list_next_scene` tried the first unlisted scene for ever. `SceneLibrary::load_last_version` gave
 the failure of a mere hint to the push. The leader held every blob until it had read every index.
 
-**Fix.** A worker rests a scene that it cannot list, and goes on to the next. The leader marks a scene whose index it
-cannot parse. It then plans and holds only the index and images, and `ferry scenes`, the doctor and a submit say to push
+**Fix.** A worker rests a scene that it cannot list, and goes on to the next. The leader marks a scene whose index has
+another tag. It then plans and holds only the index and images, and `ferry scenes`, the doctor and a submit say to push
 it again. A push does without the hint.
 
 **Test.** `system.upgrade.LaterVersion` (`test_a_new_format_of_index_costs_only_a_push_of_each_scene`), which was seen

@@ -1,0 +1,19 @@
+# Reads of tiles were bounded by their number, and not their bytes
+
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** `worker/tile-reads-too-big`.
+
+**How it showed.** A band of a frame with every AOV was refused every time, and keepers with a cap of 96 MB peaked at
+130 MB.
+
+**Cause.** `FilmKeeper` held up to 127 states of any size, and put 64 in one message, which was then too big to send.
+
+**Fix.** A keeper answers for as many of the tiles as fit in 1 to 4 MB, by its budget, and says how many are left. It
+has two such answers in hand at most. The gateway and a fetching keeper ask again for the rest, and that does not count
+as a failed try.
+
+**Test.** `worker.FilmKeeperTest.AnswersForAFewLargeStatesAndSaysHowManyAreLeft` and
+`coordinator.GatewayTest.AsksAgainForAsLongAsAKeeperGivesSomeAndHasMore`, which do not build without the fix.
+
+**Cost.** Large tiles take more round trips to fetch. The answer to `ReadTiles` has a new field.
+
+**Attempts to break it.** None yet.
