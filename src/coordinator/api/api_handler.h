@@ -29,12 +29,13 @@ class ApiHandler {
   std::string scene_meant(const pb::ApiRequest& request, const std::string& scene) const;
   void dispatch(const pb::ApiRequest& request, const Reply& reply);
   void dispatch_confirmed(pb::ApiRequest request, const Reply& reply);
-  void submit(const pb::SubmitRequest& request, const Reply& reply);
+  void submit(pb::SubmitRequest request, const Reply& reply);
   void refine(const pb::SubmitRequest& request, const Reply& reply);
   void secure_blobs(const Submission& submission, const Reply& reply);
   void store_shot(const Submission& submission, const Reply& reply);
   Reply holding_blobs(const pb::JobRecord& record, const Reply& reply);
   void remove(const pb::ApiRequest& request, const Reply& reply);
+  void remove(HeldScene& scene, const pb::RemoveRequest& removal, const std::string& artist);
   pb::ApiResponse describe_job(uint32_t number);
   void show_job(uint32_t number, const Reply& reply);
   void show_farm(const pb::Caller& caller, const Reply& reply);

@@ -23,7 +23,13 @@ Membership::Membership(LeaderContext& context, const Election::Entries& entries,
       last_not_alone_(context.runtime.now()),
       last_review_(context.runtime.now()) {
   for (const pb::WorkerRecord& record : parse_records<pb::WorkerRecord>(entries, kPrefix)) {
-    FERRY_ASSERT(record.number() == members_.size());
+    if (record.number() < members_.size() || record.number() >= kMaxWorkers) continue;
+    // A number whose record is missing is vacant, and its worker enrolls again.
+    for (auto vacant = static_cast<uint32_t>(members_.size()); vacant < record.number(); ++vacant) {
+      Member& member = members_.emplace_back();
+      member.record.set_number(vacant);
+      member.record.set_forgotten(true);
+    }
     if (!record.forgotten()) numbers_[record.name()] = static_cast<WorkerNumber>(record.number());
     members_.push_back({.record = record, .recorded = true, .down_since = last_review_});
   }
@@ -181,7 +187,7 @@ void Membership::review() {
     if (!member.up) continue;
     up.push_back(number);
     if (!leaves && !member.cannot_write) writable.push_back(number);
-    if (stragglers_.is_slow(number, now)) slow.push_back(number);
+    if (stragglers_.is_slow(number, now) || hindered_.contains(number)) slow.push_back(number);
   }
   if (writable.size() != 1) last_not_alone_ = now;
   const bool alone = writable.size() == 1 &&
@@ -382,7 +388,9 @@ pb::WorkerInfo Membership::info(WorkerNumber worker) const {
     info.set_trouble(fmt::format("its disk is slow, as most are: a call has waited for {:.0f} s",
                                  info.disk_wait_s()));
   } else if (is_slow(worker)) {
-    info.set_trouble("it is much slower than the others");
+    const auto hindrance = hindered_.find(worker);
+    info.set_trouble(hindrance != hindered_.end() ? hindrance->second
+                                                  : "it is much slower than the others");
   }
   return info;
 }

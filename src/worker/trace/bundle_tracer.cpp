@@ -34,6 +34,14 @@ BundleTracer::BundleTracer(const LoadedJob& job, WorkerNumber self)
       shader_(*frame_, *this),
       outbox_(frame_->shot) {}
 
+uint64_t BundleTracer::memory() const {
+  // The reader of regions and the two counters each have an entry for every region.
+  constexpr uint64_t kBytesPerRegion = sizeof(std::shared_ptr<void>) + 2 * sizeof(uint32_t);
+  constexpr uint64_t kCasterBytes = 256 * kKilobyte;
+  return sizeof(*this) + kCasterBytes + kBytesPerRegion * map_.region_count() + paths_.memory() +
+         landed_.memory() + shadows_.memory() + allocated_bytes(landings_) + outbox_.memory();
+}
+
 TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& routes,
                                 const HeldTexels* held) {
   const ScopedActivity doing(Activity::kForwarding);
@@ -300,7 +308,8 @@ void BundleTracer::carry_on(Attempt attempt, const Landing& landing) {
   const uint32_t passed_on = (scatter.shadow ? 1 : 0) + (scatter.fog_shadow ? 1 : 0) +
                              (scatter.next ? path_credit(*scatter.next, frame_->shot) : 0);
   // Light that went home without credit could arrive after its pixel was taken to be complete.
-  FERRY_ASSERT(passed_on < held || (passed_on == held && scatter.light.color == Rgb{}));
+  if (passed_on > held || (passed_on == held && scatter.light.color != Rgb{}))
+    throw ImpossibleRay("a ray has too little credit for what it casts");
   outbox_.add_credit(attempt, path.pixel, held - passed_on);
   outbox_.add_light(attempt, path.pixel, scatter.light);
   for (const Contribution& light : scatter.more_light)
