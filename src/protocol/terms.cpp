@@ -34,4 +34,14 @@ pb::BlobRef blob_ref(const BlobId& id, uint64_t bytes) {
   return blob;
 }
 
+pb::BlobRef as_stored(const pb::BlobRef& blob, uint32_t record_format) {
+  return record_format == 0 ? blob_ref(blob_id(blob).alias(), blob.bytes()) : blob;
+}
+
+std::vector<BlobId> with_aliases(std::vector<BlobId> ids, uint32_t record_format) {
+  if (record_format != 0) return ids;
+  for (const BlobId& id : std::vector(ids)) ids.push_back(id.alias());
+  return ids;
+}
+
 }  // namespace ferry
