@@ -8,7 +8,11 @@
 
 **Fix.** A ping and its answer carry 10 KB, so such a link counts as cut, and one of its workers is put in quarantine.
 
-**Test.** `simulator.Stalls.ALinkThatDropsLargePacketsCountsAsCut`.
+The same fault between the leader and a worker made submits fail again and again. So after such a link breaks, plans are padded too, and
+the worker stays down until one arrives.
+
+**Test.** `simulator.Stalls.ALinkThatDropsLargePacketsCountsAsCut` and `AWorkerThatGetsOnlySmallPlansIsDown`. The second was seen to
+fail without the padding of plans.
 
 **Cost.** A ping is 10 KB each way. Only suspects are pinged.
 

@@ -9,6 +9,8 @@
 **Fix.** A worker loads only the jobs that fit its budget, and reports the others. The leader gives its rays and tiles to other
 workers while such a job is traced.
 
+A region that only such workers hold is copied to another (`simulator.Stalls.RegionsWhoseHoldersBothLoseEveryRayGetAnother`).
+
 **Test.** `worker.JobLoaderTest.LoadsOnlyTheJobsThatFitAndSaysSo`, and
 `system.farm_stalls.Caps.test_a_small_newcomer_leaves_a_big_shot_to_the_others`.
 

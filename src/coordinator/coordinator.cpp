@@ -19,6 +19,9 @@ Coordinator::Coordinator(CoordinatorOptions options, Runtime& runtime, Transport
     if (leader_->is_outranked_by(notice.heartbeat())) return election_->resign();
     leader_->hear(notice.from(), notice.heartbeat());
   };
+  on_wire.on_broken = [this](const Address& peer) {
+    if (leader_) leader_->note_broken(peer);
+  };
   endpoint_ = std::make_unique<Endpoint>(runtime, transport, std::move(on_wire));
 
   Election::Handlers on_vote;

@@ -140,6 +140,12 @@ bool Leader::adopt_own_kernel() {
   return true;
 }
 
+void Leader::note_broken(const Address& peer) {
+  for (const auto& [name, worker] : membership_.known()) {
+    if (membership_[worker].record.address() == peer) membership_[worker].link_is_suspect = true;
+  }
+}
+
 void Leader::take_reports(Membership::Member& member, const pb::Heartbeat& heartbeat) {
   const auto worker = static_cast<WorkerNumber>(member.record.number());
   member.reported = heartbeat.sequence();
@@ -294,6 +300,7 @@ void Leader::send_plan(Membership::Member& member) {
   pb::Envelope envelope = bare_plan(member.record);
   pb::Plan& plan = *envelope.mutable_plan();
   plan.set_acknowledged(member.reported);
+  if (member.link_is_suspect) plan.mutable_padding()->resize(kPaddingBytes);
   plan.set_farewell(member.said_goodbye);
   if (!member.up) plan.mutable_accusers()->Add(member.accusers.begin(), member.accusers.end());
   if (settled_ && member.recorded && member.sent < context_.plan.revision()) {

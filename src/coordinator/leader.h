@@ -17,6 +17,7 @@ class Leader {
   // Whether the worker follows another leader of this farm, whose term is no older than this one's.
   bool is_outranked_by(const pb::Heartbeat& heartbeat) const;
   void hear(const Address& from, const pb::Heartbeat& heartbeat);
+  void note_broken(const Address& peer);
   void serve(const pb::Request& request, const Endpoint::Respond& respond);
   void handle(const pb::ApiRequest& request, const Reply& reply);
   void describe(pb::CoordinatorInfo& info) const;

@@ -31,6 +31,8 @@ constexpr uint32_t jobs_with_accounts(size_t workers) {
 }
 
 inline constexpr uint64_t kBlobChunkBytes = kMegabyte;
+// A message that tests a link is padded with this much, which is more than a jumbo frame holds.
+inline constexpr size_t kPaddingBytes = 10 * kKilobyte;
 inline constexpr size_t kMaxIdsPerCall = 2048;
 // Scenes and bakes leave this much of each disk free, for jobs and repairs.
 inline constexpr uint64_t kDiskReserve = 64 * kMegabyte;

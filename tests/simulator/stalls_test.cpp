@@ -178,5 +178,22 @@ TEST_F(Stalls, ALinkThatDropsLargePacketsCountsAsCut) {
   EXPECT_GT(sightings_[Sighting::kQuarantine], 0U);
 }
 
+TEST_F(Stalls, AWorkerThatGetsOnlySmallPlansIsDown) {
+  ASSERT_TRUE(finishes(order(), 25s));
+  for (const Machine* leader : farm_.remaining(Machine::Role::kCoordinator))
+    farm_.network.narrow_links[{leader->name, worker(1).name}] = 200;
+  for (int job = 0; job < 5; ++job) EXPECT_TRUE(finishes(order(), 25s));
+}
+
+TEST_F(Stalls, RegionsWhoseHoldersBothLoseEveryRayGetAnother) {
+  ASSERT_TRUE(finishes(order(), 25s));
+  for (size_t partner = 1; partner < 4; ++partner) {
+    for (const size_t index : {size_t{0}, partner}) lose_rays_on(worker(index));
+    EXPECT_TRUE(finishes(order(), 300s));
+    worker(partner).make_tracer = nullptr;
+    restart(worker(partner));
+  }
+}
+
 }  // namespace
 }  // namespace ferry::simulator

@@ -32,6 +32,7 @@ void FailureDetector::hear(Member& member, const pb::Heartbeat& heartbeat) {
   member.said_goodbye |= heartbeat.goodbye();
   if (heartbeat.term() == context_.election.term())
     member.last_in_touch = std::max(member.last_in_touch, now - 1ms * heartbeat.unled_ms());
+  if (1ms * heartbeat.unled_ms() < kProbeAfter) member.link_is_suspect = false;
   member.disk_wait = 1ms * heartbeat.disk_wait_ms();
   member.recent_disk_wait = 1ms * heartbeat.recent_disk_wait_ms();
   member.unreachable.assign(heartbeat.unreachable().begin(), heartbeat.unreachable().end());

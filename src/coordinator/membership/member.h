@@ -17,6 +17,9 @@ struct Member {
   bool probed = false;   // Whether it has been probed since it was last heard.
   bool is_gone = false;  // Whether that probe found its process gone.
   bool said_goodbye = false;
+  // The leader's link to it has broken, and no plan has reached it since. Its plans are padded
+  // meanwhile, so that a link which carries only small packets leaves it down.
+  bool link_is_suspect = false;
   std::vector<uint64_t> former_incarnations;
 
   uint64_t free_bytes = 0;

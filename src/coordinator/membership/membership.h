@@ -82,6 +82,9 @@ class Membership {
   bool can_spare(const std::function<bool(WorkerNumber)>& is_spared) const;
   // A slow worker keeps its copies, but is given rays and units only if nobody else can take them.
   bool is_slow(WorkerNumber worker) const { return is_up(worker) && traits_[worker].slow; }
+  bool is_hindered(WorkerNumber worker) const {
+    return is_slow(worker) && hindered_.contains(worker);
+  }
   // The writable workers that are not slow, or all of them if all are slow.
   const std::vector<WorkerNumber>& homes() const { return homes_; }
 

@@ -156,6 +156,26 @@ std::optional<size_t> enough_workers(const Burden& burden, size_t workers, uint6
   return std::nullopt;
 }
 
+// If only workers that get nowhere with a job could serve the region, another is put ahead of them.
+bool add_able_holder(Holders& holders, uint32_t region, uint64_t region_bytes,
+                     const Membership& membership, const auto& is_at_hand) {
+  const auto is_able = [&](WorkerNumber worker) {
+    return !membership.is_hindered(worker) && (is_at_hand(worker) || membership.can_write(worker));
+  };
+  if (holders.size() == kMaxHolders || std::ranges::any_of(holders, is_able) ||
+      std::ranges::none_of(holders, is_at_hand))
+    return false;
+  const std::vector<WorkerNumber>& homes = membership.homes();
+  for (size_t i = 0; i < homes.size(); ++i) {
+    const WorkerNumber worker = homes[(region + i) % homes.size()];
+    if (!is_able(worker) || membership.spare_disk(worker) < static_cast<double>(region_bytes))
+      continue;
+    holders.insert(holders.begin(), worker);
+    return true;
+  }
+  return false;
+}
+
 // Whether the farm may soon have more room without anyone adding to it.
 bool has_absent_workers(const Membership& membership) {
   return std::ranges::any_of(membership.known(), [&](const auto& entry) {
@@ -340,6 +360,7 @@ bool mend_holders(Holders& holders, uint32_t region, uint64_t region_bytes,
   const auto is_at_hand = [&](WorkerNumber worker) {
     return membership.is_up(worker) && is_whole(worker);
   };
+  if (add_able_holder(holders, region, region_bytes, membership, is_at_hand)) return true;
   const auto is_good = [&](WorkerNumber worker) {
     return membership.is_staying(worker) && is_whole(worker);
   };

@@ -50,7 +50,8 @@ size_t level(Placement& placement, size_t rank, std::span<const double> shares,
   size_t moves = 0;
   for (const WorkerNumber taker : membership.writable()) {
     Stake& stake = stakes[taker];
-    if (2 * static_cast<double>(stake.regions.size()) >= stake.due) continue;
+    if (2 * static_cast<double>(stake.regions.size()) >= stake.due || membership.is_hindered(taker))
+      continue;
     const auto suits = [&](uint32_t region) {
       const Holders& holders = placement[region];
       const auto is_up = [&](WorkerNumber worker) { return membership.is_up(worker); };

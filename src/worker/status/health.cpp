@@ -8,7 +8,6 @@ namespace {
 constexpr Duration kPingPeriod = 250ms;
 constexpr Duration kPingPatience = 2s;
 constexpr size_t kWitnesses = 3;
-constexpr size_t kPingBytes = 10 * kKilobyte;  // More than a jumbo frame holds.
 
 }  // namespace
 
@@ -53,7 +52,7 @@ void Health::ping_suspects() {
   });
   if (suspects_.empty()) return;
   pb::Request request;
-  request.mutable_ping()->mutable_padding()->resize(kPingBytes);
+  request.mutable_ping()->mutable_padding()->resize(kPaddingBytes);
   for (auto& [number, suspect] : suspects_) {
     if (suspect.is_asked) continue;
     suspect.is_asked = true;
@@ -69,7 +68,7 @@ void Health::ping_suspects() {
 
 pb::Response Health::echo(const pb::Ping& ping) {
   pb::Response response;
-  response.set_data(ping.padding().substr(0, kPingBytes));
+  response.set_data(ping.padding().substr(0, kPaddingBytes));
   return response;
 }
 
