@@ -48,6 +48,7 @@ class SimulatedDisk final : public Disk {
   void set_failing(bool failing) { failing_ = failing; }
   // Writes succeed, but change a bit of what they are given.
   void set_garbling(bool garbling) { garbling_ = garbling; }
+  bool refuses() const { return full_ || failing_; }
   bool is_sound() const { return !full_ && !failing_ && !garbling_ && latency.is_sound(); }
 
   // After this many more calls that would change it, the disk takes no more and calls `on_blown`,

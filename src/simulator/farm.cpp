@@ -51,6 +51,7 @@ Machine& Farm::add(Machine::Role role) {
 void Farm::start(Machine& machine) {
   if (machine.running || machine.gone) return;
   timeline_.log(machine.name, "starts");
+  ++machine.starts;
   network.powered_off.erase(machine.name);
   machine.running = std::make_unique<Machine::Running>(
       timeline_, network, etcd, machine,

@@ -41,6 +41,7 @@ struct Machine {
   std::unique_ptr<Running> running;
   uint64_t memory = 0;
   TracerFactory make_tracer;
+  uint32_t starts = 0;
   bool is_retired = false;  // It was drained, and then stopped for good.
   bool gone = false;        // For good.
   Time suspect_until{};     // Till then, a leader may be right to do without it.

@@ -234,7 +234,8 @@ void Nemesis::lose_worker(Machine& machine) {
     const std::vector<Machine*> left = farm_.remaining(kWorker);
     return std::ranges::any_of(left, [&](Machine* m) { return m->domain != left[0]->domain; });
   };
-  for (bool buys = timeline_.random().chance(0.3f); buys || !has_two_domains(); buys = false) {
+  for (bool buys = timeline_.random().chance(0.3f) || scenario_.is_tight;
+       buys || !has_two_domains(); buys = false) {
     Machine& bought = farm_.add(kWorker);
     undo_after(a_while(), [this, &bought] { farm_.start(bought); });
   }

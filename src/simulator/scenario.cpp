@@ -64,7 +64,7 @@ void make_a_flood(Scenario& scenario) {
 }
 
 // The grove takes four fifths of each worker's room, so any worker that is down leaves the others
-// short. A farm that has shrunk for good would rightly refuse it, so no worker is lost for good.
+// short. A farm that has shrunk for good would rightly refuse it, so a lost worker is replaced.
 void make_memory_tight(Scenario& scenario) {
   scenario.is_tight = true;
   scenario.generates_harbor = scenario.bakes = false;
@@ -75,9 +75,6 @@ void make_memory_tight(Scenario& scenario) {
   scenario.memory = kMegabyte / 2;
   while (MemoryBudget(scenario.memory, Hardware::kMaxThreads).scene < needed * 5 / 4)
     scenario.memory += kKilobyte;
-  for (const Fault fault :
-       {Fault::kLoseWorker, Fault::kLoseRegion, Fault::kHungDisk, Fault::kOutcast})
-    scenario.faults.reset(static_cast<size_t>(fault));
 }
 
 // One slow worker that can hold either of the two largest toy scenes, but not both.

@@ -133,6 +133,17 @@ class Simulation {
     if (std::ranges::all_of(artists_, is_owed_nothing)) nemesis_.spare_outcast();
   }
 
+  // A scene that needs every worker may be refused for now, for as long as one is cast out.
+  void relieve_a_tight_farm() {
+    const auto is_owed_nothing = [](const Artist& artist) {
+      return artist.is_satisfied() ||
+             (!artist.is_acknowledged() &&
+              artist.describe().find("cannot hold the scene") != std::string::npos);
+    };
+    if (scenario_.is_tight && std::ranges::all_of(artists_, is_owed_nothing))
+      nemesis_.spare_outcast();
+  }
+
   // Work may be slow, but it may neither stall nor go on for ever.
   void await_artists() {
     const Time healed = timeline_.now();
@@ -146,6 +157,7 @@ class Simulation {
       }
       await(kLongestStall, [this, before = progress()] {
         relieve_a_lone_worker();
+        relieve_a_tight_farm();
         return progress() > before ? "" : unsatisfied_artist();
       });
     }

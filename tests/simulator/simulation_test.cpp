@@ -52,6 +52,10 @@ TEST(Simulation, TracesInstancesThatNearlyFillTheFarm) {
                        {kHop, kShortOfMemory});
 }
 
+TEST(Simulation, KeepsThePromisesOnANearlyFullFarmThroughEveryFault) {
+  expect_promises_kept({.tight = true}, 12, {kFrame, kShortOfMemory});
+}
+
 TEST(Simulation, PausesForLostRegionsAndResumes) {
   expect_promises_kept({.faults = "lose-region"}, 40, {kPause, kLongPause, kResumption, kLostTile});
 }

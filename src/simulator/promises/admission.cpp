@@ -14,7 +14,6 @@ class Admission final : public Promise {
     const pb::ApiResponse& response = exchange.response;
     if (response.has_farm()) check_queue(response.farm());
     if (exchange.order == nullptr) return;
-    if (is_too_big_for_the_workers_left(response)) return;
     if (response.status() == pb::ApiResponse::BAD_INPUT ||
         (response.status() == pb::ApiResponse::FAILED && !exchange.request.has_upload())) {
       throw Violation("{} was turned away for good: {}", exchange.order->key, response.message());
@@ -35,14 +34,6 @@ class Admission final : public Promise {
   }
 
  private:
-  // A scene that nearly fills the farm may be refused while some of the workers are away.
-  bool is_too_big_for_the_workers_left(const pb::ApiResponse& response) const {
-    const std::string& message = response.message();
-    return truth_.scenario.is_tight && message.starts_with("the farm cannot hold the scene") &&
-           message.find(fmt::format("over {} workers", truth_.scenario.workers)) ==
-               std::string::npos;
-  }
-
   struct Ending {
     pb::JobInfo::State state;
     Time seen;
