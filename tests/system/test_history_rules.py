@@ -23,7 +23,9 @@ PAUSED = {"reason": "no copy of region 3, which was on w1", "lost_regions": [3]}
 
 def image(*counts):
     tiles = [[count, f"{tile}/{count}" if count else ""] for tile, count in enumerate(counts)]
-    return {"window": [0, 0, 64, 32], "channels": ["R", "samples"], "tiles": tiles}
+    attributes = {"ferry:samples": min(counts), "manifest": "names"}
+    shape = {"window": [0, 0, 64, 32], "channels": ["R", "samples"]}
+    return shape | {"attributes": attributes, "tiles": tiles}
 
 
 class StatedReferences:
@@ -50,6 +52,7 @@ def submit(start, key, **fields):
 def status(start, job, state, *counts, **fields):
     shown = {"state": state, "counts": list(counts), "least_samples": min(counts), "reason": ""}
     shown |= {"artist": "ann", "scene": "id of quay", "samples": 8, "lost_regions": []}
+    shown |= {"progress": sum(counts) / 16}
     return call("status", start, job=job, status=shown | UNCHANGED | {"kept_seconds": 0} | fields)
 
 
@@ -81,7 +84,7 @@ def listing(start, *jobs, draining=False, disk_hangs=False):
 def good_record():
     """Job 1 lives through an outage. Job 2 is refused, then taken, then cancelled."""
     return {
-        "settings": event("settings", -1),
+        "settings": event("settings", -1, workers=1),
         "push": call("push", 0, scene="quay"),
         "killed": submit(1, "a", ending="killed", exit=-9),
         "submit": submit(2, "a", job=1),
@@ -215,6 +218,7 @@ class Rules(unittest.TestCase):
             {"end": None},
             {"never": submit(91, "c", exit=75, stderr="ferry: the queue is full")},
             stuck | {"done": status(91, 1, "running", 4, 4)},
+            stuck | {"done": status(91, 1, "paused", 4, 4, reason="its shot is lost")},
             stuck | {"done": status(91, 1, "paused", 4, 4, **PAUSED)},
         )
 
@@ -230,6 +234,16 @@ class Rules(unittest.TestCase):
             {"preview/image": image(9, 0)},
             {"preview/image": {"error": "row 3 is damaged"}, "preview/ending": "killed"},
             {"final": submit(92, "a", detach=False, image=image(8, 4))},
+        )
+
+    def test_attributes_are_exact(self):
+        self.assert_allows({"preview/gateway": "a URL", "preview/image/attributes": {}})
+        self.assert_breaks(
+            "attributes_are_exact",
+            {"wait/image/attributes/manifest": None},
+            {"wait/image/attributes/ferry:samples": 4},
+            {"wait/image/attributes/stray": "value"},
+            {"preview/image/attributes/manifest": "other names"},
         )
 
     def test_counts_never_fall(self):
@@ -260,6 +274,16 @@ class Rules(unittest.TestCase):
             {"early listing": listing(8, (1, "running", 1), (3, "running", 0))},
         )
 
+    def test_a_key_is_refused_with_another_scene(self):
+        misuse = call("submit", 6, artist="ann", key_of=1)
+        self.assert_allows({"misuse": misuse | {"exit": 2, "stderr": "ferry: another scene"}})
+        self.assert_breaks("one_key_one_job", {"misuse": misuse | {"job": 1}})
+
+    def test_a_key_finds_its_job_after_a_removal(self):
+        retry = {"retry": submit(101, "a", exit=2, stderr="ferry: no such scene")}
+        self.assert_allows(retry | {"removal": removal(100, images=True)})
+        self.assert_breaks("commands_end_cleanly", retry | {"removal": removal(100)})
+
     def test_a_key_lasts_only_as_long_as_its_job(self):
         stray = {"early listing": listing(8, (1, "running", 1), (3, "running", 0))}
         stray |= {"unanswered": submit(6, "c", **KILLED), "again": submit(70, "c", job=4)}
@@ -280,6 +304,34 @@ class Rules(unittest.TestCase):
             {"status/status": None},
             {"no image/job": 1},
         )
+
+    def test_new_scenes_are_taken(self):
+        refusal = {"refusal": call("push", 91, scene="harbor-11", exit=75, stderr="ferry: later")}
+        self.assert_allows(refusal | {"again": call("push", 100, scene="harbor-11")})
+        self.assert_breaks("new_scenes_are_taken", refusal)
+
+    def test_stalls_are_explained(self):
+        stall = {"unaware": status(10, 1, "running", 4, 4), "paused": None}
+        self.assert_allows(
+            stall | {"resumed/status/reason": "w1 loses its rays"},
+            stall | {"resumed": status(75, 1, "running", 8, 4)},
+            stall | {"fault": event("fault", 50, fault="kill", node="c1")},
+        )
+        self.assert_breaks("stalls_are_explained", stall)
+
+    def test_losses_are_true(self):
+        lost = {"early listing/farm/scenes/0/lost_regions": 3}
+        emptied = {"fault": event("fault", 7, fault="empty-disk", node="w1", harms_disk=True)}
+        one_away, two_away = ({"settings/workers": workers} for workers in (2, 3))
+        self.assert_allows(lost | two_away, lost | one_away | emptied, lost | {"push": call("push", 0, scene="quay", **KILLED)})
+        self.assert_breaks("losses_are_true", lost, lost | one_away, lost | emptied)
+
+    def test_names_follow_pushes(self):
+        first, edit = (call("push", 93, name="wip", means=scene) for scene in ("quay", "pier"))
+        named = {"first": first | {"start": 50, "end": 51}}
+        named |= {"listing/farm/scenes/0/names": ["quay", "wip"]}
+        self.assert_allows(named, named | {"edit": edit | KILLED})
+        self.assert_breaks("names_follow_pushes", {"first": first}, named | {"edit": edit})
 
     def test_lost_regions_pause(self):
         self.assert_breaks(
@@ -352,6 +404,12 @@ class Rules(unittest.TestCase):
             {"cancelled/status/superseded_by": 3},
         )
 
+    def test_a_full_queue_does_not_stop_a_supersede(self):
+        no_room = {"exit": 75, "stderr": "ferry: ann has 1 unfinished jobs; try again in 5 s"}
+        late, early = (submit(time, "c", supersedes=1, **no_room) for time in (80, 50))
+        self.assertNotIn("supersedes_are_whole", self.broken({"try": late}))
+        self.assert_breaks("supersedes_are_whole", {"try": early})
+
     def test_a_refined_frame_is_held_to_the_same_reference(self):
         refine = submit(93, "c", job=3, refines=1) | {"verb": "refine"}
         refined = {"refine": refine, "its image": call("wait", 94, job=3, image=image(8, 8))}
@@ -388,10 +446,11 @@ class Rules(unittest.TestCase):
     def test_shots_fill_no_disk(self):
         hoard = event("hoard", 50, end=70, shots=9, refusal="no room", full=[])
         no_room = {"exit": 2, "stderr": "ferry: the farm cannot hold the scene"}
-        self.assert_allows({"hoard": hoard, "big": call("push", 60, scene="quay") | no_room})
+        self.assert_allows({"hoard": hoard})
         self.assert_breaks("shots_fill_no_disk", {"hoard": hoard | {"full": ["w1"]}})
         self.assert_breaks(
             "commands_end_cleanly",
+            {"hoard": hoard, "big": call("push", 60, scene="quay") | no_room},
             {"hoard": hoard, "big": call("push", 80, scene="quay") | no_room},
         )
 

@@ -2,7 +2,8 @@
 been kept; it has not been judged."""
 
 from record import REFUSED
-from rules import NO_ROOM, hang_listings, outage_statuses, restored_statuses
+from rules import NO_ROOM, described_images, hang_listings, last_sendings, listings_without_loss
+from rules import outage_statuses, restored_statuses
 
 
 def any_of(events):
@@ -19,12 +20,23 @@ def needs(history):
         "jobs_survive": jobs,
         "jobs_complete": jobs,
         "images_are_exact": {"an image": bool(history.images())},
+        "attributes_are_exact": {"an image": bool(described_images(history))},
         "counts_never_fall": {
             "a job seen twice": any(len(seen) > 1 for seen in history.sightings.values())
         },
         "states_are_true": {"a job's status": any_of(history.descriptions())},
-        "one_key_one_job": {"a repeated submit": len(history.submits) > len(history.job_of_key)},
+        "one_key_one_job": {
+            "a repeated submit": len(history.submits) > len(history.job_of_key),
+            "a key with another scene": any("key_of" in call for call in calls),
+        },
         "commands_end_cleanly": {"a command": bool(calls)},
+        "new_scenes_are_taken": {"a push after the healing": bool(last_sendings(history))},
+        "stalls_are_explained": {
+            "a running job": any(call.get("status", {}).get("state") == "running" for call in calls)
+        },
+        "losses_are_true": {
+            "a listing while nothing was lost": any_of(listings_without_loss(history))
+        },
         "lost_regions_pause": {
             "a status during an outage": any_of(outage_statuses(history)),
             "a status after an outage": any_of(restored_statuses(history)),
@@ -33,6 +45,7 @@ def needs(history):
             "a listing of scenes": any("farm" in call for call in calls),
             "a census of the disks": is_audited,
         },
+        "names_follow_pushes": {"a name that moves": bool(history.meanings)},
         "changes_last": {"a pause or a priority": any("sets" in call for call in calls)},
         "supersedes_are_whole": {"a supersede": any("supersedes" in call for call in calls)},
         "drains_hold": {

@@ -17,7 +17,7 @@ import time
 
 from load import eventually
 from network import CLIENTS
-from nodes import corrupt, holders, replace_contents
+from nodes import corrupt, domain, holders, replace_contents, swap_files
 from record import REFUSED
 from rules import HUNG_DISK_SECONDS, PAUSE_SECONDS, RESUME_SECONDS
 from workload import MAIN_SCENE, SCENES, SPECKS, thumbnail
@@ -27,12 +27,14 @@ FAULTS = {}
 ANYONE = ("worker", "worker", "worker", "leader", "leader", "etcd")
 LATE_ROUNDS = 30
 MOST_HOARDED = 300
+DEAD_DISK_SECONDS = 60  # For copies that start after 10 s.
 
 # Traits.
 ALONE = "no other fault overlaps it"
 ISOLATED = "needs namespaces of our own"
 MIRRORED = "needs bindfs"
 DESTROYS = "may destroy a worker's copies"
+SPOILS = "may keep a worker that is up from reading its copies"
 BY_NAME = "runs only when it is named"
 
 
@@ -57,7 +59,8 @@ def gone(nemesis, node):
     """For good, as long as the farm can spare it."""
     nemesis.nodes.kill_all([node])
     left = [one for one in nemesis.present(node["role"]) if one is not node]
-    if len(left) >= {"worker": 3, "coordinator": 1, "etcd": 2}[node["role"]]:
+    places = {domain(one) for one in left} if node["role"] == "worker" else left
+    if len(places) >= {"worker": 3, "coordinator": 1, "etcd": 2}[node["role"]]:
         nemesis.gone.add(node["name"])
     yield
     if node["name"] not in nemesis.gone:
@@ -108,6 +111,7 @@ def whole_farm(nemesis, _):
     try:
         nodes.up_again()
         nemesis.gone.clear()
+        nemesis.studio.farm_status()
     except RuntimeError as error:
         nemesis.record.add("absent", node="the farm", log=str(error))
     # A second time, during the recovery, which also gives the nodes their groups back.
@@ -115,6 +119,22 @@ def whole_farm(nemesis, _):
     nodes.kill_all(nodes.all)
     for node in nemesis.present():
         nodes.restart(node)
+
+
+@fault(("worker",), ALONE, BY_NAME)
+def late_boot(nemesis, node):
+    """The whole farm restarts, and one failure domain is up long before the others."""
+    nodes, early = nemesis.nodes, nemesis.neighbours(node)
+    late = [worker for worker in nemesis.present("worker") if worker not in early]
+    nodes.kill_all(nodes.all)
+    for one in nemesis.present():
+        if one not in late:
+            nodes.restart(one)
+    time.sleep(nemesis.dice.choice((5, 15, 35)))
+    yield
+    for worker in late:
+        nodes.restart(worker)
+        time.sleep(nemesis.dice.uniform(0, 2))
 
 
 @fault(("worker",), DESTROYS)
@@ -154,6 +174,26 @@ def corrupt_disk(nemesis, node):
 def rotting_disk(nemesis, node):
     corrupt(node["data_dir"], nemesis.dice)
     yield
+
+
+@fault(("worker",), DESTROYS, BY_NAME)
+def swapped_files(nemesis, node):
+    with FAULTS["kill"].act(nemesis, node):
+        eventually(lambda: nemesis.nodes.has_let_go(node))
+        swap_files(node["data_dir"], nemesis.dice)
+        yield
+
+
+@fault(("worker",), ALONE, DESTROYS, BY_NAME)
+def lost_domain(nemesis, node):
+    """Every disk in its failure domain is emptied at once."""
+    workers = nemesis.neighbours(node)
+    nemesis.nodes.kill_all(workers)
+    for worker in workers:
+        replace_contents(worker["data_dir"])
+    yield
+    for worker in workers:
+        nemesis.nodes.restart(worker)
 
 
 def mount_small_disk(nemesis, node):
@@ -256,6 +296,23 @@ def slow_disk(nemesis, node):
     yield from throttle(mirror.hung, 0.02, nemesis.dice.choice((0.2, 1, 2)))
 
 
+@fault(("worker",), ISOLATED, MIRRORED, ALONE, SPOILS, BY_NAME)
+def dead_disk(nemesis, node):
+    """Every call to its disk gives an error, while it runs on."""
+    others = [worker for worker in nemesis.present("worker") if worker is not node]
+    scenes = nemesis.studio.scenes.copy()
+    nemesis.await_copies()
+    restart_on_mirror(nemesis, node).fail()
+    del node["mirror"]
+    eventually(lambda: not nemesis.short_of_copies(scenes, others), DEAD_DISK_SECONDS)
+    if nemesis.short_of_copies(scenes, others):
+        nemesis.record.add("unrepaired")
+    yield
+    nemesis.revive()
+    with FAULTS["kill"].act(nemesis, node):
+        eventually(lambda: nemesis.nodes.has_let_go(node))
+
+
 @fault(ANYONE, ISOLATED)
 def power_cut(nemesis, node):
     """No connection is reset. Unsynced writes do survive."""
@@ -291,6 +348,14 @@ def partial_cut(nemesis, node):
         yield
 
 
+@fault(("worker", "worker", "leader"), ISOLATED, BY_NAME)
+def narrow_link(nemesis, node):
+    """Its link to one worker drops large packets, as a wrong MTU does."""
+    peer = nemesis.dice.choice([one for one in nemesis.present("worker") if one is not node])
+    with nemesis.nodes.network.cut([node], [peer], over_bytes=1500):
+        yield
+
+
 @fault(("leader",), ISOLATED, BY_NAME)
 def cut_gateway(nemesis, leader):
     """One coordinator loses the other, etcd or some workers, or several of those. Clients still
@@ -321,17 +386,17 @@ def packet_loss(nemesis, _):
 
 @fault(("worker",), ALONE, DESTROYS, BY_NAME)
 def lone_worker(nemesis, node):
-    """It is the only one up for a while, and loses its disk just as the others return. Whatever the
-    farm acknowledged on its word alone is then gone."""
-    studio = nemesis.studio
-    others = [worker for worker in nemesis.present("worker") if worker is not node]
+    """Its failure domain is the only one up for a while, and loses its disks just as the others
+    return. Whatever the farm acknowledged on that domain's word alone is then gone."""
+    studio, lone = nemesis.studio, nemesis.neighbours(node)
+    others = [worker for worker in nemesis.present("worker") if worker not in lone]
     nemesis.nodes.kill_all(others)
     time.sleep(45)
     for scene in [scene for scene in SCENES if scene not in studio.scenes][:1]:
         studio.push(scene, kill_after=10)
     new_shot = thumbnail(MAIN_SCENE) | {"spp": nemesis.dice.randrange(2, 32)}
     studio.submit(studio.new_key("auditor", new_shot), kill_after=10)
-    with FAULTS["empty-disk"].act(nemesis, node):
+    with FAULTS["lost-domain"].act(nemesis, node):
         for worker in others:
             nemesis.nodes.restart(worker)
         yield
@@ -374,6 +439,32 @@ def retire(nemesis, node):
             replace_contents(node["data_dir"])
             eventually(lambda: studio.forget(name)["exit"] != REFUSED)
             yield
+
+
+@fault(("worker",), ALONE, BY_NAME)
+def forgotten(nemesis, _):
+    """One worker is killed and forgotten, and then another is frozen and forgotten. The first
+    returns, and may take the second's place in the farm's list. Then the second wakes."""
+    studio = nemesis.studio
+    nemesis.await_service()
+    with studio.membership_lock, contextlib.ExitStack() as frozen:
+        killed, sleeper = nemesis.dice.sample(nemesis.present("worker"), 2)
+        with FAULTS["kill"].act(nemesis, killed):
+            forget_once_down(nemesis, killed)
+            time.sleep(nemesis.dice.choice((0, 15)))
+            frozen.enter_context(FAULTS["pause"].act(nemesis, sleeper))
+            forget_once_down(nemesis, sleeper)
+        eventually(lambda: killed not in nemesis.out_of_service(), 60)
+        yield
+
+
+def forget_once_down(nemesis, worker):
+    def is_down():
+        listed = nemesis.studio.farm_status().get("farm", {}).get("workers", [])
+        return any(one["name"] == worker["name"] and not one["up"] for one in listed)
+
+    eventually(is_down, 60)
+    eventually(lambda: nemesis.studio.forget(worker["name"])["exit"] != REFUSED)
 
 
 def outage(nemesis, end_it):

@@ -37,7 +37,7 @@ class History:
     def __init__(self, events):
         self.events = events
         self.calls = self.of_kind("call")
-        self.submits = [call for call in self.calls if call["verb"] in SUBMITS]
+        self.submits = [call for call in self.calls if call["verb"] in SUBMITS and "key" in call]
         self.acknowledgements = {}  # Job to the first submit that returned it.
         self.job_of_key = {}
         for call in sorted(self.submits, key=lambda call: call["end"]):
@@ -61,6 +61,7 @@ class History:
             for job in self.acknowledgements
         }
         self.is_named = collections.defaultdict(lambda: Register(False, True))  # By scene.
+        self.meanings = collections.defaultdict(lambda: Register(None))  # By a name that moves.
         self.is_draining = collections.defaultdict(lambda: Register(False))  # By worker.
         for call in self.calls:
             self.note_writes(call)
@@ -72,6 +73,8 @@ class History:
             self.settings[call["job"]][name].write(call, value, is_made)
         if scene := call.get("scene") or call.get("removes"):
             self.is_named[scene].write(call, "scene" in call, succeeded)
+        if "means" in call:
+            self.meanings[call["name"]].write(call, call["means"], succeeded)
         if "worker" in call:
             self.is_draining[call["worker"]].write(call, call["draining"], succeeded)
 
@@ -123,15 +126,17 @@ class History:
             return any(
                 one["worker"] == call["worker"] and one["start"] < call["end"] for one in forgets
             )
+        if "key_of" in call:
+            return True
+        job = self.job(call)
+        if "key" in call and job and self.acknowledgements[job]["end"] < call["start"]:
+            return self.finds_expired(call | {"job": job, "refines": None})
         scene = call.get("removes") or call.get("order", {}).get("scene")
+        if "name" in call.get("order", {}):
+            return False  # Such names are never removed.
         if scene and "job" not in call and False in self.is_named[scene].values(call):
             return True
         return self.finds_expired(call)
-
-    def meets_a_hoard(self, call):
-        """Whether it ran while the disks were small, and shots had taken the room for scenes."""
-        hoards = self.of_kind("hoard")
-        return any(one["start"] < call["end"] and call["start"] < one["end"] for one in hoards)
 
     def of_kind(self, kind):
         return [event for event in self.events if event["kind"] == kind]
@@ -173,6 +178,7 @@ class History:
     def wanted_references(self):
         for call in self.images():
             order = self.order(call)
+            yield order
             for count in {count for count, _ in call["image"]["tiles"]}:
                 if count and 0 < count <= order["spp"]:
                     yield order | {"spp": count}

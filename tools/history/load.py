@@ -9,7 +9,7 @@ import time
 
 from record import BAD_INPUT, REFUSED
 from studio import UNKNOWN
-from workload import GROVE, MAIN_SCENE, PASSING_HARBORS, SCENES, SHOTS, YARDS
+from workload import GROVE, LATE_HARBORS, MAIN_SCENE, PASSING_HARBORS, PROPS, SCENES, SHOTS, YARDS
 from workload import choose_order, order_of, thumbnail
 
 RESCUE_SECONDS = 45  # With no progress, after which scenes are pushed again.
@@ -24,7 +24,7 @@ def eventually(condition, seconds=STALL_SECONDS):
 
 def names_of(artists):
     """Everyone who calls, with that many who render and those with the other habits."""
-    return [f"artist-{number}" for number in range(artists + 9)] + ["auditor"]
+    return [f"artist-{number}" for number in range(artists + 10)] + ["auditor"]
 
 
 class Load:
@@ -32,7 +32,7 @@ class Load:
 
     def __init__(self, studio, options):
         self.studio, self.seed, self.artists = studio, options.seed, options.artists
-        self.burst, self.drains = options.burst, options.drains
+        self.burst, self.drains, self.names = options.burst, options.drains, options.names
         self.has_grove, self.gateways = options.grove > 0, options.gateways
         self.over = threading.Event()
 
@@ -46,6 +46,7 @@ class Load:
         habits = [self.render] * self.artists + [self.watch, self.watch, self.publish, self.flood]
         habits += [functools.partial(self.visit, scenes) for scenes in (PASSING_HARBORS, YARDS)]
         habits += [self.revise] + [self.wrangle] * self.drains + [self.crowd] * self.has_grove
+        habits += [self.rename] * self.names
         if self.gateways:
             habits += [functools.partial(self.browse, url) for url in self.studio.urls]
             habits += [self.doubt]
@@ -159,7 +160,14 @@ class Load:
     def place(self, dice, artist, order, **lineage):
         """Returns the job, or None."""
         key = self.studio.new_key(artist, order, **lineage)
-        self.insist(lambda: self.studio.submit(key, **self.manner(dice, 0.1)))
+
+        def submit():
+            call = self.studio.submit(key, **self.manner(dice, 0.1))
+            if call["exit"] == REFUSED and lineage.get("supersedes"):
+                self.studio.status(lineage["supersedes"])  # Was its place still to be had?
+            return call
+
+        self.insist(submit)
         return self.studio.jobs.get(key)
 
     def see_through(self, job, dice):
@@ -192,6 +200,36 @@ class Load:
             order = order | {"spp": dice.choice(more or [None])}
             job = more and self.place(dice, artist, order, refines=job)
 
+    def hold(self, dice, artist, order, **lineage):
+        """Places a job and pauses it. Returns the job, or None."""
+        if job := self.place(dice, artist, order, **lineage):
+            self.insist(lambda: self.studio.set_paused(job, True))
+            self.studio.status(job)
+        return job
+
+    def rename(self, artist, dice):
+        """Holds a final on `approved`. The same scene and then an edit go under `wip`, where tries
+        supersede each other and must leave the final alone. Its key is tried with the edit too."""
+        studio, (scene, edit) = self.studio, dice.sample(PROPS, 2)
+
+        def give(name, prop):
+            return self.insist(lambda: studio.push_as(name, prop, **self.manner(dice, 0.3)))
+
+        if self.over.wait(dice.uniform(0, 3)) or not give("approved", scene):
+            return
+        final = self.hold(dice, artist, order_of(dice, scene, "prop") | {"name": "approved"})
+        if not (final and give("wip", scene) and give("wip", edit)):
+            return
+        draft = order_of(dice, edit, "prop") | {"name": "wip"}
+        if studio.state(final) == "paused":
+            studio.misuse_key(final, draft)
+        first = self.hold(dice, artist, draft, supersedes=None)
+        last = first and self.place(dice, artist, draft, supersedes=first)
+        self.insist(lambda: studio.set_paused(final, False))
+        studio.farm_status()
+        for job in (final, last):
+            self.see_through(job, dice)
+
     def visit(self, scenes, artist, dice):
         """Sends a scene, renders it and removes it: perhaps in mid-frame, or with the frame that is
         being refined. The next one comes at about the time when the blobs of the last, many of
@@ -202,7 +240,8 @@ class Load:
             order = choose_order(dice, scene)
             job = self.place(dice, artist, order)
             if job and dice.random() < 0.5:
-                studio.remove(scene, by_id=False, images=dice.random() < 0.3)
+                if studio.remove(scene, by_id=False, images=dice.random() < 0.3)["exit"] == 0:
+                    studio.submit(studio.key_of(job))
             if self.see_through(job, dice) and dice.random() < 0.4:
                 job = self.place(dice, artist, order | {"spp": 32}, refines=job)
                 studio.remove(scene, by_id=True, images=True)
@@ -241,7 +280,8 @@ class Load:
 
 
 def settle(studio):
-    """Learns every key's job, and asks for every image, and for a frame of every scene.
+    """Learns every key's job, and asks for every image, and for a frame of every scene. Then it
+    sends two new scenes.
 
     It sends no scene again unless a job stays paused, and the record says so if it does.
     """
@@ -280,6 +320,8 @@ def settle(studio):
             elif stalled > STALL_SECONDS:
                 break
             time.sleep(0.5)
+    for send, scene in zip((studio.push, studio.generate), LATE_HARBORS):
+        eventually(lambda: send(scene, patience=30, sure=True)["exit"] != REFUSED)
     if not await_repair(studio):
         studio.record.add("unrepaired")
 
@@ -313,8 +355,9 @@ def await_repair(studio):
 
 def scenes_short_of_copies(farm, names):
     whole = {
-        scene["name"]
+        name
         for scene in farm["scenes"]
+        for name in scene["names"]
         if scene["held"] and not scene["lost_regions"] and not scene["regions_short_of_copies"]
     }
     return sorted(set(names) - whole)

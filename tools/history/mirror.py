@@ -33,6 +33,11 @@ class Mirror:
         script = 'mount --bind "$0" "$1" && shift && exec "$@"'
         return ["unshare", "--mount", "sh", "-c", script, self.path(folder), folder, *command]
 
+    def fail(self):
+        """From now on every call through it gives an error."""
+        self.server.kill()
+        self.server.wait()
+
     @contextlib.contextmanager
     def hung(self):
         self.server.send_signal(signal.SIGSTOP)

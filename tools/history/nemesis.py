@@ -4,9 +4,9 @@ import contextlib
 import random
 import time
 
-from faults import ALONE, DESTROYS, FAULTS
+from faults import ALONE, DESTROYS, FAULTS, SPOILS
 from load import eventually
-from nodes import holders
+from nodes import domain, holders
 from workload import MAIN_SCENE
 
 MOMENTS = (None, None, "push", "generate", "submit", "wait", "preview", "last percent")
@@ -26,6 +26,10 @@ class Nemesis:
     def present(self, role=None):
         nodes = self.nodes.processes(role) if role else self.nodes.all
         return [node for node in nodes if node["name"] not in self.gone]
+
+    def neighbours(self, worker):
+        """Those in its failure domain, itself among them."""
+        return [one for one in self.present("worker") if domain(one) == domain(worker)]
 
     def run(self, names, seconds):
         """Goes through the faults in shuffled rounds. With `seconds` None, once and in order."""
@@ -64,7 +68,9 @@ class Nemesis:
             self.studio.await_moment(moment, 3)
             time.sleep(delay * (0.5 if moment in ("push", "generate", "last percent") else 0.04))
         self.revive()
-        self.record.add("fault", fault=name, node=node["name"], role=role, moment=moment)
+        harms_disk = node["role"] == "worker" and bool({DESTROYS, SPOILS} & {*FAULTS[name].traits})
+        facts = {"fault": name, "node": node["name"], "role": role, "moment": moment}
+        self.record.add("fault", **facts, harms_disk=harms_disk)
         self.faults_in_force += 1
         with FAULTS[name].act(self, node):
             yield node
@@ -89,10 +95,10 @@ class Nemesis:
         return True
 
     def short_of_copies(self, scenes, workers):
-        short = {}
+        short, domains = {}, {worker["name"]: domain(worker) for worker in workers}
         for scene in sorted(scenes):
             groups = holders(self.studio.materials.baked(scene), workers)
-            if count := sum(len(group) < 2 for group in groups):
+            if count := sum(len({domains[name] for name in group}) < 2 for group in groups):
                 short[scene] = count
         return short
 
@@ -149,7 +155,7 @@ class Nemesis:
             self.record.add("unrepaired")
 
     def audit(self):
-        """Once the farm has healed: is every node back, and every blob on two disks?"""
+        """Once the farm has healed: is every node back, and every blob in two failure domains?"""
         self.revive()
         self.await_service()
         for node in self.out_of_service():

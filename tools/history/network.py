@@ -28,11 +28,12 @@ class Network:
         return name
 
     @contextlib.contextmanager
-    def cut(self, senders, receivers, both_ways=True, percent=100):
+    def cut(self, senders, receivers, both_ways=True, percent=100, over_bytes=0):
         """Packets are dropped as they arrive, so the sender learns nothing."""
         links = [(a, b) for a, b in itertools.product(senders, receivers) if a is not b]
         links += [(b, a) for a, b in links if both_ways]
         drop = "drop" if percent == 100 else f"numgen random mod 100 < {percent} drop"
+        drop = f"meta length > {over_bytes} {drop}" if over_bytes else drop
         rules = []
         for a, b in links:
             for port in b["ports"]:

@@ -22,33 +22,41 @@ def option(node, name):
     return node["command"][node["command"].index(name) + 1]
 
 
+def domain(worker):
+    return option(worker, "--domain")
+
+
 class Nodes(LocalFarm):
     """A node is its entry in farm.json. Those in `stopped` were killed on purpose."""
 
     network = None
     limits = ()
+    is_altered = False  # Whether some commands are not those that `ferry farm` knows.
 
-    def start(self, workers, isolated, secure, limits):
+    def start(self, workers, domains, isolated, secure, limits):
         # With more replicas than a big scene would get, few rays would travel.
         options = ("--workers", workers, "--worker-memory", "128MB", "--replicas", "2%")
         self.up(*options, *(["--secure"] if secure else []))
         self.all = self.record["processes"]
         self.stopped = set()
         self.limits = [f"{name}={value}" for name, value in zip(LIMIT_OPTIONS, limits or ())]
+        for number, node in enumerate(self.processes("worker") if domains else []):
+            node["command"][node["command"].index("--domain") + 1] = f"rack-{number % domains}"
+        self.is_altered = bool(limits or domains)
         if isolated:
             for group, node in enumerate(self.all, FIRST_GROUP):
                 addresses = [option(node, name) for name in PORT_OPTIONS if name in node["command"]]
                 node |= {"group": group, "ports": [one.rpartition(":")[2] for one in addresses]}
             self.network = Network(self.all)
-        restarted = self.all if isolated or limits else []
+        restarted = self.all if isolated or self.is_altered else []
         self.kill_all(restarted)
         for node in restarted:
             self.restart(node)
 
     def down(self):
-        """`ferry farm down` would not know the coordinators, by commands that have limits."""
-        if self.limits:
-            self.kill_all(self.processes("coordinator"))
+        """`ferry farm down` would not know the nodes whose commands have been altered."""
+        if self.is_altered:
+            self.kill_all(self.processes("coordinator") + self.processes("worker"))
         super().down()
 
     def admit(self, names):
@@ -60,8 +68,8 @@ class Nodes(LocalFarm):
         return self.folder
 
     def up_again(self):
-        """`ferry farm up` starts every node, under no group of its own. It knows of no limits."""
-        if self.limits:
+        """`ferry farm up` starts every node, under no group of its own. It would undo alterations."""
+        if self.is_altered:
             for node in self.all:
                 self.restart(node)
             return
@@ -154,6 +162,17 @@ def corrupt(folder, dice):
                         os.pwrite(file.fileno(), bytes([old[0] ^ 1 << dice.randrange(8)]), place)
             except FileNotFoundError:
                 continue
+
+
+def swap_files(folder, dice):
+    """Gives some files each other's names, so that each is sound in itself."""
+    for kind in ("blobs", "tiles"):
+        paths = [path for path in sorted(pathlib.Path(folder, kind).iterdir()) if path.is_file()]
+        paths = dice.sample(paths, len(paths) // dice.choice((1, 3, 20)))
+        for one, other in zip(paths[::2], paths[1::2]):
+            aside = one.rename(pathlib.Path(folder, "aside"))
+            other.rename(one)
+            aside.rename(other)
 
 
 def holders(scene_folder, workers):

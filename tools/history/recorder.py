@@ -29,6 +29,7 @@ def add_load_options(parser):
         help="the coordinators' options of those names, if they are not the defaults",
     )
     parser.add_argument("--gateways", action="store_true", help="preview through each, and verify")
+    parser.add_argument("--names", action="store_true", help="give scenes several names too")
     parser.add_argument("--scale", type=int, default=1, help="of scenes, and of frames' sides")
     parser.add_argument("--grove", type=int, default=0, help="MB of an instanced scene to add")
     parser.add_argument("--keep-images", action="store_true", help="as well as their digests")

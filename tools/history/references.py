@@ -9,6 +9,8 @@ import uuid
 
 from tile_digests import digest_image
 
+FORMAT = 2  # Of what `digest_image` returns.
+
 
 class References:
     """They are kept in `cache`, under the kernel's probe, the scene's id and the options."""
@@ -30,7 +32,7 @@ class References:
 
     def render(self, scene, shot, spp):
         options = self.materials.shot_options({"shot": shot, "spp": spp})
-        identity = str([self.kernel, self.scene_id(scene), options])
+        identity = str([FORMAT, self.kernel, self.scene_id(scene), options])
         identity = identity.replace(str(self.materials.folder), "")
         name = hashlib.sha256(identity.encode()).hexdigest()[:24]
         kept = self.cache / f"{name}.json"

@@ -6,11 +6,14 @@ import math
 from load import scenes_short_of_copies
 from record import BAD_INPUT, REFUSED
 from studio import ENDED, SUBMITS
+from workload import LATE_HARBORS
 
 PAUSE_SECONDS = 15
 RESUME_SECONDS = 30
 HUNG_DISK_SECONDS = 15
+SILENT_STALL_SECONDS = 60  # Twice the time after which a job is given a reason.
 NO_ROOM = "try again in"  # What a refusal for want of room says.
+FULL_QUEUE = "unfinished jobs"
 STATES = ("queued", "running", "paused", *ENDED)
 
 
@@ -53,10 +56,6 @@ def jobs_complete(history, _):
         if any(seen.state == "cancelled" or seen.call["verb"] == "wait" for seen in late):
             continue
         status = next((s.call["status"] for s in reversed(late) if "status" in s.call), {})
-        # No push can bring back a shot's own files.
-        if history.lost_last_copies and status.get("state") == "paused":
-            if not status["lost_regions"]:
-                continue
         last = {name: status.get(name) for name in ("state", "reason", "progress", "lost_tiles")}
         yield acknowledgement, f"job {job} gave no image after the healing; at the last, {last}"
     for call in {call["key"]: call for call in history.submits}.values():
@@ -84,6 +83,20 @@ def images_are_exact(history, references):
                     break
                 if reference["tiles"][tile] != [count, digest]:
                     yield call, f"tile {tile} is not the reference's at {count} samples"
+
+
+def attributes_are_exact(history, references):
+    for call in described_images(history):
+        shown = call["image"]["attributes"]
+        wanted = references.image(history.order(call))["attributes"]
+        names = {*shown, *wanted} - ({"ferry:samples"} if call["verb"] == "preview" else set())
+        if wrong := sorted(name for name in names if shown.get(name) != wanted.get(name)):
+            yield call, f"the attributes {wrong} are not the reference's"
+
+
+def described_images(history):
+    """Those in files. A gateway's bands are only pixels."""
+    return [call for call in history.images() if "gateway" not in call]
 
 
 def counts_never_fall(history, _):
@@ -128,6 +141,9 @@ def one_key_one_job(history, _):
                 yield call, f"one key is jobs {history.job_of_key[call['key']]} and {call['job']}"
             elif call["key"] != first["key"]:
                 yield call, f"job {call['job']} was given to another key on line {first['line']}"
+    for call in history.calls:
+        if "key_of" in call and "job" in call:
+            yield call, f"job {call['job']} came of job {call['key_of']}'s key and another scene"
     # A key may account for a job that it never learnt, or not before that could have expired.
     unanswered = {}
     for call in history.submits:
@@ -162,12 +178,59 @@ def commands_end_cleanly(history, _):
                 yield call, f"it succeeded, and printed {call['stdout']!r}"
         elif "image" in call or call["stdout"] or "ferry: " not in call["stderr"]:
             yield call, f"exit {call['exit']} came with output, or without a reason"
-        elif "cannot hold the scene" in call["stderr"] and history.meets_a_hoard(call):
-            continue
         elif call["exit"] != REFUSED and not history.finds_nothing(call):
             cancelled = history.cancelled_from[history.job(call)] < call["end"]
             if not (call["exit"] == 1 and makes_image and cancelled):
                 yield call, f"exit {call['exit']}: {call['stderr']}"
+
+
+def new_scenes_are_taken(history, _):
+    for scene, call in last_sendings(history).items():
+        if call["exit"] != 0:
+            yield call, f"the healed farm never took {scene}: {call['stderr']}"
+
+
+def last_sendings(history):
+    return {call["scene"]: call for call in history.calls if call.get("scene") in LATE_HARBORS}
+
+
+def stalls_are_explained(history, _):
+    changes = [event["start"] for event in history.events if event["kind"] in ("fault", "undone")]
+    for job, sightings in history.sightings.items():
+        first = None
+        for call in (seen.call for seen in sightings if "status" in seen.call):
+            status = call["status"]
+            if status["state"] != "running" or status["reason"]:
+                first = None
+            elif not first or first["status"]["progress"] != status["progress"]:
+                first = call
+            elif any(first["start"] < change < call["end"] for change in changes):
+                first = call  # A new leader starts its watch afresh.
+            elif (seconds := call["start"] - first["end"]) > SILENT_STALL_SECONDS:
+                yield call, f"job {job} has run for {seconds:.0f} s with no progress and no reason"
+                break
+
+
+def losses_are_true(history, _):
+    for call in listings_without_loss(history):
+        for scene in call["farm"]["scenes"]:
+            names = [name for name in scene["names"] if name in history.is_named]
+            if any(history.is_named[name].values(call) == {True} for name in names):
+                if scene["lost_regions"]:
+                    lost = scene["lost_regions"]
+                    yield call, f"{lost} regions of {names[0]} are called lost, and have a copy up"
+
+
+def listings_without_loss(history):
+    """Yields those in which, by their own word and the faults so far, one copy at most is away."""
+    harms = [fault["start"] for fault in history.of_kind("fault") if fault.get("harms_disk")]
+    if not history.of_kind("census") or history.lost_last_copies:
+        return
+    for call in history.calls:
+        if "farm" in call:
+            away = history.events[0]["workers"] - sum(w["up"] for w in call["farm"]["workers"])
+            if away + any(harm < call["end"] for harm in harms) <= 1:
+                yield call
 
 
 def lost_regions_pause(history, _):
@@ -242,6 +305,16 @@ def saved_data_stays(history, references):
             yield census, f"blobs that are not intact on two disks, by scene: {census['short']}"
 
 
+def names_follow_pushes(history, references):
+    for call in history.calls:
+        scenes = call.get("farm", {}).get("scenes")
+        for name, register in history.meanings.items() if scenes is not None else ():
+            listed = [scene["id"] for scene in scenes if name in scene["names"]] or [None]
+            meant = register.values(call)
+            if listed not in [[scene and references.scene_id(scene)] for scene in meant]:
+                yield call, f"{name} means {listed}, and was last given to one of {meant}"
+
+
 def changes_last(history, _):
     for call, shown in history.descriptions():
         job, has_ended = shown["job"], shown["state"] in ENDED
@@ -253,7 +326,11 @@ def changes_last(history, _):
 
 
 def supersedes_are_whole(history, _):
-    tries = [call for call in history.submits if "supersedes" in call]
+    tries = [call for call in history.submits if call.get("supersedes")]
+    for call in tries:
+        if call["exit"] == REFUSED and FULL_QUEUE in call["stderr"]:
+            if history.endings[call["supersedes"]][0] > call["end"]:
+                yield call, f"it was to take job {call['supersedes']}'s place: {call['stderr']}"
     heirs = {call["supersedes"]: history.job(call) for call in tries}
     for old, heir in heirs.items():
         for seen in history.sightings[old] if heir else []:
@@ -340,12 +417,17 @@ RULES = [
     jobs_survive,
     jobs_complete,
     images_are_exact,
+    attributes_are_exact,
     counts_never_fall,
     states_are_true,
     one_key_one_job,
     commands_end_cleanly,
+    new_scenes_are_taken,
+    stalls_are_explained,
+    losses_are_true,
     lost_regions_pause,
     saved_data_stays,
+    names_follow_pushes,
     changes_last,
     supersedes_are_whole,
     drains_hold,

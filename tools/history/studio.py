@@ -80,6 +80,10 @@ class Studio:
             (self.scenes if scene in SCENES else self.passing_scenes).add(scene)
         return call
 
+    def push_as(self, name, scene, **how):
+        arguments = [self.materials.baked(scene), "--name", name]
+        return self.call("push", arguments, {"name": name, "means": scene}, **how)
+
     def remove(self, scene, by_id, images, **how):
         arguments = [self.materials.scene_id(scene) if by_id else scene, *["--images"] * images]
         return self.call("remove", arguments, {"removes": scene, "images": images}, **how)
@@ -106,13 +110,27 @@ class Studio:
         if "refines" in facts:
             verb, arguments = "refine", [facts["refines"], "--spp", order["spp"]]
         else:
-            verb, arguments = "submit", [order["scene"], *self.materials.shot_options(order)]
+            verb, arguments = "submit", self.order_arguments(order)
         arguments += ["--artist", artist, "--request-key", key]
         arguments += ["--detach"] * detach + ["--supersede"] * ("supersedes" in facts)
         call = self.call(verb, arguments, facts, makes_image=not detach, **how)
         if "job" in call:
             self.jobs.setdefault(key, call["job"])
         return call
+
+    def order_arguments(self, order):
+        return [order.get("name", order["scene"]), *self.materials.shot_options(order)]
+
+    def key_of(self, job):
+        return next(key for key, its_job in list(self.jobs.items()) if its_job == job)
+
+    def misuse_key(self, job, order):
+        """Submits another order under the job's key."""
+        key = self.key_of(job)
+        artist = self.submissions[key][0]
+        options = ["--artist", artist, "--request-key", key, "--detach"]
+        facts = {"artist": artist, "key_of": job}
+        return self.call("submit", [*self.order_arguments(order), *options], facts)
 
     def status(self, job, **how):
         call = self.call("status", [job, "--json"], {"job": job}, **how)
@@ -173,9 +191,12 @@ class Studio:
         command += ["--farm", self.farm_option(self.urls, {"artist": "stranger"})]
         return run_client(command, None, self.materials.folder)
 
-    def call(self, verb, arguments, facts, makes_image=False, kill_after=None, patience=10):
-        """Starts with any coordinator, and sometimes knows of no other."""
-        urls = random.sample(self.urls, 1 if random.random() < 0.05 else len(self.urls))
+    def call(
+        self, verb, arguments, facts, makes_image=False, kill_after=None, patience=10, sure=False
+    ):
+        """Starts with any coordinator, and sometimes knows of no other, unless it is `sure`."""
+        knows_all = sure or random.random() >= 0.05
+        urls = random.sample(self.urls, len(self.urls) if knows_all else 1)
         command = [self.materials.ferry, verb, *map(str, arguments)]
         command += ["--farm", self.farm_option(urls, facts), "--patience", str(patience)]
         output = self.outputs / f"{next(self.serial)}.exr"

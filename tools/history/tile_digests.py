@@ -13,16 +13,20 @@ import zlib
 TILE = 32
 MAGIC = struct.pack("<i", 20000630)
 FLOAT, RUN_LENGTH, ZIP = 2, b"\1", b"\3"
+LAYOUT = ("channels", "compression", "dataWindow", "lineOrder", "tiles")
 
 
 def digest_image(data):
-    """Returns {window, channels, tiles}, or {error} if `data` is not a whole image.
+    """Returns {window, channels, attributes, tiles}, or {error} if `data` is not a whole image.
 
     The tiles are in rows, each as [count, digest]. The count is None unless all its pixels have the
-    same whole number of samples, and the digest is "" if every bit of the tile is zero.
+    same whole number of samples, and the digest is "" if every bit of the tile is zero. The
+    attributes are digests too.
     """
     try:
-        window, channels, rows = read_rows(io.BytesIO(data))
+        file = io.BytesIO(data)
+        header = read_header(file)
+        window, channels, rows = read_rows(file, header)
         samples = channels.index("samples")
     except (ValueError, KeyError, IndexError, struct.error, zlib.error) as error:
         return {"error": f"{type(error).__name__}: {error}"}
@@ -37,9 +41,13 @@ def digest_image(data):
             for channel in range(len(channels))
         ]
         bits = b"".join(planes)
-        digest = hashlib.sha256(bits).hexdigest()[:16] if any(bits) else ""
-        tiles.append([uniform_count(planes[samples]), digest])
-    return {"window": window, "channels": channels, "tiles": tiles}
+        tiles.append([uniform_count(planes[samples]), digest(bits) if any(bits) else ""])
+    attributes = {name: digest(value) for name, value in header.items() if name not in LAYOUT}
+    return {"window": window, "channels": channels, "attributes": attributes, "tiles": tiles}
+
+
+def digest(bits):
+    return hashlib.sha256(bits).hexdigest()[:16]
 
 
 def uniform_count(plane):
@@ -47,13 +55,17 @@ def uniform_count(plane):
     return int(first) if first.is_integer() and plane == plane[:4] * (len(plane) // 4) else None
 
 
-def read_rows(file):
+def read_header(file):
     if file.read(8)[:4] != MAGIC:
         raise ValueError("not an EXR file")
     header = {}
     while name := read_name(file):
         read_name(file)
         header[name] = file.read(unpack(file, "<i")[0])
+    return header
+
+
+def read_rows(file, header):
     if header["compression"] != (ZIP if "tiles" in header else RUN_LENGTH):
         raise ValueError("not run-length coded lines, or deflated tiles")
     channels, listing = [], io.BytesIO(header["channels"])

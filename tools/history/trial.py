@@ -42,6 +42,7 @@ def parse_options():
     parser = argparse.ArgumentParser(description=__doc__)
     add_load_options(parser)
     parser.add_argument("--workers", type=int, default=5)
+    parser.add_argument("--domains", type=int, help="failure domains (default: one for each worker)")
     parser.add_argument(
         "--faults",
         type=lambda text: text.split(","),
@@ -65,7 +66,9 @@ def parse_options():
 
 def make_history(options, faults):
     with Nodes(options.ferry, pathlib.Path(options.out, "farm").resolve()) as nodes:
-        nodes.start(options.workers, options.isolated, options.secure, options.limits)
+        nodes.start(
+            options.workers, options.domains, options.isolated, options.secure, options.limits
+        )
         names = [*names_of(options.artists), "stranger"]
         farm_files = nodes.admit(names) if options.secure else None
         with open_studio(options, nodes.record["coordinators"], farm_files) as studio:

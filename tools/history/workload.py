@@ -21,7 +21,12 @@ YARDS = [f"yard-{edit}" for edit in range(3)]
 # Overlapping instances of big prototypes, as large as the recorder is told to make it. Its purpose is
 # to fill the workers' memory.
 GROVE = "grove"
-SOURCES = [*YARDS, GROVE]
+# Tiny edits of one file, which go under names that are not their own.
+PROPS = [f"prop-{edit}" for edit in range(4)]
+SOURCES = [*YARDS, *PROPS, GROVE]
+# The farm meets these only once the faults are over. The first is pushed, and the second generated.
+LATE_HARBORS = ["harbor-11", "harbor-12"]
+HARBORS = SCENES + PASSING_HARBORS + LATE_HARBORS
 
 # Name: width, height, options, and sample counts to choose from.
 SHOTS = {
@@ -33,6 +38,7 @@ SHOTS = {
     "draft": (70, 40, "--shot aerial", (4, 16)),
     "layers": (64, 40, "--shot {folder}/layers.json --bounces 3", (3, 5, 32, 40, 70)),
     "yard": (70, 40, "--aovs cryptomatte", (4, 16)),
+    "prop": (40, 24, "--bounces 2", (512,)),
     "grove": (96, 64, "--bounces 3", (4, 16)),
     "thumbnail": (16, 16, "--shot waterfront", (1,)),
 }
@@ -105,6 +111,18 @@ Shape "trianglemesh" "point3 P" [{points}] "point2 uv" [{uvs}] "integer indices"
 """
 
 
+def prop_source(edit):
+    """The edits have the same camera and lights, and so the same shot."""
+    return f"""
+LookAt 0 0 -5  0 0 0  0 1 0
+Camera "perspective" "float fov" 45
+WorldBegin
+LightSource "infinite" "rgb L" [1 1 1]
+Shape "trianglemesh" "point3 P" [-3 -3 1  3 -3 1  0 3 1] "integer indices" [0 1 2]
+Shape "trianglemesh" "point3 P" [{edit / 4 - 1} -1 0  1 -1 0  0 1 0] "integer indices" [0 1 2]
+"""
+
+
 def write_sky(folder, name, haze):
     """An image, and a shot that is lit by it."""
     texels = [(index * 7 % 11) / 8 + haze for index in range(16 * 8 * 3)]
@@ -142,7 +160,7 @@ class Materials:
 
     def __init__(self, ferry, folder, scale, grove_megabytes):
         self.ferry, self.folder, self.scale = str(ferry), pathlib.Path(folder), scale
-        self.locks = {scene: threading.Lock() for scene in SCENES + PASSING_HARBORS + SOURCES}
+        self.locks = {scene: threading.Lock() for scene in HARBORS + SOURCES}
         self.scene_id = functools.cache(self.read_scene_id)
         self.folder.mkdir(parents=True, exist_ok=True)
         write_sky(self.folder, "own-sky", 0)
@@ -151,6 +169,8 @@ class Materials:
         (self.folder / "layers.json").write_text(json.dumps(LAYERS))
         for edit, yard in enumerate(YARDS):
             (self.folder / f"{yard}.pbrt").write_text(yard_source(edit, scale))
+        for edit, prop in enumerate(PROPS):
+            (self.folder / f"{prop}.pbrt").write_text(prop_source(edit))
         if grove_megabytes:
             write_grove(self.folder, grove_megabytes)
 
@@ -158,7 +178,7 @@ class Materials:
         """Regions are so small that most rays leave the worker that they were born on."""
         if scene in SOURCES:
             return [self.folder / f"{scene}.pbrt", "--region-size", "64KB"]
-        seed = (SCENES + PASSING_HARBORS).index(scene)
+        seed = HARBORS.index(scene)
         return ["harbor", "--size", f"{10 * self.scale}MB", "--region-size", "64KB", "--seed", seed]
 
     def baked(self, scene):
