@@ -323,8 +323,13 @@ class Rules(unittest.TestCase):
         lost = {"early listing/farm/scenes/0/lost_regions": 3}
         emptied = {"fault": event("fault", 7, fault="empty-disk", node="w1", harms_disk=True)}
         one_away, two_away = ({"settings/workers": workers} for workers in (2, 3))
-        self.assert_allows(lost | two_away, lost | one_away | emptied, lost | {"push": call("push", 0, scene="quay", **KILLED)})
+        unfinished = {"push": call("push", 0, scene="quay", **KILLED)}
+        self.assert_allows(lost | two_away, lost | one_away | emptied, lost | unfinished)
         self.assert_breaks("losses_are_true", lost, lost | one_away, lost | emptied)
+        forgotten = one_away | {"forget": drain(6, False) | {"verb": "forget"}}
+        late = {"late": listing(50), "late/farm/scenes/0/lost_regions": 3}
+        self.assert_allows(forgotten | lost)
+        self.assert_breaks("losses_are_true", forgotten | late)
 
     def test_names_follow_pushes(self):
         first, edit = (call("push", 93, name="wip", means=scene) for scene in ("quay", "pier"))

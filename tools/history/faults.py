@@ -27,6 +27,7 @@ FAULTS = {}
 ANYONE = ("worker", "worker", "worker", "leader", "leader", "etcd")
 LATE_ROUNDS = 30
 MOST_HOARDED = 300
+LEAST_USEFUL_DISK = 84 << 20  # A smaller one could never take a scene, and a push rightly exits 2.
 DEAD_DISK_SECONDS = 60  # For copies that start after 10 s.
 
 # Traits.
@@ -244,7 +245,8 @@ def hoard(nemesis, _):
         nemesis.await_service()
     start = studio.record.now()
     for node in workers:
-        resize_disk(node, shutil.disk_usage(node["data_dir"]).used + (48 << 20))
+        used = shutil.disk_usage(node["data_dir"]).used
+        resize_disk(node, max(used + (48 << 20), LEAST_USEFUL_DISK))
     shot = nemesis.scratch / "hoard.json"
     full, refusal = set(), ""
     for number in range(MOST_HOARDED):

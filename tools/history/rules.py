@@ -226,11 +226,26 @@ def listings_without_loss(history):
     harms = [fault["start"] for fault in history.of_kind("fault") if fault.get("harms_disk")]
     if not history.of_kind("census") or history.lost_last_copies:
         return
+    listings = [call for call in history.calls if "farm" in call]
+    absences = list(forgotten_times(history, listings))
+    for call in listings:
+        new = {name for name, start, end in absences if start < call["end"] and call["start"] < end}
+        away = history.events[0]["workers"] - len(workers_up(call) - new)
+        if away + any(harm < call["end"] for harm in harms) <= 1:
+            yield call
+
+
+def workers_up(listing):
+    return {worker["name"] for worker in listing["farm"]["workers"] if worker["up"]}
+
+
+def forgotten_times(history, listings):
+    """A forgotten worker returns as a new one, and the farm may take a while to find its copies."""
     for call in history.calls:
-        if "farm" in call:
-            away = history.events[0]["workers"] - sum(w["up"] for w in call["farm"]["workers"])
-            if away + any(harm < call["end"] for harm in harms) <= 1:
-                yield call
+        if call["verb"] == "forget":
+            later = [one for one in listings if one["start"] > call["end"]]
+            returns = [one["end"] for one in later if call["worker"] in workers_up(one)]
+            yield call["worker"], call["start"], min(returns, default=math.inf) + RESUME_SECONDS
 
 
 def lost_regions_pause(history, _):

@@ -104,13 +104,14 @@ class Studio:
         self.submissions[key] = (artist if self.farm_files else f"{self.tag}-{artist}", order)
         return key
 
-    def submit(self, key, detach=True, **how):
+    def submit(self, key, detach=True, by_id=False, **how):
         artist, order = self.submissions[key]
         facts = {"key": key, "artist": artist, "order": order, "detach": detach} | self.lineage[key]
         if "refines" in facts:
             verb, arguments = "refine", [facts["refines"], "--spp", order["spp"]]
         else:
-            verb, arguments = "submit", self.order_arguments(order)
+            name = {"name": self.materials.scene_id(order["scene"])} if by_id else {}
+            verb, arguments = "submit", self.order_arguments(order | name)
         arguments += ["--artist", artist, "--request-key", key]
         arguments += ["--detach"] * detach + ["--supersede"] * ("supersedes" in facts)
         call = self.call(verb, arguments, facts, makes_image=not detach, **how)
