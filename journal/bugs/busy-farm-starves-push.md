@@ -13,6 +13,7 @@ and summaries the rest.
 
 **Test.** `worker.BakeServiceTest.ReplicasDoNotKeepATaskFromItsMemory`, `ATaskThatTheFramesLeaveNoRoomForSaysSoAndRunsLater` and
 `ChunksAndSummariesThatWaitForTheDiskShareOneBudget`.
+Each was seen to fail without the fix.
 
 **Cost.** A frame beside a push fetches some replicas again. A push that finds no room gives up after its patience, where it used
 to wait. `BakeOutcome` has a new field, `holdup`.

@@ -12,6 +12,7 @@ over, and when it has held a compute thread for a second and a frame is being tr
 task whose regions are too many is refused as soon as they are.
 
 **Test.** `worker.BakeServiceTest.ATaskStopsOnceItsRoundIsOver` and `ALongTaskGivesUpItsComputeThreadToAFrameAndEndsBesideIt`.
+Each was seen to fail without the fix.
 
 **Cost.** A long task that a frame interrupts loses its work so far.
 

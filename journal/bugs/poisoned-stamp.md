@@ -14,7 +14,7 @@ object's name.
 
 The first stamp is taken from an open descriptor too, so that NFS cannot answer from its cache. That was not tried on NFS.
 
-**Test.** `import.ChangedFile.*`, whose checks of `ByteSource` get bytes of the other file without the fix.
+**Test.** `import.ChangedFile.*`.
 
 **Cost.** One `fstat` for each read. `ferry bake` and `ferry render` also refuse a file that changes under them, even if only its
 permissions do.

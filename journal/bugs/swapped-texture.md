@@ -13,7 +13,7 @@ and have none: regions, masks, prototypes and shots' images are checked whole ag
 its checksum and is compared with the name asked for, and a tile's pixels and a cached value have their names under their
 checksums.
 
-**Test.** `scene.TexturePage.FailsItsChecksumInAnotherTexture`. It cannot be built without the fix, where the reproduction fails.
+**Test.** `scene.TexturePage.FailsItsChecksumInAnotherTexture`, which cannot be built without the fix.
 
 **Cost.** Textures, the index (`FerryIx5`) and parts (`FerryPt4`) have new formats, so every scene must be baked or pushed again.
 A request for a page is 32 bytes, and was 24. `ferry bake` hashes each texture's texels once more.
