@@ -3,6 +3,10 @@
 **Decision.** `ferry etcd` holds back a member whose disk may be old, empty or damaged, until its vote can do no harm.
 **Date:** 2027-01-04. **Status:** in use.
 
+**Since this was written,** a warden runs beside each member. It keeps a [watermark](bugs/etcd-seal-misses-rollbacks.md),
+[compares the store](bugs/etcd-store-damaged-while-running.md) and [guards the ports](bugs/strangers-use-up-etcds-descriptors.md). It is etcd's child
+and not its supervisor, so the pid that people kill or pause is still the member.
+
 **The problem.** The history checker restarted a member on an empty folder. Under a leader it exited for
 ever. With no leader it voted, elected a member that lagged, and three acknowledged jobs vanished
 (`etcd-amnesia`). [protocol.md](../docs/protocol.md#an-etcd-member-that-has-forgotten) has the rules that

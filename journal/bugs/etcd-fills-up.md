@@ -15,7 +15,7 @@ saved through `Election::write_at_leisure`, one after another.
 
 **Test.** `system.etcd_upkeep.Full`, which was seen to fail without the fix;
 `store.EtcdMetadataTest.KeepsOnlyAFewMegabytesOfHistory`; `coordinator.ElectionTest.AnyTenThousandTransactionsFitAMembersMemory`
-and `WritesAtLeisureAllLandAndHoldUpNoOther`.
+and `WritesAtLeisureAllLandAndHoldUpNoOther`, of which the last two were also seen to fail.
 
 **Cost.** After a burst of 32 MB, records are written at 16 KB for each round trip to etcd, which is a few megabytes a second. A
 recorded placement may trail the moves by longer than a second, and a new leader then has the workers copy some regions back. A

@@ -12,9 +12,10 @@ answer was lost was made again under a new term. The claim read every record, an
 an answer first only sends its clients away, and keeps its term if etcd answers within 10 s. A lost claim is taken up. Records are
 read in pages that each advance the key, and the key asks for time to parse them. No standby counts orphans meanwhile.
 
-**Test.** In `coordinator.ElectionTest`: `ALeaderKeepsItsTermWhileEtcdTakesManySeconds`,
-`ALeaderThatEtcdLeavesWaitingSendsClientsAwayAndThenGoesOn`, `AClaimWhoseAnswerIsLostWastesNoTerm` and
-`ANewLeaderIsLeftAloneWhileItLoadsManyRecords`.
+**Test.** In `coordinator.ElectionTest`: `ALeaderThatEtcdLeavesWaitingSendsClientsAwayAndThenGoesOn`,
+`AClaimWhoseAnswerIsLostWastesNoTerm` and `ANewLeaderIsLeftAloneWhileItLoadsManyRecords`, which were seen to fail without the fix.
+With every sync of all three real members held back for 1 s, then 2 s, and with one in five held back for 3.3 s, the term stayed 1
+and every submit succeeded, in up to 38 s. The script with 1,000 workers was not run.
 
 **Cost.** The leader's key has one more word, which older versions pass over. A frozen leader is replaced later by its grace,
 which is zero while etcd is prompt.
