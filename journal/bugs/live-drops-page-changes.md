@@ -15,4 +15,8 @@ cases of `live.WorkingCopy` cover the merge.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the reproduction, which held. It found two more cases. After going back to a snapshot, or
+undoing past a save, the next save in the editor dropped in silence all that had come back. The earlier file is now merged with the new one
+(`JsonMerge`), and what cannot stay is rescued. `system.live.Files.test_going_back_to_a_snapshot_or_past_a_save_outlasts_a_save_in_the_editor` was
+seen to fail without that. And where the whole camera or the list of groups had `keys`, the page's change overwrote the editor's change of the same
+value; `live.WorkingCopy.ASaveWinsAlsoWhereTheValueIsWithinKeys` shows that.

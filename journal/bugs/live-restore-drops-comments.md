@@ -13,4 +13,5 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the reproduction, which held. It made 100,000 random documents, full of comments, mean other
+random documents, and all came out right. `live.JsonText.AnyTextCanBeMadeToMeanAnyOther` keeps 3,000 of them.

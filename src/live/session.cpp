@@ -128,9 +128,8 @@ void Session::read_file_if_saved() try {
   const std::string& text = file_.text();
   const Shot shot = options_.read_shot(text).shot;
   WorkingCopy rebased = copy_;
-  const bool has_kept_all =
-      rebased.rebase(text, shot, [&](const std::string& changed) { options_.read_shot(changed); });
-  if (!has_kept_all) {
+  const auto read = [&](const std::string& changed) { return options_.read_shot(changed).shot; };
+  if (!rebased.rebase(saved_, text, read)) {
     notice_ = fmt::format("some of the page's changes do not fit the saved file; all are in {}",
                           rescue_changes().string());
     warnings_.push_back(notice_);

@@ -1,5 +1,6 @@
 #include "live/shot_file/working_copy.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "base/error.h"
@@ -24,7 +25,7 @@ WorkingCopy changed(const std::string& text, const char* patch) {
 
 Json rebased(const std::string& before, const char* patch, const std::string& after) {
   WorkingCopy copy = changed(before, patch);
-  copy.rebase(after, read(after), read);
+  copy.rebase(copy, after, read);
   return copy.changes();
 }
 
@@ -141,14 +142,15 @@ TEST(WorkingCopy, AChangeToADeletedLightDoesNotPassToItsNeighbour) {
       R"({"lights": [{"type": "point", "position": [1, 1, 3], "intensity": 2}, )" + fill + "]}",
       R"({"lights": {"0": {"exposure": 1}}})");
   const std::string after = R"({"lights": [)" + fill + "]}";
-  EXPECT_FALSE(copy.rebase(after, read(after), read));
+  EXPECT_FALSE(copy.rebase(copy, after, read));
   EXPECT_EQ(copy.changes(), Json::object());
 }
 
 TEST(WorkingCopy, ASaveThatNamesABaseKeepsTheChanges) {
   WorkingCopy copy = changed("{}", R"({"camera": {"fov": 5}, "lights": {"0": {"exposure": 1}}})");
   const Json changes = copy.changes();
-  EXPECT_TRUE(copy.rebase(R"({"base": "default"})", read("{}"), [](const std::string&) {}));
+  EXPECT_TRUE(
+      copy.rebase(copy, R"({"base": "default"})", [](const std::string&) { return read("{}"); }));
   EXPECT_EQ(copy.changes(), changes);
 }
 
@@ -159,9 +161,38 @@ TEST(WorkingCopy, OnlyAChangeThatNoLongerMakesSenseIsDropped) {
   WorkingCopy copy =
       changed(shot("[1, 1, 3]"),
               R"({"camera": {"fov": 5}, "lights": {"0": {"exposure": 1, "look_at": [0, 1, 0]}}})");
-  EXPECT_FALSE(copy.rebase(shot("[0, 1, 0]"), read(shot("[0, 1, 0]")), read));
+  EXPECT_FALSE(copy.rebase(copy, shot("[0, 1, 0]"), read));
   EXPECT_EQ(copy.changes(),
             Json::parse(R"({"camera": {"fov": 5}, "lights": {"0": {"exposure": 1}}})"));
+}
+
+TEST(WorkingCopy, ASaveWinsAlsoWhereTheValueIsWithinKeys) {
+  const auto shot = [](int value) {
+    return fmt::format(R"({{"camera": {{"keys": {{"1": {{"fov": {0}}}}}}},
+        "groups": {{"keys": {{"1": [{{"name": "default", "gain": {0}}}]}}}}}})",
+                       value);
+  };
+  const char* patch = R"({"camera": {"fov": 5}, "groups": {"default": {"gain": 5}}})";
+  EXPECT_EQ(rebased(shot(30), patch, shot(31)), Json::object());
+}
+
+TEST(WorkingCopy, TheValuesOfAnEarlierFileOutlastASave) {
+  const WorkingCopy saved = changed(R"({"spp": 2, "seed": 2, "camera": {"fov": 50}})", "{}");
+  WorkingCopy copy =
+      changed(R"({"spp": 1, "bounces": 1, "camera": {"fov": 40}})", R"({"camera": {"fov": 45}})");
+  EXPECT_TRUE(
+      copy.rebase(saved, R"({"spp": 3, "seed": 2, "camera": {"fov": 50}, "clamp": 3})", read));
+  EXPECT_EQ(Json::parse(copy.text()),
+            Json::parse(R"({"spp": 3, "bounces": 1, "camera": {"fov": 45}, "clamp": 3})"));
+}
+
+TEST(WorkingCopy, AnEarlierListThatCannotStayIsReported) {
+  const auto shot = [](const std::string& lights) { return R"({"lights": [)" + lights + "]}"; };
+  const std::string sky = R"({"type": "environment"})";
+  const std::string text = shot(R"({"type": "environment", "radiance": 2})");
+  WorkingCopy copy = changed(shot(sky + "," + sky), "{}");
+  EXPECT_FALSE(copy.rebase(changed(shot(sky), "{}"), text, read));
+  EXPECT_EQ(copy.text(), text);
 }
 
 TEST(WorkingCopy, AnotherFilesCommentsAreTakenWithNoneOfItsValues) {

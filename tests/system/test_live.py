@@ -171,6 +171,18 @@ class Files(LiveTest):
         self.live.ask("save")
         self.assertEqual(self.file.read_text(), noted)
 
+    def test_going_back_to_a_snapshot_or_past_a_save_outlasts_a_save_in_the_editor(self):
+        self.set_up()
+        self.live.await_end(1)
+        self.live.ask("snapshot")
+        for spp, go_back in ((2, {"route": "restore", "snapshot": 1}), (3, {"route": "undo"})):
+            self.live.change(camera={"fov": 50})
+            self.live.ask("save")
+            self.live.ask(**go_back)
+            self.live.await_end(self.edit_file(SHOT.replace('"fov": 40', '"fov": 50').replace('"spp": 4', f'"spp": {spp}')))
+            self.live.ask("save")
+            self.assertEqual(self.file.read_text(), SHOT.replace('"spp": 4', f'"spp": {spp}'))
+
     def test_changes_that_cannot_stay_are_rescued_and_replace_no_earlier_ones(self):
         self.set_up()
         earlier = self.write("shots/shot.unsaved.json", "of the last session")

@@ -144,11 +144,12 @@ void set_values_at(std::string& text, const Json::json_pointer& path, const Json
 
 }  // namespace
 
+Json parse_json_text(std::string_view text) {
+  return Json::parse(text, nullptr, true, /*ignore_comments=*/true);
+}
+
 void set_json_values(std::string& text, std::string_view model) {
-  const auto parse = [](std::string_view json) {
-    return Json::parse(json, nullptr, true, /*ignore_comments=*/true);
-  };
-  set_values_at(text, Json::json_pointer(), parse(text), model, parse(model));
+  set_values_at(text, Json::json_pointer(), parse_json_text(text), model, parse_json_text(model));
 }
 
 std::string_view json_text_at(std::string_view text, const Json::json_pointer& path) {

@@ -8,6 +8,8 @@
 // spelling of its other values stay as they are. The text must be valid JSON, comments aside.
 namespace ferry {
 
+nlohmann::json parse_json_text(std::string_view text);
+
 // The text of the value at `path`, which must exist.
 std::string_view json_text_at(std::string_view text, const nlohmann::json::json_pointer& path);
 

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include "base/error.h"
+#include "live/shot_file/json_merge.h"
 #include "live/shot_file/json_text.h"
+#include "shading/keyframes.h"
 #include "shading/shot_json.h"
 
 namespace ferry {
@@ -15,6 +17,18 @@ using Path = Json::json_pointer;
 const Json& member(const Json& object, const std::string& key) {
   static const Json kNone;
   return object.contains(key) ? object[key] : kNone;
+}
+
+// What the page shows of a document, which is each animated value at its first key.
+Json still_of(const Json& document) {
+  return at_frame(document, std::numeric_limits<int>::min(), shot_fields::Place("the shot"));
+}
+
+bool is_valid(const std::string& text, const WorkingCopy::Read& read) try {
+  read(text);
+  return true;
+} catch (const BadInput&) {
+  return false;
 }
 
 void check_values(const Json& values) {
@@ -115,7 +129,7 @@ void set_groups(std::string& text, const Json& document, const Json& changes) {
 }  // namespace
 
 WorkingCopy::WorkingCopy(std::string text, const Shot& shot) {
-  Base base{.document = Json::parse(text, nullptr, true, /*ignore_comments=*/true)};
+  Base base{.document = parse_json_text(text)};
   base.text = std::move(text);
   const std::string complete = shot_to_json(shot);
   for (const std::string key : {"camera", "lights", "groups"}) {
@@ -147,10 +161,21 @@ void WorkingCopy::change(const Json& patch) {
   drop_empty_objects(changes_);
 }
 
-bool WorkingCopy::rebase(std::string text, const Shot& shot, const Check& check) {
-  WorkingCopy next(std::move(text), shot);
-  const Json& before = base_->document;
-  const Json& after = next.base_->document;
+bool WorkingCopy::rebase(const WorkingCopy& saved, const std::string& text, const Read& read) {
+  if (base_->text == saved.base_->text) return carry_changes_to(text, read);
+  const JsonMerge merge(parse_json_text(saved.base_->text), parse_json_text(base_->text),
+                        parse_json_text(text));
+  std::string merged = text;
+  set_json_values(merged, to_json_text(merge.result()));
+  const bool fits = merged == text || is_valid(merged, read);
+  return carry_changes_to(fits ? merged : text, read) && fits && merge.is_complete();
+}
+
+bool WorkingCopy::carry_changes_to(const std::string& text, const Read& read) {
+  const Shot shot = read(text);
+  WorkingCopy next(text, shot);
+  const Json before = still_of(base_->document);
+  const Json after = still_of(next.base_->document);
   bool has_kept_all = true;
 
   if (changes_.contains("camera"))
@@ -180,19 +205,12 @@ bool WorkingCopy::rebase(std::string text, const Shot& shot, const Check& check)
   }
   drop_empty_objects(next.changes_);
   *this = std::move(next);
-  if (passes(check)) return has_kept_all;
-  keep_changes_that_pass(check);
+  if (is_valid(this->text(), read)) return has_kept_all;
+  keep_changes_that_pass(read);
   return false;
 }
 
-bool WorkingCopy::passes(const Check& check) const try {
-  check(text());
-  return true;
-} catch (const BadInput&) {
-  return false;
-}
-
-void WorkingCopy::keep_changes_that_pass(const Check& check) {
+void WorkingCopy::keep_changes_that_pass(const Read& read) {
   const Json wanted = std::exchange(changes_, Json::object());
   const auto try_each = [&](const Path& object) {
     for (const auto& value : wanted[object].items()) {
@@ -203,7 +221,7 @@ void WorkingCopy::keep_changes_that_pass(const Check& check) {
       } else {
         changed.change({{object.parent_pointer().back(), {{object.back(), values}}}});
       }
-      if (changed.passes(check)) changes_ = std::move(changed.changes_);
+      if (is_valid(changed.text(), read)) changes_ = std::move(changed.changes_);
     }
   };
   if (wanted.contains("camera")) try_each(Path("/camera"));

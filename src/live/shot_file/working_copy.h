@@ -18,7 +18,7 @@ namespace ferry {
 // A null takes a change back. No value may be a string, so the page cannot name a file.
 class WorkingCopy {
  public:
-  using Check = std::function<void(const std::string& text)>;
+  using Read = std::function<Shot(const std::string& text)>;
 
   // `shot` is what the text means. It has the lights and groups that the text leaves to the scene.
   WorkingCopy(std::string text, const Shot& shot);
@@ -26,11 +26,12 @@ class WorkingCopy {
   // Throws BadInput if the patch is not of the form above. Whether the result is a valid shot is
   // for the reader of `text` to say.
   void change(const nlohmann::json& patch);
-  // The file has been saved by another program. A change stays unless the file has changed the same
-  // value, and follows its light if that has moved in the list.
+  // Another program has put `text` in the place of the file of `saved`. A change stays unless the
+  // file has changed the same value, and follows its light if that has moved in the list. So do the
+  // values of an earlier file, if this copy has gone back to one.
   // Returns false if it had to drop any other: one whose light or group has gone, or one that
-  // makes a text for which `check` throws BadInput.
-  bool rebase(std::string text, const Shot& shot, const Check& check);
+  // makes a text for which `read` throws BadInput.
+  bool rebase(const WorkingCopy& saved, const std::string& text, const Read& read);
   // Keeps every value, and takes the comments and the layout from the other's file.
   void take_layout_of(const WorkingCopy& other);
 
@@ -47,8 +48,8 @@ class WorkingCopy {
     std::map<std::string, std::string> inherited;  // The text of each of those that it had to add.
   };
 
-  bool passes(const Check& check) const;
-  void keep_changes_that_pass(const Check& check);
+  bool carry_changes_to(const std::string& text, const Read& read);
+  void keep_changes_that_pass(const Read& read);
 
   std::shared_ptr<const Base> base_;
   nlohmann::json changes_ = nlohmann::json::object();
