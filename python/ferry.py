@@ -124,7 +124,10 @@ class Farm:
         if name not in shots:
             raise BadInput(f"{scene} has no shot {name}; it has {', '.join(shots)}", "BAD_INPUT")
         text = json.dumps(_laid_over(json.loads(shots[name]), changes or {}), sort_keys=True)
-        return self._order({"scene": held["id"], "shot": text, "shot_name": name}, **order)
+        frame = {"scene": held["id"], "shot": text, "shot_name": name}
+        if scene != held["id"]:
+            frame["scene_name"] = held["name"]
+        return self._order(frame, **order)
 
     def call(self, method, path, body=None, patience=None):
         """The leader's answer to any request of the API. A refusal is raised as an Error."""

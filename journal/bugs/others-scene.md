@@ -17,4 +17,6 @@ seen to fail without the fix.
 **Cost.** etcd has a new record, `standing/ID`. Without one, the scene's own record is read as before. A shared scene that loses its last
 name stays for a day, unless an operator removes it.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the reproduction, which held. It found another way: Bob's submit of a file was not pushed if Ann
+had pushed the same scene, so her removal still took it from him. Such a submit is now pushed.
+`OthersScenes.test_an_artist_cannot_remove_a_scene_that_another_has_submitted_from_a_file` was seen to fail without that.

@@ -16,4 +16,6 @@ fix.
 **Cost.** `JobRecord`, `SubmitRequest` and `JobInfo` have a new field. A job that was submitted by id, or to an older version of Ferry, is
 superseded only by a try on the very same scene.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the reproductions, which held. It found that the Python client sent only the scene's id, so a
+try on `wip` still cancelled its job on another name. It now sends the name too.
+`test_pipeline.Client.test_a_job_is_superseded_only_by_a_try_on_the_name_that_it_gave` was seen to fail without that.

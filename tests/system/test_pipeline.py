@@ -91,6 +91,15 @@ class Client(PipelineTest):
             shot = self.write("shot.json", json.dumps(changes | {"base": name}))
             self.assert_is_render("saved.exr", shot, DRAFT)
 
+    def test_a_job_is_superseded_only_by_a_try_on_the_name_that_it_gave(self):
+        farm = self.start_with_harbor()
+        job = farm.submit("harbor", "street", ENDLESS)
+        job.pause()
+        self.ferry("push", "baked", "--name", "wip")
+        for name, state in (("wip", "PAUSED"), ("harbor", "CANCELLED")):
+            self.detach(name, "--shot", "street", "--resolution", "8x8", "--supersede")
+            self.assertEqual(job.info()["state"], state)
+
     def test_a_full_farm_says_when_to_ask_again(self):
         farm = self.start_with_harbor(queue=1)
         endless = farm.submit("harbor", None, ENDLESS)

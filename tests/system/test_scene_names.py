@@ -161,6 +161,17 @@ class OthersScenes(LibraryTest):
         self.ferry("remove", "mine", *ann)
         wait_until(lambda: own not in [scene["id"] for scene in self.scenes()], "her own scene to go")
 
+    def test_an_artist_cannot_remove_a_scene_that_another_has_submitted_from_a_file(self):
+        farm = self.start_farm(2, secure=True)
+        for name in ("ann", "bob"):
+            self.ferry("token", "issue", name, "--secrets", farm.folder / "secrets", "-o", f"{name}.json")
+        ann, bob = ("--farm", "ann.json"), ("--farm", "bob.json")
+        self.push("mine", 1, *ann)
+        draft = self.detach(self.source("box.pbrt", 1), *TINY, *bob)
+        self.ferry("wait", draft, "-o", "draft.exr")
+        self.ferry("remove", "mine", *ann)
+        self.ferry("refine", draft, "--spp", 2, "--detach", *bob)
+
     def test_an_artist_cannot_upload_what_would_fill_the_disks(self):
         farm = self.start_farm(2, secure=True)
         self.ferry("token", "issue", "ann", "--secrets", farm.folder / "secrets", "-o", "ann.json")

@@ -62,13 +62,19 @@ void check_unambiguous(FarmClient& farm, const PushOrder& order) {
       text, other->id());
 }
 
-// A job needs no push if the farm holds its scene, unless the name means another. The result has
-// the name in full, among its `names` even if the farm has yet to give it.
+bool is_another_artists(const pb::FarmInfo& farm, const pb::SceneInfo& scene) {
+  return !farm.caller().empty() && scene.name().find('/') != std::string::npos &&
+         !scene.name().starts_with(farm.caller() + "/");
+}
+
+// A job needs no push if the farm holds its scene, unless the name means another, or the scene is
+// another artist's, who could then remove it. The result has the name in full, among its `names`
+// even if the farm has yet to give it.
 std::optional<pb::SceneInfo> find_held(const pb::FarmInfo& farm, const std::string& name,
                                        const BlobId& id) {
   std::optional<pb::SceneInfo> scene = scene_named(farm, name);
   const auto same = std::ranges::find(farm.scenes(), id.hex(), &pb::SceneInfo::id);
-  if (!scene && same != farm.scenes().end()) {
+  if (!scene && same != farm.scenes().end() && !is_another_artists(farm, *same)) {
     scene = *same;
     scene->set_name(farm.caller_is_artist() ? farm.caller() + "/" + name : name);
     scene->add_names(scene->name());
