@@ -15,4 +15,5 @@ were not run without the fix; the reproduction was.
 **Cost.** With the default of 600 MB a farm holds about 30 versions of that scene at once. A studio that needs more must give its
 coordinators more memory, and raise the option.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review found by reading that the leader also kept its last four indices, of up to 512 MB each. It now keeps
+256 MB of them, or else only the newest (`RecentIndices`, and `coordinator.RecentIndices.*`). The reproduction was not run again.

@@ -10,7 +10,6 @@ namespace ferry {
 namespace {
 
 constexpr uint64_t kMaxIndexBytes = 512 * kMegabyte;
-constexpr size_t kIndicesKept = 4;
 // Once a tick has looked at this many regions, scenes that are not being traced wait for the next.
 constexpr size_t kRegionsPerTick = 32'768;
 constexpr Duration kDropPeriod = 250ms;
@@ -525,9 +524,7 @@ void SceneLibrary::load_index(const pb::BlobRef& blob, const Reply& reply, const
   if (const auto scene = scenes_.find(id.hex());
       scene != scenes_.end() && !scene->second.is_readable())
     return reply.fail(pb::ApiResponse::BAD_INPUT, scene->second.describe_loss());
-  if (const auto kept = std::ranges::find(recent_indices_, id, &SceneIndex::id);
-      kept != recent_indices_.end())
-    return then(*kept);
+  if (const auto kept = recent_indices_.find(id)) return then(kept);
 
   // Each request reads its own copy, so a flood of them must wait for the first to be kept.
   if (*loading_bytes_ > kMostLoadingBytes) return reply.try_again("it is reading other indices");
@@ -538,8 +535,7 @@ void SceneLibrary::load_index(const pb::BlobRef& blob, const Reply& reply, const
   const auto parsed = [this, then,
                        loading](const Result<std::shared_ptr<const SceneIndex>>& result) {
     if (!result.value) throw BadInput("{}", result.error);
-    if (recent_indices_.size() == kIndicesKept) recent_indices_.pop_back();
-    recent_indices_.push_front(*result.value);
+    recent_indices_.add(*result.value);
     then(*result.value);
   };
   const auto downloaded = [this, id, reply, parsed](Result<Bytes> result) {

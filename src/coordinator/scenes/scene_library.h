@@ -4,6 +4,7 @@
 #include "coordinator/common/reply.h"
 #include "coordinator/scenes/held_scene.h"
 #include "coordinator/scenes/name_table.h"
+#include "coordinator/scenes/recent_indices.h"
 #include "coordinator/scenes/scene_changes.h"
 #include "coordinator/scenes/scene_limits.h"
 
@@ -104,7 +105,7 @@ class SceneLibrary {
   uint64_t catalog_revision_ = 1;  // When a scene last came or went.
   NameTable names_;
   SceneChanges changes_;
-  std::deque<std::shared_ptr<const SceneIndex>> recent_indices_;
+  RecentIndices recent_indices_;
   const std::shared_ptr<std::atomic<uint64_t>> loading_bytes_ =
       std::make_shared<std::atomic<uint64_t>>();
   std::string last_learned_;
