@@ -12,4 +12,4 @@
 
 **Cost.** A baked folder whose manifest is damaged must be deleted by hand before it is baked again.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the change and reran a reproduction, which held.

@@ -14,4 +14,5 @@ for byte. The test has a true channel of integers.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review confirmed that the third case is wrong: its two files have halves, and are equal byte for byte. With
+the type `uint` they differ, and `ferry diff` exits 0 without the fix and 2 with it.

@@ -12,4 +12,5 @@
 
 **Cost.** `--rotate-logs` leaves alone any log whose name does not begin with its node's role.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the reproduction, which held. A user's farm.json is refused and stays whole, and so do files in
+secrets/ and worker-0/blobs/. A worker still empties its own folder worker-0/incoming/.

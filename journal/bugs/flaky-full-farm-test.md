@@ -13,4 +13,5 @@ follows is unchanged.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review compared the two tests, and ran the new one. It drops only the demand that every shot goes, which the
+manual contradicts, and adds that the farm is under half full and holds no shot without a job.

@@ -13,4 +13,5 @@ none of those is sent again.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review compared the two tests, and ran the new one. It is as strict: it counts every blob that is in its
+place, and leaves out only uploads that were never confirmed.

@@ -17,4 +17,7 @@ was seen to fail without the fix.
 **Cost.** `names/NAME` in etcd is now a `NameRecord`. A plain id is still read, as a name of no known path that any push may take; push it
 once to protect it. An older version of Ferry cannot read the new names.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the reproduction, which held. Two artists then made about 1,750 pushes, submits and removals of
+five versions at once, while the leader was killed 12 times. No image was another scene's, and no name ended on the wrong scene. It found one cost. A
+submitted scene that does not get its name has none, so an operator's `ferry remove --unused` removes it even just before its job is placed. Two of
+606 such submits exited 2 for that reason, and said so.

@@ -13,4 +13,4 @@
 
 **Cost.** A script that passed such an option to no effect now gets exit 2.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the change and reran a reproduction, which held.

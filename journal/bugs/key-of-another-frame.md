@@ -17,4 +17,5 @@ and `transient`, also with jobs that are being recorded, and refuses a differenc
 **Cost.** A retry that gives a name is refused if the name has come to mean another scene. A pipeline should give the id, as
 docs/pipeline.md says.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the reproductions, which held. A source file got the same id on two farms of different sizes, so
+a retry by file keeps its key. It also sent about 27,000 random and hostile requests to every route, with and without tokens, and no node died.

@@ -15,4 +15,5 @@ fail without the fix. Also `coordinator.SceneLibrary.AnIdIsNeverTakenForAName`.
 **Cost.** A file that is called by 32 hexadecimal digits is pushed as `scene-` and those digits. Such names that a farm has already still
 work.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the reproduction, which held. It also sent about 27,000 random and hostile requests to every
+route, with and without tokens, and no node died.

@@ -18,4 +18,5 @@ the fix.
 **Cost.** With tokens, one artist has 683 scenes at most, and so that many animated frames in an hour. `GatewayQuery` and `NoteBaked` have a
 new field.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review showed that the gaps named above let an artist fill the disks. They are [an open
+bug](artists-share-has-gaps.md).

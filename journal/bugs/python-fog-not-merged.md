@@ -13,4 +13,4 @@ shot file.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran a reproduction, which held, and read the merge beside the shot reader's.

@@ -13,4 +13,4 @@ the reproduction was.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the reproduction, which held.

@@ -14,4 +14,4 @@ without the fix.
 
 **Cost.** `GET /v1/scenes/ID` answers 200, with `removed`, where it answered 404.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the reproduction, which held.

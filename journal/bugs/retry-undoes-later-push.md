@@ -18,4 +18,6 @@ to fail without the fix. Also `coordinator.SceneChanges.*` and `client.FarmClien
 **Cost.** Each request of a push or a removal takes one more round trip, to learn the version. etcd has a new record, `scene-changes`, of 4
 KB.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the reproductions, which held. Two artists then made about 1,750 pushes, submits and removals of
+five versions at once, while the leader was killed 12 times. No image was another scene's, and no name ended on the wrong scene. The older test
+`HttpServer.EveryRequestAndItsAnswerSurviveTheTrip` now calls `ask_once`, and compares all that it did before.

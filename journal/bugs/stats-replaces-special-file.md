@@ -13,4 +13,4 @@ rendered.
 
 **Cost.** `--stats /dev/stdout` exits 2.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the change and reran a reproduction, which held.

@@ -13,4 +13,5 @@ the fix.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the reproduction, which held. Two artists then made about 1,750 pushes, submits and removals of
+five versions at once, while the leader was killed 12 times. No image was another scene's, and no name ended on the wrong scene.

@@ -13,4 +13,4 @@ the fix.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the reproduction, which held. A file's name with a control character also held.

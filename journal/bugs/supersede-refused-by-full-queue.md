@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the reproduction, which held. By the code, only one job can inherit a place, and only from a job
+of its own artist.

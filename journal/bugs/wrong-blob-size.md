@@ -15,4 +15,5 @@ without the fix.
 
 **Cost.** The answer to `Vouch` has a new field.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the reproductions, which held. It also sent about 27,000 random and hostile requests to every
+route, with and without tokens, and no node died. Many of them misstated the size of an image or an index.

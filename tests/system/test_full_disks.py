@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import hashlib
 import json
 import os
 import pathlib
@@ -19,16 +20,16 @@ DISK_BYTES = 72 * MEGABYTE
 TINY_FRAME = ("--resolution", "8x8", "--spp", 1, "--bounces", 1)
 
 
-class SmallDisks(FarmTest, MadeSceneTest):
+class SmallDiskTest(FarmTest, MadeSceneTest):
     processors = 3
 
-    def start_small_farm(self, workers, keep_images):
+    def start_small_farm(self, workers, keep_images, disk_bytes=DISK_BYTES, secure=False):
         """Each worker has a file system of its own, which only its mount namespace can see."""
         if subprocess.run(["unshare", "--map-root-user", "--mount", "true"]).returncode != 0:
             self.skipTest("this user may not make mount namespaces")
-        self.start_farm(workers, memory="256MB")
+        self.start_farm(workers, memory="256MB", secure=secure)
         self.give_coordinators("--keep-images", keep_images)
-        script = f'mount -t tmpfs -o size={DISK_BYTES} small "$0" && exec "$@"'
+        script = f'mount -t tmpfs -o size={disk_bytes} small "$0" && exec "$@"'
         for worker in self.farm.processes("worker"):
             self.farm.kill(worker)
             prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", script]
@@ -38,12 +39,14 @@ class SmallDisks(FarmTest, MadeSceneTest):
 
         def are_small():
             listed = self.status()["workers"]
-            return all(w["up"] and int(w["free_bytes"]) <= DISK_BYTES for w in listed)
+            return all(w["up"] and int(w["free_bytes"]) <= disk_bytes for w in listed)
 
         wait_until(are_small, "the workers' return")
         self.ferry("bake", Gltf().add(ball(8), lambert(0.5)).write(self.folder), "-o", "baked")
         self.ferry("push", "baked")
 
+
+class SmallDisks(SmallDiskTest):
     def disks(self):
         return [f"/proc/{w['pid']}/root{w['data_dir']}" for w in self.farm.processes("worker")]
 
@@ -191,3 +194,58 @@ class SmallDisks(FarmTest, MadeSceneTest):
         wait_until(lambda: os.path.isdir(f"/proc/{lost['pid']}/root{lost['data_dir']}/blobs"), "it")
         wait_until(lambda: self.big_blobs() == [name, name], "a second copy")
         self.ferry("refine", job, "--spp", 2, "-o", "refined.exr")
+
+
+class Shares(SmallDiskTest):
+    """Ann takes all that she can. About a third of the room should be left for other artists."""
+
+    ROOM = 48 * MEGABYTE  # On each disk, beyond its reserve of 64 MB.
+
+    def setUp(self):
+        super().setUp()
+        self.start_small_farm(2, keep_images=3600, disk_bytes=self.ROOM + 64 * MEGABYTE, secure=True)
+        self.ferry("token", "issue", "ann", "--secrets", self.farm.folder / "secrets", "-o", "ann.json")
+        self.farm.record["token"] = json.loads((self.folder / "ann.json").read_text())["token"]
+
+    def send_until_refused(self, route, request_for):
+        url = self.farm.leader()[1] + route
+        with contextlib.suppress(urllib.error.HTTPError):
+            for _ in range(4 * self.ROOM // MEGABYTE):
+                data = os.urandom(MEGABYTE // 2)
+                request = request_for(data, base64.b64encode(data).decode())
+                self.farm.open(url, json.dumps(request).encode()).close()
+
+    def assert_room_is_left(self):
+        with self.known_bug("artists-share-has-gaps"):
+            for worker in self.farm.processes("worker"):
+                space = os.statvfs(f"/proc/{worker['pid']}/root{worker['data_dir']}")
+                self.assertGreater(space.f_bavail * space.f_frsize - 64 * MEGABYTE, self.ROOM / 6)
+
+    def test_strays_count_under_every_leader(self):
+        def upload(data, text):
+            return {"chunk": {"blob": {"id": hashlib.sha256(data).hexdigest()[:32], "bytes": len(data)}, "data": text}}
+
+        for _ in range(3):
+            leader = self.farm.leader()[0]
+            self.farm.kill(leader)
+            self.farm.restart(leader)
+            wait_until(lambda: all(w["up"] for w in self.status()["workers"]), "the workers")
+            self.send_until_refused("/v1/blobs", upload)
+        self.assert_room_is_left()
+
+    def test_the_source_of_a_bake_counts(self):
+        self.send_until_refused("/v1/bakes/work", lambda _, text: {"work": {"round": 1, "chunks": [{"data": text}]}})
+        self.assert_room_is_left()
+
+    def test_blobs_count_after_the_scene_that_brought_them_has_gone(self):
+        def push(source, name):
+            return self.ferry("push", source, "--name", name, "--farm", "ann.json", "--patience", 5, expect=None).returncode == 0
+
+        for number in range(20):
+            source = as_plys(self.folder, [terrain("land", 400, corner=(number, 0))])
+            if not push(source, "first"):
+                break
+            source.write_text(source.read_text() + '\nLightSource "infinite"')
+            push(source, f"heir{number}")
+            self.ferry("remove", "first", "--farm", "ann.json")
+        self.assert_room_is_left()
