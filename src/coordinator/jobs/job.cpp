@@ -493,7 +493,7 @@ void Job::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& whole) cons
   plan.set_scene(record_.scene());
   *plan.mutable_shot() = record_.shot();
   if (revision_ > since) plan.set_shot_text(shot_text_);
-  *plan.mutable_images() = record_.images();
+  if (tracing_) *plan.mutable_images() = record_.images();
   plan.set_samples(shot_->samples);
   plan.set_refines(refined_);
   plan.set_tracing(tracing_);

@@ -30,6 +30,7 @@ bool has_a_full_share(uint64_t own, uint64_t free) { return own > 0 && own / 2 >
 void SceneLoad::add(const pb::SceneRecord& scene) {
   ++scenes;
   memory += memory_of(scene);
+  images += scene.images_size();
   new_bytes += scene.new_bytes();
   most_new_bytes = std::max(most_new_bytes, scene.new_bytes());
 }
@@ -37,11 +38,12 @@ void SceneLoad::add(const pb::SceneRecord& scene) {
 void SceneLoad::subtract(const pb::SceneRecord& scene) {
   --scenes;
   memory -= memory_of(scene);
+  images -= scene.images_size();
   new_bytes -= scene.new_bytes();
 }
 
 bool SceneLoad::is_a_crowd(const CoordinatorOptions& options) const {
-  return scenes > kMaxScenes / 2 || memory > options.library_memory / 2;
+  return scenes > kMaxScenes / 2 || images > kMaxSceneImages / 2 || memory > options.library_memory / 2;
 }
 
 void check_room_for_scene(const pb::SceneRecord& scene, const SceneLoad& all, const SceneLoad& own,
@@ -64,6 +66,14 @@ void check_room_for_scene(const pb::SceneRecord& scene, const SceneLoad& all, co
     refuse_share(artist, fmt::format("{} of the farm's {} scenes", own.scenes, kMaxScenes));
   if (has_a_full_share(own.memory, most_memory - all.memory))
     refuse_share(artist, format_size(own.memory) + " of the leader's memory for scenes");
+  if (scene.images_size() > 0) {
+    if (all.images + scene.images_size() > kMaxSceneImages) {
+      refuse(fmt::format("the shots of the farm's scenes have {} images, and may have {}",
+                         all.images, kMaxSceneImages));
+    }
+    if (has_a_full_share(own.images, kMaxSceneImages - all.images))
+      refuse_share(artist, fmt::format("{} images in the shots of scenes", own.images));
+  }
   // An artist's largest scene does not count, or one that fills most of the farm could not be
   // edited.
   SceneLoad after = own;

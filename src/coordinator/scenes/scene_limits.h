@@ -15,6 +15,8 @@ namespace ferry {
 
 inline constexpr uint32_t kMaxScenes = 1024;
 inline constexpr size_t kMaxNames = 4 * size_t{kMaxScenes};
+// Every worker's plan lists the images of every scene's shots, and must fit in one message.
+inline constexpr uint64_t kMaxSceneImages = 1 << 16;
 
 // What some scenes take together.
 struct SceneLoad {
@@ -24,6 +26,7 @@ struct SceneLoad {
 
   uint64_t scenes = 0;
   uint64_t memory = 0;
+  uint64_t images = 0;
   uint64_t new_bytes = 0;
   uint64_t most_new_bytes = 0;  // Of any scene that was added.
 };

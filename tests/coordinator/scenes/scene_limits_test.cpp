@@ -1,6 +1,7 @@
 #include "coordinator/scenes/scene_limits.h"
 
 #include <gmock/gmock.h>
+#include "protocol/terms.h"
 
 namespace ferry::testing {
 namespace {
@@ -52,6 +53,29 @@ TEST(SceneLimits, OneArtistLeavesSomeOfTheDisksButMayEditASceneThatFillsThem) {
   own.add(scene);
   scene.set_new_bytes(1);
   EXPECT_NO_THROW(check_room_for_scene(scene, own, own, 10, "ann", {}));
+}
+
+TEST(SceneLimits, TheImagesOfAllScenesFitInAPlanAndOneArtistLeavesSome) {
+  pb::SceneRecord scene;
+  for (uint64_t image = 0; image < 4000; ++image) *scene.add_images() = blob_ref({1, image}, 64);
+  SceneLoad all;
+  const auto flood_as = [&](const std::string& artist) {
+    for (SceneLoad own;;) {
+      try {
+        check_room_for_scene(scene, all, own, 1, artist, {});
+      } catch (const NoRoom&) {
+        return;
+      }
+      all.add(scene);
+      if (!artist.empty()) own.add(scene);
+    }
+  };
+  flood_as("ann");
+  EXPECT_TRUE(all.is_a_crowd({}));
+  EXPECT_NO_THROW(check_room_for_scene(scene, all, {}, 1, "bob", {}));
+  flood_as("");
+  EXPECT_LT(all.scenes * scene.ByteSizeLong(), 4 * kMegabyte);
+  EXPECT_NO_THROW(check_room_for_scene({}, all, {}, 1, "bob", {}));
 }
 
 }  // namespace
