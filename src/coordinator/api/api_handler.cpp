@@ -1,5 +1,6 @@
 #include "coordinator/api/api_handler.h"
 
+#include "base/utf8.h"
 #include "coordinator/api/access.h"
 #include "coordinator/jobs/job_requests.h"
 
@@ -7,11 +8,6 @@ namespace ferry {
 namespace {
 
 constexpr Duration kUploadTime = 5min;
-
-// The caller's name, unless the caller may do anything.
-std::string artist_in(const pb::ApiRequest& request) {
-  return request.caller().role() == pb::Caller::OPERATOR ? "" : request.caller().name();
-}
 
 }  // namespace
 
@@ -109,6 +105,10 @@ void ApiHandler::submit(pb::SubmitRequest request, const Reply& reply) {
         "a job needs a request key, and that and the names of its artist, scene and shot may have "
         "{} characters at most",
         kMaxNameLength);
+  }
+  for (const std::string& name : {request.artist(), request.shot_name()}) {
+    if (as_plain_text(name) != name)
+      throw BadInput("the name '{}' has a control character", as_plain_text(name));
   }
   if (!is_printable(request.scene_name())) throw BadInput("a scene's name must be printable");
   if (request.refines() != 0) return refine(request, reply);

@@ -74,6 +74,9 @@ void check_room_for_scene(const pb::SceneRecord& scene, const SceneLoad& all, co
     if (has_a_full_share(own.images, kMaxSceneImages - all.images))
       refuse_share(artist, fmt::format("{} images in the shots of scenes", own.images));
   }
+  if (!artist.empty() && scene.new_bytes() > free_bytes - free_bytes / 10) {
+    refuse("only an operator may push a scene that takes over nine tenths of the free disk");
+  }
   // An artist's largest scene does not count, or one that fills most of the farm could not be
   // edited.
   SceneLoad after = own;
