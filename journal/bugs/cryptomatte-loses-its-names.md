@@ -12,7 +12,8 @@ that parses whole.
 `object_names_in` reads that one section, from an index of any version. If the index cannot be had, no file is written.
 
 **Test.** `system.upgrade.LaterVersion` (`test_a_cryptomatte_keeps_its_names_when_its_scene_is_removed` and
-`test_a_new_format_of_index_costs_only_a_push_of_each_scene`), which were seen to fail without the fix.
+`test_a_new_format_of_index_costs_only_a_push_of_each_scene`). Without the fix the first failed, and
+the second never ended.
 
 **Cost.** Fetching an image with a Cryptomatte downloads its scene's index.
 

@@ -11,8 +11,7 @@ passed.
 `preview` exit 1, the gateway refuses the lost tiles for good, and the doctor warns. While a worker is down, they wait
 for it, and say so.
 
-**Test.** `system.upgrade.LaterVersion` (`test_nobody_waits_for_an_old_image_that_has_lost_tiles`), which was seen to
-fail without the fix.
+**Test.** `system.upgrade.LaterVersion` (`test_nobody_waits_for_an_old_image_that_has_lost_tiles`), which never ended without the fix.
 
 **Cost.** None.
 

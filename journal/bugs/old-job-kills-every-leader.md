@@ -14,7 +14,7 @@ it cannot be fetched. A record that is malformed is set aside, and stays in etcd
 reason.
 
 **Test.** `coordinator.OldRecords.*`, and `system.upgrade.LaterVersion`
-(`test_a_new_format_of_index_costs_only_a_push_of_each_scene`), which was seen to fail without the fix.
+(`test_a_new_format_of_index_costs_only_a_push_of_each_scene`), which never ended without the fix.
 
 **Cost.** Records of jobs and scenes have new fields. A job that is set aside is not listed, and never expires. A
 malformed record of the farm itself, or of a worker, still stops the leader.

@@ -12,8 +12,7 @@ the failure of a mere hint to the push. The leader held every blob until it had 
 another tag. It then plans and holds only the index and images, and `ferry scenes`, the doctor and a submit say to push
 it again. A push does without the hint.
 
-**Test.** `system.upgrade.LaterVersion` (`test_a_new_format_of_index_costs_only_a_push_of_each_scene`), which was seen
-to fail without the fix.
+**Test.** `system.upgrade.LaterVersion` (`test_a_new_format_of_index_costs_only_a_push_of_each_scene`), which never ended without the fix.
 
 **Cost.** Such a scene's regions and textures are collected after `--keep-unused`. To go back later than that, push it
 again.

@@ -13,7 +13,8 @@ the other limits on scenes are. A job's plan lists its images only while it is t
 `--library-memory`, and its tiles by `kept_tiles`.
 
 **Test.** `coordinator.SceneLimits.TheImagesOfAllScenesFitInAPlanAndOneArtistLeavesSome`. The reproduction holds, once
-it names its blobs by SHA-256.
+it names its blobs by SHA-256 and
+writes the 64 bytes that an asset now has in the index.
 
 **Cost.** A push beyond the limit exits 75. A plan is still one message: a farm of two workers with both its tiles and a
 raised `--library-memory` full could pass 32 MB, which was not tried.

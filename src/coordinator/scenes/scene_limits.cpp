@@ -43,7 +43,8 @@ void SceneLoad::subtract(const pb::SceneRecord& scene) {
 }
 
 bool SceneLoad::is_a_crowd(const CoordinatorOptions& options) const {
-  return scenes > kMaxScenes / 2 || images > kMaxSceneImages / 2 || memory > options.library_memory / 2;
+  return scenes > kMaxScenes / 2 || images > kMaxSceneImages / 2 ||
+         memory > options.library_memory / 2;
 }
 
 void check_room_for_scene(const pb::SceneRecord& scene, const SceneLoad& all, const SceneLoad& own,
