@@ -12,7 +12,8 @@ an upload was not checked at all, and a repair could fill a disk. Old images mad
 **Fix.** Each disk's reserve includes its part of what the unfinished jobs may yet write. The leader sends it with every upload
 and bake, and the worker refuses a chunk that would enter it. Pushes and jobs are admitted against the room that is free now, less
 the regions that are still to arrive. A repair waits rather than take that room. Whatever lacks room that the farm's own data
-takes is refused with 75, and images that are past their time make way for it.
+takes is refused with 75, and images that are past their time make way for it. So do abandoned pushes after ten minutes, and
+strays after `keep-images`. The cache of summaries keeps the reserve too.
 
 **Test.** `test_full_disks.SmallDisks.test_uploads_that_nobody_asked_for_leave_the_reserve` and
 `coordinator.DiskRoom.ARepairLeavesTheRoomOfJobsAndGoesOnOnceThereIsMore`, which were seen to fail without the fix, and

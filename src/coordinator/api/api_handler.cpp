@@ -115,7 +115,8 @@ void ApiHandler::submit(pb::SubmitRequest request, const Reply& reply) {
   least.mutable_shot()->set_bytes(0);
   const pb::JobRecord* twin = board_.twin_of(least);
   // If the farm has lost this shot, it is stored again even on a repeated request or a full queue.
-  if (!board_.awaits_shot(blob_id(least.shot()))) {
+  if (!board_.awaits_shot(blob_id(least.shot())) &&
+      !(twin != nullptr && board_.has_lost_blobs(*twin))) {
     if (twin != nullptr) return show_job(twin->number(), reply);
     // With too few writers the request is refused further on, with that as the reason.
     if (membership_.can_take_new_data()) board_.check_room(least);
@@ -207,7 +208,9 @@ void ApiHandler::secure_blobs(const Submission& submission, const Reply& reply) 
         throw BadInput("the image {} has {} bytes, and the request says {}", image.id(),
                        real->second, image.bytes());
       }
-      if (lacking.contains(blob_id(image))) *response.add_wanted()->mutable_blob() = image;
+      if (!lacking.contains(blob_id(image))) continue;
+      directory_.require_room_for(image);
+      *response.add_wanted()->mutable_blob() = image;
     }
     if (lacking.empty()) return store_shot(submission, reply);
     reply.send(std::move(response));

@@ -216,6 +216,20 @@ BlobDirectory::Workers BlobDirectory::choose_holders(const pb::BlobRef& blob, Wo
   return chosen;
 }
 
+void BlobDirectory::require_room_for(const pb::BlobRef& blob) const {
+  for (const WorkerNumber worker : choose_holders(blob)) {
+    const uint64_t free_bytes = membership_[worker].free_bytes;
+    const uint64_t reserve = reserve_for(blob_id(blob), worker);
+    if (blob.bytes() <= free_bytes - min(free_bytes, reserve)) continue;
+    membership_.want_room((blob.bytes() + reserve - free_bytes) * membership_.writable().size());
+    throw NoRoom(
+        fmt::format(
+            "the disks are full: that of {} has {} free, and must keep {} for jobs and repairs",
+            membership_[worker].record.name(), format_size(free_bytes), format_size(reserve)),
+        std::chrono::ceil<std::chrono::seconds>(kRepairDelay));
+  }
+}
+
 void BlobDirectory::store_common(const std::shared_ptr<const Bytes>& blob, const pb::BlobRef& name,
                                  const TransferDone& done) {
   const Workers workers = choose_holders(name);

@@ -63,6 +63,8 @@ class BlobDirectory {
   // are the workers that must get it, besides those that `have` it, for it to have enough copies.
   // The choice is stable while they can write and have room. It is short if the farm has too few.
   Workers choose_holders(const pb::BlobRef& blob, Workers have = {}) const;
+  // Throws NoRoom if those holders would refuse it.
+  void require_room_for(const pb::BlobRef& blob) const;
   // Uploads such a blob. Succeeds once its holders have synced it, and the directory knows that.
   void store_common(const std::shared_ptr<const Bytes>& blob, const pb::BlobRef& name,
                     const TransferDone& done);

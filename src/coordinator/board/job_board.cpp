@@ -115,11 +115,15 @@ const pb::JobRecord* JobBoard::twin_of(const pb::JobRecord& asked) const {
   return &twin;
 }
 
-bool JobBoard::awaits_shot(const BlobId& shot) const {
+bool JobBoard::has_lost_blobs(const pb::JobRecord& job) const {
   const auto is_lost = [&](const BlobId& id) { return directory_.holders(id).empty(); };
+  return std::ranges::any_of(job_blobs(job), is_lost);
+}
+
+bool JobBoard::awaits_shot(const BlobId& shot) const {
   return std::ranges::any_of(open_.jobs(), [&](const auto& entry) {
     const pb::JobRecord& record = entry.second->record();
-    return blob_id(record.shot()) == shot && std::ranges::any_of(job_blobs(record), is_lost);
+    return blob_id(record.shot()) == shot && has_lost_blobs(record);
   });
 }
 

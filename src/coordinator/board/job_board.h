@@ -28,7 +28,9 @@ class JobBoard {
   // recorded, or returns null. Throws BadInput if that job is another frame than `asked`.
   const pb::JobRecord* twin_of(const pb::JobRecord& asked) const;
 
-  // Whether an open job has this shot, and the shot or one of its images has no live copy.
+  // Whether the job's shot or one of its images has no live copy.
+  bool has_lost_blobs(const pb::JobRecord& job) const;
+  // Whether that is so of an open job with this shot.
   bool awaits_shot(const BlobId& shot) const;
 
   // Throws NoRoom or BadInput. A job can use the place in the queue of the job that it supersedes.

@@ -17,6 +17,7 @@ constexpr std::chrono::seconds kTimeToFree = 10s;
 // With less room than this, for longer than images are kept, the farm counts as full.
 constexpr uint64_t kLeastUsefulRoom = 4 * kMegabyte;
 constexpr Duration kLeastTimeFull = 10s;
+constexpr size_t kFewAreOneIn = 8;
 // The longest wait that a refusal suggests for a running job, since it may be cancelled at any
 // time.
 constexpr double kMostSecondsGuessed = 60;
@@ -73,6 +74,22 @@ JobLimits Retention::limits(const Workers& workers) const {
         min(limits.tiles, membership_[worker].budget().kept_tiles * workers.size() / copies);
   }
   return limits;
+}
+
+// While many workers are down, the disks of the rest have their repairs too, and so do not show how
+// full the farm is.
+JobLimits Retention::limits_of_the_whole_farm() const {
+  const Workers all = workers_expected(Duration::max());
+  const size_t absent = all.size() - workers_expected({}).size();
+  JobLimits most = limits(workers_expected(kBootingTime));
+  if (absent > all.size() / kFewAreOneIn) {
+    most = limits(all);
+    most.image_bytes = context_.options.limits.image_bytes;
+  }
+  // A small worker that is down does not make the farm smaller.
+  if (membership_.can_take_new_data())
+    most.tiles = max(most.tiles, limits(membership_.writable()).tiles);
+  return most;
 }
 
 uint64_t Retention::unfinished_bytes(const std::map<uint32_t, pb::JobRecord>& arriving) const {
@@ -141,7 +158,9 @@ void Retention::check_room_for(const pb::JobRecord& record,
 void Retention::give_up_strays_if_full() {
   const Instant now = context_.runtime.now();
   const std::optional<uint64_t> room = spare_room(workers_expected(kBootingTime));
-  if (room.value_or(kLeastUsefulRoom) >= kLeastUsefulRoom) last_room_ = now;
+  if (room.value_or(kLeastUsefulRoom) >= kLeastUsefulRoom &&
+      context_.last_lack_of_room < last_room_)
+    last_room_ = now;
   if (now - last_room_ <= std::max(context_.options.limits.keep_images, kLeastTimeFull)) return;
   last_room_ = now;
   if (context_.farm.has_forgotten_scenes()) {
@@ -168,10 +187,7 @@ std::vector<uint32_t> Retention::review() {
   }
 
   std::erase_if(ended, [&](const Job* job) { return kept_for(*job) > Duration{}; });
-  JobLimits most = limits(workers_expected(Duration::max()));
-  // A small worker that is down does not make the farm smaller.
-  if (membership_.can_take_new_data())
-    most.tiles = max(most.tiles, limits(membership_.writable()).tiles);
+  const JobLimits most = limits_of_the_whole_farm();
   uint64_t bytes = shots_.bytes();
   uint64_t tiles = 0;
   for (const auto& entry : jobs_) {
@@ -197,10 +213,12 @@ void Retention::make_way(std::span<const Job* const> old, std::vector<uint32_t>&
   uint64_t wanted = std::exchange(context_.wanted_bytes, 0);
   const Workers workers = workers_expected(kBootingTime);
   const std::optional<uint64_t> spare = spare_room(workers);
-  if (!spare || context_.runtime.now() < next_making_way_) return;
+  if (!spare) return;
   const auto excess = [](uint64_t amount, uint64_t limit) { return amount - min(amount, limit); };
   const uint64_t coming_back = excess(*spare, spare_room(membership_.writable()).value_or(0));
   wanted = excess(wanted, kDiskBytesPerImageByte * coming_back);
+  if (wanted > 0) context_.last_lack_of_room = context_.runtime.now();
+  if (context_.runtime.now() < next_making_way_) return;
 
   const std::set<uint32_t> going(expired.begin(), expired.end());
   std::vector<const Job*> candidates;

@@ -40,6 +40,7 @@ class Retention {
 
   Workers workers_expected(Duration absence) const;
   JobLimits limits(const Workers& workers) const;
+  JobLimits limits_of_the_whole_farm() const;
   std::optional<uint64_t> spare_room(const Workers& workers) const;
   uint64_t unfinished_bytes(const std::map<uint32_t, pb::JobRecord>& arriving) const;
   void make_way(std::span<const Job* const> old, std::vector<uint32_t>& expired);
@@ -50,7 +51,7 @@ class Retention {
   const Membership& membership_;
   const std::map<uint32_t, Job>& jobs_;
   const ShotStore& shots_;
-  Instant last_room_ = context_.runtime.now();  // When the disks were last not full.
+  Instant last_room_ = context_.runtime.now();  // Since then the farm has lacked room.
   Instant next_making_way_;
 };
 

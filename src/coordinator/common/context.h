@@ -32,6 +32,8 @@ struct LeaderContext {
   std::vector<uint64_t> claimed_bytes = std::vector<uint64_t>(kMaxWorkers);
   // The bytes that the disks lacked for a request that was refused. Retention tries to free them.
   uint64_t wanted_bytes = 0;
+  // When they last lacked room that no worker is about to bring back.
+  Instant last_lack_of_room = Instant::min();
   // How many blobs the leader has listed, located, held or judged. A test bounds it for each tick.
   uint64_t blob_steps = 0;
 };

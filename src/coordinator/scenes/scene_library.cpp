@@ -189,7 +189,10 @@ SceneLoad SceneLibrary::load() const {
 
 bool SceneLibrary::is_unwanted(const HeldScene& scene, bool in_a_crowd) const {
   Duration keep = context_.options.keep_unused;
-  if (in_a_crowd) keep = std::min(keep, kKeepUnusedInACrowd);
+  // An abandoned push keeps the room that it was given, until the farm lacks room.
+  const bool is_in_the_way =
+      !scene.record().was_held() && context_.last_lack_of_room > scene.last_use();
+  if (in_a_crowd || is_in_the_way) keep = std::min(keep, kKeepUnusedInACrowd);
   return scene.record().removed() || (!names_.is_named(scene.record().index().id()) &&
                                       context_.runtime.now() - scene.last_use() >= keep);
 }
@@ -323,6 +326,7 @@ void SceneLibrary::push(const pb::PushRequest& request, const std::string& artis
 
   directory_.when_complete(reply.catching([this, id, push] {
     if (directory_.holders(id).empty()) {
+      if (!scenes_.contains(id.hex())) directory_.require_room_for(push.request.index());
       pb::ApiResponse response;
       *response.add_wanted()->mutable_blob() = push.request.index();
       return push.reply.send(std::move(response));

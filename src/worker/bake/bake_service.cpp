@@ -115,7 +115,8 @@ BakeService::BakeService(const WorkerContext& context, Disk& disk, MemoryBroker&
 }
 
 void BakeService::serve(pb::BakeWork work, const Endpoint::Respond& respond) {
-  if (work.has_cache()) return summaries_.serve(std::move(*work.mutable_cache()), respond);
+  if (work.has_cache())
+    return summaries_.serve(std::move(*work.mutable_cache()), reserve_, respond);
   if (work.ends()) {
     has_strays_ |= rounds_.erase(work.round()) > 0;
     review();

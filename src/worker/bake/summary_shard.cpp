@@ -5,9 +5,10 @@
 namespace ferry {
 
 SummaryShard::SummaryShard(const WorkerContext& context, Disk& disk)
-    : context_(context), cache_(disk, "summaries", 0, kMaxCacheValueBytes) {}
+    : context_(context), disk_(disk), cache_(disk, "summaries", 0, kMaxCacheValueBytes) {}
 
-void SummaryShard::serve(pb::CacheAccess access, const Endpoint::Respond& respond) {
+void SummaryShard::serve(pb::CacheAccess access, uint64_t reserve,
+                         const Endpoint::Respond& respond) {
   const auto is_too_large = [](const std::string& v) { return v.size() > kMaxCacheValueBytes; };
   if (std::ssize(unpack_ids(access.stored_keys(), kMaxKeysPerRequest)) != access.values_size() ||
       std::ranges::any_of(access.values(), is_too_large)) {
@@ -19,17 +20,20 @@ void SummaryShard::serve(pb::CacheAccess access, const Endpoint::Respond& respon
     return respond(error_response("too many writes are waiting"));
   bytes_in_hand_ += bytes;
   context_.runtime.offload(
-      Runtime::Pool::kDisk, [this, access = std::move(access)] { return run(access); },
+      Runtime::Pool::kDisk,
+      [this, reserve, access = std::move(access)] { return run(access, reserve); },
       [this, bytes, respond](Result<pb::Response> result) {
         bytes_in_hand_ -= bytes;
         respond(response_of(std::move(result)));
       });
 }
 
-pb::Response SummaryShard::run(const pb::CacheAccess& access) {
+pb::Response SummaryShard::run(const pb::CacheAccess& access, uint64_t reserve) {
   const std::lock_guard lock(mutex_);
-  for (int place = 0; const BlobId& key : unpack_ids(access.stored_keys()))
-    cache_.write(key, bytes_of(access.values(place++)));
+  if (!access.values().empty() && disk_.space().free_bytes >= reserve + access.ByteSizeLong()) {
+    for (int place = 0; const BlobId& key : unpack_ids(access.stored_keys()))
+      cache_.write(key, bytes_of(access.values(place++)));
+  }
   pb::Response response;
   uint64_t bytes = 0;
   for (const BlobId& key : unpack_ids(access.wanted_keys(), kMaxKeysPerRequest)) {

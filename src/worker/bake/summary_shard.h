@@ -11,13 +11,15 @@ class SummaryShard {
   SummaryShard(const WorkerContext& context, Disk& disk);
 
   // Stores the request's entries, and then answers with the values of as many of its keys as fit.
-  void serve(pb::CacheAccess access, const Endpoint::Respond& respond);
+  // Entries that would not leave `reserve` bytes of the disk free are lost.
+  void serve(pb::CacheAccess access, uint64_t reserve, const Endpoint::Respond& respond);
   uint64_t bytes() const { return cache_.bytes(); }
 
  private:
-  pb::Response run(const pb::CacheAccess& access);
+  pb::Response run(const pb::CacheAccess& access, uint64_t reserve);
 
   const WorkerContext& context_;
+  const Disk& disk_;
   DiskCache cache_;
   std::mutex mutex_;  // So that a value is never read while it is being replaced.
   uint64_t bytes_in_hand_ = 0;

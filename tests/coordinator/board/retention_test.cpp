@@ -128,5 +128,39 @@ TEST_F(RetentionTest, NothingTakesTheRoomOfASceneThatIsOnItsWay) {
   EXPECT_THROW(retention_.check_room_for(record_of(1500 * kMegabyte), {}), NoRoom);
 }
 
+TEST_F(RetentionTest, NorDoTheRepairsThatTheirAbsenceCauses) {
+  for (int image = 0; image < 3; ++image) add_old_image(600 * kMegabyte);
+  for (WorkerNumber worker = 0; worker < 4; ++worker)
+    workers_.heartbeat(worker).set_free_bytes(100 * kMegabyte);
+  keep_only(4, 1min);
+  EXPECT_THAT(review(), IsEmpty());
+}
+
+TEST_F(RetentionTest, StraysAndAbandonedPushesMakeWayForAPushThatWasRefused) {
+  Election::Entries entries = LeaderParts::entries();
+  entries.erase("names/yard");
+  pb::SceneRecord abandoned = scene_.record();
+  abandoned.set_was_held(false);
+  abandoned.set_state(pb::SceneRecord::UPLOADING);
+  entries[HeldScene::kPrefix + LeaderParts::scene_id()] = abandoned.SerializeAsString();
+  SceneLibrary library(context_, membership_, directory_, entries);
+  library_.scenes().begin()->second.set_unreadable();  // So that it does not hold everything.
+  const BlobId stray = BlobId::of(bytes_of(std::string("stray")));
+  const auto pass = [&](Duration time) {
+    review();
+    workers_.run_for(time);
+    review();
+    library.review();
+  };
+  pass(2h);
+  EXPECT_FALSE(context_.holds.is_garbage(stray));
+  EXPECT_EQ(library.scenes().size(), 1);
+
+  EXPECT_THROW(directory_.require_room_for(blob_ref(stray, kGigabyte)), NoRoom);
+  pass(61min);
+  EXPECT_TRUE(context_.holds.is_garbage(stray));
+  EXPECT_TRUE(library.scenes().empty());
+}
+
 }  // namespace
 }  // namespace ferry::testing
