@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/former_ids.h"
 #include "client/side_by_side.h"
 #include "protocol/terms.h"
 #include "scene/texture.h"
@@ -39,8 +40,10 @@ FarmBlobSource::FarmBlobSource(FarmClient& farm, const pb::JobInfo& job)
   uint32_t number = 0;
   for (const SceneIndex::RegionRecord& region : index_->regions())
     locations_.try_emplace(region.blob, Location{region.bytes, number++});
-  for (const SceneIndex::AssetRecord& record : index_->assets())
-    locations_.try_emplace(record.asset.blob, Location{record.asset.bytes, record.home});
+  for (const SceneIndex::AssetRecord& record : index_->assets()) {
+    const Asset& asset = record.asset;
+    locations_.try_emplace(asset.blob, Location{asset.bytes, record.home, asset.fingerprint});
+  }
 }
 
 Bytes FarmBlobSource::read(const BlobId& id) const {
@@ -53,7 +56,7 @@ Bytes FarmBlobSource::read(const BlobId& id) const {
       const std::span<uint8_t> rest = std::span(blob).subspan(offset);
       download(id, copy, offset, rest.first(min(rest.size(), kBlobChunkBytes)));
     });
-    if (BlobId::of(blob) == id) return blob;
+    if (is_sound_copy(id, blob)) return blob;
   }
   throw RefusedForNow("{}: the farm's copies fail their checksum", name_of(id));
 }
@@ -61,7 +64,7 @@ Bytes FarmBlobSource::read(const BlobId& id) const {
 void FarmBlobSource::read_part(const BlobId& id, uint64_t offset, std::span<uint8_t> into) const {
   for (uint32_t copy = 0; copy < kCopiesTried; ++copy) {
     download(id, copy, offset, into);
-    if (is_intact_page(into, static_cast<uint32_t>(offset))) return;
+    if (is_intact_page(into, location_of(id).fingerprint, static_cast<uint32_t>(offset))) return;
   }
   throw RefusedForNow("{}: the farm's copies of a page fail their checksum", name_of(id));
 }

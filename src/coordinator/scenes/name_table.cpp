@@ -1,6 +1,7 @@
 #include "coordinator/scenes/name_table.h"
 
 #include "base/hash.h"
+#include "base/utf8.h"
 
 namespace ferry {
 namespace {
@@ -9,9 +10,7 @@ const std::string kPrefix = "names/";
 
 }  // namespace
 
-bool is_printable(std::string_view name) {
-  return std::ranges::none_of(name, [](unsigned char c) { return c < ' '; });
-}
+bool is_printable(std::string_view name) { return as_plain_text(name) == name; }
 
 void check_scene_name(const std::string& name) {
   if (name.empty() || name.size() > kMaxNameLength || !is_printable(name))

@@ -105,6 +105,8 @@ class SceneLibrary {
   NameTable names_;
   SceneChanges changes_;
   std::deque<std::shared_ptr<const SceneIndex>> recent_indices_;
+  const std::shared_ptr<std::atomic<uint64_t>> loading_bytes_ =
+      std::make_shared<std::atomic<uint64_t>>();
   std::string last_learned_;
   Instant next_index_read_;
   Instant next_drop_;
