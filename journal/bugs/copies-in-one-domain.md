@@ -16,4 +16,5 @@ work, as it did a lone worker.
 
 **Cost.** A farm of two domains refuses new work with 75 while one is down. `ferry forget` its workers to go on with the other.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A sweep of the simulator found that one broken link could put the only worker of a domain in quarantine, and
+so stop all new work (`--seed 11001633 --wrangler`). The other end is now chosen.

@@ -1,6 +1,7 @@
 #include "coordinator/membership/failure_detector.h"
 
 #include <algorithm>
+#include <set>
 
 #include "coordinator/membership/hung_disks.h"
 
@@ -128,8 +129,16 @@ void FailureDetector::quarantine_a_cut_off_worker() {
   if (!links_broken_since_) links_broken_since_ = now;
   if (now - *links_broken_since_ < kBlameWindow) return;
 
-  auto& [number, peers] =
-      *std::ranges::max_element(broken, {}, [&](const auto& entry) { return blame[entry.first]; });
+  auto choice =
+      std::ranges::max_element(broken, {}, [&](const auto& entry) { return blame[entry.first]; });
+  // Either end of a single broken link will do, and the farm needs two domains to take new work.
+  const uint32_t other = choice->second.front();
+  const bool is_one_link =
+      std::ranges::count(choice->second, other) == std::ssize(choice->second) &&
+      !kept_out_by.contains(choice->first) && broken.contains(other);
+  if (is_one_link && !has_domains_without(choice->first) && has_domains_without(other))
+    choice = broken.find(other);
+  auto& [number, peers] = *choice;
   Member& worst = members_[number];
   context_.runtime.warn("worker {} and its peers cannot reach each other",
                         LogField("worker", worst.record.name()));
@@ -137,6 +146,15 @@ void FailureDetector::quarantine_a_cut_off_worker() {
   peers.resize(min(peers.size(), kMaxAccusers));
   worst.accusers = peers;
   links_broken_since_.reset();
+}
+
+bool FailureDetector::has_domains_without(uint32_t worker) const {
+  std::set<std::string_view> domains;
+  for (const Member& member : members_) {
+    if (member.up && !member.cannot_write && member.record.number() != worker)
+      domains.insert(member.record.domain());
+  }
+  return domains.size() > 1;
 }
 
 // A disk stops being hung only by answering promptly, not because the others have grown busy.

@@ -30,6 +30,7 @@ class FailureDetector {
   void probe_domain_of(Member& member);
   void probe(Member& member);
   void quarantine_a_cut_off_worker();
+  bool has_domains_without(uint32_t worker) const;
   void find_hung_disks();
 
   LeaderContext& context_;

@@ -107,5 +107,14 @@ TEST(Membership, AFarmThatKnowsTwoDomainsTakesNothingNewInOne) {
   EXPECT_TRUE(membership.get().can_take_new_data());
 }
 
+TEST(Membership, OneBrokenLinkDoesNotPutTheOnlyWorkerOfADomainInQuarantine) {
+  for (const auto& [from, to] : {std::pair<WorkerNumber, WorkerNumber>{0, 2}, {2, 0}}) {
+    TestMembership membership({"a", "a", "b"});
+    membership.heartbeat(from).add_unreachable(to);
+    membership.run_for(3s);
+    EXPECT_THAT(membership.get().up(), ElementsAre(1, 2));
+  }
+}
+
 }  // namespace
 }  // namespace ferry::testing
