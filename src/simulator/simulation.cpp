@@ -18,7 +18,7 @@ namespace {
 constexpr Duration kInspectionPeriod = 250ms;
 constexpr Duration kTimeToForm = 20s;
 constexpr Duration kLongestStall = 120s;
-// This is allowed for each order. Workers of 512 KB have windows of a few paths, and so are slow.
+// The least and the most for each order. Workers of 512 KB have windows of a few paths.
 constexpr Duration kTimeToFinish = 120s;
 constexpr Duration kTimeToFinishInTinyWindows = 1200s;
 constexpr Duration kTimeToRepair = 180s;
@@ -144,14 +144,26 @@ class Simulation {
       nemesis_.spare_outcast();
   }
 
+  // A simulated turn takes as long however few rays it has. So where windows are tiny, or rays hop
+  // as often as in the grove, a big order has the time for turns of only ten rays.
+  Duration time_to_finish() const {
+    const bool has_tiny_windows = scenario_.memory < kMegabyte || scenario_.is_tight;
+    Duration time{};
+    for (const Order& order : orders_) {
+      const Shot& shot = order.shot;
+      const auto rays =
+          static_cast<int64_t>(shot.window().area() * shot.samples * (shot.bounces + 1));
+      time += std::clamp(scenario_.compute_time * rays / 10, kTimeToFinish,
+                         has_tiny_windows ? kTimeToFinishInTinyWindows : kTimeToFinish);
+    }
+    return time;
+  }
+
   // Work may be slow, but it may neither stall nor go on for ever.
   void await_artists() {
     const Time healed = timeline_.now();
-    // The rays of the grove hop several times as often as those of a yard.
-    const bool has_tiny_windows = scenario_.memory < kMegabyte || scenario_.is_tight;
-    const Duration each = has_tiny_windows ? kTimeToFinishInTinyWindows : kTimeToFinish;
     while (!unsatisfied_artist().empty()) {
-      if (timeline_.now() - healed > each * orders_.size()) {
+      if (timeline_.now() - healed > time_to_finish()) {
         throw Violation("after {:.0f} s of work, {}", seconds(timeline_.now() - healed),
                         unsatisfied_artist());
       }
