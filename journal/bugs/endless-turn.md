@@ -14,6 +14,7 @@ them.
 A job whose rays instead make thousands of hops keeps the homes' credit. It rests in the same way, once it has starved a job ahead of it for 10 s.
 
 **Test.** `system.farm_stalls.CostlyRays`, and `coordinator.StallWatchTest.ACostlyJobRestsOnlyWhileThereAreOthers`.
+Both were seen to fail without the fix.
 
 **Cost.** Each round of a caster, of up to 64 rays, has one more addition and test. Such a job gets a quarter of a busy farm's
 time, and other jobs wait for its slice, which is 5 s at first and grows until it makes progress.

@@ -11,6 +11,7 @@ resident size had passed the cap.
 scene does not read it, and one that could never hold it exits and says so. Holes are returned from seven eighths of the cap.
 
 **Test.** `worker.MemoryBroker.AnIndexIsReadOnlyOnceItsMemoryCanBeBorrowed`. The earlier return of holes has no test.
+The test was seen to fail without the fix.
 
 **Cost.** A push or a repair on that worker may wait for a frame to end. A worker near its cap spends more time in the allocator.
 

@@ -14,6 +14,7 @@ frame still finishes.
 
 **Test.** `coordinator.StallWatchTest`, `simulator.Stalls.AWorkerThatLosesEveryRayIsRelievedOfItsWork` and
 `AJobWhoseRaysAreAlwaysLostSaysWhy`, and `worker.HomeTest.WaitsInTheEndForRaysThatTakeAnHour`.
+The last three, and five cases of the first, were seen to fail without the fix.
 
 **Cost.** A frame whose units take over 30 s is called stalled between them, and may lose some work in hand. Job reports have new
 fields, and the API has `stalled`.

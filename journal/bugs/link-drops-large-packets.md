@@ -11,8 +11,8 @@
 The same fault between the leader and a worker made submits fail again and again. So after such a link breaks, plans are padded too, and
 the worker stays down until one arrives.
 
-**Test.** `simulator.Stalls.ALinkThatDropsLargePacketsCountsAsCut` and `AWorkerThatGetsOnlySmallPlansIsDown`. The second was seen to
-fail without the padding of plans.
+**Test.** `simulator.Stalls.ALinkThatDropsLargePacketsCountsAsCut` and `AWorkerThatGetsOnlySmallPlansIsDown`. Both were seen to
+fail without their padding.
 
 **Cost.** A ping is 10 KB each way. Only suspects are pinged.
 

@@ -11,6 +11,7 @@ given out as if it were new.
 
 **Test.** `worker.TileSchedulerTest.ATileThatLosesItsStateIsTracedAgainPastAUnitThatIsCommitting` and
 `GivesOutATileOnceThoughThePlanListsItTwice`. The suite also simulates 240 farms whose only fault is a full disk.
+The two unit tests were seen to fail without the fix.
 
 **Cost.** None.
 

@@ -12,6 +12,7 @@ end fails its job.
 
 **Test.** `worker.DeferredRays.KeepsNothingOfAMalformedRun` and `worker.JobLoaderTest.KeepsNothingOfAPlanWithAMalformedId`. No ray
 was found that reaches the check on credit.
+Both tests were seen to fail without the fix.
 
 **Cost.** None.
 

@@ -13,6 +13,7 @@ A region that only such workers hold is copied to another (`simulator.Stalls.Reg
 
 **Test.** `worker.JobLoaderTest.LoadsOnlyTheJobsThatFitAndSaysSo`, and
 `system.farm_stalls.Caps.test_a_small_newcomer_leaves_a_big_shot_to_the_others`.
+Both were seen to fail without the fix.
 
 **Cost.** Meanwhile that worker is spared the other jobs too, since rays are routed by scene.
 

@@ -11,6 +11,7 @@ leader's plans, whose revisions were lower.
 or a later one, and a claim is above every term that a worker has named.
 
 **Test.** `simulator.Stalls.ALeaderWhoseEtcdWentBackInTimeUsesNoTermAgain`.
+It was seen to fail without the fix.
 
 **Cost.** Heartbeats and plans have a new field. There may be one more election after such a restore.
 

@@ -9,6 +9,7 @@
 **Fix.** `TracerPool` keeps the tracers at work and the spares within `MemoryBudget::tracers`, by their bytes.
 
 **Test.** `system.farm_stalls.Caps.test_many_jobs_with_every_layer_stay_under_the_cap`.
+It was seen to fail without the fix.
 
 **Cost.** A worker with little memory for each thread may have fewer turns under way than threads, for a job with many layers.
 

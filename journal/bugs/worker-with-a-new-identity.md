@@ -15,6 +15,7 @@ restart alone, before any change had moved their random numbers.
 
 **Test.** `simulator.Stalls.AForgottenWorkerThatComesBackUnderAnotherNumberStartsAfresh`,
 `WorkersThatOutliveTheirFarmJoinTheNextOne`, and `system.farm_stalls.Identity`.
+All were seen to fail without the fix.
 
 **Cost.** Heartbeats and plans have new fields, so the protocol changes. Such a worker loses its caches.
 
