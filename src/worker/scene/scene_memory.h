@@ -46,7 +46,7 @@ class SceneMemory {
 
   // What the demand leaves of the budget.
   uint64_t room() const { return budget_.scene - min(budget_.scene, demand_.bytes); }
-  // How much the demand could rise, at the cost of regions, pages and idle scenes alone.
+  // How much the demand could rise, at the cost of regions, replicas, pages and idle scenes.
   uint64_t room_to_reserve() const;
 
   // These three drop only idle scenes, and return true if they dropped any.

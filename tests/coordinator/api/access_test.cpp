@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <httplib.h>
 
+#include "base/hash.h"
 #include "base/system/file.h"
 #include "client/farm_client.h"
 #include "net/authority.h"
@@ -35,6 +36,25 @@ pb::ApiRequest blank_request(const Route& route) {
   return request;
 }
 
+TEST(Signing, GivesEachArtistKeysAndRoundsThatNoOtherCanName) {
+  const auto signed_by = [](const std::string& name) {
+    pb::ApiRequest request;
+    pb::BakeWork& work = *request.mutable_bake()->mutable_work();
+    work.set_artist("bob");
+    work.mutable_cache()->set_stored_keys(std::string(sizeof(BlobId), 'k'));
+    work.mutable_cache()->set_wanted_keys(work.cache().stored_keys());
+    sign(request, caller(name, pb::Caller::ARTIST));
+    return request.bake();
+  };
+  const pb::BakeRequest anns = signed_by("ann");
+  const pb::BakeRequest bobs = signed_by("bob");
+  EXPECT_EQ(anns.work().artist(), "ann");
+  EXPECT_EQ(anns.work().cache().stored_keys(), anns.work().cache().wanted_keys());
+  EXPECT_NE(anns.work().cache().stored_keys(), bobs.work().cache().stored_keys());
+  EXPECT_NE(anns.work().round(), bobs.work().round());
+  EXPECT_NE(anns.bake(), bobs.bake());
+}
+
 class AccessTest : public ::testing::Test {
  protected:
   AccessTest() { write_file_atomically(tokens.file(), {}); }
@@ -60,7 +80,8 @@ class AccessTest : public ::testing::Test {
   const CertifiedKey authority = create_ca();
   const CertifiedKey own = certify_hosts(authority, {});
   FakeCoordinator server{[](const pb::ApiRequest&) { return pb::ApiResponse(); },
-                         {{Tls(authority.certificate, own.certificate, own.key), tokens}}};
+                         {{Tls(authority.certificate, own.certificate, own.key),
+                           std::make_shared<TokenCache>(tokens)}}};
 };
 
 TEST_F(AccessTest, EachRoleReachesItsRoutesAndNoOthers) {
@@ -78,6 +99,18 @@ TEST_F(AccessTest, EachRoleReachesItsRoutesAndNoOthers) {
               UnorderedElementsAreArray(expected));
   EXPECT_EQ(open_routes(tokens.issue(caller("otto", pb::Caller::OPERATOR))).size(),
             all_routes().size());
+}
+
+TEST_F(AccessTest, APageOverPlainHttpAtTheFarmsAddressIsAnotherSite) {
+  httplib::Client browser(server.url());
+  browser.enable_server_certificate_verification(false);
+  browser.set_basic_auth("otto", tokens.issue(caller("otto", pb::Caller::OPERATOR)));
+  const auto status_from = [&](const std::string& scheme) {
+    const std::string origin = fmt::format("{}://127.0.0.1:{}", scheme, server.port());
+    return browser.Post("/v1/farm/tidy", {{"Origin", origin}}, "", "text/plain")->status;
+  };
+  EXPECT_EQ(status_from("https"), 200);
+  EXPECT_EQ(status_from("http"), 403);
 }
 
 TEST_F(AccessTest, NothingIsOpenWithoutAGoodToken) {
