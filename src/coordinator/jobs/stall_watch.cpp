@@ -108,9 +108,12 @@ std::string StallWatch::reason() const {
 // Rays that take very long to come home keep their credit, and leave other jobs none.
 bool StallWatch::starves(const StallWatch& other) const {
   constexpr double kTimesAsMuch = 4;
-  return !other.has_trouble() && runtime_.now() - other.got_on_at_ >= kTimeForStarving &&
-         thread_seconds_ - thread_seconds_then_ >
-             kTimesAsMuch * max(0.0, other.thread_seconds_ - other.thread_seconds_then_);
+  const Instant now = runtime_.now();
+  const double taken = thread_seconds_ - thread_seconds_then_;
+  const bool keeps_a_thread_busy = 2 * taken > seconds(now - got_on_at_);
+  return keeps_a_thread_busy && !other.has_trouble() &&
+         now - other.got_on_at_ >= kTimeForStarving &&
+         taken > kTimesAsMuch * (other.thread_seconds_ - other.thread_seconds_then_);
 }
 
 bool StallWatch::make_way(std::span<const StallWatch* const> ahead, bool others_lack_room) {

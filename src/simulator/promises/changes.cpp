@@ -61,7 +61,11 @@ class Changes final : public Promise {
       if (old == farm.jobs().end()) continue;
       if (!has_ended(*old) && find(order.job) != farm.jobs().end())
         throw Violation("job {} goes on beside job {}, which supersedes it", old->job(), order.job);
-      if (old->superseded_by() != 0 && find(old->superseded_by()) == farm.jobs().end())
+      const auto has_expired = [&](const Order& other) {
+        return other.is_discarded && other.job == old->superseded_by();
+      };
+      if (old->superseded_by() != 0 && find(old->superseded_by()) == farm.jobs().end() &&
+          std::ranges::none_of(truth_.orders, has_expired))
         throw Violation("job {} was superseded by a job that is not there", old->job());
       truth_.sightings.note(Sighting::kSuccession, old->superseded_by() != 0);
     }
