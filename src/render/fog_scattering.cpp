@@ -23,8 +23,8 @@ FogScattering::FogScattering(const Frame& frame, const Packet& packet, Mask lane
       phase_{frame.shot.fog.anisotropy},
       unlinked_(frame.objects.unlinked(name_id(kNameOfFog))),
       scattered_(packet.throughput * widen(frame.colors(frame.shot.fog.color))) {
-  for (const int lane : lanes&& packet.bounce < frame.shot.bounces) {
-    if (packet.paths[lane]->extras.medium == 0)
+  for (const int lane : lanes&& packet.depth < frame.shot.bounces) {
+    if (packet.paths[lane]->extras.solids.empty())
       opacity_[lane] = opacity_of(profile(lane).depth_at(packet.distance[lane]));
   }
   lanes_ = gather([&](int lane) { return opacity_[lane] > 0x1p-40; });
@@ -77,7 +77,6 @@ void FogScattering::sample_phase() const {
   for (const int lane : lanes_) {
     Landing& landing = *packet_.landings[lane];
     std::optional<PathRay>& next = landing.scatter.next;
-    if (next) next->clamp_spent = landing.clamp.spent();
     if (u[2][lane] >= opacity_[lane]) continue;
 
     next.reset();
@@ -94,8 +93,8 @@ void FogScattering::sample_phase() const {
             .cone_width =
                 ShortFloat(path.cone_width.value() + path.cone_spread.value() * to_float(distance)),
             .cone_spread = ShortFloat(path.cone_spread.value() + kSpreadPerRoughness),
-            .clamp_spent = landing.clamp.spent(),
-            .extras = {.link = unlinked_, .passes = passes(lane)}};
+            .panes = path.panes,
+            .extras = {.link = unlinked_, .passes = passes(lane), .charged_panes = path.extras.charged_panes}};
   }
 }
 

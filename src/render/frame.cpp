@@ -27,7 +27,7 @@ Frame::Frame(std::shared_ptr<const SceneIndex> index, Shot settings, const BlobL
           [&](const std::string& image) {
             return decode_image_blob(load_blob(blob_named(image)), image);
           },
-          LightControls(shot),
+          LightControls(shot, objects.visibility_of_shot_lights()),
           [this](const EmissiveTriangle& row) { return !objects.may_hide(row); }),
       fog(shot.fog, scene->origin(), scene->bounds()) {}
 

@@ -38,7 +38,7 @@ struct Frame {
   Lights lights;
   Fog fog;
   // Whether anything dims a ray between surfaces.
-  bool has_media = fog.is_there() || materials.medium_count() > 0;
+  bool has_media = fog.is_there() || materials.absorbs();
   // If not, a ray that leaves a surface has no link, no passes and no medium.
   bool needs_ray_extras = objects.has_light_links() || film.has_passes() || has_media;
 };

@@ -8,16 +8,17 @@
 // any of them again, without changing the outcome.
 namespace ferry {
 
-// Tests the shot's own lights, once the scene has given its hit. A light that is no farther than
-// `hit` replaces it.
+// Tests the shot's own lights, once the scene has given its hit. A light that `hit` would not have
+// shaded replaces it.
 Hit with_shot_lights(const Frame& frame, const Ray& ray, const Hit& hit,
                      RayKind kind = RayKind::kSpread, LinkMask unlinked = 0);
 
-// Whether a shadow ray that met `hit` in the scene brings its light. If it met sheets of glass,
-// that light has yet to be dimmed by them.
+// Whether a shadow ray that met `hit` in the scene comes to the end of its leg. If it met sheets of
+// glass, its light has yet to be dimmed by them.
 inline bool arrives(const Frame& frame, const ShadowRay& shadow, const Hit& hit) {
-  if (hit.is_triangle()) return false;
-  return !frame.lights.occludes(shadow.ray, shadow.distance) ||
+  if (hit.is_triangle() || (shadow.is_stepping() && hit.site == Hit::kSheets)) return false;
+  const auto [ray, distance] = shadow.leg();
+  return !frame.lights.occludes(ray, distance) ||
          !frame.objects.shot_lights_block(shadow.extras.link);
 }
 

@@ -1,5 +1,7 @@
 #include "render/object_rules.h"
 
+#include <set>
+
 #include "base/error.h"
 #include "scene/name_pattern.h"
 
@@ -17,7 +19,7 @@ class ObjectRules::Builder {
   Builder(ObjectRules& rules, const NameList& objects) : rules_(rules), objects_(objects) {}
 
   void apply(const ObjectSetting& setting) {
-    change(setting.name, "objects", {}, [&](Traits& traits) {
+    change(setting.name, "objects", {&kNameOfShotLights, 1}, [&](Traits& traits) {
       traits.is_hidden = !setting.visible.value_or(!traits.is_hidden);
       traits.is_off_camera = !setting.visible_to_camera.value_or(!traits.is_off_camera);
       traits.is_holdout = setting.holdout.value_or(traits.is_holdout);
@@ -103,19 +105,25 @@ class ObjectRules::Builder {
 };
 
 ObjectRules::ObjectRules(const Shot& shot, const NameList& objects,
-                         const MaterialOverrides& materials) {
+                         const MaterialOverrides& materials) : materials_(materials) {
   Builder builder(*this, objects);
   for (const ObjectSetting& setting : shot.objects) builder.apply(setting);
   builder.apply(LinkSets(shot.lights, &Light::illuminates), "illuminates", &Traits::unlinked);
   builder.apply(LinkSets(shot.lights, &Light::shadowed_by), "shadowed_by", &Traits::unblocked);
 
+  std::set<LinkMask> unblocked;
   const auto note = [&](const Traits& traits) {
+    unblocked.insert(traits.unblocked);
     kinds_in_use_ |= traits.ignored_by();
     has_holdouts_ |= traits.is_holdout;
     has_light_links_ |= traits.unlinked != 0;
   };
   note(of_the_rest_);
   for (const auto& entry : by_name_) note(entry.second);
+  unblocked_kinds_.assign(unblocked.begin(), unblocked.end());
+  if (materials.absorbs() && materials.medium_count() * unblocked.size() > std::numeric_limits<Solid>::max()) {
+    throw BadInput("the shot has too many materials with a \"transmission_color\" for so many lists of \"shadowed_by\"");
+  }
   const MaterialOverrides* sheets = materials.makes_sheets() ? &materials : nullptr;
   for (uint32_t kind = 0; kind < filters_.size(); ++kind)
     filters_[kind] = {this, sheets, 1U << kind};
@@ -129,6 +137,39 @@ bool ObjectRules::shot_lights_block(uint32_t blockers) const {
 bool ObjectRules::fog_blocks(uint32_t blockers) const {
   static const NameId kFog = name_id(kNameOfFog);
   return blockers == 0 || blocks(kFog, blockers);
+}
+
+AreaLightVisibility ObjectRules::visibility_of_shot_lights() const {
+  const Traits& traits = traits_of(name_id(kNameOfShotLights));
+  return {traits.is_hidden, traits.is_off_camera};
+}
+
+Solid ObjectRules::solid_of(Medium medium, NameId object) const {
+  if (medium == 0 || !materials_.absorbs()) return 0;
+  const auto kind = std::ranges::lower_bound(unblocked_kinds_, traits_of(object).unblocked);
+  return (medium - 1) * unblocked_kinds_.size() + (kind - unblocked_kinds_.begin()) + 1;
+}
+
+bool ObjectRules::solid_blocks(Solid solid, uint32_t blockers) const {
+  const LinkMask unblocked = unblocked_kinds_[(solid - 1) % unblocked_kinds_.size()];
+  return (unblocked & mask_of(static_cast<LinkSet>(blockers))) == 0;
+}
+
+bool ObjectRules::has_solids(const SolidStack& solids) const {
+  return std::ranges::all_of(solids.all(), [&](Solid solid) { return medium_of(solid) <= materials_.medium_count(); });
+}
+
+SolidStack ObjectRules::beyond(SolidStack solids, Solid solid, bool from_outside) const {
+  if (from_outside) {
+    solids.enter(solid);
+  } else {
+    const std::span<const Solid> all = solids.all();
+    const auto left = std::ranges::find_if(all, [&](Solid one) { return medium_of(one) == medium_of(solid); });
+    if (left != all.end()) solids.leave(left - all.begin());
+  }
+  while (!solids.empty() && medium_of(solids.all().back()) == kClearMedium)
+    solids.leave(solids.all().size() - 1);
+  return solids;
 }
 
 bool ObjectRules::blocks(NameId object, uint32_t blockers) const {

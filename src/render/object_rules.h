@@ -2,9 +2,10 @@
 
 #include <unordered_map>
 
+#include "render/solid_stack.h"
 #include "scene/scene_names.h"
 #include "shading/emissive_triangle.h"
-#include "shading/lights/link_sets.h"
+#include "shading/lights/light_controls.h"
 #include "shading/material_overrides.h"
 
 namespace ferry {
@@ -46,6 +47,18 @@ class ObjectRules {
   bool shot_lights_block(uint32_t blockers) const;
   bool fog_blocks(uint32_t blockers) const;
 
+  AreaLightVisibility visibility_of_shot_lights() const;
+
+  // Zero for the air, and for every solid of a shot in which nothing absorbs.
+  Solid solid_of(Medium medium, NameId object) const;
+  Medium medium_of(Solid solid) const { return (solid - 1) / unblocked_kinds_.size() + 1; }
+  bool solid_blocks(Solid solid, uint32_t blockers) const;
+  // False only for a damaged ray.
+  bool has_solids(const SolidStack& solids) const;
+  // Where a ray is once it has gone through a solid's surface. It leaves the last solid of that
+  // medium that it entered. So ice may float in a drink, and the drink may overlap its glass.
+  SolidStack beyond(SolidStack solids, Solid solid, bool from_outside) const;
+
   bool has_holdouts() const { return has_holdouts_; }
   bool is_holdout(NameId object) const { return traits_of(object).is_holdout; }
   bool has_light_links() const { return has_light_links_; }
@@ -84,6 +97,8 @@ class ObjectRules {
     return (kinds_in_use_ >> kind & 1) != 0 ? &filters_[kind] : nullptr;
   }
 
+  const MaterialOverrides& materials_;
+  std::vector<LinkMask> unblocked_kinds_;  // Each value that some object's `unblocked` has, sorted.
   Traits of_the_rest_;
   std::unordered_map<NameId, Traits> by_name_;
   std::array<ObjectFilter, kCameraRay + 1> filters_;

@@ -9,8 +9,9 @@ void Packet::cross_media(const Frame& frame) {
   solid.fill(Rgb::gray(1));
   for (const int lane : live) {
     const PathRay& path = *paths[lane];
-    if (path.extras.medium != 0) {
-      solid[lane] = frame.materials.transmittance(path.extras.medium, distance[lane]);
+    if (!path.extras.solids.empty()) {
+      const Medium medium = frame.objects.medium_of(path.extras.solids.all().front());
+      solid[lane] = frame.materials.transmittance(medium, distance[lane]);
     } else if (frame.fog.is_there()) {
       fog[lane] = frame.fog.transmittance(path.ray, distance[lane]);
     }

@@ -20,6 +20,7 @@ struct Packet {
            gather([&](int lane) { return paths[lane]->ray.direction; })};
     distance = gather([&](int lane) { return landings[lane]->hit.distance; });
     bounce = gather(paths, &PathRay::bounce);
+    depth = gather([&](int lane) { return paths[lane]->depth(); });
     throughput =
         Throughput::values([&](int lane) -> const Throughput& { return paths[lane]->throughput; });
     pdf = gather([&](int lane) { return paths[lane]->pdf.value(); });
@@ -39,12 +40,14 @@ struct Packet {
             gather(paths, &PathRay::sample)};
   }
   // The sampler's group for one kind of decision at this bounce.
-  Words numbers(uint32_t first_group) const { return first_group + (bounce << 1); }
+  Words numbers(uint32_t first_group) const {
+    return first_group + ((bounce & 0xff) << 1) + (bounce >> 8 << kBitsOfNumbers);
+  }
 
   // Russian roulette: the chance that a next ray which would carry this much is cast.
   Floats survival(const WideRgb& carried, Floats factor) const {
     constexpr uint32_t kFirstRouletteBounce = 3;
-    return select(bounce + 1 < kFirstRouletteBounce, 1,
+    return select(depth + 1 < kFirstRouletteBounce, 1,
                   min(1, sqrt(max_component(carried)) * factor));
   }
 
@@ -57,6 +60,7 @@ struct Packet {
   WideRay ray;
   Floats distance;
   Words bounce;
+  Words depth;
   WideRgb throughput;
   // The share of the landing's own light that gets through the fog. It is no part of `throughput`,
   // because a next ray leaves the landing only that often.

@@ -8,8 +8,8 @@ PathRay retrace(const ShadowRay& shadow) {
                .bounce = 1,
                .throughput = Throughput(shadow.light.color),
                .extras = shadow.extras};
-  path.extras.panes = 0;
-  path.extras.retraced_group = static_cast<uint8_t>(shadow.light.group + 1);
+  path.extras.met_sheets = 0;
+  path.extras.retraced_group = shadow.light.group + 1;
   path.extras.span = shadow.distance;
   return path;
 }
@@ -27,8 +27,9 @@ PathRay beyond_pane(const PathRay& path, const Ray& ray, Throughput throughput) 
   next.ray = ray;
   next.throughput = throughput;
   ++next.bounce;
-  ++next.extras.panes;
-  next.extras.span += path.is_retraced_shadow() ? -step : step;
+  ++next.panes;
+  if (path.is_retraced_shadow()) next.extras.span -= step;
+  if (path.kind() == RayKind::kSpread) next.extras.span += step;
   return next;
 }
 

@@ -9,7 +9,11 @@
 // A shadow ray searches the regions in any order, and may meet one triangle twice, so it cannot
 // multiply up the panes' colours as it goes. It only notes that it met a sheet. If nothing opaque
 // blocks it, it is then *retraced*: it becomes a PathRay, which lands on each sheet in turn, is
-// dimmed there by the textured material, and never scatters. See journal/thin-glass.md.
+// dimmed there by the textured material, and never scatters.
+//
+// Going through a pane is no scattering, and uses none of the shot's bounces. The exception is a
+// landing that also casts a shadow ray or gives light, since a path has credit for only so many.
+// See journal/thin-glass.md.
 namespace ferry {
 
 // The path that retraces a shadow ray.

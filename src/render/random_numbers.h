@@ -14,5 +14,7 @@ inline constexpr uint32_t kBsdfNumbers = 2;
 inline constexpr uint32_t kFogPlaceNumbers = 1025;
 inline constexpr uint32_t kFogLightNumbers = 1026;
 inline constexpr uint32_t kFogPhaseNumbers = 2049;
+// Those serve for 256 bounces. A path that goes on through panes takes a new set of groups.
+inline constexpr int kBitsOfNumbers = 12;
 
 }  // namespace ferry

@@ -15,8 +15,9 @@ struct Cast {
   }
   // It is blocked if its hit becomes a triangle. Sheets of glass only mark it: see panes.h.
   static Cast of_shadow(const ShadowRay& shadow, Cursor cursor = {}) {
-    const Site met = shadow.extras.panes != 0 ? Hit::kSheets : kNoSite;
-    return {shadow.ray, {.distance = shadow.distance, .site = met}, cursor, Goal::kAnyHit};
+    const Site met = shadow.extras.met_sheets != 0 ? Hit::kSheets : kNoSite;
+    const auto [ray, distance] = shadow.leg();
+    return {ray, {.distance = distance, .site = met}, cursor, Goal::kAnyHit};
   }
   // These two also pass through the objects that the frame's shot hides from such a ray.
   static Cast of_path(const Frame& frame, const PathRay& path, const Hit& so_far,

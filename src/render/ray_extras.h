@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "render/pass_split.h"
+#include "render/solid_stack.h"
 
 namespace ferry {
 
@@ -16,16 +17,20 @@ struct RayExtras {
 
   PassSplit passes;
 
-  uint16_t medium = 0;  // What the ray is travelling through; zero is the air.
+  SolidStack solids;  // Those that a path is inside.
 
-  // These three are for rays that go through thin glass: see panes.h.
-  // How many panes a path has crossed since it last scattered. One for a shadow ray that met any.
-  uint8_t panes = 0;
+  // The direction in which a shadow ray was lifted, as Octahedral<8>, until that step is searched.
+  uint16_t lift = 0;
+
+  // These are for rays that go through thin glass: see panes.h.
+  uint16_t met_sheets : 1 = 0;  // Of a shadow ray.
   // Zero, unless the path retraces a shadow ray. It is then one more than that ray's light group.
-  uint8_t retraced_group = 0;
-  // How far behind its origin a path last scattered; or how far ahead a retraced shadow ray ends.
+  uint16_t retraced_group : 7 = 0;
+  uint16_t charged_panes : 8 = 0;  // Those of a path's panes that each used one of its bounces.
+  // How far behind its origin a path that competes with light sampling last scattered; or how far
+  // ahead a retraced shadow ray ends; or the length of a shadow ray's step.
   float span = 0;
 };
-static_assert(sizeof(RayExtras) == 16, "It must have no padding.");
+static_assert(sizeof(RayExtras) == 24, "It must have no padding.");
 
 }  // namespace ferry

@@ -10,12 +10,10 @@ PathRay start_path(const Frame& frame, Pixel pixel, uint32_t sample);
 // A ray that has come to its end in the scene, on a triangle or in the sky. Shading finds out
 // whether one of the shot's lights was in the way.
 struct Landing {
-  Landing(const PathRay& landed, const Hit& nearest)
-      : path(&landed), hit(nearest), clamp(landed.clamp_spent) {}
+  Landing(const PathRay& landed, const Hit& nearest) : path(&landed), hit(nearest) {}
 
   const PathRay* path;
   Hit hit;
-  IndirectClamp clamp;  // All the light that it gives passes through this.
   // What came of it. If a texture page was lacking, `reads` has all the lookups that were tried
   // instead: shade it again when their pages have come.
   Scatter scatter;
@@ -50,7 +48,8 @@ class Shader {
   template <typename Shade>
   void through_media(Packet& packet, Shade shade_landings);
   void shade_sky(const Packet& packet);
-  void shade_shot_lights(const Packet& packet);
+  void shade_shot_lights(Packet& packet);
+  void add_twin_lights(const Packet& packet, int lane) const;
   template <typename Shade>
   void with_triangles(std::span<Landing* const> batch, Shade shade_packet);
   Mask apply_materials(const Packet& packet, const Surfaces& surfaces);
@@ -60,7 +59,7 @@ class Shader {
   void shade_triangles(Packet& packet, const PerLane<HitTriangle>& triangles);
   void scatter(const Packet& packet, Mask lacking, const SurfacePoints& point,
                const Emissions& emission, const PerLane<NameId>& objects);
-  void cross_last_panes(const Packet& packet, Mask lanes, const SurfacePoints& point) const;
+  Floats cross_last_panes(const Packet& packet, Mask lanes, Mask glowing, const SurfacePoints& point) const;
   void add_emission(const Packet& packet, int lane, Rgb light, LightGroup group) const;
   LightGroup group_of(const Hit& hit) const;
 

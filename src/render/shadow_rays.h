@@ -1,5 +1,6 @@
 #pragma once
 
+#include "render/indirect_clamp.h"
 #include "render/shade.h"
 
 namespace ferry {
@@ -17,9 +18,9 @@ struct LaneTexturing {
 };
 
 // The share of a shadow ray's light that gets through the fog or the solid that it starts in. A
-// shadow ray that reaches its light never leaves that medium, so the whole attenuation is known
-// when the ray is made.
-Rgb transmittance_along(const Frame& frame, Ray ray, float distance, Medium medium,
+// shadow ray that reaches its light leaves no solid that is among its blockers, so the whole
+// attenuation is known when the ray is made. Any other solid takes nothing from it.
+Rgb transmittance_along(const Frame& frame, Ray ray, float distance, const SolidStack& solids,
                         LinkSet blockers);
 
 // Completes a shadow ray that carries the light as if nothing lay between. It applies the light's
@@ -38,12 +39,12 @@ Rgb transmittance_along(const Frame& frame, Ray ray, float distance, Medium medi
     color *= frame.colors.tint(*texel, light.radiance);
   }
   if (frame.has_media && traits.casts_shadows) {
-    color *= transmittance_along(frame, shadow.ray, shadow.distance, shadow.extras.medium,
+    color *= transmittance_along(frame, shadow.ray, shadow.distance, shadow.extras.solids,
                                  traits.blockers);
   }
-  shadow.extras.medium = 0;
+  shadow.extras.solids = {};
 
-  color = landing.clamp.admit(color, landing.path->bounce + 1, frame.shot.clamp);
+  color = clamp_indirect(color, landing.path->scatterings() + 1, frame.shot.clamp);
   if (is_black(color)) return true;
   if (traits.casts_shadows) {
     slot = shadow;

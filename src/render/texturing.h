@@ -31,7 +31,7 @@ struct TexturedSurfaces {
   PerLane<SurfaceParameters> parameters;
   WideVec3 normal;          // For shading; outside.
   Floats bulge;             // As in Surfaces.
-  PerLane<Medium> media{};  // What lies inside each.
+  PerLane<Solid> solids{};  // What lies inside each, or zero.
   Mask bumped;              // A bump map or a normal map has changed `normal`.
   Mask panes;               // Sheets of glass that were smooth until `regularize` made them rough.
   std::optional<PerLane<SurfaceExtras>> extras;  // Nothing stands for the defaults.

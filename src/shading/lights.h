@@ -57,6 +57,9 @@ class Lights {
                                         LinkMask unlinked = 0) const {
     return areas_.intersect(ray, limit, kind, unlinked);
   }
+  std::vector<AreaLightHit> twins_of(const Ray& ray, const AreaLightHit& first) const {
+    return areas_.twins_of(ray, first);
+  }
   bool occludes(const Ray& ray, float distance) const { return areas_.occludes(ray, distance); }
   AreaLightSurface surface(const Receiver& from, Vec3f direction, const AreaLightHit& hit,
                            RayKind kind = RayKind::kSpread) const;

@@ -9,8 +9,9 @@
 
 namespace ferry {
 
-// The inside of a solid that absorbs light, by its number in one shot. Zero is the air.
+// The inside of solid glass, by its number in one shot. Zero is the air.
 using Medium = uint16_t;
+inline constexpr Medium kClearMedium = 1;
 
 // A shot's changes to the scene's materials. They leave emission and cut-outs alone, because the
 // light table and the shadow rays depend on those.
@@ -21,7 +22,7 @@ class MaterialOverrides {
 
   bool empty() const { return is_empty_; }
   // `parameters` are the material's, after its textures. Returns what lies inside the surface, if
-  // that is solid glass which absorbs.
+  // that is solid glass.
   Medium apply(NameId name, SurfaceParameters& parameters) const;
   bool sets_extras() const { return sets_extras_; }
   void apply(NameId name, SurfaceExtras& extras) const;
@@ -32,13 +33,14 @@ class MaterialOverrides {
 
   // Media are numbered from one to this.
   size_t medium_count() const { return absorptions_.size(); }
+  bool absorbs() const { return medium_count() > kClearMedium; }
   // By Beer and Lambert's law. The distance may be infinite.
   Rgb transmittance(Medium medium, float distance) const;
 
  private:
   struct Entry {
     MaterialOverride values;
-    Medium medium = 0;
+    Medium medium = kClearMedium;
   };
 
   const Entry& entry_of(NameId name) const;
@@ -49,7 +51,7 @@ class MaterialOverrides {
   bool sets_extras_ = false;
   Entry of_the_rest_;
   std::map<NameId, Entry> by_name_;
-  std::vector<Rgb> absorptions_;  // Of each medium, for a unit of length.
+  std::vector<Rgb> absorptions_ = {Rgb{}};  // Of each medium, for a unit of length.
 };
 
 }  // namespace ferry

@@ -43,17 +43,22 @@ struct Run {
   static Run read(ByteReader& reader);
 };
 
-// A path starts with one credit for every ray that it could cast. This returns the credit that it
-// still holds at a given bounce. A shadow ray holds one. Each bounce casts a shadow ray and a next
-// ray, and in fog a second shadow ray.
-inline uint32_t path_credit(uint32_t bounce, const Shot& shot) {
-  return 1 + (shot.fog.density > 0 ? 3 : 2) * (shot.bounces - min(bounce, shot.bounces));
+// Each bounce casts a shadow ray and a next ray, and in fog a second shadow ray.
+inline uint32_t credit_at_depth(uint32_t depth, const Shot& shot) {
+  return 1 + (shot.fog.density > 0 ? 3 : 2) * (shot.bounces - min(depth, shot.bounces));
 }
 
-// A path may cross panes after its last bounce, and a retraced shadow ray does nothing else. One
-// ray then replaces one, so a single credit is enough.
+// A path starts with one credit for every ray that it could cast, and one to take its first hit
+// home if that is a pane. This returns the credit that it still holds at a given bounce. A shadow
+// ray holds one.
+inline uint32_t path_credit(uint32_t bounce, const Shot& shot) {
+  return credit_at_depth(bounce, shot) + (bounce == 0 ? 1 : 0);
+}
+
+// A ray that only crosses a pane hands its credit on, and a retraced shadow ray does nothing else.
 inline uint32_t path_credit(const PathRay& path, const Shot& shot) {
-  return path.is_retraced_shadow() ? 1 : path_credit(path.bounce, shot);
+  if (path.is_retraced_shadow()) return 1;
+  return path.bounce == 0 ? path_credit(0, shot) : credit_at_depth(path.depth(), shot);
 }
 
 // Merges the results of some rays of one attempt by pixel, into the records of a kResults run.

@@ -12,7 +12,7 @@ enum Tag : uint8_t {
   kShadow = 16,
   kHasPassed = 32,
   kHasTrailer = 64,
-  kHasSpent = 128,  // The record says how much of the shot's clamp is spent.
+  kHasPanes = 128,  // The record says how many panes a path has crossed.
 };
 
 // The first byte of a trailer.
@@ -28,7 +28,7 @@ constexpr size_t kInstanceBytes = offsetof(CarriedInstance, pose) + sizeof(Pose)
 constexpr size_t kCrossingBytes = kInstanceBytes + sizeof(Crossing::part) + sizeof(Crossing::entry);
 
 using ExtraWords = std::array<uint16_t, sizeof(RayExtras) / 2>;
-using WordSet = uint8_t;  // A bit for each of those words that is sent.
+using WordSet = uint16_t;  // A bit for each of those words that is sent.
 static_assert(sizeof(RayExtras) / 2 <= 8 * sizeof(WordSet));
 
 WordSet words_in_use(const ExtraWords& words) {
@@ -40,13 +40,13 @@ WordSet words_in_use(const ExtraWords& words) {
 
 // A path's state runs from its throughput to the end of PathRay.
 constexpr size_t kStateOffset = offsetof(PathRay, throughput);
-constexpr size_t kStateBytes = offsetof(PathRay, clamp_spent) - kStateOffset;
+constexpr size_t kStateBytes = offsetof(PathRay, panes) - kStateOffset;
 static_assert(kMaxBounces <= 0xff);
 
 // Returns zero if no record has such a tag. Of a trailer, only the first byte is counted.
 constexpr size_t size_of(uint8_t tag) {
-  const bool has_spent = (tag & kHasSpent) != 0;
-  if (has_spent && (tag & (kShadow | kFromCamera)) != 0) return 0;
+  const bool has_panes = (tag & kHasPanes) != 0;
+  if (has_panes && (tag & (kShadow | kFromCamera)) != 0) return 0;
   if ((tag & (kHasPassed | kHasClear)) == kHasPassed) return 0;
   const size_t number = (tag & kWide) != 0 ? 4 : 2;
   const size_t common = 1 + number + ((tag & kHasClear) != 0 ? 2 : 0) +
@@ -58,7 +58,7 @@ constexpr size_t size_of(uint8_t tag) {
            ((tag & kHasGroup) != 0 ? 1 : 0);
   return common + sizeof(PathRay::sample) +
          ((tag & kFromCamera) != 0 ? 0 : sizeof(Ray) + 1 + kStateBytes) +
-         (has_spent ? sizeof(PathRay::clamp_spent) : 0) +
+         (has_panes ? sizeof(PathRay::panes) : 0) +
          (has_end ? sizeof(TriangleId) + 4 + 3 * number : 0);
 }
 
@@ -234,23 +234,23 @@ class Unpacker {
 void RayRecord::write(Bytes& out, const PathRay& path, const Hit& hit, Cursor cursor,
                       Instances instances) {
   const bool has_hit = hit.site != kNoSite;
-  const bool has_spent = path.bounce > 0 && path.clamp_spent != 0;
+  const bool has_panes = path.bounce > 0 && path.panes != 0;
   // The number of a carried instance means nothing to another tracer.
   const uint32_t instance = instances.hit != nullptr ? Hit::kNone : hit.instance;
   Packer record(out,
                 tag_for(cursor) | width_for(cursor.site, hit.site, hit.triangle, instance) |
                     (has_hit ? kHasEnd : 0) | (path.bounce == 0 ? kFromCamera : 0) |
-                    (has_spent ? kHasSpent : 0),
+                    (has_panes ? kHasPanes : 0),
                 cursor, instances, path.extras);
   record.put_cursor(cursor);
   record.put(path.pixel);
   record.put(path.sample);
   if (path.bounce > 0) {
     record.put(path.ray);
-    record.put(static_cast<uint8_t>(path.bounce));
+    record.put(static_cast<uint8_t>(path.scatterings()));
     record.put(reinterpret_cast<const uint8_t*>(&path) + kStateOffset, kStateBytes);
   }
-  if (has_spent) record.put(path.clamp_spent);
+  if (has_panes) record.put(path.panes);
   if (has_hit) {
     record.put(hit.id);
     record.put(hit.distance);
@@ -290,7 +290,9 @@ Cursor RayRecord::read(ByteReader& reader, PathRay& path, Hit& hit, CarriedInsta
     path.bounce = record.get<uint8_t>();
     record.get(reinterpret_cast<uint8_t*>(&path) + kStateOffset, kStateBytes);
   }
-  if (record.has(kHasSpent)) path.clamp_spent = record.get<IndirectClamp::Spent>();
+  if (record.has(kHasPanes)) path.panes = record.get<uint16_t>();
+  if (path.panes > PathRay::kMostPanes) throw BadInput("a ray has crossed too many panes");
+  path.bounce += path.panes;
   hit = {};
   if (record.has(kHasEnd)) {
     hit.id = record.get<TriangleId>();

@@ -20,7 +20,7 @@ namespace ferry {
 // for the instance of its hit, 8 for the id of its own instance, 8 for its place in the region's
 // list, and 92 for each crossing.
 //
-// A ray with RayExtras has a trailer too. They take one byte that says which of their 16-bit words
+// A ray with RayExtras has a trailer too. They take two bytes that say which of their 16-bit words
 // are not zero, and 2 for each of those.
 //
 // Readers throw BadInput on what is malformed.

@@ -5,6 +5,12 @@
 #include "base/bytes.h"
 
 namespace ferry {
+namespace {
+
+// How far behind a blocker to look for lights that it does not shade.
+constexpr float kBeyondMargins = 1 + 0x1p-6f;
+
+}  // namespace
 
 template <typename Use>
 auto AreaLights::with_shape(uint32_t emitter, Use use) const {
@@ -35,7 +41,8 @@ AreaLights::AreaLights(std::span<const Light> lights, const LightControls& contr
                        Vec3d scene_origin) {
   std::vector<std::pair<const AreaLight*, const Light*>> by_shape;
   for (const Light& light : lights) {
-    if (const auto* area = std::get_if<AreaLight>(&light.source))
+    const auto* area = std::get_if<AreaLight>(&light.source);
+    if (area != nullptr && !controls.hides_area_lights())
       by_shape.emplace_back(area, &light);
   }
   std::ranges::stable_sort(by_shape, {}, [](const auto& one) { return one.first->shape.index(); });
@@ -43,7 +50,7 @@ AreaLights::AreaLights(std::span<const Light> lights, const LightControls& contr
   for (const auto& [area, light] : by_shape) {
     const Finish finish{controls.color(area->radiance, *light), area->reflectance, area->two_sided,
                         controls.traits(*light)};
-    if (finishes_.empty() || finishes_.back() != finish) finishes_.push_back(finish);
+    finishes_.push_back(finish);
     std::visit([&](const auto& shape) { add(shape, scene_origin); }, area->shape);
     finish_of_.resize(spheres_.size() + disks_.size() + triangles_.size(),
                       static_cast<uint32_t>(finishes_.size() - 1));
@@ -128,15 +135,39 @@ LightSamples AreaLights::sample_triangles(Mask lanes, Words emitters, const Rece
 
 std::optional<AreaLightHit> AreaLights::intersect(const Ray& ray, float limit, RayKind kind,
                                                   LinkMask unlinked) const {
-  AreaLightHit best{limit, size()};
+  AreaLightHit best{limit * kBeyondMargins, size()};
   visit_hits(ray, best.distance, [&](AreaLightHit hit) {
     const bool is_nearer =
         std::pair(hit.distance, hit.emitter) < std::pair(best.distance, best.emitter);
     if (is_nearer && traits(hit.emitter).stops(kind, unlinked)) best = hit;
     return Walk::kContinue;
   });
-  if (best.emitter == size() || best.distance == kInfinity) return std::nullopt;
+  if (best.emitter == size() || best.distance == kInfinity || is_shaded(ray, best, limit)) return std::nullopt;
   return best;
+}
+
+bool AreaLights::is_shaded(const Ray& ray, const AreaLightHit& hit, float blocker) const {
+  return blocker < hit.distance && blocker < with_shape(hit.emitter, [&](auto& shape) {
+    return shape.shadow_distance(ray, hit.distance);
+  });
+}
+
+std::vector<AreaLightHit> AreaLights::twins_of(const Ray& ray, const AreaLightHit& first) const {
+  const auto shines = [&](const AreaLightHit& hit) {
+    return !is_black(surface({ray.origin}, ray.direction, hit).emission.radiance);
+  };
+  const auto light_of = [&](const AreaLightHit& hit) { return finish_of_[hit.emitter]; };
+  std::vector<AreaLightHit> twins;
+  visit_hits(ray, first.distance * kBeyondMargins, [&](AreaLightHit hit) {
+    if (hit.emitter != first.emitter && !is_shaded(ray, hit, first.distance) && shines(hit))
+      twins.push_back(hit);
+    return Walk::kContinue;
+  });
+  // A ray along the edge between two triangles of one light meets both, and must count only one.
+  std::ranges::sort(twins, {}, &AreaLightHit::emitter);
+  twins.erase(std::ranges::unique(twins, {}, light_of).begin(), twins.end());
+  std::erase_if(twins, [&](auto& twin) { return light_of(twin) == light_of(first) && shines(first); });
+  return twins;
 }
 
 bool AreaLights::occludes(const Ray& ray, float distance) const {

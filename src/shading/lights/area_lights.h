@@ -34,9 +34,11 @@ class AreaLights {
   }
   LightSamples sample(Mask lanes, Words emitters, const Receivers& receivers, WideVec2 u) const;
 
-  // The hit is the least (distance, emitter), at or before `limit`.
+  // The hit is the least (distance, emitter), unless something at `limit` would shade it.
   std::optional<AreaLightHit> intersect(const Ray& ray, float limit, RayKind kind,
                                         LinkMask unlinked) const;
+  // The other lights that lie so near that hit that it does not shade them, and that face the ray.
+  std::vector<AreaLightHit> twins_of(const Ray& ray, const AreaLightHit& first) const;
   bool occludes(const Ray& ray, float distance) const;
   AreaLightSurface surface(const Receiver& from, Vec3f direction, const AreaLightHit& hit) const;
 
@@ -48,8 +50,6 @@ class AreaLights {
     Rgb reflectance;
     bool two_sided;
     LightTraits traits;
-
-    friend bool operator==(const Finish&, const Finish&) = default;
   };
 
   void add(const SphereShape& sphere, Vec3d scene_origin);
@@ -63,6 +63,8 @@ class AreaLights {
   LightSamples sample_triangles(Mask lanes, Words emitters, const Receivers& receivers,
                                 WideVec2 u) const;
 
+  bool is_shaded(const Ray& ray, const AreaLightHit& hit, float blocker) const;
+
   template <typename Use>
   auto with_shape(uint32_t emitter, Use use) const;
   template <typename Visit>
@@ -73,7 +75,7 @@ class AreaLights {
   std::vector<EmitterDisk> disks_;
   std::vector<EmitterTriangle> triangles_;
 
-  std::vector<Finish> finishes_;
+  std::vector<Finish> finishes_;  // One for each light.
   std::vector<uint32_t> finish_of_;
   Bvh bvh_;
 };

@@ -47,6 +47,11 @@ EmitterBounds EmitterDisk::bounds(bool two_sided) const {
   return flat_bounds(box(), normal, area_of(*this), two_sided);
 }
 
+float EmitterDisk::shadow_distance(const Ray& ray, float distance) const {
+  const FlatView<float> view = view_of(*this, ray.origin);
+  return view.is_clear() ? view.shadow_distance(distance) : distance;
+}
+
 Box EmitterDisk::box() const {
   const Vec3d n2 = to_double(normal) * to_double(normal);
   const Vec3d reach = Vec3d{std::sqrt(n2.y + n2.z), std::sqrt(n2.z + n2.x), std::sqrt(n2.x + n2.y)};

@@ -3,6 +3,7 @@
 #include "base/math/basis.h"
 #include "base/sampling/warp.h"
 #include "shading/lights/aim.h"
+#include "shading/lights/shapes.h"
 #include "shading/lights/versine.h"
 
 namespace ferry {
@@ -58,9 +59,10 @@ std::optional<LightSample> Lamp::sample(const Receiver& receiver, Vec2f u) const
   const float falloff = cone_falloff(-approach.direction);
   if (falloff == 0) return std::nullopt;
   const Rgb intensity = scaled_light(intensity_, shaping(-approach.direction));
-  // Stopping a little short lets a lamp be put right on a wall.
+  // Stopping short by a few roundings lets a lamp be put right on a wall.
+  const float margin = shadow_margin(abs(position_), offset * 4);
   return LightSample{.direction = approach.direction,
-                     .distance = approach.distance * (1 - 0x1p-14f),
+                     .distance = max(0.0f, approach.distance - margin),
                      .radiance = intensity * (falloff / approach.squared_distance),
                      .pdf = 1,
                      .is_delta = true};

@@ -49,15 +49,22 @@ struct LightTraits {
 // no bit.
 Rgb scaled_light(Rgb color, Rgb factor);
 
+// What a shot's `objects` say of the object that its area lights are.
+struct AreaLightVisibility {
+  bool is_hidden = false;
+  bool is_off_camera = false;
+};
+
 // Applies one shot's settings to each of its lights.
 class LightControls {
  public:
   LightControls() : LightControls(Shot{}) {}
-  explicit LightControls(const Shot& shot);
+  explicit LightControls(const Shot& shot, AreaLightVisibility areas = {});
 
   // One of a light's colours, after its exposure, its temperature and its group's gain and tint.
   Rgb color(Rgb stated, const Light& light) const;
   LightTraits traits(const Light& light) const;
+  bool hides_area_lights() const { return areas_.is_hidden; }
   size_t receiver_set_count() const { return receivers_.lists().size(); }
   // Multiplies what baked surfaces emit, since they are in the default group.
   Rgb baked_factor() const { return factor_of(LightGroups::kDefault); }
@@ -65,6 +72,8 @@ class LightControls {
  private:
   Rgb factor_of(std::string_view group) const;
 
+  AreaLightVisibility areas_;
+  bool takes_acescg_;  // Its colours are in ACEScg as they are stated, and nothing converts them.
   LightGroups groups_;
   LinkSets receivers_;
   LinkSets blockers_;

@@ -8,7 +8,8 @@
 //
 // A shadow ray stops short of a shape by a margin that covers every rounding between here and the
 // hit test. A receiver within twice that margin of the surface, such as one that lies on it, gets
-// no sample and a pdf of zero, which leaves that light to BSDF rays.
+// no sample and a pdf of zero, which leaves that light to BSDF rays. `shadow_distance` says where a
+// shadow ray would stop, for a ray that hits the shape at a given distance.
 namespace ferry {
 
 template <Real T>
@@ -28,6 +29,7 @@ struct EmitterSphere {
   float pdf(const Receiver& receiver, Vec3f direction, float distance) const;
   EmitterBounds bounds(bool two_sided) const;  // For a radiance of one.
 
+  float shadow_distance(const Ray& ray, float distance) const;
   Box box() const;
   std::optional<float> intersect(const Ray& ray) const;
   SurfacePoint surface(const Ray& ray) const;  // Of a ray that hits.
@@ -43,6 +45,7 @@ struct EmitterDisk {
   float pdf(const Receiver& receiver, Vec3f direction, float distance) const;
   EmitterBounds bounds(bool two_sided) const;
 
+  float shadow_distance(const Ray& ray, float distance) const;
   Box box() const;
   std::optional<float> intersect(const Ray& ray) const;
   SurfacePoint surface(const Ray& ray) const;
@@ -58,6 +61,7 @@ struct EmitterTriangle {
   float pdf(const Receiver& receiver, Vec3f direction, float distance) const;
   EmitterBounds bounds(bool two_sided) const;
 
+  float shadow_distance(const Ray& ray, float distance) const;
   Box box() const { return own_box(corners); }
   std::optional<float> intersect(const Ray& ray) const;
   SurfacePoint surface(const Ray& ray) const;

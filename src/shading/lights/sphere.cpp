@@ -37,6 +37,12 @@ struct SphereView {
     return static_cast<float>(sin_squared / (1 + std::sqrt(1 - sin_squared)));
   }
 
+  float shadow_distance(Vec3f direction) const {
+    const Approach approach(to_center, direction);
+    if (is_outside()) return to_float(approach.distance - approach.half_chord(radius + margin));
+    return to_float(approach.distance + approach.half_chord(radius - margin));
+  }
+
   Vec3d to_center;
   double distance;
   double radius;
@@ -52,15 +58,11 @@ std::optional<ShapeSample> EmitterSphere::sample(const Receiver& receiver, Vec2f
     const float versine = view.cone_versine();
     const Vec3f direction =
         Basis::around(to_float(view.to_center / view.distance)).to_world(sample_cone(u, versine));
-    const Approach approach(view.to_center, direction);
-    const double distance = approach.distance - approach.half_chord(radius + view.margin);
-    return ShapeSample{direction, static_cast<float>(distance), 1 / (2 * kPi * versine)};
+    return ShapeSample{direction, view.shadow_distance(direction), 1 / (2 * kPi * versine)};
   }
   if (!two_sided || !view.is_inside()) return std::nullopt;
   const Vec3f direction = sample_facing_lobe(receiver, u);
-  const Approach approach(view.to_center, direction);
-  const double distance = approach.distance + approach.half_chord(radius - view.margin);
-  return ShapeSample{direction, static_cast<float>(distance), facing_lobe_pdf(receiver, direction)};
+  return ShapeSample{direction, view.shadow_distance(direction), facing_lobe_pdf(receiver, direction)};
 }
 
 float EmitterSphere::pdf(const Receiver& receiver, Vec3f direction, float /*distance*/) const {
@@ -71,6 +73,11 @@ float EmitterSphere::pdf(const Receiver& receiver, Vec3f direction, float /*dist
 
 EmitterBounds EmitterSphere::bounds(bool /*two_sided*/) const {
   return {.box = box(), .intensity = std::numbers::pi * radius * radius};
+}
+
+float EmitterSphere::shadow_distance(const Ray& ray, float distance) const {
+  const SphereView view(*this, ray.origin);
+  return view.is_outside() || view.is_inside() ? view.shadow_distance(ray.direction) : distance;
 }
 
 Box EmitterSphere::box() const {

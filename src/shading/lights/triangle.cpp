@@ -112,6 +112,11 @@ EmitterBounds EmitterTriangle::bounds(bool two_sided) const {
                      two_sided);
 }
 
+float EmitterTriangle::shadow_distance(const Ray& ray, float distance) const {
+  const TriangleView<float> view(corners, ray.origin);
+  return view.is_clear() ? view.shadow_distance(distance) : distance;
+}
+
 std::optional<float> EmitterTriangle::intersect(const Ray& ray) const {
   const auto in_every_lane = [](Vec3f p) {
     return Point8{{broadcast(p.x), broadcast(p.y), broadcast(p.z)}};

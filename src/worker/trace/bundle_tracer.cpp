@@ -117,9 +117,9 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
       continue;
     }
     const Cursor cursor = RayRecord::read(reader, path, hit, caster_.carried());
-    if (path.scatterings() > frame_->shot.bounces)
+    if (path.depth() > frame_->shot.bounces)
       throw ImpossibleRay("a ray has bounced too often");
-    if (path.extras.medium > frame_->materials.medium_count())
+    if (!frame_->objects.has_solids(path.extras.solids))
       throw ImpossibleRay("a ray is in no medium that the shot has");
     if (path.extras.retraced_group > frame_->film.groups().names().size())
       throw ImpossibleRay("a ray's light is of no group that the shot has");
@@ -224,13 +224,16 @@ void BundleTracer::settle_paths() {
 }
 
 void BundleTracer::settle_shadows() {
+  std::vector<std::pair<Attempt, ShadowRay>> stepped;
   for (size_t i = 0; i < shadows_.size(); ++i) {
     const Attempt attempt = shadows_.attempts[i];
     ShadowRay& shadow = shadows_.records[i];
     const Cast& cast = shadows_.casts[i];
-    if (cast.hit.site == Hit::kSheets) shadow.extras.panes = 1;
+    if (cast.hit.site == Hit::kSheets) shadow.extras.met_sheets = 1;
     const Site next = caster_.next_site(cast);
-    if (next == kNoSite) {
+    if (next == kNoSite && shadow.is_stepping() && arrives(*frame_, shadow, cast.hit)) {
+      stepped.emplace_back(attempt, shadow.after_step());
+    } else if (next == kNoSite) {
       end_shadow(attempt, shadow, cast.hit);
     } else if (route_to(next) == self_) {
       waiting_.group_to_join(next).shadows.add(attempt, shadow, cast);
@@ -239,6 +242,7 @@ void BundleTracer::settle_shadows() {
     }
   }
   shadows_.clear();
+  for (const auto& [attempt, shadow] : stepped) launch(attempt, shadow, {});
 }
 
 // A shadow ray that met only sheets of glass is retraced (render/panes.h), and keeps its credit.
@@ -300,7 +304,7 @@ void BundleTracer::carry_on(Attempt attempt, const Landing& landing) {
   const uint32_t passed_on = (scatter.shadow ? 1 : 0) + (scatter.fog_shadow ? 1 : 0) +
                              (scatter.next ? path_credit(*scatter.next, frame_->shot) : 0);
   // Light that went home without credit could arrive after its pixel was taken to be complete.
-  FERRY_ASSERT(passed_on < held || (passed_on == held && scatter.light.color == Rgb{}));
+  FERRY_ASSERT(passed_on < held || (passed_on == held && scatter.light.color == Rgb{} && !scatter.first_hit));
   outbox_.add_credit(attempt, path.pixel, held - passed_on);
   outbox_.add_light(attempt, path.pixel, scatter.light);
   for (const Contribution& light : scatter.more_light)

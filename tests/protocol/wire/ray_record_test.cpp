@@ -38,13 +38,15 @@ void expect_round_trip(const PathRay& path, const Hit& hit, Site site, size_t by
 
 TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
   auto path = with_random_bits<PathRay>(1);
-  path.bounce = kMaxBounces;
-  expect_round_trip(path, {}, 0, 52 + sizeof(RayExtras));
-  path.extras = {.medium = 3};
-  expect_round_trip(path, {}, 0, 54);
+  path.panes = PathRay::kMostPanes;
+  path.bounce = kMaxBounces + path.panes;
+  expect_round_trip(path, {}, 0, 53 + sizeof(RayExtras));
+  path.extras = {.link = 3};
+  expect_round_trip(path, {}, 0, 55);
   path.extras = {};
   expect_round_trip(path, {}, 0, 50);
-  path.clamp_spent = 0;
+  path.panes = 0;
+  path.bounce = kMaxBounces;
   const Hit hit{.id = 0x0123456789abcdef, .distance = 2.5f, .site = 77, .triangle = 0xfffe};
   expect_round_trip(path, {}, 0xfffe, 48);
   expect_round_trip(path, {}, 0xffff, 50);
@@ -78,10 +80,10 @@ TEST(RayRecord, KeepsEveryBitOfAShadowRay) {
 }
 
 TEST(RayRecord, SendsOnlyTheExtrasOfAShadowRayThatAreInUse) {
-  const ShadowRay shadow{.distance = kInfinity, .extras = {.link = 9, .panes = 1}};
+  const ShadowRay shadow{.distance = kInfinity, .extras = {.link = 9, .met_sheets = 1}};
   Bytes records;
   RayRecord::write(records, shadow, {6, kInfinity});
-  EXPECT_EQ(records.size(), 43 + 2 + 2 * 2);
+  EXPECT_EQ(records.size(), 43 + 3 + 2 * 2);
   for (size_t size = 1; size < records.size(); ++size)
     EXPECT_THROW(RayRecord::measure(ByteView(records).first(size), 1), BadInput);
   CarriedInstances carried;
