@@ -34,7 +34,7 @@ class Warnings {
 };
 
 // Chooses among the scenes that one file can stand for. An importer ignores options that its format
-// lacks.
+// lacks, so commands first call `check_import_options`.
 struct ImportOptions {
   // USD's time code. By default a stage is at its first, and a glTF file is not animated.
   std::optional<double> frame;
@@ -42,6 +42,7 @@ struct ImportOptions {
   std::string camera;                 // A prim's path.
   std::string animation;              // The name of the only one of a glTF file's that plays.
   double frames_per_second = 24;      // For glTF, whose times are seconds.
+  bool leave_out_unreadable = false;  // A prim that cannot be drawn is then no error.
 };
 
 struct ImportedShot {

@@ -3,8 +3,11 @@
 #include <algorithm>
 
 #include "bake/part_baker.h"
+#include "base/formats.h"
 #include "base/units.h"
 #include "protocol/probe/probe_scene.h"
+#include "protocol/versions.h"
+#include "render/film_layout.h"
 #include "render/local_tracer.h"
 #include "scene/image_blob.h"
 
@@ -86,7 +89,9 @@ ProbeHashes bake_and_render(const ProbeScene& scene) {
 
 uint64_t kernel_probe() {
   const ProbeHashes hashes = bake_and_render(ProbeScene());
-  return hash_of(kProtocolVersion, hashes.blobs, hashes.sums);
+  uint64_t formats = hash_of(kProtocolVersion, FilmLayout::kFormat);
+  for (const std::string_view tag : kFormatTags) formats = hash_bytes(bytes_of(tag), formats);
+  return hash_of(formats, hashes.blobs, hashes.sums);
 }
 
 }  // namespace ferry
