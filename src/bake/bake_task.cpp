@@ -106,8 +106,8 @@ BlobId BakeTask::key() const {
 uint64_t BakeTask::memory() const {
   if (kind == Kind::kGenerated) return kGeneratorMemory;
   if (kind == Kind::kTexture) return kChunkMemory + TextureEncoder::memory(shape);
-  // Its coverage and the halves of that, or else its blob.
-  if (kind == Kind::kMask) return kChunkMemory + 2 * texels_of(*this);
+  // Its coverage and its tiles, or else those and its blob.
+  if (kind == Kind::kMask) return kChunkMemory + 2 * texels_of(*this) + texels_of(*this) / 16;
   const uint64_t items = room_of(*this);
   const uint64_t beside = kChunkMemory + most_records * kRecordMemory;
   if (kind == Kind::kPrototype) return beside + memory_to_bake_whole(items);

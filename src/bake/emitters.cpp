@@ -10,7 +10,7 @@ std::optional<EmissiveTriangle> light_of(const LooseTriangle& triangle,
                          .uvs = triangle.uvs,
                          .emission = material.parameters.emission,
                          .both_sides = material.parameters.emits_both_sides != 0,
-                         .object = material.object >> 1};
+                         .object = material.object};
   for (const TextureBinding& binding : material.bindings) {
     if (binding.target != TextureTarget::kEmission) continue;
     light.texture = binding;
@@ -19,9 +19,23 @@ std::optional<EmissiveTriangle> light_of(const LooseTriangle& triangle,
   return light;
 }
 
+// A ray's origin is rounded on its way into object space. This bounds that error along the normal,
+// in the world's units, as render/surface.cpp does for a ray that leaves an instance.
+float LightPlacer::slack_of(const Corners& corners) const {
+  const Vec3d first = to_double(corners[0]);
+  const Vec3d normal = cross(to_double(corners[1]) - first, to_double(corners[2]) - first);
+  Vec3d reach;
+  for (const Vec3f& corner : corners) reach = max(reach, abs(to_world_.linear * to_double(corner)));
+  const Matrix3d& m = to_object_;
+  const Vec3d rounding = Matrix3d{abs(m.x), abs(m.y), abs(m.z)} * reach * 0x1p-21;
+  const double stretch = length(m.transposed_times(normal));
+  return stretch > 0 ? to_float(dot(abs(normal), rounding) / stretch) : 0;
+}
+
 EmissiveTriangle LightPlacer::operator()(EmissiveTriangle light) const {
   light.id += triangle_id(instance_, 0, 0) - triangle_id(0, 0, 0);
-  if (object_ != 0) light.object = object_ >> 1;
+  if (object_ != 0) light.object = object_;
+  light.slack = ShortFloat(slack_of(light.corners));
   for (Vec3f& corner : light.corners) corner = to_float(to_world_.point(to_double(corner)));
   if (to_world_.mirrors()) {
     std::swap(light.corners[1], light.corners[2]);

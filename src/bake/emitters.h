@@ -21,13 +21,17 @@ class LightPlacer {
   explicit LightPlacer(const Instance& instance)
       : instance_(instance.id),
         object_(instance.pose.object),
+        to_object_(to_double(instance.pose.to_object)),
         to_world_(instance.pose.to_world()) {}
 
   EmissiveTriangle operator()(EmissiveTriangle light) const;
 
  private:
+  float slack_of(const Corners& corners) const;
+
   uint64_t instance_;
-  NameId object_;
+  NameKey object_;
+  Matrix3d to_object_;
   Transform to_world_;
 };
 

@@ -42,7 +42,7 @@ void check(const Material& material, const std::string& place) {
   }
 }
 
-BlobId fingerprint_of(NameId name, NameId object, const Material& material) {
+BlobId fingerprint_of(NameKey name, NameKey object, const Material& material) {
   uint64_t hash = hash_bytes(bytes_of(std::span(&material.parameters, 1)), hash_of(name, object));
   if (material.extras != SurfaceExtras{})
     hash = hash_bytes(bytes_of(std::span(&material.extras, 1)), hash);
@@ -52,7 +52,7 @@ BlobId fingerprint_of(NameId name, NameId object, const Material& material) {
 
 }  // namespace
 
-BakedMaterial::BakedMaterial(NameId material, NameId its_object, const Material& source,
+BakedMaterial::BakedMaterial(NameKey material, NameKey its_object, const Material& source,
                              std::string where)
     : name(material), object(its_object), parameters(source.parameters), place(std::move(where)) {
   check(source, place);
@@ -109,11 +109,11 @@ void BakedMaterial::append_extension(std::vector<SurfaceExtras>& all_extras,
 MaterialTable::Entry MaterialTable::intern(const Material& material, std::string_view object,
                                            const std::string& place) {
   if (object.empty()) object = material.name;
-  const NameId name = name_id(material.name);
-  const BlobId key = fingerprint_of(name, name_id(object), material);
+  const NameKey name = name_key(material.name);
+  const BlobId key = fingerprint_of(name, name_key(object), material);
   if (const auto found = entries_.find(key); found != entries_.end()) return found->second;
   const Entry entry = intern(
-      {name, name_id(object), material, fmt::format("{}: material \"{}\"", place, material.name)});
+      {name, name_key(object), material, fmt::format("{}: material \"{}\"", place, material.name)});
   const std::lock_guard lock(mutex_);
   names_.materials.add(material.name);
   names_.objects.add(object);

@@ -14,10 +14,10 @@ namespace ferry {
 // A material on one object, as regions store it.
 struct BakedMaterial {
   // The source's own name is not used. Throws BadInput that starts with `where`.
-  BakedMaterial(NameId material, NameId its_object, const Material& source, std::string where);
+  BakedMaterial(NameKey material, NameKey its_object, const Material& source, std::string where);
 
-  NameId name = 0;
-  NameId object = 0;
+  NameKey name = 0;
+  NameKey object = 0;
   SurfaceParameters parameters;
   std::vector<TextureBinding> bindings;  // Without the cut-out.
   std::optional<TextureBinding> cut_out;

@@ -53,7 +53,7 @@ std::optional<UnplacedInstance> UnplacedInstance::of(uint64_t id, AssetKey proto
   if (!is_finite(to_float(to_world.linear.inverse()))) {
     throw BadInput("{}: the instance's transform is singular: it flattens its object", place);
   }
-  UnplacedInstance instance{id, prototype, to_world, object.empty() ? 0 : name_id(object), {}};
+  UnplacedInstance instance{id, prototype, to_world, object.empty() ? 0 : name_key(object), {}};
   const size_t kept = min(place.size(), instance.place.size() - 1);
   place.copy(instance.place.data(), kept, place.size() - kept);
   if (kept < place.size()) std::fill_n(instance.place.begin(), 3, '.');

@@ -21,8 +21,8 @@ struct UnplacedInstance {
   uint64_t id;
   AssetKey prototype;
   Transform to_world;
-  NameId object;
-  std::array<char, 60> place;  // The end of it, padded with zeros.
+  NameKey object;
+  std::array<char, 56> place;  // The end of it, padded with zeros.
 };
 
 // What must be known of a whole scene before any of it can be baked. It keeps no triangle and no

@@ -8,21 +8,21 @@
 namespace ferry {
 
 // The blobs of a scene.
-inline constexpr std::string_view kIndexTag = "FerryIx4";
-inline constexpr std::string_view kRegionTag = "FerryRg2";
-inline constexpr std::string_view kExtendedRegionTag = "FerryRx1";
-inline constexpr std::string_view kMaskTag = "FerryMk1";
+inline constexpr std::string_view kIndexTag = "FerryIx5";
+inline constexpr std::string_view kRegionTag = "FerryRg3";
+inline constexpr std::string_view kExtendedRegionTag = "FerryRx2";
+inline constexpr std::string_view kMaskTag = "FerryMk2";
 inline constexpr std::string_view kImageTag = "FerryIm1";
 
 // What a client and a worker exchange in a bake. A change to these also raises kApiVersion.
-inline constexpr std::string_view kChunkTag = "FerrySc3";
-inline constexpr std::string_view kPartTag = "FerryPt3";
+inline constexpr std::string_view kChunkTag = "FerrySc4";
+inline constexpr std::string_view kPartTag = "FerryPt4";
 
 // What the readers of a source keep, and tell each other.
-inline constexpr std::string_view kSurveyTag = "FerrySv1";
-inline constexpr std::string_view kBundleTag = "FerryBu1";
+inline constexpr std::string_view kSurveyTag = "FerrySv2";
+inline constexpr std::string_view kBundleTag = "FerryBu2";
 inline constexpr std::string_view kSampleTag = "FerrySa1";
-inline constexpr std::string_view kSumsTag = "FerrySu1";
+inline constexpr std::string_view kSumsTag = "FerrySu2";
 inline constexpr std::string_view kImageSummaryTag = "FerryIs1";
 inline constexpr std::string_view kOrdersTag = "FerryRo1";
 inline constexpr std::string_view kDeliveredTag = "FerryRd1";

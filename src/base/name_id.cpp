@@ -3,6 +3,8 @@
 #include <bit>
 #include <cstring>
 
+#include "base/hash.h"
+
 namespace ferry {
 namespace {
 
@@ -30,5 +32,7 @@ NameId name_id(std::string_view name) {
   const uint32_t exponent = hash >> 23 & 0xff;
   return exponent == 0 || exponent == 0xff ? hash ^ 1 << 23 : hash;
 }
+
+NameKey name_key(std::string_view name) { return hash_text(name) << 32 | name_id(name); }
 
 }  // namespace ferry

@@ -10,4 +10,10 @@ namespace ferry {
 using NameId = uint32_t;
 NameId name_id(std::string_view name);
 
+// A name as a scene and a shot know it. Among a few hundred thousand names some share a NameId, so
+// this has 32 more bits of another hash above it.
+using NameKey = uint64_t;
+NameKey name_key(std::string_view name);
+inline NameId id_of(NameKey key) { return static_cast<NameId>(key); }
+
 }  // namespace ferry

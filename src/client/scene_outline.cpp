@@ -1,5 +1,6 @@
 #include "client/scene_outline.h"
 
+#include "render/film_range.h"
 #include "render/object_rules.h"
 
 namespace ferry {
@@ -22,7 +23,8 @@ std::optional<SceneOutline> SceneOutline::look_up(FarmClient& farm, const std::s
   return outline;
 }
 
-void SceneOutline::check_names(const Shot& shot, const std::string& source) const {
+void SceneOutline::check(const Shot& shot, const std::string& source) const {
+  check_film_range(shot, source);
   for (const MaterialOverride& material : shot.materials) {
     if (material.name == MaterialOverride::kEvery || names.materials.may_have(material.name))
       continue;

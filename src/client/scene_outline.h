@@ -15,8 +15,8 @@ struct SceneOutline {
   static std::optional<SceneOutline> look_up(FarmClient& farm, const std::string& scene);
 
   // Throws BadInput if the shot overrides a material that the scene lacks, or has a pattern
-  // that cannot be matched to its objects.
-  void check_names(const Shot& shot, const std::string& source) const;
+  // that cannot be matched to its objects, or a light that is too bright for the film.
+  void check(const Shot& shot, const std::string& source) const;
 
   std::string id;
   std::vector<NamedShot> shots;

@@ -12,7 +12,7 @@ namespace ferry {
 struct Pose {
   Matrix3f to_object;
   Vec3f position;
-  NameId object = 0;  // If zero, its triangles keep the object names of the prototype.
+  NameKey object = 0;  // If zero, its triangles keep the object names of the prototype.
 
   // The direction is not normalised, so that distances mean the same in both spaces.
   Ray in_object_space(const Ray& ray) const {
@@ -31,7 +31,6 @@ struct Instance {
   uint64_t prototype;  // Its key.
   Box bounds;          // In the world, padded.
   Pose pose;
-  uint32_t unused = 0;
 
   // Returns nothing if `to_world` is singular, or puts the prototype out of range. `object_bounds`
   // is the union of the own boxes (triangle.h) of the prototype's triangles.

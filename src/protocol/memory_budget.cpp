@@ -6,6 +6,7 @@ namespace {
 constexpr uint64_t kProgramBytes = 24 * kMegabyte;
 constexpr uint64_t kThreadBytes = kMegabyte;
 constexpr uint64_t kEmitterBytes = 400;
+constexpr uint64_t kSkyGridBytes = 1300 * kKilobyte;
 constexpr uint64_t kParsingFactor = 6;
 constexpr uint64_t kTileRecordBytes = 160;
 constexpr uint64_t kLeastKeptTiles = 1
@@ -31,12 +32,17 @@ MemoryBudget::MemoryBudget(uint64_t cap, uint32_t threads, uint64_t tls_bytes) {
 uint64_t MemoryBudget::frame_bytes(const Shot& shot, uint64_t json_bytes, uint64_t table_lights,
                                    uint64_t image_bytes) {
   uint64_t emitters = table_lights / 2;  // The index has their geometry already.
+  uint64_t skies = 0;
   for (const Light& light : shot.lights) {
+    const auto* sky = std::get_if<EnvironmentLight>(&light.source);
+    if (sky != nullptr && !sky->image.empty()) ++skies;
     const auto* area = std::get_if<AreaLight>(&light.source);
     const auto* mesh = area != nullptr ? std::get_if<MeshShape>(&area->shape) : nullptr;
     emitters += mesh != nullptr ? mesh->triangles.size() : 1;
   }
-  return max(emitters * kEmitterBytes, json_bytes * kParsingFactor) + image_bytes * 3;
+  // Skies share an image, but each has a grid of its own. The first is among the three copies.
+  const uint64_t grids = (skies - min<uint64_t>(skies, 1)) * kSkyGridBytes;
+  return max(emitters * kEmitterBytes, json_bytes * kParsingFactor) + image_bytes * 3 + grids;
 }
 
 }  // namespace ferry

@@ -21,7 +21,7 @@ FogScattering::FogScattering(const Frame& frame, const Packet& packet, Mask lane
       packet_(packet),
       sampler_(packet.sampler(frame)),
       phase_{frame.shot.fog.anisotropy},
-      unlinked_(frame.objects.unlinked(name_id(kNameOfFog))),
+      unlinked_(frame.objects.unlinked(name_key(kNameOfFog))),
       scattered_(packet.throughput * widen(frame.colors(frame.shot.fog.color))) {
   for (const int lane : lanes&& packet.depth < frame.shot.bounces) {
     if (packet.paths[lane]->extras.solids.empty())

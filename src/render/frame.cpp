@@ -28,7 +28,7 @@ Frame::Frame(std::shared_ptr<const SceneIndex> index, Shot settings, const BlobL
             return decode_image_blob(load_blob(blob_named(image)), image);
           },
           LightControls(shot, objects.visibility_of_shot_lights()),
-          [this](const EmissiveTriangle& row) { return !objects.may_hide(row); }),
+          [this](const EmissiveTriangle& row) { return !objects.is_hidden(row.object); }),
       fog(shot.fog, scene->origin(), scene->bounds()) {}
 
 std::vector<BlobId> shot_blobs(const Shot& shot) {

@@ -54,9 +54,9 @@ class ObjectRules::Builder {
       for (auto& entry : rules_.by_name_) change_traits(entry.second);
       return;
     }
-    std::vector<NameId> found = in_scene(pattern, text, key);
+    std::vector<NameKey> found = in_scene(pattern, text, key);
     for (const std::string_view name : also) {
-      if (pattern.matches(name)) found.push_back(name_id(name));
+      if (pattern.matches(name)) found.push_back(name_key(name));
     }
     if (found.empty()) {
       throw BadInput(
@@ -64,16 +64,16 @@ class ObjectRules::Builder {
           "them",
           text, key);
     }
-    for (const NameId object : found)
+    for (const NameKey object : found)
       change_traits(rules_.by_name_.try_emplace(object, rules_.of_the_rest_).first->second);
   }
 
-  std::vector<NameId> in_scene(const NamePattern& pattern, std::string_view text,
+  std::vector<NameKey> in_scene(const NamePattern& pattern, std::string_view text,
                                std::string_view key) {
     const std::string& prefix = pattern.prefix();
     if (!pattern.has_wildcards()) {
       if (prefix.empty() || !objects_.may_have(prefix)) return {};
-      return {name_id(prefix)};
+      return {name_key(prefix)};
     }
     if (objects_.may_omit(prefix)) {
       throw BadInput(
@@ -82,12 +82,12 @@ class ObjectRules::Builder {
           "only the first {} names of up to {} bytes; give their whole names, which always work",
           text, key, NameList::kMost, NameList::kLongest);
     }
-    std::vector<NameId> found;
+    std::vector<NameKey> found;
     const auto& names = objects_.all();
     for (auto name = names.lower_bound(prefix); name != names.end() && name->starts_with(prefix);
          ++name) {
       spend(1);
-      if (pattern.matches(*name)) found.push_back(name_id(*name));
+      if (pattern.matches(*name)) found.push_back(name_key(*name));
     }
     return found;
   }
@@ -130,21 +130,21 @@ ObjectRules::ObjectRules(const Shot& shot, const NameList& objects,
 }
 
 bool ObjectRules::shot_lights_block(uint32_t blockers) const {
-  static const NameId kLights = name_id(kNameOfShotLights);
+  static const NameKey kLights = name_key(kNameOfShotLights);
   return blocks(kLights, blockers);
 }
 
 bool ObjectRules::fog_blocks(uint32_t blockers) const {
-  static const NameId kFog = name_id(kNameOfFog);
+  static const NameKey kFog = name_key(kNameOfFog);
   return blockers == 0 || blocks(kFog, blockers);
 }
 
 AreaLightVisibility ObjectRules::visibility_of_shot_lights() const {
-  const Traits& traits = traits_of(name_id(kNameOfShotLights));
+  const Traits& traits = traits_of(name_key(kNameOfShotLights));
   return {traits.is_hidden, traits.is_off_camera};
 }
 
-Solid ObjectRules::solid_of(Medium medium, NameId object) const {
+Solid ObjectRules::solid_of(Medium medium, NameKey object) const {
   if (medium == 0 || !materials_.absorbs()) return 0;
   const auto kind = std::ranges::lower_bound(unblocked_kinds_, traits_of(object).unblocked);
   return (medium - 1) * unblocked_kinds_.size() + (kind - unblocked_kinds_.begin()) + 1;
@@ -172,22 +172,12 @@ SolidStack ObjectRules::beyond(SolidStack solids, Solid solid, bool from_outside
   return solids;
 }
 
-bool ObjectRules::blocks(NameId object, uint32_t blockers) const {
+bool ObjectRules::blocks(NameKey object, uint32_t blockers) const {
   const auto set = static_cast<LinkSet>(min<uint32_t>(blockers, LinkSets::kMost));
   return (traits_of(object).unblocked & mask_of(set)) == 0;
 }
 
-// A row has room for all but one bit of its object's id.
-bool ObjectRules::may_hide(const EmissiveTriangle& row) const {
-  if (bounce_filter() == nullptr) return false;
-  if (row.object == 0) return true;
-  for (const NameId object : {NameId{row.object} << 1, NameId{row.object} << 1 | 1}) {
-    if (by_name_.contains(object)) return traits_of(object).is_hidden;
-  }
-  return of_the_rest_.is_hidden;
-}
-
-bool ObjectFilter::ignores(NameId object) const {
+bool ObjectFilter::ignores(NameKey object) const {
   return (rules->traits_of(object).ignored_by() & kind) != 0;
 }
 

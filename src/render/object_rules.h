@@ -4,7 +4,6 @@
 
 #include "render/solid_stack.h"
 #include "scene/scene_names.h"
-#include "shading/emissive_triangle.h"
 #include "shading/lights/light_controls.h"
 #include "shading/material_overrides.h"
 
@@ -15,7 +14,7 @@ class ObjectRules;
 // Says which objects one kind of ray passes through as if they were not there. The answer depends
 // on the object's name alone, so it is the same in every region and in the merged tree.
 struct ObjectFilter {
-  bool ignores(NameId object) const;
+  bool ignores(NameKey object) const;
 
   const ObjectRules* rules;
   // Not null if the shot turns some materials into sheets of glass, which shadow rays must pass.
@@ -50,7 +49,7 @@ class ObjectRules {
   AreaLightVisibility visibility_of_shot_lights() const;
 
   // Zero for the air, and for every solid of a shot in which nothing absorbs.
-  Solid solid_of(Medium medium, NameId object) const;
+  Solid solid_of(Medium medium, NameKey object) const;
   Medium medium_of(Solid solid) const { return (solid - 1) / unblocked_kinds_.size() + 1; }
   bool solid_blocks(Solid solid, uint32_t blockers) const;
   // False only for a damaged ray.
@@ -60,12 +59,11 @@ class ObjectRules {
   SolidStack beyond(SolidStack solids, Solid solid, bool from_outside) const;
 
   bool has_holdouts() const { return has_holdouts_; }
-  bool is_holdout(NameId object) const { return traits_of(object).is_holdout; }
+  bool is_holdout(NameKey object) const { return traits_of(object).is_holdout; }
   bool has_light_links() const { return has_light_links_; }
   // The sets of receivers that lack the object.
-  LinkMask unlinked(NameId object) const { return traits_of(object).unlinked; }
-  // True if the row's object is hidden, or may be. Such a row must not be sampled as a light.
-  bool may_hide(const EmissiveTriangle& row) const;
+  LinkMask unlinked(NameKey object) const { return traits_of(object).unlinked; }
+  bool is_hidden(NameKey object) const { return traits_of(object).is_hidden; }
 
  private:
   friend ObjectFilter;
@@ -88,11 +86,11 @@ class ObjectRules {
   };
   class Builder;
 
-  const Traits& traits_of(NameId object) const {
+  const Traits& traits_of(NameKey object) const {
     const auto found = by_name_.find(object);
     return found == by_name_.end() ? of_the_rest_ : found->second;
   }
-  bool blocks(NameId object, uint32_t blockers) const;
+  bool blocks(NameKey object, uint32_t blockers) const;
   const ObjectFilter* filter(uint32_t kind) const {
     return (kinds_in_use_ >> kind & 1) != 0 ? &filters_[kind] : nullptr;
   }
@@ -100,7 +98,7 @@ class ObjectRules {
   const MaterialOverrides& materials_;
   std::vector<LinkMask> unblocked_kinds_;  // Each value that some object's `unblocked` has, sorted.
   Traits of_the_rest_;
-  std::unordered_map<NameId, Traits> by_name_;
+  std::unordered_map<NameKey, Traits> by_name_;
   std::array<ObjectFilter, kCameraRay + 1> filters_;
   uint32_t kinds_in_use_ = 0;
   bool has_holdouts_ = false;

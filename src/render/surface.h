@@ -50,7 +50,7 @@ struct Surfaces {
   UvPoints uvs;                        // Worked out only if some lane has textures or extras.
   std::optional<UvPoints> second_uvs;  // Only with `has_extras`.
   PerLane<const RegionMaterial*> materials;
-  PerLane<NameId> objects;
+  PerLane<NameKey> objects;
   PerLane<std::span<const TextureBinding>> bindings;
 };
 

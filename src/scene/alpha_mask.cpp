@@ -1,5 +1,7 @@
 #include "scene/alpha_mask.h"
 
+#include <algorithm>
+
 #include "base/formats.h"
 #include "base/sections.h"
 #include "scene/wrap.h"
@@ -9,27 +11,72 @@ namespace {
 
 using Size = std::array<uint32_t, 2>;
 
+constexpr size_t kTileSide = 16;
+constexpr size_t kTileTexels = kTileSide * kTileSide;
+constexpr size_t kHardTileBytes = kTileTexels / 8;
+using TileTexels = std::array<uint8_t, kTileTexels>;
+
+struct Tile {
+  enum Kind : uint32_t { kEven, kHard, kSoft };
+
+  static Tile of(uint32_t word) { return {static_cast<Kind>(word & 3), word >> 2}; }
+  uint32_t word() const { return value << 2 | kind; }
+
+  size_t offset() const { return size_t{value} * kHardTileBytes; }
+  size_t bytes() const { return std::array{size_t{0}, kHardTileBytes, kTileTexels}[kind]; }
+
+  Kind kind;
+  uint32_t value;  // An even tile's coverage, or else where its texels are.
+};
+
+size_t tiles_across(uint32_t texels) { return divide_up<size_t>(texels, kTileSide); }
+
+Tile::Kind kind_of(const TileTexels& texels) {
+  if (std::ranges::count(texels, texels[0]) == kTileTexels) return Tile::kEven;
+  const auto is_hard = [](uint8_t texel) { return texel == 0 || texel == 255; };
+  return std::ranges::all_of(texels, is_hard) ? Tile::kHard : Tile::kSoft;
+}
+
 }  // namespace
 
 Bytes AlphaMask::encode(uint32_t width, uint32_t height, Bytes coverage) {
   FERRY_ASSERT(!coverage.empty() && coverage.size() == size_t{width} * height);
-  while (max(width, height) > kMaxSide) {
-    const auto at = [&](size_t x, size_t y) {
-      return coverage[min<size_t>(y, height - 1) * width + min<size_t>(x, width - 1)];
-    };
-    Bytes halved;
-    for (size_t y = 0; y < height; y += 2) {
-      for (size_t x = 0; x < width; x += 2) {
-        halved.push_back((at(x, y) + at(x + 1, y) + at(x, y + 1) + at(x + 1, y + 1) + 2) / 4);
-      }
+  std::vector<uint32_t> tiles(tiles_across(width) * tiles_across(height));
+  const auto texels_of = [&](size_t tile) {
+    const size_t left = tile % tiles_across(width) * kTileSide;
+    const size_t top = tile / tiles_across(width) * kTileSide;
+    TileTexels texels;
+    for (size_t i = 0; i < kTileTexels; ++i) {
+      texels[i] = coverage[min<size_t>(top + i / kTileSide, height - 1) * width +
+                           min<size_t>(left + i % kTileSide, width - 1)];
     }
-    coverage = std::move(halved);
-    width = divide_up(width, 2U);
-    height = divide_up(height, 2U);
+    return texels;
+  };
+  size_t size = 0;
+  for (size_t i = 0; i < tiles.size(); ++i) {
+    const TileTexels texels = texels_of(i);
+    Tile tile{kind_of(texels), texels[0]};
+    if (tile.kind != Tile::kEven) tile.value = static_cast<uint32_t>(size / kHardTileBytes);
+    tiles[i] = tile.word();
+    size += tile.bytes();
   }
+  Bytes stored(size);
+  for (size_t i = 0; i < tiles.size(); ++i) {
+    const Tile tile = Tile::of(tiles[i]);
+    if (tile.kind == Tile::kEven) continue;
+    const TileTexels texels = texels_of(i);
+    uint8_t* first = stored.data() + tile.offset();
+    if (tile.kind == Tile::kSoft) {
+      std::ranges::copy(texels, first);
+    } else {
+      for (size_t bit = 0; bit < kTileTexels; ++bit) first[bit / 8] |= (texels[bit] & 1) << bit % 8;
+    }
+  }
+  coverage = Bytes();
   SectionWriter writer(kMaskTag);
   writer.add_one(Size{width, height});
-  writer.add(coverage);
+  writer.add(tiles);
+  writer.add(stored);
   return std::move(writer).finish();
 }
 
@@ -38,9 +85,16 @@ AlphaMask::AlphaMask(Bytes blob, const std::string& name) : blob_(std::move(blob
   const Size size = reader.next_one<Size>();
   width_ = size[0];
   height_ = size[1];
+  tiles_ = reader.next<uint32_t>();
   texels_ = reader.next_bytes();
-  reader.require(!texels_.empty() && texels_.size() == size_t{width_} * height_,
-                 "its size and its texels disagree");
+  reader.require(!tiles_.empty() && tiles_.size() == tiles_across(width_) * tiles_across(height_),
+                 "its size and its tiles disagree");
+  const auto is_sound = [&](uint32_t word) {
+    const Tile tile = Tile::of(word);
+    if (tile.kind == Tile::kEven) return tile.value <= 255;
+    return tile.kind <= Tile::kSoft && tile.offset() + tile.bytes() <= texels_.size();
+  };
+  reader.require(std::ranges::all_of(tiles_, is_sound), "a tile lies outside its texels");
 }
 
 float AlphaMask::coverage(Vec2f point, Wrap wrap_u, Wrap wrap_v) const {
@@ -50,8 +104,13 @@ float AlphaMask::coverage(Vec2f point, Wrap wrap_u, Wrap wrap_v) const {
         static_cast<float>(size);
     return min<size_t>(static_cast<size_t>(place), size - 1);
   };
-  const size_t row = nearest(point.y, height_, wrap_v);
-  return static_cast<float>(texels_[row * width_ + nearest(point.x, width_, wrap_u)]) / 255;
+  const size_t x = nearest(point.x, width_, wrap_u);
+  const size_t y = nearest(point.y, height_, wrap_v);
+  const Tile tile = Tile::of(tiles_[y / kTileSide * tiles_across(width_) + x / kTileSide]);
+  const size_t place = y % kTileSide * kTileSide + x % kTileSide;
+  if (tile.kind == Tile::kEven) return static_cast<float>(tile.value) / 255;
+  if (tile.kind == Tile::kSoft) return static_cast<float>(texels_[tile.offset() + place]) / 255;
+  return static_cast<float>(texels_[tile.offset() + place / 8] >> place % 8 & 1);
 }
 
 }  // namespace ferry

@@ -7,13 +7,12 @@
 
 namespace ferry {
 
-// A cut-out's coverage at one resolution, a byte a texel. It is resident beside the geometry that
-// uses it, so that a ray never waits for a texture to learn whether it hit.
+// A cut-out's coverage, with every texel of its image. It is resident beside the geometry that uses
+// it, so that a ray never waits for a texture to learn whether it hit. So it is stored in tiles,
+// which take nothing if they are even, and a bit a texel if they are cut hard.
 class AlphaMask {
  public:
-  static constexpr uint32_t kMaxSide = 1024;
-
-  // Rows from the top. Halves the image until it fits kMaxSide.
+  // Rows from the top.
   static Bytes encode(uint32_t width, uint32_t height, Bytes coverage);
 
   // Throws BadInput with `name` if the blob is not a mask.
@@ -29,6 +28,7 @@ class AlphaMask {
   Bytes blob_;
   uint32_t width_;
   uint32_t height_;
+  std::span<const uint32_t> tiles_;
   ByteView texels_;
 };
 

@@ -35,13 +35,14 @@ struct RegionSurface {
 
 // A material as it is bound to one object.
 struct RegionMaterial {
-  NameId name;
-  NameId object;
+  NameKey name;
+  NameKey object;
   uint32_t first_binding;
   uint32_t binding_count;  // The cut-out is not among these.
   SurfaceParameters parameters;
+  uint32_t unused = 0;
 };
-static_assert(sizeof(RegionMaterial) == 16 + sizeof(SurfaceParameters));
+static_assert(sizeof(RegionMaterial) == 28 + sizeof(SurfaceParameters));
 
 // The arrays of a region's blob. A prototype's blob is the same, without instances.
 template <template <typename> typename Array>
@@ -92,7 +93,7 @@ class Region : public RegionArrays<ViewedArray> {
             vertices[triangle.vertices[2]].position};
   }
   // `placed_as` is the object of the instance's Pose, or zero outside any instance.
-  NameId object_of(const RegionSurface& surface, NameId placed_as) const {
+  NameKey object_of(const RegionSurface& surface, NameKey placed_as) const {
     return placed_as != 0 ? placed_as : materials[surface.material].object;
   }
   std::array<Vec2f, 3> corner_uvs(const RegionTriangle& triangle, uint8_t uv_set) const {

@@ -9,7 +9,7 @@
 
 namespace ferry {
 
-// The names of a scene's materials, or of its objects. Regions hold only their NameIds, so this
+// The names of a scene's materials, or of its objects. Regions hold only their NameKeys, so this
 // list is for people and for wildcards. Every node has it, so it leaves out long names, and all
 // names past a limit. Which ones are left out does not depend on the order in which they were
 // added.

@@ -1,5 +1,6 @@
 #include "shading/anisotropy.h"
 
+#include "shading/fresnel.h"
 #include "shading/table_axis.h"
 
 namespace ferry {
@@ -7,6 +8,17 @@ namespace {
 
 // OpenPBR's greater alpha reaches the square root of two.
 constexpr float kMostAlpha = std::numbers::sqrt2_v<float>;
+
+// Calls `visit(m, share)` over a lattice of visible normals, crowded toward the distribution's long
+// tail. `stride` and `points` are successive Fibonacci numbers.
+void for_each_facet(const VisibleFacets& facets, int points, int stride, auto visit) {
+  const auto count = static_cast<float>(points);
+  for (int i = 0; i < points; ++i) {
+    const float from_tail = (static_cast<float>(i) + 0.5f) / count;
+    const float turns = (static_cast<float>(i * stride % points) + 0.5f) / count;
+    visit(facets.sample({1 - square(from_tail), turns}), 2 * from_tail / count);
+  }
+}
 
 // The view is given as it is once the surface is stretched to alpha = 1, because the albedo changes
 // slowly with that direction even where one alpha is a hundred times the other.
@@ -65,17 +77,11 @@ class MirrorTable {
             std::sqrt(alpha_at(x) / alpha_at(y))};
   }
 
-  // Over a Fibonacci lattice of visible normals, crowded toward the distribution's long tail.
   static Floats integrate(const VisibleFacets& facets) {
-    constexpr int kPoints = 233;
-    constexpr int kStride = 144;
     Floats sum = 0;
-    for (int i = 0; i < kPoints; ++i) {
-      const float from_tail = (static_cast<float>(i) + 0.5f) / kPoints;
-      const float turns = (static_cast<float>(i * kStride % kPoints) + 0.5f) / kPoints;
-      const WideVec3 wi = reflect(facets.wo(), facets.sample({1 - square(from_tail), turns}));
-      sum = sum + select(wi.z > 0, facets.unshadowed(wi), 0) * (2 * from_tail / kPoints);
-    }
+    for_each_facet(facets, 233, 144, [&](const WideVec3& m, float share) {
+      sum = sum + escaping_reflection(facets, m) * share;
+    });
     return min(sum, 1);
   }
 
@@ -97,18 +103,29 @@ VisibleFacets anisotropic_facets(const WideVec3& wo, Floats roughness, Floats an
           select(differ, aspect, 1)};
 }
 
-Floats roughness_in_view(const VisibleFacets& facets) {
-  // The added term makes the two alphas count alike for a viewer straight above.
-  const WideVec3& wo = facets.wo();
-  const Floats x = square(wo.x) + square(wo.z) / 2;
-  const Floats y = square(wo.y) + square(wo.z) / 2;
-  return min(sqrt(sqrt((x * square(facets.alphas().x) + y * square(facets.alphas().y)) / (x + y))),
-             1);
-}
-
 Floats anisotropic_mirror_albedo(const VisibleFacets& facets) {
   static const MirrorTable kTable;
   return kTable(facets);
+}
+
+// The table's albedo, times the mean Fresnel term of the light that gets away.
+Floats anisotropic_dielectric_albedo(const VisibleFacets& facets, Floats eta) {
+  Floats reflected = 0;
+  Floats escaping = 0;
+  for_each_facet(facets, 34, 21, [&](const WideVec3& m, float share) {
+    const Floats weight = escaping_reflection(facets, m) * share;
+    reflected = reflected + weight * fresnel_dielectric(saturate(dot(facets.wo(), m)), eta);
+    escaping = escaping + weight;
+  });
+  return anisotropic_mirror_albedo(facets) * reflected / max(escaping, 1e-20f);
+}
+
+Floats anisotropic_glass_albedo(const VisibleFacets& facets, Floats eta) {
+  Floats sum = 0;
+  for_each_facet(facets, 144, 89, [&](const WideVec3& m, float share) {
+    sum = sum + escaping_glass(facets, m, eta) * share;
+  });
+  return clamp(sum, 0.01f, 1);
 }
 
 }  // namespace ferry

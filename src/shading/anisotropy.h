@@ -10,12 +10,13 @@ namespace ferry {
 VisibleFacets anisotropic_facets(const WideVec3& wo, Floats roughness, Floats anisotropy,
                                  Mask is_gltf);
 
-// The roughness of an isotropic surface that is as rough as these facets are in the plane of
-// incidence. It decides how much a dielectric reflects toward a low viewer.
-Floats roughness_in_view(const VisibleFacets& facets);
-
 // As `mirror_albedo`, from a table that is integrated at first use. No isotropic roughness comes
 // near enough to stand in for it: see journal/material-extras.md.
 Floats anisotropic_mirror_albedo(const VisibleFacets& facets);
+
+// As DielectricAlbedo and `glass_albedo`. A table would need five axes, so these are integrated at
+// each hit.
+Floats anisotropic_dielectric_albedo(const VisibleFacets& facets, Floats eta);
+Floats anisotropic_glass_albedo(const VisibleFacets& facets, Floats eta);
 
 }  // namespace ferry

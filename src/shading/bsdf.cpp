@@ -90,7 +90,8 @@ WideRgb albedo(const PerLane<SurfaceParameters>& surfaces) {
   using P = SurfaceParameters;
   const auto unit = [&](auto member) { return saturate(gather(surfaces, member)); };
   const Floats diffuse = (1 - unit(&P::metalness)) * (1 - unit(&P::transmission_weight));
-  return saturate(unit(&P::base_color) + unit(&P::diffuse_transmission) * diffuse);
+  const Floats reflected = 1 - diffuse * (1 - unit(&P::diffuse_weight));
+  return saturate(unit(&P::base_color) * reflected + unit(&P::diffuse_transmission) * diffuse);
 }
 
 }  // namespace ferry

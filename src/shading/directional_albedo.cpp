@@ -74,12 +74,6 @@ void add(Floats values, Curve& curve, int c) {
   _mm256_storeu_ps(&curve[c], _mm256_loadu_ps(&curve[c]) + values.native());
 }
 
-// The share of what the facet m reflects that gets away from the surface.
-Floats escaping_reflection(const VisibleFacets& facets, const WideVec3& m) {
-  const WideVec3 wi = reflect(facets.wo(), m);
-  return select(wi.z > 0, facets.unshadowed(wi), 0);
-}
-
 // A curve for each roughness and eta.
 constexpr uint32_t kGridCurves = kRoughnesses * kEtas;
 
@@ -144,12 +138,7 @@ struct GlassTables {
 
   void integrate(int r, int c) {
     for_each_facet(r, c, [&](const VisibleFacets& facets, const WideVec3& m, float share) {
-      const Floats reflection = escaping_reflection(facets, m);
-      const auto escaping = [&](float eta) {
-        const WideVec3 wi = refract(facets.wo(), m, eta);
-        return mix(select(wi.z < 0, facets.unshadowed(wi), 0), reflection,
-                   fresnel_dielectric(dot(facets.wo(), m), eta));
-      };
+      const auto escaping = [&](float eta) { return escaping_glass(facets, m, eta); };
       for (int e = 0; e < kEtas; ++e) {
         add(share * escaping(kEtaNodes[e]), grids[r * kEtas + e], c);
         add(share * escaping(1 / kEtaNodes[e]), grids[kGridCurves + r * kEtas + e], c);

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "base/math/rgb.h"
+#include "base/math/packing.h"
+#include "base/name_id.h"
 #include "geometry/triangle.h"
 #include "shading/texture_binding.h"
 
@@ -14,11 +15,12 @@ struct EmissiveTriangle {
   std::array<Vec2f, 3> uvs;
   Rgb emission;            // Multiplied by `texture`, if its key is not zero.
   float mean_texture = 1;  // A guess at that factor, above zero. It only guides the choice.
-  uint32_t both_sides : 1 = 0;
-  // Its object's NameId, without the lowest bit. It is zero in a scene that an older Ferry baked.
-  uint32_t object : 31 = 0;
+  uint16_t both_sides = 0;
+  // In an instance it is hit in the prototype's space, whose rounding may move it by this much.
+  ShortFloat slack;
+  NameKey object = 0;
   TextureBinding texture;
 };
-static_assert(sizeof(EmissiveTriangle) == 128);
+static_assert(sizeof(EmissiveTriangle) == 136);
 
 }  // namespace ferry

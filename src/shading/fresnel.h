@@ -14,6 +14,11 @@ inline Floats fresnel_dielectric(Floats cosine, Floats eta) {
   return select(g_squared > 0, both / 2, 1);
 }
 
+// Of a ray that has been refracted into the denser side.
+inline Floats refracted_cosine(Floats cosine, Floats eta) {
+  return safe_sqrt(1 - (1 - square(cosine)) / square(eta));
+}
+
 // Of both faces of a sheet, with all the bounces between them, given that of one face.
 inline Floats fresnel_sheet(Floats face) { return 2 * face / (1 + face); }
 

@@ -1,6 +1,7 @@
 #include "shading/layers.h"
 
 #include "shading/anisotropy.h"
+#include "shading/coat_escape.h"
 
 namespace ferry {
 namespace {
@@ -44,13 +45,7 @@ struct View {
 Floats reflected_by(const Interface& top, const VisibleFacets& facets, Floats eta, Floats weight) {
   const Floats isotropic = top.reflected(facets.wo().z);
   if (!any(facets.anisotropic())) return isotropic;
-  // The mean Fresnel term of a like isotropic surface, times what escapes from these facets.
-  const Floats cosine = facets.wo().z;
-  const Floats roughness = roughness_in_view(facets);
-  const Floats fresnel =
-      min(DielectricAlbedo(roughness, eta)(cosine) / mirror_albedo(cosine, roughness), 1);
-  return select(facets.anisotropic(), weight * fresnel * anisotropic_mirror_albedo(facets),
-                isotropic);
+  return select(facets.anisotropic(), weight * anisotropic_dielectric_albedo(facets, eta), isotropic);
 }
 
 // An opaque layer has no inside to look out from, so an index below one acts as its inverse, which
@@ -84,11 +79,13 @@ class CoatInterior {
 
   Floats there_and_back() const { return there_and_back_; }
 
-  // The factor on a base of this albedo. Only the `spread` of its light that it scatters widely is
-  // trapped; the rest leaves at the angle at which it came.
-  WideRgb darkening(const WideRgb& albedo, Floats spread) const {
+  // The share of the light that the coat keeps in which it does not absorb on one round.
+  Floats trapped_left() const { return min(returns_ / max(1 - escapes_, 1e-6f), 1); }
+
+  // The factor on a diffuse base of this albedo.
+  WideRgb darkening(const WideRgb& albedo) const {
     const WideRgb series = WideRgb::gray(escapes_) / (WideRgb::gray(1) - albedo * returns_);
-    return mix(WideRgb::gray(1), series, darkening_ * spread);
+    return mix(WideRgb::gray(1), series, darkening_);
   }
 
  private:
@@ -106,23 +103,16 @@ void add_transmission(DiffuseLobe& lobe, const WideRgb& transmitted) {
   lobe.transmitted = transmitted / total;
 }
 
-// How much of a smooth metal's reflection a rough coat traps, as a share of what it would trap of
-// diffuse light. The coat bends the light on its way in, and more of it then lies beyond the
-// critical angle, above all for a low viewer. This is a fit to a walk: see journal/material.md.
-Floats spread_by_coat(Floats roughness, Floats cosine) {
-  const Floats bending = min(min(1.9f * roughness, 1.75f - 1.2f * roughness), 1);
-  return bending * (0.1f + 1.05f * (1 - square(cosine)));
-}
-
-// What reaches the layers under the coat and gets out again, for each kind of base.
+// What reaches the layers under the coat, and what the coat then does to a metal's light.
 struct UnderCoat {
-  WideRgb metal = WideRgb::gray(1);
-  Floats dielectric = 1;
+  Floats all = 1;
+  Floats trapping = 0;  // The part of that which the coat bends, and may keep in.
+  Floats roughness = 0;
+  Floats eta = 1;
+  Floats trapped_left = 1;
 };
 
-UnderCoat add_coat(Layers& layers, const Surfaces& surfaces, const View& view, const WideRgb& color,
-                   Floats weight) {
-  const WideVec3& wo = view.wo;
+UnderCoat add_coat(Layers& layers, const Surfaces& surfaces, const View& view, Floats weight) {
   const WideRgb diffuse = layers.diffuse.bare;
   const Floats roughness = unit(surfaces, &P::coat_roughness);
   const Floats eta = layer_eta(gather(surfaces, &P::coat_ior));
@@ -138,10 +128,10 @@ UnderCoat add_coat(Layers& layers, const Surfaces& surfaces, const View& view, c
   const Floats bare = 1 - weight;
   const Floats coated = weight * (1 - reflected) * interior.there_and_back();
   layers.diffuse.bare = diffuse * bare;
-  layers.diffuse.coated = diffuse * interior.darkening(diffuse, 1) * coated;
+  layers.diffuse.coated = diffuse * interior.darkening(diffuse) * coated;
   layers.diffuse.transmitted *= bare + coated;
-  const Floats spread = max(unit(surfaces, &P::roughness), spread_by_coat(roughness, wo.z));
-  return {WideRgb::gray(bare) + interior.darkening(color, min(spread, 1)) * coated, bare + coated};
+  return {bare + coated, coated * unit(surfaces, &P::coat_darkening), roughness, eta,
+          interior.trapped_left()};
 }
 
 // Returns the share of light that passes on to the diffuse base.
@@ -156,18 +146,41 @@ Floats add_dielectric(Layers& layers, const Surfaces& surfaces, Floats roughness
   return 1 - reflected;
 }
 
+// The share of the light that enters a coat which comes out again, over the metal's Fresnel term.
+// The metal is lit at the refracted angle, and again by whatever the coat keeps in.
+WideRgb through_coat(const ReflectionLobe& lobe, Floats roughness, const WideRgb& color,
+                     const UnderCoat& under) {
+  const Floats cosine = lobe.facets.wo().z;
+  const Floats inner = refracted_cosine(cosine, under.eta);
+  const Floats single = select(lobe.facets.smooth(), 1, mirror_albedo(inner, roughness));
+  const WideRgb among_facets = mix(color, WideRgb::gray(1), single);
+  const WideRgb round = lobe.metal_fresnel(inner) * among_facets * under.trapped_left;
+  const CoatEscape escape = coat_escape(cosine, roughness, under.roughness, under.eta);
+  const Floats later = max(escape.later, 1e-3f);
+  const WideRgb series = round * later / (WideRgb::gray(1) - round * (1 - later));
+  return among_facets * mix(series, WideRgb::gray(1), escape.at_first);
+}
+
 // Light that meets several facets is given back in the shape of the first bounce, tinted once more
 // (Turquin 2019).
 void add_metal(ReflectionLobe& lobe, Floats roughness, const WideRgb& color,
-               const WideRgb& edge_tint, const WideRgb& weight) {
+               const WideRgb& edge_tint, Floats metalness, const UnderCoat& under) {
   const Floats cosine = lobe.facets.wo().z;
   Floats single = select(lobe.facets.smooth(), 1, mirror_albedo(cosine, roughness));
   if (any(lobe.facets.anisotropic()))
     single = select(lobe.facets.anisotropic(), anisotropic_mirror_albedo(lobe.facets), single);
-  lobe.metal = weight * (WideRgb::gray(1) + color * (1 / single - 1));
+  const Floats open = metalness * max(under.all - under.trapping, 0);
+  lobe.metal = (WideRgb::gray(1) + color * (1 / single - 1)) * open;
   lobe.metal_fresnel = MetalFresnel(color, edge_tint);
-  lobe.albedo =
-      lobe.albedo + average(weight) * max(average(lobe.metal_fresnel(cosine)), kLeastImportance);
+  lobe.albedo = lobe.albedo + open * max(average(lobe.metal_fresnel(cosine)), kLeastImportance);
+
+  const Floats trapped = metalness * under.trapping;
+  if (!any(trapped > 0)) return;
+  const WideRgb out = select(trapped > 0, through_coat(lobe, roughness, color, under), WideRgb{});
+  lobe.coated_metal = out * (trapped / single);
+  lobe.coat_eta = under.eta;
+  const WideRgb reflected = out * lobe.metal_fresnel(refracted_cosine(cosine, under.eta));
+  lobe.albedo = lobe.albedo + trapped * max(average(reflected), kLeastImportance);
 }
 
 // A sheet is never anisotropic, so that its roughness alone says whether it is a pane.
@@ -189,13 +202,8 @@ GlassLobe make_glass(const Surfaces& surfaces, const View& view, Mask from_outsi
   Floats single = 1;
   if (any(rough && solid))
     single = select(rough && solid, glass_albedo(wo.z, roughness, eta), single);
-  if (any(facets.anisotropic())) {
-    // There is no table for it, so it gets back the least that an isotropic glass like it loses.
-    const Floats lesser = sqrt(min(facets.alphas().x, facets.alphas().y));
-    const Floats most =
-        max(glass_albedo(wo.z, lesser, eta), glass_albedo(wo.z, roughness_in_view(facets), eta));
-    single = select(facets.anisotropic(), max(single, most), single);
-  }
+  if (const Mask brushed = rough && facets.anisotropic(); any(brushed))
+    single = select(brushed, anisotropic_glass_albedo(facets, eta), single);
   if (any(rough && !solid))
     single = select(rough && !solid, mirror_albedo(wo.z, roughness), single);
   // Light crosses a solid's boundary twice.
@@ -225,6 +233,7 @@ GlassLobe make_glass(const Surfaces& surfaces, const View& view, Mask from_outsi
   if (layers.specular) {
     layers.specular->dielectric *= tint;
     layers.specular->metal *= tint;
+    layers.specular->coated_metal *= tint;
   }
   DiffuseLobe& diffuse = layers.diffuse;
   for (WideRgb* albedo : {&diffuse.bare, &diffuse.coated, &diffuse.transmitted}) *albedo *= tint;
@@ -238,12 +247,12 @@ GlassLobe make_glass(const Surfaces& surfaces, const View& view, Mask from_outsi
   const View view{wo, extras};
   const auto weight = [&](float P::*member) { return select(lanes, unit(surfaces, member), 0); };
   const WideRgb color = select(lanes, unit(surfaces, &P::base_color), WideRgb{});
-  diffuse.bare = color;
+  diffuse.bare = color * unit(surfaces, &P::diffuse_weight);
   const WideRgb transmitted = select(lanes, unit(surfaces, &P::diffuse_transmission), WideRgb{});
   if (any(!is_black(transmitted))) add_transmission(diffuse, transmitted);
   const Floats coating = weight(&P::coat_weight);
   const UnderCoat under =
-      any(coating > 0) ? add_coat(*this, surfaces, view, color, coating) : UnderCoat{};
+      any(coating > 0) ? add_coat(*this, surfaces, view, coating) : UnderCoat{};
 
   const Floats metalness = weight(&P::metalness);
   const Floats transmission = weight(&P::transmission_weight);
@@ -253,12 +262,12 @@ GlassLobe make_glass(const Surfaces& surfaces, const View& view, Mask from_outsi
     const Floats roughness = unit(surfaces, &P::roughness);
     const WideRgb tint = unit(surfaces, &P::specular_color);
     specular = ReflectionLobe{.facets = view.facets(roughness, &SurfaceExtras::anisotropy)};
-    if (any(metalness > 0)) add_metal(*specular, roughness, color, tint, under.metal * metalness);
+    if (any(metalness > 0)) add_metal(*specular, roughness, color, tint, metalness, under);
     if (any(gloss > 0))
       opaque = opaque *
-               add_dielectric(*this, surfaces, roughness, tint * gloss, under.dielectric * opaque);
+               add_dielectric(*this, surfaces, roughness, tint * gloss, under.all * opaque);
   }
-  const Floats clear = under.dielectric * (1 - metalness) * transmission;
+  const Floats clear = under.all * (1 - metalness) * transmission;
   if (any(clear > 0)) glass = make_glass(surfaces, view, from_outside, panes, clear);
   diffuse.bare *= opaque;
   diffuse.coated *= opaque;

@@ -104,6 +104,7 @@ class Lights {
   // By the name of the image. Lamps point to these, so a Lights may be moved but not copied.
   std::map<std::string, std::unique_ptr<const Gobo>> gobos_;
   std::map<std::string, std::unique_ptr<const IesProfile>> profiles_;
+  std::map<std::string, std::shared_ptr<const TexelImage>> skies_;
   std::vector<Lamp> lamps_;
   std::vector<LightTraits> lamp_traits_;
   std::span<const EmissiveTriangle> table_;

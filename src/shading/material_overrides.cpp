@@ -50,7 +50,7 @@ MaterialOverrides::MaterialOverrides(std::span<const MaterialOverride> overrides
       lay_over(one, of_the_rest_.values);
       for (auto& entry : by_name_) lay_over(one, entry.second.values);
     } else {
-      lay_over(one, by_name_.try_emplace(name_id(one.name), of_the_rest_).first->second.values);
+      lay_over(one, by_name_.try_emplace(name_key(one.name), of_the_rest_).first->second.values);
     }
   }
   finish(of_the_rest_, colors);
@@ -73,18 +73,18 @@ void MaterialOverrides::finish(Entry& entry, const ColorConversion& colors) {
   entry.medium = static_cast<Medium>(absorptions_.size());
 }
 
-const MaterialOverrides::Entry& MaterialOverrides::entry_of(NameId name) const {
+const MaterialOverrides::Entry& MaterialOverrides::entry_of(NameKey name) const {
   const auto found = by_name_.find(name);
   return found == by_name_.end() ? of_the_rest_ : found->second;
 }
 
-Medium MaterialOverrides::apply(NameId name, SurfaceParameters& parameters) const {
+Medium MaterialOverrides::apply(NameKey name, SurfaceParameters& parameters) const {
   const Entry& entry = entry_of(name);
   lay_over(entry.values, parameters);
   return parameters.thin_walled == 0 && parameters.transmission_weight > 0 ? entry.medium : 0;
 }
 
-void MaterialOverrides::apply(NameId name, SurfaceExtras& extras) const {
+void MaterialOverrides::apply(NameKey name, SurfaceExtras& extras) const {
   const MaterialOverride& values = entry_of(name).values;
   lay_extras_over(values, extras);
   if (values.anisotropy) extras.anisotropy_model = AnisotropyModel::kOpenPbr;

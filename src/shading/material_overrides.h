@@ -23,13 +23,13 @@ class MaterialOverrides {
   bool empty() const { return is_empty_; }
   // `parameters` are the material's, after its textures. Returns what lies inside the surface, if
   // that is solid glass.
-  Medium apply(NameId name, SurfaceParameters& parameters) const;
+  Medium apply(NameKey name, SurfaceParameters& parameters) const;
   bool sets_extras() const { return sets_extras_; }
-  void apply(NameId name, SurfaceExtras& extras) const;
+  void apply(NameKey name, SurfaceExtras& extras) const;
 
   // Whether the shot makes any material thin-walled, and whether it makes this one so.
   bool makes_sheets() const { return makes_sheets_; }
-  bool makes_sheet(NameId name) const { return entry_of(name).values.thin_walled.value_or(false); }
+  bool makes_sheet(NameKey name) const { return entry_of(name).values.thin_walled.value_or(false); }
 
   // Media are numbered from one to this.
   size_t medium_count() const { return absorptions_.size(); }
@@ -43,14 +43,14 @@ class MaterialOverrides {
     Medium medium = kClearMedium;
   };
 
-  const Entry& entry_of(NameId name) const;
+  const Entry& entry_of(NameKey name) const;
   void finish(Entry& entry, const ColorConversion& colors);
 
   bool is_empty_;
   bool makes_sheets_ = false;
   bool sets_extras_ = false;
   Entry of_the_rest_;
-  std::map<NameId, Entry> by_name_;
+  std::map<NameKey, Entry> by_name_;
   std::vector<Rgb> absorptions_ = {Rgb{}};  // Of each medium, for a unit of length.
 };
 

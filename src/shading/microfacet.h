@@ -2,6 +2,7 @@
 
 #include "base/math/lanes.h"
 #include "base/sampling/warp.h"
+#include "shading/fresnel.h"
 
 namespace ferry {
 
@@ -82,6 +83,19 @@ inline WideVec3 reflect(WideVec3 w, WideVec3 m) { return 2 * dot(w, m) * m - w; 
 inline WideVec3 refract(WideVec3 w, WideVec3 m, Floats eta) {
   const Floats cosine = dot(w, m);
   return (m * (cosine - safe_sqrt((square(eta) - 1) + square(cosine))) - w) / eta;
+}
+
+// The share of what the facet m reflects that gets away from the surface.
+inline Floats escaping_reflection(const VisibleFacets& facets, const WideVec3& m) {
+  const WideVec3 wi = reflect(facets.wo(), m);
+  return select(wi.z > 0, facets.unshadowed(wi), 0);
+}
+
+// The same for a facet of solid glass, with what it lets through.
+inline Floats escaping_glass(const VisibleFacets& facets, const WideVec3& m, Floats eta) {
+  const WideVec3 wi = refract(facets.wo(), m, eta);
+  return mix(select(wi.z < 0, facets.unshadowed(wi), 0), escaping_reflection(facets, m),
+             fresnel_dielectric(dot(facets.wo(), m), eta));
 }
 
 }  // namespace ferry

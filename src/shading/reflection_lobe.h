@@ -13,6 +13,9 @@ struct ReflectionLobe {
   Floats eta = 1;
   WideRgb metal;  // Multiplies `metal_fresnel`.
   MetalFresnel metal_fresnel;
+  // Multiplies it too, at the angle to which a coat of this index bends the light.
+  WideRgb coated_metal;
+  Floats coat_eta = 1;
   Floats albedo = 0;
 
   Floats importance() const { return albedo; }
@@ -28,6 +31,8 @@ inline WideRgb ReflectionLobe::reflectance(Floats cosine) const {
   WideRgb sum;
   if (any(!is_black(dielectric))) sum += dielectric * fresnel_dielectric(cosine, eta);
   if (any(!is_black(metal))) sum += metal * metal_fresnel(cosine);
+  if (any(!is_black(coated_metal)))
+    sum += coated_metal * metal_fresnel(refracted_cosine(cosine, coat_eta));
   return sum;
 }
 

@@ -34,6 +34,8 @@ struct SurfaceParameters {
 
   Rgb emission;  // Radiance, from the side that the geometric normal faces.
   uint32_t emits_both_sides = 0;
+
+  float diffuse_weight = 1;  // Scales diffuse reflection, and so leaves metal and glass alone.
 };
 
 // How an anisotropy and a roughness give the two GGX alphas.

@@ -126,7 +126,8 @@ TEST_F(GltfMaterial, LayersAndEmissionAreRead) {
   EXPECT_EQ(binding(kSpecularWeight).channel, 3);
   EXPECT_EQ(surface.coat_weight, 0.75f);
   EXPECT_EQ(surface.coat_roughness, 0.125f);
-  EXPECT_EQ(surface.base_color, Rgb::gray(0.75f));
+  EXPECT_EQ(surface.base_color, Rgb::gray(1));  // Metal and glass keep all of it.
+  EXPECT_EQ(surface.diffuse_weight, 0.75f);
   EXPECT_EQ(surface.diffuse_transmission, Rgb::gray(0.25f));
 }
 

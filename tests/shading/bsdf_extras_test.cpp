@@ -40,15 +40,18 @@ TEST(Anisotropy, WhiteMetalVanishesInAFurnace) {
   EXPECT_LT(most, 1.02);
 }
 
-TEST(Anisotropy, DielectricsKeepTheirEnergyRoughly) {
+TEST(Anisotropy, WhiteDielectricsVanishInAFurnace) {
   for (const SurfaceParameters& surface :
        {SurfaceParameters{.specular_weight = 1}, {.coat_weight = 1}}) {
     const auto [least, most] = energies(surface);
-    EXPECT_GT(least, 0.95);
-    EXPECT_LT(most, 1.1);
+    EXPECT_GT(least, 0.98);
+    EXPECT_LT(most, 1.02);
   }
-  for (const bool from_outside : {true, false})
-    EXPECT_LT(energies({.transmission_weight = 1}, from_outside).second, 1.08);
+  for (const bool from_outside : {true, false}) {
+    const auto [least, most] = energies({.transmission_weight = 1}, from_outside);
+    EXPECT_GT(least, 0.97);
+    EXPECT_LT(most, 1.03);
+  }
 }
 
 // The textbook's formulas, in angles and in double precision, with each standard's two alphas.

@@ -170,5 +170,25 @@ TEST(CoatWalk, ARoughCoatDarkensASmoothMetal) {
   }
 }
 
+TEST(CoatWalk, ACoatOverMetalIsCloseForALowViewerAndAHighIndex) {
+  for (const float eta : {1.5f, 2.0f}) {
+    for (const float roughness : {0.0f, 0.2f, 0.39f}) {
+      for (const float cosine : {0.95f, 0.3f, 0.1f}) {
+        const SurfaceParameters surface = {.base_color = Rgb::gray(0.5f),
+                                           .metalness = 1,
+                                           .roughness = 0,
+                                           .coat_weight = 1,
+                                           .coat_roughness = roughness,
+                                           .coat_ior = eta};
+        const Vec3f wo = direction_at(cosine);
+        const double walked = Slab(0.5, square(roughness), eta, 0).reflect_from_metal(to_double(wo));
+        const Bands closed = reflect_by_bsdf(LoneBsdf(surface, wo, true));
+        EXPECT_NEAR((closed[0] + closed[1] + closed[2]) / walked, 1, roughness == 0 ? 0.02 : 0.1)
+            << "eta " << eta << ", roughness " << roughness << ", cosine " << cosine;
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace ferry::testing

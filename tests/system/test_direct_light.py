@@ -220,6 +220,16 @@ class ShadingNormals(FloorTest):
                 cosine = sum(image[f"normal.{axis}"] * part for axis, part in zip("XYZ", toward))
                 self.assert_exact(image["G"] * math.pi, cosine.clip(0), 0.06)
 
+    def test_a_smooth_box_lets_no_light_into_a_sealed_room(self):
+        lining = cube()
+        lining.normals, lining.positions = unit(lining.positions), lining.positions * (4, 1.5, 0.1)
+        for instanced in (False, True):
+            scene = Gltf().add(cube().inside_out(), lambert(0.5), translate(0, 0, 0.95) @ scale(4.1, 1.6, 1.15))
+            scene.add(lining, lambert(0.5), instanced=instanced)
+            lights = [{"type": "environment"}, {"type": "distant", "direction": [-1, -1, 0.1], "irradiance": 3}]
+            view = camera((0, 0, 1), (0, 0, 0), orthographic_height=3)
+            self.assertEqual(self.render(scene, camera=view, lights=lights, resolution=(32, 32), spp=16).rgb.max(), 0)
+
     def test_normals_that_are_not_numbers_give_way_to_the_face(self):
         shape = square()
         shape.normals = numpy.full((4, 3), numpy.nan)
@@ -259,8 +269,19 @@ class ShadingNormals(FloorTest):
             found = self.irradiance(self.bumpy_floor(12 * u), sun)
             numpy.testing.assert_allclose(found, max(normal @ toward, 0), atol=1e-3)
 
-    def test_a_floor_of_very_steep_bumps_is_as_dark_as_in_pbrt(self):
-        """pbrt takes the cosine to a bump's own normal, from whichever side of it the viewer is on."""
+    def test_a_bump_is_as_bright_from_every_side(self):
+        """The viewers are on both sides of the angle from which the slope is seen edge-on."""
+        u, _ = numpy.meshgrid(*2 * [(numpy.arange(64) + 0.5) / 64])
+        normal = unit(numpy.array([-0.75, 1, 0]))
+        for toward in unit(numpy.array([[-2, 1, 0], [2, 1, 0], [0, 1, 2]])):
+            sun = {"type": "distant", "direction": -toward, "irradiance": math.pi / ALBEDO}
+            for height in (0.2, 0.7, 0.8, 3):
+                view = camera((1, height, 0), (0, 0, 0), fov=1)
+                found = self.render(self.bumpy_floor(3 * u), camera=view, lights=[sun], resolution=(2, 2), spp=1)
+                numpy.testing.assert_allclose(found["G"], max(normal @ toward, 0), atol=1e-3)
+
+    def test_a_floor_of_very_steep_bumps_follows_lamberts_law(self):
+        """It takes the cosine to each bump's own normal, whether or not that faces the viewer."""
         frequencies = numpy.fft.fftfreq(256)
         noise = numpy.fft.fft2(numpy.random.default_rng(1).normal(size=(256, 256)))
         heights = 600 * numpy.fft.ifft2(noise * numpy.exp(-800 * (frequencies[:, None] ** 2 + frequencies**2))).real
@@ -268,8 +289,8 @@ class ShadingNormals(FloorTest):
         normals = unit(numpy.stack([-along_rows, 1 + 0 * heights, down_rows], -1))
         viewer = unit(numpy.array([0, 1, math.sqrt(3)]))
         view = camera(9 * viewer, (0, 0, 0), orthographic_height=4)
-        for toward in unit(numpy.array([[0, 1, 1], [1, 1, 0]])):
-            cosines = normals @ toward * numpy.sign(normals @ viewer)
+        for toward in unit(numpy.array([[0, 1, 1], [1, 1, 0], [0, 1, -1]])):
+            cosines = normals @ toward
             sun = {"type": "distant", "direction": -toward, "irradiance": math.pi / ALBEDO}
             found = self.render(self.bumpy_floor(heights), camera=view, lights=[sun], resolution=(256, 256), spp=2)
             self.assertAlmostEqual(found["G"].mean() / numpy.maximum(cosines, 0).mean(), 1, delta=0.12)

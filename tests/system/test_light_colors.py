@@ -52,6 +52,14 @@ class Colors(FloorTest):
                 self.assertAlmostEqual(xyz[1], 1, 3)
                 numpy.testing.assert_allclose(xyz[:2] / xyz.sum(), xy, atol=0.002)
 
+    def test_a_temperature_is_the_same_in_a_shot_whose_colours_are_acescg_already(self):
+        """Illuminant A, adapted by Bradford's matrix from D65 to the white of ACES."""
+        aside = Gltf().add(square(), lambert(0), translate(9, 0, 0))
+        shot = {"lights": [{"type": "environment", "temperature": 2856}], "spp": 1, "color_space": "acescg"}
+        for convert in (True, False):
+            found = self.seen(aside, convert_colors=convert, **shot).rgb[0, 0]
+            numpy.testing.assert_allclose(found, [1.423, 0.890, 0.331], atol=0.01)
+
     def test_a_groups_gain_and_tint_multiply_its_light_and_no_other(self):
         """The default group is a baked ceiling, which the floor sees all round."""
         scene = self.floor().add(square().inside_out(), lambert(0, emission=2), numpy.diag([999, 1, 999, 1]) @ translate(0, 2, 0))

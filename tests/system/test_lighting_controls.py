@@ -65,18 +65,31 @@ class LightControls(FloorTest):
 
 
 class Fireflies(MadeSceneTest):
-    def test_a_clamp_limits_the_sum_of_a_samples_indirect_light_and_nothing_else(self):
-        """In a box that emits 1 and reflects 0.8, a pixel has 1 + 0.8, and 2.36 of indirect light."""
+    def test_a_clamp_limits_each_indirect_contribution_and_nothing_else(self):
+        """In a box that emits 1 and reflects 0.8, a pixel has 1 + 0.8, and 2.36 of indirect light.
+
+        Each of its six indirect bounces makes two contributions.
+        """
         box = Gltf().add(cube().inside_out(), lambert(0.8, emission=1))
         shot = {"camera": camera((0, 0, 0), (0, 0, -1)), "resolution": (96, 96), "spp": 1}
         direct = self.render(box, bounces=1, **shot)["G"]
         unlimited = self.render(box, bounces=7, **shot)["G"] - direct
         self.assertAlmostEqual(unlimited.mean(), sum(0.8**n for n in range(2, 8)), delta=0.05)
-        for limit in (0.1, 2, 1000):
+        for limit in (0.001, 0.1, 2, 1000):
             with self.subTest(limit):
                 indirect = self.render(box, bounces=7, clamp=limit, **shot)["G"] - direct
-                self.assertLessEqual(indirect.max(), limit + 1e-4)
-                numpy.testing.assert_allclose(indirect, numpy.minimum(unlimited, limit), 0.04, 1e-4)
+                self.assertLessEqual((indirect - numpy.minimum(unlimited, 12 * limit)).max(), 1e-4)
+                self.assertGreaterEqual((indirect - numpy.minimum(unlimited, limit)).min(), -1e-4)
+                if limit == 1000:
+                    numpy.testing.assert_array_equal(indirect, unlimited)
+
+    def test_a_sun_that_cannot_get_in_costs_a_clamped_room_no_light(self):
+        room = Gltf().add(cube().inside_out(), lambert(0.8), scale(2))
+        lamp = {"type": "point", "position": [0, 0, 0], "intensity": 2}
+        sun = {"type": "distant", "direction": [1, -1, 0.5], "irradiance": 300}
+        shot = {"camera": camera((0, -1, 0), (0, -2, 0), (0, 0, 1)), "resolution": (32, 32), "spp": 256}
+        free = self.render(room, lights=[lamp], **shot)["G"].mean()
+        self.assertAlmostEqual(self.render(room, lights=[lamp, sun], clamp=10, **shot)["G"].mean() / free, 1, delta=0.03)
 
     def beside_a_mirror(self, roughness, **shot):
         """The floor, which a lamp below its plane lights only by way of a mirror above it."""

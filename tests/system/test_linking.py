@@ -128,6 +128,42 @@ class Objects(MadeSceneTest):
         all_but_the_floor = ({"name": "*", "visible": False}, {"name": "floor", "visible": True})
         self.assertEqual(self.card_over_floor(*all_but_the_floor), ([1, 1], [1, 1]))
 
+    def test_a_shots_area_lights_are_an_object_like_any_other(self):
+        """The ball covers the left pixel, and lights the floor in the right one."""
+        scene = named(Gltf().add(square(), lambert(ALBEDO), scale(9)), "floor")
+        light = {"type": "sphere", "center": [-0.5, 0.5, 0], "radius": 0.25, "radiance": 5}
+        shot = {"camera": FROM_ABOVE, "filter": SHARP, "resolution": (2, 1), "bounces": 1, "spp": 1024}
+        under, beside = (ALBEDO * 5 * 0.25**2 * 0.5 / squared**1.5 for squared in (0.25, 1.25))
+        for setting, colors, alphas in (
+            ({"name": "lights", "holdout": True}, [0, beside], [0, 1]),
+            ({"name": "*", "holdout": True}, [0, 0], [0, 0]),
+            ({"name": "l*", "visible_to_camera": False}, [under, beside], [1, 1]),
+            ({"name": "lights", "visible": False}, [0, 0], [1, 1]),
+        ):
+            with self.subTest(**setting):
+                image = self.render(scene, lights=[light], objects=[setting], **shot)
+                numpy.testing.assert_allclose(image["G"][0], colors, 0.01)
+                self.assertEqual(image["A"][0].tolist(), alphas)
+
+    def test_a_holdout_has_no_fog_in_front_of_it(self):
+        scene = Gltf().add(square(), lambert(ALBEDO), scale(9))
+        shot = {"camera": FROM_ABOVE, "resolution": (4, 4), "fog": {"density": 1, "height": 2}}
+        image = self.render(scene, lights=[{"type": "environment"}], objects=[{"name": "*", "holdout": True}], **shot)
+        self.assertEqual(image.rgb.max(), 0)
+
+    def test_names_that_share_a_cryptomatte_id_are_told_apart(self):
+        names = ("crate_4680", "barrel_7829")
+        for instanced in (False, True):
+            scene = Gltf()
+            for x, name in zip((-1, 1), names):
+                scene.add(square(), lambert(ALBEDO) | {"name": name}, translate(x, 0, 0), instanced=instanced)
+            named(scene, *names)
+            shot = {"camera": FROM_ABOVE, "filter": SHARP, "resolution": (2, 1), "spp": 1, "aovs": ["albedo"]}
+            hidden = self.render(scene, objects=[{"name": names[0], "visible": False}], **shot)
+            self.assertEqual(hidden["A"][0].tolist(), [0, 1])
+            black = self.render(scene, materials=[{"name": names[1], "base_color": 0}], **shot)
+            self.assertEqual(black["albedo.G"][0].tolist(), [ALBEDO, 0])
+
     def test_a_hidden_emitter_gives_no_light_and_the_others_give_all_theirs(self):
         scene = Gltf().add(square(), lambert(ALBEDO), scale(9))
         for height, emission in ((2, 100), (3, 4)):

@@ -77,6 +77,42 @@ class Panes(FloorTest):
                     found = self.irradiance(scene, *lights, spp=512, **shot)
                     self.assertAlmostEqual(found.mean() / numpy.mean(0.4 * expected), 1, delta=0.004)
 
+    def test_a_smudged_window_lets_in_each_ray_of_light_once(self):
+        """Its index is one, so that it reflects nothing and all the sky's light gets through."""
+        smudges = 153 * numpy.kron(numpy.random.default_rng(0).random((128, 128)) < 0.15, numpy.ones((4, 4)))
+        scene = self.floor()
+        roughness = scene.texture(numpy.stack([0 * smudges, smudges, 0 * smudges], -1))
+        window = pane(ior=1, roughness=1, metallicRoughnessTexture=roughness)
+        scene.add(square(), window, translate(0, 0.6, 0) @ scale(3))
+        found = self.irradiance(scene, {"type": "environment"}, spp=256, bounces=2)
+        self.assertAlmostEqual(found.mean() / math.pi, 1, delta=0.01)
+
+    def test_any_number_of_panes_pass_the_sun(self):
+        found = self.irradiance(self.glazed(*600 * [pane(ior=1)]), SUN)
+        self.assert_exact(found, 7 * unit(LAMP)[1], 1e-3)
+
+    def test_panes_use_no_bounces_and_are_not_clamped(self):
+        """The camera looks through them at a floor that is lit directly."""
+        lamp = {"type": "point", "position": [0, 0.25, 0], "intensity": 9}
+        view = camera((0, 99, 0), (0, 0, 0), (0, 0, -1), orthographic_height=1e-3)
+        for count in (1, 2, 300):
+            shot = {"camera": view, "lights": [lamp], "resolution": (2, 2), "spp": 1, "bounces": 1, "clamp": 1}
+            found = self.render(self.glazed(*count * [pane(ior=1)]), **shot)["G"]
+            self.assert_exact(found, ALBEDO / math.pi * 9 / 0.25**2, 1e-3)
+
+    def test_a_deep_stack_of_panes_loses_nothing_in_a_furnace(self):
+        """Light is mirrored in such a stack many times, and each time is a bounce. Going through is not."""
+        scene = Gltf().add(square(), pane(), *(translate(0, 0.01 * i, 0) @ scale(999) for i in range(60)))
+        view = camera((0, 9, 0), (0, 0, 0), (0, 0, -1), orthographic_height=1)
+        shot = {"camera": view, "lights": [{"type": "environment"}], "resolution": (16, 16), "spp": 64}
+        self.assertAlmostEqual(self.render(scene, bounces=100, **shot)["G"].mean(), 1, delta=0.01)
+
+    def test_a_glowing_pane_passes_the_light_beyond_it_at_the_last_bounce(self):
+        glowing = pane(ior=1) | {"emissiveFactor": [0.5, 0.5, 0.5]}
+        scene = self.floor().add(square().inside_out(), glowing, translate(0, 0.6, 0) @ scale(999))
+        found = self.irradiance(scene, {"type": "environment"}, spp=512)
+        self.assertAlmostEqual(found.mean() / math.pi, 1.5, delta=0.015)
+
 
 class PanesOnAFarm(FarmTest, MadeSceneTest):
     processors = 4

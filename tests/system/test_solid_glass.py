@@ -50,13 +50,35 @@ class Absorption(MadeSceneTest):
             numpy.testing.assert_allclose(self.from_above(slab, TEA), expected, 0.01)
 
     def test_water_dims_the_bed_and_the_lamp_that_lights_it(self):
-        """Its index is one, so that it neither bends nor reflects. The ice in it changes nothing."""
+        """Its index is one, so that it neither bends nor reflects. The clear ice in it absorbs nothing."""
         scene = Gltf().add(square(), lambert(1), scale(9))
         scene.add(square(), named("tea", glass()), translate(0, 3, 0) @ scale(9))
         scene.add(cube(), named("ice", glass()), translate(0, 2, 0) @ scale(0.2))
         lamp = {"type": "point", "position": [0, 1, 0], "intensity": math.pi}
         found = self.from_above(scene, {"name": "*", "ior": 1}, TEA, lights=[lamp], spp=256)
-        numpy.testing.assert_allclose(found, LEFT ** ((3 + 1) / 2), 0.02)
+        numpy.testing.assert_allclose(found, LEFT ** ((3 - 0.4 + 1) / 2), 0.02)
+
+    def test_water_absorbs_again_beyond_the_solids_in_it(self):
+        scene = Gltf().add(square(), lambert(0, emission=1), scale(9))
+        scene.add(square(), named("tea", glass()), translate(0, 4, 0) @ scale(9))
+        scene.add(cube(), named("ice", glass()), translate(0, 3, 0) @ scale(0.5))
+        scene.add(cube(), named("pip", glass()), translate(0, 3, 0) @ scale(0.25))
+        matched = {"name": "*", "ior": 1}
+        found = self.from_above(scene, matched, TEA | {"name": "*"}, lights=[])
+        numpy.testing.assert_allclose(found, LEFT ** (4 / 2), 0.02)
+        inner = {"name": "ice", "transmission_color": 0.64}, {"name": "pip", "transmission_color": 0.25}
+        found = self.from_above(scene, matched, TEA, *inner, lights=[])
+        numpy.testing.assert_allclose(found, LEFT ** (3 / 2) * 0.8 * 0.5, 0.02)
+
+    def test_water_that_does_not_shade_a_light_takes_nothing_from_it(self):
+        """The bed is still seen through two units of it. The lamp in the water is shaded by all."""
+        scene = Gltf().add(square(), lambert(1), scale(9))
+        scene.add(square(), named("tea", glass()), translate(0, 2, 0) @ scale(9))
+        sun = {"type": "distant", "irradiance": math.pi, "shadowed_by": ["!tea"]}
+        lamp = {"type": "point", "position": [0, 1, 0], "intensity": math.pi, "shadowed_by": ["!lights"]}
+        for light, depth in ((sun, 2), (lamp, 3)):
+            found = self.from_above(scene, TEA | {"ior": 1}, lights=[light], spp=16)
+            numpy.testing.assert_allclose(found, LEFT ** (depth / 2), 0.02)
 
     def test_no_light_comes_from_the_end_of_water_that_has_no_bed(self):
         sea = Gltf().add(square(), named("tea", glass()))

@@ -47,7 +47,7 @@ Session::Options session_options(const LiveOptions& options, const SceneOutline&
   const auto files = std::make_shared<ShotFileCache>();
   const auto read_shot = [&, file, files](std::string_view text) {
     LoadedShot loaded{options.shot.read(text, scene.shots)};
-    scene.check_names(loaded.shot, file);
+    scene.check(loaded.shot, file);
     loaded.files = files->load(loaded.shot, file.parent_path());
     return loaded;
   };

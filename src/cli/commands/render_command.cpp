@@ -97,7 +97,7 @@ void render_frame(const RenderOptions& options, const SceneFolder& folder, Refer
   const SceneOutline scene = SceneOutline::of(*folder.index());
   ChosenShot chosen = options.shot.choose(scene.shots, number);
   options.finishing.request_layers(chosen.shot);
-  scene.check_names(chosen.shot, chosen.name);
+  scene.check(chosen.shot, chosen.name);
   const Frame frame(folder.index(), chosen.shot,
                     [&](const BlobId& id) { return load_shot_blob(chosen, folder, id); });
   const std::string output = numbered(options.output, number);

@@ -64,7 +64,7 @@ uint32_t place(FarmClient& farm, const SceneOutline& scene, FrameNumber frame,
                const SubmitOptions& options) {
   ChosenShot chosen = options.shot.choose(scene.shots, frame);
   options.order.finishing().request_layers(chosen.shot);
-  scene.check_names(chosen.shot, chosen.name);
+  scene.check(chosen.shot, chosen.name);
   pb::SubmitRequest request = options.order.request(frame);
   request.set_scene(scene.id);
   request.set_shot(shot_to_json(chosen.shot));

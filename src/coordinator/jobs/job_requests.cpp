@@ -1,6 +1,7 @@
 #include "coordinator/jobs/job_requests.h"
 
 #include "base/sampling/sampler.h"
+#include "render/film_range.h"
 #include "render/frame.h"
 #include "shading/shot_json.h"
 
@@ -27,6 +28,7 @@ pb::JobRecord signed_record(const pb::SubmitRequest& request) {
 
 pb::JobRecord new_job_record(const pb::SubmitRequest& request, const pb::SceneRecord& scene) {
   Shot shot = parse_shot(request.shot(), "the shot");
+  check_film_range(shot, "the shot");
   if (const TileGrid tiles = film_tiles(shot); tiles.count() > kMaxTiles) {
     throw BadInput(
         "the frame has {} tiles of {} pixels a side, and a farm takes {} at most; render it in "

@@ -251,7 +251,7 @@ class MaterialReader {
       warn(texture, "a diffuse transmission texture is approximated as a constant half");
       share /= 2;
     }
-    surface_.base_color *= 1 - share;
+    surface_.diffuse_weight = 1 - share;
     surface_.diffuse_transmission = json["diffuseTransmissionColorFactor"].color_or(kWhite) * share;
     bind(json["diffuseTransmissionColorTexture"], kDiffuseTransmission);
   }

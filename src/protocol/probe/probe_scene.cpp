@@ -1,5 +1,7 @@
 #include "protocol/probe/probe_scene.h"
 
+#include <algorithm>
+
 #include "base/sampling/random.h"
 #include "protocol/probe/probe_shots.h"
 #include "scene/image_blob.h"
@@ -17,6 +19,17 @@ TexelImage noise(uint32_t width, uint32_t height, TexelFormat format) {
   for (uint32_t i = 0; i < width * height; ++i) {
     const Rgba value{{random.uniform(), random.uniform(), random.uniform()}, random.uniform()};
     image.texels.push_back(encode_texel(format, value));
+  }
+  return image;
+}
+
+// Its thirds are soft, cut hard, and even.
+TexelImage holes() {
+  TexelImage image = noise(48, 6, TexelFormat::kLinear8);
+  for (uint32_t i = 0; i < image.texels.size(); ++i) {
+    const uint32_t third = i % image.width / 16;
+    const float alpha = third == 2 ? 0.7f : static_cast<float>(image.texels[i] & 1);
+    if (third > 0) image.texels[i] = encode_texel(image.format, {{}, alpha});
   }
   return image;
 }
@@ -46,9 +59,9 @@ std::vector<Material> probe_materials() {
        {.roughness = 0.3f, .specular_weight = 1, .ior = 1.33f, .transmission_weight = 1},
        {bind(kData, kTransmissionWeight)}},
       {"sheet", {.roughness = 0.2f, .transmission_weight = 1, .thin_walled = 1}},
-      {"pane", {.roughness = 0, .transmission_weight = 1, .thin_walled = 1}},
+      {"pane", {.roughness = 0, .transmission_weight = 1, .thin_walled = 1, .emission = kTeal}},
       {"leaf",
-       {.base_color = kTeal, .diffuse_transmission = kTeal},
+       {.base_color = kTeal, .diffuse_transmission = kTeal, .diffuse_weight = 0.7f},
        {bind(kColours, kDiffuseTransmission), bind(kHoles, kAlpha)}},
       {"lacquer",
        {.base_color = kTeal, .coat_weight = 1, .coat_roughness = 0.4f, .coat_absorption = 0.1f},
@@ -117,7 +130,7 @@ ProbeScene::ProbeScene()
                {kData, noise(16, 16, TexelFormat::kLinear8)},
                {kGlow, noise(5, 3, TexelFormat::kRgbe)},
                {kHeights, noise(9, 8, TexelFormat::kFloat)}},
-      masks{{kHoles, noise(6, 6, TexelFormat::kLinear8)}},
+      masks{{kHoles, holes()}},
       sky(noise(8, 8, TexelFormat::kRgbe)),
       ies_profile(noise(4, 7, TexelFormat::kFloat)),
       shots(probe_shots(reference_to(sky), reference_to(ies_profile))) {}
@@ -127,6 +140,8 @@ std::vector<Mesh> ProbeScene::meshes() const {
   std::vector<Mesh> all{stone(materials.size(), {"floor"}, flat)};
   for (size_t i = kPrototypes; i < materials.size(); ++i)
     all.push_back(stone(i, materials[i], place_of(i)));
+  const size_t glass = std::ranges::find(materials, "glass", &Material::name) - materials.begin();
+  all.push_back(stone(materials.size() + 1, materials[glass], place_of(glass) * Transform::scale({0.6, 0.6, 0.6})));
   return all;
 }
 

@@ -19,7 +19,7 @@ struct ProbeScene {
   TexelImage ies_profile;
   std::vector<Shot> shots;
 
-  // The floor, and the stones that are not instances.
+  // The floor, the stones that are not instances, and one more inside that of glass.
   std::vector<Mesh> meshes() const;
   // The first stones are instances: one of a whole prototype, and one of a cut one.
   static constexpr size_t kPrototypes = 2;

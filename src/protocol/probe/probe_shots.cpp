@@ -43,6 +43,7 @@ Shot linked(Shot shot, const std::string& sky, const std::string& ies_profile) {
        .temperature = 3200,
        .shadowed_by = {{"!g*", "!lights"}}},
       {.source = panel, .group = "fill", .visible_to_camera = false, .illuminates = {{"!floor"}}},
+      {.source = panel, .visible_to_camera = false, .illuminates = {{"floor"}}},
       {.source = AreaLight{SphereShape{{-3, 2, 0}, 0.8}, kWarm}, .visible_in_reflections = false},
       {.source = EnvironmentLight{kDim, sky}},
   };
@@ -73,7 +74,8 @@ Shot redressed(Shot shot) {
                      .sheen_roughness = 0.3f,
                      .anisotropy = 0.6f,
                      .anisotropy_rotation = 30},
-                    {.name = "glass", .thin_walled = true}};
+                    {.name = "*", .transmission_color = kDim},
+ {.name = "frosted", .thin_walled = true}};
   return shot;
 }
 

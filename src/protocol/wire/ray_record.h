@@ -16,9 +16,9 @@ namespace ferry {
 // rounded down. Its `passed` adds 4 unless it is zero. Sites and places take two bytes each, or
 // four if any needs it.
 //
-// A ray among the instances of cut prototypes has a trailer: one byte that says what follows, 84
+// A ray among the instances of cut prototypes has a trailer: one byte that says what follows, 88
 // for the instance of its hit, 8 for the id of its own instance, 8 for its place in the region's
-// list, and 92 for each crossing.
+// list, and 96 for each crossing.
 //
 // A ray with RayExtras has a trailer too. They take two bytes that say which of their 16-bit words
 // are not zero, and 2 for each of those.

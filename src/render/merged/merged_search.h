@@ -14,7 +14,7 @@ struct MergedTriangle {
   // Where it lies in memory, and its hit, which lacks the id, the distance and any pose.
   struct Location {
     const RegionTriangle& triangle() const { return geometry->triangles[hit.triangle]; }
-    NameId object() const {
+    NameKey object() const {
       return geometry->object_of(geometry->surfaces[triangle().surface], instance_object);
     }
     TriangleId id() const {
@@ -25,7 +25,7 @@ struct MergedTriangle {
     const ResidentRegion* resident;  // Null if its region is no longer in memory.
     const Region* geometry;
     uint64_t instance_id;
-    NameId instance_object;
+    NameKey instance_object;
     Hit hit;
   };
 

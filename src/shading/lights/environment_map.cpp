@@ -1,6 +1,5 @@
 #include "shading/lights/environment_map.h"
 
-#include "base/bytes.h"
 #include "base/error.h"
 #include "base/math/packing.h"
 
@@ -41,25 +40,25 @@ struct EnvironmentMap::Footprint {
   std::vector<double> shares;
 };
 
-EnvironmentMap::EnvironmentMap(const EnvironmentLight& light, TexelImage image)
+EnvironmentMap::EnvironmentMap(const EnvironmentLight& light, std::shared_ptr<const TexelImage> image)
     : image_(std::move(image)),
       scale_(light.radiance),
       mapping_(light.mapping),
       to_world_(to_float(without_scale(light.to_world))),
       to_image_(to_float(without_scale(light.to_world).inverse())) {
-  FERRY_ASSERT(!image_.texels.empty() &&
-               image_.texels.size() == size_t{image_.width} * image_.height);
+  FERRY_ASSERT(!image_->texels.empty() &&
+               image_->texels.size() == size_t{image_->width} * image_->height);
   const double reduction =
-      min(1.0, std::sqrt(kMaxCells / static_cast<double>(image_.texels.size())));
+      min(1.0, std::sqrt(kMaxCells / static_cast<double>(image_->texels.size())));
   const auto cells_across = [&](uint32_t texels) {
     return clamp(static_cast<uint32_t>(texels * reduction), kLeastCellsAcross, kMaxCellsAcross);
   };
-  const uint32_t columns = cells_across(image_.width);
-  const uint32_t rows = cells_across(image_.height);
+  const uint32_t columns = cells_across(image_->width);
+  const uint32_t rows = cells_across(image_->height);
 
   std::vector<Footprint> across;
   for (uint32_t column = 0; column < columns; ++column)
-    across.emplace_back(column, columns, image_.width);
+    across.emplace_back(column, columns, image_->width);
   std::vector<double> weights;
   weights.reserve(size_t{columns} * rows);
   for (uint32_t row = 0; row < rows; ++row) {
@@ -81,22 +80,22 @@ EnvironmentMap::EnvironmentMap(const EnvironmentLight& light, TexelImage image)
 }
 
 Words EnvironmentMap::texels_at(Floats x, Floats y) const {
-  const Words index = mapping_.texel_index(x, y, image_.width, image_.height);
-  return gather([&](int lane) { return image_.texels[index[lane]]; });
+  const Words index = mapping_.texel_index(x, y, image_->width, image_->height);
+  return gather([&](int lane) { return image_->texels[index[lane]]; });
 }
 
 WideRgb EnvironmentMap::colors_of(Words texels) const {
-  if (image_.format == TexelFormat::kRgbe)
+  if (image_->format == TexelFormat::kRgbe)
     return SharedExponent<8>::decode(texels, texels >> 8, texels >> 16, texels >> 24);
   // A float image may hold anything.
-  if (image_.format == TexelFormat::kFloat)
+  if (image_->format == TexelFormat::kFloat)
     return WideRgb::gray(clamp(float_of_bits(texels), 0, 0x1p100f));
-  return gather([&](int lane) { return decode_texel(image_.format, texels[lane]).color; });
+  return gather([&](int lane) { return decode_texel(image_->format, texels[lane]).color; });
 }
 
 [[gnu::flatten]] WideRgb EnvironmentMap::filtered(WideVec2 point) const {
-  const Floats x = clamp(point.x, 0, 1) * to_float(image_.width) - 0.5f;
-  const Floats y = clamp(point.y, 0, 1) * to_float(image_.height) - 0.5f;
+  const Floats x = clamp(point.x, 0, 1) * to_float(image_->width) - 0.5f;
+  const Floats y = clamp(point.y, 0, 1) * to_float(image_->height) - 0.5f;
   const Floats left = floor(x);
   const Floats top = floor(y);
   const std::array texels = {texels_at(left, top), texels_at(left + 1, top),
@@ -109,10 +108,10 @@ WideRgb EnvironmentMap::colors_of(Words texels) const {
 
 std::vector<double> EnvironmentMap::mean_brightness(uint32_t row, uint32_t rows,
                                                     std::span<const Footprint> across) const {
-  const Footprint down(row, rows, image_.height);
+  const Footprint down(row, rows, image_->height);
   const Vec3<Doubles> scale = widen(Vec3d{scale_.r, scale_.g, scale_.b} / 3.0);
   // Of each column of texels, from the one before the first to the one after the last.
-  std::vector<Doubles> columns(divide_up<uint32_t>(image_.width + 2, kLaneCount));
+  std::vector<Doubles> columns(divide_up<uint32_t>(image_->width + 2, kLaneCount));
   for (size_t i = 0; i < down.shares.size(); ++i) {
     const Floats y = static_cast<float>(down.first + static_cast<int>(i));
     Floats x = gather([](int lane) { return static_cast<float>(lane - 1); });
@@ -160,7 +159,7 @@ Doubles EnvironmentMap::irradiance_guess(const Receivers& receivers) const {
 }
 
 size_t EnvironmentMap::resident_bytes() const {
-  return allocated_bytes(image_.texels) + distribution_.resident_bytes();
+  return distribution_.resident_bytes();
 }
 
 }  // namespace ferry

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "base/texel_image.h"
 #include "shading/lights/grid_distribution.h"
 #include "shading/lights/light_sample.h"
@@ -8,15 +10,16 @@
 namespace ferry {
 
 // An image all round the scene, filtered bilinearly. It is sampled by brightness, through a grid
-// of at most a megabyte however large the image is.
+// of at most a megabyte however large the image is. Several may share one image.
 class EnvironmentMap {
  public:
-  EnvironmentMap(const EnvironmentLight& light, TexelImage image);
+  EnvironmentMap(const EnvironmentLight& light, std::shared_ptr<const TexelImage> image);
 
   LightSamples sample(const Receivers& receivers, WideVec2 u) const;
   Emissions emission(const Receivers& receivers, const WideVec3& direction) const;
   Doubles irradiance_guess(const Receivers& receivers) const;
 
+  // The image is not counted.
   size_t resident_bytes() const;
 
  private:
@@ -29,7 +32,7 @@ class EnvironmentMap {
   std::vector<double> mean_brightness(uint32_t row, uint32_t rows,
                                       std::span<const Footprint> across) const;
 
-  TexelImage image_;
+  std::shared_ptr<const TexelImage> image_;
   Rgb scale_;
   SphereMapping mapping_;
   Matrix3f to_world_;  // Both with a determinant of 1 or -1.

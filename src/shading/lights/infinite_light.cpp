@@ -32,7 +32,7 @@ Sun::Sun(const DistantLight& light)
       sine_(std::sqrt(versine_ * (2 - versine_))) {}
 
 Emissions Sun::within_disk() const {
-  return {widen(irradiance_ / (kPi * sine_ * sine_)), 1 / (2 * kPi * versine_)};
+  return {widen(radiance()), 1 / (2 * kPi * versine_)};
 }
 
 LightSamples Sun::sample(const Receivers& /*receivers*/, WideVec2 u) const {

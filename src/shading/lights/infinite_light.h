@@ -26,6 +26,8 @@ class Sun {
   explicit Sun(const DistantLight& light);
 
   bool is_delta() const { return versine_ == 0; }
+  // Of its disk.
+  Rgb radiance() const { return irradiance_ / (kPi * sine_ * sine_); }
 
   LightSamples sample(const Receivers& receivers, WideVec2 u) const;
   Emissions emission(const Receivers& receivers, const WideVec3& direction) const;

@@ -13,7 +13,7 @@ template <Real T>
 struct TriangleView : FlatView<T> {
   using Double = DoubleOf<T>;
 
-  TriangleView(const CornersOf<T>& p, Vec3<T> eye)
+  TriangleView(const CornersOf<T>& p, Vec3<T> eye, T slack = 0)
       : a(to_double(p[0]) - to_double(eye)),
         b(to_double(p[1]) - to_double(eye)),
         c(to_double(p[2]) - to_double(eye)),
@@ -21,7 +21,7 @@ struct TriangleView : FlatView<T> {
     this->area = length(normal) / 2;
     normal = normal / (2 * this->area);
     this->height = -dot(a, normal);
-    this->margin = shadow_margin(to_double(max(max(abs(p[0]), abs(p[1])), abs(p[2]))), a);
+    this->margin = shadow_margin(to_double(max(max(abs(p[0]), abs(p[1])), abs(p[2]))), a) + to_double(slack);
   }
 
   Double longest_edge_squared() const {
@@ -79,11 +79,11 @@ class SphericalTriangle {
 
 [[gnu::flatten]] ShapeSampleOf<Floats> EmitterTriangle::sample(
     Mask lanes, const PerLane<const Corners*>& triangles, const Receivers& receivers, WideVec2 u,
-    Mask two_sided) {
+    Mask two_sided, Floats slack) {
   const auto corner = [&](int i) {
     return gather([&](int lane) { return (*triangles[lane])[i]; });
   };
-  const TriangleView<Floats> view({corner(0), corner(1), corner(2)}, receivers.position);
+  const TriangleView<Floats> view({corner(0), corner(1), corner(2)}, receivers.position, slack);
   const Mask lit = lanes && view.is_lit(two_sided);
   const WideVec2 weights = sample_triangle(u);
   ShapeSampleOf<Floats> sample = view.area_sample(
@@ -100,8 +100,8 @@ class SphericalTriangle {
   return sample;
 }
 
-float EmitterTriangle::pdf(const Receiver& receiver, Vec3f /*direction*/, float distance) const {
-  const TriangleView<float> view(corners, receiver.position);
+float EmitterTriangle::pdf(const Receiver& receiver, Vec3f /*direction*/, float distance, float slack) const {
+  const TriangleView<float> view(corners, receiver.position, slack);
   if (!view.is_clear()) return 0;
   return view.is_near() ? SphericalTriangle(view).pdf() : view.area_pdf(distance);
 }

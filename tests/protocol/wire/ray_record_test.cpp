@@ -130,7 +130,7 @@ TEST(RayRecord, CarriesTheInstancesOfARayToAnotherTracer) {
   Bytes records;
   RayRecord::write(records, {.bounce = 1}, {7, 1, 0, 9, 100'000},
                    {.site = 5, .clear = kInfinity, .own_instance = 11}, {&instance, &pending});
-  EXPECT_EQ(records.size(), 66 + 1 + 84 + 8 + 8 + 2 * 92);
+  EXPECT_EQ(records.size(), 66 + 1 + 88 + 8 + 8 + 2 * 96);
 
   CarriedInstances carried;
   carried.add(CarriedInstance{});

@@ -1,0 +1,74 @@
+"""Lights that lie together, far away or at the end of their range, against closed forms."""
+
+import math
+
+import numpy
+from made_scenes import Gltf, camera, lambert, moved, rotate, scale, square, translate
+from test_direct_light import LAMP, PANEL, FloorTest, from_panel
+
+RECTANGLE = {"type": "rectangle", "center": LAMP, "edge_u": 2 * PANEL[:3, 2], "edge_v": 2 * PANEL[:3, 0], "radiance": 7}
+
+
+class LightsInOnePlace(FloorTest):
+    def assert_mean(self, found, expected):
+        self.assertAlmostEqual(found.mean() / numpy.mean(expected), 1, delta=0.005)
+
+    def test_twins_each_give_their_own_light(self):
+        once = 7 * from_panel(PANEL, lambda u, v: 1)
+        elsewhere = RECTANGLE | {"illuminates": []}
+        turned = RECTANGLE | {"edge_u": RECTANGLE["edge_v"], "edge_v": -RECTANGLE["edge_u"]}
+        for lights, times in (([elsewhere, RECTANGLE], 1), ([RECTANGLE, elsewhere], 1), ([RECTANGLE, turned, turned], 3)):
+            self.assert_mean(self.irradiance(self.floor(), *lights, spp=256), times * once)
+
+    def test_twin_balls_and_disks_do_too(self):
+        for kind in ("sphere", "disk"):
+            light = {"type": kind, "center": LAMP, "radius": 0.8, "radiance": 1}
+            once = self.irradiance(self.floor(), light, spp=256)
+            self.assert_mean(self.irradiance(self.floor(), light, light, spp=256), 2 * once)
+
+    def test_a_light_that_is_flush_with_a_ceiling_gives_all_its_light(self):
+        scene = self.floor().add(square(), lambert(0), PANEL @ scale(1.7))
+        self.assert_mean(self.irradiance(scene, RECTANGLE, spp=256), 7 * from_panel(PANEL, lambda u, v: 1))
+
+    def test_the_camera_sees_one_light_once_along_the_edge_between_its_triangles(self):
+        view = camera((0, 0, 0), (0, 1, 0), (0, 0, 1), orthographic_height=0.5)
+        light = {"type": "rectangle", "center": [0, 1, 0], "radiance": 1}
+        for count in (1, 2):
+            shot = {"camera": view, "filter": {"shape": "box", "radius": 0}, "resolution": (8, 8), "spp": 1}
+            scene = Gltf().add(square(), lambert(0), translate(0, -1, 0))
+            self.assert_exact(self.render(scene, lights=count * [light], **shot)["G"], count)
+
+
+class Extremes(FloorTest):
+    def test_an_instanced_lamp_that_was_modelled_far_away_does_not_shade_itself(self):
+        where = translate(*LAMP) @ rotate(160, 1, 0, 0.3) @ scale(0.05)
+        for degrees in (20, 70, 130):
+            modelled = translate(300, 9, 100) @ rotate(degrees, 1, 2, 3) @ scale(0.05)
+            shape = square()
+            shape.positions = moved(modelled, shape.positions)
+            scene = self.floor().add(shape, lambert(0, 7), where @ numpy.linalg.inv(modelled), instanced=True)
+            found = self.irradiance(scene, spp=16)
+            self.assertAlmostEqual(found.mean() / (7 * from_panel(where, lambda u, v: 1)).mean(), 1, delta=0.01)
+
+    def test_a_shade_close_to_a_distant_bulb_blocks_it(self):
+        scene = self.floor().add(square(), lambert(0), translate(0, 999.98, 0))
+        lamp = {"type": "point", "position": [0, 1000, 0], "intensity": 1e6}
+        self.assertEqual(self.irradiance(scene, lamp).max(), 0)
+
+    def test_a_lamp_may_lie_right_on_a_sloping_ceiling(self):
+        lamp = {"type": "point", "position": LAMP, "intensity": 1}
+        scene = self.floor().add(square(), lambert(0), PANEL)
+        self.assert_exact(self.irradiance(scene, lamp), self.irradiance(self.floor(), lamp))
+
+    def test_a_light_that_the_film_cannot_hold_is_refused(self):
+        self.assert_exact(self.irradiance(self.floor(), {"type": "distant", "irradiance": 1e12}), 1e12)
+        source = self.floor().write(self.folder)
+        for shot in (
+            {"lights": [{"type": "distant", "irradiance": 1e18}]},
+            {"lights": [{"type": "environment", "radiance": 1e9}], "camera": {"exposure": 1e9}},
+        ):
+            done = self.ferry("render", source, "--shot", self.write_shot(**shot), "-o", "bright.exr", expect=2)
+            self.assertRegex(done.stderr, r"lights\[0\]: is 1e\+18 after the camera's exposure")
+        view = camera((0, 1, 0), (0, 0, 0), (0, 0, -1), exposure=1e-18)
+        sun = {"type": "distant", "irradiance": 2e18 * math.pi}
+        self.assert_exact(self.render(source, camera=view, lights=[sun], resolution=(2, 2), spp=1)["G"], 1, 1e-3)
