@@ -27,8 +27,10 @@ void check_film_range(const Shot& shot, const std::string& source) {
     const Rgb stated = std::visit([](const auto& one) { return as_seen(one); }, light.source);
     const double seen = max_component(controls.color(stated, light)) * shot.camera.exposure;
     if (seen <= kBrightest) continue;
-    throw BadInput("{}: lights[{}]: is {:.3g} after the camera's exposure, and a picture holds up to {:g}; lower either",
-                   source, i, seen, kBrightest);
+    throw BadInput(
+        "{}: lights[{}]: is {:.3g} after the camera's exposure, and a picture holds up to {:g}; "
+        "lower either",
+        source, i, seen, kBrightest);
   }
 }
 

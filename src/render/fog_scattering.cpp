@@ -84,17 +84,19 @@ void FogScattering::sample_phase() const {
     const double distance = profile(lane).distance_at(depth_of(u[2][lane]));
     const std::optional<Vec3f> position = position_at(lane, distance);
     if (!position || u[3][lane] >= survival[lane] || is_black(in_lane(scattered_, lane))) continue;
-    next = {.ray = {*position, phase_.sample(path.ray.direction, {u[0][lane], u[1][lane]})},
-            .pixel = path.pixel,
-            .sample = path.sample,
-            .bounce = static_cast<uint16_t>(path.bounce + 1),
-            .throughput = throughput[lane],
-            .pdf = ShortFloat(kNoClaim),
-            .cone_width =
-                ShortFloat(path.cone_width.value() + path.cone_spread.value() * to_float(distance)),
-            .cone_spread = ShortFloat(path.cone_spread.value() + kSpreadPerRoughness),
-            .panes = path.panes,
-            .extras = {.link = unlinked_, .passes = passes(lane), .charged_panes = path.extras.charged_panes}};
+    next = {
+        .ray = {*position, phase_.sample(path.ray.direction, {u[0][lane], u[1][lane]})},
+        .pixel = path.pixel,
+        .sample = path.sample,
+        .bounce = static_cast<uint16_t>(path.bounce + 1),
+        .throughput = throughput[lane],
+        .pdf = ShortFloat(kNoClaim),
+        .cone_width =
+            ShortFloat(path.cone_width.value() + path.cone_spread.value() * to_float(distance)),
+        .cone_spread = ShortFloat(path.cone_spread.value() + kSpreadPerRoughness),
+        .panes = path.panes,
+        .extras = {
+            .link = unlinked_, .passes = passes(lane), .charged_panes = path.extras.charged_panes}};
   }
 }
 

@@ -69,7 +69,7 @@ class ObjectRules::Builder {
   }
 
   std::vector<NameKey> in_scene(const NamePattern& pattern, std::string_view text,
-                               std::string_view key) {
+                                std::string_view key) {
     const std::string& prefix = pattern.prefix();
     if (!pattern.has_wildcards()) {
       if (prefix.empty() || !objects_.may_have(prefix)) return {};
@@ -105,7 +105,8 @@ class ObjectRules::Builder {
 };
 
 ObjectRules::ObjectRules(const Shot& shot, const NameList& objects,
-                         const MaterialOverrides& materials) : materials_(materials) {
+                         const MaterialOverrides& materials)
+    : materials_(materials) {
   Builder builder(*this, objects);
   for (const ObjectSetting& setting : shot.objects) builder.apply(setting);
   builder.apply(LinkSets(shot.lights, &Light::illuminates), "illuminates", &Traits::unlinked);
@@ -121,8 +122,11 @@ ObjectRules::ObjectRules(const Shot& shot, const NameList& objects,
   note(of_the_rest_);
   for (const auto& entry : by_name_) note(entry.second);
   unblocked_kinds_.assign(unblocked.begin(), unblocked.end());
-  if (materials.absorbs() && materials.medium_count() * unblocked.size() > std::numeric_limits<Solid>::max()) {
-    throw BadInput("the shot has too many materials with a \"transmission_color\" for so many lists of \"shadowed_by\"");
+  if (materials.absorbs() &&
+      materials.medium_count() * unblocked.size() > std::numeric_limits<Solid>::max()) {
+    throw BadInput(
+        "the shot has too many materials with a \"transmission_color\" for so many lists of "
+        "\"shadowed_by\"");
   }
   const MaterialOverrides* sheets = materials.makes_sheets() ? &materials : nullptr;
   for (uint32_t kind = 0; kind < filters_.size(); ++kind)
@@ -156,7 +160,8 @@ bool ObjectRules::solid_blocks(Solid solid, uint32_t blockers) const {
 }
 
 bool ObjectRules::has_solids(const SolidStack& solids) const {
-  return std::ranges::all_of(solids.all(), [&](Solid solid) { return medium_of(solid) <= materials_.medium_count(); });
+  return std::ranges::all_of(
+      solids.all(), [&](Solid solid) { return medium_of(solid) <= materials_.medium_count(); });
 }
 
 SolidStack ObjectRules::beyond(SolidStack solids, Solid solid, bool from_outside) const {
@@ -164,7 +169,8 @@ SolidStack ObjectRules::beyond(SolidStack solids, Solid solid, bool from_outside
     solids.enter(solid);
   } else {
     const std::span<const Solid> all = solids.all();
-    const auto left = std::ranges::find_if(all, [&](Solid one) { return medium_of(one) == medium_of(solid); });
+    const auto left =
+        std::ranges::find_if(all, [&](Solid one) { return medium_of(one) == medium_of(solid); });
     if (left != all.end()) solids.leave(left - all.begin());
   }
   while (!solids.empty() && medium_of(solids.all().back()) == kClearMedium)

@@ -59,7 +59,8 @@ class Shader {
   void shade_triangles(Packet& packet, const PerLane<HitTriangle>& triangles);
   void scatter(const Packet& packet, Mask lacking, const SurfacePoints& point,
                const Emissions& emission, const PerLane<NameKey>& objects);
-  Floats cross_last_panes(const Packet& packet, Mask lanes, Mask glowing, const SurfacePoints& point) const;
+  Floats cross_last_panes(const Packet& packet, Mask lanes, Mask glowing,
+                          const SurfacePoints& point) const;
   void add_emission(const Packet& packet, int lane, Rgb light, LightGroup group) const;
   LightGroup group_of(const Hit& hit) const;
 

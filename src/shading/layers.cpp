@@ -45,7 +45,8 @@ struct View {
 Floats reflected_by(const Interface& top, const VisibleFacets& facets, Floats eta, Floats weight) {
   const Floats isotropic = top.reflected(facets.wo().z);
   if (!any(facets.anisotropic())) return isotropic;
-  return select(facets.anisotropic(), weight * anisotropic_dielectric_albedo(facets, eta), isotropic);
+  return select(facets.anisotropic(), weight * anisotropic_dielectric_albedo(facets, eta),
+                isotropic);
 }
 
 // An opaque layer has no inside to look out from, so an index below one acts as its inverse, which
@@ -251,8 +252,7 @@ GlassLobe make_glass(const Surfaces& surfaces, const View& view, Mask from_outsi
   const WideRgb transmitted = select(lanes, unit(surfaces, &P::diffuse_transmission), WideRgb{});
   if (any(!is_black(transmitted))) add_transmission(diffuse, transmitted);
   const Floats coating = weight(&P::coat_weight);
-  const UnderCoat under =
-      any(coating > 0) ? add_coat(*this, surfaces, view, coating) : UnderCoat{};
+  const UnderCoat under = any(coating > 0) ? add_coat(*this, surfaces, view, coating) : UnderCoat{};
 
   const Floats metalness = weight(&P::metalness);
   const Floats transmission = weight(&P::transmission_weight);
@@ -264,8 +264,8 @@ GlassLobe make_glass(const Surfaces& surfaces, const View& view, Mask from_outsi
     specular = ReflectionLobe{.facets = view.facets(roughness, &SurfaceExtras::anisotropy)};
     if (any(metalness > 0)) add_metal(*specular, roughness, color, tint, metalness, under);
     if (any(gloss > 0))
-      opaque = opaque *
-               add_dielectric(*this, surfaces, roughness, tint * gloss, under.all * opaque);
+      opaque =
+          opaque * add_dielectric(*this, surfaces, roughness, tint * gloss, under.all * opaque);
   }
   const Floats clear = under.all * (1 - metalness) * transmission;
   if (any(clear > 0)) glass = make_glass(surfaces, view, from_outside, panes, clear);

@@ -21,7 +21,8 @@ TEST(AlphaMask, KeepsEveryTexelOfALargeImage) {
   for (uint32_t y = 0; y < kHeight; ++y) {
     for (uint32_t x = 0; x < kWidth; ++x) {
       const Vec2f middle{to_float((x + 0.5) / kWidth), to_float((y + 0.5) / kHeight)};
-      ASSERT_EQ(mask.coverage(middle, Wrap::kClamp, Wrap::kClamp), static_cast<float>(texels[y * kWidth + x]) / 255);
+      ASSERT_EQ(mask.coverage(middle, Wrap::kClamp, Wrap::kClamp),
+                static_cast<float>(texels[y * kWidth + x]) / 255);
     }
   }
 }

@@ -181,7 +181,8 @@ TEST(CoatWalk, ACoatOverMetalIsCloseForALowViewerAndAHighIndex) {
                                            .coat_roughness = roughness,
                                            .coat_ior = eta};
         const Vec3f wo = direction_at(cosine);
-        const double walked = Slab(0.5, square(roughness), eta, 0).reflect_from_metal(to_double(wo));
+        const double walked =
+            Slab(0.5, square(roughness), eta, 0).reflect_from_metal(to_double(wo));
         const Bands closed = reflect_by_bsdf(LoneBsdf(surface, wo, true));
         EXPECT_NEAR((closed[0] + closed[1] + closed[2]) / walked, 1, roughness == 0 ? 0.02 : 0.1)
             << "eta " << eta << ", roughness " << roughness << ", cosine " << cosine;

@@ -141,7 +141,8 @@ std::vector<Mesh> ProbeScene::meshes() const {
   for (size_t i = kPrototypes; i < materials.size(); ++i)
     all.push_back(stone(i, materials[i], place_of(i)));
   const size_t glass = std::ranges::find(materials, "glass", &Material::name) - materials.begin();
-  all.push_back(stone(materials.size() + 1, materials[glass], place_of(glass) * Transform::scale({0.6, 0.6, 0.6})));
+  all.push_back(stone(materials.size() + 1, materials[glass],
+                      place_of(glass) * Transform::scale({0.6, 0.6, 0.6})));
   return all;
 }
 

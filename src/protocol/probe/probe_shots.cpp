@@ -75,7 +75,7 @@ Shot redressed(Shot shot) {
                      .anisotropy = 0.6f,
                      .anisotropy_rotation = 30},
                     {.name = "*", .transmission_color = kDim},
- {.name = "frosted", .thin_walled = true}};
+                    {.name = "frosted", .thin_walled = true}};
   return shot;
 }
 

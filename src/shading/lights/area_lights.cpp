@@ -42,8 +42,7 @@ AreaLights::AreaLights(std::span<const Light> lights, const LightControls& contr
   std::vector<std::pair<const AreaLight*, const Light*>> by_shape;
   for (const Light& light : lights) {
     const auto* area = std::get_if<AreaLight>(&light.source);
-    if (area != nullptr && !controls.hides_area_lights())
-      by_shape.emplace_back(area, &light);
+    if (area != nullptr && !controls.hides_area_lights()) by_shape.emplace_back(area, &light);
   }
   std::ranges::stable_sort(by_shape, {}, [](const auto& one) { return one.first->shape.index(); });
 
@@ -142,14 +141,16 @@ std::optional<AreaLightHit> AreaLights::intersect(const Ray& ray, float limit, R
     if (is_nearer && traits(hit.emitter).stops(kind, unlinked)) best = hit;
     return Walk::kContinue;
   });
-  if (best.emitter == size() || best.distance == kInfinity || is_shaded(ray, best, limit)) return std::nullopt;
+  if (best.emitter == size() || best.distance == kInfinity || is_shaded(ray, best, limit))
+    return std::nullopt;
   return best;
 }
 
 bool AreaLights::is_shaded(const Ray& ray, const AreaLightHit& hit, float blocker) const {
-  return blocker < hit.distance && blocker < with_shape(hit.emitter, [&](auto& shape) {
-    return shape.shadow_distance(ray, hit.distance);
-  });
+  return blocker < hit.distance &&
+         blocker < with_shape(
+                       hit.emitter,
+                       [&](auto& shape) { return shape.shadow_distance(ray, hit.distance); });
 }
 
 std::vector<AreaLightHit> AreaLights::twins_of(const Ray& ray, const AreaLightHit& first) const {
@@ -166,7 +167,8 @@ std::vector<AreaLightHit> AreaLights::twins_of(const Ray& ray, const AreaLightHi
   // A ray along the edge between two triangles of one light meets both, and must count only one.
   std::ranges::sort(twins, {}, &AreaLightHit::emitter);
   twins.erase(std::ranges::unique(twins, {}, light_of).begin(), twins.end());
-  std::erase_if(twins, [&](auto& twin) { return light_of(twin) == light_of(first) && shines(first); });
+  std::erase_if(twins,
+                [&](auto& twin) { return light_of(twin) == light_of(first) && shines(first); });
   return twins;
 }
 

@@ -40,7 +40,8 @@ struct EnvironmentMap::Footprint {
   std::vector<double> shares;
 };
 
-EnvironmentMap::EnvironmentMap(const EnvironmentLight& light, std::shared_ptr<const TexelImage> image)
+EnvironmentMap::EnvironmentMap(const EnvironmentLight& light,
+                               std::shared_ptr<const TexelImage> image)
     : image_(std::move(image)),
       scale_(light.radiance),
       mapping_(light.mapping),
@@ -158,8 +159,6 @@ Doubles EnvironmentMap::irradiance_guess(const Receivers& receivers) const {
   return select(receivers.is_lit_from_both_sides(), total_ / 2, max(facing, total_ / 32));
 }
 
-size_t EnvironmentMap::resident_bytes() const {
-  return distribution_.resident_bytes();
-}
+size_t EnvironmentMap::resident_bytes() const { return distribution_.resident_bytes(); }
 
 }  // namespace ferry

@@ -31,9 +31,7 @@ Sun::Sun(const DistantLight& light)
       versine_(light.angle < kLeastSunAngle ? 0 : versine_of_degrees(light.angle / 2)),
       sine_(std::sqrt(versine_ * (2 - versine_))) {}
 
-Emissions Sun::within_disk() const {
-  return {widen(radiance()), 1 / (2 * kPi * versine_)};
-}
+Emissions Sun::within_disk() const { return {widen(radiance()), 1 / (2 * kPi * versine_)}; }
 
 LightSamples Sun::sample(const Receivers& /*receivers*/, WideVec2 u) const {
   if (is_delta()) return {widen(toward_), kInfinity, widen(irradiance_), 1, true};

@@ -13,7 +13,9 @@ Rgb scaled_light(Rgb color, Rgb factor) {
 }
 
 LightControls::LightControls(const Shot& shot, AreaLightVisibility areas)
-    : areas_(areas), takes_acescg_(shot.color_space == ColorSpace::kAcescg && !shot.convert_colors), groups_(shot),
+    : areas_(areas),
+      takes_acescg_(shot.color_space == ColorSpace::kAcescg && !shot.convert_colors),
+      groups_(shot),
       receivers_(shot.lights, &Light::illuminates),
       blockers_(shot.lights, &Light::shadowed_by) {
   for (const GroupSetting& group : shot.groups) factors_[group.name] = group.tint * group.gain;
@@ -30,9 +32,14 @@ Rgb LightControls::color(Rgb stated, const Light& light) const {
 }
 
 LightTraits LightControls::traits(const Light& light) const {
-  const bool is_off_camera = areas_.is_off_camera && std::holds_alternative<AreaLight>(light.source);
-  return {groups_.of(light),       receivers_.of(light),         blockers_.of(light),
-          light.visible_to_camera && !is_off_camera, light.visible_in_reflections, light.casts_shadows};
+  const bool is_off_camera =
+      areas_.is_off_camera && std::holds_alternative<AreaLight>(light.source);
+  return {groups_.of(light),
+          receivers_.of(light),
+          blockers_.of(light),
+          light.visible_to_camera && !is_off_camera,
+          light.visible_in_reflections,
+          light.casts_shadows};
 }
 
 Rgb LightControls::factor_of(std::string_view group) const {

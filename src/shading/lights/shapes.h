@@ -55,9 +55,11 @@ struct EmitterDisk {
 struct EmitterTriangle {
   Corners corners;
 
-  // Of a triangle in each of `lanes`. Where there is no sample the pdf is zero. `slack` is added to the margin.
+  // Of a triangle in each of `lanes`. Where there is no sample the pdf is zero. `slack` is added to
+  // the margin.
   static ShapeSampleOf<Floats> sample(Mask lanes, const PerLane<const Corners*>& triangles,
-                                      const Receivers& receivers, WideVec2 u, Mask two_sided, Floats slack = 0);
+                                      const Receivers& receivers, WideVec2 u, Mask two_sided,
+                                      Floats slack = 0);
   float pdf(const Receiver& receiver, Vec3f direction, float distance, float slack = 0) const;
   EmitterBounds bounds(bool two_sided) const;
 

@@ -62,7 +62,8 @@ std::optional<ShapeSample> EmitterSphere::sample(const Receiver& receiver, Vec2f
   }
   if (!two_sided || !view.is_inside()) return std::nullopt;
   const Vec3f direction = sample_facing_lobe(receiver, u);
-  return ShapeSample{direction, view.shadow_distance(direction), facing_lobe_pdf(receiver, direction)};
+  return ShapeSample{direction, view.shadow_distance(direction),
+                     facing_lobe_pdf(receiver, direction)};
 }
 
 float EmitterSphere::pdf(const Receiver& receiver, Vec3f direction, float /*distance*/) const {

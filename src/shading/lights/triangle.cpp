@@ -21,7 +21,8 @@ struct TriangleView : FlatView<T> {
     this->area = length(normal) / 2;
     normal = normal / (2 * this->area);
     this->height = -dot(a, normal);
-    this->margin = shadow_margin(to_double(max(max(abs(p[0]), abs(p[1])), abs(p[2]))), a) + to_double(slack);
+    this->margin =
+        shadow_margin(to_double(max(max(abs(p[0]), abs(p[1])), abs(p[2]))), a) + to_double(slack);
   }
 
   Double longest_edge_squared() const {
@@ -100,7 +101,8 @@ class SphericalTriangle {
   return sample;
 }
 
-float EmitterTriangle::pdf(const Receiver& receiver, Vec3f /*direction*/, float distance, float slack) const {
+float EmitterTriangle::pdf(const Receiver& receiver, Vec3f /*direction*/, float distance,
+                           float slack) const {
   const TriangleView<float> view(corners, receiver.position, slack);
   if (!view.is_clear()) return 0;
   return view.is_near() ? SphericalTriangle(view).pdf() : view.area_pdf(distance);

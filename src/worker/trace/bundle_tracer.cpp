@@ -117,8 +117,7 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
       continue;
     }
     const Cursor cursor = RayRecord::read(reader, path, hit, caster_.carried());
-    if (path.depth() > frame_->shot.bounces)
-      throw ImpossibleRay("a ray has bounced too often");
+    if (path.depth() > frame_->shot.bounces) throw ImpossibleRay("a ray has bounced too often");
     if (!frame_->objects.has_solids(path.extras.solids))
       throw ImpossibleRay("a ray is in no medium that the shot has");
     if (path.extras.retraced_group > frame_->film.groups().names().size())
@@ -304,7 +303,8 @@ void BundleTracer::carry_on(Attempt attempt, const Landing& landing) {
   const uint32_t passed_on = (scatter.shadow ? 1 : 0) + (scatter.fog_shadow ? 1 : 0) +
                              (scatter.next ? path_credit(*scatter.next, frame_->shot) : 0);
   // Light that went home without credit could arrive after its pixel was taken to be complete.
-  FERRY_ASSERT(passed_on < held || (passed_on == held && scatter.light.color == Rgb{} && !scatter.first_hit));
+  FERRY_ASSERT(passed_on < held ||
+               (passed_on == held && scatter.light.color == Rgb{} && !scatter.first_hit));
   outbox_.add_credit(attempt, path.pixel, held - passed_on);
   outbox_.add_light(attempt, path.pixel, scatter.light);
   for (const Contribution& light : scatter.more_light)
