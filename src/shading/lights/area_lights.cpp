@@ -166,7 +166,8 @@ std::vector<AreaLightHit> AreaLights::twins_of(const Ray& ray, const AreaLightHi
   });
   // A ray along the edge between two triangles of one light meets both, and must count only one.
   std::ranges::sort(twins, {}, &AreaLightHit::emitter);
-  twins.erase(std::ranges::unique(twins, {}, light_of).begin(), twins.end());
+  const auto of_one_light = [&](auto& a, auto& b) { return light_of(a) == light_of(b); };
+  twins.erase(std::unique(twins.begin(), twins.end(), of_one_light), twins.end());
   std::erase_if(twins,
                 [&](auto& twin) { return light_of(twin) == light_of(first) && shines(first); });
   return twins;

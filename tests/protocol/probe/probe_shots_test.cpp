@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include <ranges>
 #include <set>
 
 #include "protocol/probe/kernel_probe.h"
@@ -109,7 +108,7 @@ TEST(ProbeShots, EveryKeyOfAShotChangesTheProbeIfItIsLeftOut) {
   std::set<std::string> kinds;
   std::set<std::string> unseen;
   std::set<std::string> seen = {"lights.name"};  // It is only for people.
-  for (const Shot& usual : shots | std::views::reverse) {
+  for (const Shot& usual : shots) {
     check_shot(usual, "the probe");
     for (const Light& light : usual.lights) kinds.insert(kind_of(light));
     const uint64_t sums = render(usual);
