@@ -1,6 +1,6 @@
-# Fireflies: a clamp for each path, and regularization from the ray cone
+# Fireflies: a clamp, and regularization from the ray cone
 
-**Decision.** A shot may ask for `clamp` and `regularize`. The clamp is a budget that the path carries, and regularization raises
+**Decision.** A shot may ask for `clamp` and `regularize`. The clamp limits each contribution, and regularization raises
 roughness to 0.4. The harbor's shots ask for both, with a clamp of 10, or 3 in the street. **Date:** 2027-01-05. **Status:** in use.
 
 ## The problem
@@ -11,10 +11,9 @@ filter that Ferry did not have.
 
 ## The clamp
 
-Most renderers clamp each contribution by itself, so a sample of 8 bounces may add 14 times the stated value. Ferry's clamp is meant to
-bound the whole sample. A sample's light is never in one place, since shadow rays end on other workers and go straight to the film. So
-the path carries what it has spent, in two bytes that its record had spare. They travel only when they are not zero, so a frame with no
-clamp sends the same bytes as before. A shadow ray is charged even if it is then blocked, because it cannot report back.
+Like most renderers, Ferry clamps each contribution by itself, so a sample of 8 bounces may add 14 times the stated value. The first clamp bounded the
+whole sample, by a budget that the path carried. A shadow ray cannot report back, so it was charged even if it was then blocked, and
+[a sun outside darkened a sealed room](bugs/clamp-charges-blocked-light.md). The figures below were measured with that budget.
 
 ## Regularization
 

@@ -36,9 +36,8 @@ puts the lone lamp in a cluster with some of those. An even choice of lamp would
 
 ## Absorption
 
-A stack of media would be exact for any nesting, but has no bound on the wire. A ray has one 16-bit number, which is sent only when it is not zero: the absorbing
-solid that it entered last. It leaves that solid only through a back face of the same material, so clear ice in a drink changes nothing. Two absorbing
-solids, one inside the other, are wrong after the inner one. Slabs agree within 1% with Beer's law summed over their inner reflections.
+A ray carries a stack of the four solids that it entered last, and only the entries in use are sent. It leaves a solid through a back face of the same
+material. At first it had one number, which was [wrong after an inner solid](bugs/ice-stops-absorption.md). Slabs agree within 1% with Beer's law summed over their inner reflections.
 
 glTF says that glass without a thickness is thin, and Blender exports all glass so. Guessing from whether a mesh is closed would need the whole mesh at once,
 which the importer never holds, and would turn a bottle's two walls or a soap bubble solid. So Ferry follows the file, warns, and lets the shot decide.

@@ -39,7 +39,7 @@ the whole weight. A light that is hidden from reflections is treated in the same
 
 ## Names
 
-Regions hold only 32-bit ids, and the index lists at most 8,192 names. A whole name is hashed, and so always works. A wildcard needs the list.
+Regions hold only 64-bit keys, and the index lists at most 8,192 names. A whole name is hashed, and so always works. A wildcard needs the list.
 Hiding only the listed half of a fleet would be a wrong picture with no warning, so a pattern is refused if its plain prefix
 could start a name that the list lacks. To tell that, the list also keeps the starts of the first and the last of the names that are too long
 for it. A scene from USD will have more and longer names than that. The remedy is a blob with all the names, which only the client reads; it is not built.
@@ -50,8 +50,7 @@ The ordered list with `!` was chosen so that a USD collection can be written as 
 ## A wrong guess
 
 It seemed that nothing baked had to change. But the light table had no objects in it, so a hidden lamp would have gone on shining. A row
-was full at 128 bytes; it now keeps 31 bits of the id beside its one flag. In a scene that was baked before, a shot that hides anything leaves
-the baked emitters to be found by paths, which is right but noisy.
+now has its object's key.
 
 ## Cost
 

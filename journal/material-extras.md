@@ -41,7 +41,7 @@ Against the true albedo, over 480 views and pairs of alphas:
 | A blend toward the alpha in the plane of incidence | -60%, +23% | 10.7% |
 
 So there is a table of 12 x 12 alphas and 6 x 16 views. Its view is taken after stretching the surface to an alpha of one, where the albedo is smooth. White metal
-then gives back 97 to 101% of the light.
+then gives back 97 to 101% of the light. A dielectric would need a fifth axis, so its albedo is [integrated at each hit](bugs/anisotropy-breaks-energy.md).
 
 A dielectric's albedo also depends on its index. The isotropic table at the roughness in the plane of incidence left white plastic as low as 67%. Taking
 only the mean Fresnel term from that table, and the rest from the metal's, gives 97 to 108%. Solid glass has no table, and loses light much as it does in pbrt.

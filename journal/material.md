@@ -38,8 +38,8 @@ as a share of what a diffuse base would have trapped. For an index of 1.5 and a 
 | 0.62 | 0.17 | 0.69 | 1.23 |
 | 1 | 0.17 | 0.36 | 0.72 |
 
-`spread_by_coat` is a rough fit to this. It stays too bright for a low viewer under a nearly smooth coat, and for a high viewer under a
-coat of index 2, where the share is about 0.5.
+A fit to this [stayed too bright](bugs/coat-over-metal-too-bright.md). The chances that a metal's light gets out of the coat now come from a small table of such walks,
+and the metal is lit at the refracted angle.
 
 pbrt's coat also absorbs, with a default depth of 0.01. Trapped light crosses it many times and at a
 slant, so the effect is not linear in the base colour and cannot be folded into a texture's scale.

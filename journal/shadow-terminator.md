@@ -9,7 +9,7 @@ below the plane of the triangle. Ferry dropped such samples, so that no light wo
 Hanika ("Hacking the shadow terminator", 2021) starts every shadow ray from the surface that the vertex normals imply. That also moves
 contact shadows, so Cycles fades it in near the terminator. On a convex mesh a ray that leaves above its own triangle is never blocked
 by the mesh, so Ferry needs no fade and no setting: it lifts just the samples that it used to drop. No sample that gave light before has changed.
-A lifted ray is still tested against all the geometry, so light behind a wall stays there. BSDF sampling cannot go in those directions,
+A lifted ray first searches the step from its surface, since on a coarse mesh that [can cross a wall](bugs/light-leaks-into-sealed-room.md), and then its way to the light. BSDF sampling cannot go in those directions,
 so they take the full weight. It costs 0.4% more instructions on the waterfront.
 
 `test_direct_light.py` holds a ball of 10 by 10 cells to the cosine of its own shading normal. Light that bounces off other surfaces

@@ -90,7 +90,9 @@ that of pbrt's rule, which was evaluated texel by texel. A bump map that is left
 | 30 | 1.45 | 1.05 | 1.70 | 1.09 |
 
 So the old rule gives an error like the tester's. What is left comes from bumps that face away from the viewer. pbrt lights those from behind, so that they
-point into the floor and are nearly black. Ferry turns them about the true normal, as the slopes that would hide them are turned.
+point into the floor and are nearly black. Ferry turned them about the true normal when these tables were made. That
+[swapped light and shade](bugs/bumps-turned-round.md) beyond a line, so it now keeps their own normal. The gap to pbrt is a difference of model and no error:
+against the same heights as real geometry, with 8 bounces and slopes of 0.3, 1 and 3, bumps gave 1.00, 1.01 and 1.08 under a sky.
 
 These are the red of the kitchen's two bump maps, over pbrt's picture, with 4,096 samples and each object's whole Cryptomatte:
 
@@ -110,4 +112,5 @@ is a metre high, so it is flat where a level is white and all but vertical elsew
 | Bread bin over pbrt's | 0.96 | 1.00 | 1.02 | 1.05 | 1.05 |
 
 pbrt's picture is filtered too, and lies between two of Ferry's levels. The old 1.01 was steep bumps that were too bright, on a level that was darker than
-pbrt's. A quarter is the nearer to the unfiltered surface, so it stays.
+pbrt's. A quarter is the nearer to the unfiltered surface, so it stays. Neither picture is the truth: at 2, 4 and 8 times the reference's size the cushion had 0.66, 0.61 and
+0.67 of its red.

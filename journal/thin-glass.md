@@ -39,8 +39,9 @@ now finds that light too. Dropping the path's share would have made a glossy flo
 keeps the density and the normal of its last vertex, and the distance back to it (8 bytes on the wire), and the two are weighed as if
 no pane were there. The weights add up to one whatever the pane passes.
 
-A path must then be able to reach all that its shadow ray could, so it may cross panes after its last bounce. A pane that glows is
-the exception: the path has one credit left, and that must go home with the light. Such a pane loses the path's share at the last bounce.
+A path must then be able to reach all that its shadow ray could, so it may cross panes after its last bounce. On a pane that glows it has one credit left, which must go home with any light. So it either takes the glow or goes on, each half of the time and at twice the weight.
+
+A crossing is no bounce, unless its landing may also cast a shadow ray or give light, which takes credit. The camera's first hit has a credit of its own.
 
 `regularize` made panes rough, and a rough pane samples lights itself, which would have counted the sun twice. It now makes only a
 pane's reflection rough.

@@ -1,0 +1,16 @@
+# Cut-outs were shrunk to 1,024 texels in silence
+
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** `render/cut-out-shrunk-to-1024`.
+
+**How it showed.** A mask of 4,096 with stripes two texels wide was an even haze.
+
+**Cause.** A mask is resident with its geometry, and was averaged down to bound its size.
+
+**Fix.** A mask keeps every texel, in tiles of 16 by 16 that are even, a bit a texel or a byte a texel.
+
+**Test.** `scene.AlphaMask.KeepsEveryTexelOfALargeImage`. The script was seen to fail without the fix.
+
+**Cost.** A mask of 4,096 takes up to 2.4 MB if it is cut hard, and 17 MB if it is soft all over, on each worker that uses it. It took 1 MB.
+Scenes must be pushed again.
+
+**Attempts to break it.** None yet.

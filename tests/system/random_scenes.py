@@ -1,0 +1,183 @@
+"""Small random scenes and shots that use every feature, with awkward values. A seed decides all of one."""
+
+import dataclasses
+
+import numpy
+import OpenImageIO
+from made_scenes import Gltf, ball, camera, cube, lambert, moved, rotate, scale, shear, square, translate
+
+AOVS = ["albedo", "normal", "depth", "position", "diffuse", "specular", "emission", "light_groups", "cryptomatte"]
+PROFILE = "IESNA:LM-63-2002\nTILT=NONE\n1 -1 1 3 1 1 2 0 0 0\n1 1 10\n0 60 120\n0\n3 1 0\n"
+
+
+class RandomScene:
+    def __init__(self, seed, folder):
+        self.random = numpy.random.default_rng(seed)
+        self.folder = folder
+        self.size = self.one_of(1, 1, 1, 1e-4, 3e4)
+        self.where = scale(self.size) @ translate(*self.one_of((0, 0, 0), (0, 0, 0), (900, -40, 300)))
+        self.gltf = Gltf()
+        self.names = []
+        self.add_objects()
+        self.source = self.gltf.write(folder)
+        self.shot = self.make_shot()
+
+    def one_of(self, *choices):
+        return choices[self.random.integers(len(choices))]
+
+    def chance(self, probability):
+        return bool(self.random.random() < probability)
+
+    def some_of(self, probability, **values):
+        return {key: value for key, value in values.items() if self.chance(probability)}
+
+    def share(self):
+        return self.one_of(0, 1, 1e-7, 0.045, *self.random.random(4))
+
+    def color(self):
+        return [self.share() for _ in range(3)] if self.chance(0.5) else self.random.uniform(0.5, 1, 3).tolist()
+
+    def point(self):
+        """Half lie on a lattice, so that many things touch or coincide."""
+        point = self.random.uniform(-2, 2, 3)
+        return point.round() if self.chance(0.5) else point
+
+    def texture(self):
+        sides = self.one_of((1, 1), (3, 70), (40, 40), (130, 67))
+        texels = self.random.integers(0, 256, (*sides, 4))
+        return self.gltf.texture(255 * (texels > 100) if self.chance(0.4) else texels) | self.some_of(0.2, texCoord=1)
+
+    def textures(self, *keys):
+        return {key: self.texture() for key in keys if self.chance(0.25)}
+
+    def material(self, name):
+        base = {"baseColorFactor": [*self.color(), self.one_of(1, 0.6)], "metallicFactor": self.one_of(0, 0, 1, 0.5)}
+        base |= {"roughnessFactor": self.one_of(0, self.share())}
+        base |= self.textures("baseColorTexture", "metallicRoughnessTexture")
+        extensions = self.some_of(
+            0.25,
+            ior={"ior": self.one_of(1, 1.001, 1.5, 4)},
+            specular={"specularFactor": self.share(), "specularColorFactor": self.color()},
+            clearcoat={"clearcoatFactor": self.share(), "clearcoatRoughnessFactor": self.share()},
+            sheen={"sheenColorFactor": self.color(), "sheenRoughnessFactor": self.share()},
+            anisotropy={"anisotropyStrength": self.share(), "anisotropyRotation": self.share()},
+            diffuse_transmission={"diffuseTransmissionFactor": self.share()},
+        )
+        if self.chance(0.5):
+            extensions |= {"transmission": {"transmissionFactor": self.one_of(1, 1, 0.5)}}
+            extensions |= self.some_of(0.5, volume={"thicknessFactor": 1})
+        material = {"name": name, "pbrMetallicRoughness": base, "doubleSided": self.chance(0.5)}
+        material["alphaMode"] = self.one_of("OPAQUE", "OPAQUE", "OPAQUE", "MASK", "BLEND")
+        material["extensions"] = {f"KHR_materials_{key}": value for key, value in extensions.items()}
+        if self.chance(0.2):
+            material |= {"emissiveFactor": self.color()} | self.textures("emissiveTexture")
+        return material | self.textures("normalTexture")
+
+    def shape(self):
+        shape = self.one_of(square(), square(14), cube(), cube(5), ball(4), ball(20))
+        normals = self.one_of(None, shape.positions + (0, 1e-3, 0), self.random.normal(size=shape.positions.shape))
+        return dataclasses.replace(shape, normals=normals, second_uvs=3 * shape.uvs[:, ::-1])
+
+    def place(self):
+        turn = rotate(self.one_of(0, 90, self.random.uniform(0, 360)), *self.one_of((1, 0, 0), self.random.normal(size=3)))
+        sizes = scale(*self.random.choice([1, 1, 0.5, 2, -1, 0.01], 3))
+        return translate(*self.point()) @ turn @ shear(self.one_of(0, 0, 0.7)) @ sizes
+
+    def add_objects(self):
+        self.add("floor", square(24), lambert(0.6) | {"name": "floor"}, [translate(0, -2, 0) @ scale(6)])
+        for number in range(self.random.integers(3, 9)):
+            first = self.place()
+            stack = [first @ translate(0, 0.01 * i, 0) for i in range(self.one_of(2, 20))]
+            nest = [first @ scale(0.8**i) for i in range(6)]
+            places = self.one_of([first], [first, first], [self.place() for _ in range(5)], stack, nest)
+            self.add(f"thing {number}", self.shape(), self.material(f"thing {number}"), places)
+
+    def add(self, name, shape, material, places):
+        self.gltf.add(shape, material, *(self.where @ place for place in places))
+        for node in self.gltf.lists["nodes"][-len(places) :]:
+            node["name"] = name
+        self.names.append(name)
+
+    def patterns(self):
+        return [self.one_of("", "!", "!") + self.one_of(*self.names, "thing *", "lights", "fog") for _ in range(2)]
+
+    def light(self):
+        size, at, direction = self.size, moved(self.where, self.point()), self.random.normal(size=3)
+        glow = {"radiance": 4 * numpy.array(self.color()), "reflectance": self.share(), "two_sided": self.chance(0.5)}
+        lamp = {"position": at, "intensity": 9 * size**2 * numpy.array(self.color())}
+        beam = self.some_of(0.4, radius=0.3 * size, ies="profile.ies", gobo="sky.exr")
+        corners = moved(self.where, [self.point() for _ in range(4)])
+        light = self.one_of(
+            {"type": "point"} | lamp,
+            {"type": "spot", "direction": direction, "inner_angle": 10, "outer_angle": 80} | lamp | beam,
+            {"type": "distant", "direction": direction, "irradiance": 3, "angle": self.one_of(0, 0.53, 180)},
+            {"type": "environment", "rotation": 40, "mapping": self.one_of("equal_area", "latitude_longitude")}
+            | self.some_of(0.6, image="sky.exr"),
+            {"type": "sphere", "center": at, "radius": size * self.one_of(1e-3, 0.5, 1)} | glow,
+            {"type": "disk", "center": at, "radius": size} | self.some_of(0.5, normal=direction) | glow,
+            {"type": "rectangle", "center": at, "edge_u": [2 * size, 0, 0], "edge_v": [0, 0, size]} | glow,
+            {"type": "mesh", "positions": corners, "triangles": [[0, 1, 2], [2, 1, 3], [2, 1, 0]]} | glow,
+        )
+        return light | self.some_of(
+            0.15,
+            group=self.one_of("key", "fill"),
+            exposure=self.one_of(-32, 3),
+            temperature=self.one_of(1000, 40000),
+            visible_to_camera=False,
+            visible_in_reflections=False,
+            casts_shadows=False,
+            illuminates=self.patterns(),
+            shadowed_by=self.patterns(),
+        )
+
+    def override(self):
+        shares = "metalness roughness specular_weight transmission_weight coat_weight coat_roughness sheen_roughness"
+        values = {key: self.share() for key in shares.split()}
+        values |= {key: self.color() for key in ("base_color", "coat_color", "sheen_color")}
+        values |= {"ior": self.one_of(1, 4), "anisotropy": self.one_of(-1, 0.5, 1), "anisotropy_rotation": 70}
+        absorbing = self.one_of({}, {"transmission_color": self.color(), "transmission_depth": self.size})
+        return {"name": self.one_of("*", *self.names)} | self.some_of(0.2, thin_walled=self.chance(0.5), **values) | absorbing
+
+    def view(self):
+        view = camera(self.one_of((0, 0, 6), (4, 3, 4), (0.3, 0.2, 1)), (0, -0.5, 0), where=self.where)
+        return view | self.some_of(
+            0.25,
+            fov=self.one_of(5, 150),
+            fov_axis=self.one_of("horizontal", "shorter"),
+            mirrored=True,
+            lens_radius=0.05 * self.size,
+            orthographic_height=4 * self.size,
+            exposure=self.one_of(1e-3, 30),
+            motion={"position": [0.3 * self.size, 0, 0], "fov": 2},
+        ) | {"focus_distance": 5 * self.size}
+
+    def make_shot(self):
+        (self.folder / "profile.ies").write_text(PROFILE)
+        sky = (self.random.random((8, 8, 3)) ** 9 * 9).astype(numpy.float32)
+        assert OpenImageIO.ImageBuf(sky).write(str(self.folder / "sky.exr"))
+        lights = [{"type": "environment", "radiance": 0.3}, *(self.light() for _ in range(self.random.integers(1, 6)))]
+        settings = {"visible": False, "visible_to_camera": False, "holdout": True}
+        fog = {"density": self.one_of(0.05, 0.5) / self.size, "color": self.color(), "anisotropy": self.one_of(-0.95, 0, 0.95)}
+        return {
+            "camera": self.view(),
+            "lights": lights + lights[-1:] * self.one_of(0, 0, 1),
+            "resolution": (37, 35),
+            "spp": 4,
+            "seed": int(self.random.integers(1 << 50)),
+            "bounces": self.one_of(0, 1, 2, 5, 8, 30),
+            "aovs": [name for name in AOVS if self.chance(0.5)],
+            "materials": [self.override() for _ in range(self.random.integers(4))],
+        } | self.some_of(
+            0.3,
+            clamp=self.one_of(1e-3, 3),
+            regularize=True,
+            overscan=(3, 1),
+            transparent_sky=True,
+            half_floats=True,
+            color_space="acescg",
+            convert_colors=False,
+            filter={"shape": self.one_of("box", "triangle"), "radius": self.one_of(0, 2)},
+            fog=fog | self.some_of(0.5, falloff=self.size),
+            groups=[{"name": "default", "gain": self.one_of(0, 2), "tint": self.color()}],
+            objects=[{"name": self.one_of(*self.names, "lights")} | self.some_of(0.5, **settings) for _ in range(2)],
+        )
