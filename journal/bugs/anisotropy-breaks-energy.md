@@ -10,6 +10,6 @@
 
 **Test.** `shading.Anisotropy.WhiteDielectricsVanishInAFurnace`. The script was seen to fail without the fix.
 
-**Cost.** A hit on anisotropic plastic samples 34 more facets, and one on anisotropic solid glass 144.
+**Cost.** A hit on anisotropic plastic samples 34 more facets, and one on anisotropic solid glass 377.
 
 **Attempts to break it.** None yet.

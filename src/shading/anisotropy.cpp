@@ -122,7 +122,7 @@ Floats anisotropic_dielectric_albedo(const VisibleFacets& facets, Floats eta) {
 
 Floats anisotropic_glass_albedo(const VisibleFacets& facets, Floats eta) {
   Floats sum = 0;
-  for_each_facet(facets, 144, 89, [&](const WideVec3& m, float share) {
+  for_each_facet(facets, 377, 233, [&](const WideVec3& m, float share) {
     sum = sum + escaping_glass(facets, m, eta) * share;
   });
   return clamp(sum, 0.01f, 1);

@@ -66,7 +66,10 @@ CoatEscape walk(std::span<const Numbers> photons, float metal, float coat, float
       const auto [u0, u1, u2, u3] = numbers[1 + i];
       const Meeting below(facets_at(cosine, metal), {u0, u1});
       const Meeting above(facets_at(below.mirrored_cosine, coat), {u2, u3}, 1 / eta);
-      weight = weight * below.mirrored;
+      // Each surface gives that light back, as the lobes do.
+      weight = weight * below.mirrored /
+               (mirror_albedo(clamp(cosine, kLeastCosine, 1), metal) *
+                glass_albedo(clamp(below.mirrored_cosine, kLeastCosine, 1), coat, 1 / eta));
       escaped[i] = escaped[i] + weight * above.passed;
       tried[i] = tried[i] + weight * (above.passed + above.mirrored);
       weight = weight * above.mirrored;

@@ -27,7 +27,8 @@ class LightsInOnePlace(FloorTest):
             self.assert_mean(self.irradiance(self.floor(), light, light, spp=256), 2 * once)
 
     def test_a_light_that_is_flush_with_a_ceiling_gives_all_its_light(self):
-        scene = self.floor().add(square(), lambert(0), PANEL @ scale(1.7))
+        """Rounding has put the ceiling just in front of it."""
+        scene = self.floor().add(square(), lambert(0), PANEL @ translate(0, 5e-7, 0) @ scale(1.7))
         self.assert_mean(self.irradiance(scene, RECTANGLE, spp=256), 7 * from_panel(PANEL, lambda u, v: 1))
 
     def test_the_camera_sees_one_light_once_along_the_edge_between_its_triangles(self):
