@@ -26,7 +26,7 @@ inline constexpr std::string_view kSumsTag = "FerrySu2";
 inline constexpr std::string_view kImageSummaryTag = "FerryIs1";
 inline constexpr std::string_view kOrdersTag = "FerryRo1";
 inline constexpr std::string_view kDeliveredTag = "FerryRd1";
-inline constexpr std::string_view kReaderTag = "FerryHb1";
+inline constexpr std::string_view kReaderTag = "FerryHb2";
 
 inline constexpr std::string_view kFormatTags[] = {
     kIndexTag, kRegionTag,       kExtendedRegionTag, kMaskTag,      kImageTag,

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <future>
+#include <random>
 #include <set>
 #include <thread>
 
@@ -32,8 +33,19 @@ constexpr size_t kMostIdleConnections = 64;
 constexpr auto kRetryPause = 50ms;
 constexpr auto kSilentTrouble = 2s;
 constexpr auto kReportInterval = 30s;
+constexpr uint64_t kNoVersion = ~uint64_t{0};
+
+void set_version(auto& change, uint64_t version) {
+  change.set_version(version);
+  if (change.change_key() == 0) change.set_change_key(draw_change_key());
+}
 
 }  // namespace
+
+uint64_t draw_change_key() {
+  std::random_device random;
+  return uint64_t{random()} << 32 | random() | 1;
+}
 
 FarmClient::FarmClient(Options options)
     : options_(std::move(options)),
@@ -45,14 +57,20 @@ FarmClient::FarmClient(Options options)
 
 FarmClient::~FarmClient() = default;
 
+// The first try has a version that the farm cannot have, and only finds out the true one. A
+// conflict is tried again only if the farm is sure that no earlier try has had an effect.
 pb::ApiResponse FarmClient::ask(const pb::ApiRequest& request) {
-  if (!request.has_push() && !request.has_remove()) return ask_the_leader(request);
-  for (pb::ApiRequest versioned = request;;) {
-    if (request.has_push()) versioned.mutable_push()->set_version(scenes_version_);
-    if (request.has_remove()) versioned.mutable_remove()->set_version(scenes_version_);
+  if (!request.has_push() && !request.has_remove() && !request.has_tidy())
+    return ask_the_leader(request);
+  pb::ApiRequest versioned = request;
+  for (uint64_t version = kNoVersion;;) {
+    if (request.has_push()) set_version(*versioned.mutable_push(), version);
+    if (request.has_remove()) set_version(*versioned.mutable_remove(), version);
+    if (request.has_tidy()) set_version(*versioned.mutable_tidy(), version);
     pb::ApiResponse response = ask_the_leader(versioned);
     if (response.status() != pb::ApiResponse::CONFLICT) return response;
-    scenes_version_ = response.scenes_version();
+    if (version != kNoVersion && response.may_have_been_made()) return response;
+    version = response.scenes_version();
   }
 }
 
@@ -169,9 +187,28 @@ bool FarmClient::is_suspect(const std::string& url) {
   return suspect_until_.contains(url) && Clock::now() < suspect_until_[url];
 }
 
+// A gateway that fails may only be cut off from the worker, so the others are tried too.
 pb::ApiResponse FarmClient::ask_once(const pb::ApiRequest& request) {
+  if (!is_for_a_gateway(request)) return ask_at(presumed_leader(), request);
+  std::set<std::string> tried{gateways_.acquire(presumed_leader())};
+  pb::ApiResponse first = ask_at(*tried.begin(), request);
+  if (first.status() != pb::ApiResponse::FAILED &&
+      first.status() != pb::ApiResponse::REFUSED_FOR_NOW)
+    return first;
+  while (const std::optional<std::string> url =
+             gateways_.acquire_another(presumed_leader(), tried)) {
+    pb::ApiResponse response = ask_at(*url, request);
+    if (response.status() == pb::ApiResponse::OK) {
+      for (const std::string& failed : tried) gateways_.shun(failed);
+      return response;
+    }
+    tried.insert(*url);
+  }
+  return first;
+}
+
+pb::ApiResponse FarmClient::ask_at(const std::string& url, const pb::ApiRequest& request) {
   const bool is_bulk = is_for_a_gateway(request);
-  const std::string url = is_bulk ? gateways_.acquire(presumed_leader()) : presumed_leader();
   Connection connection = take_connection(url);
   pb::ApiResponse response = exchange_while_alive(*connection, url, request);
   if (is_bulk) gateways_.release(url, response.status() == pb::ApiResponse::UNAVAILABLE);
@@ -237,6 +274,11 @@ FarmClient::Connection FarmClient::take_connection(const std::string& url) {
 void FarmClient::keep_connection(const std::string& url, Connection connection) {
   const std::lock_guard lock(idle_mutex_);
   if (idle_.count(url) < kMostIdleConnections) idle_.emplace(url, std::move(connection));
+}
+
+void FarmClient::endure(const std::string& trouble, Seconds waited) {
+  if (options_.patience && waited > *options_.patience) throw RefusedForNow("{}", trouble);
+  report_trouble(trouble);
 }
 
 void FarmClient::report_trouble(const std::string& trouble) {

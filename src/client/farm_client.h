@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <chrono>
 #include <functional>
 #include <map>
@@ -40,12 +39,16 @@ class FarmClient {
   const Options& options() const { return options_; }
 
   // The leader's answer, whatever its status. Throws RefusedForNow when patience runs out. It
-  // gives a push or a removal its `version`.
+  // gives a push or a removal its `version`, and a `change_key` if it has none.
   pb::ApiResponse ask(const pb::ApiRequest& request);
   // The same, but any status other than OK is thrown as the Error that it stands for.
   pb::ApiResponse call(const pb::ApiRequest& request) { return accepted(ask(request)); }
   // One try at one coordinator. It is UNAVAILABLE within seconds if that one is frozen or gone.
   pb::ApiResponse ask_once(const pb::ApiRequest& request);
+
+  // For a caller that waits for the farm: tells the user why, or throws RefusedForNow if patience
+  // has run out.
+  void endure(const std::string& trouble, Seconds waited);
 
   // Connects to every gateway in the background, so that the first bulk data need not wait.
   void expect_bulk_data() { gateways_.probe_all(); }
@@ -57,6 +60,7 @@ class FarmClient {
   using Presence = CoordinatorProbe::Presence;
 
   pb::ApiResponse ask_the_leader(const pb::ApiRequest& request);
+  pb::ApiResponse ask_at(const std::string& url, const pb::ApiRequest& request);
   Connection connect(const std::string& url) const;
   // Throws Failure if no answer comes.
   pb::ApiResponse exchange(WebClient& connection, const pb::ApiRequest& request,
@@ -78,7 +82,6 @@ class FarmClient {
   const Options options_;
   const std::optional<Tls> tls_;
 
-  std::atomic<uint64_t> scenes_version_ = 0;
   std::mutex mutex_;
   std::string leader_;  // Presumed; empty until the first request.
   size_t turn_ = 0;     // Which of the coordinators to try when nothing better is known.
@@ -89,5 +92,7 @@ class FarmClient {
   std::map<std::string, CoordinatorProbe> probes_;  // Under `mutex_`. None is ever erased.
   GatewayPicker gateways_;  // Last, because its probes use the rest until it is destroyed.
 };
+
+uint64_t draw_change_key();
 
 }  // namespace ferry

@@ -38,6 +38,31 @@ uint32_t ask_for_job(FarmClient& farm) {
   return farm.call(request).job().job();
 }
 
+TEST(FarmClient, GoesRoundAGatewayThatCannotReachAWorker) {
+  for (const bool is_leader_cut : {false, true}) {
+    const auto gateway = [](bool leads, bool is_cut) {
+      return [=](const pb::ApiRequest& request) {
+        if (!request.has_upload()) return leads ? lead(request) : *point_to("")(request);
+        return is_cut ? api_refusal(pb::ApiResponse::FAILED, "no answer") : pb::ApiResponse();
+      };
+    };
+    FakeCoordinator leader(gateway(true, is_leader_cut));
+    FakeCoordinator standby(gateway(false, !is_leader_cut));
+    FarmClient farm({{{leader.url(), standby.url()}}});
+    pb::ApiRequest upload;
+    upload.mutable_upload();
+    const auto uploads_at = [](FakeCoordinator& server) {
+      return std::ranges::count_if(server.requests(), &pb::ApiRequest::has_upload);
+    };
+    // A standby is not used until it has answered a probe.
+    pb::ApiResponse response;
+    while (uploads_at(standby) == 0) response = farm.ask_once(upload);
+    EXPECT_EQ(response.status(), pb::ApiResponse::OK);
+    for (int i = 0; i < 10; ++i) EXPECT_EQ(farm.ask_once(upload).status(), pb::ApiResponse::OK);
+    EXPECT_EQ(uploads_at(standby), is_leader_cut ? 11 : 1);
+  }
+}
+
 TEST(FarmClient, FollowsAHintAndStaysWithTheLeader) {
   FakeCoordinator unlisted(lead);
   FakeCoordinator standby(point_to(unlisted.url()));
@@ -59,6 +84,26 @@ TEST(FarmClient, GivesARemovalTheVersionThatItIsTold) {
   request.mutable_remove()->set_scene("a");
   farm.call(request);
   EXPECT_EQ(leader.requests().back().remove().version(), 7);
+}
+
+TEST(FarmClient, DoesNotRepeatAChangeThatMayHaveBeenMade) {
+  FakeCoordinator leader([tries = 0](const pb::ApiRequest& request) mutable {
+    if (!request.has_tidy() || ++tries > 3) return pb::ApiResponse();
+    pb::ApiResponse response = api_refusal(pb::ApiResponse::CONFLICT, "changed");
+    response.set_scenes_version(tries);
+    response.set_may_have_been_made(tries != 2);
+    return response;
+  });
+  FarmClient farm({{{leader.url()}}});
+  pb::ApiRequest request;
+  request.mutable_tidy();
+  EXPECT_THROW(farm.call(request), RefusedForNow);
+  std::set<uint64_t> keys;
+  for (const pb::ApiRequest& sent : leader.requests()) {
+    if (sent.has_tidy()) keys.insert(sent.tidy().change_key());
+  }
+  EXPECT_THAT(keys, ElementsAre(testing::Ne(0)));
+  EXPECT_EQ(leader.requests().back().tidy().version(), 2);
 }
 
 TEST(FarmClient, IsNotTrappedByAStaleHint) {

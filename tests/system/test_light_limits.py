@@ -28,8 +28,9 @@ class LightsInOnePlace(FloorTest):
 
     def test_a_light_that_is_flush_with_a_ceiling_gives_all_its_light(self):
         """Rounding has put the ceiling just in front of it."""
-        scene = self.floor().add(square(), lambert(0), PANEL @ translate(0, 5e-7, 0) @ scale(1.7))
-        self.assert_mean(self.irradiance(scene, RECTANGLE, spp=256), 7 * from_panel(PANEL, lambda u, v: 1))
+        light = {"type": "rectangle", "center": [0, 1, 0], "edge_u": [4, 0, 0], "edge_v": [0, 0, 4], "radiance": 1}
+        scene = self.floor().add(square(), lambert(0), translate(0, 1 - 5e-7, 0) @ scale(3))
+        self.assert_mean(self.irradiance(scene, light, spp=256), self.irradiance(self.floor(), light, spp=256))
 
     def test_the_camera_sees_one_light_once_along_the_edge_between_its_triangles(self):
         view = camera((0, 0, 0), (0, 1, 0), (0, 0, 1), orthographic_height=0.5)

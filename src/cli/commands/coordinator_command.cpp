@@ -9,6 +9,7 @@
 #include "coordinator/election/coordinator_registry.h"
 #include "coordinator/gateway/gateway.h"
 #include "coordinator/http/http_server.h"
+#include "coordinator/http/revocation_list.h"
 #include "net/tcp_transport.h"
 #include "net/web/client.h"
 #include "protocol/probe/kernel_probe.h"
@@ -28,6 +29,7 @@ struct CoordinatorCommand {
   ReplicaAllowance replicas;
   std::string logs;
   Duration keep_unused = CoordinatorOptions().keep_unused;
+  uint64_t library_memory = CoordinatorOptions().library_memory;
   JobLimits limits;
 };
 
@@ -105,8 +107,8 @@ void run_coordinator(const CoordinatorCommand& command) {
   std::optional<HttpServer::Security> security;
   if (node.secrets) {
     tls = node.secrets->tls_for(advertised.host);
-    security = {*tls, node.secrets->tokens()};
-    security->tokens.entries();  // Reads the tokens now, so that a bad file fails at the start.
+    const TokenStore store = node.secrets->tokens();
+    security = {*tls, std::make_shared<TokenCache>(store, store.read())};
   }
   const std::string url = url_of(advertised, tls);
 
@@ -121,10 +123,13 @@ void run_coordinator(const CoordinatorCommand& command) {
                                    .limits = command.limits,
                                    .replicas = command.replicas,
                                    .keep_unused = command.keep_unused,
+                                   .library_memory = command.library_memory,
                                    .address = transport.address(),
                                    .on_leader = [&](const Address& at) { gateway.set_leader(at); }};
   Coordinator coordinator(options, runtime, transport, metadata);
   CoordinatorRegistry registry(options, runtime, metadata);
+  std::optional<RevocationList> revocations;
+  if (security) revocations.emplace(security->tokens, runtime, metadata);
   MemberWatch watch(command.etcd, tls);
   const auto handle_on_loop = [&](pb::ApiRequest request, Reply::Answer answer) {
     runtime.post([&, request = std::move(request), answer = std::move(answer)]() mutable {
@@ -141,6 +146,8 @@ void run_coordinator(const CoordinatorCommand& command) {
     });
   };
   const auto handle = [&](pb::ApiRequest request, Reply::Answer answer) {
+    if (revocations && !revocations->has_been_read() && !request.has_coordinator())
+      return answer(api_refusal(pb::ApiResponse::UNAVAILABLE, "it has not yet heard from etcd"));
     if (is_for_a_gateway(request)) return gateway.handle(std::move(request), std::move(answer));
     if (!request.has_coordinator()) return handle_on_loop(std::move(request), std::move(answer));
     // The doctor asks this, and a rolling restart goes by its word.
@@ -192,6 +199,8 @@ void add_coordinator_command(CLI::App& program) {
       "Keep older versions of scenes, abandoned pushes and blobs of no scene this long")
       ->type_name("SECONDS")
       ->default_str(fmt::format("{:.0f}", seconds(options->keep_unused)));
+  add_size_option(command, "--library-memory", options->library_memory,
+                  "The most memory for what the leader knows of all the farm's scenes");
   add_limit_options(command, options->limits);
   command.footer(
       "Run two or more. One is elected to lead, and the others stand by. All carry bulk data.");

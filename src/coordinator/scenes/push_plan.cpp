@@ -95,6 +95,18 @@ std::vector<BlobId> blobs_of(const SceneIndex& scene) {
   return ids;
 }
 
+NewBytes bytes_new_to_the_farm(const SceneIndex& scene, const BlobLocations& locations) {
+  NewBytes found;
+  const auto count = [&](const BlobId& id, uint64_t bytes) {
+    const size_t copies = locations.holders(id).size();
+    if (copies < 2) found.all += bytes;
+    if (copies == 1) found.on_one_disk += bytes;
+  };
+  for (const auto& region : scene.regions()) count(region.blob, region.bytes);
+  for (const auto& record : scene.assets()) count(record.asset.blob, record.asset.bytes);
+  return found;
+}
+
 std::map<BlobId, Holders> holders_by_blob(const SceneIndex* scene, const Placement& placement) {
   std::map<BlobId, Holders> holders;
   for (size_t region = 0; scene != nullptr && region < placement.size(); ++region)

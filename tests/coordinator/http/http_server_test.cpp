@@ -59,7 +59,7 @@ TEST(HttpServer, EveryRequestAndItsAnswerSurviveTheTrip) {
   for (const auto& [request_text, response_text] : exchanges) {
     FakeCoordinator server(always(response_text));
     const auto request = parsed<pb::ApiRequest>(request_text);
-    EXPECT_EQ(FarmClient({{{server.url()}}}).ask(request).DebugString(),
+    EXPECT_EQ(FarmClient({{{server.url()}}}).ask_once(request).DebugString(),
               parsed<pb::ApiResponse>(response_text).DebugString());
     EXPECT_EQ(server.requests().at(0).DebugString(), request.DebugString());
     cases.insert(request.request_case());
@@ -111,6 +111,18 @@ TEST(HttpServer, WhatIsMalformedNeverReachesTheLeader) {
   http.set_compress(true);  // Nothing is ever inflated.
   EXPECT_EQ(http.Post("/v1/scenes", bomb, "application/json")->status, 400);
   EXPECT_TRUE(server.requests().empty());
+}
+
+TEST(HttpServer, ANameThatIsNotUtf8IsRefusedInWordsThatAClientCanRead) {
+  FakeCoordinator server([](const pb::ApiRequest&) {
+    return api_refusal(pb::ApiResponse::NOT_FOUND, "there is no caf\xe9");
+  });
+  FarmClient farm({{{server.url()}}});
+  pb::ApiRequest request;
+  request.mutable_scene()->set_scene("caf\xe9");
+  EXPECT_EQ(farm.ask_once(request).status(), pb::ApiResponse::NOT_FOUND);
+  request.mutable_proofs()->set_layer("caf\xe9");
+  EXPECT_EQ(farm.ask_once(request).status(), pb::ApiResponse::BAD_INPUT);
 }
 
 TEST(HttpServer, ServesThePageWithoutALeader) {
