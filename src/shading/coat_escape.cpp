@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "base/math/elementary.h"
 #include "base/sampling/sampler.h"
 #include "shading/directional_albedo.h"
 #include "shading/fresnel.h"
@@ -58,13 +59,15 @@ CoatEscape walk(std::span<const Numbers> photons, float metal, float coat, float
   const VisibleFacets top = facets_at(gather([](int lane) { return node(lane, kCosines); }), coat);
   std::array<Floats, kTries> escaped{};
   std::array<Floats, kTries> tried{};
+  Floats grazing = 0;
   for (const Numbers& numbers : photons) {
     const Meeting entry(top, {numbers[0][0], numbers[0][1]}, eta);
     Floats weight = entry.passed;
     Floats cosine = entry.passed_cosine;
     for (int i = 0; i < kTries; ++i) {
       const auto [u0, u1, u2, u3] = numbers[1 + i];
-      const Meeting below(facets_at(cosine, metal), {u0, u1});
+      const VisibleFacets facets = facets_at(cosine, metal);
+ const Meeting below(facets, {u0, u1});
       const Meeting above(facets_at(below.mirrored_cosine, coat), {u2, u3}, 1 / eta);
       // Each surface gives that light back, as the lobes do.
       weight = weight * below.mirrored /
@@ -72,12 +75,18 @@ CoatEscape walk(std::span<const Numbers> photons, float metal, float coat, float
                 glass_albedo(clamp(below.mirrored_cosine, kLeastCosine, 1), coat, 1 / eta));
       escaped[i] = escaped[i] + weight * above.passed;
       tried[i] = tried[i] + weight * (above.passed + above.mirrored);
+      const Floats slant = 1 - saturate(dot(facets.wo(), below.m));
+      if (i > 0) grazing = grazing + weight * (above.passed + above.mirrored) * square(square(slant)) * slant;
       weight = weight * above.mirrored;
       cosine = above.mirrored_cosine;
     }
   }
   const auto share = [](Floats part, Floats whole) { return select(whole > 0, part / whole, 1); };
-  return {share(escaped[0], tried[0]), share(escaped[1] + escaped[2], tried[1] + tried[2])};
+  const Floats later = tried[1] + tried[2];
+  const Floats slant = gather([&](int lane) {
+    return to_float(elementary::pow(max(double{share(grazing, later)[lane]}, 1e-10), 0.2));
+  });
+  return {share(escaped[0], tried[0]), share(escaped[1] + escaped[2], later), select(later > 0, 1 - slant, 1)};
 }
 
 std::vector<CoatEscape> integrate() {
@@ -119,7 +128,7 @@ CoatEscape coat_escape(Floats cosine, Floats metal_roughness, Floats coat_roughn
       });
     });
   };
-  return {look_up(&CoatEscape::at_first), look_up(&CoatEscape::later)};
+  return {look_up(&CoatEscape::at_first), look_up(&CoatEscape::later), look_up(&CoatEscape::later_cosine)};
 }
 
 }  // namespace ferry

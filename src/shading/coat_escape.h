@@ -9,6 +9,7 @@ namespace ferry {
 struct CoatEscape {
   Floats at_first;
   Floats later;  // At each further try.
+  Floats later_cosine;  // At which that light meets the metal's facets, as Schlick's curve sees it.
 };
 
 // For light that came in at this cosine, and an eta in [1, DielectricAlbedo::kMostEta]. It comes

@@ -155,8 +155,8 @@ WideRgb through_coat(const ReflectionLobe& lobe, Floats roughness, const WideRgb
   const Floats inner = refracted_cosine(cosine, under.eta);
   const Floats single = select(lobe.facets.smooth(), 1, mirror_albedo(inner, roughness));
   const WideRgb among_facets = mix(color, WideRgb::gray(1), single);
-  const WideRgb round = lobe.metal_fresnel(inner) * among_facets * under.trapped_left;
   const CoatEscape escape = coat_escape(cosine, roughness, under.roughness, under.eta);
+  const WideRgb round = lobe.metal_fresnel(escape.later_cosine) * among_facets * under.trapped_left;
   const Floats later = max(escape.later, 1e-3f);
   const WideRgb series = round * later / (WideRgb::gray(1) - round * (1 - later));
   return among_facets * mix(series, WideRgb::gray(1), escape.at_first);
