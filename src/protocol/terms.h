@@ -31,6 +31,8 @@ constexpr uint32_t jobs_with_accounts(size_t workers) {
 }
 
 inline constexpr uint64_t kBlobChunkBytes = kMegabyte;
+// A message that tests a link is padded with this much, which is more than a jumbo frame holds.
+inline constexpr size_t kPaddingBytes = 10 * kKilobyte;
 inline constexpr size_t kMaxIdsPerCall = 2048;
 // Scenes and bakes leave this much of each disk free, for jobs and repairs.
 inline constexpr uint64_t kDiskReserve = 64 * kMegabyte;
@@ -66,5 +68,10 @@ inline BlobId blob_id(const pb::BlobRef& blob) { return blob_id(blob.id()); }
 // Returns the ids of a job's shot, and of the images that the shot names.
 std::vector<BlobId> job_blobs(const pb::JobRecord& job);
 pb::BlobRef blob_ref(const BlobId& id, uint64_t bytes);
+// The name under which workers keep a blob that a record of this format names.
+pb::BlobRef as_stored(const pb::BlobRef& blob, uint32_t record_format);
+// Every name that workers may have for these blobs. They list one under its former id until they
+// have read it.
+std::vector<BlobId> with_aliases(std::vector<BlobId> ids, uint32_t record_format);
 
 }  // namespace ferry

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/formats.h"
 #include "base/utf8.h"
 #include "coordinator/scenes/push_plan.h"
 
@@ -534,20 +535,20 @@ void SceneLibrary::load_index(const pb::BlobRef& blob, const Reply& reply, const
   *loading_bytes_ += bytes;
   const std::shared_ptr<void> loading(nullptr,
                                       [all = loading_bytes_, bytes](void*) { *all -= bytes; });
-  const auto parsed = [this, id, then,
+  const auto parsed = [this, then,
                        loading](const Result<std::shared_ptr<const SceneIndex>>& result) {
-    // The index of a scene that is recorded has been read before, so that was by another version.
-    if (const auto scene = scenes_.find(id.hex()); scene != scenes_.end() && !result.value) {
-      scene->second.set_unreadable();
-      scene->second.require_readable();
-    }
     if (!result.value) throw BadInput("{}", result.error);
     if (recent_indices_.size() == kIndicesKept) recent_indices_.pop_back();
     recent_indices_.push_front(*result.value);
     then(*result.value);
   };
-  const auto downloaded = [this, reply, parsed](Result<Bytes> result) {
+  const auto downloaded = [this, id, reply, parsed](Result<Bytes> result) {
     if (!result.value) return reply.try_again(result.error);
+    if (const auto scene = scenes_.find(id.hex());
+        scene != scenes_.end() && !text_of(*result.value).starts_with(kIndexTag)) {
+      scene->second.set_unreadable();
+      return reply.fail(pb::ApiResponse::BAD_INPUT, scene->second.describe_loss());
+    }
     context_.runtime.offload(
         Runtime::Pool::kCompute,
         [read = std::make_shared<Bytes>(std::move(*result.value))] {

@@ -10,6 +10,7 @@ pb::BlobRef name_of(const Bytes& bytes) { return blob_ref(BlobId::of(bytes), byt
 
 pb::JobRecord job(uint32_t number, const Bytes& shot, const std::vector<Bytes>& images = {}) {
   pb::JobRecord record;
+  record.set_format(kRecordFormat);
   record.set_number(number);
   *record.mutable_shot() = name_of(shot);
   for (const Bytes& image : images) *record.add_images() = name_of(image);
