@@ -67,7 +67,7 @@ CoatEscape walk(std::span<const Numbers> photons, float metal, float coat, float
     for (int i = 0; i < kTries; ++i) {
       const auto [u0, u1, u2, u3] = numbers[1 + i];
       const VisibleFacets facets = facets_at(cosine, metal);
- const Meeting below(facets, {u0, u1});
+      const Meeting below(facets, {u0, u1});
       const Meeting above(facets_at(below.mirrored_cosine, coat), {u2, u3}, 1 / eta);
       // Each surface gives that light back, as the lobes do.
       weight = weight * below.mirrored /
@@ -76,7 +76,9 @@ CoatEscape walk(std::span<const Numbers> photons, float metal, float coat, float
       escaped[i] = escaped[i] + weight * above.passed;
       tried[i] = tried[i] + weight * (above.passed + above.mirrored);
       const Floats slant = 1 - saturate(dot(facets.wo(), below.m));
-      if (i > 0) grazing = grazing + weight * (above.passed + above.mirrored) * square(square(slant)) * slant;
+      if (i > 0)
+        grazing =
+            grazing + weight * (above.passed + above.mirrored) * square(square(slant)) * slant;
       weight = weight * above.mirrored;
       cosine = above.mirrored_cosine;
     }
@@ -86,7 +88,8 @@ CoatEscape walk(std::span<const Numbers> photons, float metal, float coat, float
   const Floats slant = gather([&](int lane) {
     return to_float(elementary::pow(max(double{share(grazing, later)[lane]}, 1e-10), 0.2));
   });
-  return {share(escaped[0], tried[0]), share(escaped[1] + escaped[2], later), select(later > 0, 1 - slant, 1)};
+  return {share(escaped[0], tried[0]), share(escaped[1] + escaped[2], later),
+          select(later > 0, 1 - slant, 1)};
 }
 
 std::vector<CoatEscape> integrate() {
@@ -128,7 +131,8 @@ CoatEscape coat_escape(Floats cosine, Floats metal_roughness, Floats coat_roughn
       });
     });
   };
-  return {look_up(&CoatEscape::at_first), look_up(&CoatEscape::later), look_up(&CoatEscape::later_cosine)};
+  return {look_up(&CoatEscape::at_first), look_up(&CoatEscape::later),
+          look_up(&CoatEscape::later_cosine)};
 }
 
 }  // namespace ferry

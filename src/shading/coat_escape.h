@@ -8,7 +8,7 @@ namespace ferry {
 // goes back to the metal.
 struct CoatEscape {
   Floats at_first;
-  Floats later;  // At each further try.
+  Floats later;         // At each further try.
   Floats later_cosine;  // At which that light meets the metal's facets, as Schlick's curve sees it.
 };
 

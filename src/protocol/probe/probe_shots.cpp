@@ -38,7 +38,8 @@ Shot linked(Shot shot, const std::string& sky, const std::string& ies_profile) {
   const AreaLight panel{RectangleShape{{0, 3, 1}, {3, 0, 0}, {0, 0, 2}}, kWarm};
   shot.lights = {
       {.source =
-           SpotLight{{2, 3, 0}, {0, -1, 0}, kWarm * 8, 40, 70, 0.3, ies_profile, sky, {1, 0, 1}, false},
+           SpotLight{
+               {2, 3, 0}, {0, -1, 0}, kWarm * 8, 40, 70, 0.3, ies_profile, sky, {1, 0, 1}, false},
        .group = "key",
        .temperature = 3200,
        .shadowed_by = {{"s*", "!sheet", "lights"}}},
