@@ -22,7 +22,7 @@ farm, which came later, gave the same scene id for a set as a local bake at the 
 The risk is cracks. Both triangles along an edge interpolate from the same end, so they find the same point; a test
 checks that every edge of a closed mesh is still matched. Of 16 million rays inside a closed ball cut over 100
 tiles, none got out. Where a cut edge is also a seam of the uvs or of materials, the triangle across it is not cut
-at the same place, and a gap as wide as a rounding error can open. Meshes that are laid out for UDIM have no
+at the same place, and a gap as wide as a rounding error would open. A sliver of a triangle fills it. Meshes that are laid out for UDIM have no
 triangle across a border, and are not cut.
 
 **A .tx file's own levels are not used.** Pages have borders and checksums, and making them from the finest level

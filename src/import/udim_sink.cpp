@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "base/error.h"
+#include "base/hash.h"
 
 namespace ferry {
 namespace {
@@ -16,6 +17,7 @@ struct Corner {
   Vec3f position;
   Vec3f normal;
   std::array<Vec2f, 2> uvs;
+  uint8_t edges = 0;  // A bit for each edge of its triangle that it is on.
 };
 using Polygon = std::vector<Corner>;  // Convex.
 
@@ -48,11 +50,13 @@ Corner crossing(const Corner& below, const Corner& above, const Axis& axis, int 
   const auto t = static_cast<float>((border - axis.at(below)) / (axis.at(above) - axis.at(below)));
   return {mix(below.position, above.position, t),
           mix(normalize_or(below.normal, Vec3f{}), normalize_or(above.normal, Vec3f{}), t),
-          {mix(below.uvs[0], above.uvs[0], t), mix(below.uvs[1], above.uvs[1], t)}};
+          {mix(below.uvs[0], above.uvs[0], t), mix(below.uvs[1], above.uvs[1], t)},
+          static_cast<uint8_t>(below.edges & above.edges)};
 }
 
-// Returns what is below the border, and leaves the rest.
-Polygon cut_off(Polygon& polygon, const Axis& axis, int border) {
+// Returns what is below the border, and leaves the rest. For each edge of the triangle that it
+// cuts, `slivers` gains what lies between that edge and the rounded crossing, which comes last.
+Polygon cut_off(Polygon& polygon, const Axis& axis, int border, std::vector<Polygon>& slivers) {
   Polygon below;
   Polygon above;
   for (size_t i = 0; i < polygon.size(); ++i) {
@@ -64,6 +68,7 @@ Polygon cut_off(Polygon& polygon, const Axis& axis, int border) {
     if (side * axis.side(to, border) >= 0) continue;
     below.push_back(side < 0 ? crossing(from, to, axis, border) : crossing(to, from, axis, border));
     above.push_back(below.back());
+    if (below.back().edges != 0) slivers.push_back({from, to, below.back()});
   }
   polygon = std::move(above);
   return below;
@@ -86,17 +91,53 @@ class Dealer {
   }
 
   void deal() && {
-    for (const auto& [a, b, c] : mesh_.triangles) divide({corner(a), corner(b), corner(c)}, 0);
+    for (const auto& [a, b, c] : mesh_.triangles) {
+      divide({corner(a, 0b101), corner(b, 0b011), corner(c, 0b110)}, 0);
+      const std::array ends{a, b, c, a};
+      for (Polygon& sliver : std::exchange(slivers_, {})) {
+        const int edge = std::countr_zero(sliver.back().edges);
+        if (!is_cut_alike_across(ends[edge], ends[edge + 1])) add_sliver(std::move(sliver));
+      }
+    }
     flush();
   }
 
  private:
-  Corner corner(uint32_t vertex) const {
+  Corner corner(uint32_t vertex, uint8_t edges = 0) const {
     const auto at = [&]<typename T>(const std::vector<T>& all) {
       if (all.empty()) return T{};
       return all[vertex];
     };
-    return {mesh_.positions[vertex], at(mesh_.normals), {at(mesh_.uvs), at(mesh_.second_uvs)}};
+    return {
+        mesh_.positions[vertex], at(mesh_.normals), {at(mesh_.uvs), at(mesh_.second_uvs)}, edges};
+  }
+
+  uint64_t hash_of_edge(uint32_t from, uint32_t to) const {
+    const auto hash = [](const Corner& end) {
+      return hash_bytes(bytes_of(std::span(&end.position, 1)),
+                        hash_bytes(bytes_of(std::span(&end.uvs, 1))));
+    };
+    return hash_of(hash(corner(from)), hash(corner(to)));
+  }
+
+  // Not so at a seam of uvs or of materials, where the triangle across has no corner at the cut.
+  bool is_cut_alike_across(uint32_t from, uint32_t to) {
+    if (edges_.empty()) {
+      for (const auto& [a, b, c] : mesh_.triangles)
+        edges_.insert(edges_.end(), {hash_of_edge(a, b), hash_of_edge(b, c), hash_of_edge(c, a)});
+      std::ranges::sort(edges_);
+    }
+    return std::ranges::binary_search(edges_, hash_of_edge(to, from));
+  }
+
+  // It closes the crack, and has the look of the crossing.
+  void add_sliver(Polygon sliver) {
+    const auto side = [&](size_t i) {
+      return to_double(sliver[i].position) - to_double(sliver[2].position);
+    };
+    if (cross(side(0), side(1)) == Vec3d{}) return;
+    sliver[0].uvs = sliver[1].uvs = sliver[2].uvs;
+    add(sliver);
   }
 
   void divide(Polygon polygon, size_t depth) {
@@ -106,7 +147,7 @@ class Dealer {
     const auto [low, high] = std::ranges::minmax(polygon, {}, std::bind_front(&Axis::at, axis));
     for (int border = axis.tile_at(axis.at(low)) + 1;
          border <= axis.tiles && axis.side(high, border) > 0; ++border) {
-      if (axis.side(low, border) < 0) divide(cut_off(polygon, axis, border), depth + 1);
+      if (axis.side(low, border) < 0) divide(cut_off(polygon, axis, border, slivers_), depth + 1);
     }
     divide(std::move(polygon), depth + 1);
   }
@@ -163,6 +204,8 @@ class Dealer {
   std::vector<int> place_;  // A tile on each axis.
   std::map<std::vector<int>, Mesh> waiting_;
   size_t waiting_triangles_ = 0;
+  std::vector<Polygon> slivers_;  // Of the triangle that is being cut.
+  std::vector<uint64_t> edges_;   // The hashes of all, in order, once one has been cut.
 };
 
 // The sink behind refuses any other, and says why.

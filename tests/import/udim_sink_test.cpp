@@ -15,7 +15,7 @@ constexpr AssetKey kOtherSet = 2;
 
 // A closed octahedron, whose triangles each lie over many tiles of two sets that are mapped apart.
 // A tile's key is its number.
-void pour_octahedron(uint64_t seed, SceneSink& behind) {
+void pour_octahedron(uint64_t seed, SceneSink& behind, bool has_seams = false) {
   UdimSink sink(behind);
   UdimSink::Tiles tiles;
   for (UdimNumber number = kFirstUdim; number < kFirstUdim + 70; ++number) tiles[number] = number;
@@ -31,6 +31,13 @@ void pour_octahedron(uint64_t seed, SceneSink& behind) {
   for (uint32_t i = 0; i < 4; ++i) {
     mesh.triangles.push_back({i, (i + 1) % 4, 4});
     mesh.triangles.push_back({(i + 1) % 4, i, 5});
+  }
+  if (has_seams) {
+    // No crossing is then exactly on its edge, where it would leave no crack.
+    for (Vec3f& p : mesh.positions) p += Vec3f{0.31f * p.y + 3, 0.17f * p.z + 5, 0.23f * p.x + 7};
+    mesh.positions.push_back(mesh.positions[0]);
+    mesh.uvs.push_back({3.3f, -4.4f});
+    mesh.triangles[0][0] = mesh.positions.size() - 1;
   }
   sink.add_mesh(std::move(mesh), {}, 0, "here");
 }
@@ -55,10 +62,10 @@ TEST(UdimSink, CutsByTheSecondCoordinatesIfTheSetReadsThem) {
   }
 }
 
-TEST(UdimSink, CuttingLeavesAClosedMeshClosed) {
+void expect_closed_after_cutting(bool has_seams) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     testing::RecordingSink recorded;
-    pour_octahedron(seed, recorded);
+    pour_octahedron(seed, recorded, has_seams);
     using Point = std::array<float, 3>;
     std::map<std::pair<Point, Point>, int> unmatched;
     for (const auto& [mesh, transform, prototype] : recorded.meshes) {
@@ -77,6 +84,10 @@ TEST(UdimSink, CuttingLeavesAClosedMeshClosed) {
         << seed;
   }
 }
+
+TEST(UdimSink, CuttingLeavesAClosedMeshClosed) { expect_closed_after_cutting(false); }
+
+TEST(UdimSink, CuttingOpensNoCrackAtASeam) { expect_closed_after_cutting(true); }
 
 TEST(UdimSink, EveryPieceLiesWithinTheTilesThatItNames) {
   testing::RecordingSink recorded;
