@@ -24,5 +24,5 @@ to a picture. At 256 samples and 8 bounces:
 | The file's RGB | 0.475, 0.099 | 1.040 | 1.003 |
 | Through a spectrum | 0.385, 0.103 | 1.004 | 1.003 |
 
-A textured base is left alone, since it would need a fit for every texel, so a saturated texture
-under a coat is still more saturated than in pbrt.
+A fit for every texel would take minutes, so a textured base is interpolated among the fits of 17 x 17 x 17
+colours ([bugs/coated-textures-too-saturated.md](bugs/coated-textures-too-saturated.md)).

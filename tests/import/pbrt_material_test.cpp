@@ -61,6 +61,23 @@ TEST_F(PbrtMaterial, TwoRoughnessesMakeACoatAnisotropic) {
   EXPECT_THAT(warnings, ElementsAre());
 }
 
+TEST_F(PbrtMaterial, ACoatActsOnATextureAsOnAColour) {
+  for (const Rgb c : {Rgb{1, 0.4f, 0.02f}, Rgb{0.1f, 0.3f, 0.9f}, Rgb::gray(0.97f)}) {
+    const Rgb plain =
+        parameters(
+            fmt::format(R"(Material "coateddiffuse" "rgb reflectance" [{} {} {}])", c.r, c.g, c.b))
+            .base_color;
+    write("color.pfm", fmt::format("PF\n1 1\n-1\n{}", text_of(bytes_of(std::span(&c, 1)))));
+    const Rgb factor =
+        parameters(R"(Texture "color" "spectrum" "imagemap" "string filename" "color.pfm"
+                                     Material "coateddiffuse" "texture reflectance" "color")")
+            .base_color;
+    const AssetKey image = only_mesh().mesh.material->bindings.at(0).texture;
+    EXPECT_THAT(sink->textures.at(image).load().at(0, 0).color * factor,
+                is_color(plain.r, plain.g, plain.b, 0.015f));
+  }
+}
+
 TEST_F(PbrtMaterial, ACoatActsOnTheSpectrumOfItsBase) {
   const auto base = [&](Rgb c) {
     return parameters(fmt::format(R"(Material "coateddiffuse" "integer maxdepth" 64

@@ -1,6 +1,7 @@
 #include "import/pbrt/material_library.h"
 
 #include "base/math/elementary.h"
+#include "import/pbrt/coated_base.h"
 
 namespace ferry::pbrt {
 namespace {
@@ -35,22 +36,6 @@ Rgb deep_albedo(Rgb absorption, Rgb scattering, Rgb) {
 Rgb hair_albedo(Rgb absorption, Rgb, Rgb) {
   const Rgb exponent = root(absorption) * -5.9f;
   return {elementary::exp(exponent.r), elementary::exp(exponent.g), elementary::exp(exponent.b)};
-}
-
-// Light that a coat traps bounces off the base again and again. pbrt follows it at each wavelength
-// and for `bounces` at most; Ferry, in RGB and for ever. This base colour makes up the difference.
-Rgb base_under_coat(Rgb reflectance, const Surface& surface, uint32_t bounces) {
-  constexpr double kDiffuseTransmittance = 0.91;  // Into the coat; it varies little with the index.
-  constexpr double kTrappedPathLength = 5;        // Up and down again, in thicknesses.
-  const double returned =
-      max(0.0, 1 - kDiffuseTransmittance / square(max(1.0f, surface.coat_ior))) *
-      elementary::exp(-kTrappedPathLength * surface.coat_absorption);
-  const Rgb total = change_spectrum(saturate(reflectance), [&](double albedo) {
-    double sum = 0;
-    for (uint32_t i = 0; i < bounces; ++i) sum = albedo * (1 + returned * sum);
-    return sum;
-  });
-  return total / (Rgb::gray(1) + total * static_cast<float>(returned));
 }
 
 }  // namespace
@@ -88,10 +73,8 @@ bool MaterialLibrary::build_exactly(Statement& statement, Surface& surface) {
     surface.base_color = color(statement, "reflectance", 0.5f);
     surface.coat_ior = ior(statement, "eta", 1.5f);
     add_coat(statement, surface, "");
-    if (Texture& base = surface.base_color; !base.pattern) {
-      const uint32_t depth = statement.integer("maxdepth", 10, 1, INT32_MAX);
-      base.factor = base_under_coat(base.factor, surface, min(divide_up(depth, 2u), 32u));
-    }
+    const uint32_t depth = statement.integer("maxdepth", 10, 1, INT32_MAX);
+    surface.base_color = base_under_coat(surface, min(divide_up(depth, 2u), 32u));
   } else if (type == "conductor") {
     add_conductor(statement, surface, "", 1);
   } else if (type == "coatedconductor") {

@@ -1,0 +1,16 @@
+# Blender's USD export without MaterialX has no glass
+
+**Status:** not a bug. **Kind:** wrong answer. **Reproductions:** none.
+
+**How it showed.** W12 of the ledger. Glass is rendered as opaque plastic.
+
+**Cause.** Blender 4.5 writes such a material as a UsdPreviewSurface with an opacity of 1, and with no input that tells it from plastic.
+
+**Fix.** None is possible, since Ferry renders what the file says. It warns at the first UsdPreviewSurface of any stage from Blender, and names the
+exporter's option.
+
+**Test.** None.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.

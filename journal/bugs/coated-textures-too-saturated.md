@@ -1,0 +1,16 @@
+# A saturated texture under a pbrt coat was too saturated
+
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** none.
+
+**How it showed.** W12 of the ledger. An orange texture under a coat was redder than the same colour as a constant, which agrees with pbrt.
+
+**Cause.** The fit of a spectrum was made only for constants.
+
+**Fix.** A texture's texels are interpolated among the fits of 17 x 17 x 17 colours. The kitchen's blocks then differ from pbrt's by 0.0140 on
+average, where they did by 0.0142.
+
+**Test.** `import.PbrtMaterial.ACoatActsOnATextureAsOnAColour`, which was seen to fail without the fix.
+
+**Cost.** Such a texture is computed while it is baked, which takes twice its memory. It is stored apart from its uses without a coat.
+
+**Attempts to break it.** None yet.
