@@ -19,7 +19,7 @@ A data URI is the one thing that can make the JSON itself huge. A pass before th
 for a note of where it lies, and base64 can be decoded from any offset. Both files give one scene id.
 
 The rest of the JSON stays in memory: 200,000 nodes (21 MB of text) took the bake to 219 MB. That is
-the known limit, and it gets a warning. A streaming parse would lift it, but any object may refer to
+the known limit, and a file whose JSON would not fit is refused. A streaming parse would lift it, but any object may refer to
 any other, in any order, so it would need tables on disk.
 
 ## Indices that jump about

@@ -95,6 +95,6 @@ triangles, at least two an instance. The rest are found by BSDF rays alone.
 
 ## Not bounded
 
-Materials, images and prototypes take about 600 bytes each, which is checked only once the importer
-is done. Each batch on disk takes 16 bytes of memory. A tiny mesh of a prototype can be a batch of
+Materials, images and prototypes take about 600 bytes each, which is checked against all of the bake's memory
+as they come, while the importer has its own share. Each batch on disk takes 16 bytes of memory. A tiny mesh of a prototype can be a batch of
 its own: 2 M of them, dealt in turn to 10,000 prototypes, took 53 MB.

@@ -51,7 +51,7 @@ struct Baker::State {
 
   BakeBudget budget{options.memory, options.working_memory()};
   Scratch scratch{folder};
-  Survey survey;
+  Survey survey{options.working_memory()};
   Pile<UnroundedTriangle> triangles{scratch};
   Pile<UnplacedInstance> instances{scratch};
   tbb::enumerable_thread_specific<Intake> intakes{[this] {

@@ -42,6 +42,7 @@ void ImageBaker::add(ImageSource source, AssetKind kind) {
   FERRY_ASSERT(key != 0);
   const std::lock_guard lock(mutex_);
   const Image& image = images_.try_emplace(key, Image{std::move(source), kind}).first->second;
+  size_ = images_.size();
   if (image.kind != kind) {
     throw BadInput("{}: has one key as a texture and as a mask", image.source.name);
   }

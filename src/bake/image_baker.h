@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 
 #include "bake/bake_budget.h"
@@ -12,9 +13,9 @@ namespace ferry {
 // Bakes a scene's textures and masks. They stay undecoded until the importer has freed its memory.
 class ImageBaker {
  public:
-  // Safe from many threads.
+  // These two are safe from many threads.
   void add(ImageSource source, AssetKind kind);
-  size_t size() const { return images_.size(); }
+  size_t size() const { return size_; }
 
   // Throws BadInput if the material names an image that was not added as that kind.
   void require_images_of(const BakedMaterial& material) const;
@@ -48,6 +49,7 @@ class ImageBaker {
 
   std::mutex mutex_;
   std::map<AssetKey, Image> images_;
+  std::atomic<size_t> size_ = 0;
 };
 
 }  // namespace ferry

@@ -80,7 +80,16 @@ Survey::Bounds Survey::Placings::bounds_of(const Box& box) const {
   return sum;
 }
 
+void Survey::require_room(const std::string& place) const {
+  const uint64_t records = materials.all().size() + images.size() + prototypes_seen_;
+  if (records * kRecordMemory <= memory_) return;
+  throw BadInput(
+      "{}: listing {} materials, images and prototypes needs more than the {} that --memory leaves",
+      place, records, format_size(memory_));
+}
+
 void Survey::add_mesh(const PlacedMesh& mesh, AssetKey key, const std::string& place) {
+  require_room(place);
   if (key == 0) {
     Intake& intake = intakes_.local();
     for (size_t index = 0; index < mesh.size(); ++index) {
@@ -101,6 +110,7 @@ void Survey::add_mesh(const PlacedMesh& mesh, AssetKey key, const std::string& p
   }
   const std::lock_guard lock(mutex_);
   Prototype& prototype = prototypes_[key];
+  prototypes_seen_ = prototypes_.size();
   if (prototype.place.empty()) prototype.place = place;
   prototype.baked.bounds.add(bounds);
   prototype.baked.triangles += count;

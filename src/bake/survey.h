@@ -47,6 +47,9 @@ class Survey {
     std::string place;  // Of one of its meshes.
   };
 
+  // It refuses a mesh that takes its materials, images and prototypes past that much memory.
+  explicit Survey(uint64_t memory = UINT64_MAX) : memory_(memory) {}
+
   // These four are safe from many threads.
   void add_mesh(const PlacedMesh& mesh, AssetKey prototype, const std::string& place);
   void add_instance(const UnplacedInstance& instance);
@@ -112,8 +115,11 @@ class Survey {
     SceneCounts counts;
   };
 
+  void require_room(const std::string& place) const;
   uint64_t largest_whole_prototype() const;
 
+  uint64_t memory_;
+  std::atomic<size_t> prototypes_seen_ = 0;
   tbb::enumerable_thread_specific<Intake> intakes_;
   tbb::mutex mutex_;
   std::map<AssetKey, Prototype> prototypes_;

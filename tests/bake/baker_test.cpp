@@ -291,6 +291,22 @@ TEST(Baker, RenamesNoTriangleWhenOthersLeaveItsMesh) {
               AllOf(::testing::Gt(0), ::testing::Lt(before.size() / 20)));
 }
 
+TEST(Baker, RefusesTooManyMaterialsAsTheyComeAndNotAfterTheLast) {
+  constexpr int kMeshes = 200'000;
+  int taken = 0;
+  TestScene crowd;
+  crowd.calls.emplace_back([&](SceneSink& sink) {
+    for (; taken < kMeshes; ++taken) {
+      sink.add_mesh({.positions = {{0, 0, 0}, {1, 0, 0}, {0, 1, 0}},
+                     .triangles = {{0, 1, 2}},
+                     .object = std::to_string(taken)},
+                    {}, 0, "crowd");
+    }
+  });
+  expect_refusal(crowd, "materials", "--memory", {.memory = 36 * kMegabyte});
+  EXPECT_LT(taken * kRecordMemory, 36 * kMegabyte);
+}
+
 TEST(Baker, GivesTheFiguresWhenMemoryIsShort) {
   TestScene picture;
   picture.calls.emplace_back([](SceneSink& sink) { sink.add_texture(plain_image(1, {}, 4096)); });

@@ -47,6 +47,12 @@ TEST_F(GltfBadInput, EachFaultIsNamedWithItsPlace) {
   }
 }
 
+TEST_F(GltfBadInput, JsonThatWouldExceedTheMemory) {
+  memory = 16 * kMegabyte;
+  gltf["extras"] = std::vector<int>(kMegabyte);
+  expect_refusal("--memory");
+}
+
 TEST_F(GltfBadInput, AnIndexBeyondTheVertices) {
   primitive()["indices"] = add_accessor<uint16_t>("SCALAR", {0, 3, 1});
   expect_refusal("/accessors/1: the index 3 in element 1 is out of range");

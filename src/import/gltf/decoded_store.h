@@ -15,6 +15,7 @@ class DecodedStore {
   DecodedStore(std::filesystem::path scratch, uint64_t memory)
       : scratch_(std::move(scratch)), memory_(memory) {}
 
+  uint64_t memory() const { return memory_; }
   // Throws BadInput if decoding `what` would take more memory than there is.
   void require_room(const Json& what, uint64_t bytes) const;
   ByteSource keep(ByteView bytes, const std::string& name);

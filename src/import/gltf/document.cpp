@@ -43,8 +43,13 @@ Document::Document(const std::filesystem::path& path, DecodedStore& decoded)
 
 Document::Document(const std::filesystem::path& path, const Chunks& chunks, DecodedStore& decoded)
     : decoded_(decoded), uris_(chunks.json, path.parent_path()) {
-  const std::string text = uris_.text_without_data(kMaxJsonBytes);
-  memory_ = text.size() * kMemoryPerJsonByte;
+  const std::string text = uris_.text_without_data(min(kMaxJsonBytes, decoded.memory() / 2));
+  const uint64_t blanks = std::ranges::count_if(text, [](uint8_t byte) { return byte <= ' '; });
+  memory_ = (text.size() - blanks) * kMemoryPerJsonByte + blanks;
+  if (memory_ > decoded.memory()) {
+    throw BadInput("{}: its JSON takes about {}, and --memory leaves {}", path.string(),
+                   format_size(memory_), format_size(decoded.memory()));
+  }
   try {
     tree_ = std::make_shared<const nlohmann::json>(nlohmann::json::parse(text));
   } catch (const nlohmann::json::exception& error) {

@@ -88,10 +88,6 @@ ImportedShot import_gltf(const std::filesystem::path& path, SceneSink& sink, War
   const gltf::Document document(path, decoded);
   gltf::check_extensions(document, warnings);
   const uint64_t memory = sink.importer_memory();
-  if (document.memory() > memory) {
-    warnings.warn(path.string(), fmt::format("its JSON takes about {}, which may exceed --memory",
-                                             format_size(document.memory())));
-  }
 
   const gltf::NodeTree nodes(document, gltf::Animation(document, options, warnings));
   ImportedShot shot = gltf::import_shot(document, nodes, warnings);

@@ -115,7 +115,9 @@ std::string UriResolver::text_without_data(uint64_t max_bytes) const {
     const Bytes block = json_text_.read(offset, min(kBlockBytes, json_text_.size() - offset));
     for (const char byte : text_of(block)) skipper.add(byte);
     if (skipper.text().size() > max_bytes) {
-      throw BadInput("{}: has more than {} of JSON", json_text_.name(), format_size(max_bytes));
+      throw BadInput(
+          "{}: has more than {} of JSON, which is the most that Ferry can hold with this --memory",
+          json_text_.name(), format_size(max_bytes));
     }
   }
   return std::move(skipper.text());
