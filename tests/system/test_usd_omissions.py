@@ -89,6 +89,12 @@ class WhatCannotBeRead(OmissionsTest):
         stage = self.stage(wire(4, 'uniform token wrap = "periodic"', colored(RED)))
         self.assert_row(self.albedo(stage), [RED, RED, RED, BLACK])
 
+    def test_a_width_that_is_no_number_and_clips_that_usd_would_ignore_are_named(self):
+        self.assert_refused(self.stage(wire(4, "float[] widths = [nan]")), "/lost: ", "width")
+        self.layer("clip.usda", prim("", "s", specifier="over"))
+        clips = 'clips = {dictionary default = {\nasset[] assetPaths = [@clip.usda@]\nstring primPath = "/s"\n}}'
+        self.assert_refused(self.stage(prim("Mesh", "s", metadata=clips)), "/s: ", "active")
+
     def test_a_prototype_that_nothing_defines_is_named(self):
         self.assert_refused(self.stage(instancer("row", [(0, 0, 0)], [0], prim("", "a", specifier="over"))), "/row")
 
@@ -252,6 +258,12 @@ class InstancesThatDiffer(OmissionsTest):
         asset = prim("Xform", "asset", square("s", 0, 0, colored(RED)), fixed, specifier="class")
         copies = [prim("", f"c{x}", at(x, 0), metadata=INSTANCE) for x in (1, 2)]
         self.assert_rows([asset, *copies], [BLACK, RED, RED], [BLUE, BLACK, BLACK])
+
+    def test_each_light_is_linked_to_its_own_instance(self):
+        link = "uniform bool collection:lightLink:includeRoot = 0\nrel collection:lightLink:includes = </asset/s>"
+        asset = prim("Xform", "asset", square("s"), prim("SphereLight", "lamp", link), specifier="class")
+        stage = self.stage(asset, *(prim("", f"c{x}", at(x, 0), metadata=INSTANCE) for x in range(3)))
+        self.assertEqual([light["illuminates"] for light in self.shot(stage)["lights"]], [["/c0"], ["/c1"], ["/c2"]])
 
     def test_subsets_bind_their_materials_in_a_prototype_under_a_class(self):
         row = instancer("row", [(0, 0, 0)], [0], square("a", 0, 0, subset("part", [0], "/red")))

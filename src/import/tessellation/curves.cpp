@@ -215,6 +215,8 @@ void tessellate(const Curves& curves, const MeshOutput& output) {
     throw BadInput("the curves have {} points, and should have {}", curves.points.size(), points);
   }
   check_values("widths", curves.widths, end);
+  if (!std::ranges::all_of(curves.widths.values, [](float width) { return std::isfinite(width); }))
+    throw BadInput("a width is not finite");
   check_values("normals", curves.normals, end);
   check_values("texture coordinates", curves.uvs, end);
   check_values("second texture coordinates", curves.second_uvs, end);

@@ -34,6 +34,7 @@ class Space:
     has_geometry: bool = False
     lights: list = dataclasses.field(default_factory=list)  # Each is a light and its transform.
     primvars: frozenset = frozenset()  # The names of those on which its materials depend.
+    instance: object = None  # The path of the native instance under which it was read.
 
 
 @dataclasses.dataclass
@@ -216,7 +217,9 @@ class SceneWriter:
             shaping = values_of((name, False) for name in {*SHAPING_PRIMVARS, *_uv_sets_of(items)})
         key = digest(identity, scope.purpose, shaping, list(map(self._signature_of, items)))
         if key not in self._prototypes:
-            self._prototypes[key] = Space(key, primvars=frozenset(name for name, is_read in log if is_read))
+            names = frozenset(name for name, is_for_material in log if is_for_material)
+            instance = root.GetPath() if scope.placements else None
+            self._prototypes[key] = Space(key, primvars=names, instance=instance)
             for item in items:
                 self._write(item, self._prototypes[key])
         unshared = (self._particular, self._context.stage.instances_in_use)
@@ -271,6 +274,8 @@ class SceneWriter:
                 self._stream.write("instances", prototype=prototype.key, transforms=columns, **fields)
             for light, transform in prototype.lights:
                 require_room_for_lights(self._context, len(space.lights) + len(transforms))
+                if light.links and prototype.instance:
+                    light = light.for_instance(prototype.instance, copies.prim.GetPath())
                 space.lights += [(light, placed) for placed in compose(transform, transforms)]
         return drew
 

@@ -19,6 +19,9 @@ def missing_clip(prim, time):
         manifest = fields.get("manifestAssetPath")
         if manifest and manifest.path and not manifest.resolvedPath:
             return manifest.path
+        needs = ("primPath", "active") if "assetPaths" in fields else ("primPath",)
+        if fields.get("assetPaths", fields.get("templateAssetPath")) and not all(map(fields.get, needs)):
+            raise ValueError(f"its value clips need {' and '.join(needs)}, and USD ignores them without")
         if "assetPaths" in fields or "templateAssetPath" not in fields:
             continue
         for spec, offset in specs_with_clips(prim):

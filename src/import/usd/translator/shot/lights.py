@@ -49,6 +49,10 @@ class Light:
     file: dict | None = None  # A dome's image, or an IES profile.
     sky_turn: numpy.ndarray | None = None
 
+    def for_instance(self, first, instance):
+        links = {key: link.for_instance(first, instance) for key, link in self.links.items()}
+        return dataclasses.replace(self, links=links)
+
 
 def _attribute(prim, name):
     """Files from before 2021 have no prefix on a light's inputs."""

@@ -1,11 +1,17 @@
 """Turns the collections of lights into a shot's lists of objects."""
 
+import copy
+
 from pxr import Sdf, Usd
 
 from composition.targets import load_targets
 
 MOST_NAMES = 8192  # In one list.
 MOST_LISTS = 16  # Of one kind.
+
+
+def _swapped(path, one, other):
+    return path.ReplacePrefix(one, other) if path.HasPrefix(one) else path.ReplacePrefix(other, one)
 
 
 class Link:
@@ -25,8 +31,22 @@ class Link:
             self.key = str(collection.ResolveCompleteMembershipExpression())
         else:
             self.key = frozenset(self.rules.items())
+        self._swaps = ()
+
+    def for_instance(self, first, instance):
+        """The same link in another instance of the prototype that was read under `first`."""
+        names_it = str(first) in str(self.key) or self._swaps
+        if first == instance or not names_it:
+            return self
+        link = copy.copy(self)
+        link._swaps = ((first, instance), *self._swaps)
+        link.key = (self.key, first, instance)
+        link.rules = {_swapped(path, first, instance): rule for path, rule in self.rules.items()}
+        return link
 
     def includes(self, stage, path):
+        for pair in self._swaps:
+            path = _swapped(path, *pair)
         if self._is_expression:  # It can ask about the prim itself.
             stage.unload_if_short_of_memory(path)
             stage.find(path)
@@ -50,13 +70,15 @@ class ObjectLists:
         return self._by_key[link.key]
 
     def _list(self, link):
+        objects, linked_in_part = set(self._objects), set()
+        for path, rule in link.rules.items():
+            if str(path) not in objects and (wholes := objects.intersection(map(str, path.GetPrefixes()))):
+                self._warn(link, "links apply to a whole instance or mesh, and not to its parts")
+                linked_in_part |= wholes if rule != "exclude" else set()
         members, others = [], []
         for name in self._objects:
-            (members if link.includes(self._context.stage, Sdf.Path(name)) else others).append(name)
-        objects = set(self._objects)
-        for path in link.rules:
-            if str(path) not in objects and objects.intersection(map(str, path.GetPrefixes())):
-                self._warn(link, "links apply to a whole instance or mesh, and not to its parts")
+            is_member = name in linked_in_part or link.includes(self._context.stage, Sdf.Path(name))
+            (members if is_member else others).append(name)
         if not others:
             return None
         patterns = tuple(members if len(members) <= len(others) else (f"!{name}" for name in others))
