@@ -8,7 +8,7 @@
 namespace ferry {
 
 // The blobs of a scene.
-inline constexpr std::string_view kIndexTag = "FerryIx4";
+inline constexpr std::string_view kIndexTag = "FerryIx5";
 inline constexpr std::string_view kRegionTag = "FerryRg2";
 inline constexpr std::string_view kExtendedRegionTag = "FerryRx1";
 inline constexpr std::string_view kMaskTag = "FerryMk1";
@@ -16,7 +16,7 @@ inline constexpr std::string_view kImageTag = "FerryIm1";
 
 // What a client and a worker exchange in a bake. A change to these also raises kApiVersion.
 inline constexpr std::string_view kChunkTag = "FerrySc3";
-inline constexpr std::string_view kPartTag = "FerryPt3";
+inline constexpr std::string_view kPartTag = "FerryPt4";
 
 // What the readers of a source keep, and tell each other.
 inline constexpr std::string_view kSurveyTag = "FerrySv1";
@@ -26,7 +26,7 @@ inline constexpr std::string_view kSumsTag = "FerrySu1";
 inline constexpr std::string_view kImageSummaryTag = "FerryIs1";
 inline constexpr std::string_view kOrdersTag = "FerryRo1";
 inline constexpr std::string_view kDeliveredTag = "FerryRd1";
-inline constexpr std::string_view kReaderTag = "FerryHb1";
+inline constexpr std::string_view kReaderTag = "FerryHb2";
 
 inline constexpr std::string_view kFormatTags[] = {
     kIndexTag, kRegionTag,       kExtendedRegionTag, kMaskTag,      kImageTag,

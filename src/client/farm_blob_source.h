@@ -32,6 +32,7 @@ class FarmBlobSource final : public BlobSource {
   struct Location {
     uint64_t bytes;
     std::optional<uint32_t> region;  // That it is stored with.
+    uint64_t fingerprint = 0;        // Of a texture.
   };
 
   FarmBlobSource(FarmClient& farm, const pb::BlobRef& blob);

@@ -88,6 +88,7 @@ void Leader::hear(const Address& from, const pb::Heartbeat& heartbeat) {
     turn_away(from, heartbeat, refusal.what());
   }
   if (member == nullptr) return;
+  rollbacks_.hear(heartbeat.library_mark());
   // If etcd has lost a job, its number must not be reused, or it would name another artist's image.
   const uint32_t next_job = context_.farm.next_job();
   if (heartbeat.next_job() > next_job && heartbeat.next_job() - next_job < kMaxForgottenJobs) {
@@ -138,6 +139,12 @@ bool Leader::adopt_own_kernel() {
   context_.election.write({{FarmState::kKey, context_.farm.serialized()}}, [] {});
   board_.review();  // No plan may tell a new worker to trace an old job.
   return true;
+}
+
+void Leader::note_broken(const Address& peer) {
+  for (const auto& [name, worker] : membership_.known()) {
+    if (membership_[worker].record.address() == peer) membership_[worker].link_is_suspect = true;
+  }
 }
 
 void Leader::take_reports(Membership::Member& member, const pb::Heartbeat& heartbeat) {
@@ -255,6 +262,7 @@ void Leader::review_jobs_soon() {
 
 void Leader::review_storage() {
   board_.review_storage();
+  rollbacks_.review();
   blob_gc_.review();
   drainer_.review();
 }
@@ -294,6 +302,7 @@ void Leader::send_plan(Membership::Member& member) {
   pb::Envelope envelope = bare_plan(member.record);
   pb::Plan& plan = *envelope.mutable_plan();
   plan.set_acknowledged(member.reported);
+  if (member.link_is_suspect) plan.mutable_padding()->resize(kPaddingBytes);
   plan.set_farewell(member.said_goodbye);
   if (!member.up) plan.mutable_accusers()->Add(member.accusers.begin(), member.accusers.end());
   if (settled_ && member.recorded && member.sent < context_.plan.revision()) {
@@ -305,6 +314,7 @@ void Leader::send_plan(Membership::Member& member) {
     plan.set_session(member.record.session());
     if (membership_.revision() > since)
       *plan.mutable_live_workers() = membership_.live_workers(since);
+    rollbacks_.add_to_plan(since, plan);
     library_.add_to_plan(worker, since, plan);
     board_.add_to_plan(worker, since, plan);
   }

@@ -3,6 +3,7 @@
 #include "coordinator/api/api_handler.h"
 #include "coordinator/api/gateway_api.h"
 #include "coordinator/blobs/blob_gc.h"
+#include "coordinator/scenes/rollback_detector.h"
 
 namespace ferry {
 
@@ -17,6 +18,7 @@ class Leader {
   // Whether the worker follows another leader of this farm, whose term is no older than this one's.
   bool is_outranked_by(const pb::Heartbeat& heartbeat) const;
   void hear(const Address& from, const pb::Heartbeat& heartbeat);
+  void note_broken(const Address& peer);
   void serve(const pb::Request& request, const Endpoint::Respond& respond);
   void handle(const pb::ApiRequest& request, const Reply& reply);
   void describe(pb::CoordinatorInfo& info) const;
@@ -45,6 +47,7 @@ class Leader {
   Membership membership_;
   BlobDirectory directory_;
   BlobGc blob_gc_;
+  RollbackDetector rollbacks_{context_};
   SceneLibrary library_;
   JobBoard board_;
   Drainer drainer_;

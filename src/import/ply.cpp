@@ -53,8 +53,8 @@ double load(PlyType type, const char* bytes, bool big_endian) {
 
 class PlyReader {
  public:
-  PlyReader(const std::filesystem::path& path, const std::filesystem::path& scratch)
-      : input_(path),
+  PlyReader(const std::filesystem::path& path, const std::filesystem::path& scratch, Stamp stamp)
+      : input_(path, stamp),
         header_(read_ply_header(input_)),
         line_(header_.lines + 1),
         mesh_(scratch),
@@ -253,8 +253,9 @@ class PlyReader {
 
 }  // namespace
 
-SourceMesh read_ply(const std::filesystem::path& path, const std::filesystem::path& scratch) {
-  return PlyReader(path, scratch).read();
+SourceMesh read_ply(const std::filesystem::path& path, const std::filesystem::path& scratch,
+                    Stamp stamp) {
+  return PlyReader(path, scratch, stamp).read();
 }
 
 bool may_end_within_a_number(const std::filesystem::path& path) {

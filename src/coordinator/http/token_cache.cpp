@@ -11,32 +11,68 @@ using namespace std::chrono_literals;
 
 constexpr auto kPatience = 1s;
 
-// The thread is detached, so that a hung disk cannot keep the coordinator from stopping.
-auto start_reading(const TokenStore& store) {
-  std::packaged_task<std::vector<TokenStore::Entry>()> read([store] { return store.entries(); });
-  auto entries = read.get_future().share();
-  std::thread(std::move(read)).detach();
-  return entries;
+// A disk that fails or is unmounted takes the folder too, or leaves a link that names nothing.
+bool has_been_removed(const std::filesystem::path& file) {
+  std::error_code error;
+  return std::filesystem::symlink_status(file, error).type() ==
+             std::filesystem::file_type::not_found &&
+         std::filesystem::is_directory(file.parent_path(), error);
 }
 
 }  // namespace
 
+// The thread is detached, so that a hung disk cannot keep the coordinator from stopping.
+void TokenCache::start_reading() const {
+  std::packaged_task<Reading()> read([store = store_]() -> Reading {
+    try {
+      return {store.read()};
+    } catch (const Error& error) {
+      if (has_been_removed(store.file())) return {TokenStore::Contents{}, error.what()};
+      return {std::nullopt, error.what()};
+    }
+  });
+  reading_ = read.get_future();
+  std::thread(std::move(read)).detach();
+}
+
+void TokenCache::take_reading() const {
+  Reading reading = reading_.get();
+  trouble_ = std::move(reading.trouble);
+  if (!reading.contents) return;
+  entries_ = std::move(reading.contents->entries);
+  revoke(reading.contents->revoked);
+}
+
+void TokenCache::refresh() const {
+  if (reading_.valid()) {
+    if (reading_.wait_for(0s) != std::future_status::ready) return;
+    take_reading();
+  }
+  start_reading();
+  if (reading_.wait_for(kPatience) == std::future_status::ready) return take_reading();
+  trouble_ = store_.file().string() + ": its disk hangs";
+}
+
 std::optional<pb::Caller> TokenCache::bearer_of(std::string_view token) const {
   const std::lock_guard lock(mutex_);
-  if (overdue_.valid() && overdue_.wait_for(0s) == std::future_status::ready)
-    finished_ = std::move(overdue_);
-  if (!overdue_.valid()) {
-    Reading reading = start_reading(store_);
-    if (reading.wait_for(kPatience) == std::future_status::ready) {
-      finished_ = std::move(reading);
-    } else {
-      overdue_ = std::move(reading);
-    }
-  }
-  std::optional<pb::Caller> bearer;
-  if (finished_.valid()) bearer = TokenStore::bearer_among(finished_.get(), token);
-  if (!bearer && overdue_.valid()) throw Failure("{}: its disk hangs", store_.file().string());
+  refresh();
+  const std::lock_guard revoked_lock(revoked_mutex_);
+  if (revoked_.contains(sha256(bytes_of(token)))) return std::nullopt;
+  std::optional<pb::Caller> bearer = TokenStore::bearer_among(entries_, token);
+  if (!bearer && !trouble_.empty()) throw Failure("{}", trouble_);
   return bearer;
+}
+
+TokenCache::Report TokenCache::report() const {
+  const std::lock_guard lock(mutex_);
+  refresh();
+  const std::lock_guard revoked_lock(revoked_mutex_);
+  return {revoked_, trouble_};
+}
+
+void TokenCache::revoke(const std::set<Bits256>& digests) const {
+  const std::lock_guard lock(revoked_mutex_);
+  revoked_.insert(digests.begin(), digests.end());
 }
 
 }  // namespace ferry

@@ -55,14 +55,14 @@ HeldScene::HeldScene(LeaderContext& context, const Membership& membership, pb::S
       first_revision_(first_revision),
       revision_(context.plan.stamp_urgent()) {
   if (record_.was_held()) hold_unread_blobs();
-  if (record_.format() > kRecordFormat) set_unreadable();
+  if (record_.format() != kRecordFormat) set_unreadable();
 }
 
 // The images are named, because a job's shot may have them too.
 void HeldScene::hold_unread_blobs() {
   std::vector<BlobId> named = {blob_id(record_.index())};
   for (const pb::BlobRef& image : record_.images()) named.push_back(blob_id(image));
-  blobs_ = context_.holds.hold(std::move(named));
+  blobs_ = context_.holds.hold(with_aliases(std::move(named), record_.format()));
   unread_blobs_ = context_.holds.hold_everything();
 }
 
@@ -430,6 +430,7 @@ pb::ScenePlan HeldScene::plan_for(WorkerNumber worker) const {
   pb::ScenePlan plan;
   *plan.mutable_index() = record_.index();
   *plan.mutable_images() = record_.images();
+  plan.set_has_former_ids(record_.format() == 0);
   plan.set_repair(record_.state() != pb::SceneRecord::UPLOADING);
   const std::span<const uint32_t> regions = copies_.regions_of(worker);
   if (is_readable_) plan.mutable_regions()->Add(regions.begin(), regions.end());

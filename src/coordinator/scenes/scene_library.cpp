@@ -1,8 +1,9 @@
 #include "coordinator/scenes/scene_library.h"
 
 #include <fmt/format.h>
-#include <boost/locale/encoding_utf.hpp>
 
+#include "base/formats.h"
+#include "base/utf8.h"
 #include "coordinator/scenes/push_plan.h"
 
 namespace ferry {
@@ -14,18 +15,18 @@ constexpr size_t kIndicesKept = 4;
 constexpr size_t kRegionsPerTick = 32'768;
 constexpr Duration kDropPeriod = 250ms;
 constexpr Duration kPauseAfterLostIndex = 2s;
+constexpr uint64_t kMostLoadingBytes = 128 * kMegabyte;
 constexpr Duration kReadingTime = 1min;
 // Each frame of an animation leaves a scene with no name, and a day's frames would reach the limit.
 constexpr Duration kKeepUnusedInACrowd = 10min;
 // A push that is under way sends another request well within this time.
 constexpr Duration kMomentAgo = 5min;
 
-// A protobuf string cannot carry a name that is not UTF-8, so such names are left out. The
-// conversion drops invalid bytes, so a name is valid if it comes back unchanged.
+// A protobuf string cannot carry a name that is not UTF-8, so such names are left out.
 void list(const NameList& names, google::protobuf::RepeatedPtrField<std::string>& listed) {
   for (const std::string_view entry : names.entries()) {
     const std::string name(entry);
-    if (boost::locale::conv::utf_to_utf<char>(name) == name) *listed.Add() = name;
+    if (as_utf8(name) == name) *listed.Add() = name;
   }
 }
 
@@ -189,7 +190,10 @@ SceneLoad SceneLibrary::load() const {
 
 bool SceneLibrary::is_unwanted(const HeldScene& scene, bool in_a_crowd) const {
   Duration keep = context_.options.keep_unused;
-  if (in_a_crowd) keep = std::min(keep, kKeepUnusedInACrowd);
+  // An abandoned push keeps the room that it was given, until the farm lacks room.
+  const bool is_in_the_way =
+      !scene.record().was_held() && context_.last_lack_of_room > scene.last_use();
+  if (in_a_crowd || is_in_the_way) keep = std::min(keep, kKeepUnusedInACrowd);
   return scene.record().removed() || (!names_.is_named(scene.record().index().id()) &&
                                       context_.runtime.now() - scene.last_use() >= keep);
 }
@@ -323,6 +327,7 @@ void SceneLibrary::push(const pb::PushRequest& request, const std::string& artis
 
   directory_.when_complete(reply.catching([this, id, push] {
     if (directory_.holders(id).empty()) {
+      if (!scenes_.contains(id.hex())) directory_.require_room_for(push.request.index());
       pb::ApiResponse response;
       *response.add_wanted()->mutable_blob() = push.request.index();
       return push.reply.send(std::move(response));
@@ -360,7 +365,7 @@ void SceneLibrary::place(const Push& push) {
   Placement earlier;
   if (push.last_version && scenes_.contains(push.last_version->id().hex()))
     earlier = scenes_.at(push.last_version->id().hex()).placement();
-  const auto new_bytes = std::make_shared<uint64_t>();
+  const auto new_bytes = std::make_shared<NewBytes>();
   const auto choose = [this, push, new_bytes](const Result<PlacementChoice>& choice) {
     if (!choice.value) throw BadInput("{}", choice.error);
     if (choice.value->is_stale(membership_)) return place(push);
@@ -450,12 +455,15 @@ void SceneLibrary::answer_push(HeldScene& scene, const Push& push, pb::ApiRespon
   });
 }
 
-void SceneLibrary::check_room_for(const pb::SceneRecord& record, const std::string& artist) const {
+void SceneLibrary::check_room_for(const pb::SceneRecord& record, uint64_t on_one_disk,
+                                  const std::string& artist) const {
   SceneLoad own;
   for (const auto& [id, scene] : scenes_) {
     if (!artist.empty() && artist_of(name_of(scene)) == artist) own.add(scene.record());
   }
-  check_room_for_scene(record, load(), own, free_bytes_of(membership_), artist, context_.options);
+  check_room_for_scene(record, load(), own,
+                       free_bytes_of(membership_) + on_one_disk / membership_.copies(), artist,
+                       context_.options);
 }
 
 void SceneLibrary::check_room_for_name_of(const Push& push) const {
@@ -466,7 +474,7 @@ void SceneLibrary::check_room_for_name_of(const Push& push) const {
   check_room_for_name(names_.all().size(), own, push.artist);
 }
 
-void SceneLibrary::add(const Push& push, const Placement& placement, uint64_t new_bytes) {
+void SceneLibrary::add(const Push& push, const Placement& placement, const NewBytes& new_bytes) {
   const SceneIndex& index = *push.index;
   pb::SceneRecord record;
   record.set_format(kRecordFormat);
@@ -483,8 +491,8 @@ void SceneLibrary::add(const Push& push, const Placement& placement, uint64_t ne
   record.set_texture_bytes(index.texture_bytes());
   record.set_table_lights(index.lights().size());
   record.set_blobs(index.regions().size() + index.assets().size());
-  record.set_new_bytes(new_bytes);
-  check_room_for(record, push.artist);
+  record.set_new_bytes(new_bytes.all);
+  check_room_for(record, new_bytes.on_one_disk, push.artist);
   encode_placement(placement, record);
   if (record.ByteSizeLong() > Transaction::kMaxBytes / 2)
     throw BadInput("the scene has too many regions and shot images to record");
@@ -506,8 +514,8 @@ void SceneLibrary::describe(const std::string& scene, const Reply& reply) {
                  if (named) response.mutable_scene()->set_name(scene);
                  for (const NamedShot& shot : index->shots()) {
                    pb::SceneInfo::Shot& listed = *response.mutable_scene()->add_shots();
-                   listed.set_name(shot.name);
-                   listed.set_json(shot.json);
+                   listed.set_name(as_utf8(shot.name));
+                   listed.set_json(as_utf8(shot.json));
                  }
                  list(index->names().materials, *response.mutable_scene()->mutable_materials());
                  list(index->names().objects, *response.mutable_scene()->mutable_objects());
@@ -525,23 +533,30 @@ void SceneLibrary::load_index(const pb::BlobRef& blob, const Reply& reply, const
       kept != recent_indices_.end())
     return then(*kept);
 
-  const auto parsed = [this, id, then](const Result<std::shared_ptr<const SceneIndex>>& result) {
-    // The index of a scene that is recorded has been read before, so that was by another version.
-    if (const auto scene = scenes_.find(id.hex()); scene != scenes_.end() && !result.value) {
-      scene->second.set_unreadable();
-      scene->second.require_readable();
-    }
+  // Each request reads its own copy, so a flood of them must wait for the first to be kept.
+  if (*loading_bytes_ > kMostLoadingBytes) return reply.try_again("it is reading other indices");
+  const uint64_t bytes = min(blob.bytes(), kMostLoadingBytes + 1);
+  *loading_bytes_ += bytes;
+  const std::shared_ptr<void> loading(nullptr,
+                                      [all = loading_bytes_, bytes](void*) { *all -= bytes; });
+  const auto parsed = [this, then,
+                       loading](const Result<std::shared_ptr<const SceneIndex>>& result) {
     if (!result.value) throw BadInput("{}", result.error);
     if (recent_indices_.size() == kIndicesKept) recent_indices_.pop_back();
     recent_indices_.push_front(*result.value);
     then(*result.value);
   };
-  const auto downloaded = [this, reply, parsed](Result<Bytes> result) {
+  const auto downloaded = [this, id, reply, parsed](Result<Bytes> result) {
     if (!result.value) return reply.try_again(result.error);
+    if (const auto scene = scenes_.find(id.hex());
+        scene != scenes_.end() && !text_of(*result.value).starts_with(kIndexTag)) {
+      scene->second.set_unreadable();
+      return reply.fail(pb::ApiResponse::BAD_INPUT, scene->second.describe_loss());
+    }
     context_.runtime.offload(
         Runtime::Pool::kCompute,
-        [bytes = std::make_shared<Bytes>(std::move(*result.value))] {
-          return std::make_shared<const SceneIndex>(std::move(*bytes), "the scene's index");
+        [read = std::make_shared<Bytes>(std::move(*result.value))] {
+          return std::make_shared<const SceneIndex>(std::move(*read), "the scene's index");
         },
         lifetime_.guard(reply.catching(parsed)));
   };

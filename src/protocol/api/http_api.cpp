@@ -8,6 +8,7 @@
 #include <charconv>
 
 #include "base/error.h"
+#include "base/utf8.h"
 #include "protocol/terms.h"
 
 namespace ferry {
@@ -160,7 +161,8 @@ std::string encode_body(const Message& message, Encoding encoding, bool with_def
 
 void decode_body(const std::string& body, Encoding encoding, Message& message) {
   if (encoding == Encoding::kProtobuf) {
-    if (!message.ParseFromString(body)) throw BadInput("the body is no {}", message.GetTypeName());
+    if (!message.ParseFromString(body))
+      throw BadInput("the body is no {}, or has a name that is not UTF-8", message.GetTypeName());
   } else if (const auto status = google::protobuf::util::JsonStringToMessage(body, &message);
              !status.ok()) {
     throw BadInput("the body is no {}: {}", message.GetTypeName(), std::string(status.message()));
@@ -238,6 +240,9 @@ Request decode_request(const Route& route, const HttpRequest& http, Encoding enc
   const auto [path, query] = cut(http.target, '?');
   for (const std::string_view parameter : split(route.method == "GET" ? query : "", '&')) {
     const auto [name, text] = cut(parameter, '=');
+    // A name in the path is only looked up, but a parameter may be passed on to a worker.
+    if (const std::string plain = percent_decode(text); as_utf8(plain) != plain)
+      throw BadInput("the query is not UTF-8");
     set_field(message, name, text);
   }
   const std::vector<std::string_view> patterns = split(route.path, '/');
@@ -270,10 +275,10 @@ std::string to_json(const Message& message, bool with_defaults) {
   return json;
 }
 
-Response api_refusal(Response::Status status, std::string message) {
+Response api_refusal(Response::Status status, std::string_view message) {
   Response refusal;
   refusal.set_status(status);
-  refusal.set_message(std::move(message));
+  refusal.set_message(as_utf8(message));
   return refusal;
 }
 
