@@ -6,7 +6,8 @@
 
 **Cause.** Their albedos were guessed from isotropic tables.
 
-**Fix.** They are integrated at each hit, over a fixed lattice of facets.
+**Fix.** They are integrated at each hit, over a fixed lattice of facets. So is that of rough glass with an index within 0.1 of one, which was
+11% out near its surface.
 
 **Test.** `shading.Anisotropy.WhiteDielectricsVanishInAFurnace`. The script was seen to fail without the fix.
 

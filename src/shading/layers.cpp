@@ -11,6 +11,8 @@ constexpr float kLeastImportance = 0.01f;
 
 // Glass this close to its surroundings bends nothing, however rough it is.
 constexpr float kLeastIndexContrast = 2e-3f;
+// Below this, the albedo changes too fast with the index for its table.
+constexpr float kLeastTabledContrast = 0.1f;
 constexpr float kMostGlassIor = 16;
 constexpr float kMostCoatAbsorption = 100;
 
@@ -203,8 +205,9 @@ GlassLobe make_glass(const Surfaces& surfaces, const View& view, Mask from_outsi
   Floats single = 1;
   if (any(rough && solid))
     single = select(rough && solid, glass_albedo(wo.z, roughness, eta), single);
-  if (const Mask brushed = rough && facets.anisotropic(); any(brushed))
-    single = select(brushed, anisotropic_glass_albedo(facets, eta), single);
+  const Mask untabled =
+      rough && solid && (facets.anisotropic() || abs(ior - 1) < kLeastTabledContrast);
+  if (any(untabled)) single = select(untabled, anisotropic_glass_albedo(facets, eta), single);
   if (any(rough && !solid))
     single = select(rough && !solid, mirror_albedo(wo.z, roughness), single);
   // Light crosses a solid's boundary twice.

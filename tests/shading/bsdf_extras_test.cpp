@@ -152,5 +152,22 @@ TEST(CoatColor, TintsTheBaseAndNotTheCoatsOwnReflection) {
   EXPECT_LT(length(found - (Vec3d{1, 0.75, 0.5} * 0.98 + Vec3d{1, 1, 1} * 0.02)), 0.003);
 }
 
+TEST(RoughGlass, VanishesInAFurnaceEvenIfItsIndexIsNearOne) {
+  for (const float ior : {1.003f, 1.01f, 1.03f}) {
+    for (const float roughness : {0.1f, 0.3f, 1.0f}) {
+      for (const float cosine : {0.01f, 0.05f, 0.1f, 0.15f, 0.5f}) {
+        for (const bool from_outside : {true, false}) {
+          const SurfaceParameters glass{
+              .base_color = kWhite, .roughness = roughness, .ior = ior, .transmission_weight = 1};
+          const Scattered sum = measure_albedo(LoneBsdf(glass, direction_at(cosine), from_outside));
+          EXPECT_NEAR(sum.reflected.x + sum.transmitted.x * std::pow(ior, from_outside ? 2 : -2), 1,
+                      0.03)
+              << ior << ", " << roughness << ", " << cosine << ", " << from_outside;
+        }
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace ferry::testing

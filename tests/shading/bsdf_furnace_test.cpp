@@ -51,7 +51,7 @@ TEST(BsdfFurnace, WhiteSolidGlassVanishes) {
       const SurfaceParameters glass = {
           .base_color = kWhite, .roughness = roughness, .ior = ior, .transmission_weight = 1};
       for (const float cosine : kCosines) {
-        // The table is too coarse for a critical angle that lies this near the surface.
+        // A critical angle that lies this near the surface has a test of its own, RoughGlass.
         if (ior == 1.01f && cosine < 0.3f) continue;
         SCOPED_TRACE(::testing::Message()
                      << "ior " << ior << ", roughness " << roughness << ", cosine " << cosine);

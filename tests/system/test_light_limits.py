@@ -3,6 +3,7 @@
 import math
 
 import numpy
+from harness import read_exr
 from made_scenes import Gltf, camera, lambert, moved, rotate, scale, square, translate
 from test_direct_light import LAMP, PANEL, FloorTest, from_panel
 
@@ -31,6 +32,14 @@ class LightsInOnePlace(FloorTest):
         light = {"type": "rectangle", "center": [0, 1, 0], "edge_u": [4, 0, 0], "edge_v": [0, 0, 4], "radiance": 1}
         scene = self.floor().add(square(), lambert(0), translate(0, 1 - 5e-7, 0) @ scale(3))
         self.assert_mean(self.irradiance(scene, light, spp=256), self.irradiance(self.floor(), light, spp=256))
+
+    def test_a_baked_emitter_gives_all_its_light_though_another_lies_in_it(self):
+        where = translate(0, 1, 0) @ scale(2)
+        one = self.floor().add(square().inside_out(), lambert(0, 1), where)
+        once = self.irradiance(one, spp=256)
+        twice = self.irradiance(one.add(square(2).inside_out(), lambert(0, 1), where), spp=256)
+        with self.known_bug("baked-emitters-in-one-place"):
+            self.assert_mean(twice, 2 * once)
 
     def test_the_camera_sees_one_light_once_along_the_edge_between_its_triangles(self):
         view = camera((0, 0, 0), (0, 1, 0), (0, 0, 1), orthographic_height=0.5)
@@ -74,3 +83,11 @@ class Extremes(FloorTest):
         view = camera((0, 1, 0), (0, 0, 0), (0, 0, -1), exposure=1e-18)
         sun = {"type": "distant", "irradiance": 2e18 * math.pi}
         self.assert_exact(self.render(source, camera=view, lights=[sun], resolution=(2, 2), spp=1)["G"], 1, 1e-3)
+
+    def test_a_baked_emitter_that_the_film_cannot_hold_is_right_or_refused(self):
+        source = Gltf().add(square(), lambert(0, 1e18)).write(self.folder)
+        shot = self.write_shot(camera=camera((0, 1, 0), (0, 0, 0), (0, 0, -1)), resolution=(2, 2), spp=1)
+        if self.ferry("render", source, "--shot", shot, "-o", "out.exr", expect=None).returncode != 2:
+            found = read_exr(self.folder / "out.exr")["G"]
+            with self.known_bug("film-cuts-baked-emitters"):
+                self.assert_exact(found, 1e18)

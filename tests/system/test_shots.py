@@ -114,8 +114,8 @@ class Shots(FerryTest):
                 changed = [record | {key: value} for value in edge_values(field)]
                 for shot in map(shot_of, [without, *changed]):
                     with self.subTest(shot=shot):
-                        # A schema cannot say that a crop must fit the frame.
-                        refusal = re.sub(".*lie inside the .* frame\n", "", self.refusal(shot))
+                        # A schema cannot say that a crop must fit the frame, or multiply a light by the exposure.
+                        refusal = re.sub(".*(lie inside the .* frame|after the camera's exposure.*)\n", "", self.refusal(shot))
                         self.assertEqual(VALIDATOR.is_valid(shot), not refusal, refusal)
 
     def test_an_environment_turns_counter_clockwise_from_above(self):
