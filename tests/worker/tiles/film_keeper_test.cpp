@@ -13,7 +13,7 @@ constexpr JobId kJob = 7;
 class FilmKeeperTest : public ::testing::Test {
  protected:
   Timeline timeline{1, false};
-  const Hardware hardware;
+  const Hardware hardware{};
   Network network;
   Process process{timeline, hardware, 0, [](const std::string&) {}};
   SimulatedTransport transport{timeline, network, process, "worker"};
