@@ -1,5 +1,7 @@
 #include "render/object_rules.h"
 
+#include <set>
+
 #include "base/error.h"
 #include "scene/name_pattern.h"
 
@@ -17,7 +19,7 @@ class ObjectRules::Builder {
   Builder(ObjectRules& rules, const NameList& objects) : rules_(rules), objects_(objects) {}
 
   void apply(const ObjectSetting& setting) {
-    change(setting.name, "objects", {}, [&](Traits& traits) {
+    change(setting.name, "objects", {&kNameOfShotLights, 1}, [&](Traits& traits) {
       traits.is_hidden = !setting.visible.value_or(!traits.is_hidden);
       traits.is_off_camera = !setting.visible_to_camera.value_or(!traits.is_off_camera);
       traits.is_holdout = setting.holdout.value_or(traits.is_holdout);
@@ -52,9 +54,9 @@ class ObjectRules::Builder {
       for (auto& entry : rules_.by_name_) change_traits(entry.second);
       return;
     }
-    std::vector<NameId> found = in_scene(pattern, text, key);
+    std::vector<NameKey> found = in_scene(pattern, text, key);
     for (const std::string_view name : also) {
-      if (pattern.matches(name)) found.push_back(name_id(name));
+      if (pattern.matches(name)) found.push_back(name_key(name));
     }
     if (found.empty()) {
       throw BadInput(
@@ -62,16 +64,16 @@ class ObjectRules::Builder {
           "them",
           text, key);
     }
-    for (const NameId object : found)
+    for (const NameKey object : found)
       change_traits(rules_.by_name_.try_emplace(object, rules_.of_the_rest_).first->second);
   }
 
-  std::vector<NameId> in_scene(const NamePattern& pattern, std::string_view text,
-                               std::string_view key) {
+  std::vector<NameKey> in_scene(const NamePattern& pattern, std::string_view text,
+                                std::string_view key) {
     const std::string& prefix = pattern.prefix();
     if (!pattern.has_wildcards()) {
       if (prefix.empty() || !objects_.may_have(prefix)) return {};
-      return {name_id(prefix)};
+      return {name_key(prefix)};
     }
     if (objects_.may_omit(prefix)) {
       throw BadInput(
@@ -80,12 +82,12 @@ class ObjectRules::Builder {
           "only the first {} names of up to {} bytes; give their whole names, which always work",
           text, key, NameList::kMost, NameList::kLongest);
     }
-    std::vector<NameId> found;
+    std::vector<NameKey> found;
     const auto& names = objects_.all();
     for (auto name = names.lower_bound(prefix); name != names.end() && name->starts_with(prefix);
          ++name) {
       spend(1);
-      if (pattern.matches(*name)) found.push_back(name_id(*name));
+      if (pattern.matches(*name)) found.push_back(name_key(*name));
     }
     return found;
   }
@@ -103,50 +105,85 @@ class ObjectRules::Builder {
 };
 
 ObjectRules::ObjectRules(const Shot& shot, const NameList& objects,
-                         const MaterialOverrides& materials) {
+                         const MaterialOverrides& materials)
+    : materials_(materials) {
   Builder builder(*this, objects);
   for (const ObjectSetting& setting : shot.objects) builder.apply(setting);
   builder.apply(LinkSets(shot.lights, &Light::illuminates), "illuminates", &Traits::unlinked);
   builder.apply(LinkSets(shot.lights, &Light::shadowed_by), "shadowed_by", &Traits::unblocked);
 
+  std::set<LinkMask> unblocked;
   const auto note = [&](const Traits& traits) {
+    unblocked.insert(traits.unblocked);
     kinds_in_use_ |= traits.ignored_by();
     has_holdouts_ |= traits.is_holdout;
     has_light_links_ |= traits.unlinked != 0;
   };
   note(of_the_rest_);
   for (const auto& entry : by_name_) note(entry.second);
+  unblocked_kinds_.assign(unblocked.begin(), unblocked.end());
+  if (materials.absorbs() &&
+      materials.medium_count() * unblocked.size() > std::numeric_limits<Solid>::max()) {
+    throw BadInput(
+        "the shot has too many materials with a \"transmission_color\" for so many lists of "
+        "\"shadowed_by\"");
+  }
   const MaterialOverrides* sheets = materials.makes_sheets() ? &materials : nullptr;
   for (uint32_t kind = 0; kind < filters_.size(); ++kind)
     filters_[kind] = {this, sheets, 1U << kind};
 }
 
 bool ObjectRules::shot_lights_block(uint32_t blockers) const {
-  static const NameId kLights = name_id(kNameOfShotLights);
+  static const NameKey kLights = name_key(kNameOfShotLights);
   return blocks(kLights, blockers);
 }
 
 bool ObjectRules::fog_blocks(uint32_t blockers) const {
-  static const NameId kFog = name_id(kNameOfFog);
+  static const NameKey kFog = name_key(kNameOfFog);
   return blockers == 0 || blocks(kFog, blockers);
 }
 
-bool ObjectRules::blocks(NameId object, uint32_t blockers) const {
+AreaLightVisibility ObjectRules::visibility_of_shot_lights() const {
+  const Traits& traits = traits_of(name_key(kNameOfShotLights));
+  return {traits.is_hidden, traits.is_off_camera};
+}
+
+Solid ObjectRules::solid_of(Medium medium, NameKey object) const {
+  if (medium == 0 || !materials_.absorbs()) return 0;
+  const auto kind = std::ranges::lower_bound(unblocked_kinds_, traits_of(object).unblocked);
+  return (medium - 1) * unblocked_kinds_.size() + (kind - unblocked_kinds_.begin()) + 1;
+}
+
+bool ObjectRules::solid_blocks(Solid solid, uint32_t blockers) const {
+  const LinkMask unblocked = unblocked_kinds_[(solid - 1) % unblocked_kinds_.size()];
+  return (unblocked & mask_of(static_cast<LinkSet>(blockers))) == 0;
+}
+
+bool ObjectRules::has_solids(const SolidStack& solids) const {
+  return std::ranges::all_of(
+      solids.all(), [&](Solid solid) { return medium_of(solid) <= materials_.medium_count(); });
+}
+
+SolidStack ObjectRules::beyond(SolidStack solids, Solid solid, bool from_outside) const {
+  if (from_outside) {
+    solids.enter(solid);
+  } else {
+    const std::span<const Solid> all = solids.all();
+    const auto left =
+        std::ranges::find_if(all, [&](Solid one) { return medium_of(one) == medium_of(solid); });
+    if (left != all.end()) solids.leave(left - all.begin());
+  }
+  while (!solids.empty() && medium_of(solids.all().back()) == kClearMedium)
+    solids.leave(solids.all().size() - 1);
+  return solids;
+}
+
+bool ObjectRules::blocks(NameKey object, uint32_t blockers) const {
   const auto set = static_cast<LinkSet>(min<uint32_t>(blockers, LinkSets::kMost));
   return (traits_of(object).unblocked & mask_of(set)) == 0;
 }
 
-// A row has room for all but one bit of its object's id.
-bool ObjectRules::may_hide(const EmissiveTriangle& row) const {
-  if (bounce_filter() == nullptr) return false;
-  if (row.object == 0) return true;
-  for (const NameId object : {NameId{row.object} << 1, NameId{row.object} << 1 | 1}) {
-    if (by_name_.contains(object)) return traits_of(object).is_hidden;
-  }
-  return of_the_rest_.is_hidden;
-}
-
-bool ObjectFilter::ignores(NameId object) const {
+bool ObjectFilter::ignores(NameKey object) const {
   return (rules->traits_of(object).ignored_by() & kind) != 0;
 }
 
