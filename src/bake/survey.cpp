@@ -53,7 +53,7 @@ std::optional<UnplacedInstance> UnplacedInstance::of(uint64_t id, AssetKey proto
   if (!is_finite(to_float(to_world.linear.inverse()))) {
     throw BadInput("{}: the instance's transform is singular: it flattens its object", place);
   }
-  UnplacedInstance instance{id, prototype, to_world, object.empty() ? 0 : name_id(object), {}};
+  UnplacedInstance instance{id, prototype, to_world, object.empty() ? 0 : name_key(object), {}};
   const size_t kept = min(place.size(), instance.place.size() - 1);
   place.copy(instance.place.data(), kept, place.size() - kept);
   if (kept < place.size()) std::fill_n(instance.place.begin(), 3, '.');
@@ -80,7 +80,16 @@ Survey::Bounds Survey::Placings::bounds_of(const Box& box) const {
   return sum;
 }
 
+void Survey::require_room(const std::string& place) const {
+  const uint64_t records = materials.all().size() + images.size() + prototypes_seen_;
+  if (records * kRecordMemory <= memory_) return;
+  throw BadInput(
+      "{}: listing {} materials, images and prototypes needs more than the {} that --memory leaves",
+      place, records, format_size(memory_));
+}
+
 void Survey::add_mesh(const PlacedMesh& mesh, AssetKey key, const std::string& place) {
+  require_room(place);
   if (key == 0) {
     Intake& intake = intakes_.local();
     for (size_t index = 0; index < mesh.size(); ++index) {
@@ -101,6 +110,7 @@ void Survey::add_mesh(const PlacedMesh& mesh, AssetKey key, const std::string& p
   }
   const std::lock_guard lock(mutex_);
   Prototype& prototype = prototypes_[key];
+  prototypes_seen_ = prototypes_.size();
   if (prototype.place.empty()) prototype.place = place;
   prototype.baked.bounds.add(bounds);
   prototype.baked.triangles += count;

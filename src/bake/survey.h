@@ -21,8 +21,8 @@ struct UnplacedInstance {
   uint64_t id;
   AssetKey prototype;
   Transform to_world;
-  NameId object;
-  std::array<char, 60> place;  // The end of it, padded with zeros.
+  NameKey object;
+  std::array<char, 56> place;  // The end of it, padded with zeros.
 };
 
 // What must be known of a whole scene before any of it can be baked. It keeps no triangle and no
@@ -46,6 +46,9 @@ class Survey {
     uint64_t instances = 0;
     std::string place;  // Of one of its meshes.
   };
+
+  // It refuses a mesh that takes its materials, images and prototypes past that much memory.
+  explicit Survey(uint64_t memory = UINT64_MAX) : memory_(memory) {}
 
   // These four are safe from many threads.
   void add_mesh(const PlacedMesh& mesh, AssetKey prototype, const std::string& place);
@@ -112,8 +115,11 @@ class Survey {
     SceneCounts counts;
   };
 
+  void require_room(const std::string& place) const;
   uint64_t largest_whole_prototype() const;
 
+  uint64_t memory_;
+  std::atomic<size_t> prototypes_seen_ = 0;
   tbb::enumerable_thread_specific<Intake> intakes_;
   tbb::mutex mutex_;
   std::map<AssetKey, Prototype> prototypes_;

@@ -21,10 +21,10 @@ FogScattering::FogScattering(const Frame& frame, const Packet& packet, Mask lane
       packet_(packet),
       sampler_(packet.sampler(frame)),
       phase_{frame.shot.fog.anisotropy},
-      unlinked_(frame.objects.unlinked(name_id(kNameOfFog))),
+      unlinked_(frame.objects.unlinked(name_key(kNameOfFog))),
       scattered_(packet.throughput * widen(frame.colors(frame.shot.fog.color))) {
-  for (const int lane : lanes&& packet.bounce < frame.shot.bounces) {
-    if (packet.paths[lane]->extras.medium == 0)
+  for (const int lane : lanes&& packet.depth < frame.shot.bounces) {
+    if (packet.paths[lane]->extras.solids.empty())
       opacity_[lane] = opacity_of(profile(lane).depth_at(packet.distance[lane]));
   }
   lanes_ = gather([&](int lane) { return opacity_[lane] > 0x1p-40; });
@@ -77,7 +77,6 @@ void FogScattering::sample_phase() const {
   for (const int lane : lanes_) {
     Landing& landing = *packet_.landings[lane];
     std::optional<PathRay>& next = landing.scatter.next;
-    if (next) next->clamp_spent = landing.clamp.spent();
     if (u[2][lane] >= opacity_[lane]) continue;
 
     next.reset();
@@ -85,17 +84,19 @@ void FogScattering::sample_phase() const {
     const double distance = profile(lane).distance_at(depth_of(u[2][lane]));
     const std::optional<Vec3f> position = position_at(lane, distance);
     if (!position || u[3][lane] >= survival[lane] || is_black(in_lane(scattered_, lane))) continue;
-    next = {.ray = {*position, phase_.sample(path.ray.direction, {u[0][lane], u[1][lane]})},
-            .pixel = path.pixel,
-            .sample = path.sample,
-            .bounce = static_cast<uint16_t>(path.bounce + 1),
-            .throughput = throughput[lane],
-            .pdf = ShortFloat(kNoClaim),
-            .cone_width =
-                ShortFloat(path.cone_width.value() + path.cone_spread.value() * to_float(distance)),
-            .cone_spread = ShortFloat(path.cone_spread.value() + kSpreadPerRoughness),
-            .clamp_spent = landing.clamp.spent(),
-            .extras = {.link = unlinked_, .passes = passes(lane)}};
+    next = {
+        .ray = {*position, phase_.sample(path.ray.direction, {u[0][lane], u[1][lane]})},
+        .pixel = path.pixel,
+        .sample = path.sample,
+        .bounce = static_cast<uint16_t>(path.bounce + 1),
+        .throughput = throughput[lane],
+        .pdf = ShortFloat(kNoClaim),
+        .cone_width =
+            ShortFloat(path.cone_width.value() + path.cone_spread.value() * to_float(distance)),
+        .cone_spread = ShortFloat(path.cone_spread.value() + kSpreadPerRoughness),
+        .panes = path.panes,
+        .extras = {
+            .link = unlinked_, .passes = passes(lane), .charged_panes = path.extras.charged_panes}};
   }
 }
 

@@ -57,6 +57,9 @@ class Lights {
                                         LinkMask unlinked = 0) const {
     return areas_.intersect(ray, limit, kind, unlinked);
   }
+  std::vector<AreaLightHit> twins_of(const Ray& ray, const AreaLightHit& first) const {
+    return areas_.twins_of(ray, first);
+  }
   bool occludes(const Ray& ray, float distance) const { return areas_.occludes(ray, distance); }
   AreaLightSurface surface(const Receiver& from, Vec3f direction, const AreaLightHit& hit,
                            RayKind kind = RayKind::kSpread) const;
@@ -101,6 +104,7 @@ class Lights {
   // By the name of the image. Lamps point to these, so a Lights may be moved but not copied.
   std::map<std::string, std::unique_ptr<const Gobo>> gobos_;
   std::map<std::string, std::unique_ptr<const IesProfile>> profiles_;
+  std::map<std::string, std::shared_ptr<const TexelImage>> skies_;
   std::vector<Lamp> lamps_;
   std::vector<LightTraits> lamp_traits_;
   std::span<const EmissiveTriangle> table_;

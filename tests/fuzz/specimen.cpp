@@ -24,8 +24,8 @@ constexpr uint32_t kTracedBounces = 4;
 Specimen bake_specimen(bool cuts_prototypes) {
   const ProbeScene probe;
   testing::SourceScene source{probe.meshes(),
-                              {{kPrototype, {probe.prototype()}}},
-                              {{1, kPrototype, ProbeScene::prototype_to_world()}},
+                              {{kPrototype, {probe.prototype(0)}}},
+                              {{1, kPrototype, ProbeScene::prototype_to_world(0)}},
                               probe.masks,
                               probe.textures};
   const testing::BakedScene baked(source, {kRegionBytes, cuts_prototypes});

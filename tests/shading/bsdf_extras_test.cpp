@@ -40,15 +40,18 @@ TEST(Anisotropy, WhiteMetalVanishesInAFurnace) {
   EXPECT_LT(most, 1.02);
 }
 
-TEST(Anisotropy, DielectricsKeepTheirEnergyRoughly) {
+TEST(Anisotropy, WhiteDielectricsVanishInAFurnace) {
   for (const SurfaceParameters& surface :
        {SurfaceParameters{.specular_weight = 1}, {.coat_weight = 1}}) {
     const auto [least, most] = energies(surface);
-    EXPECT_GT(least, 0.95);
-    EXPECT_LT(most, 1.1);
+    EXPECT_GT(least, 0.98);
+    EXPECT_LT(most, 1.02);
   }
-  for (const bool from_outside : {true, false})
-    EXPECT_LT(energies({.transmission_weight = 1}, from_outside).second, 1.08);
+  for (const bool from_outside : {true, false}) {
+    const auto [least, most] = energies({.transmission_weight = 1}, from_outside);
+    EXPECT_GT(least, 0.97);
+    EXPECT_LT(most, 1.03);
+  }
 }
 
 // The textbook's formulas, in angles and in double precision, with each standard's two alphas.
@@ -147,6 +150,23 @@ TEST(CoatColor, TintsTheBaseAndNotTheCoatsOwnReflection) {
   const Vec3d found =
       measure_albedo(LoneBsdf(surface, {.coat_color = {1, 0.5f, 0}}, direction_at(1))).reflected;
   EXPECT_LT(length(found - (Vec3d{1, 0.75, 0.5} * 0.98 + Vec3d{1, 1, 1} * 0.02)), 0.003);
+}
+
+TEST(RoughGlass, VanishesInAFurnaceEvenIfItsIndexIsNearOne) {
+  for (const float ior : {1.003f, 1.01f, 1.03f}) {
+    for (const float roughness : {0.1f, 0.3f, 1.0f}) {
+      for (const float cosine : {0.01f, 0.05f, 0.1f, 0.15f, 0.5f}) {
+        for (const bool from_outside : {true, false}) {
+          const SurfaceParameters glass{
+              .base_color = kWhite, .roughness = roughness, .ior = ior, .transmission_weight = 1};
+          const Scattered sum = measure_albedo(LoneBsdf(glass, direction_at(cosine), from_outside));
+          EXPECT_NEAR(sum.reflected.x + sum.transmitted.x * std::pow(ior, from_outside ? 2 : -2), 1,
+                      0.03)
+              << ior << ", " << roughness << ", " << cosine << ", " << from_outside;
+        }
+      }
+    }
+  }
 }
 
 }  // namespace

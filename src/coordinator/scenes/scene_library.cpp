@@ -10,7 +10,6 @@ namespace ferry {
 namespace {
 
 constexpr uint64_t kMaxIndexBytes = 512 * kMegabyte;
-constexpr size_t kIndicesKept = 4;
 // Once a tick has looked at this many regions, scenes that are not being traced wait for the next.
 constexpr size_t kRegionsPerTick = 32'768;
 constexpr Duration kDropPeriod = 250ms;
@@ -190,7 +189,10 @@ SceneLoad SceneLibrary::load() const {
 
 bool SceneLibrary::is_unwanted(const HeldScene& scene, bool in_a_crowd) const {
   Duration keep = context_.options.keep_unused;
-  if (in_a_crowd) keep = std::min(keep, kKeepUnusedInACrowd);
+  // An abandoned push keeps the room that it was given, until the farm lacks room.
+  const bool is_in_the_way =
+      !scene.record().was_held() && context_.last_lack_of_room > scene.last_use();
+  if (in_a_crowd || is_in_the_way) keep = std::min(keep, kKeepUnusedInACrowd);
   return scene.record().removed() || (!names_.is_named(scene.record().index().id()) &&
                                       context_.runtime.now() - scene.last_use() >= keep);
 }
@@ -324,6 +326,7 @@ void SceneLibrary::push(const pb::PushRequest& request, const std::string& artis
 
   directory_.when_complete(reply.catching([this, id, push] {
     if (directory_.holders(id).empty()) {
+      if (!scenes_.contains(id.hex())) directory_.require_room_for(push.request.index());
       pb::ApiResponse response;
       *response.add_wanted()->mutable_blob() = push.request.index();
       return push.reply.send(std::move(response));
@@ -525,9 +528,7 @@ void SceneLibrary::load_index(const pb::BlobRef& blob, const Reply& reply, const
   if (const auto scene = scenes_.find(id.hex());
       scene != scenes_.end() && !scene->second.is_readable())
     return reply.fail(pb::ApiResponse::BAD_INPUT, scene->second.describe_loss());
-  if (const auto kept = std::ranges::find(recent_indices_, id, &SceneIndex::id);
-      kept != recent_indices_.end())
-    return then(*kept);
+  if (const auto kept = recent_indices_.find(id)) return then(kept);
 
   // Each request reads its own copy, so a flood of them must wait for the first to be kept.
   if (*loading_bytes_ > kMostLoadingBytes) return reply.try_again("it is reading other indices");
@@ -538,8 +539,7 @@ void SceneLibrary::load_index(const pb::BlobRef& blob, const Reply& reply, const
   const auto parsed = [this, then,
                        loading](const Result<std::shared_ptr<const SceneIndex>>& result) {
     if (!result.value) throw BadInput("{}", result.error);
-    if (recent_indices_.size() == kIndicesKept) recent_indices_.pop_back();
-    recent_indices_.push_front(*result.value);
+    recent_indices_.add(*result.value);
     then(*result.value);
   };
   const auto downloaded = [this, id, reply, parsed](Result<Bytes> result) {
