@@ -325,6 +325,7 @@ class Rules(unittest.TestCase):
         one_away, two_away = ({"settings/workers": workers} for workers in (2, 3))
         unfinished = {"push": call("push", 0, scene="quay", **KILLED)}
         self.assert_allows(lost | two_away, lost | one_away | emptied, lost | unfinished)
+        self.assert_allows(lost | emptied | {"second fault": emptied["fault"] | {"node": "w2"}})
         self.assert_breaks("losses_are_true", lost, lost | one_away, lost | emptied)
         forgotten = one_away | {"forget": drain(6, False) | {"verb": "forget"}}
         late = {"late": listing(50), "late/farm/scenes/0/lost_regions": 3}

@@ -231,7 +231,7 @@ def listings_without_loss(history):
     for call in listings:
         new = {name for name, start, end in absences if start < call["end"] and call["start"] < end}
         away = history.events[0]["workers"] - len(workers_up(call) - new)
-        if away + any(harm < call["end"] for harm in harms) <= 1:
+        if away + sum(harm < call["end"] for harm in harms) <= 1:
             yield call
 
 
