@@ -446,11 +446,14 @@ def retire(nemesis, node):
 @fault(("worker",), ALONE, BY_NAME)
 def forgotten(nemesis, _):
     """One worker is killed and forgotten, and then another is frozen and forgotten. The first
-    returns, and may take the second's place in the farm's list. Then the second wakes."""
+    returns, and takes the second's place in the farm's list. Then the second wakes."""
     studio = nemesis.studio
     nemesis.await_service()
     with studio.membership_lock, contextlib.ExitStack() as frozen:
-        killed, sleeper = nemesis.dice.sample(nemesis.present("worker"), 2)
+        listed = studio.farm_status().get("farm", {}).get("workers", [])
+        places = {worker["name"]: place for place, worker in enumerate(listed)}
+        pair = nemesis.dice.sample(nemesis.present("worker"), 2)
+        sleeper, killed = sorted(pair, key=lambda worker: places.get(worker["name"], 0))
         with FAULTS["kill"].act(nemesis, killed):
             forget_once_down(nemesis, killed)
             time.sleep(nemesis.dice.choice((0, 15)))
