@@ -258,6 +258,21 @@ TEST_F(GltfShot, LightsKeepTheirNumbersAndIgnoreScale) {
   EXPECT_NEAR(spot.outer_angle, 45, 1e-9);
 }
 
+TEST_F(GltfShot, BlendersOtherLightingModesAreToldByTheirNumbers) {
+  gltf["asset"]["generator"] = "Khronos glTF Blender I/O v4.2.57";
+  const auto lamp = [&](double intensity) {
+    const json light = {{"type", "point"}, {"intensity", intensity}};
+    return import_light<PointLight>(light.dump().c_str()).intensity.r;
+  };
+  for (const float watts : {0.01f, 1.0f, 12.3f, 683.0f, 1000.0f, 1e6f}) {
+    const double unitless = watts / (4 * std::numbers::pi);
+    EXPECT_NEAR(lamp(unitless * 683) / unitless, 1, 1e-6) << watts;
+    EXPECT_NEAR(lamp(unitless) / unitless, watts == 683 ? 1.0 / 683 : 1, 1e-6) << watts;
+  }
+  constexpr const char* kSun = R"({"type": "directional", "intensity": 2.5})";
+  EXPECT_EQ(import_light<DistantLight>(kSun).irradiance, Rgb::gray(2.5f));
+}
+
 TEST_F(GltfShot, BlendersLumensAreTurnedBackIntoWatts) {
   constexpr const char* kSun = R"({"type": "directional", "intensity": 1366})";
   gltf["asset"]["generator"] = "Khronos glTF Blender I/O v4.2.57";

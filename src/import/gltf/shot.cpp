@@ -66,10 +66,37 @@ bool is_from_photometric_blender(const Document& document) {
   return version >= std::pair(3, 4);
 }
 
+// Blender keeps a lamp's power as a float, and converts it in doubles. So undoing the right
+// conversion gives a float again, and undoing another hardly ever does.
+bool was_converted_by(const Json& light, double factor) {
+  constexpr double kRounding = 0x1p-49;
+  const auto is_float = [](double power) {
+    return power < kMaxIntensity && abs(power - static_cast<float>(power)) <= power * kRounding;
+  };
+  const double number = clamp(light["intensity"].number_or(1), 0.0, kMaxIntensity) / factor;
+  return is_float(number) || is_float(number * 4 * std::numbers::pi);
+}
+
+// A file does not say which of the exporter's lighting modes it had. Only Standard multiplies.
+bool has_unconverted_lights(const Json& lights) {
+  const std::vector<Json> all = lights.elements();
+  const auto fits_plain = [](const Json& light) { return was_converted_by(light, 1); };
+  const auto fits_standard = [](const Json& light) {
+    return was_converted_by(light, kLumensPerWatt);
+  };
+  return std::ranges::all_of(all, fits_plain) && !std::ranges::all_of(all, fits_standard);
+}
+
 // Candelas, lux and nits all go into the image as they are, as in glTF's viewers. But Blender
 // multiplies its lights, and not its emission, by 683 as it exports, and that is undone.
 double light_scale(const Document& document, const Json& lights, Warnings& warnings) {
   if (lights.size() == 0 || !is_from_photometric_blender(document)) return 1;
+  if (has_unconverted_lights(lights)) {
+    warnings.warn(lights.place(),
+                  "Blender's lights are not divided by 683, since their numbers are not those of "
+                  "its Standard lighting mode");
+    return 1;
+  }
   warnings.warn(lights.place(),
                 "Blender's lights are divided by 683, to be as bright as they were");
   return 1 / kLumensPerWatt;
