@@ -172,6 +172,35 @@ TEST_F(GltfCompression, DamagedMeshopt) {
   expect_refusal("cannot have");
 }
 
+TEST_F(GltfCompression, DracosAttributesMayNotClaimMoreThanTheMemory) {
+  constexpr uint32_t kPoints = 3000;
+  draco::Mesh mesh;
+  mesh.set_num_points(kPoints);
+  for (uint32_t i = 0; i < kPoints; i += 3)
+    mesh.AddFace({draco::PointIndex(i), draco::PointIndex(i + 1), draco::PointIndex(i + 2)});
+  const auto add = [&](draco::GeometryAttribute::Type type, uint8_t components) {
+    draco::GeometryAttribute attribute;
+    attribute.Init(type, nullptr, components, draco::DT_INT32, false, 4 * components, 0);
+    mesh.AddAttribute(attribute, true, kPoints);
+  };
+  add(draco::GeometryAttribute::POSITION, 3);
+  for (int i = 0; i < 4; ++i) add(draco::GeometryAttribute::GENERIC, 100);
+  for (const int method : {draco::MESH_SEQUENTIAL_ENCODING, draco::MESH_EDGEBREAKER_ENCODING}) {
+    draco::Encoder encoder;
+    encoder.SetEncodingMethod(method);
+    draco::EncoderBuffer bytes;
+    ASSERT_TRUE(encoder.EncodeMeshToBuffer(mesh, &bytes).ok());
+    primitive()["attributes"] = {{"POSITION", add_bare_accessor("VEC3", 5126, kPoints)}};
+    primitive()["extensions"]["KHR_draco_mesh_compression"] = {
+        {"bufferView", add_view(bytes_of(std::string_view(bytes.data(), bytes.size())))},
+        {"attributes", {{"POSITION", 0}}}};
+    memory = 16 * kMegabyte;
+    import();
+    memory = 4 * kMegabyte;
+    expect_refusal("--memory leaves");
+  }
+}
+
 TEST_F(GltfCompression, ADracoHeaderMayNotClaimMoreThanTheMemory) {
   using namespace std::string_literals;
   compress_with_draco();

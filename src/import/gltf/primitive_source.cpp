@@ -1,7 +1,7 @@
 #include "import/gltf/primitive_source.h"
 
-#include <draco/compression/decode.h>
-#include <draco/compression/point_cloud/point_cloud_decoder.h>
+#include <draco/compression/mesh/mesh_edgebreaker_decoder.h>
+#include <draco/compression/mesh/mesh_sequential_decoder.h>
 #include <draco/core/varint_decoding.h>
 #include <draco/metadata/metadata_decoder.h>
 
@@ -48,6 +48,48 @@ uint64_t memory_claimed_by(draco::DecoderBuffer buffer) {
              faces * (kBytesPerFace + next_byte() * kBytesPerFaceAndAttribute));
 }
 
+// A stream lists its attributes after its faces, and the library then makes room for them all.
+template <typename Method>
+class BoundedDecoder final : public Method {
+ public:
+  explicit BoundedDecoder(std::function<void(uint64_t)> require_room)
+      : require_room_(std::move(require_room)) {}
+
+ private:
+  bool DecodeAllAttributes() override {
+    const draco::PointCloud& points = *this->point_cloud();
+    uint64_t bytes = 0;
+    for (int i = 0; i < points.num_attributes(); ++i) {
+      const draco::PointAttribute& attribute = *points.attribute(i);
+      // Each value is also kept as integers, and each point has the index of its value.
+      bytes += attribute.byte_stride() + sizeof(int32_t) * (attribute.num_components() + 1);
+    }
+    require_room_(bytes * points.num_points());
+    return Method::DecodeAllAttributes();
+  }
+
+  std::function<void(uint64_t)> require_room_;
+};
+
+draco::Status decode_mesh(draco::DecoderBuffer& buffer, draco::Mesh& mesh,
+                          const std::function<void(uint64_t)>& require_room) {
+  require_room(memory_claimed_by(buffer));
+  draco::DecoderBuffer start = buffer;
+  draco::DracoHeader header{};
+  if (auto status = draco::PointCloudDecoder::DecodeHeader(&start, &header); !status.ok())
+    return status;
+  const draco::DecoderOptions options;
+  switch (header.encoder_method) {
+    case draco::MESH_SEQUENTIAL_ENCODING:
+      return BoundedDecoder<draco::MeshSequentialDecoder>(require_room)
+          .Decode(options, &buffer, &mesh);
+    case draco::MESH_EDGEBREAKER_ENCODING:
+      return BoundedDecoder<draco::MeshEdgebreakerDecoder>(require_room)
+          .Decode(options, &buffer, &mesh);
+    default: return {draco::Status::DRACO_ERROR, "Unsupported encoding method."};
+  }
+}
+
 // Draco's value, for every point, as the accessor's type of component.
 template <typename Component>
 Bytes values_of(const draco::PointAttribute& attribute, uint32_t points, const Json& reference) {
@@ -87,12 +129,11 @@ void PrimitiveSource::decode(const Json& positions) {
   draco::DecoderBuffer buffer;
   buffer.Init(reinterpret_cast<const char*>(compressed.data()), compressed.size());
   try {
-    document_.decoded().require_room(extension_, view.size() + memory_claimed_by(buffer));
-    draco::StatusOr<std::unique_ptr<draco::Mesh>> decoded =
-        draco::Decoder().DecodeMeshFromBuffer(&buffer);
-    if (!decoded.ok())
-      extension_.fail("Draco cannot decode it: {}", decoded.status().error_msg_string());
-    mesh_ = std::move(decoded).value();
+    mesh_ = std::make_unique<draco::Mesh>();
+    const draco::Status status = decode_mesh(buffer, *mesh_, [&](uint64_t bytes) {
+      document_.decoded().require_room(extension_, view.size() + bytes);
+    });
+    if (!status.ok()) extension_.fail("Draco cannot decode it: {}", status.error_msg_string());
   } catch (const std::bad_alloc&) {
     extension_.fail("Draco cannot decode it: it claims to be larger than memory");
   } catch (const std::length_error&) {
