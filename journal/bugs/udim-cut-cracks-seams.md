@@ -6,11 +6,13 @@
 
 **Cause.** The crossing is rounded off its edge, and the triangle across the seam has no corner there.
 
-**Fix.** An edge that has no twin with the same uvs in its mesh gets a sliver between itself and each crossing. A crossing that is exactly on its edge
-gets none, so a transform's rounding can still part it from the edge.
+**Fix.** An edge that has no twin with the same uvs in its mesh gets a sliver between itself and each crossing. So does a crossing that is exactly on its
+edge, since a transform's rounding can part it from the edge. A sliver has the look of its triangle just inside the crossing.
 
-**Test.** `import.UdimSink.CuttingOpensNoCrackAtASeam`, which was seen to fail without the fix.
+**Test.** `import.UdimSink.CuttingOpensNoCrackAtASeam` and `ACrossingExactlyOnASeamIsJoinedToItToo`, which were seen to fail without the fix.
 
 **Cost.** One more triangle for each cut of a seam or of an open edge.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review found that exact crossings got no sliver, and that a sliver on the border of a set took a tile
+outside it. Both are mended. `CuttingLeavesAClosedMeshClosed` is as strict as it was. `CutsByTheSecondCoordinatesIfTheSetReadsThem` now excuses triangles
+with no area from having the uvs of their positions.

@@ -96,7 +96,8 @@ class Dealer {
       const std::array ends{a, b, c, a};
       for (Polygon& sliver : std::exchange(slivers_, {})) {
         const int edge = std::countr_zero(sliver.back().edges);
-        if (!is_cut_alike_across(ends[edge], ends[edge + 1])) add_sliver(std::move(sliver));
+        if (!is_cut_alike_across(ends[edge], ends[edge + 1]))
+          add_sliver(std::move(sliver), a, b, c);
       }
     }
     flush();
@@ -130,13 +131,16 @@ class Dealer {
     return std::ranges::binary_search(edges_, hash_of_edge(to, from));
   }
 
-  // It closes the crack, and has the look of the crossing.
-  void add_sliver(Polygon sliver) {
-    const auto side = [&](size_t i) {
-      return to_double(sliver[i].position) - to_double(sliver[2].position);
-    };
-    if (cross(side(0), side(1)) == Vec3d{}) return;
-    sliver[0].uvs = sliver[1].uvs = sliver[2].uvs;
+  // It closes the crack, and has the look of its triangle just inside the crossing. One with no
+  // area counts too, since a transform may round its crossing off the edge.
+  void add_sliver(Polygon sliver, uint32_t a, uint32_t b, uint32_t c) {
+    constexpr float kInwards = 0x1p-10f;
+    for (size_t set = 0; set < 2; ++set) {
+      const Vec2f middle =
+          (corner(a).uvs[set] + corner(b).uvs[set] + corner(c).uvs[set]) * (1.0f / 3);
+      const Vec2f inside = mix(sliver[2].uvs[set], middle, kInwards);
+      for (Corner& each : sliver) each.uvs[set] = inside;
+    }
     add(sliver);
   }
 

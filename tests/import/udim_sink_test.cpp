@@ -15,7 +15,8 @@ constexpr AssetKey kOtherSet = 2;
 
 // A closed octahedron, whose triangles each lie over many tiles of two sets that are mapped apart.
 // A tile's key is its number.
-void pour_octahedron(uint64_t seed, SceneSink& behind, bool has_seams = false) {
+void pour_octahedron(uint64_t seed, SceneSink& behind, bool has_seams = false,
+                     bool is_skewed = true) {
   UdimSink sink(behind);
   UdimSink::Tiles tiles;
   for (UdimNumber number = kFirstUdim; number < kFirstUdim + 70; ++number) tiles[number] = number;
@@ -33,8 +34,9 @@ void pour_octahedron(uint64_t seed, SceneSink& behind, bool has_seams = false) {
     mesh.triangles.push_back({(i + 1) % 4, i, 5});
   }
   if (has_seams) {
-    // No crossing is then exactly on its edge, where it would leave no crack.
-    for (Vec3f& p : mesh.positions) p += Vec3f{0.31f * p.y + 3, 0.17f * p.z + 5, 0.23f * p.x + 7};
+    // Only without this are some crossings exactly on their edges.
+    for (Vec3f& p : mesh.positions)
+      p += is_skewed ? Vec3f{0.31f * p.y + 3, 0.17f * p.z + 5, 0.23f * p.x + 7} : Vec3f{};
     mesh.positions.push_back(mesh.positions[0]);
     mesh.uvs.push_back({3.3f, -4.4f});
     mesh.triangles[0][0] = mesh.positions.size() - 1;
@@ -55,17 +57,21 @@ TEST(UdimSink, CutsByTheSecondCoordinatesIfTheSetReadsThem) {
   ASSERT_EQ(recorded.meshes.size(), 2);
   for (const auto& [mesh, transform, prototype] : recorded.meshes) {
     const auto column = static_cast<float>(mesh.material->bindings[0].texture - 1001);
-    for (size_t i = 0; i < mesh.positions.size(); ++i) {
-      EXPECT_EQ(mesh.second_uvs.at(i), (Vec2f{mesh.positions[i].x, mesh.positions[i].y}));
-      EXPECT_LE(std::abs(mesh.second_uvs[i].x - column - 0.5f), 0.5f);
+    for (const auto& [a, b, c] : mesh.triangles) {
+      const std::vector<Vec3f>& p = mesh.positions;
+      const bool is_sliver = cross(p[b] - p[a], p[c] - p[a]) == Vec3f{};
+      for (const uint32_t i : {a, b, c}) {
+        EXPECT_TRUE(is_sliver || mesh.second_uvs.at(i) == (Vec2f{p[i].x, p[i].y}));
+        EXPECT_LE(std::abs(mesh.second_uvs.at(i).x - column - 0.5f), 0.5f);
+      }
     }
   }
 }
 
-void expect_closed_after_cutting(bool has_seams) {
+void expect_closed_after_cutting(bool has_seams, bool is_skewed = true) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     testing::RecordingSink recorded;
-    pour_octahedron(seed, recorded, has_seams);
+    pour_octahedron(seed, recorded, has_seams, is_skewed);
     using Point = std::array<float, 3>;
     std::map<std::pair<Point, Point>, int> unmatched;
     for (const auto& [mesh, transform, prototype] : recorded.meshes) {
@@ -88,6 +94,9 @@ void expect_closed_after_cutting(bool has_seams) {
 TEST(UdimSink, CuttingLeavesAClosedMeshClosed) { expect_closed_after_cutting(false); }
 
 TEST(UdimSink, CuttingOpensNoCrackAtASeam) { expect_closed_after_cutting(true); }
+
+// A transform would round such a crossing off its edge.
+TEST(UdimSink, ACrossingExactlyOnASeamIsJoinedToItToo) { expect_closed_after_cutting(true, false); }
 
 TEST(UdimSink, EveryPieceLiesWithinTheTilesThatItNames) {
   testing::RecordingSink recorded;
