@@ -47,6 +47,12 @@ TEST_F(GltfBadInput, EachFaultIsNamedWithItsPlace) {
   }
 }
 
+TEST_F(GltfBadInput, JsonThatFitsIsNotRefusedForTheLengthOfItsNumbersOrItsText) {
+  gltf["extras"] = {std::vector(5000, 0.18257418583505536), std::string(100'000, ':')};
+  memory = kMegabyte;
+  EXPECT_NO_THROW(import());
+}
+
 TEST_F(GltfBadInput, JsonThatWouldExceedTheMemory) {
   memory = 16 * kMegabyte;
   gltf["extras"] = std::vector<int>(kMegabyte);

@@ -9,7 +9,30 @@ namespace ferry::gltf {
 namespace {
 
 constexpr uint64_t kMaxJsonBytes = 512 * kMegabyte;
-constexpr uint64_t kMemoryPerJsonByte = 16;
+
+// What the library allocates for the tree of this text. That goes by its tokens, whose lengths vary
+// a great deal.
+uint64_t memory_of_tree(std::string_view text) {
+  uint64_t bytes = 0;
+  bool is_in_string = false;
+  for (size_t i = 0; i < text.size(); ++i) {
+    if (is_in_string) {
+      is_in_string = text[i] != '"';
+      if (text[i] == '\\') ++i;
+      ++bytes;
+      continue;
+    }
+    switch (text[i]) {
+      case '"': is_in_string = true; [[fallthrough]];
+      case ':': bytes += 48; break;
+      case '{':
+      case '[': bytes += 64; break;
+      case ',': bytes += 24; break;
+      default: break;
+    }
+  }
+  return bytes;
+}
 
 constexpr uint32_t kGlbMagic = 0x46546c67;     // "glTF"
 constexpr uint32_t kJsonChunk = 0x4e4f534a;    // "JSON"
@@ -43,12 +66,13 @@ Document::Document(const std::filesystem::path& path, DecodedStore& decoded)
 
 Document::Document(const std::filesystem::path& path, const Chunks& chunks, DecodedStore& decoded)
     : decoded_(decoded), uris_(chunks.json, path.parent_path()) {
-  const std::string text = uris_.text_without_data(min(kMaxJsonBytes, decoded.memory() / 2));
-  const uint64_t blanks = std::ranges::count_if(text, [](uint8_t byte) { return byte <= ' '; });
-  memory_ = (text.size() - blanks) * kMemoryPerJsonByte + blanks;
-  if (memory_ > decoded.memory()) {
+  const std::string text = uris_.text_without_data(min(kMaxJsonBytes, decoded.memory()));
+  memory_ = memory_of_tree(text);
+  // The text may use the third that is kept for the bake's tables, since it is freed before them.
+  if (const uint64_t needed = max(memory_, (memory_ + text.size()) * 2 / 3);
+      needed > decoded.memory()) {
     throw BadInput("{}: its JSON takes about {}, and --memory leaves {}", path.string(),
-                   format_size(memory_), format_size(decoded.memory()));
+                   format_size(needed), format_size(decoded.memory()));
   }
   try {
     tree_ = std::make_shared<const nlohmann::json>(nlohmann::json::parse(text));
