@@ -14,4 +14,5 @@ far one is a miss. Depth is still from the lens. USD's other `clippingPlanes` ar
 
 **Cost.** A shot has two new keys, which the probe covers. A USD camera that gives no range has USD's own near plane of one unit.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review compared the old and the new program on every sample, and on Blender's exports in metres and centimetres.
+None lost anything. A camera with no range does lose what is nearer than one unit or beyond a million. That is USD's rule, and the guide now says so.

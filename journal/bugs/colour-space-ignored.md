@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review tried primvars in sRGB, ACEScg and raw, an empty one, and an inherited linear space. Only the first two changed.

@@ -14,4 +14,5 @@ batch. Lights are counted against `--memory` before they are made.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review compared the old and the new program on 36 random animated instancers, each at seven times. 35 gave equal
+images. In the other the old one had ignored `orientationsf`, whose first sample was empty. USD's warnings named the batch's instancer, and now name the real one.

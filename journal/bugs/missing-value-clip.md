@@ -15,4 +15,6 @@ without the fix.
 
 **Cost.** A template with gaps is refused at the frames of the gaps, where USD would hold the nearest file.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review compared the old and the new program on 18 stages with clips: subframes, negative frames, offsets, other
+rates, instances and packages. A set that `clipSets` switches off was refused for its missing files, and is passed over now
+(`test_a_set_of_clips_that_is_switched_off_may_be_missing`, seen to fail). A guide's missing template is refused, as its missing listed clips were before.

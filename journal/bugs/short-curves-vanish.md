@@ -14,4 +14,4 @@ start.
 
 **Cost.** A groom with one such curve needs the option.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review rendered the four samples of curves. None was refused, and only the periodic Bézier curves' file changed its outline.

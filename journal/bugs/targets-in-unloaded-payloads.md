@@ -15,4 +15,5 @@ looks into a proxy's payload or instance.
 
 **Cost.** The payloads of proxies and guides are opened. One that is missing is still no error.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review found that a proxy whose material lay in a missing payload had become an error. It is one now only if
+something under it is drawn (`test_a_proxys_materials_may_be_missing_unless_something_under_it_is_drawn`, seen to fail).

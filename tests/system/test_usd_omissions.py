@@ -85,6 +85,25 @@ class WhatCannotBeRead(OmissionsTest):
         self.assert_row(self.albedo(stage), [RED, BLACK])
         self.assertEqual(self.warnings, [])
 
+    def test_a_studios_own_type_may_group_prims_but_not_move_them(self):
+        def asset(kind, *body):
+            return self.stage(glowing("red", RED), prim(kind, "asset", *body, square("s"), metadata=BINDS))
+
+        self.assert_row(self.emission(asset("Assembly", bound("/red"), 'token purpose = "render"')), [RED, BLACK])
+        self.assertEqual(self.warnings, [])
+        self.assert_refused(asset("Assembly", "asset file = @trees.abc@"), "/asset: ", "cannot be rendered")
+        self.assert_refused(asset("Crowd"), "/asset: ", "cannot be rendered")
+        self.assert_refused(asset("StudioLocator", at(1, 0)), "/asset: ", "transform")
+
+    def test_points_that_are_not_yet_emitted_may_have_a_width(self):
+        self.info(self.stage(square("s"), prim("Xform", "fx", "float[] primvars:widths = [1]", prim("Points", "p"))))
+
+    def test_a_set_of_clips_that_is_switched_off_may_be_missing(self):
+        clips = 'clips = {dictionary old = {\nstring templateAssetPath = "./c.#.usda"\nstring primPath = "/s"\n'
+        clips += "double templateStartTime = 1\ndouble templateEndTime = 2\ndouble templateStride = 1\n}}"
+        self.assert_refused(self.stage(prim("Xform", "a", square("s"), metadata=clips)), "c.1.usda")
+        self.info(self.stage(prim("Xform", "a", square("s"), metadata=f'{clips}\ndelete clipSets = ["old"]')))
+
     def test_a_periodic_bezier_curve_with_the_points_of_an_open_one_reaches_its_last(self):
         stage = self.stage(wire(4, 'uniform token wrap = "periodic"', colored(RED)))
         self.assert_row(self.albedo(stage), [RED, RED, RED, BLACK])
@@ -181,6 +200,17 @@ class Payloads(OmissionsTest):
             lamp = prim("DistantLight", "key", "uniform bool collection:lightLink:includeRoot = 0", link)
             stage = self.stage(lamp, prim("", "other", metadata="payload = @other.usda@</other>"))
             self.assertEqual(self.shot(stage)["lights"][0]["illuminates"], ["/other/a"])
+
+    def test_a_proxys_materials_may_be_missing_unless_something_under_it_is_drawn(self):
+        def stage(purpose):
+            part = square("s", 1, 0, f'uniform token purpose = "{purpose}"')
+            looks = prim("Scope", "looks", metadata="payload = @absent.usda@")
+            self.layer("a.usda", prim("Xform", "a", bound("/a/looks/m"), part, looks, metadata=BINDS))
+            proxy = prim("", "a", 'uniform token purpose = "proxy"', metadata="payload = @a.usda@</a>")
+            return self.stage(proxy, square("s", 0, 0, colored(RED)))
+
+        self.assert_row(self.albedo(stage("proxy")), [RED, BLACK])
+        self.assert_refused(stage("render"), "absent.usda")
 
     def test_what_is_for_rendering_is_drawn_under_a_proxy(self):
         self.layer("a.usda", prim("Xform", "a", square("s", 0, 0, colored(RED), 'uniform token purpose = "render"')))

@@ -8,7 +8,7 @@ import numpy
 from pxr import UsdGeom, UsdLux, UsdSkel
 
 from composition.identity import identity_of
-from composition.prim_types import may_draw, procedural_of, type_of
+from composition.prim_types import loses_transform, may_draw, procedural_of, type_of
 from composition.targets import load_bindings, load_inherited_bindings
 from composition.traversal import compose
 from geometry.curves import read_curves
@@ -122,6 +122,8 @@ class SceneWriter:
             yield Copies(prim, scope, self._sphere(self._looks.of(prim, scope, may_vary=False)), transforms)
         elif kind == "PointInstancer":
             yield from self._instances_of(prim, scope)
+        elif loses_transform(prim):
+            context.cannot_read(prim, f"the transform of a prim of the unknown type {kind} cannot be applied")
         elif may_draw(prim):
             context.cannot_read(prim, f"a prim of the type {kind} cannot be rendered")
         elif prim.HasAPI(UsdLux.LightAPI) and (light := read_light(context, prim)):

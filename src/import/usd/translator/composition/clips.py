@@ -15,7 +15,9 @@ def specs_with_clips(prim):
 
 def missing_clip(prim, time):
     """The name of a file that a prim's clips need at that time, if there is none such."""
-    for name, fields in prim.GetMetadata("clips").items():
+    sets, choice = prim.GetMetadata("clips"), prim.GetMetadata("clipSets")
+    for name in choice.ApplyOperations(list(sets)) if choice else sets:
+        fields = sets.get(name, {})
         manifest = fields.get("manifestAssetPath")
         if manifest and manifest.path and not manifest.resolvedPath:
             return manifest.path

@@ -6,7 +6,9 @@ name. Where that leaves a doubt, the prim may draw.
 
 import re
 
-from pxr import UsdGeom
+from pxr import Usd, UsdGeom
+
+from composition.stage import ACTIVE_PRIMS
 
 WORD = re.compile(r"[A-Z]+(?![a-z])|[A-Z]?[a-z]+")
 DRAWING_WORDS = set(
@@ -25,6 +27,8 @@ IDLE_TYPES = re.compile(
     r"HoudiniFieldAsset|RealityKit(Custom)?(Component|Struct|Dict).*|Preliminary_ReferenceImage"
     r"|Pxr(Unified|VCM|Visualizer|Occlusion|DirectLighting|Default|Barn|Blocker|Cookie|Gobo|Ramp|Rod)"
 )
+# All that a prim needs in order to group others.
+OF_A_GROUP = re.compile(r"visibility|purpose|proxyPrim|extentsHint|(material|collection|userProperties):.*")
 RENDER_SCOPE = "/Render"  # By convention it holds settings alone.
 
 
@@ -38,14 +42,27 @@ def may_draw(prim):
     kind = type_of(prim)
     if not kind or prim.GetPrimTypeInfo().GetSchemaTypeName():
         return prim.IsA(UsdGeom.Gprim) or kind == "GenerativeProcedural"
+    words = [word.lower() for word in WORD.findall(kind)]
+    if _holds_imageables(prim) and not DRAWING_WORDS.intersection(words):
+        if all(map(OF_A_GROUP.fullmatch, prim.GetAuthoredPropertyNames())):
+            return False
     if any(map(prim.HasProperty, ("points", "positions", "material:binding"))):
         return True
-    words = [word.lower() for word in WORD.findall(kind)]
     if IDLE_TYPES.fullmatch(kind) or IDLE_WORDS.intersection(words[-1:]):
         return False
     if DRAWING_WORDS.intersection(words) or prim.HasAttribute("extent"):
         return True
     return not IDLE_WORDS.intersection(words) and not prim.GetPath().HasPrefix(RENDER_SCOPE)
+
+
+def loses_transform(prim):
+    """USD applies no transform on a prim whose type it does not know, and so misplaces what is under it."""
+    is_unknown = prim.GetTypeName() and not prim.GetPrimTypeInfo().GetSchemaTypeName()
+    return bool(is_unknown and prim.HasAttribute("xformOpOrder")) and _holds_imageables(prim)
+
+
+def _holds_imageables(prim):
+    return any(inner.IsA(UsdGeom.Imageable) for inner in Usd.PrimRange(prim, ACTIVE_PRIMS))
 
 
 def procedural_of(prim):

@@ -27,6 +27,8 @@ class Scope:
     # The transforms of the native instances that are being read, which a reset of the stack undoes.
     placements: tuple = ()
     is_reset: bool = False
+    # Why a binding or a rig above could not be loaded. It matters only if something below is drawn.
+    fault: UnreadablePayload | None = None
 
 
 class Traversal:
@@ -68,6 +70,8 @@ class Traversal:
                 if not prim or (prim.GetSpecifier() != Sdf.SpecifierDef and path != root):
                     continue
                 scope = self._scope_of(prim, outer)
+            if scope.fault and self.is_drawn(scope):
+                raise scope.fault
             has_children = not prim.IsInstance() and not prim.IsA(UsdGeom.PointInstancer)
             if self.is_drawn(scope) or prim.IsInstance():
                 yield prim, scope
@@ -100,12 +104,15 @@ class Traversal:
                 changes["transform"] = compose(local, outer.transform)
             if xformable.TransformMightBeTimeVarying():
                 changes["is_moving"] = True
-        if load_bindings(self._stage, prim):
-            changes["binds_collections"] = True
-        if prim.IsA(UsdSkel.Root):
-            load_rig(self._stage, prim)
-            changes["skeletons"] = UsdSkel.Cache()
-            changes["skeletons"].Populate(UsdSkel.Root(prim), ACTIVE_PRIMS)
+        try:
+            if load_bindings(self._stage, prim):
+                changes["binds_collections"] = True
+            if prim.IsA(UsdSkel.Root):
+                load_rig(self._stage, prim)
+                changes["skeletons"] = UsdSkel.Cache()
+                changes["skeletons"].Populate(UsdSkel.Root(prim), ACTIVE_PRIMS)
+        except UnreadablePayload as error:
+            changes["fault"] = error
         return dataclasses.replace(outer, **changes)
 
 

@@ -21,6 +21,7 @@ class PointInstancer:
 
     def __init__(self, context, primvars, prim):
         self._context = context
+        self._path = prim.GetPath()
         instancer = UsdGeom.PointInstancer(prim)
         load_targets(context.stage, instancer.GetPrototypesRel().GetPath())
         self.prototypes = instancer.GetPrototypesRel().GetForwardedTargets()
@@ -58,7 +59,7 @@ class PointInstancer:
         """In batches. USD computes each from an instancer that has only those members."""
         stage = Usd.Stage.CreateInMemory()
         stage.SetTimeCodesPerSecond(self._context.stage.usd.GetTimeCodesPerSecond())
-        part = UsdGeom.PointInstancer.Define(stage, "/part")
+        part = UsdGeom.PointInstancer.Define(stage, self._path)
         time = self._context.time
         for batch in batches_of(members):
             part.GetProtoIndicesAttr().Set([0] * len(batch))
@@ -124,7 +125,8 @@ def sphere_transforms(context, primvars, prim, scope):
         widths = primvars.built_in(prim, "widths")
         radii = widths.flattened().values[:, 0] / 2 if widths else 0.5
         if not len(centres):
-            if context.get(prim, "points") is None and (widths or len(context.get(prim, "ids", ()))):
+            has_parts = numpy.size(radii) > 1 or len(context.get(prim, "ids", ()))
+            if has_parts and context.get(prim, "points") is None:
                 context.cannot_read(prim, "it has widths or ids, but no points at this time")
             return
         if numpy.size(radii) not in (1, len(centres)):
