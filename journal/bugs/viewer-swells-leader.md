@@ -7,11 +7,13 @@
 **Cause.** A request was weighed by its body. Its answer waited for a helper, and counted for nothing. Each request for an index
 that was not at hand also read its own copy.
 
-**Fix.** Large answers that wait are counted in bytes, up to 128 MB, of which a client may take more only while it has less than
-is left. One that finds no room is dropped for a 503, which clients repeat. The indices being read are bounded in the same way.
+**Fix.** Large answers that wait are counted in bytes, in the 256 MB of the requests being served. One client may take three
+quarters of what the rest leaves. One that finds no room is dropped for a 503, which clients repeat. The indices being read are bounded in the same way.
 
-**Test.** `net.WebServer.DropsLargeAnswersThatPileUpAndLeavesRoomForOtherClients`.
+**Test.** `net.WebServer.DropsLargeAnswersThatPileUpAndLeavesRoomForOtherClients`, and `DropsNoAnswerOfAClientThatFillsTwoThirdsOfTheRoom`.
 
 **Cost.** A client that floods the leader with large reads must repeat some.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** The first fix gave a client only 64 MB. An independent review found that on a loaded machine this refused an
+ordinary crowd, which fetched 60 answers of 2.9 MB at a time, so `test_a_crowd_fetching_one_image_keeps_its_keeper_under_the_cap` failed now and
+then. The answers now share the requests' room, which also lowers the most that the server holds. That test is unchanged.

@@ -107,24 +107,36 @@ TEST(WebServer, TakesOnNoMoreThanItsLimitEvenFromClientsThatHangUp) {
   }
 }
 
-TEST(WebServer, DropsLargeAnswersThatPileUpAndLeavesRoomForOtherClients) {
+// The statuses of the clients' requests, whose answers of a megabyte all wait at once.
+std::vector<std::string> statuses_of_a_pile(const std::vector<std::string>& names, uint64_t room) {
   std::vector<WebServer::Respond> waiting;
   // The one helper is busy here until every answer has been given.
   const auto answer_all = [&](const std::string&, const WebServer::Respond& respond) {
     waiting.push_back(respond);
-    if (waiting.size() < 4) return;
+    if (waiting.size() < names.size()) return;
     for (const WebServer::Respond& each : waiting) each([] { return WebResponse(); }, kMegabyte);
   };
-  const WebServer server({"127.0.0.1", 0}, {.bytes = 4 * kMegabyte}, [&](const RequestHead& head) {
+  const WebServer server({"127.0.0.1", 0}, {.bytes = room}, [&](const RequestHead& head) {
     return WebServer::Admission{answer_all, 0, head.target};
   });
   std::deque<File> clients;
-  for (const std::string name : {"eve", "eve", "eve", "ann"})
+  for (const std::string& name : names)
     clients.push_back(connect_and_say(server.port(), "GET /" + name + " HTTP/1.0\r\n\r\n"));
   std::vector<std::string> statuses;
   for (const File& client : clients) statuses.push_back(hear_out(client).substr(9, 3));
+  return statuses;
+}
+
+TEST(WebServer, DropsLargeAnswersThatPileUpAndLeavesRoomForOtherClients) {
+  const auto statuses =
+      statuses_of_a_pile({"eve", "eve", "eve", "eve", "eve", "ann"}, 4200 * kKilobyte);
   EXPECT_EQ(statuses.back(), "200");
   EXPECT_EQ(std::ranges::count(statuses, "503"), 2);
+}
+
+TEST(WebServer, DropsNoAnswerOfAClientThatFillsTwoThirdsOfTheRoom) {
+  const auto statuses = statuses_of_a_pile(std::vector<std::string>(8, "ann"), 12 * kMegabyte);
+  EXPECT_EQ(std::ranges::count(statuses, "200"), 8);
 }
 
 class TlsTest : public ::testing::Test {

@@ -36,30 +36,30 @@ struct BackOffice {
     if (helpers != nullptr) asio::post(*helpers, std::move(task));
   }
 
-  // Returns null if there is no room. A client may take more only while it has less than is left.
+  // Adds the answer to the weight, or returns null if there is no room. One client's answers may
+  // take three quarters of the room that the rest leaves.
   static std::shared_ptr<void> hold_answer(const std::shared_ptr<BackOffice>& office,
                                            const std::string& client, uint64_t bytes,
                                            uint64_t limit) {
     const std::lock_guard lock(office->answers_mutex);
     const auto own = office->answers.find(client);
-    if (office->answer_bytes + (own == office->answers.end() ? 0 : own->second) >= limit)
+    if (office->weight + (own == office->answers.end() ? 0 : own->second / 3) >= limit)
       return nullptr;
-    office->answer_bytes += bytes;
+    office->weight += bytes;
     office->answers[client] += bytes;
     return {office.get(), [office, client, bytes](void*) {
               const std::lock_guard releasing(office->answers_mutex);
-              office->answer_bytes -= bytes;
+              office->weight -= bytes;
               if ((office->answers[client] -= bytes) == 0) office->answers.erase(client);
             }};
   }
 
   std::mutex answers_mutex;
-  uint64_t answer_bytes = 0;
   std::map<std::string, uint64_t> answers;  // By client.
 
   std::mutex mutex;
   asio::thread_pool* helpers = nullptr;
-  std::atomic<uint64_t> weight = 0;  // The total of the requests that may still be answered.
+  std::atomic<uint64_t> weight = 0;  // Of the requests that may still be answered, and answers.
 };
 
 WebResponse busy() { return {kUnavailable, "the server is busy"}; }
@@ -165,8 +165,7 @@ class WebServer::Connection {
 
     const auto deliver = lifetime_.guard([this](const WebResponse& response) { answer(response); });
     const Respond respond{[&loop = impl_.loop, office, burden, deliver, client = client(),
-                           limit = impl_.options.bytes / 2](Respond::Compose compose,
-                                                            uint64_t bytes) {
+                           limit = impl_.options.bytes](Respond::Compose compose, uint64_t bytes) {
       std::shared_ptr<void> room;
       if (bytes > kLeastRequestWeight) {
         room = BackOffice::hold_answer(office, client, bytes, limit);

@@ -44,8 +44,8 @@ class WebServer {
   struct Options {
     std::shared_ptr<SSL_CTX> tls;  // See Tls::server_context. Without it, plain HTTP.
     size_t slots = 32;             // For strangers, and as many for clients.
-    // For what is on its way in or out, as much again for the requests being served, and half as
-    // much for the answers that wait to be composed.
+    // For what is on its way in or out, and as much again for the requests being served and the
+    // answers that wait to be composed.
     uint64_t bytes = 2 * kMegabyte;
     uint32_t helpers = 1;
     // The time allowed for a handshake and a head. A body gets this, plus a second for each 32 KB.
