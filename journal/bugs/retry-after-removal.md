@@ -14,4 +14,6 @@ without the fix.
 
 **Cost.** `GET /v1/scenes/ID` answers 200, with `removed`, where it answered 404.
 
-**Attempts to break it.** An independent review reran the reproduction, which held.
+**Attempts to break it.** An independent review reran the reproduction, which held. Another found that `ferry submit NAME` still exited 2 on such a retry. It now
+reads the scene of the latest job that gave the name, and sends the name, which the farm takes only for a retry.
+`RequestKeys.test_a_removed_name_serves_a_retry_and_no_new_job` was seen to fail without that.

@@ -79,6 +79,15 @@ class RequestKeys(LibraryTest):
         self.assertEqual((self.detach(*by_id), self.call("/v1/jobs", by_name)[1]["job"]["job"]), jobs)
         self.assert_fails(["submit", self.scene, *TINY, "--detach"], "has been removed")
 
+    def test_a_removed_name_serves_a_retry_and_no_new_job(self):
+        self.push("alias", 1)
+        order = ("set", *TINY, "--request-key")
+        job = self.detach(*order, "old")
+        for name in ("set", "alias"):
+            self.ferry("remove", name)
+            self.assertEqual(self.detach(*order, "old"), job)
+            self.assert_fails(["submit", *order, "new", "--detach"], "no scene 'set'")
+
 
 class Names(LibraryTest):
     def setUp(self):

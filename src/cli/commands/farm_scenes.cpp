@@ -239,6 +239,17 @@ bool is_local_scene(const std::string& scene) {
   return SceneFolder::exists_at(scene) || (is_source_file(scene) && std::filesystem::exists(scene));
 }
 
+std::optional<SceneOutline> find_by_removed_name(FarmClient& farm, const std::string& name) {
+  const pb::FarmInfo info = look_up_farm(farm);
+  const auto latest = std::find_if(info.jobs().rbegin(), info.jobs().rend(), [&](const auto& job) {
+    return job.submitted_as() == name || job.submitted_as() == info.caller() + "/" + name;
+  });
+  if (name.empty() || latest == info.jobs().rend()) return std::nullopt;
+  std::optional<SceneOutline> scene = SceneOutline::look_up(farm, latest->scene());
+  if (scene) scene->id = scene->name = latest->submitted_as();
+  return scene;
+}
+
 SceneOutline find_on_farm(FarmClient& farm, const FarmOption& option, const std::string& scene) {
   if (std::optional<SceneOutline> found = SceneOutline::look_up(farm, scene))
     return std::move(*found);

@@ -17,6 +17,7 @@ class OrderOptions {
   const FarmOption& farm() const { return farm_; }
   const FinishingOptions& finishing() const { return delivery_.finishing(); }
   bool detaches() const { return detach_; }
+  bool may_be_a_retry() const { return request_key_ != drawn_key_; }
 
   // Returns a request that has the request key, artist and priority filled in.
   pb::SubmitRequest request(FrameNumber frame = {}) const;
@@ -31,7 +32,8 @@ class OrderOptions {
   bool detach_ = false;
   ArtistOption artist_;
   int32_t priority_ = 0;
-  std::string request_key_ = draw_request_key();
+  std::string drawn_key_ = draw_request_key();
+  std::string request_key_ = drawn_key_;
   FarmOption farm_;
 };
 

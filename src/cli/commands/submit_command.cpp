@@ -35,14 +35,20 @@ class FrameScenes {
 
   const SceneOutline& of(FrameNumber frame) {
     if (scene_ && (!is_animated_ || frame == frame_)) return *scene_;
-    scene_ = is_local_scene(options_.scene)
-                 ? push(frame)
-                 : find_on_farm(farm_, options_.order.farm(), options_.scene);
+    scene_ = is_local_scene(options_.scene) ? push(frame) : find();
     frame_ = frame;
     return *scene_;
   }
 
  private:
+  SceneOutline find() {
+    if (options_.order.may_be_a_retry()) {
+      if (auto scene = SceneOutline::look_up(farm_, options_.scene)) return std::move(*scene);
+      if (auto scene = find_by_removed_name(farm_, options_.scene)) return std::move(*scene);
+    }
+    return find_on_farm(farm_, options_.order.farm(), options_.scene);
+  }
+
   SceneOutline push(FrameNumber frame) {
     const auto check = [&](std::span<const NamedShot> shots) { options_.shot.choose(shots); };
     return push_for_a_job(farm_, options_.order.farm(),
