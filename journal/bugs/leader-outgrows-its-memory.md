@@ -17,3 +17,4 @@ coordinators more memory, and raise the option.
 
 **Attempts to break it.** An independent review found by reading that the leader also kept its last four indices, of up to 512 MB each. It now keeps
 256 MB of them, or else only the newest (`RecentIndices`, and `coordinator.RecentIndices.*`). The reproduction was not run again.
+It also took the fix out by hand, and saw its unit tests fail.

@@ -17,3 +17,4 @@ work.
 
 **Attempts to break it.** An independent review reran the reproduction, which held. It also sent about 27,000 random and hostile requests to every
 route, with and without tokens, and no node died.
+It also took the fix out by hand, and saw its unit tests fail.

@@ -20,3 +20,4 @@ new field.
 
 **Attempts to break it.** An independent review showed that the gaps named above let an artist fill the disks. They are [an open
 bug](artists-share-has-gaps.md).
+It also took the fix out by hand, and saw its unit tests fail.

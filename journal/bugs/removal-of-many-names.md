@@ -14,3 +14,4 @@ the reproduction was.
 **Cost.** None.
 
 **Attempts to break it.** An independent review reran the reproduction, which held.
+It also took the fix out by hand, and saw its unit tests fail.

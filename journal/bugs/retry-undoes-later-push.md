@@ -21,3 +21,4 @@ KB.
 **Attempts to break it.** An independent review reran the reproductions, which held. Two artists then made about 1,750 pushes, submits and removals of
 five versions at once, while the leader was killed 12 times. No image was another scene's, and no name ended on the wrong scene. The older test
 `HttpServer.EveryRequestAndItsAnswerSurviveTheTrip` now calls `ask_once`, and compares all that it did before.
+It also took the fix out by hand, and saw its unit tests fail.

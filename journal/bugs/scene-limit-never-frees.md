@@ -16,4 +16,4 @@ function, so only the reproductions were run without it.
 
 **Cost.** An image that is past `keep-images` may go sooner, if its scene has no name.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review took the fix out by hand, and saw its unit test fail. It did not rerun the reproductions.
