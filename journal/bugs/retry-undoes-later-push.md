@@ -22,3 +22,5 @@ KB.
 five versions at once, while the leader was killed 12 times. No image was another scene's, and no name ended on the wrong scene. The older test
 `HttpServer.EveryRequestAndItsAnswerSurviveTheTrip` now calls `ask_once`, and compares all that it did before.
 It also took the fix out by hand, and saw its unit tests fail.
+Eight pushes by three readers, each with an election in its middle, gave the right name and image. So did twelve animated frames and their retry,
+through eight elections.
