@@ -241,7 +241,7 @@ class Load:
             job = self.place(dice, artist, order)
             if job and dice.random() < 0.5:
                 if studio.remove(scene, by_id=False, images=dice.random() < 0.3)["exit"] == 0:
-                    studio.submit(studio.key_of(job), by_id=True)
+                    studio.submit(studio.key_of(job), by_id=job % 2 == 0)
             if self.see_through(job, dice) and dice.random() < 0.4:
                 job = self.place(dice, artist, order | {"spp": 32}, refines=job)
                 studio.remove(scene, by_id=True, images=True)
