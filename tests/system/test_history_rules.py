@@ -290,6 +290,12 @@ class Rules(unittest.TestCase):
         self.assert_breaks("one_key_one_job", stray)
         self.assertNotIn("one_key_one_job", self.broken(stray | {"settings/limits": [8, 8, 60]}))
 
+    def test_an_image_is_not_taken_for_that_of_its_keys_next_job(self):
+        twice = {"first": submit(6, "c", detach=False, image=image(8, 8))}
+        twice |= {"again": submit(70, "c", job=3), "fresh": status(71, 3, "running", 0, 0)}
+        self.assert_breaks("counts_never_fall", twice)
+        self.assertNotIn("counts_never_fall", self.broken(twice | {"settings/limits": [8, 8, 60]}))
+
     def test_commands_end_cleanly(self):
         self.assert_breaks(
             "commands_end_cleanly",

@@ -36,6 +36,7 @@ class Register:
 class History:
     def __init__(self, events):
         self.events = events
+        _, self.kept_jobs, self.kept_seconds = events[0].get("limits") or DEFAULT_LIMITS
         self.calls = self.of_kind("call")
         self.submits = [call for call in self.calls if call["verb"] in SUBMITS and "key" in call]
         self.acknowledgements = {}  # Job to the first submit that returned it.
@@ -54,7 +55,6 @@ class History:
         self.healed = min((event["start"] for event in self.of_kind("healed")), default=math.inf)
         self.lost_last_copies = bool(self.of_kind("second loss"))
         self.endings = {job: self.ending(job) for job in self.acknowledgements}
-        _, self.kept_jobs, self.kept_seconds = events[0].get("limits") or DEFAULT_LIMITS
         self.image_removals = [call for call in self.calls if call.get("images")]
         self.settings = {
             job: {"paused_by_request": Register(False), "priority": Register(0)}
@@ -138,6 +138,11 @@ class History:
             return True
         return self.finds_expired(call)
 
+    def may_have_lost_its_job(self, submit):
+        """Whether a job that it made could have expired before the key's number was learnt."""
+        learnt = self.acknowledgements.get(self.job(submit), {"end": math.inf})["end"]
+        return learnt > submit["start"] + self.kept_seconds
+
     def of_kind(self, kind):
         return [event for event in self.events if event["kind"] == kind]
 
@@ -169,6 +174,8 @@ class History:
                 if listed["job"] in self.acknowledgements:
                     yield listed["job"], listed["state"], listed["least_samples"], None
         elif job is not None and "tiles" in call.get("image", {}):
+            if "job" not in call and self.may_have_lost_its_job(call):
+                return
             counts = [count or 0 for count, _ in call["image"]["tiles"]]
             yield job, None if call["verb"] == "preview" else "done", min(counts), counts
         elif call["verb"] == "cancel" and call["exit"] == 0:

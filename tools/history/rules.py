@@ -147,8 +147,7 @@ def one_key_one_job(history, _):
     # A key may account for a job that it never learnt, or not before that could have expired.
     unanswered = {}
     for call in history.submits:
-        learnt = history.acknowledgements.get(history.job(call), {"end": math.inf})["end"]
-        if learnt > call["start"] + history.kept_seconds:
+        if history.may_have_lost_its_job(call):
             unanswered[call["key"]] = call["artist"]
     spare = collections.Counter(unanswered.values())
     artists, strays = {call["artist"] for call in history.submits}, set()
