@@ -16,6 +16,7 @@ constexpr Duration kPatience = 1500ms;
 constexpr Duration kMostPatience = 10s;
 // For a slow cluster, the timeout is this many times its slowest recent answer.
 constexpr int kTimesTheSlowest = 4;
+constexpr Duration kPaceLifetime = 1min;
 constexpr Duration kLongestRest = 1s;
 constexpr Duration kSlowAnswer = 500ms;
 // For this long, a member that has failed does not take the place of one that is only slow.
@@ -111,8 +112,9 @@ EtcdMetadata::EtcdMetadata(Runtime& runtime, std::vector<std::string> members,
 }
 
 void EtcdMetadata::transact(Transaction transaction, Done done) {
+  const Duration patience = pace_of(transaction).patience();
   const auto exchange = std::make_shared<Exchange>(
-      Exchange{std::move(transaction), patience(), {line_[0], take_connection(line_[0])}});
+      Exchange{std::move(transaction), patience, {line_[0], take_connection(line_[0])}});
   if (exchange->transaction.condition && members_.size() >= kMembersForAWitness)
     exchange->witness = {line_[1], take_connection(line_[1])};
   runtime_.run_in(
@@ -138,9 +140,16 @@ EtcdMetadata::Connection EtcdMetadata::take_connection(size_t member) {
 
 // Two timeouts may come of one silent member. More show that the whole cluster is slow, or that the
 // answer is big, and without more time no call could succeed.
-Duration EtcdMetadata::patience() const {
-  return std::min(kMostPatience, std::max(backed_off(kPatience, timeouts_in_a_row_ / 2),
-                                          kTimesTheSlowest * slowest_lately_));
+Duration EtcdMetadata::Pace::patience() const {
+  return std::min(kMostPatience, std::max(backed_off(kPatience, timeouts_in_a_row / 2),
+                                          kTimesTheSlowest * slowest_lately));
+}
+
+EtcdMetadata::Pace& EtcdMetadata::pace_of(const Transaction& transaction) {
+  Pace& pace = paces_[transaction.condition ? 2 : transaction.writes.empty() ? 0 : 1];
+  if (runtime_.now() - pace.last_used > kPaceLifetime) pace = {};
+  pace.last_used = runtime_.now();
+  return pace;
 }
 
 std::optional<TransactionOutcome> EtcdMetadata::conclude(Exchange& exchange) {
@@ -151,8 +160,9 @@ std::optional<TransactionOutcome> EtcdMetadata::conclude(Exchange& exchange) {
     if (!call->error.empty()) note_failure(call->member, call->error);
   }
   const Call& slowest = first.took >= witness.took ? first : witness;
+  Pace& pace = pace_of(exchange.transaction);
   if (!first.answer || (witness.connection && !witness.answer)) {
-    if (slowest.took >= exchange.patience) ++timeouts_in_a_row_;
+    if (slowest.took >= exchange.patience) ++pace.timeouts_in_a_row;
     if (etcd::means_full(first.error)) make_room();
     return std::nullopt;
   }
@@ -160,6 +170,8 @@ std::optional<TransactionOutcome> EtcdMetadata::conclude(Exchange& exchange) {
     note_failure(first.member, fmt::format("{} says otherwise", members_[witness.member]));
     return std::nullopt;
   }
+  pace.timeouts_in_a_row = 0;
+  pace.slowest_lately = std::max(slowest.took, pace.slowest_lately * 9 / 10);
   note_answer(slowest);
   if (exchange.transaction.condition && first.answer->outcome.succeeded)
     drop_history(exchange.transaction, first.answer->revision);
@@ -177,8 +189,6 @@ void EtcdMetadata::note_answer(const Call& slowest) {
   if (failures_in_a_row_ > 0)
     runtime_.info("etcd at {} answers", LogField("peer", members_[slowest.member]));
   failures_in_a_row_ = 0;
-  timeouts_in_a_row_ = 0;
-  slowest_lately_ = std::max(slowest.took, slowest_lately_ * 9 / 10);
   if (slowest.took > kSlowAnswer && runtime_.now() - failed_at_[line_.back()] > kDistrust)
     send_to_back(slowest.member);
 }

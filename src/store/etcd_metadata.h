@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "store/etcd_calls.h"
 
 namespace ferry {
@@ -10,7 +12,8 @@ namespace ferry {
 // without knowing it. If there are three or more, the outcome of a transaction with a condition
 // therefore counts only when a second member bears it out, and is unknown otherwise. A member that
 // fails, is slow or is contradicted goes to the back of the line. A cluster that has lately been
-// slow is given longer, since to repeat its transactions would only add to its load.
+// slow is given longer, since to repeat its transactions would only add to its load. Each kind of
+// transaction has a pace of its own, since prompt reads say nothing of how long a write takes.
 //
 // Whoever writes also drops the history that it leaves, and makes room if the quota is reached.
 class EtcdMetadata final : public Metadata {
@@ -27,11 +30,18 @@ class EtcdMetadata final : public Metadata {
     size_t member;
     Instant since;
   };
+  struct Pace {
+    Duration patience() const;
+
+    Duration slowest_lately{};  // Of the calls that were answered.
+    uint32_t timeouts_in_a_row = 0;
+    Instant last_used;
+  };
   struct Call;
   struct Exchange;
 
   Connection take_connection(size_t member);
-  Duration patience() const;
+  Pace& pace_of(const Transaction& transaction);
   std::optional<TransactionOutcome> conclude(Exchange& exchange);
   void note_failure(size_t member, const std::string& error);
   void note_answer(const Call& slowest);
@@ -45,9 +55,8 @@ class EtcdMetadata final : public Metadata {
   std::vector<size_t> line_;  // The first is asked, and the second bears it out.
   std::vector<Instant> failed_at_;
   std::vector<Idle> idle_;
-  Duration slowest_lately_{};  // Of the calls that were answered.
+  std::array<Pace, 3> paces_;  // Of reads, of plain writes, and of all that has a condition.
   size_t failures_in_a_row_ = 0;
-  uint32_t timeouts_in_a_row_ = 0;
 
   uint64_t next_compaction_ = 0;  // A revision, or zero.
   uint64_t bytes_since_compaction_ = 0;

@@ -28,10 +28,10 @@ def write_store_out(member):
 
 
 class SlowLink:
-    """A proxy for a member, which holds back each answer."""
+    """A proxy for a member, which holds back each answer, or each to a write."""
 
     def __init__(self, url):
-        self.delay = 0
+        self.delay = self.delay_of_writes = 0
         self.member = url.removeprefix("http://").split(":")
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.url = f"http://127.0.0.1:{self.listener.getsockname()[1]}"
@@ -48,21 +48,33 @@ class SlowLink:
         with source, contextlib.suppress(OSError):
             while data := source.recv(1 << 20):
                 time.sleep(self.delay if data.startswith(b"HTTP/") else 0)
+                time.sleep(self.delay_of_writes if b'"response_put"' in data else 0)
                 sink.sendall(data)
             sink.shutdown(socket.SHUT_RDWR)
 
 
 class Slow(MembersTest):
-    def test_an_image_arrives_while_each_answer_takes_longer_than_a_clients_probe(self):
-        self.ferry("submit", "harbor", *FRAME, "-o", "prompt.exr")
+    def interpose(self, delay_of_writes=0):
+        """Restarts the coordinators behind the links that it returns."""
         links = [SlowLink(option(member, "--listen-client-urls")) for member in self.members]
         self.addCleanup(lambda: [link.listener.close() for link in links])
+        for link in links:
+            link.delay_of_writes = delay_of_writes
         for coordinator in self.farm.processes("coordinator"):
             self.farm.kill(coordinator)
             command = coordinator["command"]
             command[command.index("--etcd") + 1] = ",".join(link.url for link in links)
             self.farm.restart(coordinator)
             self.addCleanup(self.farm.kill, coordinator)
+        return links
+
+    def test_a_leader_is_elected_while_writes_are_slow_and_reads_are_prompt(self):
+        self.interpose(delay_of_writes=2)
+        self.detach("harbor", *FRAME, "--patience", 120)
+
+    def test_an_image_arrives_while_each_answer_takes_longer_than_a_clients_probe(self):
+        self.ferry("submit", "harbor", *FRAME, "-o", "prompt.exr")
+        links = self.interpose()
         self.farm.leader()
         for link in links:
             link.delay = 2.8
