@@ -4,6 +4,9 @@
 // Two clients submit a job each, and repeat that until it is acknowledged. The first job's count
 // rises, and clients ask for it. A process may stand still between any two steps, so a leader can
 // be paused for as long as it takes to replace it, and then go on as if it still led.
+//
+// A new leader reads the jobs with its claim, and the count in a second page. If a claim's answer
+// is lost, it takes that claim up again under the same term.
 
 #define FAULTS 2
 #include "faults.pml"
@@ -17,6 +20,8 @@
 #define SET_COUNT 3
 #define SHOW_JOB 4
 #define SHOW_COUNT 5
+#define PAGE 6
+#define RECLAIM 7
 
 typedef Records {
   byte jobs;                // The last number given.
@@ -27,6 +32,7 @@ typedef Records {
 // etcd.
 byte key_term;
 byte key_sequence;
+bit key_owner;
 Records etcd;
 
 byte leading[2];  // The term that each coordinator believes it holds.
@@ -36,7 +42,7 @@ byte acknowledged[CLIENTS + 1];  // The job's number, by request key.
 byte shown;
 bool fell;
 
-#define IS_WRITE (kind == ADD_JOB || kind == SET_COUNT)
+#define IS_WRITE (kind == ADD_JOB || kind == SET_COUNT || kind == PAGE)
 #define IS_VACANT (key_term == 0 || leading[1 - self] != key_term)
 #define CAN_COUNT (memory.jobs > 0 && memory.count < FINAL)
 #define HAS_NEWS (memory.count != shown && !fell)
@@ -54,7 +60,8 @@ bool fell;
 #define FENCE SORTS_BEFORE
 #endif
 // A claim names the key that it saw.
-#define PASSES (kind == CLAIM -> key_term == term && key_sequence == sequence : FENCE)
+#define IS_CLAIM (kind == CLAIM || kind == RECLAIM)
+#define PASSES (IS_CLAIM -> key_term == term && key_sequence == sequence : FENCE)
 
 inline change(records) {
   if
@@ -66,20 +73,20 @@ inline change(records) {
 
 inline apply() {
   if
-  :: kind == CLAIM -> key_term = term + 1; key_sequence = 0
+  :: kind == CLAIM -> key_term = term + 1; key_sequence = 0; key_owner = self
   :: IS_WRITE -> key_term = term; key_sequence = sequence; change(etcd)
   :: else
   fi
 }
 
 // A transaction whose answer never came. It lands at any later time, or never.
-proctype InDoubt(byte kind, term, sequence, value, client) {
+proctype InDoubt(bit self; byte kind, term, sequence, value, client) {
   atomic {
     if
     :: PASSES -> apply()
     :: skip
     fi;
-    kind = NOTHING; term = 0; sequence = 0; value = 0; client = 0
+    self = 0; kind = NOTHING; term = 0; sequence = 0; value = 0; client = 0
   }
 }
 
@@ -108,6 +115,7 @@ inline answer() {
   change(memory);
   if
   :: client != 0 -> acknowledged[client] = value
+  :: kind == PAGE -> memory.count = etcd.count
   :: kind == SHOW_COUNT -> fell = memory.count < shown; shown = memory.count
   :: else
   fi
@@ -120,15 +128,16 @@ inline stand_by() {
 }
 
 inline take_office() {
-  term++;
-  sequence = 0;
+  term = key_term;
   leading[self] = term;
-  memory.jobs = etcd.jobs; memory.count = etcd.count;
-  memory.owner[1] = etcd.owner[1]; memory.owner[2] = etcd.owner[2]
+  claimed = 0;
+  memory.jobs = etcd.jobs; memory.owner[1] = etcd.owner[1]; memory.owner[2] = etcd.owner[2];
+  kind = PAGE; sequence = 1
 }
 
 proctype Coordinator(bit self) {
   byte kind, term, sequence, value, client;  // The transaction under way.
+  byte claimed;                              // The term of a claim that got no answer.
   Records memory;
   do
   :: atomic { kind == NOTHING && leading[self] != 0 && HAS_WORK -> take_up_work() }
@@ -136,20 +145,23 @@ proctype Coordinator(bit self) {
   :: atomic { kind == NOTHING && leading[self] == 0 && (IS_VACANT || faults > 0) ->
        faults = faults - !IS_VACANT;
        kind = CLAIM; term = key_term; sequence = key_sequence }
+  :: atomic { kind == NOTHING && claimed != 0 && key_term == claimed && key_owner == self &&
+              key_sequence == 0 ->
+       kind = RECLAIM; term = key_term }
   :: atomic { kind != NOTHING && PASSES ->
        apply();
        if
-       :: kind == CLAIM -> take_office()
-       :: else -> answer()
-       fi;
-       kind = NOTHING; value = 0; client = 0 }
+       :: IS_CLAIM -> take_office()
+       :: else -> answer(); kind = NOTHING; value = 0; client = 0
+       fi }
   :: atomic { kind != NOTHING && !PASSES -> stand_by() }
   // No answer comes. It sends the same again, or else it resigns or crashes.
   :: atomic { kind != NOTHING && faults > 0 ->
        faults--;
-       run InDoubt(kind, term, sequence, value, client);
+       run InDoubt(self, kind, term, sequence, value, client);
+       claimed = (kind == CLAIM -> term + 1 : claimed);
        if
-       :: kind != CLAIM
+       :: !IS_CLAIM
        :: stand_by()
        fi }
   :: atomic { leading[self] != 0 && faults > 0 -> faults--; stand_by() }
