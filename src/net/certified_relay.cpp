@@ -104,7 +104,6 @@ class CertifiedRelay::Connection {
 
   void dial() {
     slot_.leave();
-    timer_.cancel();
     server_.socket.async_connect(impl_.server, lifetime_.guard([this](std::error_code error) {
       if (!error) server_.socket.non_blocking(true, error);
       if (error) return close();
@@ -115,7 +114,9 @@ class CertifiedRelay::Connection {
     }));
   }
 
+  // Until now the timer ran, or connections would pile up in front of a frozen server.
   void join() {
+    timer_.cancel();
     for (End* end : {&client_, &server_}) {
       end->buffer.resize(kBufferBytes);
       set_option(end->socket, IPPROTO_TCP, TCP_NODELAY, 1);

@@ -131,6 +131,28 @@ class Warden(MembersTest):
         wait_until(lambda: has_ended(second["pid"]), "etcd to end")
 
 
+class FrozenWithSecrets(FarmTest):
+    def setUp(self):
+        super().setUp()
+        self.start_farm(2, secure=True)
+        self.member = self.farm.processes("etcd")[0]
+        [self.warden] = children_of(self.member)
+
+    def test_a_frozen_warden_lets_go_of_the_ports_when_etcd_is_killed(self):
+        os.kill(self.warden, signal.SIGSTOP)
+        self.farm.kill(self.member)
+        wait_until(lambda: has_ended(self.warden), "the warden to end", 60)
+        self.farm.restart(self.member)
+        wait_until(lambda: self.ferry("doctor", "farm", expect=None).returncode == 0, "health")
+
+    def test_the_warden_keeps_no_connection_waiting_for_a_frozen_etcd(self):
+        self.farm.signal(self.member, signal.SIGSTOP)
+        url = option(self.member, "--listen-client-urls")
+        with self.assertRaises(OSError) as refusal:
+            self.farm.open(url + "/version", timeout=60)
+        self.assertNotIn("timed out", str(refusal.exception))
+
+
 class Doctor(MembersTest):
     def test_it_never_passes_once_a_member_is_dead(self):
         for member in self.members:

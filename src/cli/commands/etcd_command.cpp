@@ -69,7 +69,7 @@ void run_etcd(const EtcdCommand& command) {
                HostPort::parse(command.warden_of.back()), log);
   }
   require_known_etcd(settings.program);
-  const MemberFolder folder(settings.data_dir);
+  const MemberFolder folder(settings.data_dir, settings.self.name);
   if (command.init) {
     folder.allow_founding();
     fmt::print(stderr, "{} will found a cluster at its next start, without --init.\n",

@@ -30,7 +30,7 @@ constexpr const char* kHowToVouch =
 class Gate {
  public:
   Gate(const MemberSettings& settings, Log& log)
-      : settings_(settings), log_(log), folder_(settings.data_dir) {}
+      : settings_(settings), log_(log), folder_(settings.data_dir, settings.self.name) {}
 
   // Returns when etcd may be started, which is when the member is new, has lost no writes, or has
   // caught up.
@@ -248,8 +248,9 @@ class Gate {
 
 void run_etcd_member(const MemberSettings& settings, Log& log) {
   FERRY_ASSERT(settings.others.size() == kEtcdMembers - 1);
+  Watermark::sweep();
   const Cluster cluster = Gate(settings, log).pass();
-  const MemberFolder folder(settings.data_dir);
+  const MemberFolder folder(settings.data_dir, settings.self.name);
   try {
     folder.seal();
   } catch (const std::runtime_error& error) {

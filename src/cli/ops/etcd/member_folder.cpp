@@ -13,7 +13,8 @@ constexpr const char* kPermissionToFound = "may-found";
 
 }  // namespace
 
-MemberFolder::MemberFolder(fs::path path) : path_(std::move(path)) {
+MemberFolder::MemberFolder(fs::path path, const std::string& member)
+    : path_(std::move(path)), watermark_(path_, member) {
   if (fs::create_directories(path_)) fs::permissions(path_, fs::perms::owner_all);
 }
 
@@ -23,17 +24,15 @@ LogEnd MemberFolder::log_end() const try { return follow_log().read_on(); } catc
   return {};
 }
 
-Watermark MemberFolder::watermark() const { return Watermark(path_ / kData); }
-
 uint64_t MemberFolder::free_bytes() const { return fs::space(path_).available; }
 
 void MemberFolder::seal() const {
-  watermark().erase();
+  watermark_.erase();
   Seal(path_ / kData).affix();
 }
 
 bool MemberFolder::is_sealed(LogEnd end) const {
-  return Seal(path_ / kData).is_intact() && end >= watermark().read();
+  return Seal(path_ / kData).is_intact() && end >= watermark_.read();
 }
 
 void MemberFolder::allow_founding() const {

@@ -12,11 +12,11 @@ namespace ferry {
 class MemberFolder {
  public:
   // Creates it if need be.
-  explicit MemberFolder(std::filesystem::path path);
+  MemberFolder(std::filesystem::path path, const std::string& member);
 
   LogFollower follow_log() const;
   LogEnd log_end() const;  // Empty if the log cannot be read.
-  Watermark watermark() const;
+  const Watermark& watermark() const { return watermark_; }
   uint64_t free_bytes() const;
 
   // The caller must know that the data holds every vote and write that this member has
@@ -36,6 +36,7 @@ class MemberFolder {
 
  private:
   std::filesystem::path path_;
+  Watermark watermark_;
 };
 
 }  // namespace ferry

@@ -1,9 +1,12 @@
 #include "cli/ops/etcd/store_comparison.h"
 
 #include <algorithm>
+#include <thread>
 
 namespace ferry {
 namespace {
+
+constexpr std::chrono::milliseconds kTimeToSettle{500};
 
 // A linearizable read has a revision no lower than any read before it.
 bool is_out_of_step(const EtcdMember& member, std::span<const EtcdMember> others) {
@@ -16,10 +19,8 @@ bool is_out_of_step(const EtcdMember& member, std::span<const EtcdMember> others
   });
 }
 
-}  // namespace
-
 // Each page is compared at a revision of its own, since history is soon dropped.
-bool is_outvoted(const EtcdMember& member, std::span<const EtcdMember> others) {
+bool seems_outvoted(const EtcdMember& member, std::span<const EtcdMember> others) {
   if (is_out_of_step(member, others)) return true;
   for (std::string after;;) {
     const std::optional<uint64_t> revision = member.read_revision();
@@ -35,6 +36,16 @@ bool is_outvoted(const EtcdMember& member, std::span<const EtcdMember> others) {
     if (own->last_key <= after) return false;
     after = own->last_key;
   }
+}
+
+}  // namespace
+
+// A sound member that has just woken from a pause may give one stale read (etcd's issue 20418).
+// Damage lasts.
+bool is_outvoted(const EtcdMember& member, std::span<const EtcdMember> others) {
+  if (!seems_outvoted(member, others)) return false;
+  std::this_thread::sleep_for(kTimeToSettle);
+  return seems_outvoted(member, others);
 }
 
 }  // namespace ferry

@@ -35,6 +35,14 @@ std::vector<std::string> own_command() {
   return command;
 }
 
+// The kernel then sends this process the signal when the other end closes, even after an exec.
+void ask_for_signal(int tether, int number) {
+  fcntl(tether, F_SETFD, 0);
+  fcntl(tether, F_SETOWN, getpid());
+  fcntl(tether, F_SETSIG, number);
+  fcntl(tether, F_SETFL, O_ASYNC);
+}
+
 [[noreturn]] void end_both(Log& log) {
   log.flush();
   _exit(EXIT_SUCCESS);
@@ -57,7 +65,7 @@ std::vector<std::string> own_command() {
 
 // The last reading follows etcd's end, and so misses nothing that it acknowledged.
 void keep_watermark(const MemberFolder& folder, Log& log) {
-  const Watermark watermark = folder.watermark();
+  const Watermark& watermark = folder.watermark();
   LogFollower follower = folder.follow_log();
   LogEnd highest = watermark.read();
   for (bool has_ended = false; !has_ended;) {
@@ -84,20 +92,15 @@ Warden::Warden(const MemberSettings& etcd) {
   command.insert(command.end(),
                  {kOption, etcd.listen_peer.text() + "," + etcd.listen_client.text()});
   process_.emplace(std::move(command), std::map<int, const File*>{{kTether, &wardens_end}});
-
-  // The kernel now sends this process SIGKILL when the other end closes, even after an exec.
-  const int tether = tether_.emplace(std::move(own_end)).descriptor();
-  fcntl(tether, F_SETFD, 0);
-  fcntl(tether, F_SETOWN, getpid());
-  fcntl(tether, F_SETSIG, SIGKILL);
-  fcntl(tether, F_SETFL, O_ASYNC);
+  ask_for_signal(tether_.emplace(std::move(own_end)).descriptor(), SIGKILL);
 }
 
 void run_warden(const MemberSettings& settings, const HostPort& etcds_peer_port,
                 const HostPort& etcds_client_port, Log& log) {
   // These are sent to both processes, and etcd needs the warden until it has stopped.
   for (const int number : {SIGTERM, SIGINT, SIGHUP, SIGPIPE}) std::signal(number, SIG_IGN);
-  const MemberFolder folder(settings.data_dir);
+  ask_for_signal(kTether, SIGCONT);  // Left frozen, it would keep the ports from the next start.
+  const MemberFolder folder(settings.data_dir, settings.self.name);
   EtcdMember self = settings.self;
   std::optional<CertifiedRelay> peers;
   std::optional<CertifiedRelay> clients;

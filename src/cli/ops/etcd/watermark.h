@@ -10,7 +10,12 @@ namespace ferry {
 // machine's memory, so whatever puts the disk back in time leaves it as it was.
 class Watermark {
  public:
-  explicit Watermark(const std::filesystem::path& data);
+  // Members in containers may share that memory, and have the same path.
+  Watermark(const std::filesystem::path& folder, const std::string& member);
+
+  // Erases this user's watermarks whose folders are gone, and which have not risen for a day. One
+  // whose folder is still there must stay, even if its farm is down.
+  static void sweep();
 
   // Empty if there is none. One that another user has planted counts for nothing.
   LogEnd read() const;
@@ -19,6 +24,7 @@ class Watermark {
   void erase() const;
 
  private:
+  std::string folder_;  // It follows the end in the file.
   std::filesystem::path file_;
 };
 

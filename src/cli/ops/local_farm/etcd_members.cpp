@@ -24,21 +24,22 @@ EtcdMember member_of(const FarmRecord& farm, const FarmProcess& process) {
 }  // namespace
 
 void prepare_etcd(const FarmRecord& farm) {
-  std::vector<std::string> empty;
+  std::vector<FarmProcess> empty;
   bool has_elected = false;
   for (const FarmProcess& process : farm.processes) {
     if (process.role != "etcd") continue;
-    const LogEnd end = MemberFolder(process.data_dir).log_end();
-    if (end.is_empty()) empty.push_back(process.data_dir);
+    const LogEnd end = MemberFolder(process.data_dir, process.name).log_end();
+    if (end.is_empty()) empty.push_back(process);
     has_elected |= end.term > 1;
   }
   if (!has_elected && !fs::exists(formed_mark(farm))) {
-    for (const std::string& folder : empty) MemberFolder(folder).allow_founding();
+    for (const FarmProcess& process : empty)
+      MemberFolder(process.data_dir, process.name).allow_founding();
   } else if (empty.size() > 1) {
     throw Failure(
         "{} and {} have lost their data, and etcd can do without only one; put either back, "
         "or delete every etcd folder and {} to forget the farm's jobs and scenes",
-        empty[0], empty[1], formed_mark(farm).string());
+        empty[0].data_dir, empty[1].data_dir, formed_mark(farm).string());
   }
 }
 
