@@ -112,7 +112,7 @@ EtcdMetadata::EtcdMetadata(Runtime& runtime, std::vector<std::string> members,
 }
 
 void EtcdMetadata::transact(Transaction transaction, Done done) {
-  const Duration patience = pace_of(transaction).patience();
+  const Duration patience = patience_for(transaction);
   const auto exchange = std::make_shared<Exchange>(
       Exchange{std::move(transaction), patience, {line_[0], take_connection(line_[0])}});
   if (exchange->transaction.condition && members_.size() >= kMembersForAWitness)
@@ -146,10 +146,20 @@ Duration EtcdMetadata::Pace::patience() const {
 }
 
 EtcdMetadata::Pace& EtcdMetadata::pace_of(const Transaction& transaction) {
-  Pace& pace = paces_[transaction.condition ? 2 : transaction.writes.empty() ? 0 : 1];
-  if (runtime_.now() - pace.last_used > kPaceLifetime) pace = {};
-  pace.last_used = runtime_.now();
-  return pace;
+  if (transaction.condition) return paces_[2];
+  return paces_[transaction.writes.empty() ? 0 : 1];
+}
+
+// A kind that has no recent answer to go by is given as long as any other.
+Duration EtcdMetadata::patience_for(const Transaction& transaction) {
+  Duration longest{};
+  for (Pace& pace : paces_) {
+    if (runtime_.now() - pace.last_used > kPaceLifetime) pace = {};
+    longest = std::max(longest, pace.patience());
+  }
+  Pace& own = pace_of(transaction);
+  own.last_used = runtime_.now();
+  return own.timeouts_in_a_row > 0 || own.slowest_lately == Duration{} ? longest : own.patience();
 }
 
 std::optional<TransactionOutcome> EtcdMetadata::conclude(Exchange& exchange) {

@@ -42,6 +42,7 @@ class EtcdMetadata final : public Metadata {
 
   Connection take_connection(size_t member);
   Pace& pace_of(const Transaction& transaction);
+  Duration patience_for(const Transaction& transaction);
   std::optional<TransactionOutcome> conclude(Exchange& exchange);
   void note_failure(size_t member, const std::string& error);
   void note_answer(const Call& slowest);
