@@ -165,7 +165,8 @@ pb::ApiResponse FarmClient::exchange_while_alive(WebClient& connection, const st
       std::async(std::launch::async, [&] { return exchange(connection, request, kAnswerTimeout); });
   const std::chrono::milliseconds timeout =
       request.has_watch() || request.has_pixels() ? kShortProbeTimeout : kProbeTimeout;
-  const Presence needed = is_for_a_gateway(request) ? Presence::kStandsBy : Presence::kLeads;
+  const bool any_can_answer = is_for_a_gateway(request) || request.has_coordinator();
+  const Presence needed = any_can_answer ? Presence::kStandsBy : Presence::kLeads;
   while (answer.wait_for(kProbeInterval) != std::future_status::ready) {
     if (probe(url, timeout) >= needed) continue;
     suspect(url);

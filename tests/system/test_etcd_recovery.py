@@ -161,6 +161,13 @@ class Doctor(MembersTest):
             self.ferry("doctor", "farm", expect=1)
             self.restart(member)
 
+    def test_it_blames_no_coordinator_for_a_member_that_has_just_frozen(self):
+        wait_until(lambda: self.ferry("doctor", "farm", expect=None).returncode == 0, "health")
+        self.farm.signal(self.members[2], signal.SIGSTOP)
+        report = self.ferry("doctor", "farm", expect=1).stdout
+        for url in self.farm.record["coordinators"]:
+            self.assertNotIn(f"{url}: it does not answer", report)
+
 
 class FullDisk(MembersTest):
     def test_a_member_keeps_its_data_until_there_is_room_again(self):

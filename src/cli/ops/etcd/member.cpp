@@ -53,9 +53,15 @@ std::optional<uint64_t> EtcdMember::read_revision() const try {
   return std::nullopt;
 }
 
-std::optional<std::string> EtcdMember::read_cluster() const try {
-  return ask(*this, "kv/range", {{"key", kNoBound}})["header"].value("cluster_id", "0");
-} catch (const Failure&) {
+// A sound member refuses the reads that were waiting when its cluster elected a leader.
+std::optional<std::string> EtcdMember::read_cluster() const {
+  for (int tries = 0; tries < 2; ++tries) {
+    try {
+      return ask(*this, "kv/range", {{"key", kNoBound}})["header"].value("cluster_id", "0");
+    } catch (const Failure& failure) {
+      if (std::string_view(failure.what()).find("leader changed") == std::string_view::npos) break;
+    }
+  }
   return std::nullopt;
 }
 
