@@ -14,4 +14,5 @@ port that only the gate knows.
 
 **Cost.** The doctor and `/metrics` wait for one read from etcd: up to 3 s, once, when a member has just frozen.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the reproduction, and asked the doctor just after freezing a member. It
+failed as it should, but [for wrong reasons](doctor-blames-standby.md), which is fixed.

@@ -15,7 +15,14 @@ cannot be noticed from within, by any means.
 **Test.** Both tests of `system.etcd_recovery.RolledBack`, which were seen to fail without the fix. They put the files back in
 place; no kernel before 6.8 was run.
 
-**Cost.** One more process for each member, and a file of 16 bytes in `/dev/shm`. A member that was started by an older version
+**Cost.** One more process for each member, and a small file in `/dev/shm`. A member that was started by an older version
 has neither until it is restarted.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review put a member back to an old copy, alone and after a kill of the whole farm, killed
+and froze the warden alone, and made a farm again in a folder that had been deleted. It killed and restarted one member 40 times
+at random moments, and ran a farm from a bundle. No job that it looked for was missing, no good disk was set aside, and `farm
+down` left no process. It read the systemd unit and the Slurm script, which allow the second process and `/dev/shm`, but ran
+neither. It found that [a frozen warden kept the ports](frozen-warden-keeps-ports.md). Members in containers with the same path
+and one `/dev/shm` would also have shared a watermark, so its name now includes the member's. And watermarks piled up until a
+reboot. `farm down` must leave them, since they guard a stopped disk, so each gate now erases those whose folders are gone and
+which are a day old. `cli.Watermark` tests both.

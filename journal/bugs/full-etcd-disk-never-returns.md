@@ -14,4 +14,4 @@ data every few seconds.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the reproduction, which held, and tried nothing more.

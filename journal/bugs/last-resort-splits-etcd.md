@@ -15,4 +15,5 @@ clusters also cannot bear out each other's transactions.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the reproduction, which held. The new check of peers refused no sound disk
+in some 100 restarts, also after a member had been replaced.

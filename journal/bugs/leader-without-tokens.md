@@ -16,4 +16,5 @@ A file that has been removed from a sound folder is taken for an order, and stil
 
 **Cost.** None. A token that is issued meanwhile is refused at that coordinator, with the reason, until its file is mended.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review filled the file of both coordinators with nonsense. A known token still worked,
+and a revoked one did not.

@@ -19,4 +19,6 @@ hears of it only when the cut ends.
 good. `tokens` has lines `DIGEST revoked`, which an older coordinator cannot read, so upgrade the coordinators before revoking
 with this version. Restoring an old file no longer brings a token back.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review revoked 149 of 150 tokens while an etcd member was frozen, put the old file back,
+and restarted the whole farm. Both coordinators refused the 149 and took the other. It found that the reading of the list each
+second helped to [keep etcd's timeouts short](slow-writes-prompt-reads.md), which is fixed.

@@ -20,4 +20,9 @@ and every submit succeeded, in up to 38 s. The script with 1,000 workers was not
 **Cost.** The leader's key has one more word, which older versions pass over. A frozen leader is replaced later by its grace,
 which is zero while etcd is prompt.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review found that [the timeouts did not grow while reads were
+prompt](slow-writes-prompt-reads.md), which is fixed. A killed leader was replaced in 1 s and a frozen one in 4.8 s, as before the
+fix. With every sync of all three members held back for 2.2 s, a killed leader was replaced within 30 s, though etcd itself then
+gave many writes up, and submits with the usual patience exited 75. `spec/leadership.pml` now has the paged load and the claim
+that is taken up again, and its properties hold. The older tests of `Election` and `EtcdMetadata` and the simulator's etcd are as
+strict as they were.

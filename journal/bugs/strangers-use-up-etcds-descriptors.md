@@ -15,4 +15,6 @@ a connection on only once it has shown the farm's certificate. Strangers compete
 **Cost.** With secrets, etcd's traffic takes one more hop and is encrypted twice, and its log names 127.0.0.1 for every peer. A
 user of the member's own machine can still reach the inner ports.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review killed, froze, wiped and cut off members behind the relay, and killed and froze
+the warden alone. It found [two faults with frozen processes](frozen-warden-keeps-ports.md), which are fixed. It made no new
+attack as a stranger.
