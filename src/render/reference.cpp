@@ -24,6 +24,17 @@ struct Budgets {
   uint64_t pages;
 };
 
+uint64_t largest_region_with_companions(const SceneIndex& scene) {
+  uint64_t largest = 0;
+  for (uint32_t region = 0; region < scene.regions().size(); ++region) {
+    uint64_t bytes = scene.regions()[region].bytes;
+    for (const uint32_t asset : scene.companions(region))
+      bytes += scene.assets()[asset].asset.bytes;
+    largest = max(largest, bytes);
+  }
+  return largest;
+}
+
 // However little is left, the render goes on: a cache that is too small only costs time.
 Budgets share_memory(const SceneIndex& scene, const ReferenceOptions& options) {
   const uint64_t memory = options.memory;
@@ -38,7 +49,11 @@ Budgets share_memory(const SceneIndex& scene, const ReferenceOptions& options) {
   const uint64_t for_tree =
       options.merging == Merging::kOn ? min(4 * regions, (caches - regions) / 2) : 0;
   const uint64_t pages = min(all_pages, max(caches - regions - for_tree, caches / 4));
-  return {max(regions, caches - pages), pages};
+  const uint64_t room = max(regions, caches - pages);
+  // A region that is too large for the cache takes its memory anyway whenever a ray is in it. If it
+  // could not stay, it would be read again for every few rays.
+  const uint64_t largest = largest_region_with_companions(scene);
+  return {largest > room ? largest + room : room, pages};
 }
 
 double loading_seconds() {
