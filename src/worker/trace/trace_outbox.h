@@ -48,8 +48,10 @@ class TraceOutbox {
   Attempt enter(const Ticket& ticket);
   const Ticket& ticket(Attempt attempt) const { return accounts_[attempt].ticket; }
 
-  // Returns the credit of a ray that has ended.
+  // Returns the credit of a ray that has ended. None takes no room, for a path may cross thousands
+  // of panes in one turn.
   void add_credit(Attempt attempt, Pixel pixel, uint32_t credit) {
+    if (credit == 0) return;
     Account& account = accounts_[attempt];
     if (account.last_credit != kNoEntry && credits_[account.last_credit].pixel == pixel) {
       credits_[account.last_credit].value += credit;

@@ -11,6 +11,19 @@ namespace {
 
 Ticket ticket(uint32_t number) { return {1, 0, static_cast<WorkerNumber>(number % 7), 0, number}; }
 
+// A path that crosses a pane hands all its credit on.
+TEST(TraceOutbox, DoesNotGrowWithLandingsThatSendNothingHome) {
+  TraceOutbox outbox({});
+  const TraceOutbox::Attempt attempt = outbox.enter(ticket(1));
+  const size_t before = outbox.memory();
+  for (int i = 0; i < 1000; ++i) {
+    const Pixel pixel{static_cast<uint16_t>(i % 2), 0};
+    outbox.add_credit(attempt, pixel, 0);
+    outbox.add_light(attempt, pixel, {});
+  }
+  EXPECT_EQ(outbox.memory(), before);
+}
+
 // More attempts than it remembers, so that some have two accounts.
 TEST(TraceOutbox, GivesEveryRayAndResultToItsOwnAttemptAndWorker) {
   constexpr uint32_t kAttempts = 5000;
