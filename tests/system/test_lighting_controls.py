@@ -83,6 +83,13 @@ class Fireflies(MadeSceneTest):
                 if limit == 1000:
                     numpy.testing.assert_array_equal(indirect, unlimited)
 
+    def test_a_clamp_limits_the_sum_of_a_samples_indirect_light(self):
+        box = Gltf().add(cube().inside_out(), lambert(0.8, emission=1))
+        shot = {"camera": camera((0, 0, 0), (0, 0, -1)), "resolution": (16, 16), "spp": 1}
+        indirect = self.render(box, bounces=7, clamp=0.1, **shot)["G"] - self.render(box, bounces=1, **shot)["G"]
+        with self.known_bug("clamp-does-not-bound-a-sample"):
+            self.assertLessEqual(indirect.max(), 0.1 + 1e-4)
+
     def test_a_sun_that_cannot_get_in_costs_a_clamped_room_no_light(self):
         room = Gltf().add(cube().inside_out(), lambert(0.8), scale(2))
         lamp = {"type": "point", "position": [0, 0, 0], "intensity": 2}
