@@ -1,17 +1,18 @@
-# Light of over 1e15 from a baked emitter, a sky's texel or a very near lamp is cut
+# Light of over 1e15 from a baked emitter, a sky's texel or a very near lamp was cut
 
-**Status:** open. **Kind:** wrong answer. **Reproductions:** its test.
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** its tests.
 
-**How it showed.** A surface that is baked to glow at 1e18 shows as 1.1e15, with no error.
+**How it showed.** A lamp of 1e18 lit a floor too dimly, with no error. A glTF surface that glowed at 9e14 showed as 1e9.
 
-**Cause.** The film's integers hold no more for one contribution. [The check of a new shot](silent-limits.md) sees only the shot's own
-numbers.
+**Cause.** The film's integers hold 1.1e15 for one contribution, and [the check of a new shot](silent-limits.md) sees only the shot's own
+numbers. The glTF importer also cut an emitter's strength at 1e9.
 
-**Fix.** What is left to try is to give that check the brightest emitter and texel from the scene's index, or to fail a frame in which any
-contribution was cut.
+**Fix.** A contribution of over 1e15 fails the frame, with the reason and no image. The exception is a firefly from a source of 1e9 or less,
+which is still cut: it has counted a million times over, and is noise at any value. glTF's emitters may reach 1e24, as USD's may.
 
-**Test.** `test_light_limits.Extremes.test_a_baked_emitter_that_the_film_cannot_hold_is_right_or_refused`, which is expected to fail.
+**Test.** `test_light_limits.LightThatNoShotStates` and `TooMuchLightOnAFarm`, all of which were seen to fail without the fix.
 
-**Cost.** None.
+**Cost.** The refusal comes when a ray finds the light. So `ferry render` exits with 2, but a farm has accepted the job by then, and it fails
+with exit 1. A shadow ray is judged before it is known to arrive.
 
 **Attempts to break it.** None yet.

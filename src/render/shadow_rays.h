@@ -1,5 +1,6 @@
 #pragma once
 
+#include "render/film_range.h"
 #include "render/indirect_clamp.h"
 #include "render/shade.h"
 
@@ -37,6 +38,7 @@ Rgb transmittance_along(const Frame& frame, Ray ray, float distance, const Solid
     const std::optional<Rgb> texel = textures.texturing.look_up(textures.lane, light.origin);
     if (!texel) return false;
     color *= frame.colors.tint(*texel, light.radiance);
+    light.radiance *= *texel;
   }
   if (frame.has_media && traits.casts_shadows) {
     color *= transmittance_along(frame, shadow.ray, shadow.distance, shadow.extras.solids,
@@ -46,6 +48,8 @@ Rgb transmittance_along(const Frame& frame, Ray ray, float distance, const Solid
 
   color = clamp_indirect(color, landing.path->scatterings() + 1, frame.shot.clamp);
   if (is_black(color)) return true;
+  if (max_component(color) > kLargestContribution) [[unlikely]]
+    check_contribution(frame.shot, color, light.radiance);
   if (traits.casts_shadows) {
     slot = shadow;
   } else {

@@ -3,8 +3,9 @@
 import math
 
 import numpy
-from harness import read_exr
-from made_scenes import Gltf, camera, lambert, moved, rotate, scale, square, translate
+from farm import FarmTest
+from harness import write_exr
+from made_scenes import Gltf, MadeSceneTest, camera, lambert, moved, rotate, scale, square, translate
 from test_direct_light import LAMP, PANEL, FloorTest, from_panel
 
 RECTANGLE = {"type": "rectangle", "center": LAMP, "edge_u": 2 * PANEL[:3, 2], "edge_v": 2 * PANEL[:3, 0], "radiance": 7}
@@ -84,10 +85,43 @@ class Extremes(FloorTest):
         sun = {"type": "distant", "irradiance": 2e18 * math.pi}
         self.assert_exact(self.render(source, camera=view, lights=[sun], resolution=(2, 2), spp=1)["G"], 1, 1e-3)
 
-    def test_a_baked_emitter_that_the_film_cannot_hold_is_right_or_refused(self):
+
+TOO_BRIGHT = "after the camera's exposure"
+FROM_ABOVE = {"camera": camera((0, 1, 0), (0, 0, 0), (0, 0, -1)), "resolution": (4, 4), "spp": 4}
+
+
+class LightThatNoShotStates(MadeSceneTest):
+    def assert_refused_until_exposed(self, scene, *lights):
+        """Returns the picture at an exposure of 1e-18."""
+        source = scene.write(self.folder)
+        shot = self.write_shot(lights=lights, **FROM_ABOVE)
+        self.assert_fails(("render", source, "--shot", shot, "-o", "bright.exr"), TOO_BRIGHT)
+        view = FROM_ABOVE["camera"] | {"exposure": 1e-18}
+        return self.render(source, lights=lights, **FROM_ABOVE | {"camera": view})["G"]
+
+    def test_a_baked_emitter_that_the_film_cannot_hold_is_refused(self):
+        found = self.assert_refused_until_exposed(Gltf().add(square(), lambert(0, 1e18)))
+        numpy.testing.assert_allclose(found, 1, 1e-4)
+
+    def test_so_is_one_that_is_cut_out_or_out_of_view(self):
+        self.assert_refused_until_exposed(Gltf().add(square(), lambert(0, 1e18, alpha=0.5)))
+        speck = square().inside_out(), lambert(0, 1e24), translate(0, 2, 0) @ scale(1e-3)
+        self.assert_refused_until_exposed(Gltf().add(square(), lambert(1)).add(*speck))
+
+    def test_so_are_a_lamp_and_a_skys_texels(self):
+        floor = Gltf().add(square(), lambert(1))
+        self.assert_refused_until_exposed(floor, {"type": "point", "position": [0, 2, 0], "intensity": 1e18})
+        write_exr(self.folder / "sky.exr", dict.fromkeys("RGB", numpy.full((4, 8), 1e18)))
+        self.assert_refused_until_exposed(floor, {"type": "environment", "image": "sky.exr"})
+
+    def test_one_that_the_film_can_hold_is_right(self):
+        numpy.testing.assert_allclose(self.render(Gltf().add(square(), lambert(0, 9e14)), **FROM_ABOVE)["G"], 9e14, 1e-4)
+
+
+class TooMuchLightOnAFarm(FarmTest, MadeSceneTest):
+    def test_the_job_fails_and_says_why(self):
         source = Gltf().add(square(), lambert(0, 1e18)).write(self.folder)
-        shot = self.write_shot(camera=camera((0, 1, 0), (0, 0, 0), (0, 0, -1)), resolution=(2, 2), spp=1)
-        if self.ferry("render", source, "--shot", shot, "-o", "out.exr", expect=None).returncode != 2:
-            found = read_exr(self.folder / "out.exr")["G"]
-            with self.known_bug("film-cuts-baked-emitters"):
-                self.assert_exact(found, 1e18)
+        self.start_farm(2)
+        done = self.ferry("submit", source, "--shot", self.write_shot(**FROM_ABOVE), "-o", "bright.exr", expect=1)
+        self.assertIn(TOO_BRIGHT, done.stderr)
+        self.assertNotIn("bright.exr", self.files())

@@ -13,7 +13,7 @@ using enum TextureTarget;
 enum Channel : uint8_t { kRed, kGreen, kBlue, kAlphaChannel };
 
 constexpr Rgb kWhite = Rgb::gray(1);
-constexpr float kMaxEmission = 1e9f;
+constexpr float kMaxEmission = 1e24f;
 constexpr double kMaxIor = 100;  // The file's zero stands for infinity.
 constexpr float kDielectricReflectance = 0.04f;
 
@@ -163,7 +163,8 @@ class MaterialReader {
   void read_emission() {
     const Json strength = json_.extension("KHR_materials_emissive_strength")["emissiveStrength"];
     const float scale = clamp(static_cast<float>(strength.number_or(1)), 0.0f, kMaxEmission);
-    surface_.emission = json_["emissiveFactor"].color_or({}, kMaxEmission) * scale;
+    surface_.emission =
+        json_["emissiveFactor"].color_or({}, kMaxEmission / max(scale, 1.0f)) * scale;
     if (is_black(surface_.emission)) return;
     surface_.emits_both_sides = json_["doubleSided"].boolean_or(false) ? 1 : 0;
     const Json texture = json_["emissiveTexture"];
