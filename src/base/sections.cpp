@@ -1,16 +1,8 @@
 #include "base/sections.h"
 
-#include "base/math/math.h"
+#include "base/section_stream.h"
 
 namespace ferry {
-namespace {
-
-// Where a section's records start if its length is written at or after `position`.
-size_t records_start(size_t position) {
-  return divide_up(position + sizeof(uint64_t), kSectionAlignment) * kSectionAlignment;
-}
-
-}  // namespace
 
 void SectionWriter::add_bytes(ByteView section) {
   const uint64_t length = section.size();

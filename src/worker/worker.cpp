@@ -45,7 +45,7 @@ class Worker::Parts {
                          [this](pb::Heartbeat& heartbeat) { describe(heartbeat); },
                          [this](const std::string& scene) { return storage_.sync().report(scene); },
                          [this](JobId job) { return report(job); }, [this] { report_all_jobs(); }}),
-        storage_(context_, index_memory(),
+        storage_(context_, [this](const std::string& scene) { return loaded_index(scene); },
                  [this](const std::string& scene) { link_.touch_scene(scene); }),
         keeper_(context_, disk, [this](JobId job) { on_film_change(job); }),
         memory_(blobs_, context_.budget),
@@ -77,13 +77,9 @@ class Worker::Parts {
   LeaderLink& link() { return link_; }
 
  private:
-  BlobSync::IndexMemory index_memory() {
-    return {[this](const std::string& id) {
-              const std::shared_ptr<LoadedScene> scene = memory_.find(id);
-              return scene ? scene->index : nullptr;
-            },
-            [this](uint64_t bytes) { return broker_.reserve_before_replicas(bytes); },
-            [this](uint64_t bytes) { broker_.release(bytes); }};
+  std::shared_ptr<const SceneIndex> loaded_index(const std::string& id) const {
+    const std::shared_ptr<LoadedScene> scene = memory_.find(id);
+    return scene ? scene->index : nullptr;
   }
 
   void serve(pb::Request request, Endpoint::Respond respond) {

@@ -48,7 +48,7 @@ struct StorageNode {
   WorkerContext context{options, process, endpoint, blobs, {options.memory, 1}};
   WorkerStorage storage{
       context,
-      {[](const std::string&) { return nullptr; }, [](uint64_t) { return true; }, [](uint64_t) {}},
+      [](const std::string&) { return nullptr; },
       [](const std::string&) {}};
 
   std::map<pb::Request::CallCase, size_t> calls;  // That it has been sent.

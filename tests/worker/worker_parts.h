@@ -109,7 +109,7 @@ struct WorkerParts {
   JobStats stats{1};
   WorkerStorage storage{
       context,
-      {[](const std::string&) { return nullptr; }, [](uint64_t) { return true; }, [](uint64_t) {}},
+      [](const std::string&) { return nullptr; },
       [](const std::string&) {}};
   FilmKeeper keeper{context, disk, [this](JobId) { scheduler.commit_traced(); }};
   PlannedScenes scenes;

@@ -31,20 +31,10 @@ void MemoryBroker::set_job_demand(SceneMemory::Demand demand) {
 
 bool MemoryBroker::reserve(uint64_t bytes) {
   if (bytes > memory_.room_to_reserve()) return false;
-  take(bytes);
-  return true;
-}
-
-bool MemoryBroker::reserve_before_replicas(uint64_t bytes) {
-  if (bytes > memory_.room() && (reserved_ > 0 || !job_demand_.scenes.empty())) return false;
-  take(bytes);
-  return true;
-}
-
-void MemoryBroker::take(uint64_t bytes) {
   reserved_ += bytes;
   divide();
   make_room();
+  return true;
 }
 
 uint64_t MemoryBroker::reserve_all() {

@@ -16,8 +16,6 @@ class MemoryBroker {
   // Takes memory from the regions, replicas and pages. Returns false if the jobs' frames leave too
   // little.
   bool reserve(uint64_t bytes);
-  // As `reserve`, but replicas make way too, and it succeeds if nothing else needs any memory.
-  bool reserve_before_replicas(uint64_t bytes);
   // Frees the memory of all scenes and pages, and reserves as much as can be. Returns how much that
   // is. No job may be being traced.
   uint64_t reserve_all();
@@ -28,7 +26,6 @@ class MemoryBroker {
   void unload(const std::string& scene);
 
  private:
-  void take(uint64_t bytes);
   void divide();
   void make_room();
   void reclaim();

@@ -1,5 +1,4 @@
 #include "worker/storage/blob_sync.h"
-#include "base/system/resources.h"
 
 #include <algorithm>
 
@@ -13,11 +12,11 @@ constexpr Duration kPauseAfterFailure = 1s;
 
 }  // namespace
 
-BlobSync::BlobSync(const WorkerContext& context, BlobFetcher& fetcher, IndexMemory index_memory,
+BlobSync::BlobSync(const WorkerContext& context, BlobFetcher& fetcher, FindIndex find_index,
                    std::function<void(const std::string&)> on_change)
     : context_(context),
       fetcher_(fetcher),
-      index_memory_(std::move(index_memory)),
+      find_index_(std::move(find_index)),
       on_change_(std::move(on_change)) {
   lifetime_.every(context.runtime, 100ms, [this] { review(); });
 }
@@ -68,32 +67,6 @@ void BlobSync::review() {
   start_round();
 }
 
-std::vector<BlobSync::RegionBlobs> BlobSync::list_blobs(const SceneIndex& index,
-                                                        std::span<const uint32_t> regions) {
-  std::map<uint32_t, std::vector<Blob>> blobs;
-  std::vector<bool> is_companion(index.assets().size());
-  for (const uint32_t region : regions) {
-    if (region >= index.regions().size()) throw BadInput("the scene has no region {}", region);
-    blobs[region] = {{index.regions()[region].blob, index.regions()[region].bytes}};
-    for (const uint32_t companion : index.companions(region)) {
-      const Asset& asset = index.assets()[companion].asset;
-      blobs[region].push_back({asset.blob, asset.bytes});
-      is_companion[companion] = true;
-    }
-  }
-  // A home region also keeps its textures, and any mask that no region uses.
-  for (size_t asset = 0; const SceneIndex::AssetRecord& record : index.assets()) {
-    const bool is_listed = is_companion[asset++] || record.asset.kind == AssetKind::kShotImage;
-    if (is_listed || !blobs.contains(record.home)) continue;
-    blobs[record.home].push_back({record.asset.blob, record.asset.bytes});
-  }
-  std::vector<RegionBlobs> listed;
-  listed.reserve(blobs.size());
-  for (auto& [region, own] : blobs) listed.push_back({region, std::move(own)});
-  return listed;
-}
-
-// Scenes are listed one at a time, since each needs its index in memory for a moment.
 void BlobSync::list_next_scene() {
   const auto next = std::ranges::find_if(scenes_, [&](const auto& entry) {
     return !entry.second.listed && context_.runtime.now() >= entry.second.next_listing &&
@@ -105,29 +78,16 @@ void BlobSync::list_next_scene() {
     next->second.listed = stale_ = true;
     return list_next_scene();
   }
-  const Blob& blob = next->second.common[0];
-  std::shared_ptr<const SceneIndex> loaded = index_memory_.find(next->first);
-  if (blob.bytes > context_.budget.scene) {
-    return context_.options.on_refused(fmt::format(
-        "its memory cannot hold even the index of scene {}; give it more", next->first));
-  }
-  // A parsed index takes 1.5 times its blob's size. It waits while running frames leave too little.
-  const uint64_t borrowed = loaded ? 0 : blob.bytes + blob.bytes / 2;
-  if (borrowed > 0 && !index_memory_.borrow(borrowed)) return;
   listing_ = true;
   context_.runtime.offload(
       Runtime::Pool::kDisk,
-      [&blobs = context_.blobs, id = blob.id, loaded = std::move(loaded),
+      [&blobs = context_.blobs, id = next->second.common[0].id, loaded = find_index_(next->first),
        planned = next->second.planned] {
-        if (planned.empty()) return std::vector<RegionBlobs>();
-        if (loaded) return list_blobs(*loaded, planned);
-        give_back_free_memory();  // Return the memory of evicted regions to the system.
-        return list_blobs(SceneIndex(blobs.read(id), blobs.name_of(id)), planned);
+        return loaded ? list_blobs(*loaded, planned) : list_blobs(blobs, id, planned);
       },
-      [this, borrowed, id = next->first,
+      [this, id = next->first,
        planned = next->second.planned](Result<std::vector<RegionBlobs>> result) {
         listing_ = false;
-        if (borrowed > 0) index_memory_.give_back(borrowed);
         const auto scene = scenes_.find(id);
         if (scene == scenes_.end()) return;
         scene->second.was_read = stale_ = true;

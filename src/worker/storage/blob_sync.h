@@ -3,8 +3,8 @@
 #include <deque>
 #include <set>
 
-#include "scene/scene_index.h"
 #include "worker/storage/blob_fetcher.h"
+#include "worker/storage/region_listing.h"
 
 namespace ferry {
 
@@ -13,15 +13,10 @@ namespace ferry {
 // copy, a repair and a restart with an old or empty disk all run the same code.
 class BlobSync {
  public:
-  // Listing a scene's blobs needs its index, which may take a fifth of a small worker's memory. So
-  // BlobSync uses the index that is loaded for tracing, or else borrows memory from the scenes.
-  struct IndexMemory {
-    std::function<std::shared_ptr<const SceneIndex>(const std::string& scene)> find;
-    std::function<bool(uint64_t bytes)> borrow;
-    std::function<void(uint64_t bytes)> give_back;
-  };
+  // Returns a scene's index if it is loaded for tracing, which saves reading it again.
+  using FindIndex = std::function<std::shared_ptr<const SceneIndex>(const std::string& scene)>;
 
-  BlobSync(const WorkerContext& context, BlobFetcher& fetcher, IndexMemory index_memory,
+  BlobSync(const WorkerContext& context, BlobFetcher& fetcher, FindIndex find_index,
            std::function<void(const std::string& scene)> on_change);
 
   void apply(const pb::ScenePlan& plan);
@@ -32,14 +27,7 @@ class BlobSync {
   std::optional<std::set<BlobId>> wanted() const;
 
  private:
-  struct Blob {
-    BlobId id;
-    uint64_t bytes;
-  };
-  struct RegionBlobs {
-    uint32_t region;
-    std::vector<Blob> blobs;
-  };
+  using Blob = SizedBlob;
   struct Scene {
     std::vector<Blob> common;  // The blobs that every worker holds. The index is first.
     std::vector<uint32_t> planned;
@@ -55,9 +43,6 @@ class BlobSync {
     std::vector<Address> sources;
   };
 
-  static std::vector<RegionBlobs> list_blobs(const SceneIndex& index,
-                                             std::span<const uint32_t> regions);
-
   void review();
   void list_next_scene();
   void update_reports();
@@ -67,7 +52,7 @@ class BlobSync {
 
   const WorkerContext& context_;
   BlobFetcher& fetcher_;
-  const IndexMemory index_memory_;
+  const FindIndex find_index_;
   std::function<void(const std::string&)> on_change_;
   std::map<std::string, Scene> scenes_;
 

@@ -8,11 +8,11 @@ namespace ferry {
 // The parts of a worker that move, list and delete blobs, and the calls that they answer.
 class WorkerStorage {
  public:
-  WorkerStorage(const WorkerContext& context, BlobSync::IndexMemory index_memory,
+  WorkerStorage(const WorkerContext& context, BlobSync::FindIndex find_index,
                 std::function<void(const std::string& scene)> on_change)
       : service_(context),
         fetcher_(context, service_),
-        sync_(context, fetcher_, std::move(index_memory), std::move(on_change)),
+        sync_(context, fetcher_, std::move(find_index), std::move(on_change)),
         lister_(context),
         gc_agent_(context, sync_) {}
 

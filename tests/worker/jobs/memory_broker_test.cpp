@@ -19,6 +19,37 @@ TEST(MemoryBroker, ReservationsTogetherStayWithinTheBudget) {
   EXPECT_TRUE(worker.broker.reserve(half));
 }
 
+// A simulated process that claims some resident size, and counts its work on the disk threads.
+struct Resident final : Runtime {
+  explicit Resident(Runtime& its_process) : process(its_process) {}
+
+  Instant now() const override { return process.now(); }
+  double unix_seconds() const override { return process.unix_seconds(); }
+  uint64_t random() override { return process.random(); }
+  Usage usage() const override { return {.resident_bytes = bytes}; }
+  void after(Duration delay, Task task) override { process.after(delay, std::move(task)); }
+  void run_in(Pool pool, Task, Task) override { trims += pool == Pool::kDisk ? 1 : 0; }
+  void write_log(const LogEntry&) override {}
+
+  Runtime& process;
+  uint64_t bytes = 0;
+  int trims = 0;
+};
+
+TEST(MemoryBroker, ReturnsTheHeapsHolesBeforeTheCapIsReached) {
+  World world;
+  WorkerParts worker(world, 0);
+  Resident resident(worker.process);
+  MemoryBroker broker(resident, 100 * kMegabyte, worker.memory, worker.replicators);
+  broker.set_job_demand({.scenes = {"a scene"}});
+  resident.bytes = 80 * kMegabyte;
+  world.run_for(3s);
+  EXPECT_EQ(resident.trims, 0);
+  resident.bytes = 90 * kMegabyte;
+  world.run_for(3s);
+  EXPECT_GT(resident.trims, 0);
+}
+
 TEST(MemoryBroker, FreesASceneOnlyOnceNoJobNeedsIt) {
   World world;
   WorkerParts worker(world, 0);
@@ -31,25 +62,6 @@ TEST(MemoryBroker, FreesASceneOnlyOnceNoJobNeedsIt) {
   worker.loader.review();
   worker.broker.unload(id);
   EXPECT_TRUE(scene.expired()) << "its replicator must let go too";
-}
-
-TEST(MemoryBroker, AnIndexIsReadOnlyOnceItsMemoryCanBeBorrowed) {
-  World world;
-  WorkerParts worker(world, 0);
-  bool lends = false;
-  BlobSync sync(worker.context, worker.storage.fetcher(),
-                {[](const std::string&) { return nullptr; }, [&](uint64_t) { return lends; },
-                 [](uint64_t) {}},
-                [](const std::string&) {});
-  pb::ScenePlan plan;
-  *plan.mutable_index() = blob_ref(worker.scene.index->id(), worker.scene.index->blob().size());
-  plan.add_regions(0);
-  sync.apply(plan);
-  world.run_for(1s);
-  EXPECT_EQ(sync.report(plan.index().id()).whole_regions_size(), 0);
-  lends = true;
-  world.run_for(1s);
-  EXPECT_EQ(sync.report(plan.index().id()).whole_regions_size(), 1);
 }
 
 }  // namespace
