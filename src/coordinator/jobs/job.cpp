@@ -203,7 +203,7 @@ bool Job::review_keepers() {
   }
   if (!tracing_ && !dealt_to_.empty()) changed = true;
   dealt_to_ = tracing_ ? membership_.homes() : std::vector<WorkerNumber>{};
-  if (tracing_) stalls_.review(*film_, effort().thread_seconds);
+  if (tracing_) stalls_.review(*film_, effort());
   changed |= film_->shun(stalls_.shunned());
   if (changed) unmended_ = true;
   if (unmended_ && (tracing_ || film_->is_started())) {

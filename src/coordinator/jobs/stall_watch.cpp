@@ -27,16 +27,15 @@ void StallWatch::hear(WorkerNumber worker, const pb::JobReport& report) {
 }
 
 void StallWatch::reset() {
-  started_at_ = last_review_ = got_on_at_ = runtime_.now();
+  started_at_ = last_review_ = got_on_at_ = came_home_at_ = runtime_.now();
   idle_ = {};
-  thread_seconds_then_ = thread_seconds_;
+  thread_seconds_since_ = 0;
   membership_revision_ = 0;
   relieved_.clear();
   laggards_.clear();
 }
 
-void StallWatch::review(const FilmLedger& film, double thread_seconds) {
-  thread_seconds_ = thread_seconds;
+void StallWatch::review(const FilmLedger& film, Effort effort) {
   const Instant now = runtime_.now();
   if (!is_excused_) idle_ += std::min(now - last_review_, kLongestGap);
   last_review_ = now;
@@ -52,8 +51,13 @@ void StallWatch::review(const FilmLedger& film, double thread_seconds) {
     fewest_paths_left_ = min(fewest_paths_left_, film.paths_left());
     idle_ = {};
     got_on_at_ = now;
-    thread_seconds_then_ = thread_seconds;
   }
+  thread_seconds_since_ += effort.thread_seconds - effort_.thread_seconds;
+  if (got_on_at_ == now || effort.paths > effort_.paths) {
+    came_home_at_ = now;
+    thread_seconds_since_ = 0;
+  }
+  effort_ = effort;
   if (idle_ >= doubled(kPatience, times_blamed_)) blame(film);
 }
 
@@ -105,34 +109,43 @@ std::string StallWatch::reason() const {
   return fmt::format("it has got nowhere for {:.0f} s; {}", seconds(idle_), describe_troubles());
 }
 
-// Rays that take very long to come home keep their credit, and leave other jobs none.
+// Rays that take very long to come home keep their credit, and leave other jobs none. A job that
+// finishes pieces gives its credit back, however long its tiles take.
 bool StallWatch::starves(const StallWatch& other) const {
   constexpr double kTimesAsMuch = 4;
   const Instant now = runtime_.now();
-  const double taken = thread_seconds_ - thread_seconds_then_;
-  const bool keeps_a_thread_busy = 2 * taken > seconds(now - got_on_at_);
+  const bool keeps_a_thread_busy = 2 * thread_seconds_since_ > seconds(now - came_home_at_);
   return keeps_a_thread_busy && !other.has_trouble() &&
-         now - other.got_on_at_ >= kTimeForStarving &&
-         taken > kTimesAsMuch * (other.thread_seconds_ - other.thread_seconds_then_);
+         now - other.came_home_at_ >= kTimeForStarving &&
+         thread_seconds_since_ > kTimesAsMuch * other.thread_seconds_since_;
 }
 
-bool StallWatch::make_way(std::span<const StallWatch* const> ahead, bool others_lack_room) {
+bool StallWatch::make_way(const std::map<uint32_t, const StallWatch*>& ahead, bool others_lack_room) {
   const Instant now = runtime_.now();
-  const auto is_starved = [&](const StallWatch* other) { return starves(*other); };
+  std::set<uint32_t> starved;
+  for (const auto& [number, other] : ahead) {
+    if (!is_costly() && starves(*other)) starved.insert(number);
+  }
   Duration allowed = doubled(kTimeForTakingRoom, fruitless_starts_);
   Duration had = others_lack_room ? idle_ : Duration{};
   if (is_costly()) {
     allowed = doubled(kTimeForLongTurns, fruitless_starts_);
     had = now - started_at_;
-  } else if (std::ranges::any_of(ahead, is_starved)) {
+  } else if (!starved.empty()) {
     allowed = doubled(kTimeForStarving, fruitless_starts_);
-    had = now - got_on_at_;
+    had = now - came_home_at_;
   }
   if (had < allowed) return false;
   rests_until_ = now + kRestFactor * allowed;
   why_it_rests_ = describe_troubles();
+  rests_for_ = std::move(starved);
   if (now - got_on_at_ >= allowed) ++fruitless_starts_;
   return true;
+}
+
+void StallWatch::review_rest(std::span<const uint32_t> wanting) {
+  const auto is_helped = [&](uint32_t job) { return rests_for_.empty() || rests_for_.contains(job); };
+  if (is_resting() && std::ranges::none_of(wanting, is_helped)) rests_until_ = {};
 }
 
 }  // namespace ferry

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "coordinator/film/film_ledger.h"
+#include "coordinator/jobs/job_accounts.h"
 
 namespace ferry {
 
@@ -24,8 +25,8 @@ class StallWatch {
   void reset();
   // A job is not expected to get on while others have the workers' time.
   void set_excused(bool is_excused) { is_excused_ = is_excused; }
-  // Call it often while the job is traced. `thread_seconds` is all the time that it has had.
-  void review(const FilmLedger& film, double thread_seconds);
+  // Call it often while the job is traced. `effort` is all that it has had.
+  void review(const FilmLedger& film, Effort effort);
 
   bool is_stalled() const { return idle_ >= kPatience; }
   bool has_trouble() const { return !troubles_.empty(); }
@@ -40,9 +41,10 @@ class StallWatch {
   std::set<WorkerNumber> shunned() const;
 
   // Has the job rest if it is in the way, given that there are other jobs, and returns true if so.
-  // `ahead` are those that are traced before it.
-  bool make_way(std::span<const StallWatch* const> ahead, bool others_lack_room);
-  void end_rest() { rests_until_ = {}; }
+  // `ahead` are those that are traced before it, by their numbers.
+  bool make_way(const std::map<uint32_t, const StallWatch*>& ahead, bool others_lack_room);
+  // Ends a rest that helps none of the jobs that now want the farm.
+  void review_rest(std::span<const uint32_t> wanting);
   bool is_resting() const { return runtime_.now() < rests_until_; }
 
  private:
@@ -66,8 +68,9 @@ class StallWatch {
   Instant last_review_;
   Instant got_on_at_;  // Or when it started.
   Duration idle_{};    // Since then, less the time for which it was excused.
-  double thread_seconds_ = 0;
-  double thread_seconds_then_ = 0;
+  Effort effort_;
+  Instant came_home_at_;  // When it last got on or finished a piece, or else when it started.
+  double thread_seconds_since_ = 0;
   double progress_ = 0;
   uint64_t fewest_paths_left_ = 0;
   uint64_t membership_revision_ = 0;
@@ -78,6 +81,7 @@ class StallWatch {
   uint32_t fruitless_starts_ = 0;
   Instant rests_until_;
   std::string why_it_rests_;
+  std::set<uint32_t> rests_for_;  // The jobs that it starved, or none if it is in everyone's way.
 };
 
 }  // namespace ferry

@@ -55,16 +55,14 @@ void Scheduler::clear_the_way(const std::map<uint32_t, Job*>& jobs) const {
   for (const Place& place : places_) {
     if (const auto found = jobs.find(place.job); found != jobs.end()) line.push_back(found->second);
   }
-  if (line.empty()) {
-    for (const auto& entry : jobs) entry.second->stalls().end_rest();
-  }
+  for (const auto& entry : jobs) entry.second->stalls().review_rest(wanting_);
   if (line.size() < 2) return;
   const bool some_wait = !std::ranges::all_of(line, &Job::is_tracing);
-  std::vector<const StallWatch*> ahead;
+  std::map<uint32_t, const StallWatch*> ahead;
   for (Job* job : line) {
     if (!job->is_tracing()) continue;
     if (job->stalls().make_way(ahead, some_wait)) return;
-    ahead.push_back(&job->stalls());
+    ahead[job->record().number()] = &job->stalls();
   }
 }
 

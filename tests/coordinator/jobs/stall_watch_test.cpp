@@ -100,7 +100,7 @@ TEST_F(StallWatchTest, ACostlyJobGetsLongerAndLongerBesideOthers) {
 }
 
 TEST_F(StallWatchTest, AJobThatTakesAllTheTimeAndGetsNowhereMakesWayForOneAheadOfIt) {
-  const Job& starved = leader_.add_job("bob");
+  Job& starved = leader_.add_job("bob");
   pb::JobReport report;
   for (uint64_t second = 1; second <= 12; ++second) {
     report.mutable_counters()->set_busy_microseconds(second * 1'000'000);
@@ -110,6 +110,26 @@ TEST_F(StallWatchTest, AJobThatTakesAllTheTimeAndGetsNowhereMakesWayForOneAheadO
   }
   EXPECT_FALSE(job_.is_tracing());
   EXPECT_TRUE(starved.is_tracing());
+
+  leader_.add_job("cy");
+  leader_.run_for(1s);
+  EXPECT_FALSE(job_.is_tracing());
+  starved.end(pb::JobRecord::CANCELLED, "");
+  leader_.run_for(1s);
+  EXPECT_TRUE(job_.is_tracing()) << "its rest was for that job alone";
+}
+
+TEST_F(StallWatchTest, AJobThatFinishesPiecesIsNotBlamedForOneAheadOfIt) {
+  leader_.add_job("bob");
+  pb::JobReport report;
+  for (uint64_t second = 1; second <= 25; ++second) {
+    report.mutable_counters()->set_busy_microseconds(second * 1'000'000);
+    report.mutable_counters()->set_cpu_microseconds(second);
+    report.mutable_counters()->set_finished_paths(second / 3);
+    for (const WorkerNumber worker : {0, 1, 2}) job_.hear(worker, report);
+    leader_.run_for(1s);
+    ASSERT_TRUE(job_.is_tracing());
+  }
 }
 
 TEST_F(StallWatchTest, JobsThatGetNowhereKeepNoOtherOut) {
