@@ -31,8 +31,8 @@ std::optional<size_t> write_some(tcp::socket& socket, ByteView bytes, int flags 
 
 }  // namespace
 
-Dialler::Dialler(AsioRuntime& runtime, NameCache& names, int buffer_bytes, const LinkTls* tls)
-    : runtime_(runtime), names_(names), buffer_bytes_(buffer_bytes), tls_(tls) {
+Dialler::Dialler(AsioRuntime& runtime, NameCache& names, int buffer_bytes, size_t queued_bytes, const LinkTls* tls)
+    : runtime_(runtime), names_(names), buffer_bytes_(buffer_bytes), queues_(size_t{2} * buffer_bytes, queued_bytes), tls_(tls) {
   lifetime_.every(runtime, kSweepPeriod, [this] { close_unused(); });
 }
 
@@ -57,6 +57,7 @@ void Dialler::disconnect(const Address& to) {
   if (found == links_.end()) return;
   // Closes with a reset, so that the kernel frees its buffers too.
   set_option(found->second.socket, SOL_SOCKET, SO_LINGER, linger{1, 0});
+  queues_.forget(found->second.socket.native_handle());
   backlog_ -= found->second.backlog;
   links_.erase(found);
 }
@@ -154,17 +155,24 @@ void Dialler::begin(Link& link) {
 
 // What the socket did not take last time goes first. Only when that has gone are more messages
 // framed, so that a link holds no more than one write's bytes besides its messages.
-void Dialler::write(Link& link) {
+void Dialler::write(Link& link, bool has_deadline) {
   const ByteView bytes = link.unsent.empty() ? take_frames(link) : ByteView(link.unsent);
-  const std::optional<size_t> count = write_some(link.socket, bytes);
+  const size_t room = queues_.room(link.socket.native_handle(), bytes.size(), runtime_.now());
+  const std::optional<size_t> count = write_some(link.socket, bytes.first(room));
   if (!count) return fail(link);
-  keep_unsent(link, bytes.subspan(*count));
+  queues_.note_written(link.socket.native_handle(), *count);
+  const bool lacks_room = room < bytes.size();
+  if (*count > 0 || link.unsent.empty()) keep_unsent(link, bytes.subspan(*count));
   if (link.unsent.empty() && link.messages.empty()) {
     link.state = Link::State::kIdle;
     link.deadline.cancel();
     return;
   }
-  set_deadline(link);
+  if (*count > 0 || !has_deadline) set_deadline(link);
+  if (lacks_room) {
+    return runtime_.after(SendQueues::kRetryPeriod,
+                          link.lifetime.guard([this, &link] { write(link, true); }));
+  }
   link.socket.async_wait(tcp::socket::wait_write,
                          link.lifetime.guard([this, &link](std::error_code) { write(link); }));
 }
@@ -222,10 +230,12 @@ void Dialler::fail(Link& link) {
 
 // A link that had lost anything would have failed by now, so there is nothing to report.
 void Dialler::close_unused() {
-  std::erase_if(links_, [&](auto& entry) {
-    const Link& link = entry.second;
-    return links_.size() > kLinksKeptOpen && link.idle_sweeps * kSweepPeriod > kPatience;
-  });
+  for (auto next = links_.begin(); next != links_.end() && links_.size() > kLinksKeptOpen;) {
+    const auto entry = next++;
+    if (entry->second.idle_sweeps * kSweepPeriod <= kPatience) continue;
+    queues_.forget(entry->second.socket.native_handle());
+    links_.erase(entry);
+  }
   for (auto& [to, link] : links_) link.idle_sweeps += link.state == Link::State::kIdle ? 1 : 0;
 }
 

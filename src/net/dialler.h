@@ -8,6 +8,7 @@
 #include "net/framing.h"
 #include "net/link_tls.h"
 #include "net/name_cache.h"
+#include "net/send_queues.h"
 #include "runtime/asio_runtime.h"
 
 namespace ferry {
@@ -19,8 +20,8 @@ class Dialler {
  public:
   static constexpr size_t kLinksKeptOpen = 100;
 
-  // `tls` is null on a farm without secrets.
-  Dialler(AsioRuntime& runtime, NameCache& names, int buffer_bytes, const LinkTls* tls);
+  // `queued_bytes` is for the kernel's buffers of all links. `tls` is null on a farm without secrets.
+  Dialler(AsioRuntime& runtime, NameCache& names, int buffer_bytes, size_t queued_bytes, const LinkTls* tls);
 
   void report_to(std::function<void(const Address&)> on_broken);
 
@@ -59,7 +60,7 @@ class Dialler {
   void shake_hands(Link& link, ByteView input);
   void refuse(Link& link);
   void begin(Link& link);
-  void write(Link& link);
+  void write(Link& link, bool has_deadline = false);
   ByteView take_frames(Link& link);
   void keep_unsent(Link& link, ByteView bytes);
   void set_deadline(Link& link);
@@ -69,6 +70,7 @@ class Dialler {
   AsioRuntime& runtime_;
   NameCache& names_;
   const int buffer_bytes_;
+  SendQueues queues_;
   const LinkTls* const tls_;
   std::function<void(const Address&)> on_broken_;
   std::unordered_map<Address, Link> links_;

@@ -17,6 +17,11 @@ int buffer_bytes(uint64_t socket_bytes) {
       std::clamp(socket_bytes / (2 * 128) / 2, 16 * kKilobyte, 128 * kKilobyte));
 }
 
+// Returns what the kernel may hold for all outgoing links. Up to 128 can be full at once.
+size_t queued_bytes(uint64_t socket_bytes) {
+  return std::max<size_t>(socket_bytes / 2, size_t{128} * 2 * buffer_bytes(socket_bytes));
+}
+
 Listener::Limits listener_limits(uint64_t socket_bytes) {
   constexpr uint64_t kIdleLinkBytes = 4 * kKilobyte;  // Most of it is the kernel's.
   return {.buffer_bytes = buffer_bytes(socket_bytes),
@@ -35,7 +40,7 @@ TcpTransport::TcpTransport(AsioRuntime& runtime, const HostPort& bind_to,
   if (options.key) tls_ = std::make_unique<LinkTls>(*options.key, address_, options.aliases);
   names_ = std::make_unique<NameCache>(runtime);
   dialler_ =
-      std::make_unique<Dialler>(runtime, *names_, buffer_bytes(options.socket_bytes), tls_.get());
+      std::make_unique<Dialler>(runtime, *names_, buffer_bytes(options.socket_bytes), queued_bytes(options.socket_bytes), tls_.get());
   prober_ = std::make_unique<PortProber>(runtime, *names_);
   raise_open_file_limit();
 }
