@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/units.h"
+#include "support/known_bug.h"
 
 namespace ferry::simulator {
 namespace {
@@ -110,6 +111,15 @@ TEST(Simulation, TakesScenesInTurnsWhenTheyDoNotFit) {
     expect_promises_kept({.seed = first, .rivals = true}, 4, {kTurn});
 }
 
+TEST(Simulation, FinishesLargeOrdersInTimeOnOneSmallWorker) {
+  for (const uint64_t seed : {110038, 120040}) {
+    const Outcome outcome = simulate(Variation{.seed = seed, .rivals = true}.scenario());
+    const bool is_late = outcome.violation.find("s of work") != std::string::npos;
+    ferry::testing::known_bug("large-orders-miss-the-time-bound", !is_late, outcome.violation);
+    EXPECT_TRUE(is_late || outcome.violation.empty()) << outcome.violation;
+  }
+}
+
 TEST(Simulation, GetsRoundAWorkerThatStaysCutOff) {
   expect_promises_kept({.faults = "outcast"}, 30, {kQuarantine});
 }
@@ -149,14 +159,14 @@ TEST(Simulation, ReplaysASeedExactly) {
   }
 }
 
-class MixedFaults : public testing::TestWithParam<uint64_t> {};
+class MixedFaults : public ::testing::TestWithParam<uint64_t> {};
 
 TEST_P(MixedFaults, KeepThePromises) {
   constexpr uint64_t kSeeds = 40;
   expect_promises_kept({.seed = 1000 + GetParam() * kSeeds}, kSeeds, {kFrame});
 }
 
-INSTANTIATE_TEST_SUITE_P(Simulation, MixedFaults, testing::Range<uint64_t>(0, 8));
+INSTANTIATE_TEST_SUITE_P(Simulation, MixedFaults, ::testing::Range<uint64_t>(0, 8));
 
 }  // namespace
 }  // namespace ferry::simulator

@@ -17,7 +17,7 @@ class Disks final : public Promise {
   using Promise::Promise;
 
   void inspect() override {
-    if (is_disturbed()) last_disturbed_ = truth_.timeline.now();
+    if (!has_only({Fault::kHungDisk, Fault::kSlowDisk}) && is_disturbed()) last_disturbed_ = truth_.timeline.now();
     const std::vector<Machine*> workers = truth_.farm.remaining(Machine::Role::kWorker);
     const auto is_troubled = [](const Machine* worker) { return !worker->disk.latency.is_sound(); };
     if (workers.size() < 2 || std::ranges::count_if(workers, is_troubled) > 1)
@@ -26,7 +26,7 @@ class Disks final : public Promise {
       return is_troubled(worker) && !worker->disk.refuses() &&
              !worker->disk.latency.has_ever_hung();
     });
-    if (truth_.scenario.has(Fault::kBusyDisks) && std::ranges::any_of(workers, is_troubled) &&
+    if (truth_.scenario.has(Fault::kBusyDisks) && !has_only({Fault::kBusyDisks}) && std::ranges::any_of(workers, is_troubled) &&
         (!are_alike || truth_.timeline.now() - last_disturbed_ < kRecovery))
       last_in_doubt_ = truth_.timeline.now();
   }
@@ -51,6 +51,12 @@ class Disks final : public Promise {
   }
 
  private:
+  bool has_only(std::initializer_list<Fault> faults) const {
+    auto others = truth_.scenario.faults;
+    for (const Fault fault : faults) others.reset(static_cast<size_t>(fault));
+    return others.none();
+  }
+
   // Whether some other fault may be keeping news from the leader, or its answers from its clients.
   bool is_disturbed() {
     const Farm& farm = truth_.farm;
@@ -83,7 +89,7 @@ class Disks final : public Promise {
 
   // When a hung disk last had no healthy majority to be compared with.
   Time last_excused_ = -kLeaderMemory;
-  Time last_disturbed_{};
+  Time last_disturbed_ = -kRecovery;
   // When some disks were busy, and the leader could not have seen that all were.
   Time last_in_doubt_ = -kLeaderMemory;
   std::map<std::string, std::pair<uint32_t, uint32_t>> lives_;  // Each machine's starts and pauses.
