@@ -62,13 +62,19 @@ void check_unambiguous(FarmClient& farm, const PushOrder& order) {
       text, other->id());
 }
 
-// A job needs no push if the farm holds its scene, unless the name means another. The result has
-// the name in full, among its `names` even if the farm has yet to give it.
+bool is_another_artists(const pb::FarmInfo& farm, const pb::SceneInfo& scene) {
+  return !farm.caller().empty() && scene.name().find('/') != std::string::npos &&
+         !scene.name().starts_with(farm.caller() + "/");
+}
+
+// A job needs no push if the farm holds its scene, unless the name means another, or the scene is
+// another artist's, who could then remove it. The result has the name in full, among its `names`
+// even if the farm has yet to give it.
 std::optional<pb::SceneInfo> find_held(const pb::FarmInfo& farm, const std::string& name,
                                        const BlobId& id) {
   std::optional<pb::SceneInfo> scene = scene_named(farm, name);
   const auto same = std::ranges::find(farm.scenes(), id.hex(), &pb::SceneInfo::id);
-  if (!scene && same != farm.scenes().end()) {
+  if (!scene && same != farm.scenes().end() && !is_another_artists(farm, *same)) {
     scene = *same;
     scene->set_name(farm.caller_is_artist() ? farm.caller() + "/" + name : name);
     scene->add_names(scene->name());
@@ -231,6 +237,17 @@ SceneOutline push_for_a_job(FarmClient& farm, const FarmOption& option, PushOrde
 
 bool is_local_scene(const std::string& scene) {
   return SceneFolder::exists_at(scene) || (is_source_file(scene) && std::filesystem::exists(scene));
+}
+
+std::optional<SceneOutline> find_by_removed_name(FarmClient& farm, const std::string& name) {
+  const pb::FarmInfo info = look_up_farm(farm);
+  const auto latest = std::find_if(info.jobs().rbegin(), info.jobs().rend(), [&](const auto& job) {
+    return job.submitted_as() == name || job.submitted_as() == info.caller() + "/" + name;
+  });
+  if (name.empty() || latest == info.jobs().rend()) return std::nullopt;
+  std::optional<SceneOutline> scene = SceneOutline::look_up(farm, latest->scene());
+  if (scene) scene->id = scene->name = latest->submitted_as();
+  return scene;
 }
 
 SceneOutline find_on_farm(FarmClient& farm, const FarmOption& option, const std::string& scene) {
