@@ -19,4 +19,7 @@ Both were seen to fail without the fix.
 **Cost.** Each round of a caster, of up to 64 rays, has one more addition and test. Such a job gets a quarter of a busy farm's
 time, and other jobs wait for its slice, which is 5 s at first and grows until it makes progress.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review took up `ferry_simulator --seed 91500003 --flood`, in which a sound job rested for 30 s for
+one that ended 5 s later, so that its artist lost their share. Such a rest now ends when the jobs that were starved have gone, and a job
+that finishes pieces is not blamed at all. `coordinator.StallWatchTest.AJobThatTakesAllTheTimeAndGetsNowhereMakesWayForOneAheadOfIt` and
+`AJobThatFinishesPiecesIsNotBlamedForOneAheadOfIt` were seen to fail without that, and the seed passes.

@@ -19,4 +19,7 @@ The last three, and five cases of the first, were seen to fail without the fix.
 **Cost.** A frame whose units take over 30 s is called stalled between them, and may lose some work in hand. Job reports have new
 fields, and the API has `stalled`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review stopped one of three workers for 35 s under sixteen jobs, on a machine with three times
+more load than cores. No job was called stalled or paused, all ended, and the one that was compared had the right bits. It saw
+`cli.FarmChecks.AStalledJobIsAProblem` fail without its fix. By reading only: a worker that is relieved stays so while that job is traced,
+even if it was merely slow to load. That costs at most half of the workers.

@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read both changes. Only `tests/sanitizers/run.sh` sets `FERRY_SANITIZED`, so
+every other build is held to the cap as before. It made no sanitized build.

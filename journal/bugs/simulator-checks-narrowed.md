@@ -11,10 +11,13 @@ only seeds that had no other fault.
 an order has from 120 to 1,200 s by its size, which is never more than before. The disk checker judges every seed, except near a
 crash, pause, cut or loss, or while only some disks are busy. On farms with more memory the bound is still 120 s an order whatever
 its size, since any other would be looser; so a very large order on workers of 2 MB can still miss it, with no bug in a role.
-Seeds 110038 and 120040 of `--rivals` miss it so. The first was traced: a worker of 1.2 MB, an order of 90,720 paths, and steady progress.
+That is [an open bug](large-orders-miss-the-time-bound.md).
 
 **Test.** `simulator.Simulation.KeepsThePromisesOnANearlyFullFarmThroughEveryFault`, and every other simulation.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review compared each check with the old one. The disk checker had become looser on the
+seeds that it used to judge: it took the farm's start for a disturbance, and so excused a false accusation for the first 25 s, and
+silence for the first 30. Those seeds are judged from the start again. The bound on time is never longer than it was, and admission is
+stricter. A missing successor is excused only if the janitor tried to remove that very job.

@@ -13,4 +13,5 @@ while it asks again. A link that was made on an answer that proves out of date i
 
 **Cost.** A host that has moved is first tried at its old address.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review allowed only one lookup at a time, and had a failed lookup erase the old answer. Each
+made one of the two tests fail.

@@ -13,4 +13,5 @@ It was seen to fail without the fix.
 
 **Cost.** A worker with little memory for each thread may have fewer turns under way than threads, for a job with many layers.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review ran the sixteen jobs on three workers of 64 MB and two threads, with TLS, in
+memory cgroups of version 1, and paused one worker meanwhile. The highest peak was under 40 MB, and none was killed.

@@ -19,4 +19,6 @@ All were seen to fail without the fix.
 
 **Cost.** Heartbeats and plans have new fields, so the protocol changes. Such a worker loses its caches.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review replaced the program's file under a worker with TLS in a cgroup, had it
+forgotten and its number taken, and woke it. It started afresh and joined, a frame had the right bits, and `farm down` stopped it. With its
+file replaced, `ps` then calls it `exe`.

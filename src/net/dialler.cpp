@@ -31,8 +31,13 @@ std::optional<size_t> write_some(tcp::socket& socket, ByteView bytes, int flags 
 
 }  // namespace
 
-Dialler::Dialler(AsioRuntime& runtime, NameCache& names, int buffer_bytes, size_t queued_bytes, const LinkTls* tls)
-    : runtime_(runtime), names_(names), buffer_bytes_(buffer_bytes), queues_(size_t{2} * buffer_bytes, queued_bytes), tls_(tls) {
+Dialler::Dialler(AsioRuntime& runtime, NameCache& names, int buffer_bytes, size_t queued_bytes,
+                 const LinkTls* tls)
+    : runtime_(runtime),
+      names_(names),
+      buffer_bytes_(buffer_bytes),
+      queues_(size_t{2} * buffer_bytes, queued_bytes),
+      tls_(tls) {
   lifetime_.every(runtime, kSweepPeriod, [this] { close_unused(); });
 }
 

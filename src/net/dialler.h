@@ -20,8 +20,10 @@ class Dialler {
  public:
   static constexpr size_t kLinksKeptOpen = 100;
 
-  // `queued_bytes` is for the kernel's buffers of all links. `tls` is null on a farm without secrets.
-  Dialler(AsioRuntime& runtime, NameCache& names, int buffer_bytes, size_t queued_bytes, const LinkTls* tls);
+  // `queued_bytes` is for the kernel's buffers of all links. `tls` is null on a farm without
+  // secrets.
+  Dialler(AsioRuntime& runtime, NameCache& names, int buffer_bytes, size_t queued_bytes,
+          const LinkTls* tls);
 
   void report_to(std::function<void(const Address&)> on_broken);
 

@@ -39,8 +39,8 @@ TcpTransport::TcpTransport(AsioRuntime& runtime, const HostPort& bind_to,
       address_(HostPort{advertised_host, listener_->port()}.text()) {
   if (options.key) tls_ = std::make_unique<LinkTls>(*options.key, address_, options.aliases);
   names_ = std::make_unique<NameCache>(runtime);
-  dialler_ =
-      std::make_unique<Dialler>(runtime, *names_, buffer_bytes(options.socket_bytes), queued_bytes(options.socket_bytes), tls_.get());
+  dialler_ = std::make_unique<Dialler>(runtime, *names_, buffer_bytes(options.socket_bytes),
+                                       queued_bytes(options.socket_bytes), tls_.get());
   prober_ = std::make_unique<PortProber>(runtime, *names_);
   raise_open_file_limit();
 }

@@ -45,8 +45,9 @@ class Worker::Parts {
                          [this](pb::Heartbeat& heartbeat) { describe(heartbeat); },
                          [this](const std::string& scene) { return storage_.sync().report(scene); },
                          [this](JobId job) { return report(job); }, [this] { report_all_jobs(); }}),
-        storage_(context_, [this](const std::string& scene) { return loaded_index(scene); },
-                 [this](const std::string& scene) { link_.touch_scene(scene); }),
+        storage_(
+            context_, [this](const std::string& scene) { return loaded_index(scene); },
+            [this](const std::string& scene) { link_.touch_scene(scene); }),
         keeper_(context_, disk, [this](JobId job) { on_film_change(job); }),
         memory_(blobs_, context_.budget),
         replicators_(context_, stats_, storage_.fetcher(), scenes_, memory_),

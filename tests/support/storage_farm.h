@@ -46,10 +46,8 @@ struct StorageNode {
   BlobStore blobs{disk};
   Endpoint endpoint;
   WorkerContext context{options, process, endpoint, blobs, {options.memory, 1}};
-  WorkerStorage storage{
-      context,
-      [](const std::string&) { return nullptr; },
-      [](const std::string&) {}};
+  WorkerStorage storage{context, [](const std::string&) { return nullptr; },
+                        [](const std::string&) {}};
 
   std::map<pb::Request::CallCase, size_t> calls;  // That it has been sent.
   uint64_t bytes_served = 0;

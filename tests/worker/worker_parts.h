@@ -107,10 +107,8 @@ struct WorkerParts {
        [](const Address&, ByteView) { return false; }}};
   WorkerContext context{options, process, endpoint, blobs, {options.memory, 1}};
   JobStats stats{1};
-  WorkerStorage storage{
-      context,
-      [](const std::string&) { return nullptr; },
-      [](const std::string&) {}};
+  WorkerStorage storage{context, [](const std::string&) { return nullptr; },
+                        [](const std::string&) {}};
   FilmKeeper keeper{context, disk, [this](JobId) { scheduler.commit_traced(); }};
   PlannedScenes scenes;
   SceneMemory memory{blobs, context.budget};

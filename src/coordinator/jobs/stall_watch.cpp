@@ -120,7 +120,8 @@ bool StallWatch::starves(const StallWatch& other) const {
          thread_seconds_since_ > kTimesAsMuch * other.thread_seconds_since_;
 }
 
-bool StallWatch::make_way(const std::map<uint32_t, const StallWatch*>& ahead, bool others_lack_room) {
+bool StallWatch::make_way(const std::map<uint32_t, const StallWatch*>& ahead,
+                          bool others_lack_room) {
   const Instant now = runtime_.now();
   std::set<uint32_t> starved;
   for (const auto& [number, other] : ahead) {
@@ -144,7 +145,9 @@ bool StallWatch::make_way(const std::map<uint32_t, const StallWatch*>& ahead, bo
 }
 
 void StallWatch::review_rest(std::span<const uint32_t> wanting) {
-  const auto is_helped = [&](uint32_t job) { return rests_for_.empty() || rests_for_.contains(job); };
+  const auto is_helped = [&](uint32_t job) {
+    return rests_for_.empty() || rests_for_.contains(job);
+  };
   if (is_resting() && std::ranges::none_of(wanting, is_helped)) rests_until_ = {};
 }
 

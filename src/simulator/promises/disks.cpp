@@ -17,7 +17,8 @@ class Disks final : public Promise {
   using Promise::Promise;
 
   void inspect() override {
-    if (!has_only({Fault::kHungDisk, Fault::kSlowDisk}) && is_disturbed()) last_disturbed_ = truth_.timeline.now();
+    if (!has_only({Fault::kHungDisk, Fault::kSlowDisk}) && is_disturbed())
+      last_disturbed_ = truth_.timeline.now();
     const std::vector<Machine*> workers = truth_.farm.remaining(Machine::Role::kWorker);
     const auto is_troubled = [](const Machine* worker) { return !worker->disk.latency.is_sound(); };
     if (workers.size() < 2 || std::ranges::count_if(workers, is_troubled) > 1)
@@ -26,7 +27,8 @@ class Disks final : public Promise {
       return is_troubled(worker) && !worker->disk.refuses() &&
              !worker->disk.latency.has_ever_hung();
     });
-    if (truth_.scenario.has(Fault::kBusyDisks) && !has_only({Fault::kBusyDisks}) && std::ranges::any_of(workers, is_troubled) &&
+    if (truth_.scenario.has(Fault::kBusyDisks) && !has_only({Fault::kBusyDisks}) &&
+        std::ranges::any_of(workers, is_troubled) &&
         (!are_alike || truth_.timeline.now() - last_disturbed_ < kRecovery))
       last_in_doubt_ = truth_.timeline.now();
   }

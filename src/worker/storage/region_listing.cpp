@@ -48,7 +48,8 @@ Excerpt read_excerpt(SectionStream& index, const std::set<uint32_t>& regions,
 
 std::vector<RegionBlobs> blobs_in(const Excerpt& excerpt) {
   std::map<uint32_t, std::vector<SizedBlob>> blobs;
-  for (const auto& [region, record] : excerpt.regions) blobs[region] = {{record.blob, record.bytes}};
+  for (const auto& [region, record] : excerpt.regions)
+    blobs[region] = {{record.blob, record.bytes}};
   for (const auto& [region, companions] : excerpt.companions) {
     for (const uint32_t companion : companions) {
       const auto found = excerpt.assets.find(companion);

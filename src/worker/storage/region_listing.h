@@ -24,9 +24,9 @@ struct RegionBlobs {
 // Throws BadInput if the scene lacks one of the regions.
 std::vector<RegionBlobs> list_blobs(const SceneIndex& index, std::span<const uint32_t> regions);
 
-// The same from an index on disk, which may be far larger than the memory that running frames leave.
-// So it is read in small blocks, and only what concerns these regions is kept. A damaged copy is put
-// in doubt, and an Error is thrown.
+// The same from an index on disk, which may be far larger than the memory that running frames
+// leave. So it is read in small blocks, and only what concerns these regions is kept. A damaged
+// copy is put in doubt, and an Error is thrown.
 std::vector<RegionBlobs> list_blobs(const BlobStore& blobs, const BlobId& index,
                                     std::span<const uint32_t> regions);
 

@@ -51,7 +51,8 @@ TEST(RegionListing, AgreesWithTheParsedIndex) {
 
 TEST(RegionListing, PutsADamagedIndexInDoubtWhereverTheDamageIs) {
   const SceneIndex& index = *simulator::toy_scenes().front().index;
-  for (const size_t place : {size_t{0}, size_t{8}, size_t{15}, size_t{16}, index.blob().size() - 1}) {
+  for (const size_t place :
+       {size_t{0}, size_t{8}, size_t{15}, size_t{16}, index.blob().size() - 1}) {
     World world;
     WorkerParts worker(world, 1);
     const uint8_t damaged = index.blob()[place] ^ 0x40;
