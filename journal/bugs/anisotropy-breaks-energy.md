@@ -13,4 +13,6 @@
 
 **Cost.** A hit on anisotropic plastic samples 34 more facets, and one on anisotropic solid glass 377.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the script, and found the changed test stricter than before. On a busy machine, a
+frame full of anisotropic glass took 3.8 times the processor time that it had, and one of rough glass with an index of 1.05 took 4.9 times.
+Anisotropic plastic took 1.06 times.

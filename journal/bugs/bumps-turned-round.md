@@ -13,4 +13,5 @@ very steep bumps now holds them to Lambert's law, and not to pbrt's rule, which 
 
 **Cost.** Very steep bumps that are lit from behind the camera are darker than in pbrt.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the script, which holds. The older test of steep bumps has another reference, the same
+tolerance and one more light.

@@ -19,4 +19,7 @@ a credit of its own.
 **Cost.** A path starts with one more credit, so a home has 6% fewer paths out at 8 bounces. Rays have changed on the wire. Paths through
 panes are longer than pbrt's at the same depth.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the scripts. It rendered 1,500 panes between two mirrors, in regions of 4 KB on four
+workers of 48 MB, with and without fog and with two workers killed in mid-frame. It also made random scenes that are mostly stacks of panes,
+some glowing, with 0 to 255 bounces: 60 on a farm and 100 with both compilers. Every frame finished with equal bits, but [a worker went over
+its cap](panes-swell-a-turn.md). The changed sizes in `ray_record_test` are still exact.

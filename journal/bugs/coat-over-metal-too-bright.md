@@ -15,4 +15,4 @@ walk that loses that light.
 
 **Cost.** The table takes about 15 ms at each start.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review only reran the script, which holds.

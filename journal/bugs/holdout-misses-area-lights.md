@@ -15,4 +15,4 @@ were seen to fail without the fix.
 
 **Cost.** A shot that hides `*` now puts its area lights out, unless it shows `lights` again.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review only reran the script, which holds.

@@ -13,4 +13,5 @@ water does. A fifth solid displaces the one just inside the outermost.
 
 **Cost.** A ray's record is 8 bytes longer in memory. On the wire a ray with any extras is a byte longer, and two for each further solid.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the script, which holds. The older test of ice in water has another closed form and
+the same tolerance.

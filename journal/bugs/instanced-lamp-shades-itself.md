@@ -14,4 +14,4 @@ without the fix.
 
 **Cost.** A row has 136 bytes and not 128, with the wider name. Scenes must be pushed again.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review only reran the script, which holds.

@@ -14,4 +14,4 @@ same free space as its surface.
 
 **Cost.** One more short ray for each lifted shadow ray.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review only reran the script, which holds.

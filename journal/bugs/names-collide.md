@@ -14,4 +14,4 @@ in a million. A Cryptomatte still has 32 bits, as its standard says.
 **Cost.** Regions, instances and the light table have new formats, so scenes must be pushed again. An instance that travels with a ray is 4
 bytes longer.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review only reran the script, which holds.

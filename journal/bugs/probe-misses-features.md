@@ -16,4 +16,4 @@ does the same for the material.
 
 **Cost.** The probe has another value, so an upgrade follows the manual's recipe for that. It traces half as many paths again.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review only reran the script, which holds.

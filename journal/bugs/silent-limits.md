@@ -9,11 +9,13 @@ limit on panes is in [another entry](clamp-dims-view-through-panes.md).
 
 **Fix.** The ray stops short by a few roundings of its two ends. A new shot is refused, with the light's place in it, if a sky, a sun or an
 area light is over 1e13 after the exposure. Shots that are on record are read as before. That check cannot see a baked emitter, a sky's
-texels, or how near a lamp is to a surface, so a pixel of over 1e15 from those is still cut.
+texels, or how near a lamp is to a surface, so [those are checked as rays find them](film-cuts-baked-emitters.md).
 
 **Test.** `test_light_limits.Extremes.test_a_shade_close_to_a_distant_bulb_blocks_it` and
 `test_a_light_that_the_film_cannot_hold_is_refused`, which were seen to fail without the fix.
 
 **Cost.** Such a shot must lower its light or its exposure.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the script. It found that [glTF's emitters were cut at
+1e9](film-cuts-baked-emitters.md), and fixed that with the rest of that entry. `test_shots` now excuses this refusal where it holds shots to
+the schema, which cannot express it.

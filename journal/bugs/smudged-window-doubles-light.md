@@ -13,4 +13,4 @@ the same place, and sampled the same light again.
 
 **Cost.** Bounced rays read more pages of the textures of thin glass.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review only reran the script, which holds.

@@ -13,4 +13,4 @@ without the fix.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review only reran the script, which holds.

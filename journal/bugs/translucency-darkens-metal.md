@@ -12,4 +12,4 @@
 
 **Cost.** A material is 8 bytes longer in a region. Scenes must be pushed again.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the script, which holds. The changed test checks one value more than before.

@@ -15,4 +15,4 @@ shade. Baked surfaces that lie in one another still hide each other from a ray, 
 
 **Cost.** A second search among the shot's lights for each ray that ends on one.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review only reran the script, which holds.

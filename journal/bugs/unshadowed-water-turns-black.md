@@ -14,4 +14,4 @@ fix.
 
 **Cost.** A shot is refused if its absorbing materials, times the different ways in which its objects shade lights, are over 65,535.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review only reran the script, which holds.
