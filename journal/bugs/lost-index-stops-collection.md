@@ -1,19 +1,21 @@
-# A scene whose index was lost stopped all collection
+# While a scene's index is lost, removed scenes are not collected
 
-**Status:** fixed. **Kind:** hang. **Reproductions:** H9 of the ledger.
+**Status:** open. **Kind:** hang. **Reproductions:** H9 of the ledger.
 
-**How it showed.** By the code, a new leader that could not read one scene's index collected nothing, so expired jobs never freed
-their room.
+**How it showed.** Every copy of one scene's index is lost, and the leader changes. The new leader then frees no scene's disk, until that
+scene is pushed again or removed. `status` names it. Nothing is lost. The day for which a stray is kept also starts again with each leader.
 
-**Cause.** The scene held every blob until its own were known. That was so even for a push that had been abandoned.
+**Cause.** Only its index says which blobs are a scene's. Without it, those of a removed scene cannot be told from this one's, which are
+promised to stay. The age of a stray is only in the leader's memory.
 
-**Fix.** The shots of jobs and their images are collected all the same, and a scene that was never held holds nothing that it
-cannot name. Other blobs must stay: without the index, those of a removed scene cannot be told from this one's, which are promised
-to stay. `status` names the scene, and pushing or removing it ends that. A stray's day still starts again with each leader, which
-only delays it, since a full farm gives strays up.
+**Fix.** Only in part. The shots of jobs and their images are collected all the same, and a scene that was never held holds nothing that it
+cannot name. A full farm gives strays up whatever their age. Giving up the scene's blobs was considered and not done, since the index may be
+on a worker that returns. What is left to try is to keep the list of a scene's blobs apart from its index, and the strays' ages on the workers.
 
-**Test.** `coordinator.BlobGcTest.ASceneWhoseIndexIsLostKeepsNoExpiredShot`, which was seen to fail without the fix.
+**Test.** `test_copies.LostIndex`, which is marked as expected to fail. `coordinator.BlobGcTest.ASceneWhoseIndexIsLostKeepsNoExpiredShot`
+shows the part that is fixed, and was seen to fail without it.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review deleted the index on a real farm. The removed scene stayed, so the status is now open. The
+other scene's regions stayed too, and one push of it ended the wait.

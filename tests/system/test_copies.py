@@ -66,6 +66,26 @@ class Restarts(CopiesTest):
             self.assertEqual([scene["lost_regions"] for scene in self.status()["scenes"]], [0] * 3)
 
 
+class LostIndex(CopiesTest):
+    def test_a_removed_scene_is_collected_while_another_has_lost_its_index(self):
+        workers = self.start_farm(2).processes("worker")
+        self.ferry("push", self.make_harbor("kept", "10MB"), "--name", "kept")
+        [index] = [scene["id"] for scene in self.status()["scenes"]]
+        needed = set(self.copies(workers))
+        self.ferry("push", self.make_harbor("gone", "10MB", "--seed", 2), "--name", "gone")
+        self.farm.down()
+        for worker in workers:
+            pathlib.Path(worker["data_dir"], "blobs", index).unlink()
+        self.farm.up()
+        self.ferry("remove", "gone")
+
+        with self.known_bug("lost-index-stops-collection"):
+            wait_until(lambda: set(self.copies(workers)) <= needed, "the collection", 15)
+        self.assertGreaterEqual(set(self.copies(workers)), needed - {index})
+        self.ferry("push", "./kept", "--name", "kept")
+        wait_until(lambda: set(self.copies(workers)) == needed, "the collection")
+
+
 class LoneWorker(CopiesTest):
     def test_an_image_that_was_finished_on_one_disk_outlives_that_disk(self):
         scene = self.make_harbor(size="10MB")
