@@ -20,4 +20,9 @@ tests of `RetentionTest` cover what happens when they stay away.
 **Cost.** A job that needs the room of old images may be refused with 75 for ten minutes after workers go down, and once after
 that.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review found three ways in which an absence still expired images that were past their time.
+Old jobs went with their removed scene when the repairs after one frozen worker of three made the disks look half full, as was seen
+on a real farm. They went when the workers returned, before the copies that the repairs had left were collected. And they made way
+for a repair that filled one rack while the other was down. `Retention` now judges all of these, distrusts the disks for 90 s after
+a long absence, and counts the whole room of absent workers as coming back. The four tests of `RetentionTest` from
+`NorTheCopiesThatThoseRepairsLeaveBehind` on show it; all but the one of `are_disks_crowded` were seen to fail without the fix.

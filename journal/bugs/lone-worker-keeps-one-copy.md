@@ -15,4 +15,5 @@ returns. Nothing new is acknowledged meanwhile, and a repeated push or submit wa
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review agrees, by reading and by running the test: to wait for a second disk would break
+the first promise, and the one copy is of tiles that can be traced again.

@@ -13,4 +13,6 @@ made again at once.
 
 **Cost.** A push, or a submit of a file, waits for the repair after a crash or during a drain. A submit by name does not.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review lost one worker of three on disks that had no room for the repair. The push then
+waited for two minutes, and gave up with no reason. It is now refused at once with 75, and says that the second copies have no room.
+`test_full_disks.SmallDisks.test_a_push_is_refused_while_a_repair_has_no_room` was seen to fail without that.

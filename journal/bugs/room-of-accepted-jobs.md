@@ -22,4 +22,5 @@ strays after `keep-images`. The cache of summaries keeps the reserve too.
 **Cost.** `Request` and `UploadTarget` have a new field. On nearly full disks a push may be refused until jobs end, a job may be
 refused once while old images go, and a region may wait for its second copy.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review admitted a job at 94% of the limit on three small disks and killed one worker, and
+the job finished. It found four wrong refusals, which are in [room-that-never-came](room-that-never-came.md).

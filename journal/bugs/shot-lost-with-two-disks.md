@@ -16,4 +16,5 @@ was wrong is that such a job could be refined, which [refine-loses-its-shot](ref
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review agrees, by reading: it takes two lost disks, the promises already left that out, and
+the job pauses and is not dropped.

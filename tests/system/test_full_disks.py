@@ -22,13 +22,13 @@ TINY_FRAME = ("--resolution", "8x8", "--spp", 1, "--bounces", 1)
 class SmallDisks(FarmTest, MadeSceneTest):
     processors = 3
 
-    def start_small_farm(self, workers, keep_images):
+    def start_small_farm(self, workers, keep_images, disk_bytes=DISK_BYTES):
         """Each worker has a file system of its own, which only its mount namespace can see."""
         if subprocess.run(["unshare", "--map-root-user", "--mount", "true"]).returncode != 0:
             self.skipTest("this user may not make mount namespaces")
         self.start_farm(workers, memory="256MB")
         self.give_coordinators("--keep-images", keep_images)
-        script = f'mount -t tmpfs -o size={DISK_BYTES} small "$0" && exec "$@"'
+        script = f'mount -t tmpfs -o size={disk_bytes} small "$0" && exec "$@"'
         for worker in self.farm.processes("worker"):
             self.farm.kill(worker)
             prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", script]
@@ -38,7 +38,7 @@ class SmallDisks(FarmTest, MadeSceneTest):
 
         def are_small():
             listed = self.status()["workers"]
-            return all(w["up"] and int(w["free_bytes"]) <= DISK_BYTES for w in listed)
+            return all(w["up"] and int(w["free_bytes"]) <= disk_bytes for w in listed)
 
         wait_until(are_small, "the workers' return")
         self.ferry("bake", Gltf().add(ball(8), lambert(0.5)).write(self.folder), "-o", "baked")
@@ -141,6 +141,42 @@ class SmallDisks(FarmTest, MadeSceneTest):
                 break
         for space in map(os.statvfs, self.disks()):
             self.assertGreater(space.f_bavail * space.f_frsize, 63 * MEGABYTE)
+
+    def test_an_old_job_gives_up_a_removed_scene_whose_room_a_push_needs(self):
+        self.start_small_farm(2, keep_images=1, disk_bytes=80 * MEGABYTE)
+        self.ferry("push", self.make_harbor("old", "10MB"), "--name", "old")
+        self.ferry("submit", "old", *TINY_FRAME, "-o", "old.exr")
+        self.ferry("remove", "old")
+        new = self.make_harbor("new", "10MB", "--seed", 2)
+        self.assertIn("cannot hold the scene", self.ferry("push", new, expect=75).stderr)
+        wait_until(lambda: self.try_to_push(new) == 0, "room for the scene", seconds=120)
+
+    def test_a_push_is_refused_while_a_repair_has_no_room(self):
+        self.start_small_farm(3, keep_images=3600, disk_bytes=80 * MEGABYTE)
+        self.ferry("push", scene := self.make_harbor("harbor", "10MB"))
+        left = self.disks()[:-1]
+        for disk in left:
+            space = os.statvfs(disk)
+            with open(disk + "/ballast", "wb") as ballast:
+                ballast.write(bytes(space.f_bavail * space.f_frsize - 16 * MEGABYTE))
+
+        def count_full():
+            return sum(int(w["free_bytes"]) <= 16 * MEGABYTE for w in self.status()["workers"])
+
+        wait_until(lambda: count_full() == 2, "the leader to hear of it")
+        self.farm.kill(self.farm.processes("worker")[-1])
+        wait_until(lambda: not all(w["up"] for w in self.status()["workers"]), "the loss")
+        refusal = self.ferry("push", f"./{scene}", "--patience", 10, expect=75)
+        self.assertIn("no room for its second copies", refusal.stderr)
+        for disk in left:
+            os.unlink(disk + "/ballast")
+        wait_until(lambda: self.try_to_push(f"./{scene}") == 0, "the second copies")
+
+    def try_to_push(self, scene):
+        client = self.start("push", scene)
+        client.communicate()
+        self.assertIn(client.returncode, (0, 75))
+        return client.returncode
 
     def ask_etcd(self, call, **request):
         command = self.farm.processes("coordinator")[0]["command"]

@@ -222,11 +222,12 @@ void JobBoard::expire() {
   expired.resize(min(expired.size(), kMaxExpiredAtOnce));
   for (const uint32_t number : expired) forget(number);
 
-  expired = library_.jobs_in_the_way([this](uint32_t number) {
+  const auto is_past_its_time = [this](uint32_t number) {
     const auto job = jobs_.find(number);
     return job != jobs_.end() && job->second.has_ended() &&
            retention_.kept_for(job->second) == Duration{};
-  });
+  };
+  expired = library_.jobs_in_the_way(is_past_its_time, retention_.are_disks_crowded());
   expired.resize(min(expired.size(), kMaxExpiredAtOnce));
   for (const uint32_t number : expired) forget(number);
 }

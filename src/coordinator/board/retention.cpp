@@ -18,6 +18,8 @@ constexpr std::chrono::seconds kTimeToFree = 10s;
 constexpr uint64_t kLeastUsefulRoom = 4 * kMegabyte;
 constexpr Duration kLeastTimeFull = 10s;
 constexpr size_t kFewAreOneIn = 8;
+// The copies that repairs leave behind have been collected by this time after the workers return.
+constexpr Duration kTimeToCollect = 90s;
 // The longest wait that a refusal suggests for a running job, since it may be cancelled at any
 // time.
 constexpr double kMostSecondsGuessed = 60;
@@ -25,6 +27,11 @@ constexpr double kMostSecondsGuessed = 60;
 bool never_started(const Job& job) { return job.has_ended() && job.record().started_at() == 0; }
 uint64_t image_bytes(const Job& job) { return never_started(job) ? 0 : job.record().film_bytes(); }
 uint64_t tiles_of(const Job& job) { return never_started(job) ? 0 : job.record().tiles(); }
+
+uint64_t room_for_images(const Membership& membership, std::span<const WorkerNumber> workers) {
+  const std::vector<uint64_t> rooms = room_for_jobs(membership, workers);
+  return std::reduce(rooms.begin(), rooms.end()) / kDiskBytesPerImageByte;
+}
 
 }  // namespace
 
@@ -56,8 +63,7 @@ Retention::Workers Retention::workers_expected(Duration absence) const {
 // they are too few to tell.
 std::optional<uint64_t> Retention::spare_room(const Workers& workers) const {
   if (workers.size() < clamp<size_t>(membership_.known().size(), 1, 2)) return std::nullopt;
-  const std::vector<uint64_t> rooms = room_for_jobs(membership_, workers);
-  return std::reduce(rooms.begin(), rooms.end()) / kDiskBytesPerImageByte;
+  return room_for_images(membership_, workers);
 }
 
 JobLimits Retention::limits(const Workers& workers) const {
@@ -76,14 +82,32 @@ JobLimits Retention::limits(const Workers& workers) const {
   return limits;
 }
 
-// While many workers are down, the disks of the rest have their repairs too, and so do not show how
-// full the farm is.
+bool Retention::are_many_absent(Duration least) const {
+  const size_t all = workers_expected(Duration::max()).size();
+  return all - workers_expected(least).size() > all / kFewAreOneIn;
+}
+
+// While many workers are down, and for a while afterwards, the disks of the rest have their repairs
+// too, and so do not show how full the farm is.
+bool Retention::do_disks_mislead() const {
+  return are_many_absent({}) || context_.runtime.now() < last_long_absence_ + kTimeToCollect;
+}
+
+bool Retention::are_disks_crowded() const {
+  if (context_.runtime.now() < context_.last_lack_of_room + kTimeToFree) return true;
+  double used = 0;
+  double free = 0;
+  for (const WorkerNumber worker : workers_expected({})) {
+    used += static_cast<double>(membership_[worker].disk_use.blobs());
+    free += static_cast<double>(membership_[worker].free_bytes);
+  }
+  return used > free && !do_disks_mislead();
+}
+
 JobLimits Retention::limits_of_the_whole_farm() const {
-  const Workers all = workers_expected(Duration::max());
-  const size_t absent = all.size() - workers_expected({}).size();
   JobLimits most = limits(workers_expected(kBootingTime));
-  if (absent > all.size() / kFewAreOneIn) {
-    most = limits(all);
+  if (do_disks_mislead()) {
+    most = limits(workers_expected(Duration::max()));
     most.image_bytes = context_.options.limits.image_bytes;
   }
   // A small worker that is down does not make the farm smaller.
@@ -173,6 +197,7 @@ void Retention::give_up_strays_if_full() {
 }
 
 std::vector<uint32_t> Retention::review() {
+  if (are_many_absent(kRepairDelay)) last_long_absence_ = context_.runtime.now();
   give_up_strays_if_full();
   std::vector<const Job*> ended;
   for (const auto& entry : jobs_) {
@@ -212,10 +237,12 @@ std::vector<uint32_t> Retention::review() {
 void Retention::make_way(std::span<const Job* const> old, std::vector<uint32_t>& expired) {
   uint64_t wanted = std::exchange(context_.wanted_bytes, 0);
   const Workers workers = workers_expected(kBootingTime);
-  const std::optional<uint64_t> spare = spare_room(workers);
-  if (!spare) return;
+  if (!spare_room(workers)) return;
+  Workers absent = workers;
+  std::erase_if(absent, [&](WorkerNumber worker) { return membership_.is_up(worker); });
+  const uint64_t coming_back = room_for_images(membership_, absent);
+  const uint64_t spare = room_for_images(membership_, membership_.writable()) + coming_back;
   const auto excess = [](uint64_t amount, uint64_t limit) { return amount - min(amount, limit); };
-  const uint64_t coming_back = excess(*spare, spare_room(membership_.writable()).value_or(0));
   wanted = excess(wanted, kDiskBytesPerImageByte * coming_back);
   if (wanted > 0) context_.last_lack_of_room = context_.runtime.now();
   if (context_.runtime.now() < next_making_way_) return;
@@ -237,8 +264,8 @@ void Retention::make_way(std::span<const Job* const> old, std::vector<uint32_t>&
     }
   }
   if (wanted > freeable) wanted = 0;
-  wanted = max(wanted, kDiskBytesPerImageByte * excess(unfinished_bytes({}), *spare));
-  if (*spare == 0) wanted = max(wanted, freeable / 2);
+  wanted = max(wanted, kDiskBytesPerImageByte * excess(unfinished_bytes({}), spare));
+  if (spare == 0) wanted = max(wanted, freeable / 2);
 
   const uint64_t most_tiles = limits(workers).tiles;
   for (const Job* job : candidates) {

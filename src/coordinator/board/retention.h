@@ -33,12 +33,16 @@ class Retention {
   void claim_room(const std::map<uint32_t, pb::JobRecord>& arriving);
   // Returns the jobs that should expire now.
   std::vector<uint32_t> review();
+  // Whether blobs take half of the disks, or something has just been refused for want of room.
+  bool are_disks_crowded() const;
   pb::RoomInfo info() const;
 
  private:
   using Workers = std::vector<WorkerNumber>;
 
   Workers workers_expected(Duration absence) const;
+  bool are_many_absent(Duration least) const;
+  bool do_disks_mislead() const;
   JobLimits limits(const Workers& workers) const;
   JobLimits limits_of_the_whole_farm() const;
   std::optional<uint64_t> spare_room(const Workers& workers) const;
@@ -53,6 +57,7 @@ class Retention {
   const ShotStore& shots_;
   Instant last_room_ = context_.runtime.now();  // Since then the farm has lacked room.
   Instant next_making_way_;
+  Instant last_long_absence_ = Instant::min();  // Of many workers, for long enough to be repaired.
 };
 
 }  // namespace ferry

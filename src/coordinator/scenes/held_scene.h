@@ -38,7 +38,8 @@ class HeldScene {
   bool is_traced() const { return traced_; }
 
   // Replaces holders that are down without the usual wait, because a client is here with the blobs.
-  void replace_absent_holders() { copies_.replace_absent_holders(); }
+  // Returns false if some region has nowhere to be copied to.
+  bool replace_absent_holders() { return copies_.replace_absent_holders(); }
   // Moves the scene to the state COPYING, from which `review` moves it on to HELD.
   void await_copies();
   void set_traced(bool traced);

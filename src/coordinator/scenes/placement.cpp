@@ -181,7 +181,8 @@ bool has_absent_workers(const Membership& membership) {
   return std::ranges::any_of(membership.known(), [&](const auto& entry) {
     const WorkerNumber worker = entry.second;
     return membership.is_briefly_down(worker, kBootingTime) ||
-           (membership.is_up(worker) && !membership.can_write(worker));
+           (membership.is_up(worker) &&
+            (!membership.can_write(worker) || membership.spare_disk(worker) <= 0));
   });
 }
 

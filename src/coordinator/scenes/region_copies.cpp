@@ -189,11 +189,19 @@ size_t RegionCopies::mend(size_t most_work) {
   return work;
 }
 
-void RegionCopies::replace_absent_holders() {
+bool RegionCopies::replace_absent_holders() {
   survey();
+  bool all_have_places = true;
   for (uint32_t region = 0; region < placement_.size(); ++region) {
-    if (is_short_[region]) mend(region, false);
+    if (!is_short_[region] || mend(region, false)) continue;
+    Holders able = placement_[region];
+    std::erase_if(able, [&](WorkerNumber worker) {
+      return !membership_.can_write(worker) &&
+             !(membership_.is_staying(worker) && is_whole_on(worker, region));
+    });
+    all_have_places &= membership_.copies_among(able) >= membership_.copies();
   }
+  return all_have_places;
 }
 
 bool RegionCopies::mend(uint32_t region, bool wait_for_the_absent) {

@@ -30,8 +30,9 @@ class RegionCopies {
   // Replaces lost holders and drops spare ones, for about `most_work` regions' worth of time. It
   // returns the work done, and continues at the next call.
   size_t mend(size_t most_work);
-  // Mends every region at once, without waiting for holders that are briefly down.
-  void replace_absent_holders();
+  // Mends every region at once, without waiting for holders that are briefly down. Returns false if
+  // some region has nowhere to be copied to.
+  bool replace_absent_holders();
   void move_to(const Placement& placement);
   bool is_mended() const { return unmended_.empty(); }
 

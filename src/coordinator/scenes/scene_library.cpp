@@ -30,19 +30,6 @@ void list(const NameList& names, google::protobuf::RepeatedPtrField<std::string>
   }
 }
 
-// A worker that this leader has never heard from may have any amount of room.
-bool are_disks_half_full(const Membership& membership) {
-  double used = 0;
-  double free = 0;
-  for (const auto& [name, worker] : membership.known()) {
-    const Membership::Member& member = membership[worker];
-    if (member.free_bytes == 0 && !member.up) return false;
-    used += static_cast<double>(member.disk_use.blobs());
-    free += static_cast<double>(member.free_bytes);
-  }
-  return used > free;
-}
-
 // The room for one copy of new blobs.
 uint64_t free_bytes_of(const Membership& membership) {
   std::map<uint64_t, uint64_t> by_volume;
@@ -199,12 +186,11 @@ bool SceneLibrary::is_unwanted(const HeldScene& scene, bool in_a_crowd) const {
 }
 
 // In a crowd, the scenes that were used longest ago go first, until there is none. Disks that are
-// half full are cleared of every scene that only such jobs keep.
+// crowded are cleared of every scene that only such jobs keep.
 std::vector<uint32_t> SceneLibrary::jobs_in_the_way(
-    const std::function<bool(uint32_t)>& is_past_its_time) const {
+    const std::function<bool(uint32_t)>& is_past_its_time, bool disks_are_crowded) const {
   SceneLoad all = load();
   const bool is_a_crowd = all.is_a_crowd(context_.options);
-  const bool disks_are_crowded = are_disks_half_full(membership_);
   if (!is_a_crowd && !disks_are_crowded) return {};
   std::vector<const HeldScene*> unwanted;
   for (const auto& [id, scene] : scenes_) {
@@ -320,7 +306,13 @@ void SceneLibrary::push(const pb::PushRequest& request, const std::string& artis
   if (const auto known = scenes_.find(id.hex());
       known != scenes_.end() && known->second.is_whole() &&
       known->second.record().state() != pb::SceneRecord::UPLOADING) {
-    if (known->second.is_held()) known->second.replace_absent_holders();
+    // A lone worker's copies will count as enough in a moment.
+    if (!known->second.replace_absent_holders() && membership_.writable().size() != 1) {
+      throw NoRoom(
+          "the farm has the scene, but its disks have no room for its second copies; bring back "
+          "the workers that are down, add some, or free some space",
+          std::chrono::ceil<std::chrono::seconds>(kRepairDelay));
+    }
     return answer_push(known->second, push, {});
   }
   if (membership_.writable().empty()) membership_.require_writers();

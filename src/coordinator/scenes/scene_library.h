@@ -41,8 +41,8 @@ class SceneLibrary {
   // Reviews each scene, and drops those that are no longer wanted.
   void review();
   // Returns the jobs that alone keep scenes whose room is needed. They are all past their time.
-  std::vector<uint32_t> jobs_in_the_way(
-      const std::function<bool(uint32_t)>& is_past_its_time) const;
+  std::vector<uint32_t> jobs_in_the_way(const std::function<bool(uint32_t)>& is_past_its_time,
+                                        bool disks_are_crowded) const;
   void add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const;
 
   // `artist` is empty for an operator, and on a farm without tokens.

@@ -60,8 +60,10 @@ void DiskHealth::describe(pb::Heartbeat& heartbeat) {
   const uint64_t stored_since = blob_bytes - std::min(blob_bytes, blob_bytes_when_measured_);
   heartbeat.set_free_bytes(space_.free_bytes - std::min(space_.free_bytes, stored_since));
   heartbeat.set_volume(space_.volume);
-  heartbeat.mutable_disk_use()->set_blobs(blob_bytes);
-  heartbeat.mutable_disk_use()->set_tiles(tiles_.bytes());
+  // What has been deleted counts as used until it is measured as free, or the disk would seem
+  // smaller than it is.
+  heartbeat.mutable_disk_use()->set_blobs(std::max(blob_bytes, before_measuring_.blobs));
+  heartbeat.mutable_disk_use()->set_tiles(std::max(tiles_.bytes(), before_measuring_.tiles));
   heartbeat.mutable_disk_use()->set_temporary(temporary_bytes_);
   heartbeat.set_cannot_write(space_.free_bytes < kLeastFreeBytes || has_failed_lately());
   heartbeat.set_disk_wait_ms(static_cast<uint32_t>(waits_.back() / 1ms));
@@ -105,6 +107,7 @@ void DiskHealth::measure() {
   const bool probes =
       now >= next_probe_ || has_failed_lately() || recent_wait() >= kLeastDiskTimeout / 2;
   if (probes) next_probe_ = now + kProbePeriod;
+  const Use before{context_.blobs.bytes(), tiles_.bytes()};
   context_.runtime.offload(
       Runtime::Pool::kDisk,
       [this, probes, seed = ++measurements_] {
@@ -120,11 +123,12 @@ void DiskHealth::measure() {
         }
         return Measurement{disk_.space(), has_failed};
       },
-      [this, probes](const Result<Measurement>& result) {
+      [this, probes, before](const Result<Measurement>& result) {
         measuring_ = false;
         if (probes) note_probe(!result.value || result.value->probe_failed);
         if (!result.value) return;
         space_ = result.value->space;
+        before_measuring_ = before;
         blob_bytes_when_measured_ = context_.blobs.bytes();
       });
 }

@@ -21,6 +21,11 @@ class DiskHealth {
   void describe(pb::Heartbeat& heartbeat);
 
  private:
+  struct Use {
+    uint64_t blobs = 0;
+    uint64_t tiles = 0;
+  };
+
   void sample_wait();
   Duration recent_wait() const;
   bool has_failed_lately() const;
@@ -31,6 +36,7 @@ class DiskHealth {
   Disk& disk_;
   TileStore& tiles_;
   Disk::Space space_;
+  Use before_measuring_;
   uint64_t blob_bytes_when_measured_;
   std::atomic<uint64_t> temporary_bytes_ = 0;
   bool measuring_ = false;

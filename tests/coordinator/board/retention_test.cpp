@@ -136,6 +136,55 @@ TEST_F(RetentionTest, NorDoTheRepairsThatTheirAbsenceCauses) {
   EXPECT_THAT(review(), IsEmpty());
 }
 
+TEST_F(RetentionTest, NorTheCopiesThatThoseRepairsLeaveBehind) {
+  for (int image = 0; image < 3; ++image) add_old_image(600 * kMegabyte);
+  std::vector<pb::Heartbeat> late;
+  for (WorkerNumber worker = 0; worker < 4; ++worker) {
+    workers_.heartbeat(worker).set_free_bytes(100 * kMegabyte);
+    late.push_back(workers_.heartbeat(4 + worker));
+  }
+  keep_only(4, 1min);
+  review();
+  for (WorkerNumber worker = 0; worker < 4; ++worker) workers_.heartbeat(4 + worker) = late[worker];
+  workers_.run_for(30s);
+  ASSERT_EQ(membership_.up().size(), kWorkers);
+  EXPECT_THAT(review(), IsEmpty());
+  workers_.run_for(2min);
+  EXPECT_THAT(review(), ElementsAre(1)) << "the disks really are that full";
+}
+
+TEST_F(RetentionTest, NorTheRepairsThatFillOneRackWhileTheOtherIsDown) {
+  for (int image = 0; image < 3; ++image) add_old_image(100 * kMegabyte);
+  for (WorkerNumber worker = 0; worker < kWorkers; ++worker) {
+    pb::WorkerRecord& record = *workers_.heartbeat(worker).mutable_worker();
+    record.set_domain(worker < 4 ? "left" : "right");
+    workers_.restart(worker);
+  }
+  keep_only(4, 1min);
+  for (WorkerNumber worker = 0; worker < 4; ++worker)
+    workers_.heartbeat(worker).set_free_bytes(kDiskReserveOfJobs);
+  workers_.run_for(1s);
+  membership_.want_room(kMegabyte);
+  EXPECT_THAT(review(), IsEmpty());
+}
+
+TEST_F(RetentionTest, BlobsCrowdTheDisksOnlyWhileFewWorkersAreDown) {
+  for (WorkerNumber worker = 0; worker < kWorkers; ++worker)
+    workers_.heartbeat(worker).mutable_disk_use()->set_blobs(2 * kGigabyte);
+  keep_only(7, 5s);
+  EXPECT_TRUE(retention_.are_disks_crowded());
+  keep_only(6, 5s);
+  EXPECT_FALSE(retention_.are_disks_crowded());
+}
+
+TEST_F(RetentionTest, AJobDoesNotWaitForTheRoomOfADiskThatHasFailed) {
+  for (int image = 0; image < 3; ++image) add_old_image(600 * kMegabyte);
+  workers_.heartbeat(7).set_cannot_write(true);
+  workers_.run_for(11min);
+  EXPECT_THROW(retention_.check_room_for(record_of(1900 * kMegabyte), {}), NoRoom);
+  EXPECT_THAT(review(), ElementsAre(1));
+}
+
 TEST_F(RetentionTest, StraysAndAbandonedPushesMakeWayForAPushThatWasRefused) {
   Election::Entries entries = LeaderParts::entries();
   entries.erase("names/yard");

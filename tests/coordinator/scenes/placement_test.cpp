@@ -174,6 +174,13 @@ TEST(Placement, RefusesOnlyForNowWhileAWorkerIsBrieflyDown) {
   EXPECT_THROW(check_capacity({{0, {.memory = kGigabyte}}}, membership.get()), BadInput);
 }
 
+TEST(Placement, RefusesOnlyForNowWhileAWorkerHasNoRoomForItsShare) {
+  TestMembership membership({"a", "b", "c"});
+  membership.heartbeat(2).set_free_bytes(0);
+  membership.run_for(1s);
+  EXPECT_THROW(check_capacity({{0, {.memory = kGigabyte}}}, membership.get()), RefusedForNow);
+}
+
 TEST(Placement, CountsWorkersThatShareADiskTogether) {
   const TestMembership membership({"a", "b"});
   const Burden most_of_a_disk{0, 600 * kMegabyte};

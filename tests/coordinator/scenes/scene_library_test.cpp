@@ -117,9 +117,9 @@ TEST(SceneLibrary, TheOldestJobsThatArePastTheirTimeGiveWayInACrowd) {
   for (auto& [id, scene] : library.scenes())
     scene.pin(static_cast<uint32_t>(scene.record().used_at()));
   const auto is_past_its_time = [](uint32_t job) { return job != 2; };
-  EXPECT_THAT(library.jobs_in_the_way(is_past_its_time), ::testing::IsEmpty());
+  EXPECT_THAT(library.jobs_in_the_way(is_past_its_time, false), ::testing::IsEmpty());
   leader.workers.run_for(11min);
-  EXPECT_THAT(library.jobs_in_the_way(is_past_its_time), ::testing::ElementsAre(1, 3));
+  EXPECT_THAT(library.jobs_in_the_way(is_past_its_time, false), ::testing::ElementsAre(1, 3));
 }
 
 TEST(SceneLibrary, AFewLargeScenesAreACrowd) {
