@@ -79,6 +79,15 @@ class RequestKeys(LibraryTest):
         self.assertEqual((self.detach(*by_id), self.call("/v1/jobs", by_name)[1]["job"]["job"]), jobs)
         self.assert_fails(["submit", self.scene, *TINY, "--detach"], "has been removed")
 
+    def test_a_removed_name_serves_a_retry_and_no_new_job(self):
+        self.push("alias", 1)
+        order = ("set", *TINY, "--request-key")
+        job = self.detach(*order, "old")
+        for name in ("set", "alias"):
+            self.ferry("remove", name)
+            self.assertEqual(self.detach(*order, "old"), job)
+            self.assert_fails(["submit", *order, "new", "--detach"], "no scene 'set'")
+
 
 class Names(LibraryTest):
     def setUp(self):
@@ -160,6 +169,17 @@ class OthersScenes(LibraryTest):
         own = self.push("mine", 3, *ann)
         self.ferry("remove", "mine", *ann)
         wait_until(lambda: own not in [scene["id"] for scene in self.scenes()], "her own scene to go")
+
+    def test_an_artist_cannot_remove_a_scene_that_another_has_submitted_from_a_file(self):
+        farm = self.start_farm(2, secure=True)
+        for name in ("ann", "bob"):
+            self.ferry("token", "issue", name, "--secrets", farm.folder / "secrets", "-o", f"{name}.json")
+        ann, bob = ("--farm", "ann.json"), ("--farm", "bob.json")
+        self.push("mine", 1, *ann)
+        draft = self.detach(self.source("box.pbrt", 1), *TINY, *bob)
+        self.ferry("wait", draft, "-o", "draft.exr")
+        self.ferry("remove", "mine", *ann)
+        self.ferry("refine", draft, "--spp", 2, "--detach", *bob)
 
     def test_an_artist_cannot_upload_what_would_fill_the_disks(self):
         farm = self.start_farm(2, secure=True)
