@@ -45,6 +45,18 @@ def children_of(process):
     return children
 
 
+def freeze(process):
+    """Returns once all its threads have stopped."""
+
+    def runs(thread):
+        with contextlib.suppress(OSError):
+            return (thread / "stat").read_bytes().rpartition(b")")[2].split()[0] != b"T"
+
+    os.kill(process["pid"], signal.SIGSTOP)
+    threads = pathlib.Path(f"/proc/{process['pid']}/task")
+    wait_until(lambda: not any(map(runs, threads.iterdir())), "the process to stop")
+
+
 class RolledBack(Amnesia):
     def stop(self, *processes):
         """Returns once their wardens have ended too."""
@@ -55,7 +67,7 @@ class RolledBack(Amnesia):
     def test_a_disk_that_goes_back_under_the_same_inodes_waits_for_the_witness(self):
         """As one does that is rolled back and mounted again, under the same mount id."""
         old = self.members[0]
-        self.farm.signal(old, signal.SIGSTOP)
+        freeze(old)
         files = [*folder(old).glob("member/wal/*.wal"), folder(old) / "member/snap/db"]
         copies = {path: shutil.copy(path, self.folder) for path in files}
         self.farm.signal(old, signal.SIGCONT)
@@ -146,7 +158,7 @@ class FrozenWithSecrets(FarmTest):
         wait_until(lambda: self.ferry("doctor", "farm", expect=None).returncode == 0, "health")
 
     def test_the_warden_keeps_no_connection_waiting_for_a_frozen_etcd(self):
-        self.farm.signal(self.member, signal.SIGSTOP)
+        freeze(self.member)
         url = option(self.member, "--listen-client-urls")
         with self.assertRaises(OSError) as refusal:
             self.farm.open(url + "/version", timeout=60)
@@ -163,7 +175,7 @@ class Doctor(MembersTest):
 
     def test_it_blames_no_coordinator_for_a_member_that_has_just_frozen(self):
         wait_until(lambda: self.ferry("doctor", "farm", expect=None).returncode == 0, "health")
-        self.farm.signal(self.members[2], signal.SIGSTOP)
+        freeze(self.members[2])
         report = self.ferry("doctor", "farm", expect=1).stdout
         for url in self.farm.record["coordinators"]:
             self.assertNotIn(f"{url}: it does not answer", report)
