@@ -183,12 +183,13 @@ std::set<WorkerNumber> FilmLedger::laggards(bool blames_sources) const {
 }
 
 // A keeper waits for any state that it is told of. So a shunned worker's is named only if no other
-// has the recorded count.
+// has the recorded count, or if that worker is still the first keeper, and so will not trace it
+// again.
 FilmLedger::Copy FilmLedger::source_for(WorkerNumber worker, uint32_t tile) const {
   const Copy best = best_copy(tiles_[tile], [&](WorkerNumber other) { return other != worker; });
   if (!shunned_.contains(best.worker)) return best;
   const Copy sound = best_copy(tiles_[tile], [&](WorkerNumber other) {
-    return other != worker && !shunned_.contains(other);
+    return other != worker && (other == tiles_[tile].first || !shunned_.contains(other));
   });
   const auto is_own = [&](WorkerNumber other) { return other == worker; };
   return max(sound.samples, best_copy(tiles_[tile], is_own).samples) >= recorded_[tile] ? sound
