@@ -17,6 +17,8 @@ constexpr Duration kTileTimeout = 3s;
 constexpr uint32_t kTileRounds = 6;
 // The memory for all bands in progress. A 4K frame's band with every AOV and group takes 41 MB.
 constexpr uint64_t kBandBytes = 42 * kMegabyte;
+// The memory for all answers that are partly gathered. One can take 100 MB.
+constexpr uint64_t kGatheredBytes = 160 * kMegabyte;
 
 std::set<uint32_t> tiles_in(const google::protobuf::RepeatedField<uint32_t>& tiles) {
   if (tiles.size() > kMaxTilesPerRequest)
@@ -51,6 +53,13 @@ struct ImageApi::Gathering {
   uint32_t round = 0;
   size_t calls = 0;
   bool is_cut_short = false;  // Whether a keeper gave some tiles in this round, and has more.
+  uint64_t bytes = 0;         // Of `response`.
+  bool is_dropped = false;
+
+  void finish() {
+    bytes = 0;
+    reply.send(std::exchange(response, {}));
+  }
 };
 
 struct ImageApi::Band {
@@ -120,13 +129,15 @@ void ImageApi::start_band(const pb::BandRequest& request, const pb::TileLocation
   PixelRect rect = tiles.rect(first);
   rect.x1 = shot.window().x1;
 
-  const uint64_t bytes = developed_bytes(shot, rect);
+  uint64_t bytes = developed_bytes(shot, rect);
   if (bytes > kBandBytes) {
     throw BadInput(
         "the frame is too wide for a coordinator to develop; use `ferry wait {} -o FILE`",
         request.job());
   }
   std::erase_if(bands_, [](const std::weak_ptr<Band>& band) { return band.expired(); });
+  const bool has_manifest = request.band() == 0 && shot.aovs.cryptomatte;
+  if (has_manifest) bytes = min(bytes + job.index().bytes(), kBandBytes);
   uint64_t in_hand = bytes;
   for (const std::weak_ptr<Band>& other : bands_) {
     if (const auto band = other.lock()) in_hand += band->bytes;
@@ -136,7 +147,7 @@ void ImageApi::start_band(const pb::BandRequest& request, const pb::TileLocation
   const auto band = std::make_shared<Band>(
       Band{request.job(), blob_id(job.index()), shot, rect, tiles, first + tiles.columns(), bytes});
   bands_.push_back(band);
-  if (request.band() > 0 || !shot.aovs.cryptomatte) return develop_band(band, first, reply);
+  if (!has_manifest) return develop_band(band, first, reply);
   blobs_.load(job.index(), reply, [this, band, reply](Bytes index) {
     band->index = std::move(index);
     develop_band(band, 0, reply);
@@ -180,6 +191,7 @@ void ImageApi::gather(const std::shared_ptr<Gathering>& gathering) {
 
 void ImageApi::ask_holders(const std::shared_ptr<Gathering>& gathering,
                            const pb::TileLocations& found) {
+  if (gathering->is_dropped) return;
   if (std::optional<pb::ProofOrder>& proof = gathering->proof) {
     proof->set_bare_shot(found.bare_shot());
     // This throws for a bad layer or step, before any keeper is asked.
@@ -196,7 +208,7 @@ void ImageApi::ask_holders(const std::shared_ptr<Gathering>& gathering,
     read.add_tiles(tile.tile());
     read.add_samples(tile.samples());
   }
-  if (requests.empty()) return gathering->reply.send(std::move(gathering->response));
+  if (requests.empty()) return gathering->finish();
   if (gathering->round++ == kTileRounds)
     return gathering->reply.try_again("the keepers of some tiles do not answer");
   gathering->calls = requests.size();
@@ -207,12 +219,40 @@ void ImageApi::ask_holders(const std::shared_ptr<Gathering>& gathering,
   }
 }
 
+// Counts some more bytes of an answer. While there are too many, it drops the largest answer, whose
+// client asks again. The one that began first is spared, so that some answer always gets through.
+void ImageApi::make_room(const std::shared_ptr<Gathering>& growing, uint64_t bytes) {
+  if (growing->is_dropped || bytes == 0) return;
+  if (growing->bytes == 0) partly_gathered_.push_back(growing);
+  growing->bytes += bytes;
+  std::erase_if(partly_gathered_, [](const std::weak_ptr<Gathering>& entry) {
+    return entry.expired() || entry.lock()->bytes == 0;
+  });
+  const auto bytes_of_entry = [](const std::weak_ptr<Gathering>& entry) {
+    return entry.lock()->bytes;
+  };
+  uint64_t total = 0;
+  for (const std::weak_ptr<Gathering>& entry : partly_gathered_) total += bytes_of_entry(entry);
+  while (total > kGatheredBytes && partly_gathered_.size() > 1) {
+    const auto largest = std::ranges::max_element(partly_gathered_.begin() + 1,
+                                                  partly_gathered_.end(), {}, bytes_of_entry);
+    const std::shared_ptr<Gathering> dropped = largest->lock();
+    partly_gathered_.erase(largest);
+    total -= dropped->bytes;
+    dropped->is_dropped = true;
+    dropped->response = pb::ApiResponse();
+    dropped->reply.try_again("other large answers are being gathered");
+  }
+}
+
 void ImageApi::ask_for_tiles(const Address& keeper, pb::ReadTiles request,
                              const std::shared_ptr<Gathering>& gathering) {
   const auto next_round = [this, gathering] { gather(gathering); };
   const Duration timeout = gathering->round == 1 ? kFirstTileTimeout : kTileTimeout;
   tiles_.read(
       keeper, std::move(request), timeout, [this, gathering, next_round](pb::Response response) {
+        make_room(gathering, response.ByteSizeLong());
+        if (gathering->is_dropped) return;
         const size_t wanted = gathering->tiles.size();
         for (std::string& state : *response.mutable_states()) {
           const std::optional<TileStateName> name = check_tile_state(bytes_of(state));
@@ -229,7 +269,7 @@ void ImageApi::ask_for_tiles(const Address& keeper, pb::ReadTiles request,
         }
         gathering->is_cut_short |= response.tiles_left() > 0 && gathering->tiles.size() < wanted;
         if (--gathering->calls > 0) return;
-        if (gathering->tiles.empty()) return gathering->reply.send(std::move(gathering->response));
+        if (gathering->tiles.empty()) return gathering->finish();
         if (gathering->is_cut_short) {
           gathering->is_cut_short = false;
           --gathering->round;  // It does not count as a failed try.

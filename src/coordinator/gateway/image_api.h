@@ -25,13 +25,15 @@ class ImageApi {
   void ask_holders(const std::shared_ptr<Gathering>& gathering, const pb::TileLocations& found);
   void ask_for_tiles(const Address& keeper, pb::ReadTiles request,
                      const std::shared_ptr<Gathering>& gathering);
+  void make_room(const std::shared_ptr<Gathering>& growing, uint64_t bytes);
   void start_band(const pb::BandRequest& request, const pb::TileLocations& job, const Reply& reply);
   void develop_band(const std::shared_ptr<Band>& band, uint32_t first_tile, const Reply& reply);
 
   GatewayContext& context_;
   BlobReader& blobs_;
   TileReader tiles_;
-  std::vector<std::weak_ptr<Band>> bands_;  // The bands that are being developed.
+  std::vector<std::weak_ptr<Band>> bands_;                 // The bands that are being developed.
+  std::vector<std::weak_ptr<Gathering>> partly_gathered_;  // In the order of their first tiles.
 };
 
 }  // namespace ferry

@@ -109,5 +109,36 @@ TEST_F(GatewayTest, AsksAgainForAsLongAsAKeeperGivesSomeAndHasMore) {
   EXPECT_EQ(answers[0].pixels_size(), kTiles);
 }
 
+TEST_F(GatewayTest, DropsLargeAnswersThatPileUpButNotTheFirst) {
+  constexpr size_t kRequests = 100;
+  const Node keeper(world, "keeper", [] {
+    pb::Response response = pixels();
+    response.mutable_pixels(0)->mutable_data()->resize(3 * kMegabyte);
+    return response;
+  });
+  const Node other_leader(world, "other leader", [] {
+    pb::Response response;
+    for (uint32_t number = 0; const char* holder : {"keeper", "second"}) {
+      pb::TileLocations::Tile& tile = *response.mutable_gateway()->mutable_tiles()->add_tiles();
+      tile.set_tile(number++);
+      tile.add_holders(holder);
+    }
+    return response;
+  });
+  gateway.set_leader("other leader");
+  second.process.pause();
+  std::vector<size_t> dropped;
+  for (size_t number = 0; number < kRequests; ++number) {
+    pb::ApiRequest request;
+    request.mutable_pixels();
+    gateway.handle(request, [&dropped, number](const pb::ApiResponse& answer) {
+      if (answer.status() == pb::ApiResponse::UNAVAILABLE) dropped.push_back(number);
+    });
+    world.run_for(50ms);
+  }
+  EXPECT_GE(dropped.size(), kRequests - 160 / 3);
+  EXPECT_EQ(std::ranges::count(dropped, 0), 0);
+}
+
 }  // namespace
 }  // namespace ferry::testing
