@@ -1,6 +1,7 @@
 #include "client/image_assembler.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "client/farm_blob_source.h"
 #include "client/jobs.h"
@@ -8,6 +9,7 @@
 #include "protocol/terms.h"
 #include "protocol/wire/tile_pixels.h"
 #include "render/cryptomatte.h"
+#include "render/exr.h"
 #include "shading/shot_json.h"
 
 namespace ferry {
@@ -15,17 +17,41 @@ namespace {
 
 constexpr size_t kLanes = 8;
 constexpr size_t kLeastBatch = 8;
+constexpr int kBandTries = 40;
+constexpr std::chrono::milliseconds kBandPause{250};
 
 const pb::JobInfo& fetchable(const pb::JobInfo& job) {
   if (job.unfetchable().empty()) return job;
   throw Failure("job {}'s image cannot be fetched: {}", job.job(), job.unfetchable());
 }
 
+// A gateway develops only a few bands at once, so it may refuse for a moment.
+void add_attributes_of_first_band(FarmClient& farm, uint32_t job, Image& image) {
+  pb::ApiRequest request;
+  request.mutable_band()->set_job(job);
+  pb::ApiResponse response = farm.ask(request);
+  for (int tries = 1; response.status() == pb::ApiResponse::REFUSED_FOR_NOW && tries < kBandTries;
+       ++tries) {
+    std::this_thread::sleep_for(kBandPause);
+    response = farm.ask(request);
+  }
+  image.attributes.merge(exr_attributes(FarmClient::accepted(std::move(response)).exr()));
+}
+
 // A job keeps its scene's index, even if the scene is removed or is of another version.
-NameList object_names_of(FarmClient& farm, const pb::JobInfo& job) {
+void try_adding_manifest(FarmClient& farm, const pb::JobInfo& job, Image& image) {
+  try {
+    add_cryptomatte_manifest(object_names_in(FarmBlobSource::read_one(farm, job.index())), image);
+  } catch (const BadInput&) {
+    // A viewer may read no blob, and this client can check none of an earlier version's farm.
+    add_attributes_of_first_band(farm, job.job(), image);
+  }
+}
+
+void add_manifest(FarmClient& farm, const pb::JobInfo& job, Image& image) {
   for (;;) {
     try {
-      return object_names_in(FarmBlobSource::read_one(farm, job.index()));
+      return try_adding_manifest(farm, job, image);
     } catch (const RefusedForNow& refusal) {
       if (farm.options().patience) throw;
       farm.options().on_trouble(fmt::format("waiting for the objects' names: {}", refusal.what()));
@@ -45,8 +71,7 @@ ImageAssembler::ImageAssembler(FarmClient& farm, const pb::JobInfo& job, const O
       image_(image_header(shot_, blob_id(job.scene()))),
       samples_(tiles_.count()) {
   FERRY_ASSERT(outputs.keeps_image || outputs.viewer == nullptr);
-  if (shot_.aovs.cryptomatte && outputs.has_manifest)
-    add_cryptomatte_manifest(object_names_of(farm, job), image_);
+  if (shot_.aovs.cryptomatte && outputs.has_manifest) add_manifest(farm, job, image_);
   if (outputs.keeps_image) image_.allocate();
   if (!outputs.final_exr.empty()) exr_.emplace(outputs.final_exr, image_, kTileSide);
 }

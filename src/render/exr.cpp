@@ -10,6 +10,7 @@
 #include <ImfOutputFile.h>
 #include <ImfPartType.h>
 #include <ImfStandardAttributes.h>
+#include <ImfStdIO.h>
 #include <ImfStringAttribute.h>
 #include <ImfThreading.h>
 #include <ImfTileDescription.h>
@@ -228,6 +229,14 @@ Image read_exr(const std::filesystem::path& path) {
   } catch (const std::exception& error) {
     throw BadInput("{}: cannot be read: {}", path.string(), error.what());
   }
+}
+
+decltype(Image::attributes) exr_attributes(const std::string& encoded) try {
+  Imf::StdISStream stream;
+  stream.str(encoded);
+  return image_of(Imf::InputFile(stream, 0).header()).attributes;
+} catch (const std::exception& error) {
+  throw BadInput("an image cannot be read: {}", error.what());
 }
 
 }  // namespace ferry

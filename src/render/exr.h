@@ -13,5 +13,7 @@ Bytes encode_exr(const Image& image);
 // All that comes before the table of offsets, in a file of ZIP tiles that are in no set order.
 Bytes encode_tiled_exr_header(const Image& image, uint32_t tile_side);
 Image read_exr(const std::filesystem::path& path);
+// The attributes of what `encode_exr` gave. Throws BadInput.
+decltype(Image::attributes) exr_attributes(const std::string& encoded);
 
 }  // namespace ferry

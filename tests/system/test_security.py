@@ -13,7 +13,7 @@ import urllib.parse
 import urllib.request
 
 from farm import FarmTest
-from harness import FERRY, FerryTest
+from harness import FERRY, FerryTest, read_exr
 from local_farm import wait_until
 from namespaces import INSIDE, OUTSIDE, cabled_pair
 
@@ -84,6 +84,15 @@ class Tokens(FarmTest):
             "token", "issue", name, "--secrets", self.secrets, "-o", f"{name}.json", *options
         )
         return ("--farm", f"{name}.json")
+
+    def test_a_viewer_fetches_a_cryptomatte_with_its_names(self):
+        job = self.detach("harbor", *DRAFT, "--aovs", "cryptomatte")
+        self.ferry("wait", job, "-o", "operators.exr")
+        self.ferry("wait", job, "-o", "viewers.exr", *self.admit("eve", "--role", "viewer"))
+        self.assert_same_image("viewers.exr", "operators.exr")
+        operators, viewers = (read_exr(self.folder / f"{who}.exr").attributes for who in ("operators", "viewers"))
+        self.assertTrue(any(name.endswith("/manifest") for name in viewers))
+        self.assertEqual(viewers, operators)
 
     def test_artists_change_only_what_is_their_own_under_any_leader(self):
         order = ("harbor", *ENDLESS, "--request-key", "same", "--artist", "ann")
