@@ -12,6 +12,7 @@ constexpr uint32_t kScrubsBetweenRetries = 8;
 // After so many blobs in a row that cannot be read, the whole disk is suspect.
 constexpr uint32_t kFailuresOfADeadDisk = 4;
 
+std::string file_name(const BlobId& id) { return "blobs/" + id.hex(); }
 std::string partial_name(const BlobId& id) { return "incoming/" + id.hex(); }
 
 bool has_byte(const Disk& disk, const std::string& file, uint64_t offset) {
@@ -40,7 +41,7 @@ BlobStore::BlobStore(Disk& disk) : disk_(disk) {
 std::string BlobStore::final_name(const BlobId& id) const {
   const std::lock_guard lock(mutex_);
   const auto former = former_ids_.find(id);
-  return "blobs/" + (former == former_ids_.end() ? id : former->second).hex();
+  return file_name(former == former_ids_.end() ? id : former->second);
 }
 
 bool BlobStore::has(const BlobId& id) const {
@@ -155,6 +156,7 @@ void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, By
     if (sender == Sender::kAnyone) uploading_.insert(id);
   }
   const std::string partial = partial_name(id);
+  bool is_alias = false;
   try {
     // A write at a wild offset would fail, and so make the disk look broken.
     if (offset > 0 && !has_byte(disk_, partial, offset - 1)) {
@@ -175,6 +177,7 @@ void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, By
       if (names.former_id == id) throw BadInput("{} is not named by its SHA-256", name_of(id));
       throw BadInput("{} arrived damaged or incomplete", name_of(id));
     }
+    is_alias = names.id != id;
     unlist_alias_of(id);
     disk_.commit(partial, final_name(id));
     if (offset == 0) disk_.verify(final_name(id), 0, chunk);
@@ -187,6 +190,7 @@ void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, By
   if (const auto replaced = doubted_.extract(id)) bytes_ -= replaced.mapped();
   untried_.erase(id);
   listed_[id] = size;
+  if (is_alias) unread_.insert(id);  // The scrub gives its file the former name.
   bytes_ += size;
   note_change(id);
 }
@@ -197,33 +201,54 @@ bool BlobStore::end_upload(const BlobId& id) {
   return uploading_.erase(id) == 0;
 }
 
-// The file keeps its name, so that the farm can still go back to the version that wrote it. Returns
-// false if the blob is here under its alias already.
-bool BlobStore::list_under_alias(const BlobId& id, uint64_t size) {
-  const BlobId alias = id.alias();
-  const std::lock_guard lock(mutex_);
-  if (listed_.contains(alias) || doubted_.contains(alias)) return false;
-  listed_.erase(id);
-  doubted_.erase(id);
+// Takes a sound file that is named by `former` or by its alias. It is left under the former, so
+// that the farm can still go back to the version that wrote it. Returns false if there is nothing
+// to do.
+bool BlobStore::list_under_alias(const BlobId& id, const BlobId& former, uint64_t size) {
+  const BlobId alias = former.alias();
+  if (id != former && id != alias) return false;
+  std::mutex& second_writer = writer_of(id == former ? alias : former);
+  std::unique_lock both_writers(second_writer, std::defer_lock);
+  const bool has_both = &second_writer == &writer_of(id) || both_writers.try_lock();
+  std::unique_lock lock(mutex_);
+  const bool is_name_taken = listed_.contains(former) || doubted_.contains(former);
+  if (id == alias && (is_name_taken || former_ids_.contains(alias))) return false;
+  if (!has_both) {
+    (listed_.contains(id) ? unread_ : untried_).insert(id);
+    return true;
+  }
+  lock.unlock();
+  if (id == alias) disk_.commit(file_name(alias), file_name(former));
+  lock.lock();
+  unlist_for_good(former);
+  const bool had_two_files = unlist_for_good(alias) && id == former;
+  former_ids_[alias] = former;
+  listed_[alias] = size;
+  bytes_ += size;
+  lock.unlock();
+  if (had_two_files) disk_.remove(file_name(alias));
+  return true;
+}
+
+// Returns false if the blob was neither listed nor in doubt.
+bool BlobStore::unlist_for_good(const BlobId& id) {
+  bool was_here = false;
+  for (auto* sizes : {&listed_, &doubted_}) {
+    const auto entry = sizes->extract(id);
+    if (entry) bytes_ -= entry.mapped();
+    was_here |= !entry.empty();
+  }
   unread_.erase(id);
   untried_.erase(id);
   note_change(id);
-  former_ids_[alias] = id;
-  listed_[alias] = size;
-  note_change(alias);
-  return true;
+  return was_here;
 }
 
 // A forged blob with this former id has the file that the true one is about to take.
 void BlobStore::unlist_alias_of(const BlobId& id) {
   const BlobId alias = id.alias();
   const std::lock_guard lock(mutex_);
-  if (former_ids_.erase(alias) == 0) return;
-  for (auto* sizes : {&listed_, &doubted_}) {
-    if (const auto entry = sizes->extract(alias)) bytes_ -= entry.mapped();
-  }
-  untried_.erase(alias);
-  note_change(alias);
+  if (former_ids_.erase(alias) > 0) unlist_for_good(alias);
 }
 
 void BlobStore::doubt(const BlobId& id) const {
@@ -299,7 +324,7 @@ bool BlobStore::scrub() {
   bool intact = false;
   try {
     const Names names = hash_file(final_name(id), size, {});
-    if (names.former_id == id && list_under_alias(id, size)) return true;
+    if (names.former_id && list_under_alias(id, *names.former_id, size)) return true;
     intact = names.allow(id);
   } catch (const Failure&) {
     doubt(id);

@@ -109,7 +109,8 @@ class BlobStore final : public BlobSource, public BlobSink {
   Names hash_file(const std::string& file, uint64_t size, const Part& in_place) const;
   std::string final_name(const BlobId& id) const;
   bool end_upload(const BlobId& id);
-  bool list_under_alias(const BlobId& id, uint64_t size);
+  bool list_under_alias(const BlobId& id, const BlobId& former, uint64_t size);
+  bool unlist_for_good(const BlobId& id);
   void unlist_alias_of(const BlobId& id);
   BlobId next_to_scrub();
   void note_unreadable(const BlobId& id, bool is_retry);

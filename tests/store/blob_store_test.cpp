@@ -230,6 +230,21 @@ TEST_F(BlobStoreTest, TakesNothingUnderAFormerIdAndAnAliasOnlyFromAWorker) {
   EXPECT_EQ(restarted.read(former.alias()), blob);
 }
 
+TEST_F(BlobStoreTest, FilesACopyOfAnAliasWhereTheEarlierVersionWouldFindIt) {
+  const BlobId former = former_id_of(blob);
+  // The second time, the copy comes before the scrub has found that the worker has one.
+  for (int start = 0; start < 2; ++start) {
+    BlobStore upgraded(disk);
+    upgraded.write_chunk(former.alias(), blob.size(), 0, blob, 0, BlobStore::Sender::kWorker);
+    while (upgraded.scrub()) continue;
+    EXPECT_EQ(listed(upgraded), std::vector{former.alias()});
+    EXPECT_EQ(upgraded.read(former.alias()), blob);
+    EXPECT_EQ(upgraded.bytes(), blob.size());
+    ASSERT_EQ(disk.list("blobs").size(), 1);
+    EXPECT_EQ(disk.list("blobs")[0].name, former.hex());
+  }
+}
+
 TEST_F(BlobStoreTest, AFewFailedReadsInARowUnlistEveryBlobUntilItHasBeenRead) {
   for (uint64_t seed = 0; seed < 50; ++seed)
     disk.unreadable.insert(file_of(store.put(noise(10, seed))));
