@@ -5,6 +5,19 @@
 #include "store/byte_stream.h"
 
 namespace ferry {
+namespace {
+
+constexpr size_t kPieceBytes = Transport::kMaxMessageBytes / 2;
+constexpr uint64_t kMostPiecedBytes = kGigabyte;
+constexpr Duration kTimeForAllPieces = 5min;
+
+struct PieceHeader {
+  uint64_t number;  // Drawn at random for each envelope.
+  uint64_t offset;
+  uint64_t total;
+};
+
+}  // namespace
 
 pb::Response error_response(const std::string& error) {
   pb::Response response;
@@ -37,7 +50,18 @@ void Endpoint::notify(const Address& to, pb::Envelope notice) {
   payload.resize(notice.GetCachedSize());
   notice.SerializeWithCachedSizesToArray(payload.data());
   if (notice.in_batch() && handlers_.carry && handlers_.carry(to, payload)) return;
+  if (notice.has_plan() && payload.size() > kPieceBytes) return send_in_pieces(to, payload);
   send(to, Kind::kEnvelope, std::move(payload));
+}
+
+void Endpoint::send_in_pieces(const Address& to, ByteView envelope) {
+  const uint64_t number = runtime_.random();
+  for (size_t offset = 0; offset < envelope.size(); offset += kPieceBytes) {
+    Bytes piece;
+    put(piece, PieceHeader{number, offset, envelope.size()});
+    append(piece, envelope.subspan(offset, std::min(kPieceBytes, envelope.size() - offset)));
+    send(to, Kind::kPiece, std::move(piece));
+  }
 }
 
 void Endpoint::call(const Address& to, pb::Request request, Duration timeout, Reply reply) {
@@ -97,7 +121,26 @@ void Endpoint::receive(ByteView message) {
   }
   const ByteView payload = body.first(body.size() - 1);
   if (static_cast<Kind>(body.back()) == Kind::kEnvelope) return open_letter(payload);
+  if (static_cast<Kind>(body.back()) == Kind::kPiece) return receive_piece(payload);
   if (handlers_.on_batch) handlers_.on_batch(payload);
+}
+
+void Endpoint::receive_piece(ByteView piece) {
+  if (piece.size() < sizeof(PieceHeader)) return;
+  ByteReader reader(piece);
+  const auto header = reader.get<PieceHeader>();
+  if (header.offset == 0) {
+    pieced_number_ = header.number;
+    pieced_ = Bytes();
+    runtime_.after(kTimeForAllPieces, [this, number = header.number] {
+      if (pieced_number_ == number) pieced_ = Bytes();
+    });
+  }
+  if (header.number != pieced_number_ || header.offset != pieced_.size() ||
+      header.total > kMostPiecedBytes)
+    return;
+  append(pieced_, reader.rest());
+  if (pieced_.size() >= header.total) open_letter(std::exchange(pieced_, {}));
 }
 
 void Endpoint::open_letter(ByteView letter) {

@@ -16,6 +16,7 @@ inline constexpr Duration kSlowCallTimeout = 10s;
 // A node's RPC layer, over a Transport. It carries one-way notices, calls with replies, and batches
 // of rays. Every message has a checksum, because TCP's is too weak for a frame's volume of traffic.
 // A message that fails it, or cannot be parsed, is dropped as if lost. A node may address itself.
+// A plan that is too large for one message goes in pieces, and is lost if any of them is.
 class Endpoint {
  public:
   using Respond = std::function<void(pb::Response)>;
@@ -52,7 +53,7 @@ class Endpoint {
   void doubt_calls_in_batches(Duration patience);
 
  private:
-  enum class Kind : uint8_t { kEnvelope, kBatch };
+  enum class Kind : uint8_t { kEnvelope, kBatch, kPiece };
   struct Call {
     Address to;
     Reply reply;
@@ -61,7 +62,9 @@ class Endpoint {
 
   void start(Call call, pb::Request request, Duration timeout);
   void send(const Address& to, Kind kind, Bytes payload);
+  void send_in_pieces(const Address& to, ByteView envelope);
   void receive(ByteView message);
+  void receive_piece(ByteView piece);
   void dispatch(pb::Envelope envelope);
   void finish(uint64_t call, pb::Response response);
   void fail_calls(const std::function<bool(const Call&)>& is_hit, const char* why,
@@ -72,6 +75,8 @@ class Endpoint {
   Handlers handlers_;
   uint64_t next_call_;  // It starts at random, so that replies to an earlier process match nothing.
   std::map<uint64_t, Call> calls_;
+  uint64_t pieced_number_ = 0;  // Of the envelope whose first pieces are in `pieced_`.
+  Bytes pieced_;
 };
 
 pb::Response error_response(const std::string& error);

@@ -82,6 +82,23 @@ TEST_F(EndpointTest, AHandlersErrorGoesBackToTheCaller) {
   EXPECT_EQ(replies[0].error(), "no such");
 }
 
+TEST_F(EndpointTest, APlanThatIsTooLargeForOneMessageArrivesWholeOrNotAtAll) {
+  TcpTransport relay(runtime, {"127.0.0.1", 0}, "127.0.0.1");
+  int relayed = 0;
+  relay.listen({[&](ByteView message) {
+    if (++relayed != 2) relay.send(server.address(), Bytes(message.begin(), message.end()));
+  }});
+  pb::Envelope notice;
+  notice.mutable_plan()->set_padding(std::string(text_of(noise(Transport::kMaxMessageBytes))));
+  for (const uint64_t revision : {1, 2}) {
+    notice.mutable_plan()->set_revision(revision);
+    caller.endpoint.notify(relay.address(), notice);
+  }
+  ASSERT_TRUE(run_until(runtime, [&] { return !server.notices.empty(); }));
+  EXPECT_EQ(server.notices[0].plan().revision(), 2);
+  EXPECT_TRUE(server.notices[0].plan().padding() == notice.plan().padding());
+}
+
 TEST_F(EndpointTest, DropsAMessageThatWasDamagedAnywhere) {
   TcpTransport relay(runtime, {"127.0.0.1", 0}, "127.0.0.1");
   relay.listen({[&](ByteView message) {
