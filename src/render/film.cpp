@@ -1,6 +1,7 @@
 #include "render/film.h"
 
 #include "render/cryptomatte.h"
+#include "shading/light_groups.h"
 #include "shading/shot_json.h"
 
 namespace ferry {
@@ -38,7 +39,7 @@ Image image_header(const Shot& shot, const BlobId& scene) {
                       {"ferry:seed", std::to_string(shot.seed)},
                       {"ferry:samples", static_cast<int>(shot.samples)},
                       {"ferry:bounces", static_cast<int>(shot.bounces)},
-                      {"ferry:camera", camera_to_json(shot.camera)}};
+                      {"ferry:camera", camera_to_json(bare_shot(shot).camera)}};
   if (layout.has_mattes()) add_cryptomatte_layers(image);
   return image;
 }

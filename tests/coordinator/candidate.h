@@ -69,6 +69,7 @@ class TestMembership {
   const Membership& get() const { return membership_; }
   Membership& get() { return membership_; }
   LeaderContext& context() { return context_; }
+  CoordinatorOptions& options() { return leader_.options; }
   pb::Heartbeat& heartbeat(WorkerNumber worker) { return heartbeats_[worker]; }
 
   void restart(WorkerNumber worker) {

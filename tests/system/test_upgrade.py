@@ -7,6 +7,7 @@ import shutil
 from farm import FarmTest
 from harness import FERRY, FerryTest
 from local_farm import wait_until
+from test_etcd_members import ask, encode
 
 
 class Upgrade(FarmTest):
@@ -169,6 +170,22 @@ class LaterVersion(FarmTest):
 
         self.upgrade()
         self.await_status(unfinished, lambda s: s["state"] == "running", "the job to go on")
+
+    def test_malformed_records_of_the_farm_and_of_a_worker_cost_no_job(self):
+        farm = self.start_farm(workers=2)
+        job = self.finish(self.triangle("sail"))
+        for coordinator in farm.processes("coordinator"):
+            farm.kill(coordinator)
+        member = farm.processes("etcd")[0]
+        workers = {"key": encode(b"/ferry/data/workers/"), "range_end": encode(b"/ferry/data/workers0")}
+        first = wait_until(lambda: ask(member, "kv/range", **workers), "the records")["kvs"][0]
+        for key in (first["key"], encode(b"/ferry/data/farm")):
+            wait_until(lambda: ask(member, "kv/put", key=key, value=encode(b"\xff")), "a put")
+        self.upgrade()
+
+        self.assert_image_stays(job)
+        self.assertGreater(self.finish("sail", "--seed", 1), job)
+        self.assert_image_stays(job)
 
     def test_nobody_waits_for_an_old_image_that_has_lost_tiles(self):
         farm = self.start_farm(workers=2)

@@ -31,11 +31,12 @@ JobBoard::JobBoard(LeaderContext& context, const Membership& membership,
     uint32_t number = 0;
     const std::string_view digits = std::string_view(entry->first).substr(strlen(Job::kPrefix));
     std::from_chars(digits.begin(), digits.end(), number);
+    context.farm.raise_next_job(number + 1);  // In case the farm's own record was lost.
     read_records(number, entry->second, entries);
   }
 }
 
-// A job whose records are of no use is left in etcd as it is, for a later leader to try again.
+// A job whose records are of no use is left in etcd for a while, for a later leader to try again.
 void JobBoard::read_records(uint32_t number, const std::string& text,
                             const Election::Entries& entries) {
   pb::JobRecord record;
@@ -53,10 +54,19 @@ void JobBoard::read_records(uint32_t number, const std::string& text,
     unloaded_.emplace_back(std::move(record), std::move(counts));
   } catch (const BadInput& error) {
     context_.runtime.warn("job {} is set aside: {}", LogField("job", number), error.what());
-    set_aside_[number] = error.what();
+    set_aside_[number] = {error.what(), is_parsed ? job_id(record) : 0};
     // The workers keep the tiles of any job that is listed.
     if (is_parsed) list_.add(job_id(record));
   }
+}
+
+// Nothing holds such a job's shot, or perhaps its scene, so it goes when they have been collected.
+void JobBoard::forget_one_set_aside() {
+  if (set_aside_.empty() || context_.runtime.now() - loaded_at_ < context_.options.keep_unused)
+    return;
+  const auto job = set_aside_.extract(set_aside_.begin());
+  if (job.mapped().id != 0) list_.remove(job.mapped().id);
+  erase_records(job.key());
 }
 
 bool JobBoard::load_some() {
@@ -96,7 +106,7 @@ Job& JobBoard::find(uint32_t number) {
     return job;
   }
   if (const auto aside = set_aside_.find(number); aside != set_aside_.end())
-    throw Failure("job {} cannot be read: {}; submit it again", number, aside->second);
+    throw Failure("job {} cannot be read: {}; submit it again", number, aside->second.why);
   if (number > 0 && number < context_.farm.next_job())
     throw NotFound("job {} has expired; `ferry status` says how long images are kept", number);
   throw NotFound("the farm has no job {}", number);
@@ -217,6 +227,7 @@ void JobBoard::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) 
 void JobBoard::expire() {
   if (context_.runtime.now() - last_expiry_ < kExpiryPeriod) return;
   last_expiry_ = context_.runtime.now();
+  forget_one_set_aside();
   retention_.claim_room(being_recorded_);
   std::vector<uint32_t> expired = retention_.review();
   expired.resize(min(expired.size(), kMaxExpiredAtOnce));
@@ -242,6 +253,10 @@ void JobBoard::forget(uint32_t number) {
   list_.remove(jobs_.at(number).id());
   open_.forget(number);
   jobs_.erase(number);
+  erase_records(number);
+}
+
+void JobBoard::erase_records(uint32_t number) {
   context_.election.write(
       {{Job::record_key(number), std::nullopt}, {Job::counts_key(number), std::nullopt}}, [] {});
 }

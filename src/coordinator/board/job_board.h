@@ -51,10 +51,18 @@ class JobBoard {
   void add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const;
 
  private:
+  // A job whose records are of no use.
+  struct SetAside {
+    std::string why;
+    JobId id = 0;  // Zero if it is not known.
+  };
+
   void read_records(uint32_t number, const std::string& text, const Election::Entries& entries);
   void put_on_board(const pb::JobRecord& record, const pb::CountsRecord& counts);
   void review_in_turn(bool traced, int64_t tiles, uint32_t& cursor);
   void expire();
+  void forget_one_set_aside();
+  void erase_records(uint32_t number);
 
   LeaderContext& context_;
   const Membership& membership_;
@@ -63,7 +71,8 @@ class JobBoard {
   const std::function<void()> on_new_job_;
   std::deque<std::pair<pb::JobRecord, pb::CountsRecord>> unloaded_;
   std::map<uint32_t, Job> jobs_;
-  std::map<uint32_t, std::string> set_aside_;  // Why each of these jobs' records is of no use.
+  std::map<uint32_t, SetAside> set_aside_;
+  const Instant loaded_at_ = context_.runtime.now();
   JobList list_{context_};
   OpenJobs open_{context_, membership_, jobs_, list_};
   // The last traced job and the last untraced job to be reviewed.

@@ -135,14 +135,13 @@ class Election {
   Lifetime lifetime_;
 };
 
-// Parses the records whose keys start with `prefix`.
+// Parses the records whose keys start with `prefix`. One that is malformed counts as missing.
 template <typename Record>
 std::vector<Record> parse_records(const Election::Entries& entries, const std::string& prefix) {
   std::vector<Record> records;
   for (auto i = entries.lower_bound(prefix); i != entries.end() && i->first.starts_with(prefix);
        ++i) {
-    const bool parsed = records.emplace_back().ParseFromString(i->second);
-    FERRY_ASSERT(parsed);
+    if (!records.emplace_back().ParseFromString(i->second)) records.pop_back();
   }
   return records;
 }

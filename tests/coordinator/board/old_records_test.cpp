@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <regex>
+
 #include "coordinator/board/job_board.h"
 #include "coordinator/leader_parts.h"
 #include "render/film_layout.h"
@@ -102,6 +104,38 @@ TEST_F(OldRecords, AMalformedRecordCostsOnlyItsOwnJobOrScene) {
   EXPECT_THAT([&] { board.find(2); }, ThrowsMessage<Failure>(HasSubstr("its record")));
   EXPECT_THAT([&] { board.find(3); }, ThrowsMessage<Failure>(HasSubstr("its counts")));
   EXPECT_EQ(info(4).state(), pb::JobInfo::DONE);
+}
+
+TEST_F(OldRecords, AJobThatIsSetAsideExpiresWithTheStrays) {
+  leader_.workers.options().keep_unused = 5s;
+  entries_[Job::record_key(2)] = "\xff";
+  JobBoard& board = elect();
+  board.review_storage();
+  EXPECT_THAT([&] { board.find(2); }, ThrowsMessage<Failure>(HasSubstr("its record")));
+  leader_.workers.run_for(5s);
+  board.review_storage();
+  EXPECT_THAT([&] { board.find(2); }, ThrowsMessage<NotFound>(HasSubstr("has expired")));
+}
+
+// Its leaders exit at any other key, so a farm could not go back to it.
+TEST_F(OldRecords, ANewRecordsShotHasOnlyKeysThatTheFirstVersionKnows) {
+  Shot shot;
+  shot.camera.near_clip = 1;
+  shot.camera.far_clip = 2;
+  pb::SubmitRequest request;
+  request.set_shot(shot_to_json(shot));
+  const std::string recorded = new_job_record(request, leader_.scene().record()).bare_shot();
+  std::set<std::string> keys;
+  const std::regex key("\"(\\w+)\":");
+  for (std::sregex_iterator i(recorded.begin(), recorded.end(), key), end; i != end; ++i)
+    keys.insert(i->str(1));
+  std::istringstream known(
+      "resolution spp bounces seed clamp regularize crop overscan aovs transparent_sky half_floats "
+      "color_space convert_colors filter shape radius camera position look_at up mirrored fov "
+      "fov_axis lens_radius focus_distance orthographic_height exposure lights groups objects "
+      "materials");
+  for (std::string one; known >> one;) keys.erase(one);
+  EXPECT_THAT(keys, ::testing::IsEmpty());
 }
 
 TEST_F(OldRecords, AJobOfFormatZeroHasItsBlobsHeldUnderTheirAliases) {
