@@ -17,8 +17,9 @@ constexpr Duration kTileTimeout = 3s;
 constexpr uint32_t kTileRounds = 6;
 // The memory for all bands in progress. A 4K frame's band with every AOV and group takes 41 MB.
 constexpr uint64_t kBandBytes = 42 * kMegabyte;
-// The memory for all answers that are partly gathered. One can take 100 MB.
-constexpr uint64_t kGatheredBytes = 160 * kMegabyte;
+// The memory for all large answers that are partly gathered. One can take 100 MB.
+constexpr uint64_t kGatheredBytes = 192 * kMegabyte;
+constexpr uint64_t kSmallAnswerBytes = 64 * kKilobyte;
 
 std::set<uint32_t> tiles_in(const google::protobuf::RepeatedField<uint32_t>& tiles) {
   if (tiles.size() > kMaxTilesPerRequest)
@@ -53,12 +54,18 @@ struct ImageApi::Gathering {
   uint32_t round = 0;
   size_t calls = 0;
   bool is_cut_short = false;  // Whether a keeper gave some tiles in this round, and has more.
-  uint64_t bytes = 0;         // Of `response`.
-  bool is_dropped = false;
+  uint64_t bytes = 0;  // Of `response`.
+  std::optional<Instant> began;
+  bool is_over = false;
 
   void finish() {
-    bytes = 0;
+    is_over = true;
     reply.send(std::exchange(response, {}));
+  }
+  void drop(const std::string& why) {
+    is_over = true;
+    response = pb::ApiResponse();
+    reply.try_again(why);
   }
 };
 
@@ -191,7 +198,11 @@ void ImageApi::gather(const std::shared_ptr<Gathering>& gathering) {
 
 void ImageApi::ask_holders(const std::shared_ptr<Gathering>& gathering,
                            const pb::TileLocations& found) {
-  if (gathering->is_dropped) return;
+  if (gathering->is_over) return;
+  if (!gathering->began) gathering->began = context_.runtime.now();
+  // Its client has been turned away by then, and more rounds would only keep the keepers busy.
+  if (context_.runtime.now() - *gathering->began > Reply::kTimeout)
+    return gathering->drop("the keepers of some tiles are too busy");
   if (std::optional<pb::ProofOrder>& proof = gathering->proof) {
     proof->set_bare_shot(found.bare_shot());
     // This throws for a bad layer or step, before any keeper is asked.
@@ -219,29 +230,23 @@ void ImageApi::ask_holders(const std::shared_ptr<Gathering>& gathering,
   }
 }
 
-// Counts some more bytes of an answer. While there are too many, it drops the largest answer, whose
-// client asks again. The one that began first is spared, so that some answer always gets through.
+// Counts some more bytes of an answer. Large answers have room in the order in which they began, and
+// the first always has. The others are dropped, and their clients ask again.
 void ImageApi::make_room(const std::shared_ptr<Gathering>& growing, uint64_t bytes) {
-  if (growing->is_dropped || bytes == 0) return;
-  if (growing->bytes == 0) partly_gathered_.push_back(growing);
+  const bool was_small = growing->bytes <= kSmallAnswerBytes;
   growing->bytes += bytes;
-  std::erase_if(partly_gathered_, [](const std::weak_ptr<Gathering>& entry) {
-    return entry.expired() || entry.lock()->bytes == 0;
-  });
-  const auto bytes_of_entry = [](const std::weak_ptr<Gathering>& entry) {
-    return entry.lock()->bytes;
-  };
-  uint64_t total = 0;
-  for (const std::weak_ptr<Gathering>& entry : partly_gathered_) total += bytes_of_entry(entry);
-  while (total > kGatheredBytes && partly_gathered_.size() > 1) {
-    const auto largest = std::ranges::max_element(partly_gathered_.begin() + 1,
-                                                  partly_gathered_.end(), {}, bytes_of_entry);
-    const std::shared_ptr<Gathering> dropped = largest->lock();
-    partly_gathered_.erase(largest);
-    total -= dropped->bytes;
-    dropped->is_dropped = true;
-    dropped->response = pb::ApiResponse();
-    dropped->reply.try_again("other large answers are being gathered");
+  if (growing->bytes <= kSmallAnswerBytes) return;
+  if (was_small) large_answers_.push_back(growing);
+  uint64_t taken = 0;
+  for (const std::weak_ptr<Gathering>& entry : std::exchange(large_answers_, {})) {
+    const std::shared_ptr<Gathering> answer = entry.lock();
+    if (!answer || answer->is_over) continue;
+    if (taken > 0 && taken + answer->bytes > kGatheredBytes) {
+      answer->drop("other large answers are being gathered");
+    } else {
+      taken += answer->bytes;
+      large_answers_.push_back(answer);
+    }
   }
 }
 
@@ -252,7 +257,7 @@ void ImageApi::ask_for_tiles(const Address& keeper, pb::ReadTiles request,
   tiles_.read(
       keeper, std::move(request), timeout, [this, gathering, next_round](pb::Response response) {
         make_room(gathering, response.ByteSizeLong());
-        if (gathering->is_dropped) return;
+        if (gathering->is_over) return;
         const size_t wanted = gathering->tiles.size();
         for (std::string& state : *response.mutable_states()) {
           const std::optional<TileStateName> name = check_tile_state(bytes_of(state));

@@ -33,7 +33,7 @@ class ImageApi {
   BlobReader& blobs_;
   TileReader tiles_;
   std::vector<std::weak_ptr<Band>> bands_;                 // The bands that are being developed.
-  std::vector<std::weak_ptr<Gathering>> partly_gathered_;  // In the order of their first tiles.
+  std::vector<std::weak_ptr<Gathering>> large_answers_;  // Those that are partly gathered.
 };
 
 }  // namespace ferry

@@ -136,7 +136,7 @@ TEST_F(GatewayTest, DropsLargeAnswersThatPileUpButNotTheFirst) {
     });
     world.run_for(50ms);
   }
-  EXPECT_GE(dropped.size(), kRequests - 160 / 3);
+  EXPECT_GE(dropped.size(), kRequests - 192 / 3);
   EXPECT_EQ(std::ranges::count(dropped, 0), 0);
 }
 
