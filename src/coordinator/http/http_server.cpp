@@ -156,7 +156,8 @@ WebServer::Admission HttpServer::admit(const Route& route, const RequestHead& he
                          std::string body, const WebServer::Respond& respond) {
     const auto answer = [&route, page, encoding, respond](pb::ApiResponse response) {
       if (encoding == Encoding::kProtobuf) response.set_api_version(kApiVersion);
-      const uint64_t bytes = response.ByteSizeLong();
+      // Writing JSON takes about twice the memory that writing protobuf does.
+      const uint64_t bytes = response.ByteSizeLong() * (encoding == Encoding::kJson ? 2 : 1);
       respond(
           [&route, page, encoding, response = std::move(response)] {
             return answer_to(route, page, encoding, response);
