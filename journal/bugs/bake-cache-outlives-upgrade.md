@@ -15,4 +15,4 @@ hashes them all.
 
 **Cost.** After any new build, the first push of a source bakes it all again.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the reproduction, which holds. It tried nothing more.

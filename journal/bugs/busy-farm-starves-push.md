@@ -18,4 +18,5 @@ Each was seen to fail without the fix.
 **Cost.** A frame beside a push fetches some replicas again. A push that finds no room gives up after its patience, where it used
 to wait. `BakeOutcome` has a new field, `holdup`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review had a farm generate a harbor of 150 MB while small frames came and went.
+It took 8 s, and gave the id of a local bake.

@@ -17,4 +17,5 @@ what another reported.
 **Cost.** With `--copies`, a file is read again if its share falls to another machine. A reader whose copy has changed tells the
 others of each of its images again, which may take one more round. Heartbeats are `FerryHb2`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review pushed with up to three readers, with and without `--copies`, while two
+of four disks were under their reserve or just over it. Each gave the scene of a local bake.

@@ -16,4 +16,5 @@ Each was seen to fail without the fix.
 
 **Cost.** A long task that a frame interrupts loses its work so far.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the reproduction, which holds. It also had a farm generate a
+harbor of 150 MB while frames came and went, and got the id of a local bake.

@@ -15,4 +15,4 @@ without the fix.
 
 **Cost.** A job's record has a new field.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the reproduction, which holds. It tried nothing more.

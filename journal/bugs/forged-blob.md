@@ -28,4 +28,10 @@ a region from disk pays the same rate. To find two blobs of one's own with one i
 was forged before the upgrade, under the SHA-256 of a texture yet to be pushed, is listed under that id from a worker's
 start until its first scrub has read it. Reads of whole blobs refuse it even then, but reads of pages would not.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review upgraded a farm of 50a9a74 with TLS and 13 jobs, five times restarted it
+and killed two workers and the leader, and then went back. Ten old blobs were gone, and an unfinished job could not go
+on. A repair had filed copies under their aliases, the originals had been collected as surplus, and the old version
+deleted the copies. The scrub now gives every such file its former name.
+`store.BlobStoreTest.FilesACopyOfAnAliasWhereTheEarlierVersionWouldFindIt` was seen to fail without that. The same run
+now loses nothing, and after `ferry remove --unused` every image and shot is still there. The reproduction's forged
+uploads are refused. The older test of the hash is as strict as it was.

@@ -17,4 +17,4 @@ bakes and rounds. A worker does the same to the key of a receipt.
 **Cost.** On a farm with tokens, each person's first push of a scene reads, sends and bakes all of it, though another has pushed
 it. The blobs are still stored once. The readers of one push need one person's token. `BakeWork` has a new field, `artist`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the reproduction, which holds. It tried nothing more.

@@ -17,4 +17,5 @@ Python runs isolated, and pip requires the hashes in `wheels.txt`. A worker make
 **Cost.** A new pin needs its hashes. They are listed for x86-64 Linux and Python 3.11 to 3.14, and for 3.11 alone in the group
 `cycles`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review installed the group `usd` into an empty folder, and its hashes were
+accepted. The group `cycles` was not tried.

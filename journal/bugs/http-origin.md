@@ -13,4 +13,5 @@ and the browser added the operator's token.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the reproduction, which holds. It saw the test fail with both
+schemes allowed.

@@ -15,4 +15,4 @@ for it, and say so.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the reproduction, which holds. It tried nothing more.

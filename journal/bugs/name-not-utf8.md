@@ -16,4 +16,6 @@ seen to fail without the fix.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review gave Latin-1 names to a source, a scene, an object, a material, a
+texture, a shot file, an artist, a user, a request key, a worker and an output. Each command either worked or exited 2
+at once.

@@ -17,4 +17,8 @@ farm that states no version. A tile state has `FilmLayout::kFormat`, and a job's
 **Cost.** The protocol's version is 37, and the API's 2, so artists must install the new `ferry`. A tile state is two
 bytes longer. States with no format are still read.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review ran thirteen commands of a new client on a farm of 50a9a74, with TLS.
+`wait` hung on a Cryptomatte (see [cryptomatte-loses-its-names](cryptomatte-loses-its-names.md)), and a submit that
+brought a sky sent it without end. That now exits 2 with the reason, as soon as such a farm asks for a blob. This was
+tried by hand, and has no test in the suite, which has no old farm. The version of a scene's or a job's record was tried
+only through the existing tests.

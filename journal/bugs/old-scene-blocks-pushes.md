@@ -17,4 +17,5 @@ it again. A push does without the hint.
 **Cost.** Such a scene's regions and textures are collected after `--keep-unused`. To go back later than that, push it
 again.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran `coordinator/old-scene-blocks-pushes`, which holds. After an
+upgrade from 50a9a74 with TLS, an artist pushed again under an old name, and old scenes were removed and collected.

@@ -16,7 +16,10 @@ the other limits on scenes are. A job's plan lists its images only while it is t
 it names its blobs by SHA-256 and
 writes the 64 bytes that an asset now has in the index.
 
-**Cost.** A push beyond the limit exits 75. A plan is still one message: a farm of two workers with both its tiles and a
-raised `--library-memory` full could pass 32 MB, which was not tried.
+**Cost.** A push beyond the limit exits 75. A plan of over 16 MB goes in pieces, which are a new kind of message.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review found that the reproduction passes vacuously unless its assets have 64
+bytes. Mended, it holds, and its fifth scene is refused. By arithmetic, a few workers that keep all of a full farm's
+tiles and regions could still be due more than 32 MB. So `Endpoint` now sends a large plan in pieces, up to 1 GB.
+`protocol.EndpointTest.APlanThatIsTooLargeForOneMessageArrivesWholeOrNotAtAll` was seen to fail without that. No real
+farm was given such a plan.

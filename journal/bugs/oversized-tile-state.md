@@ -15,4 +15,4 @@ and holds after it.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review put the limit back, and saw the test fail.

@@ -19,4 +19,4 @@ The first stamp is taken from an open descriptor too, so that NFS cannot answer 
 **Cost.** One `fstat` for each read. `ferry bake` and `ferry render` also refuse a file that changes under them, even if only its
 permissions do.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review saw both tests fail with the second stamp ignored.

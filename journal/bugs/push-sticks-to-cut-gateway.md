@@ -14,4 +14,4 @@ two minutes.
 
 **Cost.** A request to a worker that really fails is made once for each gateway.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review saw the test fail with only one gateway tried.

@@ -14,4 +14,7 @@ texels of images that have no stamp. Readers that meet therefore have the same s
 
 **Cost.** Each of several readers hashes the main file's triangles once more. A lone reader does not.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review pushed with up to three readers, with and without `--copies`, while two
+of four disks were under their reserve or just over it. Each gave the scene of a local bake. With every disk under its
+reserve, heartbeats are dropped. Two readers of a scene that the farm held then took 37 s, and gave the right one. A new
+scene was refused, with the reason.

@@ -14,4 +14,5 @@ than the list.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the reproduction, which holds, and is refused for this reason. It
+saw the test fail with the ranges unchecked.

@@ -12,4 +12,5 @@
 
 **Cost.** None. No baker writes such a shot.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the reproduction, which holds. It saw the test fail with the check
+undone. By reading, the Python client uploads no image, and `ferry info` loads none.

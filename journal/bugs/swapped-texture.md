@@ -18,4 +18,6 @@ checksums.
 **Cost.** Textures, the index (`FerryIx5`) and parts (`FerryPt4`) have new formats, so every scene must be baked or pushed again.
 A request for a page is 32 bytes, and was 24. `ferry bake` hashes each texture's texels once more.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review saw the test fail with the fingerprint left out. While a farm ran, it
+swapped 260 blobs of equal sizes on one worker, swapped 165 tile files on another, and overwrote a third's with older
+ones. Frames, fetches and two refinements kept the right bits. The older tests of pages are as strict as they were.

@@ -16,4 +16,6 @@ as a failed try.
 
 **Cost.** Large tiles take more round trips to fetch. The answer to `ReadTiles` has a new field.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review saw both tests fail with the fix undone. Keepers with a cap of 256 MB
+stayed under 70 MB in a flood of 150 such reads, but the gateway did not stay under its own: see
+[viewer-swells-leader](viewer-swells-leader.md). The older test of `FilmKeeper` only moved to a fixture.

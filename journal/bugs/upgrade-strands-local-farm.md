@@ -18,4 +18,7 @@ fail without the fix.
 **Cost.** If a coordinator of another protocol is elected by mistake, the farm's jobs pause and its workers are refused,
 until an old one leads again.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review upgraded a farm of 50a9a74 with TLS and an unfinished job, by `farm up`
+alone and by `farm down` and `farm up`, and killed workers and leaders after it. The job paused, and went on when the
+farm went back, once the bugs in [forged-blob](forged-blob.md) and
+[old-job-kills-every-leader](old-job-kills-every-leader.md) were fixed.
