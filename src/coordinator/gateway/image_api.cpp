@@ -54,7 +54,7 @@ struct ImageApi::Gathering {
   uint32_t round = 0;
   size_t calls = 0;
   bool is_cut_short = false;  // Whether a keeper gave some tiles in this round, and has more.
-  uint64_t bytes = 0;  // Of `response`.
+  uint64_t bytes = 0;         // Of `response`.
   std::optional<Instant> began;
   bool is_over = false;
 
@@ -230,8 +230,8 @@ void ImageApi::ask_holders(const std::shared_ptr<Gathering>& gathering,
   }
 }
 
-// Counts some more bytes of an answer. Large answers have room in the order in which they began, and
-// the first always has. The others are dropped, and their clients ask again.
+// Counts some more bytes of an answer. Large answers have room in the order in which they began,
+// and the first always has. The others are dropped, and their clients ask again.
 void ImageApi::make_room(const std::shared_ptr<Gathering>& growing, uint64_t bytes) {
   const bool was_small = growing->bytes <= kSmallAnswerBytes;
   growing->bytes += bytes;

@@ -32,7 +32,7 @@ class ImageApi {
   GatewayContext& context_;
   BlobReader& blobs_;
   TileReader tiles_;
-  std::vector<std::weak_ptr<Band>> bands_;                 // The bands that are being developed.
+  std::vector<std::weak_ptr<Band>> bands_;               // The bands that are being developed.
   std::vector<std::weak_ptr<Gathering>> large_answers_;  // Those that are partly gathered.
 };
 
