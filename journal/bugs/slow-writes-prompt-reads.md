@@ -9,7 +9,7 @@ key between its claims, and with secrets every coordinator reads the revocations
 1.5 s.
 
 **Fix.** Reads, plain writes and transactions with a condition each have a pace of their own. One that has no recent answer to go
-by is given as long as any other.
+by is given at least as long as a read.
 
 **Test.** `system.etcd_upkeep.Slow.test_a_leader_is_elected_while_writes_are_slow_and_reads_are_prompt`, which was seen to fail
 without the fix.

@@ -16,7 +16,7 @@ constexpr Duration kPatience = 1500ms;
 constexpr Duration kMostPatience = 10s;
 // For a slow cluster, the timeout is this many times its slowest recent answer.
 constexpr int kTimesTheSlowest = 4;
-constexpr Duration kPaceLifetime = 1min;
+constexpr Duration kPaceLifetime = 30s;
 constexpr Duration kLongestRest = 1s;
 constexpr Duration kSlowAnswer = 500ms;
 // For this long, a member that has failed does not take the place of one that is only slow.
@@ -150,16 +150,15 @@ EtcdMetadata::Pace& EtcdMetadata::pace_of(const Transaction& transaction) {
   return paces_[transaction.writes.empty() ? 0 : 1];
 }
 
-// A kind that has no recent answer to go by is given as long as any other.
+// A kind that has no recent answer to go by is given at least as long as a read.
 Duration EtcdMetadata::patience_for(const Transaction& transaction) {
-  Duration longest{};
   for (Pace& pace : paces_) {
     if (runtime_.now() - pace.last_used > kPaceLifetime) pace = {};
-    longest = std::max(longest, pace.patience());
   }
   Pace& own = pace_of(transaction);
   own.last_used = runtime_.now();
-  return own.timeouts_in_a_row > 0 || own.slowest_lately == Duration{} ? longest : own.patience();
+  if (own.timeouts_in_a_row == 0 && own.slowest_lately > Duration{}) return own.patience();
+  return std::max(own.patience(), pace_of({}).patience());
 }
 
 std::optional<TransactionOutcome> EtcdMetadata::conclude(Exchange& exchange) {
