@@ -21,4 +21,7 @@ and `WritesAtLeisureAllLandAndHoldUpNoOther`, of which the last two were also se
 recorded placement may trail the moves by longer than a second, and a new leader then has the workers copy some regions back. A
 studio's own etcd is compacted, so it must serve nothing else.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the three reproductions. `security/etcd-history` held without making one
+request, since the farm refuses the index that it builds: an asset's record has grown by 8 bytes. With that mended, 3,003 requests
+left a member with a heap of 68 MB and a file of 19 MB. The review also raised the alarm by hand. Submits went on within 2 s, even
+with a member dead, and after about 20 s and one election with a member frozen.

@@ -22,7 +22,7 @@ to lead. With one member damaged and another down, the farm waits.
 pages, older contents, and changed keys of jobs or values of the leader's key. No job was lost, and each member healed within 30 s.
 
 An independent review killed, froze, wiped and cut off each way a member that led etcd, with and without secrets, under a stream
-of submits. The term never changed. Submits stood still for up to 3.4 s, and mostly for under 2 s, against up to 2.9 s before the
+of submits. The term never changed. Submits stood still for up to 3.5 s, and mostly for under 2 s, against up to 2.9 s before the
 fix: a silent member can now cost a timeout as the witness too. etcd 3.4.23 is known to give a rare stale read after a pause (its
 issue 20418), for which the warden would have stopped a sound member. Forty pauses did not bring one about. A member is now
 outvoted only by two comparisons in a row, and `cli.StoreComparison.OneStaleReadCondemnsNoMember` was seen to fail without that.

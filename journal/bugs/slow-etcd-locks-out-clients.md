@@ -19,4 +19,5 @@ waits for the leader for as long as its own client does.
 **Cost.** A client leaves a leader that is cut off from etcd after about 5 s, where it took 2.6 s. If etcd's own leader has the
 slow disk, every write still waits for it.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran the three reproductions, which held. A client left a frozen leader as soon
+as before. It made no other attack on the shared probe.
