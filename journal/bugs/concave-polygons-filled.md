@@ -15,4 +15,5 @@ exact, and is refused if clipping it would take minutes. A PLY file with no face
 
 **Cost.** A PLY file of quads is read more slowly, and its faces go through a temporary file.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review rendered PLY files of warped quads, of quads with repeated corners, of mixed faces, and with padding
+after the last face. Outline, depth and albedo were the same as with the old program.

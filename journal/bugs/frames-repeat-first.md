@@ -13,4 +13,5 @@ clips.
 
 **Cost.** A stage is read at each frame even if what varies changes no pixel.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran both reproductions, which hold. It found `system.animation.Usd` as strict as it was: that
+test only gained `--leave-out-unreadable` for its volume, and still requires one warning for all frames.

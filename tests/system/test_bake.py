@@ -4,6 +4,7 @@ import gzip
 import json
 import os
 import resource
+import subprocess
 
 import numpy
 
@@ -203,3 +204,16 @@ class Streaming(BakeTest):
         said = self.ferry("-f", "%M", FERRY, *bake, program="/usr/bin/time").stderr
         self.assertLess(int(said.split()[-1]), 64 << 10)
         self.assertGreater(self.info("out")["triangles"], 2 * 1500 * 1500)
+
+    def test_very_many_named_materials_are_baked_within_memory_or_refused(self):
+        world = "".join(
+            f'MakeNamedMaterial "m{i}" "string type" "diffuse" NamedMaterial "m{i}"\n'
+            f'Shape "trianglemesh" "point3 P" [{i} 0 0 {i + 1} 0 0 {i} 1 0]\n'
+            for i in range(35_000)
+        )
+        self.scene("a.pbrt", world=world)
+        bake = [FERRY, "bake", "a.pbrt", "-o", "out", "--memory", "64MB", "--threads", "2"]
+        result = subprocess.run(["/usr/bin/time", "-f", "%M", *bake], cwd=self.folder, capture_output=True, text=True)
+        self.assertTrue(result.returncode == 0 or "--memory" in result.stderr, result.stderr)
+        with self.known_bug("importers-tables-exceed-memory"):
+            self.assert_memory_under(int(result.stderr.split()[-1]), 64 << 10)
