@@ -44,7 +44,7 @@ their content fails for shuffled faces, and counting within cells of a grid need
 So a triangle is named by a hash of itself and its material, and an instance likewise (ab6b040). Exact copies become one.
 
 Regions are no larger: they keep 32 bits of the name, which only settle ties in distance and draw cut-outs. Two
-neighbours share them once in 4 billion, and a ray would have to meet their edge exactly for a different cut to show. A
+neighbours share them once in 4 billion, and a hash of their corners then [settles the tie](bugs/triangles-that-share-a-name.md). A
 light keeps all 64, to find its row in the table.
 
 ## What an edit must not move

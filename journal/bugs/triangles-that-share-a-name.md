@@ -1,17 +1,19 @@
-# Two triangles can share the 32 bits that settle a tie
+# Two triangles could share the 32 bits that settle a tie
 
-**Status:** open. **Kind:** wrong answer. **Reproductions:** none.
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** none.
 
-**How it showed.** W10 of the ledger, from reading alone. If a ray meets two triangles at exactly one distance, and they share the bits of their names
-that regions keep, the one that is seen may depend on how the scene was cut. That is once in 4 billion ties. That exact copies become one is no fault:
-they have one material and one object, and a ray would see only one.
+**How it showed.** W10 of the ledger. If a ray met two triangles of one material at exactly one distance, and they shared the bits of their names that
+regions keep, a merged tree saw one and a plain search the other. That is once in 4 billion pairs that overlap or touch. Each of 30 such pairs, found by
+a search, showed it. That exact copies become one is no fault: they have one material and one object, and a ray would see only one.
 
-**Cause.** Regions keep 32 bits of a triangle's name.
+**Cause.** Regions keep 32 bits of a triangle's name. Between equal ids, the order of the search decided.
 
-**Fix.** Not tried. Regions could keep all 64 bits, for four more bytes a triangle and a new format.
+**Fix.** A hit also has a 32-bit hash of its triangle's positions, normals and texture coordinates, which decides between equal ids. A tie is so
+settled by 64 bits, as many as a whole name has. No region, id or other choice has changed.
 
-**Test.** None yet. It needs two overlapping triangles whose names collide, which must be searched for.
+**Test.** `render.TiedHits.OfTrianglesWithOneIdAreTheSameHoweverTheyAreFound`, which was seen to fail without the fix.
 
-**Cost.** None.
+**Cost.** A ray that carries a hit takes 4 more bytes on the wire, so the sizes in `protocol.RayRecord`'s tests are 4 larger. A plain search hashes each
+hit that it accepts. That was not timed on a quiet machine.
 
 **Attempts to break it.** None yet.

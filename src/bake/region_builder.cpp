@@ -20,7 +20,8 @@ struct MeshAndMaterial {
 };
 
 // A whole name from content would cost each triangle a surface. Only a light needs it, to find its
-// row in the table. For the rest an id just settles ties, and the material and 32 bits do that.
+// row in the table. For the rest an id just settles ties, and the material and 32 bits do that,
+// with the hash of the triangle's shape where they are not enough.
 std::pair<uint64_t, uint32_t> stored_name(const LooseTriangle& triangle,
                                           const BakedMaterial& material) {
   if (triangle.index != kUnnumbered || emits(material)) return {triangle.mesh, triangle.index};

@@ -22,6 +22,21 @@ inline bool arrives(const Frame& frame, const ShadowRay& shadow, const Hit& hit)
          !frame.objects.shot_lights_block(shadow.extras.link);
 }
 
+// A hash of all that a triangle has at its corners, which is the same in every region that holds
+// it.
+inline uint32_t shape_of(const Region& region, const RegionTriangle& triangle) {
+  uint64_t hash = 0;
+  const auto add = [&](uint64_t word) { hash = std::rotl((hash ^ word) * 0x9e3779b97f4a7c15, 29); };
+  for (const uint32_t vertex : triangle.vertices) {
+    for (const uint64_t word : std::bit_cast<std::array<uint64_t, 2>>(region.vertices[vertex]))
+      add(word);
+    // A region leaves out coordinates that are all zero, of either sign.
+    for (const std::span<const Vec2f> uvs : {region.uvs, region.second_uvs})
+      add(uvs.empty() ? 0 : std::bit_cast<uint64_t>(uvs[vertex] + Vec2f{}));
+  }
+  return static_cast<uint32_t>(scramble(hash));
+}
+
 // One site, with its region in memory.
 struct SiteGeometry {
   Site site;

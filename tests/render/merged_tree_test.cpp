@@ -1,5 +1,9 @@
 #include <gtest/gtest.h>
 
+#include <set>
+#include <unordered_map>
+
+#include "bake/placed_mesh.h"
 #include "base/units.h"
 #include "render/local_tracer.h"
 #include "support/hostile_scene.h"
@@ -53,6 +57,10 @@ class Machine final : private RegionGate, private RegionFinder {
     const HitTriangle found(site, hit);
     return {found.region->corners(*found.triangle),
             found.pose != nullptr ? found.pose->position : Vec3f{}};
+  }
+  Vec2f last_uv(const Hit& hit) {
+    const HitTriangle found({hit.site, nullptr, reader_.get(hit.site)}, hit);
+    return found.region->corner_uvs(*found.triangle, 0).back();
   }
 
  private:
@@ -170,6 +178,72 @@ INSTANTIATE_TEST_SUITE_P(
                       Setting{"Tiny", {2 * kKilobyte}, {}, 1e-5, 25},
                       Setting{"Huge", {2 * kKilobyte, true}, {1e6, 0, 0}, 1e6, 25}),
     ::testing::PrintToStringParamName());
+
+constexpr AssetKey kTexture = 0x7e57;
+
+// Pairs of triangles that overlap in one plane, and share the 32 bits that regions keep of a name.
+std::vector<Mesh> pairs_of_namesakes(bool differ_only_in_uvs) {
+  const auto material =
+      std::make_shared<const Material>(Material{.bindings = {{.texture = kTexture}}});
+  Mesh all{.material = material};
+  for (uint32_t i = 0; i < 300'000; ++i) {
+    const Vec2f uv{to_float(i % 512), to_float(i / 512)};
+    const Vec2f reach = differ_only_in_uvs ? Vec2f{} : uv * 0x1p-6f;
+    all.positions.insert(all.positions.end(),
+                         {{0, 0, 0}, {8 + reach.x, 0, 0}, {0, 8 + reach.y, 0}});
+    all.uvs.insert(all.uvs.end(), {{}, {}, uv});
+    all.triangles.push_back({3 * i, 3 * i + 1, 3 * i + 2});
+  }
+  MaterialTable materials;
+  const Transform identity;
+  const PlacedMesh placed(all, identity, materials, "here");
+  std::unordered_map<uint32_t, uint32_t> by_name;
+  std::vector<Mesh> pairs;
+  for (uint32_t i = 0; i < placed.size(); ++i) {
+    const auto [first, is_new] = by_name.emplace(static_cast<uint32_t>(placed.triangle(i).mesh), i);
+    if (is_new) continue;
+    Mesh& pair =
+        pairs.emplace_back(Mesh{.material = material, .triangles = {{0, 1, 2}, {3, 4, 5}}});
+    for (const uint32_t triangle : {first->second, i}) {
+      for (const uint32_t vertex : all.triangles[triangle]) {
+        pair.positions.push_back(all.positions[vertex]);
+        pair.uvs.push_back(all.uvs[vertex]);
+      }
+    }
+  }
+  return pairs;
+}
+
+TEST(TiedHits, OfTrianglesWithOneIdAreTheSameHoweverTheyAreFound) {
+  Random random(1);
+  std::vector<Cast> casts;
+  for (const float x : {0.5f, 2.0f, 3.0f, 6.0f})
+    casts.push_back(Cast::of_path({{x, 1, 1}, {0, 0, -1}}, {}));
+  for (const bool differ_only_in_uvs : {false, true}) {
+    const std::vector<Mesh> pairs = pairs_of_namesakes(differ_only_in_uvs);
+    ASSERT_FALSE(pairs.empty());
+    for (const Mesh& pair : pairs) {
+      SourceScene source = hostile_scene(Transform::translate({0, 0, -50}));
+      source.meshes.push_back(pair);
+      source.textures[kTexture] = {1, 1, TexelFormat::kLinear8, {0}};
+      std::set<std::vector<float>> outcomes;
+      for (const Cut& cut : {Cut{}, Cut{4 * kKilobyte}}) {
+        const BakedScene scene(source, cut);
+        Machine machine(scene);
+        for (const float share : {0.0f, 0.5f, 1.0f}) {
+          machine.merge(share, 20, 0, random);
+          std::vector<float> seen;
+          for (const Cast& cast : machine.cast(casts)) {
+            ASSERT_EQ(cast.hit.distance, 1);
+            seen.insert(seen.end(), {machine.last_uv(cast.hit).x, machine.last_uv(cast.hit).y});
+          }
+          outcomes.insert(seen);
+        }
+      }
+      EXPECT_EQ(outcomes.size(), 1);
+    }
+  }
+}
 
 struct Rendered {
   std::vector<Sum> sums;

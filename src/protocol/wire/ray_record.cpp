@@ -59,7 +59,7 @@ constexpr size_t size_of(uint8_t tag) {
   return common + sizeof(PathRay::sample) +
          ((tag & kFromCamera) != 0 ? 0 : sizeof(Ray) + 1 + kStateBytes) +
          (has_panes ? sizeof(PathRay::panes) : 0) +
-         (has_end ? sizeof(TriangleId) + 4 + 3 * number : 0);
+         (has_end ? sizeof(TriangleId) + sizeof(Hit::shape) + 4 + 3 * number : 0);
 }
 
 constexpr auto kSizes = [] {
@@ -253,6 +253,7 @@ void RayRecord::write(Bytes& out, const PathRay& path, const Hit& hit, Cursor cu
   if (has_panes) record.put(path.panes);
   if (has_hit) {
     record.put(hit.id);
+    record.put(hit.shape);
     record.put(hit.distance);
     for (const uint32_t number : {hit.site, hit.triangle, instance}) record.put_number(number);
   }
@@ -296,6 +297,7 @@ Cursor RayRecord::read(ByteReader& reader, PathRay& path, Hit& hit, CarriedInsta
   hit = {};
   if (record.has(kHasEnd)) {
     hit.id = record.get<TriangleId>();
+    hit.shape = record.get<uint32_t>();
     hit.distance = record.get<float>();
     for (uint32_t* number : {&hit.site, &hit.triangle, &hit.instance})
       *number = record.get_number();

@@ -168,6 +168,7 @@ void MergedCaster::name_hits(std::vector<Cast*>& unfinished) {
     }
     cast->hit = location.hit;
     cast->hit.id = location.id();
+    if (is_unfinished) cast->hit.shape = location.shape();
     cast->hit.distance = distance;
     if (triangle.instance.kind() == MergedLink::kCutInstance) {
       cast->hit.instance = carried_.add(

@@ -15,7 +15,8 @@ bool MergedSearch::passes_close_look(const MergedTriangle& triangle, bool is_tie
   }
   if (cast_->filter != nullptr && cast_->filter->ignores(location.object())) return false;
   const TriangleId id = location.id();
-  if (is_tied && id >= rival.id()) return false;
+  if (is_tied && (id > rival.id() || (id == rival.id() && location.shape() >= rival.shape())))
+    return false;
   const RegionSurface& surface = location.geometry->surfaces[location.triangle().surface];
   if (surface.cut_out != RegionSurface::kOpaque &&
       is_cut_out(*location.resident, *location.geometry, location.triangle(), id, cast_->ray,

@@ -11,7 +11,7 @@ namespace ferry {
 struct MergedTriangle {
   static constexpr MergedLink kInWorld = {0};
 
-  // Where it lies in memory, and its hit, which lacks the id, the distance and any pose.
+  // Where it lies in memory, and its hit, which lacks the id, the shape, the distance and any pose.
   struct Location {
     const RegionTriangle& triangle() const { return geometry->triangles[hit.triangle]; }
     NameKey object() const {
@@ -21,6 +21,7 @@ struct MergedTriangle {
       return triangle_id(instance_id, geometry->surfaces[triangle().surface].mesh,
                          triangle().index);
     }
+    uint32_t shape() const { return shape_of(*geometry, triangle()); }
 
     const ResidentRegion* resident;  // Null if its region is no longer in memory.
     const Region* geometry;

@@ -47,14 +47,18 @@ TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
   expect_round_trip(path, {}, 0, 50);
   path.panes = 0;
   path.bounce = kMaxBounces;
-  const Hit hit{.id = 0x0123456789abcdef, .distance = 2.5f, .site = 77, .triangle = 0xfffe};
+  const Hit hit{.id = 0x0123456789abcdef,
+                .distance = 2.5f,
+                .site = 77,
+                .triangle = 0xfffe,
+                .shape = 0x76543210};
   expect_round_trip(path, {}, 0xfffe, 48);
   expect_round_trip(path, {}, 0xffff, 50);
-  expect_round_trip(path, hit, kNoSite, 66);
-  expect_round_trip(path, {7, 1, 77, 0xffff, 3}, 5, 74);
-  expect_round_trip(path, {7, 1, Hit::kShotLight}, 5, 74);
+  expect_round_trip(path, hit, kNoSite, 70);
+  expect_round_trip(path, {7, 1, 77, 0xffff, 3}, 5, 78);
+  expect_round_trip(path, {7, 1, Hit::kShotLight}, 5, 78);
   expect_round_trip({.pixel = {3, 30'000}, .sample = 0xffff}, {}, 0, 9);
-  expect_round_trip({.pixel = {3, 4}}, hit, 0, 27);
+  expect_round_trip({.pixel = {3, 4}}, hit, 0, 31);
 }
 
 TEST(RayRecord, KeepsEveryBitOfAShadowRay) {
@@ -130,7 +134,7 @@ TEST(RayRecord, CarriesTheInstancesOfARayToAnotherTracer) {
   Bytes records;
   RayRecord::write(records, {.bounce = 1}, {7, 1, 0, 9, 100'000},
                    {.site = 5, .clear = kInfinity, .own_instance = 11}, {&instance, &pending});
-  EXPECT_EQ(records.size(), 66 + 1 + 88 + 8 + 8 + 2 * 96);
+  EXPECT_EQ(records.size(), 70 + 1 + 88 + 8 + 8 + 2 * 96);
 
   CarriedInstances carried;
   carried.add(CarriedInstance{});
