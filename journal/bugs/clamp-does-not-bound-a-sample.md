@@ -3,7 +3,7 @@
 **Status:** open. **Kind:** broken promise. **Reproductions:** its test.
 
 **How it showed.** `clamp` was promised to be the most that one sample's indirect light may add. In a glowing box with 7 bounces and a clamp
-of 0.1, a sample now adds several times that. The bound is twice the clamp for each indirect bounce, or three times in fog.
+of 0.1, a sample now adds up to 1.2. The bound is twice the clamp for each indirect bounce, or three times in fog.
 
 **Cause.** [The fix of a worse bug](clamp-charges-blocked-light.md) clamps each contribution by itself.
 
