@@ -56,6 +56,10 @@ TEST(Simulation, KeepsThePromisesOnANearlyFullFarmThroughEveryFault) {
   expect_promises_kept({.tight = true}, 12, {kFrame, kShortOfMemory});
 }
 
+TEST(Simulation, CallsNoWorkerDrainedWhileAShotIsOnItsWayToIt) {
+  expect_promises_kept({.seed = 92700538, .wrangler = true, .janitor = true, .bakes = true}, 1, {});
+}
+
 TEST(Simulation, PausesForLostRegionsAndResumes) {
   expect_promises_kept({.faults = "lose-region"}, 40, {kPause, kLongPause, kResumption, kLostTile});
 }

@@ -72,6 +72,11 @@ void ShotStore::review() {
   }
 }
 
+bool ShotStore::is_copying_to(WorkerNumber worker) const {
+  return std::ranges::any_of(being_copied_,
+                             [&](const auto& copy) { return copy.second == worker; });
+}
+
 // Repair does not wait for a holder that is down. If it returns, its copy is collected as surplus.
 void ShotStore::repair(const pb::BlobRef& blob) {
   const BlobId id = blob_id(blob);
@@ -82,7 +87,7 @@ void ShotStore::repair(const pb::BlobRef& blob) {
   pb::Request request;
   *request.mutable_copy_blob()->mutable_blob() = blob;
   request.mutable_copy_blob()->mutable_sources()->Add(sources.begin(), sources.end());
-  being_copied_.insert(id);
+  being_copied_[id] = chosen[0];
   const auto end = lifetime_.guard([this, id] { being_copied_.erase(id); });
   context_.endpoint.call(membership_[chosen[0]].record.address(), std::move(request), kCopyTimeout,
                          [&runtime = context_.runtime, end](const pb::Response&) {

@@ -27,6 +27,8 @@ class ShotStore {
 
   // Call it once a tick. It checks the copies of the next few blobs.
   void review();
+  // Whether the worker may be about to gain a copy that the directory does not list yet.
+  bool is_copying_to(WorkerNumber worker) const;
 
  private:
   struct Blob {
@@ -43,7 +45,7 @@ class ShotStore {
   uint64_t bytes_ = 0;
   BlobId reviewed_to_;
   Instant next_round_;
-  std::set<BlobId> being_copied_;
+  std::map<BlobId, WorkerNumber> being_copied_;  // To whom.
   Lifetime lifetime_;
 };
 

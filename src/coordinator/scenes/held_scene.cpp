@@ -113,15 +113,23 @@ uint64_t HeldScene::replica_bytes(WorkerNumber worker) const {
                                                  membership_[worker].record.memory());
 }
 
+// A copy that the worker has been told to fetch may arrive at any moment, so it counts as its own.
 size_t HeldScene::count_relying_on(WorkerNumber worker) const {
   if (!record_.was_held()) return 0;
-  return std::ranges::count_if(copies_.reported_by(worker), [&](uint32_t region) {
+  std::vector<uint32_t> regions;
+  std::ranges::set_union(copies_.reported_by(worker), copies_.regions_of(worker),
+                         std::back_inserter(regions));
+  const auto is_short = [&](uint32_t region) {
+    if (copies_.servers()[region] == kNoWorker && !copies_.is_whole_on(worker, region))
+      return false;
     Holders others = holders(region);
     std::erase_if(others, [&](WorkerNumber other) {
       return !membership_.is_staying(other) || !copies_.is_whole_on(other, region);
     });
     return membership_.copies_among(others) < 2;
-  });
+  };
+  const size_t count = std::ranges::count_if(regions, is_short);
+  return max<size_t>(count, has_its_index() && staying_common_copies_ < 2 ? 1 : 0);
 }
 
 size_t HeldScene::review() {

@@ -74,6 +74,16 @@ TEST_F(HeldSceneTest, ARegionIsNotLostWhileAHolderIsStillListingItsOwn) {
   EXPECT_EQ(scene.info().lost_regions(), 1);
 }
 
+TEST_F(HeldSceneTest, ADrainWaitsForWhatTheWorkerMayStillBeFetching) {
+  HeldScene& scene = leader_.scene();
+  scene.hear(0, pb::SceneReport());
+  leader_.workers.get().set_draining(0, true);
+  leader_.run_for(1s);
+  EXPECT_EQ(scene.count_relying_on(0), 2);
+  for (const WorkerNumber worker : {1, 2}) leader_.report_regions(worker, {0, 1, 2});
+  EXPECT_EQ(scene.count_relying_on(0), 0);
+}
+
 TEST_F(HeldSceneTest, ACopyOnAWorkerThatIsLeavingDoesNotCount) {
   leader_.workers.get().set_draining(1, true);
   leader_.run_for(200ms);
