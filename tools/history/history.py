@@ -36,8 +36,9 @@ class Register:
 class History:
     def __init__(self, events):
         self.events = events
+        _, self.kept_jobs, self.kept_seconds = events[0].get("limits") or DEFAULT_LIMITS
         self.calls = self.of_kind("call")
-        self.submits = [call for call in self.calls if call["verb"] in SUBMITS]
+        self.submits = [call for call in self.calls if call["verb"] in SUBMITS and "key" in call]
         self.acknowledgements = {}  # Job to the first submit that returned it.
         self.job_of_key = {}
         for call in sorted(self.submits, key=lambda call: call["end"]):
@@ -54,13 +55,13 @@ class History:
         self.healed = min((event["start"] for event in self.of_kind("healed")), default=math.inf)
         self.lost_last_copies = bool(self.of_kind("second loss"))
         self.endings = {job: self.ending(job) for job in self.acknowledgements}
-        _, self.kept_jobs, self.kept_seconds = events[0].get("limits") or DEFAULT_LIMITS
         self.image_removals = [call for call in self.calls if call.get("images")]
         self.settings = {
             job: {"paused_by_request": Register(False), "priority": Register(0)}
             for job in self.acknowledgements
         }
         self.is_named = collections.defaultdict(lambda: Register(False, True))  # By scene.
+        self.meanings = collections.defaultdict(lambda: Register(None))  # By a name that moves.
         self.is_draining = collections.defaultdict(lambda: Register(False))  # By worker.
         for call in self.calls:
             self.note_writes(call)
@@ -72,6 +73,8 @@ class History:
             self.settings[call["job"]][name].write(call, value, is_made)
         if scene := call.get("scene") or call.get("removes"):
             self.is_named[scene].write(call, "scene" in call, succeeded)
+        if "means" in call:
+            self.meanings[call["name"]].write(call, call["means"], succeeded)
         if "worker" in call:
             self.is_draining[call["worker"]].write(call, call["draining"], succeeded)
 
@@ -123,15 +126,22 @@ class History:
             return any(
                 one["worker"] == call["worker"] and one["start"] < call["end"] for one in forgets
             )
+        if "key_of" in call:
+            return True
+        job = self.job(call)
+        if "key" in call and job and self.acknowledgements[job]["end"] < call["start"]:
+            return self.finds_expired(call | {"job": job, "refines": None})
         scene = call.get("removes") or call.get("order", {}).get("scene")
+        if "name" in call.get("order", {}):
+            return False  # Such names are never removed.
         if scene and "job" not in call and False in self.is_named[scene].values(call):
             return True
         return self.finds_expired(call)
 
-    def meets_a_hoard(self, call):
-        """Whether it ran while the disks were small, and shots had taken the room for scenes."""
-        hoards = self.of_kind("hoard")
-        return any(one["start"] < call["end"] and call["start"] < one["end"] for one in hoards)
+    def may_have_lost_its_job(self, submit):
+        """Whether a job that it made could have expired before the key's number was learnt."""
+        learnt = self.acknowledgements.get(self.job(submit), {"end": math.inf})["end"]
+        return learnt > submit["start"] + self.kept_seconds
 
     def of_kind(self, kind):
         return [event for event in self.events if event["kind"] == kind]
@@ -164,6 +174,8 @@ class History:
                 if listed["job"] in self.acknowledgements:
                     yield listed["job"], listed["state"], listed["least_samples"], None
         elif job is not None and "tiles" in call.get("image", {}):
+            if "job" not in call and self.may_have_lost_its_job(call):
+                return
             counts = [count or 0 for count, _ in call["image"]["tiles"]]
             yield job, None if call["verb"] == "preview" else "done", min(counts), counts
         elif call["verb"] == "cancel" and call["exit"] == 0:
@@ -173,6 +185,7 @@ class History:
     def wanted_references(self):
         for call in self.images():
             order = self.order(call)
+            yield order
             for count in {count for count, _ in call["image"]["tiles"]}:
                 if count and 0 < count <= order["spp"]:
                     yield order | {"spp": count}
