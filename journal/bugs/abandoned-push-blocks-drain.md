@@ -13,4 +13,4 @@ been confirmed, and it is held only on workers that are staying.
 
 **Cost.** A push that is resumed sends again what only the drained worker had.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the change and ran the reproduction again, and found nothing.

@@ -18,3 +18,6 @@ work, as it did a lone worker.
 
 **Attempts to break it.** A sweep of the simulator found that one broken link could put the only worker of a domain in quarantine, and
 so stop all new work (`--seed 11001633 --wrangler`). The other end is now chosen.
+
+An independent review ran `coordinator/one-domain-acknowledged` again, and read `is_down_to_one`. It excuses only new work that is
+refused for too few workers while one domain is left, and that work must still finish once another joins.

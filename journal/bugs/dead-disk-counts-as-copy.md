@@ -16,4 +16,4 @@ Nothing that cannot be read is deleted.
 
 **Cost.** A disk that fills up is also read through once.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the change and ran the reproduction again, and found nothing.

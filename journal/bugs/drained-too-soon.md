@@ -17,4 +17,7 @@ its copies do not count.
 
 **Cost.** A drain waits for a new leader to read every index. `status` shows regions as short of a copy during a drain.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review swept the simulator, and found a worker called drained just before a shot's repair
+reached it (`--seed 92700538 --janitor --wrangler --bakes`). A drain now waits for such copies, and for the regions and indices that
+the worker may still be fetching. That seed is now `simulator.Simulation.CallsNoWorkerDrainedWhileAShotIsOnItsWayToIt`. The seed and
+`coordinator.HeldSceneTest.ADrainWaitsForWhatTheWorkerMayStillBeFetching` were seen to fail without the fix.

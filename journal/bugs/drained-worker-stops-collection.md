@@ -14,4 +14,4 @@ workers say that they deleted.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the change and ran the reproduction again, and found nothing.

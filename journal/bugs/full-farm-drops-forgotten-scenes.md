@@ -17,4 +17,4 @@ ahead of etcd, or is another farm's, records that, and no stray goes early until
 have a new file, `library/mark`, which they sync after each push or removal. Heartbeats, plans and the farm's record have a new
 field.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the change and ran its test, and found nothing.

@@ -16,4 +16,5 @@ simulator has the fault `garbling-disk`.
 **Cost.** One more read for each blob of up to a megabyte, and for each file of tile states, which a preview waits for. Larger
 blobs were read back already.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the change, ran the reproduction again and swept the simulator with this fault,
+and found nothing.

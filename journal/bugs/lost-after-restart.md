@@ -14,4 +14,4 @@ counted as room that the worker will need. `status` and jobs wait up to 10 s for
 
 **Cost.** `SceneReport` has a new field. `status` may wait for a moment after a restart.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the change and ran the reproduction again, and found nothing.

@@ -17,4 +17,5 @@ expect the refinement to be acknowledged.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review ran the reproduction again, and read the changed test. It is as strict as it was:
+one repeated submit must still bring back both blobs, and the refined image must still have the right bits.

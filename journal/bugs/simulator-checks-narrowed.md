@@ -21,3 +21,9 @@ That is [an open bug](large-orders-miss-the-time-bound.md).
 seeds that it used to judge: it took the farm's start for a disturbance, and so excused a false accusation for the first 25 s, and
 silence for the first 30. Those seeds are judged from the start again. The bound on time is never longer than it was, and admission is
 stricter. A missing successor is excused only if the janitor tried to remove that very job.
+
+An independent review swept about 4,400 new seeds over every mode, and eight failed. Three were a sound job made to rest by the
+watch for stalls, two missed the bound on time, one was a wrong refusal and one a drain that ended too soon. One is open:
+[rays-pass-their-budget](rays-pass-their-budget.md). It also read the history checker's larger disks for a hoard. That is stricter
+than the excuse that they replace, and the hoard's 300 shots can still fill them. The planted patches that were rewritten were read,
+but not run.

@@ -58,7 +58,7 @@ TEST(Simulation, KeepsThePromisesOnANearlyFullFarmThroughEveryFault) {
 }
 
 TEST(Simulation, CallsNoWorkerDrainedWhileAShotIsOnItsWayToIt) {
-  expect_promises_kept({.seed = 92700538, .wrangler = true, .janitor = true, .bakes = true}, 1, {});
+  expect_promises_kept({.seed = 92700538, .janitor = true, .wrangler = true, .bakes = true}, 1, {});
 }
 
 TEST(Simulation, PausesForLostRegionsAndResumes) {
@@ -122,6 +122,13 @@ TEST(Simulation, FinishesLargeOrdersInTimeOnOneSmallWorker) {
     ferry::testing::known_bug("large-orders-miss-the-time-bound", !is_late, outcome.violation);
     EXPECT_TRUE(is_late || outcome.violation.empty()) << outcome.violation;
   }
+}
+
+TEST(Simulation, KeepsTheRaysOfATinyWorkerWithinItsBudget) {
+  const Outcome outcome = simulate(Variation{.seed = 91300554, .janitor = true}.scenario());
+  const bool is_over = outcome.violation.find("of rays waiting") != std::string::npos;
+  ferry::testing::known_bug("rays-pass-their-budget", !is_over, outcome.violation);
+  EXPECT_TRUE(is_over || outcome.violation.empty()) << outcome.violation;
 }
 
 TEST(Simulation, GetsRoundAWorkerThatStaysCutOff) {
