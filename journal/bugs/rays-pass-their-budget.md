@@ -2,12 +2,12 @@
 
 **Status:** open. **Kind:** broken promise. **Reproductions:** `ferry_simulator --seed 91300554 --janitor`.
 
-**How it showed.** In one seed of about 4,400, a worker had 9.03 KB of rays waiting against a budget of 8.96 KB. The seed ended there.
+**How it showed.** In one seed of about 4,400, a worker had 9.09 KB of rays waiting against a budget of 8.96 KB. The seed ended there.
 
-**Cause.** It was not confirmed. By the code, each range of paths that a home starts takes 200 bytes in the inbox, and a deferred run is
-released whole, and neither is checked against the budget. Both are bounded by kilobytes, which the smallest real worker would not notice.
+**Cause.** Rays are let into the inbox by their bytes, but the inbox is charged for what its bundles allocate. In this seed one addition
+took a bundle from 5,773 to 8,412 bytes. A bundle holds 7 KB of rays at most, so a real worker would not notice the excess.
 
-**Fix.** None was tried. What is left to try is to start no paths, and release no run, that the inbox has no room for.
+**Fix.** None was tried. What is left to try is to let rays in by the memory that they will take, or to cut bundles by the budget.
 
 **Test.** `simulator.Simulation.KeepsTheRaysOfATinyWorkerWithinItsBudget`, which is expected to fail. Any other violation fails it.
 
