@@ -57,6 +57,10 @@ TEST(Simulation, KeepsThePromisesOnANearlyFullFarmThroughEveryFault) {
   expect_promises_kept({.tight = true}, 12, {kFrame, kShortOfMemory});
 }
 
+TEST(Simulation, CallsNoWorkerDrainedWhileAShotIsOnItsWayToIt) {
+  expect_promises_kept({.seed = 92700538, .janitor = true, .wrangler = true, .bakes = true}, 1, {});
+}
+
 TEST(Simulation, PausesForLostRegionsAndResumes) {
   expect_promises_kept({.faults = "lose-region"}, 40, {kPause, kLongPause, kResumption, kLostTile});
 }
@@ -118,6 +122,13 @@ TEST(Simulation, FinishesLargeOrdersInTimeOnOneSmallWorker) {
     ferry::testing::known_bug("large-orders-miss-the-time-bound", !is_late, outcome.violation);
     EXPECT_TRUE(is_late || outcome.violation.empty()) << outcome.violation;
   }
+}
+
+TEST(Simulation, KeepsTheRaysOfATinyWorkerWithinItsBudget) {
+  const Outcome outcome = simulate(Variation{.seed = 91300554, .janitor = true}.scenario());
+  const bool is_over = outcome.violation.find("of rays waiting") != std::string::npos;
+  ferry::testing::known_bug("rays-pass-their-budget", !is_over, outcome.violation);
+  EXPECT_TRUE(is_over || outcome.violation.empty()) << outcome.violation;
 }
 
 TEST(Simulation, GetsRoundAWorkerThatStaysCutOff) {
