@@ -8,6 +8,8 @@ marks it with †.
 Start with [forwarding-rays](forwarding-rays.md), [exact-hits](exact-hits.md), [film-and-counts](film-and-counts.md),
 [flow-control](flow-control.md) and [new-views](new-views.md).
 
+[bugs/](bugs/README.md) has a file for each bug that the reviews found, with its cause, its fix and its test.
+
 Many figures come from one run on a busy machine, and each entry says how far to trust its own. A dash means that the choice was
 made by argument. [bench/README.md](../bench/README.md) defines the sizes (small, standard, wide, thousand, studio), and the
 [glossary](../docs/glossary.md) has the words, including those that only older entries use. An entry names files as they were at
