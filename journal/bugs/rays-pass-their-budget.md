@@ -10,6 +10,7 @@ took a bundle from 5,773 to 8,412 bytes. A bundle holds 7 KB of rays at most, so
 **Fix.** None was tried. What is left to try is to let rays in by the memory that they will take, or to cut bundles by the budget.
 
 **Test.** `simulator.Simulation.KeepsTheRaysOfATinyWorkerWithinItsBudget`, which is expected to fail. Any other violation fails it.
+The seed showed the bug on two builds, but later changes have moved its course, and it now passes. The cause is still there.
 
 **Cost.** None.
 
