@@ -18,7 +18,6 @@ farm that states no version. A tile state has `FilmLayout::kFormat`, and a job's
 bytes longer. States with no format are still read.
 
 **Attempts to break it.** An independent review ran thirteen commands of a new client on a farm of 50a9a74, with TLS.
-`wait` hung on a Cryptomatte (see [cryptomatte-loses-its-names](cryptomatte-loses-its-names.md)), and a submit that
-brought a sky sent it without end. That now exits 2 with the reason, as soon as such a farm asks for a blob. This was
-tried by hand, and has no test in the suite, which has no old farm. The version of a scene's or a job's record was tried
-only through the existing tests.
+`wait` hung on a Cryptomatte, which is fixed: see [cryptomatte-loses-its-names](cryptomatte-loses-its-names.md). A push
+exits 2 and gives the reason. A submit exits 2 as well, but says only that the farm does not know the key `far_clip`.
+The rest worked, or gave the reason.

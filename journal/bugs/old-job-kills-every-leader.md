@@ -19,7 +19,7 @@ missing. The worker then enrolls again, and the farm takes a new id, and numbers
 
 **Cost.** Records of jobs and scenes have new fields. A job that is set aside is not listed. A farm whose own record is
 lost restarts its workers, and may use again the numbers of expired jobs that came after the last that it keeps. An
-image's `ferry:camera` leaves out the clipping planes.
+image's `ferry:camera` gives the clipping planes as zero.
 
 **Attempts to break it.** An independent review upgraded a farm, rendered one frame, and went back to 50a9a74. Every old
 leader then exited, because the new job's shot had the key `far_clip`. A recorded shot now has no clipping planes, and

@@ -111,7 +111,7 @@ pb::ApiResponse FarmClient::exchange(WebClient& connection, const pb::ApiRequest
       decode_response(route_of(request), {response.status, std::move(response.body)});
   // A farm of version 1 does not look at a request's version, and names blobs by another hash.
   if ((request.has_find_baked() || request.has_push() || request.has_upload() ||
-       request.has_download() || !answer.wanted().empty()) &&
+       request.has_download()) &&
       answer.status() == pb::ApiResponse::OK && answer.api_version() == 0) {
     return api_refusal(pb::ApiResponse::BAD_INPUT,
                        "the farm runs an earlier version of Ferry; install the same version here");

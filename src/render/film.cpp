@@ -1,7 +1,6 @@
 #include "render/film.h"
 
 #include "render/cryptomatte.h"
-#include "shading/light_groups.h"
 #include "shading/shot_json.h"
 
 namespace ferry {
@@ -35,11 +34,14 @@ Image image_header(const Shot& shot, const BlobId& scene) {
       image.half_channels.insert(channel.name);
   }
   image.channels.try_emplace(kSamplesChannel);
+  // A farm records no clipping planes, so every image gives them as zero.
+  CameraSettings camera = shot.camera;
+  camera.near_clip = camera.far_clip = 0;
   image.attributes = {{"ferry:scene", scene.hex()},
                       {"ferry:seed", std::to_string(shot.seed)},
                       {"ferry:samples", static_cast<int>(shot.samples)},
                       {"ferry:bounces", static_cast<int>(shot.bounces)},
-                      {"ferry:camera", camera_to_json(bare_shot(shot).camera)}};
+                      {"ferry:camera", camera_to_json(camera)}};
   if (layout.has_mattes()) add_cryptomatte_layers(image);
   return image;
 }

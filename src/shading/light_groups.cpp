@@ -27,8 +27,6 @@ LightGroup LightGroups::of(const Light& light) const {
 
 Shot bare_shot(const Shot& shot) {
   Shot bare = shot;
-  // The first version of Ferry cannot lead a farm that has recorded a key which it does not know.
-  bare.camera.near_clip = bare.camera.far_clip = 0;
   bare.materials.clear();
   bare.groups.clear();
   bare.objects.clear();

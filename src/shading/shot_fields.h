@@ -115,10 +115,11 @@ void describe(Is<CameraSettings> auto& camera, auto& field) {
   field("focus_distance", camera.focus_distance, kLength);
   field("orthographic_height", camera.orthographic_height, {0});
   field("exposure", camera.exposure, {0});
-  constexpr bool kIsRead = !std::is_const_v<std::remove_reference_t<decltype(camera)>>;
-  if (kIsRead || camera.near_clip != 0) field("near_clip", camera.near_clip, {0});
-  if (kIsRead || camera.far_clip != 0) field("far_clip", camera.far_clip, {0});
-  if (kIsRead || camera.motion != CameraMotion{}) field("motion", camera.motion, {});
+  field("near_clip", camera.near_clip, {0});
+  field("far_clip", camera.far_clip, {0});
+  if (!std::is_const_v<std::remove_reference_t<decltype(camera)>> ||
+      camera.motion != CameraMotion{})
+    field("motion", camera.motion, {});
 }
 
 void describe(Is<PixelFilter> auto& filter, auto& field) {

@@ -22,6 +22,14 @@ uint64_t film_bytes(const Shot& shot) {
          (FilmLayout(shot).channel_count() * kUsualSumBytes + covers * kCoverBytes);
 }
 
+// The first version of Ferry cannot lead a farm that has recorded a key which it does not know.
+std::string recorded_json(Shot bare) {
+  constexpr std::string_view kClipping = R"(, "near_clip": 0, "far_clip": 0)";
+  bare.camera.near_clip = bare.camera.far_clip = 0;
+  std::string json = shot_to_json(bare);
+  return json.erase(json.find(kClipping), kClipping.size());
+}
+
 }  // namespace
 
 pb::JobRecord outline_of(const pb::SubmitRequest& request) {
@@ -89,7 +97,7 @@ pb::JobRecord new_job_record(const pb::SubmitRequest& request, const pb::SceneRe
   record.set_scene_images(static_cast<uint32_t>(own - record.mutable_images()->begin()));
   record.set_frame_bytes(
       MemoryBudget::frame_bytes(shot, request.shot().size(), scene.table_lights(), image_bytes));
-  record.set_bare_shot(shot_to_json(bare_shot(shot)));
+  record.set_bare_shot(recorded_json(bare_shot(shot)));
   if (record.ByteSizeLong() > kMaxRecordBytes) {
     throw BadInput(
         "the shot names {} images, and with its settings that is more than a farm records",
@@ -120,7 +128,7 @@ pb::JobRecord new_refinement_record(const pb::SubmitRequest& request, const Job&
   *record.mutable_images() = old.images();
   record.set_scene_images(old.scene_images());
   record.set_shot_name(old.shot_name());
-  record.set_bare_shot(shot_to_json(shot));
+  record.set_bare_shot(recorded_json(shot));
   record.set_frame_bytes(old.frame_bytes());
   record.set_film_bytes(film_bytes(shot));
   record.set_tiles(old.tiles());
