@@ -48,6 +48,13 @@ TEST(Simulation, SharesTheFarmBesideAFlood) {
                        {kRivalry, kTakeover});
 }
 
+TEST(Simulation, SharesTheFarmWithASmallJobBesideAFlood) {
+  const Outcome outcome = simulate(Variation{.seed = 91500030, .flood = true}.scenario());
+  const bool is_unfair = outcome.violation.find("of the farm too much") != std::string::npos;
+  ferry::testing::known_bug("flood-gets-too-much", !is_unfair, outcome.violation);
+  EXPECT_TRUE(is_unfair || outcome.violation.empty()) << outcome.violation;
+}
+
 TEST(Simulation, TracesInstancesThatNearlyFillTheFarm) {
   expect_promises_kept({.faults = "kill-worker,kill-leader,partition", .tight = true}, 12,
                        {kHop, kShortOfMemory});
