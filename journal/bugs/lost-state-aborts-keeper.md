@@ -15,4 +15,4 @@ The two unit tests were seen to fail without the fix.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review reran `worker/failed-read-aborts-keeper` and the 240 farms with full disks, and all held.

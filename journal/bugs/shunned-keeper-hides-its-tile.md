@@ -10,7 +10,8 @@ keeper was never told to fetch it.
 
 **Fix.** A tile's first keeper is always named as a source.
 
-**Test.** `simulator.Simulation.TakesNoDiskForHungWhenAllAreBusy`, which was seen to fail without the fix.
+**Test.** `simulator.Simulation.TakesNoDiskForHungWhenAllAreBusy`, which was seen to fail without the fix, and
+`coordinator.StallWatchTest.ASecondKeeperIsToldOfItsFirstsStateThoughEveryWorkerIsShunned`, which was not run without it.
 
 **Cost.** None.
 

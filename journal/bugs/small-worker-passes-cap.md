@@ -17,4 +17,7 @@ Both were seen to fail without the fix.
 
 **Cost.** Meanwhile that worker is spared the other jobs too, since rays are routed by scene.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review had a worker of 64 MB join a frame whose index is 21.5 MB. The blob fitted its budget
+and the loaded index did not, so it reached 70 MB. The leader now says in a scene's plan when it is too large for the worker, which
+is a new field. The same worker then stayed at 26 MB (`simulator.Stalls.ANewcomerLoadsNoSceneWhoseIndexFitsItOnlyAsABlob`, seen to fail without the fix). For the moment in
+which a new leader has not read the index, a newcomer still has only the blob's size to go by.

@@ -1,8 +1,9 @@
 #include <gmock/gmock.h>
 
+#include "protocol/memory_budget.h"
 #include "simulator/artist.h"
 #include "simulator/farm.h"
-#include "worker/trace/tracer.h"
+#include "worker/trace/bundle_tracer.h"
 
 namespace ferry::simulator {
 namespace {
@@ -52,9 +53,9 @@ class Stalls : public ::testing::Test {
     return condition();
   }
 
-  Artist& order() {
-    Order& order = orders_.emplace_back(fmt::format("ann/{}", orders_.size()), toy_scenes().front(),
-                                        12, 8, timeline_.random());
+  Artist& order(const ToyScene& scene = toy_scenes().front()) {
+    Order& order = orders_.emplace_back(fmt::format("ann/{}", orders_.size()), scene, 12, 8,
+                                        timeline_.random());
     Artist& artist =
         artists_.emplace_back(timeline_, farm_, order, false, [this](const Exchange& seen) {
           if (seen.job() != nullptr) job_ = *seen.job();
@@ -157,6 +158,26 @@ TEST_F(Stalls, ALeaderWhoseEtcdWentBackInTimeUsesNoTermAgain) {
 TEST_F(Stalls, AWorkerThatLosesEveryRayIsRelievedOfItsWork) {
   lose_rays_on(worker(1));
   EXPECT_TRUE(finishes(order(), 120s));
+}
+
+TEST_F(Stalls, ANewcomerLoadsNoSceneWhoseIndexFitsItOnlyAsABlob) {
+  static const ToyScene crates = bake_crates("crates", 2000, 2 * kKilobyte);
+  const SceneIndex& index = *crates.index;
+  Machine& small = farm_.add(Machine::Role::kWorker);
+  small.memory = kKilobyte;
+  while (MemoryBudget(small.memory, 1).scene <= index.blob().size()) small.memory += kKilobyte;
+  ASSERT_LT(MemoryBudget(small.memory, 1).scene, bytes_when_empty(index));
+  bool has_traced = false;
+  small.make_tracer = [&](const LoadedJob& job, uint16_t self) {
+    has_traced = true;
+    return std::make_shared<BundleTracer>(job, self);
+  };
+  for (size_t i = 0; i < 4; ++i) lose_rays_on(worker(i));  // So that the job lasts.
+  order(crates);
+  ASSERT_TRUE(run_until([&] { return job_.state() == pb::JobInfo::RUNNING; }, 120s));
+  farm_.start(small);
+  run_for(40s);
+  EXPECT_FALSE(has_traced);
 }
 
 TEST_F(Stalls, AJobWhoseRaysAreAlwaysLostSaysWhy) {

@@ -262,6 +262,8 @@ void HeldScene::hold_blobs(const SceneIndex& index) {
   record_.set_blobs(index.regions().size() + index.assets().size());
   if (footprint_) return;
   footprint_.emplace(index);
+  if (std::ranges::any_of(membership_.up(), [&](WorkerNumber up) { return is_too_large_for(up); }))
+    revision_ = context_.plan.stamp_urgent();
   if (record_.was_held()) {
     blobs_ = context_.holds.hold(blobs_of(index));
   } else {
@@ -426,10 +428,16 @@ void HeldScene::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan)
   }
 }
 
+// A loaded index takes up to twice the size of its blob, which is all that a worker knows of it.
+bool HeldScene::is_too_large_for(WorkerNumber worker) const {
+  return footprint_ && footprint_->empty_bytes() > membership_[worker].budget().scene;
+}
+
 pb::ScenePlan HeldScene::plan_for(WorkerNumber worker) const {
   pb::ScenePlan plan;
   *plan.mutable_index() = record_.index();
   *plan.mutable_images() = record_.images();
+  plan.set_is_too_large(is_too_large_for(worker));
   plan.set_has_former_ids(record_.format() == 0);
   plan.set_repair(record_.state() != pb::SceneRecord::UPLOADING);
   const std::span<const uint32_t> regions = copies_.regions_of(worker);

@@ -107,6 +107,7 @@ class HeldScene {
   void publish_servers();
   void save();
   pb::ScenePlan plan_for(WorkerNumber worker) const;
+  bool is_too_large_for(WorkerNumber worker) const;
 
   LeaderContext& context_;
   const Membership& membership_;

@@ -64,7 +64,7 @@ void JobLoader::find_room() {
   for (auto& [number, job] : jobs_) {
     const PlannedScenes::Scene* scene = scenes_.find(job.plan.scene());
     if (job.has_room || taken + job.plan.frame_bytes() > context_.budget.frames ||
-        (scene != nullptr && scene->index.bytes() > context_.budget.scene))
+        (scene != nullptr && (scene->is_too_large || scene->index.bytes() > context_.budget.scene)))
       continue;
     job.has_room = true;
     taken += job.plan.frame_bytes();

@@ -8,6 +8,8 @@ void PlannedScenes::apply(const pb::ScenePlan& plan) {
   Scene& scene = scenes_[plan.index().id()];
   scene.index = plan.index();
   scene.replica_bytes = plan.replica_bytes();
+  // A new leader does not know at first, and a worker's memory never changes.
+  scene.is_too_large |= plan.is_too_large();
 }
 
 void PlannedScenes::apply(const pb::ServerChanges& changes) {

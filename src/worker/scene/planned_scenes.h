@@ -14,6 +14,7 @@ class PlannedScenes {
     // A snapshot of `table` while the scene is being traced, and otherwise empty.
     std::shared_ptr<const ServerTable> servers = std::make_shared<ServerTable>();
     uint64_t replica_bytes = 0;  // The most that this worker's replicas of it may take.
+    bool is_too_large = false;   // To be loaded here.
   };
 
   void apply(const pb::ScenePlan& plan);

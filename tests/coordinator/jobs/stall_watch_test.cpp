@@ -64,6 +64,21 @@ TEST_F(StallWatchTest, TakesATileFromASecondKeeperThatStoresNothing) {
   EXPECT_NE(keeper(pb::TilePlan::SECOND), idler);
 }
 
+TEST_F(StallWatchTest, ASecondKeeperIsToldOfItsFirstsStateThoughEveryWorkerIsShunned) {
+  pb::JobReport report;
+  report.set_trouble("there is too little memory");
+  report.set_lacks_room(true);
+  for (const WorkerNumber worker : {0, 1, 2}) job_.hear(worker, report);
+  leader_.run_for(1s);
+  report.add_tiles(0);
+  report.add_samples(16);
+  job_.hear(keeper(pb::TilePlan::FIRST), report);
+  leader_.run_for(5s);
+  pb::Plan plan;
+  job_.add_to_plan(keeper(pb::TilePlan::SECOND), 0, plan);
+  EXPECT_EQ(plan.jobs(0).tiles(0).best(), 16);
+}
+
 TEST_F(StallWatchTest, LeavesASlowTileWithOneKeeperForLongerAndLonger) {
   Duration kept{};
   for (int step = 0; step < 360 && kept < 10min; ++step) {
