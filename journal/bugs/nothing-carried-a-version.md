@@ -17,4 +17,7 @@ farm that states no version. A tile state has `FilmLayout::kFormat`, and a job's
 **Cost.** The protocol's version is 37, and the API's 2, so artists must install the new `ferry`. A tile state is two
 bytes longer. States with no format are still read.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review ran thirteen commands of a new client on a farm of 50a9a74, with TLS.
+`wait` hung on a Cryptomatte, which is fixed: see [cryptomatte-loses-its-names](cryptomatte-loses-its-names.md). A push
+exits 2 and gives the reason. A submit exits 2 as well, but says only that the farm does not know the key `far_clip`.
+The rest worked, or gave the reason.

@@ -109,8 +109,9 @@ pb::ApiResponse FarmClient::exchange(WebClient& connection, const pb::ApiRequest
       web, {std::min<std::chrono::milliseconds>(timeout, kConnectTimeout), timeout});
   pb::ApiResponse answer =
       decode_response(route_of(request), {response.status, std::move(response.body)});
-  // A farm of version 1 does not look at a request's version, and could never take these.
-  if ((request.has_find_baked() || request.has_push() || request.has_upload()) &&
+  // A farm of version 1 does not look at a request's version, and names blobs by another hash.
+  if ((request.has_find_baked() || request.has_push() || request.has_upload() ||
+       request.has_download()) &&
       answer.status() == pb::ApiResponse::OK && answer.api_version() == 0) {
     return api_refusal(pb::ApiResponse::BAD_INPUT,
                        "the farm runs an earlier version of Ferry; install the same version here");
@@ -165,7 +166,8 @@ pb::ApiResponse FarmClient::exchange_while_alive(WebClient& connection, const st
       std::async(std::launch::async, [&] { return exchange(connection, request, kAnswerTimeout); });
   const std::chrono::milliseconds timeout =
       request.has_watch() || request.has_pixels() ? kShortProbeTimeout : kProbeTimeout;
-  const Presence needed = is_for_a_gateway(request) ? Presence::kStandsBy : Presence::kLeads;
+  const bool any_can_answer = is_for_a_gateway(request) || request.has_coordinator();
+  const Presence needed = any_can_answer ? Presence::kStandsBy : Presence::kLeads;
   while (answer.wait_for(kProbeInterval) != std::future_status::ready) {
     if (probe(url, timeout) >= needed) continue;
     suspect(url);

@@ -45,6 +45,18 @@ def children_of(process):
     return children
 
 
+def freeze(process):
+    """Returns once all its threads have stopped."""
+
+    def runs(thread):
+        with contextlib.suppress(OSError):
+            return (thread / "stat").read_bytes().rpartition(b")")[2].split()[0] != b"T"
+
+    os.kill(process["pid"], signal.SIGSTOP)
+    threads = pathlib.Path(f"/proc/{process['pid']}/task")
+    wait_until(lambda: not any(map(runs, threads.iterdir())), "the process to stop")
+
+
 class RolledBack(Amnesia):
     def stop(self, *processes):
         """Returns once their wardens have ended too."""
@@ -55,7 +67,7 @@ class RolledBack(Amnesia):
     def test_a_disk_that_goes_back_under_the_same_inodes_waits_for_the_witness(self):
         """As one does that is rolled back and mounted again, under the same mount id."""
         old = self.members[0]
-        self.farm.signal(old, signal.SIGSTOP)
+        freeze(old)
         files = [*folder(old).glob("member/wal/*.wal"), folder(old) / "member/snap/db"]
         copies = {path: shutil.copy(path, self.folder) for path in files}
         self.farm.signal(old, signal.SIGCONT)
@@ -131,6 +143,28 @@ class Warden(MembersTest):
         wait_until(lambda: has_ended(second["pid"]), "etcd to end")
 
 
+class FrozenWithSecrets(FarmTest):
+    def setUp(self):
+        super().setUp()
+        self.start_farm(2, secure=True)
+        self.member = self.farm.processes("etcd")[0]
+        [self.warden] = children_of(self.member)
+
+    def test_a_frozen_warden_lets_go_of_the_ports_when_etcd_is_killed(self):
+        os.kill(self.warden, signal.SIGSTOP)
+        self.farm.kill(self.member)
+        wait_until(lambda: has_ended(self.warden), "the warden to end", 60)
+        self.farm.restart(self.member)
+        wait_until(lambda: self.ferry("doctor", "farm", expect=None).returncode == 0, "health")
+
+    def test_the_warden_keeps_no_connection_waiting_for_a_frozen_etcd(self):
+        freeze(self.member)
+        url = option(self.member, "--listen-client-urls")
+        with self.assertRaises(OSError) as refusal:
+            self.farm.open(url + "/version", timeout=60)
+        self.assertNotIn("timed out", str(refusal.exception))
+
+
 class Doctor(MembersTest):
     def test_it_never_passes_once_a_member_is_dead(self):
         for member in self.members:
@@ -138,6 +172,13 @@ class Doctor(MembersTest):
             self.stop(member)
             self.ferry("doctor", "farm", expect=1)
             self.restart(member)
+
+    def test_it_blames_no_coordinator_for_a_member_that_has_just_frozen(self):
+        wait_until(lambda: self.ferry("doctor", "farm", expect=None).returncode == 0, "health")
+        freeze(self.members[2])
+        report = self.ferry("doctor", "farm", expect=1).stdout
+        for url in self.farm.record["coordinators"]:
+            self.assertNotIn(f"{url}: it does not answer", report)
 
 
 class FullDisk(MembersTest):

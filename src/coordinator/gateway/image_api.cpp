@@ -17,6 +17,9 @@ constexpr Duration kTileTimeout = 3s;
 constexpr uint32_t kTileRounds = 6;
 // The memory for all bands in progress. A 4K frame's band with every AOV and group takes 41 MB.
 constexpr uint64_t kBandBytes = 42 * kMegabyte;
+// The memory for all large answers that are partly gathered. One can take 100 MB.
+constexpr uint64_t kGatheredBytes = 192 * kMegabyte;
+constexpr uint64_t kSmallAnswerBytes = 64 * kKilobyte;
 
 std::set<uint32_t> tiles_in(const google::protobuf::RepeatedField<uint32_t>& tiles) {
   if (tiles.size() > kMaxTilesPerRequest)
@@ -51,6 +54,19 @@ struct ImageApi::Gathering {
   uint32_t round = 0;
   size_t calls = 0;
   bool is_cut_short = false;  // Whether a keeper gave some tiles in this round, and has more.
+  uint64_t bytes = 0;         // Of `response`.
+  std::optional<Instant> began;
+  bool is_over = false;
+
+  void finish() {
+    is_over = true;
+    reply.send(std::exchange(response, {}));
+  }
+  void drop(const std::string& why) {
+    is_over = true;
+    response = pb::ApiResponse();
+    reply.try_again(why);
+  }
 };
 
 struct ImageApi::Band {
@@ -120,13 +136,15 @@ void ImageApi::start_band(const pb::BandRequest& request, const pb::TileLocation
   PixelRect rect = tiles.rect(first);
   rect.x1 = shot.window().x1;
 
-  const uint64_t bytes = developed_bytes(shot, rect);
+  uint64_t bytes = developed_bytes(shot, rect);
   if (bytes > kBandBytes) {
     throw BadInput(
         "the frame is too wide for a coordinator to develop; use `ferry wait {} -o FILE`",
         request.job());
   }
   std::erase_if(bands_, [](const std::weak_ptr<Band>& band) { return band.expired(); });
+  const bool has_manifest = request.band() == 0 && shot.aovs.cryptomatte;
+  if (has_manifest) bytes = min(bytes + job.index().bytes(), kBandBytes);
   uint64_t in_hand = bytes;
   for (const std::weak_ptr<Band>& other : bands_) {
     if (const auto band = other.lock()) in_hand += band->bytes;
@@ -136,7 +154,7 @@ void ImageApi::start_band(const pb::BandRequest& request, const pb::TileLocation
   const auto band = std::make_shared<Band>(
       Band{request.job(), blob_id(job.index()), shot, rect, tiles, first + tiles.columns(), bytes});
   bands_.push_back(band);
-  if (request.band() > 0 || !shot.aovs.cryptomatte) return develop_band(band, first, reply);
+  if (!has_manifest) return develop_band(band, first, reply);
   blobs_.load(job.index(), reply, [this, band, reply](Bytes index) {
     band->index = std::move(index);
     develop_band(band, 0, reply);
@@ -180,6 +198,11 @@ void ImageApi::gather(const std::shared_ptr<Gathering>& gathering) {
 
 void ImageApi::ask_holders(const std::shared_ptr<Gathering>& gathering,
                            const pb::TileLocations& found) {
+  if (gathering->is_over) return;
+  if (!gathering->began) gathering->began = context_.runtime.now();
+  // Its client has been turned away by then, and more rounds would only keep the keepers busy.
+  if (context_.runtime.now() - *gathering->began > Reply::kTimeout)
+    return gathering->drop("the keepers of some tiles are too busy");
   if (std::optional<pb::ProofOrder>& proof = gathering->proof) {
     proof->set_bare_shot(found.bare_shot());
     // This throws for a bad layer or step, before any keeper is asked.
@@ -196,7 +219,7 @@ void ImageApi::ask_holders(const std::shared_ptr<Gathering>& gathering,
     read.add_tiles(tile.tile());
     read.add_samples(tile.samples());
   }
-  if (requests.empty()) return gathering->reply.send(std::move(gathering->response));
+  if (requests.empty()) return gathering->finish();
   if (gathering->round++ == kTileRounds)
     return gathering->reply.try_again("the keepers of some tiles do not answer");
   gathering->calls = requests.size();
@@ -207,12 +230,34 @@ void ImageApi::ask_holders(const std::shared_ptr<Gathering>& gathering,
   }
 }
 
+// Counts some more bytes of an answer. Large answers have room in the order in which they began,
+// and the first always has. The others are dropped, and their clients ask again.
+void ImageApi::make_room(const std::shared_ptr<Gathering>& growing, uint64_t bytes) {
+  const bool was_small = growing->bytes <= kSmallAnswerBytes;
+  growing->bytes += bytes;
+  if (growing->bytes <= kSmallAnswerBytes) return;
+  if (was_small) large_answers_.push_back(growing);
+  uint64_t taken = 0;
+  for (const std::weak_ptr<Gathering>& entry : std::exchange(large_answers_, {})) {
+    const std::shared_ptr<Gathering> answer = entry.lock();
+    if (!answer || answer->is_over) continue;
+    if (taken > 0 && taken + answer->bytes > kGatheredBytes) {
+      answer->drop("other large answers are being gathered");
+    } else {
+      taken += answer->bytes;
+      large_answers_.push_back(answer);
+    }
+  }
+}
+
 void ImageApi::ask_for_tiles(const Address& keeper, pb::ReadTiles request,
                              const std::shared_ptr<Gathering>& gathering) {
   const auto next_round = [this, gathering] { gather(gathering); };
   const Duration timeout = gathering->round == 1 ? kFirstTileTimeout : kTileTimeout;
   tiles_.read(
       keeper, std::move(request), timeout, [this, gathering, next_round](pb::Response response) {
+        make_room(gathering, response.ByteSizeLong());
+        if (gathering->is_over) return;
         const size_t wanted = gathering->tiles.size();
         for (std::string& state : *response.mutable_states()) {
           const std::optional<TileStateName> name = check_tile_state(bytes_of(state));
@@ -229,7 +274,7 @@ void ImageApi::ask_for_tiles(const Address& keeper, pb::ReadTiles request,
         }
         gathering->is_cut_short |= response.tiles_left() > 0 && gathering->tiles.size() < wanted;
         if (--gathering->calls > 0) return;
-        if (gathering->tiles.empty()) return gathering->reply.send(std::move(gathering->response));
+        if (gathering->tiles.empty()) return gathering->finish();
         if (gathering->is_cut_short) {
           gathering->is_cut_short = false;
           --gathering->round;  // It does not count as a failed try.
