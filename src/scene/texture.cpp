@@ -40,11 +40,6 @@ struct LevelOf {
 };
 using Level = LevelOf<uint32_t>;
 
-uint32_t page_checksum(ByteView page, uint64_t fingerprint, uint32_t offset) {
-  return static_cast<uint32_t>(
-      hash_of(hash_bytes(page.first(page.size() - 4)), fingerprint, offset));
-}
-
 struct AxisLookups {
   Words page;
   Words texel;  // Within it.
@@ -211,6 +206,11 @@ uint64_t texture_fingerprint(const TextureShape& shape, const BlobId& digest_of_
 
 uint64_t texture_fingerprint(const TexelImage& image) {
   return texture_fingerprint(shape_of(image), BlobId::of(bytes_of(image.texels)));
+}
+
+uint32_t page_checksum(ByteView page, uint64_t fingerprint, uint32_t offset) {
+  return static_cast<uint32_t>(
+      hash_of(hash_bytes(page.first(page.size() - 4)), fingerprint, offset));
 }
 
 bool is_intact_page(ByteView page, uint64_t fingerprint, uint32_t offset) {

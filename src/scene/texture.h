@@ -76,7 +76,8 @@ uint64_t texture_fingerprint(const TextureShape& shape, const BlobId& digest_of_
 uint64_t texture_fingerprint(const TexelImage& image);
 
 // The checksum covers the texture's fingerprint and the page's place too, so that a page of another
-// texture, or from elsewhere in this one, fails it.
+// texture, or from elsewhere in this one, fails it. It is the page's last four bytes.
+uint32_t page_checksum(ByteView page, uint64_t fingerprint, uint32_t offset);
 bool is_intact_page(ByteView page, uint64_t fingerprint, uint32_t offset);
 
 // Builds the MIP levels from an image's texels as they come, and holds only a row of pages of each.

@@ -1,5 +1,7 @@
 #include "fuzz/specimen.h"
 
+#include <cstring>
+
 #include <algorithm>
 
 #include "base/units.h"
@@ -80,6 +82,29 @@ class LoadingFinder final : public RegionFinder {
   RegionCache::Reader reader_;
 };
 
+// The same blobs, but a texture's pages pass their checksums, whatever they hold.
+class ResealedPages final : public BlobSource {
+ public:
+  ResealedPages(const Blobs& blobs, const SceneIndex& scene) : blobs_(blobs) {
+    for (const auto& record : scene.assets())
+      fingerprints_[record.asset.blob] = record.asset.fingerprint;
+  }
+
+  Bytes read(const BlobId& id) const override { return blobs_.read(id); }
+  std::string name_of(const BlobId& id) const override { return blobs_.name_of(id); }
+
+  void read_part(const BlobId& id, uint64_t offset, std::span<uint8_t> into) const override {
+    blobs_.read_part(id, offset, into);
+    const uint32_t checksum =
+        page_checksum(into, fingerprints_.at(id), static_cast<uint32_t>(offset));
+    std::memcpy(into.last(sizeof(checksum)).data(), &checksum, sizeof(checksum));
+  }
+
+ private:
+  const Blobs& blobs_;
+  std::map<BlobId, uint64_t> fingerprints_;
+};
+
 // A few dozen paths would never pay for a merged tree, so this reports visits that were not made.
 void merge_all(const SceneIndex& scene, RegionCache& regions) {
   std::vector<RegionVisits> visits;
@@ -102,10 +127,7 @@ void Blobs::read_part(const BlobId& id, uint64_t offset, std::span<uint8_t> into
   const Bytes blob = read(id);
   ByteReader reader(blob);
   reader.take(offset);
-  const ByteView texels = reader.take(into.size()).first(into.size() - sizeof(uint32_t));
-  Bytes page = copy_of(texels);
-  ferry::put(page, static_cast<uint32_t>(hash_bytes(texels, offset)));
-  std::ranges::copy(page, into.begin());
+  std::ranges::copy(reader.take(into.size()), into.begin());
 }
 
 BlobId Blobs::put(ByteView blob) {
@@ -121,13 +143,14 @@ void Specimen::trace() const {
   const Frame frame(std::make_shared<SceneIndex>(blobs.read(index), "the index"), small,
                     [this](const BlobId& id) { return blobs.read(id); });
   RegionCache regions(*frame.scene, blobs, kCacheBytes);
+  const ResealedPages resealed(blobs, *frame.scene);
   PageCache pages(kCacheBytes);
   TileSums film(small.window(), FilmLayout(small).channel_count());
-  LocalTracer(frame, blobs, regions, pages).add_samples(small.samples - 1, small.samples, film);
+  LocalTracer(frame, resealed, regions, pages).add_samples(small.samples - 1, small.samples, film);
 
   RegionCache roomy(*frame.scene, blobs, kRoomyCacheBytes);
   merge_all(*frame.scene, roomy);
-  LocalTracer tracer(frame, blobs, roomy, pages, Merging::kOn);
+  LocalTracer tracer(frame, resealed, roomy, pages, Merging::kOn);
   tracer.add_samples(0, 0, film);  // A tracer takes up the newest tree as it finishes.
   tracer.add_samples(small.samples - 1, small.samples, film);
 }

@@ -8,7 +8,7 @@
 
 namespace ferry::fuzz {
 
-// Blobs in memory. A texture's pages pass their checksums, whatever they hold.
+// Blobs in memory.
 struct Blobs final : BlobSource, BlobSink {
   Bytes read(const BlobId& id) const override;
   void read_part(const BlobId& id, uint64_t offset, std::span<uint8_t> into) const override;
@@ -21,7 +21,7 @@ struct Blobs final : BlobSource, BlobSink {
 // A baked scene, and a shot of it.
 struct Specimen {
   // Renders a few dozen pixels, spread over the shot, as a worker would: first region by region in
-  // little memory, and then through a merged tree.
+  // little memory, and then through a merged tree. A texture's pages pass their checksums here.
   void trace() const;
 
   Blobs blobs;

@@ -1,0 +1,193 @@
+# The bugs
+
+Each file is one bug: how it showed, its cause, its fix, the test that shows it, what the fix cost, and the attempts to break the fix.
+Most were found by reviews of 50a9a74, and the rest by attacks on the fixes. A reproduction such as `worker/swapped-texture` names a
+reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger. Neither is in this repository, but each bug's test is.
+
+## Open
+
+- [An artist can take more than their share of the disks in three ways](artists-share-has-gaps.md)
+- [Baked emitters that lie in one another give less than their sum](baked-emitters-in-one-place.md)
+- [One sample's indirect light may add more than `clamp`](clamp-does-not-bound-a-sample.md)
+- [An artist who floods a simulated farm now and then gets too much of it](flood-gets-too-much.md)
+- [A source with very many materials or meshes can take a bake past `--memory`](importers-tables-exceed-memory.md)
+- [A large order on one simulated worker of 1.2 MB can miss the simulator's bound on time](large-orders-miss-the-time-bound.md)
+- [While a scene's index is lost, removed scenes are not collected](lost-index-stops-collection.md)
+- [A simulated worker of 512 KB had 1% more rays waiting than its budget](rays-pass-their-budget.md)
+- [The kernel's socket buffers have no bound in total](socket-buffers-not-bounded.md)
+- [A wrong `--vouch`, or an old disk in a studio's own etcd, forgets jobs](wrong-vouch-forgets-jobs.md)
+
+## Fixed: lost data
+
+- [Images expired because workers were late to start](absent-workers-expire-images.md): `coordinator/absent-workers-expire-images`
+- [`bake -o` deleted a user's scene.json and blobs/](bake-deletes-folder.md): `client/bake-deletes-folder`
+- [New work was acknowledged with both copies in one failure domain](copies-in-one-domain.md): `coordinator/one-domain-acknowledged`, `promises/copies-in-one-domain`
+- [A finished Cryptomatte lost its names, or could not be fetched](cryptomatte-loses-its-names.md): `operator/old-cryptomatte-cannot-be-fetched`, `client/removal-drops-matte-names`, `promises/manifest-lost-after-removal`
+- [A disk that gave only errors went on counting as a copy](dead-disk-counts-as-copy.md): `promises/dead-disk-counts-as-copy`
+- [One old etcd disk and one empty one lost a job in silence](etcd-old-and-empty-disks.md)
+- [The seal took a disk that had gone back in time for a good one](etcd-seal-misses-rollbacks.md)
+- [A member whose store was damaged while it ran gave wrong records](etcd-store-damaged-while-running.md)
+- [`farm up --dir` cut a user's logs](farm-up-cuts-user-logs.md): `client/farm-up-cuts-user-logs`
+- [The last resort made three etcd clusters](last-resort-splits-etcd.md): `operator/last-resort-splits-etcd`
+- [`ferry live` dropped the page's changes at an editor's save](live-drops-page-changes.md): `client/live-drops-page-changes`
+- [`ferry live` overwrote the last session's unsaved changes](live-overwrites-unsaved.md): `client/live-overwrites-unsaved`, `promises/live-overwrites-unsaved`
+- [Saving after going back to a snapshot deleted newer comments](live-restore-drops-comments.md): `client/live-restore-drops-comments`
+- [An acknowledged refinement lost its shot](refine-loses-its-shot.md): `coordinator/refine-loses-its-shot`
+- [A repeated push or removal undid a later push](retry-undoes-later-push.md): `coordinator/repeated-removal-undoes-push`, `client/retry-undoes-later-push`
+- [`--stats` replaced a pipe, a device or the image](stats-replaces-special-file.md): `client/stats-replaces-special-file`
+- [`--supersede` cancelled a job on another name](supersede-cancels-another-name.md): `promises/supersede-cancels-another-name`, `security/others-scene`
+
+## Fixed: wrong answers
+
+- [Anisotropic plastic gained energy, and anisotropic glass lost most of it](anisotropy-breaks-energy.md): `render/anisotropy-breaks-energy`
+- [The bake cache gave an old version's scene to a new one](bake-cache-outlives-upgrade.md): `operator/bake-cache-outlives-upgrade`
+- [Lamps in Blender's USD in centimetres were 10,000 times too dim](blender-lamps-in-centimetres.md)
+- [Slopes of a normal map that faced away from the camera were turned round](bumps-turned-round.md): `operator/bumps-turned-round`
+- [With a clamp, a sun that could not get in darkened a room](clamp-charges-blocked-light.md): `render/clamp-charges-blocked-light`
+- [Panes counted as scatterings, and so were clamped and used up bounces](clamp-dims-view-through-panes.md): `render/clamp-dims-view-through-panes`, `render/silent-limits`
+- [A camera's clipping planes were ignored](clipping-ignored.md): `import/known-clipping-ignored`
+- [A coat over metal was up to 1.8 times too bright](coat-over-metal-too-bright.md): `render/coat-over-metal-too-bright`
+- [A saturated texture under a pbrt coat was too saturated](coated-textures-too-saturated.md)
+- [Colour spaces were ignored on primvars and lights](colour-space-ignored.md): `import/colour-space-ignored`
+- [Some concave polygons were filled in](concave-polygons-filled.md): `import/concave-polygons-filled`
+- [With `--copies`, a replaced file was missed](copies-misses-edit.md): `client/copies-misses-edit`
+- [A cropped EXR was stretched over all of uv](cropped-exr-stretched.md): `import/cropped-exr-stretched`
+- [Cut-outs were shrunk to 1,024 texels in silence](cut-out-shrunk-to-1024.md): `render/cut-out-shrunk-to-1024`
+- [`--denoise` darkened narrow crops](denoised-pixel-goes-black.md): `operator/denoised-pixel-goes-black`
+- [`ferry diff` passed files that differ](diff-passes-different-files.md): `client/diff-passes-different-files`
+- [Dim lights in Blender's glTF files were 683 times too bright](dim-blender-lights.md): `import/dim-blender-lights`
+- [The doctor blamed a sound standby for a frozen etcd member](doctor-blames-standby.md)
+- [Light of over 1e15 from a baked emitter, a sky's texel or a very near lamp was cut](film-cuts-baked-emitters.md)
+- [A local folder hid the farm's scene, and took its name](folder-hides-farm-scene.md): `client/folder-hides-farm-scene`
+- [`--frames` repeated the first frame of some animated stages](frames-repeat-first.md): `import/sequence-freezes`, `client/frames-repeat-first`
+- [A glowing pane lost the light beyond it at the last bounce](glowing-pane-loses-light.md)
+- [Displacement read the wrong channel, and float images lost their sign](height-and-normal-channels.md): `import/height-and-normal-channels`
+- [Absorption ended at the first tinted thing in the water](ice-stops-absorption.md): `render/ice-stops-absorption`
+- [`--camera`, `--variant` and `--time` were ignored for a baked scene](import-options-ignored.md): `client/import-options-ignored`
+- [An instanced lamp that was modelled away from its origin shaded itself](instanced-lamp-shades-itself.md): `render/instanced-lamp-shades-itself`
+- [Instances that differed were given the first one's prototype](instances-share-wrong-prototype.md): `import/instances-share-wrong-prototype`
+- [A request key gave the image of another scene or shot](key-of-another-frame.md): `coordinator/one-key-two-frames`, `client/key-ignores-scene`, `promises/key-of-another-scene`
+- [Smooth-shaded boxes let daylight into a sealed room](light-leaks-into-sealed-room.md): `render/light-leaks-into-sealed-room`
+- [USD lights were changed or dropped in silence](lights-changed-in-silence.md): `import/lights-changed-in-silence`
+- [A light that was linked to a part of an instance shone on nothing](links-in-instances.md)
+- [`ferry live` kept an old sky](live-keeps-old-sky.md): `client/live-keeps-old-sky`
+- [A solo showed all the lights of a shot with over 16 groups](live-solo-shows-all.md): `client/live-solo-shows-all`
+- [A missing value clip made its mesh vanish](missing-value-clip.md): `import/missing-value-clip`
+- [Hiding one object could hide another](names-collide.md): `render/names-collide`
+- [A link that moved during one push spoiled all later pushes](poisoned-stamp.md): `client/poisoned-stamp`
+- [The Python client reset the rest of the fog](python-fog-not-merged.md): `client/python-fog-not-merged`, `promises/python-fog-not-merged`
+- [Readers of two versions of a file took each other's scene, or waited for ever](readers-of-two-versions.md): `client/readers-ignore-main-file`, `client/readers-deadlock`
+- [A rigged shape, and a reset transform in an instance, were misplaced](shapes-ignore-skeletons.md): `import/shapes-ignore-skeletons`
+- [Curves with too few points were dropped or shortened](short-curves-vanish.md): `import/short-curves-vanish`
+- [A lamp shone through a near shade, and very bright light was cut](silent-limits.md): `render/silent-limits`
+- [A window with a roughness map let in up to twice the light](smudged-window-doubles-light.md): `render/smudged-window-doubles-light`
+- [The queue showed another job's thumbnail](stale-thumbnail.md): `operator/stale-thumbnail`
+- [A submit of an older version left the name on the newer one](submit-leaves-name.md): `client/submit-leaves-name`
+- [Subsets lost their materials in a prototype under a class](subsets-of-class-prototypes.md): `import/subsets-of-class-prototypes`
+- [A damaged copy of a texture gave a wrong image](swapped-texture.md): `worker/swapped-texture`
+- [What a prim pointed at in another payload was lost](targets-in-unloaded-payloads.md): `import/targets-in-unloaded-payloads`
+- [`temperature` had the wrong colour with `"convert_colors": false`](temperature-ignores-acescg.md): `render/temperature-ignores-acescg`
+- [glTF's diffuse transmission darkened the metal of the same material](translucency-darkens-metal.md): `render/translucency-darkens-metal`
+- [Two triangles could share the 32 bits that settle a tie](triangles-that-share-a-name.md)
+- [A text PLY file that was cut within its last number was accepted](truncated-text-ply.md): `import/truncated-text-ply`
+- [A .usdz that was cut short was accepted](truncated-usdz.md): `import/truncated-usdz`
+- [Two area lights in one place lost light](twin-lights-lose-light.md): `render/twin-lights-lose-light`
+- [A cut at a UDIM border could open a crack at a seam](udim-cut-cracks-seams.md)
+- [UDIM tiles of a USD stage were lost](udim-tiles-lost.md): `import/udim-tiles-lost`
+- [A light that water did not shade left its bed black](unshadowed-water-turns-black.md): `render/unshadowed-water-turns-black`
+- [USD geometry that Ferry could not draw was left out](usd-geometry-left-out.md): `import/unknown-prims-vanish`, `import/known-geometry-left-out`
+
+## Fixed: security
+
+- [An artist could forge another's blob](forged-blob.md): `security/forged-blob`
+- [An artist could put her own texture into another's push](forged-summary.md): `security/forged-summary`
+- [Names, folders and wheels were trusted too far](hardening.md)
+- [A page over plain HTTP could give orders through an operator's browser](http-origin.md): `security/http-origin`
+- [One artist could use up every name, scene or disk](one-artist-takes-all.md)
+- [An artist could rename and remove another's scene](others-scene.md): `security/others-scene`
+- [A revoked token still worked at some coordinators](revoked-tokens.md): `security/linked-tokens`
+- [Another artist's scene could make the client upload a private image](scene-names-a-path.md): `security/scene-names-a-path`
+- [A stranger could use up etcd's descriptors](strangers-use-up-etcds-descriptors.md)
+
+## Fixed: crashes
+
+- [A worker read an index that it had no room for, and returned free memory too late](index-read-past-the-cap.md)
+- [The leader's memory grew with every version of a big scene](leader-outgrows-its-memory.md): `limits/leader-outgrows-its-memory`
+- [A failed read or a full disk aborted the worker](lost-state-aborts-keeper.md): `worker/failed-read-aborts-keeper`, `known/full-disk-abort`
+- [A malformed message could end a worker some time later](messages-end-a-worker.md)
+- [A missing record of a worker would have stopped every leader](missing-worker-record.md)
+- [A scene named with another's id left a record that killed every leader](name-like-an-id.md): `coordinator/name-like-an-id-kills-leaders`
+- [One record from another version killed every leader](old-job-kills-every-leader.md): `operator/old-job-kills-every-leader`
+- [Removing a scene with 99 names killed both coordinators](removal-of-many-names.md): `coordinator/removal-of-many-names-crashes`
+- [An index that repeated a companion killed every worker](repeated-companions.md): `security/repeated-companions`
+- [Skies that shared an image took a worker past its cap](shared-sky.md): `security/shared-sky`
+- [A small worker loaded a shot that was twice its cap](small-worker-passes-cap.md): `coordinator/small-worker-over-cap`, `promises/small-worker-passes-cap`
+- [Many jobs with many layers took workers past their cap](tracers-pass-the-cap.md): `worker/many-jobs-pass-cap`
+- [Two odd stages ended in a Python traceback](usd-tracebacks.md)
+- [A viewer could run the leader out of memory](viewer-swells-leader.md): `security/viewer-swells-leader`
+
+## Fixed: hangs
+
+- [An abandoned push held up a drain](abandoned-push-blocks-drain.md): `promises/abandoned-push-blocks-drain`
+- [A push made no progress, and gave no reason, while a large frame was traced](busy-farm-starves-push.md): `client/busy-farm-starves-push`
+- [A bake task kept the compute threads from frames for minutes](endless-bake-task.md): `security/endless-bake-task`
+- [A job with very costly rays kept the compute threads, even after it was cancelled](endless-turn.md): `security/endless-turn`
+- [Ordinary use filled etcd, and nothing cleared its alarm](etcd-fills-up.md): `limits/new-worker-fills-etcd`, `coordinator/own-etcd-never-compacted`, `security/etcd-history`
+- [Another farm's tile state with more samples stopped a job](foreign-state-past-end.md): `worker/foreign-state-past-end`
+- [A frozen warden kept its member from starting again](frozen-warden-keeps-ports.md)
+- [One disk that garbled its writes hung jobs and pushes](garbling-disk.md): `worker/garbling-disk`
+- [A job with a Cryptomatte outgrew the disks](image-outgrows-disks.md): `worker/image-outgrows-disks`
+- [A job could get nowhere for ever, with no reason, and keep others out](job-gets-nowhere.md)
+- [`ferry render` all but hung on a region whose masks were larger than `--memory`](large-region-read-for-every-ray.md)
+- [One coordinator's bad `tokens` file shut out every client](leader-without-tokens.md): `coordinator/leader-without-tokens`
+- [A link that dropped large packets stalled frames and pushes](link-drops-large-packets.md): `promises/link-drops-large-packets`
+- [An old image that had lost a tile was waited for for ever](lost-old-image-waited-for-ever.md): `operator/lost-old-image-waited-for-ever`
+- [A name that was not UTF-8 was asked for without end, and with a hung log stopped the API](name-not-utf8.md): `client/bad-name-retried-for-ever`, `coordinator/hung-log-stops-the-api`
+- [A scene of another version blocked pushes, even its own](old-scene-blocks-pushes.md): `coordinator/old-scene-blocks-pushes`, `operator/old-scene-blocks-its-rebake`
+- [Large scene records made a whole plan too big to send](oversized-plan.md): `security/oversized-plan`
+- [A tile state over 1 MB was dropped, and traced again for ever](oversized-tile-state.md): `worker/oversized-tile-state`
+- [One cut link at a standby stopped every push](push-sticks-to-cut-gateway.md): `promises/push-sticks-to-cut-gateway`
+- [Pushes and uploads took the disk that accepted jobs needed](room-of-accepted-jobs.md): `coordinator/push-takes-accepted-jobs-room`, `security/uploads-fill-disks`
+- [A push or a job was refused for room that the farm could have made](room-that-never-came.md)
+- [1,024 animated frames closed the farm to new scenes for good](scene-limit-never-frees.md): `coordinator/scene-limit-never-frees`, `client/sequence-fills-farm`
+- [A finished tile was not copied while its first keeper was blamed for a stall](shunned-keeper-hides-its-tile.md)
+- [When etcd was slow or the records were large, no leader lasted](slow-etcd-deposes-leaders.md): `scale/thousand-workers-no-leader`, `coordinator/big-records-stop-elections`
+- [A slow etcd or a busy coordinator locked the clients out](slow-etcd-locks-out-clients.md): `known/slow-etcd-wait`, `limits/one-slow-etcd-disk`, `promises/many-verifies-collapse`
+- [Slow name lookups kept a farm from coming together](slow-name-lookups.md): `worker/slow-name-lookups`
+- [No leader was elected while etcd read promptly and wrote slowly](slow-writes-prompt-reads.md)
+- [After etcd went back in time, the workers ignored the new leader](term-used-twice.md): `coordinator/restored-etcd-reuses-term`
+- [After a new build, a farm with an unfinished job could not start](upgrade-strands-local-farm.md): `operator/upgrade-strands-local-farm`
+- [A worker that came back under another number, or to another farm, stopped jobs for good](worker-with-a-new-identity.md): `worker/renumbered-worker`, `known/forgotten-worker-returns`, `worker/leftover-worker`
+- [A wrong size in a submit stalled the farm, or killed workers](wrong-blob-size.md): `coordinator/wrong-image-size-stalls-farm`, `security/wrong-size`
+
+## Fixed: other broken promises
+
+- [A bake did not bound its tables, or a glTF file's JSON](bake-tables-unbounded.md)
+- [The doctor passed while an etcd member was dead](doctor-passes-dead-member.md): `operator/doctor-passes-dead-member`
+- [A Draco header of a few bytes took gigabytes](draco-header-eats-memory.md): `import/draco-header-eats-memory`
+- [A worker was called drained while others lacked its blobs](drained-too-soon.md): `coordinator/drained-too-soon-after-restart`, `known/drained-too-soon`
+- [A drained worker that was left running stopped all collection](drained-worker-stops-collection.md): `known/drained-worker-stops-collection`
+- [The test of a full farm failed now and then](flaky-full-farm-test.md): `known/flaky-full-farm-test`
+- [The test of a resumed push failed now and then](flaky-push-test.md): `known/flaky-push-test`
+- [An etcd member whose disk had been full never returned](full-etcd-disk-never-returns.md): `limits/full-etcd-disk-never-returns`
+- [A full farm deleted the scenes that a restored etcd had forgotten](full-farm-drops-forgotten-scenes.md)
+- [`objects` did not reach a shot's area lights](holdout-misses-area-lights.md): `render/holdout-misses-area-lights`
+- [A large point instancer took twice `--memory`](instancer-exceeds-memory.md): `import/instancer-exceeds-memory`
+- [After a restart, `status` called sound regions lost](lost-after-restart.md): `promises/lost-after-restart`
+- [Requests, tile states and job records carried no version](nothing-carried-a-version.md)
+- [A deep stack of panes took a worker over its memory cap](panes-swell-a-turn.md)
+- [The kernel probe missed many features, so one picture could mix two kernels](probe-misses-features.md): `render/probe-misses-features`
+- [A push of a known scene succeeded with blobs on one disk](repeated-push-one-copy.md): `client/repeated-push-one-copy`
+- [A retry could not find its job once the scene was removed](retry-after-removal.md): `promises/retry-after-removal`
+- [Two tests held a sanitized build to a worker's memory cap](sanitized-build-held-to-the-cap.md): `known/sanitize-all-fails`
+- [A scene's id depended on its stage's folder](scene-id-depends-on-folder.md): `import/scene-id-depends-on-folder`
+- [Some of the simulator's faults had been switched off, and some of its checks excused](simulator-checks-narrowed.md)
+- [`--supersede` cancelled the job of another shot file](supersede-cancels-other-shot.md): `client/supersede-cancels-other-shot`
+- [A full queue refused `--supersede`](supersede-refused-by-full-queue.md): `promises/supersede-refused-by-full-queue`
+- [Reads of tiles were bounded by their number, and not their bytes](tile-reads-too-big.md): `worker/tile-reads-too-big`
+
+## Looked into, and not bugs
+
+- [Blender's USD export without MaterialX has no glass](blender-glass-without-materialx.md)
+- [A farm that is down to one worker finishes jobs on one copy](lone-worker-keeps-one-copy.md)
+- [A shot is lost if both of its disks are](shot-lost-with-two-disks.md)
