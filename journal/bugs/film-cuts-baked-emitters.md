@@ -16,3 +16,5 @@ which is still cut: it has counted a million times over, and is noise at any val
 with exit 1. A shadow ray is judged before it is known to arrive.
 
 **Attempts to break it.** None yet.
+
+The importers' fuzzers count any refusal of a baked scene as a finding. They now allow this one, since it depends on the shot.

@@ -27,6 +27,7 @@ std::vector<Bytes> seeds() {
           "camera": {"position": {"keys": {"2": [0, 9, 3], "4": [1, 9, 3]}}}})")};
   for (Shot shot : ProbeScene().shots) {
     all.push_back(copy_of(shot_to_json(shot)));
+    shot.groups.clear();  // A lone light is not in them all.
     for (const Light& light : std::exchange(shot.lights, {})) {
       shot.lights = {light};
       all.push_back(copy_of(shot_to_json(shot)));

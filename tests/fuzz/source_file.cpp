@@ -50,8 +50,14 @@ class SmallSink final : public SceneSink {
   uint64_t left_ = 20'000;
 };
 
-// So that a refusal is a finding.
-void trace_own(const Specimen& specimen) noexcept { specimen.trace(); }
+// So that a refusal is a finding, unless it is of more light than a picture holds. That depends on
+// the shot, and so no bake can refuse it.
+void trace_own(const Specimen& specimen) noexcept try {
+  specimen.trace();
+} catch (const BadInput& refusal) {
+  if (std::string_view(refusal.what()).find("a picture holds") == std::string_view::npos)
+    std::terminate();
+}
 
 }  // namespace
 

@@ -34,6 +34,7 @@ Specimen bake_specimen(bool cuts_prototypes) {
   Specimen specimen{.shot = probe.shots.front()};
   specimen.index = specimen.blobs.put(baked.index()->blob());
   specimen.blobs.put(encode_image_blob(probe.sky));
+  specimen.blobs.put(encode_image_blob(probe.ies_profile));
   for (const auto& region : baked.index()->regions()) specimen.blobs.put(baked.read(region.blob));
   for (const auto& record : baked.index()->assets())
     specimen.blobs.put(baked.read(record.asset.blob));

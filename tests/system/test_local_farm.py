@@ -295,6 +295,11 @@ class Failures(LocalFarmTest):
         self.assert_running(self.record(), False)
         self.assertEqual(workers_up(self.up()), 2)
 
+    def test_up_waits_until_the_leader_has_reached_a_late_etcd_member(self):
+        delay = f'case "$*" in *--name?etcd-2*) {shutil.which("sleep")} 2.2;; esac'
+        farm = self.up("--workers", 1, env=self.with_etcd(f'{delay}\nexec {shutil.which("etcd")} "$@"'))
+        self.assertEqual([member.get("up") for member in leaders_view(farm)["etcd"]], [True] * 3)
+
     def test_an_interrupted_start_leaves_nothing_running(self):
         never_ready = self.with_etcd(f"exec {shutil.which('sleep')} 600")
         start = self.start("farm", "up", "--dir", "farm", "--workers", 1, env=never_ready)

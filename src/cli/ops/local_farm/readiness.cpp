@@ -1,5 +1,6 @@
 #include "cli/ops/local_farm/readiness.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -21,6 +22,14 @@ std::set<std::string> workers_that_are_up(const std::string& body) {
   return names;
 }
 
+// A coordinator asks a member that was down again only every few seconds.
+bool reaches_every_etcd_member(const std::string& body) {
+  nlohmann::json farm = nlohmann::json::parse(body, nullptr, false);
+  return farm.is_object() && std::ranges::all_of(farm["etcd"], [](const nlohmann::json& member) {
+           return member.value("up", false);
+         });
+}
+
 }  // namespace
 
 std::optional<Holdup> find_holdup(const FarmRecord& farm) {
@@ -36,7 +45,10 @@ std::optional<Holdup> find_holdup(const FarmRecord& farm) {
     try {
       const WebResponse answer =
           WebClient(address_in(*url++, tls), tls).send(request, {kPatience, kPatience});
-      if (answer.status == 200) up = workers_that_are_up(answer.body);
+      if (answer.status != 200) continue;
+      if (!reaches_every_etcd_member(answer.body))
+        return Holdup{process, "has not reached every etcd member"};
+      up = workers_that_are_up(answer.body);
     } catch (const Failure&) {
       return Holdup{process, "does not answer"};
     }

@@ -11,7 +11,7 @@ struct Holdup {
 };
 
 // Returns nothing if every coordinator answers, and one of them leads and has heard from every
-// worker.
+// worker and etcd member.
 std::optional<Holdup> find_holdup(const FarmRecord& farm);
 
 }  // namespace ferry

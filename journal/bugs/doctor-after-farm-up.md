@@ -1,0 +1,15 @@
+# The doctor called an etcd member down just after `ferry farm up`
+
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** its test.
+
+**How it showed.** On a loaded machine, `ferry doctor farm` exited 1 after 5 of 14 starts of a sound farm, and named a member that was serving.
+
+**Cause.** A coordinator asks a member that was down again only every 2 s, and `farm up` did not wait for that.
+
+**Fix.** `farm up` returns only once the leader has reached every member.
+
+**Test.** `test_up_waits_until_the_leader_has_reached_a_late_etcd_member` in `tests/system/test_local_farm.py`, which was seen to fail without the fix.
+
+**Cost.** `farm up` may take 2 s longer. After a start by other means, the doctor may still be that much behind.
+
+**Attempts to break it.** None yet.
