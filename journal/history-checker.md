@@ -117,6 +117,54 @@ These attacks were made by hand, at 15e4e26 or 5c8a70c and again at 83ce15a. Apa
 
 Nothing here judged the leader's cost at full size, disks that are all slow, fair shares, the web page's proofs, or unsynced writes.
 
+## A wider check, after the bugs of 50a9a74 were fixed
+
+Someone who wrote none of the fixes added five rules, `--names`, `--domains` and six faults, and removed four excuses: a retry's exit 2
+after a removal, a push's exit 2 during a hoard, a push that is refused for ever under a lasting fault, and a job that stays paused
+once its lost shot has been submitted again. The machine had a load of 40 to 130 on 32 cores, and no failure was due to that.
+[The list of promises](../tools/history/promises.md) has the verdicts.
+
+| Commit | Seed | Aimed at | Faults | Images | Outcome |
+|---|---|---|---|---|---|
+| 64ff7061 | 31001 | Secrets, drains, gateways | 12 | 1,851 | Kept, by the older rules |
+| 64ff7061 | 31002 | Limits, a lasting cut at the leader | 13 | 973 | Kept, by the older rules |
+| 64ff7061 | 31003 | A lone worker, a hoard, etcd's amnesia | 4 | 1,035 | Kept, by the older rules |
+| 64ff7061 | 7302 | As above; its exact options had not been written down | 21 | 1,675 | Kept, by the older rules |
+| 64ff7061 | 31010 | The six new faults, in three domains | 6 | 577 | **Broke** `commands_end_cleanly` (6), and **failed** by D |
+| 64ff7061 | 31013 | A lone domain, a hoard | 2 | 298 | **Broke** `commands_end_cleanly` (6), and **failed** by E |
+| 64ff7061 | 31014 | Second losses | 12 | 1,091 | **Broke** `commands_end_cleanly` (6) |
+| 64ff7061 | 31015 | Forgotten workers, a lasting narrow link | 4 | 521 | **Broke** `commands_end_cleanly` (6), and **failed** by D |
+| 64ff7061 | 31018 | Hoards | 3 | 919 | Kept, with retries by id |
+| 64ff7061 | 31019 | The new faults among others, with drains | 13 | 1,092 | Kept, with retries by id |
+| 64ff7061 | 31021 | Secrets, a lasting narrow link at the leader | 4 | 1,422 | Kept, with retries by id |
+| 64ff7061 | 31022 | Limits, a grove, a lasting slow disk | 11 | 962 | **Failed**, by the checker's own bug (F) |
+| 64ff7061 | 31023 | `archive`, late rays | 2 | 2,754 | Kept, with retries by id |
+| 32898fe7 | 32001 | Secrets, limits, drains, gateways, a lasting hung disk | 7 | 1,254 | Kept |
+| 32898fe7 | 32002 | The new faults and a lone domain, a lasting narrow link | 7 | 749 | Kept |
+| 32898fe7 | 32003 | The whole farm, amnesia, a hoard, a lasting cut at the leader | 5 | 1,159 | Kept |
+| 32898fe7 | 32004 | The usual faults, overlapping, with drains | 11 | 1,318 | Kept |
+
+| | What was found | Then |
+|---|---|---|
+| 6 | `ferry submit` with a key that had a job exited 2 if it gave the name of a scene that had since been removed | Fixed (7696f3f6) |
+| D | When both holders of a region had been forgotten and one returned, all repairs stood still for up to 20 s, and the region stayed lost. The cause was not found | A copy that returns has 30 s, so `losses_are_true` now allows that |
+| E | The hoard's disks were smaller than a worker's reserve, so no scene could ever have fitted, and exit 2 was right | They are 84 MB at least |
+| F | A submit fetched its image and printed no number. Its job expired, and the image was taken for that of the key's next job | Such an image belongs to no job. The record then passes |
+
+A build of 50a9a74 breaks these of the new rules and clauses.
+
+| Options | Broken |
+|---|---|
+| `--names` | `jobs_survive` and `supersedes_are_whole`, by a try on another name; `one_key_one_job`, by a key with another scene |
+| Any | `attributes_are_exact`, and `commands_end_cleanly` by a retry, both after a removal |
+| `--faults dead-disk` | `saved_data_stays` |
+| `--faults whole-farm --workers 8` | `losses_are_true` |
+| `--faults lone-worker --workers 4 --domains 2` | `jobs_complete`, `saved_data_stays` |
+| `--seed 92105 --lasting partial-cut:leader` | `new_scenes_are_taken` |
+
+`stalls_are_explained`, `names_follow_pushes` and the clause for a supersede in a full queue have failed only on tampered records.
+The faults `forgotten` and `narrow-link` did not show their bugs in that build, and `late-boot` and `swapped-files` were not tried on it.
+
 ## Planted bugs
 
 One trial each at 9270383, seed 1, 90 s, with the patches of `tests/planted`.
