@@ -113,15 +113,23 @@ uint64_t HeldScene::replica_bytes(WorkerNumber worker) const {
                                                  membership_[worker].record.memory());
 }
 
+// A copy that the worker has been told to fetch may arrive at any moment, so it counts as its own.
 size_t HeldScene::count_relying_on(WorkerNumber worker) const {
   if (!record_.was_held()) return 0;
-  return std::ranges::count_if(copies_.reported_by(worker), [&](uint32_t region) {
+  std::vector<uint32_t> regions;
+  std::ranges::set_union(copies_.reported_by(worker), copies_.regions_of(worker),
+                         std::back_inserter(regions));
+  const auto is_short = [&](uint32_t region) {
+    if (copies_.servers()[region] == kNoWorker && !copies_.is_whole_on(worker, region))
+      return false;
     Holders others = holders(region);
     std::erase_if(others, [&](WorkerNumber other) {
       return !membership_.is_staying(other) || !copies_.is_whole_on(other, region);
     });
     return membership_.copies_among(others) < 2;
-  });
+  };
+  const size_t count = std::ranges::count_if(regions, is_short);
+  return max<size_t>(count, has_its_index() && staying_common_copies_ < 2 ? 1 : 0);
 }
 
 size_t HeldScene::review() {
@@ -262,6 +270,8 @@ void HeldScene::hold_blobs(const SceneIndex& index) {
   record_.set_blobs(index.regions().size() + index.assets().size());
   if (footprint_) return;
   footprint_.emplace(index);
+  if (std::ranges::any_of(membership_.up(), [&](WorkerNumber up) { return is_too_large_for(up); }))
+    revision_ = context_.plan.stamp_urgent();
   if (record_.was_held()) {
     blobs_ = context_.holds.hold(blobs_of(index));
   } else {
@@ -426,10 +436,16 @@ void HeldScene::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan)
   }
 }
 
+// A loaded index takes up to twice the size of its blob, which is all that a worker knows of it.
+bool HeldScene::is_too_large_for(WorkerNumber worker) const {
+  return footprint_ && footprint_->empty_bytes() > membership_[worker].budget().scene;
+}
+
 pb::ScenePlan HeldScene::plan_for(WorkerNumber worker) const {
   pb::ScenePlan plan;
   *plan.mutable_index() = record_.index();
   *plan.mutable_images() = record_.images();
+  plan.set_is_too_large(is_too_large_for(worker));
   plan.set_has_former_ids(record_.format() == 0);
   plan.set_repair(record_.state() != pb::SceneRecord::UPLOADING);
   const std::span<const uint32_t> regions = copies_.regions_of(worker);
