@@ -146,7 +146,8 @@ class Files(LiveTest):
         self.assert_ends_as_the_file(self.edit_file(shot))
         new.rename(sky)
         self.edit_file(shot.replace("20}", "30}"))
-        state = self.live.await_state(lambda state: "30" in json.dumps(state["shot"]["groups"]))
+        brighter = '"intensity": [30, 30, 30]'
+        state = self.live.await_state(lambda state: brighter in json.dumps(state["shot"]["groups"]))
         self.assert_ends_as_the_file(state["edit"])
 
     def test_a_solo_among_too_many_groups_for_layers_is_rendered(self):
