@@ -56,6 +56,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`--denoise` darkened narrow crops](denoised-pixel-goes-black.md): `operator/denoised-pixel-goes-black`
 - [`ferry diff` passed files that differ](diff-passes-different-files.md): `client/diff-passes-different-files`
 - [Dim lights in Blender's glTF files were 683 times too bright](dim-blender-lights.md): `import/dim-blender-lights`
+- [The doctor called an etcd member down just after `ferry farm up`](doctor-after-farm-up.md)
 - [The doctor blamed a sound standby for a frozen etcd member](doctor-blames-standby.md)
 - [Light of over 1e15 from a baked emitter, a sky's texel or a very near lamp was cut](film-cuts-baked-emitters.md)
 - [A local folder hid the farm's scene, and took its name](folder-hides-farm-scene.md): `client/folder-hides-farm-scene`
@@ -169,6 +170,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A drained worker that was left running stopped all collection](drained-worker-stops-collection.md): `known/drained-worker-stops-collection`
 - [The test of a full farm failed now and then](flaky-full-farm-test.md): `known/flaky-full-farm-test`
 - [The test of a resumed push failed now and then](flaky-push-test.md): `known/flaky-push-test`
+- [The test of a replaced sky failed now and then](flaky-sky-test.md)
 - [An etcd member whose disk had been full never returned](full-etcd-disk-never-returns.md): `limits/full-etcd-disk-never-returns`
 - [A full farm deleted the scenes that a restored etcd had forgotten](full-farm-drops-forgotten-scenes.md)
 - [`objects` did not reach a shot's area lights](holdout-misses-area-lights.md): `render/holdout-misses-area-lights`
