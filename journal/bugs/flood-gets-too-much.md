@@ -3,7 +3,7 @@
 **Status:** open. **Kind:** broken promise. **Reproductions:** `ferry_simulator --flood`, with the seeds 91500001 and 91500030.
 
 **How it showed.** In 2 of 40 seeds the flooding artist got 24 s of the farm ahead of another, whose job went on slowly. No image was
-wrong. Of the same 40 seeds none failed before this round, and one, for another reason, before the last change to
+wrong. Of the same 40 seeds none failed at 50a9a74, and one, for another reason, before the last change to
 [rests](endless-turn.md). Every change moves the seeds, so these figures do not show whether this is new.
 
 **Cause.** Not found. No artist saw a job rest in either seed.

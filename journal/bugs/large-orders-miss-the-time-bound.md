@@ -3,7 +3,7 @@
 **Status:** open. **Kind:** broken promise. **Reproductions:** `ferry_simulator --rivals`, with the seeds 110038 and 120040.
 
 **How it showed.** The orders were not done in the 120 s that each is allowed. One of 300 seeds missed it, and two of the same 300 did
-before this round. Nothing stalled, and no image was wrong.
+at 50a9a74. Nothing stalled, and no image was wrong.
 
 **Cause.** A simulated turn takes 150 ms however few rays it has, and such a worker's window leaves it 50 to 80 rays a turn. In both
 seeds its threads were busy for 95% of the time. In 120040 the last job was alone for 500 s, so its memory alone sets the pace. In 110038
