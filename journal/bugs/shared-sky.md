@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review noticed that two tiny skies no longer fitted the fuzzers' workers, since each grid was charged the most
+that one can take. The charge now goes by the images' size. The tests of `findings.Findings` failed without that.

@@ -6,7 +6,9 @@ namespace {
 constexpr uint64_t kProgramBytes = 24 * kMegabyte;
 constexpr uint64_t kThreadBytes = kMegabyte;
 constexpr uint64_t kEmitterBytes = 400;
-constexpr uint64_t kSkyGridBytes = 1300 * kKilobyte;
+constexpr uint64_t kLeastSkyGridBytes = 8 * kKilobyte;
+constexpr uint64_t kMostSkyGridBytes = 1300 * kKilobyte;
+constexpr uint64_t kSkyGridBytesPerImageByte = 40;  // A grid is at least 32 cells each way.
 constexpr uint64_t kParsingFactor = 6;
 constexpr uint64_t kTileRecordBytes = 160;
 constexpr uint64_t kLeastKeptTiles = 1
@@ -42,7 +44,9 @@ uint64_t MemoryBudget::frame_bytes(const Shot& shot, uint64_t json_bytes, uint64
     emitters += mesh != nullptr ? mesh->triangles.size() : 1;
   }
   // Skies share an image, but each has a grid of its own. The first is among the three copies.
-  const uint64_t grids = (skies - min<uint64_t>(skies, 1)) * kSkyGridBytes;
+  const uint64_t grid =
+      clamp(image_bytes * kSkyGridBytesPerImageByte, kLeastSkyGridBytes, kMostSkyGridBytes);
+  const uint64_t grids = (skies - min<uint64_t>(skies, 1)) * grid;
   return max(emitters * kEmitterBytes, json_bytes * kParsingFactor) + image_bytes * 3 + grids;
 }
 

@@ -128,12 +128,6 @@ pb::ApiRequest SmallFarm::submit_request(const Specimen& specimen) {
   shot.aovs.cryptomatte = true;
   shot.samples = 5;
   shot.bounces = 20;
-  // These workers have no room for a second sky's grid.
-  int skies = 0;
-  std::erase_if(shot.lights, [&](const Light& light) {
-    const auto* sky = std::get_if<EnvironmentLight>(&light.source);
-    return sky != nullptr && !sky->image.empty() && ++skies > 1;
-  });
   pb::ApiRequest request;
   pb::SubmitRequest& submit = *request.mutable_submit();
   submit.set_request_key("key");

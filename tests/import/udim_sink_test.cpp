@@ -55,17 +55,21 @@ TEST(UdimSink, CutsByTheSecondCoordinatesIfTheSetReadsThem) {
                  .second_uvs = {{0, 0}, {2, 0}, {0, 1}}},
                 {}, 0, "here");
   ASSERT_EQ(recorded.meshes.size(), 2);
+  float area = 0;
   for (const auto& [mesh, transform, prototype] : recorded.meshes) {
     const auto column = static_cast<float>(mesh.material->bindings[0].texture - 1001);
     for (const auto& [a, b, c] : mesh.triangles) {
       const std::vector<Vec3f>& p = mesh.positions;
       const bool is_sliver = cross(p[b] - p[a], p[c] - p[a]) == Vec3f{};
+      area += cross(p[b] - p[a], p[c] - p[a]).z / 2;
       for (const uint32_t i : {a, b, c}) {
         EXPECT_TRUE(is_sliver || mesh.second_uvs.at(i) == (Vec2f{p[i].x, p[i].y}));
         EXPECT_LE(std::abs(mesh.second_uvs.at(i).x - column - 0.5f), 0.5f);
+        EXPECT_LE(std::abs(mesh.second_uvs.at(i).y - 0.5f), 0.5f);
       }
     }
   }
+  EXPECT_EQ(area, 1);
 }
 
 void expect_closed_after_cutting(bool has_seams, bool is_skewed = true) {

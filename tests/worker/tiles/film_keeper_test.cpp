@@ -21,7 +21,7 @@ class FilmKeeperTest : public ::testing::Test {
   SimulatedDisk disk{timeline, ledger, 0};
   BlobStore blobs{disk};
   Endpoint endpoint{process, transport, {}};
-  const WorkerOptions options;
+  const WorkerOptions options{};
   WorkerContext context{options, process, endpoint, blobs, {kGigabyte, 1}};
   FilmKeeper keeper{context, disk, [](JobId) {}};
 };
