@@ -101,11 +101,12 @@ class LocalFarm:
         os.kill(process["pid"], number)
 
     def kill(self, process):
-        """Returns once it is dead."""
+        """Returns once all its threads are dead. Until then, it may hold its ports."""
 
         def is_dead():
             try:
-                return len(os.listdir(f"/proc/{process['pid']}/fd")) == 0
+                fields = pathlib.Path(f"/proc/{process['pid']}/stat").read_text().rpartition(")")[2].split()
+                return fields[0] == "Z" and fields[17] == "1"
             except OSError:
                 return True
 
