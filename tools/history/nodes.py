@@ -9,7 +9,7 @@ import sys
 import urllib.parse
 
 sys.path.append(str(pathlib.Path(__file__).resolve().parents[2] / "tests/system"))
-from local_farm import LocalFarm
+from local_farm import LocalFarm, wait_until
 from mirror import Mirror
 from network import Network
 
@@ -96,6 +96,11 @@ class Nodes(LocalFarm):
     def signal(self, node, number):
         if self.is_running(node):
             super().signal(node, number)
+
+    def kill(self, node):
+        """Does not wait for its last thread, which a hung disk may hold. See `has_let_go`."""
+        self.signal(node, signal.SIGKILL)
+        wait_until(lambda: not self.is_running(node), f"the death of {node['name']}")
 
     def kill_all(self, nodes):
         for node in nodes:
