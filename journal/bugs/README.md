@@ -170,6 +170,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A drained worker that was left running stopped all collection](drained-worker-stops-collection.md): `known/drained-worker-stops-collection`
 - [The test of a full farm failed now and then](flaky-full-farm-test.md): `known/flaky-full-farm-test`
 - [The test of a resumed push failed now and then](flaky-push-test.md): `known/flaky-push-test`
+- [The test of a harbor that is generated again failed now and then](flaky-regeneration-test.md)
 - [A node that a test restarted could find its port in use](flaky-restarts.md)
 - [The test of a replaced sky failed now and then](flaky-sky-test.md)
 - [An etcd member whose disk had been full never returned](full-etcd-disk-never-returns.md): `limits/full-etcd-disk-never-returns`

@@ -1,5 +1,6 @@
 """What push, submit, wait, preview, status and cancel promise to people and to scripts."""
 
+import contextlib
 import json
 import pathlib
 import re
@@ -46,7 +47,16 @@ class Push(FarmTest):
             return blob.read_bytes().startswith((b"FerryIx", b"FerryIm"))
 
         def stored():
-            return sum(b.stat().st_size for b in self.farm.folder.glob("**/blobs/*") if not is_on_every_worker(b))
+            copies = {}
+            for blob in self.farm.folder.glob("*/blobs/*"):
+                with contextlib.suppress(FileNotFoundError):
+                    if not is_on_every_worker(blob):
+                        copies[blob] = blob.stat().st_size
+            return copies
+
+        def moves_have_begun():
+            logs = (pathlib.Path(leader["log"]).read_text() for leader in self.farm.processes("coordinator"))
+            return any("to workers that have too few" in log for log in logs)
 
         def receipts():
             return {(receipt, receipt.stat().st_mtime_ns) for receipt in self.farm.folder.glob("**/receipts/*")}
@@ -58,7 +68,15 @@ class Push(FarmTest):
         self.farm.down()
         self.farm.up("--workers", 6)
         self.ferry(*generate)
-        self.assertEqual(stored(), before)
+        after = stored()
+        self.assertTrue(before)
+        self.assertEqual({blob.name for blob in after}, {blob.name for blob in before})
+        # A second or two after they join, the new workers start to copy their share.
+        if moves_have_begun():
+            old_disks = {blob.parent for blob in before}
+            self.assertLessEqual({blob for blob in after if blob.parent in old_disks}, before.keys())
+        else:
+            self.assertEqual(after, before)
         self.assertTrue(made)
         self.assertEqual(receipts(), made, "a part was made again")
 
