@@ -13,4 +13,5 @@ new blob, and no part may have been made again.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review, by reading, found the replacement looser once moves have begun. It now checks sizes and the number of
+copies too. In such a run it still cannot tell a surplus copy on a new worker from a move, and relies on the receipts for that.

@@ -13,4 +13,4 @@ the others still hold its sockets.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the change, and found it stricter than before. Sixteen more runs passed.

@@ -56,7 +56,7 @@ class Push(FarmTest):
 
         def moves_have_begun():
             logs = (pathlib.Path(leader["log"]).read_text() for leader in self.farm.processes("coordinator"))
-            return any("to workers that have too few" in log for log in logs)
+            return any("to workers that have too few" in log.rpartition("started at")[2] for log in logs)
 
         def receipts():
             return {(receipt, receipt.stat().st_mtime_ns) for receipt in self.farm.folder.glob("**/receipts/*")}
@@ -70,7 +70,8 @@ class Push(FarmTest):
         self.ferry(*generate)
         after = stored()
         self.assertTrue(before)
-        self.assertEqual({blob.name for blob in after}, {blob.name for blob in before})
+        self.assertEqual(*({(blob.name, size) for blob, size in copies.items()} for copies in (after, before)))
+        self.assertGreaterEqual(len(after), len(before))
         # A second or two after they join, the new workers start to copy their share.
         if moves_have_begun():
             old_disks = {blob.parent for blob in before}
