@@ -494,6 +494,66 @@ class Rules(unittest.TestCase):
             {"absence": event("absent", 95, node="etcd-0", log="")},
         )
 
+    def test_patience_is_kept(self):
+        refused = {"job": 1, "exit": 75, "stderr": "ferry: the farm does not answer"}
+        look = call("status", 50, patience=2, **refused)
+        self.assert_allows({"look": look | {"end": 81}})
+        self.assert_breaks(
+            "patience_is_kept",
+            {"look": look | {"end": 83}},
+            {"look": call("wait", 50, patience=None, **refused)},
+        )
+
+    def test_leaders_are_replaced(self):
+        election = event("election", 50, end=56, how="pause")
+        self.assert_allows({"election": election})
+        self.assert_breaks(
+            "leaders_are_replaced",
+            {"election": election | {"how": "kill"}},
+            {"election": election | {"end": 61}},
+        )
+
+    def test_small_jobs_do_not_stall(self):
+        idle = {"idle": event("idle", 2.9, end=3.9)}
+        self.assert_allows(idle, {"repeat/end": 14})
+        self.assert_breaks("small_jobs_do_not_stall", idle | {"repeat/end": 14})
+
+    def test_readers_all_return(self):
+        def reader(start, team, **fields):
+            return call("push", start, scene="quay", team=team, **fields)
+
+        refused = reader(91, 1, exit=75, stderr="ferry: the farm does not answer")
+        first = {"refused": refused, "held": reader(91.1, 1)}
+        self.assert_allows(first | {"again": reader(92, 2), "dead": reader(92.1, 2, **KILLED)})
+        self.assert_breaks("readers_all_return", first)
+
+    def test_live_sessions_follow(self):
+        session = event("session", 0, end=85, artist="ann", trouble="")
+        picture = call("live", 50, order=ORDER, image=image(8, 8))
+        self.assert_allows({"session": session, "picture": picture})
+        self.assert_breaks("images_are_exact", {"picture": picture | {"image": image(8, 4)}})
+        self.assert_breaks(
+            "live_sessions_follow",
+            {"session": session | {"trouble": "edit 3 got no further"}},
+            {"session": session | {"end": 5}},
+            {"session": session, "two": listing(8.6, (1, "running", 1), (2, "queued", 0))},
+        )
+
+    def test_a_sequence_that_succeeds_has_every_frame(self):
+        self.assert_allows({"frame": call("frame", 50, order=ORDER, image=image(8, 8))})
+        self.assert_breaks("commands_end_cleanly", {"frame": call("frame", 50, order=ORDER)})
+
+    def test_upgrades_keep_jobs(self):
+        self.assert_allows({"upgrade": event("upgraded", 50, stranded=[])})
+        self.assert_breaks("upgrades_keep_jobs", {"upgrade": event("upgraded", 50, stranded=[1])})
+
+    def test_workers_stay_under_caps(self):
+        def memory(kills):
+            return {"memory": event("memory", 95, workers={"w1": {"oom_kills": kills}})}
+
+        self.assert_allows(memory(0))
+        self.assert_breaks("workers_stay_under_caps", memory(1))
+
 
 class TileDigests(FerryTest):
     def test_they_agree_with_another_reader(self):

@@ -57,6 +57,11 @@ def coverage(history):
         counts["changes to workers"] += succeeded and "worker" in call
         counts["previews through one gateway"] += "gateway" in call
         counts["verifications"] += succeeded and call["verb"] == "verify"
+        counts["live pictures"] += call["verb"] == "live"
+        counts["frames of sequences"] += call["verb"] == "frame"
+        counts["readers"] += succeeded and "team" in call
+        counts["commands in Python"] += "by_python" in call
+        counts["statuses with lost tiles"] += bool(status.get("lost_tiles"))
         counts["looks at expired jobs"] += history.finds_expired(call)
     for call in history.images():
         spp = history.order(call)["spp"]

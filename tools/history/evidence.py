@@ -3,7 +3,7 @@ been kept; it has not been judged."""
 
 from record import REFUSED
 from rules import NO_ROOM, described_images, hang_listings, last_sendings, listings_without_loss
-from rules import outage_statuses, restored_statuses
+from rules import idle_submits, last_team, outage_statuses, restored_statuses
 
 
 def any_of(events):
@@ -32,7 +32,8 @@ def needs(history):
         "commands_end_cleanly": {"a command": bool(calls)},
         "new_scenes_are_taken": {"a push after the healing": bool(last_sendings(history))},
         "stalls_are_explained": {
-            "a running job": any(call.get("status", {}).get("state") == "running" for call in calls)
+            "a running job": any(call.get("status", {}).get("state") == "running" for call in calls),
+            "one that got nowhere": any(call.get("status", {}).get("stalled") for call in calls),
         },
         "losses_are_true": {
             "a listing while nothing was lost": any_of(listings_without_loss(history))
@@ -66,8 +67,21 @@ def needs(history):
                 hoard["refusal"] or hoard["full"] for hoard in history.of_kind("hoard")
             )
         },
-        "finished_work_is_repaired": {"an archive": bool(history.of_kind("repaired"))},
+        "finished_work_is_repaired": {
+            "an archive": bool(history.of_kind("repaired")),
+            "a single loss": bool(history.of_kind("single loss")),
+        },
         "nodes_recover": {"a look at the nodes' processes": is_audited},
+        "patience_is_kept": {
+            "a command with a limit": any(call.get("patience") for call in calls),
+            "a wait with none": any(call.get("patience", 0) is None for call in calls),
+        },
+        "leaders_are_replaced": {"a timed election": bool(history.of_kind("election"))},
+        "small_jobs_do_not_stall": {"an idle farm": any_of(idle_submits(history))},
+        "readers_all_return": {"several readers": bool(last_team(history))},
+        "live_sessions_follow": {"a live picture": any(call["verb"] == "live" for call in calls)},
+        "upgrades_keep_jobs": {"an upgrade": bool(history.of_kind("upgraded"))},
+        "workers_stay_under_caps": {"a memory cgroup": bool(history.of_kind("memory"))},
     }
 
 

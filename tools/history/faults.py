@@ -37,6 +37,10 @@ MIRRORED = "needs bindfs"
 DESTROYS = "may destroy a worker's copies"
 SPOILS = "may keep a worker that is up from reading its copies"
 BY_NAME = "runs only when it is named"
+IN_MEMORY = "moves a disk into memory, which does not go with --caps or --volumes"
+VOLUMES = "needs --volumes"
+CLOCKS = "needs --clocks"
+OTHER_BUILD = "needs --other-ferry"
 
 
 def fault(victims, *traits):
@@ -198,7 +202,7 @@ def lost_domain(nemesis, node):
 
 
 def mount_small_disk(nemesis, node):
-    """Moves the data of a worker that is down to a file system that can be resized."""
+    """Moves the data of a node that is down to a file system that can be resized."""
     folder = pathlib.Path(node["data_dir"])
     if not os.path.ismount(folder):
         aside = shutil.copytree(folder, nemesis.scratch / f"moved-{node['name']}")
@@ -210,32 +214,34 @@ def resize_disk(node, size):
     subprocess.run(["mount", "-o", f"remount,size={size}", node["data_dir"]], check=True)
 
 
-@fault(("worker",), ISOLATED)
+def fill_disk(node):
+    """Returns the file that fills it."""
+    ballast = pathlib.Path(node["data_dir"], "ballast")
+    resize_disk(node, shutil.disk_usage(node["data_dir"]).used + (32 << 20))
+    with contextlib.suppress(OSError), open(ballast, "wb", buffering=0) as file:
+        while file.write(bytes(1 << 20)):
+            continue
+    return ballast
+
+
+@fault(("worker",), ISOLATED, IN_MEMORY)
 def full_disk(nemesis, node):
     """The worker moves to a small disk, which fills before it starts, or while it runs."""
-    folder = pathlib.Path(node["data_dir"])
-
-    def fill():
-        resize_disk(node, shutil.disk_usage(folder).used + (32 << 20))
-        with contextlib.suppress(OSError), open(folder / "ballast", "wb", buffering=0) as ballast:
-            while ballast.write(bytes(1 << 20)):
-                continue
-
     early = nemesis.dice.random() < 0.5
     with FAULTS["kill"].act(nemesis, node):
         mount_small_disk(nemesis, node)
         if early:
-            fill()
+            ballast = fill_disk(node)
     if not early:
         time.sleep(2)
-        fill()
+        ballast = fill_disk(node)
     time.sleep(4)
     yield
-    (folder / "ballast").unlink()
+    ballast.unlink()
     resize_disk(node, "2g")
 
 
-@fault(("worker",), ISOLATED, ALONE, BY_NAME)
+@fault(("worker",), ISOLATED, IN_MEMORY, ALONE, BY_NAME)
 def hoard(nemesis, _):
     """Every disk shrinks, and strangers submit large shots until the farm refuses them."""
     studio, workers = nemesis.studio, nemesis.present("worker")

@@ -7,10 +7,11 @@ import random
 import threading
 import time
 
+from lighting import Lighter
 from record import BAD_INPUT, REFUSED
 from studio import UNKNOWN
 from workload import GROVE, LATE_HARBORS, MAIN_SCENE, PASSING_HARBORS, PROPS, SCENES, SHOTS, YARDS
-from workload import choose_order, order_of, thumbnail
+from workload import LATE_QUARRY, QUARRIES, choose_order, order_of, thumbnail
 
 RESCUE_SECONDS = 45  # With no progress, after which scenes are pushed again.
 STALL_SECONDS = 120  # With no progress, after which the farm has hung.
@@ -24,7 +25,7 @@ def eventually(condition, seconds=STALL_SECONDS):
 
 def names_of(artists):
     """Everyone who calls, with that many who render and those with the other habits."""
-    return [f"artist-{number}" for number in range(artists + 10)] + ["auditor"]
+    return [f"artist-{number}" for number in range(artists + 14)] + ["auditor"]
 
 
 class Load:
@@ -50,6 +51,9 @@ class Load:
         if self.gateways:
             habits += [functools.partial(self.browse, url) for url in self.studio.urls]
             habits += [self.doubt]
+        others = {"live": self.light, "sequences": self.animate, "patient": self.endure}
+        others["readers"] = functools.partial(self.visit, QUARRIES)
+        habits += [habit for name, habit in others.items() if name in self.studio.clients]
         with concurrent.futures.ThreadPoolExecutor(len(habits)) as pool:
             people = [pool.submit(self.live, *person) for person in enumerate(habits)]
             try:
@@ -119,6 +123,29 @@ class Load:
         if done := sorted(job for job in jobs if studio.state(job) == "done"):
             studio.verify(dice.choice(done))
         self.over.wait(dice.uniform(0, 4))
+
+    def light(self, artist, dice):
+        Lighter(self.studio, artist, dice, self.over, STALL_SECONDS).work()
+        self.over.wait(1)
+
+    def animate(self, artist, dice):
+        """Runs a sequence again until it has all its frames."""
+        key = f"sequence-{next(self.studio.serial)}"
+        how = lambda: {"kill_after": 60} | self.manner(dice, 2)
+        self.insist(lambda: self.studio.submit_sequence(artist, key, **how()))
+        self.over.wait(dice.uniform(0, 8))
+
+    def endure(self, _, dice):
+        """Waits for other people's frames, with no limit to its patience."""
+        if jobs := self.studio.open_jobs():
+            self.studio.wait(dice.choice(jobs), patience=None, kill_after=100, sure=True)
+        self.over.wait(0.5)
+
+    def push_with_readers(self, scene, dice):
+        """Returns the call of one that succeeded, if any did."""
+        delays = [dice.choice((0, 0, 0.2, 2)) for _ in range(dice.choice((2, 3, 4)))]
+        manners = [self.manner(dice, 0.5) | {"delay": delay} for delay in delays]
+        return min(self.studio.push_together(scene, manners), key=lambda call: call["exit"] != 0)
 
     def publish(self, artist, dice):
         """Sends the next scene until it is held, or an old one again."""
@@ -236,7 +263,13 @@ class Load:
         which it needs, are collected."""
         studio, scene = self.studio, dice.choice(scenes)
         send = studio.generate if scene not in YARDS and dice.random() < 0.25 else studio.push
-        if studio.may_push and self.insist(lambda: send(scene, **self.manner(dice, 1))):
+
+        def try_to_send():
+            if scene in QUARRIES:
+                return self.push_with_readers(scene, dice)
+            return send(scene, **self.manner(dice, 1))
+
+        if studio.may_push and self.insist(try_to_send):
             order = choose_order(dice, scene)
             job = self.place(dice, artist, order)
             if job and dice.random() < 0.5:
@@ -322,6 +355,10 @@ def settle(studio):
             time.sleep(0.5)
     for send, scene in zip((studio.push, studio.generate), LATE_HARBORS):
         eventually(lambda: send(scene, patience=30, sure=True)["exit"] != REFUSED)
+    if "readers" in studio.clients:
+        lives = {"delay": 0, "patience": 30, "sure": True}
+        team = [lives | {"kill_after": 0.05}, lives, lives | {"delay": 1}]
+        eventually(lambda: REFUSED not in [c["exit"] for c in studio.push_together(LATE_QUARRY, team)])
     if not await_repair(studio):
         studio.record.add("unrepaired")
 

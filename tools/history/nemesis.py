@@ -20,7 +20,7 @@ class Nemesis:
         self.scratch, self.options = scratch, options
         self.dice = random.Random(f"{options.seed} nemesis")
         self.gone = set()
-        self.has_destroyed = False
+        self.losses = 0
         self.faults_in_force = 0
 
     def present(self, role=None):
@@ -87,11 +87,11 @@ class Nemesis:
 
     def may_destroy(self):
         """The first loss is always fair. Later ones wait for its repair, or are marked."""
-        if self.has_destroyed and not self.is_whole():
+        if self.losses and not self.is_whole():
             if not self.options.second_loss:
                 return False
             self.record.add("second loss")
-        self.has_destroyed = True
+        self.losses += 1
         return True
 
     def short_of_copies(self, scenes, workers):
@@ -148,7 +148,7 @@ class Nemesis:
 
         The farm has the usual time for that, and the record says so if it takes longer.
         """
-        if not self.has_destroyed:
+        if not self.losses:
             return
         self.await_copies()
         if self.short_of_copies(self.studio.scenes.copy(), self.present("worker")):
@@ -163,3 +163,5 @@ class Nemesis:
         self.await_copies()
         short = self.short_of_copies(self.studio.scenes, self.present("worker"))
         self.record.add("census", short=short)
+        if self.options.caps:
+            self.record.add("memory", workers=self.nodes.cgroup_figures())

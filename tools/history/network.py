@@ -9,6 +9,8 @@ import itertools
 import subprocess
 
 CLIENTS = {"name": "clients", "group": 0, "ports": []}
+RESET = "reject with tcp reset"  # The sender gives the connection up, and the receiver waits on.
+HALF_OF_CONNECTIONS = "tcp sport & 2 == 0"
 
 
 def nft(script):
@@ -28,11 +30,11 @@ class Network:
         return name
 
     @contextlib.contextmanager
-    def cut(self, senders, receivers, both_ways=True, percent=100, over_bytes=0):
+    def cut(self, senders, receivers, both_ways=True, percent=100, over_bytes=0, action="drop"):
         """Packets are dropped as they arrive, so the sender learns nothing."""
         links = [(a, b) for a, b in itertools.product(senders, receivers) if a is not b]
         links += [(b, a) for a, b in links if both_ways]
-        drop = "drop" if percent == 100 else f"numgen random mod 100 < {percent} drop"
+        drop = action if percent == 100 else f"numgen random mod 100 < {percent} {action}"
         drop = f"meta length > {over_bytes} {drop}" if over_bytes else drop
         rules = []
         for a, b in links:

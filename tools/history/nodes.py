@@ -2,6 +2,7 @@
 
 import os
 import pathlib
+import random
 import shutil
 import signal
 import subprocess
@@ -9,9 +10,11 @@ import sys
 import urllib.parse
 
 sys.path.append(str(pathlib.Path(__file__).resolve().parents[2] / "tests/system"))
+from clock import Clock
 from local_farm import LocalFarm, wait_until
 from mirror import Mirror
 from network import Network
+from volume import Volume
 
 PORT_OPTIONS = ("--listen", "--http", "--gateway-port", "--listen-client-urls", "--listen-peer-urls")
 LIMIT_OPTIONS = ("--queue", "--kept-jobs", "--keep-images")
@@ -31,18 +34,20 @@ class Nodes(LocalFarm):
 
     network = None
     limits = ()
+    program = None  # For coordinators and workers, in place of the one that made the farm.
     is_altered = False  # Whether some commands are not those that `ferry farm` knows.
 
-    def start(self, workers, domains, isolated, secure, limits):
+    def start(self, options):
+        domains, isolated, limits = options.domains, options.isolated, options.limits
         # With more replicas than a big scene would get, few rays would travel.
-        options = ("--workers", workers, "--worker-memory", "128MB", "--replicas", "2%")
-        self.up(*options, *(["--secure"] if secure else []))
+        size = ("--workers", options.workers, "--worker-memory", "128MB", "--replicas", "2%")
+        self.up(*size, *["--secure"] * options.secure, *["--cgroup"] * options.caps)
         self.all = self.record["processes"]
         self.stopped = set()
         self.limits = [f"{name}={value}" for name, value in zip(LIMIT_OPTIONS, limits or ())]
         for number, node in enumerate(self.processes("worker") if domains else []):
             node["command"][node["command"].index("--domain") + 1] = f"rack-{number % domains}"
-        self.is_altered = bool(limits or domains)
+        self.is_altered = bool(limits or domains or options.clocks or options.other_ferry)
         if isolated:
             for group, node in enumerate(self.all, FIRST_GROUP):
                 addresses = [option(node, name) for name in PORT_OPTIONS if name in node["command"]]
@@ -51,6 +56,12 @@ class Nodes(LocalFarm):
         restarted = self.all if isolated or self.is_altered else []
         self.kill_all(restarted)
         for node in restarted:
+            if options.volumes and node["role"] != "coordinator":
+                wait_until(lambda: self.has_let_go(node), f"the end of {node['name']}")
+                node["volume"] = Volume(node["data_dir"])
+            if options.clocks:
+                dice = random.Random(f"{options.seed} clock of {node['name']}")
+                node["clock"] = Clock(self.folder / f"{node['name']}.clock", dice, options.secure)
             self.restart(node)
 
     def down(self):
@@ -117,6 +128,12 @@ class Nodes(LocalFarm):
     def restart(self, node, mirror=None):
         """With a mirror, it reaches its data and its log through that until the next restart."""
         command = node["command"] + (self.limits if node["role"] == "coordinator" else [])
+        if self.program and node["role"] != "etcd":
+            command[0] = self.program
+        if "clock" in node:
+            command = node["clock"].wrap(command)
+        if group := node.get("cgroup"):
+            command = ["sh", "-c", 'echo 0 > "$0/cgroup.procs" && exec "$@"', group, *command]
         if mirror and node["role"] != "coordinator":
             command = mirror.wrap(command, node["data_dir"])
         with open(mirror.path(node["log"]) if mirror else node["log"], "a") as log:

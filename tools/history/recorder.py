@@ -30,6 +30,13 @@ def add_load_options(parser):
     )
     parser.add_argument("--gateways", action="store_true", help="preview through each, and verify")
     parser.add_argument("--names", action="store_true", help="give scenes several names too")
+    parser.add_argument(
+        "--clients",
+        nargs="+",
+        default=[],
+        choices=("live", "readers", "python", "sequences", "patient"),
+        help="other ways of using the farm to add",
+    )
     parser.add_argument("--scale", type=int, default=1, help="of scenes, and of frames' sides")
     parser.add_argument("--grove", type=int, default=0, help="MB of an instanced scene to add")
     parser.add_argument("--keep-images", action="store_true", help="as well as their digests")
@@ -41,7 +48,7 @@ def open_studio(options, urls, farm_files):
     record.add("settings", **vars(options))
     with tempfile.TemporaryDirectory(prefix="ferry-history-") as scratch, record.file:
         materials = Materials(options.ferry, scratch, options.scale, options.grove)
-        studio = Studio(record, materials, urls, options.keep_images, farm_files)
+        studio = Studio(record, materials, urls, options.keep_images, farm_files, options.clients)
         yield studio
         studio.close()
         record.add("end")

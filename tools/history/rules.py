@@ -12,6 +12,10 @@ PAUSE_SECONDS = 15
 RESUME_SECONDS = 30
 HUNG_DISK_SECONDS = 15
 SILENT_STALL_SECONDS = 60  # Twice the time after which a job is given a reason.
+ANSWER_SECONDS = 30  # Beyond a command's patience.
+# "About a second" and "about five", with a client's own timeout for a frozen coordinator.
+ELECTION_SECONDS = {"kill": 3, "pause": 10}
+SMALL_JOB_SECONDS = 10
 NO_ROOM = "try again in"  # What a refusal for want of room says.
 FULL_QUEUE = "unfinished jobs"
 STATES = ("queued", "running", "paused", *ENDED)
@@ -163,7 +167,7 @@ def one_key_one_job(history, _):
 
 def commands_end_cleanly(history, _):
     for call in history.calls:
-        makes_image = call["verb"] in ("preview", "wait") or call.get("detach") is False
+        makes_image = call["verb"] in ("preview", "wait", "frame") or call.get("detach") is False
         must_print = call["verb"] == "status" or call.get("detach")
         answers = {"job"} if call["verb"] in SUBMITS else {"status", "farm"}
         if call["ending"] == "hung":
@@ -181,6 +185,69 @@ def commands_end_cleanly(history, _):
             cancelled = history.cancelled_from[history.job(call)] < call["end"]
             if not (call["exit"] == 1 and makes_image and cancelled):
                 yield call, f"exit {call['exit']}: {call['stderr']}"
+
+
+def patience_is_kept(history, _):
+    for call in history.calls:
+        patience, seconds = call.get("patience", math.inf), call["end"] - call["start"]
+        if patience is None:
+            if call["exit"] == REFUSED:
+                yield call, f"it had no limit, and gave up after {seconds:.0f} s: {call['stderr']}"
+        elif call["verb"] in ("status", "cancel") and seconds > patience + ANSWER_SECONDS:
+            yield call, f"it took {seconds:.0f} s, with a patience of {patience}"
+
+
+def leaders_are_replaced(history, _):
+    for election in history.of_kind("election"):
+        if (seconds := election["end"] - election["start"]) > ELECTION_SECONDS[election["how"]]:
+            yield election, f"no answer for {seconds:.1f} s after a {election['how']} of the leader"
+
+
+def small_jobs_do_not_stall(history, _):
+    for call in idle_submits(history):
+        if (seconds := call["end"] - call["start"]) >= SMALL_JOB_SECONDS or call["exit"] != 0:
+            yield call, f"on an idle farm it exited {call['exit']} after {seconds:.0f} s"
+
+
+def idle_submits(history):
+    for idle in history.of_kind("idle"):
+        yield from (call for call in history.submits if idle["start"] < call["start"] < idle["end"])
+
+
+def readers_all_return(history, _):
+    for call in last_team(history):
+        if call["exit"] != 0 and call["ending"] != "killed":
+            yield call, f"a reader on the healed farm exited {call['exit']}: {call['stderr']}"
+
+
+def last_team(history):
+    late = [call for call in history.calls if "team" in call and call["start"] > history.healed]
+    return [call for call in late if call["team"] == late[-1]["team"]]
+
+
+def live_sessions_follow(history, _):
+    sessions = history.of_kind("session")
+    for session in sessions:
+        if session["trouble"]:
+            yield session, f"the session did not last: {session['trouble']}"
+    for call in history.calls if sessions else ():
+        jobs = [job for job in call.get("farm", {}).get("jobs", []) if job["state"] not in ENDED]
+        own = [job["job"] for job in jobs if job["artist"] == sessions[-1]["artist"]]
+        if len(own) > (call["start"] < sessions[-1]["end"]):
+            yield call, f"`ferry live` has left jobs {own} unfinished"
+
+
+def upgrades_keep_jobs(history, _):
+    for event in history.of_kind("upgraded"):
+        if event["stranded"]:
+            yield event, f"jobs {event['stranded']} neither gave an image nor were paused"
+
+
+def workers_stay_under_caps(history, _):
+    for event in history.of_kind("memory"):
+        for name, figures in event["workers"].items():
+            if figures["oom_kills"]:
+                yield event, f"the kernel killed {name} for memory {figures['oom_kills']} times"
 
 
 def new_scenes_are_taken(history, _):
@@ -450,6 +517,13 @@ RULES = [
     shots_fill_no_disk,
     finished_work_is_repaired,
     nodes_recover,
+    patience_is_kept,
+    leaders_are_replaced,
+    small_jobs_do_not_stall,
+    readers_all_return,
+    live_sessions_follow,
+    upgrades_keep_jobs,
+    workers_stay_under_caps,
 ]
 
 

@@ -1,17 +1,22 @@
 """Runs the real `ferry` commands, records each, and remembers what the farm has acknowledged."""
 
 import collections
+import concurrent.futures
 import itertools
 import json
 import os
 import random
 import shutil
 import subprocess
+import sys
 import threading
+import time
 
+import python_client
 from bands import fetch_bands
 from tile_digests import digest_image
-from workload import SCENES, YARDS
+from turnstile import Turnstile
+from workload import MAIN_SCENE, PANS, PAN_SAMPLES, SCENES, YARDS
 
 # Commands are given at most 30 s of patience, and an answer may take 30 s more.
 HANG_SECONDS = 150
@@ -28,15 +33,18 @@ class Studio:
     On a farm with secrets, `farm_files` is a folder with an operator's for each artist's name.
     """
 
-    def __init__(self, record, materials, urls, keep_images, farm_files):
+    def __init__(self, record, materials, urls, keep_images, farm_files, clients):
         self.record, self.materials, self.urls = record, materials, urls
-        self.keep_images, self.farm_files = keep_images, farm_files
+        self.keep_images, self.farm_files, self.clients = keep_images, farm_files, clients
+        self.ferry = materials.ferry  # Until an upgrade.
+        self.turnstile = Turnstile()
         self.tag = f"{int(record.now() * 1000) % 36**6:x}"  # Runs may share a farm.
         self.serial = itertools.count(1)
         self.outputs = record.folder / "images"
         self.outputs.mkdir()
         self.submissions = {}  # Request key to artist and order.
         self.lineage = {}  # Request key to the job that it `supersedes` or `refines`.
+        self.is_pythons = {}  # By request key.
         self.jobs = {}  # Request key to job.
         self.statuses = {}  # Job to the last one seen.
         self.scenes = set()  # Those acknowledged as held, and never removed.
@@ -74,8 +82,22 @@ class Studio:
         arguments = [*self.materials.recipe(scene), "--name", scene]
         return self.send_scene("generate", arguments, scene, how)
 
-    def send_scene(self, verb, arguments, scene, how):
-        call = self.call(verb, arguments, {"scene": scene}, **how)
+    def push_together(self, scene, manners):
+        """One reader for each manner, which also has its `delay`. Returns their calls."""
+        team = next(self.serial)
+
+        def read(number):
+            how = manners[number].copy()
+            time.sleep(how.pop("delay"))
+            share = ["--name", scene, "--reader", f"{number}/{len(manners)}"]
+            arguments = [*self.materials.recipe(scene), *share]
+            return self.send_scene("push", arguments, scene, how, team=team)
+
+        with concurrent.futures.ThreadPoolExecutor(len(manners)) as pool:
+            return list(pool.map(read, range(len(manners))))
+
+    def send_scene(self, verb, arguments, scene, how, **facts):
+        call = self.call(verb, arguments, {"scene": scene} | facts, **how)
         if call["exit"] == 0:
             (self.scenes if scene in SCENES else self.passing_scenes).add(scene)
         return call
@@ -101,8 +123,11 @@ class Studio:
     def new_key(self, artist, order, **lineage):
         key = f"{self.tag}-{next(self.serial)}"
         self.lineage[key] = lineage
-        self.submissions[key] = (artist if self.farm_files else f"{self.tag}-{artist}", order)
+        self.submissions[key] = (self.name_on_farm(artist), order)
         return key
+
+    def name_on_farm(self, artist):
+        return artist if self.farm_files else f"{self.tag}-{artist}"
 
     def submit(self, key, detach=True, by_id=False, **how):
         artist, order = self.submissions[key]
@@ -133,6 +158,21 @@ class Studio:
         facts = {"artist": artist, "key_of": job}
         return self.call("submit", [*self.order_arguments(order), *options], facts)
 
+    def submit_sequence(self, artist, key, **how):
+        """Records each frame's file as a command of its own."""
+        artist, stem = self.name_on_farm(artist), self.outputs / str(next(self.serial))
+        arguments = [MAIN_SCENE, "--shot", self.materials.folder / "pan.json", "--spp", PAN_SAMPLES]
+        arguments += ["--resolution", self.materials.resolution("pan-1")]
+        arguments += ["--frames", f"1-{len(PANS)}", "-o", f"{stem}.#.exr"]
+        arguments += ["--artist", artist, "--request-key", key]
+        call = self.call("submit", arguments, {"artist": artist}, **how)
+        for frame, shot in enumerate(PANS, 1):
+            image = self.take_image(stem.with_suffix(f".{frame}.exr"))
+            if image or call["exit"] == 0:
+                order = {"scene": MAIN_SCENE, "shot": shot, "spp": PAN_SAMPLES}
+                self.add_answer("frame", call["start"], order=order, **image)
+        return call
+
     def status(self, job, **how):
         call = self.call("status", [job, "--json"], {"job": job}, **how)
         if status := call.get("status"):
@@ -160,9 +200,12 @@ class Studio:
         farm = self.farm_files and json.loads((self.farm_files / "auditor.json").read_text())
         start = self.record.now()
         if image := fetch_bands(url, job, farm):
-            outcome = {"ending": "exited", "exit": 0, "stdout": "", "stderr": ""}
-            facts = {"verb": "preview", "gateway": url, "job": job, "image": image}
-            self.record.add("call", start=start, **facts, **outcome)
+            self.add_answer("preview", start, gateway=url, job=job, image=image)
+
+    def add_answer(self, verb, start, **facts):
+        """Records what came by some other way as a command that succeeded."""
+        outcome = {"ending": "exited", "exit": 0, "stdout": "", "stderr": ""}
+        self.record.add("call", verb=verb, start=start, **facts, **outcome)
 
     def cancel(self, job, **how):
         return self.call("cancel", [job], {"job": job}, **how)
@@ -176,11 +219,10 @@ class Studio:
         return self.call("priority", [job, priority], facts, **how)
 
     def farm_option(self, urls, facts):
-        if not self.farm_files:
+        if not self.farm_files and not facts.get("by_python"):
             return ",".join(urls)
-        issued = json.loads(
-            (self.farm_files / f"{facts.get('artist', 'auditor')}.json").read_text()
-        )
+        name = f"{facts.get('artist', 'auditor')}.json"
+        issued = json.loads((self.farm_files / name).read_text()) if self.farm_files else {}
         path = self.materials.folder / f"farm-{next(self.serial)}.json"
         path.write_text(json.dumps(issued | {"coordinators": urls}))
         return str(path)
@@ -188,31 +230,49 @@ class Studio:
     def call_unrecorded(self, verb, arguments):
         """For a command that is part of a fault, and whose outcome no rule judges. On a farm with
         secrets it has a token of its own, so that its jobs are not taken for the auditor's."""
-        command = [self.materials.ferry, verb, *map(str, arguments), "--patience", "10"]
+        command = [self.ferry, verb, *map(str, arguments), "--patience", "10"]
         command += ["--farm", self.farm_option(self.urls, {"artist": "stranger"})]
         return run_client(command, None, self.materials.folder)
 
-    def call(
+    def is_for_python(self, verb, arguments, facts):
+        """Half of what it can do is. A key stays with one client, since each words a shot its own way."""
+        can_do = "python" in self.clients and python_client.can_do(verb, arguments)
+        choice = can_do and random.random() < 0.5
+        return self.is_pythons.setdefault(facts["key"], choice) if "key" in facts else choice
+
+    def call(self, *arguments, **how):
+        with self.turnstile.passed():
+            return self.call_now(*arguments, **how)
+
+    def call_now(
         self, verb, arguments, facts, makes_image=False, kill_after=None, patience=10, sure=False
     ):
         """Starts with any coordinator, and sometimes knows of no other, unless it is `sure`."""
         knows_all = sure or random.random() >= 0.05
         urls = random.sample(self.urls, len(self.urls) if knows_all else 1)
-        command = [self.materials.ferry, verb, *map(str, arguments)]
-        command += ["--farm", self.farm_option(urls, facts), "--patience", str(patience)]
+        program, facts = [self.ferry], facts | {"patience": patience}
+        if self.is_for_python(verb, arguments, facts):
+            program, facts["by_python"] = [sys.executable, "-B", python_client.__file__], True
+        command = [verb, *map(str, arguments), "--farm", self.farm_option(urls, facts)]
+        command += ["--patience", str(patience)] if patience else []
         output = self.outputs / f"{next(self.serial)}.exr"
         if makes_image:
             command += ["-o", str(output)]
         self.announce(verb)
         start = self.record.now()
-        call = run_client(command, kill_after, self.materials.folder)
-        call |= facts | {"verb": verb, "command": command[1:]}
+        call = run_client(program + command, kill_after, self.materials.folder)
+        call |= facts | {"verb": verb, "command": command}
         call |= {"start": start, "end": self.record.now()}
-        if output.exists():
-            call["image"] = digest_image(output.read_bytes())
-            if not self.keep_images:
-                output.unlink()
-        return self.record.add("call", **read_answer(call))
+        return self.record.add("call", **read_answer(call | self.take_image(output)))
+
+    def take_image(self, file):
+        """Returns a call's `image`, if there is such a file."""
+        if not file.exists():
+            return {}
+        image = digest_image(file.read_bytes())
+        if not self.keep_images:
+            file.unlink()
+        return {"image": image}
 
 
 def run_client(command, kill_after, scratch):

@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import importlib
 import os
 import pathlib
 import shutil
@@ -12,7 +13,8 @@ import time
 
 from archive import archive
 from check import check
-from faults import ALONE, BY_NAME, FAULTS, ISOLATED, MIRRORED, fault
+from faults import ALONE, BY_NAME, CLOCKS, FAULTS, IN_MEMORY, ISOLATED, MIRRORED, OTHER_BUILD, VOLUMES
+from faults import fault
 from load import Load, names_of, settle
 from mirror import can_mirror
 from nemesis import Nemesis
@@ -24,6 +26,8 @@ from recorder import add_load_options, open_studio
 UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 
 fault(("worker",), ALONE, BY_NAME)(archive)
+for module in ("etcd_faults", "machine_faults", "message_faults", "probes"):
+    importlib.import_module(module)  # For the faults that it adds.
 
 
 def can_isolate():
@@ -33,9 +37,18 @@ def can_isolate():
     return subprocess.run([*UNSHARE, "sh", "-c", probe], capture_output=True).returncode == 0
 
 
-def is_possible(name, is_isolated):
+def obstacle(name, options):
+    """Returns the trait that keeps the fault out of this trial, or None."""
+    is_met = {
+        ISOLATED: options.isolated,
+        MIRRORED: can_mirror(),
+        IN_MEMORY: not (options.caps or options.volumes),
+        VOLUMES: options.volumes,
+        CLOCKS: options.clocks,
+        OTHER_BUILD: options.other_ferry,
+    }
     traits = FAULTS[name.split(":")[0]].traits
-    return (is_isolated or ISOLATED not in traits) and (can_mirror() or MIRRORED not in traits)
+    return next((trait for trait in traits if not is_met.get(trait, True)), None)
 
 
 def parse_options():
@@ -54,6 +67,10 @@ def parse_options():
     parser.add_argument("--overlap", type=float, default=0.3, help="the chance of a second fault")
     parser.add_argument("--second-loss", action="store_true", help="destroy last copies too")
     parser.add_argument("--secure", action="store_true", help="with a key, TLS and tokens")
+    parser.add_argument("--caps", action="store_true", help="put each worker in a memory cgroup")
+    parser.add_argument("--volumes", action="store_true", help="give each node a file system")
+    parser.add_argument("--clocks", action="store_true", help="give each node wrong clocks")
+    parser.add_argument("--other-ferry", type=os.path.abspath, help="a build to upgrade to")
     parser.add_argument("--threads", type=int, default=4, help="for the references")
     parser.add_argument("--cache", help="a folder in which to keep references between runs")
     parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
@@ -66,9 +83,7 @@ def parse_options():
 
 def make_history(options, faults):
     with Nodes(options.ferry, pathlib.Path(options.out, "farm").resolve()) as nodes:
-        nodes.start(
-            options.workers, options.domains, options.isolated, options.secure, options.limits
-        )
+        nodes.start(options)
         names = [*names_of(options.artists), "stranger"]
         farm_files = nodes.admit(names) if options.secure else None
         with open_studio(options, nodes.record["coordinators"], farm_files) as studio:
@@ -91,12 +106,15 @@ def main():
         if os.getpid() != 1:
             sys.exit("--isolated is only for the trial's own use")
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        subprocess.run(["mount", "-t", "tmpfs", "own", "/dev/shm"], check=True)
     elif can_isolate():
         os.execvp(UNSHARE[0], [*UNSHARE, sys.executable, "-B", *sys.argv, "--isolated"])
-    faults = [name for name in options.faults if is_possible(name, options.isolated)]
-    if skipped := sorted({*options.faults} - {*faults}):
-        print("For want of namespaces, nftables or bindfs, skipping:", *skipped)
-    if not faults or (options.lasting and not is_possible(options.lasting, options.isolated)):
+    elif options.volumes or options.clocks:
+        sys.exit("--volumes and --clocks need namespaces of our own")
+    faults = [name for name in options.faults if not obstacle(name, options)]
+    for name in sorted({*options.faults} - {*faults}):
+        print(f"Skipping {name}, which {obstacle(name, options)}.")
+    if not faults or (options.lasting and obstacle(options.lasting, options)):
         return 1
     make_history(options, faults)
     kept, report = check(options.ferry, read_record(options.out), options.threads, options.cache)

@@ -23,7 +23,9 @@ YARDS = [f"yard-{edit}" for edit in range(3)]
 GROVE = "grove"
 # Tiny edits of one file, which go under names that are not their own.
 PROPS = [f"prop-{edit}" for edit in range(4)]
-SOURCES = [*YARDS, *PROPS, GROVE]
+# Many files, for several readers to share. The last comes only once the faults are over.
+*QUARRIES, LATE_QUARRY = [f"quarry-{edit}" for edit in range(4)]
+SOURCES = [*YARDS, *PROPS, GROVE, *QUARRIES, LATE_QUARRY]
 # The farm meets these only once the faults are over. The first is pushed, and the second generated.
 LATE_HARBORS = ["harbor-11", "harbor-12"]
 HARBORS = SCENES + PASSING_HARBORS + LATE_HARBORS
@@ -50,7 +52,11 @@ KEEPSAKES = {
     f"keepsake-{n}": (70, 34, f"--shot {{folder}}/sky-{n // 3}.json --bounces 1 --seed {n}", (1, 3))
     for n in range(3 * KEEPSAKE_SKIES)
 }
-SHOTS |= SPECKS | KEEPSAKES
+# What `ferry live` is shown in turn, and the frames of a sequence.
+LOOK_SAMPLES, PAN_SAMPLES = 6, 3
+LOOKS = {f"look-{n}": (96, 64, f"--shot {{folder}}/look-{n}.json", ()) for n in range(6)}
+PANS = {f"pan-{n}": (70, 40, f"--shot {{folder}}/pan.json --frames {n}", ()) for n in range(1, 7)}
+SHOTS |= SPECKS | KEEPSAKES | LOOKS | PANS
 MAIN_SHOTS = ["waterfront", "market", "street", "aerial", "own-sky"]
 
 LAYERS = {
@@ -62,6 +68,11 @@ LAYERS = {
     ],
     "materials": [{"name": "*", "roughness": 0.4}],
 }
+PAN = {
+    "bounces": 2,
+    "seed": {"keys": {"1": 1, "6": 6}},
+    "camera": {"fov": {"keys": {"1": 30, "6": 60}}},
+}
 
 
 def choose_order(dice, scene):
@@ -70,7 +81,7 @@ def choose_order(dice, scene):
         return order_of(dice, scene, dice.choice(MAIN_SHOTS))
     if scene == GROVE:
         return order_of(dice, scene, "grove")
-    return order_of(dice, scene, "yard" if scene in YARDS else "draft")
+    return order_of(dice, scene, "yard" if scene in YARDS + QUARRIES else "draft")
 
 
 def order_of(dice, scene, shot):
@@ -132,6 +143,39 @@ def write_sky(folder, name, haze):
     (folder / f"{name}.json").write_text(json.dumps(shot))
 
 
+def write_look(folder, number):
+    """Two looks differ only in their skies' texels."""
+    sky = {"type": "environment", "group": "sky", "image": f"sky-{number}.pfm"}
+    shot = {"bounces": 2, "aovs": ["light_groups"], "camera": {"fov": 40 + number // 2}}
+    (folder / f"look-{number}.json").write_text(json.dumps(shot | {"lights": [sky]}))
+
+
+def write_cloud(file, count, dice):
+    """A PLY file of small triangles."""
+    header = f"ply\nformat binary_little_endian 1.0\nelement vertex {3 * count}\n"
+    header += "".join(f"property float {axis}\n" for axis in "xyz")
+    header += f"element face {count}\nproperty list uchar int vertex_indices\nend_header\n"
+    centres = ([dice.uniform(-2, 2) for _ in "xyz"] for _ in range(count))
+    points = [x + dice.uniform(-0.06, 0.06) for centre in centres for x in centre * 3]
+    faces = b"".join(struct.pack("<B3i", 3, n, n + 1, n + 2) for n in range(0, 3 * count, 3))
+    file.write_bytes(header.encode() + struct.pack(f"<{len(points)}f", *points) + faces)
+
+
+def write_quarry(folder, scene):
+    """Nine textured heaps in files of their own. Each edit shares six with the next."""
+    edit = [*QUARRIES, LATE_QUARRY].index(scene)
+    lines = ['LookAt 0 8 -14  0 0 0  0 1 0 Camera "perspective" "float fov" 50', "WorldBegin"]
+    lines.append('LightSource "infinite" "rgb L" [1 1 1]')
+    for heap in range(3 * edit, 3 * edit + 9):
+        if not (folder / f"heap-{heap}.ply").exists():
+            write_cloud(folder / f"heap-{heap}.ply", 4000 + 200 * heap, random.Random(heap))
+        lines.append(f'Texture "{heap}" "spectrum" "imagemap" "string filename" "sky-{heap}.pfm"')
+        lines.append(f'AttributeBegin Translate {heap % 3 * 4 - 4} 0 {heap // 3 % 3 * 4 - 4}')
+        lines.append(f'Material "diffuse" "texture reflectance" "{heap}"')
+        lines.append(f'Shape "plymesh" "string filename" "heap-{heap}.ply" AttributeEnd')
+    (folder / f"{scene}.pbrt").write_text("\n".join(lines))
+
+
 def write_grove(folder, megabytes):
     """Twelve clouds of small triangles, of uneven size, each scattered all over one field."""
     dice = random.Random(1)
@@ -139,14 +183,7 @@ def write_grove(folder, megabytes):
     lines.append('LightSource "infinite" "rgb L" [1 1 1]')
     for kind in range(1, 13):
         count = megabytes * 190 * kind  # A triangle bakes to about 70 bytes.
-        header = f"ply\nformat binary_little_endian 1.0\nelement vertex {3 * count}\n"
-        header += "".join(f"property float {axis}\n" for axis in "xyz")
-        header += f"element face {count}\nproperty list uchar int vertex_indices\nend_header\n"
-        centres = ([dice.uniform(-2, 2) for _ in "xyz"] for _ in range(count))
-        points = [x + dice.uniform(-0.06, 0.06) for centre in centres for x in centre * 3]
-        faces = b"".join(struct.pack("<B3i", 3, n, n + 1, n + 2) for n in range(0, 3 * count, 3))
-        ply = header.encode() + struct.pack(f"<{len(points)}f", *points) + faces
-        (folder / f"tree-{kind}.ply").write_bytes(ply)
+        write_cloud(folder / f"tree-{kind}.ply", count, dice)
         shape = f'Shape "plymesh" "string filename" "tree-{kind}.ply"'
         lines.append(f'ObjectBegin "{kind}" {shape} ObjectEnd')
     for number in range(2400):
@@ -171,6 +208,11 @@ class Materials:
             (self.folder / f"{yard}.pbrt").write_text(yard_source(edit, scale))
         for edit, prop in enumerate(PROPS):
             (self.folder / f"{prop}.pbrt").write_text(prop_source(edit))
+        for number in range(len(LOOKS)):
+            write_look(self.folder, number)
+        (self.folder / "pan.json").write_text(json.dumps(PAN))
+        for quarry in (*QUARRIES, LATE_QUARRY):
+            write_quarry(self.folder, quarry)
         if grove_megabytes:
             write_grove(self.folder, grove_megabytes)
 
@@ -192,11 +234,13 @@ class Materials:
     def read_scene_id(self, scene):
         return json.loads(self.run("info", self.baked(scene), "--json"))["id"]
 
+    def resolution(self, shot):
+        width, height, *_ = SHOTS[shot]
+        return f"{width * self.scale}x{height * self.scale}"
+
     def shot_options(self, order):
-        width, height, options, _ = SHOTS[order["shot"]]
-        size = f"{width * self.scale}x{height * self.scale}"
-        words = [word.format(folder=self.folder) for word in options.split()]
-        return [*words, "--resolution", size, "--spp", order["spp"]]
+        words = [word.format(folder=self.folder) for word in SHOTS[order["shot"]][2].split()]
+        return [*words, "--resolution", self.resolution(order["shot"]), "--spp", order["spp"]]
 
     def run(self, *arguments):
         result = subprocess.run([self.ferry, *map(str, arguments)], capture_output=True, text=True)
