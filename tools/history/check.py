@@ -21,8 +21,12 @@ def check(ferry, events, threads, cache=None):
     """Returns whether the promises were kept, and a report."""
     history = History(events)
     with tempfile.TemporaryDirectory(prefix="ferry-history-") as scratch:
-        materials = Materials(ferry, scratch, events[0]["scale"], events[0].get("grove", 0))
-        references = References(materials, cache or pathlib.Path(scratch, "references"))
+        sizes = (events[0]["scale"], events[0].get("grove", 0))
+        cache = cache or pathlib.Path(scratch, "references")
+        references = References(Materials(ferry, scratch, *sizes), cache)
+        if other := events[0].get("other_ferry"):
+            materials = Materials(other, pathlib.Path(scratch, "other"), *sizes)
+            references.of_other_ferry = References(materials, cache)
         references.prepare(history.wanted_references(), threads)
         verdicts = judge(history, references)
     lines = [", ".join(f"{count} {what}" for what, count in coverage(history).items())]

@@ -1,9 +1,12 @@
 """Faults of whole machines: their power, their clocks, and the version of Ferry that they run."""
 
+import contextlib
 import pathlib
+import signal
 import time
 
-from faults import ALONE, ANYONE, BY_NAME, CLOCKS, DESTROYS, FAULTS, OTHER_BUILD, VOLUMES, fault
+from faults import ALONE, ANYONE, BY_NAME, CLOCKS, DESTROYS, FAULTS, ISOLATED, MIRRORED, OTHER_BUILD
+from faults import VOLUMES, fault, restart_on_mirror
 from load import eventually
 from nodes import replace_contents
 from studio import ENDED, UNKNOWN
@@ -55,8 +58,43 @@ def blackout(nemesis, _):
 @fault(("worker",), VOLUMES, ALONE, DESTROYS, BY_NAME)
 def blackout_and_lost_disk(nemesis, node):
     """One disk does not survive it. So whatever had been shown must have been synced on two."""
+    return lose_one_disk(nemesis, node, FAULTS["blackout"].act(nemesis, node))
+
+
+@fault(("worker",), ISOLATED, MIRRORED, ALONE, DESTROYS, BY_NAME)
+def last_writer_lost(nemesis, node):
+    """For some seconds only its disk takes writes. Then every worker and coordinator dies, and that
+    disk is lost."""
+    nodes, workers = nemesis.nodes, nemesis.present("worker")
+    others = [worker for worker in workers if worker is not node]
+    mirrors = [restart_on_mirror(nemesis, worker) for worker in others]
+    nemesis.await_service()
+    nemesis.await_copies()
+
+    @contextlib.contextmanager
+    def stopped():
+        with contextlib.ExitStack() as hangs:
+            for mirror in mirrors:
+                hangs.enter_context(mirror.hung())
+            time.sleep(3)
+            for one in nemesis.present("coordinator") + workers:
+                nodes.stopped.add(one["name"])
+                nodes.signal(one, signal.SIGKILL)
+            for worker in others:
+                worker.pop("mirror").fail()
+        eventually(lambda: all(map(nodes.has_let_go, workers)))
+        yield
+        for coordinator in nemesis.present("coordinator"):
+            nodes.restart(coordinator)
+        nemesis.await_service()
+
+    return lose_one_disk(nemesis, node, stopped())
+
+
+def lose_one_disk(nemesis, node, stopped):
+    """While the farm is within the context `stopped`. Then it looks for lost tiles."""
     studio, is_first_loss = nemesis.studio, nemesis.losses == 1
-    with FAULTS["blackout"].act(nemesis, node):
+    with stopped:
         jobs = sorted({*studio.open_jobs(), *sorted(studio.jobs.values())[-10:]})
         start = studio.record.now()
         replace_contents(node["data_dir"])

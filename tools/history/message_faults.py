@@ -38,7 +38,7 @@ def late_requests(nemesis, _):
 
 @fault(("worker",), ISOLATED, ALONE, BY_NAME)
 def narrow_network(nemesis, _):
-    """No large packet passes between any two workers, so jobs get nowhere, and must say so."""
+    """No large packet passes between any two workers, so jobs cannot get on, and must say why."""
     workers = nemesis.present("worker")
     with nemesis.nodes.network.cut(workers, workers, both_ways=False, over_bytes=1500):
         time.sleep(2 * SILENT_STALL_SECONDS)

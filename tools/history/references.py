@@ -15,6 +15,8 @@ FORMAT = 2  # Of what `digest_image` returns.
 class References:
     """They are kept in `cache`, under the kernel's probe, the scene's id and the options."""
 
+    of_other_ferry = None  # The references of the build that a trial upgraded to.
+
     def __init__(self, materials, cache):
         self.materials, self.cache = materials, pathlib.Path(cache)
         self.cache.mkdir(parents=True, exist_ok=True)

@@ -93,6 +93,9 @@ def attributes_are_exact(history, references):
     for call in described_images(history):
         shown = call["image"]["attributes"]
         wanted = references.image(history.order(call))["attributes"]
+        if "by_other_ferry" in call:  # A client describes the camera in its own build's words.
+            own = references.of_other_ferry.image(history.order(call))["attributes"]
+            wanted = wanted | {"ferry:camera": own["ferry:camera"]}
         names = {*shown, *wanted} - ({"ferry:samples"} if call["verb"] == "preview" else set())
         if wrong := sorted(name for name in names if shown.get(name) != wanted.get(name)):
             yield call, f"the attributes {wrong} are not the reference's"

@@ -251,6 +251,8 @@ class Studio:
         knows_all = sure or random.random() >= 0.05
         urls = random.sample(self.urls, len(self.urls) if knows_all else 1)
         program, facts = [self.ferry], facts | {"patience": patience}
+        if self.ferry != self.materials.ferry:
+            facts["by_other_ferry"] = True
         if self.is_for_python(verb, arguments, facts):
             program, facts["by_python"] = [sys.executable, "-B", python_client.__file__], True
         command = [verb, *map(str, arguments), "--farm", self.farm_option(urls, facts)]
