@@ -14,4 +14,4 @@
 
 **Attempts to break it.** An independent review reran the reproduction, which held. It denoised a flat sky in 36 sizes. The mean was always within
 0.4%. Images with no margin keep the library's own error in single pixels, which was up to 15%, or 30% where the width was a multiple of 16. That was
-left, since the layer is meant to equal what Intel's program makes.
+[fixed later](denoiser-spoils-edges.md).

@@ -47,11 +47,28 @@ class Denoise(PictureTest):
             image = self.render(box, "--denoise", "--crop", crop, **view, spp=2)
             numpy.testing.assert_allclose(layer(image, "denoised"), 1, atol=0.05, err_msg=crop)
 
+    def test_it_stays_flat_to_the_corners_of_any_frame(self):
+        box = Gltf().add(cube().inside_out(), lambert(0, emission=1))
+        for size in ((64, 64), (64, 40), (47, 32), (41, 25)):
+            image = self.render(box, "--denoise", camera=camera((0, 0, 0), (0, 0, 1)), resolution=size, spp=2)
+            numpy.testing.assert_allclose(layer(image, "denoised"), 1, atol=0.05, err_msg=str(size))
+
+    def test_a_narrow_crop_is_denoised_too(self):
+        box = Gltf().add(cube().inside_out(), lambert(0.7, emission=1))
+        view = {"camera": camera((0, 0, 0), (0, 0, 1), fov=20), "resolution": (64, 64)}
+        image = self.render(box, "--denoise", "--crop", "0,9,64,21", **view, spp=2, bounces=64)
+        noisy, smooth = (abs(rgb * 0.3 - 1).mean() for rgb in (image.rgb, layer(image, "denoised")))
+        self.assertLess(smooth, noisy / 4)
+
     def test_the_layer_is_what_intels_program_makes_of_the_beauty_and_the_guides(self):
         image = self.render(still_life(), "--denoise", "--crop", "3,5,44,30", **VIEW, spp=4, lights=LIGHTS)
         normal = numpy.stack([image[f"normal.{axis}"] for axis in "XYZ"], -1)
-        guides = {"alb": self.by_intel(alb=layer(image, "albedo")), "nrm": self.by_intel(nrm=normal)}
-        expected = self.by_intel("--clean_aux", hdr=image.rgb, **guides)
+        color, albedo, normal = (
+            numpy.pad(values, ((16, 16), (16, 16), (0, 0)), "reflect")
+            for values in (image.rgb, layer(image, "albedo"), normal)
+        )
+        guides = {"alb": self.by_intel(alb=albedo), "nrm": self.by_intel(nrm=normal)}
+        expected = self.by_intel("--clean_aux", hdr=color, **guides)[16:-16, 16:-16]
         numpy.testing.assert_allclose(layer(image, "denoised"), expected, rtol=1e-4)
 
     def test_the_beauty_stays_exact_and_a_png_shows_the_denoised_layer(self):

@@ -16,8 +16,8 @@ constexpr int kThreeFloats = 3;
 // The library works in overlapping tiles to stay within this.
 constexpr int kScratchMegabytes = 1024;
 
-// The library takes what lies outside an image for black, which darkens a narrow one throughout.
-// So an image that is narrower than this gets a margin of as many pixels.
+// The library takes what lies outside an image for black, which spoils the pixels at its edges. So
+// an image gets a margin of this many pixels.
 constexpr uint32_t kMargin = 16;
 
 constexpr std::string_view kColor = "color";
@@ -27,15 +27,23 @@ struct Input {
   std::vector<Rgb>* pixels;
 };
 
-// The pixels of another window. Where that reaches beyond the first, its edges are repeated.
-std::vector<Rgb> reframed(std::vector<Rgb> pixels, const PixelRect& from, const PixelRect& to) {
-  if (from == to) return pixels;
+// A place in [first, end), which is mirrored again and again about its first and its last.
+uint32_t mirrored(uint32_t place, uint32_t first, uint32_t end) {
+  const uint32_t period = max(2 * (end - first - 1), 1U);
+  const uint32_t phase = (max(place, first) - min(place, first)) % period;
+  return first + min(phase, period - phase);
+}
+
+// The pixels of another window. Where that reaches beyond the first, it is a mirror image. To
+// repeat the edges would draw their noise out into streaks, and the library would then take all the
+// image's noise for detail.
+std::vector<Rgb> reframed(const std::vector<Rgb>& pixels, const PixelRect& from, const PixelRect& to) {
   std::vector<Rgb> result;
   result.reserve(to.area());
   for (uint32_t y = to.y0; y < to.y1; ++y) {
-    const size_t row = size_t{clamp(y, from.y0, from.y1 - 1) - from.y0} * from.width();
+    const size_t row = size_t{mirrored(y, from.y0, from.y1) - from.y0} * from.width();
     for (uint32_t x = to.x0; x < to.x1; ++x)
-      result.push_back(pixels[row + clamp(x, from.x0, from.x1 - 1) - from.x0]);
+      result.push_back(pixels[row + mirrored(x, from.x0, from.x1) - from.x0]);
   }
   return result;
 }
@@ -128,10 +136,9 @@ bool Denoiser::has_guides(const Image& image) {
 // error.
 void Denoiser::denoise(Image& image) const {
   const Library::Owner device = library_->start_device();
-  const uint32_t margin = min(image.window.width(), image.window.height()) < kMargin ? kMargin : 0;
-  const PixelRect own{margin, margin, margin + image.window.width(),
-                      margin + image.window.height()};
-  const PixelRect padded{0, 0, own.x1 + margin, own.y1 + margin};
+  const PixelRect own{kMargin, kMargin, kMargin + image.window.width(),
+                      kMargin + image.window.height()};
+  const PixelRect padded{0, 0, own.x1 + kMargin, own.y1 + kMargin};
   const auto read = [&](const ChannelTriple& names) {
     return reframed(image.colors(names), own, padded);
   };
@@ -150,7 +157,7 @@ void Denoiser::denoise(Image& image) const {
   library_->run_filter(device.get(), padded, inputs);
 
   const ChannelTriple names = color_channels(kDenoisedLayer);
-  image.set_colors(names, reframed(std::move(color), padded, own));
+  image.set_colors(names, reframed(color, padded, own));
   if (image.half_channels.contains("R")) image.half_channels.insert(names.begin(), names.end());
 }
 
