@@ -215,6 +215,8 @@ class Job:
             if info["state"] == "DONE":
                 return info
             news = f"job {self.number}: {info['state'].lower()}: {info['reason']}".rstrip(": ")
+            if info.get("bad_input"):
+                raise BadInput(news, "BAD_INPUT")
             if info["state"] in ("CANCELLED", "FAILED"):
                 raise Error(news)
             if time.monotonic() > deadline:

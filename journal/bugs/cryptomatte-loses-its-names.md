@@ -21,5 +21,4 @@ the second never ended.
 no longer fetch an image with a Cryptomatte. A new client on a farm of 50a9a74 waited for the names for ever, since it
 could not check the index. A client that cannot have the index now takes the manifest from the image's first band.
 `system.security.Tokens` (`test_a_viewer_fetches_a_cryptomatte_with_its_names`) was seen to fail without that. The old
-farm was tried by hand. A viewer still cannot fetch a Cryptomatte that is too wide for a band, which takes over 4K with
-every AOV.
+farm was tried by hand. A viewer still could not fetch [one that was too wide for a band](viewer-cannot-fetch-wide-cryptomatte.md).

@@ -26,15 +26,23 @@ const pb::JobInfo& fetchable(const pb::JobInfo& job) {
 }
 
 // A gateway develops only a few bands at once, so it may refuse for a moment.
-void add_attributes_of_first_band(FarmClient& farm, uint32_t job, Image& image) {
+pb::ApiResponse ask_for_first_band(FarmClient& farm, uint32_t job, uint32_t most_tiles) {
   pb::ApiRequest request;
   request.mutable_band()->set_job(job);
+  request.mutable_band()->set_most_tiles(most_tiles);
   pb::ApiResponse response = farm.ask(request);
   for (int tries = 1; response.status() == pb::ApiResponse::REFUSED_FOR_NOW && tries < kBandTries;
        ++tries) {
     std::this_thread::sleep_for(kBandPause);
     response = farm.ask(request);
   }
+  return response;
+}
+
+// One tile is enough, and a whole band may be too wide. But an older farm gives only whole bands.
+void add_attributes_of_first_band(FarmClient& farm, uint32_t job, Image& image) {
+  pb::ApiResponse response = ask_for_first_band(farm, job, 1);
+  if (response.status() == pb::ApiResponse::BAD_INPUT) response = ask_for_first_band(farm, job, 0);
   image.attributes.merge(exr_attributes(FarmClient::accepted(std::move(response)).exr()));
 }
 

@@ -67,6 +67,7 @@ void check_not_abandoned(const pb::JobInfo& job) {
   if (job.state() == pb::JobInfo::CANCELLED) {
     throw Failure("job {} was cancelled{}", job.job(), reason);
   }
+  if (job.bad_input()) throw BadInput("job {} failed{}", job.job(), reason);
   if (job.state() == pb::JobInfo::FAILED) throw Failure("job {} failed{}", job.job(), reason);
 }
 

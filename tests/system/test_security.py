@@ -94,6 +94,12 @@ class Tokens(FarmTest):
         self.assertTrue(any(name.endswith("/manifest") for name in viewers))
         self.assertEqual(viewers, operators)
 
+    def test_a_viewer_fetches_a_cryptomatte_that_is_too_wide_for_a_band(self):
+        layers = "cryptomatte,albedo,normal,depth,position,diffuse,specular,emission"
+        job = self.detach("harbor", "--resolution", "12288x32", "--spp", 1, "--bounces", 0, "--aovs", layers)
+        self.ferry("wait", job, "-o", "viewers.exr", *self.admit("eve", "--role", "viewer"))
+        self.assertTrue(any(name.endswith("/manifest") for name in read_exr(self.folder / "viewers.exr").attributes))
+
     def test_artists_change_only_what_is_their_own_under_any_leader(self):
         order = ("harbor", *ENDLESS, "--request-key", "same", "--artist", "ann")
         anns, bobs = self.detach(*order, *self.ann), self.detach(*order, *self.bob)

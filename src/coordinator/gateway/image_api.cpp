@@ -134,7 +134,9 @@ void ImageApi::start_band(const pb::BandRequest& request, const pb::TileLocation
   if (request.band() >= tiles.rows()) throw BadInput("the job has no band {}", request.band());
   const uint32_t first = request.band() * tiles.columns();
   PixelRect rect = tiles.rect(first);
-  rect.x1 = shot.window().x1;
+  const uint32_t wanted = request.most_tiles() > 0 ? request.most_tiles() : tiles.columns();
+  const uint32_t end = first + min(wanted, tiles.columns());
+  rect.x1 = tiles.rect(end - 1).x1;
 
   uint64_t bytes = developed_bytes(shot, rect);
   if (bytes > kBandBytes) {
@@ -152,7 +154,7 @@ void ImageApi::start_band(const pb::BandRequest& request, const pb::TileLocation
   if (in_hand > kBandBytes) return reply.refuse("other images are being developed", 1s);
 
   const auto band = std::make_shared<Band>(
-      Band{request.job(), blob_id(job.index()), shot, rect, tiles, first + tiles.columns(), bytes});
+      Band{request.job(), blob_id(job.index()), shot, rect, tiles, end, bytes});
   bands_.push_back(band);
   if (!has_manifest) return develop_band(band, first, reply);
   blobs_.load(job.index(), reply, [this, band, reply](Bytes index) {

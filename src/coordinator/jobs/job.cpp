@@ -143,7 +143,7 @@ void Job::hear(WorkerNumber worker, const pb::JobReport& report) {
     stuck_.try_emplace(worker, BlobId{}, context_.runtime.now()).first->second.first =
         blob_id(report.waiting_for());
   }
-  if (!report.failure().empty()) end(pb::JobRecord::FAILED, report.failure());
+  if (!report.failure().empty()) end(pb::JobRecord::FAILED, report.failure(), report.bad_input());
 }
 
 void Job::forget_worker(WorkerNumber worker) { hear(worker, {}); }
@@ -291,11 +291,12 @@ void Job::save(std::optional<std::vector<uint32_t>> counts) {
                           }));
 }
 
-void Job::end(pb::JobRecord::Ending ending, const std::string& failure) {
+void Job::end(pb::JobRecord::Ending ending, const std::string& failure, bool is_bad_input) {
   if (is_ending()) return;
   intend_ending(ending);
   // Cut between characters: a record that is not UTF-8 could never be read back.
   intended_.set_failure(fmt::format("{:.1000}", failure));
+  intended_.set_bad_input(is_bad_input);
 
   save(std::nullopt);
 }
@@ -421,6 +422,7 @@ pb::JobInfo Job::info(bool in_detail) const {
   info.set_reason(is_spoilt ? info.unfetchable() : reason());
   info.set_stalled(needs_tracing() && !is_paused() && !stalls_.reason().empty());
   info.set_progress(record_.progress());
+  info.set_bad_input(record_.bad_input());
   switch (record_.ending()) {
     case pb::JobRecord::DONE: info.set_state(pb::JobInfo::DONE); break;
     case pb::JobRecord::CANCELLED: info.set_state(pb::JobInfo::CANCELLED); break;

@@ -88,7 +88,7 @@ class Job {
   void inherit_patches(const Patches& earlier) { film_->patches().inherit(earlier); }
   bool was_ever_dealt() const { return dealt_at_ != Instant{}; }
   // Does nothing if the job is already ending.
-  void end(pb::JobRecord::Ending ending, const std::string& failure);
+  void end(pb::JobRecord::Ending ending, const std::string& failure, bool is_bad_input = false);
   // Adds this job's cancellation to `writes`. Call the returned function once they have committed.
   std::function<void()> supersede(uint32_t successor, Election::Writes& writes);
   // The job that was submitted to supersede this one, even after it had ended, or zero.

@@ -134,10 +134,16 @@ void JobLoader::fail(JobId job, const std::string& reason) {
   }
 }
 
+void JobLoader::refuse(JobId job, const std::string& reason) {
+  if (Job* found = find(job)) found->is_bad_input = true;
+  fail(job, reason);
+}
+
 void JobLoader::describe(JobId job, pb::JobReport& report) const {
   if (const auto found = jobs_.find(job_number(job)); found != jobs_.end()) {
     report.set_waiting_for(found->second.waiting_for);
     report.set_failure(found->second.failure);
+    report.set_bad_input(found->second.is_bad_input);
     report.set_lacks_room(!found->second.has_room);
     if (ready(job_number(job)) == nullptr) {
       report.set_trouble(report.lacks_room() ? "there is too little memory for its shot or scene"
@@ -271,7 +277,7 @@ void JobLoader::build_frame(Job& job, const std::shared_ptr<LoadedScene>& scene)
   const auto finish = [this, id = job.plan.job(), scene,
                        is_large](const Result<std::shared_ptr<const Frame>>& result) {
     if (is_large) is_building_large_frame_ = false;
-    if (!result.value) fail(id, result.error);
+    if (!result.value) refuse(id, result.error);
     if (Job* found = find(id)) {
       found->is_building = false;
       if (result.value && memory_.find(found->plan.scene()) == scene) {

@@ -35,6 +35,8 @@ class JobLoader {
   }
 
   void fail(JobId job, const std::string& reason);
+  // The same, if the fault is with what the artist submitted.
+  void refuse(JobId job, const std::string& reason);
   void describe(JobId job, pb::JobReport& report) const;
 
  private:
@@ -51,6 +53,7 @@ class JobLoader {
     uint64_t frame_bytes = 0;
     std::string waiting_for;
     std::string failure;
+    bool is_bad_input = false;
   };
 
   void find_room();

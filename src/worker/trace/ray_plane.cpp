@@ -230,7 +230,7 @@ void RayPlane::finish_turn(const LoadedJob& job, const Routes& routes, TraceOutp
       stats_.profiles().count_visits(job_number(job.id), region, count);
   }
   if (output.error_is_final) {
-    loader_.fail(job.id, output.error);
+    loader_.refuse(job.id, output.error);
   } else if (!output.error.empty()) {
     context_.runtime.warn("some rays of job {} are lost: {}", LogField("job", job_number(job.id)),
                           output.error);

@@ -1,0 +1,15 @@
+# A viewer could not fetch a Cryptomatte that was too wide for a band
+
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** its test.
+
+**How it showed.** With a viewer's token, `ferry wait` on a frame of 12,288 pixels with many layers exited with 2, and advised `ferry wait`.
+
+**Cause.** A viewer may read no blob, so it [takes the objects' names from the first band](cryptomatte-loses-its-names.md). A gateway refuses a band of over 42 MB.
+
+**Fix.** A request for a band may give `most_tiles`, and the client asks for one. If an older farm refuses that, it asks for the whole band.
+
+**Test.** `test_security.Tokens.test_a_viewer_fetches_a_cryptomatte_that_is_too_wide_for_a_band`, which was seen to fail without the fix.
+
+**Cost.** A new, optional parameter in the API.
+
+**Attempts to break it.** None yet.
