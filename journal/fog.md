@@ -36,7 +36,7 @@ puts the lone lamp in a cluster with some of those. An even choice of lamp would
 
 ## Absorption
 
-A ray carries a stack of the four solids that it entered last, and only the entries in use are sent. It leaves a solid through a back face of the same
+A ray carries a stack of the solids that it is in, [packed into 64 bits](bugs/fifth-solid-is-forgotten.md), and only the words in use are sent. It leaves a solid through a back face of the same
 material. At first it had one number, which was [wrong after an inner solid](bugs/ice-stops-absorption.md). Slabs agree within 1% with Beer's law summed over their inner reflections.
 
 glTF says that glass without a thickness is thin, and Blender exports all glass so. Guessing from whether a mesh is closed would need the whole mesh at once,

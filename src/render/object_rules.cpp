@@ -128,6 +128,8 @@ ObjectRules::ObjectRules(const Shot& shot, const NameList& objects,
         "the shot has too many materials with a \"transmission_color\" for so many lists of "
         "\"shadowed_by\"");
   }
+  if (materials.absorbs())
+    stack_base_ = static_cast<uint32_t>(materials.medium_count() * unblocked.size() + 1);
   const MaterialOverrides* sheets = materials.makes_sheets() ? &materials : nullptr;
   for (uint32_t kind = 0; kind < filters_.size(); ++kind)
     filters_[kind] = {this, sheets, 1U << kind};
@@ -159,23 +161,40 @@ bool ObjectRules::solid_blocks(Solid solid, uint32_t blockers) const {
   return (unblocked & mask_of(static_cast<LinkSet>(blockers))) == 0;
 }
 
-bool ObjectRules::has_solids(const SolidStack& solids) const {
-  return std::ranges::all_of(
-      solids.all(), [&](Solid solid) { return medium_of(solid) <= materials_.medium_count(); });
+Medium ObjectRules::medium_within(SolidStack solids, uint32_t blockers) const {
+  for (; !solids.empty(); solids = solids.without_innermost(stack_base_)) {
+    const Solid solid = solids.innermost(stack_base_);
+    if (solid_blocks(solid, blockers)) return medium_of(solid);
+  }
+  return 0;
+}
+
+bool ObjectRules::has_solids(SolidStack solids) const {
+  if (!materials_.absorbs()) return solids.empty();
+  while (solids.innermost(stack_base_) != 0) solids = solids.without_innermost(stack_base_);
+  return solids.empty();
 }
 
 SolidStack ObjectRules::beyond(SolidStack solids, Solid solid, bool from_outside) const {
-  if (from_outside) {
-    solids.enter(solid);
-  } else {
-    const std::span<const Solid> all = solids.all();
-    const auto left =
-        std::ranges::find_if(all, [&](Solid one) { return medium_of(one) == medium_of(solid); });
-    if (left != all.end()) solids.leave(left - all.begin());
-  }
-  while (!solids.empty() && medium_of(solids.all().back()) == kClearMedium)
-    solids.leave(solids.all().size() - 1);
-  return solids;
+  return from_outside ? enter(solids, solid) : leave(solids, medium_of(solid));
+}
+
+SolidStack ObjectRules::enter(SolidStack solids, Solid solid) const {
+  if (solids.empty() && medium_of(solid) == kClearMedium) return solids;
+  if (const std::optional<SolidStack> deeper = solids.with(solid, stack_base_)) return *deeper;
+  uint32_t depth = 0;
+  for (; !solids.empty(); solids = solids.without_innermost(stack_base_)) ++depth;
+  throw BadInput(
+      "a ray is inside more than {} solids of glass at once; lower \"bounces\" to that, or give "
+      "fewer materials a \"transmission_color\"",
+      depth);
+}
+
+SolidStack ObjectRules::leave(SolidStack solids, Medium medium) const {
+  if (solids.empty()) return solids;
+  const Solid innermost = solids.innermost(stack_base_);
+  const SolidStack outer = solids.without_innermost(stack_base_);
+  return medium_of(innermost) == medium ? outer : enter(leave(outer, medium), innermost);
 }
 
 bool ObjectRules::blocks(NameKey object, uint32_t blockers) const {

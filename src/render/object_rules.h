@@ -51,11 +51,13 @@ class ObjectRules {
   // Zero for the air, and for every solid of a shot in which nothing absorbs.
   Solid solid_of(Medium medium, NameKey object) const;
   Medium medium_of(Solid solid) const { return (solid - 1) / unblocked_kinds_.size() + 1; }
-  bool solid_blocks(Solid solid, uint32_t blockers) const;
+  // The medium of the innermost solid that is among a set of blockers, or zero if none is.
+  Medium medium_within(SolidStack solids, uint32_t blockers = 0) const;
   // False only for a damaged ray.
-  bool has_solids(const SolidStack& solids) const;
+  bool has_solids(SolidStack solids) const;
   // Where a ray is once it has gone through a solid's surface. It leaves the last solid of that
   // medium that it entered. So ice may float in a drink, and the drink may overlap its glass.
+  // Throws BadInput if the stack has no room.
   SolidStack beyond(SolidStack solids, Solid solid, bool from_outside) const;
 
   bool has_holdouts() const { return has_holdouts_; }
@@ -90,6 +92,9 @@ class ObjectRules {
     const auto found = by_name_.find(object);
     return found == by_name_.end() ? of_the_rest_ : found->second;
   }
+  bool solid_blocks(Solid solid, uint32_t blockers) const;
+  SolidStack enter(SolidStack solids, Solid solid) const;
+  SolidStack leave(SolidStack solids, Medium medium) const;
   bool blocks(NameKey object, uint32_t blockers) const;
   const ObjectFilter* filter(uint32_t kind) const {
     return (kinds_in_use_ >> kind & 1) != 0 ? &filters_[kind] : nullptr;
@@ -97,6 +102,7 @@ class ObjectRules {
 
   const MaterialOverrides& materials_;
   std::vector<LinkMask> unblocked_kinds_;  // Each value that some object's `unblocked` has, sorted.
+  uint32_t stack_base_ = 2;  // See SolidStack.
   Traits of_the_rest_;
   std::unordered_map<NameKey, Traits> by_name_;
   std::array<ObjectFilter, kCameraRay + 1> filters_;

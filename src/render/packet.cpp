@@ -10,7 +10,7 @@ void Packet::cross_media(const Frame& frame) {
   for (const int lane : live) {
     const PathRay& path = *paths[lane];
     if (!path.extras.solids.empty()) {
-      const Medium medium = frame.objects.medium_of(path.extras.solids.all().front());
+      const Medium medium = frame.objects.medium_within(path.extras.solids);
       solid[lane] = frame.materials.transmittance(medium, distance[lane]);
     } else if (frame.fog.is_there()) {
       fog[lane] = frame.fog.transmittance(path.ray, distance[lane]);

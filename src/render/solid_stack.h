@@ -1,9 +1,9 @@
 #pragma once
 
-#include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdint>
-#include <span>
+#include <optional>
 
 namespace ferry {
 
@@ -11,31 +11,32 @@ namespace ferry {
 // numbers them from one.
 using Solid = uint16_t;
 
-// The solids that a ray is inside, the last that it entered first. The outermost always absorbs, so
-// the stack is empty in the air and in clear glass.
+// The solids that a ray is inside. The outermost always absorbs, so the stack is empty in the air
+// and in clear glass.
+//
+// They are the digits of one number, and the innermost is the lowest. Its `base` is one more than
+// the shot's last solid. So it holds 40 if the shot has two kinds of solid, and never under four.
 class SolidStack {
  public:
-  static constexpr size_t kMost = 4;
+  SolidStack() = default;
 
-  bool empty() const { return solids_[0] == 0; }
-  std::span<const Solid> all() const {
-    return {solids_.begin(), std::ranges::find(solids_, Solid{0})};
-  }
+  bool empty() const { return number() == 0; }
+  Solid innermost(uint32_t base) const { return static_cast<Solid>(number() % base); }
+  SolidStack without_innermost(uint32_t base) const { return SolidStack(number() / base); }
 
-  // A full stack forgets the one inside the outermost, since most of a ray's way lies in that.
-  void enter(Solid solid) {
-    const size_t end = solids_.back() != 0 ? kMost - 1 : kMost;
-    std::shift_right(solids_.begin(), solids_.begin() + end, 1);
-    solids_[0] = solid;
-  }
-
-  void leave(size_t place) {
-    std::shift_left(solids_.begin() + place, solids_.end(), 1);
-    solids_.back() = 0;
+  // Returns nothing if the stack is full.
+  std::optional<SolidStack> with(Solid innermost, uint32_t base) const {
+    if (number() > (~uint64_t{0} - innermost) / base) return std::nullopt;
+    return SolidStack(number() * base + innermost);
   }
 
  private:
-  std::array<Solid, kMost> solids_{};
+  using Quarters = std::array<uint16_t, 4>;
+
+  explicit SolidStack(uint64_t number) : quarters_(std::bit_cast<Quarters>(number)) {}
+  uint64_t number() const { return std::bit_cast<uint64_t>(quarters_); }
+
+  Quarters quarters_{};
 };
 
 }  // namespace ferry

@@ -70,6 +70,29 @@ class Absorption(MadeSceneTest):
         found = self.from_above(scene, matched, TEA, *inner, lights=[])
         numpy.testing.assert_allclose(found, LEFT ** (3 / 2) * 0.8 * 0.5, 0.02)
 
+    def nest(self, depth, kinds):
+        """Cubes in one another over a glowing floor, each half a unit inside the last."""
+        scene = Gltf().add(square(), lambert(0, emission=1), translate(0, -100, 0))
+        for level in range(depth):
+            half = (depth - level) / 2
+            scene.add(cube(), named(f"m{level % kinds}", glass()), translate(0, -50, 0) @ scale(half))
+        left = [0.95 - 0.05 * kind for kind in range(kinds)]
+        materials = [{"name": f"m{kind}", "ior": 1, "transmission_color": left[kind]} for kind in range(kinds)]
+        return scene, materials, math.prod(left[level % kinds] for level in range(depth))
+
+    def test_each_of_many_solids_in_one_another_absorbs_on_the_way_out_too(self):
+        for depth, kinds in ((5, 5), (8, 8), (12, 3)):
+            scene, materials, expected = self.nest(depth, kinds)
+            found = self.from_above(scene, *materials, lights=[], spp=16384)
+            numpy.testing.assert_allclose(found, expected, 0.03)
+
+    def test_more_solids_than_a_ray_can_remember_are_refused(self):
+        scene, materials, _ = self.nest(41, 1)
+        view = camera((0, 9, 0), (0, 0, 0), (0, 0, -1), orthographic_height=0.01)
+        shot = self.write_shot(camera=view, materials=[materials[0] | {"transmission_color": 0.9999}], bounces=99)
+        command = ("render", scene.write(self.folder), "--shot", shot, "--resolution", "2x2", "-o", "deep.exr")
+        self.assert_fails(command, "inside more than 40 solids")
+
     def test_water_that_does_not_shade_a_light_takes_nothing_from_it(self):
         """The bed is still seen through two units of it. The lamp in the water is shaded by all."""
         scene = Gltf().add(square(), lambert(1), scale(9))
