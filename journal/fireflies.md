@@ -1,6 +1,6 @@
 # Fireflies: a clamp, and regularization from the ray cone
 
-**Decision.** A shot may ask for `clamp` and `regularize`. The clamp limits each contribution, and regularization raises
+**Decision.** A shot may ask for `clamp` and `regularize`. The clamp limits a sample's indirect light, and regularization raises
 roughness to 0.4. The harbor's shots ask for both, with a clamp of 10, or 3 in the street. **Date:** 2027-01-05. **Status:** in use.
 
 ## The problem
@@ -11,9 +11,10 @@ filter that Ferry did not have.
 
 ## The clamp
 
-Like most renderers, Ferry clamps each contribution by itself, so a sample of 8 bounces may add 14 times the stated value. The first clamp bounded the
-whole sample, by a budget that the path carried. A shadow ray cannot report back, so it was charged even if it was then blocked, and
-[a sun outside darkened a sealed room](bugs/clamp-charges-blocked-light.md). The figures below were measured with that budget.
+It bounds the whole sample. The first clamp did that by a budget that the path carried. A shadow ray cannot report back, so it was charged even if it
+was then blocked, and [a sun outside darkened a sealed room](bugs/clamp-charges-blocked-light.md). The second clamped each contribution by itself, so
+[a sample could add 14 times the stated value](bugs/clamp-does-not-bound-a-sample.md). A sample's indirect light now meets at its home, and is scaled
+there. The figures below were measured with the first.
 
 ## Regularization
 

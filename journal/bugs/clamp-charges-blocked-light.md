@@ -16,5 +16,5 @@ fix.
 **Cost.** `clamp` now bounds each ray and not the sum of a sample, so the same value leaves somewhat brighter specks.
 
 **Attempts to break it.** An independent review reran the script. The film's integers do not depend on the clamp, so they are no nearer to
-overflowing. The changed test had lost its bound on a sample's sum, which was a promise. That assertion is back, as [an open
-bug](clamp-does-not-bound-a-sample.md).
+overflowing. The changed test had lost its bound on a sample's sum, which was a promise. That assertion is back, and [a later
+fix](clamp-does-not-bound-a-sample.md) keeps both promises.

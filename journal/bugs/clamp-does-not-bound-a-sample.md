@@ -1,19 +1,25 @@
-# One sample's indirect light may add more than `clamp`
+# One sample's indirect light could add more than `clamp`
 
-**Status:** open. **Kind:** broken promise. **Reproductions:** its test.
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** its tests.
 
 **How it showed.** `clamp` was promised to be the most that one sample's indirect light may add. In a glowing box with 7 bounces and a clamp
-of 0.1, a sample now adds up to 1.2. The bound is twice the clamp for each indirect bounce, or three times in fog.
+of 0.1, a sample added up to 1.2. And a lamp behind a dark pane was clamped before the pane had dimmed it, so samples far under the limit lost half of their light.
 
-**Cause.** [The fix of a worse bug](clamp-charges-blocked-light.md) clamps each contribution by itself.
+**Cause.** [The fix of a worse bug](clamp-charges-blocked-light.md) clamped each contribution by itself, when its ray was made.
 
-**Fix.** Nothing was built. A path that does not hear whether its shadow rays arrived must either charge those that were blocked, which was
-that bug, or give each a fixed share, which dims samples that are far under the limit. Both promises can be kept only if a sample's
-contributions meet. What is left to try is to send a clamped shot's indirect light home by sample and not by pixel, and to scale it there once
-the sample's credit is back. That changes the results on the wire, and costs a home a set of sums for each path in flight.
+**Fix.** Indirect light is marked with its sample, and summed by sample in integers, at the home or in the reference loop. When a piece is
+complete, each sample that is over the limit is scaled down to it, and any other is added with every bit (`render/indirect_clamp.h`). Credit, retries and tile states
+are as they were.
 
-**Test.** `test_lighting_controls.Fireflies.test_a_clamp_limits_the_sum_of_a_samples_indirect_light`, which is expected to fail.
+The other way is to let the path carry what is left of the limit, and wait for its shadow rays. A shadow ray would then carry the next ray and the
+fog's shadow ray through every queue, every parked hit and the wire, and bring them back from wherever it ended. That is more state, and twice the waiting.
 
-**Cost.** None.
+**Test.** In `test_lighting_controls.Fireflies`, `test_a_clamp_limits_the_sum_of_a_samples_indirect_light_and_nothing_else` is back as it was, and now also wants equal bits under the limit.
+It, `test_a_clamp_judges_a_lamp_by_what_gets_through_a_dark_pane` and `test_a_clamp_bounds_the_sum_of_all_groups_and_passes_in_fog` were seen to fail without the fix.
+`worker.Attempt.ClampsEachSampleOnceThoughItsPixelIsTracedAgain` covers a retry. A third of the simulator's shots now have a clamp.
+
+**Cost.** A clamped shot's pixels, rays and results have changed. A ray is 4 bytes longer in memory, and a clamped shot's indirect shadow ray 2 to 5 on the wire.
+A home keeps 48 bytes for each path of an open piece, 48 more for each further light group, and 96 more with passes. That comes out of the same
+budget as its pixels' sums, so a clamped shot with many groups has fewer paths in flight.
 
 **Attempts to break it.** None yet.

@@ -15,6 +15,7 @@ which is still cut: it has counted a million times over, and is noise at any val
 **Cost.** The refusal comes when a ray finds the light. So `ferry render` exits with 2, but a farm has accepted the job by then, and it fails
 with exit 1. A shadow ray is judged before it is known to arrive.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** The exception, the exit code and the early judgement were bugs too. See [film-cuts-fireflies](film-cuts-fireflies.md) and
+[bad-input-exits-1-on-a-farm](bad-input-exits-1-on-a-farm.md).
 
 The importers' fuzzers count any refusal of a baked scene as a finding. They now allow this one, since it depends on the shot.

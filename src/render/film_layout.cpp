@@ -11,7 +11,6 @@ constexpr uint32_t kAlpha = 3;
 // These are offsets from the first sum of the passes.
 constexpr uint32_t kDiffuse = 0;
 constexpr uint32_t kSpecular = 3;
-constexpr uint32_t kSumsOfPasses = 6;
 
 }  // namespace
 
@@ -85,15 +84,13 @@ uint32_t FilmLayout::add_first_hit(const FirstHit& hit, Sum* pixel) const {
   return next;
 }
 
-uint32_t FilmLayout::add_to_passes(const Contribution& light, Sum* pixel) const {
-  if (light.passes.is_emission()) return 0;
-  Sum* passes = pixel + first_of_passes_;
+void FilmLayout::add_to_passes(const Contribution& light, Sum* passes) {
+  if (light.passes.is_emission()) return;
   for (int i = 0; i < 3; ++i) {
     const Sum diffuse = to_sum(light.color[i] * light.passes.diffuse_share(i));
     passes[kDiffuse + i] += diffuse;
     passes[kSpecular + i] += to_sum(light.color[i]) - diffuse;
   }
-  return first_of_passes_ + kSumsOfPasses;
 }
 
 Sum FilmLayout::beauty(const Sum* pixel, uint32_t channel) const {

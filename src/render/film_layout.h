@@ -36,6 +36,7 @@ class FilmLayout {
   // sums, so a version that raises it should go on developing the formats before.
   static constexpr uint8_t kFormat = 1;
   static constexpr uint32_t kMaxChannels = 17 + 3 * LightGroups::kMost;
+  static constexpr uint32_t kSumsOfPasses = 6;
 
   struct Channel {
     enum class Source {
@@ -64,10 +65,13 @@ class FilmLayout {
   uint32_t add_light(const Contribution& light, Sum* pixel) const {
     const uint32_t first = first_of(light.group);
     for (int i = 0; i < 3; ++i) pixel[first + i] += to_sum(light.color[i]);
-    if (has_passes()) return max(first + 3, add_to_passes(light, pixel));
-    return first + 3;
+    if (!has_passes() || light.passes.is_emission()) return first + 3;
+    add_to_passes(light, pixel + first_of_passes_);
+    return max(first + 3, first_of_passes_ + kSumsOfPasses);
   }
   uint32_t add_first_hit(const FirstHit& hit, Sum* pixel) const;
+  // Adds only to the diffuse and the specular sums, which start at `passes`.
+  static void add_to_passes(const Contribution& light, Sum* passes);
 
   const std::vector<Channel>& channels() const { return channels_; }
   // Gives the value of each of those channels.
@@ -81,7 +85,6 @@ class FilmLayout {
   }
   void add_channels(std::string_view layer, std::string_view letters, Channel::Source source,
                     uint32_t first_index);
-  uint32_t add_to_passes(const Contribution& light, Sum* pixel) const;
   Sum beauty(const Sum* pixel, uint32_t channel) const;
 
   LightGroups groups_;

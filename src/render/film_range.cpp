@@ -8,8 +8,6 @@ namespace {
 
 // A hundredth of what `to_sum` holds, since a light that is seldom chosen counts for more.
 constexpr double kBrightest = 1e13;
-// Fewer than one ray in a million can make too large a contribution from a source as dim as this.
-constexpr double kDimSource = 1e9;
 
 Rgb as_seen(const EnvironmentLight& light) { return light.radiance; }
 Rgb as_seen(const AreaLight& light) { return light.radiance; }
@@ -36,12 +34,11 @@ void check_film_range(const Shot& shot, const std::string& source) {
   }
 }
 
-void check_contribution(const Shot& shot, Rgb contribution, Rgb emitted) {
-  if (max_component(emitted) * shot.camera.exposure <= kDimSource) return;
+void refuse_contribution(Rgb light) {
   throw BadInput(
       "a light or a glowing surface gives a ray {:.3g} after the camera's exposure, and a picture "
       "holds up to {:g}; lower either",
-      max_component(contribution), kLargestContribution);
+      max_component(light), kLargestContribution);
 }
 
 }  // namespace ferry

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "shading/shot.h"
+#include "render/indirect_clamp.h"
 
 namespace ferry {
 
@@ -11,9 +11,14 @@ void check_film_range(const Shot& shot, const std::string& source);
 // Just under what `to_sum` holds.
 inline constexpr float kLargestContribution = 1e15f;
 
-// For the light that no shot states: a baked emitter's, a texel's, or a lamp's from near by. It is
-// called with a contribution over kLargestContribution, and what its source emits. Throws BadInput,
-// unless the source is so dim that this is a mere firefly, which is not worth a frame.
-void check_contribution(const Shot& shot, Rgb contribution, Rgb emitted);
+[[noreturn]] void refuse_contribution(Rgb light);
+
+// What the film gets of light that has arrived. Throws BadInput if the film could not hold it. That
+// catches the light that no shot states: a baked emitter's, a texel's, or a lamp's from near by.
+inline Contribution admit(Contribution light, const IndirectClamp& clamp) {
+  if (light.clamped_sample != 0) light.color = clamp.dimmed(light.color);
+  if (max_component(light.color) > kLargestContribution) refuse_contribution(light.color);
+  return light;
+}
 
 }  // namespace ferry

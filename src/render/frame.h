@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "render/film.h"
+#include "render/indirect_clamp.h"
 #include "render/object_rules.h"
 #include "scene/scene_index.h"
 #include "shading/camera.h"
@@ -31,6 +32,7 @@ struct Frame {
   std::shared_ptr<const SceneIndex> scene;
   Shot shot;
   FilmLayout film;
+  IndirectClamp clamp{shot};
   ColorConversion colors{shot};
   Camera camera;
   MaterialOverrides materials;

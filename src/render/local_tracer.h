@@ -1,6 +1,6 @@
 #pragma once
 
-#include "render/film.h"
+#include "render/sample_sums.h"
 #include "render/scene_caster.h"
 #include "render/shade.h"
 #include "scene/page_cache.h"
@@ -49,6 +49,7 @@ class LocalTracer final : private ShadingSource, private RegionGate, private Reg
   void run_wave(TileSums& tile);
   void extend_paths(TileSums& tile);
   void settle_shadows(TileSums& tile);
+  void add_light(Pixel pixel, const Contribution& arrived, TileSums& tile);
   Cast cast_alone(Cast cast);
 
   const Frame& frame_;
@@ -66,6 +67,7 @@ class LocalTracer final : private ShadingSource, private RegionGate, private Reg
   std::vector<Cast> casts_;
   std::vector<Cast> shadow_casts_;
   std::vector<Landing> landings_;
+  SampleSums samples_;
   TraceCounts counts_;
   size_t paths_at_once_;
   const Merging merging_;

@@ -18,7 +18,7 @@ Contribution light_of_retraced(const PathRay& path) {
   const WideRgb light =
       Throughput::values([&](int) -> const Throughput& { return path.throughput; });
   return {in_lane(light, 0), static_cast<LightGroup>(path.extras.retraced_group - 1),
-          path.extras.passes};
+          path.extras.passes, path.extras.clamped_sample};
 }
 
 PathRay beyond_pane(const PathRay& path, const Ray& ray, Throughput throughput) {

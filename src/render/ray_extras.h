@@ -30,7 +30,9 @@ struct RayExtras {
   // How far behind its origin a path that competes with light sampling last scattered; or how far
   // ahead a retraced shadow ray ends; or the length of a shadow ray's step.
   float span = 0;
+
+  uint32_t clamped_sample = 0;  // Of a shadow ray's light: see Contribution.
 };
-static_assert(sizeof(RayExtras) == 24, "It must have no padding.");
+static_assert(sizeof(RayExtras) == 28, "It must have no padding.");
 
 }  // namespace ferry

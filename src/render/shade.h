@@ -61,7 +61,7 @@ class Shader {
                const Emissions& emission, const PerLane<NameKey>& objects);
   Floats cross_last_panes(const Packet& packet, Mask lanes, Mask glowing,
                           const SurfacePoints& point) const;
-  void add_emission(const Packet& packet, int lane, Rgb light, Rgb emitted, LightGroup group) const;
+  void add_emission(const Packet& packet, int lane, Rgb light, LightGroup group) const;
   LightGroup group_of(const Hit& hit) const;
 
   const Frame& frame_;

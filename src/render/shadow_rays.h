@@ -1,7 +1,5 @@
 #pragma once
 
-#include "render/film_range.h"
-#include "render/indirect_clamp.h"
 #include "render/shade.h"
 
 namespace ferry {
@@ -25,7 +23,7 @@ Rgb transmittance_along(const Frame& frame, Ray ray, float distance, const Solid
                         LinkSet blockers);
 
 // Completes a shadow ray that carries the light as if nothing lay between. It applies the light's
-// texture and controls, what the ray travels through, and the shot's clamp. The ray then goes into
+// texture and controls, and what the ray travels through. The ray then goes into
 // `slot`, unless it is black or its light casts no shadows. Returns false if a page was lacking.
 [[gnu::always_inline]] inline bool cast_shadow(const Frame& frame, ShadowRay shadow,
                                                SampledLight light, LaneTexturing textures,
@@ -38,18 +36,16 @@ Rgb transmittance_along(const Frame& frame, Ray ray, float distance, const Solid
     const std::optional<Rgb> texel = textures.texturing.look_up(textures.lane, light.origin);
     if (!texel) return false;
     color *= frame.colors.tint(*texel, light.radiance);
-    light.radiance *= *texel;
   }
   if (frame.has_media && traits.casts_shadows) {
     color *= transmittance_along(frame, shadow.ray, shadow.distance, shadow.extras.solids,
                                  traits.blockers);
   }
   shadow.extras.solids = {};
+  shadow.extras.clamped_sample =
+      frame.clamp.mark(landing.path->sample, landing.path->scatterings() + 1);
 
-  color = clamp_indirect(color, landing.path->scatterings() + 1, frame.shot.clamp);
   if (is_black(color)) return true;
-  if (max_component(color) > kLargestContribution) [[unlikely]]
-    check_contribution(frame.shot, color, light.radiance);
   if (traits.casts_shadows) {
     slot = shadow;
   } else {

@@ -41,11 +41,18 @@ void read_rays(ByteView records) {
   FERRY_ASSERT(extent.bytes == records.size() && extent.rays == rays);
 }
 
+constexpr uint32_t kClampedJob = 1;
+
 void read_runs(ByteView runs) {
   TileSums sums = small_tile();
+  SampleSums samples(IndirectClamp(Shot{.clamp = 1}), sums.rect(), 0, 2);
   for (ByteReader reader(runs); !reader.empty();) {
     const Run run = Run::read(reader);
-    run.kind == RunKind::kRays ? read_rays(run.records) : void(add_results(run.records, 0, sums));
+    if (run.kind == RunKind::kRays) {
+      read_rays(run.records);
+    } else {
+      add_results(run.records, 0, sums, {}, run.ticket.job == kClampedJob ? &samples : nullptr);
+    }
   }
 }
 
@@ -91,6 +98,11 @@ Bytes sound_runs() {
   Bytes runs;
   Run{{}, RunKind::kRays, rays}.write(runs);
   Run{{}, RunKind::kResults, results}.write(runs);
+  ResultMerger clamped(Shot{.clamp = 1});
+  clamped.add_light({1, 1}, {.color = {1, 2, 3}, .clamped_sample = 2});
+  results.clear();
+  clamped.take(results);
+  Run{{kClampedJob}, RunKind::kResults, results}.write(runs);
   return runs;
 }
 

@@ -1,11 +1,12 @@
 """Lights that lie together, far away or at the end of their range, against closed forms."""
 
 import math
+import re
 
 import numpy
 from farm import FarmTest
 from harness import write_exr
-from made_scenes import Gltf, MadeSceneTest, camera, lambert, moved, rotate, scale, square, translate
+from made_scenes import Gltf, MadeSceneTest, camera, cube, glass, lambert, moved, rotate, scale, square, translate
 from test_direct_light import LAMP, PANEL, FloorTest, from_panel
 
 RECTANGLE = {"type": "rectangle", "center": LAMP, "edge_u": 2 * PANEL[:3, 2], "edge_v": 2 * PANEL[:3, 0], "radiance": 7}
@@ -114,6 +115,20 @@ class LightThatNoShotStates(MadeSceneTest):
         write_exr(self.folder / "sky.exr", dict.fromkeys("RGB", numpy.full((4, 8), 1e18)))
         self.assert_refused_until_exposed(floor, {"type": "environment", "image": "sky.exr"})
 
+    def test_so_is_a_dimmer_one_whose_light_is_gathered(self):
+        """Radiance grows by the square of the index each time that the camera's ray leaves glass."""
+        scene = Gltf().add(square(), lambert(0, 9e8), translate(0, -1, 0) @ scale(9))
+        for level in range(7):
+            scene.add(square().inside_out(), glass() | {"name": "dense"}, translate(0, -level / 10, 0))
+        view = camera((0, 1, 0), (0, 0, 0), (0, 0, -1), orthographic_height=0.01)
+        shot = self.write_shot(camera=view, materials=[{"name": "dense", "ior": 3}], resolution=(4, 4), spp=16)
+        self.assert_fails(("render", scene.write(self.folder), "--shot", shot, "-o", "bright.exr"), TOO_BRIGHT)
+
+    def test_light_that_does_not_arrive_is_not_refused(self):
+        scene = Gltf().add(square(), lambert(1)).add(cube(), lambert(0), translate(0, 3, 0) @ scale(0.5))
+        lamp = {"type": "point", "position": [0, 3, 0], "intensity": 1e18}
+        self.assertEqual(self.render(scene, lights=[lamp], **FROM_ABOVE)["G"].max(), 0)
+
     def test_one_that_the_film_can_hold_is_right(self):
         numpy.testing.assert_allclose(self.render(Gltf().add(square(), lambert(0, 9e14)), **FROM_ABOVE)["G"], 9e14, 1e-4)
 
@@ -122,6 +137,9 @@ class TooMuchLightOnAFarm(FarmTest, MadeSceneTest):
     def test_the_job_fails_and_says_why(self):
         source = Gltf().add(square(), lambert(0, 1e18)).write(self.folder)
         self.start_farm(2)
-        done = self.ferry("submit", source, "--shot", self.write_shot(**FROM_ABOVE), "-o", "bright.exr", expect=1)
+        done = self.ferry("submit", source, "--shot", self.write_shot(**FROM_ABOVE), "-o", "bright.exr", expect=2)
         self.assertIn(TOO_BRIGHT, done.stderr)
         self.assertNotIn("bright.exr", self.files())
+        self.farm.kill(self.farm.leader()[0])
+        job = re.search(r"job (\d+) failed", done.stderr)[1]
+        self.assertIn(TOO_BRIGHT, self.ferry("wait", job, expect=2).stderr)

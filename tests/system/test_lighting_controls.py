@@ -7,6 +7,7 @@ from farm import FarmTest
 from made_scenes import Gltf, MadeSceneTest, camera, cube, lambert, metal, rotate, scale, square
 from made_scenes import translate
 from test_direct_light import ALBEDO, LAMP, FloorTest, from_point, unit
+from test_panes import pane
 
 BALL = {"type": "sphere", "center": LAMP, "radius": 0.6, "radiance": 7}
 FROM_BALL = 7 * math.pi * 0.6**2 * from_point(LAMP)
@@ -65,30 +66,20 @@ class LightControls(FloorTest):
 
 
 class Fireflies(MadeSceneTest):
-    def test_a_clamp_limits_each_indirect_contribution_and_nothing_else(self):
-        """In a box that emits 1 and reflects 0.8, a pixel has 1 + 0.8, and 2.36 of indirect light.
-
-        Each of its six indirect bounces makes two contributions.
-        """
+    def test_a_clamp_limits_the_sum_of_a_samples_indirect_light_and_nothing_else(self):
+        """In a box that emits 1 and reflects 0.8, a pixel has 1 + 0.8, and 2.36 of indirect light."""
         box = Gltf().add(cube().inside_out(), lambert(0.8, emission=1))
         shot = {"camera": camera((0, 0, 0), (0, 0, -1)), "resolution": (96, 96), "spp": 1}
         direct = self.render(box, bounces=1, **shot)["G"]
         unlimited = self.render(box, bounces=7, **shot)["G"] - direct
         self.assertAlmostEqual(unlimited.mean(), sum(0.8**n for n in range(2, 8)), delta=0.05)
-        for limit in (0.001, 0.1, 2, 1000):
+        for limit in (0.1, 2, 1000):
             with self.subTest(limit):
                 indirect = self.render(box, bounces=7, clamp=limit, **shot)["G"] - direct
-                self.assertLessEqual((indirect - numpy.minimum(unlimited, 12 * limit)).max(), 1e-4)
-                self.assertGreaterEqual((indirect - numpy.minimum(unlimited, limit)).min(), -1e-4)
-                if limit == 1000:
-                    numpy.testing.assert_array_equal(indirect, unlimited)
-
-    def test_a_clamp_limits_the_sum_of_a_samples_indirect_light(self):
-        box = Gltf().add(cube().inside_out(), lambert(0.8, emission=1))
-        shot = {"camera": camera((0, 0, 0), (0, 0, -1)), "resolution": (16, 16), "spp": 1}
-        indirect = self.render(box, bounces=7, clamp=0.1, **shot)["G"] - self.render(box, bounces=1, **shot)["G"]
-        with self.known_bug("clamp-does-not-bound-a-sample"):
-            self.assertLessEqual(indirect.max(), 0.1 + 1e-4)
+                self.assertLessEqual(indirect.max(), limit + 1e-4)
+                numpy.testing.assert_allclose(indirect, numpy.minimum(unlimited, limit), 0.04, 1e-4)
+                under = unlimited < 0.999 * limit
+                numpy.testing.assert_array_equal(indirect[under], unlimited[under])
 
     def test_a_sun_that_cannot_get_in_costs_a_clamped_room_no_light(self):
         room = Gltf().add(cube().inside_out(), lambert(0.8), scale(2))
@@ -97,6 +88,38 @@ class Fireflies(MadeSceneTest):
         shot = {"camera": camera((0, -1, 0), (0, -2, 0), (0, 0, 1)), "resolution": (32, 32), "spp": 256}
         free = self.render(room, lights=[lamp], **shot)["G"].mean()
         self.assertAlmostEqual(self.render(room, lights=[lamp, sun], clamp=10, **shot)["G"].mean() / free, 1, delta=0.03)
+
+    def test_a_clamp_judges_a_lamp_by_what_gets_through_a_dark_pane(self):
+        room = Gltf().add(cube().inside_out(), lambert(0.5), scale(2))
+        room.add(cube(), pane(1e-4, ior=1), scale(0.1))
+        lamp = {"type": "point", "position": [0, 0, 0], "intensity": 1e4}
+        shot = {"camera": camera((0, -1, 0), (0, -2, 0), (0, 0, 1)), "resolution": (16, 16), "spp": 4, "lights": [lamp]}
+        free = self.render(room, **shot)["G"]
+        self.assertGreater(free.min(), 0)
+        numpy.testing.assert_array_equal(self.render(room, clamp=3, **shot)["G"], free)
+
+    def test_a_clamp_bounds_the_sum_of_all_groups_and_passes_in_fog(self):
+        room = Gltf().add(cube().inside_out(), lambert(0.8, emission=0.2), scale(2))
+        room.add(cube(), pane(0.9), translate(0, 1, 0) @ scale(0.3))
+        lamps = [
+            {"type": "point", "position": [0, 1, 0], "intensity": [9, 5, 1]},
+            {"type": "point", "position": [1, 0, 0], "intensity": [1, 2, 3], "casts_shadows": False},
+        ]
+        shot = {"camera": camera((0, -1, 0), (0, -2, 0), (0, 0, 1)), "resolution": (32, 32), "spp": 1}
+        shot |= {"fog": {"density": 0.2}, "lights": lamps}
+        direct = self.render(room, clamp=1e-9, **shot).rgb
+        unlimited = (self.render(room, **shot).rgb - direct).max(-1)
+        plain = self.render(room, clamp=1.5, **shot).rgb
+        self.assertTrue(0.1 < (unlimited > 1.5).mean() < 0.9)
+        self.assertLess((plain - direct).max(), 1.5 + 1e-4)
+        self.assertGreater(((plain - direct).max(-1) - numpy.minimum(unlimited, 1.5)).min(), -1e-4)
+        shot["lights"] = [lamp | {"group": name} for lamp, name in zip(lamps, "ab")]
+        layers = ["light_groups", "diffuse", "specular", "emission", "depth"]
+        image = self.render(room, clamp=1.5, aovs=layers, **shot)
+        numpy.testing.assert_array_equal(image.rgb, plain)
+        for parts in (("light_default", "light_a", "light_b"), ("diffuse", "specular", "emission")):
+            numpy.testing.assert_allclose(sum(image[f"{part}.G"] for part in parts), image["G"], 1e-6)
+            self.assertGreaterEqual(min(image[f"{part}.G"].min() for part in parts), 0)
 
     def beside_a_mirror(self, roughness, **shot):
         """The floor, which a lamp below its plane lights only by way of a mirror above it."""

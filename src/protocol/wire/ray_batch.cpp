@@ -16,6 +16,23 @@ static_assert(kTileSide * kTileSide == 1 << kPlaceBits);
 // The largest number that there is room for stands for all the sums that a pixel has.
 constexpr uint32_t kAllSums = (1 << (16 - kPlaceBits)) - 1;
 
+// Returns the pixel at a place of the tile, of which `rect` has the rows from `top` on.
+Pixel pixel_at(uint32_t place, uint32_t top, const PixelRect& rect) {
+  const uint32_t x = rect.x0 + place % kTileSide;
+  const uint32_t y = rect.y0 - top + place / kTileSide % kTileSide;
+  if (x >= rect.x1 || y < rect.y0 || y >= rect.y1) throw BadInput("a result lies outside its tile");
+  return {static_cast<uint16_t>(x), static_cast<uint16_t>(y)};
+}
+
+void add_samples(ByteReader& reader, uint32_t top, const PixelRect& rect, SampleSums& samples) {
+  while (const uint32_t clamped_sample = reader.get_varint()) {
+    const Pixel pixel = pixel_at(reader.get<uint16_t>(), top, rect);
+    if (!samples.has(clamped_sample - 1)) throw BadInput("a result is of another sample");
+    Sum* sums = samples.at(pixel, clamped_sample - 1);
+    for (uint32_t i = 0; i < samples.channel_count(); ++i) reader.add_sum_to(sums[i]);
+  }
+}
+
 }  // namespace
 
 void Run::write(Bytes& out) const {
@@ -39,13 +56,18 @@ Run Run::read(ByteReader& reader) {
 ResultMerger::ResultMerger(const Shot& shot)
     : window_(shot.window()),
       layout_(shot),
+      clamp_(shot),
       sums_(size_t{layout_.channel_count()} << kPlaceBits),
       credits_(1 << kPlaceBits),
       channels_(1 << kPlaceBits) {}
 
+uint16_t ResultMerger::place_of(Pixel pixel) const {
+  return static_cast<uint16_t>((pixel.y - window_.y0) % kTileSide * kTileSide +
+                               (pixel.x - window_.x0) % kTileSide);
+}
+
 uint16_t ResultMerger::touch(Pixel pixel) {
-  const auto place = static_cast<uint16_t>((pixel.y - window_.y0) % kTileSide * kTileSide +
-                                           (pixel.x - window_.x0) % kTileSide);
+  const uint16_t place = place_of(pixel);
   if (channels_[place] == 0 && credits_[place] == 0) touched_.push_back(place);
   return place;
 }
@@ -63,6 +85,7 @@ void ResultMerger::add_to(Pixel pixel, auto add) {
 
 void ResultMerger::add_light(Pixel pixel, const Contribution& light) {
   if (light.color == Rgb{}) return;
+  if (light.clamped_sample != 0) return clamped_.push_back({place_of(pixel), light});
   add_to(pixel, [&](Sum* sums) { return layout_.add_light(light, sums); });
 }
 
@@ -72,7 +95,7 @@ void ResultMerger::add_first_hit(Pixel pixel, const FirstHit& hit) {
 }
 
 bool ResultMerger::take(Bytes& records) {
-  if (touched_.empty()) return false;
+  if (touched_.empty() && clamped_.empty()) return false;
   const bool has_mattes = !mattes_.empty();
   put_varints<1>(records, {static_cast<uint32_t>(touched_.size() << 1 | size_t{has_mattes})});
   for (const size_t place : touched_) {
@@ -85,11 +108,31 @@ bool ResultMerger::take(Bytes& records) {
   }
   touched_.clear();
   if (has_mattes) put_mattes(records, std::exchange(mattes_, {}));
+  if (clamp_.channel_count() > 0) put_samples(records);
   return true;
 }
 
+// A sample's record is one more than its number, its pixel's place, and then all its sums. A zero
+// ends the list.
+void ResultMerger::put_samples(Bytes& records) {
+  const ScopedActivity doing(Activity::kFilm);
+  std::ranges::sort(clamped_, {}, &ClampedLight::sample_in_tile);
+  std::array<Sum, FilmLayout::kMaxChannels> sums;
+  for (auto next = clamped_.begin(); next != clamped_.end();) {
+    const ClampedLight& first = *next;
+    std::fill_n(sums.begin(), clamp_.channel_count(), 0);
+    for (; next != clamped_.end() && next->sample_in_tile() == first.sample_in_tile(); ++next)
+      clamp_.add_light(next->light, sums.data());
+    put_varints<1>(records, {first.light.clamped_sample});
+    put(records, first.place);
+    for (uint32_t i = 0; i < clamp_.channel_count(); ++i) put_sum(records, sums[i]);
+  }
+  put_varints<1>(records, {0});
+  clamped_.clear();
+}
+
 uint64_t add_results(ByteView records, uint32_t top, TileSums& sums,
-                     std::span<uint32_t> credit_due) {
+                     std::span<uint32_t> credit_due, SampleSums* samples) {
   const ScopedActivity doing(Activity::kFilm);
   const PixelRect& rect = sums.rect();
   uint64_t returned = 0;
@@ -97,24 +140,22 @@ uint64_t add_results(ByteView records, uint32_t top, TileSums& sums,
     const uint32_t contents = reader.get_varint();
     for (uint32_t pixels = contents >> 1; pixels > 0; --pixels) {
       const uint32_t head = reader.get<uint16_t>();
-      const uint32_t x = rect.x0 + head % kTileSide;
-      const uint32_t y = rect.y0 - top + head / kTileSide % kTileSide;
+      const Pixel pixel = pixel_at(head, top, rect);
       const uint32_t code = head >> kPlaceBits;
       const uint32_t channels = code == kAllSums ? sums.channel_count() : code;
-      if (x >= rect.x1 || y < rect.y0 || y >= rect.y1 || channels > sums.channel_count()) {
-        throw BadInput("a result lies outside its tile");
-      }
+      if (channels > sums.channel_count()) throw BadInput("a result has too many sums");
       const uint32_t credit = reader.get_varint();
       returned += credit;
       if (!credit_due.empty()) {
-        uint32_t& due = credit_due[(y - rect.y0) * rect.width() + x - rect.x0];
+        uint32_t& due = credit_due[(pixel.y - rect.y0) * rect.width() + pixel.x - rect.x0];
         if (credit > due || due == 0) throw BadInput("a pixel got more credit than went out");
         due -= credit;
       }
-      Sum* pixel = sums.at({static_cast<uint16_t>(x), static_cast<uint16_t>(y)});
-      for (uint32_t i = 0; i < channels; ++i) reader.add_sum_to(pixel[i]);
+      Sum* own = sums.at(pixel);
+      for (uint32_t i = 0; i < channels; ++i) reader.add_sum_to(own[i]);
     }
     if ((contents & 1) != 0) reader.add_mattes(sums);
+    if (samples != nullptr && samples->channel_count() > 0) add_samples(reader, top, rect, *samples);
   }
   return returned;
 }

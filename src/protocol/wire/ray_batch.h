@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/terms.h"
+#include "render/sample_sums.h"
 #include "store/byte_stream.h"
 
 // The messages that carry rays and results. A batch (worker/flow/batch_router.h) has runs of any
@@ -62,6 +63,7 @@ inline uint32_t path_credit(const PathRay& path, const Shot& shot) {
 }
 
 // Merges the results of some rays of one attempt by pixel, into the records of a kResults run.
+// The indirect light of a shot with a clamp is merged only by sample.
 class ResultMerger {
  public:
   explicit ResultMerger(const Shot& shot);
@@ -72,26 +74,37 @@ class ResultMerger {
 
   // Appends the records, and starts afresh. Returns false if there were none.
   bool take(Bytes& records);
-  size_t memory() const { return allocated_bytes(sums_, credits_, channels_, touched_); }
+  size_t memory() const { return allocated_bytes(sums_, credits_, channels_, touched_, clamped_); }
 
  private:
+  struct ClampedLight {
+    uint16_t place;
+    Contribution light;
+
+    uint64_t sample_in_tile() const { return uint64_t{place} << 32 | light.clamped_sample; }
+  };
+
   // `add(sums)` adds to the pixel's sums, and returns how many channels it spans.
   void add_to(Pixel pixel, auto add);
+  uint16_t place_of(Pixel pixel) const;
   uint16_t touch(Pixel pixel);
+  void put_samples(Bytes& records);
 
   PixelRect window_;
   FilmLayout layout_;
+  IndirectClamp clamp_;
   std::vector<Sum> sums_;
   std::vector<uint32_t> credits_;
   std::vector<uint8_t> channels_;  // How many of each pixel's channels are in use.
   std::vector<uint16_t> touched_;
+  std::vector<ClampedLight> clamped_;
   Mattes mattes_;
 };
 
 // Adds the records of a kResults run to the sums of a tile's rows from `top` on, and returns their
 // total credit. Unless `credit_due` is empty, each pixel's credit is subtracted from it, and must
-// not exceed it.
+// not exceed it. If the shot has a clamp, its indirect light goes to `samples`.
 uint64_t add_results(ByteView records, uint32_t top, TileSums& sums,
-                     std::span<uint32_t> credit_due = {});
+                     std::span<uint32_t> credit_due = {}, SampleSums* samples = nullptr);
 
 }  // namespace ferry

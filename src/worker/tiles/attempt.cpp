@@ -3,12 +3,13 @@
 namespace ferry {
 
 Attempt::Attempt(const PixelRect& rect, uint32_t top, uint32_t first_sample, uint32_t samples,
-                 uint32_t credit_per_path, uint32_t channels)
+                 uint32_t credit_per_path, uint32_t channels, const IndirectClamp& clamp)
     : top_(top),
       first_sample_(first_sample),
       samples_(samples),
       credit_per_path_(credit_per_path),
       sums_(rect, channels),
+      sample_sums_(clamp, rect, first_sample, samples),
       credit_due_(rect.area(), samples * credit_per_path) {}
 
 PathRange Attempt::start(uint32_t most) {
@@ -31,10 +32,11 @@ void Attempt::skip_final_pixels() {
 
 void Attempt::add(ByteView records) {
   is_spoiled_ = true;
-  const uint64_t credit = add_results(records, top_, sums_, credit_due_);
+  const uint64_t credit = add_results(records, top_, sums_, credit_due_, &sample_sums_);
   if (credit > credit_out_) throw BadInput("more credit came home than went out");
   is_spoiled_ = false;
   credit_out_ -= credit;
+  if (is_complete()) sample_sums_.add_to(sums_);
 }
 
 uint32_t Attempt::restart() {
@@ -45,6 +47,7 @@ uint32_t Attempt::restart() {
     wasted += min(samples_, next_path_ - min(next_path_, pixel * samples_));
     credit_due_[pixel] = samples_ * credit_per_path_;
     std::ranges::fill(sums_.sums().subspan(size_t{pixel} * channels, channels), 0);
+    std::ranges::fill(sample_sums_.of_pixel(pixel), 0);
   }
   const PixelRect& rect = sums_.rect();
   for (const Mattes::Cover& cover : std::exchange(sums_.mattes(), {}).ranked()) {

@@ -12,7 +12,7 @@ namespace ferry {
 class Attempt {
  public:
   Attempt(const PixelRect& rect, uint32_t top, uint32_t first_sample, uint32_t samples,
-          uint32_t credit_per_path, uint32_t channels);
+          uint32_t credit_per_path, uint32_t channels, const IndirectClamp& clamp = {});
 
   bool has_paths_to_start() const { return next_path_ < paths(); }
   // Starts at most `most` more paths. There must be some left to start.
@@ -28,7 +28,9 @@ class Attempt {
   uint32_t paths() const { return static_cast<uint32_t>(credit_due_.size()) * samples_; }
   uint32_t credit_per_path() const { return credit_per_path_; }
   uint64_t credit_out() const { return credit_out_; }
+  // They lack a clamped shot's indirect light until the attempt is complete.
   const TileSums& sums() const { return sums_; }
+  size_t sums_bytes() const { return sums_.sums().size_bytes() + sample_sums_.bytes(); }
 
  private:
   void skip_final_pixels();
@@ -38,6 +40,7 @@ class Attempt {
   const uint32_t samples_;
   const uint32_t credit_per_path_;
   TileSums sums_;
+  SampleSums sample_sums_;
   std::vector<uint32_t> credit_due_;  // By pixel, including the credit of unstarted paths.
   uint32_t next_path_ = 0;
   uint64_t credit_out_ = 0;

@@ -157,9 +157,9 @@ Home::Task* Home::open_task(const Candidates& candidates) {
   Task task{*piece,
             {job_number(piece->job), piece->age, cluster.number, cluster.session, number},
             {piece->rect(shot), piece->top, piece->first_sample, piece->samples(shot),
-             path_credit(0, shot), frame.film.channel_count()},
+             path_credit(0, shot), frame.film.channel_count(), frame.clamp},
             context_.runtime.now()};
-  const size_t bytes = task.attempt.sums().sums().size_bytes();
+  const size_t bytes = task.attempt.sums_bytes();
   Holding& holding = holdings_[task.ticket.job];
   ++holding.tasks;
   holding.last_served = ++pieces_taken_;
@@ -336,7 +336,7 @@ void Home::check_invariants() const {
     FERRY_ASSERT(startable_.contains(number) || !task.attempt.has_paths_to_start());
     credit_by_job[task.ticket.job] += task.attempt.credit_out();
     credit += task.attempt.credit_out();
-    sums_bytes += task.attempt.sums().sums().size_bytes();
+    sums_bytes += task.attempt.sums_bytes();
   }
   for (const auto& [job, holding] : holdings_) FERRY_ASSERT(holding.credit == credit_by_job[job]);
   FERRY_ASSERT(credit == credit_out_ && sums_bytes == sums_bytes_);
@@ -391,7 +391,7 @@ void Home::restart(Tasks::iterator task, RetryCounter cause, bool backs_off) {
 
 void Home::close(Tasks::iterator task) {
   const Task& own = task->second;
-  const size_t bytes = own.attempt.sums().sums().size_bytes();
+  const size_t bytes = own.attempt.sums_bytes();
   release_credit(own.ticket.job, own.attempt.credit_out());
   Holding& holding = holdings_[own.ticket.job];
   holding.sums_bytes -= bytes;

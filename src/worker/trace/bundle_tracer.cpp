@@ -1,6 +1,7 @@
 #include "worker/trace/bundle_tracer.h"
 
 #include "base/system/activity.h"
+#include "render/film_range.h"
 #include "render/panes.h"
 
 namespace ferry {
@@ -119,8 +120,7 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
   for (ByteReader reader(records); !reader.empty(); run_waves_of(caster_.wave_size())) {
     if (RayRecord::is_shadow(reader)) {
       const Cursor cursor = RayRecord::read(reader, shadow, caster_.carried());
-      if (shadow.light.group >= frame_->film.groups().names().size())
-        throw ImpossibleRay("a ray's light is of no group that the shot has");
+      check_light(shadow.light.group, shadow.extras);
       resume(attempt, shadow, Cast::of_shadow(*frame_, shadow, cursor), shadows_);
       continue;
     }
@@ -128,8 +128,7 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
     if (path.depth() > frame_->shot.bounces) throw ImpossibleRay("a ray has bounced too often");
     if (!frame_->objects.has_solids(path.extras.solids))
       throw ImpossibleRay("a ray is in no medium that the shot has");
-    if (path.extras.retraced_group > frame_->film.groups().names().size())
-      throw ImpossibleRay("a ray's light is of no group that the shot has");
+    if (path.is_retraced_shadow()) check_light(path.extras.retraced_group - 1, path.extras);
     if (path.bounce == 0) path = start_path(*frame_, path.pixel, path.sample);
     if (cursor.site != kNoSite) {
       resume(attempt, path, Cast::of_path(*frame_, path, hit, cursor), paths_);
@@ -139,6 +138,13 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
       resume_unborn(attempt, path);
     }
   }
+}
+
+void BundleTracer::check_light(uint32_t group, const RayExtras& extras) const {
+  if (group >= frame_->film.groups().names().size())
+    throw ImpossibleRay("a ray's light is of no group that the shot has");
+  if (extras.clamped_sample != 0 && frame_->shot.clamp == 0)
+    throw ImpossibleRay("a ray's light is to be clamped, and the shot has no clamp");
 }
 
 // A deferred ray may be retried many times before a replica arrives or its server has room. Until
@@ -256,7 +262,7 @@ void BundleTracer::settle_shadows() {
 void BundleTracer::end_shadow(Attempt attempt, const ShadowRay& shadow, const Hit& hit) {
   if (arrives(*frame_, shadow, hit)) {
     if (hit.site == Hit::kSheets) return launch(attempt, retrace(shadow));
-    outbox_.add_light(attempt, shadow.pixel, shadow.contribution());
+    add_light(attempt, shadow.pixel, shadow.contribution());
   }
   outbox_.add_credit(attempt, shadow.pixel, 1);
 }
@@ -304,6 +310,10 @@ void BundleTracer::shade_landed() {
   landed_.clear();
 }
 
+void BundleTracer::add_light(Attempt attempt, Pixel pixel, const Contribution& light) {
+  outbox_.add_light(attempt, pixel, admit(light, frame_->clamp));
+}
+
 void BundleTracer::carry_on(Attempt attempt, const Landing& landing) {
   const PathRay& path = *landing.path;
   const Scatter& scatter = landing.scatter;
@@ -315,9 +325,9 @@ void BundleTracer::carry_on(Attempt attempt, const Landing& landing) {
       (passed_on == held && (scatter.light.color != Rgb{} || scatter.first_hit)))
     throw ImpossibleRay("a ray has too little credit for what it casts");
   outbox_.add_credit(attempt, path.pixel, held - passed_on);
-  outbox_.add_light(attempt, path.pixel, scatter.light);
+  add_light(attempt, path.pixel, scatter.light);
   for (const Contribution& light : scatter.more_light)
-    outbox_.add_light(attempt, path.pixel, light);
+    add_light(attempt, path.pixel, light);
   if (scatter.first_hit) outbox_.add_first_hit(attempt, path.pixel, *scatter.first_hit);
   const CarriedInstance* own = instance_to_search_first(landing);
   const auto first_cursor = [&] {

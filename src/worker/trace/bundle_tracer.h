@@ -34,6 +34,7 @@ class BundleTracer final : public Tracer,
   void start_paths(Attempt attempt, const PathRange& range);
   std::optional<uint32_t> first_region_if_abroad(const Ray& ray);
   void unpack(Attempt attempt, ByteView records);
+  void check_light(uint32_t group, const RayExtras& extras) const;
   template <typename Record>
   void resume(Attempt attempt, const Record& record, const Cast& cast, Wave<Record>& wave);
   void resume_unborn(Attempt attempt, const PathRay& path);
@@ -50,6 +51,7 @@ class BundleTracer final : public Tracer,
   void forward(Attempt attempt, WorkerNumber to, const Record& record, const Cast& cast);
   void land(Attempt attempt, const PathRay& path, const Hit& hit);
   void shade_landed();
+  void add_light(Attempt attempt, Pixel pixel, const Contribution& light);
   void carry_on(Attempt attempt, const Landing& landing);
   const CarriedInstance* instance_to_search_first(const Landing& landing);
   void discard_rays();

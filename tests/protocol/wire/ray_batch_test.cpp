@@ -69,6 +69,32 @@ TEST(ResultMerger, GivesTheSumsOfAddingDirectlyHoweverItIsCut) {
   EXPECT_EQ(merged.mattes().ranked(), direct.mattes().ranked());
 }
 
+TEST(ResultMerger, KeepsAClampedShotsIndirectLightApartBySample) {
+  const Shot shot{.lights = {{.group = "key"}}, .clamp = 2, .aovs = {.depth = true}};
+  const PixelRect rect{0, 1, 2, 2};
+  const FilmLayout layout(shot);
+  ResultMerger merger(shot);
+  Bytes records;
+  for (const LightGroup group : {0, 1}) {
+    merger.add_light({0, 1}, {Rgb::gray(9), group});
+    merger.add_light({0, 1}, {{1.5f, 0.75f, 0}, group, {}, 5});
+    merger.add_light({0, 1}, {Rgb::gray(0.25f), group, {}, 6});
+    merger.take(records);
+  }
+  TileSums sums(rect, layout.channel_count());
+  SampleSums samples(IndirectClamp(shot), rect, 4, 2);
+  add_results(records, 1, sums, {}, &samples);
+  samples.add_to(sums);
+  std::vector<float> values(layout.channels().size());
+  layout.develop(sums.at({0, 1}), 1, values);
+  EXPECT_EQ((Rgb{values[0], values[1], values[2]}), (Rgb{20.5f, 19.5f, 18.5f}));
+
+  for (const uint32_t first : {3, 5}) {
+    SampleSums others(IndirectClamp(shot), rect, first, 2);
+    EXPECT_THROW(add_results(records, 1, sums, {}, &others), BadInput);
+  }
+}
+
 TEST(ResultMerger, DarkRaysCostNothingButTheirCredit) {
   ResultMerger merger({});
   for (uint16_t x = 0; x < 32; ++x) {

@@ -56,6 +56,27 @@ TEST(Attempt, TracesAgainOnlyThePixelsThatWereWaiting) {
   EXPECT_EQ(attempt.sums().mattes().ranked(), whole.sums().mattes().ranked());
 }
 
+TEST(Attempt, ClampsEachSampleOnceThoughItsPixelIsTracedAgain) {
+  const Shot shot{.clamp = 3};
+  const auto one_ray_of = [&](uint16_t x) {
+    ResultMerger merger(shot);
+    merger.add_credit({x, 0}, 1);
+    merger.add_light({x, 0}, {.color = Rgb::gray(1.0F + x), .clamped_sample = 9});
+    Bytes records;
+    merger.take(records);
+    return records;
+  };
+  Attempt attempt({0, 0, 2, 1}, 0, 8, 1, 2, 4, IndirectClamp(shot));
+  start_all(attempt);
+  for (const uint16_t x : {1, 0, 1}) attempt.add(one_ray_of(x));
+  EXPECT_EQ(attempt.restart(), 1);
+  start_all(attempt);
+  for (const uint16_t x : {0, 0}) attempt.add(one_ray_of(x));
+  ASSERT_TRUE(attempt.is_complete());
+  EXPECT_TRUE(attempt.sums().sums()[0] == to_sum(2));
+  EXPECT_TRUE(attempt.sums().sums()[4] == to_sum(3));
+}
+
 TEST(Attempt, BelievesNothingAfterResultsThatCannotBeRight) {
   Attempt attempt = row();
   start_all(attempt);
