@@ -102,7 +102,7 @@ class ObjectRules {
 
   const MaterialOverrides& materials_;
   std::vector<LinkMask> unblocked_kinds_;  // Each value that some object's `unblocked` has, sorted.
-  uint32_t stack_base_ = 2;  // See SolidStack.
+  uint32_t stack_base_ = 2;                // See SolidStack.
   Traits of_the_rest_;
   std::unordered_map<NameKey, Traits> by_name_;
   std::array<ObjectFilter, kCameraRay + 1> filters_;

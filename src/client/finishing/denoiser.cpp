@@ -37,7 +37,8 @@ uint32_t mirrored(uint32_t place, uint32_t first, uint32_t end) {
 // The pixels of another window. Where that reaches beyond the first, it is a mirror image. To
 // repeat the edges would draw their noise out into streaks, and the library would then take all the
 // image's noise for detail.
-std::vector<Rgb> reframed(const std::vector<Rgb>& pixels, const PixelRect& from, const PixelRect& to) {
+std::vector<Rgb> reframed(const std::vector<Rgb>& pixels, const PixelRect& from,
+                          const PixelRect& to) {
   std::vector<Rgb> result;
   result.reserve(to.area());
   for (uint32_t y = to.y0; y < to.y1; ++y) {

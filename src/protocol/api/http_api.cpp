@@ -215,6 +215,10 @@ HttpRequest encode_request(const Request& request) {
   for (int i = 0; i < fields.field_count(); ++i) {
     const std::string& name = fields.field(i)->name();
     if (route.path.find('{' + name + '}') != std::string_view::npos) continue;
+    // A zero is left out, so that an older farm need not know a field that is not used.
+    if (!fields.field(i)->is_repeated() &&
+        !message.GetReflection()->HasField(message, fields.field(i)))
+      continue;
     http.target += std::exchange(separator, '&') + name + '=';
     http.target += field_text(message, fields.field(i));
   }

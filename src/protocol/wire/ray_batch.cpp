@@ -131,8 +131,8 @@ void ResultMerger::put_samples(Bytes& records) {
   clamped_.clear();
 }
 
-uint64_t add_results(ByteView records, uint32_t top, TileSums& sums,
-                     std::span<uint32_t> credit_due, SampleSums* samples) {
+uint64_t add_results(ByteView records, uint32_t top, TileSums& sums, std::span<uint32_t> credit_due,
+                     SampleSums* samples) {
   const ScopedActivity doing(Activity::kFilm);
   const PixelRect& rect = sums.rect();
   uint64_t returned = 0;
@@ -155,7 +155,8 @@ uint64_t add_results(ByteView records, uint32_t top, TileSums& sums,
       for (uint32_t i = 0; i < channels; ++i) reader.add_sum_to(own[i]);
     }
     if ((contents & 1) != 0) reader.add_mattes(sums);
-    if (samples != nullptr && samples->channel_count() > 0) add_samples(reader, top, rect, *samples);
+    if (samples != nullptr && samples->channel_count() > 0)
+      add_samples(reader, top, rect, *samples);
   }
   return returned;
 }

@@ -326,8 +326,7 @@ void BundleTracer::carry_on(Attempt attempt, const Landing& landing) {
     throw ImpossibleRay("a ray has too little credit for what it casts");
   outbox_.add_credit(attempt, path.pixel, held - passed_on);
   add_light(attempt, path.pixel, scatter.light);
-  for (const Contribution& light : scatter.more_light)
-    add_light(attempt, path.pixel, light);
+  for (const Contribution& light : scatter.more_light) add_light(attempt, path.pixel, light);
   if (scatter.first_hit) outbox_.add_first_hit(attempt, path.pixel, *scatter.first_hit);
   const CarriedInstance* own = instance_to_search_first(landing);
   const auto first_cursor = [&] {

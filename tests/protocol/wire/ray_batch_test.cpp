@@ -70,7 +70,8 @@ TEST(ResultMerger, GivesTheSumsOfAddingDirectlyHoweverItIsCut) {
 }
 
 TEST(ResultMerger, KeepsAClampedShotsIndirectLightApartBySample) {
-  const Shot shot{.lights = {{.group = "key"}}, .clamp = 2, .aovs = {.depth = true}};
+  const Shot shot{
+      .lights = {{.group = "key"}}, .clamp = 2, .aovs = {.depth = true, .light_groups = true}};
   const PixelRect rect{0, 1, 2, 2};
   const FilmLayout layout(shot);
   ResultMerger merger(shot);
