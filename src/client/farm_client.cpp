@@ -228,8 +228,8 @@ pb::ApiResponse FarmClient::accepted(pb::ApiResponse response) {
     case pb::ApiResponse::OK: return response;
     case pb::ApiResponse::BAD_INPUT:
     case pb::ApiResponse::UNAUTHENTICATED:
-    case pb::ApiResponse::FORBIDDEN:
-    case pb::ApiResponse::NOT_FOUND: throw BadInput("{}", response.message());
+    case pb::ApiResponse::FORBIDDEN: throw BadInput("{}", response.message());
+    case pb::ApiResponse::NOT_FOUND: throw NotOnTheFarm("{}", response.message());
     case pb::ApiResponse::CONFLICT:
     case pb::ApiResponse::REFUSED_FOR_NOW:
     case pb::ApiResponse::UNAVAILABLE: throw RefusedForNow("{}", response.message());

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/error.h"
 #include "client/coordinator_probe.h"
 #include "client/farm_address.h"
 #include "client/gateway_picker.h"
@@ -16,6 +17,11 @@
 #include "protocol/api.pb.h"
 
 namespace ferry {
+
+// A request names a scene, a job or a worker that the farm does not have.
+struct NotOnTheFarm : BadInput {
+  using BadInput::BadInput;
+};
 
 // Blocking calls to whichever coordinator leads, or for bulk data to any that is running. Any
 // request may be repeated, so one that gets no answer is simply put to the next coordinator. It is

@@ -271,6 +271,31 @@ class LostAnswers(LibraryTest):
         self.lose_the_answer(["remove", "--unused"], removed, lambda: self.push("set", 4))
         self.assertEqual(removed(), [self.new])
 
+    def submit_while(self, remove):
+        """Between the push and the job, another scene takes the name, and `remove` gets the id."""
+
+        def meanwhile():
+            pushed = self.id_of("set")
+            self.ferry("push", self.source("other/set.pbrt", 2))
+            remove(pushed)
+
+        command = ["submit", self.source("set.pbrt", 1), *TINY, "-o", "submitted.exr"]
+        self.lose_the_answer(command, lambda: self.id_of("set") != self.new, meanwhile)
+        self.assert_same_image("submitted.exr", self.reference("set.pbrt", *TINY))
+
+    def test_a_tidy_leaves_a_scene_that_has_just_been_pushed_for_a_job(self):
+        left = []
+
+        def tidy(_):
+            self.ferry("remove", "--unused")
+            left.extend(scene["id"] for scene in self.scenes() if not scene["removed"])
+
+        self.submit_while(tidy)
+        self.assertEqual(len(left), 2)
+
+    def test_a_submit_pushes_its_scene_again_if_that_is_removed_before_the_job(self):
+        self.submit_while(lambda pushed: self.ferry("remove", pushed))
+
 
 class Room(LibraryTest):
     def test_a_full_library_refuses_for_now_and_old_jobs_give_way(self):

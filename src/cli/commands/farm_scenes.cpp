@@ -253,7 +253,7 @@ std::optional<SceneOutline> find_by_removed_name(FarmClient& farm, const std::st
 SceneOutline find_on_farm(FarmClient& farm, const FarmOption& option, const std::string& scene) {
   if (std::optional<SceneOutline> found = SceneOutline::look_up(farm, scene))
     return std::move(*found);
-  throw BadInput(
+  throw NotOnTheFarm(
       "{}: is not a baked folder, a {} file, or a scene on the farm; {} lists "
       "those",
       scene, source_endings(), option.suggest("scenes"));

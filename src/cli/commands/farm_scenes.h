@@ -41,7 +41,7 @@ bool is_local_scene(const std::string& scene);
 // If the name has been removed, this finds the scene of the latest job that was submitted by it.
 // The outline has the name in place of an id, so the farm takes a retry with it, and no new job.
 std::optional<SceneOutline> find_by_removed_name(FarmClient& farm, const std::string& name);
-// Throws BadInput if it has none of that name or id.
+// Throws NotOnTheFarm if it has none of that name or id.
 SceneOutline find_on_farm(FarmClient& farm, const FarmOption& option, const std::string& scene);
 
 // "harbor: 20.0 M triangles in 2000 regions, scene 0123..."

@@ -17,6 +17,7 @@ using Clock = FarmClient::Clock;
 
 // Enough for each frame to fill the last one's tail, and few enough to leave room for a draft.
 constexpr size_t kFramesAhead = 3;
+constexpr int kMostPushesOfAFrame = 5;
 
 struct SubmitOptions {
   std::string scene;
@@ -39,6 +40,7 @@ class FrameScenes {
     frame_ = frame;
     return *scene_;
   }
+  void forget() { scene_.reset(); }
 
  private:
   SceneOutline find() {
@@ -81,6 +83,24 @@ uint32_t place(FarmClient& farm, const SceneOutline& scene, FrameNumber frame,
   return options.order.place(farm, std::move(request), chosen.files, frame);
 }
 
+// Nothing keeps a scene on the farm between its push and its job, so one that someone removes just
+// then is pushed again. `start` becomes the end of the last push.
+uint32_t push_and_place(FarmClient& farm, FrameScenes& scenes, FrameNumber frame,
+                        const SubmitOptions& options, Clock::time_point& start) {
+  if (!is_local_scene(options.scene)) return place(farm, scenes.of(frame), frame, options);
+  for (int pushes = 0; pushes < kMostPushesOfAFrame; ++pushes) {
+    try {
+      const SceneOutline& scene = scenes.of(frame);
+      start = Clock::now();
+      return place(farm, scene, frame, options);
+    } catch (const NotOnTheFarm&) {
+      scenes.forget();
+    }
+  }
+  throw RefusedForNow("{}: its scene was removed from the farm each time that it was pushed",
+                      options.scene);
+}
+
 // A refusal is final only if there is no frame of its own to wait for.
 void submit(const SubmitOptions& options) {
   check_import_options(options.scene, options.import);
@@ -100,9 +120,8 @@ void submit(const SubmitOptions& options) {
   const std::vector<FrameNumber>& frames = options.frames.frames();
   for (auto frame = frames.begin(); frame != frames.end(); start = Clock::now()) {
     try {
-      const SceneOutline& scene = scenes.of(*frame);
-      if (is_local_scene(options.scene)) start = Clock::now();
-      placed.push_back({*frame, place(farm, scene, *frame, options), start});
+      const uint32_t job = push_and_place(farm, scenes, *frame, options, start);
+      placed.push_back({*frame, job, start});
       ++frame;
     } catch (const RefusedForNow& refusal) {
       if (placed.empty() && frame == frames.begin()) throw;

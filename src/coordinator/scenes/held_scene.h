@@ -54,7 +54,13 @@ class HeldScene {
   pb::SceneStanding standing() const;
 
   // A job keeps its scene on the farm, from before it is recorded until it expires.
-  void pin(uint32_t job) { pins_.insert(job); }
+  void pin(uint32_t job) {
+    pins_.insert(job);
+    expects_a_job_ = false;
+  }
+  // Notes that it has been pushed for a job, which is yet to come.
+  void expect_a_job() { expects_a_job_ = true; }
+  bool expects_a_job() const { return expects_a_job_; }
   void unpin(uint32_t job) { pins_.erase(job); }
   const std::set<uint32_t>& pins() const { return pins_; }
   bool is_pinned() const { return !pins_.empty(); }
@@ -144,6 +150,7 @@ class HeldScene {
   bool fullness_is_stale_ = false;
   Instant fullness_at_;
   std::set<uint32_t> pins_;
+  bool expects_a_job_ = false;
   Instant last_use_;
   Instant last_save_;
   const uint64_t first_revision_;

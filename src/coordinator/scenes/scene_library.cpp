@@ -258,8 +258,7 @@ bool SceneLibrary::tidy(const pb::TidyRequest& request, const Reply& reply) {
   const Duration moment = std::min(kMomentAgo, context_.options.keep_unused);
   std::vector<std::string> removed;
   for (auto& [id, scene] : scenes_) {
-    const bool is_being_pushed =
-        !scene.record().was_held() && context_.runtime.now() - scene.last_use() < moment;
+    const bool is_being_pushed = (!scene.record().was_held() || scene.expects_a_job()) && context_.runtime.now() - scene.last_use() < moment;
     if (names_.is_named(id) || is_being_pushed || changes_.is_late(version, {id})) continue;
     pb::SceneStanding standing = scene.standing();
     standing.set_removed(true);
@@ -436,6 +435,7 @@ void SceneLibrary::answer_push(HeldScene& scene, const Push& push, pb::ApiRespon
     changes_.record(push.request.change_key(), subjects, writes);
   }
   scene.note_use();
+  if (push.request.is_for_a_job()) scene.expect_a_job();
   scene.set_standing(standing_after_push(scene.standing(), name, push.artist, is_complete), writes);
   pb::SceneInfo& pushed = *response.mutable_scene() = info(scene);
   pushed.set_name(name);

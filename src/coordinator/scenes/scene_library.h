@@ -56,8 +56,8 @@ class SceneLibrary {
   // unless an artist removes that, and someone else has pushed the scene too.
   void remove(HeldScene& scene, const std::string& name, uint64_t change_key = 0,
               bool by_an_artist = false);
-  // Removes the scenes that have no name, except any that are being pushed, and gives up the stray
-  // blobs. Returns false if the request is late, and has been answered.
+  // Removes the scenes that have no name, except any that are being pushed or have just been
+  // pushed for a job, and gives up the stray blobs. Returns false if the request is late, and has been answered.
   bool tidy(const pb::TidyRequest& request, const Reply& reply);
 
   bool has_made(uint64_t change_key) const { return changes_.has_made(change_key); }
