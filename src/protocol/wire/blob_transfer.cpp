@@ -10,6 +10,8 @@ struct Download : std::enable_shared_from_this<Download> {
   Download(Endpoint& via, pb::BlobRef wanted) : endpoint(via), blob(std::move(wanted)) {}
 
   void try_next_source(const std::string& error) {
+    while (next_source < route.sources.size() && !route.is_up(route.sources[next_source]))
+      ++next_source;
     if (next_source == route.sources.size()) return done(error);
     ++next_source;
     requested = taken = 0;

@@ -18,6 +18,8 @@ using ChunkSink = std::function<void(uint64_t offset, std::string chunk, Transfe
 struct BlobRoute {
   std::vector<Address> sources;
   uint32_t depth = 0;  // As in pb::ReadBlob.
+  // A source for which this is false when its turn comes is passed over.
+  std::function<bool(const Address&)> is_up = [](const Address&) { return true; };
 };
 
 // Streams a blob from the first source that gives all of it. Each source starts from zero.

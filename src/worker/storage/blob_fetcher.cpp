@@ -17,15 +17,6 @@ constexpr int kLeastCopies = 2;
 constexpr int kMostCopies = 8;
 constexpr uint64_t kSendingMemoryPerCopy = 3 * kBulkWindow * kBlobChunkBytes;
 
-// Puts live holders first. The list may be older than the news that a holder is down, and a frozen
-// holder costs a whole timeout for each blob. The others are kept, since they may have just joined.
-BlobFetcher::Sources live_first(BlobFetcher::Sources holders, const ClusterView& cluster) {
-  std::stable_partition(holders.begin(), holders.end(), [&](const Address& holder) {
-    return cluster.number_of(holder) != kNoWorker;
-  });
-  return holders;
-}
-
 }  // namespace
 
 BlobFetcher::BlobFetcher(const WorkerContext& context, BlobService& disk_service)
@@ -75,7 +66,7 @@ void BlobFetcher::load(const pb::BlobRef& blob, const Loaded& done, const Source
         [this] { answer_readers(); }, finish);
   };
   if (holders.empty()) return find_sources(blob, {}, download);
-  ask_for_referral(blob, live_first(holders, context_.cluster), download);
+  ask_for_referral(blob, holders, download);
 }
 
 void BlobFetcher::cache(const Blob& blob) {
@@ -166,13 +157,25 @@ void BlobFetcher::find_sources(const pb::BlobRef& blob, Sources holders, const R
       find_sources(blob, std::move(found[0]), done);
     });
   }
-  holders = live_first(std::move(holders), context_.cluster);
-  if (blob.bytes() < kLeastReferredBytes) return done({std::move(holders), 1});
-  ask_for_referral(blob, holders, done);
+  const bool any_is_up = std::ranges::any_of(holders, std::bind_front(&BlobFetcher::is_up, this));
+  if (blob.bytes() < kLeastReferredBytes && any_is_up)
+    return done(route_through(std::move(holders), 1));
+  ask_for_referral(blob, std::move(holders), done);
 }
 
-void BlobFetcher::ask_for_referral(const pb::BlobRef& blob, const Sources& holders,
-                                   const Routed& done) {
+// A list of holders may be older than the news that some are down, and each that is frozen would
+// cost a whole timeout, in which this worker copies nothing else.
+BlobRoute BlobFetcher::route_through(Sources sources, uint32_t depth) const {
+  return {std::move(sources), depth, [this](const Address& source) { return is_up(source); }};
+}
+
+bool BlobFetcher::is_up(const Address& worker) const {
+  return context_.cluster.number_of(worker) != kNoWorker;
+}
+
+void BlobFetcher::ask_for_referral(const pb::BlobRef& blob, Sources holders, const Routed& done) {
+  std::erase_if(holders, [&](const Address& holder) { return !is_up(holder); });
+  if (holders.empty()) return context_.runtime.after({}, [done] { done({}); });
   pb::Request request;
   request.mutable_find_peers()->set_blob(blob.id());
   request.mutable_find_peers()->set_asker(context_.cluster.number);
@@ -184,7 +187,7 @@ void BlobFetcher::ask_for_referral(const pb::BlobRef& blob, const Sources& holde
       if (const Address* address = context_.cluster.address_of(peer)) sources.push_back(*address);
     }
     sources.insert(sources.end(), holders.begin(), holders.end());
-    done({std::move(sources), static_cast<uint32_t>(response.peers_size()) + 1});
+    done(route_through(std::move(sources), static_cast<uint32_t>(response.peers_size()) + 1));
   };
   context_.endpoint.call(holders[0], std::move(request), kCallTimeout, hear);
 }

@@ -69,7 +69,9 @@ class BlobFetcher {
   bool can_copy_in_bulk() const;
   Blob in_memory(const BlobId& id) const;
   void find_sources(const pb::BlobRef& blob, Sources holders, const Routed& done);
-  void ask_for_referral(const pb::BlobRef& blob, const Sources& holders, const Routed& done);
+  BlobRoute route_through(Sources sources, uint32_t depth) const;
+  bool is_up(const Address& worker) const;
+  void ask_for_referral(const pb::BlobRef& blob, Sources holders, const Routed& done);
   void end_arrival(const BlobId& id);
   bool answer(Reader& reader);
   void answer_readers();

@@ -97,6 +97,24 @@ TEST_F(BlobFetcherTest, AHolderThatHasGoneDownIsNotWaitedFor) {
   EXPECT_EQ(farm_[1].calls[pb::Request::kReadBlob], 0);
 }
 
+TEST_F(BlobFetcherTest, HoldersThatGoDownDuringAFetchAreNotWaitedFor) {
+  const BlobFetcher::Sources holders{farm_[0].transport.address(), farm_[1].transport.address()};
+  for (const WorkerNumber holder : {0, 1}) farm_[holder].process.pause();
+  int failures = 0;
+  for (const pb::BlobRef& blob : {blob_, blob_ref(BlobId::of(noise(100)), 100)}) {
+    farm_[2].storage.fetcher().store(
+        blob, holders, [&](const std::string& error) { failures += error.empty() ? 0 : 1; });
+  }
+  farm_.run_for(1s);
+
+  auto peers = farm_[2].context.cluster.live_workers;
+  for (const WorkerNumber holder : {0, 1}) peers.erase(holder);
+  farm_[2].context.cluster.set_live_workers(peers);
+  for (const Address& holder : holders) farm_[2].endpoint.hang_up(holder);
+  farm_.run_for(100ms);
+  EXPECT_EQ(failures, 2);
+}
+
 TEST_F(BlobFetcherTest, WorkersThatAreEachOthersParentsInTwoTreesDoNotWaitForEachOther) {
   farm_[1].blobs.put(bytes_);
   const auto join = [&](WorkerNumber holder, WorkerNumber asker) {
