@@ -36,6 +36,7 @@ BlobStore::BlobStore(Disk& disk) : disk_(disk) {
       unread_.insert(*id);
     }
   }
+  charges_.restore(listed_);
 }
 
 std::string BlobStore::final_name(const BlobId& id) const {
@@ -144,12 +145,13 @@ BlobId BlobStore::put(ByteView blob) {
 }
 
 void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, ByteView chunk,
-                            uint64_t reserve, Sender sender) {
+                            uint64_t reserve, Sender sender, const Payer& payer) {
   if (offset > size || chunk.size() > size - offset)
     throw BadInput("{} has no such chunk", name_of(id));
   const std::lock_guard one_writer(writer_of(id));
   if (vouch_for(id)) return;
   if (reserve > 0) disk_.require_room(chunk.size() + reserve);
+  charges_.charge(payer, id, size, size - offset, reserve);
   if (chunk.size() < size) {
     const std::lock_guard lock(mutex_);
     arriving_.insert(id);
@@ -159,10 +161,8 @@ void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, By
   bool is_alias = false;
   try {
     // A write at a wild offset would fail, and so make the disk look broken.
-    if (offset > 0 && !has_byte(disk_, partial, offset - 1)) {
-      disk_.remove(partial);
+    if (offset > 0 && !has_byte(disk_, partial, offset - 1))
       throw BadInput("{} arrived incomplete", name_of(id));
-    }
     if (chunk.size() == size) disk_.remove(partial);
     disk_.write_at(partial, offset, chunk);
     if (offset + chunk.size() < size) return;
@@ -173,7 +173,6 @@ void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, By
                        (offset == 0 || !has_byte(disk_, partial, size));
     if (!whole) {
       if (offset > 0) disk_.verify(partial, offset, chunk);
-      disk_.remove(partial);
       if (names.former_id == id) throw BadInput("{} is not named by its SHA-256", name_of(id));
       throw BadInput("{} arrived damaged or incomplete", name_of(id));
     }
@@ -184,8 +183,14 @@ void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, By
   } catch (const Failure&) {
     ++write_failures_;
     disk_.remove(partial);
+    charges_.release(id);
+    throw;
+  } catch (const BadInput&) {
+    disk_.remove(partial);
+    charges_.release(id);
     throw;
   }
+  charges_.settle(payer, id, size);
   const std::lock_guard lock(mutex_);
   if (const auto replaced = doubted_.extract(id)) bytes_ -= replaced.mapped();
   untried_.erase(id);
@@ -332,7 +337,10 @@ bool BlobStore::scrub() {
     note_unreadable(id, is_retry);
     throw;
   }
-  if (!intact) disk_.remove(final_name(id));
+  if (!intact) {
+    disk_.remove(final_name(id));
+    charges_.release(id);
+  }
   lock.lock();
   failures_in_a_row_ = 0;
   // The disk has mended, so the others that it failed to read are tried at once.
@@ -412,6 +420,7 @@ bool BlobStore::discard(const BlobId& id, uint64_t offer) {
   note_change(id);
   lock.unlock();
   disk_.remove(final_name(id));
+  charges_.release(id);
   try {
     if (!has_byte(disk_, final_name(id), 0)) return true;
   } catch (const Failure&) {
@@ -432,8 +441,10 @@ void BlobStore::drop_stalled_uploads() {
     const std::lock_guard one_writer(writer_of(*id));
     if (const std::lock_guard lock(mutex_); arriving_.contains(*id)) continue;
     disk_.remove(partial_name(*id));
+    charges_.release(*id);
     end_upload(*id);
   }
+  charges_.remove_old_marks();
   const std::lock_guard lock(mutex_);
   arriving_.clear();
 }

@@ -7,7 +7,7 @@
 #include <set>
 
 #include "scene/blobs.h"
-#include "store/disk.h"
+#include "store/artist_charges.h"
 
 namespace ferry {
 
@@ -50,6 +50,8 @@ class BlobStore final : public BlobSource, public BlobSink {
   // The size of all blob files, including those in doubt.
   uint64_t bytes() const { return bytes_; }
   uint64_t write_failures() const { return write_failures_; }
+  // The store charges for the blobs that have a payer, until they go or the caller releases them.
+  ArtistCharges& charges() { return charges_; }
 
   // The present state of up to `most` blobs that have changed since they were last taken.
   Changes take_changes(size_t most);
@@ -70,9 +72,10 @@ class BlobStore final : public BlobSource, public BlobSink {
 
   BlobId put(ByteView blob) override;
   // Chunks must come in order. The last one commits the blob, and verifies it as the disk has it. A
-  // chunk is refused unless it leaves `reserve` bytes of the disk free.
+  // chunk is refused unless it leaves `reserve` bytes of the disk free, and the payer within
+  // their share.
   void write_chunk(const BlobId& id, uint64_t size, uint64_t offset, ByteView chunk,
-                   uint64_t reserve = 0, Sender sender = Sender::kAnyone);
+                   uint64_t reserve = 0, Sender sender = Sender::kAnyone, const Payer& payer = {});
 
   // Unlists a blob that looks damaged, until `scrub` has verified it. All the others are then
   // scrubbed too.
@@ -121,6 +124,7 @@ class BlobStore final : public BlobSource, public BlobSink {
   std::mutex& writer_of(const BlobId& id) { return writers_[id.low % writers_.size()]; }
 
   Disk& disk_;
+  ArtistCharges charges_{disk_};
   std::array<std::mutex, 16> writers_;
 
   mutable std::mutex mutex_;

@@ -92,7 +92,8 @@ class Worker::Parts {
       case pb::Request::kSteal: return respond(scheduler_.serve(request.steal()));
       case pb::Request::kBake:
         bakes_.set_reserve(request.reserve());
-        return bakes_.serve(std::move(*request.mutable_bake()), respond);
+        return bakes_.serve(std::move(*request.mutable_bake()), respond,
+                            {request.payer().artist(), request.payer().times_spare()});
       case pb::Request::kFindReceipts:
         return bakes_.receipts().serve(request.find_receipts(), respond);
       case pb::Request::kPing: return respond(Health::echo(request.ping()));

@@ -3,6 +3,11 @@
 namespace ferry {
 namespace {
 
+// What an artist has on a disk that no scene has claimed may be this many times what the disk can
+// spare. A blob that a scene or a job is waiting for was admitted with it, and so may take more.
+constexpr double kTimesSpare = 2;
+constexpr double kTimesSpareIfAwaited = 29;
+
 // Wraps a refusal in a gateway's answer. The gateway passes it to its client unchanged.
 Reply refusals_to(const Endpoint::Respond& respond) {
   return Reply([respond](const pb::ApiResponse& refusal) {
@@ -12,13 +17,26 @@ Reply refusals_to(const Endpoint::Respond& respond) {
   });
 }
 
-void add_target(const pb::WorkerRecord& worker, uint64_t reserve, pb::Response& response) {
+pb::UploadTarget& add_target(const pb::WorkerRecord& worker, uint64_t reserve,
+                             pb::Response& response) {
   pb::UploadTarget& target = *response.mutable_gateway()->add_targets();
   target.set_worker(worker.number());
   target.set_session(worker.session());
   target.set_address(worker.address());
   target.set_name(worker.name());
   target.set_reserve(reserve);
+  return target;
+}
+
+// Each worker counts only its own files, so those that share a volume divide the artist's share.
+void set_payer(pb::UploadTarget& target, const std::string& artist, double times_spare,
+               const Membership& membership) {
+  if (artist.empty()) return;
+  const uint64_t volume = membership[static_cast<WorkerNumber>(target.worker())].volume;
+  const auto sharers = std::ranges::count_if(
+      membership.up(), [&](WorkerNumber worker) { return membership[worker].volume == volume; });
+  target.mutable_payer()->set_artist(artist);
+  target.mutable_payer()->set_times_spare(times_spare / static_cast<double>(sharers));
 }
 
 }  // namespace
@@ -33,8 +51,7 @@ void GatewayApi::serve(const pb::GatewayQuery& query, const Endpoint::Respond& r
       case pb::GatewayQuery::kNoteUpload: return note_upload(query.note_upload(), respond);
       case pb::GatewayQuery::kPlaceBake:
         return respond(place_bake(query.place_bake(), query.artist()));
-      case pb::GatewayQuery::kNoteBaked:
-        return note_baked(query.note_baked(), query.artist(), respond);
+      case pb::GatewayQuery::kNoteBaked: return note_baked(query.note_baked(), respond);
       default: throw BadInput("the query is empty");
     }
   })();
@@ -113,14 +130,16 @@ pb::Response GatewayApi::place_upload(const pb::PlaceUpload& request, const std:
   const std::vector<WorkerNumber> workers =
       request.has_worker() ? std::vector{named} : directory_.choose_holders(request.blob());
   if (workers.empty()) throw Failure("no worker is up that can write to its disk");
+  const BlobId id = blob_id(request.blob());
+  const bool is_awaited = context_.holds.is_held(id) && !directory_.has_enough_copies(id);
   pb::Response response;
   for (const WorkerNumber worker : workers) {
     if (!membership_.is_staying(worker))
       throw Failure("the worker that should take it is not up, or is leaving");
-    add_target(membership_[worker].record, directory_.reserve_for(blob_id(request.blob()), worker),
-               response);
+    pb::UploadTarget& target =
+        add_target(membership_[worker].record, directory_.reserve_for(id, worker), response);
+    set_payer(target, artist, is_awaited ? kTimesSpareIfAwaited : kTimesSpare, membership_);
   }
-  unclaimed_.admit_upload(artist, request.blob(), workers.size());
   return response;
 }
 
@@ -139,24 +158,18 @@ void GatewayApi::note_upload(const pb::NoteUpload& note, const Endpoint::Respond
 pb::Response GatewayApi::place_bake(const pb::PlaceBake& request, const std::string& artist) {
   if (!membership_.is_staying(request.worker()))
     throw NotFound("worker {} is not up, or is leaving", request.worker());
-  unclaimed_.admit_bake(artist);
   bakes_.hear_of(request.bake());
   const auto worker = static_cast<WorkerNumber>(request.worker());
   pb::Response response;
-  add_target(membership_[worker].record, membership_.reserve(worker), response);
+  set_payer(add_target(membership_[worker].record, membership_.reserve(worker), response), artist,
+            kTimesSpare, membership_);
   return response;
 }
 
-void GatewayApi::note_baked(const pb::NoteBaked& note, const std::string& artist,
-                            const Endpoint::Respond& respond) {
+void GatewayApi::note_baked(const pb::NoteBaked& note, const Endpoint::Respond& respond) {
   if (!membership_.is_up(note.worker())) throw NotFound("worker {} is not up", note.worker());
   bakes_.hear_of(note.bake());
-  for (int next = 0; const std::string& part : note.parts()) {
-    bakes_.hold(note.bake(), unpack_ids(part));
-    for (const BlobId& id : unpack_ids(part)) {
-      if (next < note.sizes_size()) unclaimed_.note_baked(artist, id, note.sizes(next++));
-    }
-  }
+  for (const std::string& part : note.parts()) bakes_.hold(note.bake(), unpack_ids(part));
   const auto worker = static_cast<WorkerNumber>(note.worker());
   directory_.catch_up({&worker, 1}, [respond](bool /*all_answered*/) { respond({}); });
 }

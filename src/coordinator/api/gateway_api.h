@@ -1,7 +1,6 @@
 #pragma once
 
 #include "coordinator/api/bake_api.h"
-#include "coordinator/api/unclaimed_blobs.h"
 #include "coordinator/board/job_board.h"
 
 namespace ferry {
@@ -29,8 +28,7 @@ class GatewayApi {
   pb::Response place_upload(const pb::PlaceUpload& request, const std::string& artist);
   void note_upload(const pb::NoteUpload& note, const Endpoint::Respond& respond);
   pb::Response place_bake(const pb::PlaceBake& request, const std::string& artist);
-  void note_baked(const pb::NoteBaked& note, const std::string& artist,
-                  const Endpoint::Respond& respond);
+  void note_baked(const pb::NoteBaked& note, const Endpoint::Respond& respond);
 
   LeaderContext& context_;
   const Membership& membership_;
@@ -38,7 +36,6 @@ class GatewayApi {
   SceneLibrary& library_;
   JobBoard& board_;
   BakeApi& bakes_;
-  UnclaimedBlobs unclaimed_{context_, membership_, directory_};
 };
 
 }  // namespace ferry

@@ -10,8 +10,6 @@ namespace {
 void add_part(const std::string& encoded, pb::NoteBaked& note) try {
   const ScenePart part = decode_part(Bytes(encoded.begin(), encoded.end()), "a part");
   note.add_parts(pack_ids(blobs_of(part)));
-  for (const RegionSummary& region : part.regions) note.add_sizes(region.bytes);
-  for (const Asset& asset : part.assets) note.add_sizes(asset.bytes);
 } catch (const BadInput&) {
   return;
 }
@@ -23,7 +21,6 @@ void show_outcomes(GatewayContext& context, const pb::GatewayQuery& place, pb::R
   if (answer.outcomes().empty()) return reply.send(std::move(response));
   pb::GatewayQuery query;
   pb::NoteBaked& note = *query.mutable_note_baked();
-  query.set_artist(place.artist());
   note.set_bake(place.place_bake().bake());
   note.set_worker(place.place_bake().worker());
   for (const pb::BakeOutcome& outcome : answer.outcomes()) add_part(outcome.part(), note);
@@ -52,6 +49,7 @@ void relay_bake(GatewayContext& context, pb::BakeRequest request, const std::str
                  fmt::format("worker {}: {}", name, answer.error()));
     };
     call->set_reserve(worker.reserve());
+    if (worker.has_payer()) *call->mutable_payer() = worker.payer();
     context.endpoint.call(worker.address(), std::move(*call), kChunkTimeout, hear);
   };
   context.ask_leader(query, reply, send);

@@ -5,14 +5,18 @@
 namespace ferry {
 namespace {
 
+constexpr std::chrono::seconds kRetryOverShare = 60s;
+
 struct Relay {
   pb::Request write;
   pb::NoteUpload note;
   bool is_last_chunk = false;
   std::string error;
+  bool is_over_share = false;
 };
 
 void finish(GatewayContext& context, const Relay& relay, const Reply& reply) {
+  if (relay.is_over_share) return reply.refuse(relay.error, kRetryOverShare);
   if (!relay.error.empty()) return reply.fail(pb::ApiResponse::FAILED, relay.error);
   if (!relay.is_last_chunk) return reply.send({});
   pb::GatewayQuery query;
@@ -27,11 +31,14 @@ void write_to_targets(GatewayContext& context, const std::shared_ptr<Relay>& rel
                                    [&context, relay, reply] { finish(context, *relay, reply); });
   for (const pb::UploadTarget& target : relay->note.targets()) {
     const auto hear = [relay, count_one, name = target.name()](const pb::Response& response) {
-      if (!response.error().empty())
+      if (!response.error().empty()) {
         relay->error = fmt::format("worker {}: {}", name, response.error());
+        relay->is_over_share = response.is_over_share();
+      }
       count_one();
     };
     relay->write.set_reserve(target.reserve());
+    if (target.has_payer()) *relay->write.mutable_payer() = target.payer();
     context.endpoint.call(target.address(), relay->write, kChunkTimeout, hear);
   }
   relay->write.Clear();

@@ -39,12 +39,27 @@ std::string file_of(const std::pair<uint64_t, uint32_t>& name, const BlobId& chu
   return fmt::format("{}/{}-{}-{}", kFolder, prefix_of(name.first), name.second, chunk.hex());
 }
 
+BlobId key_of_charge(const std::string& file) { return BlobId::of(bytes_of(file)); }
+
+void remove_chunk(Disk& disk, ArtistCharges& charges, const std::string& file) {
+  disk.remove(file);
+  charges.release(key_of_charge(file));
+}
+
 // The file starts with the chunk's size.
-void write_chunk(Disk& disk, const std::pair<uint64_t, uint32_t>& name, ByteView chunk) {
-  Bytes file;
-  put(file, static_cast<uint32_t>(chunk.size()));
-  append(file, chunk);
-  disk.write_at(file_of(name, BlobId::of(chunk)), 0, file);
+void write_chunk(Disk& disk, ArtistCharges& charges, const Payer& payer, uint64_t reserve,
+                 const std::pair<uint64_t, uint32_t>& name, ByteView chunk) {
+  const std::string file = file_of(name, BlobId::of(chunk));
+  Bytes content;
+  put(content, static_cast<uint32_t>(chunk.size()));
+  append(content, chunk);
+  charges.charge(payer, key_of_charge(file), content.size(), content.size(), reserve);
+  try {
+    disk.write_at(file, 0, content);
+  } catch (const Error&) {
+    remove_chunk(disk, charges, file);
+    throw;
+  }
 }
 
 // Chunks are written without a sync, so each is checked against its hash when it is read.
@@ -65,10 +80,11 @@ Bytes read_chunk(const Disk& disk, const std::string& file, const BlobId& id) {
 class Output final : public BlobSink {
  public:
   // A blob that is larger than `memory` is assembled in the file `scratch`.
-  Output(BlobStore& blobs, Disk& disk, std::string scratch, uint64_t memory,
+  Output(BlobStore& blobs, Disk& disk, const Payer& payer, std::string scratch, uint64_t memory,
          const std::atomic<uint64_t>& reserve, const std::atomic<bool>& must_stop)
       : blobs_(blobs),
         disk_(disk),
+        payer_(payer),
         scratch_(std::move(scratch)),
         memory_(memory),
         reserve_(reserve),
@@ -79,8 +95,9 @@ class Output final : public BlobSink {
     stop_if(must_stop_);
     require_few_regions(++blob_count_ * kLeastRegionRecordBytes);
     try {
-      disk_.require_room(blob.size() + reserve_);
-      return blobs_.put(blob);
+      const BlobId id = BlobId::of(blob);
+      write(id, blob.size(), 0, blob);
+      return id;
     } catch (const BadInput& error) {
       throw Failure("{}", error.what());
     }
@@ -106,9 +123,7 @@ class Output final : public BlobSink {
     try {
       BlobHasher hasher;
       read_back([&](uint64_t, ByteView bytes) { hasher.add(bytes); });
-      read_back([&](uint64_t offset, ByteView bytes) {
-        blobs_.write_chunk(hasher.id(), size, offset, bytes);
-      });
+      read_back([&](uint64_t offset, ByteView bytes) { write(hasher.id(), size, offset, bytes); });
       return hasher.id();
     } catch (const BadInput& error) {
       throw Failure("{}", error.what());
@@ -116,8 +131,13 @@ class Output final : public BlobSink {
   }
 
  private:
+  void write(const BlobId& id, uint64_t size, uint64_t offset, ByteView bytes) {
+    blobs_.write_chunk(id, size, offset, bytes, reserve_, BlobStore::Sender::kAnyone, payer_);
+  }
+
   BlobStore& blobs_;
   Disk& disk_;
+  const Payer& payer_;
   std::string scratch_;
   uint64_t memory_;
   const std::atomic<uint64_t>& reserve_;
@@ -137,7 +157,7 @@ BakeService::BakeService(const WorkerContext& context, Disk& disk, MemoryBroker&
   lifetime_.every(context.runtime, 1s, [this] { review(); });
 }
 
-void BakeService::serve(pb::BakeWork work, const Endpoint::Respond& respond) {
+void BakeService::serve(pb::BakeWork work, const Endpoint::Respond& respond, const Payer& payer) {
   if (work.has_cache())
     return summaries_.serve(std::move(*work.mutable_cache()), reserve_, respond);
   if (work.ends()) {
@@ -150,13 +170,13 @@ void BakeService::serve(pb::BakeWork work, const Endpoint::Respond& respond) {
   Round& round = rounds_[work.round()];
   round.last_heard = context_.runtime.now();
   if (work.chunks().empty()) {
-    respond(take_orders(work, round));
+    respond(take_orders(work, payer, round));
   } else {
-    store(std::move(work), respond);
+    store(std::move(work), payer, respond);
   }
 }
 
-void BakeService::store(pb::BakeWork work, const Endpoint::Respond& respond) {
+void BakeService::store(pb::BakeWork work, const Payer& payer, const Endpoint::Respond& respond) {
   const uint64_t round = work.round();
   const uint64_t bytes = work.ByteSizeLong();
   if (work.chunks_size() > kMaxChunksPerRequest || bytes > 2 * kMaxChunkBytes)
@@ -167,10 +187,12 @@ void BakeService::store(pb::BakeWork work, const Endpoint::Respond& respond) {
   bytes_in_hand_ += bytes;
   context_.runtime.try_in(
       Runtime::Pool::kDisk,
-      [&disk = disk_, room = bytes + reserve_, work = std::move(work)] {
-        disk.require_room(room);
+      [&disk = disk_, &charges = context_.blobs.charges(), payer, bytes, reserve = reserve_.load(),
+       work = std::move(work)] {
+        disk.require_room(bytes + reserve);
         for (const pb::SourceChunk& chunk : work.chunks())
-          write_chunk(disk, {work.round(), chunk.task()}, bytes_of(chunk.data()));
+          write_chunk(disk, charges, payer, reserve, {work.round(), chunk.task()},
+                      bytes_of(chunk.data()));
       },
       [this, round, bytes, respond](const std::string& error) {
         bytes_in_hand_ -= bytes;
@@ -180,7 +202,7 @@ void BakeService::store(pb::BakeWork work, const Endpoint::Respond& respond) {
 }
 
 // The client repeats an order until it has the outcome, so an order can be ignored when busy.
-pb::Response BakeService::take_orders(const pb::BakeWork& work, Round& round) {
+pb::Response BakeService::take_orders(const pb::BakeWork& work, const Payer& payer, Round& round) {
   if (work.orders_size() > kMaxOrdersPerRequest) throw BadInput("there are too many orders");
   std::erase_if(round.outcomes, [&](const auto& entry) {
     return entry.second &&
@@ -201,6 +223,7 @@ pb::Response BakeService::take_orders(const pb::BakeWork& work, Round& round) {
                   BakeTask::decode(bytes_of(given.definition())),
                   unpack_ids(given.chunks(), kMaxChunksPerTask)};
       order.receipt = key_of_artist(work.artist(), order.task.key());
+      order.payer = payer;
       const MemoryBudget budget(context_.options.memory, context_.options.threads);
       const bool is_generated = order.task.kind == BakeTask::Kind::kGenerated;
       if (order.task.memory() > (is_generated ? idle_memory(budget) : task_memory(budget)))
@@ -306,8 +329,8 @@ std::optional<pb::BakeOutcome> BakeService::run(const Running& running, uint64_t
       stop_if(running.must_stop);
       return read_chunk(disk_, file_of(order.name, order.chunks[index]), order.chunks[index]);
     };
-    Output output(context_.blobs, disk_, file_of(order.name, {}), assembly_memory, reserve_,
-                  running.must_stop);
+    Output output(context_.blobs, disk_, order.payer, file_of(order.name, {}), assembly_memory,
+                  reserve_, running.must_stop);
     const Bytes part = encode_part(
         run_task(order.task, order.chunks.size(), read, output, context_.options.generator));
     require_few_regions(part.size());
@@ -321,7 +344,8 @@ std::optional<pb::BakeOutcome> BakeService::run(const Running& running, uint64_t
   } catch (const Error& error) {
     outcome.set_failure(error.what());
   }
-  for (const BlobId& chunk : order.chunks) disk_.remove(file_of(order.name, chunk));
+  for (const BlobId& chunk : order.chunks)
+    remove_chunk(disk_, context_.blobs.charges(), file_of(order.name, chunk));
   give_back_free_memory();
   return outcome;
 }
@@ -364,8 +388,9 @@ void BakeService::remove_stray_chunks() {
     const bool any = !listed.value->empty();
     context_.runtime.run_in(
         Runtime::Pool::kDisk,
-        [&disk = disk_, strays = std::move(*listed.value)] {
-          for (const Disk::Entry& entry : strays) disk.remove(kFolder + "/" + entry.name);
+        [&disk = disk_, &charges = context_.blobs.charges(), strays = std::move(*listed.value)] {
+          for (const Disk::Entry& entry : strays)
+            remove_chunk(disk, charges, kFolder + "/" + entry.name);
         },
         [this, any] { has_strays_ |= any; });  // Look again: removal may have failed.
   };

@@ -19,7 +19,8 @@ class BakeService {
  public:
   BakeService(const WorkerContext& context, Disk& disk, MemoryBroker& broker);
 
-  void serve(pb::BakeWork work, const Endpoint::Respond& respond);
+  // The payer is charged for the chunks, and for the blobs that the orders make.
+  void serve(pb::BakeWork work, const Endpoint::Respond& respond, const Payer& payer = {});
   // Chunks and the blobs that are made of them must leave this many bytes of the disk free.
   void set_reserve(uint64_t bytes) { reserve_ = max(bytes, kDiskReserve); }
   BakeCache& receipts() { return receipts_; }
@@ -32,6 +33,7 @@ class BakeService {
     BakeTask task;
     std::vector<BlobId> chunks;
     BlobId receipt;  // The key that it is left under.
+    Payer payer;
     std::optional<Instant> lacks_memory_since;
   };
   struct Running {
@@ -46,8 +48,8 @@ class BakeService {
     std::map<uint32_t, std::optional<pb::BakeOutcome>> outcomes;
   };
 
-  void store(pb::BakeWork work, const Endpoint::Respond& respond);
-  pb::Response take_orders(const pb::BakeWork& work, Round& round);
+  void store(pb::BakeWork work, const Payer& payer, const Endpoint::Respond& respond);
+  pb::Response take_orders(const pb::BakeWork& work, const Payer& payer, Round& round);
   uint64_t bytes_held() const;
   std::string holdup_of(const Name& name) const;
   std::optional<uint64_t> reserve(uint64_t memory);

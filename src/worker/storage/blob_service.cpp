@@ -44,8 +44,14 @@ pb::Response carry_out(BlobStore& blobs, const pb::Request& request) {
     response.set_data(data.data(), data.size());
   } else {
     const pb::BlobChunk& chunk = request.write_blob();
-    blobs.write_chunk(blob_id(chunk.blob()), chunk.blob().bytes(), chunk.offset(),
-                      bytes_of(chunk.data()), request.reserve());
+    try {
+      blobs.write_chunk(blob_id(chunk.blob()), chunk.blob().bytes(), chunk.offset(),
+                        bytes_of(chunk.data()), request.reserve(), BlobStore::Sender::kAnyone,
+                        {request.payer().artist(), request.payer().times_spare()});
+    } catch (const OverShare& refusal) {
+      response.set_error(refusal.what());
+      response.set_is_over_share(true);
+    }
   }
   return response;
 }

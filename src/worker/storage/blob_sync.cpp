@@ -107,7 +107,10 @@ void BlobSync::update_reports() {
   const auto has_all = [&](const std::vector<Blob>& blobs) {
     // Memory is budgeted by the sizes in the index, so a scene that misstates one is never whole.
     const auto vouch = [&](const Blob& blob) {
-      return context_.blobs.vouch_for(blob.id) && context_.blobs.find_size(blob.id) == blob.bytes;
+      if (!context_.blobs.vouch_for(blob.id) || context_.blobs.find_size(blob.id) != blob.bytes)
+        return false;
+      context_.blobs.charges().release(blob.id);  // The leader charges for a scene's blobs.
+      return true;
     };
     return std::ranges::count_if(blobs, vouch) == std::ssize(blobs);
   };
