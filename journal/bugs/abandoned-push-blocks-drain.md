@@ -6,11 +6,11 @@
 
 **Cause.** Such a scene is never repaired, yet its blobs counted as needed.
 
-**Fix.** Until a scene is first held, its blobs are held as those of a bake are, and no drain waits for them. Nothing of it has
-been confirmed, and it is held only on workers that are staying.
+**Fix.** While a worker is leaving, such a scene is repaired like any other, as far as it has come. So the drain ends when two others have what the worker had.
 
 **Test.** `test_copies.Pushes.test_a_push_that_was_abandoned_holds_up_no_drain`, which was seen to fail without the fix.
 
-**Cost.** A push that is resumed sends again what only the drained worker had.
+**Cost.** While a drained worker is up, a push makes its second copies as it goes.
 
-**Attempts to break it.** An independent review read the change and ran the reproduction again, and found nothing.
+**Attempts to break it.** An independent review of a first fix, which had drains ignore such a scene, found nothing. A second found that this weakened the promise
+that a drained worker has nothing that two others lack, whose only exception is an unfinished bake. The test now checks that too, and was seen to fail with the first fix.

@@ -1,20 +1,30 @@
-# An artist can take more than their share of the disks in three ways
+# An artist could take more than their share of the disks in three ways
 
-**Status:** open. **Kind:** security. **Reproductions:** none but its tests.
+**Status:** fixed. **Kind:** security. **Reproductions:** none but its tests.
 
-**How it showed.** An artist who sets out to can fill the workers' disks up to their reserve, so that other artists' pushes are refused. They can
-upload stray blobs under one leader after another. They can send a bake's source without end. Or they can push a scene, push a second that shares its
-blobs, and remove the first. No data is lost, and `ferry remove` with `ferry token revoke` mends it.
+**How it showed.** An artist who set out to could fill the workers' disks up to their reserve, so that other artists' pushes were refused. They could
+upload stray blobs under one leader after another. They could send a bake's source without end. Or they could push a scene, push a second that shared its
+blobs, and remove the first.
 
-**Cause.** Nothing durable says whose a blob is. A leader counts strays only in its memory, and never hears of a bake's chunks. A scene is charged once,
+**Cause.** Nothing durable said whose a blob was. A leader counted strays only in its memory, and never heard of a bake's chunks. A scene was charged once,
 for the blobs that were new when it came.
 
-**Fix.** None yet, and none was tried. Each worker could store the artist's name with a blob or a chunk, and report the sum for each artist. That would
-replace all three estimates, but changes the workers' disks and heartbeats. Passing a scene's charge to a later one without knowing which blobs they
-share would refuse ordinary pushes.
+**Fix.** A file is now charged for as long as it is there, by whoever knows of it. Until a scene claims it, that is the worker whose disk it is on
+(`ArtistCharges`), which marks each blob's charge on that disk. This replaces the leader's `UnclaimedBlobs`. After that it is the leader, which works out
+from the scenes' indices which blobs only one artist has (`BlobHolds`). So a shared blob costs nothing, and one that is handed on is still charged.
 
-**Test.** The three tests of `test_full_disks.Shares`, which are expected to fail.
+Reading found four more ways, which are closed too. The share was measured against free space that included the reserve and what was promised to other
+pushes. An index, its images and its prototypes counted as two copies, however many workers kept them. One scene could grow by edits without limit. And
+an upload under the id of any scene's blob was free, whatever its size.
 
-**Cost.** None.
+An artist who uses every allowance, such as that for one large scene, can still leave others only a thirtieth of the room with their scenes, and
+a thirtieth of that with uploads.
 
-**Attempts to break it.** An independent review showed each of the three on a real farm with small disks.
+**Test.** The first three tests of `test_full_disks.Shares`, which were seen to fail without the fix. The fourth shows that edits of a large scene are
+not refused. `store.ArtistChargesTest.*` replaces `coordinator.UnclaimedBlobs.*`.
+
+**Cost.** With tokens, a worker makes and deletes an empty file for each blob that an artist brings. A power loss may lose that mark, and with it the charge.
+Calls to workers have new fields, so the protocol changes. A scene takes 8 more bytes of `library-memory` for each blob. An artist's bake may use only two thirds of
+what each disk can spare.
+
+**Attempts to break it.** An independent review showed each of the three on a real farm with small disks, before the fix. None yet since.

@@ -1,21 +1,24 @@
-# While a scene's index is lost, removed scenes are not collected
+# While a scene's index was lost, removed scenes were not collected
 
-**Status:** open. **Kind:** hang. **Reproductions:** H9 of the ledger.
+**Status:** fixed. **Kind:** hang. **Reproductions:** H9 of the ledger.
 
-**How it showed.** Every copy of one scene's index is lost, and the leader changes. The new leader then frees no scene's disk, until that
-scene is pushed again or removed. `status` names it. Nothing is lost. The day for which a stray is kept also starts again with each leader.
+**How it showed.** Every copy of one scene's index was lost, and the leader changed. The new leader then freed no scene's disk, until that
+scene was pushed again or removed.
 
-**Cause.** Only its index says which blobs are a scene's. Without it, those of a removed scene cannot be told from this one's, which are
-promised to stay. The age of a stray is only in the leader's memory.
+**Cause.** Only its index said which blobs were a scene's. Without it, those of a removed scene could not be told from this one's, which are
+promised to stay.
 
-**Fix.** Only in part. The shots of jobs and their images are collected all the same, and a scene that was never held holds nothing that it
-cannot name. A full farm gives strays up whatever their age. Giving up the scene's blobs was considered and not done, since the index may be
-on a worker that returns. What is left to try is to keep the list of a scene's blobs apart from its index, and the strays' ages on the workers.
+**Fix.** etcd has a Bloom filter of each scene's blobs, which is written before the scene is held. A scene whose index cannot be had holds whatever its
+filter may have, and that is never less than its own blobs. A scene from an earlier version gets its filter when a leader first reads its index, and holds
+everything until then.
 
-**Test.** `test_copies.LostIndex`, which is marked as expected to fail. `coordinator.BlobGcTest.ASceneWhoseIndexIsLostKeepsNoExpiredShot`
-shows the part that is fixed, and was seen to fail without it.
+The day for which a stray is kept still starts again with each leader. That only keeps it longer, and a full farm gives strays up whatever their age.
 
-**Cost.** None.
+**Test.** `test_copies.LostIndex`, which was seen to fail without the fix, `coordinator.BlobFilter.*`, and
+`coordinator.BlobGcTest.ASceneWhoseIndexIsLostKeepsJustWhatItsFilterMayHave`.
 
-**Attempts to break it.** An independent review deleted the index on a real farm. The removed scene stayed, so the status is now open. The
-other scene's regions stayed too, and one push of it ended the wait.
+**Cost.** A new record in etcd for each scene, of two bytes a blob, from 1 KB to 256 KB. Earlier versions ignore it. While the index of a scene with
+400,000 blobs is lost, a tenth of the garbage stays.
+
+**Attempts to break it.** An independent review of a first, partial fix deleted the index on a real farm, and the removed scene stayed. None yet since
+the filter.

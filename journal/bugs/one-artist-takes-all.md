@@ -11,13 +11,13 @@ The same rule bounds what they have uploaded or had baked that no scene or job c
 the free disk. The shares of the disks are estimates: a blob is charged to the scene that first brought it, and to nobody once that scene
 has gone. A new leader counts strays afresh, and a bake's chunks of source are not counted.
 
-**Test.** `coordinator.SceneLimits.*`, `coordinator.UnclaimedBlobs.*`, and
+**Test.** `coordinator.SceneLimits.*`, and
 `OthersScenes.test_an_artist_cannot_upload_what_would_fill_the_disks` in `tests/system/test_scene_names.py`, which was seen to fail without
 the fix.
 
 **Cost.** With tokens, one artist has 683 scenes at most, and so that many animated frames in an hour. `GatewayQuery` and `NoteBaked` have a
 new field.
 
-**Attempts to break it.** An independent review showed that the gaps named above let an artist fill the disks. They are [an open
-bug](artists-share-has-gaps.md).
+**Attempts to break it.** An independent review showed that the gaps named above let an artist fill the disks. They are [a bug of
+their own](artists-share-has-gaps.md), whose fix replaced `UnclaimedBlobs` and the estimates.
 It also took the fix out by hand, and saw its unit tests fail.

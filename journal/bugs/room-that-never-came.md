@@ -19,4 +19,7 @@ first two causes, `coordinator.RetentionTest.AJobDoesNotWaitForTheRoomOfADiskTha
 
 **Cost.** An image that is past `keep-images` may go sooner, if its scene has been removed or has had its day.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review found one more refusal of the kind on a real farm. An artist's push that was over their share of the free disk was
+told to try again for ever, while an old job kept a removed scene. Such a refusal now asks for room too.
+`test_an_old_job_gives_up_a_removed_scene_whose_room_an_artists_share_needs` was seen to fail without that. The review found that the area's older
+tests are as strict as they were, except that `test_a_full_farm_empties_itself` lets two old jobs stay while the farm is under half full, as the manual says they may.

@@ -52,6 +52,8 @@ class Pushes(CopiesTest):
         leaver = max(workers, key=lambda worker: len(self.copies([worker])))
         self.ferry("drain", leaver["name"], "--detach")
         wait_until(lambda: any(w["drained"] for w in self.status()["workers"]), "the drain", 60)
+        elsewhere = self.copies([worker for worker in workers if worker is not leaver])
+        self.assertEqual({elsewhere[blob] for blob in self.copies([leaver])}, {2})
 
 
 class Restarts(CopiesTest):
@@ -79,8 +81,7 @@ class LostIndex(CopiesTest):
         self.farm.up()
         self.ferry("remove", "gone")
 
-        with self.known_bug("lost-index-stops-collection"):
-            wait_until(lambda: set(self.copies(workers)) <= needed, "the collection", 15)
+        wait_until(lambda: set(self.copies(workers)) <= needed, "the collection")
         self.assertGreaterEqual(set(self.copies(workers)), needed - {index})
         self.ferry("push", "./kept", "--name", "kept")
         wait_until(lambda: set(self.copies(workers)) == needed, "the collection")

@@ -154,6 +154,24 @@ class SmallDisks(SmallDiskTest):
         self.assertIn("cannot hold the scene", self.ferry("push", new, expect=75).stderr)
         wait_until(lambda: self.try_to_push(new) == 0, "room for the scene", seconds=120)
 
+    def test_an_old_job_gives_up_a_removed_scene_whose_room_an_artists_share_needs(self):
+        self.start_small_farm(2, keep_images=1, disk_bytes=96 * MEGABYTE, secure=True)
+        self.ferry("token", "issue", "ann", "--secrets", self.farm.folder / "secrets", "-o", "ann.json")
+        self.ferry("push", self.make_harbor("old", "10MB"), "--name", "old")
+        self.ferry("submit", "old", *TINY_FRAME, "-o", "old.exr")
+        self.ferry("remove", "old")
+        new = self.make_harbor("new", "10MB", "--seed", 2)
+        size = sum(blob.stat().st_size for blob in (self.folder / new).glob("blobs/*/*"))
+        free = 64 * MEGABYTE + size * 105 // 100
+        for worker in self.farm.processes("worker"):
+            disk = f"/proc/{worker['pid']}/root{worker['data_dir']}"
+            space = os.statvfs(disk)
+            pathlib.Path(disk, "ballast").write_bytes(bytes(space.f_bavail * space.f_frsize - free))
+        wait_until(lambda: all(int(w["free_bytes"]) <= free for w in self.status()["workers"]), "the ballast")
+        push = ("push", new, "--farm", "ann.json")
+        self.assertIn("nine tenths", self.ferry(*push, expect=75).stderr)
+        wait_until(lambda: self.ferry(*push, expect=None).returncode == 0, "room for the scene", seconds=120)
+
     def test_a_push_is_refused_while_a_repair_has_no_room(self):
         self.start_small_farm(3, keep_images=3600, disk_bytes=80 * MEGABYTE)
         self.ferry("push", scene := self.make_harbor("harbor", "10MB"))
@@ -252,10 +270,9 @@ class Shares(SmallDiskTest):
                 self.farm.open(url, json.dumps(request).encode()).close()
 
     def assert_room_is_left(self):
-        with self.known_bug("artists-share-has-gaps"):
-            for worker in self.farm.processes("worker"):
-                space = os.statvfs(f"/proc/{worker['pid']}/root{worker['data_dir']}")
-                self.assertGreater(space.f_bavail * space.f_frsize - 64 * MEGABYTE, self.ROOM / 6)
+        for worker in self.farm.processes("worker"):
+            space = os.statvfs(f"/proc/{worker['pid']}/root{worker['data_dir']}")
+            self.assertGreater(space.f_bavail * space.f_frsize - 64 * MEGABYTE, self.ROOM / 6)
 
     def test_strays_count_under_every_leader(self):
         def upload(data, text):
@@ -285,3 +302,14 @@ class Shares(SmallDiskTest):
             push(source, f"heir{number}")
             self.ferry("remove", "first", "--farm", "ann.json")
         self.assert_room_is_left()
+
+    def test_edits_of_a_scene_that_takes_most_of_the_room_are_not_refused(self):
+        land = [terrain(f"land{number}", 400, corner=(number, 0)) for number in range(4)]
+        source = as_plys(self.folder, land)
+        for number in range(4):
+            source.write_text(source.read_text() + '\nLightSource "infinite"')
+            self.ferry("push", source, "--name", f"edit{number}", "--farm", "ann.json")
+            if number > 0:
+                self.ferry("remove", f"edit{number - 1}", "--farm", "ann.json")
+        [edit] = [scene for scene in self.status()["scenes"] if scene["name"] == "ann/edit3"]
+        self.assertGreater(int(edit["geometry_bytes"]), self.ROOM * 2 / 3)

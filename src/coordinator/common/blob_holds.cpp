@@ -1,5 +1,7 @@
 #include "coordinator/common/blob_holds.h"
 
+#include <algorithm>
+
 #include "base/math/math.h"
 
 namespace ferry {
@@ -20,10 +22,22 @@ BlobHold BlobHolds::until_released(std::function<void(Table&)> release) const {
           }};
 }
 
+BlobHold BlobHolds::hold(const std::shared_ptr<const SceneBlobs>& blobs, Kind kind,
+                         uint32_t account) {
+  table_->start({blobs, true, kind, account});
+  return until_released([=](Table& table) { table.start({blobs, false, kind, account}); });
+}
+
 BlobHold BlobHolds::hold(std::vector<BlobId> ids, Kind kind) {
-  const auto shared = std::make_shared<const std::vector<BlobId>>(std::move(ids));
-  table_->start({shared, true, kind});
-  return until_released([=](Table& table) { table.start({shared, false, kind}); });
+  return hold(std::make_shared<const SceneBlobs>(SceneBlobs{std::move(ids)}), kind, 0);
+}
+
+BlobHold BlobHolds::hold_scene(const std::shared_ptr<const SceneBlobs>& blobs,
+                               const std::string& artist) {
+  const auto [entry, is_new] =
+      table_->accounts.try_emplace(artist, static_cast<uint32_t>(table_->accounts.size()));
+  if (is_new) table_->sole_bytes.push_back(0);
+  return hold(blobs, Kind::kScene, entry->second);
 }
 
 BlobHold BlobHolds::hold(std::vector<BlobId> ids) { return hold(std::move(ids), Kind::kScene); }
@@ -38,7 +52,7 @@ BlobHold BlobHolds::hold_replaceable(std::vector<BlobId> ids) {
 
 // A hold and its release have the same size, so either both wait in the queue or neither does.
 void BlobHolds::Table::start(Change change) {
-  if (change.ids->size() <= kIdsPerTick) {
+  if (change.blobs->ids.size() <= kIdsPerTick) {
     apply(change, kIdsPerTick);
   } else {
     changes.push_back(std::move(change));
@@ -46,10 +60,11 @@ void BlobHolds::Table::start(Change change) {
 }
 
 size_t BlobHolds::Table::apply(Change& change, size_t most) {
-  const size_t count = min(most, change.ids->size() - change.applied);
+  const size_t count = min(most, change.blobs->ids.size() - change.applied);
   const Instant ripening = now() + kGrace;
-  for (const BlobId& id : std::span(*change.ids).subspan(change.applied, count)) {
-    Entry& entry = entries[id];
+  for (size_t place = change.applied; place < change.applied + count; ++place) {
+    Entry& entry = entries[change.blobs->ids[place]];
+    if (change.kind == Kind::kScene) change_claim(entry, change, place);
     if (change.kind == Kind::kReplaceable) entry.replaceable_holds += change.is_hold ? 1 : -1;
     if (change.is_hold) {
       ++entry.holds;
@@ -62,12 +77,34 @@ size_t BlobHolds::Table::apply(Change& change, size_t most) {
   return count;
 }
 
+void BlobHolds::Table::change_claim(Entry& entry, const Change& change, size_t place) {
+  std::vector<Claim>& claims = entry.claims;
+  if (claims.size() == 1) sole_bytes[claims[0].account] -= claims[0].bytes;
+  auto claim = std::ranges::find(claims, change.account, &Claim::account);
+  if (claim == claims.end()) claim = claims.insert(claim, {change.account});
+  if (change.is_hold) {
+    ++claim->holds;
+    if (!change.blobs->bytes.empty()) claim->bytes = max(claim->bytes, change.blobs->bytes[place]);
+  } else if (--claim->holds == 0) {
+    claims.erase(claim);
+  }
+  if (claims.size() == 1) sole_bytes[claims[0].account] += claims[0].bytes;
+}
+
+std::optional<uint64_t> BlobHolds::bytes_held_only_by(const std::string& artist) const {
+  const auto account = table_->accounts.find(artist);
+  if (account == table_->accounts.end()) return 0;
+  if (std::ranges::count(table_->changes, account->second, &Change::account) > 0)
+    return std::nullopt;
+  return table_->sole_bytes[account->second];
+}
+
 size_t BlobHolds::advance() {
   forget_old_garbage();
   if (table_->changes.empty()) return 0;
   Change& change = table_->changes.front();
   const size_t count = table_->apply(change, kIdsPerTick);
-  if (change.applied == change.ids->size()) {
+  if (change.applied == change.blobs->ids.size()) {
     table_->changes.pop_front();
     // No blob was garbage during the change, so another sweep is due.
     table_->last_ripening = table_->now() + kGrace;
@@ -82,14 +119,23 @@ BlobHold BlobHolds::hold_everything() {
   });
 }
 
+BlobHold BlobHolds::hold_matching(BlobFilter filter) {
+  const auto held = table_->filters.insert(table_->filters.end(), std::move(filter));
+  return until_released([held](Table& table) {
+    table.filters.erase(held);
+    table.last_ripening = table.now() + kGrace;
+  });
+}
+
 void BlobHolds::give_up_strays() {
   table_->last_ripening = table_->now() + kGrace;
   strays_given_up_until_ = table_->now() + 1min;
 }
 
-bool BlobHolds::Table::may_be_of_an_unread_scene(const Entry& entry) const {
-  return holds_on_everything > 0 && entry.last_kind != Kind::kShot &&
-         entry.last_kind != Kind::kTransientShot;
+bool BlobHolds::Table::may_be_of_an_unread_scene(const BlobId& id, const Entry& entry) const {
+  const bool is_a_shot = entry.last_kind == Kind::kShot || entry.last_kind == Kind::kTransientShot;
+  return (holds_on_everything > 0 && !is_a_shot) ||
+         std::ranges::any_of(filters, [&](const BlobFilter& f) { return f.may_have(id); });
 }
 
 bool BlobHolds::is_held(const BlobId& id) const {
@@ -99,9 +145,10 @@ bool BlobHolds::is_held(const BlobId& id) const {
 
 bool BlobHolds::is_needed(const BlobId& id) const {
   const auto found = table_->entries.find(id);
-  const Entry entry = found == table_->entries.end() ? Entry{} : found->second;
+  const Entry unknown{};
+  const Entry& entry = found == table_->entries.end() ? unknown : found->second;
   return !table_->changes.empty() || entry.holds > entry.replaceable_holds ||
-         table_->may_be_of_an_unread_scene(entry);
+         table_->may_be_of_an_unread_scene(id, entry);
 }
 
 bool BlobHolds::is_garbage(const BlobId& id) {
@@ -109,8 +156,8 @@ bool BlobHolds::is_garbage(const BlobId& id) {
   const Entry stray{.is_stray = true, .garbage_from = now + keep_strays_};
   Entry& entry = table_->entries.try_emplace(id, stray).first->second;
   if (entry.is_stray && now < strays_given_up_until_) entry.garbage_from = now;
-  return entry.holds == 0 && !table_->may_be_of_an_unread_scene(entry) && table_->changes.empty() &&
-         now >= entry.garbage_from;
+  return entry.holds == 0 && table_->changes.empty() && now >= entry.garbage_from &&
+         !table_->may_be_of_an_unread_scene(id, entry);
 }
 
 // Drops the entries of blobs that have long been garbage. One that turns up again is a stray.

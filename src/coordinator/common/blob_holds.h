@@ -1,10 +1,11 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <map>
 #include <memory>
 
-#include "base/hash.h"
+#include "coordinator/common/blob_filter.h"
 #include "runtime/runtime.h"
 
 namespace ferry {
@@ -26,16 +27,25 @@ class BlobHolds {
   static constexpr Duration kGrace = 3s;
   using Clock = std::function<Instant()>;
 
+  struct SceneBlobs {
+    std::vector<BlobId> ids;
+    std::vector<uint64_t> bytes;  // What each takes of the disks. It may be left empty.
+  };
+
   BlobHolds(Clock now, Duration keep_strays);
 
   BlobHold hold(std::vector<BlobId> ids);
+  // `artist` is empty for a scene that is no artist's.
+  BlobHold hold_scene(const std::shared_ptr<const SceneBlobs>& blobs, const std::string& artist);
   // For a job's shot and images. Transient jobs have blobs by the thousand, so their entries are
   // dropped soon after release.
   BlobHold hold_shot(std::vector<BlobId> ids, bool is_transient);
-  // For the parts of an unfinished bake or push, of which nothing has been confirmed as saved.
+  // For the parts of an unfinished bake, of which nothing has been confirmed as saved.
   BlobHold hold_replaceable(std::vector<BlobId> ids);
   // For a scene whose index has not been read. It holds every blob, except those of `hold_shot`.
   BlobHold hold_everything();
+  // For a scene whose index is lost. It holds every blob that the filter may have.
+  BlobHold hold_matching(BlobFilter filter);
   // For the next minute, any stray that `is_garbage` is asked about is garbage at once.
   void give_up_strays();
 
@@ -48,38 +58,54 @@ class BlobHolds {
   bool is_needed(const BlobId& id) const;
   // A stray's grace period starts when it is first asked about.
   bool is_garbage(const BlobId& id);
+  // The bytes of the blobs that this artist's scenes have and no other scene has, each counted
+  // once. It returns nothing while one of the artist's holds is being applied or released.
+  std::optional<uint64_t> bytes_held_only_by(const std::string& artist) const;
   // When the most recently released blob became garbage, or will.
   Instant last_ripening() const { return table_->last_ripening; }
 
  private:
   enum class Kind : uint8_t { kScene, kReplaceable, kShot, kTransientShot };
+  // The holds on one blob by the scenes of one artist, or of none.
+  struct Claim {
+    uint32_t account;
+    uint32_t holds = 0;
+    uint64_t bytes = 0;
+  };
   struct Entry {
     uint32_t holds = 0;
     uint32_t replaceable_holds = 0;  // Among `holds`.
     bool is_stray = false;
     Kind last_kind = Kind::kScene;  // Of the hold that was released last.
     Instant garbage_from;
+    std::vector<Claim> claims;
   };
   struct Change {
-    std::shared_ptr<const std::vector<BlobId>> ids;
+    std::shared_ptr<const SceneBlobs> blobs;
     bool is_hold;
     Kind kind;
+    uint32_t account;
     size_t applied = 0;
   };
   // The table is shared, because a hold may outlive the leader.
   struct Table {
     void start(Change change);
     size_t apply(Change& change, size_t most);
-    bool may_be_of_an_unread_scene(const Entry& entry) const;
+    void change_claim(Entry& entry, const Change& change, size_t place);
+    bool may_be_of_an_unread_scene(const BlobId& id, const Entry& entry) const;
 
     Clock now;
     std::map<BlobId, Entry> entries;
     std::deque<Change> changes;
+    std::map<std::string, uint32_t> accounts = {{"", 0}};  // By artist.
+    std::vector<uint64_t> sole_bytes = {0};                // By account.
     uint32_t holds_on_everything = 0;
+    std::list<BlobFilter> filters;
     Instant last_ripening;
   };
 
   BlobHold hold(std::vector<BlobId> ids, Kind kind);
+  BlobHold hold(const std::shared_ptr<const SceneBlobs>& blobs, Kind kind, uint32_t account);
   BlobHold until_released(std::function<void(Table&)> release) const;
   void forget_old_garbage();
 

@@ -54,7 +54,7 @@ HeldScene::HeldScene(LeaderContext& context, const Membership& membership, pb::S
       last_save_(context.runtime.now()),
       first_revision_(first_revision),
       revision_(context.plan.stamp_urgent()) {
-  if (record_.was_held()) hold_unread_blobs();
+  if (first_revision == 0) hold_unread_blobs();
   if (record_.format() != kRecordFormat) set_unreadable();
 }
 
@@ -115,7 +115,6 @@ uint64_t HeldScene::replica_bytes(WorkerNumber worker) const {
 
 // A copy that the worker has been told to fetch may arrive at any moment, so it counts as its own.
 size_t HeldScene::count_relying_on(WorkerNumber worker) const {
-  if (!record_.was_held()) return 0;
   std::vector<uint32_t> regions;
   std::ranges::set_union(copies_.reported_by(worker), copies_.regions_of(worker),
                          std::back_inserter(regions));
@@ -165,17 +164,25 @@ void HeldScene::review_assignees() {
                           LogField("scene", record_.name()));
 }
 
+// Workers copy nothing of a scene that is still being uploaded, unless one of them is to leave.
+bool HeldScene::is_repaired() const {
+  return record_.state() != pb::SceneRecord::UPLOADING || is_evacuating_;
+}
+
 size_t HeldScene::review_copies() {
   if (is_whole()) last_whole_ = context_.runtime.now();
   if (!lacks_only_reports()) last_reported_ = context_.runtime.now();
   size_t work = survey();
-  if (record_.state() != pb::SceneRecord::UPLOADING) work += copies_.mend(kMendingPerReview);
+  if (is_evacuating_ == membership_.leaving().empty()) {
+    is_evacuating_ = !is_evacuating_;
+    if (record_.state() == pb::SceneRecord::UPLOADING) revision_ = context_.plan.stamp();
+  }
+  if (is_repaired()) work += copies_.mend(kMendingPerReview);
   work += survey();
   note_forgotten_holders();
   if (record_.state() == pb::SceneRecord::COPYING && is_fully_copied() &&
       (record_.was_held() || membership_.can_take_new_data())) {
-    if (!footprint_) hold_unread_blobs();
-    if (!unsaved_blobs_.empty()) blobs_ = context_.holds.hold(std::exchange(unsaved_blobs_, {}));
+    if (!knows_its_blobs() && !unread_blobs_) hold_unread_blobs();
     record_.set_state(pb::SceneRecord::HELD);
     record_.set_was_held(true);
     save();
@@ -272,13 +279,33 @@ void HeldScene::hold_blobs(const SceneIndex& index) {
   footprint_.emplace(index);
   if (std::ranges::any_of(membership_.up(), [&](WorkerNumber up) { return is_too_large_for(up); }))
     revision_ = context_.plan.stamp_urgent();
-  if (record_.was_held()) {
-    blobs_ = context_.holds.hold(blobs_of(index));
-  } else {
-    unsaved_blobs_ = blobs_of(index);
-    blobs_ = context_.holds.hold_replaceable(unsaved_blobs_);
+  known_blobs_ = std::make_shared<const BlobHolds::SceneBlobs>(BlobHolds::SceneBlobs{
+      blobs_of(index), disk_bytes_of(index, placement(), membership_.up().size())});
+  if (!BlobFilter::decode(recorded_filter_)) {
+    context_.election.write(
+        {{kFilterPrefix + record_.index().id(), BlobFilter(known_blobs_->ids).encoded()}}, [] {});
   }
+  recorded_filter_ = std::string();
+  blobs_ = context_.holds.hold_scene(known_blobs_, artist_);
   unread_blobs_.reset();
+}
+
+// A scene from an earlier version has no filter until its index is read. It goes on holding every
+// blob, unless none of it was ever confirmed as saved.
+void HeldScene::hold_by_filter() {
+  if (knows_its_blobs() || is_held_by_filter_) return;
+  is_held_by_filter_ = true;
+  if (std::optional<BlobFilter> filter = BlobFilter::decode(recorded_filter_)) {
+    unread_blobs_ = context_.holds.hold_matching(std::move(*filter));
+  } else if (!record_.was_held()) {
+    unread_blobs_.reset();
+  }
+}
+
+void HeldScene::charge_to(std::string_view artist) {
+  if (artist == artist_) return;
+  artist_ = artist;
+  if (known_blobs_) blobs_ = context_.holds.hold_scene(known_blobs_, artist_);
 }
 
 // A new leader uses the recorded figure until it has read the index, or it would stop scenes that
@@ -447,7 +474,7 @@ pb::ScenePlan HeldScene::plan_for(WorkerNumber worker) const {
   *plan.mutable_images() = record_.images();
   plan.set_is_too_large(is_too_large_for(worker));
   plan.set_has_former_ids(record_.format() == 0);
-  plan.set_repair(record_.state() != pb::SceneRecord::UPLOADING);
+  plan.set_repair(is_repaired());
   const std::span<const uint32_t> regions = copies_.regions_of(worker);
   if (is_readable_) plan.mutable_regions()->Add(regions.begin(), regions.end());
   plan.set_replica_bytes(context_.options.replicas.most_bytes(record_.geometry_bytes()));

@@ -15,6 +15,7 @@ class HeldScene {
  public:
   static constexpr const char* kPrefix = "scenes/";
   static constexpr const char* kStandingPrefix = "standing/";
+  static constexpr const char* kFilterPrefix = "filters/";
 
   HeldScene(LeaderContext& context, const Membership& membership, pb::SceneRecord record,
             uint64_t first_revision);
@@ -45,9 +46,15 @@ class HeldScene {
   void set_traced(bool traced);
   // Sets the view of the scene's first job in the lineup.
   void set_view(const std::string& view) { balancer_.set_view(view); }
-  // Until this is called the blobs of a scene that has been held cannot be told from garbage, so
-  // only shots are collected.
+  // Until this is called the scene's blobs cannot be told from garbage, so only shots are
+  // collected.
   void hold_blobs(const SceneIndex& index);
+  // For a scene whose index cannot be had for now. It then holds only what its filter may have.
+  void hold_by_filter();
+  // Gives the scene the BlobFilter that etcd has for it.
+  void set_recorded_filter(std::string filter) { recorded_filter_ = std::move(filter); }
+  // Sets the artist whose share of the disks the scene counts against.
+  void charge_to(std::string_view artist);
   void note_use();
   // Adds the standing to `writes`, if it differs from the one that the scene has.
   void set_standing(const pb::SceneStanding& standing, Election::Writes& writes);
@@ -106,6 +113,7 @@ class HeldScene {
  private:
   uint64_t replica_bytes(WorkerNumber worker) const;
   bool lacks_only_reports() const;
+  bool is_repaired() const;
   void hold_unread_blobs();
   size_t review_copies();
   size_t review_shares();
@@ -142,7 +150,11 @@ class HeldScene {
 
   BlobHold blobs_;
   BlobHold unread_blobs_;
-  std::vector<BlobId> unsaved_blobs_;  // Its blobs, until it is first held.
+  std::shared_ptr<const BlobHolds::SceneBlobs> known_blobs_;
+  std::string artist_;
+  std::string recorded_filter_;  // It is dropped once the index has been read.
+  bool is_held_by_filter_ = false;
+  bool is_evacuating_ = false;
   std::optional<Footprint> footprint_;
   std::optional<double> fullness_;
   std::optional<double> bare_fullness_;

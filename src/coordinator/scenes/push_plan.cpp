@@ -95,6 +95,36 @@ std::vector<BlobId> blobs_of(const SceneIndex& scene) {
   return ids;
 }
 
+std::vector<uint64_t> disk_bytes_of(const SceneIndex& scene, const Placement& placement,
+                                    size_t workers) {
+  std::map<WorkerNumber, std::vector<uint32_t>> regions_by_holder;
+  for (uint32_t region = 0; region < min(placement.size(), scene.regions().size()); ++region) {
+    if (scene.companions(region).empty()) continue;
+    for (const WorkerNumber holder : placement[region]) regions_by_holder[holder].push_back(region);
+  }
+  std::vector<uint64_t> copies(scene.assets().size());
+  std::vector<WorkerNumber> last_holders(scene.assets().size(), kNoWorker);
+  for (const auto& [holder, regions] : regions_by_holder) {
+    for (const uint32_t region : regions) {
+      for (const uint32_t asset : scene.companions(region)) {
+        if (last_holders[asset] != holder) ++copies[asset];
+        last_holders[asset] = holder;
+      }
+    }
+  }
+
+  const auto weigh = [](uint64_t size, uint64_t count) {
+    return size * max<uint64_t>(count, 2) / 2;
+  };
+  std::vector<uint64_t> bytes = {weigh(scene.blob().size(), workers)};
+  for (const auto& region : scene.regions()) bytes.push_back(region.bytes);
+  for (size_t asset = 0; const SceneIndex::AssetRecord& record : scene.assets()) {
+    bytes.push_back(weigh(record.asset.bytes, is_common(scene, record) ? workers : copies[asset]));
+    ++asset;
+  }
+  return bytes;
+}
+
 NewBytes bytes_new_to_the_farm(const SceneIndex& scene, const BlobLocations& locations) {
   NewBytes found;
   const auto count = [&](const BlobId& id, uint64_t bytes) {

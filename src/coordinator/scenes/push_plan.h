@@ -22,6 +22,10 @@ struct WorkerSnapshot {
 
 // Returns the ids of the index, the regions and the assets.
 std::vector<BlobId> blobs_of(const SceneIndex& scene);
+// What each of those takes of the disks of a farm of so many workers, for each two copies. That is
+// its size, or more if more than two workers keep it.
+std::vector<uint64_t> disk_bytes_of(const SceneIndex& scene, const Placement& placement,
+                                    size_t workers);
 // Adds up the scene's blobs that have no second copy yet, as those of a new push or bake.
 struct NewBytes {
   uint64_t all = 0;

@@ -5,6 +5,7 @@
 #include "base/formats.h"
 #include "base/utf8.h"
 #include "coordinator/scenes/push_plan.h"
+#include "coordinator/scenes/shares.h"
 
 namespace ferry {
 namespace {
@@ -27,16 +28,6 @@ void list(const NameList& names, google::protobuf::RepeatedPtrField<std::string>
     const std::string name(entry);
     if (as_utf8(name) == name) *listed.Add() = name;
   }
-}
-
-// The room for one copy of new blobs.
-uint64_t free_bytes_of(const Membership& membership) {
-  std::map<uint64_t, uint64_t> by_volume;
-  for (const WorkerNumber worker : membership.writable())
-    by_volume[membership[worker].volume] = membership[worker].free_bytes;
-  uint64_t free = 0;
-  for (const auto& entry : by_volume) free += entry.second / max(membership.copies(), 1U);
-  return free;
 }
 
 // A scene that has been removed is nobody's. Any other keeps its name when another artist pushes
@@ -79,6 +70,15 @@ SceneLibrary::SceneLibrary(LeaderContext& context, const Membership& membership,
     if (recorded != entries.end() && standing.ParseFromString(recorded->second))
       scene.set_standing(standing, made_already);
     if (scene.record().removed()) names_.erase_all_of(id, context.election);
+  }
+  // An earlier version of Ferry may have dropped a scene, and left its filter.
+  for (const auto& [key, text] : entries) {
+    if (!key.starts_with(HeldScene::kFilterPrefix)) continue;
+    if (const auto scene = scenes_.find(key.substr(key.find('/') + 1)); scene != scenes_.end()) {
+      scene->second.set_recorded_filter(text);
+    } else {
+      context.election.write({{key, std::nullopt}}, [] {});
+    }
   }
 }
 
@@ -139,7 +139,9 @@ void SceneLibrary::review() {
     if (scene.is_traced() || work < kRegionsPerTick) work += scene.review();
   }
   if (context_.runtime.now() >= next_index_read_) learn_blobs();
-  if (context_.runtime.now() >= next_drop_) drop_unwanted();
+  if (context_.runtime.now() < next_drop_) return;
+  drop_unwanted();
+  for (auto& [id, scene] : scenes_) scene.charge_to(artist_of(name_of(scene)));
 }
 
 void SceneLibrary::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const {
@@ -151,21 +153,36 @@ void SceneLibrary::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& pl
 
 // A new leader reads each scene's index once, in turn, so that one that is lost holds up no other.
 void SceneLibrary::learn_blobs() {
-  const auto is_unknown = [](const auto& entry) { return !entry.second.knows_its_blobs(); };
-  const auto next = std::find_if(scenes_.upper_bound(last_learned_), scenes_.end(), is_unknown);
+  const auto is_at_hand = [&](const HeldScene& scene) {
+    return scene.has_its_index() || !directory_.holders(blob_id(scene.record().index())).empty();
+  };
+  for (auto& [id, scene] : scenes_) {
+    if (!scene.knows_its_blobs() && directory_.is_complete() && !is_at_hand(scene))
+      scene.hold_by_filter();
+  }
+  const auto is_due = [&](const auto& entry) {
+    return !entry.second.knows_its_blobs() && is_at_hand(entry.second);
+  };
+  const auto next = std::find_if(scenes_.upper_bound(last_learned_), scenes_.end(), is_due);
   last_learned_ = next == scenes_.end() ? "" : next->first;
   next_index_read_ = context_.runtime.now() + kPauseAfterLostIndex;
-  if (next == scenes_.end() || !next->second.has_its_index()) return;
+  if (next == scenes_.end()) return;
   next_index_read_ = Instant::max();
-  const Reply on_failure([this](const pb::ApiResponse&) {
+  const Reply on_failure([this, id = next->first](const pb::ApiResponse&) {
     next_index_read_ = context_.runtime.now() + kPauseAfterLostIndex;
+    if (const auto scene = scenes_.find(id); scene != scenes_.end()) scene->second.hold_by_filter();
   });
   load_index(next->second.record().index(), on_failure,
              [this](const std::shared_ptr<const SceneIndex>& index) {
                next_index_read_ = {};
                if (const auto scene = scenes_.find(index->id().hex()); scene != scenes_.end())
-                 scene->second.hold_blobs(*index);
+                 hold_blobs(scene->second, *index);
              });
+}
+
+void SceneLibrary::hold_blobs(HeldScene& scene, const SceneIndex& index) {
+  scene.charge_to(artist_of(name_of(scene)));
+  scene.hold_blobs(index);
 }
 
 SceneLoad SceneLibrary::load() const {
@@ -220,9 +237,10 @@ void SceneLibrary::drop_unwanted() {
     if (scene.is_pinned() || is_being_read || !is_unwanted(scene, is_a_crowd)) return false;
     context_.runtime.info("scene {} ({}) leaves the farm", LogField("scene", scene.record().name()),
                           id);
-    context_.election.write(
-        {{HeldScene::kPrefix + id, std::nullopt}, {HeldScene::kStandingPrefix + id, std::nullopt}},
-        [] {});
+    context_.election.write({{HeldScene::kPrefix + id, std::nullopt},
+                             {HeldScene::kStandingPrefix + id, std::nullopt},
+                             {HeldScene::kFilterPrefix + id, std::nullopt}},
+                            [] {});
     catalog_revision_ = context_.plan.stamp_urgent();
     return true;
   });
@@ -258,7 +276,8 @@ bool SceneLibrary::tidy(const pb::TidyRequest& request, const Reply& reply) {
   const Duration moment = std::min(kMomentAgo, context_.options.keep_unused);
   std::vector<std::string> removed;
   for (auto& [id, scene] : scenes_) {
-    const bool is_being_pushed = (!scene.record().was_held() || scene.expects_a_job()) && context_.runtime.now() - scene.last_use() < moment;
+    const bool is_being_pushed = (!scene.record().was_held() || scene.expects_a_job()) &&
+                                 context_.runtime.now() - scene.last_use() < moment;
     if (names_.is_named(id) || is_being_pushed || changes_.is_late(version, {id})) continue;
     pb::SceneStanding standing = scene.standing();
     standing.set_removed(true);
@@ -380,7 +399,7 @@ void SceneLibrary::list_needs(const Push& push) {
   const std::string id = push.index->id().hex();
   if (is_settled(push)) return;
   HeldScene& scene = scenes_.at(id);
-  scene.hold_blobs(*push.index);
+  hold_blobs(scene, *push.index);
   scene.replace_absent_holders();
   const auto answer = [this, push, id](Result<pb::ApiResponse> needs) {
     if (!needs.value) throw Failure("{}", needs.error);
@@ -446,15 +465,29 @@ void SceneLibrary::answer_push(HeldScene& scene, const Push& push, pb::ApiRespon
   });
 }
 
+// An artist is charged for the blobs that would go if their scenes did. So sharing a blob with
+// someone else costs nothing, and handing it on from one scene to the next saves nothing.
 void SceneLibrary::check_room_for(const pb::SceneRecord& record, uint64_t on_one_disk,
                                   const std::string& artist) const {
   SceneLoad own;
+  uint64_t most_bytes = 0;
+  const std::optional<uint64_t> counted = context_.holds.bytes_held_only_by(artist);
+  bool is_counted = artist.empty() || counted.has_value();
   for (const auto& [id, scene] : scenes_) {
-    if (!artist.empty() && artist_of(name_of(scene)) == artist) own.add(scene.record());
+    if (artist.empty() || artist_of(name_of(scene)) != artist) continue;
+    own.add(scene.record());
+    most_bytes += scene.record().geometry_bytes() + scene.record().texture_bytes();
+    if (!scene.knows_its_blobs() && scene.has_its_index()) is_counted = false;
   }
-  check_room_for_scene(record, load(), own,
-                       free_bytes_of(membership_) + on_one_disk / membership_.copies(), artist,
-                       context_.options);
+  own.new_bytes = is_counted ? counted.value_or(0) : most_bytes;
+  const uint64_t room = room_for_scenes(membership_) + on_one_disk / membership_.copies();
+  try {
+    check_room_for_scene(record, load(), own, room, artist, context_.options);
+  } catch (const NoDiskShare&) {
+    if (!is_counted) throw NotYetKnown("the blobs of {}'s scenes are being counted", artist);
+    membership_.want_room(max<uint64_t>(record.new_bytes(), 1));
+    throw;
+  }
 }
 
 void SceneLibrary::check_room_for_name_of(const Push& push) const {

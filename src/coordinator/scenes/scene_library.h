@@ -57,7 +57,8 @@ class SceneLibrary {
   void remove(HeldScene& scene, const std::string& name, uint64_t change_key = 0,
               bool by_an_artist = false);
   // Removes the scenes that have no name, except any that are being pushed or have just been
-  // pushed for a job, and gives up the stray blobs. Returns false if the request is late, and has been answered.
+  // pushed for a job, and gives up the stray blobs. Returns false if the request is late, and has
+  // been answered.
   bool tidy(const pb::TidyRequest& request, const Reply& reply);
 
   bool has_made(uint64_t change_key) const { return changes_.has_made(change_key); }
@@ -86,6 +87,7 @@ class SceneLibrary {
   void place(const Push& push);
   void list_needs(const Push& push);
   void learn_blobs();
+  void hold_blobs(HeldScene& scene, const SceneIndex& index);
   void drop_unwanted();
   SceneLoad load() const;
   bool is_unwanted(const HeldScene& scene, bool in_a_crowd) const;

@@ -5,7 +5,7 @@ namespace {
 
 // What the leader keeps for each part of a scene, as measured.
 constexpr uint64_t kBytesARegion = 200;
-constexpr uint64_t kBytesABlob = 16;
+constexpr uint64_t kBytesABlob = 24;
 constexpr uint64_t kBytesAnImage = 128;
 
 constexpr std::chrono::seconds kRetryAfter = 60s;
@@ -17,12 +17,14 @@ uint64_t memory_of(const pb::SceneRecord& scene) {
 
 bool has_a_full_share(uint64_t own, uint64_t free) { return own > 0 && own / 2 >= free; }
 
+template <typename Refusal = NoRoom>
 [[noreturn]] void refuse(const std::string& why) {
-  throw NoRoom(why + "; `ferry remove` makes room", kRetryAfter);
+  throw Refusal(why + "; `ferry remove` makes room", kRetryAfter);
 }
 
+template <typename Refusal = NoRoom>
 [[noreturn]] void refuse_share(std::string_view artist, const std::string& held) {
-  refuse(fmt::format("{} has {}, and the rest is kept for other artists", artist, held));
+  refuse<Refusal>(fmt::format("{} has {}, and the rest is kept for other artists", artist, held));
 }
 
 }  // namespace
@@ -32,7 +34,8 @@ void SceneLoad::add(const pb::SceneRecord& scene) {
   memory += memory_of(scene);
   images += scene.images_size();
   new_bytes += scene.new_bytes();
-  most_new_bytes = std::max(most_new_bytes, scene.new_bytes());
+  largest_bytes =
+      std::max({largest_bytes, scene.new_bytes(), scene.geometry_bytes() + scene.texture_bytes()});
 }
 
 void SceneLoad::subtract(const pb::SceneRecord& scene) {
@@ -76,15 +79,17 @@ void check_room_for_scene(const pb::SceneRecord& scene, const SceneLoad& all, co
       refuse_share(artist, fmt::format("{} images in the shots of scenes", own.images));
   }
   if (!artist.empty() && scene.new_bytes() > free_bytes - free_bytes / 10) {
-    refuse("only an operator may push a scene that takes over nine tenths of the free disk");
+    refuse<NoDiskShare>("only an operator may push a scene that takes over nine tenths of the free disk");
   }
   // An artist's largest scene does not count, or one that fills most of the farm could not be
-  // edited.
+  // edited. Edits cannot make it larger than a first push could be.
   SceneLoad after = own;
   after.add(scene);
-  if (has_a_full_share(after.new_bytes - after.most_new_bytes,
-                       free_bytes - std::min(free_bytes, scene.new_bytes())))
-    refuse_share(artist, format_size(own.new_bytes) + " of scenes on the workers' disks");
+  const uint64_t left = free_bytes - std::min(free_bytes, scene.new_bytes());
+  const uint64_t room = after.new_bytes + left;
+  const uint64_t exempt = std::min({after.largest_bytes, after.new_bytes, room - room / 10});
+  if (!artist.empty() && has_a_full_share(after.new_bytes - exempt, left))
+    refuse_share<NoDiskShare>(artist, format_size(own.new_bytes) + " of scenes on the workers' disks");
 }
 
 void check_room_for_name(size_t all, size_t own, std::string_view artist) {

@@ -18,6 +18,11 @@ inline constexpr size_t kMaxNames = 4 * size_t{kMaxScenes};
 // Every worker's plan lists the images of every scene's shots, and must fit in one message.
 inline constexpr uint64_t kMaxSceneImages = 1 << 16;
 
+// A scene would take more of the disks than its artist may have, while no more of them is free.
+struct NoDiskShare : NoRoom {
+  using NoRoom::NoRoom;
+};
+
 // What some scenes take together.
 struct SceneLoad {
   void add(const pb::SceneRecord& scene);
@@ -27,8 +32,8 @@ struct SceneLoad {
   uint64_t scenes = 0;
   uint64_t memory = 0;
   uint64_t images = 0;
-  uint64_t new_bytes = 0;
-  uint64_t most_new_bytes = 0;  // Of any scene that was added.
+  uint64_t new_bytes = 0;      // What they add to the disks, for each two copies.
+  uint64_t largest_bytes = 0;  // Of any scene that was added, with the blobs that it shares.
 };
 
 // These throw NoRoom, or BadInput if the scene could never fit. `own` is the artist's part of

@@ -125,4 +125,18 @@ size_t level_shares(Placement& placement, uint64_t bytes, const Membership& memb
   return moves > 0 ? moves : level(placement, 1, shares, region_bytes, membership);
 }
 
+uint64_t room_for_scenes(const Membership& membership) {
+  constexpr double kLargestDisk = 0x1p48;  // A cap, so that sums cannot overflow.
+  std::map<uint64_t, double> by_volume;
+  for (const WorkerNumber worker : membership.writable()) {
+    const auto [volume, is_new] =
+        by_volume.try_emplace(membership[worker].volume, membership.spare_disk(worker));
+    if (!is_new) volume->second -= static_cast<double>(membership.awaited_bytes(worker));
+  }
+  uint64_t free = 0;
+  for (const auto& entry : by_volume)
+    free += static_cast<uint64_t>(clamp(entry.second, 0.0, kLargestDisk));
+  return free / max(membership.copies(), 1U);
+}
+
 }  // namespace ferry

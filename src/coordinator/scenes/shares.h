@@ -19,4 +19,8 @@ std::vector<double> fair_shares(const Membership& membership, uint64_t bytes,
 // its disk can spare. Every writable holder must be whole. Returns the number of regions that move.
 size_t level_shares(Placement& placement, uint64_t bytes, const Membership& membership);
 
+// The room on all the disks for new blobs, each with its copies, beyond what is reserved or
+// promised.
+uint64_t room_for_scenes(const Membership& membership);
+
 }  // namespace ferry

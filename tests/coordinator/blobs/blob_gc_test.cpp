@@ -136,6 +136,40 @@ TEST_F(BlobGcTest, NothingIsGarbageWhileEverythingIsHeld) {
   EXPECT_TRUE(holds_.is_garbage(kBlob));
 }
 
+TEST_F(BlobGcTest, ASceneWhoseIndexIsLostKeepsJustWhatItsFilterMayHave) {
+  const BlobId other = BlobId::of(noise(7));
+  BlobHold lost = holds_.hold_matching(BlobFilter({&kBlob, 1}));
+  holds_.hold({kBlob, other});
+  holds_.hold_shot({kBlob}, /*is_transient=*/false);
+  now_ = holds_.last_ripening();
+  EXPECT_TRUE(holds_.is_garbage(other));
+  EXPECT_FALSE(holds_.is_garbage(kBlob));
+  EXPECT_TRUE(holds_.is_needed(kBlob));
+  lost.reset();
+  EXPECT_TRUE(holds_.is_garbage(kBlob));
+}
+
+TEST_F(BlobGcTest, AnArtistIsChargedOnceForEachBlobThatOnlyTheirScenesHave) {
+  const auto hold = [&](const std::string& artist, const std::vector<uint64_t>& sizes) {
+    BlobHolds::SceneBlobs blobs{.bytes = sizes};
+    for (const uint64_t size : sizes) blobs.ids.push_back({size, size});
+    return holds_.hold_scene(std::make_shared<const BlobHolds::SceneBlobs>(blobs), artist);
+  };
+  BlobHold farms = hold("", {1000});
+  BlobHold first = hold("ann", {1000, 100, 10});
+  const BlobHold heir = hold("ann", {1000, 100, 1});
+  EXPECT_EQ(holds_.bytes_held_only_by("ann"), 111);
+  first.reset();
+  EXPECT_EQ(holds_.bytes_held_only_by("ann"), 101);
+  farms.reset();
+  EXPECT_EQ(holds_.bytes_held_only_by("ann"), 1101);
+  const BlobHold large = hold("bob", std::vector<uint64_t>(20'000, 1000));
+  EXPECT_EQ(holds_.bytes_held_only_by("bob"), std::nullopt);
+  while (holds_.advance() > 0) continue;
+  EXPECT_EQ(holds_.bytes_held_only_by("ann"), 101);
+  EXPECT_EQ(holds_.bytes_held_only_by("bob"), 0);
+}
+
 TEST(BlobHolds, AHoldMayOutliveTheLeader) {
   auto holds = std::make_unique<BlobHolds>([] { return Instant(); }, kKeepStrays);
   const BlobHold hold = holds->hold({kBlob});

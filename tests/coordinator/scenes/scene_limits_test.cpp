@@ -57,6 +57,15 @@ TEST(SceneLimits, OneArtistLeavesSomeOfTheDisksButMayEditASceneThatFillsThem) {
   EXPECT_NO_THROW(check_room_for_scene(scene, own, own, 10, "ann", {}));
 }
 
+TEST(SceneLimits, OneSceneCannotGrowByEditsUntilItFillsTheDisks) {
+  pb::SceneRecord edit;
+  edit.set_new_bytes(5);
+  edit.set_geometry_bytes(995);
+  const SceneLoad own{.scenes = 1, .new_bytes = 990, .largest_bytes = 990};
+  EXPECT_THROW(check_room_for_scene(edit, own, own, 10, "ann", {}), NoRoom);
+  EXPECT_NO_THROW(check_room_for_scene(edit, own, own, 100, "ann", {}));
+}
+
 TEST(SceneLimits, TheImagesOfAllScenesFitInAPlanAndOneArtistLeavesSome) {
   pb::SceneRecord scene;
   for (uint64_t image = 0; image < 4000; ++image) *scene.add_images() = blob_ref({1, image}, 64);
