@@ -79,7 +79,8 @@ void check_room_for_scene(const pb::SceneRecord& scene, const SceneLoad& all, co
       refuse_share(artist, fmt::format("{} images in the shots of scenes", own.images));
   }
   if (!artist.empty() && scene.new_bytes() > free_bytes - free_bytes / 10) {
-    refuse<NoDiskShare>("only an operator may push a scene that takes over nine tenths of the free disk");
+    refuse<NoDiskShare>(
+        "only an operator may push a scene that takes over nine tenths of the free disk");
   }
   // An artist's largest scene does not count, or one that fills most of the farm could not be
   // edited. Edits cannot make it larger than a first push could be.
@@ -89,7 +90,8 @@ void check_room_for_scene(const pb::SceneRecord& scene, const SceneLoad& all, co
   const uint64_t room = after.new_bytes + left;
   const uint64_t exempt = std::min({after.largest_bytes, after.new_bytes, room - room / 10});
   if (!artist.empty() && has_a_full_share(after.new_bytes - exempt, left))
-    refuse_share<NoDiskShare>(artist, format_size(own.new_bytes) + " of scenes on the workers' disks");
+    refuse_share<NoDiskShare>(artist,
+                              format_size(own.new_bytes) + " of scenes on the workers' disks");
 }
 
 void check_room_for_name(size_t all, size_t own, std::string_view artist) {
