@@ -19,5 +19,6 @@ bytes longer. States with no format are still read.
 
 **Attempts to break it.** An independent review ran thirteen commands of a new client on a farm of 50a9a74, with TLS.
 `wait` hung on a Cryptomatte, which is fixed: see [cryptomatte-loses-its-names](cryptomatte-loses-its-names.md). A push
-exits 2 and gives the reason. A submit exits 2 as well, but says only that the farm does not know the key `far_clip`.
-The rest worked, or gave the reason.
+exits 2 and gives the reason. A submit exited 2 as well, but said only that the farm does not know the key `far_clip`.
+The rest worked, or gave the reason. Every binary refusal now states the farm's version, and `ferry` blames the version
+when a farm that states none refuses a shot (`client.FarmClient.BlamesTheVersionOfAFarmThatStatesNoneForRefusingAShot`).

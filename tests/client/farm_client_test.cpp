@@ -6,7 +6,9 @@
 
 #include "base/error.h"
 #include "client/farm_address.h"
+#include "net/web/server.h"
 #include "protocol/api/http_api.h"
+#include "protocol/terms.h"
 #include "support/fake_coordinator.h"
 
 namespace ferry {
@@ -104,6 +106,25 @@ TEST(FarmClient, DoesNotRepeatAChangeThatMayHaveBeenMade) {
   }
   EXPECT_THAT(keys, ElementsAre(testing::Ne(0)));
   EXPECT_EQ(leader.requests().back().tidy().version(), 2);
+}
+
+TEST(FarmClient, BlamesTheVersionOfAFarmThatStatesNoneForRefusingAShot) {
+  const pb::ApiResponse refusal = api_refusal(pb::ApiResponse::BAD_INPUT, "unknown key far_clip");
+  pb::ApiRequest request;
+  request.mutable_submit();
+  const auto answer_of = [&](const std::string& url) {
+    return FarmClient({{{url}}}).ask(request).message();
+  };
+  const WebServer earlier({"127.0.0.1", 0}, {}, [&](const RequestHead&) -> WebServer::Verdict {
+    return WebResponse{400, refusal.SerializeAsString()};
+  });
+  EXPECT_THAT(answer_of(url_of({"127.0.0.1", earlier.port()}, std::nullopt)),
+              HasSubstr("an earlier version"));
+
+  FakeCoordinator present([&](const pb::ApiRequest&) { return refusal; });
+  EXPECT_EQ(answer_of(present.url()), refusal.message());
+  request.mutable_submit()->mutable_shot()->resize(2 * kMaxSubmittedShotBytes + 1, ' ');
+  EXPECT_THAT(answer_of(present.url()), HasSubstr("the body is over"));
 }
 
 TEST(FarmClient, IsNotTrappedByAStaleHint) {

@@ -44,8 +44,9 @@ WebResponse labelled(HttpResponse response, const char* type) {
 }
 
 WebResponse refusal(Encoding encoding, Status::Status status, const std::string& message) {
-  WebResponse response =
-      labelled(encode_refusal(api_refusal(status, message), encoding), media_type(encoding));
+  pb::ApiResponse answer = api_refusal(status, message);
+  if (encoding == Encoding::kProtobuf) answer.set_api_version(kApiVersion);
+  WebResponse response = labelled(encode_refusal(answer, encoding), media_type(encoding));
   if (status == Status::UNAUTHENTICATED) {
     response.headers["WWW-Authenticate"] = R"(Basic realm="Ferry: the password is your token")";
   }
