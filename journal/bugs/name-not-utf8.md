@@ -19,3 +19,6 @@ seen to fail without the fix.
 **Attempts to break it.** An independent review gave Latin-1 names to a source, a scene, an object, a material, a
 texture, a shot file, an artist, a user, a request key, a worker and an output. Each command either worked or exited 2
 at once.
+Another found that a source file whose own name was not UTF-8, had a tab, or took over 200 bytes could be rendered but never
+submitted, since `submit` has no `--name`. Its scene now gets a name that fits, as a shot file does.
+`system.scene_names.Names.test_a_file_is_rendered_whatever_it_is_called` was seen to fail without that.

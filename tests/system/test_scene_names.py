@@ -5,6 +5,7 @@ import contextlib
 import http.client
 import http.server
 import json
+import os
 import threading
 import urllib.error
 
@@ -93,6 +94,11 @@ class Names(LibraryTest):
     def setUp(self):
         super().setUp()
         self.start_farm(2)
+
+    def test_a_file_is_rendered_whatever_it_is_called(self):
+        for version, name in enumerate(("港" * 80, "a\tb", os.fsdecode(b"caf\xe9")), 1):
+            shot = (self.source(f"{name}.pbrt", version), *TINY)
+            self.assert_farm_renders(shot, self.reference(*shot))
 
     def test_a_name_follows_its_file_back_to_an_older_version(self):
         self.push("set", 1)

@@ -26,9 +26,9 @@ std::string full_path_of(const PushOrder& order) {
   return (std::filesystem::absolute(order.path) / "").lexically_normal().parent_path();
 }
 
-// A file may be named by a hash, but a scene may not.
+// A file may be named by a hash, or by any bytes, but a scene may not.
 Naming naming_of(const PushOrder& order, const std::string& own_name) {
-  const std::string name = BlobId::parse(own_name) ? "scene-" + own_name : own_name;
+  const std::string name = BlobId::parse(own_name) ? "scene-" + own_name : fit_for_a_farm(own_name);
   return {order.name.empty() ? name : order.name, hash_text(full_path_of(order)),
           order.is_for_a_job};
 }
