@@ -118,7 +118,7 @@ class Farm:
         supersedes     The number of an earlier job, to be cancelled if this one is accepted.
         wait_for_room  For how many seconds to go on asking a full farm.
         """
-        held = self.scene(scene)
+        held = self._scene_to_submit(scene, may_be_a_retry=bool(order.get("key")))
         shots = {named["name"]: named["json"] for named in held["shots"]}
         name = shot or next(iter(shots), None)
         if name not in shots:
@@ -150,6 +150,20 @@ class Farm:
                 why = "; ".join(f"{url}: {said.get('message')}" for url, said in troubles.items())
                 raise RefusedForNow(f"the farm does not answer ({why})", "UNAVAILABLE")
             time.sleep(_RETRY_SECONDS)
+
+    def _scene_to_submit(self, name, may_be_a_retry):
+        """A name that has been removed still serves a retry, if it is sent in place of the id."""
+        try:
+            return self.scene(name)
+        except BadInput as refusal:
+            if not may_be_a_retry or refusal.status != "NOT_FOUND":
+                raise
+            farm = self.status()
+            for job in reversed(farm["jobs"]):
+                given = job["submitted_as"]
+                if given and given in (name, f"{farm['caller']}/{name}"):
+                    return self.scene(job["scene"]) | {"id": given, "name": given}
+            raise
 
     def _candidates(self, troubles):
         """The last leader, then each in turn for ever, and any other to which one of them points."""

@@ -17,3 +17,5 @@ without the fix.
 **Attempts to break it.** An independent review reran the reproduction, which held. Another found that `ferry submit NAME` still exited 2 on such a retry. It now
 reads the scene of the latest job that gave the name, and sends the name, which the farm takes only for a retry.
 `RequestKeys.test_a_removed_name_serves_a_retry_and_no_new_job` was seen to fail without that.
+A third found the same in the Python client, which now does as `ferry` does.
+`system.pipeline.Client.test_a_removed_name_serves_a_retry_and_no_new_job` was seen to fail without that.

@@ -100,6 +100,15 @@ class Client(PipelineTest):
             self.detach(name, "--shot", "street", "--resolution", "8x8", "--supersede")
             self.assertEqual(job.info()["state"], state)
 
+    def test_a_removed_name_serves_a_retry_and_no_new_job(self):
+        farm = self.start_with_harbor()
+        job = farm.submit("harbor", "street", DRAFT, key="old")
+        self.ferry("remove", "harbor")
+        self.assertEqual(farm.submit("harbor", "street", DRAFT, key="old").number, job.number)
+        for key in ("new", None):
+            with self.assertRaisesRegex(ferry.BadInput, "no scene 'harbor'"):
+                farm.submit("harbor", "street", DRAFT, key=key)
+
     def test_a_full_farm_says_when_to_ask_again(self):
         farm = self.start_with_harbor(queue=1)
         endless = farm.submit("harbor", None, ENDLESS)
