@@ -40,8 +40,8 @@ void set_version(auto& change, uint64_t version) {
   if (change.change_key() == 0) change.set_change_key(draw_change_key());
 }
 
-// A farm of version 1 states no version, and does not look at a request's. It names blobs by another
-// hash, and refuses every shot for a key that it does not know.
+// A farm of version 1 states no version, and does not look at a request's. It names blobs by
+// another hash, and refuses every shot for a key that it does not know.
 bool is_misread_by_version_1(const pb::ApiRequest& request, pb::ApiResponse::Status status) {
   if (request.has_submit())
     return request.submit().refines() == 0 && status == pb::ApiResponse::BAD_INPUT;
