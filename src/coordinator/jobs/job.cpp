@@ -130,6 +130,7 @@ size_t Job::count_relying_on(WorkerNumber worker) const {
 void Job::hear(WorkerNumber worker, const pb::JobReport& report) {
   if (reports_.hear(worker, report)) {
     if (is_open()) film_->hear(worker, report);
+    ++states_revision_;
     unpublished_ = unrecorded_ = true;
     audited_at_ = 0;
   }
@@ -159,6 +160,10 @@ bool Job::review(const Job* refined) {
   incidents_.review(tracing_ && !is_ending(), intended_);
   if (!tracing_ || film_->is_started()) std::string().swap(shot_text_);
   const bool has_news = review_keepers();
+  // A keeper waits for any state that it is told to inherit, so it must hear when that has gone.
+  const uint64_t refined_states = refined != nullptr ? refined->states_revision_ : 0;
+  if (refined_states != refined_states_revision_) unpublished_ = true;
+  refined_states_revision_ = refined_states;
   // Publishing more often than workers send heartbeats would be wasted.
   const Duration period =
       std::max<Duration>(kPublishPeriod, heartbeat_spacing(membership_.up().size()));

@@ -147,6 +147,8 @@ class Job {
   std::string view_;
   std::string unreadable_;  // Why this version cannot read its record, if it cannot.
   JobId refined_ = 0;
+  uint64_t states_revision_ = 1;  // Rises whenever a worker reports other states of its tiles.
+  uint64_t refined_states_revision_ = 0;  // That of the refined job, or zero if there is none.
   uint32_t next_try_ = 0;
   pb::JobRecord record_;
   pb::JobRecord intended_;  // What `record_` will be once the writes under way have committed.

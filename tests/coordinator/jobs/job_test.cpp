@@ -53,6 +53,27 @@ TEST_F(JobTest, IsDoneOnlyOnceEtcdHasItsLastCountAndCannotThenBeCancelled) {
   EXPECT_EQ(job_.info(true).counts(0), 16);
 }
 
+TEST_F(JobTest, TellsKeepersToInheritOnlyAStateThatTheRefinedJobStillHas) {
+  Job& refinement = leader_.add_job("ann", 32);
+  leader_.run_for(1s);
+  const auto count_to_fetch = [&](const Job* refined) {
+    leader_.workers.run_for(1s);
+    refinement.review(refined);
+    pb::Plan plan;
+    for (const WorkerNumber worker : {0, 1, 2}) refinement.add_to_plan(worker, 0, plan);
+    uint32_t most = 0;
+    for (const pb::JobPlan& job : plan.jobs()) {
+      for (const pb::TilePlan& tile : job.tiles()) most = max(most, tile.best());
+    }
+    return most;
+  };
+  report_state(0, 4);
+  EXPECT_EQ(count_to_fetch(&job_), 4);
+  report_state(0, 8);
+  EXPECT_EQ(count_to_fetch(&job_), 8);
+  EXPECT_EQ(count_to_fetch(nullptr), 0);
+}
+
 TEST_F(JobTest, TakesAChangeTwiceButRefusesOneThatIsOutOfDate) {
   job_.change(pause_at_version(0, true));
   job_.change(pause_at_version(0, true));
