@@ -1,18 +1,22 @@
-# Baked emitters that lie in one another give less than their sum
+# Baked emitters that lie in one another gave less than their sum
 
-**Status:** open. **Kind:** wrong answer. **Reproductions:** its test.
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** its tests.
 
 **How it showed.** It was found by reasoning, while [a shot's twin lights](twin-lights-lose-light.md) were mended. Two glowing meshes in one
-plane give between once and twice the light of one. So does a shot's light that lies in a glowing mesh.
+plane gave between once and twice the light of one. So did a shot's light that lay in a glowing mesh. An emitter that lay in a plain surface, or
+back to back with another, lost light too.
 
-**Cause.** Light sampling reaches both, but a bounced ray is shaded only at its nearest triangle.
+**Cause.** Light sampling reaches both, but a bounced ray was shaded only at its nearest triangle.
 
-**Fix.** It is fixed for a shot's own lights, which every worker holds. For baked ones nothing was built. What is left to try is to search
-the light table for rows within the shadow margin of a hit, which needs a tree over the rows that rays can walk, and their textures.
+**Fix.** Wherever a path lands, it asks the light tree for the rows of the light table that lie there, and takes their light too, each with its own
+texture and MIS weight (`render/twin_emitters.h`). A row counts if it is parallel to the surface, and within the margin by which its shadow rays stop
+short. The point is first moved off the edges of its own triangle, so that a neighbour never counts, and so a scene without such emitters keeps its
+pixels. The answer depends only on the hit and the table, which every worker has.
 
-**Test.** `test_light_limits.LightsInOnePlace.test_a_baked_emitter_gives_all_its_light_though_another_lies_in_it`, which is expected to
-fail.
+An emitter with no row, which is a cut-out or one that a full table has left out, is never sampled. It is hit or hidden as any surface is.
 
-**Cost.** None.
+**Test.** `test_light_limits.LightsInOnePlace` and `BakedEmittersInOnePlace`, which were seen to fail without the fix.
+
+**Cost.** A search of the light tree at each landing, in a scene that has baked emitters. The kernel probe has changed.
 
 **Attempts to break it.** None yet.

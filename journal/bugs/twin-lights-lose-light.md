@@ -9,7 +9,7 @@ other.
 share of the light was lost. A ceiling in a light's own plane did the same.
 
 **Fix.** A ray meets a shot's light wherever a shadow ray would reach it, and takes the light of every other one that the first does not
-shade. Baked surfaces that lie in one another still hide each other from a ray, as any geometry does.
+shade. [Baked emitters](baked-emitters-in-one-place.md) were mended later.
 
 **Test.** `test_light_limits.LightsInOnePlace`, whose tests of twins and of a ceiling were seen to fail without the fix.
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "render/texturing.h"
+#include "render/twin_emitters.h"
 
 // The stages that start a path and carry it on. Each is a pure function of the frame and the ray.
 namespace ferry {
@@ -49,6 +50,7 @@ class Shader {
   void through_media(Packet& packet, Shade shade_landings);
   void shade_sky(const Packet& packet);
   void shade_shot_lights(Packet& packet);
+  bool find_twins(const Packet& packet, int lane, const LandingPlace& place);
   void add_twin_lights(const Packet& packet, int lane) const;
   template <typename Shade>
   void with_triangles(std::span<Landing* const> batch, Shade shade_packet);
@@ -68,6 +70,7 @@ class Shader {
   ShadingSource& source_;
   Texturing texturing_;
   TexturedSurfaces surfaces_;
+  std::vector<std::pair<int, Emission>> twins_;  // The baked ones of a packet's lanes.
   std::array<std::vector<Landing*>, kKindCount> by_kind_;
 };
 

@@ -60,6 +60,9 @@ class Lights {
   std::vector<AreaLightHit> twins_of(const Ray& ray, const AreaLightHit& first) const {
     return areas_.twins_of(ray, first);
   }
+  float margin_of(const Ray& ray, const AreaLightHit& hit) const {
+    return hit.distance - areas_.shadow_distance(ray, hit);
+  }
   bool occludes(const Ray& ray, float distance) const { return areas_.occludes(ray, distance); }
   AreaLightSurface surface(const Receiver& from, Vec3f direction, const AreaLightHit& hit,
                            RayKind kind = RayKind::kSpread) const;
@@ -69,6 +72,14 @@ class Lights {
   Rgb baked_emission(Rgb emission) const { return scaled_light(emission, baked_factor_); }
   // For a ray that hit a baked triangle that emits. Zero if the table does not have it.
   float triangle_pdf(const Receiver& from, Vec3f direction, float distance, TriangleId id) const;
+  // Calls `visit` with at least each row that is sampled, and that comes within `reach` of the
+  // point, beside what the row's own size and slack add to a shadow ray's margin.
+  void visit_rows_near(Vec3f point, float reach, auto visit) const {
+    if (table_.empty()) return;
+    trees_[0].visit_near(point, reach + most_slack_, [&](uint32_t emitter) {
+      if (emitter >= first_row()) visit(table_[emitter - first_row()]);
+    });
+  }
 
   // For rays that left the scene: calls `see` with each environment, and each distant light that
   // has a size. Only the lanes in `spread` are given a pdf. The rest, but for those in
@@ -108,6 +119,7 @@ class Lights {
   std::vector<Lamp> lamps_;
   std::vector<LightTraits> lamp_traits_;
   std::span<const EmissiveTriangle> table_;
+  float most_slack_ = 0;  // Of the table's rows.
   Rgb baked_factor_;
   // A tree for each set of receivers, so that no sample goes to a light that passes its object by.
   // The first has all the emitters that are not linked.

@@ -5,7 +5,7 @@ import math
 import numpy
 from farm import FarmTest
 from harness import write_exr
-from made_scenes import Gltf, MadeSceneTest, camera, lambert, moved, rotate, scale, square, translate
+from made_scenes import Gltf, MadeSceneTest, camera, glass, lambert, moved, rotate, scale, square, translate
 from test_direct_light import LAMP, PANEL, FloorTest, from_panel
 
 RECTANGLE = {"type": "rectangle", "center": LAMP, "edge_u": 2 * PANEL[:3, 2], "edge_v": 2 * PANEL[:3, 0], "radiance": 7}
@@ -39,8 +39,7 @@ class LightsInOnePlace(FloorTest):
         one = self.floor().add(square().inside_out(), lambert(0, 1), where)
         once = self.irradiance(one, spp=256)
         twice = self.irradiance(one.add(square(2).inside_out(), lambert(0, 1), where), spp=256)
-        with self.known_bug("baked-emitters-in-one-place"):
-            self.assert_mean(twice, 2 * once)
+        self.assert_mean(twice, 2 * once)
 
     def test_the_camera_sees_one_light_once_along_the_edge_between_its_triangles(self):
         view = camera((0, 0, 0), (0, 1, 0), (0, 0, 1), orthographic_height=0.5)
@@ -49,6 +48,69 @@ class LightsInOnePlace(FloorTest):
             shot = {"camera": view, "filter": {"shape": "box", "radius": 0}, "resolution": (8, 8), "spp": 1}
             scene = Gltf().add(square(), lambert(0), translate(0, -1, 0))
             self.assert_exact(self.render(scene, lights=count * [light], **shot)["G"], count)
+
+
+class BakedEmittersInOnePlace(FloorTest):
+    """The panel is large and near, so that bounced rays carry much of its light."""
+
+    WHERE = translate(0.1, 1.2, 0) @ rotate(170, 1, 0, 0.3) @ scale(2, 1, 1.5)
+
+    def assert_light(self, scene, radiance_at, *lights, **shot):
+        found = self.irradiance(scene, *lights, spp=256, **shot)
+        self.assertAlmostEqual(found.mean() / from_panel(self.WHERE, radiance_at).mean(), 1, delta=0.005)
+
+    def panel(self, **how):
+        return self.floor().add(square(3), lambert(0, 1), self.WHERE, **how)
+
+    def test_instances(self):
+        places = [self.WHERE @ rotate(degrees, 0, 1, 0) for degrees in (0, 90, 180)]
+        self.assert_light(self.floor().add(square(3), lambert(0, 1), *places, instanced=True), lambda u, v: 3)
+        modelled = translate(300, 9, 100) @ rotate(20, 1, 2, 3)
+        shape = square()
+        shape.positions = moved(modelled, shape.positions)
+        just_behind = self.WHERE @ translate(0, -6e-5, 0)  # By less than its own coarse rounding.
+        scene = self.panel().add(shape, lambert(0, 2), just_behind @ numpy.linalg.inv(modelled), instanced=True)
+        self.assert_light(scene, lambda u, v: 3)
+
+    def test_one_that_covers_half_of_another(self):
+        scene = self.panel().add(square(), lambert(0, 4), self.WHERE @ translate(0.5, 0, 0) @ scale(0.5, 1, 1))
+        self.assert_light(scene, lambda u, v: 1 + 4 * (u > 0.5))
+
+    def test_one_with_a_texture(self):
+        scene = self.panel()
+        halves = scene.texture(numpy.broadcast_to(255 * (numpy.arange(64) >= 32)[:, None], (4, 64, 3)))
+        scene.add(square(), lambert(0, 4) | {"emissiveTexture": halves}, self.WHERE)
+        self.assert_light(scene, lambda u, v: 1 + 4 * (u > 0.5))
+
+    def test_a_card_whose_two_faces_are_in_one_mesh(self):
+        shape = square(2)
+        shape.triangles = numpy.concatenate([shape.triangles[:, ::-1], shape.triangles])
+        self.assert_light(self.floor().add(shape, lambert(0, 1), self.WHERE), lambda u, v: 1)
+
+    def test_one_that_lies_in_a_plain_surface_or_a_pane(self):
+        pane = glass()
+        del pane["extensions"]["KHR_materials_volume"]
+        for material in (lambert(0), pane):
+            self.assert_light(self.panel().add(square(), material, self.WHERE @ scale(1.5)), lambda u, v: 1)
+
+    def test_a_shots_light_that_lies_in_one(self):
+        light = {"type": "rectangle", "center": self.WHERE[:3, 3], "radiance": 2}
+        light |= {"edge_u": 2 * self.WHERE[:3, 2], "edge_v": 2 * self.WHERE[:3, 0]}
+        self.assert_light(self.panel(), lambda u, v: 3, light)
+
+    def test_one_that_is_clearly_behind_another_stays_hidden(self):
+        scene = self.panel().add(square(), lambert(0, 4), self.WHERE @ translate(0, -1e-4, 0))
+        self.assert_light(scene, lambda u, v: 1)
+
+    def test_the_camera_sees_each_once_along_the_edges_between_triangles(self):
+        view = camera((0, 1, 0), (0, 0, 0), (0, 0, 1), orthographic_height=2)
+        shot = {"camera": view, "filter": {"shape": "box", "radius": 0}, "resolution": (8, 8), "spp": 1}
+        scene = Gltf().add(square(16), lambert(0, 1) | {"name": "one"})
+        self.assert_exact(self.render(scene, **shot)["G"], 1)
+        scene.add(square(), lambert(0, 2) | {"name": "two"}).add(square(8), lambert(0, 4), instanced=True)
+        self.assert_exact(self.render(scene, **shot)["G"], 7)
+        for setting in ("visible", "visible_to_camera"):
+            self.assert_exact(self.render(scene, objects=[{"name": "two", setting: False}], **shot)["G"], 5)
 
 
 class Extremes(FloorTest):

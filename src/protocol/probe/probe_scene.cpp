@@ -143,6 +143,8 @@ std::vector<Mesh> ProbeScene::meshes() const {
   const size_t glass = std::ranges::find(materials, "glass", &Material::name) - materials.begin();
   all.push_back(stone(materials.size() + 1, materials[glass],
                       place_of(glass) * Transform::scale({0.6, 0.6, 0.6})));
+  const size_t ember = std::ranges::find(materials, "ember", &Material::name) - materials.begin();
+  all.push_back(stone(materials.size() + 2, materials[ember], place_of(ember)));
   return all;
 }
 

@@ -147,10 +147,12 @@ std::optional<AreaLightHit> AreaLights::intersect(const Ray& ray, float limit, R
 }
 
 bool AreaLights::is_shaded(const Ray& ray, const AreaLightHit& hit, float blocker) const {
-  return blocker < hit.distance &&
-         blocker < with_shape(
-                       hit.emitter,
-                       [&](auto& shape) { return shape.shadow_distance(ray, hit.distance); });
+  return blocker < hit.distance && blocker < shadow_distance(ray, hit);
+}
+
+float AreaLights::shadow_distance(const Ray& ray, const AreaLightHit& hit) const {
+  return with_shape(hit.emitter,
+                    [&](auto& shape) { return shape.shadow_distance(ray, hit.distance); });
 }
 
 std::vector<AreaLightHit> AreaLights::twins_of(const Ray& ray, const AreaLightHit& first) const {

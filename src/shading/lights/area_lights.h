@@ -39,6 +39,8 @@ class AreaLights {
                                         LinkMask unlinked) const;
   // The other lights that lie so near that hit that it does not shade them, and that face the ray.
   std::vector<AreaLightHit> twins_of(const Ray& ray, const AreaLightHit& first) const;
+  // Where a shadow ray that was aimed at that hit would stop.
+  float shadow_distance(const Ray& ray, const AreaLightHit& hit) const;
   bool occludes(const Ray& ray, float distance) const;
   AreaLightSurface surface(const Receiver& from, Vec3f direction, const AreaLightHit& hit) const;
 

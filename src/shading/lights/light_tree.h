@@ -75,9 +75,26 @@ class LightTree {
   // Of an emitter that has been chosen.
   EmitterOutline outline_of(uint32_t emitter) const;
 
+  // Calls `visit` with at least each emitter that is not dark, and whose box comes within `reach`
+  // of the point, or within the part of a shadow ray's margin that is due to the box's own size.
+  void visit_near(Vec3f point, float reach, auto visit) const {
+    if (!nodes_.empty()) visit_near(nodes_[0], point, reach, visit);
+  }
+
   size_t resident_bytes() const;
 
  private:
+  static Mask children_near(const LightNode& node, Vec3f point, float reach);
+  void visit_near(const LightNode& node, Vec3f point, float reach, auto& visit) const {
+    for (const int lane : children_near(node, point, reach)) {
+      if (node.child[lane] < LightNode::kEmitter) {
+        visit_near(nodes_[node.child[lane]], point, reach, visit);
+      } else {
+        visit(node.child[lane] & ~LightNode::kEmitter);
+      }
+    }
+  }
+
   // Of the children of one node for each lane.
   PerLane<Floats> importances(Mask lanes, Words nodes, const Receivers& receivers) const;
   PerLane<Floats> importances(Mask lanes, Words nodes, const PerLane<LightSegment>& segments) const;

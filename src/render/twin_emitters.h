@@ -1,0 +1,29 @@
+#pragma once
+
+#include "render/surface.h"
+
+// A shadow ray stops short of its emitter by a margin, so nothing that lies in the emitter shades
+// it. A path lands on only one surface, and must therefore look for the *twins* of that surface:
+// the rows of the light table that lie in it. See journal/bugs/baked-emitters-in-one-place.md.
+namespace ferry {
+
+// Where a path has landed.
+struct LandingPlace {
+  SurfacePoint point;
+  const HitTriangle* triangle = nullptr;  // Null on one of the shot's lights.
+  // The next ray may go through the surface, and will then itself meet what lies clear of it.
+  bool transmits = false;
+  // One of the shot's lights takes the place of whatever lies up to this far in front of it.
+  float margin = 0;
+};
+
+struct TwinEmitter {
+  Emission emission;  // Before its texture.
+  LightOrigin origin;
+};
+
+// The twins that shine toward the path, in an order that depends on the frame alone.
+std::vector<TwinEmitter> twin_emitters(const Frame& frame, const PathRay& path, const Hit& hit,
+                                       const LandingPlace& place);
+
+}  // namespace ferry
