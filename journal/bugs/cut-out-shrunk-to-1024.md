@@ -10,9 +10,9 @@
 
 **Test.** `scene.AlphaMask.KeepsEveryTexelOfALargeImage`. The script was seen to fail without the fix.
 
-**Cost.** A mask of 4,096 takes up to 2.4 MB if it is cut hard, and 17 MB if it is soft all over, on each worker that uses it. It took 1 MB.
+**Cost.** A mask of 4,096 takes up to 2.4 MB if it is cut hard, and 17 MB if it is soft all over, on the disk of each worker that uses it. It took 1 MB.
 Scenes must be pushed again.
 
 **Attempts to break it.** An independent review reran the script, and baked eight masks of 4,096 that are soft all over into one region. Its
-geometry grew from 8 MB to 130 MB. A farm with workers of 128 MB had rendered it, and now refuses it and names the cap that it needs. `ferry
-render` with a small `--memory` [all but hung](large-region-read-for-every-ray.md), which is fixed.
+geometry grew from 8 MB to 130 MB. A farm with workers of 128 MB had rendered it, and [refused it](large-masks-refused.md). `ferry
+render` with a small `--memory` [all but hung](large-region-read-for-every-ray.md). Both are fixed.

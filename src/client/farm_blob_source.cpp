@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 constexpr size_t kChunksInFlight = 8;
 constexpr uint64_t kChunksForEachLane = 4;
 constexpr uint32_t kCopiesTried = 3;
+// Many threads may reject one copy at once.
+constexpr uint32_t kMostRejections = 32 * kCopiesTried;
 // All the tries together last long enough for the leader to notice a dead worker.
 constexpr int kTries = 40;
 constexpr auto kRetryPause = 250ms;
@@ -42,7 +44,9 @@ FarmBlobSource::FarmBlobSource(FarmClient& farm, const pb::JobInfo& job)
     locations_.try_emplace(region.blob, Location{region.bytes, number++});
   for (const SceneIndex::AssetRecord& record : index_->assets()) {
     const Asset& asset = record.asset;
-    locations_.try_emplace(asset.blob, Location{asset.bytes, record.home, asset.fingerprint});
+    Location location{asset.bytes, record.home};
+    if (asset.kind == AssetKind::kTexture) location.fingerprint = asset.fingerprint;
+    locations_.try_emplace(asset.blob, location);
   }
 }
 
@@ -62,11 +66,24 @@ Bytes FarmBlobSource::read(const BlobId& id) const {
 }
 
 void FarmBlobSource::read_part(const BlobId& id, uint64_t offset, std::span<uint8_t> into) const {
+  const std::optional<uint64_t>& fingerprint = location_of(id).fingerprint;
+  if (!fingerprint) {
+    std::unique_lock lock(mutex_);
+    const uint32_t copy = rejections_[id] % kCopiesTried;
+    lock.unlock();
+    return download(id, copy, offset, into);
+  }
   for (uint32_t copy = 0; copy < kCopiesTried; ++copy) {
     download(id, copy, offset, into);
-    if (is_intact_page(into, location_of(id).fingerprint, static_cast<uint32_t>(offset))) return;
+    if (is_intact_page(into, *fingerprint, static_cast<uint32_t>(offset))) return;
   }
   throw RefusedForNow("{}: the farm's copies of a page fail their checksum", name_of(id));
+}
+
+void FarmBlobSource::reject_copy(const BlobId& id) const {
+  const std::lock_guard lock(mutex_);
+  if (++rejections_[id] >= kMostRejections)
+    throw RefusedForNow("{}: the farm's copies fail their checksum", name_of(id));
 }
 
 const FarmBlobSource::Location& FarmBlobSource::location_of(const BlobId& id) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <mutex>
 #include <unordered_map>
 
 #include "client/farm_client.h"
@@ -24,15 +25,16 @@ class FarmBlobSource final : public BlobSource {
   // These throw RefusedForNow if no worker gives the blob for several seconds. After a damaged copy
   // they try another.
   Bytes read(const BlobId& id) const override;
-  // Only a whole page of a texture.
+  // Of a texture, only a whole page.
   void read_part(const BlobId& id, uint64_t offset, std::span<uint8_t> into) const override;
+  void reject_copy(const BlobId& id) const override;
   std::string name_of(const BlobId& id) const override { return "blob " + id.hex(); }
 
  private:
   struct Location {
     uint64_t bytes;
     std::optional<uint32_t> region;  // That it is stored with.
-    uint64_t fingerprint = 0;        // Of a texture.
+    std::optional<uint64_t> fingerprint;  // Of a texture.
   };
 
   FarmBlobSource(FarmClient& farm, const pb::BlobRef& blob);
@@ -43,6 +45,8 @@ class FarmBlobSource final : public BlobSource {
   const std::string scene_;
   std::unordered_map<BlobId, Location> locations_;
   mutable std::atomic<uint64_t> bytes_read_ = 0;
+  mutable std::mutex mutex_;
+  mutable std::unordered_map<BlobId, uint32_t> rejections_;
   std::shared_ptr<const SceneIndex> index_;
 };
 

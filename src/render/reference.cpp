@@ -29,7 +29,7 @@ uint64_t largest_region_with_companions(const SceneIndex& scene) {
   for (uint32_t region = 0; region < scene.regions().size(); ++region) {
     uint64_t bytes = scene.regions()[region].bytes;
     for (const uint32_t asset : scene.companions(region))
-      bytes += scene.assets()[asset].asset.bytes;
+      bytes += Companion::served_bytes(scene.assets()[asset].asset);
     largest = max(largest, bytes);
   }
   return largest;
@@ -42,9 +42,12 @@ Budgets share_memory(const SceneIndex& scene, const ReferenceOptions& options) {
   const uint64_t fixed = resident_bytes() + kUncountedMemory;
   // A fifth is slack, for regions that threads still hold and for the allocator.
   const uint64_t caches = max(memory - min(memory, fixed), memory / 8) / 5 * 4;
+  uint64_t resident = scene.geometry_bytes();
+  for (const SceneIndex::AssetRecord& record : scene.assets())
+    resident += record.asset.is_paged_mask() ? Companion::served_bytes(record.asset) : 0;
   // Small pages take whole slots.
   const uint64_t all_pages = scene.texture_bytes() * 2 + scene.assets().size() * 16 * kMaxPageBytes;
-  const uint64_t regions = min(scene.geometry_bytes(), caches - min(all_pages, caches / 4));
+  const uint64_t regions = min(resident, caches - min(all_pages, caches / 4));
   // A merged tree borrows from the regions' budget, and may take half of what they leave of it.
   const uint64_t for_tree =
       options.merging == Merging::kOn ? min(4 * regions, (caches - regions) / 2) : 0;
@@ -72,8 +75,8 @@ uint32_t tile_side(uint32_t samples, uint64_t most_paths) {
 
 void Reference::make_caches(const SceneIndex& scene) {
   const Budgets budgets = share_memory(scene, options_);
-  regions_.emplace(scene, blobs_, budgets.regions);
   pages_.emplace(budgets.pages);
+  regions_.emplace(scene, blobs_, budgets.regions, &*pages_);
   if (!options_.preload || budgets.regions < scene.geometry_bytes()) return;
   tbb::enumerable_thread_specific<RegionCache::Reader> readers(std::ref(*regions_));
   tbb::parallel_for(size_t{0}, scene.regions().size(),

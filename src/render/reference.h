@@ -41,8 +41,8 @@ class Reference {
 
   const BlobSource& blobs_;
   const ReferenceOptions options_;
-  std::optional<RegionCache> regions_;
   std::optional<PageCache> pages_;
+  std::optional<RegionCache> regions_;
 };
 
 }  // namespace ferry

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/formats.h"
-#include "base/sections.h"
+#include "base/section_stream.h"
 #include "scene/wrap.h"
 
 namespace ferry {
@@ -81,20 +81,50 @@ Bytes AlphaMask::encode(uint32_t width, uint32_t height, Bytes coverage) {
 }
 
 AlphaMask::AlphaMask(Bytes blob, const std::string& name) : blob_(std::move(blob)) {
-  SectionReader reader(blob_, kMaskTag, name);
-  const Size size = reader.next_one<Size>();
-  width_ = size[0];
-  height_ = size[1];
-  tiles_ = reader.next<uint32_t>();
-  texels_ = reader.next_bytes();
-  reader.require(!tiles_.empty() && tiles_.size() == tiles_across(width_) * tiles_across(height_),
-                 "its size and its tiles disagree");
-  const auto is_sound = [&](uint32_t word) {
-    const Tile tile = Tile::of(word);
-    if (tile.kind == Tile::kEven) return tile.value <= 255;
-    return tile.kind <= Tile::kSoft && tile.offset() + tile.bytes() <= texels_.size();
+  read_layout(blob_.size(), name);
+}
+
+AlphaMask::AlphaMask(PagedBlob blob, const std::string& name) : paged_(std::move(blob)) {
+  read_layout(paged_->size(), name);
+}
+
+void AlphaMask::read_layout(uint64_t size, const std::string& name) {
+  alignas(kSectionAlignment) std::array<uint32_t, 6> head{};
+  for (size_t i = 0; i < min(head.size(), size / sizeof(uint32_t)); ++i)
+    head[i] = word(i * sizeof(uint32_t));
+  SectionReader reader(bytes_of(std::span<const uint32_t>(head)), kMaskTag, name);
+  const Size sides = reader.next_one<Size>();
+  width_ = sides[0];
+  height_ = sides[1];
+  const uint64_t tiles = tiles_across(width_) * tiles_across(height_);
+  tiles_ = records_start(sizeof(head));
+  texels_ = records_start(tiles_ + tiles * sizeof(uint32_t));
+  reader.require(texels_ <= size, "it is cut short");
+  const auto length_of = [&](uint64_t section) {
+    return word(section - 8) | uint64_t{word(section - 4)} << 32;
   };
-  reader.require(std::ranges::all_of(tiles_, is_sound), "a tile lies outside its texels");
+  reader.require(tiles > 0 && length_of(tiles_) == tiles * sizeof(uint32_t),
+                 "its size and its tiles disagree");
+  const uint64_t stored = length_of(texels_);
+  reader.require(stored <= size - texels_, "it is cut short");
+  for (uint64_t i = 0; i < tiles; ++i) {
+    const Tile tile = Tile::of(word(tiles_ + i * sizeof(uint32_t)));
+    reader.require(tile.kind == Tile::kEven
+                       ? tile.value <= 255
+                       : tile.kind <= Tile::kSoft && tile.offset() + tile.bytes() <= stored,
+                   "a tile lies outside its texels");
+  }
+}
+
+inline uint32_t AlphaMask::word(uint64_t offset) const {
+  if (paged_) return paged_->word(offset);
+  uint32_t value = 0;
+  std::memcpy(&value, blob_.data() + offset, sizeof(value));
+  return value;
+}
+
+inline uint8_t AlphaMask::byte(uint64_t offset) const {
+  return static_cast<uint8_t>(word(offset - offset % 4) >> offset % 4 * 8);
 }
 
 float AlphaMask::coverage(Vec2f point, Wrap wrap_u, Wrap wrap_v) const {
@@ -106,11 +136,13 @@ float AlphaMask::coverage(Vec2f point, Wrap wrap_u, Wrap wrap_v) const {
   };
   const size_t x = nearest(point.x, width_, wrap_u);
   const size_t y = nearest(point.y, height_, wrap_v);
-  const Tile tile = Tile::of(tiles_[y / kTileSide * tiles_across(width_) + x / kTileSide]);
+  const size_t number = y / kTileSide * tiles_across(width_) + x / kTileSide;
+  const Tile tile = Tile::of(word(tiles_ + number * sizeof(uint32_t)));
+  const uint64_t first = texels_ + tile.offset();
   const size_t place = y % kTileSide * kTileSide + x % kTileSide;
   if (tile.kind == Tile::kEven) return static_cast<float>(tile.value) / 255;
-  if (tile.kind == Tile::kSoft) return static_cast<float>(texels_[tile.offset() + place]) / 255;
-  return static_cast<float>(texels_[tile.offset() + place / 8] >> place % 8 & 1);
+  if (tile.kind == Tile::kSoft) return static_cast<float>(byte(first + place)) / 255;
+  return static_cast<float>(byte(first + place / 8) >> place % 8 & 1);
 }
 
 }  // namespace ferry

@@ -3,33 +3,41 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "scene/paged_blob.h"
 #include "shading/texture_binding.h"
 
 namespace ferry {
 
-// A cut-out's coverage, with every texel of its image. It is resident beside the geometry that uses
-// it, so that a ray never waits for a texture to learn whether it hit. So it is stored in tiles,
+// A cut-out's coverage, with every texel of its image. It is kept beside the geometry that uses it,
+// so that a ray never waits for another worker to learn whether it hit. So it is stored in tiles,
 // which take nothing if they are even, and a bit a texel if they are cut hard.
 class AlphaMask {
  public:
   // Rows from the top.
   static Bytes encode(uint32_t width, uint32_t height, Bytes coverage);
 
-  // Throws BadInput with `name` if the blob is not a mask.
+  // These throw BadInput with `name` if the blob is not a mask.
   AlphaMask(Bytes blob, const std::string& name);
+  AlphaMask(PagedBlob blob, const std::string& name);
   AlphaMask(const AlphaMask&) = delete;
   AlphaMask& operator=(const AlphaMask&) = delete;
 
+  // Empty if it is paged.
   ByteView blob() const { return blob_; }
-  // Of the nearest texel, in [0, 1].
+  // Of the nearest texel, in [0, 1]. If it is paged, this throws what reading a page throws.
   float coverage(Vec2f point, Wrap wrap_u, Wrap wrap_v) const;
 
  private:
+  void read_layout(uint64_t size, const std::string& name);
+  uint32_t word(uint64_t offset) const;
+  uint8_t byte(uint64_t offset) const;
+
   Bytes blob_;
-  uint32_t width_;
-  uint32_t height_;
-  std::span<const uint32_t> tiles_;
-  ByteView texels_;
+  std::optional<PagedBlob> paged_;
+  uint32_t width_ = 0;
+  uint32_t height_ = 0;
+  uint64_t tiles_ = 0;  // Where these two sections start.
+  uint64_t texels_ = 0;
 };
 
 }  // namespace ferry

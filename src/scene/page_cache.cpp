@@ -37,24 +37,33 @@ PageCache::PageCache(uint64_t bytes)
       used_(capacity_),
       pages_(capacity_) {}
 
-bool PageCache::read(const BlobId& texture, const TexelQuad& quad, Texels& texels) const {
-  const Key key = Key::of(texture, quad.page.offset);
+bool PageCache::with_page(const Key& key, auto take) const {
+  const auto try_unlocked = [&] {
+    const uint32_t slot = find(key);
+    if (slot == kNoSlot) return false;
+    take(pages_[slot].data());
+    if (!load(used_[slot])) store(used_[slot], true);
+    return true;
+  };
   const uint64_t version = version_.load(std::memory_order_acquire);
-  const bool found = read_unlocked(key, quad, texels);
+  const bool found = try_unlocked();
   if (version % 2 == 0 && version_.load(std::memory_order_relaxed) == version) return found;
   const std::lock_guard lock(writer_);
-  return read_unlocked(key, quad, texels);
+  return try_unlocked();
 }
 
-inline bool PageCache::read_unlocked(const Key& key, const TexelQuad& quad, Texels& texels) const {
-  const uint32_t slot = find(key);
-  if (slot == kNoSlot) return false;
-  uint32_t* words = pages_[slot].data();
-  const std::array<uint32_t, 4> places = quad.places();
-  texels = {load(words[places[0]]), load(words[places[1]]), load(words[places[2]]),
-            load(words[places[3]])};
-  if (!load(used_[slot])) store(used_[slot], true);
-  return true;
+bool PageCache::read(const BlobId& texture, const TexelQuad& quad, Texels& texels) const {
+  return with_page(Key::of(texture, quad.page.offset), [&](uint32_t* words) {
+    const std::array<uint32_t, 4> places = quad.places();
+    texels = {load(words[places[0]]), load(words[places[1]]), load(words[places[2]]),
+              load(words[places[3]])};
+  });
+}
+
+std::optional<uint32_t> PageCache::word(const BlobId& blob, uint32_t offset, uint32_t place) const {
+  uint32_t value = 0;
+  const auto take = [&](uint32_t* words) { value = load(words[place]); };
+  return with_page(Key::of(blob, offset), take) ? std::optional(value) : std::nullopt;
 }
 
 // While a writer is at work the answer may be wrong, but it is always some slot or none.

@@ -9,7 +9,7 @@
 
 namespace ferry {
 
-// Texture pages in a bounded amount of memory, shared by all threads. Any page may take any slot,
+// Pages of textures and masks in a bounded amount of memory, shared by all threads. Any page may take any slot,
 // so nothing is evicted until all are full. A read takes no lock and, for a page in steady use,
 // writes nothing: the index is under a sequence lock that only an eviction disturbs. Pages are
 // named by content.
@@ -18,15 +18,16 @@ class PageCache {
   // Memory is touched only as pages arrive.
   explicit PageCache(uint64_t bytes);
 
-  // These return false if the page is not in the cache.
+  // These return false, or nothing, if the page is not in the cache.
   bool read(const BlobId& texture, const TexelQuad& quad, Texels& texels) const;
   bool contains(const BlobId& texture, uint32_t offset) const {
     Texels ignored;
     return read(texture, {.page = {offset}}, ignored);
   }
+  std::optional<uint32_t> word(const BlobId& blob, uint32_t offset, uint32_t place) const;
   bool copy(const BlobId& texture, uint32_t offset, std::span<uint8_t> page) const;
 
-  // The page must have passed is_intact_page.
+  // The page must have passed its checksum.
   void insert(const BlobId& texture, uint32_t offset, ByteView page);
   // Frees memory at once. Does nothing if the cache is already that small.
   void shrink_to(uint64_t bytes);
@@ -59,7 +60,8 @@ class PageCache {
   static uint32_t slots_in(uint64_t bytes);
 
   uint32_t find(const Key& key) const;
-  bool read_unlocked(const Key& key, const TexelQuad& quad, Texels& texels) const;
+  // Calls `take` with the words of the page, if it is there. Only its last call counts.
+  bool with_page(const Key& key, auto take) const;
   uint32_t take_slot();
   void evict(uint32_t slot);
   void enter(uint32_t slot);

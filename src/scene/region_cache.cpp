@@ -66,10 +66,11 @@ void RegionCache::Reader::let_go() {
 }
 
 RegionCache::RegionCache(const SceneIndex& scene, const BlobSource& blobs,
-                         std::shared_ptr<RegionPool> pool)
+                         std::shared_ptr<RegionPool> pool, PageCache* pages)
     : scene_(scene),
       blobs_(blobs),
       pool_(std::move(pool)),
+      pages_(pages),
       entries_(scene.regions().size()),
       companion_users_(scene.assets().size()) {
   const std::lock_guard lock(pool_->mutex_);
@@ -150,7 +151,7 @@ std::shared_ptr<const ResidentRegion> RegionCache::get(uint32_t region) {
   const std::lock_guard one_loader(entry.loading);
   if (auto resident = find(region)) return resident;
 
-  auto loaded = load(region, [&](const BlobId& id) { return blobs_.read(id); });
+  auto loaded = load(region, [&](const BlobId& id) { return blobs_.read(id); }, pages_);
   const std::lock_guard lock(pool_->mutex_);
   if (entry.last_use != 0) reread_bytes_ += scene_.regions()[region].bytes;
   entry.region = loaded;
@@ -160,11 +161,11 @@ std::shared_ptr<const ResidentRegion> RegionCache::get(uint32_t region) {
   return loaded;
 }
 
-std::shared_ptr<const ResidentRegion> RegionCache::load(uint32_t region, const Read& read) {
+std::shared_ptr<const ResidentRegion> RegionCache::load(uint32_t region, const Read& read, PageCache* pages) {
   const ScopedActivity doing(Activity::kLoading);
   std::vector<std::shared_ptr<const Companion>> companions;
   for (const uint32_t asset : scene_.companions(region)) {
-    companions.push_back(get_companion(asset, read));
+    companions.push_back(get_companion(asset, read, pages));
   }
   const BlobId& id = scene_.regions()[region].blob;
   return std::make_shared<const ResidentRegion>(
@@ -186,15 +187,20 @@ Bytes RegionCache::read_sized(const BlobId& id, uint64_t bytes, const Read& read
   return blob;
 }
 
-std::shared_ptr<const Companion> RegionCache::get_companion(uint32_t asset, const Read& read) {
+std::shared_ptr<const Companion> RegionCache::get_companion(uint32_t asset, const Read& read, PageCache* pages) {
+  const Asset& record = scene_.assets()[asset].asset;
+  const bool is_paged = pages != nullptr && record.is_paged_mask();
   const std::lock_guard lock(companions_mutex_);
-  std::shared_ptr<const Companion> companion = companions_[asset].lock();
-  if (!companion) {
-    const Asset& record = scene_.assets()[asset].asset;
+  std::weak_ptr<const Companion>& shared = (is_paged ? paged_masks_ : companions_)[asset];
+  std::shared_ptr<const Companion> companion = shared.lock();
+  if (companion) return companion;
+  if (is_paged) {
+    companion = std::make_shared<Companion>(record, blobs_, *pages);
+  } else {
     companion = std::make_shared<Companion>(record, read_sized(record.blob, record.bytes, read),
                                             blobs_.name_of(record.blob), settling());
-    companions_[asset] = companion;
   }
+  shared = companion;
   return companion;
 }
 
@@ -213,8 +219,9 @@ void RegionCache::account_companions(std::span<const uint32_t> assets, int chang
   for (const uint32_t asset : assets) {
     const bool was_used = companion_users_[asset] > 0;
     companion_users_[asset] += change;
-    if (was_used != (companion_users_[asset] > 0))
-      pool_->bytes_ += change * scene_.assets()[asset].asset.bytes;
+    if (was_used == (companion_users_[asset] > 0)) continue;
+    const Asset& record = scene_.assets()[asset].asset;
+    pool_->bytes_ += change * (pages_ != nullptr ? Companion::served_bytes(record) : record.bytes);
   }
 }
 

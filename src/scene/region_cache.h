@@ -81,9 +81,12 @@ class RegionCache {
     uint64_t evictions_ = 0;
   };
 
-  RegionCache(const SceneIndex& scene, const BlobSource& blobs, std::shared_ptr<RegionPool> pool);
-  RegionCache(const SceneIndex& scene, const BlobSource& blobs, uint64_t budget)
-      : RegionCache(scene, blobs, std::make_shared<RegionPool>(budget)) {}
+  // Large masks are read through `pages`, or held whole if that is null.
+  RegionCache(const SceneIndex& scene, const BlobSource& blobs, std::shared_ptr<RegionPool> pool,
+              PageCache* pages = nullptr);
+  RegionCache(const SceneIndex& scene, const BlobSource& blobs, uint64_t budget,
+              PageCache* pages = nullptr)
+      : RegionCache(scene, blobs, std::make_shared<RegionPool>(budget), pages) {}
   ~RegionCache();
 
   // Whether the pool has evicted everything that is as old as this cache's last use.
@@ -99,7 +102,10 @@ class RegionCache {
 
   using Read = std::function<Bytes(const BlobId&)>;
   // Loads a region that the caller keeps, outside the budget. It shares any companions in memory.
-  std::shared_ptr<const ResidentRegion> load(uint32_t region, const Read& read);
+  // Its masks are whole, so it needs nothing from the disk afterwards.
+  std::shared_ptr<const ResidentRegion> load(uint32_t region, const Read& read) {
+    return load(region, read, nullptr);
+  }
   // Counts these companions against the budget, once each, even while no cached region uses them.
   // They are the ones that the caller's own regions keep in memory.
   void charge_for(std::vector<uint32_t> assets);
@@ -117,7 +123,9 @@ class RegionCache {
   std::shared_ptr<const ResidentRegion> find(uint32_t region);
   std::shared_ptr<const ResidentRegion> get(uint32_t region);
   Bytes read_sized(const BlobId& id, uint64_t bytes, const Read& read) const;
-  std::shared_ptr<const Companion> get_companion(uint32_t asset, const Read& read);
+  std::shared_ptr<const ResidentRegion> load(uint32_t region, const Read& read, PageCache* pages);
+  std::shared_ptr<const Companion> get_companion(uint32_t asset, const Read& read,
+                                                 PageCache* pages);
   Companion::Settle settling() const;
   void account(uint32_t region, int change);
   bool lend_to_trees(uint64_t generation, uint64_t bytes);
@@ -127,6 +135,7 @@ class RegionCache {
   const SceneIndex& scene_;
   const BlobSource& blobs_;
   const std::shared_ptr<RegionPool> pool_;
+  PageCache* const pages_;
 
   std::vector<Entry> entries_;
   std::vector<uint32_t> companion_users_;
@@ -142,6 +151,7 @@ class RegionCache {
 
   std::mutex companions_mutex_;
   std::unordered_map<uint32_t, std::weak_ptr<const Companion>> companions_;
+  std::unordered_map<uint32_t, std::weak_ptr<const Companion>> paged_masks_;
 };
 
 }  // namespace ferry

@@ -15,6 +15,11 @@ Companion::Companion(const Asset& asset, Bytes blob, const std::string& name, Se
   }
 }
 
+Companion::Companion(const Asset& mask, const BlobSource& blobs, PageCache& pages)
+    : key_(mask.key),
+      mask_(std::make_unique<AlphaMask>(PagedBlob(blobs, mask.blob, mask.bytes, pages),
+                                        blobs.name_of(mask.blob))) {}
+
 ResidentRegion::ResidentRegion(SettledBytes blob,
                                std::vector<std::shared_ptr<const Companion>> companions,
                                const std::string& name)

@@ -8,7 +8,7 @@
 
 namespace ferry {
 
-// A prototype or a mask in memory, shared by the regions that use it.
+// A prototype or a mask that is ready for rays, shared by the regions that use it.
 class Companion {
  public:
   using Settle = SettledBytes (*)(Bytes);
@@ -17,6 +17,12 @@ class Companion {
   // Throws BadInput with `name` if the blob is not what the asset says.
   Companion(const Asset& asset, Bytes blob, const std::string& name,
             Settle settle = leave_in_place);
+  Companion(const Asset& mask, const BlobSource& blobs, PageCache& pages);
+
+  // The memory that one takes on a worker that has it on disk.
+  static uint64_t served_bytes(const Asset& asset) {
+    return asset.is_paged_mask() ? PagedBlob::resident_bytes(asset.bytes) : asset.bytes;
+  }
 
   AssetKey key() const { return key_; }
   const Region* prototype() const { return prototype_.get(); }
@@ -30,7 +36,7 @@ class Companion {
   std::unique_ptr<const AlphaMask> mask_;
 };
 
-// A region with everything that tracing it needs, so that no ray can stall inside it.
+// A region with everything that tracing it needs, so that no ray is stopped inside it.
 class ResidentRegion {
  public:
   // Throws BadInput with `name` if the region needs a companion that is not given.

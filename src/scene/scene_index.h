@@ -60,7 +60,7 @@ class SceneIndex {
   // Throws BadInput unless the scene has such an asset.
   uint32_t find_asset(AssetKey key, AssetKind kind) const;
 
-  // The size of the regions, prototypes and masks, and the size of all the other assets.
+  // The size of the regions, prototypes and small masks, and the size of all the other assets.
   uint64_t geometry_bytes() const;
   uint64_t texture_bytes() const;
   // The blob, and the tables that are derived from it.

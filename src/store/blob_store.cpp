@@ -81,10 +81,7 @@ uint64_t BlobStore::size_of(const BlobId& id) const {
 Bytes BlobStore::read(const BlobId& id) const {
   Bytes blob(size_of(id));
   read_part(id, 0, blob);
-  if (!is_sound_copy(id, blob)) {
-    doubt(id);
-    throw Failure("{} fails its checksum", name_of(id));
-  }
+  if (!is_sound_copy(id, blob)) reject_copy(id);
   const std::lock_guard lock(mutex_);
   unread_.erase(id);
   return blob;
@@ -98,6 +95,17 @@ void BlobStore::read_part(const BlobId& id, uint64_t offset, std::span<uint8_t> 
     doubt(id);
     throw Failure("{}", error.what());
   }
+}
+
+void BlobStore::require_size(const BlobId& id, uint64_t size) const {
+  if (size_of(id) == size) return;
+  if (!is_as_made({id, size_of(id) + 1})) reject_copy(id);
+  throw BadInput("{}: is not of the size that the index says", name_of(id));
+}
+
+void BlobStore::reject_copy(const BlobId& id) const {
+  doubt(id);
+  throw Failure("{} fails its checksum", name_of(id));
 }
 
 Bytes BlobStore::read_range(const BlobId& id, uint64_t offset, uint64_t bytes) const {

@@ -59,6 +59,8 @@ class BlobStore final : public BlobSource, public BlobSink {
 
   Bytes read(const BlobId& id) const override;
   void read_part(const BlobId& id, uint64_t offset, std::span<uint8_t> into) const override;
+  void require_size(const BlobId& id, uint64_t size) const override;
+  void reject_copy(const BlobId& id) const override;
   // Like `read_part`, but a range outside the blob is blamed on the caller, and not on the disk.
   Bytes read_range(const BlobId& id, uint64_t offset, uint64_t bytes) const;
   // Reads many small parts, faster than one by one. It never throws.

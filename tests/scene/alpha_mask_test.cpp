@@ -27,6 +27,52 @@ TEST(AlphaMask, KeepsEveryTexelOfALargeImage) {
   }
 }
 
+struct OneBlob : BlobSource {
+  Bytes read(const BlobId&) const override { return bytes; }
+  void read_part(const BlobId&, uint64_t offset, std::span<uint8_t> into) const override {
+    std::ranges::copy(ByteView(bytes).subspan(offset, into.size()), into.begin());
+  }
+  std::string name_of(const BlobId&) const override { return "a mask"; }
+
+  Bytes bytes;
+};
+
+class PagedMask : public ::testing::Test {
+ protected:
+  static constexpr uint32_t kSide = 600;
+
+  PagedMask() {
+    Random random(2);
+    for (uint8_t& texel : texels_) texel = static_cast<uint8_t>(random.below(256));
+    source_.bytes = AlphaMask::encode(kSide, kSide, texels_);
+    id_ = BlobId::of(source_.bytes);
+  }
+
+  AlphaMask open() { return {PagedBlob(source_, id_, source_.bytes.size(), cache_), "a mask"}; }
+  void expect_every_texel(const AlphaMask& mask) const {
+    for (uint32_t i = 0; i < texels_.size(); ++i) {
+      const uint32_t row = i / kSide;
+      const Vec2f middle{to_float((i % kSide + 0.5) / kSide), to_float((row + 0.5) / kSide)};
+      ASSERT_EQ(mask.coverage(middle, Wrap::kClamp, Wrap::kClamp),
+                static_cast<float>(texels_[i]) / 255);
+    }
+  }
+
+  Bytes texels_ = Bytes(size_t{kSide} * kSide);
+  OneBlob source_;
+  BlobId id_;
+  PageCache cache_{2 * kMaxPageBytes};
+};
+
+TEST_F(PagedMask, GivesEveryTexelThroughATinyCache) { expect_every_texel(open()); }
+
+TEST_F(PagedMask, RefusesACopyThatIsDamagedBeforeOrAfterItIsOpened) {
+  const AlphaMask mask = open();
+  source_.bytes[200'000] ^= 1;
+  EXPECT_THROW(expect_every_texel(mask), BadInput);
+  EXPECT_THROW(open(), BadInput);
+}
+
 TEST(AlphaMask, TakesLittleMoreThanABitForEachTexelThatIsCutHard) {
   Bytes stripes(size_t{2048} * 2048);
   for (size_t i = 0; i < stripes.size(); i += 2) stripes[i] = 255;

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "protocol/memory_budget.h"
+#include "scene/resident_region.h"
 
 namespace ferry {
 
@@ -11,7 +12,7 @@ Footprint::Footprint(const SceneIndex& scene) : empty_bytes_(bytes_when_empty(sc
     const std::span<const uint32_t> companions = scene.companions(region);
     regions_.push_back({scene.regions()[region].bytes, {companions.begin(), companions.end()}});
     for (const uint32_t asset : companions)
-      companion_bytes_[asset] = scene.assets()[asset].asset.bytes;
+      companion_bytes_[asset] = Companion::served_bytes(scene.assets()[asset].asset);
   }
 }
 

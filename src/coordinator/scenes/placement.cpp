@@ -6,6 +6,7 @@
 
 #include "coordinator/scenes/dealing_order.h"
 #include "coordinator/scenes/shares.h"
+#include "scene/resident_region.h"
 
 namespace ferry {
 namespace {
@@ -122,7 +123,7 @@ void add_inheritances(const SceneIndex& scene, const Placement& placement, const
     estate.bytes += scene.regions()[region].bytes;
     for (const uint32_t asset : scene.companions(region)) {
       if (!served.contains({heir, asset}) && estate.companions.insert(asset).second)
-        estate.bytes += scene.assets()[asset].asset.bytes;
+        estate.bytes += Companion::served_bytes(scene.assets()[asset].asset);
     }
     burdens[heir].inheritance = max(burdens[heir].inheritance, estate.bytes);
   }
@@ -279,7 +280,7 @@ std::map<WorkerNumber, Burden> burdens_of(
     burdens[first].memory += scene.regions()[region].bytes;
     for (const uint32_t asset : scene.companions(region)) {
       if (companions.emplace(first, asset).second)
-        burdens[first].undivided += scene.assets()[asset].asset.bytes;
+        burdens[first].undivided += Companion::served_bytes(scene.assets()[asset].asset);
     }
   }
   for (const SceneIndex::AssetRecord& record : scene.assets()) {

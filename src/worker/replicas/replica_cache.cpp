@@ -14,10 +14,14 @@ void ReplicaCache::set_served(const std::vector<bool>& served) {
   for (uint32_t region = 0; region < served_.size(); ++region) {
     if (!served_[region]) continue;
     served_bytes_ += scene_.regions()[region].bytes;
-    for (const uint32_t asset : scene_.companions(region)) {
-      if (!native_[asset]) served_bytes_ += scene_.assets()[asset].asset.bytes;
-      native_[asset] = true;
-    }
+    for (const uint32_t asset : scene_.companions(region)) native_[asset] = true;
+  }
+  for (uint32_t asset = 0; asset < native_.size(); ++asset) {
+    if (!native_[asset]) continue;
+    const Asset& record = scene_.assets()[asset].asset;
+    served_bytes_ += Companion::served_bytes(record);
+    // A replica has a copy of its own, since this one may leave the disk.
+    if (record.is_paged_mask()) native_[asset] = false;
   }
   size_ = {};
   for (const auto& entry : replicas_) size_ = size_ + bare_size_of(entry.first);

@@ -37,8 +37,8 @@ struct ReplicaSize {
 // A scene that a worker has in memory.
 struct LoadedScene {
   LoadedScene(std::shared_ptr<const SceneIndex> scene, const BlobSource& blobs,
-              std::shared_ptr<RegionPool> pool, const PageCache& shared_pages)
-      : index(std::move(scene)), regions(*index, blobs, std::move(pool)), pages(shared_pages) {}
+              std::shared_ptr<RegionPool> pool, PageCache& shared_pages)
+      : index(std::move(scene)), regions(*index, blobs, std::move(pool), &shared_pages), pages(shared_pages) {}
 
   const std::shared_ptr<const SceneIndex> index;
   RegionCache regions;

@@ -31,7 +31,7 @@ SceneMemory::SceneMemory(const BlobSource& blobs, const MemoryBudget& budget)
   pages_.shrink_to(0);
 }
 
-std::shared_ptr<LoadedScene> SceneMemory::load(std::shared_ptr<const SceneIndex> index) const {
+std::shared_ptr<LoadedScene> SceneMemory::load(std::shared_ptr<const SceneIndex> index) {
   return std::make_shared<LoadedScene>(std::move(index), blobs_, regions_, pages_);
 }
 

@@ -30,7 +30,7 @@ class SceneMemory {
   SceneMemory(const BlobSource& blobs, const MemoryBudget& budget);
 
   // Makes a scene that `add` can take. Any thread may call this.
-  std::shared_ptr<LoadedScene> load(std::shared_ptr<const SceneIndex> index) const;
+  std::shared_ptr<LoadedScene> load(std::shared_ptr<const SceneIndex> index);
   void add(std::shared_ptr<LoadedScene> scene);
   // Returns null if the scene is not loaded.
   std::shared_ptr<LoadedScene> find(const std::string& scene) const;

@@ -69,6 +69,8 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
     output_.runs = outbox_.take();
   } catch (const Error& error) {
     discard_rays();
+    // The tree may hold a region that has moved away, and whose masks have left the disk.
+    if (dynamic_cast<const Failure*>(&error) != nullptr) scene_->regions.drop_merged_trees();
     output_ = lose_turn(bundles, error);
   }
   regions_.let_go();

@@ -68,7 +68,7 @@ class LoneWorker final : private BlobSource {
 
   const BakedScene scene_{hostile_scene({}), {2 * kKilobyte, true}};
   TileSums tile_{{0, 0, 32, 32}, 4};
-  const PageCache pages_{kMegabyte};
+  PageCache pages_{kMegabyte};
 };
 
 TEST(BundleTracer, ReadsARegionForManyRaysAtOnceWhenFewFit) {
@@ -94,7 +94,7 @@ TEST(BundleTracer, MergesHotRegionsOnlyInSpareMemoryAndKeepsItsSums) {
 TEST(BundleTracer, ARayThatIsTriedAgainInVainCountsNoSecondVisit) {
   const BakedScene scene(hostile_scene({}), {2 * kKilobyte, true});
   const size_t regions = scene.index()->regions().size();
-  const PageCache pages(kMegabyte);
+  PageCache pages(kMegabyte);
   const Shot shot{
       .camera = {.position = {3, 6, 14}, .look_at = {}, .fov = 70}, .width = 32, .height = 32};
   const Routes elsewhere{std::vector<WorkerNumber>(regions, 1),

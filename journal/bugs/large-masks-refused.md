@@ -1,0 +1,19 @@
+# Small workers refused a scene whose cut-outs kept every texel
+
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** its test.
+
+**How it showed.** Eight soft masks of 4,096 take 130 MB since [masks keep every texel](cut-out-shrunk-to-1024.md). Workers of 128 MB had rendered that
+scene, and now refused it. `ferry render` exceeded a small `--memory`.
+
+**Cause.** A mask was whole in memory with each region that used it.
+
+**Fix.** A mask that is larger than the largest of before, about 1 MB, stays on the disk of the worker that serves it, and is read in pages of 4 KB through
+the cache of texture pages (`scene/paged_blob.h`). It is checked against its id when it is opened, and each page against a checksum that was taken then.
+A replica still holds its masks whole, since it must not depend on the disk. No format and no pixel has changed.
+
+**Test.** `test_large_masks.LargeMasks`, which was seen to fail without the fix, and `scene.PagedMask`.
+
+**Cost.** A lookup in such a mask goes through the page cache twice, and a compute thread waits for the disk if the page is not there. `ferry info` and
+`ferry status` count such masks among the textures.
+
+**Attempts to break it.** None yet.
