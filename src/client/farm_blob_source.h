@@ -33,7 +33,7 @@ class FarmBlobSource final : public BlobSource {
  private:
   struct Location {
     uint64_t bytes;
-    std::optional<uint32_t> region;  // That it is stored with.
+    std::optional<uint32_t> region;       // That it is stored with.
     std::optional<uint64_t> fingerprint;  // Of a texture.
   };
 

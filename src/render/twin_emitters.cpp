@@ -48,7 +48,8 @@ bool covers(const WorldCorners& p, Vec3d point, Vec3d direction) {
   return is_left(p[1], p[2]) == first && is_left(p[2], p[0]) == first;
 }
 
-bool lies_in(const EmissiveTriangle& row, const LandingPlace& place, const PathRay& path, float distance) {
+bool lies_in(const EmissiveTriangle& row, const LandingPlace& place, const PathRay& path,
+             float distance) {
   const WorldCorners p = in_double(row.corners);
   const Vec3d normal = normalize_or(doubled_area(p), Vec3d{});
   if (!(abs(dot(normal, to_double(place.point.normal))) > kLeastCosine)) return false;
@@ -81,8 +82,10 @@ std::vector<TwinEmitter> twin_emitters(const Frame& frame, const PathRay& path, 
   const float margin = shadow_margin(abs(position), position - path.last_vertex());
   std::vector<TwinEmitter> twins;
   frame.lights.visit_rows_near(
-      position, 2 * margin + place.margin + place.point.clearance, [&](const EmissiveTriangle& row) {
-        if ((hit.is_triangle() && row.id == hit.id) || !lies_in(row, place, path, hit.distance)) return;
+      position, 2 * margin + place.margin + place.point.clearance,
+      [&](const EmissiveTriangle& row) {
+        if ((hit.is_triangle() && row.id == hit.id) || !lies_in(row, place, path, hit.distance))
+          return;
         if (path.bounce == 0 && is_off_camera(frame.objects, row.object)) return;
         TwinEmitter& twin = twins.emplace_back();
         twin.emission.radiance = frame.lights.baked_emission(row.emission);

@@ -18,9 +18,9 @@ class BlobSource {
   virtual Bytes read(const BlobId& id) const = 0;
   // Reads a range without checking it. Texture pages carry their own checksums.
   virtual void read_part(const BlobId& id, uint64_t offset, std::span<uint8_t> into) const = 0;
-  // For a caller that reads a blob in parts and checks them itself. The first throws BadInput if the
-  // source knows the blob to have another size. The second is told of parts that were wrong, and
-  // throws unless the next read may come from another copy.
+  // For a caller that reads a blob in parts and checks them itself. The first throws BadInput if
+  // the source knows the blob to have another size. The second is told of parts that were wrong,
+  // and throws unless the next read may come from another copy.
   virtual void require_size(const BlobId& /*id*/, uint64_t /*size*/) const {}
   virtual void reject_copy(const BlobId& id) const {
     throw BadInput("{}: is corrupt: it fails its checksum", name_of(id));

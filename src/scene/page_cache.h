@@ -9,10 +9,10 @@
 
 namespace ferry {
 
-// Pages of textures and masks in a bounded amount of memory, shared by all threads. Any page may take any slot,
-// so nothing is evicted until all are full. A read takes no lock and, for a page in steady use,
-// writes nothing: the index is under a sequence lock that only an eviction disturbs. Pages are
-// named by content.
+// Pages of textures and masks in a bounded amount of memory, shared by all threads. Any page may
+// take any slot, so nothing is evicted until all are full. A read takes no lock and, for a page in
+// steady use, writes nothing: the index is under a sequence lock that only an eviction disturbs.
+// Pages are named by content.
 class PageCache {
  public:
   // Memory is touched only as pages arrive.

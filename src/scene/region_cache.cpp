@@ -151,7 +151,8 @@ std::shared_ptr<const ResidentRegion> RegionCache::get(uint32_t region) {
   const std::lock_guard one_loader(entry.loading);
   if (auto resident = find(region)) return resident;
 
-  auto loaded = load(region, [&](const BlobId& id) { return blobs_.read(id); }, pages_);
+  auto loaded = load(
+      region, [&](const BlobId& id) { return blobs_.read(id); }, pages_);
   const std::lock_guard lock(pool_->mutex_);
   if (entry.last_use != 0) reread_bytes_ += scene_.regions()[region].bytes;
   entry.region = loaded;
@@ -161,7 +162,8 @@ std::shared_ptr<const ResidentRegion> RegionCache::get(uint32_t region) {
   return loaded;
 }
 
-std::shared_ptr<const ResidentRegion> RegionCache::load(uint32_t region, const Read& read, PageCache* pages) {
+std::shared_ptr<const ResidentRegion> RegionCache::load(uint32_t region, const Read& read,
+                                                        PageCache* pages) {
   const ScopedActivity doing(Activity::kLoading);
   std::vector<std::shared_ptr<const Companion>> companions;
   for (const uint32_t asset : scene_.companions(region)) {
@@ -187,7 +189,8 @@ Bytes RegionCache::read_sized(const BlobId& id, uint64_t bytes, const Read& read
   return blob;
 }
 
-std::shared_ptr<const Companion> RegionCache::get_companion(uint32_t asset, const Read& read, PageCache* pages) {
+std::shared_ptr<const Companion> RegionCache::get_companion(uint32_t asset, const Read& read,
+                                                            PageCache* pages) {
   const Asset& record = scene_.assets()[asset].asset;
   const bool is_paged = pages != nullptr && record.is_paged_mask();
   const std::lock_guard lock(companions_mutex_);

@@ -175,7 +175,8 @@ uint64_t SceneIndex::geometry_bytes() const {
   uint64_t bytes = 0;
   for (const RegionRecord& region : regions_) bytes += region.bytes;
   for (const AssetRecord& record : assets_) {
-    if (is_geometry(record.asset.kind) && !record.asset.is_paged_mask()) bytes += record.asset.bytes;
+    if (is_geometry(record.asset.kind) && !record.asset.is_paged_mask())
+      bytes += record.asset.bytes;
   }
   return bytes;
 }
@@ -183,7 +184,8 @@ uint64_t SceneIndex::geometry_bytes() const {
 uint64_t SceneIndex::texture_bytes() const {
   uint64_t bytes = 0;
   for (const AssetRecord& record : assets_) {
-    if (!is_geometry(record.asset.kind) || record.asset.is_paged_mask()) bytes += record.asset.bytes;
+    if (!is_geometry(record.asset.kind) || record.asset.is_paged_mask())
+      bytes += record.asset.bytes;
   }
   return bytes;
 }

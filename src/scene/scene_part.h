@@ -22,8 +22,8 @@ struct Asset {
   TextureShape shape;  // These two are of a texture.
   uint64_t fingerprint = 0;
 
-  // A mask that is larger than any of 1,024 by 1,024 stays on the disk of the worker that serves it,
-  // and shares the cache of texture pages.
+  // A mask that is larger than any of 1,024 by 1,024 stays on the disk of the worker that serves
+  // it, and shares the cache of texture pages.
   bool is_paged_mask() const { return kind == AssetKind::kMask && bytes > (17 << 16); }
 };
 static_assert(sizeof(Asset) == 56);

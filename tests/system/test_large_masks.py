@@ -32,6 +32,5 @@ class LargeMasks(FarmTest, MadeSceneTest):
         middle = slice((SIDE - PIXELS) // 2, (SIDE + PIXELS) // 2)
         numpy.testing.assert_allclose(found, self.expected[middle, middle], atol=5 * 0.5 / 1024**0.5)
         self.start_farm(2, memory="64MB")
-        job = self.detach(*self.arguments)
         self.assert_farm_renders(self.arguments, "out.exr")
-        self.ferry("verify", job)
+        self.ferry("verify", 1, "--crops", 1)

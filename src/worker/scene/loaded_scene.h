@@ -38,7 +38,9 @@ struct ReplicaSize {
 struct LoadedScene {
   LoadedScene(std::shared_ptr<const SceneIndex> scene, const BlobSource& blobs,
               std::shared_ptr<RegionPool> pool, PageCache& shared_pages)
-      : index(std::move(scene)), regions(*index, blobs, std::move(pool), &shared_pages), pages(shared_pages) {}
+      : index(std::move(scene)),
+        regions(*index, blobs, std::move(pool), &shared_pages),
+        pages(shared_pages) {}
 
   const std::shared_ptr<const SceneIndex> index;
   RegionCache regions;
