@@ -2,8 +2,10 @@
 farm's caches, and whoever else is pushing."""
 
 import os
+import pathlib
 import struct
 
+from local_farm import wait_until
 from test_farm_bake import FarmBakeTest
 
 QUAD = """Shape "trianglemesh" "point3 P" [-1 -1 {0}  1 -1 {0}  1 1 {0}  -1 1 {0}] "integer indices" [0 1 2 0 2 3]
@@ -23,6 +25,13 @@ end_header
 0 1 {0}
 3 0 1 2
 """
+
+
+def read_if_there(file):
+    try:
+        return file.read_bytes()
+    except FileNotFoundError:
+        return b""
 
 
 class IdentityTest(FarmBakeTest):
@@ -98,3 +107,29 @@ class Meetings(IdentityTest):
                 arguments = ("push", f"/proc/self/cwd/{name}", "--reader", f"{reader}/2")
                 pushes.append(self.start(*arguments, cwd=self.folder / f"machine{reader}"))
         self.assert_all_give(pushes, ids)
+
+    def heartbeats_on(self, workers):
+        files = (file for worker in workers for file in pathlib.Path(worker["data_dir"]).glob("summaries/*"))
+        return {content for content in map(read_if_there, files) if b"FerryHb" in content}
+
+    def test_the_last_heartbeat_of_an_earlier_push_is_not_believed_when_its_worker_returns(self):
+        self.start_farm(3)
+        old, new = (self.write_source(f"sail{depth}.pbrt", [], more=QUAD.format(depth)) for depth in range(2))
+        wanted = self.baked_id(old)
+
+        def reader(number):
+            return self.start("push", old, "--name", "sail", "--reader", f"{number}/2")
+
+        self.assert_all_give([reader(0), reader(1)], [wanted] * 2)
+        self.ferry("push", new, "--name", "sail")
+        others = self.farm.processes("worker")
+        keeper = next(w for w in others if any(wanted.encode() in beat for beat in self.heartbeats_on([w])))
+        others.remove(keeper)
+        self.farm.kill(keeper)
+        wait_until(lambda: not all(worker["up"] for worker in self.status()["workers"]), "the keeper to be down")
+        before = self.heartbeats_on(others)
+        lone = reader(1)
+        wait_until(lambda: self.heartbeats_on(others) - before, "the reader's first heartbeat")
+        self.farm.restart(keeper)
+        self.assert_all_give([lone], [wanted])
+        self.assertEqual([scene["id"] for scene in self.status()["scenes"] if "sail" in scene["names"]], [wanted])

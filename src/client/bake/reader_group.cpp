@@ -25,13 +25,13 @@ ReaderGroup::ReaderGroup(FarmClient& farm, ReaderPlace place, uint64_t purpose, 
       cache_of_all_builds_(farm, 0),
       peers_(place.count) {
   own().beat = draw_number();
+  peers_[place.index].nonce = draw_number();
 }
 
 void ReaderGroup::meet(uint64_t source, uint64_t copy) {
   Readers::meet(source, copy);
   own().copy = copy;
   id_ = hash_of(id_, source);
-  // What the heartbeats were before this reader's first, which any other may act on.
   exchange_heartbeats();
   beating_ = std::jthread([this](const std::stop_token& stop) { keep_beating(stop); });
 }
@@ -63,24 +63,31 @@ void ReaderGroup::exchange_heartbeats() {
   writer.add_one(own().notice.round);
   writer.add(own().notice.scene);
   writer.add(std::vector(own().done.begin(), own().done.end()));
+  std::vector<uint64_t> nonces;
+  for (const Peer& peer : peers_) nonces.push_back(peer.nonce);
+  writer.add(nonces);
   lock.unlock();
   cache_.store({{{keys[place_.index], std::move(writer).finish()}}});
 }
 
 void ReaderGroup::hear(uint32_t reader, const Bytes& heartbeat) {
+  Peer& peer = peers_[reader];
   Heartbeat heard;
+  bool is_news = false;
   if (!heartbeat.empty()) {
     SectionReader sections(heartbeat, kReaderTag, "a reader's heartbeat");
     heard.beat = sections.next_one<uint64_t>();
     heard.copy = sections.next_one<uint64_t>();
     heard.notice = {sections.next_one<uint64_t>(), sections.next_copy<uint8_t>()};
     for (const uint64_t work : sections.next<uint64_t>()) heard.done.insert(work);
+    const std::span<const uint64_t> nonces = sections.next<uint64_t>();
+    sections.require(nonces.size() == count(), "it is of another number of readers");
+    peer.nonce = nonces[reader];
+    is_news =
+        nonces[place_.index] == peers_[place_.index].nonce && heard.beat != peer.believed.beat;
   }
-  Peer& peer = peers_[reader];
-  const bool has_changed = heard.beat != 0 && peer.last_beat && heard.beat != *peer.last_beat;
-  if (heard.beat != 0 || !peer.last_beat) peer.last_beat = heard.beat;
-  if (has_changed) {
-    peer = {heard.beat, std::move(heard)};
+  if (is_news) {
+    peer = {peer.nonce, std::move(heard)};
   } else if (!is_absent(reader)) {
     peer.silence += period_;
     if (is_absent(reader)) {

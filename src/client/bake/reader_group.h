@@ -17,8 +17,9 @@ struct ReaderPlace {
 };
 
 // The readers of one push. They never talk to each other: each writes a heartbeat into the farm's
-// summary cache, with all that it has done, and reads those of the others. A heartbeat is believed
-// only once it has been seen to change, so none of an earlier push can mislead.
+// summary cache, with all that it has done, and reads those of the others. The cache keeps the
+// heartbeats of earlier pushes too. So each reader draws a nonce, which the others echo, and it
+// believes only a heartbeat that has that echo.
 //
 // A reader that has been silent for `kPatience` is absent, and another takes over its share. So
 // readers may start at any time, or die and be run again. Any work may be done twice, which costs
@@ -72,7 +73,7 @@ class ReaderGroup final : public Readers {
     std::set<uint64_t> done;  // Steps, and steps for one share.
   };
   struct Peer {
-    std::optional<uint64_t> last_beat;  // Zero if it had no heartbeat.
+    uint64_t nonce = 0;  // The last that was heard, whether or not its heartbeat was believed.
     Heartbeat believed;
     FarmClient::Seconds silence{};  // It leaves out any time in which the farm did not answer.
   };
