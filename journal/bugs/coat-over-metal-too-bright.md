@@ -15,4 +15,4 @@ walk that loses that light.
 
 **Cost.** The table takes about 15 ms at each start.
 
-**Attempts to break it.** An independent review only reran the script, which holds.
+**Attempts to break it.** An independent review only reran the script, which holds. The figure at a roughness of 1 was [looked into later](roughest-coat-over-metal.md).

@@ -16,71 +16,130 @@ namespace {
 constexpr int kCosines = kLaneCount;
 constexpr int kRoughnesses = 7;
 constexpr int kEtas = 6;
-constexpr int kPhotons = 64;
+constexpr int kPhotons = 128;
 constexpr int kTries = 3;
 constexpr float kLeastCosine = 0.02f;
 constexpr float kMostAmplitude =
     (DielectricAlbedo::kMostEta - 1) / (DielectricAlbedo::kMostEta + 1);
 
-// One photon's numbers: four for its way in, and four for each try.
-using Numbers = std::array<std::array<float, 4>, 1 + kTries>;
+// A photon meets at most so many facets at one boundary. It then stays on the side that it is on.
+constexpr int kMostFacets = 8;
 
-// Both surfaces are isotropic, so all that matters of a direction is its cosine.
+// Four numbers for each facet.
+using BoundaryNumbers = std::array<std::array<float, 4>, kMostFacets>;
+struct Numbers {
+  BoundaryNumbers way_in;
+  std::array<std::array<float, 4>, kTries> metal;
+  std::array<BoundaryNumbers, kTries> way_out;
+};
+
+float alpha_of(float roughness) { return max(square(roughness), 1e-4f); }
+
+// The surfaces are isotropic, so all that matters of a direction is its cosine.
 VisibleFacets facets_at(Floats cosine, float roughness) {
-  cosine = clamp(cosine, kLeastCosine, 1);
-  return {{safe_sqrt(1 - square(cosine)), 0, cosine}, max(square(roughness), 1e-4f)};
+  return {{safe_sqrt(1 - square(cosine)), 0, cosine}, alpha_of(roughness)};
 }
 
-// What one facet does to a photon. The shares leave out the light that meets a second facet.
-struct Meeting {
-  Meeting(const VisibleFacets& facets, WideVec2 u) : m(facets.sample(u)) {
-    const WideVec3 wi = reflect(facets.wo(), m);
-    mirrored_cosine = wi.z;
-    mirrored = select(wi.z > 0, facets.unshadowed(wi), 0);
+// Light among the facets of the coat's boundary, which is a Smith surface (Heitz, Hanika, d'Eon and
+// Dachsbacher 2016). Up is always the side that the light is on.
+class Photon {
+ public:
+  Photon(Floats cosine, float roughness, float eta)
+      : roughness_(roughness), rise_(-cosine), eta_(eta) {}
+
+  Mask has_passed() const { return has_passed_; }
+  Floats cosine() const { return clamp(abs(rise_), kLeastCosine, 1); }
+
+  // Flies to the next facet, unless it gets clear of them all. Returns the share that it mirrors.
+  Floats meet_facet(const std::array<float, 4>& u) {
+    const Floats slant = sqrt(1 + square(alpha_of(roughness_)) * (1 / max(square(rise_), 1e-8f) - 1));
+    const Floats lambda = select(rise_ > 0, max(slant - 1, 1e-6f), -slant - 1) / 2;
+    height_ = height_ * elementary::exp(min(-elementary::log(1 - u[0]) / lambda, 30));
+    is_among_facets_ = is_among_facets_ && (rise_ <= 0 || height_ < 1);
+    const VisibleFacets facets = facets_at(-rise_, roughness_);
+    const WideVec3 m = facets.sample({u[1], u[2]});
+    mirrored_rise_ = reflect(facets.wo(), m).z;
+    passed_rise_ = -refract(facets.wo(), m, eta_).z;
+    return fresnel_dielectric(saturate(dot(facets.wo(), m)), eta_);
   }
 
-  Meeting(const VisibleFacets& facets, WideVec2 u, float eta) : Meeting(facets, u) {
-    const Floats fresnel = fresnel_dielectric(saturate(dot(facets.wo(), m)), eta);
-    const WideVec3 wi = refract(facets.wo(), m, eta);
-    mirrored = mirrored * fresnel;
-    passed_cosine = -wi.z;
-    passed = select(wi.z < 0 && fresnel < 1, (1 - fresnel) * facets.unshadowed(wi), 0);
+  // Leaves the facet that it has met, and goes on at random until it is clear.
+  Photon after(Mask passes, const BoundaryNumbers& numbers) const {
+    Photon next = *this;
+    next.leave_facet(passes);
+    for (int i = 1; i < kMostFacets && any(next.is_among_facets_); ++i)
+      next.leave_facet(next.meet_facet(numbers[i]) <= numbers[i][3]);
+    return next;
   }
 
-  WideVec3 m;
-  Floats mirrored;
-  Floats mirrored_cosine;
-  Floats passed;
-  Floats passed_cosine;
+ private:
+  void leave_facet(Mask passes) {
+    passes = passes && is_among_facets_;
+    rise_ = select(passes, passed_rise_, select(is_among_facets_, mirrored_rise_, rise_));
+    height_ = select(passes, 1 - height_, min(height_, 1));
+    eta_ = select(passes, 1 / eta_, eta_);
+    has_passed_ = (has_passed_ || passes) && !(has_passed_ && passes);
+  }
+
+  float roughness_;
+  Floats rise_;  // The cosine of its direction, which is negative while it falls.
+  Floats eta_;
+  Floats height_ = 1;  // The share of the surface that lies below it.
+  Mask is_among_facets_ = true;
+  Mask has_passed_ = false;
+  Floats mirrored_rise_ = 0;
+  Floats passed_rise_ = 0;
+};
+
+// What the boundary does to light. Both ways from the first facet are followed.
+struct Crossing {
+  // Of two directions it keeps one, in proportion to their shares.
+  struct Light {
+    void add(Floats more, Floats its_cosine, float u) {
+      share = share + more;
+      cosine = select(share * u < more, its_cosine, cosine);
+    }
+
+    Floats share = 0;
+    Floats cosine = 1;
+  };
+
+  Crossing(Floats cosine, float roughness, float eta, const BoundaryNumbers& numbers) {
+    Photon photon(cosine, roughness, eta);
+    const Floats mirrored = photon.meet_facet(numbers[0]);
+    for (const bool passes : {false, true}) {
+      const Photon end = photon.after(passes, numbers);
+      const Floats share = passes ? 1 - mirrored : mirrored;
+      passed.add(select(end.has_passed(), share, 0), end.cosine(), numbers[0][3]);
+      returned.add(select(end.has_passed(), 0, share), end.cosine(), numbers[0][3]);
+    }
+  }
+
+  Light passed;
+  Light returned;
 };
 
 // The lanes are the table's cosines.
 CoatEscape walk(std::span<const Numbers> photons, float metal, float coat, float eta) {
-  const VisibleFacets top = facets_at(gather([](int lane) { return node(lane, kCosines); }), coat);
+  const Floats outside = max(gather([](int lane) { return node(lane, kCosines); }), kLeastCosine);
   std::array<Floats, kTries> escaped{};
   std::array<Floats, kTries> tried{};
   Floats grazing = 0;
   for (const Numbers& numbers : photons) {
-    const Meeting entry(top, {numbers[0][0], numbers[0][1]}, eta);
-    Floats weight = entry.passed;
-    Floats cosine = entry.passed_cosine;
+    auto [weight, cosine] = Crossing(outside, coat, eta, numbers.way_in).passed;
     for (int i = 0; i < kTries; ++i) {
-      const auto [u0, u1, u2, u3] = numbers[1 + i];
       const VisibleFacets facets = facets_at(cosine, metal);
-      const Meeting below(facets, {u0, u1});
-      const Meeting above(facets_at(below.mirrored_cosine, coat), {u2, u3}, 1 / eta);
-      // Each surface gives that light back, as the lobes do.
-      weight = weight * below.mirrored /
-               (mirror_albedo(clamp(cosine, kLeastCosine, 1), metal) *
-                glass_albedo(clamp(below.mirrored_cosine, kLeastCosine, 1), coat, 1 / eta));
-      escaped[i] = escaped[i] + weight * above.passed;
-      tried[i] = tried[i] + weight * (above.passed + above.mirrored);
-      const Floats slant = 1 - saturate(dot(facets.wo(), below.m));
-      if (i > 0)
-        grazing =
-            grazing + weight * (above.passed + above.mirrored) * square(square(slant)) * slant;
-      weight = weight * above.mirrored;
-      cosine = above.mirrored_cosine;
+      const WideVec3 m = facets.sample({numbers.metal[i][0], numbers.metal[i][1]});
+      const WideVec3 up = reflect(facets.wo(), m);
+      // The metal gives back the light that meets a second facet, as its lobe does.
+      weight = weight * select(up.z > 0, facets.unshadowed(up), 0) / mirror_albedo(cosine, metal);
+      const Crossing above(clamp(up.z, kLeastCosine, 1), coat, 1 / eta, numbers.way_out[i]);
+      escaped[i] = escaped[i] + weight * above.passed.share;
+      tried[i] = tried[i] + weight;
+      const Floats slant = 1 - saturate(dot(facets.wo(), m));
+      if (i > 0) grazing = grazing + weight * square(square(slant)) * slant;
+      weight = weight * above.returned.share;
+      cosine = above.returned.cosine;
     }
   }
   const auto share = [](Floats part, Floats whole) { return select(whole > 0, part / whole, 1); };
@@ -95,8 +154,13 @@ CoatEscape walk(std::span<const Numbers> photons, float metal, float coat, float
 std::vector<CoatEscape> integrate() {
   std::array<Numbers, kPhotons> photons;
   for (uint32_t photon = 0; photon < kPhotons; ++photon) {
-    for (uint32_t group = 0; group <= kTries; ++group)
-      photons[photon][group] = Sampler(0, 0, 0, photon).draw(group);
+    uint32_t group = 0;
+    const auto draw = [&](auto& list) {
+      for (std::array<float, 4>& four : list) four = Sampler(0, 0, 0, photon).draw(group++);
+    };
+    draw(photons[photon].way_in);
+    draw(photons[photon].metal);
+    for (BoundaryNumbers& numbers : photons[photon].way_out) draw(numbers);
   }
   std::vector<CoatEscape> table;
   for (int e = 0; e < kEtas; ++e) {

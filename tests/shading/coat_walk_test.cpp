@@ -39,26 +39,7 @@ class Slab {
     return bands;
   }
 
-  // The share of all the light that comes back from a metal. A photon that meets a second facet is
-  // sent at the boundary afresh, and so is not lost.
-  double reflect_from_metal(Vec3d toward_light) {
-    int returned = 0;
-    for (int i = 0; i < kPhotons; ++i) {
-      Vec3d ray = cross_boundary(-toward_light, eta_);
-      while (ray.z < 0 && uniform_() < albedo_ + (1 - albedo_) * std::pow(1 + ray.z, 5))
-        ray = -cross_boundary({-ray.x, -ray.y, ray.z}, 1 / eta_);
-      returned += ray.z > 0 ? 1 : 0;
-    }
-    return static_cast<double>(returned) / kPhotons;
-  }
-
  private:
-  Vec3d cross_boundary(Vec3d ray, double eta) {
-    while (true) {
-      if (const Vec3d out = meet_boundary(ray, eta); out.z != 0) return out;
-    }
-  }
-
   bool survives(Vec3d ray) { return uniform_() < std::exp(-depth_ / std::abs(ray.z)); }
 
   Vec3d around_normal(double theta) {
@@ -99,6 +80,71 @@ class Slab {
   double alpha_;
   double eta_;
   double depth_;
+  Uniform uniform_;
+};
+
+// A clear slab whose boundary loses nothing. A photon goes from facet to facet of a Smith surface
+// until it leaves on either side (Heitz, Hanika, d'Eon and Dachsbacher 2016).
+class LosslessSlab {
+ public:
+  LosslessSlab(double alpha, double eta) : alpha_(alpha), eta_(eta) {}
+
+  // The share of the light that comes back from a Lambertian base, or from a smooth metal.
+  double reflect_from(double albedo, bool is_metal, Vec3d toward_light) {
+    int returned = 0;
+    for (int i = 0; i < kPhotons; ++i) {
+      Vec3d ray = cross(-toward_light, eta_);
+      while (ray.z < 0 &&
+             uniform_() < albedo + (is_metal ? (1 - albedo) * std::pow(1 + ray.z, 5) : 0)) {
+        const Vec3d up = is_metal ? Vec3d{ray.x, ray.y, -ray.z} : at_height(std::sqrt(uniform_()));
+        ray = -cross(-up, 1 / eta_);
+      }
+      returned += ray.z > 0 ? 1 : 0;
+    }
+    return static_cast<double>(returned) / kPhotons;
+  }
+
+ private:
+  Vec3d at_height(double z) {
+    const double phi = 2 * pi * uniform_();
+    const double across = std::sqrt(std::max(0.0, 1 - z * z));
+    return {across * std::cos(phi), across * std::sin(phi), z};
+  }
+
+  // One that a ray sees, even if it is rising.
+  Vec3d facet(Vec3d ray) {
+    const Vec3d back = normalize(Vec3d{-ray.x * alpha_, -ray.y * alpha_, -ray.z});
+    const Vec3d half = back + at_height(1 - uniform_() * (1 + back.z));
+    return normalize(Vec3d{half.x * alpha_, half.y * alpha_, half.z});
+  }
+
+  // For a ray that comes from above. `height` is the share of the surface that lies below it. The
+  // world is turned over whenever the ray goes through, so that it is always on the upper side.
+  Vec3d cross(Vec3d ray, double eta) {
+    double side = 1;
+    for (double height = 1;;) {
+      const double slant = std::sqrt(1 + alpha_ * alpha_ * (1 / (ray.z * ray.z) - 1));
+      const double lambda = (std::copysign(slant, ray.z) - 1) / 2;
+      height *= std::pow(1.0 - uniform_(), -1 / lambda);
+      if (ray.z > 0 && !(height < 1)) return ray * side;
+      const Vec3d m = facet(ray);
+      const double cos_in = -dot(ray, m);
+      const double cos_out = std::sqrt(std::max(0.0, 1 - (1 - cos_in * cos_in) / (eta * eta)));
+      const double s = (cos_in - eta * cos_out) / (cos_in + eta * cos_out);
+      const double p = (eta * cos_in - cos_out) / (eta * cos_in + cos_out);
+      if (uniform_() < (s * s + p * p) / 2) {
+        ray = normalize(ray + m * (2 * cos_in));
+      } else {
+        ray = normalize(m * cos_out - (ray + m * cos_in) / eta);
+        height = 1 - height;
+        eta = 1 / eta;
+        side = -side;
+      }
+    }
+  }
+
+  double alpha_;
+  double eta_;
   Uniform uniform_;
 };
 
@@ -161,7 +207,7 @@ TEST(CoatWalk, ARoughCoatDarkensASmoothMetal) {
                                            .coat_roughness = roughness};
         const Vec3f wo = direction_at(cosine);
         const double walked =
-            Slab(color, square(roughness), 1.5, 0).reflect_from_metal(to_double(wo));
+            LosslessSlab(square(roughness), 1.5).reflect_from(color, true, to_double(wo));
         const Bands closed = reflect_by_bsdf(LoneBsdf(surface, wo, true));
         EXPECT_NEAR((closed[0] + closed[1] + closed[2]) / walked, 1, 0.07)
             << "roughness " << roughness << ", color " << color << ", cosine " << cosine;
@@ -182,11 +228,28 @@ TEST(CoatWalk, ACoatOverMetalIsCloseForALowViewerAndAHighIndex) {
                                            .coat_ior = eta};
         const Vec3f wo = direction_at(cosine);
         const double walked =
-            Slab(0.5, square(roughness), eta, 0).reflect_from_metal(to_double(wo));
+            LosslessSlab(square(roughness), eta).reflect_from(0.5, true, to_double(wo));
         const Bands closed = reflect_by_bsdf(LoneBsdf(surface, wo, true));
         EXPECT_NEAR((closed[0] + closed[1] + closed[2]) / walked, 1, roughness == 0 ? 0.02 : 0.1)
             << "eta " << eta << ", roughness " << roughness << ", cosine " << cosine;
       }
+    }
+  }
+}
+
+TEST(CoatWalk, TheRoughestCoatOverADarkBaseIsClose) {
+  for (const bool is_metal : {false, true}) {
+    for (const float cosine : {0.95f, 0.6f, 0.3f, 0.1f}) {
+      const SurfaceParameters surface = {.base_color = Rgb::gray(0.1f),
+                                         .metalness = is_metal ? 1.0f : 0.0f,
+                                         .roughness = 0,
+                                         .coat_weight = 1,
+                                         .coat_roughness = 1};
+      const Vec3f wo = direction_at(cosine);
+      const double walked = LosslessSlab(1, 1.5).reflect_from(0.1, is_metal, to_double(wo));
+      const Bands closed = reflect_by_bsdf(LoneBsdf(surface, wo, true));
+      EXPECT_NEAR((closed[0] + closed[1] + closed[2]) / walked, 1, 0.2)
+          << "metal " << is_metal << ", cosine " << cosine;
     }
   }
 }
