@@ -52,7 +52,8 @@ class Photon {
 
   // Flies to the next facet, unless it gets clear of them all. Returns the share that it mirrors.
   Floats meet_facet(const std::array<float, 4>& u) {
-    const Floats slant = sqrt(1 + square(alpha_of(roughness_)) * (1 / max(square(rise_), 1e-8f) - 1));
+    const Floats slant =
+        sqrt(1 + square(alpha_of(roughness_)) * (1 / max(square(rise_), 1e-8f) - 1));
     const Floats lambda = select(rise_ > 0, max(slant - 1, 1e-6f), -slant - 1) / 2;
     height_ = height_ * elementary::exp(min(-elementary::log(1 - u[0]) / lambda, 30));
     is_among_facets_ = is_among_facets_ && (rise_ <= 0 || height_ < 1);
