@@ -23,6 +23,18 @@ class LightsInOnePlace(FloorTest):
         for lights, times in (([elsewhere, RECTANGLE], 1), ([RECTANGLE, elsewhere], 1), ([RECTANGLE, turned, turned], 3)):
             self.assert_mean(self.irradiance(self.floor(), *lights, spp=256), times * once)
 
+    def test_so_do_the_triangles_of_one_light_that_lie_in_one_another(self):
+        where = translate(0, 1, 0) @ scale(2)
+
+        def light(*shapes):
+            firsts = numpy.cumsum([0, *(len(shape.positions) for shape in shapes)])
+            triangles = numpy.concatenate([shape.triangles[:, ::-1] + first for shape, first in zip(shapes, firsts)])
+            positions = moved(where, numpy.concatenate([shape.positions for shape in shapes]))
+            return {"type": "mesh", "positions": positions, "triangles": triangles, "radiance": 1}
+
+        once = self.irradiance(self.floor(), light(square()), spp=256)
+        self.assert_mean(self.irradiance(self.floor(), light(square(), square(), square(3)), spp=256), 3 * once)
+
     def test_twin_balls_and_disks_do_too(self):
         for kind in ("sphere", "disk"):
             light = {"type": kind, "center": LAMP, "radius": 0.8, "radiance": 1}

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "geometry/overlap.h"
 
 namespace ferry {
 namespace {
@@ -159,7 +160,6 @@ std::vector<AreaLightHit> AreaLights::twins_of(const Ray& ray, const AreaLightHi
   const auto shines = [&](const AreaLightHit& hit) {
     return !is_black(surface({ray.origin}, ray.direction, hit).emission.radiance);
   };
-  const auto light_of = [&](const AreaLightHit& hit) { return finish_of_[hit.emitter]; };
   std::vector<AreaLightHit> twins;
   visit_hits(ray, first.distance * kBeyondMargins, [&](AreaLightHit hit) {
     if (hit.emitter != first.emitter && !is_shaded(ray, hit, first.distance) && shines(hit))
@@ -167,12 +167,21 @@ std::vector<AreaLightHit> AreaLights::twins_of(const Ray& ray, const AreaLightHi
     return Walk::kContinue;
   });
   // A ray along the edge between two triangles of one light meets both, and must count only one.
+  const auto are_neighbours = [&](const AreaLightHit& a, const AreaLightHit& b) {
+    if (finish_of_[a.emitter] != finish_of_[b.emitter]) return false;
+    const auto corners = [&](auto& hit) { return triangles_[hit.emitter - first_triangle()].corners; };
+    const ExactCorners own = exactly(corners(a));
+    const Vec3d point = interpolate(own, barycentric_weights(ray, corners(a)));
+    return !covers(exactly(corners(b)), well_inside(own, point), doubled_area(own));
+  };
   std::ranges::sort(twins, {}, &AreaLightHit::emitter);
-  const auto of_one_light = [&](auto& a, auto& b) { return light_of(a) == light_of(b); };
-  twins.erase(std::unique(twins.begin(), twins.end(), of_one_light), twins.end());
-  std::erase_if(twins,
-                [&](auto& twin) { return light_of(twin) == light_of(first) && shines(first); });
-  return twins;
+  std::vector<AreaLightHit> counted;
+  for (const AreaLightHit& twin : twins) {
+    const auto is_beside = [&](const AreaLightHit& other) { return are_neighbours(other, twin); };
+    if (!(is_beside(first) && shines(first)) && std::ranges::none_of(counted, is_beside))
+      counted.push_back(twin);
+  }
+  return counted;
 }
 
 bool AreaLights::occludes(const Ray& ray, float distance) const {
