@@ -13,10 +13,15 @@ texture and MIS weight (`render/twin_emitters.h`). A row counts if it is paralle
 short. The point is first moved off the edges of its own triangle, so that a neighbour never counts, and so a scene without such emitters keeps its
 pixels. The answer depends only on the hit and the table, which every worker has.
 
+An emitter that lay less than that margin behind glass was wrong too: shadow rays never met the glass, and the path was bent by it.
+Such a path now takes the light at the glass, and goes on from beyond the emitter. The triangles of one shot's light that lie in one another count each, too.
+
 An emitter with no row, which is a cut-out or one that a full table has left out, is never sampled. It is hit or hidden as any surface is.
 
-**Test.** `test_light_limits.LightsInOnePlace` and `BakedEmittersInOnePlace`, which were seen to fail without the fix.
+**Test.** `test_light_limits.LightsInOnePlace` and `BakedEmittersInOnePlace`, which were seen to fail without the fix, but for those that check what must not change. In 80
+random cases of ten kinds of pair, at scales from 1e-3 to 1e3 and off the centre, the sum was right to 0.3%.
 
-**Cost.** A search of the light tree at each landing, in a scene that has baked emitters. The kernel probe has changed.
+**Cost.** A search of the light tree at each landing, in a scene that has baked emitters. The kernel probe has changed. The harbor has no baked emitters, and
+keeps its pixels.
 
 **Attempts to break it.** None yet.

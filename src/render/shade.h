@@ -50,7 +50,9 @@ class Shader {
   void through_media(Packet& packet, Shade shade_landings);
   void shade_sky(const Packet& packet);
   void shade_shot_lights(Packet& packet);
-  bool find_twins(const Packet& packet, int lane, const LandingPlace& place);
+  bool find_twins(const Packet& packet, int lane, LandingPlace& place);
+  Mask find_twins(const Packet& packet, const PerLane<HitTriangle>& triangles,
+                  SurfacePoints& points);
   void add_twin_lights(const Packet& packet, int lane) const;
   template <typename Shade>
   void with_triangles(std::span<Landing* const> batch, Shade shade_packet);

@@ -30,11 +30,20 @@ bool lies_in(const EmissiveTriangle& row, const LandingPlace& place, const PathR
   const double margin =
       shadow_margin(reach_of(p), p[0] - to_double(path.last_vertex())) + row.slack.value();
   if (depth > margin || depth < -max<double>(margin, place.margin)) return false;
-  const double clear = dot(place.point.position - p[0], start > 0 ? normal : -normal);
-  if (place.transmits && clear > place.point.clearance) return false;
-  const Vec3d point = place.triangle != nullptr ? well_inside(in_world(*place.triangle), place.point.position)
-                                                : place.point.position;
+  const Vec3d point = place.triangle != nullptr
+                          ? well_inside(in_world(*place.triangle), place.point.position)
+                          : place.point.position;
   return covers(p, point, to_double(place.point.normal));
+}
+
+// Zero if the point's own clearance takes a ray past the row.
+float clearance_past(const EmissiveTriangle& row, const SurfacePoint& point, const PathRay& path) {
+  const ExactCorners p = exactly(row.corners);
+  const Vec3d normal = normalize(doubled_area(p));
+  const double height = dot(point.position - p[0], normal);
+  const double depth = dot(to_double(path.ray.direction), normal) < 0 ? height : -height;
+  if (depth <= point.clearance) return 0;
+  return to_float(depth / kLeastCosine) + point.clearance + row.slack.value();
 }
 
 bool is_off_camera(const ObjectRules& rules, NameKey object) {
@@ -55,7 +64,12 @@ std::vector<TwinEmitter> twin_emitters(const Frame& frame, const PathRay& path, 
         if ((hit.is_triangle() && row.id == hit.id) || !lies_in(row, place, path, hit.distance))
           return;
         if (path.bounce == 0 && is_off_camera(frame.objects, row.object)) return;
+        // A ray that goes on through the surface would meet this row a second time. One that light
+        // sampling has no share in can leave the row until then.
+        const float clearance = place.transmits ? clearance_past(row, place.point, path) : 0;
+        if (clearance > 0 && path.kind() != RayKind::kSpread) return;
         TwinEmitter& twin = twins.emplace_back();
+        twin.clearance = clearance;
         twin.emission.radiance = frame.lights.baked_emission(row.emission);
         if (path.kind() == RayKind::kSpread) {
           twin.emission.pdf = frame.lights.triangle_pdf(path.receiver(), path.ray.direction,

@@ -11,7 +11,7 @@ namespace ferry {
 struct LandingPlace {
   SurfacePoint point;
   const HitTriangle* triangle = nullptr;  // Null on one of the shot's lights.
-  // The next ray may go through the surface, and will then itself meet what lies clear of it.
+  // The next ray may go through the surface.
   bool transmits = false;
   // One of the shot's lights takes the place of whatever lies up to this far in front of it.
   float margin = 0;
@@ -20,6 +20,7 @@ struct LandingPlace {
 struct TwinEmitter {
   Emission emission;  // Before its texture.
   LightOrigin origin;
+  float clearance = 0;  // The least with which a ray that goes on will not meet it again.
 };
 
 // The twins that shine toward the path, in an order that depends on the frame alone.

@@ -72,6 +72,7 @@ class Lights {
   Rgb baked_emission(Rgb emission) const { return scaled_light(emission, baked_factor_); }
   // For a ray that hit a baked triangle that emits. Zero if the table does not have it.
   float triangle_pdf(const Receiver& from, Vec3f direction, float distance, TriangleId id) const;
+  bool has_rows() const { return !table_.empty(); }
   // Calls `visit` with at least each row that is sampled, and that comes within `reach` of the
   // point, beside what the row's own size and slack add to a shadow ray's margin.
   void visit_rows_near(Vec3f point, float reach, auto visit) const {

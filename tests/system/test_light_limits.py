@@ -6,7 +6,7 @@ import re
 import numpy
 from farm import FarmTest
 from harness import write_exr
-from made_scenes import Gltf, MadeSceneTest, camera, cube, glass, lambert, moved, rotate, scale, square, translate
+from made_scenes import Gltf, MadeSceneTest, camera, cube, glass, lambert, moved, rotate, scale, square, translate, with_speck_opposite
 from test_direct_light import LAMP, PANEL, FloorTest, from_panel
 
 RECTANGLE = {"type": "rectangle", "center": LAMP, "edge_u": 2 * PANEL[:3, 2], "edge_v": 2 * PANEL[:3, 0], "radiance": 7}
@@ -105,6 +105,22 @@ class BakedEmittersInOnePlace(FloorTest):
         del pane["extensions"]["KHR_materials_volume"]
         for material in (lambert(0), pane):
             self.assert_light(self.panel().add(square(), material, self.WHERE @ scale(1.5)), lambda u, v: 1)
+
+    def test_one_that_lies_a_rounding_behind_glass_counts_once(self):
+        """Far from the centre a shadow ray stops short by 2e-4, and so never meets the glass."""
+        far = translate(1000, 0, 0)
+        where = far @ translate(0, 1, 0) @ scale(2)
+
+        def light(*covers):
+            scene = with_speck_opposite(Gltf(), far).add(square(), lambert(0.5), far @ scale(2))
+            scene.add(square().inside_out(), lambert(0, 1), where)
+            for cover in covers:
+                scene.add(square().inside_out(), cover, translate(0, -5e-5, 0) @ where)
+            return self.irradiance(scene, where=far, spp=256, bounces=2).mean()
+
+        bare = light()
+        for cover in (glass(), glass(0.3)):
+            self.assertAlmostEqual(light(cover) / bare, 1, delta=0.01)
 
     def test_a_shots_light_that_lies_in_one(self):
         light = {"type": "rectangle", "center": self.WHERE[:3, 3], "radiance": 2}

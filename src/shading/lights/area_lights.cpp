@@ -169,7 +169,9 @@ std::vector<AreaLightHit> AreaLights::twins_of(const Ray& ray, const AreaLightHi
   // A ray along the edge between two triangles of one light meets both, and must count only one.
   const auto are_neighbours = [&](const AreaLightHit& a, const AreaLightHit& b) {
     if (finish_of_[a.emitter] != finish_of_[b.emitter]) return false;
-    const auto corners = [&](auto& hit) { return triangles_[hit.emitter - first_triangle()].corners; };
+    const auto corners = [&](auto& hit) {
+      return triangles_[hit.emitter - first_triangle()].corners;
+    };
     const ExactCorners own = exactly(corners(a));
     const Vec3d point = interpolate(own, barycentric_weights(ray, corners(a)));
     return !covers(exactly(corners(b)), well_inside(own, point), doubled_area(own));
