@@ -130,6 +130,7 @@ size_t Job::count_relying_on(WorkerNumber worker) const {
 void Job::hear(WorkerNumber worker, const pb::JobReport& report) {
   if (reports_.hear(worker, report)) {
     if (is_open()) film_->hear(worker, report);
+    ++states_revision_;
     unpublished_ = unrecorded_ = true;
     audited_at_ = 0;
   }
@@ -143,7 +144,7 @@ void Job::hear(WorkerNumber worker, const pb::JobReport& report) {
     stuck_.try_emplace(worker, BlobId{}, context_.runtime.now()).first->second.first =
         blob_id(report.waiting_for());
   }
-  if (!report.failure().empty()) end(pb::JobRecord::FAILED, report.failure());
+  if (!report.failure().empty()) end(pb::JobRecord::FAILED, report.failure(), report.bad_input());
 }
 
 void Job::forget_worker(WorkerNumber worker) { hear(worker, {}); }
@@ -159,6 +160,10 @@ bool Job::review(const Job* refined) {
   incidents_.review(tracing_ && !is_ending(), intended_);
   if (!tracing_ || film_->is_started()) std::string().swap(shot_text_);
   const bool has_news = review_keepers();
+  // A keeper waits for any state that it is told to inherit, so it must hear when that has gone.
+  const uint64_t refined_states = refined != nullptr ? refined->states_revision_ : 0;
+  if (refined_states != refined_states_revision_) unpublished_ = true;
+  refined_states_revision_ = refined_states;
   // Publishing more often than workers send heartbeats would be wasted.
   const Duration period =
       std::max<Duration>(kPublishPeriod, heartbeat_spacing(membership_.up().size()));
@@ -291,11 +296,12 @@ void Job::save(std::optional<std::vector<uint32_t>> counts) {
                           }));
 }
 
-void Job::end(pb::JobRecord::Ending ending, const std::string& failure) {
+void Job::end(pb::JobRecord::Ending ending, const std::string& failure, bool is_bad_input) {
   if (is_ending()) return;
   intend_ending(ending);
   // Cut between characters: a record that is not UTF-8 could never be read back.
   intended_.set_failure(fmt::format("{:.1000}", failure));
+  intended_.set_bad_input(is_bad_input);
 
   save(std::nullopt);
 }
@@ -421,6 +427,7 @@ pb::JobInfo Job::info(bool in_detail) const {
   info.set_reason(is_spoilt ? info.unfetchable() : reason());
   info.set_stalled(needs_tracing() && !is_paused() && !stalls_.reason().empty());
   info.set_progress(record_.progress());
+  info.set_bad_input(record_.bad_input());
   switch (record_.ending()) {
     case pb::JobRecord::DONE: info.set_state(pb::JobInfo::DONE); break;
     case pb::JobRecord::CANCELLED: info.set_state(pb::JobInfo::CANCELLED); break;

@@ -88,7 +88,7 @@ class Job {
   void inherit_patches(const Patches& earlier) { film_->patches().inherit(earlier); }
   bool was_ever_dealt() const { return dealt_at_ != Instant{}; }
   // Does nothing if the job is already ending.
-  void end(pb::JobRecord::Ending ending, const std::string& failure);
+  void end(pb::JobRecord::Ending ending, const std::string& failure, bool is_bad_input = false);
   // Adds this job's cancellation to `writes`. Call the returned function once they have committed.
   std::function<void()> supersede(uint32_t successor, Election::Writes& writes);
   // The job that was submitted to supersede this one, even after it had ended, or zero.
@@ -147,6 +147,8 @@ class Job {
   std::string view_;
   std::string unreadable_;  // Why this version cannot read its record, if it cannot.
   JobId refined_ = 0;
+  uint64_t states_revision_ = 1;  // Rises whenever a worker reports other states of its tiles.
+  uint64_t refined_states_revision_ = 0;  // That of the refined job, or zero if there is none.
   uint32_t next_try_ = 0;
   pb::JobRecord record_;
   pb::JobRecord intended_;  // What `record_` will be once the writes under way have committed.

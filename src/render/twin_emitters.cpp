@@ -1,0 +1,85 @@
+#include "render/twin_emitters.h"
+
+#include "geometry/overlap.h"
+
+namespace ferry {
+namespace {
+
+// Surfaces at a greater angle only cross, and hide nothing of each other but a line.
+constexpr double kLeastCosine = 0.99;
+
+ExactCorners in_world(const HitTriangle& triangle) {
+  ExactCorners p = exactly(triangle.region->corners(*triangle.triangle));
+  if (triangle.pose == nullptr) return p;
+  const Transform to_world = triangle.pose->to_world();
+  for (Vec3d& corner : p) corner = to_world.point(corner);
+  return p;
+}
+
+bool lies_in(const EmissiveTriangle& row, const LandingPlace& place, const PathRay& path,
+             float distance) {
+  const ExactCorners p = exactly(row.corners);
+  const Vec3d normal = normalize_or(doubled_area(p), Vec3d{});
+  if (!(abs(dot(normal, to_double(place.point.normal))) > kLeastCosine)) return false;
+  const double start = dot(to_double(path.ray.origin) - p[0], normal);
+  const double rate = dot(to_double(path.ray.direction), normal);
+  if (start * rate >= 0 || (start < 0 && row.both_sides == 0)) return false;
+
+  // By the hit's own distance, since that is what would block a shadow ray.
+  const double depth = abs(start) - abs(rate) * distance;
+  const double margin =
+      shadow_margin(reach_of(p), p[0] - to_double(path.last_vertex())) + row.slack.value();
+  if (depth > margin || depth < -max<double>(margin, place.margin)) return false;
+  const Vec3d point = place.triangle != nullptr
+                          ? well_inside(in_world(*place.triangle), place.point.position)
+                          : place.point.position;
+  return covers(p, point, to_double(place.point.normal));
+}
+
+// Zero if the point's own clearance takes a ray past the row.
+float clearance_past(const EmissiveTriangle& row, const SurfacePoint& point, const PathRay& path) {
+  const ExactCorners p = exactly(row.corners);
+  const Vec3d normal = normalize(doubled_area(p));
+  const double height = dot(point.position - p[0], normal);
+  const double depth = dot(to_double(path.ray.direction), normal) < 0 ? height : -height;
+  if (depth <= point.clearance) return 0;
+  return to_float(depth / kLeastCosine) + point.clearance + row.slack.value();
+}
+
+bool is_off_camera(const ObjectRules& rules, NameKey object) {
+  const ObjectFilter* filter = rules.camera_filter();
+  return rules.is_holdout(object) || (filter != nullptr && filter->ignores(object));
+}
+
+}  // namespace
+
+std::vector<TwinEmitter> twin_emitters(const Frame& frame, const PathRay& path, const Hit& hit,
+                                       const LandingPlace& place) {
+  const Vec3f position = to_float(place.point.position);
+  const float margin = shadow_margin(abs(position), position - path.last_vertex());
+  std::vector<TwinEmitter> twins;
+  frame.lights.visit_rows_near(
+      position, 2 * margin + place.margin + place.point.clearance,
+      [&](const EmissiveTriangle& row) {
+        if ((hit.is_triangle() && row.id == hit.id) || !lies_in(row, place, path, hit.distance))
+          return;
+        if (path.bounce == 0 && is_off_camera(frame.objects, row.object)) return;
+        // A ray that goes on through the surface would meet this row a second time. One that light
+        // sampling has no share in can leave the row until then.
+        const float clearance = place.transmits ? clearance_past(row, place.point, path) : 0;
+        if (clearance > 0 && path.kind() != RayKind::kSpread) return;
+        TwinEmitter& twin = twins.emplace_back();
+        twin.clearance = clearance;
+        twin.emission.radiance = frame.lights.baked_emission(row.emission);
+        if (path.kind() == RayKind::kSpread) {
+          twin.emission.pdf = frame.lights.triangle_pdf(path.receiver(), path.ray.direction,
+                                                        path.extras.span + hit.distance, row.id);
+        }
+        if (row.texture.texture == 0) return;
+        twin.origin.texture = &row.texture;
+        twin.origin.uv = interpolate(row.uvs, to_float(barycentric_weights(path.ray, row.corners)));
+      });
+  return twins;
+}
+
+}  // namespace ferry
