@@ -1,6 +1,7 @@
 """Faults of whole machines: their power, their clocks, and the version of Ferry that they run."""
 
 import contextlib
+import json
 import pathlib
 import signal
 import time
@@ -134,6 +135,18 @@ def start_as(nemesis, program):
     for node in nemesis.present("worker"):
         with FAULTS["kill"].act(nemesis, node):
             time.sleep(nemesis.dice.uniform(0, 2))
+
+    def all_have_joined():
+        """One that is refused exits, and systemd would start it again."""
+        for node in nemesis.present("worker"):
+            if not nemesis.nodes.is_running(node):
+                nemesis.nodes.restart(node)
+        time.sleep(2)
+        listing = nemesis.studio.call_unrecorded("status", ["--json"])["stdout"] or "{}"
+        up = [worker for worker in json.loads(listing).get("workers", []) if worker["up"]]
+        return len(up) == len(nemesis.present("worker"))
+
+    eventually(all_have_joined, UPGRADE_SECONDS)
 
 
 def is_accounted_for(studio, job):

@@ -11,6 +11,7 @@ import urllib.parse
 
 sys.path.append(str(pathlib.Path(__file__).resolve().parents[2] / "tests/system"))
 from clock import Clock
+from load import eventually
 from local_farm import LocalFarm, wait_until
 from mirror import Mirror
 from network import Network
@@ -67,7 +68,9 @@ class Nodes(LocalFarm):
     def down(self):
         """`ferry farm down` would not know the nodes whose commands have been altered."""
         if self.is_altered:
-            self.kill_all(self.processes("coordinator") + self.processes("worker"))
+            nodes = self.processes("coordinator") + self.processes("worker")
+            self.kill_all(nodes)
+            eventually(lambda: all(map(self.has_let_go, nodes)), 10)  # Or their cgroups would stay.
         super().down()
 
     def admit(self, names):
