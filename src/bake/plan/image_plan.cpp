@@ -31,7 +31,8 @@ ImagePlan::ImagePlan(ImageBaker& images, const BakeOptions& options, BakeBudget&
       tasks_(tasks),
       chunk_bytes_(std::bit_floor(
           clamp<uint64_t>(options.memory / 512, kMaxChunkBytes / 4, kMaxChunkBytes))),
-      keys_(images.keys()) {
+      keys_(images.keys()),
+      was_read_(keys_.size()) {
   FERRY_ASSERT(tasks.empty());
   std::vector<SharedFile> files;
   for (const AssetKey key : keys_) {
@@ -62,13 +63,17 @@ size_t ImagePlan::file_count() const {
   return keys_.size() - std::ranges::count(summary_keys_, BlobId{}, &SummaryKey::exact);
 }
 
+size_t ImagePlan::files_read() const {
+  return std::count(was_read_.begin(), was_read_.end(), true);
+}
+
 void ImagePlan::load(std::span<const size_t> tasks,
                      const std::function<void(size_t, const TexelImage&)>& visit) {
   std::vector<AssetKey> keys;
   for (const size_t task : tasks) keys.push_back(keys_[task]);
   images_.load(keys, budget_, [&](size_t place, AssetKind, const TexelImage& image) {
     BakeTask& task = tasks_[tasks[place]];
-    if (has_stamp(tasks[place])) ++files_read_;
+    was_read_[tasks[place]] = has_stamp(tasks[place]);
     const BakeTask known = task;
     task.digest = BlobId::of(bytes_of(image.texels));
     task.shape = shape_of(image);

@@ -23,7 +23,7 @@ class ImagePlan {
   uint64_t hash_of_copy() const;
   // These two count only images that have a stamp.
   size_t file_count() const;
-  size_t files_read() const { return files_read_; }
+  size_t files_read() const;
 
   // Completes the tasks of the images that have no stamp.
   void read_unstamped();
@@ -55,7 +55,7 @@ class ImagePlan {
   const std::vector<AssetKey> keys_;
   std::vector<SummaryKey> summary_keys_;
   std::vector<uint32_t> shares_;
-  std::atomic<size_t> files_read_ = 0;
+  std::vector<std::atomic<bool>> was_read_;  // For each file, however often.
 };
 
 }  // namespace ferry

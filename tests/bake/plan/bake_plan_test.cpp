@@ -211,6 +211,14 @@ TEST(BakePlan, ReadsAFileOnceIfItHasTheMemory) {
   EXPECT_EQ(files.readings, 67 + 3 + 1);  // The image that glows is needed before it is sent.
 }
 
+TEST(BakePlan, CountsAFileOnceHoweverOftenItIsRead) {
+  Files files;
+  add_farmland(files, 30);
+  Planned planned(files.scene, kSmallRegions);
+  planned.bake();
+  EXPECT_EQ(planned.plan.files_read(), planned.plan.file_count());
+}
+
 TEST(BakePlan, AfterAnEditReadsOnlyTheFilesNearIt) {
   CachingReaders readers;
   Files before;
