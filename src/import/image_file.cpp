@@ -30,7 +30,7 @@ ImageHeader probe_image(const ByteSource& file) {
     throw BadInput("{}: {} x {} is too large; the limits are {} a side and {} texels", file.name(),
                    header.width, header.height, kMaxImageSide, kMaxImageTexels);
   }
-  if (texels / kMaxTexelsPerByte > file.size()) {
+  if ((texels - min(texels, header.blank_texels)) / kMaxTexelsPerByte > file.size()) {
     throw BadInput("{}: is cut short: {} bytes cannot hold {} x {} texels", file.name(),
                    file.size(), header.width, header.height);
   }

@@ -31,7 +31,8 @@ inline constexpr ImageUse kColorImage{ImageUse::Kind::kColor, true};
 struct ImageHeader {
   uint32_t width = 0;
   uint32_t height = 0;
-  uint64_t memory = 0;  // About how much decoding needs at its peak, the result included.
+  uint64_t memory = 0;        // About how much decoding needs at its peak, the result included.
+  uint64_t blank_texels = 0;  // Those for which the file has no data.
 };
 
 // Reads no texels.

@@ -202,6 +202,12 @@ TEST(ImageFile, AMissingFileIsNamed) {
               ThrowsMessage<BadInput>(HasSubstr("no/such.png")));
 }
 
+TEST(ImageFile, AnExrThatIsCroppedToOneTexelIsNotTakenToBeCutShort) {
+  const Bytes file =
+      encode_exr({.width = 8192, .height = 8192, .window = {0, 0, 1, 1}, .channels = {{"Y", {1}}}});
+  EXPECT_EQ(probe_image(ByteSource::of_memory(file, "a.exr")).width, 8192);
+}
+
 TEST(ImageFile, AnExrIsItsDisplayWindowWhateverItsDataWindow) {
   const TexelImage cropped = decode(
       encode_exr({.width = 4, .height = 3, .window = {1, 1, 3, 2}, .channels = {{"Y", {1, 2}}}}));

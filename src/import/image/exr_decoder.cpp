@@ -118,8 +118,9 @@ ImageHeader probe(const ByteSource& file) {
     const auto [width, height] = size_of(header.displayWindow());
     const auto [data_width, data_height] = size_of(header.dataWindow());
     if (max(data_width, data_height) > kMaxImageSide) return ImageHeader{data_width, data_height};
-    return ImageHeader{width, height,
-                       decoding_memory(header, max(width, data_width), max(height, data_height))};
+    return ImageHeader{
+        width, height, decoding_memory(header, max(width, data_width), max(height, data_height)),
+        uint64_t{width} * height - uint64_t{min(width, data_width)} * min(height, data_height)};
   });
 }
 

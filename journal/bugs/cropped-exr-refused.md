@@ -1,0 +1,16 @@
+# An EXR that was cropped to a few texels was refused as cut short
+
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** none.
+
+**How it showed.** A file of 8,192 by 8,192 whose data window was one texel, as an autocrop leaves an empty tile, was refused. It was caused by [the
+fix of cropped files](cropped-exr-stretched.md).
+
+**Cause.** A file must have a byte for every 16,384 texels, and that counted the display window.
+
+**Fix.** Only the texels that the file has data for are counted.
+
+**Test.** `import.ImageFile.AnExrThatIsCroppedToOneTexelIsNotTakenToBeCutShort`. Such a file was seen to be refused without the fix.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.
