@@ -12,4 +12,5 @@
 
 **Cost.** The last byte of every PLY file is read at every push.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review saw that a file that was cut just after a decimal point had no warning. It has one now, and the test
+has that case.

@@ -260,7 +260,9 @@ SourceMesh read_ply(const std::filesystem::path& path, const std::filesystem::pa
 
 bool may_end_within_a_number(const std::filesystem::path& path) {
   const ByteSource file = ByteSource::of_file(path);
-  if (file.size() < 4 || std::isdigit(file.read(file.size() - 1, 1)[0]) == 0) return false;
+  if (file.size() < 4) return false;
+  if (const uint8_t last = file.read(file.size() - 1, 1)[0]; std::isdigit(last) == 0 && last != '.')
+    return false;
   InputStream input(path);
   return file.read(0, 1)[0] == 'p' && read_ply_header(input).format == PlyHeader::Format::kAscii;
 }

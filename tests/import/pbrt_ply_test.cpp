@@ -15,9 +15,11 @@ TEST_F(PbrtPly, ATextFileThatMayBeCutWithinItsLastNumberIsWarnedOf) {
   write("a.ply", file + "\n");
   load_world(shape);
   EXPECT_THAT(warnings, ::testing::IsEmpty());
-  write("a.ply", file);
-  load_world(shape);
-  EXPECT_THAT(warnings, ::testing::ElementsAre(::testing::HasSubstr("a.ply: its last line")));
+  for (const char* end : {"", "."}) {
+    write("a.ply", file + end);
+    load_world(shape);
+    EXPECT_THAT(warnings, ::testing::ElementsAre(::testing::HasSubstr("a.ply: its last line")));
+  }
 }
 
 }  // namespace

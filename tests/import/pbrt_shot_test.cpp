@@ -56,6 +56,11 @@ TEST_F(PbrtShot, TheScreenWindowSetsTheView) {
   EXPECT_THAT(warnings, ElementsAre());
 }
 
+TEST_F(PbrtShot, ACameraThatIsStretchedIsWarnedOf) {
+  load(R"(Scale 2 1 1 Camera "perspective" WorldBegin)");
+  EXPECT_THAT(warnings, ElementsAre(::testing::HasSubstr("stretches")));
+}
+
 TEST_F(PbrtShot, LampsTakeScaleAndPower) {
   load_world(R"(Translate 0 0 1
       LightSource "point" "rgb I" [1 2 3] "float scale" 2 "point3 from" [1 0 0]

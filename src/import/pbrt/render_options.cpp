@@ -122,6 +122,9 @@ void read_camera(Statement& statement, const Transform& to_world, Shot& shot,
   const double opens = statement.number("shutteropen", 0);
   camera.exposure *= std::abs(statement.number("shutterclose", 1) - opens);
 
+  if (std::abs(length(axes.x) / length(axes.y) - 1) > 0.01)
+    statement.warn(context,
+                   ": its transform stretches the picture, and its pixels are made square");
   const std::string& type = statement.type();
   const double aspect = static_cast<double>(shot.width) / shot.height;
   const double height = screen_height(statement, aspect, context) * length(axes.y);
