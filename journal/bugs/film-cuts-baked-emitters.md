@@ -17,4 +17,5 @@ with exit 1. A shadow ray is judged before it is known to arrive.
 
 **Attempts to break it.** None yet.
 
-The importers' fuzzers count any refusal of a baked scene as a finding. They now allow this one, since it depends on the shot.
+The importers' fuzzers count any refusal of a baked scene as a finding. They allow this one, since it depends on the shot, but the
+scene must then render under an exposure of 1e-30.

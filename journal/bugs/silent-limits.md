@@ -17,5 +17,5 @@ texels, or how near a lamp is to a surface, so [those are checked as rays find t
 **Cost.** Such a shot must lower its light or its exposure.
 
 **Attempts to break it.** An independent review reran the script. It found that [glTF's emitters were cut at
-1e9](film-cuts-baked-emitters.md), and fixed that with the rest of that entry. `test_shots` now excuses this refusal where it holds shots to
-the schema, which cannot express it.
+1e9](film-cuts-baked-emitters.md), and fixed that with the rest of that entry. The schema cannot express this refusal, so `test_shots` holds
+its brightest lights to the schema under a low exposure. It had excused the refusal of any shot, until another review tightened it.

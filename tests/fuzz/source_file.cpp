@@ -50,13 +50,17 @@ class SmallSink final : public SceneSink {
   uint64_t left_ = 20'000;
 };
 
-// So that a refusal is a finding, unless it is of more light than a picture holds. That depends on
-// the shot, and so no bake can refuse it.
-void trace_own(const Specimen& specimen) noexcept try {
-  specimen.trace();
-} catch (const BadInput& refusal) {
-  if (std::string_view(refusal.what()).find("a picture holds") == std::string_view::npos)
-    std::terminate();
+// So that a refusal is a finding. No bake can refuse more light than a picture holds, since that
+// depends on the shot. Such a scene must render at an exposure under which any float is dim.
+void trace_own(Specimen& specimen) noexcept {
+  try {
+    specimen.trace();
+  } catch (const BadInput& refusal) {
+    FERRY_ASSERT(std::string_view(refusal.what()).find("a picture holds") !=
+                 std::string_view::npos);
+    specimen.shot.camera.exposure = 1e-30;
+    specimen.trace();
+  }
 }
 
 }  // namespace

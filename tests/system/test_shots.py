@@ -12,6 +12,8 @@ GUIDE = (ROOT / "docs/shots.md").read_text()
 SCHEMA = json.loads((ROOT / "docs/shot.schema.json").read_text())
 EXAMPLES = [json.loads(text) for text in re.findall(r"```json\n(.*?)```", GUIDE, re.DOTALL)]
 VALIDATOR = jsonschema.Draft202012Validator(SCHEMA)
+# Above these, a light needs a low exposure.
+BLINDING = {"intensity": 1e13, "irradiance": 1e13, "radiance": 1e13, "exposure": 30}
 
 FLOOR = """
 LookAt 0 3 6  0 0 0  0 1 0
@@ -112,10 +114,14 @@ class Shots(FerryTest):
             for key, field in rule["properties"].items():
                 without = {name: value for name, value in record.items() if name != key}
                 changed = [record | {key: value} for value in edge_values(field)]
-                for shot in map(shot_of, [without, *changed]):
+                for variant in [without, *changed]:
+                    shot = shot_of(variant)
                     with self.subTest(shot=shot):
-                        # A schema cannot say that a crop must fit the frame, or multiply a light by the exposure.
-                        refusal = re.sub(".*(lie inside the .* frame|after the camera's exposure.*)\n", "", self.refusal(shot))
+                        # A schema cannot multiply a light by the exposure, or say that a crop must fit the frame.
+                        if "lights" in shot and key in BLINDING and numpy.max(variant.get(key, 0)) > BLINDING[key]:
+                            self.refusal(shot)
+                            shot["camera"] = {"exposure": 1e-16}
+                        refusal = re.sub(".*lie inside the .* frame\n", "", self.refusal(shot))
                         self.assertEqual(VALIDATOR.is_valid(shot), not refusal, refusal)
 
     def test_an_environment_turns_counter_clockwise_from_above(self):
