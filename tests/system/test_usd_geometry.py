@@ -196,7 +196,7 @@ class Geometry(UsdTest):
             'float[] primvars:skel:jointWeights = [1, 1, 1, 1] (elementSize = 1\ninterpolation = "vertex")',
             'uniform token[] skel:blendShapes = ["up"]\nrel skel:blendShapeTargets = <up>',
             "rel skel:skeleton = </figure/skeleton>",
-            f"normal3f[] normals = {[(1, 0, 0)] * 4}",
+            f"normal3f[] normals = {[(0.6, 0, 0.8)] * 4}",
             prim(
                 "BlendShape",
                 "up",
@@ -218,4 +218,4 @@ class Geometry(UsdTest):
         for time, expected in {0: {(0, 1)}, 1: {(x, y) for x in (1, 2, 3) for y in (1, 2)}}.items():
             albedo = self.albedo(stage, "--time", time)
             self.assertEqual({(x, y) for y in range(4) for x in range(8) if cell(albedo, x, y).any()}, expected)
-        numpy.testing.assert_allclose(cell(self.render(stage, aovs=["normal"])["normal.Z"], 0, 1), 1, atol=1e-3)
+        numpy.testing.assert_allclose(cell(self.render(stage, aovs=["normal"])["normal.Z"], 0, 1), 0.8, atol=1e-3)

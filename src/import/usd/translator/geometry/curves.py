@@ -8,7 +8,7 @@ from geometry.primvars import UV_FIELDS
 
 def read_curves(context, primvars, prim, scope, looks):
     """It is None if there are no curves."""
-    points, _ = points_of(context, prim, scope)
+    points = points_of(context, prim, scope)
     if not is_complete(context, prim, points, "curveVertexCounts"):
         return None
     counts = context.indices(prim, "curveVertexCounts")

@@ -121,7 +121,7 @@ def sphere_transforms(context, primvars, prim, scope):
     if prim.IsA(UsdGeom.Sphere):
         centres, radii = numpy.zeros((1, 3)), context.get(prim, "radius")
     else:
-        centres, _ = points_of(context, prim, scope)
+        centres = points_of(context, prim, scope)
         widths = primvars.built_in(prim, "widths")
         radii = widths.flattened().values[:, 0] / 2 if widths else 0.5
         if not len(centres):

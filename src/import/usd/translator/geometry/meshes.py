@@ -5,7 +5,7 @@ from pxr import Sdf, UsdGeom
 
 from composition.stage import ACTIVE_PRIMS
 from composition.targets import load_bindings
-from geometry.points import is_complete, points_of
+from geometry.points import is_complete, points_of, pose_normals, rig_of
 from geometry.primvars import UV_FIELDS, Primvar
 
 
@@ -24,7 +24,7 @@ def subsets_of(context, prim):
 
 def read_mesh(context, primvars, prim, scope, looks):
     """`looks` has the mesh's own, and then one for each of its subsets. It is None if the mesh is empty."""
-    points, is_posed = points_of(context, prim, scope)
+    points = points_of(context, prim, scope)
     if not is_complete(context, prim, points, "faceVertexCounts", "faceVertexIndices"):
         return None
     faces = Faces(context, prim, len(points))
@@ -41,11 +41,9 @@ def read_mesh(context, primvars, prim, scope, looks):
     }
     if scheme != "none":
         fields |= _subdivision_rules(context, prim)
-    elif normals := primvars.built_in(prim, "normals"):
-        # USD's Python cannot skin normals. A posed mesh that had them is shaded smoothly instead.
-        fields["normals"] = (
-            faces.smooth_normals(points, fields["left_handed"]) if is_posed else faces.fit(normals, 3)
-        )
+    elif normals := faces.fit(primvars.built_in(prim, "normals"), 3):
+        is_posed = rig_of(context, prim, scope)
+        fields["normals"] = _posed_normals(context, prim, scope, faces, normals) if is_posed else normals
 
     used = range(len(looks)) if parts is None else numpy.unique(parts).tolist()
     by_name = {}
@@ -63,6 +61,14 @@ def read_mesh(context, primvars, prim, scope, looks):
         }
         fields[field] = faces.merge(by_part, parts)
     return fields
+
+
+def _posed_normals(context, prim, scope, faces, normals):
+    values = normals["values"]
+    if "indices" not in normals:
+        return {"values": pose_normals(context, prim, scope, values, slice(None), faces.smooth_normals)}
+    values = pose_normals(context, prim, scope, values[normals["indices"]], faces.points, faces.smooth_normals)
+    return {"values": values, "indices": numpy.arange(len(values), dtype=numpy.uint32)}
 
 
 def _parts_of(context, prim, face_count):
@@ -147,7 +153,7 @@ class Faces:
             "indices": indices,
         }
 
-    def smooth_normals(self, points, left_handed):
+    def smooth_normals(self, points):
         """At each point, the sum of the normals of the corners there."""
         sizes = self.sizes.astype(numpy.int64)
         starts, lengths = numpy.repeat(numpy.cumsum(sizes) - sizes, sizes), numpy.repeat(sizes, sizes)
@@ -155,4 +161,4 @@ class Faces:
         before, here, after = (points[self.points[starts + (places + step) % lengths]] for step in (-1, 0, 1))
         normals = numpy.zeros_like(points)
         numpy.add.at(normals, self.points, numpy.cross(after - here, before - here))
-        return {"values": -normals if left_handed else normals}
+        return normals

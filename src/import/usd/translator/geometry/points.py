@@ -20,7 +20,10 @@ def is_complete(context, prim, points, *topology):
 
 
 def points_of(context, prim, scope):
-    """Returns the points, and whether a skeleton has moved them."""
+    return _posed(context, prim, scope, _unposed_points(context, prim))
+
+
+def _unposed_points(context, prim):
     attribute = UsdGeom.PointBased(prim).GetPointsAttr()
     points = context.value(attribute, Vt.Vec3fArray())
     has_velocities = prim.GetAttribute("velocities").HasAuthoredValue()
@@ -28,10 +31,42 @@ def points_of(context, prim, scope):
         points = UsdGeom.PointBased(prim).ComputePointsAtTime(context.time, context.time) or points
     if has_velocities or attribute.ValueMightBeTimeVarying():
         context.note_motion(prim)
-    rig = rig_of(context, prim, scope) if len(points) else None
-    if rig:
-        points = _posed(context, prim, *rig, Vt.Vec3fArray(points))
-    return numpy.asarray(points, numpy.float32).reshape(-1, 3), bool(rig)
+    return numpy.asarray(points, numpy.float32).reshape(-1, 3)
+
+
+def _posed(context, prim, scope, points):
+    if rig := len(points) and rig_of(context, prim, scope):
+        return _skinned(context, prim, *rig, _blended(context, prim, *rig, points)).astype(numpy.float32)
+    return points
+
+
+def pose_normals(context, prim, scope, normals, owners, smooth_normals):
+    """Each normal is at the point whose number is in `owners`. Blend shapes turn it as they turn the
+    surface's `smooth_normals(points)`, and joints as they turn that point's neighbourhood."""
+    rig = rig_of(context, prim, scope)
+    rest = _unposed_points(context, prim)
+    if (blended := _blended(context, prim, *rig, rest)) is not rest:
+        before, after = (_unit(smooth_normals(points))[owners] for points in (rest, blended))
+        # Two reflections make the least rotation from the one to the other.
+        normals = _reflected(_reflected(normals, before), _unit(before + after))
+    # At each point skinning is affine, so the images of an origin and of three axes give its matrix.
+    origin = _skinned(context, prim, *rig, numpy.zeros_like(rest))
+    step = abs(origin).max() + abs(rest).max() or 1
+    x, y, z = (
+        (_skinned(context, prim, *rig, numpy.broadcast_to(axis * step, rest.shape)) - origin) / step
+        for axis in numpy.identity(3)
+    )
+    faces = numpy.cross(y, z), numpy.cross(z, x), numpy.cross(x, y)
+    return sum(normals[:, axis, None] * faces[axis].astype(numpy.float32)[owners] for axis in range(3))
+
+
+def _unit(vectors):
+    lengths = numpy.sqrt((vectors * vectors).sum(axis=1, keepdims=True))
+    return vectors / numpy.where(lengths > 0, lengths, 1)
+
+
+def _reflected(vectors, normals):
+    return vectors - 2 * normals * (vectors * normals).sum(axis=1, keepdims=True)
 
 
 def rig_of(context, prim, scope):
@@ -70,25 +105,28 @@ def _transform_between(context, source, target):
     return compose(there, inverse_of(back))
 
 
-def _posed(context, prim, skeleton, skinning, pose, points):
+def _skinned(context, prim, skeleton, skinning, pose, points):
     """In the prim's own space."""
-    if pose.GetAnimQuery() and skinning.HasBlendShapes():
-        _add_blend_shapes(context, UsdSkel.BindingAPI(prim), skinning, pose.GetAnimQuery(), points)
     if not skinning.HasJointInfluences():
         return points
+    points = Vt.Vec3fArray.FromNumpy(numpy.ascontiguousarray(points, numpy.float32))
     if not skinning.ComputeSkinnedPoints(pose.ComputeSkinningTransforms(context.time), points, context.time):
         raise ValueError("its joint indices and weights do not fit its points and its skeleton")
     matrix = _transform_between(context, skeleton, prim)
     return sum(numpy.asarray(points)[:, axis, None] * matrix[axis, :3] for axis in range(3)) + matrix[3, :3]
 
 
-def _add_blend_shapes(context, binding, skinning, animation, points):
-    weights = animation.ComputeBlendShapeWeights(context.time)
+def _blended(context, prim, _, skinning, pose, points):
+    """It returns the very same array if there are no blend shapes."""
+    animation = pose.GetAnimQuery()
+    weights = animation and skinning.HasBlendShapes() and animation.ComputeBlendShapeWeights(context.time)
     if not weights:
-        return
+        return points
     if mapper := skinning.GetBlendShapeMapper():
         weights = mapper.Remap(weights)
-    shapes = UsdSkel.BlendShapeQuery(binding)
+    shapes = UsdSkel.BlendShapeQuery(UsdSkel.BindingAPI(prim))
     indices, offsets = shapes.ComputeBlendShapePointIndices(), shapes.ComputeSubShapePointOffsets()
+    points = Vt.Vec3fArray.FromNumpy(points)
     if not shapes.ComputeDeformedPoints(*shapes.ComputeSubShapeWeights(weights), indices, offsets, points):
         raise ValueError("its blend shapes do not fit its points")
+    return numpy.asarray(points)
