@@ -13,4 +13,5 @@ exporter's option.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review exported a glass ball from Blender 4.5 with MaterialX, and its picture's mean was within 1% of
+Cycles'.

@@ -14,4 +14,5 @@ the same mean to four digits.
 
 **Cost.** If a later Blender mends this, the correction will need a last version.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review exported 23 small scenes from Blender 4.5 in metres and in centimetres, with suns, points, spots, area
+lights, instanced lamps, a sky, depth of field and clipping. Wherever they rendered, the two pictures' means agreed to 1%.

@@ -14,4 +14,5 @@ unless that only gives a colour.
 
 **Cost.** Such a file is decoded once for each channel.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review displaced by the green, blue and alpha of PNG and EXR files, and of a grey PNG with alpha, with a
+scale and a bias, and with values from -3 to 2. Every height was within 0.005 of the file's.

@@ -15,4 +15,7 @@ and its ancestors' clips. A prototype that depends on a collection, or on anythi
 
 **Cost.** Stages with instances have new scene ids. Skinned prototypes are posed twice.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review rendered 70 random stages of 32 nested instances each, with and without instancing. They mixed
+purposes and strengths of bindings, collections, inherited primvars, subsets, point instancers and skeletons, and no pixel differed. By hand it found
+that instances still shared an inherited colour space. That is now in the key, and so is all that a light's inputs give
+(`test_by_the_colour_space_that_they_inherit`, which was seen to fail without it).

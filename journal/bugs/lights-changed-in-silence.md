@@ -14,4 +14,7 @@ area, get warnings.
 
 **Cost.** An ellipse is 32 of a shot's emitters, and an ellipsoid 224.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review found that the fix refused ordinary input. 5,000 street lamps with a scale of (1, 1.05, 1), which
+50a9a74 rendered, became more emitters than a shot may have. If a stage's stretched lights need over 100,000 triangles, they are now round, with a
+warning (`test_stretched_lights_are_made_round_if_they_are_too_many_for_a_shot`, which was seen to fail without it). It also found [more that was
+ignored in silence](light-inputs-ignored.md).

@@ -13,4 +13,5 @@ links of the first instance's.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review compared the lights of nested instances, each linked to its own part, with those of the same stage
+without instancing. Each shone on its own instance.

@@ -13,4 +13,7 @@ fail without the fix.
 
 **Cost.** Stages with images have new scene ids.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review baked one stage in two folders, with UDIM sets, a dome, payloads and files of the same name. The ids
+still differed if an image came from a `.mtlx` file, whose paths are made absolute as it is read. Such an image is now named without its folder
+(`test_a_stage_with_the_images_of_a_materialx_file_bakes_to_the_same_scene_in_any_folder`, which was seen to fail without it). Those stages have new
+ids.

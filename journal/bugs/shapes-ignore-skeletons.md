@@ -14,4 +14,6 @@ seen to fail without the fix.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review compared a rigged crate and a shape key, as Blender 4.5 exports them, with Cycles. The shapes agreed,
+but [their normals were lost](posed-meshes-lose-normals.md). A rig that is scaled to nothing draws nothing. A reset within an instance that is scaled
+to nothing is refused, and named.

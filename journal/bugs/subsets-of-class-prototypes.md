@@ -13,4 +13,5 @@ without the fix.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review put subsets in point instancers' prototypes under a class, within native instances of classes, in the
+random stages of [the shared prototypes](instances-share-wrong-prototype.md). They were the same with instancing and without.

@@ -13,4 +13,5 @@ the fix.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read sets with tile 1111 from a sublayer in another folder: through symbolic links, with other
+four-digit numbers in the path, with `%(UDIM)d`, through an expression variable, and by an absolute path. Every tile was in its place.

@@ -13,4 +13,6 @@ without the fix.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review tried a chain of 400 shaders, an exposure of 5,000, a light at infinity and a negative radius. Each
+was refused with exit 2 and no traceback. Instances that were nested 300 deep were still being read after 150 s on a loaded machine. They are now
+refused at the 33rd level (`test_instances_that_are_nested_too_deeply_are_refused_from_the_outside`).

@@ -139,6 +139,24 @@ class Composition(UsdTest):
         self.assert_row(self.emission(stage), [RED, BLUE])
         self.assertEqual(self.info(stage)["id"], self.info(self.write("x/y/stage.usda", stage.read_text()))["id"])
 
+    def test_a_stage_with_the_images_of_a_materialx_file_bakes_to_the_same_scene_in_any_folder(self):
+        ids = []
+        for folder in ("a", "x/y"):
+            self.image(f"{folder}/color.png", [[(255, 0, 0)]])
+            self.write(
+                f"{folder}/m.mtlx",
+                """<materialx version="1.38">
+                <image name="i" type="color3"><input name="file" type="filename" value="color.png"/></image>
+                <standard_surface name="s" type="surfaceshader">
+                  <input name="base_color" type="color3" nodename="i"/>
+                </standard_surface>
+                <surfacematerial name="m"><input name="surfaceshader" type="surfaceshader" nodename="s"/></surfacematerial>
+                </materialx>""",
+            )
+            look = prim("", "m", metadata="references = @m.mtlx@</MaterialX/Materials/m>")
+            ids.append(self.info(self.layer(f"{folder}/stage.usda", look, square("s", 0, 0, bound("/m"))))["id"])
+        self.assertEqual(*ids)
+
 
 class Instances(UsdTest):
     def assert_counts(self, stage, triangles, instances):

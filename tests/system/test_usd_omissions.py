@@ -7,7 +7,7 @@ import numpy
 from harness import read_exr
 from test_usd_composition import INSTANCE, instancer
 from test_usd_geometry import subset
-from usd_stages import BINDS, BLACK, BLUE, GREEN, RED, UsdTest, at, bound, colored, glowing, material
+from usd_stages import BINDS, BLACK, BLUE, GREEN, RED, UsdTest, at, bound, cell, colored, glowing, material
 from usd_stages import prim, shader, square
 
 SKINS = 'prepend apiSchemas = ["SkelBindingAPI"]'
@@ -67,6 +67,13 @@ class WhatCannotBeRead(OmissionsTest):
                 self.assert_refused(stage, "/lost: ", "--leave-out-unreadable")
                 self.assert_row(self.albedo(stage, "--leave-out-unreadable"), [RED, BLACK])
                 self.assert_warned_once("/lost: ", "left out")
+
+    def test_instances_that_are_nested_too_deeply_are_refused_from_the_outside(self):
+        """Reading down to the innermost would take minutes."""
+        arc = "instanceable = true\nreferences = </c{}>"
+        levels = [prim("Xform", f"c{n}", prim("", "n", metadata=arc.format(n + 1)), specifier="class") for n in range(300)]
+        stage = self.stage(*levels, prim("Xform", "c300", square("s"), specifier="class"), prim("", "a", metadata=arc.format(0)))
+        self.assert_refused(stage, f"/a{'/n' * 33}: ", "nested more than 32")
 
     def test_what_draws_nothing_stops_nothing(self):
         kinds = (
@@ -298,6 +305,38 @@ class InstancesThatDiffer(OmissionsTest):
     def test_subsets_bind_their_materials_in_a_prototype_under_a_class(self):
         row = instancer("row", [(0, 0, 0)], [0], square("a", 0, 0, subset("part", [0], "/red")))
         self.assert_row(self.emission(self.stage(glowing("red", RED), row.replace("def Scope", "class"))), [RED])
+
+    def test_by_the_colour_space_that_they_inherit(self):
+        srgb = 'uniform token colorSpace:name = "srgb_rec709_scene"'
+        has_space = f'{INSTANCE}\nprepend apiSchemas = ["ColorSpaceAPI"]'
+        prims = [
+            prim("Xform", "asset", square("s", 0, 0, colored((0.5, 0.5, 0.5))), specifier="class"),
+            prim("", "a", metadata=INSTANCE),
+            prim("", "b", at(1, 0), srgb, metadata=has_space),
+        ]
+        self.assert_rows(prims, [(0.5,) * 3, (0.214,) * 3])
+
+    def test_by_an_input_that_their_light_is_connected_to(self):
+        bulb = prim("SphereLight", "bulb", "float inputs:intensity.connect = </asset.inputs:power>")
+        prims = [prim("DiskLight", "asset", "float inputs:power = 2", bulb, specifier="class"), square("s")]
+        prims += [prim("", f"n{n}", at(n, 0, 3), f"float inputs:power = {n}", metadata=INSTANCE) for n in (3, 5)]
+        lights = self.shot(self.stage(*prims))["lights"]
+        self.assertEqual([light["radiance"][0] for light in lights if light["type"] == "sphere"], [3, 5])
+
+    def test_a_posed_mesh_keeps_its_own_normals(self):
+        """They lean by 37 degrees, and a joint or a blend shape turns the square by 45 about the same axis."""
+        leaning = 'normal3f[] normals = [(0.6, 0, 0.8)] (interpolation = "uniform")'
+        turned = pose("move", 0).replace("(1, 0, 0, 0)", "(0.9238795, 0, -0.3826834, 0)")
+        morph = prim("SkelAnimation", "move", 'uniform token[] blendShapes = ["b"]\nfloat[] blendShapeWeights = [1]')
+        shape = prim("BlendShape", "b", "uniform vector3f[] offsets = [(0, 0, 0), (0, 0, 1), (0, 0, 1), (0, 0, 0)]")
+        morphs = 'uniform token[] skel:blendShapes = ["b"]\nrel skel:blendShapeTargets = </rig/b>'
+        for animation, more in ((turned, ""), (morph, morphs)):
+            with self.subTest(animation):
+                mesh = square("skin", 0, 0, leaning, joined_to("/rig"), more).replace(BINDS, SKINS)
+                rig = prim("SkelRoot", "rig", mesh, shape, skeleton("rel skel:animationSource = </move>"))
+                image = self.render(self.stage(animation, rig), aovs=["normal"])
+                found = [cell(image[f"normal.{axis}"], 0, 0) for axis in "XYZ"]
+                numpy.testing.assert_allclose(found, numpy.array([-0.2, 0, 1.4]) / 2**0.5, atol=0.005)
 
     def test_a_shape_follows_its_joint(self):
         cube = prim("Cube", "cube", "double size = 1.5", colored(RED), joined_to("/rig"), metadata=SKINS)

@@ -4,7 +4,7 @@ import json
 import math
 
 import numpy
-from usd_stages import BLACK, BLUE, GREEN, RED, UsdTest, at, bound, cell, material, prim, square
+from usd_stages import BLACK, BLUE, GREEN, RED, UsdTest, at, bound, cell, glowing, material, prim, square
 
 WALL = (
     material("white", "ND_standard_surface_surfaceshader", "color3f base_color = (1, 1, 1)", "float specular = 0"),
@@ -53,6 +53,34 @@ class Lights(UsdTest):
         expected = numpy.trapz(0.2 * numpy.sqrt(1 - (x / 10) ** 2) / (1 + (x / 10) ** 2) ** 2, x)
         self.assertAlmostEqual(lit("DiskLight", (100, 1, 1), inputs(radius=0.1)) / expected, 1, delta=0.03)
         self.assertEqual(self.warnings, [])
+
+    def test_stretched_lights_are_made_round_if_they_are_too_many_for_a_shot(self):
+        count = 5000
+        street = prim(
+            "PointInstancer",
+            "street",
+            f"int[] protoIndices = {[0] * count}\npoint3f[] positions = {[(2 * n, 0, 3) for n in range(count)]}",
+            f"float3[] scales = {[(1, 1.05, 1)] * count}\nrel prototypes = </street/bulb>",
+            prim("SphereLight", "bulb"),
+        )
+        self.assertGreater(cell(self.render(self.stage(*WALL, street))["R"], 0, 0), 0)
+        self.assert_warned_once("/street/bulb: ", "made round")
+
+    def test_an_input_has_the_value_that_it_is_connected_to(self):
+        link = "float inputs:intensity.connect = </rig.inputs:power>\ncolor3f inputs:shadow:color = (1, 0, 0)"
+        stage = self.stage(*WALL, prim("NodeGraph", "rig", inputs(power=7)), prim("SphereLight", "bulb", link, ABOVE))
+        self.assertEqual(self.shot(stage)["lights"][0]["radiance"], [7, 7, 7])
+        self.render(stage)
+        self.assert_warned_once("/bulb: ", "shadows")
+
+    def test_the_glow_of_its_material_tints_a_mesh_light(self):
+        independent = 'uniform token light:materialSyncMode = "independent"'
+        lamps = [
+            square(f"lamp{x}", x, 0, inputs(intensity=3), *body).replace('BindingAPI"', 'BindingAPI", "MeshLightAPI"')
+            for x, body in enumerate([[bound("/red")], [bound("/red"), independent], [bound("/white")]])
+        ]
+        stage = self.stage(WALL[0], glowing("red", (0.5, 0, 0)), *lamps)
+        self.assert_row(self.emission(stage), [(1.5, 0, 0), (3, 3, 3), (3, 3, 3)])
 
     def test_shaping_that_is_not_used_and_a_light_with_no_area_are_warned_of(self):
         tube = prim("CylinderLight", "tube", "float inputs:shaping:cone:angle = 5")

@@ -5,7 +5,7 @@ import hashlib
 from collections.abc import Iterable
 
 import numpy
-from pxr import UsdGeom, UsdLux, UsdSkel
+from pxr import Usd, UsdGeom, UsdLux, UsdSkel
 
 from composition.identity import identity_of
 from composition.prim_types import loses_transform, may_draw, procedural_of, type_of
@@ -21,6 +21,7 @@ from shading.looks import Looks
 from shot.lights import read_light, require_room_for_lights
 from stream import StageError, blaming, digest
 
+DEEPEST_NESTING = 32  # As in ../prototypes.h. USD takes minutes to walk a few hundred levels.
 ONE_COPY = (numpy.identity(4)[None],)
 # What an instance may give to the geometry of its prototype, besides texture coordinates.
 SHAPING_PRIMVARS = ("widths", "normals", "skel:jointIndices", "skel:jointWeights", "skel:geomBindTransform")
@@ -193,10 +194,13 @@ class SceneWriter:
         paths = [prim and prim.GetPath() for prim in (material, *rig)]
         within = root.GetPath()
         paths = [path.MakeRelativePath(within) if path and path.HasPrefix(within) else path for path in paths]
-        return identity, scope.purpose, rank, bool(scope.skeletons), *(path or None for path in paths)
+        space = Usd.ColorSpaceAPI.ComputeColorSpaceName(root, None)
+        return identity, scope.purpose, rank, space, bool(scope.skeletons), *(path or None for path in paths)
 
     def _prototype(self, root, identity, scope, walk):
         """Its key is made from all that is in it. Its traits and primvars only save reading it again."""
+        if len(scope.prototypes) > DEEPEST_NESTING:
+            raise ValueError(f"instances are nested more than {DEEPEST_NESTING} deep")
         traits = self._traits_of(root, identity, scope)
 
         def values_of(entries):
@@ -231,11 +235,14 @@ class SceneWriter:
         return self._prototypes[key]
 
     def _signature_of(self, item):
-        shown = [look.key for look in item.looks] if isinstance(item, Surface) else item.prototype.key
+        if isinstance(item, Surface):
+            shown = [look.key for look in item.looks]
+        else:
+            shown = item.prototype.key or [light.signature for light, _ in item.prototype.lights]
         pose = None
         with blaming(item.prim.GetPath()):
             if item.prim.IsA(UsdGeom.PointBased) and rig_of(self._context, item.prim, item.scope):
-                pose = hashlib.blake2b(points_of(self._context, item.prim, item.scope)[0].tobytes()).hexdigest()
+                pose = hashlib.blake2b(points_of(self._context, item.prim, item.scope).tobytes()).hexdigest()
         return shown, item.scope.transform, pose
 
     def _write(self, item, space):

@@ -32,8 +32,10 @@ def locate_image(context, attribute):
         package, _ = Ar.SplitPackageRelativePathOuter(asset.path)
         if found := _resolve(layer, package):
             stage.packages.require_whole(found)
-    # Assets often have files of the same name.
-    label = asset.path if layer == stage.usd.GetRootLayer() else f"{layer.defaultPrim} {asset.path}".strip()
+    # The layer that stands for a MaterialX file has no folder, so its paths have been made absolute.
+    label = os.path.basename(asset.path) if layer.anonymous else asset.path
+    if layer != stage.usd.GetRootLayer():  # Assets often have files of the same name.
+        label = f"{layer.defaultPrim} {label}".strip()
     if UDIM_MARK.search(asset.path):
         if paths := _find_tiles(layer, asset.path):
             name = stage.file_names.of(tuple(paths.values()), label)

@@ -9,7 +9,7 @@ from shading import values
 from shading.inputs import encode_inputs
 from shading.network import Network, Shader, source_of
 from shading.surfaces import SURFACES, displacement_of, plain_surface
-from shot.lights import glow_of
+from shot.lights import emission_with, glow_of
 from stream import digest
 
 RENDER_CONTEXTS = ("mtlx", "")  # In order of preference.
@@ -68,7 +68,7 @@ class Looks:
         reader = _PrimvarReader(self._context, gprim, find)
         surface = self._read(material, reader)
         if glow is not None:
-            surface["emission"] = glow
+            surface["emission"] = emission_with(self._context, gprim, glow, surface.get("emission", values.ZERO))
         look = self._write(material, surface, reader, emits_both_sides=traits[1])
         # Which primvars are read may depend on their values, so the list may grow.
         names = self._primvars_read[traits] = sorted({*self._primvars_read.get(traits, ()), *reader.names})

@@ -10,7 +10,17 @@ ELLIPSOID_SEGMENTS = 16
 ROUNDNESS = 1e-3  # Axes that differ by less than this share make a circle or a sphere.
 
 
-def place(light, transform, warn):
+def triangles_if_stretched(light, transform):
+    """How many a sphere or a disk needs in order to keep its shape. One that is round needs none."""
+    axes = transform[:3, :3]
+    if light.cone or light.kind not in ("SphereLight", "DiskLight") or not light.sizes["radius"] > 0:
+        return 0
+    if light.kind == "DiskLight":
+        return 0 if _is_round(axes[:2]) else ELLIPSE_SEGMENTS
+    return 0 if _is_round(axes) else ELLIPSOID_SEGMENTS * (ELLIPSOID_SEGMENTS - 2)
+
+
+def place(light, transform, may_stretch, warn):
     """It is None if the light is scaled to nothing."""
     axes, position = transform[:3, :3].copy(), transform[3, :3]
     if not axes[2].any() and light.kind not in ("SphereLight", "CylinderLight"):
@@ -18,7 +28,13 @@ def place(light, transform, warn):
     if light.cone and light.kind == "SphereLight" and not _is_round(axes):
         warn("a stretched sphere with a cone or a profile becomes a round spot")
     is_shaped = {"DomeLight": not light.file or axes.any(axis=1).all(), "DistantLight": axes[2].any()}
-    keys = PLACERS[light.kind](light, axes, position) if is_shaped.get(light.kind, axes.any()) else None
+    placer = PLACERS[light.kind]
+    if triangles_if_stretched(light, transform):
+        if may_stretch:
+            placer = _ellipse if light.kind == "DiskLight" else _ellipsoid
+        else:
+            warn("the stage has so many stretched sphere and disk lights that they are made round")
+    keys = placer(light, axes, position) if is_shaped.get(light.kind, axes.any()) else None
     if keys is None and light.luminance.any():
         warn("a light that has no area or no direction gives no light")
     return keys
@@ -78,8 +94,6 @@ def _area_light(light, area, seen_area, axes, position, **shape):
 
 
 def _sphere(light, axes, position):
-    if light.sizes["radius"] > 0 and not light.cone and not _is_round(axes):
-        return _ellipsoid(light, axes, position)
     radius = light.sizes["radius"] * sum(math.hypot(*axis) for axis in axes) / 3
     seen = math.pi * radius**2
     return _area_light(light, 4 * seen, seen, axes, position, type="sphere", center=position, radius=radius)
@@ -98,8 +112,6 @@ def _ellipsoid(light, axes, position):
 
 def _disk(light, axes, position):
     normal = numpy.cross(axes[0], axes[1])
-    if not light.cone and not _is_round(axes[:2]):
-        return _ellipse(light, axes, position)
     radius = light.sizes["radius"] * math.sqrt(math.hypot(*normal))
     area = math.pi * radius**2
     normal = normal if _mirrors(axes) else -normal

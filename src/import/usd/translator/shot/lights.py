@@ -4,20 +4,22 @@ import dataclasses
 import functools
 
 import numpy
-from pxr import UsdGeom, UsdLux
+from pxr import UsdGeom, UsdLux, UsdShade
 
 from composition.assets import locate_image
 from composition.prim_types import type_of
 from shading import values
 from shading.color_spaces import SRGB_CURVE, find_space, space_of, to_rec709
+from shading.network import is_output, source_of
 from shading.textures import steps_of
-from shot.light_shapes import PLACERS, place
+from shot.light_shapes import PLACERS, place, triangles_if_stretched
 from shot.linking import Link, ObjectLists
 from stream import blaming, require_finite
 
 LINKS = {"illuminates": "lightLink", "shadowed_by": "shadowLink"}
 BYTES_A_LIGHT = 2048  # As Python holds it, with its text.
 TRIANGLES_A_LIGHT = 8  # These take about as much.
+MOST_STRETCHED_TRIANGLES = 100_000  # A tenth of what a shot may have.
 LEAST_ROOM = 64 << 20
 BLENDER_WITH_UNITS = (4, 4)
 # The lights that can have a cone or a profile, and the angle of a cone that would cut nothing off.
@@ -49,25 +51,36 @@ class Light:
     file: dict | None = None  # A dome's image, or an IES profile.
     sky_turn: numpy.ndarray | None = None
 
+    @property
+    def signature(self):
+        """What an instance can change, by a connection or a colour space."""
+        return self.luminance, self.normalize, self.sizes, self.cone, self.keys | {"name": ""}, self.file and self.file["name"]
+
     def for_instance(self, first, instance):
         links = {key: link.for_instance(first, instance) for key, link in self.links.items()}
         return dataclasses.replace(self, links=links)
 
 
-def _attribute(prim, name):
-    """Files from before 2021 have no prefix on a light's inputs."""
+def _attribute(context, prim, name):
+    """The one that gives an input its value. Files from before 2021 have no prefix on a light's inputs."""
     current, old = prim.GetAttribute(f"inputs:{name}"), prim.GetAttribute(name)
+    if current and current.HasAuthoredConnections():
+        source = source_of(context.stage, UsdShade.Input(current))
+        if source and not is_output(source):
+            return source
+        if source:
+            context.warn(prim, "a shader that is connected to a light's input is ignored")
     is_old = old and old.HasAuthoredValue() and not (current and current.HasAuthoredValue())
     return old if is_old else current
 
 
 def _input(context, prim, name, default=None):
-    return context.value(_attribute(prim, name), default)
+    return context.value(_attribute(context, prim, name), default)
 
 
 def _luminance(context, prim):
     color = values.lanes(_input(context, prim, "color", (1, 1, 1)))
-    if (attribute := _attribute(prim, "color")) and (space := space_of(context, attribute)):
+    if (attribute := _attribute(context, prim, "color")) and (space := space_of(context, attribute)):
         color = to_rec709(color, *space)
     brightness = _input(context, prim, "intensity", 1) * 2 ** _input(context, prim, "exposure", 0)
     return numpy.maximum(color[:3] * brightness, 0)
@@ -84,6 +97,12 @@ def glow_of(context, gprim):
     if _input(context, gprim, "enableColorTemperature"):
         luminance *= UsdLux.BlackbodyTemperatureAsRgb(_input(context, gprim, "colorTemperature"))
     return values.lanes(luminance)
+
+
+def emission_with(context, gprim, glow, own):
+    """Of a mesh light, whose material may have an emission of its `own`. One that has none tints nothing."""
+    is_tinted = context.get(gprim, "light:materialSyncMode") == "materialGlowTintsLight"
+    return values.multiply(own, glow) if is_tinted and not values.is_constant(own, 0) else glow
 
 
 def read_light(context, prim):
@@ -112,7 +131,11 @@ def read_light(context, prim):
         context.warn(prim, "a light's diffuse and specular factors can differ only if specular is 0")
     if UsdLux.LightAPI(prim).GetFiltersRel().GetTargets() or get("shaping:focus"):
         context.warn(prim, "light filters and focus are ignored")
-    if kind in SHAPED and (profile := locate_image(context, prim.GetAttribute("inputs:shaping:ies:file"))):
+    if any(get("shadow:color", ())) or get("shadow:distance", -1) >= 0:
+        context.warn(prim, "the colour and the distance of a light's shadows are ignored")
+    if get("shaping:ies:angleScale"):
+        context.warn(prim, "the angleScale of a light's profile is ignored")
+    if kind in SHAPED and (profile := locate_image(context, _attribute(context, prim, "shaping:ies:file"))):
         light.file = profile
         light.cone = light.cone or (180, 180)
         light.keys |= {"ies": profile["name"], "ies_normalized": bool(get("shaping:ies:normalize"))}
@@ -164,7 +187,7 @@ def _read_sky(context, prim, light):
     pole = context.get(prim, "poleAxis", "Y")
     is_z_up = (UsdGeom.GetStageUpAxis(prim.GetStage()) if pole == "scene" else pole) == "Z"
     light.sky_turn = SKY_TURN @ Y_TO_Z if is_z_up else SKY_TURN
-    attribute = _attribute(prim, "texture:file")
+    attribute = _attribute(context, prim, "texture:file")
     light.file = locate_image(context, attribute)
     if not light.file:
         return
@@ -191,9 +214,10 @@ def place_lights(context, lights, objects):
     lists = {key: ObjectLists(context, objects) for key in LINKS}
     placed = []
     room = 0
+    may_stretch = sum(triangles_if_stretched(*pair) for pair in lights) <= MOST_STRETCHED_TRIANGLES
     for light, transform in lights:
         with blaming(light.path):
-            keys = place(light, transform, functools.partial(context.stream.warn, light.path))
+            keys = place(light, transform, may_stretch, functools.partial(context.stream.warn, light.path))
             if keys is None:
                 continue
             room += 1 + len(keys.get("triangles", ())) // TRIANGLES_A_LIGHT
