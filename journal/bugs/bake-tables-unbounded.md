@@ -8,7 +8,7 @@ A large JSON got a warning, and was then parsed.
 **Cause.** The tables were counted when the survey was sealed.
 
 **Fix.** The survey counts them at every mesh, and the JSON is measured before it is parsed. A whole prototype was already built within the budget, or
-refused. The tables may fill the bake's memory while the importer still holds its own share, so the peak is bounded, but [not yet by `--memory` itself](importers-tables-exceed-memory.md).
+refused. [The importers' own tables](importers-tables-exceed-memory.md) are counted with them.
 
 **Test.** `bake.Baker.RefusesTooManyMaterialsAsTheyComeAndNotAfterTheLast` and `import.GltfBadInput.JsonThatWouldExceedTheMemory`, which were seen to
 fail without the fix.

@@ -27,6 +27,12 @@ uint64_t BakeOptions::working_memory() const {
   return unclaimed - min(unclaimed, memory / 8);
 }
 
+uint64_t BakeOptions::table_memory() const {
+  constexpr uint64_t kBuffers = 24 * kMegabyte;
+  const uint64_t unclaimed = unclaimed_memory(*this);
+  return kept_source + max(working_memory(), unclaimed - min(unclaimed, kBuffers));
+}
+
 int BakeOptions::affordable_threads() const {
   constexpr uint64_t kPerThread = 2 * kMegabyte;
   return static_cast<int>(

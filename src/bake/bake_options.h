@@ -23,6 +23,9 @@ struct BakeOptions {
   uint64_t working_memory() const;
   // The rest is for buffers, and for the tables of materials and prototypes.
   uint64_t importer_memory() const { return working_memory() * 2 / 3; }
+  // For the tables of the importer and of the survey together. They only grow, so the allocator
+  // wastes little on them. They may crowd out `kept_source`.
+  uint64_t table_memory() const;
   // No more than the calling TBB arena has. Every thread that takes a turn keeps a stack and a
   // heap, so a small memory affords only a few.
   int affordable_threads() const;

@@ -51,7 +51,7 @@ struct Baker::State {
 
   BakeBudget budget{options.memory, options.working_memory()};
   Scratch scratch{folder};
-  Survey survey{options.working_memory()};
+  Survey survey{options.table_memory()};
   Pile<UnroundedTriangle> triangles{scratch};
   Pile<UnplacedInstance> instances{scratch};
   tbb::enumerable_thread_specific<Intake> intakes{[this] {
@@ -122,6 +122,10 @@ void Baker::add_mask(ImageSource source) {
 
 std::string Baker::add_shot_image(const TexelImage& image) {
   return state_->survey.add_shot_image(image, state_->blobs);
+}
+
+void Baker::count_table(uint64_t bytes, const std::string& place) {
+  state_->survey.count_table(bytes, place);
 }
 
 uint64_t Baker::importer_memory() const { return state_->options.importer_memory(); }

@@ -23,6 +23,7 @@ class Baker final : public SceneSink {
   void add_texture(ImageSource source) override;
   void add_mask(ImageSource source) override;
   std::string add_shot_image(const TexelImage& image) override;
+  void count_table(uint64_t bytes, const std::string& place) override;
   uint64_t importer_memory() const override;
   std::filesystem::path scratch() const override;
 

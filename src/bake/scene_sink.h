@@ -34,6 +34,10 @@ class SceneSink {
   // Stores an image for a shot now, and returns the name by which the shot refers to it.
   virtual std::string add_shot_image(const TexelImage& image) = 0;
 
+  // Says that the importer has added so much to the tables that it keeps until it ends. Throws
+  // BadInput if those and the sink's own no longer fit.
+  virtual void count_table(uint64_t /*bytes*/, const std::string& /*place*/) {}
+
   // What the importer itself may keep resident, over all its threads, and where it may spill.
   virtual uint64_t importer_memory() const = 0;
   virtual std::filesystem::path scratch() const = 0;

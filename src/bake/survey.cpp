@@ -80,12 +80,25 @@ Survey::Bounds Survey::Placings::bounds_of(const Box& box) const {
   return sum;
 }
 
+int64_t Survey::spare_memory() const {
+  // Until the survey is sealed, a prototype also has its placings and a pile of triangles.
+  constexpr uint64_t kPrototypeMemory = 1000;
+  const uint64_t own = (materials.all().size() + images.size()) * kRecordMemory +
+                       prototypes_seen_ * kPrototypeMemory;
+  return static_cast<int64_t>(min<uint64_t>(memory_, INT64_MAX) - own - importers_tables_);
+}
+
 void Survey::require_room(const std::string& place) const {
-  const uint64_t records = materials.all().size() + images.size() + prototypes_seen_;
-  if (records * kRecordMemory <= memory_) return;
+  if (spare_memory() >= 0) return;
   throw BadInput(
-      "{}: listing {} materials, images and prototypes needs more than the {} that --memory leaves",
-      place, records, format_size(memory_));
+      "{}: listing the materials, images, lights and objects up to here needs more than the {} "
+      "that --memory leaves",
+      place, format_size(memory_));
+}
+
+void Survey::count_table(uint64_t bytes, const std::string& place) {
+  importers_tables_ += bytes;
+  require_room(place);
 }
 
 void Survey::add_mesh(const PlacedMesh& mesh, AssetKey key, const std::string& place) {

@@ -47,14 +47,17 @@ class Survey {
     std::string place;  // Of one of its meshes.
   };
 
-  // It refuses a mesh that takes its materials, images and prototypes past that much memory.
+  // It refuses what takes its materials, images and prototypes, and the importer's tables, past
+  // that much memory.
   explicit Survey(uint64_t memory = UINT64_MAX) : memory_(memory) {}
 
-  // These four are safe from many threads.
+  // These five are safe from many threads.
   void add_mesh(const PlacedMesh& mesh, AssetKey prototype, const std::string& place);
   void add_instance(const UnplacedInstance& instance);
+  void count_table(uint64_t bytes, const std::string& place);  // As SceneSink does.
   // Adds what another survey, which had only meshes, gave as its summary.
   void add_summary(ByteView summary, const std::string& place);
+  int64_t spare_memory() const;  // What the tables leave of their memory.
   // Stores it, and returns the name by which a shot refers to it.
   std::string add_shot_image(const TexelImage& image, BlobSink& blobs);
 
@@ -120,6 +123,7 @@ class Survey {
 
   uint64_t memory_;
   std::atomic<size_t> prototypes_seen_ = 0;
+  std::atomic<uint64_t> importers_tables_ = 0;
   tbb::enumerable_thread_specific<Intake> intakes_;
   tbb::mutex mutex_;
   std::map<AssetKey, Prototype> prototypes_;

@@ -33,6 +33,10 @@ class SceneDigest final : public SceneSink {
   std::string add_shot_image(const TexelImage& image) override {
     return behind_.add_shot_image(image);
   }
+  // The files of one scene have the same tables, and are read one at a time.
+  void count_table(uint64_t bytes, const std::string& place) override {
+    if (mode_ == Mode::kPassEverything) behind_.count_table(bytes, place);
+  }
   uint64_t importer_memory() const override { return behind_.importer_memory(); }
   std::filesystem::path scratch() const override { return behind_.scratch(); }
 

@@ -32,6 +32,9 @@ class UdimSink final : public SceneSink {
   std::string add_shot_image(const TexelImage& image) override {
     return behind_.add_shot_image(image);
   }
+  void count_table(uint64_t bytes, const std::string& place) override {
+    behind_.count_table(bytes, place);
+  }
   uint64_t importer_memory() const override { return behind_.importer_memory(); }
   std::filesystem::path scratch() const override { return behind_.scratch(); }
 

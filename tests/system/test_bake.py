@@ -205,15 +205,38 @@ class Streaming(BakeTest):
         self.assertLess(int(said.split()[-1]), 64 << 10)
         self.assertGreater(self.info("out")["triangles"], 2 * 1500 * 1500)
 
-    def test_very_many_named_materials_are_baked_within_memory_or_refused(self):
-        world = "".join(
-            f'MakeNamedMaterial "m{i}" "string type" "diffuse" NamedMaterial "m{i}"\n'
-            f'Shape "trianglemesh" "point3 P" [{i} 0 0 {i + 1} 0 0 {i} 1 0]\n'
-            for i in range(35_000)
-        )
-        self.scene("a.pbrt", world=world)
-        bake = [FERRY, "bake", "a.pbrt", "-o", "out", "--memory", "64MB", "--threads", "2"]
+    def peak_in_64_megabytes(self, source):
+        """The result, and the most kilobytes that were resident."""
+        bake = [FERRY, "bake", source, "-o", "out", "--memory", "64MB", "--threads", "2"]
         result = subprocess.run(["/usr/bin/time", "-f", "%M", *bake], cwd=self.folder, capture_output=True, text=True)
-        self.assertTrue(result.returncode == 0 or "--memory" in result.stderr, result.stderr)
-        with self.known_bug("importers-tables-exceed-memory"):
-            self.assert_memory_under(int(result.stderr.split()[-1]), 64 << 10)
+        return result, int(result.stderr.split()[-1])
+
+    def test_very_many_named_materials_are_baked_within_memory_or_refused(self):
+        triangle = 'Shape "trianglemesh" "point3 P" [{0} 0 0 {0} 0 1 {0} 1 0]\n'
+        named = 'MakeNamedMaterial "m{0}" "string type" "diffuse" NamedMaterial "m{0}"\n' + triangle
+        objects = 'ObjectBegin "o{0}"\n' + triangle + 'ObjectEnd ObjectInstance "o{0}"\n'
+        for record, count, fits in [(named, 12_000, True), (named, 35_000, False), (objects, 50_000, False)]:
+            with self.subTest(record, count=count):
+                self.scene("a.pbrt", world="".join(map(record.format, range(count))))
+                result, peak = self.peak_in_64_megabytes("a.pbrt")
+                is_refused = result.returncode == 2 and "--memory" in result.stderr
+                may_be_refused = not fits or "FERRY_SANITIZED" in os.environ
+                self.assertTrue(result.returncode == 0 or (is_refused and may_be_refused), result.stderr)
+                self.assert_memory_under(peak, 64 << 10)
+
+    def test_very_many_gltf_meshes_are_not_all_planned_at_once(self):
+        count = 15_000
+        (self.folder / "a.bin").write_bytes(numpy.identity(3, numpy.float32).tobytes())
+        document = {
+            "asset": {"version": "2.0"},
+            "buffers": [{"uri": "a.bin", "byteLength": 36}],
+            "bufferViews": [{"buffer": 0, "byteLength": 36}],
+            "accessors": [{"bufferView": 0, "componentType": 5126, "count": 3, "type": "VEC3"}],
+            "meshes": [{"primitives": [{"attributes": {"POSITION": 0}}]}] * count,
+            "nodes": [{"mesh": i, "translation": [i, 0, 0]} for i in range(count)],
+        }
+        result, peak = self.peak_in_64_megabytes(self.write("a.gltf", json.dumps(document)))
+        if "FERRY_SANITIZED" not in os.environ:
+            self.assertEqual(result.returncode, 0, result.stderr)
+            self.assertEqual(self.info("out")["triangles"], count)
+        self.assert_memory_under(peak, 64 << 10)

@@ -98,7 +98,7 @@ class BakePlan final : public TaskPlan {
   BakeOptions options_;
   Readers& readers_;
   BakeBudget budget_;
-  Survey survey_{options_.working_memory()};
+  Survey survey_{options_.table_memory()};
   std::vector<BakeTask> tasks_;
   SourceGeometry geometry_;
   ImagePlan images_;

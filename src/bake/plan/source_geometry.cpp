@@ -6,6 +6,8 @@
 namespace ferry {
 namespace {
 
+constexpr uint64_t kDeferredFileMemory = 3500;  // With its material, its loader and its summaries.
+
 uint64_t bytes_held_by(const Mesh& mesh) {
   // Which covers its arrays for each vertex, and a material of its own.
   constexpr uint64_t kPerVertex = 40;
@@ -49,7 +51,7 @@ class SourceGeometry::Sink final : public SceneSink {
                 const std::string& place) override {
     visitor_.mesh(mesh, transform, prototype, place);
     const std::lock_guard lock(kept_.mutex);
-    if (geometry_.reserve(kept_, bytes_held_by(mesh)))
+    if (reserve(bytes_held_by(mesh)))
       kept_.meshes.push_back({std::move(mesh), transform, prototype, place});
   }
 
@@ -60,13 +62,14 @@ class SourceGeometry::Sink final : public SceneSink {
     if (listing_ != nullptr) listing_->survey.materials.note_object(object);
     visitor_.instance(*instance);
     const std::lock_guard lock(kept_.mutex);
-    if (geometry_.reserve(kept_, sizeof(*instance))) kept_.instances.push_back(*instance);
+    if (reserve(sizeof(*instance))) kept_.instances.push_back(*instance);
   }
 
   // The light table is chosen from all emitters at once, so they stay with the root.
   bool defer(const MeshSource& source) override {
     if (!source.stamp || !is_black(source.material->parameters.emission)) return false;
     if (listing_ == nullptr) return true;
+    count_table(kDeferredFileMemory, source.place);
     MaterialTable alone;
     const BlobId material = alone.intern(*source.material, {}, source.place).material.fingerprint;
     const uint64_t placing =
@@ -84,10 +87,18 @@ class SourceGeometry::Sink final : public SceneSink {
     if (listing_ == nullptr) return blob_reference({});
     return listing_->survey.add_shot_image(image, listing_->shot_images);
   }
+  void count_table(uint64_t bytes, const std::string& place) override {
+    if (listing_ != nullptr) listing_->survey.count_table(bytes, place);
+  }
   uint64_t importer_memory() const override { return memory_; }
   std::filesystem::path scratch() const override { return geometry_.scratch_; }
 
  private:
+  bool reserve(uint64_t bytes) {
+    return geometry_.reserve(kept_, bytes,
+                             listing_ != nullptr ? listing_->survey.spare_memory() : INT64_MAX);
+  }
+
   void add(ImageSource source, AssetKind kind) {
     if (listing_ != nullptr) listing_->survey.images.add(std::move(source), kind);
   }
@@ -120,6 +131,7 @@ SourceGeometry::SourceGeometry(MeshSource root, std::filesystem::path scratch,
   Sink sink(*this, kept_[kRoot], options.importer_memory(), surveyor, &listing);
   root.pour(sink);
   kept_[kRoot].was_read = true;
+  room_ -= max<int64_t>(0, static_cast<int64_t>(options.kept_source) - survey.spare_memory());
 
   std::ranges::sort(listing.files, {}, &File::common_stamp);
   std::vector<SharedFile> shared;
@@ -136,10 +148,11 @@ size_t SourceGeometry::files_read() const {
   return std::ranges::count_if(kept_, &Kept::was_read) - 1;
 }
 
-bool SourceGeometry::reserve(Kept& kept, uint64_t bytes) {
+bool SourceGeometry::reserve(Kept& kept, uint64_t bytes, int64_t most) {
   if (kept.is_dropped) return false;
   kept.bytes += bytes;
-  if ((room_ -= static_cast<int64_t>(bytes)) >= 0) return true;
+  if ((room_ -= static_cast<int64_t>(bytes)) >= 0 && std::cmp_less_equal(kept.bytes, most))
+    return true;
   kept.is_dropped = true;
   kept.meshes.clear();
   kept.instances.clear();

@@ -66,7 +66,8 @@ class SourceGeometry {
   };
 
   void read(size_t file, uint64_t importer_memory, const Visitor& visitor);
-  bool reserve(Kept& kept, uint64_t bytes);
+  // It drops all that the file has kept if there is no room, or if that would be over `most`.
+  bool reserve(Kept& kept, uint64_t bytes, int64_t most);
 
   std::filesystem::path scratch_;
   BakeOptions options_;

@@ -89,19 +89,23 @@ ImportedShot import_gltf(const std::filesystem::path& path, SceneSink& sink, War
   gltf::check_extensions(document, warnings);
   const uint64_t memory = sink.importer_memory();
 
+  sink.count_table(document.memory() + document["nodes"].size() * sizeof(Transform), path);
   const gltf::NodeTree nodes(document, gltf::Animation(document, options, warnings));
   ImportedShot shot = gltf::import_shot(document, nodes, warnings);
+  sink.count_table(shot.shot.lights.size() * sizeof(Light), path);
   shot.is_animated = document["animations"].size() > 0;
   UdimSink tiled(sink);
   gltf::Textures textures(document, tiled, warnings);
-  gltf::ScenePlan plan = gltf::plan_scene(document, nodes, textures, warnings);
 
   const uint64_t spare = memory - min(memory, document.memory());
-  std::erase_if(plan.meshes, [&](const auto& mesh) { return gltf::defer(mesh, document, tiled); });
-  BoundedTasks tasks(gltf::task_limit(spare));
-  gltf::pour(plan.meshes, tiled, tasks);
-  gltf::pour(plan.instances, sink, tasks);
-  tasks.finish();
+  gltf::plan_scene(document, nodes, textures, sink, warnings, [&](gltf::ScenePlan plan) {
+    std::erase_if(plan.meshes,
+                  [&](const auto& mesh) { return gltf::defer(mesh, document, tiled); });
+    BoundedTasks tasks(gltf::task_limit(spare));
+    gltf::pour(plan.meshes, tiled, tasks);
+    gltf::pour(plan.instances, sink, tasks);
+    tasks.finish();
+  });
   return shot;
 }
 

@@ -8,6 +8,11 @@ namespace ferry::gltf {
 namespace {
 
 constexpr std::string_view kInstancing = "EXT_mesh_gpu_instancing";
+constexpr size_t kMeshesOfAPart = 512;
+constexpr size_t kInstancesOfAPart = 4096;
+// Of an entry in one of the planner's tables.
+constexpr uint64_t kShapeMemory = 140;
+constexpr uint64_t kMaterialMemory = 350;
 
 // A mesh in one pose.
 struct Shape {
@@ -20,16 +25,26 @@ struct Shape {
 
 class Planner {
  public:
-  Planner(const Document& document, const NodeTree& nodes, Textures& textures, Warnings& warnings)
-      : document_(document), nodes_(nodes), textures_(textures), warnings_(warnings) {}
+  Planner(const Document& document, const NodeTree& nodes, Textures& textures, SceneSink& sink,
+          Warnings& warnings, const std::function<void(ScenePlan)>& take)
+      : document_(document),
+        nodes_(nodes),
+        textures_(textures),
+        sink_(sink),
+        warnings_(warnings),
+        take_(take) {}
 
-  ScenePlan plan() && {
+  void plan() && {
     std::map<Shape, std::vector<size_t>> users;
     for (const size_t index : nodes_.shown()) {
-      if (node_at(index)["mesh"]) users[shape_of(index)].push_back(index);
+      const Json node = node_at(index);
+      if (!node["mesh"]) continue;
+      std::vector<size_t>& others = users[shape_of(index)];
+      sink_.count_table(sizeof(index) + (others.empty() ? kShapeMemory : 0), node.place());
+      others.push_back(index);
     }
     for (const auto& [shape, indices] : users) add_shape(shape, indices);
-    return std::move(plan_);
+    take_(std::move(plan_));
   }
 
  private:
@@ -94,6 +109,7 @@ class Planner {
         instances.array = std::make_shared<const InstanceArray>(document_, extension);
       }
       plan_.instances.push_back(std::move(instances));
+      if (plan_.instances.size() == kInstancesOfAPart) take_(std::exchange(plan_, {}));
     }
   }
 
@@ -102,6 +118,7 @@ class Planner {
     for (const Json& json : mesh["primitives"].elements()) {
       Primitive primitive(PrimitiveSource(document_, json), material_of(json), pose, warnings_);
       plan_.meshes.push_back({prototype, transform, std::move(primitive), object});
+      if (plan_.meshes.size() == kMeshesOfAPart) take_(std::exchange(plan_, {}));
     }
   }
 
@@ -112,6 +129,9 @@ class Planner {
     ImportedMaterial& material = materials_[{index, has_colors}];
     if (!material.material) {
       material = import_material(all.at(index), has_colors, textures_, warnings_);
+      sink_.count_table(
+          kMaterialMemory + material.material->bindings.size() * sizeof(TextureBinding),
+          primitive.place());
     }
     return material;
   }
@@ -125,7 +145,9 @@ class Planner {
   const Document& document_;
   const NodeTree& nodes_;
   Textures& textures_;
+  SceneSink& sink_;
   Warnings& warnings_;
+  const std::function<void(ScenePlan)>& take_;
   std::map<std::pair<size_t, bool>, ImportedMaterial> materials_;
   std::map<size_t, std::shared_ptr<const Skin>> skins_;
   UniqueKeys keys_;
@@ -134,9 +156,9 @@ class Planner {
 
 }  // namespace
 
-ScenePlan plan_scene(const Document& document, const NodeTree& nodes, Textures& textures,
-                     Warnings& warnings) {
-  return Planner(document, nodes, textures, warnings).plan();
+void plan_scene(const Document& document, const NodeTree& nodes, Textures& textures,
+                SceneSink& sink, Warnings& warnings, const std::function<void(ScenePlan)>& take) {
+  Planner(document, nodes, textures, sink, warnings, take).plan();
 }
 
 }  // namespace ferry::gltf

@@ -27,8 +27,9 @@ struct ScenePlan {
   std::vector<PlannedInstances> instances;
 };
 
-// A mesh that is shown more than once in the same pose becomes a prototype.
-ScenePlan plan_scene(const Document& document, const NodeTree& nodes, Textures& textures,
-                     Warnings& warnings);
+// A mesh that is shown more than once in the same pose becomes a prototype. A planned mesh takes
+// kilobytes, so the plan is given to `take` in parts. The sink only counts the planner's tables.
+void plan_scene(const Document& document, const NodeTree& nodes, Textures& textures,
+                SceneSink& sink, Warnings& warnings, const std::function<void(ScenePlan)>& take);
 
 }  // namespace ferry::gltf

@@ -14,12 +14,14 @@ class Definitions {
  public:
   enum class Kind { kFloatTexture, kSpectrumTexture, kMaterial };
 
-  explicit Definitions(std::function<void()> read_ahead) : read_ahead_(std::move(read_ahead)) {}
+  Definitions(const Context& context, std::function<void()> read_ahead)
+      : context_(context), read_ahead_(std::move(read_ahead)) {}
 
   // `ordinal` counts the scene's definitions from zero, so that one that is read twice is known.
   void define(uint64_t ordinal, Kind kind, const std::string& name, Statement statement) {
     if (ordinal < statements_.size()) return;
     const Place place = statement.place();
+    context_.count_entry(place, name.size() + statement.memory());
     const auto [entry, is_new] = statements_.try_emplace({kind, name}, std::move(statement));
     if (!is_new) {
       place.fail("\"{}\" is already defined, at {}", printable(name), entry->second.place().text());
@@ -34,6 +36,7 @@ class Definitions {
   }
 
  private:
+  const Context& context_;
   std::function<void()> read_ahead_;
   std::map<std::pair<Kind, std::string>, Statement> statements_;
 };

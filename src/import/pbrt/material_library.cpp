@@ -46,6 +46,7 @@ const Surface& MaterialLibrary::named(const std::string& name, const Place& plac
   if (!statement) place.fail("the material \"{}\" is not defined", printable(name));
   Surface surface = build(*statement);
   surface.name = name;
+  context_.count_entry(place, 2 * name.size() + sizeof(surface));
   return named_[name] = std::move(surface);
 }
 

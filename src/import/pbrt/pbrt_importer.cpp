@@ -345,7 +345,7 @@ ImportedShot import_pbrt(const std::filesystem::path& path, SceneSink& sink, War
   UdimSink tiled(sink);
   const pbrt::Context context{path.parent_path(), sink.scratch(), tiled, warnings};
   pbrt::Definitions definitions(
-      [&] { pbrt::Interpreter(context, definitions, nullptr).run(path); });
+      context, [&] { pbrt::Interpreter(context, definitions, nullptr).run(path); });
   pbrt::Builders builders(context, definitions);
   ImportedShot imported =
       pbrt::Interpreter(context, definitions, &builders).run(path).to_shot(context);

@@ -138,6 +138,11 @@ void Context::warn(const Place& place, const std::string& text) const {
   warnings.warn(place.text(), text);
 }
 
+void Context::count_entry(const Place& place, uint64_t bytes) const {
+  constexpr uint64_t kLinksAndKey = 80;
+  sink.count_table(kLinksAndKey + bytes, place.text());
+}
+
 Statement::Statement(std::string directive, std::string type, Place place, Lexer& lexer,
                      ShapeArrays* arrays)
     : directive_(std::move(directive)), type_(std::move(type)), place_(std::move(place)) {
@@ -148,6 +153,15 @@ Statement::Statement(std::string directive, std::string type, Place place, Lexer
     read_values(lexer, parameter);
     parameters_.push_back(std::move(parameter));
   }
+}
+
+uint64_t Statement::memory() const {
+  uint64_t bytes = sizeof(*this) + parameters_.capacity() * sizeof(Parameter);
+  for (const Parameter& parameter : parameters_) {
+    if (!parameter.numbers.empty()) bytes += (parameter.numbers.capacity() + 4) * sizeof(double);
+    for (const std::string& text : parameter.strings) bytes += sizeof(text) + text.capacity();
+  }
+  return bytes;
 }
 
 void Statement::inherit(const Statement& defaults) {

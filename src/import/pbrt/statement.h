@@ -19,6 +19,8 @@ struct Context {
   // A file's name is relative to the main file or, failing that, to the file that has the name.
   std::filesystem::path resolve(const std::string& name, const Place& place) const;
   void warn(const Place& place, const std::string& text) const;
+  // Counts an entry of a map or a set against --memory, by the size of what it holds.
+  void count_entry(const Place& place, uint64_t bytes) const;
 };
 
 // Such as `"rgb reflectance" [1 0 0]`.
@@ -53,6 +55,7 @@ class Statement {
 
   const std::string& type() const { return type_; }
   const Place& place() const { return place_; }
+  uint64_t memory() const;  // With all its parameters.
   void rename(std::string directive, std::string type) {
     directive_ = std::move(directive);
     type_ = std::move(type);

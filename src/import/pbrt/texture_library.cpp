@@ -8,6 +8,7 @@ namespace ferry::pbrt {
 namespace {
 
 constexpr int kMaxDepth = 32;
+constexpr uint64_t kPatternMemory = 450;  // With its loader.
 constexpr uint64_t kMaxSteps = 256;
 constexpr std::string_view kResampled =
     " of images with different mappings is resampled over uv from 0 to 1, and repeats";
@@ -83,6 +84,7 @@ Texture TextureLibrary::named(const std::string& name, const Place& place, Textu
   if (texture.pattern && texture.pattern->steps > kMaxSteps) {
     place.fail("the texture \"{}\" is made from too many others", printable(name));
   }
+  context_.count_entry(place, sizeof(texture) + (texture.pattern ? kPatternMemory : 0));
   return built_[{statement, use}] = texture;
 }
 
@@ -184,7 +186,7 @@ UvTransform TextureLibrary::mapping(Statement& statement) const {
 Texture TextureLibrary::image(const std::string& file_name, const Place& place, TextureUse use,
                               bool srgb, Rgba gap) {
   const std::filesystem::path path = context_.resolve(file_name, place);
-  const AssetKey key = hash_of(file_key(path), use, srgb) | 1;
+  const AssetKey key = hash_of(file_key(path, place), use, srgb) | 1;
   if (!names_udim_set(path))
     return {Rgb::gray(1), read_pattern(key, path, place, use, srgb), kFlipV};
 
@@ -195,10 +197,15 @@ Texture TextureLibrary::image(const std::string& file_name, const Place& place, 
 }
 
 // From the file's own name and not its folder's, so that it is the same wherever the scene is.
-AssetKey TextureLibrary::file_key(const std::filesystem::path& path) {
+AssetKey TextureLibrary::file_key(const std::filesystem::path& path, const Place& place) {
   const auto [entry, is_new] = file_keys_.try_emplace(path.lexically_normal());
   const std::string name = path.filename().string();
-  if (is_new) entry->second = hash_of(hash_text(name), namesakes_[name]++);
+  if (is_new) {
+    entry->second = hash_of(hash_text(name), namesakes_[name]++);
+    // A path is kept both whole and in parts, here and in its image's loader.
+    const uint64_t parts = std::distance(path.begin(), path.end()) * sizeof(path);
+    context_.count_entry(place, 4 * (path.native().size() + parts));
+  }
   return entry->second;
 }
 

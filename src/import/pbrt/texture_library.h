@@ -31,7 +31,7 @@ class TextureLibrary {
                   const Texture& amount) const;
   Texture bilinear(Statement& statement, TextureUse use);
   UvTransform mapping(Statement& statement) const;
-  AssetKey file_key(const std::filesystem::path& path);
+  AssetKey file_key(const std::filesystem::path& path, const Place& place);
 
   const Context& context_;
   Definitions& definitions_;

@@ -21,6 +21,9 @@ constexpr uint64_t kMaxHugeSpheres = 16;
 // Further spheres with the same material are instances of one.
 constexpr uint32_t kMaxSphereCopies = 4;
 
+// What a light takes until its shot has been written.
+constexpr uint64_t kLightMemory = 820;
+
 size_t task_limit(const SceneSink& sink) {
   const uint64_t affordable = sink.importer_memory() / SourceMesh::kResidentBytes;
   const uint64_t useful = 2 * (tbb::this_task_arena::max_concurrency() - 1);
@@ -249,6 +252,7 @@ void WorldBuilder::add_light(Light light, const Place& place) {
   Shot alone;
   alone.lights.push_back(std::move(light));
   check_shot(alone, place.text());
+  context_.sink.count_table(kLightMemory, place.text());
   lights_.push_back(std::move(alone.lights[0]));
 }
 
@@ -284,6 +288,7 @@ AssetKey WorldBuilder::define_object(const std::string& name, const Place& place
   if (!objects_.insert(object_key(name)).second) {
     place.fail("the object \"{}\" is already defined", printable(name));
   }
+  context_.count_entry(place, 0);
   awaited_objects_.erase(name);
   return object_key(name);
 }
