@@ -159,7 +159,8 @@ uint64_t Statement::memory() const {
   uint64_t bytes = sizeof(*this) + parameters_.capacity() * sizeof(Parameter);
   for (const Parameter& parameter : parameters_) {
     if (!parameter.numbers.empty()) bytes += (parameter.numbers.capacity() + 4) * sizeof(double);
-    for (const std::string& text : parameter.strings) bytes += sizeof(text) + text.capacity();
+    for (const std::string& text : parameter.strings)
+      bytes += sizeof(std::string) + text.capacity();
   }
   return bytes;
 }
