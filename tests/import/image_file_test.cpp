@@ -202,6 +202,13 @@ TEST(ImageFile, AMissingFileIsNamed) {
               ThrowsMessage<BadInput>(HasSubstr("no/such.png")));
 }
 
+TEST(ImageFile, ATgaMayStartAtItsRight) {
+  const TexelImage image =
+      decode(Bytes{0, 0, 3, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2, 0, 1, 0, 8, 0x10, 255, 0});
+  EXPECT_EQ(image.at(0, 0).color.g, 0);
+  EXPECT_EQ(image.at(1, 0).color.g, 1);
+}
+
 TEST(ImageFile, AnExrThatIsCroppedToOneTexelIsNotTakenToBeCutShort) {
   const Bytes file =
       encode_exr({.width = 8192, .height = 8192, .window = {0, 0, 1, 1}, .channels = {{"Y", {1}}}});
