@@ -19,5 +19,6 @@ took. A USD stage is not counted so: what is outside its payloads must fit, as i
 
 **Cost.** The sizes are estimates. At 64 MB and 200 MB, the largest pbrt sources that were accepted peaked at 87 to 101% of `--memory`. So one that would
 have fitted in the last eighth may now be refused, and the edge is good to about 1%. No glTF file of those tried that fitted before is refused.
+A push keeps more in reserve: at 120 MB it refuses 40,000 named materials, which had peaked at 103 MB.
 
 **Attempts to break it.** None yet.
