@@ -264,20 +264,31 @@ void JobLoader::build_frame(Job& job, const std::shared_ptr<LoadedScene>& scene)
   if (is_large && is_building_large_frame_) return;
   is_building_large_frame_ |= is_large;
   job.is_building = true;
+  // The inner error is the shot's own fault. The outer is not: memory may have run out.
+  using Built = Result<std::shared_ptr<const Frame>>;
   const auto build = [blobs = job.blobs, index = scene->index, json = blob_id(job.plan.shot()),
-                      samples = job.plan.samples()] {
+                      samples = job.plan.samples()]() -> Built {
     const ScopedActivity doing(Activity::kLoading);
-    Shot shot = parse_shot(text_of(*blobs.at(json)), "the shot");
-    shot.samples = clamp(samples, shot.samples, kMaxSamples);
-    return std::make_shared<const Frame>(index, std::move(shot), [&](const BlobId& id) {
-      if (!blobs.contains(id)) throw BadInput("the shot's image {} did not come with it", id.hex());
+    const auto load = [&](const BlobId& id) {
+      if (!blobs.contains(id)) throw Failure("the shot's image {} did not come with it", id.hex());
       return *blobs.at(id);
-    });
+    };
+    try {
+      Shot shot = parse_shot(text_of(*blobs.at(json)), "the shot");
+      shot.samples = clamp(samples, shot.samples, kMaxSamples);
+      return {std::make_shared<const Frame>(index, std::move(shot), load)};
+    } catch (const BadInput& error) {
+      return {.error = error.what()};
+    }
   };
-  const auto finish = [this, id = job.plan.job(), scene,
-                       is_large](const Result<std::shared_ptr<const Frame>>& result) {
+  const auto finish = [this, id = job.plan.job(), scene, is_large](const Result<Built>& outcome) {
     if (is_large) is_building_large_frame_ = false;
-    if (!result.value) refuse(id, result.error);
+    const Built result = outcome.value.value_or(Built{});
+    if (!outcome.value) {
+      fail(id, outcome.error);
+    } else if (!result.value) {
+      refuse(id, result.error);
+    }
     if (Job* found = find(id)) {
       found->is_building = false;
       if (result.value && memory_.find(found->plan.scene()) == scene) {
