@@ -6,13 +6,14 @@
 
 **Cause.** A ray's stack had four places of 16 bits, and a fifth solid displaced one. On its way out the ray took that one for the outermost.
 
-**Fix.** The same 64 bits now hold the solids as the digits of a number, whose base is one more than the shot's kinds of solid. That is 40 deep if one material
-absorbs, 18 if nine do, and never under four. A ray that would go deeper fails the frame with exit 2, and says which settings to change.
+**Fix.** The same 64 bits now hold the solids as the digits of a number, whose base is two more than the shot's kinds of solid. That is 32 deep if one material
+absorbs, 17 if nine do, 7 if 300 do, and never under four. A ray that goes deeper marks the outermost as forgotten. Only if it then travels in one of those does the frame fail, with exit 2.
 
 **Test.** `test_solid_glass.Absorption.test_each_of_many_solids_in_one_another_absorbs_on_the_way_out_too` and
 `test_more_solids_than_a_ray_can_remember_are_refused`, which were seen to fail without the fix.
 
-**Cost.** Rays have changed on the wire. A shot with more `bounces` than that depth can now fail, where it used to guess. Sheets that are not `thin_walled`, and all face one way, count as
-solids in one another.
+**Cost.** Rays have changed on the wire. A shot with about twice as many `bounces` as that depth can now fail, where it used to guess.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** The first fix failed the frame as soon as the stack was full. A review saw that glass with only one side fills it in an ordinary scene.
+`test_glass_that_is_not_closed_may_be_entered_any_number_of_times` covers that. Now 1,500 crossing sheets, or as many overlapping cubes, of 300 tinted materials
+rendered 8 million paths each at 64 bounces with no refusal.

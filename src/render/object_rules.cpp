@@ -123,13 +123,13 @@ ObjectRules::ObjectRules(const Shot& shot, const NameList& objects,
   for (const auto& entry : by_name_) note(entry.second);
   unblocked_kinds_.assign(unblocked.begin(), unblocked.end());
   if (materials.absorbs() &&
-      materials.medium_count() * unblocked.size() > std::numeric_limits<Solid>::max()) {
+      materials.medium_count() * unblocked.size() >= std::numeric_limits<Solid>::max()) {
     throw BadInput(
         "the shot has too many materials with a \"transmission_color\" for so many lists of "
         "\"shadowed_by\"");
   }
   if (materials.absorbs())
-    stack_base_ = static_cast<uint32_t>(materials.medium_count() * unblocked.size() + 1);
+    stack_base_ = static_cast<uint32_t>(materials.medium_count() * unblocked.size() + 2);
   const MaterialOverrides* sheets = materials.makes_sheets() ? &materials : nullptr;
   for (uint32_t kind = 0; kind < filters_.size(); ++kind)
     filters_[kind] = {this, sheets, 1U << kind};
@@ -164,6 +164,11 @@ bool ObjectRules::solid_blocks(Solid solid, uint32_t blockers) const {
 Medium ObjectRules::medium_within(SolidStack solids, uint32_t blockers) const {
   for (; !solids.empty(); solids = solids.without_innermost(stack_base_)) {
     const Solid solid = solids.innermost(stack_base_);
+    if (solid == forgotten()) {
+      throw BadInput(
+          "solids of glass lie deeper in one another than a ray can remember; lower \"bounces\", "
+          "or give fewer materials a \"transmission_color\"");
+    }
     if (solid_blocks(solid, blockers)) return medium_of(solid);
   }
   return 0;
@@ -181,13 +186,15 @@ SolidStack ObjectRules::beyond(SolidStack solids, Solid solid, bool from_outside
 
 SolidStack ObjectRules::enter(SolidStack solids, Solid solid) const {
   if (solids.empty() && medium_of(solid) == kClearMedium) return solids;
-  if (const std::optional<SolidStack> deeper = solids.with(solid, stack_base_)) return *deeper;
-  uint32_t depth = 0;
-  for (; !solids.empty(); solids = solids.without_innermost(stack_base_)) ++depth;
-  throw BadInput(
-      "a ray is inside more than {} solids of glass at once; lower \"bounces\" to that, or give "
-      "fewer materials a \"transmission_color\"",
-      depth);
+  const std::optional<SolidStack> deeper = solids.with(solid, stack_base_);
+  return deeper ? *deeper : enter(forget_outermost(solids), solid);
+}
+
+// The two outermost become one that is `forgotten`.
+SolidStack ObjectRules::forget_outermost(SolidStack solids) const {
+  const SolidStack outer = solids.without_innermost(stack_base_);
+  if (outer.without_innermost(stack_base_).empty()) return enter({}, forgotten());
+  return enter(forget_outermost(outer), solids.innermost(stack_base_));
 }
 
 SolidStack ObjectRules::leave(SolidStack solids, Medium medium) const {

@@ -52,12 +52,13 @@ class ObjectRules {
   Solid solid_of(Medium medium, NameKey object) const;
   Medium medium_of(Solid solid) const { return (solid - 1) / unblocked_kinds_.size() + 1; }
   // The medium of the innermost solid that is among a set of blockers, or zero if none is.
+  // Throws BadInput if that may be one which the stack has forgotten.
   Medium medium_within(SolidStack solids, uint32_t blockers = 0) const;
   // False only for a damaged ray.
   bool has_solids(SolidStack solids) const;
   // Where a ray is once it has gone through a solid's surface. It leaves the last solid of that
   // medium that it entered. So ice may float in a drink, and the drink may overlap its glass.
-  // Throws BadInput if the stack has no room.
+  // A full stack forgets its outermost, which glass that is not closed may never need again.
   SolidStack beyond(SolidStack solids, Solid solid, bool from_outside) const;
 
   bool has_holdouts() const { return has_holdouts_; }
@@ -94,6 +95,9 @@ class ObjectRules {
   }
   bool solid_blocks(Solid solid, uint32_t blockers) const;
   SolidStack enter(SolidStack solids, Solid solid) const;
+  SolidStack forget_outermost(SolidStack solids) const;
+  // It follows the last solid, and is of no medium that the shot has.
+  Solid forgotten() const { return static_cast<Solid>(stack_base_ - 1); }
   SolidStack leave(SolidStack solids, Medium medium) const;
   bool blocks(NameKey object, uint32_t blockers) const;
   const ObjectFilter* filter(uint32_t kind) const {

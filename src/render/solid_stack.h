@@ -14,8 +14,8 @@ using Solid = uint16_t;
 // The solids that a ray is inside. The outermost always absorbs, so the stack is empty in the air
 // and in clear glass.
 //
-// They are the digits of one number, and the innermost is the lowest. Its `base` is one more than
-// the shot's last solid. So it holds 40 if the shot has two kinds of solid, and never under four.
+// They are the digits of one number, and the innermost is the lowest. Its `base` is more than any
+// solid of the shot. So it holds 32 if the shot has two kinds of solid, and never under four.
 class SolidStack {
  public:
   SolidStack() = default;

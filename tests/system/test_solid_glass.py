@@ -91,7 +91,16 @@ class Absorption(MadeSceneTest):
         view = camera((0, 9, 0), (0, 0, 0), (0, 0, -1), orthographic_height=0.01)
         shot = self.write_shot(camera=view, materials=[materials[0] | {"transmission_color": 0.9999}], bounces=99)
         command = ("render", scene.write(self.folder), "--shot", shot, "--resolution", "2x2", "-o", "deep.exr")
-        self.assert_fails(command, "inside more than 40 solids")
+        self.assert_fails(command, "than a ray can remember")
+
+    def test_glass_that_is_not_closed_may_be_entered_any_number_of_times(self):
+        scene = Gltf().add(square(), lambert(0, emission=1), translate(0, -60, 0))
+        for level in range(60):
+            scene.add(square(), named(f"m{level}", glass()), translate(0, -level, 0))
+        left = [0.999 - 0.01 * (level % 3) for level in range(60)]
+        materials = [{"name": f"m{level}", "ior": 1, "transmission_color": left[level]} for level in range(60)]
+        found = self.from_above(scene, *materials, lights=[], bounces=64, spp=16384)
+        numpy.testing.assert_allclose(found, math.prod(left), 0.03)
 
     def test_water_that_does_not_shade_a_light_takes_nothing_from_it(self):
         """The bed is still seen through two units of it. The lamp in the water is shaded by all."""
