@@ -166,7 +166,10 @@ class LaterVersion(FarmTest):
         self.assertIn("begun by another version", status["reason"])
         self.assert_image_stays(finished)
         self.assert_farm_renders(["sail"], self.reference(source))
-        self.assertEqual(self.status(unfinished)["progress"], status["progress"])
+        # By now the leader has recorded whatever the old workers had synced when they stopped.
+        progress = self.status(unfinished)["progress"]
+        self.assert_farm_renders(["sail"], "reference.exr")
+        self.assertEqual(self.status(unfinished)["progress"], progress)
 
         self.upgrade()
         self.await_status(unfinished, lambda s: s["state"] == "running", "the job to go on")
