@@ -9,7 +9,7 @@ failed referral, although that was down too. One that is frozen or cut off costs
 
 **Fix.** A fetch passes over any holder that is not up when its turn comes.
 
-**Test.** `worker.BlobFetcherTest.HoldersThatGoDownDuringAFetchAreNotWaitedFor`, which was seen to fail without the fix. The first sighting left no log. Four runs on a
+**Test.** `worker.BlobFetcherTest.HoldersThatGoDownDuringAFetchAreNotWaitedFor`, which was seen to fail without the fix. The first sighting left no log, so it may have had another cause. Four runs on a
 real farm, in which the holders went before any fetch began, did not show the stall.
 
 **Cost.** A fetch from a worker that has joined so lately that the plan does not have it yet is repeated a second later.

@@ -13,4 +13,6 @@
 **Cost.** A Cryptomatte counts for 160 bytes a pixel at a multiple of 32 samples, and up to 470 otherwise, so fewer such images
 are kept.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review gave two workers with small disks the largest frame that they would accept, under a very bright sky: with a Cryptomatte at 63
+and at 512 samples, and with three other layers. In three of four runs it killed both coordinators for 30 to 70 s. Every frame finished. Without a leader the workers keep each state that they
+trace, since none is recorded, so in two runs they filled their disks. The next leader recorded the counts, and the room came back.

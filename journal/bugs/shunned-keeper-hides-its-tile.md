@@ -11,8 +11,9 @@ keeper was never told to fetch it.
 **Fix.** A tile's first keeper is always named as a source.
 
 **Test.** `simulator.Simulation.TakesNoDiskForHungWhenAllAreBusy`, which was seen to fail without the fix, and
-`coordinator.StallWatchTest.ASecondKeeperIsToldOfItsFirstsStateThoughEveryWorkerIsShunned`, which was not run without it.
+`coordinator.StallWatchTest.ASecondKeeperIsToldOfItsFirstsStateThoughEveryWorkerIsShunned`, which was too.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review took the fix out, and saw the second test fail. It ran 40 seeds of `busy-disks`, and 60 of that with slow disks, kills, pauses and
+`--wrangler`. None failed.

@@ -16,4 +16,5 @@ without the fix.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review made the answers to writes 4 s and then 6 s late under a leader that was running, and submitted a job each time. Both were
+accepted. At 6 s that took five elections, and with three calls of `status` 91 s in all.
