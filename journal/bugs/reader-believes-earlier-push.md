@@ -10,11 +10,13 @@ next submit rendered the other scene.
 fail. So the last heartbeat of an earlier push could appear, and look like a change.
 
 **Fix.** Each reader draws a nonce, and each heartbeat echoes the nonces of the others. A reader believes only a heartbeat with its own
-nonce, which must have been written after it started.
+nonce, which must have been written after it started. It believes that the scene is pushed only if the driver had heard that nonce before it
+asked the farm to take the scene.
 
-**Test.** `test_the_last_heartbeat_of_an_earlier_push_is_not_believed_when_its_worker_returns` of `system.push_identity.Meetings`, which was
-seen to fail without the fix.
+**Test.** The last two of `system.push_identity.Meetings`, each of which was seen to fail without its part of the fix.
 
-**Cost.** A heartbeat has 8 more bytes for each reader. Only one build ever reads it, so nothing must be upgraded.
+**Cost.** A heartbeat has 16 more bytes for each reader. Only one build ever reads it, so nothing must be upgraded. A reader that starts
+while the second copies are being made waits 15 s after the driver has ended, and then pushes the scene itself.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review broke the first fix, which had only the echo: a driver that was frozen just after its push
+echoed a late reader's nonce beside its old news. That is the second part of the fix, and the second test.

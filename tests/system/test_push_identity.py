@@ -3,6 +3,7 @@ farm's caches, and whoever else is pushing."""
 
 import os
 import pathlib
+import signal
 import struct
 
 from local_farm import wait_until
@@ -112,24 +113,44 @@ class Meetings(IdentityTest):
         files = (file for worker in workers for file in pathlib.Path(worker["data_dir"]).glob("summaries/*"))
         return {content for content in map(read_if_there, files) if b"FerryHb" in content}
 
-    def test_the_last_heartbeat_of_an_earlier_push_is_not_believed_when_its_worker_returns(self):
+    def start_with_two_sails(self):
         self.start_farm(3)
-        old, new = (self.write_source(f"sail{depth}.pbrt", [], more=QUAD.format(depth)) for depth in range(2))
-        wanted = self.baked_id(old)
+        self.old, self.new = (self.write_source(f"sail{n}.pbrt", [], more=QUAD.format(n)) for n in range(2))
+        self.wanted = self.baked_id(self.old)
 
-        def reader(number):
-            return self.start("push", old, "--name", "sail", "--reader", f"{number}/2")
+    def reader(self, number):
+        return self.start("push", self.old, "--name", "sail", "--reader", f"{number}/2")
 
-        self.assert_all_give([reader(0), reader(1)], [wanted] * 2)
-        self.ferry("push", new, "--name", "sail")
+    def is_the_old_sail(self):
+        with self.farm.open(self.farm.leader()[1] + "/v1/scenes/sail") as answer:
+            return self.wanted.encode() in answer.read()
+
+    def assert_a_late_reader_pushes(self, workers, bring_the_old_news):
+        before = self.heartbeats_on(workers)
+        late = self.reader(1)
+        wait_until(lambda: self.heartbeats_on(workers) - before, "the reader's first heartbeat")
+        bring_the_old_news()
+        self.assert_all_give([late], [self.wanted])
+        self.assertTrue(self.is_the_old_sail())
+
+    def test_the_last_heartbeat_of_an_earlier_push_is_not_believed_when_its_worker_returns(self):
+        self.start_with_two_sails()
+        self.assert_all_give([self.reader(0), self.reader(1)], [self.wanted] * 2)
+        self.ferry("push", self.new, "--name", "sail")
         others = self.farm.processes("worker")
-        keeper = next(w for w in others if any(wanted.encode() in beat for beat in self.heartbeats_on([w])))
+        keeper = next(w for w in others if any(self.wanted.encode() in beat for beat in self.heartbeats_on([w])))
         others.remove(keeper)
         self.farm.kill(keeper)
         wait_until(lambda: not all(worker["up"] for worker in self.status()["workers"]), "the keeper to be down")
-        before = self.heartbeats_on(others)
-        lone = reader(1)
-        wait_until(lambda: self.heartbeats_on(others) - before, "the reader's first heartbeat")
-        self.farm.restart(keeper)
-        self.assert_all_give([lone], [wanted])
-        self.assertEqual([scene["id"] for scene in self.status()["scenes"] if "sail" in scene["names"]], [wanted])
+        self.assert_a_late_reader_pushes(others, lambda: self.farm.restart(keeper))
+
+    def test_a_driver_is_not_believed_about_a_push_that_ended_before_the_reader_began(self):
+        self.start_with_two_sails()
+        self.ferry("push", self.new, "--name", "sail")
+        driver, follower = self.reader(0), self.reader(1)
+        while not self.is_the_old_sail():
+            self.assertIn(driver.poll(), (None, 0))
+        driver.send_signal(signal.SIGSTOP)
+        follower.kill()
+        self.ferry("push", self.new, "--name", "sail")
+        self.assert_a_late_reader_pushes(self.farm.processes("worker"), lambda: driver.send_signal(signal.SIGCONT))

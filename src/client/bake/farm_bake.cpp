@@ -311,6 +311,7 @@ pb::SceneInfo FarmBake::push(Bytes index, const Naming& naming,
                              const OnUploadProgress& on_progress) {
   own_.blobs.push_back(std::move(index));
   for (;;) {
+    readers_.begin_push();
     const pb::ApiResponse response = push_index(farm_, own_.blobs, naming, on_progress);
     if (response.wanted().empty()) return response.scene();
     std::set<BlobId> lost;
@@ -328,7 +329,7 @@ pb::SceneInfo FarmBake::push(Bytes index, const Naming& naming,
 
 void FarmBake::finish(const pb::SceneInfo& scene) {
   const std::string encoded = scene.SerializeAsString();
-  readers_.post({.scene = {encoded.begin(), encoded.end()}});
+  if (!pushed_by_another()) readers_.post({.scene = {encoded.begin(), encoded.end()}});
   pb::ApiRequest request;
   request.mutable_find_baked()->set_bake(readers_.id());
   request.mutable_find_baked()->set_is_over(true);

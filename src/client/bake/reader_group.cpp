@@ -63,9 +63,8 @@ void ReaderGroup::exchange_heartbeats() {
   writer.add_one(own().notice.round);
   writer.add(own().notice.scene);
   writer.add(std::vector(own().done.begin(), own().done.end()));
-  std::vector<uint64_t> nonces;
-  for (const Peer& peer : peers_) nonces.push_back(peer.nonce);
-  writer.add(nonces);
+  writer.add(nonces());
+  writer.add(nonces_at_push_);
   lock.unlock();
   cache_.store({{{keys[place_.index], std::move(writer).finish()}}});
 }
@@ -83,8 +82,9 @@ void ReaderGroup::hear(uint32_t reader, const Bytes& heartbeat) {
     const std::span<const uint64_t> nonces = sections.next<uint64_t>();
     sections.require(nonces.size() == count(), "it is of another number of readers");
     peer.nonce = nonces[reader];
-    is_news =
-        nonces[place_.index] == peers_[place_.index].nonce && heard.beat != peer.believed.beat;
+    const uint64_t own_nonce = peers_[place_.index].nonce;
+    is_news = nonces[place_.index] == own_nonce && heard.beat != peer.believed.beat;
+    if (std::ranges::count(sections.next<uint64_t>(), own_nonce) == 0) heard.notice.scene.clear();
   }
   if (is_news) {
     peer = {peer.nonce, std::move(heard)};
@@ -103,6 +103,12 @@ std::vector<uint32_t> ReaderGroup::present() const {
     if (!is_absent(reader)) readers.push_back(reader);
   }
   return readers;
+}
+
+std::vector<uint64_t> ReaderGroup::nonces() const {
+  std::vector<uint64_t> all;
+  for (const Peer& peer : peers_) all.push_back(peer.nonce);
+  return all;
 }
 
 uint32_t ReaderGroup::reader_of(uint32_t share) const {
@@ -154,6 +160,11 @@ void ReaderGroup::await_news() {
 
 void ReaderGroup::share_out(uint64_t step, const std::function<void(uint32_t)>& work) {
   while (!do_own_shares(step, work)) await_news();
+}
+
+void ReaderGroup::begin_push() {
+  const std::lock_guard lock(mutex_);
+  nonces_at_push_ = nonces();
 }
 
 void ReaderGroup::post(Notice notice) {

@@ -60,6 +60,10 @@ class ReaderGroup final : public Readers {
   // Waits until the other readers' heartbeats may have changed.
   void await_news();
 
+  // Call it before asking the farm to take the scene. Only the readers that have been heard by then
+  // will believe this one's notice of the scene, since its name may go to another before they
+  // start.
+  void begin_push();
   // Publishes the notice. The other readers can see it by the time that this returns.
   void post(Notice notice);
   // The driver's round, and the scene from whichever reader has pushed it.
@@ -80,6 +84,7 @@ class ReaderGroup final : public Readers {
 
   bool is_absent(uint32_t reader) const { return peers_[reader].silence >= kPatience; }
   std::vector<uint32_t> present() const;
+  std::vector<uint64_t> nonces() const;
   uint32_t reader_of(uint32_t share) const;
   bool is_done(uint64_t work) const;
   Heartbeat& own() { return peers_[place_.index].believed; }
@@ -97,7 +102,8 @@ class ReaderGroup final : public Readers {
   std::mutex exchange_mutex_;  // Keeps this reader's heartbeats in order.
   mutable std::mutex mutex_;
   std::condition_variable_any heard_;
-  std::vector<Peer> peers_;   // This reader too.
+  std::vector<Peer> peers_;  // This reader too.
+  std::vector<uint64_t> nonces_at_push_;
   std::exception_ptr error_;  // Of the heartbeats' thread.
   std::jthread beating_;      // Last, so that it stops first.
 };
