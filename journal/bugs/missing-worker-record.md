@@ -13,4 +13,6 @@ jobs and scenes, only this one could be reached, by a damaged etcd.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review broke it, with a simulated etcd that goes back in time. If the missing record was that of the
+highest number, and a scene was placed on that worker, the leader read past the end of its list and crashed. Every number in a placement is now
+at least vacant. `simulator.Stalls.ASceneMayBePlacedOnAWorkerWhoseRecordIsMissing` tests it, and the crash was seen in 2 of 60 seeds before.

@@ -15,4 +15,7 @@ It was seen to fail without the fix.
 
 **Cost.** Heartbeats and plans have a new field. There may be one more election after such a restore.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review put etcd back in time at random in some hundreds of simulations, with leaders that were killed, paused or left
+running. Terms were claimed twice, and no farm stalled. It found that a leader which is left running wrote on top of the old records, which is
+[fixed with the forgotten jobs](wrong-vouch-forgets-jobs.md). It also read the change to `spec/leadership.pml`, which only adds steps: no property, fault
+or planted bug is gone.

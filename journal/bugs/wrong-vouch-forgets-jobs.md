@@ -1,23 +1,33 @@
-# A wrong `--vouch`, or an old disk in a studio's own etcd, forgets jobs
+# A wrong `--vouch`, or an old disk in a studio's own etcd, forgot jobs
 
-**Status:** open. **Kind:** lost data. **Reproductions:** D4 of `known/ledger.md`.
+**Status:** fixed. **Kind:** lost data. **Reproductions:** D4 of `known/ledger.md`.
 
 **How it showed.** A job is on two members' disks. One is gone, and the operator vouches for an old copy of the other. The farm
-goes on without the job. The same happens unasked if a studio starts its own etcd on an old disk.
+went on without the job. The same happened unasked if a studio started its own etcd on an old disk. Scenes, names, cancellations,
+removals and drains went back in time with it.
 
-**Cause.** The only record of the job is on a disk that cannot be reached. The two members that are left hold exactly what they
-would hold had the job never been submitted.
+**Cause.** The only record was in etcd. The two members that are left hold exactly what they would hold had the job never been
+submitted, so no fix is possible among them. And a leader that outlived the event wrote on top of the old records, since its fence
+only kept it from being behind etcd.
 
-**Fix.** None is possible among the members: `--vouch` is the order to go on with what they have, and without it they already
-wait. Checking each transaction with a second member does not help, since the two agree. Workers do notice the loss, so the job's
-number is not used again, and it counts as expired. The member that had it sets its store aside when it returns. One fix is left
-to try, which is a further copy outside etcd. Two workers store a job's shot before it is acknowledged. They could keep its record
-too, and a leader that learns of a job number that etcd lacks could take the job back from them. Scenes' records, cancellations
-and counts would need the same.
+**Fix.** Three workers keep a copy of each change that a client is told of, and a leader that finds one which etcd lacks takes them
+all back ([protocol.md](../../docs/protocol.md#when-etcd-as-a-whole-has-forgotten)). It is one mechanism for every kind of record: the leader
+mends etcd and starts a new term, so nothing else needs a way to take in a record late. Copies are made only of what has committed,
+so nothing comes back that etcd never had. The fence now also needs the leader's last write to be there.
 
-**Test.** `system.etcd_recovery.TwoBadDisks.test_a_wrong_vouch_forgets_no_job`, which is marked as expected to fail.
+What is left cannot be fixed. While no worker that knows of a change is up, the farm is exactly what it would be had the change never
+been made, and to wait for every worker would stop a farm for each one that is down. It acts on the old records until one is back.
+Every worker's mark keeps it from reusing a number or deleting anything meanwhile, unless the change came in the last second or so before
+the fault. The copies reach back about 5,000 jobs, and are not made again when a worker leaves.
 
-**Cost.** None.
+**Test.** `system.etcd_recovery.TwoBadDisks.test_a_wrong_vouch_forgets_no_job` and `system.forgotten_records.Restored`, which were seen to fail
+without the fix; `simulator.Simulation.TakesBackWhatEtcdForgets`, `coordinator.ElectionTest.ALeaderWritesNothingOnAnEtcdThatHasGoneBackInTime`
+and `worker.RecordLogTest`. The simulator's fault `etcd-rewind` is never drawn, since with workers down too the promises do not hold at every moment.
+The tests of `ferry etcd` now also require that nothing had to be taken back, so the copies cannot hide a fault of the members.
 
-**Attempts to break it.** An independent review, by reading, agreed that the members cannot do better, and that it takes the loss
-of both disks that had the job. It found no proof that Ferry as a whole cannot: the copy outside etcd has not been tried.
+**Cost.** A submit, push, cancel, change or removal is answered one sync of a worker's disk later, or 3 s if none of three answers. Three workers give up to 64 MB of disk. Every worker
+syncs its mark up to once a second while jobs are being submitted. A removed scene stays while no worker is up. After etcd has gone back, no disk is freed until every worker has been up or is
+forgotten, for a day at most. There are two new calls, a key `history` in etcd, a folder `records`, and a longer `library/mark`, of which
+the old form is still read.
+
+**Attempts to break it.** None yet.

@@ -27,7 +27,12 @@ Coordinator::Coordinator(CoordinatorOptions options, Runtime& runtime, Transport
   Election::Handlers on_vote;
   on_vote.on_elected = [this](const Election::Entries& entries) {
     ++elections_won_;
-    leader_ = std::make_unique<Leader>(options_, runtime_, *endpoint_, *election_, entries);
+    const std::unique_ptr<Gathering> gathering = std::move(gathering_);
+    if (!gathering || election_->term() != term_of_gathering_) return lead(entries);
+    Election::Entries mended = entries;
+    for (Election::Writes& writes : take_back(*gathering, mended))
+      election_->write(std::move(writes), [] {});
+    lead(mended);
   };
   on_vote.on_deposed = [this] {
     leader_.reset();
@@ -38,6 +43,16 @@ Coordinator::Coordinator(CoordinatorOptions options, Runtime& runtime, Transport
 }
 
 Coordinator::~Coordinator() = default;
+
+void Coordinator::lead(const Election::Entries& entries) {
+  const auto start_over = [this](Gathering gathering) {
+    gathering_ = std::make_unique<Gathering>(std::move(gathering));
+    term_of_gathering_ = election_->term() + 1;
+    election_->start_over();
+  };
+  leader_ =
+      std::make_unique<Leader>(options_, runtime_, *endpoint_, *election_, entries, start_over);
+}
 
 void Coordinator::handle(pb::ApiRequest request, Reply::Answer answer) {
   if (request.has_coordinator()) return answer(describe_self());

@@ -12,6 +12,7 @@ namespace ferry {
 class Election;
 class Endpoint;
 class Leader;
+struct Gathering;
 
 // The coordinator role: it stands for election, and runs a Leader while it holds the term. All its
 // durable state is in etcd, so it needs no disk. Stop the runtime and its pools before destroying
@@ -26,6 +27,7 @@ class Coordinator {
   void handle(pb::ApiRequest request, Reply::Answer answer);
 
  private:
+  void lead(const std::map<std::string, std::string>& entries);
   pb::ApiResponse describe_self() const;
 
   CoordinatorOptions options_;
@@ -33,6 +35,9 @@ class Coordinator {
   std::unique_ptr<Endpoint> endpoint_;
   std::unique_ptr<Election> election_;
   std::unique_ptr<Leader> leader_;
+  // What its last leader gathered from the workers, and the one term in which that is up to date.
+  std::unique_ptr<Gathering> gathering_;
+  uint64_t term_of_gathering_ = 0;
   PendingReplies pending_{runtime_, "the leader could not get an answer in time"};
   uint64_t elections_won_ = 0;
   // Refusals of a submit are listed from the start, or Prometheus would not see the first as a

@@ -5,7 +5,6 @@ namespace {
 
 constexpr Duration kSettlingTime = 3s;
 constexpr Duration kTimeToMissTheOldWorkers = 8s;
-constexpr uint32_t kMaxForgottenJobs = 1 << 20;
 constexpr size_t kPlansAtOnce = 32;
 constexpr uint64_t kMaxPlanBacklog = 16 * kMegabyte;
 
@@ -29,12 +28,26 @@ FarmState load_farm(const CoordinatorOptions& options, Runtime& runtime,
   return state;
 }
 
+// Whether the answer to it tells a client that a change has been saved.
+bool is_an_order(const pb::ApiRequest& request) {
+  return request.has_submit() || request.has_cancel() || request.has_change() ||
+         request.has_push() || request.has_remove() || request.has_tidy() ||
+         request.has_change_worker();
+}
+
 }  // namespace
 
 Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& endpoint,
-               Election& election, const Election::Entries& entries)
-    : context_{options, runtime, endpoint, election, load_farm(options, runtime, entries)},
+               Election& election, const Election::Entries& entries,
+               std::function<void(Gathering)> on_gathered)
+    : context_{options,
+               runtime,
+               endpoint,
+               election,
+               load_farm(options, runtime, entries),
+               {runtime, election, entries}},
       membership_(context_, entries, [this](WorkerNumber worker) { forget_worker(worker); }),
+      recall_(context_, membership_, std::move(on_gathered)),
       directory_(context_, membership_),
       blob_gc_(context_, membership_, directory_),
       library_(context_, membership_, directory_, entries),
@@ -42,6 +55,10 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
       drainer_(context_, membership_, directory_, library_, board_),
       api_(context_, membership_, directory_, library_, board_, drainer_),
       elected_at_(runtime.now()) {
+  for (const auto& entry : library_.scenes()) {
+    for (const Holders& holders : entry.second.placement())
+      membership_.add_vacancies_below(std::ranges::max(holders) + 1U);
+  }
   election.write({{FarmState::kKey, context_.farm.serialized()}},
                  [this] { farm_recorded_ = true; });
   runtime.after({}, lifetime_.guard([this] { load_jobs(); }));
@@ -88,15 +105,8 @@ void Leader::hear(const Address& from, const pb::Heartbeat& heartbeat) {
     turn_away(from, heartbeat, refusal.what());
   }
   if (member == nullptr) return;
-  rollbacks_.hear(heartbeat.library_mark());
-  // If etcd has lost a job, its number must not be reused, or it would name another artist's image.
-  const uint32_t next_job = context_.farm.next_job();
-  if (heartbeat.next_job() > next_job && heartbeat.next_job() - next_job < kMaxForgottenJobs) {
-    context_.runtime.warn("worker {} knows of job {}, which etcd does not",
-                          LogField("worker", member->record.name()),
-                          LogField("job", heartbeat.next_job() - 1));
-    context_.farm.raise_next_job(heartbeat.next_job());
-  }
+  rollbacks_.hear(heartbeat);
+  recall_.hear(static_cast<WorkerNumber>(member->record.number()), heartbeat);
 
   // A plan that was sent before the last heartbeat, and has still not been applied, was lost.
   const bool in_term = heartbeat.term() == context_.election.term();
@@ -181,7 +191,13 @@ void Leader::serve(const pb::Request& request, const Endpoint::Respond& respond)
 
 void Leader::handle(const pb::ApiRequest& request, const Reply& reply) {
   if (!settled_) return reply.try_again("the new leader is waiting for the workers to report");
-  api_.handle(request, reply);
+  if (recall_.expects_news()) return reply.try_again("it is taking back what etcd has forgotten");
+  if (!is_an_order(request)) return api_.handle(request, reply);
+  api_.handle(
+      request, Reply(lifetime_.guard([this, reply](pb::ApiResponse response) {
+        if (response.status() != pb::ApiResponse::OK) return reply.send(std::move(response));
+        copier_.when_copied([reply, response = std::move(response)] { reply.send(response); });
+      })));
 }
 
 void Leader::describe(pb::CoordinatorInfo& info) const {
@@ -198,8 +214,11 @@ bool Leader::settle() {
     all_reported = all_reported && ((member.up && member.reported > 0) || member.is_gone);
   }
   const bool is_surveyed = library_.survey();
-  return farm_recorded_ && is_surveyed &&
-         (all_reported || context_.runtime.now() - elected_at_ >= kSettlingTime);
+  if (!farm_recorded_ || !is_surveyed ||
+      (!all_reported && context_.runtime.now() - elected_at_ < kSettlingTime))
+    return false;
+  recall_.review();
+  return !recall_.expects_news();
 }
 
 // A tick reconciles each part with those above it in this table. Heartbeats wait while a review
@@ -261,8 +280,10 @@ void Leader::review_jobs_soon() {
 }
 
 void Leader::review_storage() {
-  board_.review_storage();
   rollbacks_.review();
+  recall_.review();
+  copier_.review();
+  board_.review_storage();
   blob_gc_.review();
   drainer_.review();
 }

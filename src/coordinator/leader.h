@@ -3,6 +3,7 @@
 #include "coordinator/api/api_handler.h"
 #include "coordinator/api/gateway_api.h"
 #include "coordinator/blobs/blob_gc.h"
+#include "coordinator/recall/record_copier.h"
 #include "coordinator/scenes/rollback_detector.h"
 
 namespace ferry {
@@ -13,7 +14,8 @@ namespace ferry {
 class Leader {
  public:
   Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& endpoint,
-         Election& election, const Election::Entries& entries);
+         Election& election, const Election::Entries& entries,
+         std::function<void(Gathering)> on_gathered);
 
   // Whether the worker follows another leader of this farm, whose term is no older than this one's.
   bool is_outranked_by(const pb::Heartbeat& heartbeat) const;
@@ -45,6 +47,8 @@ class Leader {
 
   LeaderContext context_;
   Membership membership_;
+  Recall recall_;
+  RecordCopier copier_{context_, membership_, recall_};
   BlobDirectory directory_;
   BlobGc blob_gc_;
   RollbackDetector rollbacks_{context_};

@@ -12,6 +12,7 @@ bool MetadataCluster::holds(const Transaction::Condition& condition) const {
   using Kind = Transaction::Condition::Kind;
   const auto entry = entries_.find(condition.key);
   if (entry == entries_.end()) return condition.kind == Kind::kAbsent;
+  if (!condition.floor.empty() && entry->second <= condition.floor) return false;
   return (condition.kind == Kind::kEquals && entry->second == condition.value) ||
          (condition.kind == Kind::kSortsBefore && entry->second < condition.value);
 }

@@ -13,6 +13,7 @@ class MetadataCluster {
   // Throws a Violation if etcd would find it too big.
   TransactionOutcome apply(const Transaction& transaction, const Address& from);
   const std::map<std::string, std::string>& entries() const { return entries_; }
+  void go_back_to(std::map<std::string, std::string> entries) { entries_ = std::move(entries); }
   const Address& last_writer() const { return last_writer_; }
 
   Duration latency = 2ms;

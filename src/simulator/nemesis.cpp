@@ -13,7 +13,8 @@ constexpr auto kWorker = Machine::Role::kWorker;
 constexpr auto kCoordinator = Machine::Role::kCoordinator;
 constexpr int kSlowness = 10;
 constexpr std::array kWideFaults = {Fault::kLoseRegion, Fault::kBlackout,   Fault::kPartition,
-                                    Fault::kOneWayCut,  Fault::kPacketLoss, Fault::kBusyDisks};
+                                    Fault::kOneWayCut,  Fault::kPacketLoss, Fault::kBusyDisks,
+                                    Fault::kEtcdRewind};
 
 }  // namespace
 
@@ -117,6 +118,7 @@ void Nemesis::inflict(Fault fault, Machine& worker, Machine& leader) {
     case Fault::kEtcdDoubt:
       farm_.etcd.doubt = timeline_.random().uniform(0.05f, 0.5f);
       return trouble_until_undone([this] { farm_.etcd.doubt = 0; });
+    case Fault::kEtcdRewind: return rewind_etcd();
     case Fault::kOldDisk: return put_back_old_disk(worker);
     case Fault::kEmptyDisk: return crash(worker, [&worker] { worker.disk.replace_with({}); });
     case Fault::kFullDisk:
@@ -297,6 +299,14 @@ Nemesis::Task Nemesis::make_cuts(std::vector<Network::Cut> cuts) {
 void Nemesis::put_back_old_disk(Machine& machine) {
   undo_after(timeline_.spread(500ms, 30s), [this, &machine, snapshot = machine.disk.files()] {
     if (raging_) crash(machine, [&] { machine.disk.replace_with(snapshot); });
+  });
+}
+
+void Nemesis::rewind_etcd() {
+  undo_after(timeline_.spread(500ms, 30s), [this, snapshot = farm_.etcd.entries()] {
+    if (!raging_) return;
+    timeline_.log("nemesis", "puts etcd back in time");
+    farm_.etcd.go_back_to(snapshot);
   });
 }
 

@@ -48,6 +48,7 @@ class Nemesis {
   // Returns what mends them.
   Task make_cuts(std::vector<Network::Cut> cuts);
   void put_back_old_disk(Machine& machine);
+  void rewind_etcd();
   void corrupt(Machine& machine);
 
   Network::Hosts hosts_of(Machine::Role role);

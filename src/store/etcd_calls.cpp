@@ -34,16 +34,21 @@ json range_of(std::string prefix, const std::string& after) {
   return {{"key", to_base64(first)}, {"range_end", to_base64(prefix.empty() ? unbounded : prefix)}};
 }
 
-json comparison_of(const Transaction::Condition& condition) {
+json comparisons_of(const Transaction::Condition& condition) {
   using Kind = Transaction::Condition::Kind;
   const std::string key = to_base64(condition.key);
   if (condition.kind == Kind::kAbsent) {
-    return {{"key", key}, {"target", "CREATE"}, {"result", "EQUAL"}, {"create_revision", 0}};
+    return json::array(
+        {{{"key", key}, {"target", "CREATE"}, {"result", "EQUAL"}, {"create_revision", 0}}});
   }
-  return {{"key", key},
-          {"target", "VALUE"},
-          {"result", condition.kind == Kind::kEquals ? "EQUAL" : "LESS"},
-          {"value", to_base64(condition.value)}};
+  json comparisons;
+  const auto compare = [&](const char* result, const std::string& value) {
+    comparisons.push_back(
+        {{"key", key}, {"target", "VALUE"}, {"result", result}, {"value", to_base64(value)}});
+  };
+  compare(condition.kind == Kind::kEquals ? "EQUAL" : "LESS", condition.value);
+  if (!condition.floor.empty()) compare("GREATER", condition.floor);
+  return comparisons;
 }
 
 void add(json& branch, const char* kind, json operation) {
@@ -108,7 +113,7 @@ uint64_t read_revision(WebClient& member, Duration patience) {
 
 Answer run(WebClient& member, const Transaction& transaction, Duration patience) {
   json request;
-  if (transaction.condition) request["compare"].push_back(comparison_of(*transaction.condition));
+  if (transaction.condition) request["compare"] = comparisons_of(*transaction.condition);
   for (const auto& [key, value] : transaction.writes) {
     json operation = json::object({{"key", to_base64(key)}});
     if (value) operation["value"] = to_base64(*value);

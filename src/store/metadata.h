@@ -20,6 +20,7 @@ struct Transaction {
     std::string key;
     Kind kind = Kind::kAbsent;
     std::string value;
+    std::string floor{};  // Unless it is empty, the key must also sort after this.
   };
 
   size_t written_bytes() const {

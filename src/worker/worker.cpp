@@ -6,6 +6,7 @@
 #include "worker/status/disk_health.h"
 #include "worker/status/health.h"
 #include "worker/storage/mark_keeper.h"
+#include "worker/storage/record_log.h"
 #include "worker/storage/scrubber.h"
 #include "worker/storage/worker_storage.h"
 #include "worker/textures/page_server.h"
@@ -62,6 +63,7 @@ class Worker::Parts {
         bakes_(context_, disk, broker_),
         scrubber_(context_),
         marks_(runtime, disk),
+        records_(runtime, disk),
         disk_health_(context_, disk, keeper_.store()),
         health_(context_, rays_.meter(), stats_) {
     for (const JobId job : keeper_.store().jobs()) jobs_.add_stored(job);
@@ -95,6 +97,8 @@ class Worker::Parts {
         return bakes_.serve(std::move(*request.mutable_bake()), respond);
       case pb::Request::kFindReceipts:
         return bakes_.receipts().serve(request.find_receipts(), respond);
+      case pb::Request::kKeepCopies: return records_.keep(request.keep_copies(), respond);
+      case pb::Request::kReadCopies: return records_.read(request.read_copies(), respond);
       case pb::Request::kPing: return respond(Health::echo(request.ping()));
       default: return storage_.serve(std::move(request), std::move(respond));
     }
@@ -223,6 +227,7 @@ class Worker::Parts {
     use.set_temporary(use.temporary() + bakes_.cached_bytes());
     heartbeat.set_blob_changes(blobs_.changes());
     *heartbeat.mutable_library_mark() = marks_.mark();
+    records_.describe(heartbeat);
     heartbeat.set_next_job(jobs_.next_job());
   }
 
@@ -290,6 +295,7 @@ class Worker::Parts {
   BakeService bakes_;
   Scrubber scrubber_;
   MarkKeeper marks_;
+  RecordLog records_;
   DiskHealth disk_health_;
   Health health_;
 

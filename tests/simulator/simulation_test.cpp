@@ -43,6 +43,12 @@ TEST(Simulation, SurvivesLostLeaders) {
                        30, {kTakeover, kRepeatedSubmit});
 }
 
+TEST(Simulation, TakesBackWhatEtcdForgets) {
+  expect_promises_kept({.faults = "etcd-rewind,kill-leader,etcd-doubt,fickle-client"}, 30,
+                       {kTakeover, kRepeatedSubmit, kCancel});
+  expect_promises_kept({.faults = "etcd-rewind", .janitor = true}, 15, {kSceneGone, kCollection});
+}
+
 TEST(Simulation, SharesTheFarmBesideAFlood) {
   expect_promises_kept({.faults = "kill-leader,kill-worker", .flood = true}, 8,
                        {kRivalry, kTakeover});

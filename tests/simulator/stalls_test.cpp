@@ -155,6 +155,20 @@ TEST_F(Stalls, ALeaderWhoseEtcdWentBackInTimeUsesNoTermAgain) {
   EXPECT_EQ(sightings_[Sighting::kNewIdentity], 0);
 }
 
+TEST_F(Stalls, ASceneMayBePlacedOnAWorkerWhoseRecordIsMissing) {
+  ASSERT_TRUE(finishes(order(toy_scenes().back()), 120s));
+  for (Machine* machine : farm_.remaining(Machine::Role::kWorker))
+    farm_.crash(*machine, Farm::Crash::kKill);
+  restart_coordinators([&] {
+    std::map<std::string, std::string> entries = farm_.etcd.entries();
+    std::erase_if(
+        entries, [](const auto& entry) { return entry.first.starts_with("/ferry/data/workers/"); });
+    farm_.etcd.go_back_to(entries);
+  });
+  for (Machine* machine : farm_.remaining(Machine::Role::kWorker)) farm_.start(*machine);
+  EXPECT_TRUE(finishes(order(toy_scenes().back()), 120s));
+}
+
 TEST_F(Stalls, AWorkerThatLosesEveryRayIsRelievedOfItsWork) {
   lose_rays_on(worker(1));
   EXPECT_TRUE(finishes(order(), 120s));

@@ -85,6 +85,8 @@ TEST_F(EtcdMetadataTest, WritesErasesAndReadsByPrefixUnderConditions) {
   EXPECT_TRUE(holds("a/2", Kind::kSortsBefore, "\x80"));
   EXPECT_FALSE(holds("a/2", Kind::kSortsBefore, "x"));
   EXPECT_FALSE(holds("b", Kind::kSortsBefore, "x"));
+  EXPECT_TRUE(insist({{{"a/2", Kind::kSortsBefore, "z", "w"}}}).succeeded);
+  EXPECT_FALSE(insist({{{"a/2", Kind::kSortsBefore, "z", "x"}}}).succeeded);
 
   Transaction erase{{{"a/2", Kind::kEquals, "y"}}, {{"a/1", std::nullopt}}, {"a/"}};
   EXPECT_TRUE(insist(erase).entries.empty());

@@ -129,7 +129,13 @@ class MembersTest(FarmTest):
         return restore
 
     def assert_nothing_forgotten(self):
-        """By coordinators that have only etcd to go by."""
+        """By etcd itself, which needed none of the workers' copies."""
+        self.assert_jobs_are_there()
+        for coordinator in self.farm.processes("coordinator"):
+            self.assertNotIn("etcd has forgotten", log(coordinator))
+
+    def assert_jobs_are_there(self):
+        """For coordinators that remember nothing."""
         coordinators = self.farm.processes("coordinator")
         self.stop(*coordinators)
         self.restart(*coordinators)

@@ -118,8 +118,7 @@ class TwoBadDisks(Amnesia):
         vouch_for(self.members[0])
         self.restart(*self.members[:2])
         self.await_service(*self.members[:2])
-        with self.known_bug("wrong-vouch-forgets-jobs"):
-            self.assert_nothing_forgotten()
+        self.assert_jobs_are_there()
 
 
 class Warden(MembersTest):

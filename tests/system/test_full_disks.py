@@ -6,6 +6,7 @@ import hashlib
 import json
 import os
 import pathlib
+import shutil
 import subprocess
 import urllib.error
 import urllib.request
@@ -206,6 +207,7 @@ class SmallDisks(SmallDiskTest):
         for record in backup:
             self.ask_etcd("put", key=record["key"], value=record["value"])
         for disk in self.disks():
+            shutil.rmtree(disk + "/records", ignore_errors=True)  # Or the scene would be taken back.
             space = os.statvfs(disk)
             with open(disk + "/ballast", "wb") as ballast:
                 ballast.write(bytes(space.f_bavail * space.f_frsize - 12 * MEGABYTE))

@@ -55,7 +55,7 @@ void BlobGc::judge(WorkerNumber worker, const pb::Offer& offer) {
   if (spare.size() >= kMaxIdsPerCall) verdict.next_page_after = spare.back();
   std::map<WorkerNumber, std::vector<BlobId>> questions;
   for (const BlobId& id : spare) {
-    if (context_.holds.is_garbage(id)) {
+    if (context_.holds.is_garbage(id) && !context_.may_lack_records) {
       verdict.condemned.push_back(id);
     } else if (const auto witnesses = directory_.witnesses(id, worker);
                witnesses.size() == 2 && questions.size() < kMaxWitnesses &&

@@ -107,6 +107,12 @@ Job& JobBoard::find(uint32_t number) {
   }
   if (const auto aside = set_aside_.find(number); aside != set_aside_.end())
     throw Failure("job {} cannot be read: {}; submit it again", number, aside->second.why);
+  if (number > 0 && context_.may_lack_records) {
+    throw NotYetKnown(
+        "etcd has gone back in time, and job {} may come back with a worker that is down; start "
+        "those, or `ferry forget` them",
+        number);
+  }
   if (number > 0 && number < context_.farm.next_job())
     throw NotFound("job {} has expired; `ferry status` says how long images are kept", number);
   throw NotFound("the farm has no job {}", number);
@@ -169,7 +175,7 @@ uint32_t JobBoard::add(pb::JobRecord record, const std::shared_ptr<const Bytes>&
   const BlobHold hold = context_.holds.hold_shot(job_blobs(record), record.transient());
   being_recorded_[number] = std::move(record);
   retention_.claim_room(being_recorded_);
-  context_.election.write(std::move(writes), [this, number, retire, shot, hold] {
+  context_.history.write(std::move(writes), [this, number, retire, shot, hold] {
     retire();
     put_on_board(being_recorded_.extract(number).mapped(), {});
     if (shot) jobs_.at(number).offer_shot(*shot);
@@ -186,6 +192,7 @@ pb::JobInfo JobBoard::info(const Job& job, bool in_detail) const {
 
 void JobBoard::review_storage() {
   expire();
+  list_.review();
   shots_.review();
   open_.review();
 }
@@ -249,7 +256,9 @@ void JobBoard::forget(uint32_t number) {
   FERRY_ASSERT(jobs_.at(number).has_ended());
   const pb::JobRecord& record = jobs_.at(number).record();
   library_.scenes().at(record.scene()).unpin(number);
-  numbers_by_key_.erase(record.request_key());
+  // A job that was taken back from the workers may share its key with a later one.
+  const auto keyed = numbers_by_key_.find(record.request_key());
+  if (keyed != numbers_by_key_.end() && keyed->second == number) numbers_by_key_.erase(keyed);
   shots_.remove(record);
   list_.remove(jobs_.at(number).id());
   open_.forget(number);
@@ -258,8 +267,8 @@ void JobBoard::forget(uint32_t number) {
 }
 
 void JobBoard::erase_records(uint32_t number) {
-  context_.election.write(
-      {{Job::record_key(number), std::nullopt}, {Job::counts_key(number), std::nullopt}}, [] {});
+  context_.history.write(
+      {{Job::record_key(number), std::nullopt}, {Job::counts_key(number), std::nullopt}});
 }
 
 }  // namespace ferry

@@ -16,6 +16,8 @@ class JobList {
   void add(JobId job);
   void remove(JobId job);
   void set_open(uint32_t number, bool is_open);
+  // Tells the workers once they may delete the jobs that are not listed.
+  void review();
 
   void add_to_plan(uint64_t since, pb::Plan& plan) const;
 
@@ -34,6 +36,7 @@ class JobList {
   std::deque<Change> changes_;
   uint64_t changes_known_since_ = 1;
   uint64_t revision_ = 1;
+  bool may_have_lacked_jobs_ = false;
 };
 
 }  // namespace ferry

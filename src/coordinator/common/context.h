@@ -2,6 +2,7 @@
 
 #include "coordinator/common/blob_holds.h"
 #include "coordinator/common/farm_state.h"
+#include "coordinator/common/history.h"
 #include "coordinator/common/logbook.h"
 #include "coordinator/common/plan_clock.h"
 #include "coordinator/common/refusals.h"
@@ -21,6 +22,10 @@ struct LeaderContext {
   Election& election;
 
   FarmState farm;
+  History history{runtime, election};
+  // Whether a worker may yet bring back records that etcd has forgotten. Meanwhile nothing is
+  // deleted for want of a record. Recall decides it.
+  bool may_lack_records = false;
   PlanClock plan;
   BlobHolds holds{[this] { return runtime.now(); }, options.keep_unused};
   Logbook logbook{runtime};

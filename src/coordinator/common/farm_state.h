@@ -32,6 +32,8 @@ class FarmState {
   void raise_scenes_version() { record_.set_scenes_version(scenes_version() + 1); }
   bool has_forgotten_scenes() const { return record_.has_forgotten_scenes(); }
   void set_has_forgotten_scenes(bool has) { record_.set_has_forgotten_scenes(has); }
+  bool has_gone_back() const { return record_.has_gone_back(); }
+  void set_has_gone_back(bool has) { record_.set_has_gone_back(has); }
 
   // Jobs are numbered a second time as they end, which is the order in which they expire.
   uint64_t next_ending() { return ++last_ending_; }

@@ -60,8 +60,10 @@ std::string position(uint64_t term, uint64_t sequence) {
   return fmt::format("{:016x} {:016x}", term, sequence);
 }
 
-Transaction::Condition not_past(uint64_t term, uint64_t sequence) {
-  return {kLeaderKey, Transaction::Condition::Kind::kSortsBefore, position(term, sequence + 1)};
+// The key still has the write numbered `written`, and is not past `sequence`.
+Transaction::Condition fence(uint64_t term, uint64_t written, uint64_t sequence) {
+  return {kLeaderKey, Transaction::Condition::Kind::kSortsBefore, position(term, sequence + 1),
+          position(term, written)};
 }
 
 size_t bytes_in(const Election::Writes& writes) {
@@ -244,13 +246,15 @@ void Election::take_page(uint64_t term, Entries page) {
     return begin_term(term);
   ++sequence_;
   last_asked_ = runtime_.now();
-  read_page(term, {not_past(term, sequence_), {{kLeaderKey, mark(term, sequence_, grace())}}});
+  read_page(term, {fence(term, sequence_ - 1, sequence_),
+                   {{kLeaderKey, mark(term, sequence_, grace())}}});
 }
 
 void Election::begin_term(uint64_t term) {
   runtime_.info("leading, in term {}", LogField("term", term));
   in_flight_ = false;
   term_ = term;
+  written_ = sequence_;
   last_claim_.clear();
   leader_url_.clear();
   note_leader(options_.address);
@@ -295,12 +299,17 @@ void Election::resign() {
   handlers_.on_deposed();
 }
 
+void Election::start_over() {
+  resign();
+  seen_.reset();
+}
+
 // Group commit: all waiting writes go in one transaction, as far as etcd's limits allow.
 void Election::send_pending() {
   const bool is_low = allowance_ < kLowAllowance;
   if (in_flight_ || term_ == 0 || (pending_.empty() && !is_low)) return;
   ++sequence_;
-  Transaction transaction{not_past(term_, sequence_)};
+  Transaction transaction{fence(term_, written_, sequence_)};
   size_t count = 0;
   for (size_t bytes = 0; count < pending_.size(); ++count) {
     const Writes& writes = pending_[count].writes;
@@ -313,6 +322,7 @@ void Election::send_pending() {
   }
   if (!transaction.writes.empty() || is_low || runtime_.now() - last_write_ >= kBeatPeriod) {
     transaction.writes[kLeaderKey] = mark(term_, sequence_, grace());
+    written_ = sequence_;
     last_write_ = runtime_.now();
     const auto bytes = static_cast<int64_t>(transaction.written_bytes());
     allowance_ = std::min(allowance_ + kMeanTransactionBytes - bytes, kMostAllowance);
@@ -324,10 +334,7 @@ void Election::send_pending() {
 void Election::send(const Transaction& transaction, size_t count) {
   transact(transaction, [this, transaction, count,
                          term = term_](const std::optional<TransactionOutcome>& outcome) {
-    if (!outcome && runtime_.now() - last_asked_ >= kResignationSilence + slack()) {
-      resign();
-      seen_.reset();  // If nobody has taken over, this one may claim again at once.
-    }
+    if (!outcome && runtime_.now() - last_asked_ >= kResignationSilence + slack()) start_over();
     if (!outcome && term_ == term)
       return runtime_.after(kRetryPause, [this, transaction, count, term] {
         if (term_ == term) return send(transaction, count);

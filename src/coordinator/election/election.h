@@ -18,7 +18,8 @@ namespace ferry {
 // The key is also a fencing token. Each write commits only if the key is not yet past that write's
 // own term and sequence number. So a deposed leader's writes fail, and so does a delayed write that
 // arrives after a later one, which makes it safe to retry a write whose outcome is unknown. Timing
-// affects only how soon a takeover happens, never safety.
+// affects only how soon a takeover happens, never safety. Nor may the key be short of the leader's
+// last write, so a leader whose etcd has gone back in time is deposed too.
 //
 // When the key stops changing, standbys probe the leader's port. If its process is gone, it is
 // replaced at once. Otherwise it may only be busy, and gets several more seconds. Its grace is
@@ -63,6 +64,8 @@ class Election {
   uint64_t record_bytes() const { return record_bytes_; }
   // Ends this coordinator's term. Call it on hearing of a newer one.
   void resign();
+  // Ends it, and claims the next at once.
+  void start_over();
 
   // Notes a term that a worker has followed. The next claim is above it, whatever etcd remembers.
   void hear_of_term(uint64_t term) { highest_term_heard_ = std::max(highest_term_heard_, term); }
@@ -123,6 +126,7 @@ class Election {
 
   uint64_t term_ = 0;
   uint64_t sequence_ = 0;
+  uint64_t written_ = 0;  // The last sequence number that went into the key.
   size_t workers_ = 0;
   Instant last_write_;
   Instant last_asked_;  // When the transaction under way was first sent.

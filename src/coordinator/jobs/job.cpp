@@ -90,7 +90,7 @@ void Job::open() {
 }
 
 bool Job::can_close() const {
-  return has_ended() && !tracing_ && !recording_ && !(needs_tracing() && obstacle().empty());
+  return has_ended() && !tracing_ && !intended_counts_ && !(needs_tracing() && obstacle().empty());
 }
 
 void Job::close() {
@@ -175,7 +175,7 @@ bool Job::review(const Job* refined) {
     last_published_ = now;
   }
   notice_missing_blobs();
-  const bool records = unrecorded_ && !recording_ && may_record();
+  const bool records = unrecorded_ && !intended_counts_ && may_record();
   if (records) record_counts();
   return publishes || records;
 }
@@ -248,7 +248,7 @@ void Job::record_counts() {
   intended_.set_least_samples(least);
   intended_.set_progress(film_->share_done(counts));
   unrecorded_ = false;
-  recording_ = true;
+  intended_counts_ = encode_counts(counts);
   last_recorded_ = context_.runtime.now();
   save(std::move(counts));
 }
@@ -262,6 +262,9 @@ void Job::intend_ending(pb::JobRecord::Ending ending) {
 
 std::function<void()> Job::add_record_to(Election::Writes& writes) {
   writes[record_key(record_.number())] = intended_.SerializeAsString();
+  const pb::CountsRecord& counts = intended_counts_ ? *intended_counts_ : counts_;
+  std::optional<std::string>& value = writes[counts_key(record_.number())];
+  if (counts.ByteSizeLong() > 0) value = counts.SerializeAsString();
   return lifetime_.guard([this, record = intended_] {
     FERRY_ASSERT(!has_ended() || record.ending() == record_.ending());
     FERRY_ASSERT(record.least_samples() >= record_.least_samples());
@@ -272,23 +275,21 @@ std::function<void()> Job::add_record_to(Election::Writes& writes) {
   });
 }
 
+// The counts of a running job are not copied, since the workers' reports bring them back.
 void Job::save(std::optional<std::vector<uint32_t>> counts) {
   Election::Writes writes;
   const std::function<void()> take_record = add_record_to(writes);
-  if (!counts) return context_.election.write(std::move(writes), take_record);
-  const pb::CountsRecord recorded = encode_counts(*counts);
-  std::optional<std::string>& value = writes[counts_key(record_.number())];
-  if (!recorded.values().empty()) value = recorded.SerializeAsString();
-  context_.election.write(std::move(writes),
-                          lifetime_.guard([this, take_record, counts, recorded]() mutable {
-                            take_record();
-                            counts_ = recorded;
-                            film_->set_recorded(std::move(*counts));
-                            lacks_final_states_ = !film_->has_every_final_state();
-                            recording_ = false;
-                            audited_at_ = 0;
-                            unpublished_ = true;
-                          }));
+  if (!counts) return context_.history.write(std::move(writes), take_record);
+  const auto take_counts = lifetime_.guard([this, take_record, counts]() mutable {
+    take_record();
+    counts_ = *std::exchange(intended_counts_, std::nullopt);
+    film_->set_recorded(std::move(*counts));
+    lacks_final_states_ = !film_->has_every_final_state();
+    audited_at_ = 0;
+    unpublished_ = true;
+  });
+  if (is_ending()) return context_.history.write(std::move(writes), take_counts);
+  context_.election.write(std::move(writes), take_counts);
 }
 
 void Job::end(pb::JobRecord::Ending ending, const std::string& failure) {

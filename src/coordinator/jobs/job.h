@@ -152,7 +152,8 @@ class Job {
   pb::JobRecord intended_;  // What `record_` will be once the writes under way have committed.
   TileReports reports_;
   std::unique_ptr<FilmLedger> film_;
-  pb::CountsRecord counts_;  // The counts as etcd has them.
+  pb::CountsRecord counts_;                          // The counts as etcd has them.
+  std::optional<pb::CountsRecord> intended_counts_;  // While they are being written.
   uint64_t audited_at_ = 0;  // Membership::copies_revision at the last audit.
   TileReports::Findings findings_;
   Instant ended_since_;
@@ -175,7 +176,6 @@ class Job {
   bool unmended_ = true;
   bool unpublished_ = true;
   bool unrecorded_ = true;
-  bool recording_ = false;
   Instant last_published_;
   Instant last_recorded_;
   uint64_t revision_ = 0;  // When the part of the plan that all workers get last changed.

@@ -5,8 +5,6 @@
 namespace ferry {
 namespace {
 
-const std::string kPrefix = "workers/";
-
 // A lone worker may only be the first to come back after a power loss or a partition.
 constexpr Duration kLoneWorkerPatience = 30s;
 constexpr Duration kStragglerPeriod = 200ms;
@@ -24,16 +22,20 @@ Membership::Membership(LeaderContext& context, const Election::Entries& entries,
       last_review_(context.runtime.now()) {
   for (const pb::WorkerRecord& record : parse_records<pb::WorkerRecord>(entries, kPrefix)) {
     if (record.number() < members_.size() || record.number() >= kMaxWorkers) continue;
-    // A number whose record is missing is vacant, and its worker enrolls again.
-    for (auto vacant = static_cast<uint32_t>(members_.size()); vacant < record.number(); ++vacant) {
-      Member& member = members_.emplace_back();
-      member.record.set_number(vacant);
-      member.record.set_forgotten(true);
-    }
+    add_vacancies_below(record.number());
     if (!record.forgotten()) numbers_[record.name()] = static_cast<WorkerNumber>(record.number());
     members_.push_back({.record = record, .recorded = true, .down_since = last_review_});
   }
   list_traits();
+}
+
+void Membership::add_vacancies_below(uint32_t number) {
+  while (members_.size() < number) {
+    pb::WorkerRecord& record = members_.emplace_back().record;
+    record.set_number(static_cast<uint32_t>(members_.size() - 1));
+    record.set_forgotten(true);
+    traits_.resize(members_.size());
+  }
 }
 
 Membership::Member* Membership::hear(const pb::Heartbeat& heartbeat) {
@@ -121,18 +123,18 @@ void Membership::admit(Member& member, const pb::WorkerRecord& claimed) {
 
 void Membership::save(const Member& member) {
   const pb::WorkerRecord& record = member.record;
-  context_.election.write(
-      {{fmt::format("{}{:05}", kPrefix, record.number()), record.SerializeAsString()}},
-      [this, number = record.number(), session = record.session()] {
-        members_[number].recorded = members_[number].record.session() == session;
-      });
+  context_.election.write({{record_key(record.number()), record.SerializeAsString()}},
+                          [this, number = record.number(), session = record.session()] {
+                            members_[number].recorded =
+                                members_[number].record.session() == session;
+                          });
 }
 
 void Membership::set_draining(WorkerNumber worker, bool draining) {
   Member& member = members_[worker];
   member.record.set_draining(draining);
   member.record.set_version(next_version());
-  save(member);
+  context_.history.write({{record_key(worker), member.record.SerializeAsString()}});
   review();
 }
 
@@ -148,7 +150,7 @@ void Membership::forget(WorkerNumber worker) {
   member.unreachable.clear();
   live_workers_changed_ = true;
   stragglers_.forget(worker);
-  save(member);
+  context_.history.write({{record_key(worker), member.record.SerializeAsString()}});
 }
 
 void Membership::set_needed_for(WorkerNumber worker, std::string need) {

@@ -15,9 +15,15 @@ class Membership {
  public:
   using Member = ferry::Member;
 
+  static constexpr const char* kPrefix = "workers/";
+  static std::string record_key(uint32_t number) { return fmt::format("{}{:05}", kPrefix, number); }
+
   // `on_restart` is called for a worker whose earlier reports no longer hold.
   Membership(LeaderContext& context, const Election::Entries& entries,
              std::function<void(WorkerNumber)> on_restart);
+
+  // A number whose record is missing is vacant, and its worker enrolls again.
+  void add_vacancies_below(uint32_t number);
 
   // Returns null for a heartbeat from a replaced process. Throws BadInput if the worker may not
   // join.

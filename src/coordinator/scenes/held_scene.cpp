@@ -178,7 +178,7 @@ size_t HeldScene::review_copies() {
     if (!unsaved_blobs_.empty()) blobs_ = context_.holds.hold(std::exchange(unsaved_blobs_, {}));
     record_.set_state(pb::SceneRecord::HELD);
     record_.set_was_held(true);
-    save();
+    context_.history.write(record_to_save());
   }
   return work;
 }
@@ -320,7 +320,11 @@ void HeldScene::set_standing(const pb::SceneStanding& standing, Election::Writes
   record_.set_name(standing.name());
   record_.set_removed(standing.removed());
   is_shared_ = standing.is_shared();
-  writes[kStandingPrefix + record_.index().id()] = standing.SerializeAsString();
+  restate_standing(writes);
+}
+
+void HeldScene::restate_standing(Election::Writes& writes) const {
+  writes[kStandingPrefix + record_.index().id()] = standing().SerializeAsString();
 }
 
 pb::SceneStanding HeldScene::standing() const {
@@ -331,11 +335,15 @@ pb::SceneStanding HeldScene::standing() const {
   return standing;
 }
 
-void HeldScene::save() {
+Election::Writes HeldScene::record_to_save() {
   last_save_ = context_.runtime.now();
   if (saved_revision_ != copies_.revision()) encode_placement(copies_.placement(), record_);
   saved_revision_ = copies_.revision();
-  context_.election.write({{kPrefix + record_.index().id(), record_.SerializeAsString()}}, [] {});
+  return {{kPrefix + record_.index().id(), record_.SerializeAsString()}};
+}
+
+void HeldScene::save() {
+  context_.election.write(record_to_save(), [] {});
 }
 
 bool HeldScene::is_fully_copied() const {

@@ -51,6 +51,8 @@ class HeldScene {
   void note_use();
   // Adds the standing to `writes`, if it differs from the one that the scene has.
   void set_standing(const pb::SceneStanding& standing, Election::Writes& writes);
+  // Writes it though it has not changed, which outweighs any removal that etcd has forgotten.
+  void restate_standing(Election::Writes& writes) const;
   pb::SceneStanding standing() const;
 
   // A job keeps its scene on the farm, from before it is recorded until it expires.
@@ -106,6 +108,7 @@ class HeldScene {
   void review_assignees();
   void note_forgotten_holders();
   void publish_servers();
+  Election::Writes record_to_save();
   void save();
   pb::ScenePlan plan_for(WorkerNumber worker) const;
   bool is_too_large_for(WorkerNumber worker) const;

@@ -4,11 +4,6 @@
 #include "base/utf8.h"
 
 namespace ferry {
-namespace {
-
-const std::string kPrefix = "names/";
-
-}  // namespace
 
 bool is_printable(std::string_view name) { return as_plain_text(name) == name; }
 
@@ -33,7 +28,7 @@ NameTable::NameTable(const Election::Entries& entries) {
     } else if (!record.ParseFromString(value)) {
       continue;
     }
-    remember(key.substr(kPrefix.size()), record);
+    remember(key.substr(strlen(kPrefix)), record);
   }
 }
 
@@ -60,11 +55,11 @@ void NameTable::erase(const std::string& name, Election::Writes& writes) {
   writes[kPrefix + name] = std::nullopt;
 }
 
-void NameTable::erase_all_of(const std::string& id, Election& election) {
+void NameTable::erase_all_of(const std::string& id, History& history) {
   for (const std::string& name : of(id)) {
     Election::Writes writes;
     erase(name, writes);
-    election.write(std::move(writes), [] {});
+    history.write(std::move(writes));
   }
 }
 

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "coordinator/election/election.h"
+#include "coordinator/common/history.h"
 #include "protocol/records.pb.h"
 
 namespace ferry {
@@ -16,6 +16,8 @@ std::string_view artist_of(std::string_view name);
 // The names of a farm's scenes. A name means one scene, and a scene may have any number of names.
 class NameTable {
  public:
+  static constexpr const char* kPrefix = "names/";
+
   explicit NameTable(const Election::Entries& entries);
 
   const std::map<std::string, pb::NameRecord>& all() const { return records_; }
@@ -28,7 +30,7 @@ class NameTable {
   void erase(const std::string& name, Election::Writes& writes);
   // A scene may have more names than one transaction can erase, so this writes several. Record the
   // scene's removal first, so that the next leader can finish the work.
-  void erase_all_of(const std::string& id, Election& election);
+  void erase_all_of(const std::string& id, History& history);
 
  private:
   void remember(const std::string& name, const pb::NameRecord& record);

@@ -413,7 +413,8 @@ Placement decode_placement(const pb::SceneRecord& record) {
   Placement placement;
   for (auto next = record.placement().begin(); next != record.placement().end();) {
     const auto count = static_cast<std::ptrdiff_t>(*next++);
-    if (count == 0 || count > record.placement().end() - next)
+    if (count == 0 || count > record.placement().end() - next ||
+        *std::max_element(next, next + count) >= kMaxWorkers)
       throw BadInput("its placement is malformed");
     placement.emplace_back(next, next + count);
     next += count;

@@ -1,32 +1,65 @@
 #include "coordinator/scenes/rollback_detector.h"
 
 namespace ferry {
+namespace {
 
-void RollbackDetector::hear(const pb::LibraryMark& mark) {
-  const FarmState& farm = context_.farm;
-  if (mark.scenes_version() <= (mark.farm() == farm.id() ? farm.scenes_version() : 0)) return;
-  last_sign_ = context_.runtime.now();
-  if (farm.has_forgotten_scenes()) return;
-  context_.runtime.warn("the workers know of scenes that etcd does not; push those again");
-  record(true);
+constexpr uint32_t kMaxForgottenJobs = 1 << 20;
+// Every worker syncs each mark, so a flood of jobs makes only this many.
+constexpr Duration kJobsMarkPeriod = 1s;
+
+}  // namespace
+
+void RollbackDetector::hear(const pb::Heartbeat& heartbeat) {
+  FarmState& farm = context_.farm;
+  const pb::LibraryMark& mark = heartbeat.library_mark();
+  const bool is_ours = mark.farm() == farm.id();
+  const uint32_t marked_job = is_ours ? mark.next_job() : 0;
+  if (mark.scenes_version() > (is_ours ? farm.scenes_version() : 0) ||
+      marked_job > farm.next_job()) {
+    last_sign_ = context_.runtime.now();
+    if (!farm.has_forgotten_scenes())
+      context_.runtime.warn("the workers know of scenes or jobs that etcd does not");
+    if (!farm.has_forgotten_scenes() || (is_ours && !farm.has_gone_back())) {
+      farm.set_has_forgotten_scenes(true);
+      if (is_ours) farm.set_has_gone_back(true);
+      if (is_ours) context_.may_lack_records = true;
+      save();
+    }
+  }
+  // If etcd has lost a job, its number must not be reused, or it would name another artist's image.
+  const uint32_t next_job = std::max(heartbeat.next_job(), marked_job);
+  if (next_job > farm.next_job() && next_job - farm.next_job() < kMaxForgottenJobs) {
+    context_.runtime.warn("worker {} knows of job {}, which etcd does not",
+                          LogField("worker", heartbeat.worker().name()),
+                          LogField("job", next_job - 1));
+    farm.raise_next_job(next_job);
+    save();
+  }
 }
 
-void RollbackDetector::record(bool has_forgotten_scenes) {
-  context_.farm.set_has_forgotten_scenes(has_forgotten_scenes);
+void RollbackDetector::save() {
   context_.election.write({{FarmState::kKey, context_.farm.serialized()}}, [] {});
 }
 
 void RollbackDetector::review() {
-  const FarmState& farm = context_.farm;
-  if (farm.has_forgotten_scenes() &&
-      context_.runtime.now() - last_sign_ >= context_.options.keep_unused)
-    record(false);
-  if (is_confirming_ || (revision_ != 0 && mark_.scenes_version() == farm.scenes_version())) return;
+  FarmState& farm = context_.farm;
+  const Instant now = context_.runtime.now();
+  if (farm.has_forgotten_scenes() && now - last_sign_ >= context_.options.keep_unused) {
+    farm.set_has_forgotten_scenes(false);
+    farm.set_has_gone_back(false);
+    save();
+  }
+  const bool is_due =
+      revision_ == 0 || mark_.scenes_version() != farm.scenes_version() ||
+      (mark_.next_job() != farm.next_job() && now - last_marked_ >= kJobsMarkPeriod);
+  if (is_confirming_ || !is_due) return;
   is_confirming_ = true;
-  context_.election.confirm([this, version = farm.scenes_version()] {
+  last_marked_ = now;
+  context_.election.confirm([this, version = farm.scenes_version(), next_job = farm.next_job()] {
     is_confirming_ = false;
     mark_.set_farm(context_.farm.id());
     mark_.set_scenes_version(version);
+    mark_.set_next_job(next_job);
     revision_ = context_.plan.stamp();
   });
 }

@@ -3,8 +3,6 @@
 namespace ferry {
 namespace {
 
-const std::string kKey = "scene-changes";
-
 constexpr size_t kSlots = 4096;
 constexpr int kKeysKept = 512;
 

@@ -14,6 +14,8 @@ namespace ferry {
 // any leader can tell a client whose answer was lost whether its change was made.
 class SceneChanges {
  public:
+  static constexpr const char* kKey = "scene-changes";
+
   SceneChanges(LeaderContext& context, const Election::Entries& entries);
 
   bool has_made(uint64_t key) const;

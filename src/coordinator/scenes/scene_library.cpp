@@ -78,7 +78,7 @@ SceneLibrary::SceneLibrary(LeaderContext& context, const Membership& membership,
     Election::Writes made_already;
     if (recorded != entries.end() && standing.ParseFromString(recorded->second))
       scene.set_standing(standing, made_already);
-    if (scene.record().removed()) names_.erase_all_of(id, context.election);
+    if (scene.record().removed()) names_.erase_all_of(id, context.history);
   }
 }
 
@@ -211,6 +211,9 @@ std::vector<uint32_t> SceneLibrary::jobs_in_the_way(
 void SceneLibrary::drop_unwanted() {
   const Instant now = context_.runtime.now();
   next_drop_ = now + kDropPeriod;
+  // Only workers can say that etcd has forgotten a name or a job.
+  if (context_.may_lack_records || (membership_.up().empty() && !membership_.known().empty()))
+    return;
   const bool is_a_crowd = load().is_a_crowd(context_.options);
   std::erase_if(scenes_, [&](const auto& entry) {
     const auto& [id, scene] = entry;
@@ -220,9 +223,8 @@ void SceneLibrary::drop_unwanted() {
     if (scene.is_pinned() || is_being_read || !is_unwanted(scene, is_a_crowd)) return false;
     context_.runtime.info("scene {} ({}) leaves the farm", LogField("scene", scene.record().name()),
                           id);
-    context_.election.write(
-        {{HeldScene::kPrefix + id, std::nullopt}, {HeldScene::kStandingPrefix + id, std::nullopt}},
-        [] {});
+    context_.history.write(
+        {{HeldScene::kPrefix + id, std::nullopt}, {HeldScene::kStandingPrefix + id, std::nullopt}});
     catalog_revision_ = context_.plan.stamp_urgent();
     return true;
   });
@@ -243,8 +245,8 @@ void SceneLibrary::remove(HeldScene& scene, const std::string& name, uint64_t ch
     if (has_the_name) standing.set_name(name);
     scene.set_standing(standing, writes);
   }
-  context_.election.write(std::move(writes), [] {});
-  if (standing.removed()) names_.erase_all_of(id, context_.election);
+  context_.history.write(std::move(writes));
+  if (standing.removed()) names_.erase_all_of(id, context_.history);
 }
 
 bool SceneLibrary::tidy(const pb::TidyRequest& request, const Reply& reply) {
@@ -265,12 +267,12 @@ bool SceneLibrary::tidy(const pb::TidyRequest& request, const Reply& reply) {
     standing.set_removed(true);
     Election::Writes writes;
     scene.set_standing(standing, writes);
-    context_.election.write(std::move(writes), [] {});
+    context_.history.write(std::move(writes));
     removed.push_back(id);
   }
   Election::Writes writes;
   changes_.record(request.change_key(), removed, writes);
-  context_.election.write(std::move(writes), [] {});
+  context_.history.write(std::move(writes));
   context_.holds.give_up_strays();
   return true;
 }
@@ -437,11 +439,12 @@ void SceneLibrary::answer_push(HeldScene& scene, const Push& push, pb::ApiRespon
   }
   scene.note_use();
   scene.set_standing(standing_after_push(scene.standing(), name, push.artist, is_complete), writes);
+  if (is_complete) scene.restate_standing(writes);
   pb::SceneInfo& pushed = *response.mutable_scene() = info(scene);
   pushed.set_name(name);
   pushed.set_replaces(replaced);
   pushed.set_held(is_complete);
-  context_.election.write(std::move(writes), [reply = push.reply, response = std::move(response)] {
+  context_.history.write(std::move(writes), [reply = push.reply, response = std::move(response)] {
     reply.send(response);
   });
 }

@@ -27,7 +27,8 @@ KnownJobs::Changes KnownJobs::apply(const pb::JobList& list) {
   }
   for (const JobId job : changes.closed) open_.erase(job);
   for (const JobId job : unlisted_) {
-    if (job_number(job) < list.next_job()) changes.expired.push_back(job);
+    const bool may_come_back = list.may_lack_jobs() && std::ranges::count(list.removed(), job) == 0;
+    if (job_number(job) < list.next_job() && !may_come_back) changes.expired.push_back(job);
   }
   for (const JobId job : changes.expired) {
     unlisted_.erase(job);

@@ -9,10 +9,15 @@ namespace {
 constexpr const char* kDraft = "library/draft";
 constexpr const char* kFile = "library/mark";
 
+// Earlier versions of Ferry write and read only these, which have a checksum of their own.
+constexpr size_t kFirstBytes = 3 * sizeof(uint64_t);
+
 Bytes encode(const pb::LibraryMark& mark) {
   Bytes bytes;
   put(bytes, uint64_t{mark.farm()});
   put(bytes, uint64_t{mark.scenes_version()});
+  put(bytes, hash_bytes(bytes));
+  put(bytes, uint64_t{mark.next_job()});
   put(bytes, hash_bytes(bytes));
   return bytes;
 }
@@ -22,14 +27,19 @@ Bytes encode(const pb::LibraryMark& mark) {
 MarkKeeper::MarkKeeper(Runtime& runtime, Disk& disk) : runtime_(runtime), disk_(disk) {
   Bytes bytes = encode({});
   try {
-    disk.read_at(kFile, 0, bytes);
+    disk.read_at(kFile, 0, std::span(bytes).first(kFirstBytes));
+    disk.read_at(kFile, kFirstBytes, std::span(bytes).subspan(kFirstBytes));
   } catch (const Error&) {
-    return;
+    // The checksums tell how much of it was read.
   }
   ByteReader reader(bytes);
   mark_.set_farm(reader.get<uint64_t>());
   mark_.set_scenes_version(reader.get<uint64_t>());
-  if (encode(mark_) != bytes) mark_.Clear();
+  reader.take(sizeof(uint64_t));
+  mark_.set_next_job(reader.get<uint32_t>());
+  if (encode(mark_) == bytes) return;
+  mark_.clear_next_job();
+  if (!std::equal(bytes.begin(), bytes.begin() + kFirstBytes, encode(mark_).begin())) mark_.Clear();
 }
 
 void MarkKeeper::keep(const pb::LibraryMark& mark) {

@@ -77,6 +77,16 @@ TEST_F(ElectionTest, ALeaderThatWakesDeposedCanNeitherWriteNorConfirm) {
   EXPECT_EQ(stored("key"), "first");
 }
 
+TEST_F(ElectionTest, ALeaderWritesNothingOnAnEtcdThatHasGoneBackInTime) {
+  const simulator::MetadataCluster backup = etcd;
+  leader.election.write({{"first", "forgotten"}}, [] {});
+  run_for(100ms);
+  etcd = backup;
+  leader.election.write({{"second", "on top"}}, [] { ADD_FAILURE(); });
+  run_for(1s);
+  EXPECT_EQ(stored("second"), "");
+}
+
 // A transaction in doubt may land many seconds after it was repeated.
 TEST_F(ElectionTest, ADelayedWriteNeverUndoesALaterOne) {
   standby.reset();

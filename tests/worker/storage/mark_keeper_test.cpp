@@ -26,5 +26,26 @@ TEST(MarkKeeper, TheLastMarkOutlastsAPowerLossAndADamagedOneIsNone) {
   EXPECT_EQ(MarkKeeper(process, disk).mark().scenes_version(), 0);
 }
 
+TEST(MarkKeeper, ReadsTheShorterMarkOfEarlierVersions) {
+  World world;
+  simulator::Ledger ledger(world.timeline);
+  simulator::SimulatedDisk disk(world.timeline, ledger, 0);
+  simulator::Process process(world.timeline, world.hardware, 0, [](const std::string&) {});
+  MarkKeeper keeper(process, disk);
+  pb::LibraryMark mark;
+  mark.set_scenes_version(3);
+  mark.set_next_job(7);
+  keeper.keep(mark);
+  world.run_for(1s);
+  EXPECT_EQ(MarkKeeper(process, disk).mark().next_job(), 7);
+
+  Bytes shorter(3 * sizeof(uint64_t));
+  disk.read_at("library/mark", 0, shorter);
+  disk.remove("library/mark");
+  disk.write_at("library/mark", 0, shorter);
+  EXPECT_EQ(MarkKeeper(process, disk).mark().scenes_version(), 3);
+  EXPECT_EQ(MarkKeeper(process, disk).mark().next_job(), 0);
+}
+
 }  // namespace
 }  // namespace ferry::testing

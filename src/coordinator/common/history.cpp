@@ -1,0 +1,95 @@
+#include "coordinator/common/history.h"
+
+#include <algorithm>
+
+namespace ferry {
+namespace {
+
+constexpr int kMaxSpans = 32;
+constexpr int kMaxListed = 32;
+constexpr uint64_t kLeastLeap = 1 << 24;
+constexpr double kLatestNanosecond = 0x1p62;
+
+void unlist(pb::HistoryRecord& record, const pb::RecordCopy& copy) {
+  auto& listed = *record.mutable_uncopied();
+  const auto found = std::ranges::find(listed, copy.key(), &pb::RecordCopy::key);
+  if (found != listed.end() && found->serial() <= copy.serial()) listed.erase(found);
+}
+
+}  // namespace
+
+// The last leader may have died between a change and its copies.
+History::History(Runtime& runtime, Election& election, const Election::Entries& entries)
+    : runtime_(runtime), election_(election) {
+  for (const auto& recorded : parse_records<pb::HistoryRecord>(entries, kKey)) record_ = recorded;
+  for (const pb::RecordCopy& listed : record_.uncopied()) {
+    pb::RecordCopy& copy = uncopied_[listed.key()] = listed;
+    if (const auto entry = entries.find(listed.key()); entry != entries.end())
+      copy.set_value(entry->second);
+  }
+}
+
+uint64_t History::next_serial() {
+  auto& spans = *record_.mutable_spans();
+  uint64_t serial = spans.empty() ? 1 : spans.rbegin()->last() + 1;
+  if (!has_span_) {
+    has_span_ = true;
+    const double now = std::clamp(runtime_.unix_seconds() * 1e9, 0.0, kLatestNanosecond);
+    serial =
+        std::max(serial, static_cast<uint64_t>(now)) + kLeastLeap + runtime_.random() % kLeastLeap;
+    spans.Add()->set_first(serial);
+  }
+  if (spans.size() > kMaxSpans) {
+    spans.erase(spans.begin());
+    spans.begin()->set_first(0);
+  }
+  spans.rbegin()->set_last(serial);
+  return serial;
+}
+
+void History::write(Election::Writes writes, std::function<void()> done) {
+  if (writes.empty()) return election_.confirm(std::move(done));
+  const uint64_t serial = next_serial();
+  std::vector<pb::RecordCopy> copies;
+  for (const auto& [key, value] : writes) {
+    pb::RecordCopy& copy = copies.emplace_back();
+    copy.set_key(key);
+    copy.set_serial(serial);
+    unlist(record_, copy);
+    if (record_.uncopied_size() >= kMaxListed) record_.mutable_uncopied()->DeleteSubrange(0, 1);
+    *record_.add_uncopied() = copy;
+    if (value) copy.set_value(*value);
+  }
+  writes[kKey] = record_.SerializeAsString();
+  election_.write(std::move(writes), [this, copies = std::move(copies), done = std::move(done)] {
+    for (const pb::RecordCopy& copy : copies) uncopied_[copy.key()] = copy;
+    on_uncopied();
+    done();
+  });
+}
+
+bool History::has(const pb::HistoryRecord& record, uint64_t serial) {
+  return serial == 0 || std::ranges::any_of(record.spans(), [&](const auto& span) {
+           return span.first() <= serial && serial <= span.last();
+         });
+}
+
+bool History::has_recalled(uint64_t mark) const {
+  return std::ranges::count(record_.recalled(), mark) > 0;
+}
+
+void History::close_gaps() {
+  if (record_.recalled().empty() || record_.spans().empty()) return;
+  record_.clear_recalled();
+  record_.mutable_spans()->DeleteSubrange(0, record_.spans_size() - 1);
+  record_.mutable_spans(0)->set_first(0);
+  election_.write({{kKey, record_.SerializeAsString()}}, [] {});
+}
+
+void History::note_copied(const pb::RecordCopy& copy) {
+  unlist(record_, copy);
+  const auto found = uncopied_.find(copy.key());
+  if (found != uncopied_.end() && found->second.serial() <= copy.serial()) uncopied_.erase(found);
+}
+
+}  // namespace ferry

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "coordinator/election/election.h"
+#include "protocol/records.pb.h"
+
+namespace ferry {
+
+// Gives a serial to each of the changes that must outlast an etcd that goes back in time, and tells
+// which serials etcd has had. Workers are given copies of a change only after it has committed. So
+// a copy whose serial is not in the history is of a change that etcd has forgotten.
+//
+// Each leader's serials are a run that starts at a random place, so a forgotten serial is not given
+// out again. The place also follows the clock, which decides only which of two changes to a key
+// lasts, if the second was made while nobody who knew of the first was up.
+class History {
+ public:
+  static constexpr const char* kKey = "history";
+  using Copies = std::map<std::string, pb::RecordCopy>;  // By key.
+
+  History(Runtime& runtime, Election& election, const Election::Entries& entries = {});
+
+  // Like Election::write. Once the writes have committed, they are among `uncopied`.
+  void write(
+      Election::Writes writes, std::function<void()> done = [] {});
+
+  bool has(uint64_t serial) const { return has(record_, serial); }
+  static bool has(const pb::HistoryRecord& record, uint64_t serial);
+  bool has_recalled(uint64_t mark) const;
+  // Call it when no worker is left whose copies could be news. All earlier serials then count as
+  // had.
+  void close_gaps();
+
+  // The changes that have committed, and that no worker is known to have.
+  const Copies& uncopied() const { return uncopied_; }
+  void note_copied(const pb::RecordCopy& copy);
+  std::function<void()> on_uncopied = [] {};
+
+ private:
+  uint64_t next_serial();
+
+  Runtime& runtime_;
+  Election& election_;
+  pb::HistoryRecord record_;  // Its `uncopied` has the changes under way too.
+  bool has_span_ = false;
+  Copies uncopied_;
+};
+
+}  // namespace ferry

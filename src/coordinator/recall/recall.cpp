@@ -1,0 +1,94 @@
+#include "coordinator/recall/recall.h"
+
+namespace ferry {
+namespace {
+
+constexpr Duration kRetryPause = 5s;
+
+}  // namespace
+
+Recall::Recall(LeaderContext& context, const Membership& membership,
+               std::function<void(Gathering)> on_gathered)
+    : context_(context), membership_(membership), on_gathered_(std::move(on_gathered)) {}
+
+void Recall::hear(WorkerNumber worker, const pb::Heartbeat& heartbeat) {
+  const bool is_ours = heartbeat.farm_of_copies() == context_.farm.id();
+  const uint64_t newest = newest_[worker] = is_ours ? heartbeat.newest_serial() : 0;
+  const uint64_t mark = hash_of(hash_text(heartbeat.worker().name()), newest);
+  if (context_.history.has(newest) || context_.history.has_recalled(mark)) {
+    unchecked_.erase(worker);
+    untried_.erase(worker);
+  } else if (unchecked_.insert_or_assign(worker, mark).second) {
+    untried_.insert(worker);
+    context_.may_lack_records = true;
+  }
+}
+
+bool Recall::is_checked(WorkerNumber worker) const {
+  return newest_.contains(worker) && !unchecked_.contains(worker);
+}
+
+void Recall::review() {
+  const auto is_gone = [&](const auto& entry) {
+    return membership_[entry.first].record.forgotten();
+  };
+  std::erase_if(unchecked_, is_gone);
+  if (context_.farm.has_gone_back() &&
+      std::ranges::all_of(membership_.known(),
+                          [&](const auto& entry) { return is_checked(entry.second); })) {
+    context_.history.close_gaps();
+    context_.farm.set_has_gone_back(false);
+    context_.election.write({{FarmState::kKey, context_.farm.serialized()}}, [] {});
+  }
+  const bool is_due = !unchecked_.empty() && context_.runtime.now() >= next_try_;
+  if (!gathering_ && (is_due || !untried_.empty())) gather();
+  context_.may_lack_records = context_.farm.has_gone_back() || !unchecked_.empty();
+}
+
+// The other workers are asked too, since they may have later changes to the same keys.
+void Recall::gather() {
+  is_awaited_ = !untried_.empty();
+  untried_.clear();
+  gathering_.emplace();
+  std::vector<WorkerNumber> asked;
+  for (const auto& [worker, newest] : newest_) {
+    if (newest != 0 && membership_.seems_to_run(worker)) asked.push_back(worker);
+  }
+  const Runtime::Task done = countdown(asked.size() + 1, [this] { finish(); });
+  for (const WorkerNumber worker : asked)
+    read_page(worker, 0, unchecked_.contains(worker) ? unchecked_.at(worker) : 0, done);
+  done();
+}
+
+void Recall::read_page(WorkerNumber worker, uint64_t from, uint64_t mark,
+                       const Runtime::Task& done) {
+  pb::Request request;
+  request.set_read_copies(from);
+  const auto take = [this, worker, from, mark, done](const pb::Response& response) {
+    const pb::RecordCopies& page = response.copies();
+    if (page.farm() != context_.farm.id()) return done();
+    for (const pb::RecordCopy& copy : page.copies()) gathering_->add(copy);
+    if (page.next() > from) return read_page(worker, page.next(), mark, done);
+    if (mark != 0) gathering_->marks.push_back(mark);
+    done();
+  };
+  context_.endpoint.call(membership_[worker].record.address(), std::move(request), kSlowCallTimeout,
+                         lifetime_.guard(take));
+}
+
+void Recall::finish() {
+  if (gathering_->marks.empty()) {
+    gathering_.reset();
+    is_awaited_ = false;
+    next_try_ = context_.runtime.now() + kRetryPause;
+    return;
+  }
+  context_.runtime.warn("the workers have records that etcd has forgotten, which are taken back");
+  for (const auto& entry : context_.history.uncopied()) gathering_->add(entry.second);
+  context_.runtime.after({}, lifetime_.guard([this] {
+    const std::function<void(Gathering)> end_term = on_gathered_;  // It destroys this object.
+    end_term(std::move(*gathering_));
+  }));
+}
+
+}  // namespace ferry

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "coordinator/membership/membership.h"
+#include "coordinator/recall/take_back.h"
+
+namespace ferry {
+
+// Finds the workers that have copies of changes that etcd has forgotten, and gathers all the copies
+// on the farm. It also decides `LeaderContext::may_lack_records`.
+class Recall {
+ public:
+  // `on_gathered` is to end this leader's term, so that the next can start from mended records.
+  Recall(LeaderContext& context, const Membership& membership,
+         std::function<void(Gathering)> on_gathered);
+
+  void hear(WorkerNumber worker, const pb::Heartbeat& heartbeat);
+  // Call it once a tick, when the workers have had time to report.
+  void review();
+
+  // Whether the worker has been heard, and has no copy that could be news.
+  bool is_checked(WorkerNumber worker) const;
+  // Whether news is about to be gathered. This is so for one try at each worker that has some.
+  bool expects_news() const { return is_awaited_ || !untried_.empty(); }
+
+ private:
+  void gather();
+  void read_page(WorkerNumber worker, uint64_t from, uint64_t mark, const Runtime::Task& done);
+  void finish();
+
+  LeaderContext& context_;
+  const Membership& membership_;
+  const std::function<void(Gathering)> on_gathered_;
+  std::map<WorkerNumber, uint64_t> newest_;     // The highest serial on each worker that was heard.
+  std::map<WorkerNumber, uint64_t> unchecked_;  // With their marks, as in HistoryRecord.recalled.
+  std::set<WorkerNumber> untried_;
+  std::optional<Gathering> gathering_;
+  bool is_awaited_ = false;
+  Instant next_try_;
+  Lifetime lifetime_;
+};
+
+}  // namespace ferry

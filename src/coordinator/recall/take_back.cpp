@@ -1,0 +1,162 @@
+#include "coordinator/recall/take_back.h"
+
+#include "coordinator/jobs/job.h"
+#include "coordinator/scenes/name_table.h"
+#include "coordinator/scenes/scene_changes.h"
+
+namespace ferry {
+namespace {
+
+template <typename Record>
+Record parsed(const std::string& text) {
+  Record record;
+  return record.ParseFromString(text) ? record : Record();
+}
+
+std::optional<std::string> value_of(const pb::RecordCopy& copy) {
+  if (!copy.has_value()) return std::nullopt;
+  return copy.value();
+}
+
+// A leader also changes records in ways that are not copied: it raises counts, moves regions and
+// numbers sessions. So a copy takes the place of only that part of a record which people decide.
+class Mender {
+ public:
+  Mender(const Gathering& gathering, Election::Entries& entries)
+      : gathering_(gathering),
+        entries_(entries),
+        farm_(recorded<pb::FarmRecord>(FarmState::kKey)),
+        history_(recorded<pb::HistoryRecord>(History::kKey)) {}
+
+  // A scene comes before the jobs and names that need it, and goes after them.
+  std::vector<Election::Writes> mend() {
+    for_each_forgotten(HeldScene::kPrefix, &Mender::restore_scene);
+    for_each_forgotten(HeldScene::kStandingPrefix, &Mender::replace);
+    for_each_forgotten(NameTable::kPrefix, &Mender::replace);
+    for_each_forgotten(SceneChanges::kKey, &Mender::replace);
+    for_each_forgotten(Job::kPrefix, &Mender::mend_job);
+    for (const auto& job : parse_records<pb::JobRecord>(entries_, Job::kPrefix))
+      needed_scenes_.insert(HeldScene::kPrefix + job.scene());
+    const NameTable names(entries_);
+    for (const auto& entry : names.all())
+      needed_scenes_.insert(HeldScene::kPrefix + entry.second.scene());
+    for_each_forgotten(HeldScene::kPrefix, &Mender::erase_scene);
+    for_each_forgotten(Membership::kPrefix, &Mender::mend_worker);
+    for_each_forgotten(FarmState::kKey, &Mender::raise_counters);
+    close();
+    return std::move(writes_);
+  }
+
+ private:
+  template <typename Record>
+  Record recorded(const std::string& key) const {
+    const auto entry = entries_.find(key);
+    return entry == entries_.end() ? Record() : parsed<Record>(entry->second);
+  }
+
+  void for_each_forgotten(const std::string& prefix, void (Mender::*take)(const pb::RecordCopy&)) {
+    for (auto next = gathering_.copies.lower_bound(prefix);
+         next != gathering_.copies.end() && next->first.starts_with(prefix); ++next) {
+      if (!History::has(history_, next->second.serial())) (this->*take)(next->second);
+    }
+  }
+
+  void write(Election::Writes writes) {
+    for (const auto& [key, value] : writes) {
+      entries_.erase(key);
+      if (value) entries_[key] = *value;
+    }
+    writes_.push_back(std::move(writes));
+  }
+
+  void replace(const pb::RecordCopy& copy) { write({{copy.key(), value_of(copy)}}); }
+
+  void restore_scene(const pb::RecordCopy& copy) {
+    if (copy.has_value() && !recorded<pb::SceneRecord>(copy.key()).was_held()) replace(copy);
+  }
+
+  void erase_scene(const pb::RecordCopy& copy) {
+    if (!copy.has_value() && !needed_scenes_.contains(copy.key())) replace(copy);
+  }
+
+  void mend_job(const pb::RecordCopy& copy) {
+    const auto known = recorded<pb::JobRecord>(copy.key());
+    auto job = parsed<pb::JobRecord>(copy.value());
+    const std::string counts_key = Job::counts_key(max(known.number(), job.number()));
+    if (!copy.has_value()) return write({{copy.key(), std::nullopt}, {counts_key, std::nullopt}});
+    if (job.number() == 0) return;
+    const bool is_another = known.number() != 0 && job_id(known) != job_id(job);
+    if (is_another || known.ending() != pb::JobRecord::NONE) return;
+    Election::Writes writes;
+    if (known.progress() > job.progress()) {
+      job.set_progress(known.progress());
+      job.set_least_samples(known.least_samples());
+    } else {
+      const auto counts = gathering_.copies.find(counts_key);
+      const bool has_counts =
+          counts != gathering_.copies.end() && counts->second.serial() == copy.serial();
+      writes[counts_key] = has_counts ? value_of(counts->second) : std::nullopt;
+    }
+    if (job.ending() != pb::JobRecord::NONE)
+      job.set_ending_order(max(job.ending_order(), farm_.kept_long_enough() + 1));
+    writes[copy.key()] = job.SerializeAsString();
+    write(std::move(writes));
+  }
+
+  // A worker that etcd had forgotten may have another number by now.
+  void mend_worker(const pb::RecordCopy& copy) {
+    const auto decided = parsed<pb::WorkerRecord>(copy.value());
+    for (auto& worker : parse_records<pb::WorkerRecord>(entries_, Membership::kPrefix)) {
+      if (worker.name() != decided.name() || worker.forgotten()) continue;
+      if (decided.forgotten() && worker.session() <= decided.session()) {
+        worker.set_forgotten(true);
+        worker.clear_incarnation();
+      }
+      worker.set_draining(decided.draining());
+      worker.set_version(max(worker.version(), decided.version()));
+      write({{Membership::record_key(worker.number()), worker.SerializeAsString()}});
+    }
+  }
+
+  void raise_counters(const pb::RecordCopy& copy) {
+    const auto farm = parsed<pb::FarmRecord>(copy.value());
+    farm_.set_next_job(max(farm_.next_job(), farm.next_job()));
+    farm_.set_scenes_version(max(farm_.scenes_version(), farm.scenes_version()));
+  }
+
+  // The new span has a serial that nothing uses, so that later ones are above all the copies'.
+  void close() {
+    uint64_t highest = history_.spans().empty() ? 0 : history_.spans().rbegin()->last();
+    for (const auto& entry : gathering_.copies) highest = max(highest, entry.second.serial());
+    pb::HistoryRecord::Span& span = *history_.add_spans();
+    span.set_first(highest + 1);
+    span.set_last(highest + 1);
+    history_.mutable_recalled()->Add(gathering_.marks.begin(), gathering_.marks.end());
+    farm_.set_has_forgotten_scenes(true);
+    farm_.set_has_gone_back(true);
+    write({{FarmState::kKey, farm_.SerializeAsString()},
+           {History::kKey, history_.SerializeAsString()}});
+  }
+
+  const Gathering& gathering_;
+  Election::Entries& entries_;
+  pb::FarmRecord farm_;
+  pb::HistoryRecord history_;
+  std::set<std::string> needed_scenes_;  // By their keys.
+  std::vector<Election::Writes> writes_;
+};
+
+}  // namespace
+
+// No leader wrote a record that is too large for etcd, and none could write it back.
+void Gathering::add(const pb::RecordCopy& copy) {
+  if (copy.ByteSizeLong() > Transaction::kMaxBytes * 3 / 4) return;
+  pb::RecordCopy& newest = copies[copy.key()];
+  if (copy.serial() >= newest.serial()) newest = copy;
+}
+
+std::vector<Election::Writes> take_back(const Gathering& gathering, Election::Entries& entries) {
+  return Mender(gathering, entries).mend();
+}
+
+}  // namespace ferry

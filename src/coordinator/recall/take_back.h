@@ -1,0 +1,20 @@
+#pragma once
+
+#include "coordinator/common/history.h"
+
+namespace ferry {
+
+// The copies that some workers have: the newest of each key.
+struct Gathering {
+  void add(const pb::RecordCopy& copy);
+
+  History::Copies copies;
+  std::vector<uint64_t> marks;  // Of the workers that had news, and gave all that they have.
+};
+
+// Mends `entries` with the changes that they lack, and returns the writes that do the same to etcd.
+// The last of those records that the work is done, so a leader that dies midway leaves it to the
+// next.
+std::vector<Election::Writes> take_back(const Gathering& gathering, Election::Entries& entries);
+
+}  // namespace ferry
