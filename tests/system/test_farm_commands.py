@@ -54,9 +54,17 @@ class Push(FarmTest):
                         copies[blob] = blob.stat().st_size
             return copies
 
-        def moves_have_begun():
+        def regions_moved():
             logs = (pathlib.Path(leader["log"]).read_text() for leader in self.farm.processes("coordinator"))
-            return any("to workers that have too few" in log.rpartition("started at")[2] for log in logs)
+            latest = "".join(log.rpartition("started at")[2] for log in logs)
+            return sum(map(int, re.findall(r"moving (\d+) regions", latest)))
+
+        def is_a_region(blob):
+            with contextlib.suppress(FileNotFoundError):
+                return blob.read_bytes().startswith((b"FerryRg", b"FerryRx"))
+
+        def amounts(copies):
+            return sorted((blob.name, size) for blob, size in copies.items())
 
         def receipts():
             return {(receipt, receipt.stat().st_mtime_ns) for receipt in self.farm.folder.glob("**/receipts/*")}
@@ -73,13 +81,16 @@ class Push(FarmTest):
         self.assertEqual(*({(blob.name, size) for blob, size in copies.items()} for copies in (after, before)))
         self.assertGreaterEqual(len(after), len(before))
         # A second or two after they join, the new workers start to copy their share.
-        if moves_have_begun():
+        if moves := regions_moved():
             old_disks = {blob.parent for blob in before}
             self.assertLessEqual({blob for blob in after if blob.parent in old_disks}, before.keys())
+            self.assertLessEqual(len(list(filter(is_a_region, after.keys() - before.keys()))), moves)
         else:
             self.assertEqual(after, before)
         self.assertTrue(made)
         self.assertEqual(receipts(), made, "a part was made again")
+        wait_until(regions_moved, "the moves to begin")
+        wait_until(lambda: (now := stored()) != before and amounts(now) == amounts(before), "the old total")
 
     def test_the_smallest_workers_that_can_generate_restore_only_the_lost_parts(self):
         def receipts(workers):
