@@ -12,4 +12,5 @@
 
 **Cost.** `farm up` may take 2 s longer. After a start by other means, the doctor may still be that much behind.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review ran the doctor at once after five starts on a loaded machine, one with secrets, and after a `farm up` that
+only had a dead member to start. It passed each time.

@@ -17,4 +17,5 @@ without the fix. The second part has no test, and was checked by freezing etcd's
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review froze each member in turn, two at once, each coordinator, and a member together with the leader. The doctor
+named what was frozen, within 5 s, and blamed no sound coordinator. With two members frozen it said that there was no quorum.

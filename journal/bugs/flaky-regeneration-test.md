@@ -14,4 +14,5 @@ new blob, and no part may have been made again.
 **Cost.** None.
 
 **Attempts to break it.** An independent review, by reading, found the replacement looser once moves have begun. It now checks sizes and the number of
-copies too. In such a run it still cannot tell a surplus copy on a new worker from a move, and relies on the receipts for that.
+copies too. A second review found that it still could not tell a surplus copy on a new worker from a move. Now no more regions may be new on a
+worker than the leader has said that it moves, and the test waits until the copies are back to their old total, apart from the prototypes and masks that every worker needs.

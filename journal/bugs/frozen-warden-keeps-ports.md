@@ -14,4 +14,5 @@ had shown its certificate.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review froze both processes and killed each in turn, froze the warden and stopped etcd with SIGTERM, and left the
+warden frozen alone. Both ended within a second and the member started again. With the warden alone frozen, the farm answered and the doctor named the member.

@@ -1,5 +1,6 @@
 """What push, submit, wait, preview, status and cancel promise to people and to scripts."""
 
+import collections
 import contextlib
 import json
 import pathlib
@@ -59,12 +60,8 @@ class Push(FarmTest):
             latest = "".join(log.rpartition("started at")[2] for log in logs)
             return sum(map(int, re.findall(r"moving (\d+) regions", latest)))
 
-        def is_a_region(blob):
-            with contextlib.suppress(FileNotFoundError):
-                return blob.read_bytes().startswith((b"FerryRg", b"FerryRx"))
-
         def amounts(copies):
-            return sorted((blob.name, size) for blob, size in copies.items())
+            return sorted((blob.name, size) for blob, size in copies.items() if blob.name not in shared)
 
         def receipts():
             return {(receipt, receipt.stat().st_mtime_ns) for receipt in self.farm.folder.glob("**/receipts/*")}
@@ -73,6 +70,9 @@ class Push(FarmTest):
         self.start_farm(3, memory="192MB")
         self.ferry(*generate)
         before, made = stored(), receipts()
+        # A prototype or a mask is on every worker that has a region which uses it.
+        shared = {name for name, count in collections.Counter(blob.name for blob in before).items() if count > 2}
+        regions = {blob.name for blob in before if blob.read_bytes().startswith(b"FerryR")} - shared
         self.farm.down()
         self.farm.up("--workers", 6)
         self.ferry(*generate)
@@ -84,13 +84,13 @@ class Push(FarmTest):
         if moves := regions_moved():
             old_disks = {blob.parent for blob in before}
             self.assertLessEqual({blob for blob in after if blob.parent in old_disks}, before.keys())
-            self.assertLessEqual(len(list(filter(is_a_region, after.keys() - before.keys()))), moves)
+            self.assertLessEqual(sum(blob.name in regions for blob in after.keys() - before.keys()), moves)
         else:
             self.assertEqual(after, before)
         self.assertTrue(made)
         self.assertEqual(receipts(), made, "a part was made again")
-        wait_until(regions_moved, "the moves to begin")
-        wait_until(lambda: (now := stored()) != before and amounts(now) == amounts(before), "the old total")
+        wait_until(lambda: any(blob.name in regions for blob in stored().keys() - before.keys()), "a move")
+        wait_until(lambda: amounts(stored()) == amounts(before), "the old total")
 
     def test_the_smallest_workers_that_can_generate_restore_only_the_lost_parts(self):
         def receipts(workers):

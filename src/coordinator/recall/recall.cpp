@@ -40,7 +40,8 @@ void Recall::review() {
     context_.farm.set_has_gone_back(false);
     context_.election.write({{FarmState::kKey, context_.farm.serialized()}}, [] {});
   }
-  const bool is_due = !unchecked_.empty() && context_.runtime.now() >= next_try_;
+  const auto runs = [&](const auto& entry) { return membership_.seems_to_run(entry.first); };
+  const bool is_due = context_.runtime.now() >= next_try_ && std::ranges::any_of(unchecked_, runs);
   if (!gathering_ && (is_due || !untried_.empty())) gather();
   context_.may_lack_records = context_.farm.has_gone_back() || !unchecked_.empty();
 }
