@@ -1,5 +1,6 @@
 """What push, submit, wait, preview, status and cancel promise to people and to scripts."""
 
+import collections
 import contextlib
 import json
 import pathlib
@@ -54,9 +55,13 @@ class Push(FarmTest):
                         copies[blob] = blob.stat().st_size
             return copies
 
-        def moves_have_begun():
+        def regions_moved():
             logs = (pathlib.Path(leader["log"]).read_text() for leader in self.farm.processes("coordinator"))
-            return any("to workers that have too few" in log.rpartition("started at")[2] for log in logs)
+            latest = "".join(log.rpartition("started at")[2] for log in logs)
+            return sum(map(int, re.findall(r"moving (\d+) regions", latest)))
+
+        def amounts(copies):
+            return sorted((blob.name, size) for blob, size in copies.items() if blob.name not in shared)
 
         def receipts():
             return {(receipt, receipt.stat().st_mtime_ns) for receipt in self.farm.folder.glob("**/receipts/*")}
@@ -65,6 +70,9 @@ class Push(FarmTest):
         self.start_farm(3, memory="192MB")
         self.ferry(*generate)
         before, made = stored(), receipts()
+        # A prototype or a mask is on every worker that has a region which uses it.
+        shared = {name for name, count in collections.Counter(blob.name for blob in before).items() if count > 2}
+        regions = {blob.name for blob in before if blob.read_bytes().startswith(b"FerryR")} - shared
         self.farm.down()
         self.farm.up("--workers", 6)
         self.ferry(*generate)
@@ -73,13 +81,16 @@ class Push(FarmTest):
         self.assertEqual(*({(blob.name, size) for blob, size in copies.items()} for copies in (after, before)))
         self.assertGreaterEqual(len(after), len(before))
         # A second or two after they join, the new workers start to copy their share.
-        if moves_have_begun():
+        if moves := regions_moved():
             old_disks = {blob.parent for blob in before}
             self.assertLessEqual({blob for blob in after if blob.parent in old_disks}, before.keys())
+            self.assertLessEqual(sum(blob.name in regions for blob in after.keys() - before.keys()), moves)
         else:
             self.assertEqual(after, before)
         self.assertTrue(made)
         self.assertEqual(receipts(), made, "a part was made again")
+        wait_until(lambda: any(blob.name in regions for blob in stored().keys() - before.keys()), "a move")
+        wait_until(lambda: amounts(stored()) == amounts(before), "the old total")
 
     def test_the_smallest_workers_that_can_generate_restore_only_the_lost_parts(self):
         def receipts(workers):
