@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review wrote 30 files whose two windows were placed at random, apart, overlapping or at negative coordinates, tiled or not, and with
+rows in either order. As an emitter's texture and as a sky, each gave the same bits as its display window written out whole.

@@ -13,4 +13,5 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review rendered 1,500 panes that were textured, glowing or in fog, with a clamp, on two workers of 48 MB. They peaked at 33 MB,
+and the bits were those of `ferry render`.

@@ -113,6 +113,15 @@ class Panes(FloorTest):
         found = self.irradiance(scene, {"type": "environment"}, spp=512)
         self.assertAlmostEqual(found.mean() / math.pi, 1.5, delta=0.015)
 
+    def test_a_deep_stack_of_glowing_panes_converges_at_the_last_bounce(self):
+        """The bound is five standard errors."""
+        glowing = pane(ior=1) | {"emissiveFactor": [0.5, 0.5, 0.5]}
+        places = [translate(0, 1 + 0.01 * i, 0) @ scale(9) for i in range(40)]
+        view = camera((0, 0, 0), (0, 1, 0), (0, 0, 1), orthographic_height=2)
+        shot = {"camera": view, "lights": [{"type": "environment"}], "resolution": (32, 32), "spp": 512, "bounces": 0}
+        found = self.render(Gltf().add(square().inside_out(), glowing, *places), **shot)["G"]
+        self.assertAlmostEqual(found.mean() / (1 + 40 * 0.5), 1, delta=0.03)
+
 
 class PanesOnAFarm(FarmTest, MadeSceneTest):
     processors = 4
