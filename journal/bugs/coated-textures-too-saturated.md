@@ -13,4 +13,5 @@ average, where they did by 0.0142.
 
 **Cost.** Such a texture is computed while it is baked, which takes twice its memory. It is stored apart from its uses without a coat.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review rendered 24 random colours, some on the edge of the gamut, as textures and as constants, under coats of three indices
+and three thicknesses. No channel differed by more than 0.004.

@@ -137,9 +137,15 @@ Floats bulge_at(const WideVec3& weights, const CornersOf<Floats>& corners,
   surfaces.smooth_normal =
       select(lanes, normalize_or(m.transposed_times(surfaces.smooth_normal), normal),
              surfaces.smooth_normal);
+  // An instance that is stretched tips a gradient out of the surface. Any other only rounds it.
+  const auto along_surface = [&](const WideVec3& gradient) {
+    const Floats out = dot(gradient, normal);
+    return select(square(out) > length_squared(gradient) * 0x1p-20f, gradient - normal * out,
+                  gradient);
+  };
   const auto place = [&](UvPoints& uvs) {
     for (WideVec3* gradient : {&uvs.u_gradient, &uvs.v_gradient})
-      *gradient = select(lanes, m.transposed_times(*gradient), *gradient);
+      *gradient = select(lanes, along_surface(m.transposed_times(*gradient)), *gradient);
   };
   place(surfaces.uvs);
   if (surfaces.second_uvs) place(*surfaces.second_uvs);

@@ -1,0 +1,17 @@
+# An instance that was stretched or sheared had blurred textures
+
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** its test.
+
+**How it showed.** Random scenes were rendered with their meshes as instances, and with the transforms baked in. A ball that was squashed to a twentieth of
+its width kept a quarter of its texture's contrast as an instance.
+
+**Cause.** The gradients of the texture coordinates were taken into the world as normals are. Under an uneven scale that tips them out of the surface and
+lengthens them, so that a coarser level was read.
+
+**Fix.** They are put back into the surface. An instance that is only turned and scaled evenly keeps its bits, and so does the harbor.
+
+**Test.** `test_instanced_shading.Stretched`, which was seen to fail without the fix.
+
+**Cost.** Such instances read finer pages. The kernel probe has changed.
+
+**Attempts to break it.** None yet.
