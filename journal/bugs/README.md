@@ -6,16 +6,10 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Open
 
-- [An artist can take more than their share of the disks in three ways](artists-share-has-gaps.md)
-- [Baked emitters that lie in one another give less than their sum](baked-emitters-in-one-place.md)
-- [One sample's indirect light may add more than `clamp`](clamp-does-not-bound-a-sample.md)
 - [An artist who floods a simulated farm now and then gets too much of it](flood-gets-too-much.md)
-- [A source with very many materials or meshes can take a bake past `--memory`](importers-tables-exceed-memory.md)
 - [A large order on one simulated worker of 1.2 MB can miss the simulator's bound on time](large-orders-miss-the-time-bound.md)
-- [While a scene's index is lost, removed scenes are not collected](lost-index-stops-collection.md)
 - [A simulated worker of 512 KB had 1% more rays waiting than its budget](rays-pass-their-budget.md)
 - [The kernel's socket buffers have no bound in total](socket-buffers-not-bounded.md)
-- [A wrong `--vouch`, or an old disk in a studio's own etcd, forgets jobs](wrong-vouch-forgets-jobs.md)
 
 ## Fixed: lost data
 
@@ -36,11 +30,13 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A repeated push or removal undid a later push](retry-undoes-later-push.md): `coordinator/repeated-removal-undoes-push`, `client/retry-undoes-later-push`
 - [`--stats` replaced a pipe, a device or the image](stats-replaces-special-file.md): `client/stats-replaces-special-file`
 - [`--supersede` cancelled a job on another name](supersede-cancels-another-name.md): `promises/supersede-cancels-another-name`, `security/others-scene`
+- [A wrong `--vouch`, or an old disk in a studio's own etcd, forgot jobs](wrong-vouch-forgets-jobs.md)
 
 ## Fixed: wrong answers
 
 - [Anisotropic plastic gained energy, and anisotropic glass lost most of it](anisotropy-breaks-energy.md): `render/anisotropy-breaks-energy`
 - [The bake cache gave an old version's scene to a new one](bake-cache-outlives-upgrade.md): `operator/bake-cache-outlives-upgrade`
+- [Baked emitters that lie in one another gave less than their sum](baked-emitters-in-one-place.md)
 - [Lamps in Blender's USD in centimetres were 10,000 times too dim](blender-lamps-in-centimetres.md)
 - [Slopes of a normal map that faced away from the camera were turned round](bumps-turned-round.md): `operator/bumps-turned-round`
 - [With a clamp, a sun that could not get in darkened a room](clamp-charges-blocked-light.md): `render/clamp-charges-blocked-light`
@@ -54,11 +50,14 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A cropped EXR was stretched over all of uv](cropped-exr-stretched.md): `import/cropped-exr-stretched`
 - [Cut-outs were shrunk to 1,024 texels in silence](cut-out-shrunk-to-1024.md): `render/cut-out-shrunk-to-1024`
 - [`--denoise` darkened narrow crops](denoised-pixel-goes-black.md): `operator/denoised-pixel-goes-black`
+- [`--denoise` spoiled an image's edges, and left noise in narrow crops](denoiser-spoils-edges.md)
 - [`ferry diff` passed files that differ](diff-passes-different-files.md): `client/diff-passes-different-files`
 - [Dim lights in Blender's glTF files were 683 times too bright](dim-blender-lights.md): `import/dim-blender-lights`
 - [The doctor called an etcd member down just after `ferry farm up`](doctor-after-farm-up.md)
 - [The doctor blamed a sound standby for a frozen etcd member](doctor-blames-standby.md)
+- [A ray inside five solids forgot one](fifth-solid-is-forgotten.md)
 - [Light of over 1e15 from a baked emitter, a sky's texel or a very near lamp was cut](film-cuts-baked-emitters.md)
+- [The film cut a contribution of over 1e15 if its source was under 1e9](film-cuts-fireflies.md)
 - [A local folder hid the farm's scene, and took its name](folder-hides-farm-scene.md): `client/folder-hides-farm-scene`
 - [`--frames` repeated the first frame of some animated stages](frames-repeat-first.md): `import/sequence-freezes`, `client/frames-repeat-first`
 - [A glowing pane lost the light beyond it at the last bounce](glowing-pane-loses-light.md)
@@ -68,21 +67,28 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [An instanced lamp that was modelled away from its origin shaded itself](instanced-lamp-shades-itself.md): `render/instanced-lamp-shades-itself`
 - [Instances that differed were given the first one's prototype](instances-share-wrong-prototype.md): `import/instances-share-wrong-prototype`
 - [A request key gave the image of another scene or shot](key-of-another-frame.md): `coordinator/one-key-two-frames`, `client/key-ignores-scene`, `promises/key-of-another-scene`
+- [A USD light's connections, and the glow of a mesh light's material, were ignored](light-inputs-ignored.md)
 - [Smooth-shaded boxes let daylight into a sealed room](light-leaks-into-sealed-room.md): `render/light-leaks-into-sealed-room`
 - [USD lights were changed or dropped in silence](lights-changed-in-silence.md): `import/lights-changed-in-silence`
 - [A light that was linked to a part of an instance shone on nothing](links-in-instances.md)
 - [`ferry live` kept an old sky](live-keeps-old-sky.md): `client/live-keeps-old-sky`
 - [A solo showed all the lights of a shot with over 16 groups](live-solo-shows-all.md): `client/live-solo-shows-all`
+- [A TGA file that starts at its right was mirrored](mirrored-tga.md)
 - [A missing value clip made its mesh vanish](missing-value-clip.md): `import/missing-value-clip`
 - [Hiding one object could hide another](names-collide.md): `render/names-collide`
 - [A link that moved during one push spoiled all later pushes](poisoned-stamp.md): `client/poisoned-stamp`
+- [A USD mesh with a skeleton or a blend shape lost its normals](posed-meshes-lose-normals.md)
+- [A push said "Read 9 of 8"](push-counts-files-twice.md)
 - [The Python client reset the rest of the fog](python-fog-not-merged.md): `client/python-fog-not-merged`, `promises/python-fog-not-merged`
+- [A reader took the end of an earlier push for the end of its own](reader-believes-earlier-push.md)
 - [Readers of two versions of a file took each other's scene, or waited for ever](readers-of-two-versions.md): `client/readers-ignore-main-file`, `client/readers-deadlock`
+- [The roughest coat over metal was up to 1.36 times too bright](roughest-coat-over-metal.md)
 - [A rigged shape, and a reset transform in an instance, were misplaced](shapes-ignore-skeletons.md): `import/shapes-ignore-skeletons`
 - [Curves with too few points were dropped or shortened](short-curves-vanish.md): `import/short-curves-vanish`
 - [A lamp shone through a near shade, and very bright light was cut](silent-limits.md): `render/silent-limits`
 - [A window with a roughness map let in up to twice the light](smudged-window-doubles-light.md): `render/smudged-window-doubles-light`
 - [The queue showed another job's thumbnail](stale-thumbnail.md): `operator/stale-thumbnail`
+- [An instance that was stretched or sheared had blurred textures](stretched-instances-blur-textures.md)
 - [A submit of an older version left the name on the newer one](submit-leaves-name.md): `client/submit-leaves-name`
 - [Subsets lost their materials in a prototype under a class](subsets-of-class-prototypes.md): `import/subsets-of-class-prototypes`
 - [A damaged copy of a texture gave a wrong image](swapped-texture.md): `worker/swapped-texture`
@@ -100,6 +106,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: security
 
+- [An artist could take more than their share of the disks in three ways](artists-share-has-gaps.md)
 - [An artist could forge another's blob](forged-blob.md): `security/forged-blob`
 - [An artist could put her own texture into another's push](forged-summary.md): `security/forged-summary`
 - [Names, folders and wheels were trusted too far](hardening.md)
@@ -124,6 +131,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Skies that shared an image took a worker past its cap](shared-sky.md): `security/shared-sky`
 - [A small worker loaded a shot that was twice its cap](small-worker-passes-cap.md): `coordinator/small-worker-over-cap`, `promises/small-worker-passes-cap`
 - [Many jobs with many layers took workers past their cap](tracers-pass-the-cap.md): `worker/many-jobs-pass-cap`
+- [A ray with an extra that no ray has aborted its worker](unknown-extra-aborts-worker.md)
 - [Two odd stages ended in a Python traceback](usd-tracebacks.md)
 - [A viewer could run the leader out of memory](viewer-swells-leader.md): `security/viewer-swells-leader`
 
@@ -134,6 +142,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A bake task kept the compute threads from frames for minutes](endless-bake-task.md): `security/endless-bake-task`
 - [A job with very costly rays kept the compute threads, even after it was cancelled](endless-turn.md): `security/endless-turn`
 - [Ordinary use filled etcd, and nothing cleared its alarm](etcd-fills-up.md): `limits/new-worker-fills-etcd`, `coordinator/own-etcd-never-compacted`, `security/etcd-history`
+- [Repairs stood still for 20 s after both holders of a blob had gone](fetch-waits-for-lost-holders.md)
 - [Another farm's tile state with more samples stopped a job](foreign-state-past-end.md): `worker/foreign-state-past-end`
 - [A frozen warden kept its member from starting again](frozen-warden-keeps-ports.md)
 - [One disk that garbled its writes hung jobs and pushes](garbling-disk.md): `worker/garbling-disk`
@@ -142,12 +151,14 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`ferry render` all but hung on a region whose masks were larger than `--memory`](large-region-read-for-every-ray.md)
 - [One coordinator's bad `tokens` file shut out every client](leader-without-tokens.md): `coordinator/leader-without-tokens`
 - [A link that dropped large packets stalled frames and pushes](link-drops-large-packets.md): `promises/link-drops-large-packets`
+- [While a scene's index was lost, removed scenes were not collected](lost-index-stops-collection.md)
 - [An old image that had lost a tile was waited for for ever](lost-old-image-waited-for-ever.md): `operator/lost-old-image-waited-for-ever`
 - [A name that was not UTF-8 was asked for without end, and with a hung log stopped the API](name-not-utf8.md): `client/bad-name-retried-for-ever`, `coordinator/hung-log-stops-the-api`
 - [A scene of another version blocked pushes, even its own](old-scene-blocks-pushes.md): `coordinator/old-scene-blocks-pushes`, `operator/old-scene-blocks-its-rebake`
 - [Large scene records made a whole plan too big to send](oversized-plan.md): `security/oversized-plan`
 - [A tile state over 1 MB was dropped, and traced again for ever](oversized-tile-state.md): `worker/oversized-tile-state`
 - [One cut link at a standby stopped every push](push-sticks-to-cut-gateway.md): `promises/push-sticks-to-cut-gateway`
+- [A refinement waited for a state that the job it refines no longer had](refinement-waits-for-a-lost-state.md)
 - [Pushes and uploads took the disk that accepted jobs needed](room-of-accepted-jobs.md): `coordinator/push-takes-accepted-jobs-room`, `security/uploads-fill-disks`
 - [A push or a job was refused for room that the farm could have made](room-that-never-came.md)
 - [1,024 animated frames closed the farm to new scenes for good](scene-limit-never-frees.md): `coordinator/scene-limit-never-frees`, `client/sequence-fills-farm`
@@ -163,7 +174,11 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: other broken promises
 
+- [Bad input that only a worker found gave exit 1](bad-input-exits-1-on-a-farm.md)
 - [A bake did not bound its tables, or a glTF file's JSON](bake-tables-unbounded.md)
+- [One sample's indirect light could add more than `clamp`](clamp-does-not-bound-a-sample.md)
+- [An EXR that was cropped to a few texels was refused as cut short](cropped-exr-refused.md)
+- [One damaged ray could fail its job as too bright](damaged-ray-fails-job.md)
 - [The doctor passed while an etcd member was dead](doctor-passes-dead-member.md): `operator/doctor-passes-dead-member`
 - [A Draco header of a few bytes took gigabytes](draco-header-eats-memory.md): `import/draco-header-eats-memory`
 - [A worker was called drained while others lacked its blobs](drained-too-soon.md): `coordinator/drained-too-soon-after-restart`, `known/drained-too-soon`
@@ -176,7 +191,9 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [An etcd member whose disk had been full never returned](full-etcd-disk-never-returns.md): `limits/full-etcd-disk-never-returns`
 - [A full farm deleted the scenes that a restored etcd had forgotten](full-farm-drops-forgotten-scenes.md)
 - [`objects` did not reach a shot's area lights](holdout-misses-area-lights.md): `render/holdout-misses-area-lights`
+- [A source with very many materials or meshes took a bake past `--memory`](importers-tables-exceed-memory.md)
 - [A large point instancer took twice `--memory`](instancer-exceeds-memory.md): `import/instancer-exceeds-memory`
+- [Small workers refused a scene whose cut-outs kept every texel](large-masks-refused.md)
 - [After a restart, `status` called sound regions lost](lost-after-restart.md): `promises/lost-after-restart`
 - [Requests, tile states and job records carried no version](nothing-carried-a-version.md)
 - [A deep stack of panes took a worker over its memory cap](panes-swell-a-turn.md)
@@ -186,9 +203,12 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Two tests held a sanitized build to a worker's memory cap](sanitized-build-held-to-the-cap.md): `known/sanitize-all-fails`
 - [A scene's id depended on its stage's folder](scene-id-depends-on-folder.md): `import/scene-id-depends-on-folder`
 - [Some of the simulator's faults had been switched off, and some of its checks excused](simulator-checks-narrowed.md)
+- [A pbrt camera's stretch was dropped in silence](stretched-pbrt-camera.md)
 - [`--supersede` cancelled the job of another shot file](supersede-cancels-other-shot.md): `client/supersede-cancels-other-shot`
 - [A full queue refused `--supersede`](supersede-refused-by-full-queue.md): `promises/supersede-refused-by-full-queue`
+- [A removal between its push and its job made `ferry submit FILE` exit 2](tidy-defeats-submit.md)
 - [Reads of tiles were bounded by their number, and not their bytes](tile-reads-too-big.md): `worker/tile-reads-too-big`
+- [A viewer could not fetch a Cryptomatte that was too wide for a band](viewer-cannot-fetch-wide-cryptomatte.md)
 
 ## Looked into, and not bugs
 

@@ -1,6 +1,6 @@
 #include "render/film_range.h"
 
-#include "base/error.h"
+#include "render/unfit_ray.h"
 #include "shading/lights/infinite_light.h"
 
 namespace ferry {
@@ -35,7 +35,7 @@ void check_film_range(const Shot& shot, const std::string& source) {
 }
 
 void refuse_contribution(Rgb light) {
-  throw BadInput(
+  throw UnfitRay(
       "a light or a glowing surface gives a ray {:.3g} after the camera's exposure, and a picture "
       "holds up to {:g}; lower either",
       max_component(light), kLargestContribution);

@@ -13,7 +13,7 @@ inline constexpr float kLargestContribution = 1e15f;
 
 [[noreturn]] void refuse_contribution(Rgb light);
 
-// What the film gets of light that has arrived. Throws BadInput if the film could not hold it. That
+// What the film gets of light that has arrived. Throws UnfitRay if the film could not hold it. That
 // catches the light that no shot states: a baked emitter's, a texel's, or a lamp's from near by.
 inline Contribution admit(Contribution light, const IndirectClamp& clamp) {
   if (light.clamped_sample != 0) light.color = clamp.dimmed(light.color);

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "base/error.h"
+#include "render/unfit_ray.h"
 #include "scene/name_pattern.h"
 
 namespace ferry {
@@ -165,7 +165,7 @@ Medium ObjectRules::medium_within(SolidStack solids, uint32_t blockers) const {
   for (; !solids.empty(); solids = solids.without_innermost(stack_base_)) {
     const Solid solid = solids.innermost(stack_base_);
     if (solid == forgotten()) {
-      throw BadInput(
+      throw UnfitRay(
           "solids of glass lie deeper in one another than a ray can remember; lower \"bounces\", "
           "or give fewer materials a \"transmission_color\"");
     }

@@ -52,7 +52,7 @@ class ObjectRules {
   Solid solid_of(Medium medium, NameKey object) const;
   Medium medium_of(Solid solid) const { return (solid - 1) / unblocked_kinds_.size() + 1; }
   // The medium of the innermost solid that is among a set of blockers, or zero if none is.
-  // Throws BadInput if that may be one which the stack has forgotten.
+  // Throws UnfitRay if that may be one which the stack has forgotten.
   Medium medium_within(SolidStack solids, uint32_t blockers = 0) const;
   // False only for a damaged ray.
   bool has_solids(SolidStack solids) const;

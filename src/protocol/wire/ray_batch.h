@@ -31,7 +31,9 @@ enum class RunKind : uint8_t {
   kSomethingLost,  // For every home, with no ticket: a message was dropped, and may have had rays.
   kProbe,  // Asks for a kEcho, which says how long the queue is (worker/flow/send_window.h).
   kEcho,
-  kImpossible,  // As kLost, but because some ray contradicted the scene (render/impossible_ray.h).
+  // As kLost, but because some ray contradicted the scene (render/impossible_ray.h), or was unfit
+  // (render/unfit_ray.h). The records are then the text of the refusal.
+  kImpossible,
 };
 
 struct Run {

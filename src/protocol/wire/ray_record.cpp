@@ -73,6 +73,8 @@ size_t size_of_trailer(uint8_t tag, WordSet extras) {
   const size_t crossings = tag & kCrossingCount;
   if (crossings > PendingInstances::kMaxCrossings)
     throw BadInput("a ray's instances are of no known kind");
+  if ((tag & kHasExtras) != 0 && extras >> std::tuple_size_v<ExtraWords> != 0)
+    throw BadInput("a ray's extras are of no known kind");
   return ((tag & kHasExtras) != 0 ? sizeof(WordSet) + 2 * std::popcount(extras) : 0) +
          ((tag & kHasHitInstance) != 0 ? kInstanceBytes : 0) +
          ((tag & kHasOwnInstance) != 0 ? sizeof(uint64_t) : 0) +

@@ -1,5 +1,6 @@
 #include "worker/tiles/home.h"
 
+#include "base/utf8.h"
 #include "worker/tiles/pool_share.h"
 
 namespace ferry {
@@ -232,7 +233,7 @@ void Home::receive(const Run& run) {
   switch (run.kind) {
     case RunKind::kResults: return add_results_to(task, run.records);
     case RunKind::kReturned: return defer(task, run);
-    case RunKind::kImpossible: return retry_or_fail(task);
+    case RunKind::kImpossible: return retry_or_fail(task, text_of(run.records));
     default: return restart(task, &JobCounters::untraceable_paths, true);
   }
 }
@@ -262,11 +263,15 @@ void Home::add_results_to(Tasks::iterator task, ByteView records) {
 }
 
 // Rays that are merely lost are retried for as long as it takes, since the farm may mend.
-void Home::retry_or_fail(Tasks::iterator task) {
+void Home::retry_or_fail(Tasks::iterator task, std::string_view refusal) {
   const Piece piece = task->second.piece;
   const bool is_hopeless = ++task->second.impossibilities == kMostImpossibilities;
   restart(task, &JobCounters::untraceable_paths, true);
   if (!is_hopeless) return;
+  if (!refusal.empty()) {
+    return context_.runtime.after(
+        {}, [this, piece, why = as_plain_text(refusal)] { loader_.refuse(piece.job, why); });
+  }
   const std::string reason = fmt::format(
       "the rays of tile {} contradicted the scene {} times, and the workers' logs say how; "
       "bake the scene again",

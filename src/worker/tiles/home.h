@@ -95,7 +95,7 @@ class Home {
 
   Tasks::iterator find(const Ticket& ticket);
   void add_results_to(Tasks::iterator task, ByteView records);
-  void retry_or_fail(Tasks::iterator task);
+  void retry_or_fail(Tasks::iterator task, std::string_view refusal);
   void relax_window(Holding& holding) const;
   void defer(Tasks::iterator task, const Run& run);
   void release_deferred();

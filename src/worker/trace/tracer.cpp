@@ -3,18 +3,22 @@
 #include <set>
 
 #include "render/impossible_ray.h"
+#include "render/unfit_ray.h"
 
 namespace ferry {
 
 TraceOutput lose_turn(std::span<const Bundle> bundles, const Error& error) {
+  const bool is_unfit = dynamic_cast<const UnfitRay*>(&error) != nullptr;
   TraceOutput output{.error = error.what(),
-                     .error_is_final = error.exit_code() == BadInput::kExitCode};
+                     .error_is_final = error.exit_code() == BadInput::kExitCode && !is_unfit};
   std::set<Ticket> tickets;
   for (const Bundle& bundle : bundles)
     bundle.for_each_share([&](const Ticket& ticket, ByteView) { tickets.insert(ticket); });
-  const bool is_impossible = dynamic_cast<const ImpossibleRay*>(&error) != nullptr;
-  for (const Ticket& ticket : tickets)
+  const bool is_impossible = is_unfit || dynamic_cast<const ImpossibleRay*>(&error) != nullptr;
+  for (const Ticket& ticket : tickets) {
+    if (is_unfit) append(output.runs.records(), bytes_of(output.error));
     output.runs.end_run(ticket.home, ticket, is_impossible ? RunKind::kImpossible : RunKind::kLost);
+  }
   return output;
 }
 

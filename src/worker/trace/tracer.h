@@ -16,7 +16,7 @@ struct TraceOutput {
   std::vector<RegionVisits> retries;  // By incoming rays whose next region is elsewhere.
   uint64_t rays = 0;                  // The number of rays that started in this turn.
   uint64_t merged_rays = 0;
-  // An error is final if it was BadInput: the job's own data is wrong, and no retry can help.
+  // An error is final if the job's own data is wrong, whatever the rays were. No retry can help.
   std::string error;
   bool error_is_final = false;
 };

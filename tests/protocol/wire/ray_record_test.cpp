@@ -97,6 +97,20 @@ TEST(RayRecord, SendsOnlyTheExtrasOfAShadowRayThatAreInUse) {
   EXPECT_EQ(bits_of(read.extras), bits_of(shadow.extras));
 }
 
+TEST(RayRecord, RefusesAnExtraThatNoRayHas) {
+  Bytes records;
+  RayRecord::write(records, ShadowRay{.distance = kInfinity, .extras = {.link = 9}},
+                   {6, kInfinity});
+  const size_t word_set = records.size() - 4;
+  records[word_set] = 0;
+  records[word_set + 1] = 0x80;
+  EXPECT_THROW(RayRecord::measure(records, 1), BadInput);
+  CarriedInstances carried;
+  ByteReader reader(records);
+  ShadowRay read;
+  EXPECT_THROW(RayRecord::read(reader, read, carried), BadInput);
+}
+
 TEST(RayRecord, NeverRoundsACursorUp) {
   for (const float clear : {0.f, 1.f, 1.9999f, 3e38f}) {
     Bytes records;

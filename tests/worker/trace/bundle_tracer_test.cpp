@@ -91,6 +91,30 @@ TEST(BundleTracer, MergesHotRegionsOnlyInSpareMemoryAndKeepsItsSums) {
   EXPECT_TRUE(roomy.sums() == full.sums());
 }
 
+TEST(BundleTracer, ARayThatArrivesTooBrightIsTracedAgainBeforeItsJobIsRefused) {
+  const BakedScene scene(hostile_scene({}), {2 * kKilobyte, true});
+  const size_t regions = scene.index()->regions().size();
+  PageCache pages(kMegabyte);
+  const Shot shot{.camera = {.position = {3, 6, 14}, .look_at = {}}, .width = 32, .height = 32};
+  const LoadedJob job{.scene = std::make_shared<LoadedScene>(
+                          scene.index(), scene, std::make_shared<RegionPool>(kGigabyte), pages),
+                      .frame = std::make_shared<Frame>(scene.index(), shot, nullptr)};
+  ShadowRay shadow{.ray = {{0, 1e6f, 0}, {0, 1, 0}}, .distance = kInfinity};
+  shadow.light.color = Rgb::gray(1e30f);
+  Bytes records;
+  RayRecord::write(records, shadow, {0, kInfinity});
+  Bundle damaged;
+  damaged.add({}, records, 1);
+  const Routes here{std::vector<WorkerNumber>(regions), decltype(Routes::replicas)(regions)};
+  const TraceOutput output = BundleTracer(job, 0).trace({&damaged, 1}, here, nullptr);
+  EXPECT_FALSE(output.error_is_final);
+  std::string refusal;
+  output.runs.for_each_run([&](WorkerNumber, const ferry::Run& run) {
+    if (run.kind == RunKind::kImpossible) refusal = text_of(run.records);
+  });
+  EXPECT_TRUE(refusal.starts_with("a light or a glowing surface")) << refusal;
+}
+
 TEST(BundleTracer, ARayThatIsTriedAgainInVainCountsNoSecondVisit) {
   const BakedScene scene(hostile_scene({}), {2 * kKilobyte, true});
   const size_t regions = scene.index()->regions().size();

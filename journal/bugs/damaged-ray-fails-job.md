@@ -1,0 +1,17 @@
+# One damaged ray could fail its job as too bright
+
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** `./run fuzz 600`, in the fuzzer of rays.
+
+**How it showed.** A ray whose light had been changed to a huge number made its worker fail the whole job, and blame the shot.
+
+**Cause.** [The refusal of light that the film cannot hold](film-cuts-baked-emitters.md) was final at once, though it depends on a ray's
+state. So was the refusal of solids that lie too deep.
+
+**Fix.** Both are treated as a ray that contradicts its scene is. Its home traces the attempt again, and refuses the job only at the tenth time.
+
+**Test.** `worker.BundleTracer.ARayThatArrivesTooBrightIsTracedAgainBeforeItsJobIsRefused`. The fuzzer's input was seen to fail without the fix.
+`system.light_limits.TooMuchLightOnAFarm` shows that a job which is really too bright is still refused.
+
+**Cost.** Such a job is refused about 6 s later.
+
+**Attempts to break it.** None yet.
