@@ -21,5 +21,5 @@ fields, and the API has `stalled`.
 
 **Attempts to break it.** An independent review stopped one of three workers for 35 s under sixteen jobs, on a machine with three times
 more load than cores. No job was called stalled or paused, all ended, and the one that was compared had the right bits. It saw
-`cli.FarmChecks.AStalledJobIsAProblem` fail without its fix. By reading only: a worker that is relieved stays so while that job is traced,
-even if it was merely slow to load. That costs at most half of the workers.
+`cli.FarmChecks.AStalledJobIsAProblem` fail without its fix. By reading only: a worker that is relieved stayed so while that job was traced,
+even if it was merely slow to load. That is [fixed](slow-loader-stays-sidelined.md).

@@ -32,6 +32,7 @@ void StallWatch::reset() {
   thread_seconds_since_ = 0;
   membership_revision_ = 0;
   relieved_.clear();
+  times_relieved_.clear();
   laggards_.clear();
 }
 
@@ -58,18 +59,40 @@ void StallWatch::review(const FilmLedger& film, Effort effort) {
     thread_seconds_since_ = 0;
   }
   effort_ = effort;
+  review_reliefs();
   if (idle_ >= doubled(kPatience, times_blamed_)) blame(film);
 }
 
 // What most workers suffer from is the job's own trouble, and would only follow its work.
-void StallWatch::blame(const FilmLedger& film) {
-  const auto are_few = [&](size_t workers) { return 2 * workers <= membership_.up().size(); };
-  const bool blames_sources = times_blamed_++ % 2 == 1;
-  const size_t before = relieved_.size();
-  if (are_few(troubles_.size())) {
-    for (const auto& [worker, trouble] : troubles_) relieved_[worker] = trouble.what;
+bool StallWatch::relieve(WorkerNumber worker) {
+  if (relieved_.contains(worker) || !are_few(troubles_.size()) || !are_few(relieved_.size() + 1))
+    return false;
+  relieved_[worker] = {troubles_.at(worker).what, runtime_.now()};
+  ++times_relieved_[worker];
+  return true;
+}
+
+// Some troubles end only because the worker has no work. So if one comes back, the worker is
+// relieved again at once, and each time stays so for twice as long after the trouble has ended.
+void StallWatch::review_reliefs() {
+  const Instant now = runtime_.now();
+  for (const auto& [worker, times] : times_relieved_) {
+    const auto relief = relieved_.find(worker);
+    if (relief == relieved_.end()) {
+      if (troubles_.contains(worker)) relieve(worker);
+    } else if (troubles_.contains(worker)) {
+      relief->second.last_reported = now;
+    } else if (times == 1 || now - relief->second.last_reported >= doubled(kPatience, times)) {
+      relieved_.erase(relief);
+    }
   }
-  if (relieved_.size() > before) return;
+}
+
+void StallWatch::blame(const FilmLedger& film) {
+  const bool blames_sources = times_blamed_++ % 2 == 1;
+  bool relieves = false;
+  for (const auto& entry : troubles_) relieves |= relieve(entry.first);
+  if (relieves) return;
   const std::set<WorkerNumber> suspects = film.laggards(blames_sources);
   if (!are_few(suspects.size())) return;
   laggards_.insert(suspects.begin(), suspects.end());
@@ -81,7 +104,8 @@ bool StallWatch::is_costly() const {
 }
 
 std::map<WorkerNumber, std::string> StallWatch::hindered() const {
-  std::map<WorkerNumber, std::string> workers = relieved_;
+  std::map<WorkerNumber, std::string> workers;
+  for (const auto& [worker, relief] : relieved_) workers[worker] = relief.trouble;
   for (const auto& [worker, trouble] : troubles_) {
     if (trouble.lacks_room) workers[worker] = trouble.what;
   }

@@ -9,10 +9,10 @@ namespace ferry {
 
 // Notices when a job that is being traced gets nowhere, whatever the cause, and says why.
 //
-// If a few workers seem to blame, their work goes to others. If the job is in the way of other
-// jobs, it rests for a while. The leader cannot tell a job that is stuck from one that is only
-// slow, and both remedies throw away work in hand. So each waits twice as long the next time, and a
-// slow job still finishes.
+// If a few workers seem to blame, their work goes to others until their trouble ends. If the job is
+// in the way of other jobs, it rests for a while. The leader cannot tell a job that is stuck from
+// one that is only slow, and both remedies throw away work in hand. So each waits twice as long the
+// next time, and a slow job still finishes.
 class StallWatch {
  public:
   static constexpr Duration kPatience = 30s;
@@ -53,9 +53,16 @@ class StallWatch {
     bool lacks_room = false;
     bool is_costly = false;
   };
+  struct Relief {
+    std::string trouble;
+    Instant last_reported;
+  };
 
   bool starves(const StallWatch& other) const;
+  bool are_few(size_t workers) const { return 2 * workers <= membership_.up().size(); }
   void blame(const FilmLedger& film);
+  bool relieve(WorkerNumber worker);
+  void review_reliefs();
   std::string describe_troubles() const;
 
   const Runtime& runtime_;
@@ -74,7 +81,8 @@ class StallWatch {
   double progress_ = 0;
   uint64_t fewest_paths_left_ = 0;
   uint64_t membership_revision_ = 0;
-  std::map<WorkerNumber, std::string> relieved_;
+  std::map<WorkerNumber, Relief> relieved_;
+  std::map<WorkerNumber, uint32_t> times_relieved_;
   std::set<WorkerNumber> laggards_;
 
   uint32_t times_blamed_ = 0;

@@ -36,6 +36,14 @@ class StallWatchTest : public ::testing::Test {
     for (const WorkerNumber worker : {0, 1, 2}) job_.hear(worker, report);
   }
 
+  void report_trouble(WorkerNumber worker, const std::string& trouble) {
+    pb::JobReport report;
+    report.set_trouble(trouble);
+    job_.hear(worker, report);
+  }
+
+  bool is_relieved(WorkerNumber worker) { return job_.stalls().hindered().contains(worker); }
+
   LeaderParts leader_;
   Job& job_ = leader_.add_job("ann", 16);
 };
@@ -87,6 +95,41 @@ TEST_F(StallWatchTest, LeavesASlowTileWithOneKeeperForLongerAndLonger) {
     kept = keeper(pb::TilePlan::FIRST) == before ? kept + 10s : 0s;
   }
   EXPECT_EQ(kept, 10min);
+}
+
+TEST_F(StallWatchTest, AWorkerThatWasSlowToLoadGetsWorkOnceItHasLoaded) {
+  report_trouble(0, "its scene or shot has not been loaded");
+  leader_.run_for(35s);
+  EXPECT_TRUE(is_relieved(0));
+  report_trouble(0, "");
+  leader_.run_for(1s);
+  EXPECT_FALSE(is_relieved(0));
+  EXPECT_FALSE(job_.stalls().shunned().contains(0));
+}
+
+TEST_F(StallWatchTest, AWorkerWhoseTroubleComesBackWithItsWorkIsRelievedForLongerAndLonger) {
+  report_trouble(0, "its rays are lost");
+  leader_.run_for(35s);
+  Duration last{};
+  for (int relapse = 0; relapse < 4; ++relapse) {
+    ASSERT_TRUE(is_relieved(0));
+    report_trouble(0, "");
+    Duration relieved{};
+    for (; is_relieved(0) && relieved < 1h; relieved += 1s) leader_.run_for(1s);
+    EXPECT_GT(relieved, last * 3 / 2);
+    last = relieved;
+    report_trouble(0, "its rays are lost");
+    leader_.run_for(1s);
+  }
+}
+
+TEST_F(StallWatchTest, WorkersThatHaveTroubleInTurnAreNotAllRelieved) {
+  for (const WorkerNumber worker : {0, 1, 2, 0, 1, 2}) {
+    report_trouble(worker, "its rays wait for a thread that seems to be stuck");
+    leader_.run_for(130s);
+    EXPECT_LE(job_.stalls().hindered().size(), 1);
+    report_trouble(worker, "");
+  }
 }
 
 TEST_F(StallWatchTest, ACostlyJobRestsOnlyWhileThereAreOthers) {
