@@ -11,11 +11,12 @@ constexpr Duration kTimeToProve = 7s;
 
 Listener::Listener(AsioRuntime& runtime, const HostPort& bind_to, const Limits& limits)
     : runtime_(runtime),
-      acceptor_(runtime.loop(), bind_to, limits.buffer_bytes),
+      acceptor_(runtime.loop(), bind_to, limits.buffers.first_bytes),
       strangers_(kMostStrangers, 0),
       handshakes_(limits.handshakes, 0),
       peers_(limits.peers, limits.unfinished_bytes),
-      buffer_(size_t{2} * limits.buffer_bytes) {}
+      kernel_buffers_(limits.buffers),
+      buffer_(size_t{2} * limits.buffers.full_bytes) {}
 
 void Listener::start(const LinkTls* tls, std::function<void(ByteView)> on_message) {
   tls_ = tls;
@@ -26,7 +27,8 @@ void Listener::start(const LinkTls* tls, std::function<void(ByteView)> on_messag
 }
 
 void Listener::admit(tcp::socket socket, const std::string& from) {
-  const auto connection = connections_.emplace(connections_.end(), std::move(socket), from);
+  const auto connection =
+      connections_.emplace(connections_.end(), std::move(socket), from, kernel_buffers_);
   if (tls_ != nullptr) connection->tls = tls_->accept();
   connection->slot.emplace([this, connection] {
     runtime_.warn("closed a connection from {} to make room for others",
@@ -62,6 +64,7 @@ void Listener::read(Place connection) {
       tcp::socket::wait_read,
       connection->lifetime.guard([this, connection](std::error_code) { read(connection); }));
   if (!connection->slot->is_in(peers_)) return;
+  connection->buffer.note_read(connection->socket, bytes.size());
   connection->slot->hold(connection->frames.held_bytes() +
                          (connection->tls ? connection->tls->held_bytes() : 0));
 }

@@ -4,6 +4,7 @@
 #include "net/connection_limiter.h"
 #include "net/framing.h"
 #include "net/link_tls.h"
+#include "net/receive_buffers.h"
 #include "runtime/asio_runtime.h"
 
 namespace ferry {
@@ -17,7 +18,7 @@ class Listener {
   static constexpr size_t kMostStrangers = 128;
 
   struct Limits {
-    int buffer_bytes = 0;  // The kernel's, for each connection.
+    ReceiveBuffers::Limits buffers;
     size_t handshakes = 0;
     size_t peers = 0;
     uint64_t unfinished_bytes = 0;  // Of all the messages that are on their way in.
@@ -31,11 +32,12 @@ class Listener {
 
  private:
   struct Connection {
-    Connection(asio::ip::tcp::socket accepted, std::string address)
-        : socket(std::move(accepted)), from(std::move(address)) {}
+    Connection(asio::ip::tcp::socket accepted, std::string address, ReceiveBuffers& buffers)
+        : socket(std::move(accepted)), from(std::move(address)), buffer(buffers) {}
 
     asio::ip::tcp::socket socket;
     std::string from;
+    ReceiveBuffers::Buffer buffer;
     std::unique_ptr<TlsSession> tls;
     FrameReader frames;
     std::optional<ConnectionLimiter::Slot> slot;
@@ -56,6 +58,7 @@ class Listener {
   ConnectionLimiter strangers_;
   ConnectionLimiter handshakes_;
   ConnectionLimiter peers_;
+  ReceiveBuffers kernel_buffers_;
   std::list<Connection> connections_;
   Bytes buffer_;
 };

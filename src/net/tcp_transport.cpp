@@ -17,14 +17,22 @@ int buffer_bytes(uint64_t socket_bytes) {
       std::clamp(socket_bytes / (2 * 128) / 2, 16 * kKilobyte, 128 * kKilobyte));
 }
 
-// Returns what the kernel may hold for all outgoing links. Up to 128 can be full at once.
+// Returns what the kernel may hold for all links one way, beyond the little that each may always
+// have. At least 128 can be full at once.
 size_t queued_bytes(uint64_t socket_bytes) {
   return std::max<size_t>(socket_bytes / 2, size_t{128} * 2 * buffer_bytes(socket_bytes));
 }
 
+// An incoming link's first buffer. Those of 2,048 links take half of a large node's budget.
+int first_buffer_bytes(uint64_t socket_bytes) {
+  return static_cast<int>(
+      std::clamp<uint64_t>(socket_bytes / 2 / 2048 / 2, 4 * kKilobyte, buffer_bytes(socket_bytes)));
+}
+
 Listener::Limits listener_limits(uint64_t socket_bytes) {
   constexpr uint64_t kIdleLinkBytes = 4 * kKilobyte;  // Most of it is the kernel's.
-  return {.buffer_bytes = buffer_bytes(socket_bytes),
+  return {.buffers = {first_buffer_bytes(socket_bytes), buffer_bytes(socket_bytes),
+                      queued_bytes(socket_bytes)},
           .handshakes = std::clamp<size_t>(socket_bytes / TlsSession::kHandshakeBytes, 128, 8192),
           .peers = std::clamp<size_t>(socket_bytes / kIdleLinkBytes, 2048, 16384),
           .unfinished_bytes = std::clamp(socket_bytes, 16 * kMegabyte, 256 * kMegabyte)};

@@ -13,8 +13,9 @@ class NameCache;
 class PortProber;
 
 struct LinkOptions {
-  // The kernel's buffers for 128 connections each way take this at most, and that only if all are
-  // stalled at once. The limits on peers and on unfinished messages follow from it.
+  // The kernel's buffers take half of this each way at most, besides a little for each link, and
+  // that only if many are stalled at once. The limits on peers and on unfinished messages follow
+  // from it.
   uint64_t socket_bytes = 64 * kMegabyte;
   // With the farm's key, every link is TLS, and only nodes with the same key can make one.
   std::optional<Bits256> key;

@@ -4,14 +4,15 @@
 #include <sys/stat.h>
 
 #include <asio/ip/tcp.hpp>
+#include <cstring>
 #include <deque>
 #include <filesystem>
+#include <map>
 #include <set>
 
 #include "net/framing.h"
 #include "net/send_queues.h"
 #include "net/tcp_transport.h"
-#include "support/known_bug.h"
 #include "support/real_loop.h"
 
 namespace ferry::testing {
@@ -32,6 +33,23 @@ uint64_t queued_in_the_kernel(unsigned long queue) {
       all += bytes;
   }
   return all;
+}
+
+// How many of a node's incoming links have each size of buffer.
+std::map<int, size_t> count_receive_buffers(const TcpTransport& node) {
+  std::map<int, size_t> counts;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(entry.path().filename());
+    asio::ip::tcp::endpoint local;
+    auto address_bytes = static_cast<socklen_t>(local.capacity());
+    int bytes = 0;
+    socklen_t option_bytes = sizeof(bytes);
+    if (getsockname(descriptor, local.data(), &address_bytes) == 0 &&
+        local.port() == HostPort::parse(node.address()).port &&
+        getsockopt(descriptor, SOL_SOCKET, SO_RCVBUF, &bytes, &option_bytes) == 0)
+      ++counts[bytes];
+  }
+  return counts;
 }
 
 class SocketBuffers : public ::testing::Test {
@@ -86,8 +104,43 @@ TEST_F(SocketBuffers, ANodeWhoseLoopIsStalledHoldsOnlySoMuchOfWhatItIsSent) {
   for (asio::ip::tcp::socket& peer : peers)
     send(peer.native_handle(), empty_messages.data(), empty_messages.size(), MSG_DONTWAIT);
   const uint64_t held = queued_in_the_kernel(SIOCINQ);
-  known_bug("socket-buffers-not-bounded", held <= kSocketBytes,
-            fmt::format("{} bytes wait in the kernel", held));
+  EXPECT_LE(held, kSocketBytes);
+}
+
+TEST_F(SocketBuffers, BusyLinksGetFullBuffersOnlyWhileThereIsRoomAndAllCarryEverything) {
+  AsioRuntime stalling("stalling", 1);
+  TcpTransport receiver = node(stalling);
+  size_t received = 0;
+  receiver.listen({[&](ByteView) { ++received; }, {}});
+  const FrameLength length = 40 * kKilobyte;
+  Bytes greeting(kHello.size() + sizeof(length) + length);
+  std::memcpy(std::ranges::copy(kHello, greeting.data()).out, &length, sizeof(length));
+  const Bytes empty_messages(64 * kKilobyte);
+
+  // The second crowd needs the room that the first gives back.
+  for (int crowd = 0; crowd < 2; ++crowd) {
+    std::deque<asio::ip::tcp::socket> peers;
+    for (received = 0; peers.size() < kPeers;) {
+      auto& peer = peers.emplace_back(runtime_.loop());
+      peer.connect({asio::ip::address_v4::loopback(), HostPort::parse(receiver.address()).port});
+      peer.set_option(asio::ip::tcp::no_delay(true));
+      ByteView rest = greeting;
+      ASSERT_TRUE(run_until(stalling, [&] {
+        const ssize_t sent = send(peer.native_handle(), rest.data(), rest.size(), MSG_DONTWAIT);
+        rest = rest.subspan(std::max<ssize_t>(sent, 0));
+        return received == peers.size();
+      }));
+    }
+    if (crowd == 0) continue;
+    for (asio::ip::tcp::socket& peer : peers)
+      send(peer.native_handle(), empty_messages.data(), empty_messages.size(), MSG_DONTWAIT);
+    EXPECT_LE(queued_in_the_kernel(SIOCINQ), kSocketBytes);
+    const std::map<int, size_t> sizes = count_receive_buffers(receiver);
+    EXPECT_EQ(sizes.size(), 2);
+    EXPECT_GE(sizes.rbegin()->second, 128);
+    EXPECT_LE(sizes.rbegin()->second * (sizes.rbegin()->first - sizes.begin()->first),
+              kSocketBytes / 2);
+  }
 }
 
 }  // namespace
