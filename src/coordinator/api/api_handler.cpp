@@ -210,8 +210,7 @@ void ApiHandler::secure_blobs(const Submission& submission, const Reply& reply) 
     for (const pb::BlobRef& image : submission.record.images()) {
       if (const auto real = sizes.find(blob_id(image));
           real != sizes.end() && real->second != image.bytes()) {
-        throw BadInput("the image {} has {} bytes, and the request says {}", image.id(),
-                       real->second, image.bytes());
+        return settle_size(image, reply);
       }
       if (!lacking.contains(blob_id(image))) continue;
       directory_.require_room_for(image);
@@ -221,6 +220,18 @@ void ApiHandler::secure_blobs(const Submission& submission, const Reply& reply) 
     reply.send(std::move(response));
   };
   directory_.confirm(own_images, reply.catching(judge));
+}
+
+// A holder and the request differ about an image's size, and either may be wrong.
+void ApiHandler::settle_size(const pb::BlobRef& image, const Reply& reply) {
+  const auto judge = [image, reply](std::optional<uint64_t> size) {
+    if (size && *size != image.bytes())
+      throw BadInput("the image {} has {} bytes, and the request says {}", image.id(), *size,
+                     image.bytes());
+    reply.try_again(fmt::format("a copy of the image {} has another size, and is yet to be checked",
+                                image.id()));
+  };
+  directory_.find_true_size(blob_id(image), reply.catching(judge));
 }
 
 void ApiHandler::store_shot(const Submission& submission, const Reply& reply) {

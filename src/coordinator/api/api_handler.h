@@ -32,6 +32,7 @@ class ApiHandler {
   void submit(pb::SubmitRequest request, const Reply& reply);
   void refine(const pb::SubmitRequest& request, const Reply& reply);
   void secure_blobs(const Submission& submission, const Reply& reply);
+  void settle_size(const pb::BlobRef& image, const Reply& reply);
   void store_shot(const Submission& submission, const Reply& reply);
   Reply holding_blobs(const pb::JobRecord& record, const Reply& reply);
   void remove(const pb::ApiRequest& request, const Reply& reply);

@@ -105,6 +105,17 @@ void BlobDirectory::confirm(const std::vector<BlobId>& ids,
   });
 }
 
+void BlobDirectory::find_true_size(const BlobId& id,
+                                   std::function<void(std::optional<uint64_t>)> done) {
+  std::map<WorkerNumber, std::vector<BlobId>> questions;
+  for (const WorkerNumber worker : witnesses(id)) questions[worker] = {id};
+  const auto sizes = std::make_shared<Sizes>();
+  const auto answer = [id, sizes, done = std::move(done)](const Vouchers&) {
+    done(sizes->contains(id) ? std::optional(sizes->at(id)) : std::nullopt);
+  };
+  ask_to_vouch(questions, Proof::kChecked, answer, sizes);
+}
+
 void BlobDirectory::ask_to_vouch(const std::map<WorkerNumber, std::vector<BlobId>>& questions,
                                  Proof proof, std::function<void(Vouchers)> done,
                                  const std::shared_ptr<Sizes>& sizes) {

@@ -50,6 +50,9 @@ class BlobDirectory {
   // Asks the blobs' holders to vouch, and calls back with the blobs that have too few copies,
   // and the sizes of those that have any.
   void confirm(const std::vector<BlobId>& ids, std::function<void(std::set<BlobId>, Sizes)> done);
+  // Calls back with the size of a copy that has been verified, if a holder has one. Any other may
+  // have been cut short.
+  void find_true_size(const BlobId& id, std::function<void(std::optional<uint64_t>)> done);
   // Finds the holders of any number of blobs, over several ticks.
   void locate(std::vector<BlobId> ids, WithLocations done);
   // Counts, for each leaving worker, the needed blobs that would be short of copies without it.
