@@ -14,6 +14,11 @@ the worker stays down until one arrives.
 **Test.** `simulator.Stalls.ALinkThatDropsLargePacketsCountsAsCut` and `AWorkerThatGetsOnlySmallPlansIsDown`. Both were seen to
 fail without their padding.
 
-**Cost.** A ping is 10 KB each way. Only suspects are pinged.
+**Cost.** A ping is 10 KB each way. Only suspects are pinged. While uploads go on, each worker gets 10 KB more every 10 s.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review narrowed one worker's links in the simulator, in 108 ways: to or from the leader, the
+gateways, one peer or all, at three sizes, and before or during a job. Every job ended, but a push never did if the coordinators could send
+the worker plans and not uploads. The uploads broke only the gateways' links, so the leader never suspected its own. Now, while uploads go
+on, each worker's plan is padded once in 10 s. `simulator.Stalls.APushGoesRoundAWorkerThatNoCoordinatorCanSendLargePackets` was seen to
+fail without that. A push still waits if every gateway's link to a worker is narrow and the leader's is not, but the leader and its gateway
+are one process, on one path.

@@ -8,6 +8,7 @@ constexpr Duration kTimeToMissTheOldWorkers = 8s;
 constexpr uint32_t kMaxForgottenJobs = 1 << 20;
 constexpr size_t kPlansAtOnce = 32;
 constexpr uint64_t kMaxPlanBacklog = 16 * kMegabyte;
+constexpr Duration kPaddingPeriod = 10s;
 
 // A farm keeps its kernel while a job of that kernel is unfinished, if this build can talk to that
 // kernel's workers. Otherwise it adopts this build's, and any job of another kernel pauses.
@@ -173,6 +174,8 @@ void Leader::forget_worker(WorkerNumber worker) {
 void Leader::serve(const pb::Request& request, const Endpoint::Respond& respond) {
   if (request.has_gateway()) {
     if (!settled_) return respond(error_response("it is waiting for the workers to report"));
+    if (request.gateway().has_place_upload() || request.gateway().has_place_bake())
+      last_upload_ = context_.runtime.now();
     return gateways_.serve(request.gateway(), respond);
   }
   if (!request.has_locate_blobs()) throw BadInput("a leader does not answer such a call");
@@ -302,7 +305,12 @@ void Leader::send_plan(Membership::Member& member) {
   pb::Envelope envelope = bare_plan(member.record);
   pb::Plan& plan = *envelope.mutable_plan();
   plan.set_acknowledged(member.reported);
-  if (member.link_is_suspect) plan.mutable_padding()->resize(kPaddingBytes);
+  // Uploads go by the gateways' links, so this one might never show that large packets are dropped.
+  const bool is_due_a_test = last_upload_ - member.last_padded >= kPaddingPeriod;
+  if (member.link_is_suspect || is_due_a_test) {
+    plan.mutable_padding()->resize(kPaddingBytes);
+    member.last_padded = context_.runtime.now();
+  }
   plan.set_farewell(member.said_goodbye);
   if (!member.up) plan.mutable_accusers()->Add(member.accusers.begin(), member.accusers.end());
   if (settled_ && member.recorded && member.sent < context_.plan.revision()) {

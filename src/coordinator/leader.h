@@ -62,6 +62,7 @@ class Leader {
   Instant elected_at_;
   const uint64_t leadership_ = context_.runtime.random();
   Instant last_staffed_ = elected_at_;  // When a worker was last up.
+  Instant last_upload_;
   // Each live worker's address and session.
   std::map<WorkerNumber, std::pair<Address, uint32_t>> in_touch_;
   uint64_t membership_revision_ = 0;

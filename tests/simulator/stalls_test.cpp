@@ -56,9 +56,13 @@ class Stalls : public ::testing::Test {
   Artist& order(const ToyScene& scene = toy_scenes().front()) {
     Order& order = orders_.emplace_back(fmt::format("ann/{}", orders_.size()), scene, 12, 8,
                                         timeline_.random());
+    return place(order);
+  }
+  Artist& place(Order& order) {
     Artist& artist =
         artists_.emplace_back(timeline_, farm_, order, false, [this](const Exchange& seen) {
           if (seen.job() != nullptr) job_ = *seen.job();
+          EXPECT_NE(seen.response.status(), pb::ApiResponse::BAD_INPUT) << seen.response.message();
         });
     artist.never_cancel();
     artist.begin();
@@ -204,6 +208,37 @@ TEST_F(Stalls, AWorkerThatGetsOnlySmallPlansIsDown) {
   for (const Machine* leader : farm_.remaining(Machine::Role::kCoordinator))
     farm_.network.narrow_links[{leader->name, worker(1).name}] = 200;
   for (int job = 0; job < 5; ++job) EXPECT_TRUE(finishes(order(), 25s));
+}
+
+TEST_F(Stalls, APushGoesRoundAWorkerThatNoCoordinatorCanSendLargePackets) {
+  ASSERT_TRUE(finishes(order(), 25s));
+  for (const Machine* machine : farm_.remaining(Machine::Role::kCoordinator)) {
+    for (const Address& sender : {machine->name, machine->name + ":gateway"})
+      farm_.network.narrow_links[{sender, worker(1).name}] = 8000;
+  }
+  for (const ToyScene& scene : toy_scenes()) EXPECT_TRUE(finishes(order(scene), 60s));
+}
+
+TEST_F(Stalls, ASubmitIsNotRefusedForTheSizeOfACopyThatWasCutShort) {
+  do {
+    ASSERT_TRUE(finishes(order(), 25s));
+  } while (orders_.back().files.all().size() < 2);
+  for (Machine* machine : farm_.remaining(Machine::Role::kWorker)) {
+    farm_.crash(*machine, Farm::Crash::kKill);
+    SimulatedDisk::Files files = machine->disk.files();
+    for (const auto& [id, blob] : orders_.back().files.all()) {
+      const auto file = files.find("blobs/" + id.hex());
+      if (file == files.end() || id == BlobId::of(bytes_of(orders_.back().json))) continue;
+      file->second.content = std::make_shared<Bytes>(blob.begin(), blob.end() - 1);
+    }
+    // The scrub comes to these first, and so is slow to find the damage.
+    for (int junk = 1; junk <= 200; ++junk)
+      files[fmt::format("blobs/{:032x}", junk)] = {std::make_shared<Bytes>(1), true};
+    machine->disk.replace_with(files);
+    machine->hardware.disk_time = 100ms;
+    farm_.start(*machine);
+  }
+  EXPECT_TRUE(finishes(place(orders_.emplace_back("ann/again", orders_.back())), 300s));
 }
 
 TEST_F(Stalls, RegionsWhoseHoldersBothLoseEveryRayGetAnother) {

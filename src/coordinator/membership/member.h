@@ -20,6 +20,7 @@ struct Member {
   // The leader's link to it has broken, and no plan has reached it since. Its plans are padded
   // meanwhile, so that a link which carries only small packets leaves it down.
   bool link_is_suspect = false;
+  Instant last_padded;
   std::vector<uint64_t> former_incarnations;
 
   uint64_t free_bytes = 0;
