@@ -1,16 +1,18 @@
 # A simulated worker of 512 KB had 1% more rays waiting than its budget
 
-**Status:** open. **Kind:** broken promise. **Reproductions:** `ferry_simulator --seed 91300554 --janitor`.
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** `ferry_simulator --seed 91300554 --janitor`, at an earlier commit.
 
-**How it showed.** In one seed of about 4,400, a worker had 9.09 KB of rays waiting against a budget of 8.96 KB. The seed ended there.
+**How it showed.** In one seed of about 4,400, a worker had 9.09 KB of rays waiting against a budget of 8.96 KB.
 
-**Cause.** Rays are let into the inbox by their bytes, but the inbox is charged for what its bundles allocate. In this seed one addition
-took a bundle from 5,773 to 8,412 bytes. A bundle holds 7 KB of rays at most, so a real worker would not notice the excess.
+**Cause.** The inbox is charged for what its bundles allocate, and that could grow unchecked in three ways. Rays were let in by their
+bytes alone. A bundle that dropped a closed attempt's rays was built again with up to twice the room. And deferred rays, which take more
+memory in the inbox, were released into it even when none was free.
 
-**Fix.** None was tried. What is left to try is to let rays in by the memory that they will take, or to cut bundles by the budget.
+**Fix.** Rays are let in by the memory that they will take, and a bundle's spare room comes out of what is free. Dropping rays never
+makes a bundle grow. With no memory free, deferred rays are released only into an empty inbox.
 
-**Test.** `simulator.Simulation.KeepsTheRaysOfATinyWorkerWithinItsBudget`, which is expected to fail. Any other violation fails it.
-The seed showed the bug on two builds, but later changes have moved its course, and it now passes. The cause is still there.
+**Test.** `worker.RayInbox.TakesNoMoreMemoryOnceSomeRaysAreDropped`, which was seen to fail without the fix, and
+`RaysThatFitTakeNoMoreMemoryThanTheirRoom`, which uses the new calls. The release of deferred rays has no test of its own.
 
 **Cost.** None.
 

@@ -72,10 +72,9 @@ void CongestionControl::admit(const Run& rays, uint64_t free_memory) {
   // Half of the free memory is kept for this home's own rays, which may be on their way back.
   uint64_t room = min(pool - min(pool, inbox_.memory()), free_memory / 2);
   if (inbox_.rays_before(rays.ticket, context_.cluster.lineup) >= 2 * long_queue()) room = 0;
-  ByteView rest = rays.records;
-  const size_t admitted = room < rest.size() ? RayRecord::measure(rest, room).bytes : rest.size();
-  inbox_.add(rays.ticket, rest.first(admitted));
-  rest = rest.subspan(admitted);
+  const ByteView admitted = RayInbox::fitting(rays.records, room);
+  inbox_.add(rays.ticket, admitted, room);
+  const ByteView rest = rays.records.subspan(admitted.size());
   if (rest.empty()) return;
 
   if (router_.is_stalled(rays.ticket.home)) return router_.report_loss();

@@ -28,12 +28,15 @@ void DeferredRays::add(const Run& run) {
 }
 
 void DeferredRays::release(size_t least, size_t most_bytes,
-                           const std::function<void(const Run&)>& take) {
+                           const std::function<void(const Run&)>& take,
+                           const std::function<bool()>& has_room) {
   const size_t got_through = rays_at_last_release_ - min(rays_at_last_release_, rays_);
   rays_at_last_release_ = rays_;
   const size_t rays_to_keep = rays_ - min(rays_, least + kTriesForOneSuccess * got_through);
   const size_t bytes_to_keep = bytes_ - min(bytes_, most_bytes);
-  const auto wants_more = [&] { return rays_ > rays_to_keep && bytes_ > bytes_to_keep; };
+  const auto wants_more = [&] {
+    return rays_ > rays_to_keep && bytes_ > bytes_to_keep && has_room();
+  };
   while (wants_more()) {
     Bytes& chunk = chunks_.front();
     ByteReader runs(chunk);

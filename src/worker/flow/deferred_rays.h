@@ -14,9 +14,11 @@ namespace ferry {
 class DeferredRays {
  public:
   void add(const Run& run);
-  // Passes at least `least` rays to `take` if there are so many, but stops after `most_bytes`. Call
-  // it at a steady pace.
-  void release(size_t least, size_t most_bytes, const std::function<void(const Run&)>& take);
+  // Passes at least `least` rays to `take` if there are so many, but stops after `most_bytes`, or
+  // when `has_room` says no. Call it at a steady pace.
+  void release(
+      size_t least, size_t most_bytes, const std::function<void(const Run&)>& take,
+      const std::function<bool()>& has_room = [] { return true; });
 
   size_t bytes() const { return bytes_; }
 

@@ -28,11 +28,16 @@ class Bundle {
   Bundle(const Ticket& ticket, const PathRange& starts)
       : shares_{{ticket}}, starts_(starts), ray_count_(starts.paths) {}
 
+  // What a bundle of one ticket's rays takes besides them.
+  static constexpr size_t overhead() { return kEmptyBytes + sizeof(Share); }
+  // How much `memory` would grow with so many bytes of records, and no spare room.
+  size_t growth_for(const Ticket& ticket, size_t bytes) const;
   // If the bundle must grow for the records, it makes room for `spare_bytes` more.
   void add(const Ticket& ticket, ByteView records, size_t count, size_t spare_bytes = 0);
   // Adds a path whose hit is final. `instance` is given if the hit is in a part of a cut prototype.
   void add(const Ticket& ticket, const PathRay& path, const Hit& hit,
            const CarriedInstance* instance = nullptr);
+  // The bundle's memory does not grow.
   void drop_if(const std::function<bool(const Ticket&)>& is_useless);
 
   // Calls `visit(ticket, records)` for each stretch of rays that have the same ticket.
@@ -47,14 +52,17 @@ class Bundle {
   const PathRange& starts() const { return starts_; }
   size_t ray_count() const { return ray_count_; }
   size_t ray_bytes() const { return rays_.size(); }
-  size_t memory() const { return allocated_bytes(rays_, shares_) + 200; }
+  size_t memory() const { return allocated_bytes(rays_, shares_) + kEmptyBytes; }
 
  private:
+  static constexpr size_t kEmptyBytes = 200;
+
   struct Share {
     Ticket ticket;
     uint32_t bytes = 0;
   };
 
+  size_t share_capacity_for(const Ticket& ticket) const;
   void note_added(const Ticket& ticket, size_t bytes, size_t count);
 
   Bytes rays_;  // RayRecords.

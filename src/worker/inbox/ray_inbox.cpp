@@ -8,17 +8,35 @@ constexpr size_t kBundleBytes = 7 * kKilobyte;
 // A bundle's spare room is at most one part in this many of the inbox's memory.
 constexpr size_t kSpareShare = 16;
 
+// What so many bytes of rays take in bundles of their own.
+size_t memory_for(size_t bytes) {
+  return bytes + divide_up(bytes, kBundleBytes) * Bundle::overhead();
+}
+
 }  // namespace
 
-void RayInbox::add(const Ticket& ticket, ByteView rays) {
+ByteView RayInbox::fitting(ByteView rays, size_t room) {
+  if (memory_for(rays.size()) <= room) return rays;
+  for (size_t bytes = 0;;) {
+    const size_t more = bytes + RayRecord::measure(rays.subspan(bytes), 1).bytes;
+    if (memory_for(more) > room) return rays.first(bytes);
+    bytes = more;
+  }
+}
+
+void RayInbox::add(const Ticket& ticket, ByteView rays, size_t room) {
+  size_t slack = room - min(room, memory_for(rays.size()));
   while (!rays.empty()) {
     const RayRecord::Extent piece = RayRecord::measure(rays, kBundleBytes);
+    const size_t allowed = piece.bytes + Bundle::overhead() + slack;
+    const size_t before = memory_;
     const Key key{ticket.job, ticket.age, next_serial_};
     auto place = bundles_.lower_bound(key);
     const auto has_room = [&](const Bundles::value_type& last) {
       return last.first.job == key.job && last.first.age == key.age &&
              last.second.starts().paths == 0 &&
-             last.second.ray_bytes() + piece.bytes <= kBundleBytes;
+             last.second.ray_bytes() + piece.bytes <= kBundleBytes &&
+             last.second.growth_for(ticket, piece.bytes) <= allowed;
     };
     if (place != bundles_.begin() && has_room(*std::prev(place))) {
       account((--place)->second, -1);
@@ -30,8 +48,11 @@ void RayInbox::add(const Ticket& ticket, ByteView rays) {
     const size_t filled = place->second.ray_bytes() + piece.bytes;
     const size_t spare =
         min(kBundleBytes - min(kBundleBytes, filled), min(4 * filled, memory_ / kSpareShare));
-    place->second.add(ticket, rays.first(piece.bytes), piece.rays, spare);
+    const size_t needed =
+        memory_ + place->second.memory() + place->second.growth_for(ticket, piece.bytes) - before;
+    place->second.add(ticket, rays.first(piece.bytes), piece.rays, min(spare, allowed - needed));
     account(place->second, 1);
+    slack = allowed - (memory_ - before);
     rays = rays.subspan(piece.bytes);
   }
 }

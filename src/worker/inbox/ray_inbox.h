@@ -16,7 +16,11 @@ namespace ferry {
 // that arrive, and Home for new paths and deferred rays.
 class RayInbox {
  public:
-  void add(const Ticket& ticket, ByteView rays);
+  // Returns as many of the first rays as are sure to take no more of the inbox's memory than
+  // `room`.
+  static ByteView fitting(ByteView rays, size_t room);
+  // The memory grows by no more than `room`, or else by what these rays must take.
+  void add(const Ticket& ticket, ByteView rays, size_t room = SIZE_MAX);
   void add(const Ticket& ticket, const PathRange& starts);
 
   // Removes about `rays_of(job)` rays of the first of `jobs` that has any. To prevent starvation,

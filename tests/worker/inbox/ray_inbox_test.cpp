@@ -63,6 +63,33 @@ TEST(RayInbox, GivesBackEveryRayWholeAndOnceUnderItsOwnTicket) {
   EXPECT_EQ(inbox.memory(), 0);
 }
 
+TEST(RayInbox, RaysThatFitTakeNoMoreMemoryThanTheirRoom) {
+  for (const uint32_t most_in_a_run : {1, 7, 400}) {
+    for (size_t limit = 100; limit < 100'000; limit += limit / 8) {
+      RayInbox inbox;
+      for (uint32_t run = 0;; ++run) {
+        const Bytes offered = rays(run, 1 + run * 37 % most_in_a_run);
+        const ByteView admitted = RayInbox::fitting(offered, limit - inbox.memory());
+        inbox.add(ticket(1, run / 150, run), admitted, limit - inbox.memory());
+        ASSERT_LE(inbox.memory(), limit) << "in runs of up to " << most_in_a_run;
+        if (admitted.empty()) break;
+      }
+      EXPECT_GT(inbox.memory() + 400, limit);
+    }
+  }
+}
+
+TEST(RayInbox, TakesNoMoreMemoryOnceSomeRaysAreDropped) {
+  for (uint32_t runs = 2; runs < 150; ++runs) {
+    RayInbox inbox;
+    for (uint32_t run = 0; run < runs; ++run) inbox.add(ticket(1, 0, run), rays(run, 1));
+    const size_t before = inbox.memory();
+    inbox.drop_if([](const Ticket& own) { return own.attempt == 0; });
+    EXPECT_EQ(inbox.ray_count(), runs - 1);
+    ASSERT_LE(inbox.memory(), before) << runs << " runs";
+  }
+}
+
 TEST(RayInbox, OldWorkGoesFirstButCannotStarveTheYoung) {
   RayInbox inbox;
   inbox.add(ticket(1, 9), rays(0, 1));
