@@ -1,18 +1,24 @@
 # An artist who floods a simulated farm now and then gets too much of it
 
-**Status:** open. **Kind:** broken promise. **Reproductions:** `ferry_simulator --flood`, with the seeds 91500001 and 91500030.
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** `ferry_simulator --flood --seed 91500054`, and `--seed 92002132 --faults
+none`, at b4660598.
 
-**How it showed.** In 2 of 40 seeds the flooding artist got 24 s of the farm ahead of another, whose job went on slowly. No image was
-wrong. Of the same 40 seeds none failed at 50a9a74, and one, for another reason, before the last change to
-[rests](endless-turn.md). Every change moves the seeds, so these figures do not show whether this is new.
+**How it showed.** In 2 of 520 seeds the flooding artist got 24 s of the farm ahead of another, whose job went on slowly. No image was
+wrong. None of 200 failed at 50a9a74, which is too few to tell a difference, and the code at fault is the same there.
 
-**Cause.** Not found. No artist saw a job rest in either seed.
+**Cause.** The leader had put the other artist's job first. But a keeper of 8 MB has room for about two units, and the flood's jobs held
+both. When one ended, a thief or the home often opened another of theirs. So the first job had samples left at a keeper and no unit there,
+for 10 s at a time. A real worker of 96 MB has room for about eight units, and fewer with AOVs. A home's room for the sums of pieces was taken in the
+same way.
 
-**Fix.** None was tried. A larger sweep of both versions would tell whether it is new. The lead to follow is that a toy job has too few
-tiles to use its share, and that the flood's jobs hold the homes' credit.
+**Fix.** While the first job in line has tiles at a keeper and no open unit, later jobs may have only one unit there. A home lets the
+first job have two pieces, for which it may use twice its usual room.
 
-**Test.** `simulator.Simulation.SharesTheFarmWithASmallJobBesideAFlood`, which is expected to fail. Any other violation fails it.
+**Test.** `worker.TileSchedulerTest.LaterJobsCannotTakeAllTheRoomForUnitsFromTheFirst` and
+`worker.HomeTest.StartsPiecesOfTheFirstJobThoughALaterOneHasAllTheRoomForSums`, which were seen to fail without the fix, and
+`simulator.Simulation.SharesTheFarmWithASmallJobBesideAFlood`.
 
-**Cost.** None.
+**Cost.** If the first job is blocked before it opens a unit at a keeper, the others are slower there. A home's sums may take another
+0.75% of its memory, or two more pieces.
 
 **Attempts to break it.** None yet.

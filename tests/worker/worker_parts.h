@@ -18,8 +18,9 @@ struct WorkerParts {
 
   static Address address_of(WorkerNumber worker) { return fmt::format("worker-{}", worker); }
 
-  WorkerParts(World& its_world, WorkerNumber number)
+  WorkerParts(World& its_world, WorkerNumber number, uint64_t cap = kGigabyte)
       : world(its_world),
+        options{.memory = cap},
         transport(world.timeline, world.network, process, address_of(number)),
         disk(world.timeline, ledger, number) {
     context.cluster.number = number;
@@ -31,8 +32,9 @@ struct WorkerParts {
   }
 
   // Loads a job whose regions worker 0 serves, and makes this worker the first keeper of `tiles`.
+  // It goes last in line.
   void trace(const Shot& job_shot, const std::vector<uint32_t>& tiles,
-             const std::vector<WorkerNumber>& victims = {}) {
+             const std::vector<WorkerNumber>& victims = {}, JobId id = kJob) {
     shot = job_shot;
     pb::ScenePlan scene_plan;
     *scene_plan.mutable_index() = blob_ref(scene.index->id(), scene.index->blob().size());
@@ -42,7 +44,7 @@ struct WorkerParts {
 
     const std::string json = shot_to_json(shot);
     pb::JobPlan plan;
-    plan.set_job(kJob);
+    plan.set_job(id);
     plan.set_scene(scene.index->id().hex());
     plan.set_tracing(true);
     plan.set_samples(shot.samples);
@@ -54,12 +56,12 @@ struct WorkerParts {
       duty.set_duty(pb::TilePlan::FIRST);
       duty.set_partner(kNoWorker);
     }
-    context.cluster.lineup = {kJobNumber};
+    if (!loader.is_planned(job_number(id))) context.cluster.lineup.push_back(job_number(id));
     loader.apply(plan);
     keeper.apply(plan);
     stealer.apply(plan);
     loader.review();
-    while (loader.ready(kJobNumber) == nullptr) world.run_for(10ms);
+    while (loader.ready(job_number(id)) == nullptr) world.run_for(10ms);
     scheduler.review();
     home.review();
   }
@@ -83,7 +85,7 @@ struct WorkerParts {
   World& world;
   const simulator::ToyScene& scene = simulator::toy_scenes().front();
   Shot shot;
-  WorkerOptions options{.memory = kGigabyte};
+  WorkerOptions options;
   simulator::Process process{world.timeline, world.hardware, 0, [](const std::string&) {}};
   simulator::SimulatedTransport transport;
   simulator::Ledger ledger{world.timeline};

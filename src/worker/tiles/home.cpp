@@ -103,7 +103,7 @@ std::optional<Piece> Home::next_piece(const Candidates& candidates) {
   if (!piece) piece = stealer_.take();
   std::vector<Rank> wishes;
   for (size_t place = 0; place < candidates.lineup.size(); ++place) {
-    if (!has_room_for(candidates.lineup[place], candidates.lineup.size())) continue;
+    if (!has_room_for(candidates.lineup[place], candidates.lineup)) continue;
     const JobId job = loader_.ready(candidates.lineup[place])->id;
     const bool is_swamped = place >= candidates.unswamped;
     if (!piece && (!is_swamped || scheduler_.next_pass(job) == 0)) piece = scheduler_.take(job);
@@ -120,17 +120,24 @@ std::optional<Piece> Home::take_starved(const Candidates& candidates) {
                              candidates.lineup.begin() + candidates.unswamped);
   std::ranges::stable_sort(jobs, {}, [&](uint32_t job) { return holdings_[job].last_served; });
   for (const uint32_t job : jobs) {
-    if (!has_room_for(job, candidates.lineup.size())) continue;
+    if (!has_room_for(job, candidates.lineup)) continue;
     if (const std::optional<Piece> piece = scheduler_.take(loader_.ready(job)->id)) return piece;
   }
   return std::nullopt;
 }
 
-bool Home::has_room_for(uint32_t job, size_t jobs) {
+// A small home has room for the sums of only a few pieces, and those of later jobs end slowly.
+bool Home::owes_the_first_a_task(std::span<const uint32_t> lineup) {
+  return !lineup.empty() && holdings_[lineup.front()].tasks < 2 &&
+         (tasks_.size() < 4 || sums_bytes_ < context_.budget.units / 2);
+}
+
+bool Home::has_room_for(uint32_t job, std::span<const uint32_t> lineup) {
+  const size_t jobs = lineup.size();
   const Holding& own = holdings_[job];
   const uint64_t most_tasks = kTasksPerThread * context_.options.threads;
   return room_in_window(job, jobs) > 0 &&
-         (tasks_.size() < 2 ||
+         (tasks_.size() < 2 || (job == lineup.front() && owes_the_first_a_task(lineup)) ||
           (room_in_pool(most_tasks, {own.tasks, tasks_.size()}, jobs) > 0 &&
            room_in_pool(context_.budget.units / 4, {own.sums_bytes, sums_bytes_}, jobs) > 0));
 }
@@ -145,7 +152,9 @@ uint64_t Home::room_in_window(uint32_t job, size_t jobs) {
 
 Home::Task* Home::open_task(const Candidates& candidates) {
   if (tasks_.size() >= kTasksPerThread * context_.options.threads) return nullptr;
-  if (tasks_.size() >= 2 && sums_bytes_ >= context_.budget.units / 4) return nullptr;
+  if (tasks_.size() >= 2 && sums_bytes_ >= context_.budget.units / 4 &&
+      !owes_the_first_a_task(candidates.lineup))
+    return nullptr;
   std::optional<Piece> piece = next_piece(candidates);
   while (piece && !is_wanted(*piece)) piece = next_piece(candidates);
   if (!piece) return nullptr;
@@ -306,13 +315,15 @@ void Home::release_deferred() {
     if (task == tasks_.end()) return;
     --task->second.deferred_runs;
     task->second.last_news = context_.runtime.now();
-    inbox_.add(run.ticket, run.records);
+    inbox_.add(run.ticket, run.records, free_ray_memory());
   };
+  // Deferred rays that fill all the memory must still get out.
+  const auto has_room = [&] { return free_ray_memory() > 0 || inbox_.memory() == 0; };
   for (const uint32_t job : loader_.lineup()) {
     for (auto& [pass, rays] : holdings_[job].deferred) {
       // Rays take more memory in the inbox than here.
       const uint64_t most = (inbox_room - min(inbox_room, inbox_.memory())) / 4;
-      rays.release(kLeastReleasePerThread * context_.options.threads, most, requeue);
+      rays.release(kLeastReleasePerThread * context_.options.threads, most, requeue, has_room);
     }
   }
   wake_();

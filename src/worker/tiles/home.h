@@ -88,7 +88,8 @@ class Home {
   bool is_wanted(const Piece& piece) const;
   std::optional<Piece> next_piece(const Candidates& candidates);
   std::optional<Piece> take_starved(const Candidates& candidates);
-  bool has_room_for(uint32_t job, size_t jobs);
+  bool has_room_for(uint32_t job, std::span<const uint32_t> lineup);
+  bool owes_the_first_a_task(std::span<const uint32_t> lineup);
   uint64_t room_in_window(uint32_t job, size_t jobs);
   Task* open_task(const Candidates& candidates);
   bool start_paths(Task& task, size_t jobs);

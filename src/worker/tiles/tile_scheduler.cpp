@@ -171,6 +171,7 @@ bool TileScheduler::is_overdue(const Slot& slot, Taker taker) const {
 
 bool TileScheduler::has_room_for(JobId job) const {
   if (loader_.ready_by_id(job) == nullptr || !keeper_.has_room()) return false;
+  if (must_leave_room_for_the_first(job)) return false;
   PoolUse count{0, units_.size()};
   PoolUse bytes;
   for (const auto& [from, unit] : units_) {
@@ -183,6 +184,18 @@ bool TileScheduler::has_room_for(JobId job) const {
   return units_.size() < 2 ||
          (room_in_pool(kUnitsPerThread * context_.options.threads, count, jobs) > 0 &&
           room_in_pool(context_.budget.units / 4, bytes, jobs) > 0);
+}
+
+// A small keeper has room for only a few units. Thieves ask for later jobs as soon as one is free,
+// and could keep the first job in line from ever having one.
+bool TileScheduler::must_leave_room_for_the_first(JobId job) const {
+  const std::vector<uint32_t>& lineup = context_.cluster.lineup;
+  const LoadedJob* first = lineup.empty() ? nullptr : loader_.ready(lineup.front());
+  if (first == nullptr || first->id == job || units_.empty()) return false;
+  const auto open = units_.lower_bound({first->id});
+  const auto next = next_units_.lower_bound({{first->id, 0}});
+  return (open == units_.end() || open->first.job != first->id) && next != next_units_.end() &&
+         next->rank.job == first->id;
 }
 
 std::optional<Piece> TileScheduler::give(Taker taker, Rank bound) {

@@ -93,6 +93,7 @@ class TileScheduler {
   std::optional<Choice> choose(Taker taker, Rank bound) const;
   bool is_overdue(const Slot& slot, Taker taker) const;
   bool has_room_for(JobId job) const;
+  bool must_leave_room_for_the_first(JobId job) const;
   std::optional<Piece> give(Taker taker, Rank bound);
   std::set<NextUnit>::const_iterator unit_to_open(WorkerNumber taker, Rank rank) const;
   TileStateName open(const NextUnit& next, WorkerNumber taker);

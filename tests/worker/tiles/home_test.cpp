@@ -112,6 +112,18 @@ TEST_F(HomeTest, StartsNoMorePathsThanItsWindowUntilSomeComeBack) {
               ::testing::AllOf(::testing::Gt(0), ::testing::Le(started.back().range.paths)));
 }
 
+TEST_F(HomeTest, StartsPiecesOfTheFirstJobThoughALaterOneHasAllTheRoomForSums) {
+  WorkerParts small(world_, 1, 8 * kMegabyte);
+  Shot shot = row_of_tiles(4, 1);
+  shot.bounces = 0;
+  shot.aovs = {true, true, true};
+  small.trace(shot, {0, 1, 2, 3});
+  small.trace(shot, {0, 1, 2, 3}, {}, 2 * kJob);
+  small.home.feed(1 << 30, std::array{2U});
+  small.home.feed(1 << 30, std::array{1U, 2U});
+  EXPECT_THAT(small.inbox.jobs(), ::testing::ElementsAre(1, 2));
+}
+
 TEST_F(HomeTest, ShedsAnAttemptWhoseReturnedRaysDoNotFit) {
   const Started out = leave_one_bundle_out();
   const Bytes too_many(worker_.home.free_ray_memory() + 1);

@@ -65,6 +65,16 @@ TEST_F(TileSchedulerTest, ATileAdvancesOnlyInOrderAndOnlyByWholeUnits) {
   EXPECT_EQ(keeper_.keeper.progress(kJob, 0), 16);
 }
 
+TEST_F(TileSchedulerTest, LaterJobsCannotTakeAllTheRoomForUnitsFromTheFirst) {
+  constexpr JobId kLater = 2 * kJob;
+  WorkerParts small(world_, 1, 8 * kMegabyte);
+  small.trace(row_of_tiles(4, 1), {0, 1, 2, 3});
+  small.trace(row_of_tiles(4, 1), {0, 1, 2, 3}, {}, kLater);
+  EXPECT_TRUE(small.scheduler.take(kLater)) << "the first job must not block the others";
+  while (small.scheduler.take(kLater)) continue;
+  EXPECT_TRUE(small.scheduler.take(kJob));
+}
+
 TEST_F(TileSchedulerTest, ThievesTakeFromTheFarEndOfThePatch) {
   keeper_.trace(row_of_tiles(4, 1), {0, 1, 2, 3});
   EXPECT_EQ(steal(1).value().tile, 3);
