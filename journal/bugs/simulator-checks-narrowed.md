@@ -11,7 +11,7 @@ only seeds that had no other fault.
 an order has from 120 to 1,200 s by its size, which is never more than before. The disk checker judges every seed, except near a
 crash, pause, cut or loss, or while only some disks are busy. On farms with more memory the bound is still 120 s an order whatever
 its size, since any other would be looser; so a very large order on workers of 2 MB can still miss it, with no bug in a role.
-That is [an open bug](large-orders-miss-the-time-bound.md).
+It was seen only [with `--rivals`](large-orders-miss-the-time-bound.md), whose bound now allows for it.
 
 **Test.** `simulator.Simulation.KeepsThePromisesOnANearlyFullFarmThroughEveryFault`, and every other simulation.
 
@@ -23,7 +23,8 @@ silence for the first 30. Those seeds are judged from the start again. The bound
 stricter. A missing successor is excused only if the janitor tried to remove that very job.
 
 An independent review swept about 4,400 new seeds over every mode, and eight failed. Three were a sound job made to rest by the
-watch for stalls, two missed the bound on time, one was a wrong refusal and one a drain that ended too soon. One is open:
+watch for stalls, two missed the bound on time, one was a wrong refusal and one a drain that ended too soon. The last was
 [rays-pass-their-budget](rays-pass-their-budget.md). It also read the history checker's larger disks for a hoard. That is stricter
 than the excuse that they replace, and the hoard's 300 shots can still fill them. The planted patches that were rewritten were read,
-but not run.
+and a later review ran them all, and all 22 were caught. But `job_on_a_lone_worker` had come to drop the check of failure domains on every
+farm, and was caught for that. It again changes only farms of two workers.
