@@ -1,19 +1,26 @@
 # A large order on one simulated worker of 1.2 MB can miss the simulator's bound on time
 
-**Status:** open. **Kind:** broken promise. **Reproductions:** `ferry_simulator --rivals`, with the seeds 110038 and 120040.
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** `ferry_simulator --rivals`, with the seeds 110038 and 120040.
 
 **How it showed.** The orders were not done in the 120 s that each is allowed. One of 300 seeds missed it, and two of the same 300 did
 at 50a9a74. Nothing stalled, and no image was wrong.
 
-**Cause.** A simulated turn takes 150 ms however few rays it has, and such a worker's window leaves it 50 to 80 rays a turn. In both
-seeds its threads were busy for 95% of the time. In 120040 the last job was alone for 500 s, so its memory alone sets the pace. In 110038
-the farm is partly at fault: two scenes changed places every few seconds, and each change threw away the open units. That took about
-two fifths of the speed.
+**Cause.** Mostly the test's own. A simulated turn takes about 200 ms however few rays it has, and such a worker's window has room for
+30 to 170 paths. In 120040 the farm traced only 3% more rays than the reference, and still needed 740 s of the 720 allowed. The least real
+worker has 75 times that window.
 
-**Fix.** None. What is left to try is a scene's turn that grows with the time that its units take. That would not help 120040.
+In 110038 the farm was partly at fault. Two scenes changed places every few seconds, and each change threw away the open units. A turn
+was as long as loading the scene called for, however slow its units were.
 
-**Test.** `simulator.Simulation.FinishesLargeOrdersInTimeOnOneSmallWorker`, which is expected to fail. Any other violation fails it.
+**Fix.** A scene's turn lasts five times as long as its last one took to record any progress, if that is longer than its usual turn. In
+110038 the farm now traces 16% more rays than the reference.
 
-**Cost.** None.
+The bound stays at 120 s an order. With `--rivals` alone, a farm may go past it, up to the time for one window of the reference's rays in
+each turn, and 1,200 s in all. It may do so only while it has thrown away no more than a fifth of its work, which was not checked before.
+
+**Test.** `coordinator.SceneTurnsTest.ATurnIsLongEnoughToPayForTheUnitsThatItsEndThrowsAway`, which was seen to fail without the fix, and
+`simulator.Simulation.FinishesLargeOrdersInTimeOnOneSmallWorker`.
+
+**Cost.** A scene whose units are slow keeps its seat for longer, up to the same five minutes, so a final of another scene waits longer.
 
 **Attempts to break it.** None yet.

@@ -20,4 +20,15 @@ const TileSums& ReferenceFilm::at(uint32_t tile, uint32_t samples) {
   return states.try_emplace(samples, std::move(sums)).first->second;
 }
 
+uint64_t ReferenceFilm::rays() {
+  if (rays_) return *rays_;
+  const uint64_t before = tracer_.counts().rays;
+  const TileGrid tiles = film_tiles(frame_.shot);
+  for (uint32_t tile = 0; tile < tiles.count(); ++tile) {
+    TileSums sums(tiles.rect(tile), frame_.film.channel_count());
+    tracer_.add_samples(0, frame_.shot.samples, sums);
+  }
+  return rays_.emplace(tracer_.counts().rays - before);
+}
+
 }  // namespace ferry::simulator

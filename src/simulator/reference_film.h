@@ -14,12 +14,15 @@ class ReferenceFilm {
                 const BlobSource& images);
 
   const TileSums& at(uint32_t tile, uint32_t samples);
+  // How many rays the whole frame takes.
+  uint64_t rays();
 
  private:
   const Frame frame_;
   RegionCache regions_;
   PageCache pages_;
   LocalTracer tracer_;
+  std::optional<uint64_t> rays_;
   std::map<uint32_t, std::map<uint32_t, TileSums>> tiles_;  // Each by its count.
 };
 

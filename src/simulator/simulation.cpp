@@ -21,6 +21,7 @@ constexpr Duration kLongestStall = 120s;
 // The least and the most for each order. Workers of 512 KB have windows of a few paths.
 constexpr Duration kTimeToFinish = 120s;
 constexpr Duration kTimeToFinishInTinyWindows = 1200s;
+constexpr uint64_t kRayBytesPerCredit = 16;  // A small home's window has this much memory for each.
 constexpr Duration kTimeToRepair = 180s;
 constexpr uint32_t kOrdersInAFlood = 20;
 
@@ -159,11 +160,37 @@ class Simulation {
     return time;
   }
 
+  // The one worker of the rivals can have only a few dozen paths in flight, so a big order takes
+  // longer than the usual time even if nothing is wasted. It has the time for a window of rays in
+  // each turn, but only while it has thrown away no more than a fifth of its work.
+  Duration time_for_a_lone_window(uint64_t rays_at_healing) {
+    if (!scenario_.has_rivals) return {};
+    const uint64_t window = MemoryBudget(scenario_.memory, 1).rays / kRayBytesPerCredit;
+    uint64_t needed = 0;
+    uint64_t credit = 0;
+    for (Order& order : orders_) {
+      const uint64_t rays = order.is_unwanted ? rays_traced_[order.job] : order.reference.rays();
+      needed += rays;
+      credit += rays * path_credit(0, order.shot);
+    }
+    if (4 * (all_rays_traced() - rays_at_healing) > 5 * needed) return {};
+    return std::min<Duration>(scenario_.compute_time * static_cast<int64_t>(credit / window),
+                              kTimeToFinishInTinyWindows);
+  }
+
+  uint64_t all_rays_traced() const {
+    uint64_t rays = 0;
+    for (const auto& entry : rays_traced_) rays += entry.second;
+    return rays;
+  }
+
   // Work may be slow, but it may neither stall nor go on for ever.
   void await_artists() {
     const Time healed = timeline_.now();
+    const uint64_t rays_at_healing = all_rays_traced();
     while (!unsatisfied_artist().empty()) {
-      if (timeline_.now() - healed > time_to_finish()) {
+      if (timeline_.now() - healed > time_to_finish() &&
+          timeline_.now() - healed > time_for_a_lone_window(rays_at_healing)) {
         throw Violation("after {:.0f} s of work, {}", seconds(timeline_.now() - healed),
                         unsatisfied_artist());
       }
@@ -284,6 +311,7 @@ class Simulation {
     const pb::JobCounters& counters = job.counters();
     const auto rays =
         static_cast<int64_t>(counters.rays() - counters.retried_paths() * path_credit(0, shot));
+    rays_traced_[job.job()] = max(rays_traced_[job.job()], counters.rays());
     int64_t& most = useful_rays_.try_emplace(job.job(), rays).first->second;
     if (rays > most) ++new_highs_;
     most = max(most, rays);
@@ -346,8 +374,9 @@ class Simulation {
   Farm farm_;
   Nemesis nemesis_;
   Client operator_;
-  pb::FarmInfo status_;                      // As the operator last saw it.
-  std::map<uint32_t, int64_t> useful_rays_;  // The most that each job has shown since the healing.
+  pb::FarmInfo status_;                       // As the operator last saw it.
+  std::map<uint32_t, int64_t> useful_rays_;   // The most that each job has shown since the healing.
+  std::map<uint32_t, uint64_t> rays_traced_;  // By job.
   uint64_t new_highs_ = 0;
   std::deque<Order> orders_;
   std::deque<Artist> artists_;

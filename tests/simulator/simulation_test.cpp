@@ -5,7 +5,6 @@
 #include <set>
 
 #include "base/units.h"
-#include "support/known_bug.h"
 
 namespace ferry::simulator {
 namespace {
@@ -49,10 +48,8 @@ TEST(Simulation, SharesTheFarmBesideAFlood) {
 }
 
 TEST(Simulation, SharesTheFarmWithASmallJobBesideAFlood) {
-  const Outcome outcome = simulate(Variation{.seed = 91500030, .flood = true}.scenario());
-  const bool is_unfair = outcome.violation.find("of the farm too much") != std::string::npos;
-  ferry::testing::known_bug("flood-gets-too-much", !is_unfair, outcome.violation);
-  EXPECT_TRUE(is_unfair || outcome.violation.empty()) << outcome.violation;
+  for (const uint64_t seed : {91500030, 91500054})
+    expect_promises_kept({.seed = seed, .flood = true}, 1, {kRivalry});
 }
 
 TEST(Simulation, TracesInstancesThatNearlyFillTheFarm) {
@@ -123,19 +120,12 @@ TEST(Simulation, TakesScenesInTurnsWhenTheyDoNotFit) {
 }
 
 TEST(Simulation, FinishesLargeOrdersInTimeOnOneSmallWorker) {
-  for (const uint64_t seed : {110038, 120040}) {
-    const Outcome outcome = simulate(Variation{.seed = seed, .rivals = true}.scenario());
-    const bool is_late = outcome.violation.find("s of work") != std::string::npos;
-    ferry::testing::known_bug("large-orders-miss-the-time-bound", !is_late, outcome.violation);
-    EXPECT_TRUE(is_late || outcome.violation.empty()) << outcome.violation;
-  }
+  for (const uint64_t seed : {110038, 120040})
+    expect_promises_kept({.seed = seed, .rivals = true}, 1, {kTurn});
 }
 
 TEST(Simulation, KeepsTheRaysOfATinyWorkerWithinItsBudget) {
-  const Outcome outcome = simulate(Variation{.seed = 91300554, .janitor = true}.scenario());
-  const bool is_over = outcome.violation.find("of rays waiting") != std::string::npos;
-  ferry::testing::known_bug("rays-pass-their-budget", !is_over, outcome.violation);
-  EXPECT_TRUE(is_over || outcome.violation.empty()) << outcome.violation;
+  expect_promises_kept({.seed = 91300554, .janitor = true}, 1, {});
 }
 
 TEST(Simulation, GetsRoundAWorkerThatStaysCutOff) {

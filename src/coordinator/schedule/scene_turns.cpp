@@ -12,6 +12,8 @@ namespace {
 // Regions are read, hashed and checked about this fast, and a turn spends a tenth of its time so.
 constexpr double kLoadedBytesPerSecond = 100 * kMegabyte;
 constexpr double kTurnOverLoading = 10;
+// A stop throws away about as much work as it took to record the first progress.
+constexpr int kTurnOverStopping = 5;
 // Between two long rounds of guests, a seated scene has at least twice the time to load itself.
 constexpr int kTurnOverLeastRest = 5;
 
@@ -22,6 +24,10 @@ Duration SceneTurns::turn_for(Size scene) {
                                               kLoadedBytesPerSecond);
   return std::clamp(std::chrono::duration_cast<Duration>(kTurnOverLoading * loading), kLeastTurn,
                     kLongestTurn);
+}
+
+Duration SceneTurns::Scene::turn() const {
+  return std::clamp(kTurnOverStopping * lost_at_a_stop, turn_for(size), kLongestTurn);
 }
 
 std::map<uint32_t, std::string> SceneTurns::review(std::span<const Claim> claims, Size room,
@@ -64,9 +70,14 @@ void SceneTurns::take_claims(std::span<const Claim> claims, Instant now) {
     scene.has_progress |= claim.has_progress;
   }
   for (auto& [id, scene] : scenes_) {
-    const bool has_ended_a_job = !earlier.at(id).traced_jobs.empty();
+    const Scene& before = earlier.at(id);
+    const bool has_ended_a_job = !before.traced_jobs.empty();
     scene.has_progress = !scene.traced_jobs.empty() && (scene.has_progress || has_ended_a_job);
-    if (scene.traced_jobs.empty()) scene.last_still = now;
+    if (scene.has_progress && !before.has_progress) scene.time_to_progress = now - scene.last_still;
+    if (scene.traced_jobs.empty()) {
+      scene.last_still = now;
+      scene.lost_at_a_stop = scene.time_to_progress;
+    }
     // The time for which it is paused for a guest is not taken from its turn.
     if (scene.is_seated && !scene.is_open) scene.since += now - last_review_;
   }
@@ -99,7 +110,7 @@ bool SceneTurns::seat(Scene& next, Size room, Instant now) {
   std::optional<Size> kept;
   for (auto& [id, scene] : scenes_) {
     if (!scene.is_seated) continue;
-    if (now - scene.since >= turn_for(scene.size) && may_stop(scene, now) &&
+    if (now - scene.since >= scene.turn() && may_stop(scene, now) &&
         (next.rank < scene.rank || is_overdue(next, now))) {
       yielding.push_back(&scene);
     } else {
@@ -150,7 +161,7 @@ SceneTurns::Scene* SceneTurns::choose_guest(Instant now) {
   if (const auto guest = scenes_.find(guest_); guest != scenes_.end()) {
     Scene& scene = guest->second;
     const bool is_busy = scene.traces_small_job || scene.small_rank == 0;
-    const Duration stay = is_busy ? turn_for(scene.size) : kVisit;
+    const Duration stay = is_busy ? scene.turn() : kVisit;
     if (scene.needs_a_visit() && (now - scene.last_visit < stay || !may_stop(scene, now)))
       return &scene;
   }

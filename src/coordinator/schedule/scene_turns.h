@@ -12,7 +12,8 @@
 namespace ferry {
 
 // Time-slices scenes that do not fit in the workers' memory together, since they would keep
-// evicting each other's regions. Each scene gets a turn that is long enough to pay for loading it.
+// evicting each other's regions. Each scene gets a turn that is long enough to pay for loading it,
+// and for the open units that are thrown away when it stops.
 // Scenes that do fit together are all traced at once.
 //
 // A scene that has its turn is seated. It stays seated after the turn while it has the better
@@ -81,9 +82,12 @@ class SceneTurns {
     bool fits_without_replicas = false;  // Whether it is not open, and yet its small jobs may run.
 
     std::set<uint32_t> traced_jobs;
-    Instant last_still;         // When none of its jobs was last being traced.
-    bool has_progress = false;  // Whether it has recorded samples since then.
+    Instant last_still;           // When none of its jobs was last being traced.
+    bool has_progress = false;    // Whether it has recorded samples since then.
+    Duration time_to_progress{};  // How long that took, the last time that it did.
+    Duration lost_at_a_stop{};    // That time, as of its last stop.
 
+    Duration turn() const;
     bool needs_a_visit() const { return small_rank && !is_open && !fits_without_replicas; }
   };
 

@@ -88,6 +88,21 @@ TEST_F(SceneTurnsTest, AWorseClaimWaitsUntilItIsOverdueOrTheSeatIsFree) {
   EXPECT_EQ(pass(), Jobs{1});
 }
 
+TEST_F(SceneTurnsTest, ATurnIsLongEnoughToPayForTheUnitsThatItsEndThrowsAway) {
+  is_slow_ = true;
+  claim(1, "a", 60);
+  pass(kTurn);
+  claim(2, "b", 60);
+  put_first(2);
+  is_slow_ = false;
+  EXPECT_EQ(pass(1s), Jobs{2});
+  put_first(1);
+  EXPECT_EQ(pass(kTurn), Jobs{1});
+  put_first(2);
+  EXPECT_EQ(pass(2 * kTurn), Jobs{1});
+  EXPECT_EQ(pass(3 * kTurn), Jobs{2});
+}
+
 TEST_F(SceneTurnsTest, OnlyAsManyMakeWayAsMust) {
   claim(1, "a", 40);
   claim(2, "b", 40);
