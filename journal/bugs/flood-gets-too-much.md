@@ -11,14 +11,14 @@ both. When one ended, a thief or the home often opened another of theirs. So the
 for 10 s at a time. A real worker of 96 MB has room for about eight units, and fewer with AOVs. A home's room for the sums of pieces was taken in the
 same way.
 
-**Fix.** While the first job in line has tiles at a keeper and no open unit, later jobs may have only one unit there. A home lets the
+**Fix.** While the first job in line has tiles at a keeper and no open unit, later jobs may fill only half of its room for units. A home lets the
 first job have two pieces, for which it may use twice its usual room.
 
 **Test.** `worker.TileSchedulerTest.LaterJobsCannotTakeAllTheRoomForUnitsFromTheFirst` and
 `worker.HomeTest.StartsPiecesOfTheFirstJobThoughALaterOneHasAllTheRoomForSums`, which were seen to fail without the fix, and
 `simulator.Simulation.SharesTheFarmWithASmallJobBesideAFlood`.
 
-**Cost.** If the first job is blocked before it opens a unit at a keeper, the others are slower there. A home's sums may take another
+**Cost.** A home's sums may take another
 0.75% of its memory, or two more pieces.
 
 **Attempts to break it.** None yet.

@@ -171,7 +171,6 @@ bool TileScheduler::is_overdue(const Slot& slot, Taker taker) const {
 
 bool TileScheduler::has_room_for(JobId job) const {
   if (loader_.ready_by_id(job) == nullptr || !keeper_.has_room()) return false;
-  if (must_leave_room_for_the_first(job)) return false;
   PoolUse count{0, units_.size()};
   PoolUse bytes;
   for (const auto& [from, unit] : units_) {
@@ -180,6 +179,9 @@ bool TileScheduler::has_room_for(JobId job) const {
     bytes.own += unit.bytes;
     ++count.own;
   }
+  const bool is_half_full = 2 * count.all >= kUnitsPerThread * context_.options.threads ||
+                            2 * bytes.all >= context_.budget.units / 4;
+  if (is_half_full && must_leave_room_for_the_first(job)) return false;
   const size_t jobs = context_.cluster.lineup.size();
   return units_.size() < 2 ||
          (room_in_pool(kUnitsPerThread * context_.options.threads, count, jobs) > 0 &&
@@ -191,7 +193,7 @@ bool TileScheduler::has_room_for(JobId job) const {
 bool TileScheduler::must_leave_room_for_the_first(JobId job) const {
   const std::vector<uint32_t>& lineup = context_.cluster.lineup;
   const LoadedJob* first = lineup.empty() ? nullptr : loader_.ready(lineup.front());
-  if (first == nullptr || first->id == job || units_.empty()) return false;
+  if (first == nullptr || first->id == job) return false;
   const auto open = units_.lower_bound({first->id});
   const auto next = next_units_.lower_bound({{first->id, 0}});
   return (open == units_.end() || open->first.job != first->id) && next != next_units_.end() &&
