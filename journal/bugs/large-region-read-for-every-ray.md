@@ -7,11 +7,13 @@
 
 **Cause.** The region and its masks, 130 MB, were evicted as soon as they were read, and so were read and hashed again for every few rays.
 
-**Fix.** If the largest region with its companions cannot fit in the cache, the cache grows by that much. The region took that memory
-anyway. The frame now takes 0.5 s. A farm never gets there, since it refuses a scene with such a region.
+**Fix.** The cache always has room for the two largest regions, with their companions. They took that memory anyway, since a thread holds
+one while it reads the next. The frame now takes 0.5 s. A farm never gets there, since it refuses a scene with such a region.
 
-**Test.** `render.Reference.KeepsARegionThatIsLargerThanItsMemory`, which was seen to fail without the fix.
+**Test.** `render.Reference.KeepsARegionThatIsLargerThanItsMemory` and `KeepsTwoRegionsThatItsMemoryCannotHoldTogether`. Both were seen to fail without their fixes.
 
-**Cost.** None. Regions that each fit, but not together, are still read again and again.
+**Cost.** None. If rays keep crossing three or more such regions that do not fit together, they are still read again and again, and
+the frame needs a larger `--memory` to end in useful time.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review put four soft masks of 4,096 in each of two regions that every ray crossed. With a `--memory` of 64, 128
+or 200 MB, 2,048 paths did not finish in 20 s, and the process took 170 MB all the same. The first fix had made room for only one region.

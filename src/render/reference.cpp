@@ -24,15 +24,25 @@ struct Budgets {
   uint64_t pages;
 };
 
-uint64_t largest_region_with_companions(const SceneIndex& scene) {
-  uint64_t largest = 0;
-  for (uint32_t region = 0; region < scene.regions().size(); ++region) {
-    uint64_t bytes = scene.regions()[region].bytes;
-    for (const uint32_t asset : scene.companions(region))
-      bytes += scene.assets()[asset].asset.bytes;
-    largest = max(largest, bytes);
+// A thread still holds one region while it reads the next, so two may be in memory whatever the
+// cache is allowed. Returns about the most that two take, with their companions.
+uint64_t two_largest_regions(const SceneIndex& scene) {
+  std::vector<bool> has_region(scene.regions().size());
+  std::vector<bool> has_asset(scene.assets().size());
+  uint64_t total = 0;
+  for (int pick = 0; pick < 2 && !has_region.empty(); ++pick) {
+    std::pair<uint64_t, uint32_t> largest;
+    for (uint32_t region = 0; region < has_region.size(); ++region) {
+      uint64_t bytes = has_region[region] ? 0 : scene.regions()[region].bytes;
+      for (const uint32_t asset : scene.companions(region))
+        bytes += has_asset[asset] ? 0 : scene.assets()[asset].asset.bytes;
+      largest = std::max(largest, {bytes, region});
+    }
+    total += largest.first;
+    has_region[largest.second] = true;
+    for (const uint32_t asset : scene.companions(largest.second)) has_asset[asset] = true;
   }
-  return largest;
+  return total;
 }
 
 // However little is left, the render goes on: a cache that is too small only costs time.
@@ -50,10 +60,8 @@ Budgets share_memory(const SceneIndex& scene, const ReferenceOptions& options) {
       options.merging == Merging::kOn ? min(4 * regions, (caches - regions) / 2) : 0;
   const uint64_t pages = min(all_pages, max(caches - regions - for_tree, caches / 4));
   const uint64_t room = max(regions, caches - pages);
-  // A region that is too large for the cache takes its memory anyway whenever a ray is in it. If it
-  // could not stay, it would be read again for every few rays.
-  const uint64_t largest = largest_region_with_companions(scene);
-  return {largest > room ? largest + room : room, pages};
+  // If those two could not stay, they would be read again for every few rays.
+  return {max(room, two_largest_regions(scene) / 8 * 9), pages};
 }
 
 double loading_seconds() {

@@ -46,5 +46,22 @@ TEST(Reference, KeepsARegionThatIsLargerThanItsMemory) {
   EXPECT_EQ(blobs.most_reads(), 1);
 }
 
+TEST(Reference, KeepsTwoRegionsThatItsMemoryCannotHoldTogether) {
+  const SourceScene source = hostile_scene({});
+  std::optional<BakedScene> scene;
+  for (uint64_t size = 4 * kMegabyte; !scene || scene->index()->regions().size() < 2;
+       size -= size / 8)
+    scene.emplace(source, Cut{size});
+  ASSERT_EQ(scene->index()->regions().size(), 2);
+  const Shot shot{.camera = {.position = {3, 6, 14}, .look_at = {}, .fov = 70},
+                  .width = 16,
+                  .height = 16,
+                  .samples = 1};
+  const Frame frame(scene->index(), shot, nullptr);
+  const CountedBlobs blobs(*scene);
+  Reference(blobs, {.memory = kKilobyte}).render(frame);
+  EXPECT_EQ(blobs.most_reads(), 1);
+}
+
 }  // namespace
 }  // namespace ferry::testing
