@@ -35,7 +35,7 @@ uint64_t two_largest_regions(const SceneIndex& scene) {
     for (uint32_t region = 0; region < has_region.size(); ++region) {
       uint64_t bytes = has_region[region] ? 0 : scene.regions()[region].bytes;
       for (const uint32_t asset : scene.companions(region))
-        bytes += has_asset[asset] ? 0 : scene.assets()[asset].asset.bytes;
+        bytes += has_asset[asset] ? 0 : Companion::served_bytes(scene.assets()[asset].asset);
       largest = std::max(largest, {bytes, region});
     }
     total += largest.first;
@@ -52,9 +52,12 @@ Budgets share_memory(const SceneIndex& scene, const ReferenceOptions& options) {
   const uint64_t fixed = resident_bytes() + kUncountedMemory;
   // A fifth is slack, for regions that threads still hold and for the allocator.
   const uint64_t caches = max(memory - min(memory, fixed), memory / 8) / 5 * 4;
+  uint64_t resident = scene.geometry_bytes();
+  for (const SceneIndex::AssetRecord& record : scene.assets())
+    resident += record.asset.is_paged_mask() ? Companion::served_bytes(record.asset) : 0;
   // Small pages take whole slots.
   const uint64_t all_pages = scene.texture_bytes() * 2 + scene.assets().size() * 16 * kMaxPageBytes;
-  const uint64_t regions = min(scene.geometry_bytes(), caches - min(all_pages, caches / 4));
+  const uint64_t regions = min(resident, caches - min(all_pages, caches / 4));
   // A merged tree borrows from the regions' budget, and may take half of what they leave of it.
   const uint64_t for_tree =
       options.merging == Merging::kOn ? min(4 * regions, (caches - regions) / 2) : 0;
@@ -80,8 +83,8 @@ uint32_t tile_side(uint32_t samples, uint64_t most_paths) {
 
 void Reference::make_caches(const SceneIndex& scene) {
   const Budgets budgets = share_memory(scene, options_);
-  regions_.emplace(scene, blobs_, budgets.regions);
   pages_.emplace(budgets.pages);
+  regions_.emplace(scene, blobs_, budgets.regions, &*pages_);
   if (!options_.preload || budgets.regions < scene.geometry_bytes()) return;
   tbb::enumerable_thread_specific<RegionCache::Reader> readers(std::ref(*regions_));
   tbb::parallel_for(size_t{0}, scene.regions().size(),
