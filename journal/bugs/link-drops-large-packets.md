@@ -22,3 +22,7 @@ the worker plans and not uploads. The uploads broke only the gateways' links, so
 on, each worker's plan is padded once in 10 s. `simulator.Stalls.APushGoesRoundAWorkerThatNoCoordinatorCanSendLargePackets` was seen to
 fail without that. A push still waits if every gateway's link to a worker is narrow and the leader's is not, but the leader and its gateway
 are one process, on one path.
+
+On real sockets it reran the script, and then dropped only packets over 8,950 bytes on a link of 9,000. That held, but hung a push once links
+[began with small buffers](socket-buffers-not-bounded.md): a new link carried a whole ping in small packets. Such a link's packets now stay
+small.

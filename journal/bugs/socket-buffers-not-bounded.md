@@ -18,6 +18,6 @@ seen to fail without their fixes.
 
 **Cost.** While more than 128 links are full at once, the others are slower, until the stalled ones are broken after 4 s. A worker of 96 MB
 has full buffers for about 170 busy incoming links, and on loopback any more carry about 60 MB/s each, in place of 450. A node of under about
-5 GB, and any coordinator, has a TCP window of 64 KB at most, which was 128 KB or more.
+5 GB, and any coordinator, has a TCP window of 64 KB at most, which was 128 KB or more, and is sent packets of 2 KB at most.
 
 **Attempts to break it.** None yet.

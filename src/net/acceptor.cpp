@@ -33,6 +33,10 @@ Acceptor::Acceptor(asio::io_context& loop, const HostPort& bind_to, std::optiona
     set_option(acceptor_, IPPROTO_TCP, TCP_DEFER_ACCEPT, kSilenceSeconds);
     // Connections inherit these.
     if (buffer_bytes) set_option(acceptor_, SOL_SOCKET, SO_RCVBUF, *buffer_bytes);
+    // A small window makes packets small. If they grew with the buffer, a new link would pass a
+    // test with a padded message, and then fail on a path that drops large packets.
+    if (buffer_bytes && *buffer_bytes < kLargestSegment)
+      set_option(acceptor_, IPPROTO_TCP, TCP_MAXSEG, *buffer_bytes / 2);
     set_option(acceptor_, SOL_SOCKET, SO_REUSEADDR, 1);
     set_option(acceptor_, SOL_SOCKET, SO_KEEPALIVE, 1);
     set_option(acceptor_, IPPROTO_TCP, TCP_NODELAY, 1);

@@ -18,7 +18,6 @@ using asio::ip::tcp;
 constexpr std::chrono::milliseconds kPatience = 4s;
 constexpr Duration kRedialPause = 100ms;
 constexpr Duration kSweepPeriod = 1s;
-constexpr int kLargestSegment = 65535;
 
 // Returns how much the socket took, or nothing if the connection has failed.
 std::optional<size_t> write_some(tcp::socket& socket, ByteView bytes, int flags = 0) {

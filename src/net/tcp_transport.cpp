@@ -23,10 +23,11 @@ size_t queued_bytes(uint64_t socket_bytes) {
   return std::max<size_t>(socket_bytes / 2, size_t{128} * 2 * buffer_bytes(socket_bytes));
 }
 
-// An incoming link's first buffer. Those of 2,048 links take half of a large node's budget.
+// A link that begins small can never have a window over 64 KB. So a node that has room for full
+// buffers on 1,024 links begins with them.
 int first_buffer_bytes(uint64_t socket_bytes) {
-  return static_cast<int>(
-      std::clamp<uint64_t>(socket_bytes / 2 / 2048 / 2, 4 * kKilobyte, buffer_bytes(socket_bytes)));
+  const int full = buffer_bytes(socket_bytes);
+  return socket_bytes / 2 >= uint64_t{1024} * 2 * full ? full : 4 << 10;
 }
 
 Listener::Limits listener_limits(uint64_t socket_bytes) {

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 #include <linux/sockios.h>
+#include <netinet/tcp.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 
@@ -141,6 +142,29 @@ TEST_F(SocketBuffers, BusyLinksGetFullBuffersOnlyWhileThereIsRoomAndAllCarryEver
     EXPECT_LE(sizes.rbegin()->second * (sizes.rbegin()->first - sizes.begin()->first),
               kSocketBytes / 2);
   }
+}
+
+TEST_F(SocketBuffers, ALinksFirstPacketsAreAsLargeAsAnyThatFollow) {
+  TcpTransport receiver(runtime_, {"127.0.0.1", 0}, "127.0.0.1");
+  size_t received = 0;
+  receiver.listen({[&](ByteView) { ++received; }, {}});
+  asio::ip::tcp::socket peer(runtime_.loop());
+  peer.connect({asio::ip::address_v4::loopback(), HostPort::parse(receiver.address()).port});
+  const auto segment_bytes = [&] {
+    int bytes = 0;
+    socklen_t size = sizeof(bytes);
+    getsockopt(peer.native_handle(), IPPROTO_TCP, TCP_MAXSEG, &bytes, &size);
+    return bytes;
+  };
+  const int first = segment_bytes();
+  peer.send(asio::buffer(kHello));
+  const Bytes empty_messages(8 * kKilobyte);
+  for (size_t sent = 1; sent <= 8; ++sent) {
+    peer.send(asio::buffer(empty_messages));
+    ASSERT_TRUE(run_until(
+        runtime_, [&] { return received * sizeof(FrameLength) == sent * empty_messages.size(); }));
+  }
+  EXPECT_EQ(segment_bytes(), first);
 }
 
 }  // namespace
