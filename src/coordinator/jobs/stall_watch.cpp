@@ -30,6 +30,7 @@ void StallWatch::reset() {
   started_at_ = last_review_ = got_on_at_ = came_home_at_ = runtime_.now();
   idle_ = {};
   thread_seconds_since_ = 0;
+  paths_when_it_got_on_ = effort_.paths;
   membership_revision_ = 0;
   relieved_.clear();
   times_relieved_.clear();
@@ -52,6 +53,7 @@ void StallWatch::review(const FilmLedger& film, Effort effort) {
     fewest_paths_left_ = min(fewest_paths_left_, film.paths_left());
     idle_ = {};
     got_on_at_ = now;
+    paths_when_it_got_on_ = effort.paths;
   }
   thread_seconds_since_ += effort.thread_seconds - effort_.thread_seconds;
   if (got_on_at_ == now || effort.paths > effort_.paths) {
@@ -60,7 +62,14 @@ void StallWatch::review(const FilmLedger& film, Effort effort) {
   }
   effort_ = effort;
   review_reliefs();
-  if (idle_ >= doubled(kPatience, times_blamed_)) blame(film);
+  if (idle_ >= doubled(kPatience, times_blamed_) && !is_only_slow(film)) blame(film);
+}
+
+// Finished pieces add up to units in the end, unless they are being traced over and over.
+bool StallWatch::is_only_slow(const FilmLedger& film) const {
+  const double finished = effort_.paths - paths_when_it_got_on_;
+  return troubles_.empty() && finished > 0 && runtime_.now() - came_home_at_ < kPatience &&
+         finished < 2 * static_cast<double>(film.paths_left());
 }
 
 // What most workers suffer from is the job's own trouble, and would only follow its work.

@@ -60,6 +60,7 @@ class StallWatch {
 
   bool starves(const StallWatch& other) const;
   bool are_few(size_t workers) const { return 2 * workers <= membership_.up().size(); }
+  bool is_only_slow(const FilmLedger& film) const;
   void blame(const FilmLedger& film);
   bool relieve(WorkerNumber worker);
   void review_reliefs();
@@ -78,6 +79,7 @@ class StallWatch {
   Effort effort_;
   Instant came_home_at_;  // When it last got on or finished a piece, or else when it started.
   double thread_seconds_since_ = 0;
+  double paths_when_it_got_on_ = 0;
   double progress_ = 0;
   uint64_t fewest_paths_left_ = 0;
   uint64_t membership_revision_ = 0;

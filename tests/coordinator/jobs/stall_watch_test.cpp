@@ -97,6 +97,25 @@ TEST_F(StallWatchTest, LeavesASlowTileWithOneKeeperForLongerAndLonger) {
   EXPECT_EQ(kept, 10min);
 }
 
+TEST_F(StallWatchTest, LeavesATileWhosePiecesAreBeingFinishedUnlessTheyNeverAddUp) {
+  const WorkerNumber first = keeper(pb::TilePlan::FIRST);
+  const uint64_t paths = job_.film().paths_left();
+  pb::JobReport report;
+  const auto finish_a_tenth = [&](uint64_t tenths) {
+    report.mutable_counters()->set_finished_paths(paths * tenths / 10);
+    report.mutable_counters()->set_cpu_microseconds(tenths);
+    job_.hear(first, report);
+    leader_.run_for(10s);
+  };
+  uint64_t tenths = 0;
+  while (tenths < 10) {
+    finish_a_tenth(++tenths);
+    ASSERT_EQ(keeper(pb::TilePlan::FIRST), first);
+  }
+  while (tenths < 25 && keeper(pb::TilePlan::FIRST) == first) finish_a_tenth(++tenths);
+  EXPECT_LT(tenths, 25);
+}
+
 TEST_F(StallWatchTest, AWorkerThatWasSlowToLoadGetsWorkOnceItHasLoaded) {
   report_trouble(0, "its scene or shot has not been loaded");
   leader_.run_for(35s);
