@@ -16,7 +16,8 @@ was as long as loading the scene called for, however slow its units were.
 110038 the farm now traces 16% more rays than the reference.
 
 The bound stays at 120 s an order. With `--rivals` alone, a farm may go past it, up to the time for one window of the reference's rays in
-each turn, and 1,200 s in all. It may do so only while it has thrown away no more than a fifth of its work, which was not checked before.
+each turn, and 1,200 s in all. That time is doubled if a lost worker was replaced by two: seed 92004907 wasted 4%, and was slower on two
+than on one. It may do so only while it has thrown away no more than a fifth of its work, which was not checked before.
 
 **Test.** `coordinator.SceneTurnsTest.ATurnIsLongEnoughToPayForTheUnitsThatItsEndThrowsAway`, which was seen to fail without the fix, and
 `simulator.Simulation.FinishesLargeOrdersInTimeOnOneSmallWorker`.

@@ -25,4 +25,4 @@ are one process, on one path.
 
 On real sockets it reran the script, and then dropped only packets over 8,950 bytes on a link of 9,000. That held, but hung a push once links
 [began with small buffers](socket-buffers-not-bounded.md): a new link carried a whole ping in small packets. Such a link's packets now stay
-small.
+small, which `net.SocketBuffers.ALinksFirstPacketsAreAsLargeAsAnyThatFollow` was seen to catch.

@@ -16,4 +16,6 @@ Both tests were seen to fail without the fix.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review ran 1,200 simulated farms of 3 to 6 workers, of every size of memory, with relays, steals and bakes.
+In each it altered some dozens of batches, calls, answers or plans, under right checksums, and then let the farm run on for 15 s. No
+worker or coordinator died or hung. That was a build without sanitizers, and heartbeats were left alone.

@@ -28,3 +28,6 @@ watch for stalls, two missed the bound on time, one was a wrong refusal and one 
 than the excuse that they replace, and the hoard's 300 shots can still fill them. The planted patches that were rewritten were read,
 and a later review ran them all, and all 22 were caught. But `job_on_a_lone_worker` had come to drop the check of failure domains on every
 farm, and was caught for that. It again changes only farms of two workers.
+
+The checkers learned of a lasting fault only at their next look, up to 250 ms late, though of a passing one at once. So seed 92005342, with
+`outcast,garbling-disk`, called a count unsafe that a farm of two had rightly kept on its one sound disk. They now learn of both at once.

@@ -87,6 +87,7 @@ void Nemesis::strike() {
   victims_ += std::ranges::count(kWideFaults, fault) > 0 ? 2 : 1;
   inflict(fault, worker, leader);
   if (scenario_.strikes_once) faults_.clear();
+  farm_.note_health();
 }
 
 void Nemesis::inflict(Fault fault, Machine& worker, Machine& leader) {

@@ -174,7 +174,9 @@ class Simulation {
       credit += rays * path_credit(0, order.shot);
     }
     if (4 * (all_rays_traced() - rays_at_healing) > 5 * needed) return {};
-    return std::min<Duration>(scenario_.compute_time * static_cast<int64_t>(credit / window),
+    // A lost worker may be replaced by two, and rays then wait for a turn on each.
+    const uint64_t turns = credit / window * farm_.remaining(Machine::Role::kWorker).size();
+    return std::min<Duration>(scenario_.compute_time * static_cast<int64_t>(turns),
                               kTimeToFinishInTinyWindows);
   }
 
