@@ -20,4 +20,8 @@ seen to fail without their fixes.
 has full buffers for about 170 busy incoming links, and on loopback any more carry about 60 MB/s each, in place of 450. A node of under about
 5 GB, and any coordinator, has a TCP window of 64 KB at most, which was 128 KB or more, and is sent packets of 2 KB at most.
 
+One run of each on a busy machine, with a harbor of 200 MB, showed no stalls and no packet dropped for lack of room. On 200 workers of 96 MB a
+push took 6.8 s and a frame 24.5 s, against 8.5 and 40.8 before. On 8 of 128 MB they took 3.6 and 9.8 s, against 4.0 and 7.8, in 2.5 times as
+many packets. Links to workers of 16 GB keep their large windows.
+
 **Attempts to break it.** None yet.
