@@ -30,8 +30,10 @@ void StallWatch::reset() {
   started_at_ = last_review_ = got_on_at_ = came_home_at_ = runtime_.now();
   idle_ = {};
   thread_seconds_since_ = 0;
+  paths_when_it_got_on_ = effort_.paths;
   membership_revision_ = 0;
   relieved_.clear();
+  times_relieved_.clear();
   laggards_.clear();
 }
 
@@ -51,6 +53,7 @@ void StallWatch::review(const FilmLedger& film, Effort effort) {
     fewest_paths_left_ = min(fewest_paths_left_, film.paths_left());
     idle_ = {};
     got_on_at_ = now;
+    paths_when_it_got_on_ = effort.paths;
   }
   thread_seconds_since_ += effort.thread_seconds - effort_.thread_seconds;
   if (got_on_at_ == now || effort.paths > effort_.paths) {
@@ -58,18 +61,47 @@ void StallWatch::review(const FilmLedger& film, Effort effort) {
     thread_seconds_since_ = 0;
   }
   effort_ = effort;
-  if (idle_ >= doubled(kPatience, times_blamed_)) blame(film);
+  review_reliefs();
+  if (idle_ >= doubled(kPatience, times_blamed_) && !is_only_slow(film)) blame(film);
+}
+
+// Finished pieces add up to units in the end, unless they are being traced over and over.
+bool StallWatch::is_only_slow(const FilmLedger& film) const {
+  const double finished = effort_.paths - paths_when_it_got_on_;
+  return troubles_.empty() && finished > 0 && runtime_.now() - came_home_at_ < kPatience &&
+         finished < 2 * static_cast<double>(film.paths_left());
 }
 
 // What most workers suffer from is the job's own trouble, and would only follow its work.
-void StallWatch::blame(const FilmLedger& film) {
-  const auto are_few = [&](size_t workers) { return 2 * workers <= membership_.up().size(); };
-  const bool blames_sources = times_blamed_++ % 2 == 1;
-  const size_t before = relieved_.size();
-  if (are_few(troubles_.size())) {
-    for (const auto& [worker, trouble] : troubles_) relieved_[worker] = trouble.what;
+bool StallWatch::relieve(WorkerNumber worker) {
+  if (relieved_.contains(worker) || !are_few(troubles_.size()) || !are_few(relieved_.size() + 1))
+    return false;
+  relieved_[worker] = {troubles_.at(worker).what, runtime_.now()};
+  ++times_relieved_[worker];
+  return true;
+}
+
+// Some troubles end only because the worker has no work. So if one comes back, the worker is
+// relieved again at once, and each time stays so for twice as long after the trouble has ended.
+void StallWatch::review_reliefs() {
+  const Instant now = runtime_.now();
+  for (const auto& [worker, times] : times_relieved_) {
+    const auto relief = relieved_.find(worker);
+    if (relief == relieved_.end()) {
+      if (troubles_.contains(worker)) relieve(worker);
+    } else if (troubles_.contains(worker)) {
+      relief->second.last_reported = now;
+    } else if (times == 1 || now - relief->second.last_reported >= doubled(kPatience, times)) {
+      relieved_.erase(relief);
+    }
   }
-  if (relieved_.size() > before) return;
+}
+
+void StallWatch::blame(const FilmLedger& film) {
+  const bool blames_sources = times_blamed_++ % 2 == 1;
+  bool relieves = false;
+  for (const auto& entry : troubles_) relieves |= relieve(entry.first);
+  if (relieves) return;
   const std::set<WorkerNumber> suspects = film.laggards(blames_sources);
   if (!are_few(suspects.size())) return;
   laggards_.insert(suspects.begin(), suspects.end());
@@ -81,7 +113,8 @@ bool StallWatch::is_costly() const {
 }
 
 std::map<WorkerNumber, std::string> StallWatch::hindered() const {
-  std::map<WorkerNumber, std::string> workers = relieved_;
+  std::map<WorkerNumber, std::string> workers;
+  for (const auto& [worker, relief] : relieved_) workers[worker] = relief.trouble;
   for (const auto& [worker, trouble] : troubles_) {
     if (trouble.lacks_room) workers[worker] = trouble.what;
   }
