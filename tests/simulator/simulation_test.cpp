@@ -46,7 +46,8 @@ TEST(Simulation, SurvivesLostLeaders) {
 TEST(Simulation, TakesBackWhatEtcdForgets) {
   expect_promises_kept({.faults = "etcd-rewind,kill-leader,etcd-doubt,fickle-client"}, 30,
                        {kTakeover, kRepeatedSubmit, kCancel});
-  expect_promises_kept({.faults = "etcd-rewind", .janitor = true}, 15, {kSceneGone, kCollection});
+  expect_promises_kept({.faults = "etcd-rewind", .janitor = true, .wrangler = true}, 15,
+                       {kSceneGone, kCollection, kDrain});
 }
 
 TEST(Simulation, SharesTheFarmBesideAFlood) {

@@ -115,7 +115,9 @@ class Mender {
       worker.set_draining(decided.draining());
       worker.set_version(max(worker.version(), decided.version()));
       write({{Membership::record_key(worker.number()), worker.SerializeAsString()}});
+      return;
     }
+    if (!entries_.contains(copy.key())) replace(copy);
   }
 
   void raise_counters(const pb::RecordCopy& copy) {
