@@ -18,11 +18,13 @@ so nothing comes back that etcd never had. The fence now also needs the leader's
 What is left cannot be fixed. While no worker that knows of a change is up, the farm is exactly what it would be had the change never
 been made, and to wait for every worker would stop a farm for each one that is down. It acts on the old records until one is back.
 Every worker's mark keeps it from reusing a number or deleting anything meanwhile, unless the change came in the last second or so before
-the fault. The copies reach back about 5,000 jobs, and are not made again when a worker leaves.
+the fault. The copies reach back about 5,000 jobs, and are not made again when a worker leaves. A drain stays forgotten if etcd also forgot its
+worker, and another worker has taken that number first.
 
 **Test.** `system.etcd_recovery.TwoBadDisks.test_a_wrong_vouch_forgets_no_job` and `system.forgotten_records.Restored`, which were seen to fail
 without the fix; `simulator.Simulation.TakesBackWhatEtcdForgets`, `coordinator.ElectionTest.ALeaderWritesNothingOnAnEtcdThatHasGoneBackInTime`
 and `worker.RecordLogTest`. The simulator's fault `etcd-rewind` is never drawn, since with workers down too the promises do not hold at every moment.
+Some 450 seeds of it pass beside faults of the leader, of etcd and of the clocks. With workers cut off, killed and emptied as well, 4 of 150 broke a promise.
 The tests of `ferry etcd` now also require that nothing had to be taken back, so the copies cannot hide a fault of the members.
 
 **Cost.** A submit, push, cancel, change or removal is answered one sync of a worker's disk later, or 3 s if none of three answers. Three workers give up to 64 MB of disk. Every worker
