@@ -4,13 +4,6 @@ Each file is one bug: how it showed, its cause, its fix, the test that shows it,
 Most were found by reviews of 50a9a74, and the rest by attacks on the fixes. A reproduction such as `worker/swapped-texture` names a
 reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger. Neither is in this repository, but each bug's test is.
 
-## Open
-
-- [An artist who floods a simulated farm now and then gets too much of it](flood-gets-too-much.md)
-- [A large order on one simulated worker of 1.2 MB can miss the simulator's bound on time](large-orders-miss-the-time-bound.md)
-- [A simulated worker of 512 KB had 1% more rays waiting than its budget](rays-pass-their-budget.md)
-- [The kernel's socket buffers have no bound in total](socket-buffers-not-bounded.md)
-
 ## Fixed: lost data
 
 - [Images expired because workers were late to start](absent-workers-expire-images.md): `coordinator/absent-workers-expire-images`
@@ -130,6 +123,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [An index that repeated a companion killed every worker](repeated-companions.md): `security/repeated-companions`
 - [Skies that shared an image took a worker past its cap](shared-sky.md): `security/shared-sky`
 - [A small worker loaded a shot that was twice its cap](small-worker-passes-cap.md): `coordinator/small-worker-over-cap`, `promises/small-worker-passes-cap`
+- [The kernel's socket buffers have no bound in total](socket-buffers-not-bounded.md)
 - [Many jobs with many layers took workers past their cap](tracers-pass-the-cap.md): `worker/many-jobs-pass-cap`
 - [A ray with an extra that no ray has aborted its worker](unknown-extra-aborts-worker.md)
 - [Two odd stages ended in a Python traceback](usd-tracebacks.md)
@@ -166,6 +160,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [When etcd was slow or the records were large, no leader lasted](slow-etcd-deposes-leaders.md): `scale/thousand-workers-no-leader`, `coordinator/big-records-stop-elections`
 - [A slow etcd or a busy coordinator locked the clients out](slow-etcd-locks-out-clients.md): `known/slow-etcd-wait`, `limits/one-slow-etcd-disk`, `promises/many-verifies-collapse`
 - [Slow name lookups kept a farm from coming together](slow-name-lookups.md): `worker/slow-name-lookups`
+- [A frame whose units were slow had them thrown away again and again](slow-units-thrown-away.md)
 - [No leader was elected while etcd read promptly and wrote slowly](slow-writes-prompt-reads.md)
 - [After etcd went back in time, the workers ignored the new leader](term-used-twice.md): `coordinator/restored-etcd-reuses-term`
 - [After a new build, a farm with an unfinished job could not start](upgrade-strands-local-farm.md): `operator/upgrade-strands-local-farm`
@@ -188,21 +183,26 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The test of a harbor that is generated again failed now and then](flaky-regeneration-test.md)
 - [A node that a test restarted could find its port in use](flaky-restarts.md)
 - [The test of a replaced sky failed now and then](flaky-sky-test.md)
+- [An artist who floods a simulated farm now and then gets too much of it](flood-gets-too-much.md)
 - [An etcd member whose disk had been full never returned](full-etcd-disk-never-returns.md): `limits/full-etcd-disk-never-returns`
 - [A full farm deleted the scenes that a restored etcd had forgotten](full-farm-drops-forgotten-scenes.md)
 - [`objects` did not reach a shot's area lights](holdout-misses-area-lights.md): `render/holdout-misses-area-lights`
 - [A source with very many materials or meshes took a bake past `--memory`](importers-tables-exceed-memory.md)
 - [A large point instancer took twice `--memory`](instancer-exceeds-memory.md): `import/instancer-exceeds-memory`
 - [Small workers refused a scene whose cut-outs kept every texel](large-masks-refused.md)
+- [A large order on one simulated worker of 1.2 MB can miss the simulator's bound on time](large-orders-miss-the-time-bound.md)
 - [After a restart, `status` called sound regions lost](lost-after-restart.md): `promises/lost-after-restart`
 - [Requests, tile states and job records carried no version](nothing-carried-a-version.md)
 - [A deep stack of panes took a worker over its memory cap](panes-swell-a-turn.md)
 - [The kernel probe missed many features, so one picture could mix two kernels](probe-misses-features.md): `render/probe-misses-features`
+- [A simulated worker of 512 KB had 1% more rays waiting than its budget](rays-pass-their-budget.md)
 - [A push of a known scene succeeded with blobs on one disk](repeated-push-one-copy.md): `client/repeated-push-one-copy`
 - [A retry could not find its job once the scene was removed](retry-after-removal.md): `promises/retry-after-removal`
 - [Two tests held a sanitized build to a worker's memory cap](sanitized-build-held-to-the-cap.md): `known/sanitize-all-fails`
 - [A scene's id depended on its stage's folder](scene-id-depends-on-folder.md): `import/scene-id-depends-on-folder`
+- [A copy of an image that was cut short on a disk had a sound submit refused for good](short-copy-refuses-submit.md)
 - [Some of the simulator's faults had been switched off, and some of its checks excused](simulator-checks-narrowed.md)
+- [A worker that was only slow to load a job got none of its work afterwards](slow-loader-stays-sidelined.md)
 - [A pbrt camera's stretch was dropped in silence](stretched-pbrt-camera.md)
 - [`--supersede` cancelled the job of another shot file](supersede-cancels-other-shot.md): `client/supersede-cancels-other-shot`
 - [A full queue refused `--supersede`](supersede-refused-by-full-queue.md): `promises/supersede-refused-by-full-queue`
