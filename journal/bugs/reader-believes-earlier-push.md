@@ -19,4 +19,5 @@ asked the farm to take the scene.
 while the second copies are being made waits 15 s after the driver has ended, and then pushes the scene itself.
 
 **Attempts to break it.** An independent review broke the first fix, which had only the echo: a driver that was frozen just after its push
-echoed a late reader's nonce beside its old news. That is the second part of the fix, and the second test.
+echoed a late reader's nonce beside its old news. That is the second part of the fix, and the second test. It then tried the whole fix, with the
+driver frozen at five moments after its push, and read the order of the nonces against a push that is repeated. The late reader pushed the scene each time.
