@@ -5,6 +5,7 @@ import math
 
 from record import BAD_INPUT
 from studio import ENDED, SUBMITS
+from workload import PANS
 
 DEFAULT_LIMITS = (256, 4096, 3600)
 KEPT_SECONDS_WITHOUT_IMAGE = 300
@@ -39,6 +40,7 @@ class History:
         _, self.kept_jobs, self.kept_seconds = events[0].get("limits") or DEFAULT_LIMITS
         self.calls = self.of_kind("call")
         self.submits = [call for call in self.calls if call["verb"] in SUBMITS and "key" in call]
+        self.sequences = [call for call in self.calls if "sequence" in call]
         self.acknowledgements = {}  # Job to the first submit that returned it.
         self.job_of_key = {}
         for call in sorted(self.submits, key=lambda call: call["end"]):
@@ -104,6 +106,8 @@ class History:
         statuses = [seen.call for seen in self.sightings[job] if "status" in seen.call]
         stated = [call["start"] + call["status"]["kept_seconds"] for call in statuses]
         jobs = len({submit["key"] for submit in self.submits if submit["start"] < now})
+        sequences = {call["sequence"] for call in self.sequences if call["start"] < now}
+        jobs += len(PANS) * len(sequences) + ("live" in self.events[0].get("clients", ()))
         was_hoarded = any(hoard["start"] < now for hoard in self.of_kind("hoard"))
         is_half_full = 2 * jobs > self.kept_jobs or was_hoarded
         return now > max([self.endings[job][0] + kept, *stated]) and is_half_full

@@ -329,8 +329,10 @@ def settle(studio):
                 closed.add(key)
             return None
         job = studio.jobs[key]
-        status = studio.status(job).get("status", {})
-        state = studio.state(job)
+        look = studio.status(job)
+        if look["exit"] == REFUSED:
+            return None  # What an earlier look showed is no news of the healed farm.
+        status, state = look.get("status", {}), studio.state(job)
         if state in ("cancelled", "failed", UNKNOWN):
             closed.add(key)
         elif state == "done":

@@ -165,7 +165,7 @@ class Studio:
         arguments += ["--resolution", self.materials.resolution("pan-1")]
         arguments += ["--frames", f"1-{len(PANS)}", "-o", f"{stem}.#.exr"]
         arguments += ["--artist", artist, "--request-key", key]
-        call = self.call("submit", arguments, {"artist": artist}, **how)
+        call = self.call("submit", arguments, {"artist": artist, "sequence": key}, **how)
         for frame, shot in enumerate(PANS, 1):
             image = self.take_image(stem.with_suffix(f".{frame}.exr"))
             if image or call["exit"] == 0:
