@@ -20,6 +20,8 @@ It, `test_a_clamp_judges_a_lamp_by_what_gets_through_a_dark_pane` and `test_a_cl
 
 **Cost.** A clamped shot's pixels, rays and results have changed. A ray is 4 bytes longer in memory, and a clamped shot's indirect shadow ray 2 to 5 on the wire.
 A home keeps 48 bytes for each path of an open piece, 48 more for each further light group, and 96 more with passes. That comes out of the same
-budget as its pixels' sums, so a clamped shot with many groups has fewer paths in flight.
+budget as its pixels' sums, so a clamped shot with many groups has fewer paths in flight. In a foggy room at 16 bounces, on four workers of 48 MB with no replicas,
+results took twice the bytes and the frame 12% more CPU, or 31% with 17 groups and passes. That was one run, on a busy machine. No worker passed 34 MB.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** Only by its author. 120 random scenes, all clamped, had equal bits on one machine and on farms, and 150 with no clamp had the bits of b4660598.
+In 1,130 simulations no image differed.
