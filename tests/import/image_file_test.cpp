@@ -202,6 +202,19 @@ TEST(ImageFile, AMissingFileIsNamed) {
               ThrowsMessage<BadInput>(HasSubstr("no/such.png")));
 }
 
+TEST(ImageFile, ATgaMayStartAtItsRight) {
+  const TexelImage image =
+      decode(Bytes{0, 0, 3, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2, 0, 1, 0, 8, 0x10, 255, 0});
+  EXPECT_EQ(image.at(0, 0).color.g, 0);
+  EXPECT_EQ(image.at(1, 0).color.g, 1);
+}
+
+TEST(ImageFile, AnExrThatIsCroppedToOneTexelIsNotTakenToBeCutShort) {
+  const Bytes file =
+      encode_exr({.width = 8192, .height = 8192, .window = {0, 0, 1, 1}, .channels = {{"Y", {1}}}});
+  EXPECT_EQ(probe_image(ByteSource::of_memory(file, "a.exr")).width, 8192);
+}
+
 TEST(ImageFile, AnExrIsItsDisplayWindowWhateverItsDataWindow) {
   const TexelImage cropped = decode(
       encode_exr({.width = 4, .height = 3, .window = {1, 1, 3, 2}, .channels = {{"Y", {1, 2}}}}));
