@@ -13,4 +13,4 @@ with the picture of the edit before.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review found the assertions unchanged, and ran the test eight times on a loaded machine. It passed each time.

@@ -16,4 +16,5 @@ settled by 64 bits, as many as a whole name has. No region, id or other choice h
 **Cost.** A ray that carries a hit takes 4 more bytes on the wire, so the sizes in `protocol.RayRecord`'s tests are 4 larger. A plain search hashes each
 hit that it accepts. That was not timed on a quiet machine.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review followed the tie through a plain search, a merged tree and the wire, and reran the test. It also read that an emitter
+keeps its whole name, so that two of them cannot share a row of the light table. It found no fault, and made no new pairs of its own.

@@ -29,6 +29,12 @@ struct Frame {
     return {static_cast<uint16_t>(pixel.x - left), static_cast<uint16_t>(pixel.y - top)};
   }
 
+  // A ray's own bits decide whether it passes a soft cut-out. With next to no pixel filter, all of
+  // a pixel's samples cast the same rays, and these 15 bits then tell them apart.
+  uint16_t salt_of(uint32_t sample) const {
+    return shot.filter.radius < 1.0 / 16 ? (scramble(shot.seed) + sample) & 0x7fff : 0;
+  }
+
   std::shared_ptr<const SceneIndex> scene;
   Shot shot;
   FilmLayout film;

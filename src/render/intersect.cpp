@@ -14,7 +14,7 @@ Hit with_shot_lights(const Frame& frame, const Ray& ray, const Hit& hit, RayKind
 
 bool is_cut_out(const ResidentRegion& resident, const Region& geometry,
                 const RegionTriangle& triangle, TriangleId id, const Ray& world_ray,
-                const Ray& object_ray) {
+                const Ray& object_ray, uint16_t salt) {
   const TextureBinding& cut_out = geometry.bindings[geometry.surfaces[triangle.surface].cut_out];
   float presence = cut_out.strength;
   if (cut_out.texture != 0) {
@@ -25,7 +25,7 @@ bool is_cut_out(const ResidentRegion& resident, const Region& geometry,
                     .coverage(cut_out.transform.point(uv), cut_out.wrap_u, cut_out.wrap_v);
   }
   const auto words = std::bit_cast<std::array<uint64_t, 3>>(world_ray);
-  return !(unit_float(hash_of(words[0], words[1], words[2], id)) < presence);
+  return !(unit_float(hash_of(words[0], words[1], words[2], id ^ uint64_t{salt} << 48)) < presence);
 }
 
 void intersect(const SiteGeometry& geometry, const TriangleRay& ray, Hit& hit) {

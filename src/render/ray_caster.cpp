@@ -246,12 +246,12 @@ void RayCaster::step_through_sites(Slots entered) {
   for (const int place : Bits(entered & ~stages_.in_part)) {
     Slot& slot = slots[place];
     slot.search.start({slot.site, nullptr, *slot.region}, slot.ray, slot.cast->goal,
-                      slot.cast->filter, slot.hit);
+                      slot.cast->filter, slot.hit, slot.cast->salt);
   }
   for (const int place : Bits(entered & stages_.in_part)) {
     Slot& slot = slots[place];
     slot.search.start(walks_[place].crossing(), *slot.region, slot.ray, walks_[place].aim_at_part(),
-                      slot.cast->goal, slot.cast->filter, slot.hit);
+                      slot.cast->goal, slot.cast->filter, slot.hit, slot.cast->salt);
   }
   advance(entered | (stages_.searching() & ~ended & ~blocked));
 }

@@ -24,6 +24,7 @@ struct Cast {
   static Cast of_path(const Frame& frame, const PathRay& path, const Hit& so_far,
                       Cursor cursor = {}) {
     Cast cast = of_path(path.ray, so_far, cursor);
+    cast.salt = path.is_retraced_shadow() ? path.extras.salt : frame.salt_of(path.sample);
     if (path.is_retraced_shadow()) {
       cast.filter = frame.objects.shadow_filter(path.extras.link);
     } else if (path.bounce == 0) {
@@ -35,6 +36,7 @@ struct Cast {
   }
   static Cast of_shadow(const Frame& frame, const ShadowRay& shadow, Cursor cursor = {}) {
     Cast cast = of_shadow(shadow, cursor);
+    cast.salt = shadow.extras.salt;
     cast.filter = frame.objects.shadow_filter(shadow.extras.link);
     return cast;
   }
@@ -51,6 +53,7 @@ struct Cast {
   // The sites of a merged tree have been searched, with all their instances, and `hit` is the best
   // in them.
   bool skips_merged = false;
+  uint16_t salt = 0;
   const ObjectFilter* filter = nullptr;  // Null if every object counts.
 };
 

@@ -31,7 +31,8 @@ struct RayExtras {
   // ahead a retraced shadow ray ends; or the length of a shadow ray's step.
   float span = 0;
 
-  uint32_t clamped_sample = 0;  // Of a shadow ray's light: see Contribution.
+  uint32_t clamped_sample : 17 = 0;  // Of a shadow ray's light: see Contribution.
+  uint32_t salt : 15 = 0;            // Of a shadow ray: see Frame::salt_of.
 };
 static_assert(sizeof(RayExtras) == 28, "It must have no padding.");
 

@@ -42,6 +42,7 @@ Rgb transmittance_along(const Frame& frame, Ray ray, float distance, const Solid
                                  traits.blockers);
   }
   shadow.extras.solids = {};
+  shadow.extras.salt = frame.salt_of(landing.path->sample);
   shadow.extras.clamped_sample =
       frame.clamp.mark(landing.path->sample, landing.path->scatterings() + 1);
 

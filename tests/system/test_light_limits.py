@@ -143,6 +143,17 @@ class BakedEmittersInOnePlace(FloorTest):
 
 
 class Extremes(FloorTest):
+    def test_a_soft_cut_out_converges_though_every_sample_of_a_pixel_casts_the_same_rays(self):
+        """The floor is seen through one veil, and lit through another and a pane. The bound is five standard errors."""
+        pane = glass()
+        pane["extensions"] = {"KHR_materials_transmission": {"transmissionFactor": 1}, "KHR_materials_ior": {"ior": 1}}
+        lamp = {"type": "point", "position": [0, 9, 0], "intensity": 81}
+        scene = self.floor().add(square(), lambert(0, alpha=0.25), translate(2.1, 0.25, -2.3) @ scale(4))
+        scene.add(square(), lambert(0, alpha=0.5), translate(2.1, 1, -2.3) @ scale(4), instanced=True)
+        scene.add(square(), pane, translate(0, 2, 0) @ scale(3))
+        found = self.irradiance(scene, lamp, spp=1024) / self.irradiance(self.floor(), lamp)
+        numpy.testing.assert_allclose(found, 0.75 * 0.75 * 0.5, atol=0.07)
+
     def test_an_instanced_lamp_that_was_modelled_far_away_does_not_shade_itself(self):
         where = translate(*LAMP) @ rotate(160, 1, 0, 0.3) @ scale(0.05)
         for degrees in (20, 70, 130):
