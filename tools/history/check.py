@@ -21,8 +21,12 @@ def check(ferry, events, threads, cache=None):
     """Returns whether the promises were kept, and a report."""
     history = History(events)
     with tempfile.TemporaryDirectory(prefix="ferry-history-") as scratch:
-        materials = Materials(ferry, scratch, events[0]["scale"], events[0].get("grove", 0))
-        references = References(materials, cache or pathlib.Path(scratch, "references"))
+        sizes = (events[0]["scale"], events[0].get("grove", 0))
+        cache = cache or pathlib.Path(scratch, "references")
+        references = References(Materials(ferry, scratch, *sizes), cache)
+        if other := events[0].get("other_ferry"):
+            materials = Materials(other, pathlib.Path(scratch, "other"), *sizes)
+            references.of_other_ferry = References(materials, cache)
         references.prepare(history.wanted_references(), threads)
         verdicts = judge(history, references)
     lines = [", ".join(f"{count} {what}" for what, count in coverage(history).items())]
@@ -57,6 +61,11 @@ def coverage(history):
         counts["changes to workers"] += succeeded and "worker" in call
         counts["previews through one gateway"] += "gateway" in call
         counts["verifications"] += succeeded and call["verb"] == "verify"
+        counts["live pictures"] += call["verb"] == "live"
+        counts["frames of sequences"] += call["verb"] == "frame"
+        counts["readers"] += succeeded and "team" in call
+        counts["commands in Python"] += "by_python" in call
+        counts["statuses with lost tiles"] += bool(status.get("lost_tiles"))
         counts["looks at expired jobs"] += history.finds_expired(call)
     for call in history.images():
         spp = history.order(call)["spp"]
