@@ -21,3 +21,8 @@ its copies do not count.
 reached it (`--seed 92700538 --janitor --wrangler --bakes`). A drain now waits for such copies, and for the regions and indices that
 the worker may still be fetching. That seed is now `simulator.Simulation.CallsNoWorkerDrainedWhileAShotIsOnItsWayToIt`. The seed and
 `coordinator.HeldSceneTest.ADrainWaitsForWhatTheWorkerMayStillBeFetching` were seen to fail without the fix.
+
+A later sweep found a worker called drained because its disk had begun to fail, so that it reported none of its tiles, while some had only
+one other copy (`--seed 92011951 --wrangler --faults failing-disk,one-way-cut`, at an earlier commit). The drain of a worker that cannot
+write now waits until no tile is short of a copy. `coordinator.Drainer.AFailingDiskMayStillHaveTheSecondCopyOfATile` was seen to fail
+without that.

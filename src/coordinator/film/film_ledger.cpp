@@ -248,6 +248,16 @@ size_t FilmLedger::count_relying_on(WorkerNumber worker) const {
   });
 }
 
+size_t FilmLedger::count_with_one_copy() const {
+  size_t count = 0;
+  for (uint32_t tile = 0; tile < tiles_.size(); ++tile) {
+    std::vector<WorkerNumber> staying = holders(tile);
+    std::erase_if(staying, [&](WorkerNumber worker) { return !membership_.is_staying(worker); });
+    if (recorded_[tile] > 0 && membership_.copies_among(staying) == 1) ++count;
+  }
+  return count;
+}
+
 bool FilmLedger::has_every_final_state() const {
   return std::ranges::all_of(tiles_,
                              [&](const Tile& tile) { return best_count(tile) == samples_; });

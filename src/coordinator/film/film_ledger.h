@@ -52,6 +52,8 @@ class FilmLedger {
   std::vector<uint32_t> lost_tiles() const;
   // Counts the tiles that would lose samples or a copy if this worker left.
   size_t count_relying_on(WorkerNumber worker) const;
+  // Counts the recorded tiles that are on one staying worker, or in one failure domain.
+  size_t count_with_one_copy() const;
   bool has_every_final_state() const;
   bool is_started() const { return states_ > 0; }
   double progress() const { return progress_; }

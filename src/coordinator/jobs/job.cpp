@@ -121,10 +121,17 @@ bool Job::needs_attention() const {
          (findings_.has_lost_tiles && record_.ending() == pb::JobRecord::DONE);
 }
 
+// A failing disk reports no state that it cannot read, but may have any that the others lack.
 size_t Job::count_relying_on(WorkerNumber worker) const {
-  if (is_open()) return film_->count_relying_on(worker);
+  const bool may_have_more = membership_[worker].cannot_write;
+  if (is_open()) {
+    const size_t known = film_->count_relying_on(worker);
+    if (!may_have_more) return known;
+    return max(known,
+               film_->count_with_one_copy() + (needs_tracing() ? film_->lost_tiles().size() : 0));
+  }
   if (audited_at_ == membership_.copies_revision() && !findings_.needs_repair) return 0;
-  return reports_.count_on(worker);
+  return max<size_t>(reports_.count_on(worker), may_have_more ? 1 : 0);
 }
 
 void Job::hear(WorkerNumber worker, const pb::JobReport& report) {

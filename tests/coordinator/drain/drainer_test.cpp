@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "coordinator/leader_parts.h"
 #include "support/noise.h"
 #include "support/storage_farm.h"
 
@@ -34,6 +35,25 @@ TEST(Drainer, CollectionGoesOnBesideADrainedWorker) {
     }));
   }
   EXPECT_TRUE(farm.membership[3].is_drained());
+}
+
+TEST(Drainer, AFailingDiskMayStillHaveTheSecondCopyOfATile) {
+  LeaderParts leader;
+  Job& job = leader.add_job("ann");
+  leader.run_for(1s);
+  pb::JobReport report;
+  report.add_tiles(0);
+  report.add_samples(4);
+  for (const WorkerNumber worker : {0, 1}) job.hear(worker, report);
+  leader.run_for(2s);
+  ASSERT_EQ(job.film().recorded()[0], 4);
+
+  job.hear(0, {});
+  EXPECT_EQ(job.count_relying_on(0), 0);
+  leader.workers.get()[0].cannot_write = true;
+  EXPECT_EQ(job.count_relying_on(0), 1);
+  job.hear(2, report);
+  EXPECT_EQ(job.count_relying_on(0), 0);
 }
 
 }  // namespace
