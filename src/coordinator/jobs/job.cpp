@@ -433,7 +433,7 @@ pb::JobInfo Job::info(bool in_detail) const {
   info.set_unfetchable(why_unfetchable());
   const bool is_spoilt = record_.ending() == pb::JobRecord::DONE && !info.unfetchable().empty();
   info.set_reason(is_spoilt ? info.unfetchable() : reason());
-  info.set_stalled(needs_tracing() && !is_paused() && !stalls_.reason().empty());
+  info.set_stalled(needs_tracing() && !is_paused() && stalls_.is_in_trouble());
   info.set_progress(record_.progress());
   info.set_bad_input(record_.bad_input());
   switch (record_.ending()) {

@@ -138,7 +138,11 @@ std::string StallWatch::describe_troubles() const {
 
 std::string StallWatch::reason() const {
   if (is_resting()) return "it makes way for other jobs for a while; " + why_it_rests_;
-  if (!is_stalled()) return {};
+  const Duration still = last_review_ - got_on_at_;
+  if (still < kPatience && !is_stalled()) return {};
+  if (!is_stalled())
+    return fmt::format("it has stood still for {:.0f} s, while other jobs had the workers",
+                       seconds(still));
   return fmt::format("it has got nowhere for {:.0f} s; {}", seconds(idle_), describe_troubles());
 }
 

@@ -32,7 +32,8 @@ class StallWatch {
   bool has_trouble() const { return !troubles_.empty(); }
   // Whether its turns keep threads from other jobs for seconds at a time.
   bool is_costly() const;
-  // Empty unless the job is stalled or resting.
+  bool is_in_trouble() const { return is_stalled() || is_resting(); }
+  // Empty unless the job is resting, or has not got on for some time, through anyone's fault.
   std::string reason() const;
 
   // The workers that should be sent none of the job's rays, with their troubles.

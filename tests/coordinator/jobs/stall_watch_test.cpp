@@ -209,6 +209,13 @@ TEST_F(StallWatchTest, AJobThatFinishesPiecesIsNotBlamedForOneAheadOfIt) {
   }
 }
 
+TEST_F(StallWatchTest, AJobThatIsNotBlamedForStandingStillSaysWhyItDoes) {
+  const Job& behind = leader_.add_job("ann");
+  leader_.run_for(35s);
+  EXPECT_FALSE(behind.info(false).stalled());
+  EXPECT_THAT(behind.info(false).reason(), HasSubstr("other jobs"));
+}
+
 TEST_F(StallWatchTest, JobsThatGetNowhereKeepNoOtherOut) {
   for (int i = 0; i < 15; ++i) leader_.add_job(fmt::format("artist {}", i));
   leader_.run_for(1s);
