@@ -165,7 +165,9 @@ def upgrade(nemesis, _):
     asks for every job. The farm goes back, and the artists carry on."""
     nodes, studio, coordinators = nemesis.nodes, nemesis.studio, nemesis.present("coordinator")
     nemesis.await_service()
-    with studio.turnstile.closed(meanwhile=lambda: nodes.kill_all(coordinators)):
+    # If the old workers all stayed, they might finish every frame for the new coordinators.
+    stopped = coordinators + nemesis.present("worker")[1:]
+    with studio.turnstile.closed(meanwhile=lambda: nodes.kill_all(stopped)):
         start_as(nemesis, nemesis.options.other_ferry)
         jobs = set(studio.jobs.values())
 
