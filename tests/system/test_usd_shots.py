@@ -66,6 +66,28 @@ class Lights(UsdTest):
         self.assertGreater(cell(self.render(self.stage(*WALL, street))["R"], 0, 0), 0)
         self.assert_warned_once("/street/bulb: ", "made round")
 
+    def test_very_many_stretched_lights_keep_their_light(self):
+        """The first is above the wall, and the rest are behind it. A sphere shows the area of its ellipse."""
+
+        def lit(kind, scale, others, count):
+            street = prim(
+                "PointInstancer",
+                "street",
+                f"int[] protoIndices = {[0] * (count + 1)}\nrel prototypes = </street/bulb>",
+                f"point3f[] positions = {[(0.5625, 0.4375, 10)] + [(n, 0, -999) for n in range(count)]}",
+                f"float3[] scales = {[scale] + [others] * count}",
+                prim(kind, "bulb", inputs(radius=0.05, intensity=100)),
+            )
+            return math.pi * cell(self.render(self.stage(*WALL, street), spp=256, bounces=1)["R"], 0, 0)
+
+        seen = math.pi * 0.05**2 * 8
+        self.assertAlmostEqual(lit("SphereLight", (8, 1, 1), (1, 1.05, 1), 500) / seen, 1, delta=0.06)
+        self.assertAlmostEqual(lit("SphereLight", (8, 1, 1), (1, 3, 1), 500) / seen, 1, delta=0.1)
+        self.assertAlmostEqual(lit("DiskLight", (8, 1, 1), (1, 3, 1), 3200) / seen, 1, delta=0.03)
+        # Of 5,001 coarse spheres, the least stretched is round. It keeps the area, of which it shows a quarter.
+        area = 2 * math.pi * (1 + 4 * math.asin(math.sqrt(15 / 16)) / math.sqrt(15 / 16)) * 0.05**2
+        self.assertAlmostEqual(lit("SphereLight", (4, 1, 1), (1, 5, 1), 5000) / (area / 4), 1, delta=0.06)
+
     def test_an_input_has_the_value_that_it_is_connected_to(self):
         link = "float inputs:intensity.connect = </rig.inputs:power>\ncolor3f inputs:shadow:color = (1, 0, 0)"
         stage = self.stage(*WALL, prim("NodeGraph", "rig", inputs(power=7)), prim("SphereLight", "bulb", link, ABOVE))

@@ -1,5 +1,7 @@
 """A light and its transform, as the keys of a shot's light that depend on where it is."""
 
+import functools
+import itertools
 import math
 
 import numpy
@@ -8,42 +10,55 @@ CYLINDER_SEGMENTS = 16
 ELLIPSE_SEGMENTS = 32
 ELLIPSOID_SEGMENTS = 16
 ROUNDNESS = 1e-3  # Axes that differ by less than this share make a circle or a sphere.
+SLIGHT_STRETCH = 0.08  # A sphere then gives the light of the ellipsoid to within 4% in every direction.
+MOST_STRETCHED_TRIANGLES = 100_000  # A tenth of what a shot may have.
 
 
-def triangles_if_stretched(light, transform):
-    """How many a sphere or a disk needs in order to keep its shape. One that is round needs none."""
-    axes = transform[:3, :3]
-    if light.cone or light.kind not in ("SphereLight", "DiskLight") or not light.sizes["radius"] > 0:
+def choose_placers(lights):
+    """A placer for each pair of a light and its transform, and whether it only approximates a stretched shape.
+    If those need too many triangles, the ones that are hardly stretched stay round. If the rest still do, they get
+    coarse meshes, the most stretched first. Each keeps its area."""
+    chosen = [(PLACERS[light.kind], False) for light, _ in lights]
+    stretches = {index: stretch for index, pair in enumerate(lights) if (stretch := _stretch_of(*pair)) > ROUNDNESS}
+    for index in stretches:
+        chosen[index] = ROUND[lights[index][0].kind], True
+    for least, meshes in ((ROUNDNESS, FINE), (SLIGHT_STRETCH, FINE), (SLIGHT_STRETCH, COARSE)):
+        needy = sorted((index for index in stretches if stretches[index] > least), key=lambda i: -stretches[i])
+        placers = [meshes[lights[index][0].kind] for index in needy]
+        totals = numpy.cumsum([0, *(triangles for _, triangles in placers)])
+        if totals[-1] <= MOST_STRETCHED_TRIANGLES:
+            break
+    for index, (placer, _), total in zip(needy, placers, totals[1:]):
+        if total <= MOST_STRETCHED_TRIANGLES:
+            chosen[index] = placer, meshes is COARSE
+    return chosen
+
+
+def _stretch_of(light, transform):
+    """It is zero unless the light is a sphere or a disk that could be a mesh."""
+    if light.cone or light.kind not in FINE or not light.sizes["radius"] > 0:
         return 0
-    if light.kind == "DiskLight":
-        return 0 if _is_round(axes[:2]) else ELLIPSE_SEGMENTS
-    return 0 if _is_round(axes) else ELLIPSOID_SEGMENTS * (ELLIPSOID_SEGMENTS - 2)
+    return _unevenness(transform[: 2 if light.kind == "DiskLight" else 3, :3])
 
 
-def place(light, transform, may_stretch, warn):
+def place(light, transform, placer, warn):
     """It is None if the light is scaled to nothing."""
     axes, position = transform[:3, :3].copy(), transform[3, :3]
     if not axes[2].any() and light.kind not in ("SphereLight", "CylinderLight"):
         axes[2] = numpy.cross(axes[0], axes[1])  # Only its direction counts.
-    if light.cone and light.kind == "SphereLight" and not _is_round(axes):
+    if light.cone and light.kind == "SphereLight" and _unevenness(axes) > ROUNDNESS:
         warn("a stretched sphere with a cone or a profile becomes a round spot")
     is_shaped = {"DomeLight": not light.file or axes.any(axis=1).all(), "DistantLight": axes[2].any()}
-    placer = PLACERS[light.kind]
-    if triangles_if_stretched(light, transform):
-        if may_stretch:
-            placer = _ellipse if light.kind == "DiskLight" else _ellipsoid
-        else:
-            warn("the stage has so many stretched sphere and disk lights that they are made round")
     keys = placer(light, axes, position) if is_shaped.get(light.kind, axes.any()) else None
     if keys is None and light.luminance.any():
         warn("a light that has no area or no direction gives no light")
     return keys
 
 
-def _is_round(axes):
+def _unevenness(axes):
     products = numpy.array([[(a * b).sum() for b in axes] for a in axes])
     mean = products.trace() / len(axes)
-    return abs(products - mean * numpy.identity(len(axes))).max() <= ROUNDNESS * mean
+    return abs(products - mean * numpy.identity(len(axes))).max() / mean if mean > 0 else 0
 
 
 def _circle(count):
@@ -110,6 +125,34 @@ def _ellipsoid(light, axes, position):
     return _mesh(light, axes, position, points * radius, triangles)
 
 
+@functools.cache
+def _icosahedron():
+    """Its points and triangles. It has the area of a unit sphere, and shows about as much from every side."""
+    golden = (1 + math.sqrt(5)) / 2
+    corners = [(0, y, z) for y in (-1, 1) for z in (-golden, golden)]
+    points = numpy.array([numpy.roll(corner, turn) for turn in range(3) for corner in corners])
+    triangles = [
+        face
+        for face in itertools.permutations(range(len(points)), 3)
+        if face[0] == min(face)
+        and all(math.dist(points[a], points[b]) < 2.1 for a, b in itertools.combinations(face, 2))
+        and not _mirrors(points[list(face)])
+    ]
+    return points * math.sqrt(4 * math.pi / _area_of(points[numpy.array(triangles)])), numpy.array(triangles)
+
+
+def _coarse_ellipsoid(light, axes, position):
+    points, triangles = _icosahedron()
+    return _mesh(light, axes, position, points * light.sizes["radius"], triangles)
+
+
+def _sphere_of_equal_area(light, axes, position):
+    points, triangles = _icosahedron()
+    a, b, c = sum(points[:, axis, None] * axes[axis] for axis in range(3))[triangles.T]
+    area = sum(math.hypot(*normal) for normal in numpy.cross(b - a, c - a)) / 2
+    return _sphere(light, math.sqrt(area / (4 * math.pi)) * numpy.identity(3), position)
+
+
 def _disk(light, axes, position):
     normal = numpy.cross(axes[0], axes[1])
     radius = light.sizes["radius"] * math.sqrt(math.hypot(*normal))
@@ -125,6 +168,13 @@ def _ellipse(light, axes, position):
     radius = light.sizes["radius"] * math.sqrt(2 * math.pi / count / circle[1][1])
     points = [(radius * x, radius * y, 0) for x, y in circle] + [(0, 0, 0)]
     return _mesh(light, axes, position, points, [(count, (step + 1) % count, step) for step in range(count)])
+
+
+def _coarse_ellipse(light, axes, position):
+    """A parallelogram of the same area."""
+    half = light.sizes["radius"] * math.sqrt(math.pi) / 2
+    points = [(-half, -half, 0), (-half, half, 0), (half, half, 0), (half, -half, 0)]
+    return _mesh(light, axes, position, points, [(0, 1, 2), (0, 2, 3)])
 
 
 def _rectangle(light, axes, position):
@@ -170,3 +220,10 @@ PLACERS = {
     "DistantLight": _distant,
     "DomeLight": _dome,
 }
+# For stretched lights. A mesh comes with its number of triangles.
+FINE = {
+    "SphereLight": (_ellipsoid, ELLIPSOID_SEGMENTS * (ELLIPSOID_SEGMENTS - 2)),
+    "DiskLight": (_ellipse, ELLIPSE_SEGMENTS),
+}
+COARSE = {"SphereLight": (_coarse_ellipsoid, 20), "DiskLight": (_coarse_ellipse, 2)}
+ROUND = {"SphereLight": _sphere_of_equal_area, "DiskLight": _disk}

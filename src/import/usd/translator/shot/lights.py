@@ -12,14 +12,13 @@ from shading import values
 from shading.color_spaces import SRGB_CURVE, find_space, space_of, to_rec709
 from shading.network import is_output, source_of
 from shading.textures import steps_of
-from shot.light_shapes import PLACERS, place, triangles_if_stretched
+from shot.light_shapes import PLACERS, choose_placers, place
 from shot.linking import Link, ObjectLists
 from stream import blaming, require_finite
 
 LINKS = {"illuminates": "lightLink", "shadowed_by": "shadowLink"}
 BYTES_A_LIGHT = 2048  # As Python holds it, with its text.
 TRIANGLES_A_LIGHT = 8  # These take about as much.
-MOST_STRETCHED_TRIANGLES = 100_000  # A tenth of what a shot may have.
 LEAST_ROOM = 64 << 20
 BLENDER_WITH_UNITS = (4, 4)
 # The lights that can have a cone or a profile, and the angle of a cone that would cut nothing off.
@@ -214,10 +213,12 @@ def place_lights(context, lights, objects):
     lists = {key: ObjectLists(context, objects) for key in LINKS}
     placed = []
     room = 0
-    may_stretch = sum(triangles_if_stretched(*pair) for pair in lights) <= MOST_STRETCHED_TRIANGLES
-    for light, transform in lights:
+    for (light, transform), (placer, is_approximate) in zip(lights, choose_placers(lights)):
+        warn = functools.partial(context.stream.warn, light.path)
+        if is_approximate:
+            warn("the stage has so many stretched sphere and disk lights that some are made round or coarse")
         with blaming(light.path):
-            keys = place(light, transform, may_stretch, functools.partial(context.stream.warn, light.path))
+            keys = place(light, transform, placer, warn)
             if keys is None:
                 continue
             room += 1 + len(keys.get("triangles", ())) // TRIANGLES_A_LIGHT
