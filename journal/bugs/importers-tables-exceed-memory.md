@@ -21,4 +21,6 @@ took. A USD stage is not counted so: what is outside its payloads must fit, as i
 have fitted in the last eighth may now be refused, and the edge is good to about 1%. No glTF file of those tried that fitted before is refused.
 A push keeps more in reserve: at 120 MB it refuses 40,000 named materials, which had peaked at 103 MB.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review baked seven more kinds of pbrt table in 64 MB. Instances that come before their objects took 261 MB, and named coordinate
+systems 87 MB. Both are now counted, and are cases of the first test, which were seen to fail without that. A glTF file of 1,300 meshes has the id that it had when it was
+planned whole. The older test has become stricter.

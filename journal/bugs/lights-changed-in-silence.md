@@ -18,3 +18,8 @@ area, get warnings.
 50a9a74 rendered, became more emitters than a shot may have. If a stage's stretched lights need over 100,000 triangles, they are now round, with a
 warning (`test_stretched_lights_are_made_round_if_they_are_too_many_for_a_shot`, which was seen to fail without it). It also found [more that was
 ignored in silence](light-inputs-ignored.md).
+
+A second review found that those round lights gave the wrong light: one sphere of (8, 1, 1) among 500 that were hardly stretched gave 1.39 times its own. Now only the hardly
+stretched ones are made round at first. If that is not enough, the rest become icosahedra and parallelograms, the most stretched first. Only beyond 5,000 such spheres or 50,000
+such disks is a light round that should not be, and it then keeps its area and so its power (`test_very_many_stretched_lights_keep_their_light`, which was seen to fail without
+it). An exact ellipsoid would need a new kind of light in the shot.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review wrote one image from each of its four corners, plain and run-length encoded. All eight rendered to the same bits.

@@ -16,4 +16,6 @@ The last assertion of `test_a_skeleton_poses_its_mesh_after_the_blend_shapes` ha
 
 **Cost.** Such a mesh is skinned five times, and its stage has a new id.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review compared four rigs with what Pixar's `BakeSkinning` makes of them: rigid, linear and dual-quaternion, with normals at points
+and at corners, an uneven scale and a bind transform. The rigid one agreed to 2e-7, and no other normal differed by more than 0.03. The changed assertion is as tight as before,
+and no longer passes for a mesh that has lost its normals.

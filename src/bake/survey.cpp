@@ -133,6 +133,7 @@ void Survey::add_mesh(const PlacedMesh& mesh, AssetKey key, const std::string& p
 void Survey::add_instance(const UnplacedInstance& instance) {
   const std::lock_guard lock(mutex_);
   ++prototypes_[instance.prototype].instances;
+  prototypes_seen_ = prototypes_.size();
   placings_[instance.prototype].add(instance.to_world);
 }
 

@@ -215,7 +215,9 @@ class Streaming(BakeTest):
         triangle = 'Shape "trianglemesh" "point3 P" [{0} 0 0 {0} 0 1 {0} 1 0]\n'
         named = 'MakeNamedMaterial "m{0}" "string type" "diffuse" NamedMaterial "m{0}"\n' + triangle
         objects = 'ObjectBegin "o{0}"\n' + triangle + 'ObjectEnd ObjectInstance "o{0}"\n'
-        for record, count, fits in [(named, 12_000, True), (named, 35_000, False), (objects, 50_000, False)]:
+        cases = [(named, 12_000, True), (named, 35_000, False), (objects, 50_000, False)]
+        cases += [('ObjectInstance "later{0}"\n', 150_000, False), ('CoordinateSystem "c{0}"\n', 400_000, False)]
+        for record, count, fits in cases:
             with self.subTest(record, count=count):
                 self.scene("a.pbrt", world="".join(map(record.format, range(count))))
                 result, peak = self.peak_in_64_megabytes("a.pbrt")

@@ -104,7 +104,9 @@ class Interpreter {
     if (const auto result = read_transform_directive(directive, place, lexer, state_.to_world)) {
       if (state_.moves_start) state_.to_world = *result;
     } else if (directive == "CoordinateSystem") {
-      coordinate_systems_[lexer.take_string()] = state_.to_world;
+      const std::string name = lexer.take_string();
+      if (coordinate_systems_.insert_or_assign(name, state_.to_world).second)
+        context_.count_entry(place, name.size() + sizeof(Transform));
     } else if (directive == "CoordSysTransform") {
       const std::string name = lexer.take_string();
       if (!coordinate_systems_.contains(name)) {

@@ -296,7 +296,8 @@ AssetKey WorldBuilder::define_object(const std::string& name, const Place& place
 void WorldBuilder::add_instance(const std::string& name, const Transform& to_world,
                                 const Place& place) {
   const AssetKey key = object_key(name);
-  if (!objects_.contains(key)) awaited_objects_.try_emplace(name, place);
+  if (!objects_.contains(key) && awaited_objects_.try_emplace(name, place).second)
+    context_.count_entry(place, name.size());
   instantiate(key, to_world, place.text(), name);
 }
 
