@@ -15,3 +15,4 @@
 **Attempts to break it.** An independent review stacked up to 32 glowing panes. The weight doubled at each, so single pixels were 960 times too bright, and
 a stack of 40 gave 0.84 of its light. A path now stays with a chance of one in n + 2, if it has crossed n panes, so that its weight grows only with the square of n. The
 brightest pixel under 32 panes is then 1.6 times the truth. `test_panes.Panes.test_a_deep_stack_of_glowing_panes_converges_at_the_last_bounce` was seen to fail without that.
+A second review stacked 1 to 300 panes of random glow and tint, some behind 300 clear ones. Each mean was within two standard errors of its closed form.

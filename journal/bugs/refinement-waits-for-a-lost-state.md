@@ -16,4 +16,5 @@ fix, the reproduction ran 84 times on farms of one, two and three workers, and n
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review made 35 trees of four refinements, on one to three workers. It killed one worker or all, deleted all or half of their
+tile states, and often killed the leader too. Every image had the reference's bits, within 13 s.

@@ -19,3 +19,4 @@ reads the scene of the latest job that gave the name, and sends the name, which 
 `RequestKeys.test_a_removed_name_serves_a_retry_and_no_new_job` was seen to fail without that.
 A third found the same in the Python client, which now does as `ferry` does.
 `system.pipeline.Client.test_a_removed_name_serves_a_retry_and_no_new_job` was seen to fail without that.
+A fourth retried keys of two versions of a removed name, by name and by id, and one under a new leader. Each found its job, and another shot or a new key was refused.

@@ -14,4 +14,5 @@ lengthens them, so that a coarser level was read.
 
 **Cost.** Such instances read finer pages. The kernel probe has changed.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review gave a ball 18 random stretches, mirrored and up to 600 to 1, with a colour map, a normal map or anisotropy.
+As an instance and baked in, its albedo, normal and light agreed to 0.02 in all but at most one pixel in 2,000.
