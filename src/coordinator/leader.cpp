@@ -47,7 +47,7 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
                load_farm(options, runtime, entries),
                {runtime, election, entries}},
       membership_(context_, entries, [this](WorkerNumber worker) { forget_worker(worker); }),
-      recall_(context_, membership_, std::move(on_gathered)),
+      recall_(context_, membership_, entries, std::move(on_gathered)),
       directory_(context_, membership_),
       blob_gc_(context_, membership_, directory_),
       library_(context_, membership_, directory_, entries),

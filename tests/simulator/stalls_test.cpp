@@ -155,6 +155,22 @@ TEST_F(Stalls, ALeaderWhoseEtcdWentBackInTimeUsesNoTermAgain) {
   EXPECT_EQ(sightings_[Sighting::kNewIdentity], 0);
 }
 
+TEST_F(Stalls, CopiesThatAreDamagedAreAskedForOnce) {
+  const std::map<std::string, std::string> backup = farm_.etcd.entries();
+  ASSERT_TRUE(finishes(order(), 25s));
+  restart_coordinators([&] {
+    farm_.etcd.go_back_to(backup);
+    for (Machine* machine : farm_.remaining(Machine::Role::kWorker)) {
+      for (const Disk::Entry& file : machine->disk.list("records"))
+        machine->disk.write_at("records/" + file.name, 0, Bytes(8));
+    }
+  });
+  const auto term = [&] { return farm_.etcd.entries().at("/ferry/leader").substr(0, 16); };
+  const std::string settled = term();
+  run_for(20s);
+  EXPECT_EQ(term(), settled);
+}
+
 TEST_F(Stalls, ASceneMayBePlacedOnAWorkerWhoseRecordIsMissing) {
   ASSERT_TRUE(finishes(order(toy_scenes().back()), 120s));
   for (Machine* machine : farm_.remaining(Machine::Role::kWorker))

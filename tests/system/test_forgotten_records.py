@@ -2,6 +2,7 @@
 
 import json
 import pathlib
+import shutil
 
 from farm import FarmTest
 from local_farm import wait_until
@@ -41,10 +42,10 @@ class Restored(FarmTest):
     def names(self):
         return {name: scene["id"] for scene in self.status()["scenes"] for name in scene["names"]}
 
-    def await_recall(self):
+    def await_recall(self, times=1):
         def is_done():
             logs = (pathlib.Path(node["log"]).read_text() for node in self.farm.processes("coordinator"))
-            return any("etcd has forgotten" in log for log in logs)
+            return sum(log.count("records that etcd has forgotten") for log in logs) >= times
 
         wait_until(is_done, "the records to be taken back", 60)
 
@@ -120,3 +121,47 @@ class Restored(FarmTest):
         self.assert_same_image("after.exr", "before.exr")
         self.assertEqual(self.states().keys(), {forgotten, later})
         self.assertEqual(self.names(), names)
+
+    def test_copies_from_before_a_return_to_an_earlier_version_are_not_taken_back(self):
+        """That version makes no copies, so nothing would outweigh them. It writes a shorter mark."""
+        self.start_farm(3)
+        self.ferry("push", self.make_harbor("old", "10MB"), "--name", "harbor")
+        self.back_up()
+        names = self.names()
+        self.ferry("push", self.make_harbor("tried", "11MB"), "--name", "harbor")
+        for worker in self.farm.processes("worker"):
+            mark = pathlib.Path(worker["data_dir"], "library/mark")
+            wait_until(mark.exists, "a mark")
+            self.farm.kill(worker)
+            mark.write_bytes(mark.read_bytes()[:24])
+        self.restore()
+        wait_until(lambda: all(worker["up"] for worker in self.status()["workers"]), "the workers")
+        self.assertEqual(self.names(), names)
+
+    def test_a_keeper_that_comes_back_last_undoes_no_later_change(self):
+        """By then the others have dropped those changes' copies, as they do after a flood."""
+        self.start_farm(3)
+        self.ferry("push", self.make_harbor("old", "10MB"), "--name", "harbor")
+        self.back_up()
+        self.ferry("push", self.make_harbor("lost", "11MB"), "--name", "lost")
+        self.ferry("push", "./lost", "--name", "harbor")
+        expired, resumed = self.detach("lost", *SMALL), self.detach("./old", *LONG)
+        self.ferry("pause", resumed)
+        self.ferry("wait", expired, "-o", "expired.exr")
+        *others, late = self.farm.processes("worker")
+        self.restore(stopped=[late])
+        self.await_recall()
+
+        self.ferry("resume", resumed)
+        self.ferry("push", self.make_harbor("new", "12MB"), "--name", "harbor")
+        self.ferry("remove", "lost", "--images")
+        names = self.names()
+        for worker in others:
+            self.farm.kill(worker)
+            shutil.rmtree(pathlib.Path(worker["data_dir"], "records"))
+            self.farm.restart(worker)
+        self.farm.restart(late)
+        self.await_recall(2)
+        self.assertEqual(self.names(), names)
+        self.await_status(resumed, lambda job: job["state"] == "running", "the job to go on")
+        self.assertNotIn(expired, self.states())

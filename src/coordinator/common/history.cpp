@@ -60,6 +60,7 @@ void History::write(Election::Writes writes, std::function<void()> done) {
     *record_.add_uncopied() = copy;
     if (value) copy.set_value(*value);
   }
+  on_write(serial, writes);
   writes[kKey] = record_.SerializeAsString();
   election_.write(std::move(writes), [this, copies = std::move(copies), done = std::move(done)] {
     for (const pb::RecordCopy& copy : copies) uncopied_[copy.key()] = copy;

@@ -34,6 +34,8 @@ class History {
   const Copies& uncopied() const { return uncopied_; }
   void note_copied(const pb::RecordCopy& copy);
   std::function<void()> on_uncopied = [] {};
+  // It may add to a change's writes. What it adds is not copied.
+  std::function<void(uint64_t serial, Election::Writes&)> on_write = [](uint64_t, auto&) {};
 
  private:
   uint64_t next_serial();

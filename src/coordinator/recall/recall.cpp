@@ -7,9 +7,9 @@ constexpr Duration kRetryPause = 5s;
 
 }  // namespace
 
-Recall::Recall(LeaderContext& context, const Membership& membership,
+Recall::Recall(LeaderContext& context, const Membership& membership, const Election::Entries& entries,
                std::function<void(Gathering)> on_gathered)
-    : context_(context), membership_(membership), on_gathered_(std::move(on_gathered)) {}
+    : context_(context), membership_(membership), on_gathered_(std::move(on_gathered)), stamps_(context, entries) {}
 
 void Recall::hear(WorkerNumber worker, const pb::Heartbeat& heartbeat) {
   const bool is_ours = heartbeat.farm_of_copies() == context_.farm.id();
@@ -20,6 +20,7 @@ void Recall::hear(WorkerNumber worker, const pb::Heartbeat& heartbeat) {
     untried_.erase(worker);
   } else if (unchecked_.insert_or_assign(worker, mark).second) {
     untried_.insert(worker);
+    last_news_ = context_.runtime.now();
     context_.may_lack_records = true;
   }
 }
@@ -33,31 +34,47 @@ void Recall::review() {
     return membership_[entry.first].record.forgotten();
   };
   std::erase_if(unchecked_, is_gone);
-  if (context_.farm.has_gone_back() &&
+  if ((context_.farm.has_gone_back() || stamps_.are_kept()) &&
       std::ranges::all_of(membership_.known(),
                           [&](const auto& entry) { return is_checked(entry.second); })) {
     context_.history.close_gaps();
+    stamps_.erase_all();
     context_.farm.set_has_gone_back(false);
     context_.election.write({{FarmState::kKey, context_.farm.serialized()}}, [] {});
   }
   const auto runs = [&](const auto& entry) { return membership_.seems_to_run(entry.first); };
   const bool is_due = context_.runtime.now() >= next_try_ && std::ranges::any_of(unchecked_, runs);
   if (!gathering_ && (is_due || !untried_.empty())) gather();
-  context_.may_lack_records = context_.farm.has_gone_back() || !unchecked_.empty();
+  // A worker may never be able to give its news.
+  const bool awaits_news =
+      !unchecked_.empty() && context_.runtime.now() - last_news_ < context_.options.keep_unused;
+  context_.may_lack_records = context_.farm.has_gone_back() || awaits_news;
+  if (context_.may_lack_records) stamps_.begin();
 }
 
-// The other workers are asked too, since they may have later changes to the same keys.
+// If news comes, the other workers are asked too, since they may have later changes to the same keys.
 void Recall::gather() {
   is_awaited_ = !untried_.empty();
   untried_.clear();
   gathering_.emplace();
+  read_from(true, [this] {
+    if (gathering_->marks.empty()) return finish();
+    read_from(false, [this] { finish(); });
+  });
+}
+
+void Recall::read_from(bool has_news, const Runtime::Task& then) {
   std::vector<WorkerNumber> asked;
   for (const auto& [worker, newest] : newest_) {
-    if (newest != 0 && membership_.seems_to_run(worker)) asked.push_back(worker);
+    if (newest == 0 || unchecked_.contains(worker) != has_news || !membership_.seems_to_run(worker))
+      continue;
+    asked.push_back(worker);
+    // The file that had this serial may be damaged.
+    gathering_->highest_serial = max(gathering_->highest_serial, newest);
   }
-  const Runtime::Task done = countdown(asked.size() + 1, [this] { finish(); });
+  const Runtime::Task done = countdown(asked.size() + 1, then);
   for (const WorkerNumber worker : asked)
-    read_page(worker, 0, unchecked_.contains(worker) ? unchecked_.at(worker) : 0, done);
+    read_page(worker, 0, has_news ? unchecked_.at(worker) : 0, done);
   done();
 }
 

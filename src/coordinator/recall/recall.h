@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/membership/membership.h"
+#include "coordinator/recall/stamps.h"
 #include "coordinator/recall/take_back.h"
 
 namespace ferry {
@@ -10,7 +11,7 @@ namespace ferry {
 class Recall {
  public:
   // `on_gathered` is to end this leader's term, so that the next can start from mended records.
-  Recall(LeaderContext& context, const Membership& membership,
+  Recall(LeaderContext& context, const Membership& membership, const Election::Entries& entries,
          std::function<void(Gathering)> on_gathered);
 
   void hear(WorkerNumber worker, const pb::Heartbeat& heartbeat);
@@ -24,18 +25,21 @@ class Recall {
 
  private:
   void gather();
+  void read_from(bool has_news, const Runtime::Task& then);
   void read_page(WorkerNumber worker, uint64_t from, uint64_t mark, const Runtime::Task& done);
   void finish();
 
   LeaderContext& context_;
   const Membership& membership_;
   const std::function<void(Gathering)> on_gathered_;
+  Stamps stamps_;
   std::map<WorkerNumber, uint64_t> newest_;     // The highest serial on each worker that was heard.
   std::map<WorkerNumber, uint64_t> unchecked_;  // With their marks, as in HistoryRecord.recalled.
   std::set<WorkerNumber> untried_;
   std::optional<Gathering> gathering_;
   bool is_awaited_ = false;
   Instant next_try_;
+  Instant last_news_;
   Lifetime lifetime_;
 };
 

@@ -1,6 +1,7 @@
 #include "coordinator/recall/take_back.h"
 
 #include "coordinator/jobs/job.h"
+#include "coordinator/recall/stamps.h"
 #include "coordinator/scenes/name_table.h"
 #include "coordinator/scenes/scene_changes.h"
 
@@ -57,7 +58,10 @@ class Mender {
   void for_each_forgotten(const std::string& prefix, void (Mender::*take)(const pb::RecordCopy&)) {
     for (auto next = gathering_.copies.lower_bound(prefix);
          next != gathering_.copies.end() && next->first.starts_with(prefix); ++next) {
-      if (!History::has(history_, next->second.serial())) (this->*take)(next->second);
+      const pb::RecordCopy& copy = next->second;
+      if (!History::has(history_, copy.serial()) &&
+          copy.serial() > Stamps::serial_of(copy.key(), entries_))
+        (this->*take)(copy);
     }
   }
 
@@ -69,7 +73,12 @@ class Mender {
     writes_.push_back(std::move(writes));
   }
 
-  void replace(const pb::RecordCopy& copy) { write({{copy.key(), value_of(copy)}}); }
+  void write_for(const pb::RecordCopy& copy, Election::Writes writes) {
+    Stamps::add(copy.key(), copy.serial(), writes);
+    write(std::move(writes));
+  }
+
+  void replace(const pb::RecordCopy& copy) { write_for(copy, {{copy.key(), value_of(copy)}}); }
 
   void restore_scene(const pb::RecordCopy& copy) {
     if (copy.has_value() && !recorded<pb::SceneRecord>(copy.key()).was_held()) replace(copy);
@@ -83,7 +92,7 @@ class Mender {
     const auto known = recorded<pb::JobRecord>(copy.key());
     auto job = parsed<pb::JobRecord>(copy.value());
     const std::string counts_key = Job::counts_key(max(known.number(), job.number()));
-    if (!copy.has_value()) return write({{copy.key(), std::nullopt}, {counts_key, std::nullopt}});
+    if (!copy.has_value()) return write_for(copy, {{copy.key(), std::nullopt}, {counts_key, std::nullopt}});
     if (job.number() == 0) return;
     const bool is_another = known.number() != 0 && job_id(known) != job_id(job);
     if (is_another || known.ending() != pb::JobRecord::NONE) return;
@@ -100,7 +109,7 @@ class Mender {
     if (job.ending() != pb::JobRecord::NONE)
       job.set_ending_order(max(job.ending_order(), farm_.kept_long_enough() + 1));
     writes[copy.key()] = job.SerializeAsString();
-    write(std::move(writes));
+    write_for(copy, std::move(writes));
   }
 
   // A worker that etcd had forgotten may have another number by now.
@@ -114,7 +123,7 @@ class Mender {
       }
       worker.set_draining(decided.draining());
       worker.set_version(max(worker.version(), decided.version()));
-      write({{Membership::record_key(worker.number()), worker.SerializeAsString()}});
+      write_for(copy, {{Membership::record_key(worker.number()), worker.SerializeAsString()}});
     }
   }
 
@@ -127,7 +136,7 @@ class Mender {
   // The new span has a serial that nothing uses, so that later ones are above all the copies'.
   void close() {
     uint64_t highest = history_.spans().empty() ? 0 : history_.spans().rbegin()->last();
-    for (const auto& entry : gathering_.copies) highest = max(highest, entry.second.serial());
+    highest = max(highest, gathering_.highest_serial);
     pb::HistoryRecord::Span& span = *history_.add_spans();
     span.set_first(highest + 1);
     span.set_last(highest + 1);
@@ -151,6 +160,7 @@ class Mender {
 // No leader wrote a record that is too large for etcd, and none could write it back.
 void Gathering::add(const pb::RecordCopy& copy) {
   if (copy.ByteSizeLong() > Transaction::kMaxBytes * 3 / 4) return;
+  highest_serial = max(highest_serial, copy.serial());
   pb::RecordCopy& newest = copies[copy.key()];
   if (copy.serial() >= newest.serial()) newest = copy;
 }

@@ -10,6 +10,7 @@ struct Gathering {
 
   History::Copies copies;
   std::vector<uint64_t> marks;  // Of the workers that had news, and gave all that they have.
+  uint64_t highest_serial = 0;  // That a worker has had.
 };
 
 // Mends `entries` with the changes that they lack, and returns the writes that do the same to etcd.

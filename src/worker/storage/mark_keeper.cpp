@@ -26,9 +26,12 @@ Bytes encode(const pb::LibraryMark& mark) {
 
 MarkKeeper::MarkKeeper(Runtime& runtime, Disk& disk) : runtime_(runtime), disk_(disk) {
   Bytes bytes = encode({});
+  bool is_short = false;
   try {
     disk.read_at(kFile, 0, std::span(bytes).first(kFirstBytes));
     disk.read_at(kFile, kFirstBytes, std::span(bytes).subspan(kFirstBytes));
+  } catch (const BadInput&) {
+    is_short = true;
   } catch (const Error&) {
     // The checksums tell how much of it was read.
   }
@@ -40,6 +43,7 @@ MarkKeeper::MarkKeeper(Runtime& runtime, Disk& disk) : runtime_(runtime), disk_(
   if (encode(mark_) == bytes) return;
   mark_.clear_next_job();
   if (!std::equal(bytes.begin(), bytes.begin() + kFirstBytes, encode(mark_).begin())) mark_.Clear();
+  found_an_old_form_ = is_short && mark_.farm() != 0;
 }
 
 void MarkKeeper::keep(const pb::LibraryMark& mark) {

@@ -13,6 +13,8 @@ constexpr const char* kFolder = "records";
 constexpr const char* kDraft = "records/draft";
 constexpr uint64_t kBlockBytes = 4 * kKilobyte;
 constexpr uint64_t kPageBytes = kMegabyte;
+constexpr uint64_t kLeastBytes = kMegabyte;
+constexpr uint64_t kShareOfRoom = 16;  // One part in so many.
 
 uint64_t in_blocks(uint64_t bytes) { return (bytes / kBlockBytes + 1) * kBlockBytes; }
 
@@ -58,6 +60,11 @@ RecordLog::RecordLog(Runtime& runtime, Disk& disk, uint64_t max_bytes)
   }
 }
 
+void RecordLog::erase_all() {
+  for (const File& file : std::exchange(files_, {})) disk_.remove(file.name());
+  bytes_ = 0;
+}
+
 void RecordLog::add(File file) {
   bytes_ += in_blocks(file.bytes);
   files_.push_back(file);
@@ -87,25 +94,28 @@ void RecordLog::write_next() {
             bytes->size()};
   for (const pb::RecordCopy& copy : copies.copies())
     file.newest_serial = max(file.newest_serial, copy.serial());
+  const auto free_bytes = std::make_shared<uint64_t>(kShareOfRoom * max_bytes_);
   runtime_.try_in(
       Runtime::Pool::kDisk,
-      [&disk = disk_, bytes, name = file.name()] {
+      [&disk = disk_, bytes, free_bytes, name = file.name()] {
+        *free_bytes = disk.space().free_bytes;
         disk.remove(kDraft);
         disk.write_at(kDraft, 0, *bytes);
         disk.commit(kDraft, name);
         disk.verify(name, 0, *bytes);
       },
-      [this, file, waiters = std::exchange(waiters_, {})](const std::string& error) {
+      [this, file, free_bytes, waiters = std::exchange(waiters_, {})](const std::string& error) {
         is_writing_ = false;
         if (error.empty()) add(file);
         for (const Endpoint::Respond& respond : waiters) respond(error_response(error));
-        drop_oldest();
+        drop_oldest(*free_bytes);
         write_next();
       });
 }
 
-void RecordLog::drop_oldest() {
-  for (; bytes_ > max_bytes_ && files_.size() > 1; files_.pop_front()) {
+void RecordLog::drop_oldest(uint64_t free_bytes) {
+  const uint64_t most = min(max_bytes_, max(kLeastBytes, (bytes_ + free_bytes) / kShareOfRoom));
+  for (; bytes_ > most && files_.size() > 1; files_.pop_front()) {
     bytes_ -= in_blocks(files_.front().bytes);
     runtime_.run_in(
         Runtime::Pool::kDisk, [&disk = disk_, name = files_.front().name()] { disk.remove(name); },

@@ -10,7 +10,7 @@ namespace ferry {
 
 // Keeps the latest of the RecordCopies that leaders have sent to this worker, which outlast an etcd
 // that goes back in time. Those that arrive while one file is being synced go into the next
-// together. See coordinator/common/history.h.
+// together. Nothing else can free them, so they take only a share of the room that is left on the disk. See coordinator/common/history.h.
 class RecordLog {
  public:
   static constexpr uint64_t kMaxBytes = 64 * kMegabyte;
@@ -18,6 +18,8 @@ class RecordLog {
   // Blocks, to list the files.
   RecordLog(Runtime& runtime, Disk& disk, uint64_t max_bytes = kMaxBytes);
 
+  // Blocks. Call it before anything is kept.
+  void erase_all();
   void keep(const pb::RecordCopies& copies, Endpoint::Respond respond);
   // A file that is damaged is left out, since other workers have its copies.
   void read(uint64_t from, const Endpoint::Respond& respond) const;
@@ -35,7 +37,7 @@ class RecordLog {
 
   void add(File file);
   void write_next();
-  void drop_oldest();
+  void drop_oldest(uint64_t free_bytes);
 
   Runtime& runtime_;
   Disk& disk_;

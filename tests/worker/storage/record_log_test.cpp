@@ -61,6 +61,19 @@ TEST_F(RecordLogTest, DropsItsOldestCopies) {
   EXPECT_THAT(serials_after_a_restart(), ElementsAre(3, 4));
 }
 
+TEST_F(RecordLogTest, LeavesMostOfTheRoomThatASmallDiskHas) {
+  disk.set_capacity(32 * kMegabyte);
+  RecordLog log(process, disk);
+  pb::RecordCopies copies;
+  copies.add_copies()->mutable_value()->resize(500 * kKilobyte);
+  for (int change = 0; change < 50; ++change) {
+    log.keep(copies, [](const pb::Response& response) { EXPECT_EQ(response.error(), ""); });
+    world.run_for(1s);
+  }
+  EXPECT_GT(disk.used_bytes(), kMegabyte);
+  EXPECT_LE(disk.used_bytes(), 2 * kMegabyte);
+}
+
 TEST_F(RecordLogTest, GivesNothingThatIsDamagedOrOfAnEarlierFarm) {
   RecordLog log(process, disk);
   keep(log, 9);
