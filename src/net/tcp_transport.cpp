@@ -17,14 +17,23 @@ int buffer_bytes(uint64_t socket_bytes) {
       std::clamp(socket_bytes / (2 * 128) / 2, 16 * kKilobyte, 128 * kKilobyte));
 }
 
-// Returns what the kernel may hold for all outgoing links. Up to 128 can be full at once.
+// Returns what the kernel may hold for all links one way, beyond the little that each may always
+// have. At least 128 can be full at once.
 size_t queued_bytes(uint64_t socket_bytes) {
   return std::max<size_t>(socket_bytes / 2, size_t{128} * 2 * buffer_bytes(socket_bytes));
 }
 
+// A link that begins small can never have a window over 64 KB. So a node that has room for full
+// buffers on 1,024 links begins with them.
+int first_buffer_bytes(uint64_t socket_bytes) {
+  const int full = buffer_bytes(socket_bytes);
+  return socket_bytes / 2 >= uint64_t{1024} * 2 * full ? full : 4 << 10;
+}
+
 Listener::Limits listener_limits(uint64_t socket_bytes) {
   constexpr uint64_t kIdleLinkBytes = 4 * kKilobyte;  // Most of it is the kernel's.
-  return {.buffer_bytes = buffer_bytes(socket_bytes),
+  return {.buffers = {first_buffer_bytes(socket_bytes), buffer_bytes(socket_bytes),
+                      queued_bytes(socket_bytes)},
           .handshakes = std::clamp<size_t>(socket_bytes / TlsSession::kHandshakeBytes, 128, 8192),
           .peers = std::clamp<size_t>(socket_bytes / kIdleLinkBytes, 2048, 16384),
           .unfinished_bytes = std::clamp(socket_bytes, 16 * kMegabyte, 256 * kMegabyte)};

@@ -179,10 +179,25 @@ bool TileScheduler::has_room_for(JobId job) const {
     bytes.own += unit.bytes;
     ++count.own;
   }
+  const bool is_half_full = 2 * count.all >= kUnitsPerThread * context_.options.threads ||
+                            2 * bytes.all >= context_.budget.units / 4;
+  if (is_half_full && must_leave_room_for_the_first(job)) return false;
   const size_t jobs = context_.cluster.lineup.size();
   return units_.size() < 2 ||
          (room_in_pool(kUnitsPerThread * context_.options.threads, count, jobs) > 0 &&
           room_in_pool(context_.budget.units / 4, bytes, jobs) > 0);
+}
+
+// A small keeper has room for only a few units. Thieves ask for later jobs as soon as one is free,
+// and could keep the first job in line from ever having one.
+bool TileScheduler::must_leave_room_for_the_first(JobId job) const {
+  const std::vector<uint32_t>& lineup = context_.cluster.lineup;
+  const LoadedJob* first = lineup.empty() ? nullptr : loader_.ready(lineup.front());
+  if (first == nullptr || first->id == job) return false;
+  const auto open = units_.lower_bound({first->id});
+  const auto next = next_units_.lower_bound({{first->id, 0}});
+  return (open == units_.end() || open->first.job != first->id) && next != next_units_.end() &&
+         next->rank.job == first->id;
 }
 
 std::optional<Piece> TileScheduler::give(Taker taker, Rank bound) {
