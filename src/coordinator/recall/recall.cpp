@@ -7,9 +7,12 @@ constexpr Duration kRetryPause = 5s;
 
 }  // namespace
 
-Recall::Recall(LeaderContext& context, const Membership& membership, const Election::Entries& entries,
-               std::function<void(Gathering)> on_gathered)
-    : context_(context), membership_(membership), on_gathered_(std::move(on_gathered)), stamps_(context, entries) {}
+Recall::Recall(LeaderContext& context, const Membership& membership,
+               const Election::Entries& entries, std::function<void(Gathering)> on_gathered)
+    : context_(context),
+      membership_(membership),
+      on_gathered_(std::move(on_gathered)),
+      stamps_(context, entries) {}
 
 void Recall::hear(WorkerNumber worker, const pb::Heartbeat& heartbeat) {
   const bool is_ours = heartbeat.farm_of_copies() == context_.farm.id();
@@ -52,7 +55,8 @@ void Recall::review() {
   if (context_.may_lack_records) stamps_.begin();
 }
 
-// If news comes, the other workers are asked too, since they may have later changes to the same keys.
+// If news comes, the other workers are asked too, since they may have later changes to the same
+// keys.
 void Recall::gather() {
   is_awaited_ = !untried_.empty();
   untried_.clear();

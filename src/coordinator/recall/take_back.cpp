@@ -92,7 +92,8 @@ class Mender {
     const auto known = recorded<pb::JobRecord>(copy.key());
     auto job = parsed<pb::JobRecord>(copy.value());
     const std::string counts_key = Job::counts_key(max(known.number(), job.number()));
-    if (!copy.has_value()) return write_for(copy, {{copy.key(), std::nullopt}, {counts_key, std::nullopt}});
+    if (!copy.has_value())
+      return write_for(copy, {{copy.key(), std::nullopt}, {counts_key, std::nullopt}});
     if (job.number() == 0) return;
     const bool is_another = known.number() != 0 && job_id(known) != job_id(job);
     if (is_another || known.ending() != pb::JobRecord::NONE) return;

@@ -10,7 +10,8 @@ namespace ferry {
 
 // Keeps the latest of the RecordCopies that leaders have sent to this worker, which outlast an etcd
 // that goes back in time. Those that arrive while one file is being synced go into the next
-// together. Nothing else can free them, so they take only a share of the room that is left on the disk. See coordinator/common/history.h.
+// together. Nothing else can free them, so they take only a share of the room that is left on the
+// disk. See coordinator/common/history.h.
 class RecordLog {
  public:
   static constexpr uint64_t kMaxBytes = 64 * kMegabyte;
