@@ -14,3 +14,4 @@
 
 **Attempts to break it.** An independent review of a first fix, which had drains ignore such a scene, found nothing. A second found that this weakened the promise
 that a drained worker has nothing that two others lack, whose only exception is an unfinished bake. The test now checks that too, and was seen to fail with the first fix.
+A third drained two of four workers beside an abandoned push, while leaders were killed. Two others had all of their blobs, the push was resumed, and the frame was right without them.

@@ -27,4 +27,6 @@ not refused. `store.ArtistChargesTest.*` replaces `coordinator.UnclaimedBlobs.*`
 Calls to workers have new fields, so the protocol changes. A scene takes 8 more bytes of `library-memory` for each blob. An artist's bake may use only two thirds of
 what each disk can spare.
 
-**Attempts to break it.** An independent review showed each of the three on a real farm with small disks, before the fix. None yet since.
+**Attempts to break it.** An independent review showed each of the three on a real farm with small disks, before the fix. A second pushed
+scenes of two thirds to four fifths of the room as an artist, from a source, a baked folder and a recipe, and submitted 14 edits of a file in a row. None was refused. It found
+that the fix [refused a large texture on a shared volume](shared-volume-refuses-a-texture.md). The new unit tests check all that the removed one did, and more.

@@ -14,4 +14,4 @@ real farm, in which the holders went before any fetch began, did not show the st
 
 **Cost.** A fetch from a worker that has joined so lately that the plan does not have it yet is repeated a second later.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the change, and ran 100 seeds with lost regions, paused workers and drains. None failed.

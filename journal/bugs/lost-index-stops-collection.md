@@ -22,5 +22,6 @@ On a real farm with a scene of 40,000 regions whose index was deleted, all its o
 **Cost.** A new record in etcd for each scene, of two bytes a blob, from 1 KB to 256 KB. Earlier versions ignore it. While the index of a scene with
 400,000 blobs is lost, a tenth of the garbage stays.
 
-**Attempts to break it.** An independent review of a first, partial fix deleted the index on a real farm, and the removed scene stayed. None yet since
-the filter.
+**Attempts to break it.** An independent review of a first, partial fix deleted the index on a real farm, and the removed scene stayed. A second deleted the index
+of a scene that shared 56 of its 77 blobs with another, removed that other, and gave up the strays under three leaders. Every blob that was needed kept both copies, and all the rest went.
+It also ran 180 seeds with removals, drains, lost regions and bakes, of which none failed. The change to `unheld_scene.patch` only follows a member's new name.

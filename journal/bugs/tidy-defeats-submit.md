@@ -15,4 +15,4 @@ also be removed by its id. So a submit whose scene has gone pushes it again, and
 
 **Cost.** `remove --unused` may leave the scene of a submit that was refused in the last five minutes.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review only read the change, and found nothing.

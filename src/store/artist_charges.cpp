@@ -13,6 +13,7 @@ const std::string kFolder = "charges";
 // This much is always allowed, since the index of any scene comes before the scene.
 constexpr uint64_t kAllowance = 16 * kMegabyte;
 constexpr uint64_t kMaxFilesAnArtist = 1 << 21;
+constexpr size_t kAccountsReported = 32;
 constexpr uint64_t kSmallestFile = 4 * kKilobyte;
 constexpr uint64_t kLargestFile = 1024 * kGigabyte;  // A cap, so that sums cannot overflow.
 
@@ -58,7 +59,8 @@ void ArtistCharges::charge(const Payer& payer, const BlobId& file, uint64_t byte
   const std::lock_guard lock(mutex_);
   const uint64_t charged = charges_.contains(key) ? charges_.at(key).bytes : 0;
   const Account& account = accounts_[key.second];
-  const uint64_t own = account.bytes - charged + std::max(charged, charged_size(bytes));
+  const uint64_t own = std::min(payer.bytes_beside, kLargestFile) + account.bytes - charged +
+                       std::max(charged, charged_size(bytes));
   const bool fits = own <= kAllowance || static_cast<double>(own) < payer.times_spare * spare;
   if (!fits || account.files >= kMaxFilesAnArtist) {
     throw OverShare(
@@ -93,6 +95,17 @@ void ArtistCharges::release(const BlobId& file) {
     --accounts_[key.second].files;
     if (charge.is_marked) old_marks_.push_back(key);
   }
+}
+
+std::vector<std::pair<uint64_t, uint64_t>> ArtistCharges::largest_accounts() {
+  std::vector<std::pair<uint64_t, uint64_t>> largest;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [artist, account] : accounts_) {
+    if (account.bytes > 0) largest.emplace_back(account.bytes, artist);
+  }
+  std::ranges::sort(largest, std::greater());
+  largest.resize(std::min(largest.size(), kAccountsReported));
+  return largest;
 }
 
 void ArtistCharges::remove_old_marks() {

@@ -12,7 +12,8 @@ namespace ferry {
 // The artist who is charged for a write, if any, and how much they may have on the disk.
 struct Payer {
   std::string artist;
-  double times_spare = 0;  // As a multiple of what the disk can spare.
+  double times_spare = 0;     // As a multiple of what the disk can spare.
+  uint64_t bytes_beside = 0;  // What other workers on the same volume charge them for.
 };
 
 struct OverShare : Failure {
@@ -44,6 +45,8 @@ class ArtistCharges {
   void release(const BlobId& file);
   // Deletes the marks of the blobs that have been released.
   void remove_old_marks();
+  // The bytes, and the hash of the name, of the artists who have most. It never blocks.
+  std::vector<std::pair<uint64_t, uint64_t>> largest_accounts();
 
  private:
   struct Charge {

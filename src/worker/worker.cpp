@@ -95,7 +95,8 @@ class Worker::Parts {
       case pb::Request::kBake:
         bakes_.set_reserve(request.reserve());
         return bakes_.serve(std::move(*request.mutable_bake()), respond,
-                            {request.payer().artist(), request.payer().times_spare()});
+                            {request.payer().artist(), request.payer().times_spare(),
+                             request.payer().bytes_beside()});
       case pb::Request::kFindReceipts:
         return bakes_.receipts().serve(request.find_receipts(), respond);
       case pb::Request::kKeepCopies: return records_.keep(request.keep_copies(), respond);
@@ -226,6 +227,10 @@ class Worker::Parts {
     replicators_.describe(heartbeat);
     pb::DiskUse& use = *heartbeat.mutable_disk_use();
     use.set_temporary(use.temporary() + bakes_.cached_bytes());
+    for (const auto& [bytes, artist] : blobs_.charges().largest_accounts()) {
+      heartbeat.add_charged_artists(artist);
+      heartbeat.add_charged_bytes(bytes);
+    }
     heartbeat.set_blob_changes(blobs_.changes());
     *heartbeat.mutable_library_mark() = marks_.mark();
     records_.describe(heartbeat);

@@ -46,6 +46,15 @@ TEST_F(ArtistChargesTest, AnArtistLeavesAThirdOfTheDiskToOthersEvenAfterARestart
   EXPECT_NO_THROW(write(restarted, "", noise(kMegabyte), kMegabyte));
 }
 
+TEST_F(ArtistChargesTest, WhatIsOnOtherWorkersOfTheVolumeCountsToo) {
+  store_.charges().charge({"ann", 2, 100 * kMegabyte}, {1, 1}, kMegabyte, kMegabyte, 0);
+  EXPECT_THROW(
+      store_.charges().charge({"ann", 2, 120 * kMegabyte}, {2, 2}, kMegabyte, kMegabyte, 0),
+      OverShare);
+  EXPECT_EQ(store_.charges().largest_accounts(),
+            (std::vector<std::pair<uint64_t, uint64_t>>{{kMegabyte, hash_text("ann")}}));
+}
+
 TEST_F(ArtistChargesTest, ABlobThatIsClaimedOrCollectedIsChargedNoMore) {
   const std::vector<BlobId> ids = flood(store_, "ann");
   store_.offer_spare({}, 1, {}, ids.size());

@@ -11,8 +11,10 @@ import subprocess
 import urllib.error
 import urllib.request
 
-from edited_scenes import as_plys, terrain
+import numpy
+from edited_scenes import as_plys, terrain, write_pbrt
 from farm import FarmTest
+from harness import write_exr
 from local_farm import HTTP, wait_until
 from made_scenes import Gltf, MadeSceneTest, ball, lambert
 
@@ -315,3 +317,42 @@ class Shares(SmallDiskTest):
                 self.ferry("remove", f"edit{number - 1}", "--farm", "ann.json")
         [edit] = [scene for scene in self.status()["scenes"] if scene["name"] == "ann/edit3"]
         self.assertGreater(int(edit["geometry_bytes"]), self.ROOM * 2 / 3)
+
+
+class SharedVolume(FarmTest):
+    BYTES = 224 * MEGABYTE
+
+    def setUp(self):
+        """Eight workers have their folders on one small file system."""
+        super().setUp()
+        if subprocess.run(["unshare", "--map-root-user", "--mount", "true"]).returncode != 0:
+            self.skipTest("this user may not make mount namespaces")
+        self.start_farm(8, memory="512MB", secure=True)
+        self.ferry("token", "issue", "ann", "--secrets", self.farm.folder / "secrets", "-o", "ann.json")
+        (volume := self.folder / "volume").mkdir()
+        script = f'mount -t tmpfs -o size={self.BYTES} small "$0" && echo && exec cat'
+        command = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, volume]
+        holder = self.enterContext(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        holder.stdout.readline()
+        prefix = ["nsenter", "--target", str(holder.pid), "--user", "--mount", "--preserve-credentials"]
+        for worker in self.farm.processes("worker"):
+            self.farm.kill(worker)
+            worker["command"][worker["command"].index("--data-dir") + 1] = str(volume / worker["name"])
+            worker["command"] = prefix + worker["command"]
+            self.farm.restart(worker)
+            self.addCleanup(self.farm.kill, worker)
+
+        def are_small():
+            return all(w["up"] and int(w["free_bytes"]) <= self.BYTES for w in self.status()["workers"])
+
+        wait_until(are_small, "the workers' return")
+
+    def test_one_worker_may_take_more_than_an_equal_part_of_an_artists_share(self):
+        random = numpy.random.default_rng(0)
+        write_exr(self.folder / "wall.exr", {name: random.random((2400, 2400), dtype="f4") for name in "RGB"})
+        wall = [
+            'Texture "wall" "spectrum" "imagemap" "string filename" "wall.exr"',
+            'Material "diffuse" "texture reflectance" "wall"',
+            'Shape "trianglemesh" "point3 P" [0 0 0 1 0 0 0 1 0] "point2 uv" [0 0 1 0 0 1] "integer indices" [0 1 2]',
+        ]
+        self.ferry("push", write_pbrt(self.folder, wall), "--name", "wall", "--farm", "ann.json")

@@ -28,15 +28,23 @@ pb::UploadTarget& add_target(const pb::WorkerRecord& worker, uint64_t reserve,
   return target;
 }
 
-// Each worker counts only its own files, so those that share a volume divide the artist's share.
+// Each worker counts only its own files, so it is told of those on the others that share its
+// volume.
 void set_payer(pb::UploadTarget& target, const std::string& artist, double times_spare,
                const Membership& membership) {
   if (artist.empty()) return;
   const uint64_t volume = membership[static_cast<WorkerNumber>(target.worker())].volume;
-  const auto sharers = std::ranges::count_if(
-      membership.up(), [&](WorkerNumber worker) { return membership[worker].volume == volume; });
+  const uint64_t account = hash_text(artist);
+  uint64_t beside = 0;
+  for (const WorkerNumber worker : membership.up()) {
+    const Membership::Member& other = membership[worker];
+    if (worker != target.worker() && other.volume == volume &&
+        other.charged_bytes.contains(account))
+      beside += other.charged_bytes.at(account);
+  }
   target.mutable_payer()->set_artist(artist);
-  target.mutable_payer()->set_times_spare(times_spare / static_cast<double>(sharers));
+  target.mutable_payer()->set_times_spare(times_spare);
+  target.mutable_payer()->set_bytes_beside(beside);
 }
 
 }  // namespace

@@ -27,6 +27,7 @@ struct Member {
   uint64_t volume = 0;
   uint64_t blob_changes = 0;
   pb::DiskUse disk_use;
+  std::map<uint64_t, uint64_t> charged_bytes{};  // By the hash of an artist's name.
   bool cannot_write = false;
   Duration disk_wait{};
   Duration recent_disk_wait{};

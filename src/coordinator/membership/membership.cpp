@@ -67,6 +67,9 @@ Membership::Member* Membership::hear(const pb::Heartbeat& heartbeat) {
   member.volume = heartbeat.volume();
   member.blob_changes = heartbeat.blob_changes();
   member.disk_use = heartbeat.disk_use();
+  member.charged_bytes.clear();
+  for (int i = 0; i < min(heartbeat.charged_artists_size(), heartbeat.charged_bytes_size()); ++i)
+    member.charged_bytes[heartbeat.charged_artists(i)] = heartbeat.charged_bytes(i);
   member.cannot_write = heartbeat.cannot_write();
   member.metrics = heartbeat.metrics();
   member.clock_offset = heartbeat.unix_seconds() - context_.runtime.unix_seconds();

@@ -47,7 +47,8 @@ pb::Response carry_out(BlobStore& blobs, const pb::Request& request) {
     try {
       blobs.write_chunk(blob_id(chunk.blob()), chunk.blob().bytes(), chunk.offset(),
                         bytes_of(chunk.data()), request.reserve(), BlobStore::Sender::kAnyone,
-                        {request.payer().artist(), request.payer().times_spare()});
+                        {request.payer().artist(), request.payer().times_spare(),
+                         request.payer().bytes_beside()});
     } catch (const OverShare& refusal) {
       response.set_error(refusal.what());
       response.set_is_over_share(true);
