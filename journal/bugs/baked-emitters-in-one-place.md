@@ -22,6 +22,6 @@ An emitter with no row, which is a cut-out or one that a full table has left out
 random cases of ten kinds of pair, at scales from 1e-3 to 1e3 and off the centre, the sum was right to 0.3%.
 
 **Cost.** A search of the light tree at each landing, in a scene that has baked emitters. The kernel probe has changed. The harbor has no baked emitters, and
-keeps its pixels.
+keeps its pixels, as five sample scenes did. On a loaded machine they took from no longer to a fifth longer.
 
 **Attempts to break it.** None yet.

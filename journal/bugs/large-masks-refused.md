@@ -13,7 +13,10 @@ A replica still holds its masks whole, since it must not depend on the disk. No 
 
 **Test.** `test_large_masks.LargeMasks`, which was seen to fail without the fix, and `scene.PagedMask`.
 
-**Cost.** A lookup in such a mask goes through the page cache twice, and a compute thread waits for the disk if the page is not there. `ferry info` and
+The eight masks of 4,096 were also rendered on three workers of 128 MB, which peaked at 93 MB. The bits were those of the earlier build, and were right again after three of a
+worker's copies had been overwritten. `ferry render --memory 64MB` peaked at 46 MB.
+
+**Cost.** That frame took 1.4 s where it took 0.9 s with its masks whole, on a loaded machine. A lookup in such a mask goes through the page cache twice, and a compute thread waits for the disk if the page is not there. `ferry info` and
 `ferry status` count such masks among the textures.
 
 **Attempts to break it.** None yet.

@@ -15,4 +15,5 @@ and `test_by_an_input_that_their_light_is_connected_to` of `system.usd_omissions
 
 **Cost.** Stages with lights in prototypes have new ids.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review connected three of a light's inputs to ones that are animated, of other types, without a value, missing, or in a loop.
+The last three leave the light's own value. A string, or a colour for a radius, is refused with exit 2.
