@@ -86,6 +86,19 @@ class LostIndex(CopiesTest):
         self.ferry("push", "./kept", "--name", "kept")
         wait_until(lambda: set(self.copies(workers)) == needed, "the collection")
 
+    def test_it_holds_up_no_drain_and_the_drain_loses_none_of_its_blobs(self):
+        leaver, *others = workers = self.start_farm(3).processes("worker")
+        self.ferry("push", self.make_harbor(size="10MB"))
+        [index] = [scene["id"] for scene in self.status()["scenes"]]
+        self.farm.down()
+        for worker in workers:
+            pathlib.Path(worker["data_dir"], "blobs", index).unlink()
+        had = set(self.copies([leaver]))
+        self.farm.up()
+        self.ferry("drain", leaver["name"], "--detach")
+        wait_until(lambda: any(w["drained"] for w in self.status()["workers"]), "the drain", 120)
+        self.assertEqual({self.copies(others)[blob] for blob in had}, {2})
+
 
 class LoneWorker(CopiesTest):
     def test_an_image_that_was_finished_on_one_disk_outlives_that_disk(self):

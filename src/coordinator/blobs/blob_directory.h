@@ -56,7 +56,10 @@ class BlobDirectory {
   // Finds the holders of any number of blobs, over several ticks.
   void locate(std::vector<BlobId> ids, WithLocations done);
   // Counts, for each leaving worker, the needed blobs that would be short of copies without it.
-  void count_relying_on_leavers(std::function<void(std::map<WorkerNumber, size_t>)> done);
+  // `on_each` is told of each such blob.
+  void count_relying_on_leavers(
+      std::function<void(std::map<WorkerNumber, size_t>)> done,
+      std::function<void(const BlobId&)> on_each = [](const BlobId&) {});
 
   void serve(const pb::LocateBlobs& request, const Endpoint::Respond& respond);
 

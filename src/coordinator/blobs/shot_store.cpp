@@ -67,7 +67,7 @@ void ShotStore::review() {
     }
     reviewed_to_ = next->first;
     ++context_.blob_steps;
-    if (!being_copied_.contains(next->first) && !directory_.has_enough_copies(next->first))
+    if (!directory_.has_enough_copies(next->first))
       repair(blob_ref(next->first, next->second.bytes));
   }
 }
@@ -80,6 +80,7 @@ bool ShotStore::is_copying_to(WorkerNumber worker) const {
 // Repair does not wait for a holder that is down. If it returns, its copy is collected as surplus.
 void ShotStore::repair(const pb::BlobRef& blob) {
   const BlobId id = blob_id(blob);
+  if (being_copied_.contains(id)) return;
   const std::vector<Address> sources = directory_.sources(id);
   if (sources.empty()) return;
   const BlobDirectory::Workers chosen = directory_.choose_holders(blob, directory_.witnesses(id));

@@ -27,6 +27,8 @@ class ShotStore {
 
   // Call it once a tick. It checks the copies of the next few blobs.
   void review();
+  // Has one more copy made of any blob, unless that is under way already.
+  void repair(const pb::BlobRef& blob);
   // Whether the worker may be about to gain a copy that the directory does not list yet.
   bool is_copying_to(WorkerNumber worker) const;
 
@@ -35,8 +37,6 @@ class ShotStore {
     uint64_t bytes = 0;
     std::set<uint32_t> jobs;
   };
-
-  void repair(const pb::BlobRef& blob);
 
   LeaderContext& context_;
   const Membership& membership_;

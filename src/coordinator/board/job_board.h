@@ -43,7 +43,7 @@ class JobBoard {
   void forget(uint32_t number);
 
   pb::JobInfo info(const Job& job, bool in_detail) const;
-  const ShotStore& shots() const { return shots_; }
+  ShotStore& shots() { return shots_; }
   pb::RoomInfo room() const { return retention_.info(); }
 
   void review();

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kReviewPeriod = 200ms;
 constexpr Duration kCountPeriod = 500ms;
+constexpr Duration kTimeForUsualRepairs = 3s;
+constexpr size_t kCopiesACount = 64;
 
 }  // namespace
 
@@ -73,8 +75,11 @@ void Drainer::review() {
     return !membership_.is_up(entry.first) || membership_.is_staying(entry.first) ||
            membership_[entry.first].record.session() != entry.second->session;
   });
-  if (membership_.leaving().empty()) return;
   const Instant now = context_.runtime.now();
+  if (std::ranges::none_of(counts_,
+                           [](const auto& entry) { return entry.second->blobs.value_or(0) > 0; }))
+    last_without_blobs_ = now;
+  if (membership_.leaving().empty()) return;
   if (membership_revision_ == membership_.revision() && now - last_review_ < kReviewPeriod) return;
   membership_revision_ = membership_.revision();
   last_review_ = now;
@@ -104,10 +109,7 @@ std::string Drainer::need_for(WorkerNumber worker) {
     return "its copies are being counted";
   const size_t blobs = *counts_.at(worker)->blobs;
   if (blobs == 0) return {};
-  return fmt::format(
-      "{} blobs are still to be copied; if that lasts, push again or remove any scene that is not "
-      "held",
-      blobs);
+  return fmt::format("{} blobs are still to be copied", blobs);
 }
 
 // Another worker's copy may be about to be deleted as surplus because a leaving worker vouched for
@@ -129,12 +131,36 @@ void Drainer::count_blobs() {
   const auto count = [this, keep, revision = membership_.revision()](bool all_answered) {
     if (!all_answered) return keep({});
     offers_withdrawn_at_ = revision;
-    directory_.count_relying_on_leavers(lifetime_.guard(keep));
+    const bool is_overdue = context_.runtime.now() - last_without_blobs_ >= kTimeForUsualRepairs;
+    const auto copy_some = [this, left = is_overdue ? kCopiesACount : 0](const BlobId& id) mutable {
+      if (left == 0) return;
+      --left;
+      copy(id);
+    };
+    directory_.count_relying_on_leavers(lifetime_.guard(keep), lifetime_.guard(copy_some));
   };
   using Offers = BlobListings::Offers;
   const bool withdraws = offers_withdrawn_at_ != membership_.revision();
   directory_.catch_up(membership_.up(), lifetime_.guard(count),
                       withdraws ? Offers::kWithdraw : Offers::kKeep);
+}
+
+// No plan names the blobs of a scene whose index is lost, and so no usual repair copies them.
+void Drainer::copy(const BlobId& id) {
+  std::map<WorkerNumber, std::vector<BlobId>> questions;
+  for (const WorkerNumber holder : directory_.holders(id)) questions[holder] = {id};
+  const auto sizes = std::make_shared<BlobDirectory::Sizes>();
+  const auto start = [this, id, sizes](const BlobDirectory::Vouchers&) {
+    if (!sizes->contains(id) || directory_.has_enough_copies(id)) return;
+    const pb::BlobRef blob = blob_ref(id, sizes->at(id));
+    try {
+      directory_.require_room_for(blob);
+    } catch (const RefusedForNow&) {
+      return;
+    }
+    board_.shots().repair(blob);
+  };
+  directory_.ask_to_vouch(questions, BlobDirectory::Proof::kChecked, lifetime_.guard(start), sizes);
 }
 
 }  // namespace ferry

@@ -26,6 +26,7 @@ class Drainer {
   void check_can_drain(WorkerNumber worker) const;
   std::string need_for(WorkerNumber worker);
   void count_blobs();
+  void copy(const BlobId& id);
 
   LeaderContext& context_;
   Membership& membership_;
@@ -36,6 +37,7 @@ class Drainer {
   uint64_t offers_withdrawn_at_ = 0;  // The membership's revision then.
   Instant last_review_;
   Instant next_count_;
+  Instant last_without_blobs_;  // When a count last found none, or none had been made.
   // The count for a worker that was already leaving when the last count began.
   struct Count {
     uint32_t session;
