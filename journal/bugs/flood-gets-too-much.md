@@ -16,7 +16,8 @@ first job have two pieces, for which it may use twice its usual room.
 
 **Test.** `worker.TileSchedulerTest.LaterJobsCannotTakeAllTheRoomForUnitsFromTheFirst` and
 `worker.HomeTest.StartsPiecesOfTheFirstJobThoughALaterOneHasAllTheRoomForSums`, which were seen to fail without the fix, and
-`simulator.Simulation.SharesTheFarmWithASmallJobBesideAFlood`.
+`simulator.Simulation.SharesTheFarmWithASmallJobBesideAFlood`. None of 520 new seeds failed with the fix. That alone is too
+few to show much, and in 150 others the flood still got up to 20 s ahead, where 24 s fails.
 
 **Cost.** A home's sums may take another
 0.75% of its memory, or two more pieces.

@@ -31,3 +31,8 @@ farm, and was caught for that. It again changes only farms of two workers.
 
 The checkers learned of a lasting fault only at their next look, up to 250 ms late, though of a passing one at once. So seed 92005342, with
 `outcast,garbling-disk`, called a count unsafe that a farm of two had rightly kept on its one sound disk. They now learn of both at once.
+
+A later review swept 10,700 seeds over every mode while it made fixes, and traced all seven that failed. Four were bugs in the roles:
+[one](flood-gets-too-much.md), [two](short-copy-refuses-submit.md), [three](slow-units-thrown-away.md) and [four](drained-too-soon.md). One
+was the bound on time, and one the late look above. In 92022141 the simulated operator, who picks coordinators at random, missed the leader 33
+times running, and so never saw the farm form. That should happen about once in a million seeds, and was left alone.
