@@ -16,6 +16,17 @@ ExactCorners in_world(const HitTriangle& triangle) {
   return p;
 }
 
+// Whether a row lies behind an opaque surface by more than the rounding of their corners. A shadow
+// ray's margin is no measure of that, since it grows with the ray's length.
+bool is_hidden(const EmissiveTriangle& row, const LandingPlace& place, Vec3d toward_ray) {
+  if (place.transmits) return false;
+  const ExactCorners p = exactly(row.corners);
+  Vec3d reach = reach_of(p);
+  if (place.triangle != nullptr) reach = max(reach, reach_of(in_world(*place.triangle)));
+  const double rounding = max<double>(max_component(reach) * 0x1p-22, place.point.clearance);
+  return dot(place.point.position - p[0], toward_ray) > rounding + row.slack.value();
+}
+
 bool lies_in(const EmissiveTriangle& row, const LandingPlace& place, const PathRay& path,
              float distance) {
   const ExactCorners p = exactly(row.corners);
@@ -30,6 +41,7 @@ bool lies_in(const EmissiveTriangle& row, const LandingPlace& place, const PathR
   const double margin =
       shadow_margin(reach_of(p), p[0] - to_double(path.last_vertex())) + row.slack.value();
   if (depth > margin || depth < -max<double>(margin, place.margin)) return false;
+  if (is_hidden(row, place, start > 0 ? normal : -normal)) return false;
   const Vec3d point = place.triangle != nullptr
                           ? well_inside(in_world(*place.triangle), place.point.position)
                           : place.point.position;

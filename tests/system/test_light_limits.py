@@ -131,6 +131,17 @@ class BakedEmittersInOnePlace(FloorTest):
         scene = self.panel().add(square(), lambert(0, 4), self.WHERE @ translate(0, -1e-4, 0))
         self.assert_light(scene, lambda u, v: 1)
 
+    def test_a_far_camera_does_not_see_through_what_is_a_millimetre_before_one(self):
+        view = camera((300, 1000, 0), (0, 0, 0), (0, 0, 1), fov=0.04)
+        shot = {"camera": view, "resolution": (8, 8), "spp": 4}
+        sign = Gltf().add(square(), lambert(0, 1)).add(square(), lambert(0), translate(0, 1e-3, 0))
+        self.assertEqual(self.render(sign, **shot)["G"].max(), 0)
+        slab = Gltf().add(cube(), lambert(0, 1) | {"doubleSided": True}, scale(1, 5e-4, 1))
+        self.assert_exact(self.render(slab, **shot)["G"], 1)
+        turned = rotate(20, 1, 2, 3)
+        twins = Gltf().add(square(3), lambert(0, 1), turned).add(square(7), lambert(0, 2), turned)
+        self.assert_exact(self.render(twins, **shot)["G"], 3)
+
     def test_the_camera_sees_each_once_along_the_edges_between_triangles(self):
         view = camera((0, 1, 0), (0, 0, 0), (0, 0, 1), orthographic_height=2)
         shot = {"camera": view, "filter": {"shape": "box", "radius": 0}, "resolution": (8, 8), "spp": 1}

@@ -145,6 +145,11 @@ std::vector<Mesh> ProbeScene::meshes() const {
                       place_of(glass) * Transform::scale({0.6, 0.6, 0.6})));
   const size_t ember = std::ranges::find(materials, "ember", &Material::name) - materials.begin();
   all.push_back(stone(materials.size() + 2, materials[ember], place_of(ember)));
+  // One more ember is in a shell, which is nearer to it than the camera's shadow rays could tell.
+  const Transform covered = place_of(materials.size());
+  all.push_back(stone(materials.size() + 3, materials[ember], covered));
+  all.push_back(stone(materials.size() + 4, {"shell"},
+                      covered * Transform::scale({1.00001, 1.00001, 1.00001})));
   return all;
 }
 
