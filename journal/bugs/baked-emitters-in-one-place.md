@@ -10,7 +10,7 @@ back to back with another, lost light too.
 
 **Fix.** Wherever a path lands, it asks the light tree for the rows of the light table that lie there, and takes their light too, each with its own
 texture and MIS weight (`render/twin_emitters.h`). A row counts if it is parallel to the surface, and within the margin by which its shadow rays stop
-short. The point is first moved off the edges of its own triangle, so that a neighbour never counts, and so a scene without such emitters keeps its
+short. Behind an opaque surface it must also be within the rounding of their corners. The point is first moved off the edges of its own triangle, so that a neighbour never counts, and so a scene without such emitters keeps its
 pixels. The answer depends only on the hit and the table, which every worker has.
 
 An emitter that lay less than that margin behind glass was wrong too: shadow rays never met the glass, and the path was bent by it.
@@ -22,6 +22,9 @@ An emitter with no row, which is a cut-out or one that a full table has left out
 random cases of ten kinds of pair, at scales from 1e-3 to 1e3 and off the centre, the sum was right to 0.3%.
 
 **Cost.** A search of the light tree at each landing, in a scene that has baked emitters. The kernel probe has changed. The harbor has no baked emitters, and
-keeps its pixels.
+keeps its pixels. Long slanting emitters cost most, since their boxes hold many landings: a glowing fan of 4,096 slivers took 3.5 times as long, and a room
+that 200 thin glowing tubes cross, 9 times. Panels and balls took up to a fifth longer.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review found that the first fix let a far camera [see through what lay just before an emitter](far-camera-sees-through-covers.md).
+Finely divided glowing balls, as small as 1 cm and as far off as 3 km, counted once. Random scenes full of near twins, with textures and instances, had the same bits
+in any regions and on farms. Without the twins, or without those of one shot's light, the kernel probe is another. The changed tests are as strict as they were.

@@ -16,4 +16,5 @@ with Intel's program now gives it the same margin, and has the same tolerance.
 **Cost.** The layer `denoised` has changed, and is no longer what Intel's program makes of the bare image. A 4K frame has 2% more pixels to denoise. A strip of one or two pixels
 stays noisy.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review denoised a noisy flat field at five sizes from 1 x 1 to 17 x 16, some with overscan, and each stayed within 8% of its value. The comparison with
+Intel's program is as strict as it was.

@@ -17,3 +17,6 @@ absorbs, 17 if nine do, 7 if 300 do, and never under four. A ray that goes deepe
 **Attempts to break it.** The first fix failed the frame as soon as the stack was full. A review saw that glass with only one side fills it in an ordinary scene.
 `test_glass_that_is_not_closed_may_be_entered_any_number_of_times` covers that. Now 1,500 crossing sheets, or as many overlapping cubes, of 300 tinted materials
 rendered 8 million paths each at 64 bounces with no refusal.
+
+An independent review put 2,000 open shards of glass under water, at up to 255 bounces, with no refusal. It did get one from eight open sheets in a row, in a shot with 300 tinted materials
+and a light that none of them shaded: such a light asks for every solid that the ray is in. The kernel probe has no solids so deep, and tells this change only by the protocol's version.

@@ -16,3 +16,4 @@ without the fix.
 **Cost.** Such a frame fails with exit 2, where it had a wrong pixel.
 
 **Attempts to break it.** A point light was put on a floor, 1e-6 and 1e-4 above it, in a corner, and in fog. In 33 million samples of each, none was over 1.5e7.
+An independent review put a lamp of 1e4 at the camera itself, in fog, where the true answer has no bound. A small frame had pixels of 2e9, as it had before, and was not refused.

@@ -16,4 +16,5 @@ A replica still holds its masks whole, since it must not depend on the disk. No 
 **Cost.** A lookup in such a mask goes through the page cache twice, and a compute thread waits for the disk if the page is not there. `ferry info` and
 `ferry status` count such masks among the textures.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review overwrote, cut short and deleted all but one copy of six masks in mid-frame, on workers of 48 and 64 MB, with replicas and without. It also
+killed a worker, drained one, and put pipes that never answer in place of one's masks. Each image had the bits of one machine, and `verify` agreed. With every copy damaged, the job paused and said so.

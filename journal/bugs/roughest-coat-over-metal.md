@@ -17,4 +17,6 @@ highlight still leaves second facets out. That is at most 0.02 of the light that
 
 **Cost.** The pixels of coated metal have changed. The table takes about 90 ms at its first use, where it took 15.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review checked the tests' new reference by reciprocity, in a program of its own. Diffuse light must get in through a boundary the square of the index
+times as well as it gets out. The walk from facet to facet kept that to 0.8%. The old one was off by 15% at a roughness of 0.6, and by 40% at 1, so it was right to replace it.
+The old table gives another kernel probe.
