@@ -15,4 +15,5 @@ shade. [Baked emitters](baked-emitters-in-one-place.md) were mended later.
 
 **Cost.** A second search among the shot's lights for each ray that ends on one.
 
-**Attempts to break it.** An independent review only reran the script, which holds.
+**Attempts to break it.** An independent review only reran the script, which holds. A second found that a far camera now
+[saw a light through its cover](far-camera-sees-through-covers.md).

@@ -45,6 +45,7 @@ class Shader {
  private:
   enum Kind : uint8_t { kSky, kShotLight, kTriangle, kInstanced, kRetraced, kKindCount };
 
+  Hit first_met(const PathRay& path, const Hit& in_scene) const;
   Kind classify(Landing& landing) const;
   template <typename Shade>
   void through_media(Packet& packet, Shade shade_landings);

@@ -16,15 +16,18 @@ ExactCorners in_world(const HitTriangle& triangle) {
   return p;
 }
 
-// Whether a row lies behind an opaque surface by more than the rounding of their corners. A shadow
-// ray's margin is no measure of that, since it grows with the ray's length.
+// How far apart rounding can put a place, and an emitter that was meant to lie in it. `reach` bounds
+// the emitter's coordinates. A shadow ray's margin is no measure of that: it grows with the ray.
+double rounding_between(const LandingPlace& place, Vec3d reach) {
+  if (place.triangle != nullptr) reach = max(reach, reach_of(in_world(*place.triangle)));
+  return max<double>(max_component(reach) * 0x1p-22, place.point.clearance);
+}
+
 bool is_hidden(const EmissiveTriangle& row, const LandingPlace& place, Vec3d toward_ray) {
   if (place.transmits) return false;
   const ExactCorners p = exactly(row.corners);
-  Vec3d reach = reach_of(p);
-  if (place.triangle != nullptr) reach = max(reach, reach_of(in_world(*place.triangle)));
-  const double rounding = max<double>(max_component(reach) * 0x1p-22, place.point.clearance);
-  return dot(place.point.position - p[0], toward_ray) > rounding + row.slack.value();
+  return dot(place.point.position - p[0], toward_ray) >
+         rounding_between(place, reach_of(p)) + row.slack.value();
 }
 
 bool lies_in(const EmissiveTriangle& row, const LandingPlace& place, const PathRay& path,
@@ -64,6 +67,20 @@ bool is_off_camera(const ObjectRules& rules, NameKey object) {
 }
 
 }  // namespace
+
+bool hides_shot_light(const Frame& frame, const Ray& ray, const HitTriangle& triangle,
+                      const AreaLightHit& light) {
+  PerLane<HitTriangle> triangles;
+  triangles.fill(triangle);
+  const SurfacePoints points = Surfaces(triangles, {widen(ray.origin), widen(ray.direction)}).point;
+  const LandingPlace place{
+      {in_lane(points.position, 0), in_lane(points.normal, 0), points.clearance[0]}, &triangle};
+  const SurfacePoint on_light = frame.lights.surface({ray.origin}, ray.direction, light).point;
+  const double height = dot(on_light.position - place.point.position, to_double(place.point.normal));
+  const Box box = frame.lights.box_of(light.emitter);
+  return (dot(ray.direction, place.point.normal) < 0 ? -height : height) >
+         rounding_between(place, to_double(max(-box.lower, box.upper)));
+}
 
 std::vector<TwinEmitter> twin_emitters(const Frame& frame, const PathRay& path, const Hit& hit,
                                        const LandingPlace& place) {

@@ -23,6 +23,10 @@ struct TwinEmitter {
   float clearance = 0;  // The least with which a ray that goes on will not meet it again.
 };
 
+// Whether one of the shot's lights lies behind a triangle by more than a rounding.
+bool hides_shot_light(const Frame& frame, const Ray& ray, const HitTriangle& triangle,
+                      const AreaLightHit& light);
+
 // The twins that shine toward the path, in an order that depends on the frame alone.
 std::vector<TwinEmitter> twin_emitters(const Frame& frame, const PathRay& path, const Hit& hit,
                                        const LandingPlace& place);

@@ -35,6 +35,16 @@ class LightsInOnePlace(FloorTest):
         once = self.irradiance(self.floor(), light(square()), spp=256)
         self.assert_mean(self.irradiance(self.floor(), light(square(), square(), square(3)), spp=256), 3 * once)
 
+    def test_a_far_camera_sees_one_in_a_wall_but_not_one_a_millimetre_behind_it(self):
+        turned = rotate(20, 1, 2, 3)
+        light = {"type": "rectangle", "center": [0, 0, 0], "edge_u": 2 * turned[:3, 2], "edge_v": 2 * turned[:3, 0], "radiance": 1}
+        view = camera((300, 1000, 0), (0, 0, 0), (0, 0, 1), turned, fov=0.04)
+        for instanced in (False, True):
+            for gap, seen in ((0, 1), (1e-3, 0)):
+                wall = Gltf().add(square(3), lambert(0), turned @ translate(0, gap, 0) @ scale(9), instanced=instanced)
+                found = self.render(wall, camera=view, lights=[light], resolution=(8, 8), spp=4)["G"]
+                numpy.testing.assert_allclose(found, seen, atol=1e-4)
+
     def test_twin_balls_and_disks_do_too(self):
         for kind in ("sphere", "disk"):
             light = {"type": kind, "center": LAMP, "radius": 0.8, "radiance": 1}

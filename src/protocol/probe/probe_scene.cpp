@@ -150,6 +150,11 @@ std::vector<Mesh> ProbeScene::meshes() const {
   all.push_back(stone(materials.size() + 3, materials[ember], covered));
   all.push_back(stone(materials.size() + 4, {"shell"},
                       covered * Transform::scale({1.00001, 1.00001, 1.00001})));
+  // A lid lies as near over one triangle of the shots' mesh light.
+  Mesh lid{.id = materials.size() + 6, .material = std::make_shared<Material>(Material{"lid"})};
+  lid.positions = {{2, 3.000005f, 3}, {3, 3.000005f, 3}, {2, 3.500005f, 4}};
+  lid.triangles = {{0, 2, 1}};
+  all.push_back(std::move(lid));
   return all;
 }
 
