@@ -16,8 +16,9 @@ ExactCorners in_world(const HitTriangle& triangle) {
   return p;
 }
 
-// How far apart rounding can put a place, and an emitter that was meant to lie in it. `reach` bounds
-// the emitter's coordinates. A shadow ray's margin is no measure of that: it grows with the ray.
+// How far apart rounding can put a place, and an emitter that was meant to lie in it. `reach`
+// bounds the emitter's coordinates. A shadow ray's margin is no measure of that: it grows with the
+// ray.
 double rounding_between(const LandingPlace& place, Vec3d reach) {
   if (place.triangle != nullptr) reach = max(reach, reach_of(in_world(*place.triangle)));
   return max<double>(max_component(reach) * 0x1p-22, place.point.clearance);
@@ -76,7 +77,8 @@ bool hides_shot_light(const Frame& frame, const Ray& ray, const HitTriangle& tri
   const LandingPlace place{
       {in_lane(points.position, 0), in_lane(points.normal, 0), points.clearance[0]}, &triangle};
   const SurfacePoint on_light = frame.lights.surface({ray.origin}, ray.direction, light).point;
-  const double height = dot(on_light.position - place.point.position, to_double(place.point.normal));
+  const double height =
+      dot(on_light.position - place.point.position, to_double(place.point.normal));
   const Box box = frame.lights.box_of(light.emitter);
   return (dot(ray.direction, place.point.normal) < 0 ? -height : height) >
          rounding_between(place, to_double(max(-box.lower, box.upper)));

@@ -10,7 +10,8 @@ constexpr Rgb kDim{0.2f, 0.3f, 0.4f};
 
 std::vector<Light> every_kind_of_light(const std::string& sky) {
   using Mapping = EnvironmentLight::Mapping;
-  const MeshShape tent{{{2, 3, 3}, {3, 3, 3}, {2, 3.5, 4}, {3, 2.5, 4}}, {{0, 1, 2}, {1, 3, 2}, {3, 2, 1}}};
+  const MeshShape tent{{{2, 3, 3}, {3, 3, 3}, {2, 3.5, 4}, {3, 2.5, 4}},
+                       {{0, 1, 2}, {1, 3, 2}, {3, 2, 1}}};
   const Matrix3d turned = Transform::rotate(40, {1, 2, 0}).linear;
   return {
       {"point", PointLight{{-2, 3, 0}, kWarm}},
