@@ -23,5 +23,9 @@ A home keeps 48 bytes for each path of an open piece, 48 more for each further l
 budget as its pixels' sums, so a clamped shot with many groups has fewer paths in flight. In a foggy room at 16 bounces, on four workers of 48 MB with no replicas,
 results took twice the bytes and the frame 12% more CPU, or 31% with 17 groups and passes. That was one run, on a busy machine. No worker passed 34 MB.
 
-**Attempts to break it.** Only by its author. 120 random scenes, all clamped, had equal bits on one machine and on farms, and 150 with no clamp had the bits of b4660598.
+**Attempts to break it.** An independent review refined 24 random clamped scenes on four workers of 48 MB, which were killed and paused in mid-frame. They had crops, panes, fog,
+every layer, up to 14 light groups and up to 20,000 samples, and pieces were stolen and retried. Each had the bits of one machine, and no worker was seen over 36 MB. Without the clamp by sample the kernel probe is
+another. The older test is as strict as it first was, and the planted loss of credit changed only in its context.
+
+In its author's own runs, 120 random scenes, all clamped, had equal bits on one machine and on farms, and 150 with no clamp had the bits of b4660598.
 In 1,130 simulations no image differed.

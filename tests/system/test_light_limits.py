@@ -35,6 +35,16 @@ class LightsInOnePlace(FloorTest):
         once = self.irradiance(self.floor(), light(square()), spp=256)
         self.assert_mean(self.irradiance(self.floor(), light(square(), square(), square(3)), spp=256), 3 * once)
 
+    def test_a_far_camera_sees_one_in_a_wall_but_not_one_a_millimetre_behind_it(self):
+        turned = rotate(20, 1, 2, 3)
+        light = {"type": "rectangle", "center": [0, 0, 0], "edge_u": 2 * turned[:3, 2], "edge_v": 2 * turned[:3, 0], "radiance": 1}
+        view = camera((300, 1000, 0), (0, 0, 0), (0, 0, 1), turned, fov=0.04)
+        for instanced in (False, True):
+            for gap, seen in ((0, 1), (1e-3, 0)):
+                wall = Gltf().add(square(3), lambert(0), turned @ translate(0, gap, 0) @ scale(9), instanced=instanced)
+                found = self.render(wall, camera=view, lights=[light], resolution=(8, 8), spp=4)["G"]
+                numpy.testing.assert_allclose(found, seen, atol=1e-4)
+
     def test_twin_balls_and_disks_do_too(self):
         for kind in ("sphere", "disk"):
             light = {"type": kind, "center": LAMP, "radius": 0.8, "radiance": 1}
@@ -130,6 +140,17 @@ class BakedEmittersInOnePlace(FloorTest):
     def test_one_that_is_clearly_behind_another_stays_hidden(self):
         scene = self.panel().add(square(), lambert(0, 4), self.WHERE @ translate(0, -1e-4, 0))
         self.assert_light(scene, lambda u, v: 1)
+
+    def test_a_far_camera_does_not_see_through_what_is_a_millimetre_before_one(self):
+        view = camera((300, 1000, 0), (0, 0, 0), (0, 0, 1), fov=0.04)
+        shot = {"camera": view, "resolution": (8, 8), "spp": 4}
+        sign = Gltf().add(square(), lambert(0, 1)).add(square(), lambert(0), translate(0, 1e-3, 0))
+        self.assertEqual(self.render(sign, **shot)["G"].max(), 0)
+        slab = Gltf().add(cube(), lambert(0, 1) | {"doubleSided": True}, scale(1, 5e-4, 1))
+        self.assert_exact(self.render(slab, **shot)["G"], 1)
+        turned = rotate(20, 1, 2, 3)
+        twins = Gltf().add(square(3), lambert(0, 1), turned).add(square(7), lambert(0, 2), turned)
+        self.assert_exact(self.render(twins, **shot)["G"], 3)
 
     def test_the_camera_sees_each_once_along_the_edges_between_triangles(self):
         view = camera((0, 1, 0), (0, 0, 0), (0, 0, 1), orthographic_height=2)
