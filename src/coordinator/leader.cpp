@@ -286,6 +286,7 @@ void Leader::review_storage() {
   rollbacks_.review();
   recall_.review();
   copier_.review();
+  renewal_.review();
   board_.review_storage();
   blob_gc_.review();
   drainer_.review();

@@ -4,6 +4,7 @@
 #include "coordinator/api/gateway_api.h"
 #include "coordinator/blobs/blob_gc.h"
 #include "coordinator/recall/record_copier.h"
+#include "coordinator/recall/renewal.h"
 #include "coordinator/scenes/rollback_detector.h"
 
 namespace ferry {
@@ -54,6 +55,7 @@ class Leader {
   RollbackDetector rollbacks_{context_};
   SceneLibrary library_;
   JobBoard board_;
+  Renewal renewal_{context_, library_, board_};
   Drainer drainer_;
   ApiHandler api_;
   GatewayApi gateways_{context_, membership_, directory_, library_, board_, api_.bakes()};

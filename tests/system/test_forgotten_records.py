@@ -1,5 +1,6 @@
 """What etcd forgets when it goes back in time comes back from the workers."""
 
+import base64
 import json
 import pathlib
 import shutil
@@ -10,6 +11,7 @@ from test_etcd_members import encode, option
 
 SMALL = ("--shot", "waterfront", "--resolution", "64x36", "--spp", 2)
 LONG = ("--shot", "waterfront", "--resolution", "64x36", "--spp", 60000)
+NEXT_JOB_IS_1999 = b"\x18\xcf\x0f"  # A field of a FarmRecord.
 EVERYTHING = {"key": encode(b"/ferry/"), "range_end": encode(b"/ferry0")}
 
 
@@ -138,6 +140,40 @@ class Restored(FarmTest):
         wait_until(lambda: all(worker["up"] for worker in self.status()["workers"]), "the workers")
         self.assertEqual(self.names(), names)
 
+    def test_a_scene_and_a_paused_job_that_outlast_their_copies_are_copied_again(self):
+        def copies():
+            folders = (pathlib.Path(worker["data_dir"], "records") for worker in workers)
+            return [copy for folder in folders for copy in folder.glob("0*")]
+
+        self.start_farm(3)
+        self.back_up()
+        self.ferry("push", self.make_harbor("old", "10MB"), "--name", "harbor")
+        paused, names = self.detach("harbor", *LONG), self.names()
+        self.ferry("pause", paused)
+
+        # As if a flood had come and gone, and left 1999 as the next job's number.
+        workers = self.farm.processes("worker")
+        nodes = self.farm.processes("coordinator") + workers
+        for node in nodes:
+            self.farm.kill(node)
+        for copy in copies():
+            copy.unlink()
+        [farm] = self.ask_etcd("range", key=encode(b"/ferry/data/farm"))["kvs"]
+        self.ask_etcd("put", key=farm["key"], value=encode(base64.b64decode(farm["value"]) + NEXT_JOB_IS_1999))
+        self.ask_etcd("deleterange", key=encode(b"/ferry/data/history"))
+        for node in nodes:
+            self.farm.restart(node)
+        last = self.detach("harbor", *SMALL)
+        self.assertEqual(last, 1999)
+        key = b"jobs/%010d" % paused
+        wait_until(lambda: any(key in copy.read_bytes() for copy in copies()), "the job's new copy")
+
+        self.restore()
+        self.await_recall()
+        self.assertEqual(self.names(), names)
+        self.assertEqual(self.states()[paused], "paused")
+        self.ferry("wait", last, "-o", "last.exr")
+
     def test_a_keeper_that_comes_back_last_undoes_no_later_change(self):
         """By then the others have dropped those changes' copies, as they do after a flood."""
         self.start_farm(3)
@@ -146,8 +182,8 @@ class Restored(FarmTest):
         self.ferry("push", self.make_harbor("lost", "11MB"), "--name", "lost")
         self.ferry("push", "./lost", "--name", "harbor")
         expired, resumed = self.detach("lost", *SMALL), self.detach("./old", *LONG)
-        self.ferry("pause", resumed)
         self.ferry("wait", expired, "-o", "expired.exr")
+        self.ferry("pause", resumed)
         *others, late = self.farm.processes("worker")
         self.restore(stopped=[late])
         self.await_recall()

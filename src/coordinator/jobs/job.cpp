@@ -337,6 +337,10 @@ void Job::change(const pb::JobChange& change) {
   save(std::nullopt);
 }
 
+void Job::restate() {
+  if (!is_ending()) save(std::nullopt);
+}
+
 // A job whose shot or image cannot be found is paused, to make way for others.
 void Job::notice_missing_blobs() {
   if (missing_blob_ && !directory_.holders(*missing_blob_).empty()) missing_blob_.reset();

@@ -96,6 +96,8 @@ class Job {
   void set_next_try(uint32_t number) { next_try_ = number; }
   // Pauses, resumes or reprioritises the job. Throws Conflict if the change's version is stale.
   void change(const pb::JobChange& change);
+  // Writes its record again, unless it is ending.
+  void restate();
 
   JobId id() const { return id_; }
   const pb::JobRecord& record() const { return record_; }

@@ -61,6 +61,8 @@ class HeldScene {
   // Writes it though it has not changed, which outweighs any removal that etcd has forgotten.
   void restate_standing(Election::Writes& writes) const;
   pb::SceneStanding standing() const;
+  // The caller must write it.
+  Election::Writes record_to_save();
 
   // A job keeps its scene on the farm, from before it is recorded until it expires.
   void pin(uint32_t job) {
@@ -122,7 +124,6 @@ class HeldScene {
   void review_assignees();
   void note_forgotten_holders();
   void publish_servers();
-  Election::Writes record_to_save();
   void save();
   pb::ScenePlan plan_for(WorkerNumber worker) const;
   bool is_too_large_for(WorkerNumber worker) const;

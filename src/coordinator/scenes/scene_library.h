@@ -33,6 +33,7 @@ class SceneLibrary {
   HeldScene& find_kept(const std::string& id);
   // Returns nothing if the text is no name.
   std::optional<std::string> id_named(const std::string& text) const;
+  const NameTable& names() const { return names_; }
   bool has_name(const std::string& name) const { return names_.find(name) != nullptr; }
   std::vector<std::string> names_of(const std::string& id) const { return names_.of(id); }
   pb::SceneInfo info(const HeldScene& scene) const;

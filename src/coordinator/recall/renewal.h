@@ -1,0 +1,30 @@
+#pragma once
+
+#include "coordinator/board/job_board.h"
+
+namespace ferry {
+
+// Workers keep only their latest copies, and a scene or a paused job may outlast any number of
+// jobs. So every so many jobs, these are written again as they are, which has them copied again.
+class Renewal {
+ public:
+  static constexpr uint32_t kPeriodInJobs = 2000;
+
+  Renewal(LeaderContext& context, SceneLibrary& library, JobBoard& board)
+      : context_(context), library_(library), board_(board) {}
+
+  // Call it once a tick.
+  void review();
+
+ private:
+  void renew_scenes();
+  void renew_scene(const std::string& id);
+  void renew_jobs();
+
+  LeaderContext& context_;
+  SceneLibrary& library_;
+  JobBoard& board_;
+  uint32_t period_ = context_.farm.next_job() / kPeriodInJobs;
+};
+
+}  // namespace ferry
