@@ -40,6 +40,7 @@ BY_NAME = "runs only when it is named"
 IN_MEMORY = "moves a disk into memory, which does not go with --caps or --volumes"
 VOLUMES = "needs --volumes"
 CLOCKS = "needs --clocks"
+ROOMY = "needs more room for jobs than --limits may leave"
 OTHER_BUILD = "needs --other-ferry"
 
 

@@ -3,7 +3,7 @@
 import pathlib
 import time
 
-from faults import ALONE, BY_NAME, FAULTS, fault
+from faults import ALONE, BY_NAME, FAULTS, ROOMY, fault
 from load import eventually
 from nodes import replace_contents
 from workload import MAIN_SCENE, SPECKS
@@ -25,7 +25,7 @@ def timed_election(nemesis, leader):
     yield
 
 
-@fault(("worker",), ALONE, BY_NAME)
+@fault(("worker",), ROOMY, ALONE, BY_NAME)
 def idle(nemesis, _):
     """The artists go home, and tiny frames are rendered one after another."""
     studio = nemesis.studio

@@ -14,7 +14,7 @@ import time
 from archive import archive
 from check import check
 from faults import ALONE, BY_NAME, CLOCKS, FAULTS, IN_MEMORY, ISOLATED, MIRRORED, OTHER_BUILD, VOLUMES
-from faults import fault
+from faults import ROOMY, fault
 from load import Load, names_of, settle
 from mirror import can_mirror
 from nemesis import Nemesis
@@ -45,6 +45,7 @@ def obstacle(name, options):
         IN_MEMORY: not (options.caps or options.volumes),
         VOLUMES: options.volumes,
         CLOCKS: options.clocks,
+        ROOMY: not options.limits,
         OTHER_BUILD: options.other_ferry,
     }
     traits = FAULTS[name.split(":")[0]].traits
