@@ -24,6 +24,7 @@ import uuid
 # A frozen coordinator is soon passed over, and yet a leader with a slow disk is heard in the end.
 _FIRST_TIMEOUT = 2
 _LAST_TIMEOUT = 40
+_GRACE = 28  # How much longer than its patience a call waits for an answer.
 _RETRY_SECONDS = 0.25
 _POLL_SECONDS = 0.5
 _API_VERSION = "2"
@@ -134,7 +135,8 @@ class Farm:
         deadline = time.monotonic() + (self.patience if patience is None else patience)
         timeouts, troubles = {}, {}
         for tries, url in enumerate(self._candidates(troubles), 1):
-            timeout, asked = timeouts.get(url, _FIRST_TIMEOUT), time.monotonic()
+            asked = time.monotonic()
+            timeout = min(timeouts.get(url, _FIRST_TIMEOUT), max(deadline - asked, 0) + _GRACE)
             code, answer = self._exchange(url, method, path, body, timeout)
             if code != http.HTTPStatus.SERVICE_UNAVAILABLE:
                 self._leader = url

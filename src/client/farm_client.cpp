@@ -87,13 +87,13 @@ pb::ApiResponse FarmClient::ask_the_leader(const pb::ApiRequest& request) {
   const Clock::time_point start = Clock::now();
   std::set<std::string> troubles;
   for (size_t tries = 1;; ++tries) {
-    pb::ApiResponse response = ask_once(request);
+    pb::ApiResponse response = ask_once(request, time_to_answer(Clock::now() - start));
     if (response.status() != pb::ApiResponse::UNAVAILABLE) return response;
     if (troubles.size() > 2 * options_.farm.coordinators.size()) troubles.clear();
     troubles.insert(response.message());
-    if (tries <= options_.farm.coordinators.size()) continue;
-
     const Seconds waited = Clock::now() - start;
+    if (tries <= options_.farm.coordinators.size() && time_to_answer(waited) > 0s) continue;
+
     const std::string trouble =
         fmt::format("the farm has not answered for {} ({})", format_duration(waited.count()),
                     fmt::join(troubles, "; "));
@@ -101,6 +101,12 @@ pb::ApiResponse FarmClient::ask_the_leader(const pb::ApiRequest& request) {
     if (waited > kSilentTrouble) report_trouble(trouble);
     std::this_thread::sleep_for(kRetryPause + std::min<Seconds>(waited / 50, 1s));
   }
+}
+
+std::chrono::milliseconds FarmClient::time_to_answer(Seconds waited) const {
+  if (!options_.patience) return kAnswerTimeout;
+  const Seconds left = *options_.patience + options_.grace - waited;
+  return std::chrono::ceil<std::chrono::milliseconds>(std::min<Seconds>(left, kAnswerTimeout));
 }
 
 FarmClient::Connection FarmClient::connect(const std::string& url) const {
@@ -165,17 +171,17 @@ bool FarmClient::open_connections(const std::string& url) {
 // answer only while the coordinator shows, on another connection, that it still leads. For a
 // gateway, any answer to the probe is enough.
 pb::ApiResponse FarmClient::exchange_while_alive(WebClient& connection, const std::string& url,
-                                                 const pb::ApiRequest& request) try {
+                                                 const pb::ApiRequest& request, std::chrono::milliseconds timeout) try {
   if (is_suspect(url) && probe(url, kGlanceTimeout) == Presence::kSilent)
     return api_refusal(pb::ApiResponse::UNAVAILABLE, "it does not answer");
   auto answer =
-      std::async(std::launch::async, [&] { return exchange(connection, request, kAnswerTimeout); });
-  const std::chrono::milliseconds timeout =
+      std::async(std::launch::async, [&] { return exchange(connection, request, timeout); });
+  const std::chrono::milliseconds probe_timeout =
       request.has_watch() || request.has_pixels() ? kShortProbeTimeout : kProbeTimeout;
   const bool any_can_answer = is_for_a_gateway(request) || request.has_coordinator();
   const Presence needed = any_can_answer ? Presence::kStandsBy : Presence::kLeads;
   while (answer.wait_for(kProbeInterval) != std::future_status::ready) {
-    if (probe(url, timeout) >= needed) continue;
+    if (probe(url, probe_timeout) >= needed) continue;
     suspect(url);
     connection.abort();
     break;
@@ -195,17 +201,21 @@ bool FarmClient::is_suspect(const std::string& url) {
   return suspect_until_.contains(url) && Clock::now() < suspect_until_[url];
 }
 
-// A gateway that fails may only be cut off from the worker, so the others are tried too.
 pb::ApiResponse FarmClient::ask_once(const pb::ApiRequest& request) {
-  if (!is_for_a_gateway(request)) return ask_at(presumed_leader(), request);
+  return ask_once(request, time_to_answer({}));
+}
+
+// A gateway that fails may only be cut off from the worker, so the others are tried too.
+pb::ApiResponse FarmClient::ask_once(const pb::ApiRequest& request, std::chrono::milliseconds timeout) {
+  if (!is_for_a_gateway(request)) return ask_at(presumed_leader(), request, timeout);
   std::set<std::string> tried{gateways_.acquire(presumed_leader())};
-  pb::ApiResponse first = ask_at(*tried.begin(), request);
+  pb::ApiResponse first = ask_at(*tried.begin(), request, timeout);
   if (first.status() != pb::ApiResponse::FAILED &&
       first.status() != pb::ApiResponse::REFUSED_FOR_NOW)
     return first;
   while (const std::optional<std::string> url =
              gateways_.acquire_another(presumed_leader(), tried)) {
-    pb::ApiResponse response = ask_at(*url, request);
+    pb::ApiResponse response = ask_at(*url, request, timeout);
     if (response.status() == pb::ApiResponse::OK) {
       for (const std::string& failed : tried) gateways_.shun(failed);
       return response;
@@ -215,10 +225,10 @@ pb::ApiResponse FarmClient::ask_once(const pb::ApiRequest& request) {
   return first;
 }
 
-pb::ApiResponse FarmClient::ask_at(const std::string& url, const pb::ApiRequest& request) {
+pb::ApiResponse FarmClient::ask_at(const std::string& url, const pb::ApiRequest& request, std::chrono::milliseconds timeout) {
   const bool is_bulk = is_for_a_gateway(request);
   Connection connection = take_connection(url);
-  pb::ApiResponse response = exchange_while_alive(*connection, url, request);
+  pb::ApiResponse response = exchange_while_alive(*connection, url, request, timeout);
   if (is_bulk) gateways_.release(url, response.status() == pb::ApiResponse::UNAVAILABLE);
   if (response.status() == pb::ApiResponse::UNAVAILABLE) {
     response.set_message(url + ": " + response.message());

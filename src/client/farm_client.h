@@ -36,6 +36,8 @@ class FarmClient {
     std::optional<Seconds> patience;  // How long a call goes on trying; by default, for ever.
     // Told now and then why a call is taking long.
     std::function<void(const std::string&)> on_trouble = [](const std::string&) {};
+    // How much longer than its patience a call waits for a coordinator that is alive but late.
+    Seconds grace{28};
   };
 
   // Throws BadInput if the farm's address makes no sense.
@@ -66,7 +68,10 @@ class FarmClient {
   using Presence = CoordinatorProbe::Presence;
 
   pb::ApiResponse ask_the_leader(const pb::ApiRequest& request);
-  pb::ApiResponse ask_at(const std::string& url, const pb::ApiRequest& request);
+  std::chrono::milliseconds time_to_answer(Seconds waited) const;
+  pb::ApiResponse ask_once(const pb::ApiRequest& request, std::chrono::milliseconds timeout);
+  pb::ApiResponse ask_at(const std::string& url, const pb::ApiRequest& request,
+                         std::chrono::milliseconds timeout);
   Connection connect(const std::string& url) const;
   // Throws Failure if no answer comes.
   pb::ApiResponse exchange(WebClient& connection, const pb::ApiRequest& request,
@@ -76,7 +81,8 @@ class FarmClient {
   Presence probe(const std::string& url, std::chrono::milliseconds timeout);
   bool open_connections(const std::string& url);
   pb::ApiResponse exchange_while_alive(WebClient& connection, const std::string& url,
-                                       const pb::ApiRequest& request);
+                                       const pb::ApiRequest& request,
+                                       std::chrono::milliseconds timeout);
   void suspect(const std::string& url);
   bool is_suspect(const std::string& url);
   std::string presumed_leader();

@@ -167,6 +167,25 @@ TEST(FarmClient, LearnsToWaitForALeaderThatIsSlowAtEverything) {
   EXPECT_EQ(ask_for_job(farm), 7);
 }
 
+TEST(FarmClient, GivesUpOnALeaderThatAnswersOnlyItsProbes) {
+  using namespace std::chrono_literals;
+  FakeCoordinator leader([tries = 0](const pb::ApiRequest& request) mutable {
+    return request.has_leader() || ++tries > 1 ? std::optional(lead(request)) : std::nullopt;
+  });
+  FarmClient farm({.farm = {{leader.url()}}, .patience = 500ms, .grace = 1s});
+  EXPECT_THROW(ask_for_job(farm), RefusedForNow);
+}
+
+TEST(FarmClient, WaitsPastItsPatienceForALeaderThatIsOnlyLate) {
+  using namespace std::chrono_literals;
+  FakeCoordinator leader([](const pb::ApiRequest& request) {
+    std::this_thread::sleep_for(300ms);
+    return lead(request);
+  });
+  FarmClient farm({.farm = {{leader.url()}}, .patience = 0s});
+  EXPECT_EQ(ask_for_job(farm), 7);
+}
+
 TEST(FarmClient, ItsThreadsShareOneProbe) {
   FakeCoordinator frozen([](const pb::ApiRequest&) { return std::nullopt; });
   FarmClient farm({{{frozen.url()}}});

@@ -1,8 +1,10 @@
 #include <gmock/gmock.h>
+#include <linux/filter.h>
 
 #include <asio/ip/tcp.hpp>
 #include <asio/read_until.hpp>
 #include <asio/write.hpp>
+#include <filesystem>
 #include <future>
 
 #include "base/error.h"
@@ -17,6 +19,27 @@ using ::testing::HasSubstr;
 using ::testing::ThrowsMessage;
 
 constexpr WebClient::Timeouts kPatient{1min, 1min};
+
+int other_end_of(const tcp::socket& socket) {
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(entry.path().filename());
+    tcp::endpoint local;
+    auto bytes = static_cast<socklen_t>(local.capacity());
+    if (getsockname(descriptor, local.data(), &bytes) == 0 && local == socket.remote_endpoint())
+      return descriptor;
+  }
+  return -1;
+}
+
+void reset_unheard(tcp::socket& socket) {
+  const int peer = other_end_of(socket);
+  sock_filter drop_all{BPF_RET | BPF_K};
+  const sock_fprog filter{1, &drop_all};
+  ASSERT_EQ(setsockopt(peer, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)), 0);
+  socket.set_option(tcp::socket::linger(true, 0));
+  socket.close();
+  setsockopt(peer, SOL_SOCKET, SO_DETACH_FILTER, &filter, sizeof(filter));
+}
 
 // The test itself plays the server, byte by byte, while the client runs on another thread.
 class WebClientTest : public ::testing::Test {
@@ -86,6 +109,15 @@ TEST_F(WebClientTest, ASilentServerTimesOutOrIsAborted) {
   answer(socket, "");
   client_.abort();
   EXPECT_THROW(response.get(), Failure);
+}
+
+TEST_F(WebClientTest, NoticesThatTheServerHasForgottenItsConnection) {
+  auto response = get({1min, 1h});
+  tcp::socket socket = acceptor_.accept();
+  answer(socket, "HTTP/1.1 ");  // This acknowledges the request, so it is not sent again.
+  reset_unheard(socket);
+  EXPECT_EQ(response.wait_for(20s), std::future_status::ready);
+  client_.abort();
 }
 
 TEST_F(WebClientTest, SaysThatItCannotConnect) {

@@ -141,6 +141,23 @@ class Client(PipelineTest):
         self.ferry("token", "revoke", "ann", "--secrets", secrets)
         self.assertRaisesRegex(ferry.BadInput, "revoked", ann.status)
 
+    def test_silence_ends_a_call_within_half_a_minute_of_its_patience(self):
+        file = self.write("farm.json", json.dumps({"coordinators": ["http://127.0.0.1:1"]}))
+        spent = []
+
+        def time_out(url, method, path, body, timeout):
+            spent.append(timeout)
+            return 503, {}
+
+        clock = unittest.mock.Mock(monotonic=lambda: sum(spent), sleep=spent.append)
+        with unittest.mock.patch.object(ferry, "time", clock):
+            for patience in range(120):
+                spent.clear()
+                farm = self.connect(file, patience)
+                farm._exchange = time_out
+                self.assertRaises(ferry.RefusedForNow, farm.status)
+                self.assertTrue(patience < sum(spent) <= patience + 30, (patience, sum(spent)))
+
 
 class ClientUnderFaults(PipelineTest):
     def test_leaders_die_and_freeze_among_submits(self):

@@ -23,6 +23,10 @@ using Timeout = std::chrono::microseconds;
 constexpr auto kAbortCheckPeriod = 50ms;
 constexpr uint64_t kMaxResponseBytes = 4 * kGigabyte;
 constexpr const char* kNoAnswer = "it does not answer";
+// A server that has forgotten a connection answers a keepalive with a reset. One that is only
+// silent is left to the caller's timeouts.
+constexpr int kKeepaliveSeconds = 2;
+constexpr int kMostKeepalives = 127;
 
 std::string scheme_for(const std::optional<Tls>& tls) { return tls ? "https://" : "http://"; }
 
@@ -110,9 +114,16 @@ class WebClient::Connection {
   }
 
  private:
+  void set_option(int level, int option, int value) const {
+    setsockopt(socket_, level, option, &value, sizeof(value));
+  }
+
   bool connect(const addrinfo& address, Timeout timeout) {
-    const int on = 1;
-    setsockopt(socket_, IPPROTO_TCP, TCP_NODELAY, &on, sizeof(on));
+    set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+    set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+    set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveSeconds);
+    set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveSeconds);
+    set_option(IPPROTO_TCP, TCP_KEEPCNT, kMostKeepalives);
     if (::connect(socket_, address.ai_addr, address.ai_addrlen) != 0 && errno != EINPROGRESS)
       return false;
     int error = 0;
