@@ -22,6 +22,7 @@ constexpr Duration kLongestStall = 120s;
 constexpr Duration kTimeToFinish = 120s;
 constexpr Duration kTimeToFinishInTinyWindows = 1200s;
 constexpr uint64_t kRayBytesPerCredit = 16;  // A small home's window has this much memory for each.
+constexpr int kSlackOverWindows = 4;  // Windows are seldom full, and scenes wait for their turns.
 constexpr Duration kTimeToRepair = 180s;
 constexpr uint32_t kOrdersInAFlood = 20;
 
@@ -160,11 +161,11 @@ class Simulation {
     return time;
   }
 
-  // The one worker of the rivals can have only a few dozen paths in flight, so a big order takes
-  // longer than the usual time even if nothing is wasted. It has the time for a window of rays in
-  // each turn, but only while it has thrown away no more than a fifth of its work.
-  Duration time_for_a_lone_window(uint64_t rays_at_healing) {
-    if (!scenario_.has_rivals) return {};
+  // The one worker of the rivals can have only a few dozen paths in flight, so their time is set by
+  // how many windows of rays the orders take. For most orders that is far less than the usual time.
+  // Others may pass the usual time, but not that of their windows alone, and only while no more
+  // than a fifth of the work has been thrown away.
+  Duration time_for_rivals(uint64_t rays_at_healing) {
     const uint64_t window = MemoryBudget(scenario_.memory, 1).rays / kRayBytesPerCredit;
     uint64_t needed = 0;
     uint64_t credit = 0;
@@ -173,11 +174,12 @@ class Simulation {
       needed += rays;
       credit += rays * path_credit(0, order.shot);
     }
-    if (4 * (all_rays_traced() - rays_at_healing) > 5 * needed) return {};
     // A lost worker may be replaced by two, and rays then wait for a turn on each.
     const uint64_t turns = credit / window * farm_.remaining(Machine::Role::kWorker).size();
-    return std::min<Duration>(scenario_.compute_time * static_cast<int64_t>(turns),
-                              kTimeToFinishInTinyWindows);
+    const Duration windows = scenario_.compute_time * static_cast<int64_t>(turns);
+    const Duration usual = std::min(time_to_finish(), kTimeToFinish + kSlackOverWindows * windows);
+    if (4 * (all_rays_traced() - rays_at_healing) > 5 * needed) return usual;
+    return std::max(usual, std::min(windows, kTimeToFinishInTinyWindows));
   }
 
   uint64_t all_rays_traced() const {
@@ -191,8 +193,8 @@ class Simulation {
     const Time healed = timeline_.now();
     const uint64_t rays_at_healing = all_rays_traced();
     while (!unsatisfied_artist().empty()) {
-      if (timeline_.now() - healed > time_to_finish() &&
-          timeline_.now() - healed > time_for_a_lone_window(rays_at_healing)) {
+      if (timeline_.now() - healed >
+          (scenario_.has_rivals ? time_for_rivals(rays_at_healing) : time_to_finish())) {
         throw Violation("after {:.0f} s of work, {}", seconds(timeline_.now() - healed),
                         unsatisfied_artist());
       }
