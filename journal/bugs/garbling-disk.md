@@ -17,4 +17,4 @@ simulator has the fault `garbling-disk`.
 blobs were read back already.
 
 **Attempts to break it.** An independent review read the change, ran the reproduction again and swept the simulator with this fault,
-and found nothing.
+and found nothing. A later sweep found that [a garbled file could come back after a power loss](garbled-file-comes-back.md), which is fixed.

@@ -184,10 +184,10 @@ void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, By
       if (names.former_id == id) throw BadInput("{} is not named by its SHA-256", name_of(id));
       throw BadInput("{} arrived damaged or incomplete", name_of(id));
     }
+    if (offset == 0) disk_.verify(partial, 0, chunk);
     is_alias = names.id != id;
     unlist_alias_of(id);
     disk_.commit(partial, final_name(id));
-    if (offset == 0) disk_.verify(final_name(id), 0, chunk);
   } catch (const Failure&) {
     ++write_failures_;
     disk_.remove(partial);

@@ -10,6 +10,7 @@ namespace ferry {
 void Disk::verify(const std::string& name, uint64_t offset, ByteView written) {
   Bytes piece;
   try {
+    flush(name);
     for (size_t done = 0; done < written.size(); done += piece.size()) {
       piece.resize(std::min<size_t>(kMegabyte, written.size() - done));
       read_at(name, offset + done, piece);

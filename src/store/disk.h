@@ -40,8 +40,8 @@ class Disk {
   virtual void write_at(const std::string& name, uint64_t offset, ByteView bytes) = 0;
   // Syncs a file and renames it. Once this returns, both survive a power loss.
   virtual void commit(const std::string& from, const std::string& to) = 0;
-  // Throws Failure unless the file has these bytes, which were just written to it. The file is then
-  // removed, so that a disk that garbles its writes is never thought to have a copy.
+  // Throws Failure, and removes the file, unless the device has these bytes, which were just written
+  // to it. Call it before `commit`, so that no crash can leave a garbled file that counts as a copy.
   void verify(const std::string& name, uint64_t offset, ByteView written);
   // Never throws. A power loss may bring the file back.
   virtual void remove(const std::string& name) = 0;
@@ -53,6 +53,10 @@ class Disk {
   // The longest that a call in progress has gone without an answer from the device; a big transfer
   // is answered once a megabyte. This is the one call that never blocks.
   virtual std::chrono::microseconds longest_wait() const = 0;
+
+ private:
+  // Makes the next read of the file come from the device, and not from a cache.
+  virtual void flush(const std::string& /*name*/) {}
 };
 
 }  // namespace ferry

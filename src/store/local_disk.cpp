@@ -160,6 +160,11 @@ void LocalDisk::write_at(const std::string& name, uint64_t offset, ByteView byte
   }
 }
 
+void LocalDisk::flush(const std::string& name) {
+  const CallTimer::Call call(timer_);
+  flush_and_drop(open_file(root_ / name, O_WRONLY));
+}
+
 void LocalDisk::commit(const std::string& from, const std::string& to) {
   CallTimer::Call call(timer_);
   const fs::path source = root_ / from;

@@ -27,6 +27,7 @@ class LocalDisk final : public Disk {
   std::chrono::microseconds longest_wait() const override { return timer_.longest_wait(); }
 
  private:
+  void flush(const std::string& name) override;
   // The path of a file whose folder is there, and will be after a power loss.
   std::filesystem::path prepare(const std::string& name);
 

@@ -168,8 +168,8 @@ void TileStore::write_next() {
     for (const auto& entry : batch) append(content, *entry.second);
     disk.remove(kDraft);
     disk.write_at(kDraft, 0, content);
+    disk.verify(kDraft, 0, content);
     disk.commit(kDraft, file_name(file));
-    disk.verify(file_name(file), 0, content);
     return true;
   };
   runtime_.offload(Runtime::Pool::kDisk, write, [this, file, batch](const Result<bool>& result) {

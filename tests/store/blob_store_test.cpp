@@ -267,5 +267,11 @@ TEST_F(BlobStoreTest, WhatTheDiskGarblesIsNotListedAndCountsAsAFailure) {
   EXPECT_TRUE(disk.list("blobs").empty());
 }
 
+TEST_F(BlobStoreTest, WhatTheDiskGarbledIsNotListedAfterAPowerLoss) {
+  disk.garbles_writes = disk.forgets_removals = true;
+  EXPECT_THROW(store.put(blob), Failure);
+  EXPECT_FALSE(BlobStore(disk).has(id));
+}
+
 }  // namespace
 }  // namespace ferry::testing

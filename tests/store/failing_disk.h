@@ -12,6 +12,7 @@ class FailingDisk final : public Disk {
   std::set<std::string> unreadable;
   bool refuses_commits = false;
   bool garbles_writes = false;
+  bool forgets_removals = false;  // As it may in a power loss.
 
   void flip_bit(const std::string& name, uint64_t offset) {
     uint8_t byte = 0;
@@ -34,7 +35,9 @@ class FailingDisk final : public Disk {
     if (refuses_commits) throw Failure("{}: cannot sync", from);
     disk_.commit(from, to);
   }
-  void remove(const std::string& name) override { disk_.remove(name); }
+  void remove(const std::string& name) override {
+    if (!forgets_removals) disk_.remove(name);
+  }
   Space space() const override { return disk_.space(); }
   std::chrono::microseconds longest_wait() const override { return disk_.longest_wait(); }
 

@@ -87,6 +87,13 @@ TEST_F(TileStoreTest, AStateCountsAsKeptOnlyOnceSyncedAndThenSurvivesARestart) {
   EXPECT_EQ(store->highest(kJob, 4), 0);
 }
 
+TEST_F(TileStoreTest, AStateThatTheDiskGarbledIsNotKeptAfterAPowerLoss) {
+  disk.garbles_writes = disk.forgets_removals = true;
+  keep({{kJob, 3, 16}});
+  store.emplace(runtime, disk, [](uint64_t) {});
+  EXPECT_TRUE(store->synced(kJob).empty());
+}
+
 TEST_F(TileStoreTest, ManyStatesShareASyncAndAFileGoesWithItsLastState) {
   Names names;
   for (uint32_t i = 0; i < 600; ++i) names.push_back({kJob + i % 2, i / 4, 1 + i / 2 % 2});

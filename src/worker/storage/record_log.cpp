@@ -101,8 +101,8 @@ void RecordLog::write_next() {
         *free_bytes = disk.space().free_bytes;
         disk.remove(kDraft);
         disk.write_at(kDraft, 0, *bytes);
+        disk.verify(kDraft, 0, *bytes);
         disk.commit(kDraft, name);
-        disk.verify(name, 0, *bytes);
       },
       [this, file, free_bytes, waiters = std::exchange(waiters_, {})](const std::string& error) {
         is_writing_ = false;

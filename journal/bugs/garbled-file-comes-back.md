@@ -1,0 +1,19 @@
+# A file that had failed its check came back after a power loss, and counted as a copy
+
+**Status:** fixed. **Kind:** lost data. **Reproductions:** `ferry_simulator --rivals --seed 7301926`, at an earlier commit.
+
+**How it showed.** In one of 1,600 seeds, a job was acknowledged though the only copy of its shot was garbled. On a larger farm it would
+have had one sound copy, until the scrub reached the other.
+
+**Cause.** [The check of what a disk has written](garbling-disk.md) came after the file had been given its name. A file that failed was
+removed, but a removal is not synced. So a power loss brought it back, as would a crash just before the check, and a worker that starts
+lists every file that has a name.
+
+**Fix.** A blob, a file of tile states or a file of records is flushed and read back while it is still a draft. Only then is it named.
+
+**Test.** `store.BlobStoreTest.WhatTheDiskGarbledIsNotListedAfterAPowerLoss` and
+`store.TileStoreTest.AStateThatTheDiskGarbledIsNotKeptAfterAPowerLoss`, which were seen to fail without the fix.
+
+**Cost.** A file of under 256 KB makes one more trip to the disk, since its data is written before its sync.
+
+**Attempts to break it.** None yet.
