@@ -14,4 +14,6 @@ state. So was the refusal of solids that lie too deep.
 
 **Cost.** Such a job is refused about 6 s later.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review gave five real workers a frame that was too bright everywhere, one with a single bright
+speck, and one with solids that lay too deep, each alone and beside an endless job. All six were refused with their reasons, in 7 to 10 s,
+and no worker was left in trouble.

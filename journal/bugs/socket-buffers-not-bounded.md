@@ -24,4 +24,8 @@ One run of each on a busy machine, with a harbor of 200 MB, showed no stalls and
 push took 6.8 s and a frame 24.5 s, against 8.5 and 40.8 before. On 8 of 128 MB they took 3.6 and 9.8 s, against 4.0 and 7.8, in 2.5 times as
 many packets. Links to workers of 16 GB keep their large windows.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review pushed and rendered a harbor of 60 MB on farms with secrets, through a relay that
+delayed and dropped packets: 6 and 40 small workers, MTUs of 1,500 to 65,535, round trips of 0.5 to 5 ms, and losses of up to 5%. Every image was
+right, no link timed out, and the kernel dropped nothing for lack of room. On 6 workers a push took 1.2 to 1.4 times as long as at b4660598,
+and a frame 1.3 to 1.9 times, in one run of each on a busy machine. On 40 neither was slower. The test that lost its mark of a known bug asserts
+the same bound as before.

@@ -13,4 +13,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the record's other counts and sets, and found each checked before its use. It ran no fuzzer.

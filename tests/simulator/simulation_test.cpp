@@ -127,7 +127,7 @@ TEST(Simulation, TakesScenesInTurnsWhenTheyDoNotFit) {
 }
 
 TEST(Simulation, FinishesLargeOrdersInTimeOnOneSmallWorker) {
-  for (const uint64_t seed : {110038, 120040})
+  for (const uint64_t seed : {110038, 120040, 7300393})
     expect_promises_kept({.seed = seed, .rivals = true}, 1, {kTurn});
 }
 
