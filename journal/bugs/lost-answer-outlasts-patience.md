@@ -14,7 +14,8 @@ Keepalives that go unanswered end nothing for four minutes, so a slow or lossy p
 
 **Test.** `net.WebClientTest.NoticesThatTheServerHasForgottenItsConnection`, `client.FarmClient.GivesUpOnALeaderThatAnswersOnlyItsProbes`,
 and `test_silence_ends_a_call_within_half_a_minute_of_its_patience` in `system.pipeline.Client`. All were seen to fail without their fixes.
-`client.FarmClient.WaitsPastItsPatienceForALeaderThatIsOnlyLate` shows that a short patience does not cut a slow answer off.
+`client.FarmClient.WaitsPastItsPatienceForALeaderThatIsOnlyLate` shows that a short patience does not cut a slow answer off. On a real farm,
+with one answer reset by a firewall, `ferry status --patience 3` took 2 s, where it had taken 40.
 
 **Cost.** Two small packets every 2 s on an idle connection. With a patience under 12 s, a late answer is waited for less than the 40 s
 that it was.

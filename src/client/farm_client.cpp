@@ -171,7 +171,8 @@ bool FarmClient::open_connections(const std::string& url) {
 // answer only while the coordinator shows, on another connection, that it still leads. For a
 // gateway, any answer to the probe is enough.
 pb::ApiResponse FarmClient::exchange_while_alive(WebClient& connection, const std::string& url,
-                                                 const pb::ApiRequest& request, std::chrono::milliseconds timeout) try {
+                                                 const pb::ApiRequest& request,
+                                                 std::chrono::milliseconds timeout) try {
   if (is_suspect(url) && probe(url, kGlanceTimeout) == Presence::kSilent)
     return api_refusal(pb::ApiResponse::UNAVAILABLE, "it does not answer");
   auto answer =
@@ -206,7 +207,8 @@ pb::ApiResponse FarmClient::ask_once(const pb::ApiRequest& request) {
 }
 
 // A gateway that fails may only be cut off from the worker, so the others are tried too.
-pb::ApiResponse FarmClient::ask_once(const pb::ApiRequest& request, std::chrono::milliseconds timeout) {
+pb::ApiResponse FarmClient::ask_once(const pb::ApiRequest& request,
+                                     std::chrono::milliseconds timeout) {
   if (!is_for_a_gateway(request)) return ask_at(presumed_leader(), request, timeout);
   std::set<std::string> tried{gateways_.acquire(presumed_leader())};
   pb::ApiResponse first = ask_at(*tried.begin(), request, timeout);
@@ -225,7 +227,8 @@ pb::ApiResponse FarmClient::ask_once(const pb::ApiRequest& request, std::chrono:
   return first;
 }
 
-pb::ApiResponse FarmClient::ask_at(const std::string& url, const pb::ApiRequest& request, std::chrono::milliseconds timeout) {
+pb::ApiResponse FarmClient::ask_at(const std::string& url, const pb::ApiRequest& request,
+                                   std::chrono::milliseconds timeout) {
   const bool is_bulk = is_for_a_gateway(request);
   Connection connection = take_connection(url);
   pb::ApiResponse response = exchange_while_alive(*connection, url, request, timeout);

@@ -40,8 +40,8 @@ class Disk {
   virtual void write_at(const std::string& name, uint64_t offset, ByteView bytes) = 0;
   // Syncs a file and renames it. Once this returns, both survive a power loss.
   virtual void commit(const std::string& from, const std::string& to) = 0;
-  // Throws Failure, and removes the file, unless the device has these bytes, which were just written
-  // to it. Call it before `commit`, so that no crash can leave a garbled file that counts as a copy.
+  // Throws Failure, and removes the file, unless the device has these bytes, just written to it.
+  // Call it before `commit`, so that no crash can leave a garbled file that counts as a copy.
   void verify(const std::string& name, uint64_t offset, ByteView written);
   // Never throws. A power loss may bring the file back.
   virtual void remove(const std::string& name) = 0;
