@@ -15,6 +15,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The seal took a disk that had gone back in time for a good one](etcd-seal-misses-rollbacks.md)
 - [A member whose store was damaged while it ran gave wrong records](etcd-store-damaged-while-running.md)
 - [`farm up --dir` cut a user's logs](farm-up-cuts-user-logs.md): `client/farm-up-cuts-user-logs`
+- [A file that had failed its check came back after a power loss, and counted as a copy](garbled-file-comes-back.md)
 - [The last resort made three etcd clusters](last-resort-splits-etcd.md): `operator/last-resort-splits-etcd`
 - [`ferry live` dropped the page's changes at an editor's save](live-drops-page-changes.md): `client/live-drops-page-changes`
 - [`ferry live` overwrote the last session's unsaved changes](live-overwrites-unsaved.md): `client/live-overwrites-unsaved`, `promises/live-overwrites-unsaved`
@@ -48,6 +49,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Dim lights in Blender's glTF files were 683 times too bright](dim-blender-lights.md): `import/dim-blender-lights`
 - [The doctor called an etcd member down just after `ferry farm up`](doctor-after-farm-up.md)
 - [The doctor blamed a sound standby for a frozen etcd member](doctor-blames-standby.md)
+- [A far camera saw a glowing surface through what covered it](far-camera-sees-through-covers.md)
 - [A ray inside five solids forgot one](fifth-solid-is-forgotten.md)
 - [Light of over 1e15 from a baked emitter, a sky's texel or a very near lamp was cut](film-cuts-baked-emitters.md)
 - [The film cut a contribution of over 1e15 if its source was under 1e9](film-cuts-fireflies.md)
@@ -80,6 +82,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Curves with too few points were dropped or shortened](short-curves-vanish.md): `import/short-curves-vanish`
 - [A lamp shone through a near shade, and very bright light was cut](silent-limits.md): `render/silent-limits`
 - [A window with a roughness map let in up to twice the light](smudged-window-doubles-light.md): `render/smudged-window-doubles-light`
+- [With no pixel filter, a soft cut-out was speckled at any number of samples](soft-cut-outs-never-converge.md)
 - [The queue showed another job's thumbnail](stale-thumbnail.md): `operator/stale-thumbnail`
 - [An instance that was stretched or sheared had blurred textures](stretched-instances-blur-textures.md)
 - [A submit of an older version left the name on the newer one](submit-leaves-name.md): `client/submit-leaves-name`
@@ -145,6 +148,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`ferry render` all but hung on a region whose masks were larger than `--memory`](large-region-read-for-every-ray.md)
 - [One coordinator's bad `tokens` file shut out every client](leader-without-tokens.md): `coordinator/leader-without-tokens`
 - [A link that dropped large packets stalled frames and pushes](link-drops-large-packets.md): `promises/link-drops-large-packets`
+- [A drain never ended beside a scene whose index was lost](lost-index-blocks-drain.md)
 - [While a scene's index was lost, removed scenes were not collected](lost-index-stops-collection.md)
 - [An old image that had lost a tile was waited for for ever](lost-old-image-waited-for-ever.md): `operator/lost-old-image-waited-for-ever`
 - [A name that was not UTF-8 was asked for without end, and with a hung log stopped the API](name-not-utf8.md): `client/bad-name-retried-for-ever`, `coordinator/hung-log-stops-the-api`
@@ -189,9 +193,11 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`objects` did not reach a shot's area lights](holdout-misses-area-lights.md): `render/holdout-misses-area-lights`
 - [A source with very many materials or meshes took a bake past `--memory`](importers-tables-exceed-memory.md)
 - [A large point instancer took twice `--memory`](instancer-exceeds-memory.md): `import/instancer-exceeds-memory`
+- [Of several stuck jobs, only the first said why](job-behind-a-stall-has-no-reason.md)
 - [Small workers refused a scene whose cut-outs kept every texel](large-masks-refused.md)
 - [A large order on one simulated worker of 1.2 MB can miss the simulator's bound on time](large-orders-miss-the-time-bound.md)
 - [After a restart, `status` called sound regions lost](lost-after-restart.md): `promises/lost-after-restart`
+- [One lost answer held a command for 40 s, whatever its patience](lost-answer-outlasts-patience.md)
 - [Requests, tile states and job records carried no version](nothing-carried-a-version.md)
 - [A deep stack of panes took a worker over its memory cap](panes-swell-a-turn.md)
 - [The kernel probe missed many features, so one picture could mix two kernels](probe-misses-features.md): `render/probe-misses-features`
@@ -200,6 +206,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A retry could not find its job once the scene was removed](retry-after-removal.md): `promises/retry-after-removal`
 - [Two tests held a sanitized build to a worker's memory cap](sanitized-build-held-to-the-cap.md): `known/sanitize-all-fails`
 - [A scene's id depended on its stage's folder](scene-id-depends-on-folder.md): `import/scene-id-depends-on-folder`
+- [Workers that shared a volume refused an artist's large texture](shared-volume-refuses-a-texture.md)
 - [A copy of an image that was cut short on a disk had a sound submit refused for good](short-copy-refuses-submit.md)
 - [Some of the simulator's faults had been switched off, and some of its checks excused](simulator-checks-narrowed.md)
 - [A worker that was only slow to load a job got none of its work afterwards](slow-loader-stays-sidelined.md)

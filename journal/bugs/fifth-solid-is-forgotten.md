@@ -19,4 +19,5 @@ absorbs, 17 if nine do, 7 if 300 do, and never under four. A ray that goes deepe
 rendered 8 million paths each at 64 bounces with no refusal.
 
 An independent review put 2,000 open shards of glass under water, at up to 255 bounces, with no refusal. It did get one from eight open sheets in a row, in a shot with 300 tinted materials
-and a light that none of them shaded: such a light asks for every solid that the ray is in. The kernel probe has no solids so deep, and tells this change only by the protocol's version.
+and a light that none of them shaded: such a light asks for every solid that the ray is in. So a ray now remembers which lights its forgotten solids shade, if they are
+alike in that (`test_a_light_that_none_of_those_sheets_shades_need_not_know_them`, seen to fail without it). The kernel probe has no solids so deep, and tells this change only by the protocol's version.

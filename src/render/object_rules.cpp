@@ -112,7 +112,7 @@ ObjectRules::ObjectRules(const Shot& shot, const NameList& objects,
   builder.apply(LinkSets(shot.lights, &Light::illuminates), "illuminates", &Traits::unlinked);
   builder.apply(LinkSets(shot.lights, &Light::shadowed_by), "shadowed_by", &Traits::unblocked);
 
-  std::set<LinkMask> unblocked;
+  std::set<LinkMask> unblocked = {0};
   const auto note = [&](const Traits& traits) {
     unblocked.insert(traits.unblocked);
     kinds_in_use_ |= traits.ignored_by();
@@ -122,14 +122,13 @@ ObjectRules::ObjectRules(const Shot& shot, const NameList& objects,
   note(of_the_rest_);
   for (const auto& entry : by_name_) note(entry.second);
   unblocked_kinds_.assign(unblocked.begin(), unblocked.end());
-  if (materials.absorbs() &&
-      materials.medium_count() * unblocked.size() >= std::numeric_limits<Solid>::max()) {
+  const size_t solids = forgotten_medium() * unblocked.size();
+  if (materials.absorbs() && solids > std::numeric_limits<Solid>::max()) {
     throw BadInput(
         "the shot has too many materials with a \"transmission_color\" for so many lists of "
         "\"shadowed_by\"");
   }
-  if (materials.absorbs())
-    stack_base_ = static_cast<uint32_t>(materials.medium_count() * unblocked.size() + 2);
+  if (materials.absorbs()) stack_base_ = static_cast<uint32_t>(solids + 1);
   const MaterialOverrides* sheets = materials.makes_sheets() ? &materials : nullptr;
   for (uint32_t kind = 0; kind < filters_.size(); ++kind)
     filters_[kind] = {this, sheets, 1U << kind};
@@ -153,23 +152,26 @@ AreaLightVisibility ObjectRules::visibility_of_shot_lights() const {
 Solid ObjectRules::solid_of(Medium medium, NameKey object) const {
   if (medium == 0 || !materials_.absorbs()) return 0;
   const auto kind = std::ranges::lower_bound(unblocked_kinds_, traits_of(object).unblocked);
-  return (medium - 1) * unblocked_kinds_.size() + (kind - unblocked_kinds_.begin()) + 1;
+  return solid_of_kind(medium, kind - unblocked_kinds_.begin());
 }
 
+size_t ObjectRules::forgotten_medium() const { return materials_.medium_count() + 1; }
+
 bool ObjectRules::solid_blocks(Solid solid, uint32_t blockers) const {
-  const LinkMask unblocked = unblocked_kinds_[(solid - 1) % unblocked_kinds_.size()];
+  const LinkMask unblocked = unblocked_kinds_[kind_of(solid)];
   return (unblocked & mask_of(static_cast<LinkSet>(blockers))) == 0;
 }
 
 Medium ObjectRules::medium_within(SolidStack solids, uint32_t blockers) const {
   for (; !solids.empty(); solids = solids.without_innermost(stack_base_)) {
     const Solid solid = solids.innermost(stack_base_);
-    if (solid == forgotten()) {
+    if (!solid_blocks(solid, blockers)) continue;
+    if (medium_of(solid) == forgotten_medium()) {
       throw UnfitRay(
           "solids of glass lie deeper in one another than a ray can remember; lower \"bounces\", "
           "or give fewer materials a \"transmission_color\"");
     }
-    if (solid_blocks(solid, blockers)) return medium_of(solid);
+    return medium_of(solid);
   }
   return 0;
 }
@@ -190,11 +192,14 @@ SolidStack ObjectRules::enter(SolidStack solids, Solid solid) const {
   return deeper ? *deeper : enter(forget_outermost(solids), solid);
 }
 
-// The two outermost become one that is `forgotten`.
+// The two outermost become one of the forgotten medium. It blocks every light, unless they are of
+// one kind.
 SolidStack ObjectRules::forget_outermost(SolidStack solids) const {
   const SolidStack outer = solids.without_innermost(stack_base_);
-  if (outer.without_innermost(stack_base_).empty()) return enter({}, forgotten());
-  return enter(forget_outermost(outer), solids.innermost(stack_base_));
+  const Solid inner = solids.innermost(stack_base_);
+  if (!outer.without_innermost(stack_base_).empty()) return enter(forget_outermost(outer), inner);
+  const bool are_alike = kind_of(inner) == kind_of(outer.innermost(stack_base_));
+  return enter({}, solid_of_kind(forgotten_medium(), are_alike ? kind_of(inner) : 0));
 }
 
 SolidStack ObjectRules::leave(SolidStack solids, Medium medium) const {

@@ -96,8 +96,12 @@ class ObjectRules {
   bool solid_blocks(Solid solid, uint32_t blockers) const;
   SolidStack enter(SolidStack solids, Solid solid) const;
   SolidStack forget_outermost(SolidStack solids) const;
-  // It follows the last solid, and is of no medium that the shot has.
-  Solid forgotten() const { return static_cast<Solid>(stack_base_ - 1); }
+  size_t forgotten_medium() const;  // It follows the last that the shot has.
+  // A kind is a place in `unblocked_kinds_`.
+  size_t kind_of(Solid solid) const { return (solid - 1) % unblocked_kinds_.size(); }
+  Solid solid_of_kind(size_t medium, size_t kind) const {
+    return static_cast<Solid>((medium - 1) * unblocked_kinds_.size() + kind + 1);
+  }
   SolidStack leave(SolidStack solids, Medium medium) const;
   bool blocks(NameKey object, uint32_t blockers) const;
   const ObjectFilter* filter(uint32_t kind) const {
@@ -105,7 +109,7 @@ class ObjectRules {
   }
 
   const MaterialOverrides& materials_;
-  std::vector<LinkMask> unblocked_kinds_;  // Each value that some object's `unblocked` has, sorted.
+  std::vector<LinkMask> unblocked_kinds_;  // Zero, and each object's `unblocked`, sorted.
   uint32_t stack_base_ = 2;                // See SolidStack.
   Traits of_the_rest_;
   std::unordered_map<NameKey, Traits> by_name_;

@@ -102,6 +102,15 @@ class Absorption(MadeSceneTest):
         found = self.from_above(scene, *materials, lights=[], bounces=64, spp=16384)
         numpy.testing.assert_allclose(found, math.prod(left), 0.03)
 
+    def test_a_light_that_none_of_those_sheets_shades_need_not_know_them(self):
+        scene = Gltf().add(square(), lambert(1), translate(0, -40, 0) @ scale(9))
+        for level in range(40):
+            scene.add(square(), named("tea", glass()), translate(0, -level, 0) @ scale(9))
+        sun = {"type": "distant", "irradiance": math.pi, "shadowed_by": ["!tea"]}
+        tea = {"name": "tea", "ior": 1, "transmission_color": 0.99}
+        found = self.from_above(scene, tea, lights=[sun], bounces=41, spp=16384)
+        numpy.testing.assert_allclose(found, 0.99**40, 0.03)
+
     def test_water_that_does_not_shade_a_light_takes_nothing_from_it(self):
         """The bed is still seen through two units of it. The lamp in the water is shaded by all."""
         scene = Gltf().add(square(), lambert(1), scale(9))
