@@ -162,8 +162,83 @@ A build of 50a9a74 breaks these of the new rules and clauses.
 | `--faults lone-worker --workers 4 --domains 2` | `jobs_complete`, `saved_data_stays` |
 | `--seed 92105 --lasting partial-cut:leader` | `new_scenes_are_taken` |
 
-`stalls_are_explained`, `names_follow_pushes` and the clause for a supersede in a full queue have failed only on tampered records.
+`stalls_are_explained`, `names_follow_pushes` and the clause for a supersede in a full queue had then failed only on tampered records.
 The faults `forgotten` and `narrow-link` did not show their bugs in that build, and `late-boot` and `swapped-files` were not tried on it.
+
+## A check with power losses, clocks and other clients
+
+Someone who wrote none of Ferry read the changes above, and found no rule weaker. They added seven rules, `--caps`, `--volumes`, `--clocks`, `--clients`,
+`--other-ferry` and seventeen faults. The machine had a load of 50 to 115 on 32 cores, and of 600 to 1,900 during the first three trials.
+[The list of promises](../tools/history/promises.md) has the verdicts of b0a5577f.
+
+| Commit | Seed | Aimed at | Faults | Images | Outcome |
+|---|---|---|---|---|---|
+| b4660598 | 51001 | `archive` | 1 | 2,676 | Kept |
+| b4660598 | 51002 | Power losses, clocks, every client | 9 | 971 | **Broke** `commands_end_cleanly` (7), and **failed** by G and H |
+| b4660598 | 51003 | The usual faults | | | Stopped, for the machine's load |
+| b4660598 | 51004 | As 51002, without Python | 9 | 545 | Kept |
+| b4660598 | 51006 | etcd's disks | 4 | 1,185 | Kept |
+| b4660598 | 51008 | Lost answers, late requests, every client | 15 | 916 | **Broke** `saved_data_stays` (8) and `commands_end_cleanly` (7, 8) |
+| b4660598 | 51011 | Lost tiles, an idle farm, a rolling restart, a narrow network | 4 | 1,218 | Kept |
+| b4660598 | 51012 | The usual faults, a lasting hung disk | 15 | 2,164 | Kept |
+| b4660598 | 51013 | Secrets, clocks, caps, elections | 10 | 666 | Kept |
+| b4660598 | 51015 | Lasting late requests | | | Stopped: half of all connections, lost for good, is no single failure |
+| b4660598 | 51016, 51017 | Power losses among etcd's damage; the last writer lost | 8 | 1,392 | Kept |
+| 50a9a74 | 51010, 51014 | Upgrades to b4660598 | 5 | 380 | **Broke** only by that build's own bugs. The first also **failed** by I |
+| b4660598 | 51019, 51023 | Upgrades to 9f3ce98c | 8 | 409 | The first **failed** by J. The second was kept |
+| 9f3ce98c | 51018 | Lost answers, cuts, every client | 21 | 1,343 | **Broke** `patience_is_kept` (9), and by (7) with the older Python client |
+| 9f3ce98c | 51020 | Domains, power losses, a lasting narrow link | 13 | 1,234 | **Broke** by (7), likewise |
+| 9f3ce98c | 51021 | Secrets, clocks, limits, a lasting cut at the leader | 23 | 975 | **Broke** by (7), likewise, and **failed** by K and L |
+| 9f3ce98c | 51022, 51024 | Second losses; a hoard and a lone worker | 19 | 2,908 | Kept |
+| 4d6832f7 | 51025 | Lost answers, limits, Python | 16 | 574 | **Broke** `patience_is_kept` (9) |
+| 4d6832f7 | 51026 | As 51021, with no lasting fault and no lost answers | 20 | 867 | Kept |
+| b0a5577f | 51031 | `archive` | 1 | 2,838 | Kept |
+| b0a5577f | 51032 | The usual faults, gateways, drains | 24 | 3,394 | Kept |
+| b0a5577f | 51033 | Secrets, caps, power losses, clocks, lost answers, elections, four clients | 14 | 1,066 | Kept |
+| b0a5577f | 51034 | etcd's disks, and amnesia | 6 | 1,507 | Kept |
+| b0a5577f | 51035 | Domains, a lasting narrow link | 7 | 957 | Kept |
+| b0a5577f | 51036 | Limits, the last writer lost, lost tiles, an idle farm, a hoard | 5 | 959 | **Failed** by M, and kept every other rule |
+| b4660598 | 51037 | An upgrade to b0a5577f | 2 | 141 | Kept |
+| b0a5577f | 51038 | etcd's empty and old disks, late rays, a lasting hung disk | 5 | 1,038 | Kept |
+| 6a2aa690 | 51039 | A long pause, a narrow network | 2 | 898 | Kept |
+| 50a9a74 | 51040 | An upgrade to 6a2aa690 | 2 | 236 | **Broke** only by the old build's own bugs |
+| 6a2aa690 | 51041 | Lost answers, caps, four clients | 13 | 732 | Kept |
+| 6a2aa690 | 51042 | An idle farm, elections, gateways | 7 | 2,408 | Kept. A killed leader took 1.1 s, and a frozen one 5.0 |
+| 6a2aa690 | 51043 | Lost answers, blackouts, clocks | 8 | 419 | **Broke** `patience_is_kept` (9) |
+| ac7cdacd | 51043, 51044 | That seed again; lost answers with four clients | 13 | 1,329 | Kept |
+| ac7cdacd | 51045 | The usual faults, caps, gateways | 9 | 1,004 | Kept |
+| 50a9a74 | 51046 | An upgrade to ac7cdacd | 2 | 106 | **Broke** only by the old build's own bugs |
+
+| | What was found | Then |
+|---|---|---|
+| 7 | In Python, a submit with a key that had a job failed once its scene had been removed | Fixed |
+| 8 | A reader exited 0 though nothing was pushed | [Fixed](bugs/reader-believes-earlier-push.md), at the second try |
+| 9 | A lost answer cost 40 s, whatever the patience | [Fixed](bugs/lost-answer-outlasts-patience.md) |
+| 10 | With a planted bug that stops every job, those behind the first gave no reason (51113) | [Fixed](bugs/job-behind-a-stall-has-no-reason.md), as 51121 shows |
+| G | Under libfaketime, workers stood still for exactly 300 s, which is the longest that their loop sleeps | `wrong_clock.c` moves only the time of day |
+| H | One key went to both clients, which word a shot differently | A key stays with its client |
+| I | A later client adds two zeros to `ferry:camera`, as its own `ferry render` does | That attribute must be the later build's |
+| J | New workers were refused for 8 s and exited, as the manual says | They are started again |
+| K | A farm that sequences had made half full forgot a job after its time | Their jobs are counted |
+| L | After the healing, a job's state was taken from an earlier look when a later one was refused | It is asked for again |
+| M | One artist's 200 frames met a share of 50, and were rightly refused | `idle` does not run with `--limits` |
+
+Each newer rule has been seen to fail on a real farm, with a bug planted in b4660598.
+
+| Planted | Seed | Broken |
+|---|---|---|
+| No sync does anything | 51102 | `saved_data_stays`, `losses_are_true` |
+| A name never moves | 51103 | `names_follow_pushes` |
+| `ferry live` leaves its job | 51104 | `live_sessions_follow` |
+| Readers give up on a silent one | 51105 | `readers_all_return` |
+| Patience is a minute too long, or 3 s where there is no limit | 51107 | `patience_is_kept` |
+| A credit is lost now and then | 51111 | `small_jobs_do_not_stall`, in a record that was cut short |
+| A full queue refuses a supersede | 51112 | `supersedes_are_whole` |
+| Every job stops, and none says why | 51114 | `stalls_are_explained` |
+| A count is recorded from one disk | 51115 | `finished_work_is_repaired`, by `last-writer-lost`. `blackout-and-lost-disk` missed it (51109) |
+| The standby is slow to look | 51118 | `leaders_are_replaced`, after kills. Freezes missed it (51116) |
+| A worker leaks | 51120 | `workers_stay_under_caps`. A shorter trial missed it (51108) |
+| Another version's job is not paused | 51123 | `upgrades_keep_jobs`. Three trials missed it, before `upgrade` stopped the workers in mid-frame |
 
 ## Planted bugs
 
@@ -198,5 +273,4 @@ So one passing trial says little, and CI does not run it; the simulator and the 
 
 ## What it cannot see
 
-A count shown before its second keeper has it: the tile is traced again, and the client sees only a
-delay. On one machine, writes that were never synced, and clocks that disagree.
+What a disk's own cache loses, and an etcd member whose time of day is wrong.

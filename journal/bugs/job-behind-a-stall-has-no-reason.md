@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** The history checker ran again with the planted bug that stops every job (seed 51121). For six minutes, none of
+43 jobs was `running` for a minute without a reason.

@@ -20,4 +20,4 @@ with one answer reset by a firewall, `ferry status --patience 3` took 2 s, where
 **Cost.** Two small packets every 2 s on an idle connection. With a patience under 12 s, a late answer is waited for less than the 40 s
 that it was.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** The history checker's seed 51043, in which a `status` had taken 43 s, keeps the rule with the fix, and so does 51044.
