@@ -22,4 +22,5 @@ few to show much, and in 150 others the flood still got up to 20 s ahead, where 
 **Cost.** A home's sums may take another
 0.75% of its memory, or two more pieces.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the change for a later job that could be left no room at all. A keeper with no
+open unit always has room. 100 new seeds of `--flood` passed.

@@ -16,4 +16,5 @@ makes a bundle grow. With no memory free, deferred rays are released only into a
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the change for deferred rays that could never be released, and found no such
+case. 100 new seeds with workers of 512 KB passed.

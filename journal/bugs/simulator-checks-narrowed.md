@@ -36,3 +36,6 @@ A later review swept 10,700 seeds over every mode while it made fixes, and trace
 [one](flood-gets-too-much.md), [two](short-copy-refuses-submit.md), [three](slow-units-thrown-away.md) and [four](drained-too-soon.md). One
 was the bound on time, and one the late look above. In 92022141 the simulated operator, who picks coordinators at random, missed the leader 33
 times running, and so never saw the farm form. That should happen about once in a million seeds, and was left alone.
+
+An independent review agreed with that: it tells the checkers sooner only of a fault that has really struck. It planted the rewritten
+`no_returns` and `job_on_a_lone_worker` again. They were caught in 4 of 60 seeds and 2 of 100.

@@ -17,4 +17,5 @@ to fail without the fix.
 
 **Cost.** A worker that really loses every ray is tried again after 30 s, and then ever more seldom. Each try throws away some work in hand.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the change, and ran 100 new seeds with outcasts, cuts, slow workers and slow or
+hung disks. None failed. It did not try a real farm.

@@ -14,4 +14,5 @@ the work that is left, since they are then being traced over and over.
 
 **Cost.** A keeper that loses its finished pieces, and reports no trouble, is found later.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review looked for a stuck job that is now never blamed, and found none by reading. The excuse
+lasts only while a piece ends every 30 s, and each piece uses up some of an allowance that only progress renews. 100 new seeds of `--tight` passed.
