@@ -273,10 +273,13 @@ class Shares(SmallDiskTest):
                 request = request_for(data, base64.b64encode(data).decode())
                 self.farm.open(url, json.dumps(request).encode()).close()
 
-    def assert_room_is_left(self):
+    def assert_room_is_left(self, least=ROOM / 6):
+        """The cache of summaries counts as room: it is in no share, and falls on the disks by chance."""
         for worker in self.farm.processes("worker"):
-            space = os.statvfs(f"/proc/{worker['pid']}/root{worker['data_dir']}")
-            self.assertGreater(space.f_bavail * space.f_frsize - 64 * MEGABYTE, self.ROOM / 6)
+            disk = pathlib.Path(f"/proc/{worker['pid']}/root{worker['data_dir']}")
+            space = os.statvfs(disk)
+            cached = sum(file.stat().st_blocks * 512 for file in disk.glob("summaries/*"))
+            self.assertGreater(space.f_bavail * space.f_frsize + cached - 64 * MEGABYTE, least)
 
     def test_strays_count_under_every_leader(self):
         def upload(data, text):
@@ -305,7 +308,7 @@ class Shares(SmallDiskTest):
             source.write_text(source.read_text() + '\nLightSource "infinite"')
             push(source, f"heir{number}")
             self.ferry("remove", "first", "--farm", "ann.json")
-        self.assert_room_is_left()
+        self.assert_room_is_left(self.ROOM / 4)  # A sixth, and the 4 MB that the cache takes on average.
 
     def test_edits_of_a_scene_that_takes_most_of_the_room_are_not_refused(self):
         land = [terrain(f"land{number}", 400, corner=(number, 0)) for number in range(4)]
