@@ -1,5 +1,6 @@
 """`ferry live` on a real farm: its file, its page in a real browser, and what it leaves behind."""
 
+import base64
 import contextlib
 import json
 import os
@@ -17,6 +18,7 @@ from live_session import LiveSession, Refusal, save_by_rename
 from local_farm import wait_until
 from selenium.webdriver import ActionChains, Keys
 from selenium.webdriver.common.actions.wheel_input import ScrollOrigin
+from test_etcd_members import ask, encode
 from test_light_shaping import DOWNLIGHT, ies
 
 # A floor at y = 0, and on it a wall at z = -1 from x = -1 to 1.
@@ -253,14 +255,23 @@ class Farm(LiveTest):
     processors = 4
 
     def worker_files(self):
+        """The copies of etcd's records are meant to outlast their jobs, and have a bound of their own."""
         folders = [worker["data_dir"] for worker in self.farm.processes("worker")]
-        return sum(len(files) for folder in folders for _, _, files in os.walk(folder))
+        walked = (step for folder in folders for step in os.walk(folder))
+        return sum(len(files) for path, _, files in walked if os.path.basename(path) != "records")
+
+    def bytes_of_records(self):
+        """Those of `history`, which lists the last few changes, and those of all the others."""
+        everything = {"key": encode(b"/ferry/data/"), "range_end": encode(b"/ferry/data0")}
+        found = wait_until(lambda: ask(self.farm.processes("etcd")[0], "kv/range", **everything), "the records")
+        sizes = {base64.b64decode(kv["key"]): len(base64.b64decode(kv.get("value", ""))) for kv in found["kvs"]}
+        return sizes.pop(b"/ferry/data/history"), sum(sizes.values())
 
     def test_thousands_of_edits_leave_the_farm_as_it_was(self):
         self.set_up(shot=SHOT.replace("[400, 200]", "[32, 32]"))
         self.live.await_end(1)
         wait_until(lambda: self.status()["room"]["jobs"] == 1, "the coarse job to expire")
-        before, files = self.status()["room"], self.worker_files()
+        (_, before), files = self.bytes_of_records(), self.worker_files()
         for burst in range(100):
             for step in range(30):
                 edit = self.live.change(camera={"position": [burst / 100, 1, 5 + step / 100]})
@@ -275,7 +286,10 @@ class Farm(LiveTest):
         wait_until(lambda: self.status()["room"]["jobs"] == 1, "all but the last job to expire", 30)
         farm = self.status()
         self.assertEqual(farm["jobs"], [])
-        self.assertLess(farm["room"]["record_bytes"], before["record_bytes"] + 100)
+        history, others = self.bytes_of_records()
+        self.assertLess(others, before + 100)
+        self.assertLess(history, 2000)
+        self.assertLess(farm["room"]["record_bytes"], before + 2100)
         wait_until(lambda: self.worker_files() <= files, "their tiles and shots to be deleted", 30)
 
     def test_a_drag_goes_on_through_the_loss_of_the_leader_and_of_a_worker(self):

@@ -1,5 +1,6 @@
 """The upgrade of docs/operations.md, to a version with another kernel probe."""
 
+import json
 import pathlib
 import re
 import shutil
@@ -96,6 +97,11 @@ class LaterVersion(FarmTest):
         self.farm.ferry = str(self.program)
         self.farm.up()
 
+    def rays_traced_for(self, job):
+        """By the workers since they last started."""
+        with self.farm.open(f"{self.farm.leader()[1]}/v1/jobs/{job}") as answer:
+            return int(json.load(answer).get("counters", {}).get("rays", 0))
+
     def triangle(self, name, shift=0):
         return self.write(
             f"{name}.pbrt",
@@ -166,13 +172,12 @@ class LaterVersion(FarmTest):
         self.assertIn("begun by another version", status["reason"])
         self.assert_image_stays(finished)
         self.assert_farm_renders(["sail"], self.reference(source))
-        # By now the leader has recorded whatever the old workers had synced when they stopped.
-        progress = self.status(unfinished)["progress"]
-        self.assert_farm_renders(["sail"], "reference.exr")
-        self.assertEqual(self.status(unfinished)["progress"], progress)
+        # Its progress may still rise, as what the old workers had synced gets its second copy.
+        self.assertEqual(self.rays_traced_for(unfinished), 0)
 
         self.upgrade()
         self.await_status(unfinished, lambda s: s["state"] == "running", "the job to go on")
+        wait_until(lambda: self.rays_traced_for(unfinished) > 0, "its rays")
 
     def test_malformed_records_of_the_farm_and_of_a_worker_cost_no_job(self):
         farm = self.start_farm(workers=2)
