@@ -4,6 +4,10 @@ Each file is one bug: how it showed, its cause, its fix, the test that shows it,
 Most were found by reviews of 50a9a74, and the rest by attacks on the fixes. A reproduction such as `worker/swapped-texture` names a
 reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger. Neither is in this repository, but each bug's test is.
 
+## Open
+
+- [The worker that is taken out for a broken link may have a blob's last copy](quarantine-hides-last-copy.md)
+
 ## Fixed: lost data
 
 - [Images expired because workers were late to start](absent-workers-expire-images.md): `coordinator/absent-workers-expire-images`

@@ -30,3 +30,5 @@ what each disk can spare.
 **Attempts to break it.** An independent review showed each of the three on a real farm with small disks, before the fix. A second pushed
 scenes of two thirds to four fifths of the room as an artist, from a source, a baked folder and a recipe, and submitted 14 edits of a file in a row. None was refused. It found
 that the fix [refused a large texture on a shared volume](shared-volume-refuses-a-texture.md). The new unit tests check all that the removed one did, and more.
+
+Another review noted that a worker's cache of bakes is in no share. It has a bound of its own, of 256 MB.

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/units.h"
+#include "support/known_bug.h"
 
 namespace ferry::simulator {
 namespace {
@@ -137,6 +138,13 @@ TEST(Simulation, KeepsTheRaysOfATinyWorkerWithinItsBudget) {
 
 TEST(Simulation, GetsRoundAWorkerThatStaysCutOff) {
   expect_promises_kept({.faults = "outcast"}, 30, {kQuarantine});
+}
+
+TEST(Simulation, GetsTheLastCopyFromTheEndOfABrokenLinkThatItTookOut) {
+  const Outcome outcome = simulate(Variation{.seed = 93005007, .flood = true}.scenario());
+  const bool waits = outcome.violation.find("no worker that is up has blob") != std::string::npos;
+  ferry::testing::known_bug("quarantine-hides-last-copy", !waits, outcome.violation);
+  EXPECT_TRUE(waits || outcome.violation.empty()) << outcome.violation;
 }
 
 TEST(Simulation, ReturnsRaysThatASlowWorkerCannotTake) {
