@@ -214,6 +214,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A copy of an image that was cut short on a disk had a sound submit refused for good](short-copy-refuses-submit.md)
 - [Some of the simulator's faults had been switched off, and some of its checks excused](simulator-checks-narrowed.md)
 - [A worker that was only slow to load a job got none of its work afterwards](slow-loader-stays-sidelined.md)
+- [A push that fitted was refused for the room that its own source had just given back](stale-room-refuses-a-push.md)
 - [A pbrt camera's stretch was dropped in silence](stretched-pbrt-camera.md)
 - [`--supersede` cancelled the job of another shot file](supersede-cancels-other-shot.md): `client/supersede-cancels-other-shot`
 - [A full queue refused `--supersede`](supersede-refused-by-full-queue.md): `promises/supersede-refused-by-full-queue`

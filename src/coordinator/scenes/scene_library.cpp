@@ -14,6 +14,8 @@ constexpr uint64_t kMaxIndexBytes = 512 * kMegabyte;
 // Once a tick has looked at this many regions, scenes that are not being traced wait for the next.
 constexpr size_t kRegionsPerTick = 32'768;
 constexpr Duration kDropPeriod = 250ms;
+// Until a worker has measured its disk again, it counts the source that a bake has just deleted.
+constexpr Duration kTimeToMeasureDisks = 3s;
 constexpr Duration kPauseAfterLostIndex = 2s;
 constexpr uint64_t kMostLoadingBytes = 128 * kMegabyte;
 constexpr Duration kReadingTime = 1min;
@@ -471,7 +473,7 @@ void SceneLibrary::answer_push(HeldScene& scene, const Push& push, pb::ApiRespon
 // An artist is charged for the blobs that would go if their scenes did. So sharing a blob with
 // someone else costs nothing, and handing it on from one scene to the next saves nothing.
 void SceneLibrary::check_room_for(const pb::SceneRecord& record, uint64_t on_one_disk,
-                                  const std::string& artist) const {
+                                  const std::string& artist) {
   SceneLoad own;
   uint64_t most_bytes = 0;
   const std::optional<uint64_t> counted = context_.holds.bytes_held_only_by(artist);
@@ -488,6 +490,11 @@ void SceneLibrary::check_room_for(const pb::SceneRecord& record, uint64_t on_one
     check_room_for_scene(record, load(), own, room, artist, context_.options);
   } catch (const NoDiskShare&) {
     if (!is_counted) throw NotYetKnown("the blobs of {}'s scenes are being counted", artist);
+    const Instant now = context_.runtime.now();
+    std::erase_if(short_of_share_since_,
+                  [&](const auto& entry) { return now - entry.second > 10 * kTimeToMeasureDisks; });
+    const Instant since = short_of_share_since_.try_emplace(record.index().id(), now).first->second;
+    if (now - since < kTimeToMeasureDisks) throw NotYetKnown("the disks are being measured again");
     membership_.want_room(max<uint64_t>(record.new_bytes(), 1));
     throw;
   }

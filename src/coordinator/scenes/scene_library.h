@@ -93,7 +93,7 @@ class SceneLibrary {
   SceneLoad load() const;
   bool is_unwanted(const HeldScene& scene, bool in_a_crowd) const;
   void check_room_for(const pb::SceneRecord& record, uint64_t on_one_disk,
-                      const std::string& artist) const;
+                      const std::string& artist);
   void check_room_for_name_of(const Push& push) const;
   void add(const Push& push, const Placement& placement, const NewBytes& new_bytes);
   std::string name_of(const HeldScene& scene) const;
@@ -114,6 +114,7 @@ class SceneLibrary {
   std::string last_learned_;
   Instant next_index_read_;
   Instant next_drop_;
+  std::map<std::string, Instant> short_of_share_since_;  // By scene.
   Lifetime lifetime_;
 };
 
