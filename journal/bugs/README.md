@@ -7,6 +7,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 ## Open
 
 - [The worker that is taken out for a broken link may have a blob's last copy](quarantine-hides-last-copy.md)
+- [A thousand workers on 32 cores lose their rays for want of texture pages, and get nowhere](thousand-workers-lose-their-pages.md)
 
 ## Fixed: lost data
 
