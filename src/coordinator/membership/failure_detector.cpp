@@ -120,9 +120,15 @@ void FailureDetector::quarantine_a_cut_off_worker() {
       }
     }
   }
-  // The faulty worker may be the last one up, and keep more workers in quarantine than are up.
+  // The faulty worker may be the last one up, and keep more workers in quarantine than are up. Or
+  // the farm may have changed, so that it would now do better with the other end of a link.
   for (const auto& [worker, quarantined] : kept_out_by) {
-    if (std::ssize(quarantined) > std::ranges::count(members_, true, &Member::up))
+    std::vector<uint32_t> freed = quarantined;
+    std::erase_if(freed, [&](uint32_t other) { return members_[other].unreachable.size() > 1; });
+    const size_t domains = count_domains(kNoWorker);
+    const size_t domains_instead = count_domains(worker, freed);
+    const bool are_more = std::ssize(quarantined) > std::ranges::count(members_, true, &Member::up);
+    if (domains_instead > domains || (are_more && count_domains(worker, quarantined) >= domains))
       broken.try_emplace(worker, quarantined);
   }
   if (broken.empty()) return links_broken_since_.reset();
@@ -136,7 +142,7 @@ void FailureDetector::quarantine_a_cut_off_worker() {
   const bool is_one_link =
       std::ranges::count(choice->second, other) == std::ssize(choice->second) &&
       !kept_out_by.contains(choice->first) && broken.contains(other);
-  if (is_one_link && !has_domains_without(choice->first) && has_domains_without(other))
+  if (is_one_link && count_domains(other) > count_domains(choice->first))
     choice = broken.find(other);
   auto& [number, peers] = *choice;
   Member& worst = members_[number];
@@ -148,13 +154,14 @@ void FailureDetector::quarantine_a_cut_off_worker() {
   links_broken_since_.reset();
 }
 
-bool FailureDetector::has_domains_without(uint32_t worker) const {
+size_t FailureDetector::count_domains(uint32_t without, std::span<const uint32_t> with) const {
   std::set<std::string_view> domains;
-  for (const Member& member : members_) {
-    if (member.up && !member.cannot_write && member.record.number() != worker)
-      domains.insert(member.record.domain());
+  for (uint32_t worker = 0; worker < members_.size() && domains.size() < 2; ++worker) {
+    const Member& member = members_[worker];
+    const bool is_in = member.up || (!member.disk_hangs && std::ranges::count(with, worker) > 0);
+    if (is_in && worker != without && !member.cannot_write) domains.insert(member.record.domain());
   }
-  return domains.size() > 1;
+  return domains.size();
 }
 
 // A disk stops being hung only by answering promptly, not because the others have grown busy.

@@ -30,7 +30,8 @@ class FailureDetector {
   void probe_domain_of(Member& member);
   void probe(Member& member);
   void quarantine_a_cut_off_worker();
-  bool has_domains_without(uint32_t worker) const;
+  // Counts, up to two, the domains that could write if one worker went out and these came in.
+  size_t count_domains(uint32_t without, std::span<const uint32_t> with = {}) const;
   void find_hung_disks();
 
   LeaderContext& context_;

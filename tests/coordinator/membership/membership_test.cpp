@@ -116,5 +116,35 @@ TEST(Membership, OneBrokenLinkDoesNotPutTheOnlyWorkerOfADomainInQuarantine) {
   }
 }
 
+// Each of the two reports the other for as long as that one is up, as real workers do.
+void run_with_a_broken_link(TestMembership& membership, WorkerNumber a, WorkerNumber b) {
+  for (int beat = 0; beat < 100; ++beat) {
+    for (const auto& [from, to] : {std::pair(a, b), std::pair(b, a)}) {
+      membership.heartbeat(from).clear_unreachable();
+      if (membership.get().is_up(to)) membership.heartbeat(from).add_unreachable(to);
+    }
+    membership.run_for(200ms);
+  }
+}
+
+TEST(Membership, OfTwoWorkersThatCannotReachEachOtherOneThatCanWriteStaysUp) {
+  TestMembership membership({"a", "b"});
+  for (const WorkerNumber full : {1, 0, 1}) {
+    for (const WorkerNumber worker : {0, 1})
+      membership.heartbeat(worker).set_cannot_write(worker == full);
+    run_with_a_broken_link(membership, 0, 1);
+    EXPECT_THAT(membership.get().writable(), ElementsAre(1 - full));
+  }
+}
+
+TEST(Membership, AWorkerInQuarantineChangesPlacesWhenItsDomainHasNoOtherLeft) {
+  TestMembership membership({"a", "b", "a", "b"});
+  run_with_a_broken_link(membership, 0, 1);
+  ASSERT_THAT(membership.get().up(), ElementsAre(1, 2, 3));
+  membership.silence(2, 0s);
+  run_with_a_broken_link(membership, 0, 1);
+  EXPECT_THAT(membership.get().up(), ElementsAre(0, 3));
+}
+
 }  // namespace
 }  // namespace ferry::testing
