@@ -1,17 +1,22 @@
 # The worker that is taken out for a broken link may have a blob's last copy
 
-**Status:** open. **Kind:** hang. **Reproductions:** `ferry_simulator --seed 93005007 --flood`.
+**Status:** fixed. **Kind:** hang. **Reproductions:** `ferry_simulator --seed 93005007 --flood`.
 
 **How it showed.** Of three workers, one was lost and a second lost its disk within half a second. The link between the second and the third was
 cut for good. A new worker joined, which could reach both. The leader took the third out, and a job whose blob only that one had stayed paused. It
 said which blob it lacked. Nothing was lost, and no image was wrong.
 
-**Cause.** The leader chooses an end of a broken link without regard to what each has, and nobody fetches from a worker that is out.
+**Cause.** The leader chooses an end of a broken link without regard to what each has, and nobody fetches from a worker that is out. The same held
+for a worker that is out because its disk hangs on one call. Workers that are slow, get nowhere, drain, or cannot write stay up, and were always read.
 
-**Fix.** None has been tried. The leader could take out the other end, or let the workers that can reach a quarantined one copy from it.
+**Fix.** `BlobRescue` finds the needed blobs whose only copies are on workers that run but have been down for 10 s. The leader carries each to a worker
+that is up, and the usual repairs go on from there. Tiles are traced again. Taking out the other end would not help if each end had some last copies,
+and peers could not copy from a worker that only the leader reaches.
 
-**Test.** `simulator.Simulation.GetsTheLastCopyFromTheEndOfABrokenLinkThatItTookOut`, which is expected to fail. Any other violation fails it.
+**Test.** `simulator.Simulation.GetsTheLastCopyFromTheEndOfABrokenLinkThatItTookOut` and both of `simulator.LastCopies`, which were all seen to fail
+without the fix. The simulator's artists no longer push again what an outcast has, unless no coordinator can read it.
 
-**Cost.** None.
+**Cost.** While it rescues, the leader carries one chunk of up to 1 MB at a time. A worker that the leader cannot call is down like any other,
+and its copies wait for it.
 
 **Attempts to break it.** None yet.

@@ -35,7 +35,9 @@ The checkers learned of a lasting fault only at their next look, up to 250 ms la
 A later review swept 10,700 seeds over every mode while it made fixes, and traced all seven that failed. Four were bugs in the roles:
 [one](flood-gets-too-much.md), [two](short-copy-refuses-submit.md), [three](slow-units-thrown-away.md) and [four](drained-too-soon.md). One
 was the bound on time, and one the late look above. In 92022141 the simulated operator, who picks coordinators at random, missed the leader 33
-times running, and so never saw the farm form. That should happen about once in a million seeds, and was left alone.
+times running, and so never saw the farm form. That should happen about once in a million seeds. A real client cannot do it, since
+`FarmClient::pass_over` tries the coordinators in turn. The operator now does so too once half of the time to form has passed, and that time is
+unchanged. `simulator.Simulation.SeesTheFarmFormHoweverItsDrawsFall` has that seed.
 
 An independent review agreed with that: it tells the checkers sooner only of a fault that has really struck. It planted the rewritten
 `no_returns` and `job_on_a_lone_worker` again. They were caught in 4 of 60 seeds and 2 of 100.

@@ -53,7 +53,7 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
       blob_gc_(context_, membership_, directory_),
       library_(context_, membership_, directory_, entries),
       board_(context_, membership_, directory_, library_, entries, [this] { review_jobs_soon(); }),
-      drainer_(context_, membership_, directory_, library_, board_),
+      drainer_(context_, membership_, directory_, rescue_, library_, board_),
       api_(context_, membership_, directory_, library_, board_, drainer_),
       elected_at_(runtime.now()) {
   for (const auto& entry : library_.scenes()) {
@@ -289,6 +289,7 @@ void Leader::review_storage() {
   renewal_.review();
   board_.review_storage();
   blob_gc_.review();
+  rescue_.review();
   drainer_.review();
 }
 

@@ -52,6 +52,7 @@ class Leader {
   RecordCopier copier_{context_, membership_, recall_};
   BlobDirectory directory_;
   BlobGc blob_gc_;
+  BlobRescue rescue_{context_, membership_, directory_};
   RollbackDetector rollbacks_{context_};
   SceneLibrary library_;
   JobBoard board_;

@@ -18,6 +18,7 @@ class Client {
 
   void ask(Order* order, pb::ApiRequest request, Listener listener);
   void switch_coordinator();
+  void turn_to(Machine& coordinator) { coordinator_ = &coordinator; }
 
  private:
   struct Call;

@@ -46,6 +46,7 @@ class SimulatedDisk final : public Disk {
   void set_full(bool full) { full_ = full; }
   // Reads and writes fail, and the files are none the worse.
   void set_failing(bool failing) { failing_ = failing; }
+  bool is_failing() const { return failing_; }
   // Writes succeed, but change a bit of what they are given.
   void set_garbling(bool garbling) { garbling_ = garbling; }
   bool refuses() const { return full_ || failing_; }

@@ -198,13 +198,18 @@ std::vector<std::string> Farm::holders(Ledger::Item item) const {
   return names;
 }
 
-// Of two workers that cannot reach each other, no leader can tell which is the outcast.
 bool Farm::is_recoverable(Ledger::Item item) const {
-  const auto is_left = [](const Machine& m) { return m.role == Machine::Role::kWorker && !m.gone; };
-  if (outcast != nullptr && !network.cuts.empty() && std::ranges::count_if(machines_, is_left) == 2)
-    return ledger_.holders(item).size() == 2;
-  return std::ranges::any_of(ledger_.holders(item),
-                             [&](uint32_t disk) { return &machines_[disk] != outcast; });
+  const auto can_be_read = [&](const Machine& worker) {
+    const auto is_cut_off = [&](const Machine& other) {
+      return other.role == Machine::Role::kCoordinator &&
+             !(network.is_open(worker.name, other.name) && network.is_open(other.name, worker.name));
+    };
+    return !worker.disk.is_failing() && worker.disk.latency.is_sound() &&
+           std::ranges::none_of(machines_, is_cut_off);
+  };
+  return std::ranges::any_of(ledger_.holders(item), [&](uint32_t disk) {
+    return &machines_[disk] != outcast || can_be_read(*outcast);
+  });
 }
 
 bool Farm::is_at_hand(Ledger::Item item) const {

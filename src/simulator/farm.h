@@ -89,7 +89,8 @@ class Farm {
   // As `was_made_safe`, but neither that disk nor a retired one counts.
   bool is_safe_without(uint32_t disk, Ledger::Item item) const;
   std::vector<std::string> holders(Ledger::Item item) const;
-  // An intact copy: on any disk; on any but the outcast's; on that of a worker that is running.
+  // An intact copy: on any disk; on any but that of an outcast which no coordinator is sure to be
+  // able to read; on that of a worker that is running.
   bool survives(Ledger::Item item) const { return !ledger_.holders(item).empty(); }
   bool is_recoverable(Ledger::Item item) const;
   bool is_at_hand(Ledger::Item item) const;

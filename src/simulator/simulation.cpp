@@ -275,6 +275,11 @@ class Simulation {
         status_ = seen;
       }
       if (timeline_.random().chance(0.2f)) operator_.switch_coordinator();
+      // Draws could miss the leader for ever. A real client tries the coordinators in turn.
+      if (status_.term() == 0 && timeline_.now() > kTimeToForm / 2) {
+        const std::vector<Machine*> all = farm_.remaining(Machine::Role::kCoordinator);
+        operator_.turn_to(*all[turns_of_the_operator_++ % all.size()]);
+      }
       timeline_.after(timeline_.between(200ms, 1s), [this] { watch_farm(); });
     });
   }
@@ -382,6 +387,7 @@ class Simulation {
   std::map<uint32_t, int64_t> useful_rays_;   // The most that each job has shown since the healing.
   std::map<uint32_t, uint64_t> rays_traced_;  // By job.
   uint64_t new_highs_ = 0;
+  size_t turns_of_the_operator_ = 0;
   std::deque<Order> orders_;
   std::deque<Artist> artists_;
   Wrangler wrangler_;

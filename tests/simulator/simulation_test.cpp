@@ -5,7 +5,6 @@
 #include <set>
 
 #include "base/units.h"
-#include "support/known_bug.h"
 
 namespace ferry::simulator {
 namespace {
@@ -136,15 +135,16 @@ TEST(Simulation, KeepsTheRaysOfATinyWorkerWithinItsBudget) {
   expect_promises_kept({.seed = 91300554, .janitor = true}, 1, {});
 }
 
+TEST(Simulation, SeesTheFarmFormHoweverItsDrawsFall) {
+  expect_promises_kept({.seed = 92022141}, 1, {kFrame});
+}
+
 TEST(Simulation, GetsRoundAWorkerThatStaysCutOff) {
   expect_promises_kept({.faults = "outcast"}, 30, {kQuarantine});
 }
 
 TEST(Simulation, GetsTheLastCopyFromTheEndOfABrokenLinkThatItTookOut) {
-  const Outcome outcome = simulate(Variation{.seed = 93005007, .flood = true}.scenario());
-  const bool waits = outcome.violation.find("no worker that is up has blob") != std::string::npos;
-  ferry::testing::known_bug("quarantine-hides-last-copy", !waits, outcome.violation);
-  EXPECT_TRUE(waits || outcome.violation.empty()) << outcome.violation;
+  expect_promises_kept({.seed = 93005007, .flood = true}, 1, {kQuarantine});
 }
 
 TEST(Simulation, ReturnsRaysThatASlowWorkerCannotTake) {

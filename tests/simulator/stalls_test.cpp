@@ -233,6 +233,40 @@ TEST_F(Stalls, ALinkThatDropsLargePacketsCountsAsCut) {
   EXPECT_GT(sightings_[Sighting::kQuarantine], 0U);
 }
 
+// The first worker is taken out of service in the middle of a job, and the others lose their disks.
+class LastCopies : public Stalls {
+ protected:
+  void SetUp() override {
+    farm_.lose(worker(3));
+    farm_.lose(worker(2));
+    run_for(5s);
+    artist_ = &order();
+    ASSERT_TRUE(run_until([&] { return job_.state() == pb::JobInfo::RUNNING; }, 25s));
+    farm_.crash(worker(1), Farm::Crash::kKill);
+    worker(1).disk.replace_with({});
+  }
+
+  Artist* artist_ = nullptr;
+};
+
+TEST_F(LastCopies, AreTakenFromAWorkerThatOnlyTheLeaderCanReach) {
+  for (int more = 0; more < 2; ++more) farm_.add(Machine::Role::kWorker);
+  const Network::Hosts self = {worker(0).name};
+  const Network::Hosts others = {worker(1).name, worker(2).name, worker(3).name};
+  farm_.network.cuts = {{0, {self, others}}, {1, {others, self}}};
+  for (size_t index = 1; index < 4; ++index) farm_.start(worker(index));
+  EXPECT_TRUE(finishes(*artist_, 120s));
+  EXPECT_GT(sightings_[Sighting::kQuarantine], 0U);
+}
+
+TEST_F(LastCopies, AreTakenByANewLeaderFromAWorkerWhoseDiskHangsOnOneRead) {
+  DiskLatency& latency = worker(0).disk.latency;
+  latency.hang(DiskLatency::Hang::kOneRead);
+  restart_coordinators([&] { ASSERT_TRUE(run_until([&] { return latency.hung_for() > 1min; }, 5min)); });
+  farm_.start(worker(1));
+  EXPECT_TRUE(finishes(*artist_, 120s));
+}
+
 TEST_F(Stalls, AWorkerThatGetsOnlySmallPlansIsDown) {
   ASSERT_TRUE(finishes(order(), 25s));
   for (const Machine* leader : farm_.remaining(Machine::Role::kCoordinator))

@@ -53,6 +53,8 @@ class BlobDirectory {
   // Calls back with the size of a copy that has been verified, if a holder has one. Any other may
   // have been cut short.
   void find_true_size(const BlobId& id, std::function<void(std::optional<uint64_t>)> done);
+  // Visits every blob, with its copies on workers that are up or down, over several ticks.
+  void scan(BlobTable::Visit visit, std::function<void()> done);
   // Finds the holders of any number of blobs, over several ticks.
   void locate(std::vector<BlobId> ids, WithLocations done);
   // Counts, for each leaving worker, the needed blobs that would be short of copies without it.
@@ -81,7 +83,6 @@ class BlobDirectory {
 
   void tick();
   void run_steps();
-  void scan(BlobTable::Visit visit, std::function<void()> done);
 
   LeaderContext& context_;
   const Membership& membership_;

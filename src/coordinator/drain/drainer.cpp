@@ -97,9 +97,9 @@ std::string Drainer::need_for(WorkerNumber worker) {
     return fmt::format("{} regions and {} tiles are still to be copied", regions, tiles);
 
   if (membership_[worker].unreported_below > 0) return "it has yet to say all that it has";
-  if (board_.shots().is_copying_to(worker)) {
+  if (board_.shots().is_copying_to(worker) || rescue_.is_copying_to(worker)) {
     counts_.erase(worker);
-    return "a shot is still being copied to it";
+    return "a blob is still being copied to it";
   }
 
   // Reports leave out the jobs' shots and the blobs of incomplete regions, so those are counted

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/blobs/blob_rescue.h"
 #include "coordinator/board/job_board.h"
 
 namespace ferry {
@@ -10,10 +11,11 @@ namespace ferry {
 class Drainer {
  public:
   Drainer(LeaderContext& context, Membership& membership, BlobDirectory& directory,
-          SceneLibrary& library, JobBoard& board)
+          const BlobRescue& rescue, SceneLibrary& library, JobBoard& board)
       : context_(context),
         membership_(membership),
         directory_(directory),
+        rescue_(rescue),
         library_(library),
         board_(board) {}
 
@@ -31,6 +33,7 @@ class Drainer {
   LeaderContext& context_;
   Membership& membership_;
   BlobDirectory& directory_;
+  const BlobRescue& rescue_;
   SceneLibrary& library_;
   JobBoard& board_;
   uint64_t membership_revision_ = 0;

@@ -14,7 +14,8 @@ TEST(Drainer, CollectionGoesOnBesideADrainedWorker) {
   StorageFarm farm(4);
   SceneLibrary library(farm.context, farm.membership, farm.directory, {});
   JobBoard board(farm.context, farm.membership, farm.directory, library, {}, [] {});
-  Drainer drainer(farm.context, farm.membership, farm.directory, library, board);
+  const BlobRescue rescue(farm.context, farm.membership, farm.directory);
+  Drainer drainer(farm.context, farm.membership, farm.directory, rescue, library, board);
   farm.membership.set_draining(3, true);
   farm.membership[3].reported = 1;
   farm.membership[3].unreported_below = 0;
