@@ -202,7 +202,8 @@ bool Farm::is_recoverable(Ledger::Item item) const {
   const auto can_be_read = [&](const Machine& worker) {
     const auto is_cut_off = [&](const Machine& other) {
       return other.role == Machine::Role::kCoordinator &&
-             !(network.is_open(worker.name, other.name) && network.is_open(other.name, worker.name));
+             !(network.is_open(worker.name, other.name) &&
+               network.is_open(other.name, worker.name));
     };
     return !worker.disk.is_failing() && worker.disk.latency.is_sound() &&
            std::ranges::none_of(machines_, is_cut_off);

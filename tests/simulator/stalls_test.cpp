@@ -262,7 +262,8 @@ TEST_F(LastCopies, AreTakenFromAWorkerThatOnlyTheLeaderCanReach) {
 TEST_F(LastCopies, AreTakenByANewLeaderFromAWorkerWhoseDiskHangsOnOneRead) {
   DiskLatency& latency = worker(0).disk.latency;
   latency.hang(DiskLatency::Hang::kOneRead);
-  restart_coordinators([&] { ASSERT_TRUE(run_until([&] { return latency.hung_for() > 1min; }, 5min)); });
+  restart_coordinators(
+      [&] { ASSERT_TRUE(run_until([&] { return latency.hung_for() > 1min; }, 5min)); });
   farm_.start(worker(1));
   EXPECT_TRUE(finishes(*artist_, 120s));
 }

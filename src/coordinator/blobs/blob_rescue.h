@@ -27,7 +27,7 @@ class BlobRescue {
   LeaderContext& context_;
   const Membership& membership_;
   BlobDirectory& directory_;
-  std::vector<Instant> out_since_;  // By worker: when it was last up, or did not run.
+  std::vector<Instant> out_since_;              // By worker: when it was last up, or did not run.
   std::vector<BlobLocations::Entry> stranded_;  // What is left of this round.
   WorkerNumber target_ = kNoWorker;
   Instant next_round_;
