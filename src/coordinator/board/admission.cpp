@@ -54,14 +54,18 @@ class Resource {
 }  // namespace
 
 void check_room(std::span<const Tenant> tenants, std::string_view artist, uint64_t image_bytes,
-                uint64_t tiles, const JobLimits& limits, bool inherits_a_place) {
+                uint64_t tiles, const JobLimits& limits, std::optional<uint64_t> inherited_tiles) {
   Resource queue(limits.unfinished_jobs);
+  Resource queued_tiles(limits.unfinished_tiles());
   Resource board(limits.jobs);
   Resource disks(limits.image_bytes);
   Resource memory(std::max(limits.tiles, tiles));
   for (const Tenant& tenant : tenants) {
     const bool is_own = tenant.artist == artist;
-    if (tenant.ends_in) queue.lease(1, is_own, *tenant.ends_in);
+    if (tenant.ends_in) {
+      queue.lease(1, is_own, *tenant.ends_in);
+      queued_tiles.lease(tenant.tiles, is_own, *tenant.ends_in);
+    }
     const Duration stay = tenant.ends_in.value_or(Duration{}) + tenant.kept_for;
     board.lease(1, is_own, stay);
     disks.lease(tenant.image_bytes, is_own, stay);
@@ -79,9 +83,13 @@ void check_room(std::span<const Tenant> tenants, std::string_view artist, uint64
                             artist, held, limit)
               : fmt::format("the farm has {}, and room for {}", held, limit);
   };
-  if (const auto lack = std::move(queue).shortage(1); lack && !inherits_a_place)
+  if (const auto lack = std::move(queue).shortage(1); lack && !inherited_tiles)
     note(*lack, fmt::format("{} unfinished jobs", lack->held),
          std::to_string(limits.unfinished_jobs));
+  if (const auto lack = std::move(queued_tiles).shortage(tiles);
+      lack && (!inherited_tiles || tiles > *inherited_tiles))
+    note(*lack, fmt::format("{} tiles of unfinished jobs", lack->held),
+         std::to_string(limits.unfinished_tiles()));
   if (const auto lack = std::move(board).shortage(1))
     note(*lack, fmt::format("{} jobs that must be kept", lack->held), std::to_string(limits.jobs));
   if (const auto lack = std::move(disks).shortage(image_bytes)) {

@@ -177,6 +177,7 @@ uint32_t JobBoard::add(pb::JobRecord record, const std::shared_ptr<const Bytes>&
   retention_.claim_room(being_recorded_);
   context_.history.write(std::move(writes), [this, number, retire, shot, hold] {
     retire();
+    open_.make_room();
     put_on_board(being_recorded_.extract(number).mapped(), {});
     if (shot) jobs_.at(number).offer_shot(*shot);
     on_new_job_();

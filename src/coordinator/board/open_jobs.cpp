@@ -6,8 +6,8 @@ namespace ferry {
 namespace {
 
 constexpr Duration kKeptOpenAfterUse = 5s;
-constexpr size_t kMaxFinishedJobsOpen = 128;
-constexpr size_t kMaxRepairs = 32;
+constexpr uint64_t kMostFinishedWeight = 128 * JobLimits::kTilesOfAFrame;
+constexpr uint64_t kMostRepairWeight = 32 * JobLimits::kTilesOfAFrame;
 // A repair that cannot be done makes way for others after this long, and is tried again later.
 constexpr Duration kRepairTime = 20s;
 constexpr Duration kRepairRetry = 60s;
@@ -18,6 +18,11 @@ constexpr int64_t kTilesPerTick = 65'536;
 constexpr int64_t kAuditsPerOpening = 4;
 constexpr size_t kViewsKept = 64;
 
+// A limit on the sum of these bounds both the number of jobs and their tiles.
+uint64_t weight_of(const Job& job) {
+  return max<uint64_t>(job.record().tiles(), JobLimits::kTilesOfAFrame);
+}
+
 }  // namespace
 
 void OpenJobs::use(Job& job) {
@@ -26,14 +31,20 @@ void OpenJobs::use(Job& job) {
 }
 
 void OpenJobs::make_room() {
-  std::vector<std::pair<Instant, Job*>> closable;
-  if (open_.size() < kMaxFinishedJobsOpen) return;
+  std::vector<Job*> closable;
+  uint64_t weight = 0;
   for (const auto& [number, job] : open_) {
-    if (job->can_close() && !job->needs_attention())
-      closable.emplace_back(stays_.at(number).last_used, job);
+    if (!job->can_close() || job->needs_attention()) continue;
+    closable.push_back(job);
+    weight += weight_of(*job);
   }
-  if (closable.size() < kMaxFinishedJobsOpen) return;
-  close(*std::ranges::min(closable, {}, [](const auto& entry) { return entry.first; }).second);
+  if (weight < kMostFinishedWeight) return;
+  std::ranges::stable_sort(closable, {},
+                           [&](const Job* job) { return stays_.at(job->record().number()).last_used; });
+  for (auto next = closable.begin(); weight >= kMostFinishedWeight; ++next) {
+    weight -= weight_of(**next);
+    close(**next);
+  }
 }
 
 void OpenJobs::open(Job& job) {
@@ -85,7 +96,7 @@ void OpenJobs::close_some() {
     Stay& stay = stays_.at(number);
     if (!job->can_close()) stay.repair_deadline = now + kRepairTime;
     if (!job->has_ended()) stay.last_used = now;
-    if (job->has_ended() && job->needs_attention()) ++repairs_;
+    if (job->has_ended() && job->needs_attention()) repairs_ += weight_of(*job);
     if (tiles_left_ <= 0 || !job->can_close() || now - stay.last_used < kKeptOpenAfterUse) continue;
     audit(*job);
     if (job->needs_attention() && now < stay.repair_deadline) continue;
@@ -109,11 +120,11 @@ void OpenJobs::audit_some() {
     if (job.is_open()) continue;
     if (number < first_accounted) job.summarize_accounts();
     audit(job);
-    if (!job.needs_attention() || repairs_ >= kMaxRepairs) continue;
+    if (!job.needs_attention() || repairs_ >= kMostRepairWeight) continue;
     const auto retry = retry_at_.find(number);
     if (retry != retry_at_.end() && context_.runtime.now() < retry->second) continue;
     open(job);
-    ++repairs_;
+    repairs_ += weight_of(job);
     tiles_left_ -= kAuditsPerOpening * job.record().tiles();
   }
 }

@@ -21,7 +21,7 @@ class OpenJobs {
   const std::map<uint32_t, Job*>& jobs() const { return open_; }
   // Opens the job if it is closed, and keeps it open for some seconds.
   void use(Job& job);
-  // Closes the finished job that was used least recently, if too many are open.
+  // Closes the finished jobs that were used least recently, while too many are open, or too large.
   void make_room();
   void forget(uint32_t number);
   // Closes the jobs that need nothing more, and opens some that need repair.
@@ -51,7 +51,7 @@ class OpenJobs {
   // When to retry each job whose repair timed out, unless its copies change before then.
   std::map<uint32_t, Instant> retry_at_;
   uint32_t cursor_ = 0;     // The last job audited. The audit goes from new jobs to old.
-  size_t repairs_ = 0;      // The number of finished jobs that are open for repair.
+  uint64_t repairs_ = 0;    // The weight of the finished jobs that are open for repair.
   int64_t tiles_left_ = 0;  // What is left of this tick's budget.
   std::deque<std::pair<std::string, Patches>> views_;  // Closed jobs' patches, newest first.
 };

@@ -164,9 +164,12 @@ void Retention::check_room_for(const pb::JobRecord& record,
     tenants.push_back({other.artist(), other.film_bytes() + shots_.bytes_charged_to(other),
                        guess(kMostSecondsGuessed), stated.keep_images, other.tiles()});
   }
-  const auto old = jobs_.find(record.supersedes());
+  std::optional<uint64_t> inherited_tiles;
+  if (const auto old = jobs_.find(record.supersedes());
+      old != jobs_.end() && !old->second.is_ending())
+    inherited_tiles = old->second.record().tiles();
   check_room(tenants, record.artist(), bytes, record.tiles(), limits(membership_.writable()),
-             old != jobs_.end() && !old->second.is_ending());
+             inherited_tiles);
   // That counts the room of images which are past their time, but a job must have it beforehand.
   const uint64_t needed = unfinished_bytes(arriving) + bytes;
   if (const uint64_t spare = spare_room(membership_.writable()).value_or(needed); needed > spare) {

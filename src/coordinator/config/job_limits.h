@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/units.h"
 #include "runtime/runtime.h"
 
@@ -9,8 +11,16 @@ namespace ferry {
 struct JobLimits {
   // A new leader reads every job's record at once.
   static constexpr uint32_t kMostJobs = 16'384;
+  // An open job costs the leader memory for each tile. So limits on open jobs also count tiles, and
+  // allow each job those of a frame of 4096 x 2160.
+  static constexpr uint64_t kTilesOfAFrame = 128 * 68;
+  static constexpr uint32_t kUsualQueue = 256;
 
-  uint32_t unfinished_jobs = 256;
+  uint64_t unfinished_tiles() const {
+    return kTilesOfAFrame * std::max(unfinished_jobs, kUsualQueue);
+  }
+
+  uint32_t unfinished_jobs = kUsualQueue;
   uint32_t jobs = 4096;                     // Including those that have ended.
   uint64_t image_bytes = 1024 * kGigabyte;  // For one copy. The disks may allow less.
   uint64_t tiles = uint64_t{1} << 25;       // For all images. The workers' memory may allow fewer.

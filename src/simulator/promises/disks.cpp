@@ -27,7 +27,9 @@ class Disks final : public Promise {
       return is_troubled(worker) && !worker->disk.refuses() &&
              !worker->disk.latency.has_ever_hung();
     });
-    if (truth_.scenario.has(Fault::kBusyDisks) && !has_only({Fault::kBusyDisks}) &&
+    // The disk of a worker that the wrangler adds is not busy.
+    const bool may_differ = !has_only({Fault::kBusyDisks}) || truth_.scenario.has_wrangler;
+    if (truth_.scenario.has(Fault::kBusyDisks) && may_differ &&
         std::ranges::any_of(workers, is_troubled) &&
         (!are_alike || truth_.timeline.now() - last_disturbed_ < kRecovery))
       last_in_doubt_ = truth_.timeline.now();

@@ -34,6 +34,22 @@ TEST(Admission, EachFloodTakesHalfOfWhatIsLeftUntilTheQueueIsFull) {
   EXPECT_THAT(refusal(tenants, "f", limits)->what(), HasSubstr("the farm has 16 unfinished jobs"));
 }
 
+TEST(Admission, TheQueueTakesFewerFramesOnlyIfTheyAreLargerThan4K) {
+  const auto fill = [](uint64_t tiles) {
+    std::vector<Tenant> tenants;
+    while (!refusal(tenants, "newcomer", {}, 1, tiles))
+      tenants.push_back({"another", 1, 10s, 1h, tiles});
+    return tenants;
+  };
+  EXPECT_EQ(fill(JobLimits::kTilesOfAFrame).size(), 256);
+  const uint64_t large = 8 * JobLimits::kTilesOfAFrame;
+  std::vector<Tenant> tenants = fill(large);
+  EXPECT_EQ(tenants.size(), 32);
+  tenants.back().ends_in.reset();
+  EXPECT_NO_THROW(check_room(tenants, "another", 1, large, {}, large)) << "as a next try";
+  EXPECT_THROW(check_room(tenants, "another", 1, large + 1, {}, large), NoRoom);
+}
+
 TEST(Admission, SaysWhenEnoughWillHaveEnded) {
   const JobLimits limits{.unfinished_jobs = 5};
   const std::vector<Tenant> tenants = {

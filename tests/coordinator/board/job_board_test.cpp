@@ -25,6 +25,21 @@ TEST(JobBoard, AJobHoldsItsShotWhileItIsBeingRecorded) {
   EXPECT_TRUE(leader.context.holds.is_held(blob_id(record.shot())));
 }
 
+TEST(JobBoard, LargeFramesThatHaveEndedDoNotAllStayOpen) {
+  LeaderParts leader;
+  leader.context.farm.raise_next_job(1);
+  JobBoard board(leader.context, leader.membership, leader.directory, leader.library, {}, [] {});
+  pb::JobRecord record = record_of({.width = 8192, .height = 8192}, leader);
+  record.set_film_bytes(1);
+  for (int job = 0; job < 40; ++job) {
+    record.set_request_key(std::to_string(job));
+    const uint32_t number = board.add(record);
+    leader.workers.run_for(200ms);
+    board.find(number).end(pb::JobRecord::CANCELLED, "");
+  }
+  EXPECT_LE(board.open_jobs().size(), 128 * JobLimits::kTilesOfAFrame / record.tiles() + 1);
+}
+
 TEST(JobBoard, AJobIsGivenRoomForTheLargestMattesThatItCouldHave) {
   LeaderParts leader;
   for (const uint32_t samples : {1, 31, 32, 63, 100, 4096}) {

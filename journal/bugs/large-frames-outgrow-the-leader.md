@@ -1,0 +1,19 @@
+# A queue of very large frames outgrew the leader's memory
+
+**Status:** fixed. **Kind:** crash. **Reproductions:** P85 of `tools/history/promises.md`.
+
+**How it showed.** With the default options, 218 paused frames of 10240 x 5760 took the leader to 1,163 MB, where the manual allows it 1 GB. The next
+leader took 914 MB to load them.
+
+**Cause.** An open job costs about 95 bytes a tile, and every limit on open jobs counted jobs. Jobs that were cancelled stayed open for 5 s, however many there were.
+
+**Fix.** The queue also counts tiles, and has room for those of 256 frames of 4096 x 2160, or more with a larger `--queue`. The limits on finished jobs
+that are open, for reading or for repair, count tiles in the same way, and each new job applies the first of them.
+
+**Test.** `coordinator.Admission.TheQueueTakesFewerFramesOnlyIfTheyAreLargerThan4K` and `coordinator.JobBoard.LargeFramesThatHaveEndedDoNotAllStayOpen`.
+Both were seen to fail without the fix.
+
+**Cost.** Fewer frames that are larger than 4K can wait: 68 of 7680 x 4320, of which one artist can take half. More exit 75. Raise `--queue`, and the
+coordinators' memory, to take more.
+
+**Attempts to break it.** None yet.
