@@ -26,6 +26,7 @@ struct Tenant {
 // that as HTTP status 429, and `ferry submit` exits with 75. A job that supersedes an unfinished
 // one inherits its place in the queue, which has room for `inherited_tiles`.
 void check_room(std::span<const Tenant> tenants, std::string_view artist, uint64_t image_bytes,
-                uint64_t tiles, const JobLimits& limits, std::optional<uint64_t> inherited_tiles = {});
+                uint64_t tiles, const JobLimits& limits,
+                std::optional<uint64_t> inherited_tiles = {});
 
 }  // namespace ferry

@@ -39,8 +39,8 @@ void OpenJobs::make_room() {
     weight += weight_of(*job);
   }
   if (weight < kMostFinishedWeight) return;
-  std::ranges::stable_sort(closable, {},
-                           [&](const Job* job) { return stays_.at(job->record().number()).last_used; });
+  std::ranges::stable_sort(
+      closable, {}, [&](const Job* job) { return stays_.at(job->record().number()).last_used; });
   for (auto next = closable.begin(); weight >= kMostFinishedWeight; ++next) {
     weight -= weight_of(**next);
     close(**next);
