@@ -1,16 +1,22 @@
 """The promises, under load and faults, as tools/history judges them."""
 
 import collections
+import concurrent.futures
 import re
 import subprocess
 import sys
+import types
+import unittest.mock
 
 from harness import FERRY, ROOT, FerryTest
 
 TOOLS = ROOT / "tools/history"
 sys.path.append(str(TOOLS))
+from load import settle
 from mirror import can_mirror
-from record import read_record
+from nemesis import Nemesis
+from record import RecordWriter, read_record
+from studio import Studio
 from trial import can_isolate
 
 
@@ -31,6 +37,35 @@ class HistoryTest(FerryTest):
         for what in ("jobs", "killed clients", "images", "partial tiles"):
             self.assertGreater(int(re.search(rf"(\d+) {what}", said.stdout)[1]), 0, what)
         return collections.Counter(event["kind"] for event in events)
+
+
+class Draws(FerryTest):
+    processors = 1
+
+    def test_only_an_artist_ever_knows_of_one_coordinator_alone(self):
+        farm = '{"jobs": [], "scenes": [], "workers": [{"name": "w", "up": true}]}'
+        answers = f"status) echo '{farm}';; *) echo 'ferry: no' >&2; exit 2;;"
+        program = self.write("ferry", f'#!/bin/sh\ncase $1 in {answers} esac\n')
+        program.chmod(0o755)
+        materials = unittest.mock.Mock(ferry=str(program), folder=self.folder)
+        materials.recipe.return_value = materials.shot_options.return_value = []
+        record = RecordWriter(self.folder / "record")
+        self.addCleanup(record.file.close)
+        studio = Studio(record, materials, ["a", "b"], False, None, [])
+        studio.new_key("ann", {"scene": "quay"})
+        nodes = types.SimpleNamespace(processes=lambda role: [{"name": "w"}] * (role == "worker"))
+        nemesis = Nemesis(nodes, studio, self.folder, types.SimpleNamespace(seed=0))
+
+        with unittest.mock.patch("random.random", return_value=0):
+            with concurrent.futures.ThreadPoolExecutor(1) as artist:
+                artist.submit(studio.farm_status).result()
+            settle(studio)
+            self.assertEqual(nemesis.out_of_service(), [])
+
+        commands = [event["command"] for event in read_record(record.folder) if event["kind"] == "call"]
+        known = [len(command[command.index("--farm") + 1].split(",")) for command in commands]
+        self.assertIn("submit", [command[0] for command in commands])
+        self.assertEqual(known, [1] + [2] * (len(commands) - 1))
 
 
 class Crashes(HistoryTest):

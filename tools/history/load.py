@@ -344,7 +344,7 @@ def settle(studio):
         return status.get("progress")
 
     best, last_progress = {}, time.monotonic()
-    with concurrent.futures.ThreadPoolExecutor(4) as pool:
+    with concurrent.futures.ThreadPoolExecutor(4, initializer=studio.become_auditor) as pool:
         while keys := [key for key in studio.submissions if key not in closed]:
             for key, progress in zip(keys, pool.map(follow, keys)):
                 if key in closed or (progress or 0) > best.get(key, 0):

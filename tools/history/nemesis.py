@@ -132,7 +132,7 @@ class Nemesis:
                 self.nodes.restart(node)
 
     def out_of_service(self):
-        workers = self.studio.farm_status(sure=True).get("farm", {}).get("workers", [])
+        workers = self.studio.farm_status().get("farm", {}).get("workers", [])
         up = {worker["name"] for worker in workers if worker["up"]}
         missing = [node for node in self.present("worker") if node["name"] not in up]
         return missing + [node for node in self.present("etcd") if not self.nodes.answers(node)]

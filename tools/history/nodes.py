@@ -130,6 +130,8 @@ class Nodes(LocalFarm):
 
     def restart(self, node, mirror=None):
         """With a mirror, it reaches its data and its log through that until the next restart."""
+        if node["role"] != "worker":  # A worker itself waits for its predecessor's last thread.
+            eventually(lambda: self.has_let_go(node), 10)
         command = node["command"] + (self.limits if node["role"] == "coordinator" else [])
         if self.program and node["role"] != "etcd":
             command[0] = self.program

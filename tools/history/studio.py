@@ -53,6 +53,13 @@ class Studio:
         self.may_push = True
         self.membership_lock = threading.Lock()  # One drain at a time.
         self.moments = collections.defaultdict(threading.Condition)
+        self.auditors = set()  # Threads.
+        self.become_auditor()
+
+    def become_auditor(self):
+        """From now on this thread's calls are all `sure`. Whoever injects faults or settles the
+        accounts acts on the answers, and must not take a bad draw for the farm's silence."""
+        self.auditors.add(threading.current_thread())
 
     def close(self):
         if not self.keep_images:
@@ -248,7 +255,7 @@ class Studio:
         self, verb, arguments, facts, makes_image=False, kill_after=None, patience=10, sure=False
     ):
         """Starts with any coordinator, and sometimes knows of no other, unless it is `sure`."""
-        knows_all = sure or random.random() >= 0.05
+        knows_all = sure or threading.current_thread() in self.auditors or random.random() >= 0.05
         urls = random.sample(self.urls, len(self.urls) if knows_all else 1)
         program, facts = [self.ferry], facts | {"patience": patience}
         if self.ferry != self.materials.ferry:
