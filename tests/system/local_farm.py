@@ -6,6 +6,7 @@ import json
 import os
 import pathlib
 import signal
+import socket
 import ssl
 import subprocess
 import time
@@ -13,6 +14,7 @@ import urllib.request
 
 # No proxy, whatever the environment says.
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+SOCKET_NAME_BYTES = 108
 
 
 def wait_until(condition, what, seconds=300):
@@ -33,6 +35,7 @@ class LocalFarm:
         self.folder = pathlib.Path(folder)
         self.file = self.folder / "farm.json"
         self.restarted = []
+        self.claims = contextlib.ExitStack()
 
     def __enter__(self):
         # The guard is no descendant of ours, so it outlives whatever kills our whole tree.
@@ -47,13 +50,28 @@ class LocalFarm:
 
     def __exit__(self, *_):
         self.down()
+        self.claims.close()
         self.guard.communicate(b"dismissed\n")
 
     def up(self, *options):
         """Takes the options of `ferry farm up`. Restarts the farm if it has been up before."""
+        self.claims.close()
         self.manage("up", *options)
         self.record = json.loads(self.file.read_text())
+        for block in self.record["port_blocks"]:
+            self.claim(block)
         return self
+
+    def claim(self, block):
+        """As port_blocks.cpp does, so that no other farm takes the ports while our nodes are down."""
+        claim = self.claims.enter_context(socket.socket(socket.AF_UNIX))
+
+        def is_ours():
+            with contextlib.suppress(OSError):  # A farm that is starting may be looking at them.
+                claim.bind(f"\0ferry-ports-{block}".ljust(SOCKET_NAME_BYTES, "\0"))
+                return True
+
+        wait_until(is_ours, f"the ports from {block}")
 
     def down(self):
         if self.file.exists():
@@ -110,8 +128,11 @@ class LocalFarm:
             except OSError:
                 return True
 
+        if process.get("killed_pid") == process["pid"]:
+            return  # Once it has been reaped, that pid is nobody's, or a stranger's.
         self.signal(process, signal.SIGKILL)
         wait_until(is_dead, f"the death of {process['name']}")
+        process["killed_pid"] = process["pid"]
 
     def restart(self, process, program=None):
         """In its cgroup, if it has one. Another program runs under the usual one's name."""

@@ -23,6 +23,10 @@ DISK_BYTES = 72 * MEGABYTE
 TINY_FRAME = ("--resolution", "8x8", "--spp", 1, "--bounces", 1)
 
 
+def disk_of(worker):
+    return pathlib.Path(f"/proc/{worker['pid']}/root{worker['data_dir']}")
+
+
 class SmallDiskTest(FarmTest, MadeSceneTest):
     processors = 3
 
@@ -249,7 +253,8 @@ class SmallDisks(SmallDiskTest):
         lost = self.farm.processes("worker")[holders.index(True)]
         self.farm.kill(lost)
         self.farm.restart(lost)  # With an empty disk.
-        wait_until(lambda: os.path.isdir(f"/proc/{lost['pid']}/root{lost['data_dir']}/blobs"), "it")
+        disk = disk_of(lost)
+        wait_until(lambda: os.path.ismount(disk) and (disk / "blobs").is_dir(), "its new disk")
         wait_until(lambda: self.big_blobs() == [name, name], "a second copy")
         self.ferry("refine", job, "--spp", 2, "-o", "refined.exr")
 
@@ -276,7 +281,7 @@ class Shares(SmallDiskTest):
     def assert_room_is_left(self, least=ROOM / 6):
         """The cache of summaries counts as room: it is in no share, and falls on the disks by chance."""
         for worker in self.farm.processes("worker"):
-            disk = pathlib.Path(f"/proc/{worker['pid']}/root{worker['data_dir']}")
+            disk = disk_of(worker)
             space = os.statvfs(disk)
             cached = sum(file.stat().st_blocks * 512 for file in disk.glob("summaries/*"))
             self.assertGreater(space.f_bavail * space.f_frsize + cached - 64 * MEGABYTE, least)
@@ -301,8 +306,15 @@ class Shares(SmallDiskTest):
         def push(source, name):
             return self.ferry("push", source, "--name", name, "--farm", "ann.json", "--patience", 5, expect=None).returncode == 0
 
+        def is_measured():
+            """The share is of the room that was last reported, and a fast machine outruns the reports."""
+            reported = {w["name"]: int(w["free_bytes"]) for w in self.status()["workers"]}
+            spaces = {w["name"]: os.statvfs(disk_of(w)) for w in self.farm.processes("worker")}
+            return all(abs(reported[name] - s.f_bavail * s.f_frsize) < MEGABYTE / 4 for name, s in spaces.items())
+
         for number in range(20):
             source = as_plys(self.folder, [terrain("land", 400, corner=(number, 0))])
+            wait_until(is_measured, "the leader to hear how much room is left")
             if not push(source, "first"):
                 break
             source.write_text(source.read_text() + '\nLightSource "infinite"')

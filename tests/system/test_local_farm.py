@@ -12,13 +12,16 @@ import urllib.parse
 import urllib.request
 
 from harness import FERRY, FerryTest
+from local_farm import LocalFarm
 
 ROLES = ["etcd"] * 3 + ["coordinator"] * 2
 
 
-def is_running(pid):
+def is_running(process):
+    """By now its pid may be a stranger's."""
     try:
-        return bool(pathlib.Path(f"/proc/{pid}/cmdline").read_bytes())
+        command = pathlib.Path(f"/proc/{process['pid']}/cmdline").read_bytes()
+        return os.fsencode(os.path.dirname(process["data_dir"])) in command
     except OSError:
         return False
 
@@ -74,7 +77,7 @@ class LocalFarmTest(FerryTest):
 
     def assert_running(self, farm, expected):
         for process in farm["processes"]:
-            self.assertEqual(is_running(process["pid"]), expected, process["name"])
+            self.assertEqual(is_running(process), expected, process["name"])
 
     def occupy(self, host, port):
         self.addCleanup(socket.create_server((host, int(port))).close)
@@ -278,6 +281,18 @@ class Restart(LocalFarmTest):
         self.assertNotEqual(second["url"], first["url"])
         self.assertEqual(workers_up(second), 1)
         self.assertGreater(int(leaders_view(second)["term"]), term)
+
+
+class FarmOfATest(LocalFarmTest):
+    def test_it_keeps_its_ports_while_it_is_down_and_a_node_may_be_killed_twice(self):
+        with LocalFarm(FERRY, self.folder / "farm") as farm:
+            [worker] = farm.up("--workers", 1).processes("worker")
+            farm.kill(worker)
+            farm.restart(worker)
+            farm.kill(worker)
+            farm.down()  # Which reaps it.
+            farm.kill(worker)
+            self.assertNotEqual(self.up()["port_blocks"], farm.record["port_blocks"])
 
 
 class Failures(LocalFarmTest):

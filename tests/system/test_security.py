@@ -1,5 +1,6 @@
 """Who may do what on a farm with secrets, and that no farm is open to a network without them."""
 
+import contextlib
 import ctypes
 import json
 import os
@@ -134,7 +135,10 @@ class Tokens(FarmTest):
         self.assert_fails(["status", *self.bob], "revoked")
         self.ferry("status", *self.ann)
         token = json.loads((self.folder / "ann.json").read_text())["token"]
-        self.assertEqual(subprocess.run(["grep", "-rq", token[6:], self.farm.folder]).returncode, 1)
+        for folder, _, names in os.walk(self.farm.folder):
+            for path in (pathlib.Path(folder, name) for name in names):
+                with contextlib.suppress(FileNotFoundError):  # The farm has just deleted it.
+                    self.assertFalse(token[6:].encode() in path.read_bytes(), path)
 
     def test_artists_pause_reprioritise_and_supersede_only_their_own_jobs(self):
         job = self.detach("harbor", *ENDLESS, *self.ann)

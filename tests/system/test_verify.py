@@ -56,7 +56,7 @@ class Verify(FarmTest):
         return json.loads((self.folder / "stats.json").read_text())["job"]
 
     def test_every_kind_of_job_is_equal(self):
-        write_exr(self.folder / "sky.exr", dict(zip("RGB", numpy.random.rand(3, 16, 32))))
+        write_exr(self.folder / "sky.exr", dict(zip("RGB", numpy.random.default_rng(1).random((3, 16, 32)))))
         shot = json.loads(self.ferry("shot", "harbor").stdout)
         shot["lights"].append({"type": "environment", "image": "sky.exr", "group": "own"})
         self.write("shot.json", json.dumps(shot))

@@ -1,0 +1,23 @@
+# Tests of real farms could fail by chance, in several small ways
+
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** none but the tests.
+
+**How it showed.** The first below failed when the test's own process was made to dawdle. The others were found by reading, and by measuring margins.
+
+**Cause and fix.** In each case the test was wrong, and not the farm.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `forgotten_records.Restored` | It kills some workers twice, which failed if the first had been reaped. | `LocalFarm.kill` remembers whom it has killed. |
+| Any that stops every coordinator and worker | Another test's farm could take their ports meanwhile. | `LocalFarm` keeps the claim on its blocks of ports. |
+| `full_disks.Shares` | The share is of the room that was last reported. A report that was two pushes old would admit one more scene than the test allows. | Each push waits for a true report. |
+| `full_disks.SmallDisks` | It took the folder beneath a worker's new disk for that disk, and could list it between the mount and the worker's start. | It waits for the mount. |
+| `security.Tokens` | `grep` exits 2 if the farm deletes a file under it. | The test reads the files itself. |
+| `local_farm` | A pid that had been given out again counted as a node that still ran. | The command must name the farm's folder. |
+| `verify.Verify` | Its sky had no seed. | It has one. |
+
+**Test.** Those, and `system.local_farm.FarmOfATest`. The test of shares still fails on a build that lacks [its fix](artists-share-has-gaps.md).
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.
