@@ -191,9 +191,6 @@ void exit_with_whether_parts_fit(uint64_t size) {
 }
 
 TEST(HarborDeathTest, APartFitsItsMemoryAtAnySize) {
-#ifdef __SANITIZE_ADDRESS__
-  GTEST_SKIP() << "the sanitizer's own memory would be counted";
-#endif
   GTEST_FLAG_SET(death_test_style, "threadsafe");  // A fresh process has a fresh peak.
   for (const uint64_t size : {20 * kGigabyte, 3 * kTerabyte / 2}) {
     EXPECT_EXIT(exit_with_whether_parts_fit(size), ::testing::ExitedWithCode(0), "");
