@@ -1,4 +1,4 @@
-"""A node's own clocks. etcd does not ask the C library, so its time of day stays the machine's."""
+"""A node's own clocks."""
 
 import pathlib
 import struct

@@ -1,9 +1,11 @@
 // Preloaded, this adds to a process's time of day the seconds in the file $CLOCK_OFFSET, as they
 // are at each call. libfaketime moves monotonic timers too, which stops a node's loop.
 
+#include <elf.h>
 #include <fcntl.h>
 #include <stdint.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
@@ -35,4 +37,23 @@ time_t time(time_t* result) {
   clock_gettime(CLOCK_REALTIME, &now);
   if (result) *result = now.tv_sec;
   return now.tv_sec;
+}
+
+// Go, in which etcd is written, looks the function up in the vDSO that the auxiliary vector names.
+// So that is made to name a copy, whose symbol leads here.
+__attribute__((constructor)) static void redirect_vdso(int argc, char** argv, char** environment) {
+  while (*environment) ++environment;
+  Elf64_auxv_t* entry = (Elf64_auxv_t*)(environment + 1);
+  while (entry->a_type != AT_SYSINFO_EHDR) ++entry;
+  const Elf64_Ehdr* vdso = (const Elf64_Ehdr*)entry->a_un.a_val;
+  const size_t size = vdso->e_shoff + vdso->e_shnum * sizeof(Elf64_Shdr);
+  char* copy = memcpy(malloc(size), vdso, size);
+  const Elf64_Shdr* sections = (const Elf64_Shdr*)(copy + vdso->e_shoff);
+  const Elf64_Shdr* table = sections;
+  while (table->sh_type != SHT_DYNSYM) ++table;
+  const char* names = copy + sections[table->sh_link].sh_offset;
+  Elf64_Sym* symbol = (Elf64_Sym*)(copy + table->sh_offset);
+  while (strcmp(names + symbol->st_name, "__vdso_clock_gettime") != 0) ++symbol;
+  symbol->st_value = (uintptr_t)clock_gettime - (uintptr_t)copy;
+  entry->a_un.a_val = (uintptr_t)copy;
 }
