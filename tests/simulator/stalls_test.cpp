@@ -268,6 +268,16 @@ TEST_F(LastCopies, AreTakenByANewLeaderFromAWorkerWhoseDiskHangsOnOneRead) {
   EXPECT_TRUE(finishes(*artist_, 120s));
 }
 
+TEST_F(Stalls, AJobEndsThoughNoTwoWorkersCanReachEachOther) {
+  const Artist& artist = order();
+  ASSERT_TRUE(run_until([&] { return job_.state() == pb::JobInfo::RUNNING; }, 25s));
+  for (size_t index = 0; index < 4; ++index) {
+    Network::Cut& cut = farm_.network.cuts[index] = {{worker(index).name}, {}};
+    for (size_t other = 1; other < 4; ++other) cut.to.insert(worker((index + other) % 4).name);
+  }
+  EXPECT_TRUE(finishes(artist, 300s));
+}
+
 TEST_F(Stalls, AWorkerThatGetsOnlySmallPlansIsDown) {
   ASSERT_TRUE(finishes(order(), 25s));
   for (const Machine* leader : farm_.remaining(Machine::Role::kCoordinator))

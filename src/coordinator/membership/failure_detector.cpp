@@ -18,6 +18,8 @@ constexpr Duration kDeafnessLimit = 6s;
 constexpr Duration kBlameWindow = 1s;
 // A quarantine lasts long enough to ping the accusers, and is extended while any of them is silent.
 constexpr Duration kQuarantineTime = 4s;
+// Long enough for a lone worker to go on with one copy, and to get some work done.
+constexpr Duration kMemoryOfBrokenLinks = 90s;
 // A review that comes this long after the last shows that the leader itself was paused.
 constexpr Duration kLateReview = 250ms;
 constexpr size_t kMaxWorkersProbedTogether = 32;
@@ -120,16 +122,8 @@ void FailureDetector::quarantine_a_cut_off_worker() {
       }
     }
   }
-  // The faulty worker may be the last one up, and keep more workers in quarantine than are up. Or
-  // the farm may have changed, so that it would now do better with the other end of a link.
   for (const auto& [worker, quarantined] : kept_out_by) {
-    std::vector<uint32_t> freed = quarantined;
-    std::erase_if(freed, [&](uint32_t other) { return members_[other].unreachable.size() > 1; });
-    const size_t domains = count_domains(kNoWorker);
-    const size_t domains_instead = count_domains(worker, freed);
-    const bool are_more = std::ssize(quarantined) > std::ranges::count(members_, true, &Member::up);
-    if (domains_instead > domains || (are_more && count_domains(worker, quarantined) >= domains))
-      broken.try_emplace(worker, quarantined);
+    if (should_change_places(worker, quarantined)) broken.try_emplace(worker, quarantined);
   }
   if (broken.empty()) return links_broken_since_.reset();
   if (!links_broken_since_) links_broken_since_ = now;
@@ -152,6 +146,23 @@ void FailureDetector::quarantine_a_cut_off_worker() {
   peers.resize(min(peers.size(), kMaxAccusers));
   worst.accusers = peers;
   links_broken_since_.reset();
+}
+
+// The faulty worker may be the last one up, and keep more workers in quarantine than are up. Or the
+// farm may have changed, so that it would now do better with the other end of a link. Workers that
+// have lately failed to reach each other would only be taken out again, so they count as one.
+bool FailureDetector::should_change_places(uint32_t worker, std::vector<uint32_t> kept_out) const {
+  const std::set<uint32_t> all(kept_out.begin(), kept_out.end());
+  std::erase_if(kept_out, [&](uint32_t other) {
+    return context_.runtime.now() - members_[other].down_since < kMemoryOfBrokenLinks &&
+           std::ranges::any_of(members_[other].accusers,
+                               [&](uint32_t accuser) { return all.contains(accuser); });
+  });
+  const size_t domains = count_domains(kNoWorker);
+  if (std::ssize(kept_out) > std::ranges::count(members_, true, &Member::up))
+    return count_domains(worker, kept_out) >= domains;
+  std::erase_if(kept_out, [&](uint32_t other) { return members_[other].unreachable.size() > 1; });
+  return count_domains(worker, kept_out) > domains;
 }
 
 size_t FailureDetector::count_domains(uint32_t without, std::span<const uint32_t> with) const {

@@ -30,6 +30,7 @@ class FailureDetector {
   void probe_domain_of(Member& member);
   void probe(Member& member);
   void quarantine_a_cut_off_worker();
+  bool should_change_places(uint32_t worker, std::vector<uint32_t> kept_out) const;
   // Counts, up to two, the domains that could write if one worker went out and these came in.
   size_t count_domains(uint32_t without, std::span<const uint32_t> with = {}) const;
   void find_hung_disks();
