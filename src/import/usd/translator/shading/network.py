@@ -13,8 +13,10 @@ from stream import blaming
 # What follows a node's category in the name of its definition, as in ND_multiply_color3FA.
 TYPE_SUFFIX = re.compile(
     r"_(float[234]?|color[34]|vector[234]?|integer|int|boolean|normal|point|string|filename|multioutput"
-    r"|surfaceshader|displacementshader)(FA|I|B|CF|VF)?(?=_|$)"
+    r"|surfaceshader|displacementshader)(FA|I|B|CF|VF|VV)?(?=_|$)"
 )
+RELAYS = {"constant": "value", "dot": "in"}  # The nodes that only pass on an input.
+DIRECTIONS = ("normal", "tangent")  # How the names of such inputs end.
 
 
 def source_of(stage, port):
@@ -38,14 +40,15 @@ class Network:
         self.find_primvar = find_primvar
         self._outputs = {}
 
-    def evaluate(self, output):
+    def evaluate(self, output, is_for_a_direction=False):
         """The value of a shader's output, or None if it cannot be had."""
-        path = output.GetPath()
-        if path not in self._outputs:
-            self._outputs[path] = None  # A node that feeds itself gets its input's default.
-            with blaming(path.GetPrimPath()):
-                self._outputs[path] = self._evaluate(Shader(self, output.GetPrim()), output.GetBaseName())
-        return self._outputs[path]
+        key = output.GetPath(), is_for_a_direction
+        if key not in self._outputs:
+            self._outputs[key] = None  # A node that feeds itself gets its input's default.
+            with blaming(output.GetPrimPath()):
+                shader = Shader(self, output.GetPrim(), is_for_a_direction)
+                self._outputs[key] = self._evaluate(shader, output.GetBaseName())
+        return self._outputs[key]
 
     def _evaluate(self, shader, output):
         if shader.category in NODES:
@@ -58,8 +61,9 @@ class Network:
 
 
 class Shader:
-    def __init__(self, network, prim):
+    def __init__(self, network, prim, is_for_a_direction=False):
         self.network = network
+        self.is_for_a_direction = is_for_a_direction  # Whether it feeds a normal or a tangent.
         self.context = network.context
         self.prim = prim
         self._shader = UsdShade.Shader(prim)
@@ -73,18 +77,35 @@ class Shader:
     def source(self, name):
         return source_of(self.context.stage, self._shader.GetInput(name))
 
-    def setting(self, name, default=None):
-        """An input that cannot vary over a surface, such as a name, as USD gives it."""
+    def is_connected(self, name):
         source = self.source(name)
-        if source and is_output(source):
-            return Shader(self.network, source.GetPrim()).setting("value", default)
-        return self.context.value(source, default)
+        return bool(source) and is_output(source)
+
+    def width(self, name, default):
+        """How many numbers an input's type has."""
+        port = self._shader.GetInput(name)
+        return getattr(port.GetTypeName().type.pythonClass, "dimension", 1) if port else default
+
+    def source_of_setting(self, name):
+        """The attribute that holds an input that cannot vary over a surface, such as a name, or None."""
+        source = self.source(name)
+        if not source or not is_output(source):
+            return source
+        node = Shader(self.network, source.GetPrim())
+        if node.category in RELAYS:
+            return node.source_of_setting(RELAYS[node.category])
+        self.warn(f"{name} cannot come from the node {node.identifier}, so it has its default")
+        return None
+
+    def setting(self, name, default=None):
+        """Such an input, as USD gives it."""
+        return self.context.value(self.source_of_setting(name), default)
 
     def input(self, name, default=None):
         """An input as a value (values.py), with any colour in linear Rec. 709."""
         source = self.source(name)
         if source and is_output(source):
-            value = self.network.evaluate(source)
+            value = self.network.evaluate(source, self.is_for_a_direction or name.endswith(DIRECTIONS))
         else:
             value = self._constant(source)
         if value is None and default is not None:

@@ -25,6 +25,8 @@ def texture_coordinates(primvar=DEFAULT_UV):
 
 def coordinates_input(shader, name):
     uv = shader.input(name)
+    if uv is not None and not values.is_node(uv) and (uv[..., :2].any() or shader.is_connected(name)):
+        shader.warn(f'texture coordinates that are not read from a set of uv are replaced by "{DEFAULT_UV}"')
     return uv if values.is_node(uv) else texture_coordinates()
 
 
@@ -40,7 +42,7 @@ def rotated(value, degrees, axis=(0, 0, 1)):
 
 def look_up(shader, uv, wraps, space, fallback):
     """The texel of the shader's file, or None if that is missing."""
-    attribute = shader.source("file")
+    attribute = shader.source_of_setting("file")
     file = locate_image(shader.context, attribute)
     if not file:
         return None
@@ -80,6 +82,9 @@ def image(shader, _):
     uv = coordinates_input(shader, "texcoord")
     if shader.category == "tiledimage":
         uv = subtract(multiply(uv, shader.constant("uvtiling", 1)), shader.constant("uvoffset", 0))
+        uv = multiply(uv, divide(shader.constant("realworldtilesize", 1), shader.constant("realworldimagesize", 1)))
+    if shader.setting("layer") or shader.setting("filtertype") == "closest":
+        shader.warn("an image's layer, and the filter type closest, are ignored")
     default = shader.constant("default", 0)
     space = "auto" if shader.types[0].startswith("color") else None
     texel = look_up(shader, uv, ("uaddressmode", "vaddressmode"), space, default)
@@ -142,19 +147,58 @@ def normal_map(shader, _):
     return multiply(subtract(multiply(shader.input("in", (0.5, 0.5, 1)), 2), 1), (x, y, 1))
 
 
-def length_of(shader):
-    return int(shader.types[0][-1]) if shader.types[0][-1].isdigit() else 3
+def direction(vector):
+    """Ferry knows a surface's normal and tangent only in the space that they span."""
+
+    def read(shader, _):
+        if not shader.is_for_a_direction:
+            shader.warn(f"a pattern that is computed from the {shader.category} takes it for {vector}")
+        return values.lanes(vector)
+
+    return read
+
+
+def width_of(kind):
+    return int(kind[-1]) if kind[-1].isdigit() else 1
+
+
+def dot_product(shader, _):
+    return values.dot(shader.input("in1", 0), shader.input("in2", 0), shader.width("in1", 3))
 
 
 def magnitude(shader, _):
     value = shader.input("in", 0)
-    return apply("power", values.dot(value, value, length_of(shader)), 0.5)
+    return apply("power", values.dot(value, value, shader.width("in", 3)), 0.5)
 
 
 def normalize(shader, output):
     """A normal that is made from an image is normalized as it is shaded."""
     value = shader.input("in", 0)
-    return value if values.is_node(value) else divide(value, magnitude(shader, output))
+    return value if values.is_node(value) and shader.is_for_a_direction else divide(value, magnitude(shader, output))
+
+
+def convert(shader, _):
+    """A vector that grows gains a third number of zero, and a fourth of one."""
+    value, width = shader.input("in", 0), shader.width("in", width_of(shader.types[0]))
+    if not 1 < width < width_of(shader.types[-1]):
+        return value
+    return values.join(value, width, values.lanes((0, 1)) if width == 2 else values.ONE)
+
+
+def with_gamma(shader, value):
+    """It keeps the value's sign."""
+    if values.is_constant(gamma := shader.input("gamma", 1), 1):
+        return value
+    above, below = (apply("power", side, divide(1, gamma)) for side in (value, multiply(value, -1)))
+    return subtract(above, below)
+
+
+def keeping_alpha(adjust):
+    def read(shader, output):
+        color = adjust(shader, output)
+        return values.join(color, 3, lane(shader.input("in", 0), 3)) if shader.types[0] == "color4" else color
+
+    return read
 
 
 def fraction(shader, low, high):
@@ -163,9 +207,7 @@ def fraction(shader, low, high):
 
 
 def remap(shader, _):
-    value = fraction(shader, "inlow", "inhigh")
-    if not values.is_constant(gamma := shader.input("gamma", 1), 1):
-        value = apply("power", value, divide(1, gamma))
+    value = with_gamma(shader, fraction(shader, "inlow", "inhigh"))
     low, high = shader.input("outlow", 0), shader.input("outhigh", 1)
     value = mix(low, high, value)
     return values.clamp(value, low, high) if shader.setting("doclamp", False) else value
@@ -184,6 +226,10 @@ def luminance(shader, _):
     return values.dot(shader.input("in", 0), shader.input("lumacoeffs", LUMINANCE))
 
 
+def saturate(shader, output):
+    return mix(luminance(shader, output), shader.input("in", 0), shader.input("amount", 1))
+
+
 def _warn_of_hue(shader, turns):
     if turns % 1:
         shader.warn("a change of hue is ignored")
@@ -193,9 +239,7 @@ def color_correct(shader, _):
     _warn_of_hue(shader, shader.constant("hue", 0)[0])
     color = shader.input("in", 1)
     color = mix(values.dot(color, LUMINANCE), color, shader.input("saturation", 1))
-    if not values.is_constant(gamma := shader.input("gamma", 1), 1):
-        color = apply("power", color, divide(1, gamma))
-    color = multiply(mix(color, 1, shader.input("lift", 0)), shader.input("gain", 1))
+    color = multiply(mix(with_gamma(shader, color), 1, shader.input("lift", 0)), shader.input("gain", 1))
     color = mix(shader.input("contrastpivot", 0.5), color, shader.input("contrast", 1))
     return multiply(color, apply("power", 2, shader.input("exposure", 0)))
 
@@ -218,10 +262,10 @@ def modulo(a, b):
     return subtract(a, multiply(b, apply("floor", divide(a, b))))
 
 
-def choice(test):
+def choice(test, default=1):
     def choose(shader, _):
-        weight = test(shader.input("value1", 1), shader.input("value2", 0))
-        return mix(shader.input("in2", 0), shader.input("in1", 0), weight)
+        weight = test(shader.input("value1", default), shader.input("value2", 0))
+        return mix(shader.input("in2", 0), shader.input("in1", float(shader.types[0] == "boolean")), weight)
 
     return choose
 
@@ -245,6 +289,9 @@ def blend(function):
 
 
 def combine(shader, _):
+    if shader.category == "combine2" and width_of(shader.types[0]) == 4:
+        width = shader.width("in1", 4 - shader.width("in2", 1))
+        return values.join(shader.input("in1", 0), width, shader.input("in2", 0))
     return values.combine(*(shader.input(f"in{index + 1}", 0) for index in range(int(shader.category[-1]))))
 
 
@@ -266,11 +313,11 @@ NODES = {
     "rotate2d": lambda shader, _: rotated(shader.input("in", 0), -shader.constant("amount", 0)[0]),
     "rotate3d": rotate3d,
     "normalmap": normal_map,
-    "normal": lambda *_: values.lanes((0, 0, 1)),
-    "tangent": lambda *_: values.lanes((1, 0, 0)),
+    "normal": direction((0, 0, 1)),
+    "tangent": direction((1, 0, 0)),
     "constant": lambda shader, _: shader.input("value", 0),
     "dot": unary(lambda value: value),
-    "convert": unary(lambda value: value),
+    "convert": convert,
     "add": binary(add, 0),
     "subtract": binary(subtract, 0),
     "multiply": binary(multiply, 1),
@@ -279,7 +326,7 @@ NODES = {
     "power": binary(lambda a, b: apply("power", a, b), 1),
     "min": binary(lambda a, b: apply("min", a, b), 0),
     "max": binary(lambda a, b: apply("max", a, b), 0),
-    "dotproduct": binary(values.dot, 0),
+    "dotproduct": dot_product,
     "absval": unary(lambda value: apply("max", value, multiply(value, -1))),
     "floor": unary(lambda value: apply("floor", value)),
     "sqrt": unary(lambda value: apply("power", value, 0.5)),
@@ -293,19 +340,17 @@ NODES = {
     "range": remap,
     "smoothstep": smoothstep,
     "contrast": contrast,
-    "colorcorrect": color_correct,
-    "hsvadjust": hsv_adjust,
-    "luminance": luminance,
-    "saturate": lambda shader, out: mix(
-        luminance(shader, out), shader.input("in", 0), shader.input("amount", 1)
-    ),
+    "colorcorrect": keeping_alpha(color_correct),
+    "hsvadjust": keeping_alpha(hsv_adjust),
+    "luminance": keeping_alpha(luminance),
+    "saturate": keeping_alpha(saturate),
     "mix": blend(lambda front, _: front),
     "plus": blend(add),
     "minus": blend(lambda front, back: subtract(back, front)),
     "screen": blend(lambda front, back: mix(front, 1, back)),
     "ifgreater": choice(lambda a, b: subtract(1, apply("at_least", b, a))),
     "ifgreatereq": choice(lambda a, b: apply("at_least", a, b)),
-    "ifequal": choice(lambda a, b: multiply(apply("at_least", a, b), apply("at_least", b, a))),
+    "ifequal": choice(lambda a, b: multiply(apply("at_least", a, b), apply("at_least", b, a)), default=0),
     "extract": lambda shader, _: lane(shader.input("in", 0), shader.setting("index", 0)),
     "swizzle": swizzle,
     **{f"separate{count}": separate for count in (2, 3, 4)},

@@ -6,7 +6,7 @@ Each function of SURFACES takes a `network.Shader`, and gives a dictionary of va
 import math
 
 from shading import values
-from shading.values import apply, is_constant, is_node, mix, multiply, subtract
+from shading.values import apply, is_constant, is_node, is_same, mix, multiply, subtract
 
 FLAT = (0, 0, 1)
 PRESENCE = ("presence", 1)  # An opacityMode, as USD and as MaterialX write it.
@@ -33,6 +33,8 @@ LAYERED_INPUTS = [
     ("transmission_color", 1, "transmission_color", 1),
     ("transmission_depth", 0, "transmission_depth", 0),
     ("transmission_dispersion_scale", 0, "transmission_dispersion", 0),
+    ("transmission_scatter", 0, "transmission_scatter", 0),
+    ("transmission_extra_roughness", 0, "transmission_extra_roughness", 0),
     ("subsurface_weight", 0, "subsurface", 0),
     ("subsurface_color", 0.8, "subsurface_color", 1),
     ("fuzz_weight", 0, "sheen", 0),
@@ -43,22 +45,30 @@ LAYERED_INPUTS = [
     ("coat_roughness", 0, "coat_roughness", 0.1),
     ("coat_ior", 1.6, "coat_IOR", 1.5),
     ("coat_darkening", 1, "coat_affect_color", 0),
+    ("coat_affect_roughness", 0, "coat_affect_roughness", 0),
+    ("coat_rotation", 0, "coat_rotation", 0),
     ("thin_film_weight", 0, "thin_film_thickness", 0),
     ("emission_luminance", 0, "emission", 0),
     ("emission_color", 1, "emission_color", 1),
     ("geometry_opacity", 1, "opacity", 1),
     ("geometry_thin_walled", 0, "thin_walled", 0),
     ("geometry_normal", FLAT, "normal", FLAT),
+    ("geometry_coat_normal", FLAT, "coat_normal", FLAT),
     ("geometry_tangent", (1, 0, 0), "tangent", (1, 0, 0)),
 ]
 LAYERED_SURFACES = {
     "open_pbr_surface": {row[0]: row[:2] for row in LAYERED_INPUTS},
     "standard_surface": {row[0]: row[2:] for row in LAYERED_INPUTS},
 }
+# Each matters if none of its inputs is zero.
 IGNORED = {
-    "base_diffuse_roughness": "diffuse roughness",
-    "transmission_dispersion_scale": "dispersion",
-    "thin_film_weight": "a thin film",
+    "diffuse roughness": ["base_diffuse_roughness"],
+    "dispersion": ["transmission_dispersion_scale"],
+    "a thin film": ["thin_film_weight"],
+    "scattering within glass": ["transmission_weight", "transmission_depth", "transmission_scatter"],
+    "the extra roughness of glass": ["transmission_weight", "transmission_extra_roughness"],
+    "the roughness that a coat gives its base": ["coat_weight", "coat_affect_roughness"],
+    "the rotation of a coat": ["coat_weight", "coat_roughness_anisotropy", "coat_rotation"],
 }
 
 
@@ -124,8 +134,8 @@ class LayeredSurface:
         self._inputs = LAYERED_SURFACES[shader.category]
 
     def parameters(self):
-        for name, what in IGNORED.items():
-            if self._has(name):
+        for what, names in IGNORED.items():
+            if all(map(self._has, names)):
                 self._shader.warn(f"{what} is ignored")
         surface = self._base() | {
             "roughness": self._read("specular_roughness"),
@@ -142,6 +152,8 @@ class LayeredSurface:
             }
             surface |= {f"coat_{name}": self._constant(f"coat_{name}") for name in ("ior", "darkening")}
             surface["coat_anisotropy"] = self._read("coat_roughness_anisotropy")
+            if is_node(normal := self._read("geometry_coat_normal")) and not is_same(normal, surface["normal"]):
+                self._shader.warn("a coat's own normal map is ignored")
         if self._has("fuzz_weight"):
             surface["sheen_color"] = multiply(self._read("fuzz_weight"), self._read("fuzz_color"))
             surface["sheen_roughness"] = self._read("fuzz_roughness")
@@ -195,6 +207,8 @@ class LayeredSurface:
 
 
 def unlit_surface(shader):
+    if not is_constant(shader.input("transmission", 0), 0):
+        shader.warn("the transmission of an unlit surface is ignored")
     emission = multiply(shader.input("emission", 1), shader.input("emission_color", 1))
     return {"base_color": values.ZERO, "emission": emission, "alpha": shader.input("opacity", 1)}
 
@@ -203,9 +217,9 @@ def displacement_of(shader):
     """The height that a material's displacement shader gives, or None."""
     if shader.category == "UsdPreviewSurface":
         return shader.input("displacement", 0)
-    if shader.category == "displacement" and shader.types[0] != "vector3":
+    if shader.category == "displacement" and shader.width("displacement", 1) == 1:
         return multiply(shader.input("displacement", 0), shader.input("scale", 1))
-    shader.warn(f"the displacement shader {shader.identifier} is not supported, and is ignored")
+    shader.warn(f"the displacement shader {shader.identifier} gives no height, and is ignored")
     return None
 
 

@@ -87,14 +87,20 @@ def _stacked_layer(blend, value, use):
     scales = matrix[range(3), channels]
     is_gray = (channels == channels[0]).all()
     if numpy.count_nonzero(matrix[:3]) > numpy.count_nonzero(scales) or not (is_gray or _is_diagonal(matrix)):
-        layer, scales, offset = _Program(value, use).fields, values.ONE, values.ZERO
-    elif source.operation == "image":
-        channel = int(channels[0])
-        layer = {"images": [_image_for(source, use, reads_alpha=channel == 3)], "channel": channel}
-        layer["is_gray"] = bool(is_gray)
-    else:
-        layer = _Program(values.lane(source, channels[0]) if is_gray else source, use).fields
-    return layer | {"blend": blend, "scale": scales[:3].tolist(), "bias": offset[:3].tolist()}
+        return _signed_layer(value, use, values.ONE[:3], values.ZERO[:3]) | {"blend": blend}
+    if source.operation != "image":
+        part = values.lane(source, channels[0]) if is_gray else source
+        return _signed_layer(part, use, scales, offset[:3]) | {"blend": blend}
+    channel = int(channels[0])
+    layer = {"images": [_image_for(source, use, reads_alpha=channel == 3)], "channel": channel}
+    return layer | {"is_gray": bool(is_gray), "blend": blend, "scale": scales.tolist(), "bias": offset[:3].tolist()}
+
+
+def _signed_layer(value, use, scale, bias):
+    """A colour is stored with no sign. So one that may be negative is raised first, by one at most."""
+    rise = (-value.bounds[0][:3]).clip(0, 1) if use == COLOR and values.is_node(value) else values.ZERO[:3]
+    raised = values.linear(value, offset=[*rise, 0]) if rise.any() else value
+    return _Program(raised, use).fields | {"scale": scale.tolist(), "bias": (bias - scale * rise).tolist()}
 
 
 def _is_diagonal(matrix):

@@ -14,6 +14,7 @@ from stream import digest
 IDENTITY = numpy.identity(4)
 ZERO = numpy.zeros(4)
 ONE = numpy.ones(4)
+UNBOUNDED = 1e30
 
 # ../../texel_program.cpp does the same to texels.
 OPERATIONS = {
@@ -49,6 +50,23 @@ class Node:
             is_set = "tiles" in image["file"]
             wraps = () if is_set else image["wraps"]
             self.mappings = frozenset([(image["primvar"], is_set, *image["transform"], *wraps)])
+
+    @functools.cached_property
+    def bounds(self):
+        """Each lane is between these two arrays, wherever all the texels are from 0 to 1."""
+        inputs = [value.bounds if is_node(value) else (value, value) for value in self.inputs]
+        if not inputs:
+            return ZERO, ONE
+        if self.operation == "mix":
+            return expand_mix(*self.inputs).bounds
+        if self.operation == "linear":
+            terms = numpy.array([self.details["matrix"] * end for end in inputs[0]])
+            return tuple(end.sum(axis=1) + self.details["offset"] for end in (terms.min(0), terms.max(0)))
+        with numpy.errstate(all="ignore"):
+            corners = numpy.array([OPERATIONS[self.operation](a, b) for a in inputs[0] for b in inputs[1]])
+        corners = numpy.nan_to_num(corners).clip(-UNBOUNDED, UNBOUNDED)
+        has_pole = (inputs[1][0] < 0) & (inputs[1][1] >= 0) & (self.operation == "divide")
+        return numpy.where(has_pole, -UNBOUNDED, corners.min(0)), numpy.where(has_pole, UNBOUNDED, corners.max(0))
 
 
 def is_node(value):
@@ -175,6 +193,11 @@ def clamp(value, low=0, high=1):
 def combine(*numbers):
     """A value whose lanes are those numbers."""
     return functools.reduce(add, (multiply(number, IDENTITY[index]) for index, number in enumerate(numbers)))
+
+
+def join(first, count, rest):
+    """A value with `count` lanes of one, and then the leading lanes of another."""
+    return add(multiply(first, numpy.arange(4) < count), linear(rest, numpy.eye(4, k=-count)))
 
 
 def dot(a, b, length=3):
