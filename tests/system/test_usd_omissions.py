@@ -102,6 +102,11 @@ class WhatCannotBeRead(OmissionsTest):
         self.assert_refused(asset("Crowd"), "/asset: ", "cannot be rendered")
         self.assert_refused(asset("StudioLocator", at(1, 0)), "/asset: ", "transform")
 
+    def test_a_studios_own_type_may_fall_back_to_a_shape(self):
+        crate = prim("Crate", "crate", "double size = 1", at(0.5, 0.5), colored(RED))
+        stage = self.stage(crate, metadata='fallbackPrimTypes = {token[] Crate = ["Cube"]}')
+        self.assert_row(self.albedo(stage), [RED, BLACK])
+
     def test_points_that_are_not_yet_emitted_may_have_a_width(self):
         self.info(self.stage(square("s"), prim("Xform", "fx", "float[] primvars:widths = [1]", prim("Points", "p"))))
 

@@ -5,6 +5,8 @@ import math
 
 import numpy
 
+from composition.prim_types import type_of
+
 SEGMENTS = 64  # To a turn.
 AXES = {"X": [2, 0, 1], "Y": [1, 2, 0], "Z": [0, 1, 2]}  # Each takes z to that axis, and does not mirror.
 # A plane's width and length lie along these, and it faces the third.
@@ -93,4 +95,4 @@ SHAPES = {
 
 
 def read_shape(context, prim):
-    return SHAPES[prim.GetTypeName()](lambda name: context.get(prim, name))
+    return SHAPES[type_of(prim)](lambda name: context.get(prim, name))

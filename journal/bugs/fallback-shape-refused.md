@@ -1,0 +1,15 @@
+# A studio's type that falls back to a USD shape was refused
+
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** its test.
+
+**How it showed.** With `fallbackPrimTypes` naming `Cube` for `Crate`, the stage exited 2, and the message was only `'Crate'`.
+
+**Cause.** The shape was chosen by the type that stands in, and then read by the prim's own.
+
+**Fix.** Both go by the type that stands in.
+
+**Test.** `system.usd_omissions.WhatCannotBeRead.test_a_studios_own_type_may_fall_back_to_a_shape`, which was seen to fail without the fix.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.
