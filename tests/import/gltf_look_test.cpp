@@ -247,6 +247,14 @@ TEST_F(GltfShot, ACameraKeepsItsClippingPlanes) {
   EXPECT_EQ(imported.shot.camera.far_clip, 5);
 }
 
+TEST_F(GltfShot, AHiddenNodeStillHasItsCamera) {
+  gltf["cameras"] = R"([{"type": "perspective", "perspective": {"yfov": 1}}])"_json;
+  import_with_node(
+      R"({"camera": 0, "extensions": {"KHR_node_visibility": {"visible": false}}})"_json);
+  EXPECT_TRUE(imported.has_camera);
+  EXPECT_THAT(imported.shot.camera.position, IsAt(1, 2, 3));
+}
+
 TEST_F(GltfShot, LightsKeepTheirNumbersAndIgnoreScale) {
   const auto point =
       import_light<PointLight>(R"({"type": "point", "intensity": 400, "color": [1, 0.5, 0]})");

@@ -79,6 +79,8 @@ NodeTree::NodeTree(const Document& document, Animation animation)
     }
     if (!node.extension("KHR_node_visibility")["visible"].boolean_or(true)) hidden[index] = true;
     if (in_scene[index] && !hidden[index]) shown_.push_back(index);
+    if (in_scene[index] && node["camera"])
+      first_camera_ = min(index, first_camera_.value_or(index));
 
     for (const Json& reference : node["children"].elements()) {
       const size_t child = reference.index_into(nodes);

@@ -23,12 +23,15 @@ class NodeTree {
   const Transform& to_world(size_t node) const { return to_world_[node]; }
   // Their indices, in increasing order.
   const std::vector<size_t>& shown() const { return shown_; }
+  // The first node of the scene that has a camera. Hiding a node does not affect its camera.
+  std::optional<size_t> first_camera() const { return first_camera_; }
   const Animation& animation() const { return animation_; }
 
  private:
   Animation animation_;
   std::vector<Transform> to_world_;
   std::vector<size_t> shown_;
+  std::optional<size_t> first_camera_;
 };
 
 }  // namespace ferry::gltf

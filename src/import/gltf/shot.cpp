@@ -131,16 +131,15 @@ ImportedShot import_shot(const Document& document, const NodeTree& nodes, Warnin
   const Json lights = document["extensions"][kLights]["lights"];
   const double scale = light_scale(document, lights, warnings);
   ImportedShot imported{.emission_may_be_ornament = true};
+  if (const std::optional<size_t> index = nodes.first_camera()) {
+    const Json camera = document["nodes"].at(*index)["camera"].element_of(document["cameras"]);
+    read_camera(camera, nodes.to_world(*index), imported.shot);
+    imported.has_camera = true;
+  }
   for (const size_t index : nodes.shown()) {
-    const Json node = document["nodes"].at(index);
-    const Transform& to_world = nodes.to_world(index);
-    if (node["camera"] && !imported.has_camera) {
-      read_camera(node["camera"].element_of(document["cameras"]), to_world, imported.shot);
-      imported.has_camera = true;
-    }
-    if (const Json light = node.extension(kLights)["light"]) {
+    if (const Json light = document["nodes"].at(index).extension(kLights)["light"]) {
       imported.shot.lights.push_back(
-          read_light(light.element_of(lights), to_world, scale, warnings));
+          read_light(light.element_of(lights), nodes.to_world(index), scale, warnings));
     }
   }
   return imported;
