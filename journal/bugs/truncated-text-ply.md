@@ -6,11 +6,12 @@
 
 **Cause.** The end of the file was taken for the end of a number.
 
-**Fix.** Such a file cannot be told from a sound one that lacks its last newline, so it gets a warning.
+**Fix.** A file whose last line has no end is refused if its last number is a coordinate, or an index that another vertex's starts with. Any other cut there
+changes nothing that Ferry reads, and the file is accepted.
 
-**Test.** `import.PbrtPly.ATextFileThatMayBeCutWithinItsLastNumberIsWarnedOf`, which was seen to fail without the fix.
+**Test.** The tests of `import.PbrtPly`, which were seen to fail without the fix.
 
-**Cost.** The last byte of every PLY file is read at every push.
+**Cost.** A sound file that ends so cannot be told from one that is cut, and needs its last newline. Only the first tenth of a mesh's indices are in doubt.
 
-**Attempts to break it.** An independent review saw that a file that was cut just after a decimal point had no warning. It has one now, and the test
-has that case.
+**Attempts to break it.** An independent review saw that a file that was cut just after a decimal point had no warning. At that time the fix was only a warning, and
+the wrong triangle was still baked. Another review replaced it by the refusal, and its test by ones that require that.

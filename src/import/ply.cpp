@@ -1,6 +1,6 @@
 #include "import/ply.h"
 
-#include "import/byte_source.h"
+#include "base/error.h"
 #include "import/parse_number.h"
 #include "import/ply_header.h"
 #include "import/polygon.h"
@@ -133,7 +133,14 @@ class PlyReader {
     while (length < text.size() && text[length] > ' ') ++length;
     if (length >= kMaxNumberLength) fail("a number is too long");
     input_.skip(length);
+    has_open_end_ = length == text.size();
     return parse_number<double>(text.substr(0, length)).value_or(NAN);
+  }
+
+  // For a number that would be another if the file had been cut within it.
+  void require_its_end() const {
+    if (has_open_end_)
+      fail("the file may be cut short within its last number; if it is whole, end its last line");
   }
 
   uint32_t next_below(PlyType type, uint32_t end, const char* what) {
@@ -167,6 +174,7 @@ class PlyReader {
           continue;
         }
         v[slots[i]] = static_cast<float>(next(properties[i].type));
+        require_its_end();
         const bool is_normal = slots[i] == kNormalX || slots[i] == kNormalY || slots[i] == kNormalZ;
         if (!is_normal && !std::isfinite(v[slots[i]]))
           fail(properties[i].name + " is not a finite number");
@@ -196,6 +204,7 @@ class PlyReader {
         corners.resize(next_below(property.length_type, kMaxPolygonCorners, "the corner count"));
         for (uint32_t& corner : corners) {
           corner = next_below(property.type, vertices, "vertex index");
+          if (corner > 0 && uint64_t{corner} * 10 < vertices) require_its_end();
         }
         add_face(corners);
       }
@@ -244,6 +253,7 @@ class PlyReader {
   uint64_t line_;
   const PlyElement* element_ = nullptr;
   uint32_t row_ = 0;
+  bool has_open_end_ = false;  // Whether the text ended with the last digit of the last number.
   SourceMesh mesh_;
   // From the first polygon on, each face's number of corners and then those. They are cut when the
   // vertices have been read, many at a time, since those may be on disk.
@@ -256,15 +266,6 @@ class PlyReader {
 SourceMesh read_ply(const std::filesystem::path& path, const std::filesystem::path& scratch,
                     Stamp stamp) {
   return PlyReader(path, scratch, stamp).read();
-}
-
-bool may_end_within_a_number(const std::filesystem::path& path) {
-  const ByteSource file = ByteSource::of_file(path);
-  if (file.size() < 4) return false;
-  if (const uint8_t last = file.read(file.size() - 1, 1)[0]; std::isdigit(last) == 0 && last != '.')
-    return false;
-  InputStream input(path);
-  return file.read(0, 1)[0] == 'p' && read_ply_header(input).format == PlyHeader::Format::kAscii;
 }
 
 uint32_t count_ply_faces(const std::filesystem::path& path) {

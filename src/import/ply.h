@@ -13,8 +13,5 @@ SourceMesh read_ply(const std::filesystem::path& path, const std::filesystem::pa
 
 // Returns the count that the header states.
 uint32_t count_ply_faces(const std::filesystem::path& path);
-// Whether it is text with no white space after its last number, as it would be if it were cut
-// there.
-bool may_end_within_a_number(const std::filesystem::path& path);
 
 }  // namespace ferry

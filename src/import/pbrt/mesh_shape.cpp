@@ -86,9 +86,6 @@ MeshRecipe ply_recipe(Statement& shape, const Context& context) {
   if (file_name.empty()) place.fail("a plymesh needs a \"string filename\"");
   shape.accept({"edgelength"});
   const std::filesystem::path path = context.resolve(file_name, place);
-  if (place.blame([&] { return may_end_within_a_number(path); })) {
-    context.warnings.warn(path.string(), "its last line has no end, so it may be cut short");
-  }
   const auto make = [path, place, &context] {
     return place.blame(
         [&] { return std::make_shared<const SourceMesh>(read_ply(path, context.scratch)); });
