@@ -23,4 +23,4 @@ Another found that a source file whose own name was not UTF-8, had a tab, or too
 submitted, since `submit` has no `--name`. Its scene now gets a name that fits, as a shot file does.
 `system.scene_names.Names.test_a_file_is_rendered_whatever_it_is_called` was seen to fail without that.
 A third submitted 23 awkwardly named files, such as long names that differ only at their ends, `..`, and a lone tab. Each got a name of its own, by which `ferry` and Python could
-submit it, and `ferry` remove it. An output whose own name has 240 bytes cannot be written, since its draft's name is too long, and Ferry says so.
+submit it, and `ferry` remove it. It also found that [an output with a very long name](long-output-name.md) could not be written.

@@ -11,6 +11,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// A draft's name is longer than its destination's, and must fit wherever that does.
+constexpr size_t kLongestBorrowedName = 100;
+
 struct OpenDrafts {
   std::mutex mutex;
   std::set<fs::path> paths;
@@ -33,10 +36,12 @@ void remove_quietly(const fs::path& path) {
 }  // namespace
 
 Draft::Draft(const fs::path& destination) {
+  const std::string name = destination.filename().string();
   OpenDrafts& drafts = open_drafts();
   const std::lock_guard lock(drafts.mutex);
   path_ = destination.parent_path() /
-          fmt::format(".{}.{:08x}.draft", destination.filename().string(), drafts.names());
+          fmt::format(".{}.{:08x}.draft", name.size() <= kLongestBorrowedName ? name : "ferry",
+                      drafts.names());
   drafts.paths.insert(path_);
 }
 

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <climits>
+
 #include "base/error.h"
 #include "support/temporary_folder.h"
 
@@ -54,6 +56,14 @@ TEST(AtomicFile, ReplacesTheOldFileOnlyWhenCommitted) {
     EXPECT_EQ(text_of(read_file(folder / "image")), commit ? "new" : "old");
     EXPECT_EQ(count_files(folder), 1);
   }
+}
+
+TEST(AtomicFile, TakesTheLongestNameThatAFileMayHave) {
+  const TemporaryFolder folder;
+  const std::filesystem::path path = folder.path() / std::string(NAME_MAX, 'x');
+  write_file_atomically(path, bytes_of("new"));
+  EXPECT_EQ(text_of(read_file(path)), "new");
+  EXPECT_EQ(count_files(folder), 1);
 }
 
 TEST(AtomicFile, LeavesNothingWhenItCannotTakeItsName) {

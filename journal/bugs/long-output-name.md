@@ -1,0 +1,15 @@
+# An output with a very long name could not be written
+
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** its test.
+
+**How it showed.** `ferry render -o` and `ferry bake -o` exited 1 for a name of 245 bytes, which the file system takes. So did 50a9a74.
+
+**Cause.** A draft's name was its destination's and 16 bytes more.
+
+**Fix.** A draft borrows only a name of up to 100 bytes.
+
+**Test.** `base.AtomicFile.TakesTheLongestNameThatAFileMayHave`, which was seen to fail without the fix.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.
