@@ -13,4 +13,7 @@ then exit with 2, and Python raises `BadInput`.
 
 **Cost.** A new field in a worker's report, a job's record and `JobInfo`. A job that failed under an older version still gives exit 1.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review gave a farm a lamp and a sky that are too bright, alone and as one frame of three. `submit`, a retry by its key, `wait`, `preview`,
+`verify` and Python all gave what `ferry render` does, also after the whole farm was restarted. With all of one worker's blobs deleted, cut or garbled, a sound job was never blamed,
+and had the right bits. A texture that was malformed when it was pushed still gave exit 1. It gives 2 now (`findings.Findings.AJobFailsIfItsTexturesPagesWereWrongWhenPushed`,
+which was seen to fail without that). `ferry wait --help` still said that every failure exits 1, and is corrected.

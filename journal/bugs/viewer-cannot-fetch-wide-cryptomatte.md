@@ -12,4 +12,6 @@
 
 **Cost.** A new, optional parameter in the API.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review fetched frames of up to 32,768 pixels with every layer and 16 groups, with a crop, an overscan and half floats, by `wait` and by `preview`.
+A viewer's file had the pixels and the attributes of an operator's, also while the job was paused, after the scene was removed, and after the leader and a worker were killed.
+Values of `most_tiles` from -1 to 2^32 were served or refused with 400. An older farm was not tried.

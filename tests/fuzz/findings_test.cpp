@@ -28,6 +28,7 @@ TEST(Findings, AJobFailsIfItsTexturesPagesWereWrongWhenPushed) {
   const pb::JobInfo job = render(farm, forged_specimen(forgery));
   EXPECT_EQ(job.state(), pb::JobInfo::FAILED);
   EXPECT_THAT(job.reason(), ::testing::HasSubstr("is malformed"));
+  EXPECT_TRUE(job.bad_input());
 }
 
 TEST(Findings, AWorkerOutlivesAPlanWhoseSceneHasNoId) {

@@ -99,7 +99,9 @@ void add_wait_command(CLI::App& program) {
   delivery->add_to(command);
   options->farm.add_to(command);
   command.footer(
-      "It waits through pauses and elections. A job that is cancelled or fails exits 1.");
+      "It waits through pauses and elections. A job that is cancelled or fails exits 1, or 2 if "
+      "its\n"
+      "shot or scene is at fault.");
   command.callback([options, delivery] {
     delivery->check_outputs();
     FarmClient farm = options->farm.connect(FarmOption::Waiting::kForEver);

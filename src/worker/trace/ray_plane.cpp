@@ -53,7 +53,7 @@ RayPlane::RayPlane(const WorkerContext& context, JobStats& stats, JobLoader& loa
                 note_loss(ticket.job, "a texture page could not be fetched");
                 send_to_home({ticket, RunKind::kLost});
               },
-              [this](JobId job, const std::string& reason) { loader_.fail(job, reason); }}),
+              [this](JobId job, const std::string& reason) { loader_.refuse(job, reason); }}),
       tracers_(context, loader),
       meter_(context.options.threads),
       congestion_(context, stats, router, inbox_, meter_,
