@@ -78,6 +78,25 @@ inline uint32_t pass_edges(const TriangleRay& ray, const Point8& a, const Point8
   return less_equal(zero, min8(min8(u, v), w)) ^ less_equal(max8(max8(u, v), w), zero);
 }
 
+// A ray through an edge or a corner passes step 1 in every triangle that shares it. Just one of
+// them owns the ray: the one that it would meet if the same test were exact, and the ray a little
+// aside.
+inline bool owns_ray(const TriangleRay& ray, const Corners& corners) {
+  const auto shear = [&](Vec3f corner) {
+    const Vec3f p = corner - ray.ray.origin;
+    return Vec2f{p[ray.x] - ray.shear_x * p[ray.z], p[ray.y] - ray.shear_y * p[ray.z]};
+  };
+  const auto is_left = [](Vec2f a, Vec2f b) {
+    const double area = double{a.x} * b.y - double{a.y} * b.x;
+    if (area != 0) return area > 0;
+    return a.y != b.y ? a.y > b.y : a.x < b.x;
+  };
+  const Vec2f p = shear(corners[0]);
+  const Vec2f q = shear(corners[1]);
+  const Vec2f r = shear(corners[2]);
+  return is_left(p, q) == is_left(q, r) && is_left(q, r) == is_left(r, p);
+}
+
 // The corners again, each in the lanes of one vector.
 struct CornerLanes {
   Float4 a, b, c;

@@ -14,16 +14,19 @@ Hit with_shot_lights(const Frame& frame, const Ray& ray, const Hit& hit, RayKind
 
 bool is_cut_out(const ResidentRegion& resident, const Region& geometry,
                 const RegionTriangle& triangle, TriangleId id, const Ray& world_ray,
-                const Ray& object_ray, uint16_t salt) {
+                const TriangleRay& object_ray, uint16_t salt) {
   const TextureBinding& cut_out = geometry.bindings[geometry.surfaces[triangle.surface].cut_out];
   float presence = cut_out.strength;
   if (cut_out.texture != 0) {
     const Vec2f uv =
         interpolate(geometry.corner_uvs(triangle, cut_out.uv_set),
-                    to_float(barycentric_weights(object_ray, geometry.corners(triangle))));
+                    to_float(barycentric_weights(object_ray.ray, geometry.corners(triangle))));
     presence *= resident.mask(cut_out.texture)
                     .coverage(cut_out.transform.point(uv), cut_out.wrap_u, cut_out.wrap_v);
   }
+  // Neighbours must not each have a chance to stop the ray.
+  if (presence > 0 && presence < 1 && !owns_ray(object_ray, geometry.corners(triangle)))
+    return true;
   const auto words = std::bit_cast<std::array<uint64_t, 3>>(world_ray);
   return !(unit_float(hash_of(words[0], words[1], words[2], id ^ uint64_t{salt} << 48)) < presence);
 }

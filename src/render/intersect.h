@@ -48,7 +48,7 @@ struct SiteGeometry {
 // region the two meet. `geometry` is that of the resident region, or of one of its prototypes.
 bool is_cut_out(const ResidentRegion& resident, const Region& geometry,
                 const RegionTriangle& triangle, TriangleId id, const Ray& world_ray,
-                const Ray& object_ray, uint16_t salt);
+                const TriangleRay& object_ray, uint16_t salt);
 
 // Whether a surface is thin-walled glass, as baked or by the shot's overrides. The filter may be
 // null.

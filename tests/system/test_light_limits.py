@@ -1,5 +1,6 @@
 """Lights that lie together, far away or at the end of their range, against closed forms."""
 
+import itertools
 import math
 import re
 
@@ -174,6 +175,14 @@ class Extremes(FloorTest):
         scene.add(square(), pane, translate(0, 2, 0) @ scale(3))
         found = self.irradiance(scene, lamp, spp=1024) / self.irradiance(self.floor(), lamp)
         numpy.testing.assert_allclose(found, 0.75 * 0.75 * 0.5, atol=0.07)
+
+    def test_a_soft_cut_out_is_no_denser_along_its_edges_and_at_its_corners(self):
+        """Each pixel's ray runs through a corner, or through or just by an edge. The bound is five standard errors."""
+        shot = {"filter": {"shape": "box", "radius": 0}, "resolution": (8, 8), "spp": 4096, "bounces": 0}
+        for cells, where, instanced in itertools.product((8, 16), (translate(0, 0, 0), rotate(20, 1, 2, 3)), (False, True)):
+            view = camera((0, 1, 0), (0, 0, 0), (0, 0, 1), where, orthographic_height=2)
+            veil = Gltf().add(square(cells), lambert(0, alpha=0.5), where, instanced=instanced)
+            numpy.testing.assert_allclose(self.render(veil, camera=view, **shot)["A"], 0.5, atol=0.04)
 
     def test_an_instanced_lamp_that_was_modelled_far_away_does_not_shade_itself(self):
         where = translate(*LAMP) @ rotate(160, 1, 0, 0.3) @ scale(0.05)

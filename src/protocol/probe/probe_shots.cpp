@@ -89,6 +89,15 @@ Shot misty(Shot shot) {
   return shot;
 }
 
+// Every ray runs through an edge of the stone that is cut out.
+Shot along_edges(Shot shot) {
+  shot.camera = {
+      .position = {2, 2, -0.5}, .look_at = {2, 0, -0.5}, .up = {0, 0, 1}, .orthographic_height = 2};
+  shot.filter = {PixelFilter::Shape::kBox, 0};
+  shot.width = 1;
+  return shot;
+}
+
 }  // namespace
 
 std::vector<Shot> probe_shots(const std::string& sky, const std::string& ies_profile) {
@@ -121,7 +130,13 @@ std::vector<Shot> probe_shots(const std::string& sky, const std::string& ies_pro
   plan.camera.near_clip = 8;
   plan.camera.far_clip = 9.3;
   plan.filter = {PixelFilter::Shape::kBox, 0.05};
-  return {lens, pinhole, plan, linked(coarse, sky, ies_profile), redressed(coarse), misty(pinhole)};
+  return {lens,
+          pinhole,
+          plan,
+          linked(coarse, sky, ies_profile),
+          redressed(coarse),
+          along_edges(lens),
+          misty(pinhole)};
 }
 
 }  // namespace ferry
