@@ -45,7 +45,7 @@ std::optional<Span> pass_box(const Ray& ray, const Box& box) {
   return span;
 }
 
-bool line_passes(const Ray& ray, const Triangle& p) {
+std::array<Vec2f, 3> seen_along(const Ray& ray, const Triangle& p) {
   const Vec3f d = ray.direction;
   int z = 0;
   for (int k = 1; k < 3; ++k) z = std::abs(d[k]) > std::abs(d[z]) ? k : z;
@@ -56,6 +56,11 @@ bool line_passes(const Ray& ray, const Triangle& p) {
     const Vec3f q = p[i] - ray.origin;
     seen[i] = {q[x] - d[x] / d[z] * q[z], q[y] - d[y] / d[z] * q[z]};
   }
+  return seen;
+}
+
+bool line_passes(const Ray& ray, const Triangle& p) {
+  const std::array<Vec2f, 3> seen = seen_along(ray, p);
   bool left = false;
   bool right = false;
   for (int i = 0; i < 3; ++i) {
@@ -64,6 +69,21 @@ bool line_passes(const Ray& ray, const Triangle& p) {
     right = right || side < 0;
   }
   return left != right;
+}
+
+// Whether the line passes exactly, once it is moved by (e, e * e) for a vanishing e. Each side is
+// then a polynomial in e, whose first coefficient that is not zero gives its sign.
+bool moved_line_passes(const Ray& ray, const Triangle& p) {
+  const std::array<Vec2f, 3> seen = seen_along(ray, p);
+  int left = 0;
+  for (int i = 0; i < 3; ++i) {
+    const double ax = seen[i].x;
+    const double ay = seen[i].y;
+    const double bx = seen[(i + 1) % 3].x;
+    const double by = seen[(i + 1) % 3].y;
+    left += std::array{ax * by - ay * bx, ay - by, bx - ax} > std::array<double, 3>{} ? 1 : 0;
+  }
+  return left % 3 == 0;
 }
 
 std::optional<float> distance_to(const Ray& ray, const Triangle& p) {
@@ -123,7 +143,9 @@ BruteForce::Closest BruteForce::closest(const Ray& ray) const {
         const float t = std::clamp(*found, in.near, in.far);
         const TriangleId id = triangle_id(owner, mesh.id, index);
         const float draw = unit_float(hash_of(words[0], words[1], words[2], id));
-        if (t > best.distance || draw >= presence(scene_, mesh, index, local)) continue;
+        const float chance = presence(scene_, mesh, index, local);
+        if (t > best.distance || draw >= chance) continue;
+        if (chance < 1 && !moved_line_passes(local, corners_of(mesh, index))) continue;
         best =
             t < best.distance ? Closest{t, id} : Closest{t, std::min(id, best.id), best.ties + 1};
       }
