@@ -22,7 +22,8 @@ struct TraceCounts {
 enum class Merging : uint8_t { kOff, kOn };
 
 // The single-machine renderer. It follows whole paths on one thread, and blocks while whatever they
-// need is read from disk.
+// need is read from disk. Once the cache has had to evict, the rays of a wave that need the same
+// region wait for each other, so that one read serves them all. See journal/rays-by-region.md.
 class LocalTracer final : private ShadingSource, private RegionGate, private RegionFinder {
  public:
   LocalTracer(const Frame& frame, const BlobSource& blobs, RegionCache& regions, PageCache& pages,
@@ -39,6 +40,17 @@ class LocalTracer final : private ShadingSource, private RegionGate, private Reg
   const TraceCounts& counts() const { return counts_; }
 
  private:
+  // The region whose rays are being served. It stays, even if the cache evicts it meanwhile.
+  struct Admitted {
+    Site number = kNoSite;
+    std::shared_ptr<const ResidentRegion> region;
+  };
+
+  bool is_short_of_memory() const { return regions_.evictions() > 0; }
+  size_t paths_at_once() const;
+  bool must_wait_for(uint32_t region);
+  void admit_region(uint32_t region);
+  const ResidentRegion& resident(uint32_t region);
   void release_geometry() override { regions_.release(); }
   void read(std::span<TexelRead> reads) override;
   Texels read_from_disk(const TexelRead& read);
@@ -48,6 +60,8 @@ class LocalTracer final : private ShadingSource, private RegionGate, private Reg
   void trace(uint32_t first, uint32_t end, TileSums& tile);
   void run_wave(TileSums& tile);
   void extend_paths(TileSums& tile);
+  void cast_all(std::span<Cast> casts, std::span<Cast> more);
+  void shade_landings(TileSums& tile);
   void settle_shadows(TileSums& tile);
   void add_light(Pixel pixel, const Contribution& arrived, TileSums& tile);
   Cast cast_alone(Cast cast);
@@ -57,11 +71,13 @@ class LocalTracer final : private ShadingSource, private RegionGate, private Reg
   const BlobSource& blobs_;
   RegionCache& cache_;
   RegionCache::Reader regions_;
+  Admitted admitted_;
   PageCache& pages_;
   VisitCounter visits_;
   SceneCaster caster_;
   Shader shader_;
   std::vector<PathRay> paths_;
+  std::vector<PathRay> next_paths_;
   std::vector<ShadowRay> shadows_;
   std::vector<PathRay> retraced_;  // Shadow rays that met sheets of glass.
   std::vector<Cast> casts_;
@@ -69,7 +85,6 @@ class LocalTracer final : private ShadingSource, private RegionGate, private Reg
   std::vector<Landing> landings_;
   SampleSums samples_;
   TraceCounts counts_;
-  size_t paths_at_once_;
   const Merging merging_;
   uint64_t waves_ = 0;
 };

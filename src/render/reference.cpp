@@ -2,6 +2,7 @@
 
 #include <tbb/enumerable_thread_specific.h>
 #include <tbb/parallel_for.h>
+#include <tbb/task_arena.h>
 
 #include <chrono>
 
@@ -18,6 +19,7 @@ constexpr uint64_t kPathsPerTile = 16384;
 constexpr uint64_t kPathsPerTileOfACrop = 256;
 // The allowance for code that has not run yet, and for the threads' stacks, tiles and heaps.
 constexpr uint64_t kUncountedMemory = 12 * kMegabyte;
+constexpr uint64_t kWaveMemory = kMegabyte;  // Each thread has one wave of rays.
 
 struct Budgets {
   uint64_t regions;
@@ -49,7 +51,7 @@ uint64_t two_largest_regions(const SceneIndex& scene) {
 Budgets share_memory(const SceneIndex& scene, const ReferenceOptions& options) {
   const uint64_t memory = options.memory;
   // The program, the frame and the image are resident by now.
-  const uint64_t fixed = resident_bytes() + kUncountedMemory;
+  const uint64_t fixed = resident_bytes() + kUncountedMemory + tbb::this_task_arena::max_concurrency() * kWaveMemory;
   // A fifth is slack, for regions that threads still hold and for the allocator.
   const uint64_t caches = max(memory - min(memory, fixed), memory / 8) / 5 * 4;
   uint64_t resident = scene.geometry_bytes();

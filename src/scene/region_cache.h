@@ -58,6 +58,11 @@ class RegionCache {
       if (!held_[region]) hold(region, cache_.get(region));
       return *held_[region];
     }
+    // It stays valid for as long as the caller keeps it.
+    std::shared_ptr<const ResidentRegion> share(uint32_t region) {
+      get(region);
+      return held_[region];
+    }
     // If it returns true, `get` will not read the disk before the next `release`.
     bool hold_if_resident(uint32_t region) {
       return held_[region] || hold(region, cache_.find(region));

@@ -63,5 +63,25 @@ TEST(Reference, KeepsTwoRegionsThatItsMemoryCannotHoldTogether) {
   EXPECT_EQ(blobs.most_reads(), 1);
 }
 
+// The frame is one tile, so one thread traces it.
+TEST(Reference, ReadsARegionForManyRaysIfMoreThanTwoDoNotFit) {
+  const SourceScene source = hostile_scene({});
+  std::optional<BakedScene> scene;
+  for (uint64_t size = 4 * kMegabyte; !scene || scene->index()->regions().size() < 8;
+       size -= size / 8)
+    scene.emplace(source, Cut{size});
+  const Shot shot{.camera = {.position = {3, 6, 14}, .look_at = {}, .fov = 70},
+                  .width = 32,
+                  .height = 32,
+                  .samples = 8};
+  const Frame frame(scene->index(), shot, nullptr);
+  const CountedBlobs blobs(*scene);
+  const ReferenceResult tight = Reference(blobs, {.memory = kKilobyte}).render(frame);
+  EXPECT_GT(blobs.most_reads(), 1);
+  EXPECT_LT(blobs.most_reads(), tight.counts.rays / 100);
+  const ReferenceResult roomy = Reference(*scene, {.memory = kGigabyte}).render(frame);
+  EXPECT_EQ(tight.image.channels, roomy.image.channels);
+}
+
 }  // namespace
 }  // namespace ferry::testing
