@@ -84,9 +84,8 @@ class Lights(UsdTest):
         self.assertAlmostEqual(lit("SphereLight", (8, 1, 1), (1, 1.05, 1), 500) / seen, 1, delta=0.06)
         self.assertAlmostEqual(lit("SphereLight", (8, 1, 1), (1, 3, 1), 500) / seen, 1, delta=0.1)
         self.assertAlmostEqual(lit("DiskLight", (8, 1, 1), (1, 3, 1), 3200) / seen, 1, delta=0.03)
-        # Of 5,001 coarse spheres, the least stretched is round. It keeps the area, of which it shows a quarter.
-        area = 2 * math.pi * (1 + 4 * math.asin(math.sqrt(15 / 16)) / math.sqrt(15 / 16)) * 0.05**2
-        self.assertAlmostEqual(lit("SphereLight", (4, 1, 1), (1, 5, 1), 5000) / (area / 4), 1, delta=0.06)
+        # Seen from its end, a round one of the same area would give over three times the light.
+        self.assertAlmostEqual(lit("SphereLight", (1, 1, 4), (1, 5, 1), 5000) / (seen / 8), 1, delta=0.06)
 
     def test_an_input_has_the_value_that_it_is_connected_to(self):
         link = "float inputs:intensity.connect = </rig.inputs:power>\ncolor3f inputs:shadow:color = (1, 0, 0)"

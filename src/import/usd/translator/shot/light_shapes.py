@@ -11,26 +11,23 @@ ELLIPSE_SEGMENTS = 32
 ELLIPSOID_SEGMENTS = 16
 ROUNDNESS = 1e-3  # Axes that differ by less than this share make a circle or a sphere.
 SLIGHT_STRETCH = 0.08  # A sphere then gives the light of the ellipsoid to within 4% in every direction.
-MOST_STRETCHED_TRIANGLES = 100_000  # A tenth of what a shot may have.
+MOST_FINE_TRIANGLES = 100_000  # A tenth of what a shot may have.
 
 
 def choose_placers(lights):
     """A placer for each pair of a light and its transform, and whether it only approximates a stretched shape.
     If those need too many triangles, the ones that are hardly stretched stay round. If the rest still do, they get
-    coarse meshes, the most stretched first. Each keeps its area."""
+    coarse meshes, however many that takes. Each keeps its area."""
     chosen = [(PLACERS[light.kind], False) for light, _ in lights]
     stretches = {index: stretch for index, pair in enumerate(lights) if (stretch := _stretch_of(*pair)) > ROUNDNESS}
     for index in stretches:
         chosen[index] = ROUND[lights[index][0].kind], True
     for least, meshes in ((ROUNDNESS, FINE), (SLIGHT_STRETCH, FINE), (SLIGHT_STRETCH, COARSE)):
-        needy = sorted((index for index in stretches if stretches[index] > least), key=lambda i: -stretches[i])
-        placers = [meshes[lights[index][0].kind] for index in needy]
-        totals = numpy.cumsum([0, *(triangles for _, triangles in placers)])
-        if totals[-1] <= MOST_STRETCHED_TRIANGLES:
+        needy = {index: meshes[lights[index][0].kind] for index in stretches if stretches[index] > least}
+        if sum(triangles for _, triangles in needy.values()) <= MOST_FINE_TRIANGLES:
             break
-    for index, (placer, _), total in zip(needy, placers, totals[1:]):
-        if total <= MOST_STRETCHED_TRIANGLES:
-            chosen[index] = placer, meshes is COARSE
+    for index, (placer, _) in needy.items():
+        chosen[index] = placer, meshes is COARSE
     return chosen
 
 
