@@ -12,4 +12,6 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review tried nine transforms and screen windows. A sheared camera had no warning, and now has one
+(`ACameraThatIsShearedIsWarnedOf`). A screen window that runs backward was not flipped, and its warning spoke of something else. It now flips the
+picture (`AScreenWindowThatRunsBackwardFlipsThePicture`). Such files were seen to go wrong without those changes. They were not rendered with pbrt itself.

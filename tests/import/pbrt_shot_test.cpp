@@ -61,6 +61,25 @@ TEST_F(PbrtShot, ACameraThatIsStretchedIsWarnedOf) {
   EXPECT_THAT(warnings, ElementsAre(::testing::HasSubstr("stretches")));
 }
 
+TEST_F(PbrtShot, ACameraThatIsShearedIsWarnedOf) {
+  load(R"(Transform [1 0 0 0  0 1 0 0  0.5 0 1 0  0 0 0 1] Camera "perspective" WorldBegin)");
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("shears")));
+}
+
+TEST_F(PbrtShot, AScreenWindowThatRunsBackwardFlipsThePicture) {
+  const auto flips = [&](const std::string& window) {
+    load(R"(Film "rgb" "integer xresolution" 9 "integer yresolution" 9
+            Camera "perspective" "float screenwindow" [)" +
+         window + "] WorldBegin");
+    EXPECT_THAT(warnings, ElementsAre());
+    return std::pair(shot.camera.up.y, shot.camera.mirrored);
+  };
+  EXPECT_EQ(flips("-1 1 -1 1"), std::pair(1.0, true));
+  EXPECT_EQ(flips("1 -1 -1 1"), std::pair(1.0, false));
+  EXPECT_EQ(flips("-1 1 1 -1"), std::pair(-1.0, false));
+  EXPECT_EQ(flips("1 -1 1 -1"), std::pair(-1.0, true));
+}
+
 TEST_F(PbrtShot, LampsTakeScaleAndPower) {
   load_world(R"(Translate 0 0 1
       LightSource "point" "rgb I" [1 2 3] "float scale" 2 "point3 from" [1 0 0]

@@ -90,7 +90,9 @@ uint32_t read_bounces(Statement& integrator, const Context& context) {
 }
 
 // The height of pbrt's screen window, whose shorter side is 2 unless the camera says otherwise.
-double screen_height(Statement& camera, double image_aspect, const Context& context) {
+// A window that runs backward flips `settings`.
+double screen_height(Statement& camera, double image_aspect, CameraSettings& settings,
+                     const Context& context) {
   const double aspect = camera.number("frameaspectratio", image_aspect);
   if (!(aspect > 0)) camera.place().fail("\"frameaspectratio\" must be above zero");
   const double half_width = max(aspect, 1.0);
@@ -101,9 +103,12 @@ double screen_height(Statement& camera, double image_aspect, const Context& cont
 
   const double height = window[3] - window[2];
   if (height == 0) camera.place().fail("\"screenwindow\" is empty");
-  const double stretch = (window[1] - window[0]) / (height * image_aspect);
+  const double width = window[1] - window[0];
+  if (height < 0) settings.up = -settings.up;
+  if ((width < 0) != (height < 0)) settings.mirrored = !settings.mirrored;
+  const double stretch = std::abs(width / (height * image_aspect));
   const double shift = std::abs(window[0] + window[1]) + std::abs(window[2] + window[3]);
-  if (std::abs(stretch - 1) > 0.01 || shift > 0.001 * height) {
+  if (std::abs(stretch - 1) > 0.01 || shift > 0.001 * std::abs(height)) {
     camera.warn(context, ": the screen window is centred, and its pixels are made square");
   }
   return std::abs(height);
@@ -125,9 +130,12 @@ void read_camera(Statement& statement, const Transform& to_world, Shot& shot,
   if (std::abs(length(axes.x) / length(axes.y) - 1) > 0.01)
     statement.warn(context,
                    ": its transform stretches the picture, and its pixels are made square");
+  const auto skew = [](Vec3d a, Vec3d b) { return std::abs(dot(normalize(a), normalize(b))); };
+  if (std::max({skew(axes.x, axes.y), skew(axes.y, axes.z), skew(axes.z, axes.x)}) > 0.01)
+    statement.warn(context, ": its transform shears the picture, which is ignored");
   const std::string& type = statement.type();
   const double aspect = static_cast<double>(shot.width) / shot.height;
-  const double height = screen_height(statement, aspect, context) * length(axes.y);
+  const double height = screen_height(statement, aspect, camera, context) * length(axes.y);
   if (type == "orthographic") {
     camera.orthographic_height = height;
   } else if (type == "perspective") {
