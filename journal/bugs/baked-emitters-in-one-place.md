@@ -16,7 +16,7 @@ pixels. The answer depends only on the hit and the table, which every worker has
 An emitter that lay less than that margin behind glass was wrong too: shadow rays never met the glass, and the path was bent by it.
 Such a path now takes the light at the glass, and goes on from beyond the emitter. The triangles of one shot's light that lie in one another count each, too.
 
-An emitter with no row, which is a cut-out or one that a full table has left out, is never sampled. It is hit or hidden as any surface is.
+An emitter with no row, which is a cut-out or one that a full table has left out, is never sampled. It is [hit or hidden as any surface is](unsampled-emitter-in-a-surface.md).
 
 **Test.** `test_light_limits.LightsInOnePlace` and `BakedEmittersInOnePlace`, which were seen to fail without the fix, but for those that check what must not change. In 80
 random cases of ten kinds of pair, at scales from 1e-3 to 1e3 and off the centre, the sum was right to 0.3%.

@@ -19,4 +19,6 @@ pairs that lay in one plane, turned, instanced and off the centre, a camera up t
 
 **Cost.** The kernel probe has changed.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review tried eleven kinds of pair from 1 km, level and turned. Where the cover was itself one of the shot's lights, the camera still saw a
+light that lay 1 mm behind it. The same rounding now decides there too (`test_a_far_camera_sees_twins_but_not_one_a_millimetre_behind_another`, seen to fail without
+it), and the kernel probe has changed again. A cover of two triangles that is 20 km wide does not hide what is 1 mm behind it, since that is the rounding of its own corners.

@@ -62,6 +62,18 @@ float clearance_past(const EmissiveTriangle& row, const SurfacePoint& point, con
   return to_float(depth / kLeastCosine) + point.clearance + row.slack.value();
 }
 
+Vec3d reach_of(const Frame& frame, const AreaLightHit& light) {
+  const Box box = frame.lights.box_of(light.emitter);
+  return to_double(max(-box.lower, box.upper));
+}
+
+double depth_behind(const Frame& frame, const Ray& ray, const SurfacePoint& point,
+                    const AreaLightHit& light) {
+  const SurfacePoint on_light = frame.lights.surface({ray.origin}, ray.direction, light).point;
+  const double height = dot(on_light.position - point.position, to_double(point.normal));
+  return dot(ray.direction, point.normal) < 0 ? -height : height;
+}
+
 bool is_off_camera(const ObjectRules& rules, NameKey object) {
   const ObjectFilter* filter = rules.camera_filter();
   return rules.is_holdout(object) || (filter != nullptr && filter->ignores(object));
@@ -76,12 +88,15 @@ bool hides_shot_light(const Frame& frame, const Ray& ray, const HitTriangle& tri
   const SurfacePoints points = Surfaces(triangles, {widen(ray.origin), widen(ray.direction)}).point;
   const LandingPlace place{
       {in_lane(points.position, 0), in_lane(points.normal, 0), points.clearance[0]}, &triangle};
-  const SurfacePoint on_light = frame.lights.surface({ray.origin}, ray.direction, light).point;
-  const double height =
-      dot(on_light.position - place.point.position, to_double(place.point.normal));
-  const Box box = frame.lights.box_of(light.emitter);
-  return (dot(ray.direction, place.point.normal) < 0 ? -height : height) >
-         rounding_between(place, to_double(max(-box.lower, box.upper)));
+  return depth_behind(frame, ray, place.point, light) >
+         rounding_between(place, reach_of(frame, light));
+}
+
+bool hides_shot_light(const Frame& frame, const Ray& ray, const AreaLightHit& first,
+                      const AreaLightHit& light) {
+  const LandingPlace place{frame.lights.surface({ray.origin}, ray.direction, first).point};
+  return depth_behind(frame, ray, place.point, light) >
+         rounding_between(place, max(reach_of(frame, first), reach_of(frame, light)));
 }
 
 std::vector<TwinEmitter> twin_emitters(const Frame& frame, const PathRay& path, const Hit& hit,

@@ -23,8 +23,11 @@ struct TwinEmitter {
   float clearance = 0;  // The least with which a ray that goes on will not meet it again.
 };
 
-// Whether one of the shot's lights lies behind a triangle by more than a rounding.
+// Whether one of the shot's lights lies behind a triangle, or another of them, by more than a
+// rounding.
 bool hides_shot_light(const Frame& frame, const Ray& ray, const HitTriangle& triangle,
+                      const AreaLightHit& light);
+bool hides_shot_light(const Frame& frame, const Ray& ray, const AreaLightHit& first,
                       const AreaLightHit& light);
 
 // The twins that shine toward the path, in an order that depends on the frame alone.

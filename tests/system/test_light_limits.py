@@ -46,6 +46,20 @@ class LightsInOnePlace(FloorTest):
                 found = self.render(wall, camera=view, lights=[light], resolution=(8, 8), spp=4)["G"]
                 numpy.testing.assert_allclose(found, seen, atol=1e-4)
 
+    def test_a_far_camera_sees_twins_but_not_one_a_millimetre_behind_another(self):
+        turned = rotate(20, 1, 2, 3)
+        up = turned[:3, 1]
+        shapes = (
+            lambda out: {"type": "rectangle", "center": out * up, "edge_u": 2 * turned[:3, 2], "edge_v": 2 * turned[:3, 0]},
+            lambda out: {"type": "disk", "center": out * up, "normal": up, "radius": 1},
+            lambda out: {"type": "sphere", "center": [0, 0, 0], "radius": 1 + out},
+        )
+        shot = {"camera": camera((300, 1000, 0), (0, 0, 0), (0, 0, 1), turned, fov=0.04), "resolution": (8, 8), "spp": 4}
+        scene = Gltf().add(square(), lambert(0), translate(0, -3, 0))
+        for shape, (gap, seen) in itertools.product(shapes, ((0, 3), (1e-3, 2))):
+            lights = [shape(0) | {"radiance": 1}, shape(gap) | {"radiance": 2}]
+            self.assert_exact(self.render(scene, lights=lights, **shot)["G"], seen)
+
     def test_twin_balls_and_disks_do_too(self):
         for kind in ("sphere", "disk"):
             light = {"type": kind, "center": LAMP, "radius": 0.8, "radiance": 1}
@@ -137,6 +151,17 @@ class BakedEmittersInOnePlace(FloorTest):
         light = {"type": "rectangle", "center": self.WHERE[:3, 3], "radiance": 2}
         light |= {"edge_u": 2 * self.WHERE[:3, 2], "edge_v": 2 * self.WHERE[:3, 0]}
         self.assert_light(self.panel(), lambda u, v: 3, light)
+
+    def test_one_that_is_not_sampled_gives_the_light_of_as_much_of_it_as_shows(self):
+        """A cut-out that lies in a black card is before it in some triangles, and behind it in others."""
+        where = translate(0, 1, 0) @ scale(2)
+        scene = self.floor().add(square(4).inside_out(), lambert(0, 2, alpha=0.5), where)
+        scene.add(square(3).inside_out(), lambert(0), where)
+        view = camera((0, 0.5, 0), (0, 1, 0), (0, 0, 1), orthographic_height=4)
+        seen = self.render(scene, camera=view, filter={"shape": "box", "radius": 0.5}, resolution=(128, 128), spp=16)["G"]
+        self.assertTrue(0.1 < seen.mean() < 0.9)
+        expected = from_panel(where, lambda u, v: seen[::-1].ravel())
+        self.assertAlmostEqual(self.irradiance(scene, spp=1024).mean() / expected.mean(), 1, delta=0.02)
 
     def test_one_that_is_clearly_behind_another_stays_hidden(self):
         scene = self.panel().add(square(), lambert(0, 4), self.WHERE @ translate(0, -1e-4, 0))

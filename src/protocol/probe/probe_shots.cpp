@@ -62,6 +62,9 @@ Shot redressed(Shot shot) {
   shot.convert_colors = false;
   shot.camera.fov_axis = CameraSettings::FovAxis::kShorter;
   shot.lights.front().temperature = 9000;
+  // One hides the other, though it is nearer to it than the camera's shadow rays could tell.
+  for (const double height : {3.0, 3.000004})
+    shot.lights.push_back({.source = AreaLight{DiskShape{{0, height, 1}, {0, 1, 0}, 0.6}, kDim}});
   shot.materials = {{.name = "floor",
                      .base_color = kDim,
                      .metalness = 0.4f,
