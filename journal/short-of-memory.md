@@ -38,7 +38,7 @@ worker that fitted short. So replicas now give up a byte of that promise for eve
 ## What remains
 
 The cost grows with the square of the shortfall, not in proportion: a path meets more absent regions, and each of those has fewer of the rays in flight. That
-is mild up to a quarter and steep at a half. These reads came from the page cache, and a slow disk makes them dearer. `ferry render --memory` has no waiting room, and
-took 17 times as long on a forest with memory for half of it.
+is mild up to a quarter and steep at a half. These reads came from the page cache, and a slow disk makes them dearer. `ferry render --memory` took 17 times as long on a forest
+with memory for half of it, before its rays too [waited for each other](bugs/large-region-read-for-every-ray.md).
 
 The rule for admission covers the loss of one worker, not of a whole machine. A farm of two is not held to it, or its second worker would add no room.

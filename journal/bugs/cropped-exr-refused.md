@@ -13,4 +13,5 @@ fix of cropped files](cropped-exr-stretched.md).
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review baked files of 8,192 by 8,192 with a few texels inside, across and outside the display window, and blank ones in five
+compressions, tiled and not. None was taken to be cut short. One texel in a display window beyond Ferry's limits was refused for its size.

@@ -21,3 +21,7 @@ rendered 8 million paths each at 64 bounces with no refusal.
 An independent review put 2,000 open shards of glass under water, at up to 255 bounces, with no refusal. It did get one from eight open sheets in a row, in a shot with 300 tinted materials
 and a light that none of them shaded: such a light asks for every solid that the ray is in. So a ray now remembers which lights its forgotten solids shade, if they are
 alike in that (`test_a_light_that_none_of_those_sheets_shades_need_not_know_them`, seen to fail without it). The kernel probe has no solids so deep, and tells this change only by the protocol's version.
+
+Another took 8,000 random walks in and out of solids, with 1 to 8,192 absorbing materials and a light that only some shade, beside a list with no end
+(`render.SolidsOfARay`). The ray never absorbed by the wrong solid, and was refused only after it had been deeper than it can remember. To be refused, a path must enter one solid
+more than that depth, and then leave all but the two that became one. With 8 bounces that takes a depth of four, and so over 7,000 kinds of solid in one shot.

@@ -20,6 +20,9 @@ warning (`test_stretched_lights_are_made_round_if_they_are_too_many_for_a_shot`,
 ignored in silence](light-inputs-ignored.md).
 
 A second review found that those round lights gave the wrong light: one sphere of (8, 1, 1) among 500 that were hardly stretched gave 1.39 times its own. Now only the hardly
-stretched ones are made round at first. If that is not enough, the rest become icosahedra and parallelograms, the most stretched first. Only beyond 5,000 such spheres or 50,000
-such disks is a light round that should not be, and it then keeps its area and so its power (`test_very_many_stretched_lights_keep_their_light`, which was seen to fail without
-it). An exact ellipsoid would need a new kind of light in the shot.
+stretched ones are made round at first. If that is not enough, the rest become icosahedra and parallelograms (`test_very_many_stretched_lights_keep_their_light`, which was
+seen to fail without it).
+
+A third review saw that beyond 5,000 such spheres the rest were still round, and one of (1, 1, 4) gave 3.2 times its light from its end. They are now all meshes. The last
+line of that test expected the round light, and now expects the ellipsoid's, which was seen to fail without the change. 20,000 took 17 s and 300 MB. The cost is that a stage with over
+50,000 much stretched spheres is refused, as is any shot of over a million lights and triangles. An exact ellipsoid would need a new kind of light in the shot.

@@ -14,4 +14,6 @@ it. Other shots keep their pixels.
 
 **Cost.** In such a shot a shadow ray takes up to four more bytes on the wire.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review lit a floor through six veils and three soft panes, some instanced, with a point and with a sharp sun. At two seeds the mean
+was within 0.5% of the closed form and every pixel within four standard errors, and a farm without replicas gave the same bits. It found that a ray along an edge was
+[tested twice](soft-cut-out-tested-twice.md).

@@ -51,7 +51,8 @@ uint64_t two_largest_regions(const SceneIndex& scene) {
 Budgets share_memory(const SceneIndex& scene, const ReferenceOptions& options) {
   const uint64_t memory = options.memory;
   // The program, the frame and the image are resident by now.
-  const uint64_t fixed = resident_bytes() + kUncountedMemory + tbb::this_task_arena::max_concurrency() * kWaveMemory;
+  const uint64_t fixed =
+      resident_bytes() + kUncountedMemory + tbb::this_task_arena::max_concurrency() * kWaveMemory;
   // A fifth is slack, for regions that threads still hold and for the allocator.
   const uint64_t caches = max(memory - min(memory, fixed), memory / 8) / 5 * 4;
   uint64_t resident = scene.geometry_bytes();

@@ -19,8 +19,8 @@ bool MergedSearch::passes_close_look(const MergedTriangle& triangle, bool is_tie
     return false;
   const RegionSurface& surface = location.geometry->surfaces[location.triangle().surface];
   if (surface.cut_out != RegionSurface::kOpaque &&
-      is_cut_out(*location.resident, *location.geometry, location.triangle(), id, cast_->ray,
-                 ray_, cast_->salt)) {
+      is_cut_out(*location.resident, *location.geometry, location.triangle(), id, cast_->ray, ray_,
+                 cast_->salt)) {
     return false;
   }
   if (goal_ == Goal::kAnyHit && is_sheet(*location.geometry, surface, cast_->filter)) {
