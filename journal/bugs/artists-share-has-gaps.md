@@ -31,4 +31,6 @@ what each disk can spare.
 scenes of two thirds to four fifths of the room as an artist, from a source, a baked folder and a recipe, and submitted 14 edits of a file in a row. None was refused. It found
 that the fix [refused a large texture on a shared volume](shared-volume-refuses-a-texture.md). The new unit tests check all that the removed one did, and more.
 
-Another review noted that a worker's cache of bakes is in no share. It has a bound of its own, of 256 MB.
+Another review noted that a worker's cache of bakes is in no share. A later one [filled the disks through it](bake-cache-fills-disks.md), which is fixed.
+It also asked whether quick pushes can outrun the workers' reports of free disk. They cannot add up: a push ends only on heartbeats that report its regions, and those have
+already taken its blobs off the free disk. A share can be passed by what is baked within one heartbeat, or within a second on a shared volume.

@@ -10,7 +10,7 @@
 |---|---|---|
 | `forgotten_records.Restored` | It kills some workers twice, which failed if the first had been reaped. | `LocalFarm.kill` remembers whom it has killed. |
 | Any that stops every coordinator and worker | Another test's farm could take their ports meanwhile. | `LocalFarm` keeps the claim on its blocks of ports. |
-| `full_disks.Shares` | The share is of the room that was last reported. A report that was two pushes old would admit one more scene than the test allows. | Each push waits for a true report. |
+| `full_disks.Shares` | It had room for less than one more scene, because of a cache that fell on the disks by chance. | [The cache is small now](bake-cache-fills-disks.md), and the test is again as it first was. |
 | `full_disks.SmallDisks` | It took the folder beneath a worker's new disk for that disk, and could list it between the mount and the worker's start. | It waits for the mount. |
 | `security.Tokens` | `grep` exits 2 if the farm deletes a file under it. | The test reads the files itself. |
 | `local_farm` | A pid that had been given out again counted as a node that still ran. | The command must name the farm's folder. |

@@ -15,6 +15,7 @@ class BakeCache {
   // Records an encoded part whose blobs are already stored. Any thread may call this.
   void write(const BlobId& key, ByteView part) { receipts_.write(key, part); }
   void serve(const pb::FindReceipts& request, const Endpoint::Respond& respond);
+  DiskCache& files() { return receipts_; }
   uint64_t bytes() const { return receipts_.bytes(); }
 
  private:

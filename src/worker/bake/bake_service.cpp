@@ -371,7 +371,20 @@ void BakeService::review() {
     has_strays_ = false;
     remove_stray_chunks();
   }
+  shrink_caches();
   start_waiting();
+}
+
+void BakeService::shrink_caches() {
+  if (is_shrinking_ || !(receipts_.files().can_shrink() || summaries_.files().can_shrink())) return;
+  is_shrinking_ = true;
+  context_.runtime.try_in(
+      Runtime::Pool::kDisk,
+      [this] {
+        summaries_.files().shrink();
+        receipts_.files().shrink();
+      },
+      [this](const std::string&) { is_shrinking_ = false; });
 }
 
 // The folder is listed before the rounds are read, so that a round that starts meanwhile keeps its

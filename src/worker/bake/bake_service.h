@@ -61,6 +61,7 @@ class BakeService {
   void finish(const Name& name, pb::BakeOutcome outcome);
   void review();
   void remove_stray_chunks();
+  void shrink_caches();
 
   const WorkerContext& context_;
   Disk& disk_;
@@ -74,6 +75,7 @@ class BakeService {
   uint64_t bytes_in_hand_ = 0;
   std::atomic<uint64_t> reserve_ = kDiskReserve;
   bool has_strays_ = false;
+  bool is_shrinking_ = false;
   Lifetime lifetime_;
 };
 

@@ -6,8 +6,9 @@ namespace ferry {
 
 // A cache of small values by key, each in a file of one folder. Nothing is synced, so a value may
 // be lost, but it is never wrong: one that is damaged, or was written with another `salt`, is
-// dropped. When the cache is full, the least recently used values are evicted. Calls block, and are
-// safe from many threads.
+// dropped. When the cache is full, the least recently used values are evicted. It is in no artist's
+// share, so it takes only a small part of what the disk can spare, and gives way as the disk fills.
+// Calls block, and are safe from many threads.
 class DiskCache {
  public:
   DiskCache(Disk& disk, std::string folder, uint64_t salt, uint64_t most_value_bytes);
@@ -15,8 +16,11 @@ class DiskCache {
   void write(const BlobId& key, ByteView value);
   std::optional<Bytes> read(const BlobId& key);
   void forget(const BlobId& key);
+  // Evicts what the disk can no longer spare. Call it now and then.
+  void shrink();
 
-  // These three never wait for the disk.
+  // These four never wait for the disk.
+  bool can_shrink() const;
   std::vector<BlobId> keys_after(const BlobId& key, size_t most) const;
   bool empty() const { return bytes_ == 0; }
   uint64_t bytes() const { return bytes_; }
@@ -29,7 +33,7 @@ class DiskCache {
 
   std::string file_of(const BlobId& key) const { return folder_ + "/" + key.hex(); }
   BlobId checksum_of(const BlobId& key, ByteView value) const;
-  std::vector<BlobId> surplus() const;
+  std::vector<BlobId> surplus(uint64_t most_bytes) const;
 
   Disk& disk_;
   const std::string folder_;

@@ -16,6 +16,7 @@ class SummaryShard {
   // Stores the request's entries, and then answers with the values of as many of its keys as fit.
   // Entries that would not leave `reserve` bytes of the disk free are lost.
   void serve(pb::CacheAccess access, uint64_t reserve, const Endpoint::Respond& respond);
+  DiskCache& files() { return cache_; }
   uint64_t bytes() const { return cache_.bytes(); }
 
  private:

@@ -112,6 +112,26 @@ TEST_F(BakeServiceTest, ReplicasDoNotKeepATaskFromItsMemory) {
   EXPECT_TRUE(order().has_part());
 }
 
+TEST_F(BakeServiceTest, TheCacheTakesLittleOfTheRoomAndGivesWayAsTheDiskFills) {
+  constexpr uint64_t kRoom = 96 * kMegabyte;
+  const uint64_t others = worker_.disk.used_bytes();
+  const auto cached = [&] { return worker_.disk.used_bytes() - others; };
+  worker_.disk.set_capacity(kDiskReserve + kRoom);
+  for (uint64_t number = 0; number < 400; ++number) {
+    pb::BakeWork summary;
+    summary.mutable_cache()->set_stored_keys(pack_ids({BlobId{0, number}}));
+    summary.mutable_cache()->add_values(std::string(64 * kKilobyte, 'x'));
+    service_.serve(summary, [](const pb::Response& response) { EXPECT_EQ(response.error(), ""); });
+    world_.run_for(100ms);
+  }
+  EXPECT_GT(cached(), kRoom / 32);
+  EXPECT_LE(cached(), kRoom / 16);
+
+  worker_.disk.set_capacity(kDiskReserve);
+  world_.run_for(3s);
+  EXPECT_LE(cached(), kMegabyte);
+}
+
 TEST_F(BakeServiceTest, ChunksAndSummariesThatWaitForTheDiskShareOneBudget) {
   uint64_t taken = 0;
   const auto offer_until_refused = [&](const pb::BakeWork& work) {
