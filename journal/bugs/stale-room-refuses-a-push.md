@@ -6,10 +6,13 @@
 
 **Cause.** A worker measures its disk once a second. Just after a bake it may still report the chunks of the source, which it has deleted.
 
-**Fix.** The leader refuses a scene for an artist's share only once that has been so for 3 s. Until then the client asks again.
+**Fix.** A heartbeat says how old its figure is. The leader refuses a push or a bake for want of disk only on figures that were measured after it first saw the shortage
+(`DiskShortages`), or after 15 s. Until then the client asks again.
 
 **Test.** `test_edits_of_a_scene_that_takes_most_of_the_room_are_not_refused` of `system.full_disks.Shares`, which was seen to fail without the fix, though only now and then.
+`simulator.Stalls.APushIsNotRefusedForRoomThatHasJustBeenFreed` needs no race.
 
-**Cost.** Such a refusal comes 3 s later.
+**Cost.** Such a refusal comes about 2 s later. Heartbeats have a new field.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review found that the first fix, a wait of 3 s, covered only an artist's share. An operator's source of 33 MB was refused by disks with 40 MB to spare in 9 of 12 pushes,
+and a push just after a file had been deleted was refused for good, with exit 2. The fix above covers those. Some of the nine had [another cause](lost-scene-needs-its-room-twice.md).

@@ -62,6 +62,8 @@ class Stalls : public ::testing::Test {
     Artist& artist =
         artists_.emplace_back(timeline_, farm_, order, false, [this](const Exchange& seen) {
           if (seen.job() != nullptr) job_ = *seen.job();
+          if (seen.request.has_push() && seen.response.status() == pb::ApiResponse::REFUSED_FOR_NOW)
+            ++refused_pushes_;
           EXPECT_NE(seen.response.status(), pb::ApiResponse::BAD_INPUT) << seen.response.message();
         });
     artist.never_cancel();
@@ -125,6 +127,7 @@ class Stalls : public ::testing::Test {
   std::deque<Order> orders_;
   std::deque<Artist> artists_;
   pb::JobInfo job_;  // As an artist last saw it.
+  int refused_pushes_ = 0;
 };
 
 TEST_F(Stalls, AForgottenWorkerThatComesBackUnderAnotherNumberStartsAfresh) {
@@ -282,6 +285,22 @@ TEST_F(Stalls, APushGoesRoundAWorkerThatNoCoordinatorCanSendLargePackets) {
       farm_.network.narrow_links[{sender, worker(1).name}] = 8000;
   }
   for (const ToyScene& scene : toy_scenes()) EXPECT_TRUE(finishes(order(scene), 60s));
+}
+
+// As when a bake has just deleted its source. With no room at all, even the index does not fit.
+TEST_F(Stalls, APushIsNotRefusedForRoomThatHasJustBeenFreed) {
+  for (const size_t place : {0, 1}) {
+    const ToyScene& scene = toy_scenes()[place];
+    const uint64_t room = place == 0 ? 0 : scene.index->blob().size() + kKilobyte;
+    const std::vector<Machine*> workers = farm_.remaining(Machine::Role::kWorker);
+    for (Machine* machine : workers)
+      machine->disk.set_capacity(machine->disk.used_bytes() + kDiskReserve + room);
+    run_for(3s);
+    for (Machine* machine : workers) machine->disk.set_capacity(kGigabyte);
+    EXPECT_TRUE(finishes(order(scene), 60s));
+    EXPECT_EQ(refused_pushes_, 0);
+    run_for(10s);
+  }
 }
 
 TEST_F(Stalls, ASubmitIsNotRefusedForTheSizeOfACopyThatWasCutShort) {

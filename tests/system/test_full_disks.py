@@ -200,6 +200,24 @@ class SmallDisks(SmallDiskTest):
             os.unlink(disk + "/ballast")
         wait_until(lambda: self.try_to_push(f"./{scene}") == 0, "the second copies")
 
+    def test_a_lost_scene_is_baked_again_in_the_room_that_is_kept_for_it(self):
+        self.start_small_farm(2, keep_images=3600, disk_bytes=96 * MEGABYTE)
+        recipe = ("generate", "harbor", "--size", "20MB", "--region-size", "64KB", "--name", "harbor")
+        self.ferry(*recipe)
+        workers = self.farm.processes("worker")
+        for worker in workers:
+            self.farm.kill(worker)
+        for worker in workers:
+            self.farm.restart(worker)  # With an empty disk.
+
+        def is_lost():
+            status = self.status()
+            are_empty = all(w["up"] and int(w["disk_use"]["blobs"]) == 0 for w in status["workers"])
+            return are_empty and all(scene["lost_regions"] for scene in status["scenes"])
+
+        wait_until(is_lost, "the loss")
+        self.ferry(*recipe)
+
     def try_to_push(self, scene):
         client = self.start("push", scene)
         client.communicate()
@@ -278,13 +296,10 @@ class Shares(SmallDiskTest):
                 request = request_for(data, base64.b64encode(data).decode())
                 self.farm.open(url, json.dumps(request).encode()).close()
 
-    def assert_room_is_left(self, least=ROOM / 6):
-        """The cache of summaries counts as room: it is in no share, and falls on the disks by chance."""
+    def assert_room_is_left(self):
         for worker in self.farm.processes("worker"):
-            disk = disk_of(worker)
-            space = os.statvfs(disk)
-            cached = sum(file.stat().st_blocks * 512 for file in disk.glob("summaries/*"))
-            self.assertGreater(space.f_bavail * space.f_frsize + cached - 64 * MEGABYTE, least)
+            space = os.statvfs(disk_of(worker))
+            self.assertGreater(space.f_bavail * space.f_frsize - 64 * MEGABYTE, self.ROOM / 6)
 
     def test_strays_count_under_every_leader(self):
         def upload(data, text):
@@ -302,25 +317,25 @@ class Shares(SmallDiskTest):
         self.send_until_refused("/v1/bakes/work", lambda _, text: {"work": {"round": 1, "chunks": [{"data": text}]}})
         self.assert_room_is_left()
 
+    def test_the_cache_of_summaries_takes_no_room_from_another_push(self):
+        def store(data, text):
+            return {"work": {"cache": {"stored_keys": base64.b64encode(data[:16]).decode(), "values": [text]}}}
+
+        self.send_until_refused("/v1/bakes/work", store)
+        self.ferry("push", self.make_harbor("harbor", "20MB"))
+
     def test_blobs_count_after_the_scene_that_brought_them_has_gone(self):
         def push(source, name):
             return self.ferry("push", source, "--name", name, "--farm", "ann.json", "--patience", 5, expect=None).returncode == 0
 
-        def is_measured():
-            """The share is of the room that was last reported, and a fast machine outruns the reports."""
-            reported = {w["name"]: int(w["free_bytes"]) for w in self.status()["workers"]}
-            spaces = {w["name"]: os.statvfs(disk_of(w)) for w in self.farm.processes("worker")}
-            return all(abs(reported[name] - s.f_bavail * s.f_frsize) < MEGABYTE / 4 for name, s in spaces.items())
-
         for number in range(20):
             source = as_plys(self.folder, [terrain("land", 400, corner=(number, 0))])
-            wait_until(is_measured, "the leader to hear how much room is left")
             if not push(source, "first"):
                 break
             source.write_text(source.read_text() + '\nLightSource "infinite"')
             push(source, f"heir{number}")
             self.ferry("remove", "first", "--farm", "ann.json")
-        self.assert_room_is_left(self.ROOM / 4)  # A sixth, and the 4 MB that the cache takes on average.
+        self.assert_room_is_left()
 
     def test_edits_of_a_scene_that_takes_most_of_the_room_are_not_refused(self):
         land = [terrain(f"land{number}", 400, corner=(number, 0)) for number in range(4)]

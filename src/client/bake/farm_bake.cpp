@@ -294,7 +294,7 @@ bool FarmBake::make_the_rest() {
                           troubles_.empty() ? "its workers fail" : troubles_.begin()->second);
     }
     std::this_thread::sleep_for(fruitless * 1s);
-    check_room_for(wanted);
+    if (!is_admitted_) check_room_for(wanted);
     drive_round(deal(wanted));
   }
 }
@@ -314,6 +314,7 @@ pb::SceneInfo FarmBake::push(Bytes index, const Naming& naming,
     readers_.begin_push();
     const pb::ApiResponse response = push_index(farm_, own_.blobs, naming, on_progress);
     if (response.wanted().empty()) return response.scene();
+    is_admitted_ = true;
     std::set<BlobId> lost;
     for (const pb::WantedBlob& wanted : response.wanted()) lost.insert(blob_id(wanted.blob()));
     const size_t undone = std::erase_if(made_, [&](const auto& entry) {

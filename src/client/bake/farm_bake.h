@@ -84,8 +84,9 @@ class FarmBake {
   Kept own_;  // The shots' images, and then the index.
   uint64_t sending_memory_ = BakeRound::kLeastMemory;
   std::unique_ptr<TaskPlan> plan_;
-  const BakePlan* source_plan_ = nullptr;     // The same, unless the tasks are generated.
-  std::map<BlobId, Made> made_;               // By key.
+  const BakePlan* source_plan_ = nullptr;  // The same, unless the tasks are generated.
+  bool is_admitted_ = false;     // The farm has the index, and so keeps room for the scene.
+  std::map<BlobId, Made> made_;  // By key.
   std::map<uint32_t, std::string> troubles_;  // Of the last round, by worker.
 };
 

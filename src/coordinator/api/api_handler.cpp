@@ -25,7 +25,7 @@ ApiHandler::ApiHandler(LeaderContext& context, const Membership& membership,
       library_(library),
       board_(board),
       drainer_(drainer),
-      bakes_(context, membership, directory),
+      bakes_(context, membership, directory, library),
       heat_maps_(context, membership, library) {}
 
 void ApiHandler::handle(const pb::ApiRequest& request, const Reply& reply) {
@@ -92,7 +92,9 @@ void ApiHandler::dispatch_confirmed(pb::ApiRequest request, const Reply& reply) 
       return reply.send(std::move(response));
     }
     case pb::ApiRequest::kTidy:
-    case pb::ApiRequest::kFarm: return show_farm(request.caller(), reply);
+    case pb::ApiRequest::kFarm:
+      if (request.farm().only_workers() != 0) return show_workers(reply);
+      return show_farm(request.caller(), reply);
     default: throw BadInput("the request is empty");
   }
 }
@@ -307,7 +309,13 @@ void ApiHandler::show_farm(const pb::Caller& caller, const Reply& reply) {
   reply.send(std::move(response));
 }
 
-pb::FarmInfo ApiHandler::describe_farm() const {
+void ApiHandler::show_workers(const Reply& reply) const {
+  pb::ApiResponse response;
+  *response.mutable_farm() = describe_workers();
+  reply.send(std::move(response));
+}
+
+pb::FarmInfo ApiHandler::describe_workers() const {
   pb::FarmInfo farm;
   farm.set_leader(context_.options.name);
   farm.set_term(context_.election.term());
@@ -315,6 +323,11 @@ pb::FarmInfo ApiHandler::describe_farm() const {
     const auto worker = static_cast<WorkerNumber>(place);
     if (!membership_[worker].record.forgotten()) *farm.add_workers() = membership_.info(worker);
   }
+  return farm;
+}
+
+pb::FarmInfo ApiHandler::describe_farm() const {
+  pb::FarmInfo farm = describe_workers();
   for (const auto& entry : library_.scenes()) *farm.add_scenes() = library_.info(entry.second);
   for (const auto& [number, job] : board_.jobs()) {
     if (!job.has_ended() || !job.record().transient()) *farm.add_jobs() = board_.info(job, false);

@@ -39,6 +39,8 @@ class ApiHandler {
   void remove(HeldScene& scene, const pb::RemoveRequest& removal, const std::string& artist);
   pb::ApiResponse describe_job(uint32_t number);
   void show_job(uint32_t number, const Reply& reply);
+  pb::FarmInfo describe_workers() const;
+  void show_workers(const Reply& reply) const;
   void show_farm(const pb::Caller& caller, const Reply& reply);
 
   LeaderContext& context_;

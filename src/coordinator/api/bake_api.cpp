@@ -13,18 +13,16 @@ constexpr Duration kTimeToResume = 1h;
 constexpr size_t kMaxBakes = 256;
 constexpr size_t kPartsReleasedAtOnce = 128;
 
-// Throws as check_capacity does. It can only estimate, since the scene has no regions yet.
-void check_room_for(const pb::FindBakedRequest& scene, const Membership& membership) {
-  const std::vector<double> shares = fair_shares(membership, scene.new_bytes());
-  std::map<WorkerNumber, Burden> burdens;
-  for (size_t place = 0; const WorkerNumber worker : membership.writable()) {
-    const auto share_of = [share = shares[place++]](uint64_t bytes) {
-      return static_cast<uint64_t>(static_cast<double>(min(bytes, kGigabyte * kMegabyte)) * share);
-    };
-    burdens[worker] = {share_of(scene.geometry_bytes()),
-                       share_of(scene.new_bytes()) * membership.copies()};
+// The disks keep room for the regions that a saved scene has lost, and only a push can fill it.
+uint64_t bytes_of_lost_regions(SceneLibrary& library) {
+  uint64_t bytes = 0;
+  for (const auto& [id, scene] : library.scenes()) {
+    const pb::SceneRecord& record = scene.record();
+    if (!record.was_held() || !scene.is_readable()) continue;
+    bytes += (record.geometry_bytes() + record.texture_bytes()) / max(record.regions(), 1U) *
+             scene.lost_regions().size();
   }
-  check_capacity(burdens, membership);
+  return bytes;
 }
 
 // A worker refuses chunks that would take its disk's reserve. If all would, a push may still find
@@ -50,8 +48,9 @@ struct BakeApi::Search {
   size_t calls = 1;
 };
 
-BakeApi::BakeApi(LeaderContext& context, const Membership& membership, BlobDirectory& directory)
-    : context_(context), membership_(membership), directory_(directory) {
+BakeApi::BakeApi(LeaderContext& context, const Membership& membership, BlobDirectory& directory,
+                 SceneLibrary& library)
+    : context_(context), membership_(membership), directory_(directory), library_(library) {
   lifetime_.every(context.runtime, 1s, [this] {
     const Duration kept =
         std::clamp<Duration>(context_.options.keep_unused, kRoundSilence, kTimeToResume);
@@ -60,6 +59,24 @@ BakeApi::BakeApi(LeaderContext& context, const Membership& membership, BlobDirec
       if (context_.runtime.now() - bake.last_heard > kept) forget(number);
     }
   });
+}
+
+// Throws as check_capacity does. It can only estimate, since the scene has no regions yet. The bake
+// may be making lost regions again, and then needs no more than the room that is kept for them.
+void BakeApi::check_room_for(const pb::FindBakedRequest& scene) {
+  const uint64_t new_bytes =
+      scene.new_bytes() - min(scene.new_bytes(), bytes_of_lost_regions(library_));
+  const std::vector<double> shares = fair_shares(membership_, scene.new_bytes());
+  std::map<WorkerNumber, Burden> burdens;
+  for (size_t place = 0; const WorkerNumber worker : membership_.writable()) {
+    const auto share_of = [share = shares[place++]](uint64_t bytes) {
+      return static_cast<uint64_t>(static_cast<double>(min(bytes, kGigabyte * kMegabyte)) * share);
+    };
+    burdens[worker] = {share_of(scene.geometry_bytes()),
+                       share_of(new_bytes) * membership_.copies()};
+  }
+  if (!has_disk_for(burdens, membership_)) shortages_.confirm(std::to_string(scene.bake()));
+  check_capacity(burdens, membership_);
 }
 
 void BakeApi::forget(uint64_t bake) {
@@ -98,7 +115,7 @@ void BakeApi::find_baked(const pb::FindBakedRequest& request, const Reply& reply
   }
   unpack_ids(request.keys(), kMaxKeysPerRequest);
   if (membership_.writable().empty()) membership_.require_writers();
-  if (request.new_bytes() > 0) check_room_for(request, membership_);
+  if (request.new_bytes() > 0) check_room_for(request);
   hear_of(request.bake());
   if (request.keys().empty()) return ask_workers(request, reply);
   directory_.when_complete(

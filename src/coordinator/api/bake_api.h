@@ -1,7 +1,6 @@
 #pragma once
 
-#include "coordinator/blobs/blob_directory.h"
-#include "coordinator/common/reply.h"
+#include "coordinator/scenes/scene_library.h"
 
 namespace ferry {
 
@@ -13,7 +12,8 @@ std::optional<std::vector<BlobId>> blobs_of_part(const std::string& part);
 // leader remembers nothing else, so a bake goes on as it was under the next leader.
 class BakeApi {
  public:
-  BakeApi(LeaderContext& context, const Membership& membership, BlobDirectory& directory);
+  BakeApi(LeaderContext& context, const Membership& membership, BlobDirectory& directory,
+          SceneLibrary& library);
 
   void find_baked(const pb::FindBakedRequest& request, const Reply& reply);
   // The blobs of a bake that is not heard of for long are let go.
@@ -28,6 +28,7 @@ class BakeApi {
     Holds holds;
   };
 
+  void check_room_for(const pb::FindBakedRequest& scene);
   void forget(uint64_t bake);
   void release(const std::shared_ptr<Holds>& holds);
   void ask_workers(const pb::FindBakedRequest& request, const Reply& reply);
@@ -35,6 +36,8 @@ class BakeApi {
   LeaderContext& context_;
   const Membership& membership_;
   BlobDirectory& directory_;
+  SceneLibrary& library_;
+  DiskShortages shortages_{context_.runtime, membership_};
   std::map<uint64_t, Bake> bakes_;
   Lifetime lifetime_;
 };

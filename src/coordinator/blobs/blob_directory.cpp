@@ -208,6 +208,11 @@ uint64_t BlobDirectory::reserve_for(const BlobId& id, WorkerNumber worker) const
                                     : membership_.reserve(worker);
 }
 
+bool BlobDirectory::fits_on(WorkerNumber worker, const BlobId& id, uint64_t bytes) const {
+  const uint64_t free_bytes = membership_[worker].free_bytes;
+  return bytes <= free_bytes - min(free_bytes, reserve_for(id, worker));
+}
+
 // Rendezvous hashing, among the workers with room if there are any.
 BlobDirectory::Workers BlobDirectory::choose_holders(const pb::BlobRef& blob, Workers have) const {
   const BlobId id = blob_id(blob);
@@ -217,9 +222,7 @@ BlobDirectory::Workers BlobDirectory::choose_holders(const pb::BlobRef& blob, Wo
     std::pair<bool, uint64_t> best_rank;
     for (const WorkerNumber worker : membership_.writable()) {
       if (!have.empty() && !membership_.are_apart(have[0], worker)) continue;
-      const uint64_t free_bytes = membership_[worker].free_bytes;
-      const std::pair rank(free_bytes - min(free_bytes, reserve_for(id, worker)) >= blob.bytes(),
-                           hash_of(id.low, worker));
+      const std::pair rank(fits_on(worker, id, blob.bytes()), hash_of(id.low, worker));
       if (best != kNoWorker && rank < best_rank) continue;
       best = worker;
       best_rank = rank;
@@ -231,11 +234,17 @@ BlobDirectory::Workers BlobDirectory::choose_holders(const pb::BlobRef& blob, Wo
   return chosen;
 }
 
+bool BlobDirectory::has_room_for(const pb::BlobRef& blob) const {
+  return std::ranges::all_of(choose_holders(blob), [&](WorkerNumber worker) {
+    return fits_on(worker, blob_id(blob), blob.bytes());
+  });
+}
+
 void BlobDirectory::require_room_for(const pb::BlobRef& blob) const {
   for (const WorkerNumber worker : choose_holders(blob)) {
+    if (fits_on(worker, blob_id(blob), blob.bytes())) continue;
     const uint64_t free_bytes = membership_[worker].free_bytes;
     const uint64_t reserve = reserve_for(blob_id(blob), worker);
-    if (blob.bytes() <= free_bytes - min(free_bytes, reserve)) continue;
     membership_.want_room((blob.bytes() + reserve - free_bytes) * membership_.writable().size());
     throw NoRoom(
         fmt::format(

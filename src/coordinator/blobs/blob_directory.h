@@ -73,6 +73,7 @@ class BlobDirectory {
   Workers choose_holders(const pb::BlobRef& blob, Workers have = {}) const;
   // Throws NoRoom if those holders would refuse it.
   void require_room_for(const pb::BlobRef& blob) const;
+  bool has_room_for(const pb::BlobRef& blob) const;
   // Uploads such a blob. Succeeds once its holders have synced it, and the directory knows that.
   void store_common(const std::shared_ptr<const Bytes>& blob, const pb::BlobRef& name,
                     const TransferDone& done);
@@ -81,6 +82,7 @@ class BlobDirectory {
   // Does one step of a long task. Returns the number of blobs handled, or nothing when it is done.
   using Step = std::function<std::optional<size_t>()>;
 
+  bool fits_on(WorkerNumber worker, const BlobId& id, uint64_t bytes) const;
   void tick();
   void run_steps();
 

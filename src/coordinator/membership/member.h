@@ -24,6 +24,7 @@ struct Member {
   std::vector<uint64_t> former_incarnations;
 
   uint64_t free_bytes = 0;
+  Instant disk_measured_at{};
   uint64_t volume = 0;
   uint64_t blob_changes = 0;
   pb::DiskUse disk_use;

@@ -64,6 +64,7 @@ Membership::Member* Membership::hear(const pb::Heartbeat& heartbeat) {
   }
   detector_.hear(member, heartbeat);
   member.free_bytes = heartbeat.free_bytes();
+  member.disk_measured_at = now - 1ms * heartbeat.free_bytes_age_ms();
   member.volume = heartbeat.volume();
   member.blob_changes = heartbeat.blob_changes();
   member.disk_use = heartbeat.disk_use();

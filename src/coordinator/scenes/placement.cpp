@@ -345,8 +345,11 @@ bool has_capacity(const std::map<WorkerNumber, Burden>& burdens, const Membershi
     const Membership::Member& member = membership[entry.first];
     return !member.cannot_write && room_needed(entry.second) <= member.budget().scene;
   };
-  return std::ranges::all_of(burdens, can_bear) &&
-         std::ranges::all_of(volumes_of(burdens, membership),
+  return std::ranges::all_of(burdens, can_bear) && has_disk_for(burdens, membership);
+}
+
+bool has_disk_for(const std::map<WorkerNumber, Burden>& burdens, const Membership& membership) {
+  return std::ranges::all_of(volumes_of(burdens, membership),
                              [](const auto& entry) { return entry.second.lacking() == 0; });
 }
 

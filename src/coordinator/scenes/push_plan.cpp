@@ -159,6 +159,11 @@ PlacementChoice::PlacementChoice(const SceneIndex& scene, Placement fresh,
   sticky_burdens_ = burdens_of(scene, sticky_, has);
 }
 
+bool PlacementChoice::lacks_disk(const Membership& membership) const {
+  return !has_capacity(sticky_burdens_, membership) && !has_capacity(fresh_burdens_, membership) &&
+         !(has_disk_for(sticky_burdens_, membership) && has_disk_for(fresh_burdens_, membership));
+}
+
 const Placement& PlacementChoice::best_that_fits(const Membership& membership) const {
   if (has_capacity(sticky_burdens_, membership)) return sticky_;
   check_capacity(fresh_burdens_, membership);

@@ -44,6 +44,8 @@ class PlacementChoice {
   // Whether workers have come or gone since the choice was made. It must then be made again, so
   // that a scene dealt over three workers is not refused by a farm that has four again.
   bool is_stale(const Membership& membership) const { return workers_ != membership.writable(); }
+  // Whether `best_that_fits` would throw, and more room on the disks might help.
+  bool lacks_disk(const Membership& membership) const;
   // Returns the placement that copies less, if it fits, or else the even one. Throws as
   // check_capacity.
   const Placement& best_that_fits(const Membership& membership) const;

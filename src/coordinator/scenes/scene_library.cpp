@@ -14,8 +14,6 @@ constexpr uint64_t kMaxIndexBytes = 512 * kMegabyte;
 // Once a tick has looked at this many regions, scenes that are not being traced wait for the next.
 constexpr size_t kRegionsPerTick = 32'768;
 constexpr Duration kDropPeriod = 250ms;
-// Until a worker has measured its disk again, it counts the source that a bake has just deleted.
-constexpr Duration kTimeToMeasureDisks = 3s;
 constexpr Duration kPauseAfterLostIndex = 2s;
 constexpr uint64_t kMostLoadingBytes = 128 * kMegabyte;
 constexpr Duration kReadingTime = 1min;
@@ -340,7 +338,10 @@ void SceneLibrary::push(const pb::PushRequest& request, const std::string& artis
 
   directory_.when_complete(reply.catching([this, id, push] {
     if (directory_.holders(id).empty()) {
-      if (!scenes_.contains(id.hex())) directory_.require_room_for(push.request.index());
+      if (!scenes_.contains(id.hex()) && !directory_.has_room_for(push.request.index())) {
+        shortages_.confirm(id.hex());
+        directory_.require_room_for(push.request.index());
+      }
       pb::ApiResponse response;
       *response.add_wanted()->mutable_blob() = push.request.index();
       return push.reply.send(std::move(response));
@@ -383,8 +384,10 @@ void SceneLibrary::place(const Push& push) {
     if (!choice.value) throw BadInput("{}", choice.error);
     if (choice.value->is_stale(membership_)) return place(push);
     if (is_settled(push)) return;
-    if (!scenes_.contains(push.index->id().hex()))
+    if (const std::string id = push.index->id().hex(); !scenes_.contains(id)) {
+      if (choice.value->lacks_disk(membership_)) shortages_.confirm(id);
       add(push, choice.value->best_that_fits(membership_), *new_bytes);
+    }
     list_needs(push);
   };
   context_.runtime.offload(
@@ -490,11 +493,7 @@ void SceneLibrary::check_room_for(const pb::SceneRecord& record, uint64_t on_one
     check_room_for_scene(record, load(), own, room, artist, context_.options);
   } catch (const NoDiskShare&) {
     if (!is_counted) throw NotYetKnown("the blobs of {}'s scenes are being counted", artist);
-    const Instant now = context_.runtime.now();
-    std::erase_if(short_of_share_since_,
-                  [&](const auto& entry) { return now - entry.second > 10 * kTimeToMeasureDisks; });
-    const Instant since = short_of_share_since_.try_emplace(record.index().id(), now).first->second;
-    if (now - since < kTimeToMeasureDisks) throw NotYetKnown("the disks are being measured again");
+    shortages_.confirm(record.index().id());
     membership_.want_room(max<uint64_t>(record.new_bytes(), 1));
     throw;
   }

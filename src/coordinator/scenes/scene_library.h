@@ -2,6 +2,7 @@
 
 #include "coordinator/blobs/blob_directory.h"
 #include "coordinator/common/reply.h"
+#include "coordinator/scenes/disk_shortages.h"
 #include "coordinator/scenes/held_scene.h"
 #include "coordinator/scenes/name_table.h"
 #include "coordinator/scenes/recent_indices.h"
@@ -114,7 +115,7 @@ class SceneLibrary {
   std::string last_learned_;
   Instant next_index_read_;
   Instant next_drop_;
-  std::map<std::string, Instant> short_of_share_since_;  // By scene.
+  DiskShortages shortages_{context_.runtime, membership_};
   Lifetime lifetime_;
 };
 

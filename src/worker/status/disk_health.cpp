@@ -43,6 +43,7 @@ DiskHealth::DiskHealth(const WorkerContext& context, Disk& disk, TileStore& tile
       disk_(disk),
       tiles_(tiles),
       space_(disk.space()),
+      measured_at_(context.runtime.now()),
       blob_bytes_when_measured_(context.blobs.bytes()),
       next_probe_(context.runtime.now() + kProbePeriod),
       waits_(kWaitMemory / kSamplePeriod) {
@@ -59,6 +60,8 @@ void DiskHealth::describe(pb::Heartbeat& heartbeat) {
   const uint64_t blob_bytes = context_.blobs.bytes();
   const uint64_t stored_since = blob_bytes - std::min(blob_bytes, blob_bytes_when_measured_);
   heartbeat.set_free_bytes(space_.free_bytes - std::min(space_.free_bytes, stored_since));
+  heartbeat.set_free_bytes_age_ms(
+      static_cast<uint32_t>(std::min<Duration>(context_.runtime.now() - measured_at_, 1h) / 1ms));
   heartbeat.set_volume(space_.volume);
   // What has been deleted counts as used until it is measured as free, or the disk would seem
   // smaller than it is.
@@ -123,11 +126,12 @@ void DiskHealth::measure() {
         }
         return Measurement{disk_.space(), has_failed};
       },
-      [this, probes, before](const Result<Measurement>& result) {
+      [this, probes, before, now](const Result<Measurement>& result) {
         measuring_ = false;
         if (probes) note_probe(!result.value || result.value->probe_failed);
         if (!result.value) return;
         space_ = result.value->space;
+        measured_at_ = now;
         before_measuring_ = before;
         blob_bytes_when_measured_ = context_.blobs.bytes();
       });

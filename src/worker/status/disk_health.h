@@ -36,6 +36,7 @@ class DiskHealth {
   Disk& disk_;
   TileStore& tiles_;
   Disk::Space space_;
+  Instant measured_at_;
   Use before_measuring_;
   uint64_t blob_bytes_when_measured_;
   std::atomic<uint64_t> temporary_bytes_ = 0;
