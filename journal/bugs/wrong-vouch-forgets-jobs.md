@@ -15,10 +15,8 @@ all back ([protocol.md](../../docs/protocol.md#when-etcd-as-a-whole-has-forgotte
 mends etcd and starts a new term, so nothing else needs a way to take in a record late. Copies are made only of what has committed,
 so nothing comes back that etcd never had. The fence now also needs the leader's last write to be there.
 
-What is left cannot be fixed. While no worker that knows of a change is up, the farm is exactly what it would be had the change never
-been made, and to wait for every worker would stop a farm for each one that is down. It acts on the old records until one is back.
-Every worker's mark keeps it from reusing a number or deleting anything meanwhile, unless the change came in the last second or so before
-the fault. The copies reach back about 5,000 jobs, and fewer on a disk with under 1 GB free. Unfinished jobs and the scenes that were used last are
+While the keepers are down, every other worker's mark shows the loss, and [the farm waits](old-records-while-keepers-are-down.md). If no worker that knows of a change is up,
+[nothing can show it](nobody-up-knows-of-a-change.md). The copies reach back about 5,000 jobs, and fewer on a disk with under 1 GB free. Unfinished jobs and the scenes that were used last are
 copied again every 2,000 jobs. Nothing is copied again at once when a worker leaves. A drain stays forgotten if etcd also forgot its
 worker, and another worker has taken that number first.
 

@@ -1,5 +1,7 @@
 #include "coordinator/leader.h"
 
+#include <fmt/format.h>
+
 namespace ferry {
 namespace {
 
@@ -8,6 +10,7 @@ constexpr Duration kTimeToMissTheOldWorkers = 8s;
 constexpr size_t kPlansAtOnce = 32;
 constexpr uint64_t kMaxPlanBacklog = 16 * kMegabyte;
 constexpr Duration kPaddingPeriod = 10s;
+constexpr size_t kWorkersNamed = 8;
 
 // A farm keeps its kernel while a job of that kernel is unfinished, if this build can talk to that
 // kernel's workers. Otherwise it adopts this build's, and any job of another kernel pauses.
@@ -34,6 +37,24 @@ bool is_an_order(const pb::ApiRequest& request) {
   return request.has_submit() || request.has_cancel() || request.has_change() ||
          request.has_push() || request.has_remove() || request.has_tidy() ||
          request.has_change_worker();
+}
+
+// Whether an operator needs it to give up the workers that the farm is waiting for.
+bool is_for_forgetting(const pb::ApiRequest& request) {
+  return request.farm().only_workers() != 0 ||
+         request.change_worker().action() == pb::WorkerChange::FORGET;
+}
+
+std::string describe_wait(const std::vector<WorkerNumber>& workers, const Membership& membership) {
+  if (workers.empty()) return {};
+  std::vector<std::string_view> names;
+  for (const WorkerNumber worker : std::span(workers).first(min(workers.size(), kWorkersNamed)))
+    names.push_back(membership[worker].record.name());
+  const size_t rest = workers.size() - names.size();
+  return fmt::format(
+      "etcd has gone back in time, and only {}{} may have what it forgot; start those workers, or "
+      "`ferry forget` them",
+      fmt::join(names, ", "), rest > 0 ? fmt::format(" and {} more", rest) : "");
 }
 
 }  // namespace
@@ -108,6 +129,7 @@ void Leader::hear(const Address& from, const pb::Heartbeat& heartbeat) {
   if (member == nullptr) return;
   rollbacks_.hear(heartbeat);
   recall_.hear(static_cast<WorkerNumber>(member->record.number()), heartbeat);
+  if (settled_ && !recall_.awaited_keepers().empty()) settled_ = false;
 
   // A plan that was sent before the last heartbeat, and has still not been applied, was lost.
   const bool in_term = heartbeat.term() == context_.election.term();
@@ -193,6 +215,10 @@ void Leader::serve(const pb::Request& request, const Endpoint::Respond& respond)
 }
 
 void Leader::handle(const pb::ApiRequest& request, const Reply& reply) {
+  if (!wait_for_keepers_.empty()) {
+    if (is_for_forgetting(request)) return api_.handle(request, reply);
+    return reply.try_again(wait_for_keepers_);
+  }
   if (!settled_) return reply.try_again("the new leader is waiting for the workers to report");
   if (recall_.expects_news()) return reply.try_again("it is taking back what etcd has forgotten");
   if (!is_an_order(request)) return api_.handle(request, reply);
@@ -204,7 +230,7 @@ void Leader::handle(const pb::ApiRequest& request, const Reply& reply) {
 }
 
 void Leader::describe(pb::CoordinatorInfo& info) const {
-  if (!settled_) return;
+  if (!settled_ && wait_for_keepers_.empty()) return;
   *info.mutable_farm() = api_.describe_farm();
   info.set_farm_kernel(context_.farm.kernel());
   *info.mutable_logbook() = context_.logbook.pages();
@@ -221,7 +247,11 @@ bool Leader::settle() {
       (!all_reported && context_.runtime.now() - elected_at_ < kSettlingTime))
     return false;
   recall_.review();
-  return !recall_.expects_news();
+  if (recall_.expects_news()) return false;
+  const bool was_waiting = !wait_for_keepers_.empty();
+  wait_for_keepers_ = describe_wait(recall_.awaited_keepers(), membership_);
+  if (!was_waiting && !wait_for_keepers_.empty()) context_.runtime.warn("{}", wait_for_keepers_);
+  return wait_for_keepers_.empty();
 }
 
 // A tick reconciles each part with those above it in this table. Heartbeats wait while a review

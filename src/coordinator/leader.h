@@ -62,8 +62,10 @@ class Leader {
   GatewayApi gateways_{context_, membership_, directory_, library_, board_, api_.bakes()};
 
   bool is_loaded_ = false;  // Heartbeats are ignored until all the jobs are loaded.
-  // Until the workers have had time to report, it neither plans nor answers.
+  // Until the workers have had time to report, it neither plans nor answers. Nor does it while it
+  // waits for the keepers of what etcd has forgotten.
   bool settled_ = false;
+  std::string wait_for_keepers_;  // What clients are told meanwhile.
   bool farm_recorded_ = false;
   CoalescingTimer jobs_review_;
   Instant elected_at_;

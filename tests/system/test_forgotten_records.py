@@ -15,9 +15,7 @@ NEXT_JOB_IS_1999 = b"\x18\xcf\x0f"  # A field of a FarmRecord.
 EVERYTHING = {"key": encode(b"/ferry/"), "range_end": encode(b"/ferry0")}
 
 
-class Restored(FarmTest):
-    processors = 2
-
+class RestoreTest(FarmTest):
     def ask_etcd(self, call, **request):
         url = option(self.farm.processes("etcd")[0], "--listen-client-urls")
         with self.farm.open(f"{url}/v3/kv/{call}", json.dumps(request).encode()) as answer:
@@ -50,6 +48,10 @@ class Restored(FarmTest):
             return sum(log.count("records that etcd has forgotten") for log in logs) >= times
 
         wait_until(is_done, "the records to be taken back", 60)
+
+
+class Restored(RestoreTest):
+    processors = 2
 
     def test_jobs_scenes_and_orders_all_come_back(self):
         self.start_farm(3)
@@ -85,44 +87,6 @@ class Restored(FarmTest):
         self.assert_same_image("after.exr", "before.exr")
         self.ferry("wait", last, "-o", "last.exr")
         self.assert_same_image("last.exr", self.reference("new", *SMALL, "--seed", 1))
-
-    def test_they_come_back_late_with_their_keepers_and_undo_nothing(self):
-        self.start_farm(5)
-        self.ferry("push", self.make_harbor("old", "10MB"), "--name", "harbor")
-        self.back_up()
-        self.ferry("push", self.make_harbor("lost", "11MB"), "--name", "harbor")
-        self.ferry("submit", "harbor", *SMALL, "-o", "before.exr")
-        [forgotten] = self.states()
-
-        def copies_on(worker):
-            return list(pathlib.Path(worker["data_dir"], "records").glob("*"))
-
-        def is_marked(worker):
-            return pathlib.Path(worker["data_dir"], "library/mark").read_bytes()[24] > forgotten
-
-        workers = self.farm.processes("worker")
-        wait_until(lambda: all(map(is_marked, workers)), "the workers to hear of the job")
-        for worker in workers:
-            self.farm.kill(worker)
-        first, second, *keepers = sorted(workers, key=lambda worker: len(copies_on(worker)))
-        for copy in copies_on(first) + copies_on(second):  # They have some only after a stall.
-            copy.unlink()
-        self.restore(stopped=keepers)
-        wait_until(
-            lambda: sum(worker["up"] for worker in self.status()["workers"]) == 2, "two workers"
-        )
-        self.assert_fails(["status", forgotten, "--patience", 1], "gone back in time", expect=75)
-        self.ferry("push", self.make_harbor("new", "12MB"), "--name", "harbor")
-        later, names = self.detach("harbor", *SMALL), self.names()
-        self.assertGreater(later, forgotten)
-
-        for keeper in keepers:
-            self.farm.restart(keeper)
-        self.await_recall()
-        self.ferry("wait", forgotten, "-o", "after.exr")
-        self.assert_same_image("after.exr", "before.exr")
-        self.assertEqual(self.states().keys(), {forgotten, later})
-        self.assertEqual(self.names(), names)
 
     def test_copies_from_before_a_return_to_an_earlier_version_are_not_taken_back(self):
         """That version makes no copies, so nothing would outweigh them. It writes a shorter mark."""
@@ -201,3 +165,121 @@ class Restored(FarmTest):
         self.assertEqual(self.names(), names)
         self.await_status(resumed, lambda job: job["state"] == "running", "the job to go on")
         self.assertNotIn(expired, self.states())
+
+
+class AbsentKeepers(RestoreTest):
+    processors = 2
+
+    def last_serial(self):
+        [history] = self.ask_etcd("range", key=encode(b"/ferry/data/history"))["kvs"]
+        rest = base64.b64decode(history["value"])
+        while rest.startswith(b"\n"):  # A span, which ends with its last serial.
+            span, rest = rest[: 2 + rest[1]], rest[2 + rest[1] :]
+        return int.from_bytes(span[-8:], "little")
+
+    def restore_without_the_keepers(self):
+        """Returns them. The other two workers have only their marks of the latest changes."""
+
+        def copies_on(worker):
+            return sorted(pathlib.Path(worker["data_dir"], "records").glob("0*"))
+
+        def mark_of(worker):
+            mark = pathlib.Path(worker["data_dir"], "library/mark")
+            return int.from_bytes(mark.read_bytes()[32:40], "little") if mark.exists() else 0
+
+        def is_copied():
+            return any(int(copy.name[-16:], 16) >= serial for worker in workers for copy in copies_on(worker))
+
+        workers, serial = self.farm.processes("worker"), self.last_serial()
+        wait_until(is_copied, "a copy of the change")
+        wait_until(lambda: min(map(mark_of, workers)) >= serial, "the workers to hear of the change")
+        for worker in workers:
+            self.farm.kill(worker)
+        first, second, *keepers = sorted(workers, key=lambda worker: len(copies_on(worker)))
+        for copy in copies_on(first) + copies_on(second):  # They have some only after a stall.
+            copy.unlink()
+        self.restore(stopped=keepers)
+        self.await_log("gone back in time")
+        return keepers
+
+    def await_log(self, text):
+        logs = [pathlib.Path(node["log"]) for node in self.farm.processes("coordinator")]
+        wait_until(lambda: any(text in log.read_text() for log in logs), f"a leader to say '{text}'")
+
+    def assert_waits(self, *command):
+        def is_told_why():
+            return "gone back in time" in self.ferry(*command, "--patience", 1, expect=75).stderr
+
+        wait_until(is_told_why, "the reason")
+
+    def forget_a_push_and_a_job(self):
+        self.start_farm(5)
+        self.ferry("push", self.make_harbor("old", "10MB"), "--name", "harbor")
+        self.back_up()
+        self.ferry("push", self.make_harbor("lost", "11MB"), "--name", "harbor")
+        self.ferry("submit", "harbor", *SMALL, "--request-key", "first", "-o", "before.exr")
+        [job] = self.states()
+        return job, self.restore_without_the_keepers()
+
+    def test_no_name_or_key_has_its_old_meaning_meanwhile(self):
+        job, keepers = self.forget_a_push_and_a_job()
+        request = ("harbor", *SMALL, "--request-key", "first")
+        self.assert_waits("submit", *request, "--detach")
+        self.assert_waits("status", job)
+        self.assert_waits("status")
+        for keeper in keepers[:2]:
+            self.farm.restart(keeper)
+        self.assertEqual(self.detach(*request), job)
+        self.ferry("submit", "harbor", *SMALL, "-o", "after.exr")
+        self.assert_same_image("after.exr", "before.exr")
+
+    def test_a_cancelled_job_does_not_run_again_meanwhile(self):
+        self.start_farm(5)
+        self.ferry("push", self.make_harbor("old", "10MB"), "--name", "harbor")
+        job = self.detach("harbor", *LONG)
+        self.back_up()
+        self.ferry("cancel", job)
+        keepers = self.restore_without_the_keepers()
+        self.assert_waits("status", job)
+        for keeper in keepers:
+            self.farm.restart(keeper)
+        self.assertEqual(self.status(job)["state"], "cancelled")
+
+    def test_keepers_that_come_back_after_they_were_forgotten_undo_nothing(self):
+        forgotten, keepers = self.forget_a_push_and_a_job()
+        for keeper in keepers:
+            self.assert_waits("status", forgotten)
+            self.ferry("forget", keeper["name"])
+        wait_until(lambda: all(worker["up"] for worker in self.status()["workers"]), "two workers")
+        self.ferry("push", self.make_harbor("new", "12MB"), "--name", "harbor")
+        later, names = self.detach("harbor", *SMALL), self.names()
+        self.assertGreater(later, forgotten)
+
+        for keeper in keepers:
+            self.farm.restart(keeper)
+        self.await_recall()
+        self.ferry("wait", forgotten, "-o", "after.exr")
+        self.assert_same_image("after.exr", "before.exr")
+        self.assertEqual(self.states().keys(), {forgotten, later})
+        self.assertEqual(self.names(), names)
+
+    def test_a_change_that_nobody_who_is_up_has_heard_of(self):
+        self.start_farm(4)
+        self.ferry("push", self.make_harbor("old", "10MB"), "--name", "harbor")
+        workers = self.farm.processes("worker")
+        witnesses, absent = workers[:2], workers[2:]
+        for worker in absent:
+            self.farm.kill(worker)
+        self.back_up()
+        self.ferry("push", self.make_harbor("new", "11MB"), "--name", "harbor")
+        names = self.names()
+        self.restore(stopped=witnesses)
+        seen = self.ferry("status", "--json", "--patience", 20, expect=None)
+        with self.known_bug("nobody-up-knows-of-a-change"):
+            scenes = json.loads(seen.stdout)["scenes"] if seen.returncode == 0 else []
+            self.assertFalse([s["id"] for s in scenes if s["names"] and s["id"] != names["harbor"]])
+
+        for worker in witnesses:
+            self.farm.restart(worker)
+        self.await_recall()
+        self.assertEqual(self.names(), names)

@@ -5,7 +5,6 @@
 #include "cli/commands/commands.h"
 #include "cli/ops/signals.h"
 #include "cli/options/farm_option.h"
-#include "client/jobs.h"
 
 // The commands with which an operator takes workers out of a farm.
 namespace ferry {
@@ -31,7 +30,9 @@ struct MembershipOptions {
 };
 
 pb::WorkerInfo look_up_worker(FarmClient& farm, const MembershipOptions& options) {
-  const pb::FarmInfo info = look_up_farm(farm);
+  pb::ApiRequest request;
+  request.mutable_farm()->set_only_workers(1);
+  const pb::FarmInfo info = farm.call(request).farm();
   const auto worker = std::ranges::find(info.workers(), options.worker, &pb::WorkerInfo::name);
   if (worker == info.workers().end()) {
     throw BadInput("the farm knows no worker '{}'; {} lists those that it does", options.worker,

@@ -34,6 +34,8 @@ class FarmState {
   void set_has_forgotten_scenes(bool has) { record_.set_has_forgotten_scenes(has); }
   bool has_gone_back() const { return record_.has_gone_back(); }
   void set_has_gone_back(bool has) { record_.set_has_gone_back(has); }
+  bool lacks_keepers() const { return record_.lacks_keepers(); }
+  void set_lacks_keepers(bool lacks) { record_.set_lacks_keepers(lacks); }
 
   // Jobs are numbered a second time as they end, which is the order in which they expire.
   uint64_t next_ending() { return ++last_ending_; }

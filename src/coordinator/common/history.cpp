@@ -29,9 +29,13 @@ History::History(Runtime& runtime, Election& election, const Election::Entries& 
   }
 }
 
+uint64_t History::last_serial() const {
+  return record_.spans().empty() ? 0 : record_.spans().rbegin()->last();
+}
+
 uint64_t History::next_serial() {
   auto& spans = *record_.mutable_spans();
-  uint64_t serial = spans.empty() ? 1 : spans.rbegin()->last() + 1;
+  uint64_t serial = last_serial() + 1;
   if (!has_span_) {
     has_span_ = true;
     const double now = std::clamp(runtime_.unix_seconds() * 1e9, 0.0, kLatestNanosecond);

@@ -23,6 +23,8 @@ class History {
   void write(
       Election::Writes writes, std::function<void()> done = [] {});
 
+  // The change that has it may be yet to commit.
+  uint64_t last_serial() const;
   bool has(uint64_t serial) const { return has(record_, serial); }
   static bool has(const pb::HistoryRecord& record, uint64_t serial);
   bool has_recalled(uint64_t mark) const;

@@ -32,11 +32,30 @@ bool Recall::is_checked(WorkerNumber worker) const {
   return newest_.contains(worker) && !unchecked_.contains(worker);
 }
 
+// A change is sent to at least two workers that are apart, so no one failure holds up the farm.
+// Nor does a worker that an operator has drained, and may well have stopped.
+std::vector<WorkerNumber> Recall::awaited_keepers() const {
+  std::vector<WorkerNumber> awaited;
+  if (!context_.farm.lacks_keepers()) return awaited;
+  for (const auto& [name, worker] : known_at_first_) {
+    if (!is_checked(worker) && !membership_[worker].record.draining()) awaited.push_back(worker);
+  }
+  if (membership_.copies_among(awaited) < 2) awaited.clear();
+  // One that is forgotten meanwhile has told nothing, and so does not make the others needless.
+  std::erase_if(awaited,
+                [&](WorkerNumber worker) { return membership_[worker].record.forgotten(); });
+  return awaited;
+}
+
 void Recall::review() {
   const auto is_gone = [&](const auto& entry) {
     return membership_[entry.first].record.forgotten();
   };
   std::erase_if(unchecked_, is_gone);
+  if (context_.farm.lacks_keepers() && awaited_keepers().empty()) {
+    context_.farm.set_lacks_keepers(false);
+    context_.election.write({{FarmState::kKey, context_.farm.serialized()}}, [] {});
+  }
   if ((context_.farm.has_gone_back() || stamps_.are_kept()) &&
       std::ranges::all_of(membership_.known(),
                           [&](const auto& entry) { return is_checked(entry.second); })) {

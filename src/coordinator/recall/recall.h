@@ -22,6 +22,9 @@ class Recall {
   bool is_checked(WorkerNumber worker) const;
   // Whether news is about to be gathered. This is so for one try at each worker that has some.
   bool expects_news() const { return is_awaited_ || !untried_.empty(); }
+  // While etcd is known to have gone back in time, and the only copies of some change may be on
+  // workers that have not been checked: those workers. The records cannot be trusted meanwhile.
+  std::vector<WorkerNumber> awaited_keepers() const;
 
  private:
   void gather();
@@ -32,6 +35,7 @@ class Recall {
   LeaderContext& context_;
   const Membership& membership_;
   const std::function<void(Gathering)> on_gathered_;
+  const std::map<std::string, WorkerNumber> known_at_first_ = membership_.known();
   Stamps stamps_;
   std::map<WorkerNumber, uint64_t> newest_;     // The highest serial on each worker that was heard.
   std::map<WorkerNumber, uint64_t> unchecked_;  // With their marks, as in HistoryRecord.recalled.

@@ -146,6 +146,7 @@ class Mender {
     history_.mutable_recalled()->Add(gathering_.marks.begin(), gathering_.marks.end());
     farm_.set_has_forgotten_scenes(true);
     farm_.set_has_gone_back(true);
+    farm_.set_lacks_keepers(true);
     write({{FarmState::kKey, farm_.SerializeAsString()},
            {History::kKey, history_.SerializeAsString()}});
   }

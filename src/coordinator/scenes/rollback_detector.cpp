@@ -5,7 +5,7 @@ namespace {
 
 constexpr uint32_t kMaxForgottenJobs = 1 << 20;
 // Every worker syncs each mark, so a flood of jobs makes only this many.
-constexpr Duration kJobsMarkPeriod = 1s;
+constexpr Duration kMarkPeriod = 1s;
 
 }  // namespace
 
@@ -15,14 +15,17 @@ void RollbackDetector::hear(const pb::Heartbeat& heartbeat) {
   const bool is_ours = mark.farm() == farm.id();
   const uint32_t marked_job = is_ours ? mark.next_job() : 0;
   if (mark.scenes_version() > (is_ours ? farm.scenes_version() : 0) ||
-      marked_job > farm.next_job()) {
+      marked_job > farm.next_job() || (is_ours && !context_.history.has(mark.serial()))) {
     last_sign_ = context_.runtime.now();
     if (!farm.has_forgotten_scenes())
       context_.runtime.warn("the workers know of scenes or jobs that etcd does not");
-    if (!farm.has_forgotten_scenes() || (is_ours && !farm.has_gone_back())) {
+    if (!farm.has_forgotten_scenes() || (is_ours && !farm.lacks_keepers())) {
       farm.set_has_forgotten_scenes(true);
-      if (is_ours) farm.set_has_gone_back(true);
-      if (is_ours) context_.may_lack_records = true;
+      if (is_ours) {
+        farm.set_has_gone_back(true);
+        farm.set_lacks_keepers(true);
+        context_.may_lack_records = true;
+      }
       save();
     }
   }
@@ -49,17 +52,20 @@ void RollbackDetector::review() {
     farm.set_has_gone_back(false);
     save();
   }
-  const bool is_due =
-      revision_ == 0 || mark_.scenes_version() != farm.scenes_version() ||
-      (mark_.next_job() != farm.next_job() && now - last_marked_ >= kJobsMarkPeriod);
+  pb::LibraryMark mark;
+  mark.set_farm(farm.id());
+  mark.set_scenes_version(farm.scenes_version());
+  mark.set_next_job(farm.next_job());
+  mark.set_serial(context_.history.last_serial());
+  const bool is_behind = mark_.next_job() != mark.next_job() || mark_.serial() != mark.serial();
+  const bool is_due = revision_ == 0 || mark_.scenes_version() != mark.scenes_version() ||
+                      (is_behind && now - last_marked_ >= kMarkPeriod);
   if (is_confirming_ || !is_due) return;
   is_confirming_ = true;
   last_marked_ = now;
-  context_.election.confirm([this, version = farm.scenes_version(), next_job = farm.next_job()] {
+  context_.election.confirm([this, mark] {
     is_confirming_ = false;
-    mark_.set_farm(context_.farm.id());
-    mark_.set_scenes_version(version);
-    mark_.set_next_job(next_job);
+    mark_ = mark;
     revision_ = context_.plan.stamp();
   });
 }

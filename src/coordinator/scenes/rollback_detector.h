@@ -5,9 +5,9 @@
 namespace ferry {
 
 // Finds out whether etcd has forgotten scenes or jobs, as it does when it is restored or lost. The
-// leader tells the workers how many jobs and changes to scenes etcd has had, and they keep that
-// mark on their disks. A mark that is ahead of etcd, or is another farm's, sets
-// FarmState::has_forgotten_scenes until the strays have had their time.
+// leader tells the workers how many jobs and changes to scenes etcd has had, and the serial of its
+// latest change, and they keep that mark on their disks. A mark that is ahead of etcd, or is
+// another farm's, sets FarmState::has_forgotten_scenes until the strays have had their time.
 class RollbackDetector {
  public:
   explicit RollbackDetector(LeaderContext& context) : context_(context) {}

@@ -18,6 +18,7 @@ Bytes encode(const pb::LibraryMark& mark) {
   put(bytes, uint64_t{mark.scenes_version()});
   put(bytes, hash_bytes(bytes));
   put(bytes, uint64_t{mark.next_job()});
+  put(bytes, uint64_t{mark.serial()});
   put(bytes, hash_bytes(bytes));
   return bytes;
 }
@@ -39,9 +40,11 @@ MarkKeeper::MarkKeeper(Runtime& runtime, Disk& disk) : runtime_(runtime), disk_(
   mark_.set_farm(reader.get<uint64_t>());
   mark_.set_scenes_version(reader.get<uint64_t>());
   reader.take(sizeof(uint64_t));
-  mark_.set_next_job(reader.get<uint32_t>());
+  mark_.set_next_job(static_cast<uint32_t>(reader.get<uint64_t>()));
+  mark_.set_serial(reader.get<uint64_t>());
   if (encode(mark_) == bytes) return;
   mark_.clear_next_job();
+  mark_.clear_serial();
   if (!std::equal(bytes.begin(), bytes.begin() + kFirstBytes, encode(mark_).begin())) mark_.Clear();
   found_an_old_form_ = is_short && mark_.farm() != 0;
 }

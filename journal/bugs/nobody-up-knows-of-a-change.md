@@ -1,0 +1,28 @@
+# After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change
+
+**Status:** open. **Kind:** wrong answer. **Reproductions:** its test.
+
+**How it showed.** Two of four workers are down while a name is given to a new scene. etcd is then restored from a backup, and the farm
+is started with only those two. The name means the older scene, until one of the other two is back. Nothing is lost: the change is
+[taken back](wrong-vouch-forgets-jobs.md) then.
+
+**Cause.** Nothing that runs knows of the change. It takes two bad disks of etcd or an operator's mistake, and then the absence of every
+worker that was up at the time. For a change in the last second or so before the fault, only its three keepers have heard of it.
+
+**Fix.** No fix is possible that keeps the other promises. Take two histories that are the same up to the backup. In the first, the change is
+acknowledged while only the workers A are up, etcd goes back, and then only the other workers, B, are up. In the second, nobody asks for the change, etcd
+loses nothing, and the workers A die. The coordinators keep nothing, and etcd and the workers B hold the same bytes in both. So the farm does the
+same in both. In the second it must go on, since [the promises](../../docs/promises.md) say that it does with any two workers, and finishes
+its jobs with one. So it goes on in the first.
+
+The histories differ only if A and B must have a worker in common. Every change would then wait for the disks of a majority of the workers, and no
+leader could begin without a majority. A farm would stop whenever half of its workers were off, with a sound etcd, to guard against a mistake that may never be made.
+To take each `--vouch` as a sign of loss would not do either, since a restore, or an old disk in a studio's own etcd, gives no sign.
+
+Where any worker that is up has heard of the change, [the farm now waits](old-records-while-keepers-are-down.md). An operator who has restored etcd avoids the rest by starting the workers first.
+
+**Test.** `system.forgotten_records.AbsentKeepers.test_a_change_that_nobody_who_is_up_has_heard_of`, which is marked as expected to fail.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.
