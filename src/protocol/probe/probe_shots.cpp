@@ -62,6 +62,9 @@ Shot redressed(Shot shot) {
   shot.convert_colors = false;
   shot.camera.fov_axis = CameraSettings::FovAxis::kShorter;
   shot.lights.front().temperature = 9000;
+  // One hides the other, though it is nearer to it than the camera's shadow rays could tell.
+  for (const double height : {3.0, 3.000004})
+    shot.lights.push_back({.source = AreaLight{DiskShape{{0, height, 1}, {0, 1, 0}, 0.6}, kDim}});
   shot.materials = {{.name = "floor",
                      .base_color = kDim,
                      .metalness = 0.4f,
@@ -86,6 +89,15 @@ Shot misty(Shot shot) {
   shot.fog = {0.1, Rgb::gray(0.9f), 0.5f, 0.5, 2, {0.1, 1, 0}};
   shot.materials = {
       {.name = "*", .transmission_color = Rgb{0.3f, 0.6f, 0.9f}, .transmission_depth = 0.8f}};
+  return shot;
+}
+
+// Every ray runs through an edge of the stone that is cut out.
+Shot along_edges(Shot shot) {
+  shot.camera = {
+      .position = {2, 2, -0.5}, .look_at = {2, 0, -0.5}, .up = {0, 0, 1}, .orthographic_height = 2};
+  shot.filter = {PixelFilter::Shape::kBox, 0};
+  shot.width = 1;
   return shot;
 }
 
@@ -121,7 +133,13 @@ std::vector<Shot> probe_shots(const std::string& sky, const std::string& ies_pro
   plan.camera.near_clip = 8;
   plan.camera.far_clip = 9.3;
   plan.filter = {PixelFilter::Shape::kBox, 0.05};
-  return {lens, pinhole, plan, linked(coarse, sky, ies_profile), redressed(coarse), misty(pinhole)};
+  return {lens,
+          pinhole,
+          plan,
+          linked(coarse, sky, ies_profile),
+          redressed(coarse),
+          along_edges(lens),
+          misty(pinhole)};
 }
 
 }  // namespace ferry
