@@ -17,3 +17,6 @@ state. So was the refusal of solids that lie too deep.
 **Attempts to break it.** An independent review gave five real workers a frame that was too bright everywhere, one with a single bright
 speck, and one with solids that lay too deep, each alone and beside an endless job. All six were refused with their reasons, in 7 to 10 s,
 and no worker was left in trouble.
+
+A later run of the fuzzer found one more such refusal, of a ray that claims to have crossed too many panes. It is now treated alike
+(`ARayThatArrivesWithTooManyPanesDoesNotFailItsJob`, seen to fail without that).

@@ -1,5 +1,7 @@
 #include "protocol/wire/ray_record.h"
 
+#include "render/impossible_ray.h"
+
 namespace ferry {
 namespace {
 
@@ -294,7 +296,7 @@ Cursor RayRecord::read(ByteReader& reader, PathRay& path, Hit& hit, CarriedInsta
     record.get(reinterpret_cast<uint8_t*>(&path) + kStateOffset, kStateBytes);
   }
   if (record.has(kHasPanes)) path.panes = record.get<uint16_t>();
-  if (path.panes > PathRay::kMostPanes) throw BadInput("a ray has crossed too many panes");
+  if (path.panes > PathRay::kMostPanes) throw ImpossibleRay("a ray has crossed too many panes");
   path.bounce += path.panes;
   hit = {};
   if (record.has(kHasEnd)) {

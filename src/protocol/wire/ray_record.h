@@ -23,7 +23,7 @@ namespace ferry {
 // A ray with RayExtras has a trailer too. They take two bytes that say which of their 16-bit words
 // are not zero, and 2 for each of those.
 //
-// Readers throw BadInput on what is malformed.
+// Readers throw BadInput on what is malformed, and ImpossibleRay on a ray that no path could make.
 struct RayRecord {
   struct Extent {
     size_t bytes = 0;

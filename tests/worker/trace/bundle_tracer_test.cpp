@@ -91,7 +91,7 @@ TEST(BundleTracer, MergesHotRegionsOnlyInSpareMemoryAndKeepsItsSums) {
   EXPECT_TRUE(roomy.sums() == full.sums());
 }
 
-TEST(BundleTracer, ARayThatArrivesTooBrightIsTracedAgainBeforeItsJobIsRefused) {
+TraceOutput trace_one_record(ByteView records) {
   const BakedScene scene(hostile_scene({}), {2 * kKilobyte, true});
   const size_t regions = scene.index()->regions().size();
   PageCache pages(kMegabyte);
@@ -99,14 +99,28 @@ TEST(BundleTracer, ARayThatArrivesTooBrightIsTracedAgainBeforeItsJobIsRefused) {
   const LoadedJob job{.scene = std::make_shared<LoadedScene>(
                           scene.index(), scene, std::make_shared<RegionPool>(kGigabyte), pages),
                       .frame = std::make_shared<Frame>(scene.index(), shot, nullptr)};
+  Bundle damaged;
+  damaged.add({}, records, 1);
+  const Routes here{std::vector<WorkerNumber>(regions), decltype(Routes::replicas)(regions)};
+  return BundleTracer(job, 0).trace({&damaged, 1}, here, nullptr);
+}
+
+TEST(BundleTracer, ARayThatArrivesWithTooManyPanesDoesNotFailItsJob) {
+  PathRay path{.ray = {{0, 1e6f, 0}, {0, 1, 0}}};
+  path.bounce = path.panes = PathRay::kMostPanes + 1;
+  Bytes records;
+  RayRecord::write(records, path, {}, {0, kInfinity});
+  const TraceOutput output = trace_one_record(records);
+  EXPECT_EQ(output.error, "a ray has crossed too many panes");
+  EXPECT_FALSE(output.error_is_final);
+}
+
+TEST(BundleTracer, ARayThatArrivesTooBrightIsTracedAgainBeforeItsJobIsRefused) {
   ShadowRay shadow{.ray = {{0, 1e6f, 0}, {0, 1, 0}}, .distance = kInfinity};
   shadow.light.color = Rgb::gray(1e30f);
   Bytes records;
   RayRecord::write(records, shadow, {0, kInfinity});
-  Bundle damaged;
-  damaged.add({}, records, 1);
-  const Routes here{std::vector<WorkerNumber>(regions), decltype(Routes::replicas)(regions)};
-  const TraceOutput output = BundleTracer(job, 0).trace({&damaged, 1}, here, nullptr);
+  const TraceOutput output = trace_one_record(records);
   EXPECT_FALSE(output.error_is_final);
   std::string refusal;
   output.runs.for_each_run([&](WorkerNumber, const ferry::Run& run) {
