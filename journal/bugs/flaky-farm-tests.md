@@ -2,7 +2,7 @@
 
 **Status:** fixed. **Kind:** broken promise. **Reproductions:** none but the tests.
 
-**How it showed.** The first below failed when the test's own process was made to dawdle. The others were found by reading, and by measuring margins.
+**How it showed.** `Restored` and `Restart` failed when the test's own process was made to dawdle. The others were found by reading, and by measuring margins.
 
 **Cause and fix.** In each case the test was wrong, and not the farm.
 
@@ -14,6 +14,7 @@
 | `full_disks.SmallDisks` | It took the folder beneath a worker's new disk for that disk, and could list it between the mount and the worker's start. | It waits for the mount. |
 | `security.Tokens` | `grep` exits 2 if the farm deletes a file under it. | The test reads the files itself. |
 | `local_farm` | A pid that had been given out again counted as a node that still ran. | The command must name the farm's folder. |
+| `local_farm.Restart` | It asked that a refused command leave no new file, beside nodes that were writing theirs. | The nodes' own folders are left out. |
 | `verify.Verify` | Its sky had no seed. | It has one. |
 
 **Test.** Those, and `system.local_farm.FarmOfATest`. The test of shares still fails on a build that lacks [its fix](artists-share-has-gaps.md).

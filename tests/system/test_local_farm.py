@@ -3,6 +3,7 @@
 import json
 import os
 import pathlib
+import re
 import shutil
 import signal
 import socket
@@ -257,6 +258,10 @@ class UpAndDown(LocalFarmTest):
 
 
 class Restart(LocalFarmTest):
+    def files(self):
+        """Without those within the nodes' own folders, where they write whenever they like."""
+        return [name for name in super().files() if not re.match(r"farm/\w+-\d+/", name)]
+
     def test_a_restart_keeps_the_data_and_the_settings_and_may_add_workers(self):
         first = self.up("--workers", 1, "--worker-memory", "64MB", "--replicas", "off")
         term = int(leaders_view(first)["term"])
