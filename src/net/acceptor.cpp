@@ -45,19 +45,20 @@ Acceptor::Acceptor(asio::io_context& loop, const HostPort& bind_to, std::optiona
     set_option(acceptor_, IPPROTO_TCP, TCP_KEEPCNT, kProbes);
     acceptor_.bind(local);
     acceptor_.listen();
+    acceptor_.non_blocking(true);
     port_ = acceptor_.local_endpoint().port();
   } catch (const std::system_error& error) {
     throw Failure("cannot listen on {}: {}", bind_to.text(), error.code().message());
   }
 }
 
-void Acceptor::open(Handlers handlers) {
+void Acceptor::open(Handlers handlers, size_t most_in_a_turn) {
   FERRY_ASSERT(!handlers_.on_connection);
   handlers_ = std::move(handlers);
+  most_in_a_turn_ = most_in_a_turn;
   accept_next();
 }
 
-// Accepts one connection in each turn of the loop, so that a flood cannot starve its other work.
 void Acceptor::accept_next() {
   acceptor_.async_accept(lifetime_.guard([this](std::error_code error, tcp::socket socket) {
     if (error) {
@@ -68,13 +69,21 @@ void Acceptor::accept_next() {
       pause_.async_wait(lifetime_.guard([this](std::error_code) { accept_next(); }));
       return;
     }
-    ::fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
-    const tcp::endpoint from = socket.remote_endpoint(error);
-    if (!error && !socket.non_blocking(true, error)) {
-      handlers_.on_connection(std::move(socket), from.address().to_string());
+    hand_over(std::move(socket));
+    for (size_t count = 1; count < most_in_a_turn_ && !error; ++count) {
+      tcp::socket next = acceptor_.accept(error);
+      if (!error) hand_over(std::move(next));
     }
     accept_next();
   }));
+}
+
+void Acceptor::hand_over(tcp::socket socket) {
+  ::fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
+  std::error_code error;
+  const tcp::endpoint from = socket.remote_endpoint(error);
+  if (!error && !socket.non_blocking(true, error))
+    handlers_.on_connection(std::move(socket), from.address().to_string());
 }
 
 }  // namespace ferry

@@ -22,14 +22,17 @@ class Acceptor {
   Acceptor(asio::io_context& loop, const HostPort& bind_to, std::optional<int> buffer_bytes);
 
   uint16_t port() const { return port_; }
-  void open(Handlers handlers);
+  // It accepts only so many in each turn of the loop, so that a flood cannot starve other work.
+  void open(Handlers handlers, size_t most_in_a_turn = 1);
 
  private:
   void accept_next();
+  void hand_over(asio::ip::tcp::socket socket);
 
   asio::ip::tcp::acceptor acceptor_;
   asio::steady_timer pause_;
   uint16_t port_ = 0;
+  size_t most_in_a_turn_ = 1;
   Handlers handlers_;
   Lifetime lifetime_;
 };

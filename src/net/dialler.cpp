@@ -13,11 +13,11 @@ namespace {
 
 using asio::ip::tcp;
 
-// How long a connection may take to be made, and how long a peer may go without reading queued
-// data.
-constexpr std::chrono::milliseconds kPatience = 4s;
+// How long a connection may take to be made, and how long a peer may acknowledge nothing of what
+// waits for it.
+constexpr Duration kPatience = 4s;
 constexpr Duration kRedialPause = 100ms;
-constexpr Duration kSweepPeriod = 1s;
+constexpr Duration kSweepPeriod = 500ms;
 
 // Returns how much the socket took, or nothing if the connection has failed.
 std::optional<size_t> write_some(tcp::socket& socket, ByteView bytes, int flags = 0) {
@@ -37,7 +37,10 @@ Dialler::Dialler(AsioRuntime& runtime, NameCache& names, int buffer_bytes, size_
       buffer_bytes_(buffer_bytes),
       queues_(size_t{2} * buffer_bytes, queued_bytes),
       tls_(tls) {
-  lifetime_.every(runtime, kSweepPeriod, [this] { close_unused(); });
+  lifetime_.every(runtime, kSweepPeriod, [this] {
+    fail_stalled();
+    close_unused();
+  });
 }
 
 void Dialler::report_to(std::function<void(const Address&)> on_broken) {
@@ -118,7 +121,6 @@ void Dialler::connect(Link& link, Endpoints endpoints) {
 
 void Dialler::greet(Link& link) {
   set_option(link.socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  set_option(link.socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(kPatience.count()));
   set_option(link.socket, SOL_SOCKET, SO_SNDBUF, buffer_bytes_);
   if (tls_ == nullptr) return begin(link);
   link.tls = tls_->dial(link.to);
@@ -154,28 +156,28 @@ void Dialler::begin(Link& link) {
       asio::buffer(&unwanted_, 1),
       link.lifetime.guard([this, &link](std::error_code, size_t) { fail(link); }));
   link.state = Link::State::kWriting;
+  link.deadline.cancel();
   write(link);
 }
 
 // What the socket did not take last time goes first. Only when that has gone are more messages
 // framed, so that a link holds no more than one write's bytes besides its messages.
-void Dialler::write(Link& link, bool has_deadline) {
+void Dialler::write(Link& link) {
   const ByteView bytes = link.unsent.empty() ? take_frames(link) : ByteView(link.unsent);
   const size_t room = queues_.room(link.socket.native_handle(), bytes.size(), runtime_.now());
   const std::optional<size_t> count = write_some(link.socket, bytes.first(room));
   if (!count) return fail(link);
   queues_.note_written(link.socket.native_handle(), *count);
+  link.written += *count;
   const bool lacks_room = room < bytes.size();
   if (*count > 0 || link.unsent.empty()) keep_unsent(link, bytes.subspan(*count));
   if (link.unsent.empty() && link.messages.empty()) {
     link.state = Link::State::kIdle;
-    link.deadline.cancel();
     return;
   }
-  if (*count > 0 || !has_deadline) set_deadline(link);
   if (lacks_room) {
     return runtime_.after(SendQueues::kRetryPeriod,
-                          link.lifetime.guard([this, &link] { write(link, true); }));
+                          link.lifetime.guard([this, &link] { write(link); }));
   }
   link.socket.async_wait(tcp::socket::wait_write,
                          link.lifetime.guard([this, &link](std::error_code) { write(link); }));
@@ -215,13 +217,11 @@ void Dialler::keep_unsent(Link& link, ByteView bytes) {
   link.unsent = Bytes(bytes.begin(), bytes.end());
 }
 
-// TCP_USER_TIMEOUT detects a peer that is gone. This deadline also detects one that has stopped
-// reading.
 void Dialler::set_deadline(Link& link) {
   link.deadline.expires_after(kPatience);
   link.deadline.async_wait(link.lifetime.guard([this, &link](std::error_code cancelled) {
     const bool overdue = link.deadline.expiry() <= std::chrono::steady_clock::now();
-    if (!cancelled && overdue && link.state != Link::State::kIdle) fail(link);
+    if (!cancelled && overdue && link.state == Link::State::kDialling) fail(link);
   }));
 }
 
@@ -232,7 +232,24 @@ void Dialler::fail(Link& link) {
   if (on_broken_) on_broken_(to);
 }
 
-// A link that had lost anything would have failed by now, so there is nothing to report.
+// This finds a peer that is gone, and one that has stopped reading. TCP_USER_TIMEOUT cannot serve:
+// Linux also applies it to a peer that reads steadily, if its window is smaller than one write.
+void Dialler::fail_stalled() {
+  std::vector<Address> stalled;
+  for (auto& [to, link] : links_) {
+    if (link.acknowledged == link.written) continue;
+    const uint64_t queued = unacknowledged_bytes(link.socket.native_handle());
+    const uint64_t acknowledged = link.written - std::min(link.written, queued);
+    link.stalled_sweeps = acknowledged == link.acknowledged ? link.stalled_sweeps + 1 : 0;
+    link.acknowledged = acknowledged;
+    if (link.stalled_sweeps * kSweepPeriod > kPatience) stalled.push_back(to);
+  }
+  for (const Address& to : stalled) {
+    if (const auto found = links_.find(to); found != links_.end()) fail(found->second);
+  }
+}
+
+// The peer has all that such a link was given, so there is nothing to report.
 void Dialler::close_unused() {
   for (auto next = links_.begin(); next != links_.end() && links_.size() > kLinksKeptOpen;) {
     const auto entry = next++;
@@ -240,7 +257,9 @@ void Dialler::close_unused() {
     queues_.forget(entry->second.socket.native_handle());
     links_.erase(entry);
   }
-  for (auto& [to, link] : links_) link.idle_sweeps += link.state == Link::State::kIdle ? 1 : 0;
+  for (auto& [to, link] : links_) {
+    if (link.state == Link::State::kIdle && link.acknowledged == link.written) ++link.idle_sweeps;
+  }
 }
 
 }  // namespace ferry

@@ -42,7 +42,7 @@ class Dialler {
 
     Address to;
     asio::ip::tcp::socket socket;
-    asio::steady_timer deadline;
+    asio::steady_timer deadline;  // For dialling.
     State state = State::kDialling;
     std::unique_ptr<TlsSession> tls;
     bool has_said_hello = false;
@@ -50,6 +50,9 @@ class Dialler {
     size_t framed = 0;  // The bytes of the first message that have been taken for writing.
     Bytes unsent;       // What the socket must take next, as it will be on the wire.
     size_t backlog = 0;
+    uint64_t written = 0;       // All the bytes that the socket has taken.
+    uint64_t acknowledged = 0;  // Those that the peer had at the last sweep.
+    uint32_t stalled_sweeps = 0;
     uint32_t idle_sweeps = 0;
     Lifetime lifetime;
   };
@@ -62,11 +65,12 @@ class Dialler {
   void shake_hands(Link& link, ByteView input);
   void refuse(Link& link);
   void begin(Link& link);
-  void write(Link& link, bool has_deadline = false);
+  void write(Link& link);
   ByteView take_frames(Link& link);
   void keep_unsent(Link& link, ByteView bytes);
   void set_deadline(Link& link);
   void fail(Link& link);
+  void fail_stalled();
   void close_unused();
 
   AsioRuntime& runtime_;

@@ -6,6 +6,9 @@ namespace {
 using asio::ip::tcp;
 
 constexpr Duration kTimeToProve = 7s;
+// A busy node's turns are long, and the whole farm may dial it at once. A link that waits to be
+// accepted stalls, and is dialled again, which makes the queue longer still.
+constexpr size_t kAcceptedInATurn = 64;
 
 }  // namespace
 
@@ -21,9 +24,10 @@ Listener::Listener(AsioRuntime& runtime, const HostPort& bind_to, const Limits& 
 void Listener::start(const LinkTls* tls, std::function<void(ByteView)> on_message) {
   tls_ = tls;
   on_message_ = std::move(on_message);
-  acceptor_.open({std::bind_front(&Listener::admit, this), [this](const std::string& why) {
-                    runtime_.warn("cannot accept a connection: {}", why);
-                  }});
+  acceptor_.open(
+      {std::bind_front(&Listener::admit, this),
+       [this](const std::string& why) { runtime_.warn("cannot accept a connection: {}", why); }},
+      kAcceptedInATurn);
 }
 
 void Listener::admit(tcp::socket socket, const std::string& from) {

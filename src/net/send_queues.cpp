@@ -4,8 +4,14 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <limits>
 
 namespace ferry {
+
+size_t unacknowledged_bytes(int socket) {
+  int bytes = 0;
+  return ioctl(socket, SIOCOUTQ, &bytes) == 0 ? bytes : std::numeric_limits<size_t>::max();
+}
 
 size_t SendQueues::room(int socket, size_t wanted, Instant now) {
   if (!has_room_to_fill(socket) && now >= next_survey_) {
@@ -34,9 +40,8 @@ bool SendQueues::has_room_to_fill(int socket) {
 }
 
 void SendQueues::measure(int socket, size_t& queued) {
-  int unacknowledged = 0;
-  if (queued == 0 || ioctl(socket, SIOCOUTQ, &unacknowledged) != 0) return;
-  const size_t gone = queued - std::min(queued, static_cast<size_t>(unacknowledged));
+  if (queued == 0) return;
+  const size_t gone = queued - std::min(queued, unacknowledged_bytes(socket));
   queued -= gone;
   all_queued_ -= gone;
 }

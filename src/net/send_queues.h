@@ -6,6 +6,9 @@
 
 namespace ferry {
 
+// What the kernel still holds of the bytes that were written to a socket.
+size_t unacknowledged_bytes(int socket);
+
 // Bounds what the kernel holds for all of a node's outgoing links together, since that counts
 // against its memory. Each link may always have kLeastBytes there, so that links which are stalled
 // can slow the others, but cannot stop them.

@@ -157,6 +157,42 @@ TEST_F(TcpTransportTest, GivesUpOnAPeerThatStopsReadingAndReachesItOnceItReads) 
   EXPECT_TRUE(delivers(paused.address(), paused.listening()));
 }
 
+TEST_F(TcpTransportTest, KeepsItsLinkToAPeerThatReadsSlowlyThroughASmallWindow) {
+  Node small(runtime, 0, {.socket_bytes = 8 * kMegabyte});
+  Acceptor acceptor(runtime.loop(), {"127.0.0.1", 0}, 4 * kKilobyte);
+  std::optional<asio::ip::tcp::socket> connection;
+  acceptor.open({[&](asio::ip::tcp::socket socket, const std::string&) {
+    connection.emplace(std::move(socket));
+  }});
+  small.listening().transport.send(fmt::format("127.0.0.1:{}", acceptor.port()), Bytes(kMegabyte));
+  ASSERT_TRUE(run_until(runtime, [&] { return connection.has_value(); }));
+  Bytes buffer(64 * kKilobyte);
+  for (int reads = 0; reads < 14; ++reads) {
+    run_for(runtime, 500ms);
+    recv(connection->native_handle(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+  }
+  EXPECT_THAT(small.broken, ElementsAre());
+}
+
+TEST_F(TcpTransportTest, ANodeWhoseTurnsAreLongAcceptsACrowdInAFewOfThem) {
+  constexpr size_t kCrowd = 100;
+  Node busy(runtime);
+  std::deque<File> crowd;
+  while (crowd.size() < kCrowd)
+    crowd.push_back(connect_and_say(busy.port(), std::string(kHello) + std::string(4, '\0')));
+  size_t turns_with_arrivals = 0;
+  size_t arrived = 0;
+  std::function<void()> take_a_turn = [&] {
+    turns_with_arrivals += busy.received.size() > arrived ? 1 : 0;
+    arrived = busy.received.size();
+    if (arrived < kCrowd) runtime.post(take_a_turn);
+  };
+  busy.listening();
+  take_a_turn();
+  ASSERT_TRUE(run_until(runtime, [&] { return arrived == kCrowd; }));
+  EXPECT_LT(turns_with_arrivals, kCrowd / 4);
+}
+
 TEST_F(TcpTransportTest, GivesUpOnAPeerThatFallsSilentAndOnDiallingItAgain) {
   const File peer("a socket", socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0));
   sockaddr_in bound{AF_INET, 0, {htonl(INADDR_LOOPBACK)}};

@@ -1,0 +1,18 @@
+# A link broke although its peer was reading steadily
+
+**Status:** fixed. **Kind:** hang. **Reproductions:** `tools/check_stand_in.py --size 1GB --shot market`, with 30 workers or more to a core.
+
+**How it showed.** On 250 workers with no fault, links timed out several times a second, though no loop was ever 2 s late. Each break told every worker that rays were lost,
+which began [the collapse of a thousand workers](thousand-workers-lose-their-pages.md).
+
+**Cause.** The dialler set `TCP_USER_TIMEOUT` to 4 s. Linux (seen on 6.18) applies that to a peer that keeps reading, if its window is smaller than what was written at once.
+A small worker's window is 4 KB at first. A dozen lines of Python show it: a reader that empties such a buffer twice a second is cut off after 4.3 s.
+
+**Fix.** The dialler no longer sets the option. Twice a second it asks the kernel how much each busy link's peer has acknowledged, and fails a link that has got no further
+for 4 s. That also replaces the timer that each write set.
+
+**Test.** `net.TcpTransportTest.KeepsItsLinkToAPeerThatReadsSlowlyThroughASmallWindow`, which was seen to fail without the fix.
+
+**Cost.** A link to a peer that is cut off or frozen breaks after 4 to 5 s, and not after 4.
+
+**Attempts to break it.** None yet.
