@@ -33,6 +33,9 @@ constexpr uint64_t kLeastReleasePerThread = 512;  // In rays, for each pass that
 // a limit. The second has no limit while it keeps expiring, or very costly rays would never finish.
 constexpr Duration kPatienceAfterALoss = 1s;
 constexpr Duration kPatience = 12s;
+// What a job has learnt of late rays is halved after this many times as long.
+constexpr int kPatienceMemory = 8;
+constexpr size_t kAbandonedPerThread = 8 * kTasksPerThread;
 // A piece whose rays contradict the scene this often fails its job. The pauses add up to 5 s.
 constexpr uint32_t kMostImpossibilities = 10;
 // For this long after a worker's death, the statistics blame retries on that death.
@@ -237,7 +240,7 @@ void Home::receive(const Run& run) {
     return;
   }
   const auto task = find(run.ticket);
-  if (task == tasks_.end()) return;
+  if (task == tasks_.end()) return note_lateness(run.ticket);
   task->second.last_news = context_.runtime.now();
   switch (run.kind) {
     case RunKind::kResults: return add_results_to(task, run.records);
@@ -245,6 +248,19 @@ void Home::receive(const Run& run) {
     case RunKind::kImpossible: return retry_or_fail(task, text_of(run.records));
     default: return restart(task, &JobCounters::untraceable_paths, true);
   }
+}
+
+// News of an attempt that was given up for its silence shows that the farm is slower than that. On
+// an overloaded farm losses are reported all the time, and each needless restart adds to the load.
+void Home::note_lateness(const Ticket& ticket) {
+  const auto abandoned = abandoned_.find(ticket.attempt);
+  if (abandoned == abandoned_.end() || abandoned->second.ticket != ticket) return;
+  if (const auto holding = holdings_.find(ticket.job); holding != holdings_.end()) {
+    Holding& own = holding->second;
+    own.least_patience = std::max(own.least_patience, 2 * abandoned->second.patience);
+    own.patience_changed = context_.runtime.now();
+  }
+  abandoned_.erase(abandoned);
 }
 
 void Home::add_results_to(Tasks::iterator task, ByteView records) {
@@ -269,6 +285,7 @@ void Home::add_results_to(Tasks::iterator task, ByteView records) {
   stats_.counters(job).finished_paths += attempt.paths();
   close(task);
   relax_window(holdings_[job]);
+  relax_patience(holdings_[job]);
 }
 
 // Rays that are merely lost are retried for as long as it takes, since the farm may mend.
@@ -295,6 +312,14 @@ void Home::relax_window(Holding& holding) const {
   if (holding.window_halvings == 0 || now - holding.last_shed < kHalvingMemory) return;
   --holding.window_halvings;
   holding.last_shed = now;
+}
+
+// This too waits for a finished piece, so that the patience cannot run out on every attempt.
+void Home::relax_patience(Holding& holding) const {
+  const Instant now = context_.runtime.now();
+  if (now - holding.patience_changed < kPatienceMemory * holding.least_patience) return;
+  holding.least_patience /= 2;
+  holding.patience_changed = now;
 }
 
 // Only an overcommitted home can lack the room to defer rays. It then sheds the attempt, and halves
@@ -369,20 +394,29 @@ void Home::check_deadlines() {
     const Task& own = task->second;
     if (own.attempt.credit_out() == 0 || own.deferred_runs > 0) continue;
     const Duration silence = now - own.last_news;
-    if (task->first < first_unsuspected_ &&
-        silence >= backed_off(kPatienceAfterALoss, own.restarts)) {
+    const Duration least = holdings_[own.ticket.job].least_patience;
+    const Duration after_a_loss = std::max(least, backed_off(kPatienceAfterALoss, own.restarts));
+    const Duration last_resort = std::max(
+        {least, backed_off(kPatience, own.restarts), kPatience * (1 << min(own.timeouts, 20U))});
+    if (task->first < first_unsuspected_ && silence >= after_a_loss) {
       const bool follows_a_death = now - last_worker_lost_ < kAftermath;
-      restart(task, follows_a_death ? &JobCounters::lost_worker_paths : &JobCounters::dropped_paths,
-              false);
-    } else if (silence >= std::max(backed_off(kPatience, own.restarts),
-                                   kPatience * (1 << min(own.timeouts, 20U)))) {
+      abandon(task, follows_a_death ? &JobCounters::lost_worker_paths : &JobCounters::dropped_paths,
+              after_a_loss);
+    } else if (silence >= last_resort) {
       ++task->second.timeouts;
       context_.runtime.warn("tile {} of job {} heard nothing for {:.1f} s, and starts again",
                             LogField("tile", own.piece.tile), LogField("job", own.ticket.job),
                             seconds(silence));
-      restart(task, &JobCounters::timed_out_paths, false);
+      abandon(task, &JobCounters::timed_out_paths, last_resort);
     }
   }
+}
+
+void Home::abandon(Tasks::iterator task, RetryCounter cause, Duration patience) {
+  abandoned_[task->first] = {task->second.ticket, patience};
+  if (abandoned_.size() > kAbandonedPerThread * context_.options.threads)
+    abandoned_.erase(abandoned_.begin());
+  restart(task, cause, false);
 }
 
 void Home::restart(Tasks::iterator task, RetryCounter cause, bool backs_off) {

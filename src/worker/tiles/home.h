@@ -18,7 +18,8 @@ namespace ferry {
 // traces those later.
 //
 // A ray is never sent twice. If some may have been lost, their attempt takes a new ticket, so that
-// late results are ignored, and traces its unfinished pixels again.
+// late results are ignored, and traces its unfinished pixels again. Late results do make the home
+// more patient with that job's attempts.
 class Home {
  public:
   // `wake` asks for `feed` to be called soon.
@@ -74,10 +75,17 @@ class Home {
     uint64_t tasks = 0;
     uint64_t last_served = 0;  // The value of `pieces_taken_` at the job's last piece.
     uint32_t window_halvings = 0;
-    Instant last_shed;  // When `window_halvings` last changed, or rays were shed.
+    Instant last_shed;          // When `window_halvings` last changed, or rays were shed.
+    Duration least_patience{};  // Twice the longest patience that has proved too short.
+    Instant patience_changed;
     std::map<uint32_t, DeferredRays> deferred;  // By pass.
 
     uint64_t deferred_bytes() const;
+  };
+  // An attempt that was restarted when it had been silent for `patience`.
+  struct Abandoned {
+    Ticket ticket;
+    Duration patience{};
   };
   struct Candidates {
     std::span<const uint32_t> lineup;
@@ -95,12 +103,15 @@ class Home {
   bool start_paths(Task& task, size_t jobs);
 
   Tasks::iterator find(const Ticket& ticket);
+  void note_lateness(const Ticket& ticket);
   void add_results_to(Tasks::iterator task, ByteView records);
   void retry_or_fail(Tasks::iterator task, std::string_view refusal);
   void relax_window(Holding& holding) const;
+  void relax_patience(Holding& holding) const;
   void defer(Tasks::iterator task, const Run& run);
   void release_deferred();
   void check_invariants() const;
+  void abandon(Tasks::iterator task, RetryCounter cause, Duration patience);
   void restart(Tasks::iterator task, RetryCounter cause, bool backs_off);
   void close(Tasks::iterator task);
   void release_credit(uint32_t job, uint64_t credit);
@@ -115,8 +126,9 @@ class Home {
   const uint64_t window_;
 
   Tasks tasks_;
-  std::set<uint32_t> startable_;          // The tasks that have paths to start.
-  std::map<uint32_t, Holding> holdings_;  // By job number.
+  std::set<uint32_t> startable_;             // The tasks that have paths to start.
+  std::map<uint32_t, Holding> holdings_;     // By job number.
+  std::map<uint32_t, Abandoned> abandoned_;  // The latest, by the number of the attempt.
   uint64_t pieces_taken_ = 0;
   uint64_t sums_bytes_ = 0;
   uint64_t credit_out_ = 0;

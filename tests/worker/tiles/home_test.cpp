@@ -63,6 +63,26 @@ class HomeTest : public ::testing::Test {
     worker_.home.check_deadlines();
   }
 
+  // A loss is reported and a worker dies in every second, and all rays take `delay` to come home.
+  // Returns how many times the piece's last paths were started, or zero if it never ended.
+  int trace_on_an_overloaded_farm(uint32_t tile, int delay) {
+    worker_.trace(row_of_tiles(8, 1), {tile});
+    std::map<int, std::vector<Started>> due;
+    int starts = 0;
+    for (int second = 0; second < 100 * delay; ++second) {
+      if (std::vector<Started> started = start_paths(worker_); !started.empty()) {
+        due[second + delay] = std::move(started);
+        ++starts;
+      }
+      if (const auto entry = due.extract(second)) send_credit_home(worker_, entry.mapped());
+      if (worker_.keeper.progress(kJob, tile) == 1) return starts;
+      worker_.home.reset_backoff_after_a_loss();
+      worker_.home.receive({.kind = RunKind::kSomethingLost});
+      wait(1s);
+    }
+    return 0;
+  }
+
   World world_;
   WorkerParts worker_{world_, 0};
   const JobCounters& counters_ = worker_.stats.counters(WorkerParts::kJobNumber);
@@ -155,6 +175,24 @@ TEST_F(HomeTest, WaitsInTheEndForRaysThatTakeAnHour) {
   ASSERT_EQ(minutes_out, 60);
   send_credit_home(worker_, out);
   EXPECT_EQ(worker_.keeper.progress(kJob, 0), 1);
+}
+
+TEST_F(HomeTest, LearnsToWaitForLateRaysThoughLossesAreReportedAllTheTime) {
+  EXPECT_GT(trace_on_an_overloaded_farm(0, 40), 0);
+  EXPECT_EQ(trace_on_an_overloaded_farm(1, 40), 1);
+}
+
+TEST_F(HomeTest, RetriesPromptlyAgainOnceTheFarmHasRecovered) {
+  ASSERT_GT(trace_on_an_overloaded_farm(0, 10), 0);
+  for (uint32_t tile = 1; tile < 7; ++tile) {
+    wait(5min);
+    ASSERT_GT(trace_on_an_overloaded_farm(tile, 1), 0);
+  }
+  worker_.trace(row_of_tiles(8, 1), {7});
+  const uint64_t paths = count_paths(start_paths(worker_));
+  worker_.home.receive({.kind = RunKind::kSomethingLost});
+  wait(3s);
+  EXPECT_EQ(count_paths(start_paths(worker_)), paths);
 }
 
 }  // namespace

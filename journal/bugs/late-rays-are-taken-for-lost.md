@@ -1,0 +1,17 @@
+# While losses were reported all the time, rays that were only late were traced again and again
+
+**Status:** fixed. **Kind:** hang. **Reproductions:** `tools/check_stand_in.py --size 1GB --shot market`, with 30 workers or more to a core.
+
+**How it showed.** On an overloaded farm, a third or more of the paths in flight were traced again in every 20 s for a reported loss, and no piece was finished.
+
+**Cause.** After a report of a loss, a home restarted each attempt that was silent for 1 s. The time doubled only for that attempt, stopped at 16 s, and went back to 1 s
+whenever a worker was down. If rays took longer than that, and reports kept coming, no attempt could end.
+
+**Fix.** A home remembers the tickets that it gave up. If a result comes under one, the restart was needless, and all that job's attempts get twice the time that
+proved too short. The time is halved again only when a piece is finished. A farm whose lost rays are really lost behaves as before.
+
+**Test.** `worker.HomeTest.LearnsToWaitForLateRaysThoughLossesAreReportedAllTheTime`, which was seen to fail without the fix.
+
+**Cost.** For a while after rays have come late, a real loss is made good later, by up to twice their lateness. A home keeps up to 80 KB of tickets for each thread.
+
+**Attempts to break it.** None yet.
