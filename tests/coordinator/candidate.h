@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "coordinator/membership/membership.h"
 #include "simulator/metadata.h"
 
@@ -72,6 +74,16 @@ class TestMembership {
   CoordinatorOptions& options() { return leader_.options; }
   pb::Heartbeat& heartbeat(WorkerNumber worker) { return heartbeats_[worker]; }
 
+  // From now on a probe finds every worker's process there.
+  void open_ports() {
+    for (const auto& [worker, heartbeat] : heartbeats_) {
+      ports_
+          .emplace_back(world_.timeline, world_.network, leader_.process,
+                        heartbeat.worker().address())
+          .listen({});
+    }
+  }
+
   void restart(WorkerNumber worker) {
     pb::WorkerRecord& record = *heartbeat(worker).mutable_worker();
     record.set_incarnation(record.incarnation() + 1);
@@ -99,6 +111,7 @@ class TestMembership {
   LeaderContext context_{leader_.options, leader_.process, endpoint_, leader_.election};
   Membership membership_{context_, {}, [](WorkerNumber) {}};
   std::map<WorkerNumber, pb::Heartbeat> heartbeats_;
+  std::deque<simulator::SimulatedTransport> ports_;
 };
 
 }  // namespace ferry::testing

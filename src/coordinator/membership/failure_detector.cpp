@@ -10,10 +10,10 @@ namespace {
 
 // Most of what the farm traces while a death goes unnoticed must be traced again. So a worker that
 // misses a heartbeat is probed, and is down at once if its process is gone. One that is only busy
-// has the whole of kSilenceLimit.
+// has the whole of the SilenceLimit.
 constexpr Duration kProbeAfter = 800ms;
-// How long a worker may go without a plan. It is longer, because plans can be big and be queued.
-constexpr Duration kDeafnessLimit = 6s;
+// A worker may go this many times as long without a plan, because plans can be big and be queued.
+constexpr int kSilencesInADeafness = 2;
 // Reports of broken links are gathered for this long, so that the worker at fault stands out.
 constexpr Duration kBlameWindow = 1s;
 // A quarantine lasts long enough to ping the accusers, and is extended while any of them is silent.
@@ -28,6 +28,9 @@ constexpr size_t kMaxAccusers = 4;
 
 void FailureDetector::hear(Member& member, const pb::Heartbeat& heartbeat) {
   const Instant now = context_.runtime.now();
+  if (member.probed && !member.is_gone)
+    silence_limit_.note(static_cast<WorkerNumber>(member.record.number()), now - member.last_heard,
+                        now);
   member.last_heard = now;
   member.probed = member.is_gone = false;
   member.said_goodbye |= heartbeat.goodbye();
@@ -43,6 +46,7 @@ void FailureDetector::review() {
   const Instant now = context_.runtime.now();
   const Duration gap = now - std::exchange(last_review_, now);
   probes_left_ = kProbesPerReview;
+  silence_limit_.review(now);
   quarantine_a_cut_off_worker();
   find_hung_disks();
   for (Member& member : members_) review_member(member, now, gap);
@@ -61,8 +65,9 @@ void FailureDetector::review_member(Member& member, Instant now, Duration gap) {
       now - std::max(member.last_heard, started_at_) >= kProbeAfter)
     probe_domain_of(member);
   const bool is_up = member.recorded && !member.is_gone && !member.said_goodbye &&
-                     !member.disk_hangs && now - member.last_heard < kSilenceLimit &&
-                     now - member.last_in_touch < kDeafnessLimit && now >= member.quarantined_until;
+                     !member.disk_hangs && now - member.last_heard < silence_limit() &&
+                     now - member.last_in_touch < kSilencesInADeafness * silence_limit() &&
+                     now >= member.quarantined_until;
   if (is_up == member.up) return;
   context_.runtime.info("worker {} is {}", LogField("worker", member.record.name()),
                         LogField("state", is_up ? "up" : "down"));
@@ -99,7 +104,7 @@ void FailureDetector::probe(Member& member) {
 void FailureDetector::quarantine_a_cut_off_worker() {
   const Instant now = context_.runtime.now();
   const auto is_heard = [&](uint32_t worker) {
-    return now - members_[worker].last_heard < kSilenceLimit / 2;
+    return now - members_[worker].last_heard < SilenceLimit::kLeast / 2;
   };
   std::map<uint32_t, uint32_t> blame;
   std::map<uint32_t, std::vector<uint32_t>> broken;  // Between workers that are up.
@@ -185,7 +190,7 @@ void FailureDetector::find_hung_disks() {
 
 bool FailureDetector::seems_to_run(const Member& member) const {
   return member.up || (!member.is_gone && !member.said_goodbye &&
-                       context_.runtime.now() - member.last_heard < kSilenceLimit);
+                       context_.runtime.now() - member.last_heard < silence_limit());
 }
 
 }  // namespace ferry

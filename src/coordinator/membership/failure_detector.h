@@ -2,6 +2,7 @@
 
 #include "coordinator/common/context.h"
 #include "coordinator/membership/member.h"
+#include "coordinator/membership/silence_limit.h"
 
 namespace ferry {
 
@@ -14,8 +15,6 @@ namespace ferry {
 // operating system accepts the connection however busy the process is.
 class FailureDetector {
  public:
-  static constexpr Duration kSilenceLimit = 3s;
-
   FailureDetector(LeaderContext& context, std::vector<Member>& members)
       : context_(context), members_(members) {}
 
@@ -24,6 +23,7 @@ class FailureDetector {
   void review();
   // Whether the worker is up, or is down although its process still runs.
   bool seems_to_run(const Member& member) const;
+  Duration silence_limit() const { return silence_limit_.get(); }
 
  private:
   void review_member(Member& member, Instant now, Duration gap);
@@ -38,6 +38,7 @@ class FailureDetector {
   std::vector<Member>& members_;
   const Instant started_at_ = context_.runtime.now();
   Instant last_review_ = started_at_;
+  SilenceLimit silence_limit_;
   int probes_left_ = 0;  // In this review.
   std::optional<Instant> links_broken_since_;
   Lifetime lifetime_;

@@ -21,6 +21,40 @@ TEST(Membership, AGoodbyeTakesEffectAtOnceAndLastsForThatLifeOnly) {
   EXPECT_THAT(membership.get().up(), ElementsAre(0, 1, 2));
 }
 
+// Returns whether the first `count` workers were still up at the end of their silence.
+bool outlast_a_silence(TestMembership& membership, WorkerNumber count, Duration silence) {
+  std::vector<pb::Heartbeat> heartbeats;
+  for (WorkerNumber worker = 0; worker < count; ++worker) {
+    heartbeats.push_back(membership.heartbeat(worker));
+    membership.silence(worker, 0s);
+  }
+  membership.run_for(silence);
+  const bool were_up = membership.get().is_up(0);
+  for (WorkerNumber worker = 0; worker < count; ++worker)
+    membership.heartbeat(worker) = heartbeats[worker];
+  membership.run_for(1s);
+  return were_up;
+}
+
+TEST(Membership, WorkersThatAreShortOfCpuTimeAreGivenLongerForAWhile) {
+  TestMembership membership({"a", "b", "c", "d", "e"});
+  membership.open_ports();
+  EXPECT_FALSE(outlast_a_silence(membership, 3, 4s));
+  for (const Duration silence : {4s, 7s, 12s, 20s})
+    EXPECT_TRUE(outlast_a_silence(membership, 3, silence));
+  EXPECT_FALSE(outlast_a_silence(membership, 1, 31s));
+  membership.run_for(31s);
+  EXPECT_FALSE(outlast_a_silence(membership, 1, 3200ms));
+}
+
+TEST(Membership, NeitherTwoSlowWorkersNorALongPauseNorACutGivesTheOthersLonger) {
+  TestMembership membership({"a", "b", "c", "d", "e"});
+  for (int cut = 0; cut < 2; ++cut) EXPECT_FALSE(outlast_a_silence(membership, 3, 4s));
+  membership.open_ports();
+  EXPECT_FALSE(outlast_a_silence(membership, 4, 10s));
+  for (int time = 0; time < 3; ++time) EXPECT_FALSE(outlast_a_silence(membership, 2, 4s));
+}
+
 void set_disk_wait(pb::Heartbeat& heartbeat, Duration now, Duration lately) {
   heartbeat.set_disk_wait_ms(static_cast<uint32_t>(now / 1ms));
   heartbeat.set_recent_disk_wait_ms(static_cast<uint32_t>(lately / 1ms));

@@ -1,0 +1,18 @@
+# Workers that were short of CPU time went down and came up for ever, and nothing was finished
+
+**Status:** fixed. **Kind:** hang. **Reproductions:** `tools/check_stand_in.py --size 1GB --shot market`, with 30 workers or more to a core.
+
+**How it showed.** With 500 workers on eight cores, a tenth were killed and restarted in mid-frame. From then on about two other workers went down in each second, each for under
+a second, and no piece was finished in the 90 s that were watched.
+
+**Cause.** A worker that was silent for 3 s was down, however slow the whole farm was. Each such false alarm dropped messages, had every worker report a loss to every
+other, and moved tiles and regions. That work kept the loops 3 to 5 s late.
+
+**Fix.** The limit is twice a silence that three workers have come out of in the last 30 s, and from 3 to 30 s (`coordinator/membership/silence_limit.h`). Only a
+silence through which a probe found the process there counts, and only if it was within twice the limit. A worker that has died or is cut off fails its probe, and is down as soon as before.
+
+**Test.** `coordinator.Membership.WorkersThatAreShortOfCpuTimeAreGivenLongerForAWhile`, which was seen to fail without the fix.
+
+**Cost.** For 30 s after three workers have each been silent for over 1.5 s, a frozen worker is waited for longer than 3 s, and for 30 s at most.
+
+**Attempts to break it.** None yet.
