@@ -1,17 +1,25 @@
-# A thousand workers on 32 cores lose their rays for want of texture pages, and get nowhere
+# A thousand workers on 32 cores lost their rays for want of texture pages, and got nowhere
 
-**Status:** open. **Kind:** hang. **Reproductions:** `tools/check_stand_in.py --size 1GB --shot market`, on a machine of 32 cores.
+**Status:** fixed. **Kind:** hang. **Reproductions:** `tools/check_stand_in.py --size 1GB --shot market`, on a machine of 32 cores. It also showed with `--workers 250` on eight busy cores.
 
 **How it showed.** With no fault, on an otherwise idle machine, 1,000 workers of 96 MB in cgroups had recorded nothing after 260 s. One process renders the frame in 6 s.
-`status` said that 875 workers could not fetch a texture page, and `explain` that 94% of the paths were traced twice for that. The workers' logs mostly said that a holder
-"may not have got a call". The workers waited for a core for 60% of their time. The run was stopped then, so the frame may yet have ended. 50a9a74 is no better: after a minute it had recorded nothing, and had traced 87% of its paths twice.
+`status` said that 875 workers could not fetch a texture page, and `explain` that 94% of the paths were traced twice for that. 50a9a74 is no better.
 
-**Cause.** Not confirmed. It seems that a page that comes late is taken for lost, its rays are traced again, and that work makes the next pages later still.
+**Cause.** Congestion collapse. The holder of a popular texture had a thirtieth of a core, so its answers took many seconds. [Links broke for no reason](slow-reader-breaks-its-link.md),
+so losses were reported all the time, and each report failed every call for pages that was not answered within 1 s. The answer was thrown away when it came, and
+the new call joined the holder's queue behind the old one, until the queue was full. After four such failures the page was given up, and every attempt that waited for it was traced again,
+which took the cores that the holder needed. On 250 workers, 8,000 pages were given up and 3.5 million paths traced again in every 20 s, and no piece was finished.
 
-**Fix.** None has been tried.
+Three more causes showed once that was mended: [busy workers accepted connections too slowly](busy-worker-accepts-too-slowly.md), [late rays were taken for lost](late-rays-are-taken-for-lost.md),
+and [starved workers were taken for dead](starved-workers-flap.md).
 
-**Test.** None yet in the suite. The command above shows it.
+**Fix.** Silence no longer fails a call for pages. The call is sent again under the same number, with a backoff that follows its age and the usual time for an answer, and an answer to any
+copy ends it. The holder queues one copy. The asker leaves a holder only when that is down or the region has moved, which does not count against the page. After a long wait it reports trouble.
 
-**Cost.** None.
+**Test.** `worker.PageFetcherTest.WaitsForASlowServerWhateverLossesAreReportedAndSaysSo`, `worker.BatchRouter.ASlowCallOutlastsReportsOfLossesAndIsSeldomRepeated` and
+`worker.PageServer.ACallThatIsRepeatedWhileItWaitsIsAnsweredOnceAndCrowdsNobodyOut`. Each was seen to fail with its part of the fix undone.
+
+**Cost.** A call that really was lost is repeated later if answers have lately been slow, or if it has been lost before. Hits wait for a holder that is up and silent for as long as
+it has their region and their job is traced. No message has changed.
 
 **Attempts to break it.** None yet.

@@ -93,12 +93,17 @@ struct WorkerParts {
   BlobStore blobs{disk};
   // If a test sets this, it answers the calls for texture pages.
   std::function<pb::Response(const pb::ReadPages&)> serve_pages;
+  Duration time_for_pages{};
   size_t steals_heard = 0;
   Endpoint endpoint{
       process,
       transport,
       {[this](pb::Request request, const Endpoint::Respond& respond) {
-         if (request.has_read_pages()) return respond(serve_pages(request.read_pages()));
+         if (request.has_read_pages()) {
+           return process.after(
+               time_for_pages,
+               [respond, pages = serve_pages(request.read_pages())] { respond(pages); });
+         }
          if (!request.has_steal()) return storage.serve(std::move(request), respond);
          ++steals_heard;
          respond(scheduler.serve(request.steal()));

@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kPieceBytes = Transport::kMaxMessageBytes / 2;
 constexpr uint64_t kMostPiecedBytes = kGigabyte;
 constexpr Duration kTimeForAllPieces = 5min;
+constexpr int kMostTimeoutsInABackoff = 8;
 
 struct PieceHeader {
   uint64_t number;  // Drawn at random for each envelope.
@@ -32,8 +33,9 @@ Endpoint::Endpoint(Runtime& runtime, Transport& transport, Handlers handlers)
       next_call_(runtime.random()) {
   transport.listen({[this](ByteView message) { receive(message); },
                     [this](const Address& to) {
-                      fail_calls([&](const Call& call) { return call.to == to; },
-                                 "cannot be reached");
+                      fail_calls(
+                          [&](const Call& call) { return call.to == to && !call.repetition; },
+                          "cannot be reached");
                       if (handlers_.on_broken) handlers_.on_broken(to);
                     }});
 }
@@ -65,25 +67,58 @@ void Endpoint::send_in_pieces(const Address& to, ByteView envelope) {
 }
 
 void Endpoint::call(const Address& to, pb::Request request, Duration timeout, Reply reply) {
-  start({to, std::move(reply)}, std::move(request), timeout);
+  pb::Envelope envelope = enclose(std::move(request));
+  const uint64_t number = envelope.call();
+  notify((calls_[number] = {to, std::move(reply)}).to, std::move(envelope));
+  runtime_.after(timeout, [this, number] { time_out(number); });
 }
 
 void Endpoint::call_in_batch(const Address& to, pb::Request request, Duration timeout,
-                             Reply reply) {
-  start({to, std::move(reply), true}, std::move(request), timeout);
+                             std::function<bool()> is_still_wanted, Reply reply) {
+  pb::Envelope envelope = enclose(std::move(request));
+  envelope.set_in_batch(true);
+  Call& call = calls_[envelope.call()];
+  call = {to, std::move(reply),
+          Repetition{std::move(envelope), timeout, std::move(is_still_wanted), runtime_.now()}};
+  transmit(call);
 }
 
-void Endpoint::start(Call call, pb::Request request, Duration timeout) {
-  const uint64_t number = next_call_++;
+pb::Envelope Endpoint::enclose(pb::Request request) {
   pb::Envelope envelope;
-  envelope.set_call(number);
-  envelope.set_in_batch(call.in_batch);
+  envelope.set_call(next_call_++);
   *envelope.mutable_request() = std::move(request);
-  notify((calls_[number] = std::move(call)).to, std::move(envelope));
-  runtime_.after(timeout, [this, number] {
-    if (calls_.contains(number))
-      finish(number, error_response(calls_[number].to + " did not answer in time"));
+  return envelope;
+}
+
+void Endpoint::transmit(Call& call) {
+  Repetition& repetition = *call.repetition;
+  repetition.last_sent = runtime_.now();
+  repetition.due = Instant::max();
+  repeat_by(repetition, repetition.last_sent + std::max(repetition.timeout, backoff(repetition)));
+  notify(call.to, repetition.envelope);
+}
+
+// A copy is given as long as the call has already waited, and twice the usual time for an answer.
+// So an overloaded farm, which reports losses all the time, is not sent the more calls for that.
+Duration Endpoint::backoff(const Repetition& repetition) const {
+  return std::min(std::max(repetition.last_sent - repetition.first_sent, 2 * usual_answer_time_),
+                  kMostTimeoutsInABackoff * repetition.timeout);
+}
+
+void Endpoint::repeat_by(Repetition& repetition, Instant time) {
+  if (time >= repetition.due) return;
+  repetition.due = time;
+  runtime_.after(time - runtime_.now(), [this, time, number = repetition.envelope.call()] {
+    const auto call = calls_.find(number);
+    if (call == calls_.end() || call->second.repetition->due != time) return;
+    if (!call->second.repetition->is_still_wanted()) return time_out(number);
+    transmit(call->second);
   });
+}
+
+void Endpoint::time_out(uint64_t call) {
+  if (const auto found = calls_.find(call); found != calls_.end())
+    finish(call, error_response(found->second.to + " did not answer in time"));
 }
 
 void Endpoint::send_batch(const Address& to, Bytes batch) {
@@ -94,11 +129,16 @@ void Endpoint::send_batch(const Address& to, Bytes batch) {
 void Endpoint::hang_up(const Address& to) {
   transport_.disconnect(to);
   fail_calls([&](const Call& call) { return call.to == to; }, "is down");
-  fail_calls([](const Call& call) { return call.in_batch; }, "may have lost its relay");
+  doubt_calls_in_batches({});
 }
 
 void Endpoint::doubt_calls_in_batches(Duration patience) {
-  fail_calls([](const Call& call) { return call.in_batch; }, "may not have got a call", patience);
+  for (auto& [number, call] : calls_) {
+    if (!call.repetition) continue;
+    Repetition& repetition = *call.repetition;
+    repeat_by(repetition,
+              std::max(runtime_.now() + patience, repetition.last_sent + backoff(repetition)));
+  }
 }
 
 void Endpoint::send(const Address& to, Kind kind, Bytes payload) {
@@ -177,14 +217,17 @@ void Endpoint::dispatch(pb::Envelope envelope) {
 }
 
 void Endpoint::finish(uint64_t call, pb::Response response) {
-  if (auto entry = calls_.extract(call)) entry.mapped().reply(std::move(response));
+  auto entry = calls_.extract(call);
+  if (!entry) return;
+  if (const auto& repetition = entry.mapped().repetition; repetition && response.error().empty())
+    usual_answer_time_ += (runtime_.now() - repetition->first_sent - usual_answer_time_) / 8;
+  entry.mapped().reply(std::move(response));
 }
 
-void Endpoint::fail_calls(const std::function<bool(const Call&)>& is_hit, const char* why,
-                          Duration delay) {
+void Endpoint::fail_calls(const std::function<bool(const Call&)>& is_hit, const char* why) {
   for (const auto& [number, call] : calls_) {
     if (!is_hit(call)) continue;
-    runtime_.after(delay, [this, failed = number, error = call.to + " " + why] {
+    runtime_.after({}, [this, failed = number, error = call.to + " " + why] {
       finish(failed, error_response(error));
     });
   }

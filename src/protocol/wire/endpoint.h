@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "net/transport.h"
 #include "protocol/control.pb.h"
@@ -42,40 +43,55 @@ class Endpoint {
   // `reply` is called exactly once, asynchronously.
   void call(const Address& to, pb::Request request, Duration timeout, Reply reply);
   // Like `call`, for many small calls between workers: the call and its reply travel in batches.
-  void call_in_batch(const Address& to, pb::Request request, Duration timeout, Reply reply);
+  // Silence does not fail it while `is_still_wanted`, since the peer may only be busy. It is sent
+  // again after `timeout`, with exponential backoff, and a reply to any of its copies ends it.
+  void call_in_batch(const Address& to, pb::Request request, Duration timeout,
+                     std::function<bool()> is_still_wanted, Reply reply);
   void send_batch(const Address& to, Bytes batch);
   void open_letter(ByteView letter);
-  // Gives a node up for lost: fails the calls to it, and drops what waits to be sent. All calls in
-  // batches fail too, since it may have been their relay.
+  // Gives a node up for lost: fails the calls to it, and drops what waits to be sent. The other
+  // calls in batches are doubted, since it may have been their relay.
   void hang_up(const Address& to);
-  // After a reported loss: fails the calls now in batches unless they are answered within
-  // `patience`.
+  // After a reported loss: repeats the calls now in batches unless they are answered within
+  // `patience`, or within their backoff.
   void doubt_calls_in_batches(Duration patience);
 
  private:
   enum class Kind : uint8_t { kEnvelope, kBatch, kPiece };
+  struct Repetition {
+    pb::Envelope envelope;
+    Duration timeout{};
+    std::function<bool()> is_still_wanted;
+    Instant first_sent;
+    Instant last_sent;
+    Instant due;
+  };
   struct Call {
     Address to;
     Reply reply;
-    bool in_batch = false;
+    std::optional<Repetition> repetition;  // Only a call in a batch has one.
   };
 
-  void start(Call call, pb::Request request, Duration timeout);
+  pb::Envelope enclose(pb::Request request);
+  void transmit(Call& call);
+  Duration backoff(const Repetition& repetition) const;
+  void repeat_by(Repetition& repetition, Instant time);
+  void time_out(uint64_t call);
   void send(const Address& to, Kind kind, Bytes payload);
   void send_in_pieces(const Address& to, ByteView envelope);
   void receive(ByteView message);
   void receive_piece(ByteView piece);
   void dispatch(pb::Envelope envelope);
   void finish(uint64_t call, pb::Response response);
-  void fail_calls(const std::function<bool(const Call&)>& is_hit, const char* why,
-                  Duration delay = {});
+  void fail_calls(const std::function<bool(const Call&)>& is_hit, const char* why);
 
   Runtime& runtime_;
   Transport& transport_;
   Handlers handlers_;
   uint64_t next_call_;  // It starts at random, so that replies to an earlier process match nothing.
   std::map<uint64_t, Call> calls_;
-  uint64_t pieced_number_ = 0;  // Of the envelope whose first pieces are in `pieced_`.
+  Duration usual_answer_time_{};  // A moving average, of calls in batches.
+  uint64_t pieced_number_ = 0;    // Of the envelope whose first pieces are in `pieced_`.
   Bytes pieced_;
 };
 

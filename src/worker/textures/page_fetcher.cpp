@@ -10,9 +10,11 @@ namespace {
 
 // This many pages in flight keep disks and links busy during a batched round trip.
 constexpr size_t kPagesOutPerThread = 2048;
-// Each failure doubles the timeout. It starts well below the time after which a home retries.
-constexpr Duration kFirstTimeout = 2s;
-// A page is given up once it has failed this many times, over at least kFirstTimeout.
+// A silent call is first repeated well before the time after which a home retries.
+constexpr Duration kTimeout = 2s;
+// A call that has been silent for this long is reported as trouble.
+constexpr Duration kLongWait = 30s;
+// A page is given up once it has failed this many times, over at least kTimeout.
 constexpr int kMaxFailures = 4;
 constexpr Duration kPauseAfterAFailure = 100ms;
 
@@ -89,6 +91,13 @@ std::shared_ptr<PageFetcher::Ready> PageFetcher::take_ready(size_t most) {
   return ready;
 }
 
+void PageFetcher::describe(uint32_t job, pb::JobReport& report) const {
+  const auto oldest = std::ranges::find(asked_, job, &Asked::job);
+  if (oldest == asked_.end()) return;
+  if (context_.runtime.now() - oldest->at >= context_.cluster.stretched(kLongWait))
+    report.set_trouble(fmt::format("its rays wait for texture pages from {}", oldest->address));
+}
+
 void PageFetcher::ask_more() {
   const size_t most_out = kPagesOutPerThread * context_.options.threads;
   do {
@@ -119,38 +128,60 @@ WorkerNumber PageFetcher::source_of(const Wanted& wanted) const {
                         : (*job->servers)[job->frame->scene->assets()[wanted.asset].home];
 }
 
+bool PageFetcher::has_moved(const PageQueues::Call& call) const {
+  return std::ranges::any_of(call.pages, [&](const PageName& name) {
+    return source_of(wanted_.at(name)) != call.source.first;
+  });
+}
+
+// The pages will be asked for afresh, and have not failed.
+void PageFetcher::take_back(const PageQueues::Call& call) {
+  unasked_.insert(unasked_.end(), call.pages.begin(), call.pages.end());
+  queues_.finish(call);
+}
+
 void PageFetcher::call(const PageQueues::Call& call) {
   const auto [source, mode] = call.source;
   const Address* address = context_.cluster.address_of(source);
-  const auto has_moved = [&](const PageName& name) {
-    return source_of(wanted_.at(name)) != call.source.first;
-  };
-  if (address == nullptr || std::ranges::any_of(call.pages, has_moved)) {
-    unasked_.insert(unasked_.end(), call.pages.begin(), call.pages.end());
-    return queues_.finish(call);
-  }
-  const Wanted& first = wanted_.at(call.pages.front());
+  if (address == nullptr || has_moved(call)) return take_back(call);
   pb::Request request;
   request.mutable_read_pages()->set_names(std::string(text_of(bytes_of(call.pages))));
   request.mutable_read_pages()->set_asker(context_.cluster.number);
   request.mutable_read_pages()->set_mode(mode);
-  const auto on_reply = [this, call, job = first.job](const pb::Response& response) {
-    if (call.source.first != context_.cluster.number && loader_.is_planned(job))
-      stats_.counters(job).texture_bytes += response.data().size();
-    // A source that has gone is not asked again, so its pages need no pause.
-    if (response.error().empty() || context_.cluster.address_of(call.source.first) == nullptr)
-      return finish(call, response);
-    context_.runtime.after(kPauseAfterAFailure, [this, call, response] { finish(call, response); });
+  const auto asked = asked_.insert(
+      asked_.end(), {call, *address, wanted_.at(call.pages.front()).job, context_.runtime.now()});
+  const Duration timeout = context_.cluster.stretched(kTimeout);
+  // Only a referred peer is given up for its silence, since there is still the server to ask.
+  const auto is_still_wanted = [this, asked, timeout] {
+    return !has_moved(asked->call) && (asked->call.source.second != pb::ReadPages::IF_CACHED ||
+                                       context_.runtime.now() - asked->at < timeout);
   };
-  const Duration timeout =
-      context_.cluster.stretched(kFirstTimeout) * (1 << min(first.failures, kMaxFailures - 1));
-  context_.endpoint.call_in_batch(*address, std::move(request), timeout, on_reply);
+  context_.endpoint.call_in_batch(*address, std::move(request), timeout, is_still_wanted,
+                                  [this, asked](const pb::Response& response) {
+                                    const Asked answered = std::move(*asked);
+                                    asked_.erase(asked);
+                                    hear(answered, response);
+                                  });
+}
+
+void PageFetcher::hear(const Asked& asked, const pb::Response& response) {
+  const PageQueues::Call& call = asked.call;
+  if (call.source.first != context_.cluster.number && loader_.is_planned(asked.job))
+    stats_.counters(asked.job).texture_bytes += response.data().size();
+  // A source that has gone is not asked again, so its pages need no pause.
+  if (response.error().empty() || context_.cluster.address_of(call.source.first) == nullptr)
+    return finish(call, response);
+  context_.runtime.after(kPauseAfterAFailure, [this, call, response] { finish(call, response); });
 }
 
 void PageFetcher::finish(const PageQueues::Call& call, const pb::Response& response) {
   const ScopedActivity doing(Activity::kPaging);
-  queues_.finish(call);
-  take_reply(call.pages, response);
+  if (!response.error().empty() && has_moved(call)) {
+    take_back(call);
+  } else {
+    queues_.finish(call);
+    take_reply(call.pages, response);
+  }
   ask_more();
   handlers_.on_change();
 }
@@ -213,7 +244,7 @@ void PageFetcher::fail(const PageName& name) {
   if (wanted.mode != pb::ReadPages::IF_CACHED && wanted.failures++ == 0) wanted.first_failure = now;
   wanted.mode = pb::ReadPages::MUST_SERVE;
   if (wanted.failures >= kMaxFailures &&
-      now - wanted.first_failure >= context_.cluster.stretched(kFirstTimeout))
+      now - wanted.first_failure >= context_.cluster.stretched(kTimeout))
     return give_up(name);
   unasked_.push_back(name);
 }

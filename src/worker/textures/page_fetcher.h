@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 
 #include "worker/inbox/bundle.h"
 #include "worker/jobs/job_loader.h"
@@ -13,8 +14,9 @@ namespace ferry {
 // Fetches the texture pages that parked hits wait for. A page comes from the server of the region
 // that its texture is stored with, which may be this worker, or from a peer to which that server
 // refers. A page is requested once however many hits want it, and a hit waits only for its own
-// pages. Every hit becomes ready or is reported lost, unless its job stops. A busy source only
-// delays hits: they are lost only if their page has failed repeatedly for seconds.
+// pages. Every hit becomes ready or is reported lost, unless its job stops. A source that is busy
+// or silent only delays hits: they are lost only if their page has been refused repeatedly for
+// seconds.
 class PageFetcher {
  public:
   // Hits of one job that can now be shaded.
@@ -35,6 +37,8 @@ class PageFetcher {
   void park(std::vector<ParkedHit> hits);
   // Returns up to `most` hits of one job that is ready, or null if there are none.
   std::shared_ptr<Ready> take_ready(size_t most);
+  // Reports a source that has kept the job waiting for very long.
+  void describe(uint32_t job, pb::JobReport& report) const;
 
   size_t waiting_memory() const { return memory_; }
   size_t waiting_hits() const { return hits_; }
@@ -49,12 +53,21 @@ class PageFetcher {
     WorkerNumber referral = kNoWorker;  // The peer to ask, in the mode IF_CACHED.
     std::vector<ParkedHit> hits;
   };
+  struct Asked {
+    PageQueues::Call call;
+    Address address;
+    uint32_t job = 0;
+    Instant at;
+  };
 
   void release(const ParkedHit& hit);
   void place(ParkedHit hit);
   void ask_more();
   WorkerNumber source_of(const Wanted& wanted) const;
+  bool has_moved(const PageQueues::Call& call) const;
+  void take_back(const PageQueues::Call& call);
   void call(const PageQueues::Call& call);
+  void hear(const Asked& asked, const pb::Response& response);
   void finish(const PageQueues::Call& call, const pb::Response& response);
   void take_reply(const std::vector<PageName>& pages, const pb::Response& response);
   void condemn(const PageName& name);
@@ -71,6 +84,7 @@ class PageFetcher {
   std::map<PageName, Wanted> wanted_;  // Each is in `unasked_`, in `queues_` or in a call.
   std::deque<PageName> unasked_;       // The pages whose source has not been chosen yet.
   PageQueues queues_;
+  std::list<Asked> asked_;  // The calls that are out, the oldest first.
   std::deque<ParkedHit> ready_;
   size_t hits_ = 0;
   size_t memory_ = 0;

@@ -33,7 +33,12 @@ std::span<uint8_t> PageServer::Call::room_for(const PageName& name, size_t place
 
 void PageServer::serve(const pb::ReadPages& request, Endpoint::Respond respond) {
   const ScopedActivity doing(Activity::kPaging);
-  Call call{.respond = std::move(respond)};
+  const uint64_t key = hash_of(hash_text(request.names()), request.asker(), request.mode());
+  if (const auto repeated = waiting_by_key_.find(key); repeated != waiting_by_key_.end()) {
+    repeated->second->respond = std::move(respond);
+    return;
+  }
+  Call call{.key = key, .respond = std::move(respond)};
   call.insists = request.mode() == pb::ReadPages::MUST_SERVE;
   uint32_t place = 0;
   for (const PageName& name : names_in(request)) {
@@ -51,9 +56,9 @@ void PageServer::serve(const pb::ReadPages& request, Endpoint::Respond respond) 
     fill_from_cache(at_once);
     if (at_once.lacking.empty()) return answer(at_once);
   }
-  if (waiting_.size() >= PageQueues::kMaxCallsAtAHolder)
-    return call.respond(error_response("too many reads are waiting"));
-  waiting_.push_back(std::move(call));
+  // The asker repeats a call that is dropped, but would count a refusal against its pages.
+  if (waiting_.size() >= PageQueues::kMaxCallsAtAHolder) return;
+  waiting_by_key_[key] = &waiting_.emplace_back(std::move(call));
   if (is_under_way_) return;
   is_under_way_ = true;
   context_.runtime.after(kGathering, [this] { start_reading(); });
@@ -112,6 +117,7 @@ void PageServer::start_reading() {
   for (size_t pages = 0; pages <= most && !waiting_.empty() && !is_link_full();) {
     Call call = std::move(waiting_.front());
     waiting_.pop_front();
+    waiting_by_key_.erase(call.key);
     fill_from_cache(call);
     if (call.lacking.empty()) {
       answer(call);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <unordered_map>
 
 #include "protocol/wire/page_name.h"
 #include "scene/page_cache.h"
@@ -11,7 +12,8 @@ namespace ferry {
 
 // Answers calls for texture pages, from the page cache if it can. The pages that several calls need
 // from the disk are read together, and cached for the next worker that asks. However many workers
-// ask at once, only a few answers are in memory.
+// ask at once, only a few answers are in memory. A call that is repeated while it waits keeps its
+// place, and is answered once.
 //
 // While it serves more than its allowance, it refers each asker of a page to its parent in that
 // page's ReferralTree. A referral costs the asker a round trip, so otherwise it makes none.
@@ -24,6 +26,7 @@ class PageServer {
 
  private:
   struct Call {
+    uint64_t key = 0;  // A hash of the request.
     std::vector<PageName> names;
     Endpoint::Respond respond;
     pb::Response response;  // It has the referrals. Referred pages are not in `names`.
@@ -53,6 +56,7 @@ class PageServer {
   Instant allowance_spent_until_;
   Instant last_referral_;
   std::deque<Call> waiting_;
+  std::unordered_map<uint64_t, Call*> waiting_by_key_;
   bool is_under_way_ = false;  // Whether a disk read or a timer is pending.
 };
 

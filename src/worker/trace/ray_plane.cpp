@@ -79,6 +79,7 @@ void RayPlane::review() {
 }
 
 void RayPlane::describe(uint32_t job, pb::JobReport& report) const {
+  pages_.describe(job, report);
   const auto loss = losses_.find(job);
   if (loss != losses_.end() && context_.runtime.now() - loss->second.at < kTroubleMemory)
     report.set_trouble(fmt::format("its rays are lost: {:.200}", loss->second.why));

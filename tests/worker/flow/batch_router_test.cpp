@@ -20,7 +20,12 @@ class LiveWorkers {
         : process(live_workers.timeline_, live_workers.hardware_, 0, [](const std::string&) {}),
           transport(live_workers.timeline_, live_workers.network_, process, std::to_string(number)),
           endpoint(process, transport,
-                   {.on_request = [](pb::Request, const Endpoint::Respond& reply) { reply({}); },
+                   {.on_request =
+                        [this](pb::Request, const Endpoint::Respond& reply) {
+                          ++calls_heard;
+                          if (answer_time == 0s) return reply({});
+                          process.after(answer_time, [reply] { reply({}); });
+                        },
                     .on_batch =
                         [this](ByteView batch) {
                           ++messages;
@@ -43,6 +48,8 @@ class LiveWorkers {
     std::map<WorkerNumber, size_t> bytes_from;
     size_t messages = 0;
     int loss_reports = 0;
+    int calls_heard = 0;
+    Duration answer_time{};
   };
 
   LiveWorkers(WorkerNumber size, bool is_grid) {
@@ -59,6 +66,11 @@ class LiveWorkers {
 
   void send(WorkerNumber from, WorkerNumber to, size_t bytes) {
     if (from != to) nodes[from].router.add(to, {{.home = from}, RunKind::kRays, Bytes(bytes)});
+  }
+  void call(WorkerNumber from, WorkerNumber to) {
+    nodes[from].endpoint.call_in_batch(
+        std::to_string(to), {}, 1h, [] { return true; },
+        [this](const pb::Response& reply) { errors.push_back(reply.error()); });
   }
   void pass(Duration time) {
     bool is_over = false;
@@ -95,6 +107,7 @@ class LiveWorkers {
 
  public:
   std::deque<Node> nodes;
+  std::vector<std::string> errors;  // Of the calls that have ended, and empty for an answer.
 };
 
 TEST(BatchRouter, DeliversEveryRunOnceOverFewLinksWhateverTheShapeOfTheGrid) {
@@ -220,16 +233,32 @@ TEST(BatchRouter, AHomeHearsOfRaysForAWorkerThatIsGone) {
   EXPECT_EQ(live_workers.nodes[8].loss_reports, 1);
 }
 
-TEST(BatchRouter, ACallThatWasLostFailsLongBeforeItsTimeout) {
+TEST(BatchRouter, ACallThatWasLostIsRepeatedLongBeforeItsTimeout) {
   LiveWorkers live_workers(9, kGrid);
-  std::string error;
   live_workers.network().resetting = {"1"};
-  live_workers.nodes[0].endpoint.call_in_batch(
-      "4", {}, 1h, [&](const pb::Response& reply) { error = reply.error(); });
+  live_workers.call(0, 4);
   live_workers.pass(50ms);
   live_workers.network().resetting.clear();
   live_workers.pass(2s);
-  EXPECT_NE(error, "");
+  EXPECT_EQ(live_workers.errors, std::vector<std::string>{""});
+}
+
+TEST(BatchRouter, ASlowCallOutlastsReportsOfLossesAndIsSeldomRepeated) {
+  LiveWorkers live_workers(9, kGrid);
+  live_workers.nodes[4].answer_time = 1min;
+  const auto copies_of_a_call = [&] {
+    live_workers.nodes[4].calls_heard = 0;
+    live_workers.call(0, 4);
+    for (int report = 0; report < 310; ++report) {
+      live_workers.nodes[8].router.report_loss();
+      live_workers.pass(200ms);
+    }
+    return live_workers.nodes[4].calls_heard;
+  };
+  EXPECT_LE(copies_of_a_call(), 7);
+  EXPECT_EQ(live_workers.errors, std::vector<std::string>{""});
+  for (int call = 0; call < 8; ++call) copies_of_a_call();
+  EXPECT_EQ(copies_of_a_call(), 1);
 }
 
 TEST(BatchRouter, OnlyAParcelThatIsSentAtOnceSkipsItsRelay) {
@@ -245,21 +274,26 @@ TEST(BatchRouter, OnlyAParcelThatIsSentAtOnceSkipsItsRelay) {
   EXPECT_EQ(live_workers.nodes[1].messages, 1);
 }
 
-TEST(BatchRouter, FailsCallsAtOnceWhenARelayIsLostAndThenGoesRoundIt) {
+TEST(BatchRouter, RepeatsCallsAtOnceWhenARelayIsLostAndGoesRoundIt) {
   LiveWorkers live_workers(9, kGrid);
-  std::vector<bool> answered;
-  const auto call = [&] {
-    live_workers.nodes[0].endpoint.call_in_batch(
-        "4", {}, 1h, [&](const pb::Response& reply) { answered.push_back(reply.error().empty()); });
-  };
+  std::vector<std::string> expected;
   for (const WorkerNumber corner : std::initializer_list<WorkerNumber>{1, 3}) {
-    call();
-    live_workers.lose(corner);
-    live_workers.pass(1s);
-    call();
-    live_workers.pass(1s);
+    for (const bool is_lost_meanwhile : {true, false}) {
+      live_workers.call(0, 4);
+      if (is_lost_meanwhile) live_workers.lose(corner);
+      live_workers.pass(1s);
+      expected.emplace_back();
+      EXPECT_EQ(live_workers.errors, expected);
+    }
   }
-  EXPECT_EQ(answered, (std::vector{false, true, false, true}));
+}
+
+TEST(BatchRouter, FailsACallAtOnceWhenItsPeerIsLost) {
+  LiveWorkers live_workers(9, kGrid);
+  live_workers.call(0, 4);
+  live_workers.lose(4);
+  live_workers.pass(1ms);
+  EXPECT_EQ(live_workers.errors, std::vector<std::string>{"4 is down"});
 }
 
 }  // namespace

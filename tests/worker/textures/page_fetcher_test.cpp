@@ -80,5 +80,61 @@ TEST_F(PageFetcherTest, TellsEachHomeOnceWhenAPageGoesOnFailing) {
   EXPECT_EQ(fetcher_.waiting_hits(), 0);
 }
 
+TEST_F(PageFetcherTest, WaitsForASlowServerWhateverLossesAreReportedAndSaysSo) {
+  server_.time_for_pages = 5min;
+  fetcher_.park({hit_of_attempt(1)});
+  const auto trouble = [&] {
+    pb::JobReport report;
+    fetcher_.describe(WorkerParts::kJobNumber, report);
+    return report.trouble();
+  };
+  EXPECT_EQ(trouble(), "");
+  for (int second = 0; second < 290; ++second) {
+    worker_.endpoint.doubt_calls_in_batches(1s);
+    if (second % 10 == 0) worker_.endpoint.hang_up(WorkerParts::address_of(2));
+    world_.run_for(1s);
+  }
+  EXPECT_EQ(trouble(), "its rays wait for texture pages from worker-0");
+  world_.run_for(20s);
+  EXPECT_THAT(lost_attempts_, ::testing::IsEmpty());
+  EXPECT_NE(fetcher_.take_ready(10), nullptr);
+  EXPECT_LT(pages_asked_for_, 30);
+  EXPECT_EQ(trouble(), "");
+}
+
+TEST_F(PageFetcherTest, LeavesASilentServerWheneverItsRegionsMove) {
+  server_.time_for_pages = 1h;
+  fetcher_.park({hit_of_attempt(1)});
+  for (const WorkerNumber server : {2, 0, 2, 0, 2}) {
+    worker_.serve_all_from(server);
+    world_.run_for(1min);
+  }
+  server_.time_for_pages = {};
+  worker_.serve_all_from(0);
+  world_.run_for(20s);
+  EXPECT_NE(fetcher_.take_ready(10), nullptr);
+}
+
+TEST_F(PageFetcherTest, LetsGoOfTheHitsThatWaitForASilentServerWhenTheirJobEnds) {
+  worker_.serve_all_from(2);
+  fetcher_.park({hit_of_attempt(1)});
+  world_.run_for(1min);
+  worker_.loader.forget_job(WorkerParts::kJob);
+  world_.run_for(20s);
+  EXPECT_EQ(fetcher_.waiting_memory(), 0);
+}
+
+TEST_F(PageFetcherTest, GoesBackToTheServerIfThePeerThatItNamedIsSilent) {
+  server_.serve_pages = [serve = server_.serve_pages](const pb::ReadPages& request) {
+    if (request.mode() == pb::ReadPages::MUST_SERVE) return serve(request);
+    pb::Response response;
+    response.add_referrals()->set_worker(2);
+    return response;
+  };
+  fetcher_.park({hit_of_attempt(1)});
+  world_.run_for(3s);
+  EXPECT_NE(fetcher_.take_ready(10), nullptr);
+}
+
 }  // namespace
 }  // namespace ferry::testing

@@ -55,5 +55,28 @@ TEST(PageServer, AHotHolderSpreadsMostOfItsLoadOverManyPeers) {
   for (const auto& [peer, pages] : sent) EXPECT_LE(pages, 2 * kPages) << peer;
 }
 
+TEST(PageServer, ACallThatIsRepeatedWhileItWaitsIsAnsweredOnceAndCrowdsNobodyOut) {
+  World world;
+  WorkerParts holder(world, 0);
+  PageCache cache(kMegabyte);
+  PageServer server(holder.context, cache);
+  const std::vector<PageName> pages{{{1, 2}, 0, kMaxPageBytes}};
+  std::map<WorkerNumber, int> answers;
+  const auto ask = [&](WorkerNumber asker) {
+    pb::ReadPages request;
+    request.set_names(std::string(text_of(bytes_of(pages))));
+    request.set_asker(asker);
+    server.serve(request, [&answers, asker](const pb::Response&) { ++answers[asker]; });
+  };
+  for (int copy = 0; copy < 10'000; ++copy) ask(1);
+  ask(2);
+  EXPECT_TRUE(answers.empty());
+  world.run_for(1s);
+  EXPECT_EQ(answers, (std::map<WorkerNumber, int>{{1, 1}, {2, 1}}));
+  ask(1);
+  world.run_for(1s);
+  EXPECT_EQ(answers[1], 2) << "the first answer may have been lost";
+}
+
 }  // namespace
 }  // namespace ferry::testing
