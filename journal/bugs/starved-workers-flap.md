@@ -15,4 +15,4 @@ silence through which a probe found the process there counts, and only if it was
 
 **Cost.** For 30 s after three workers have each been silent for over 1.5 s, a frozen worker is waited for longer than 3 s, and for 30 s at most.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A limit that grew brought back a frozen worker that was down already. It no longer does (`AFrozenWorkerStaysDownWhenTheOthersAreGivenLonger`).

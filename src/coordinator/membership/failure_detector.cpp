@@ -66,8 +66,10 @@ void FailureDetector::review_member(Member& member, Instant now, Duration gap) {
   if (is_expected && !member.probed && probes_left_ > 0 &&
       now - std::max(member.last_heard, started_at_) >= kProbeAfter)
     probe_domain_of(member);
+  // A limit that grows must not bring back a worker that is still silent.
+  const Duration limit = member.up ? silence_limit() : SilenceLimit::kLeast;
   const bool is_up = member.recorded && !member.is_gone && !member.said_goodbye &&
-                     !member.disk_hangs && now - member.last_heard < silence_limit() &&
+                     !member.disk_hangs && now - member.last_heard < limit &&
                      now - member.last_in_touch < kSilencesInADeafness * silence_limit() &&
                      now >= member.quarantined_until;
   if (is_up == member.up) return;

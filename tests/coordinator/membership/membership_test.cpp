@@ -47,6 +47,14 @@ TEST(Membership, WorkersThatAreShortOfCpuTimeAreGivenLongerForAWhile) {
   EXPECT_FALSE(outlast_a_silence(membership, 1, 3200ms));
 }
 
+TEST(Membership, AFrozenWorkerStaysDownWhenTheOthersAreGivenLonger) {
+  TestMembership membership({"a", "b", "c", "d", "e"});
+  membership.open_ports();
+  membership.silence(4, 0s);
+  outlast_a_silence(membership, 3, 4s);
+  EXPECT_THAT(membership.get().up(), ElementsAre(0, 1, 2, 3));
+}
+
 TEST(Membership, NeitherTwoSlowWorkersNorALongPauseNorACutGivesTheOthersLonger) {
   TestMembership membership({"a", "b", "c", "d", "e"});
   for (int cut = 0; cut < 2; ++cut) EXPECT_FALSE(outlast_a_silence(membership, 3, 4s));
