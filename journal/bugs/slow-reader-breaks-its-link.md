@@ -9,9 +9,11 @@ which began [the collapse of a thousand workers](thousand-workers-lose-their-pag
 A small worker's window is 4 KB at first. A dozen lines of Python show it: a reader that empties such a buffer twice a second is cut off after 4.3 s.
 
 **Fix.** The dialler no longer sets the option. Twice a second it asks the kernel how much each busy link's peer has acknowledged, and fails a link that has got no further
-for 4 s. That also replaces the timer that each write set.
+for 4 s. That also replaces the timer that each write set, and the one for dialling. Time is counted in these sweeps, since with TLS a worker whose own loop was 5 s late
+failed its handshakes, and was put in quarantine for that.
 
-**Test.** `net.TcpTransportTest.KeepsItsLinkToAPeerThatReadsSlowlyThroughASmallWindow`, which was seen to fail without the fix.
+**Test.** `net.TcpTransportTest.KeepsItsLinkToAPeerThatReadsSlowlyThroughASmallWindow`
+and `net.KeyedTransportTest.AHandshakeOutlastsALongTurnOfTheDiallersOwnLoop`, which were seen to fail without the fix.
 
 **Cost.** A link to a peer that is cut off or frozen breaks after 4 to 5 s, and not after 4.
 

@@ -14,7 +14,7 @@ namespace {
 using asio::ip::tcp;
 
 // How long a connection may take to be made, and how long a peer may acknowledge nothing of what
-// waits for it.
+// waits for it. It is counted in sweeps, so that a node whose own loop is late blames no peer.
 constexpr Duration kPatience = 4s;
 constexpr Duration kRedialPause = 100ms;
 constexpr Duration kSweepPeriod = 500ms;
@@ -91,10 +91,9 @@ void Dialler::dial(Link& link) {
   } catch (const BadInput&) {
     return fail(link);
   }
-  set_deadline(link);
   // A link that fails meanwhile leaves the lookup running, for the next link to use.
   names_.resolve(address, link.lifetime.guard([this, &link](Endpoints found) {
-    set_deadline(link);
+    link.stalled_sweeps = 0;
     connect(link, std::move(found));
   }),
                  link.lifetime.guard([this, &link] { fail(link); }));
@@ -156,7 +155,7 @@ void Dialler::begin(Link& link) {
       asio::buffer(&unwanted_, 1),
       link.lifetime.guard([this, &link](std::error_code, size_t) { fail(link); }));
   link.state = Link::State::kWriting;
-  link.deadline.cancel();
+  link.stalled_sweeps = 0;
   write(link);
 }
 
@@ -217,14 +216,6 @@ void Dialler::keep_unsent(Link& link, ByteView bytes) {
   link.unsent = Bytes(bytes.begin(), bytes.end());
 }
 
-void Dialler::set_deadline(Link& link) {
-  link.deadline.expires_after(kPatience);
-  link.deadline.async_wait(link.lifetime.guard([this, &link](std::error_code cancelled) {
-    const bool overdue = link.deadline.expiry() <= std::chrono::steady_clock::now();
-    if (!cancelled && overdue && link.state == Link::State::kDialling) fail(link);
-  }));
-}
-
 void Dialler::fail(Link& link) {
   const Address to = link.to;
   disconnect(to);
@@ -234,14 +225,19 @@ void Dialler::fail(Link& link) {
 
 // This finds a peer that is gone, and one that has stopped reading. TCP_USER_TIMEOUT cannot serve:
 // Linux also applies it to a peer that reads steadily, if its window is smaller than one write.
+bool Dialler::has_got_nowhere(Link& link) {
+  if (link.state == Link::State::kDialling) return true;
+  if (link.acknowledged == link.written) return false;
+  const uint64_t before = link.acknowledged;
+  const uint64_t queued = unacknowledged_bytes(link.socket.native_handle());
+  link.acknowledged = link.written - std::min(link.written, queued);
+  return link.acknowledged == before;
+}
+
 void Dialler::fail_stalled() {
   std::vector<Address> stalled;
   for (auto& [to, link] : links_) {
-    if (link.acknowledged == link.written) continue;
-    const uint64_t queued = unacknowledged_bytes(link.socket.native_handle());
-    const uint64_t acknowledged = link.written - std::min(link.written, queued);
-    link.stalled_sweeps = acknowledged == link.acknowledged ? link.stalled_sweeps + 1 : 0;
-    link.acknowledged = acknowledged;
+    link.stalled_sweeps = has_got_nowhere(link) ? link.stalled_sweeps + 1 : 0;
     if (link.stalled_sweeps * kSweepPeriod > kPatience) stalled.push_back(to);
   }
   for (const Address& to : stalled) {

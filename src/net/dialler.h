@@ -1,7 +1,6 @@
 #pragma once
 
 #include <asio/ip/tcp.hpp>
-#include <asio/steady_timer.hpp>
 #include <deque>
 #include <unordered_map>
 
@@ -38,11 +37,10 @@ class Dialler {
     enum class State { kDialling, kIdle, kWriting };
 
     Link(asio::io_context& loop, Address address)
-        : to(std::move(address)), socket(loop), deadline(loop) {}
+        : to(std::move(address)), socket(loop) {}
 
     Address to;
     asio::ip::tcp::socket socket;
-    asio::steady_timer deadline;  // For dialling.
     State state = State::kDialling;
     std::unique_ptr<TlsSession> tls;
     bool has_said_hello = false;
@@ -68,8 +66,8 @@ class Dialler {
   void write(Link& link);
   ByteView take_frames(Link& link);
   void keep_unsent(Link& link, ByteView bytes);
-  void set_deadline(Link& link);
   void fail(Link& link);
+  static bool has_got_nowhere(Link& link);
   void fail_stalled();
   void close_unused();
 

@@ -9,6 +9,7 @@
 #include <deque>
 #include <filesystem>
 #include <future>
+#include <thread>
 
 #include "base/system/file.h"
 #include "cli/ops/port_blocks.h"
@@ -303,6 +304,16 @@ TEST_F(KeyedTransportTest, DeliversMessagesOfEverySizeInOrder) {
   ASSERT_TRUE(run_until(runtime, [&] { return receiver.received.size() == messages.size(); }));
   EXPECT_TRUE(receiver.received == messages);
   EXPECT_EQ(sender.transport.backlog(), 0);
+}
+
+TEST_F(KeyedTransportTest, AHandshakeOutlastsALongTurnOfTheDiallersOwnLoop) {
+  Node peer(runtime, 0, farm);
+  sender.transport.send(peer.address(), noise(10));
+  for (int turn = 0; turn < 5; ++turn) run_for(runtime, 1ms);
+  std::this_thread::sleep_for(4500ms);
+  peer.listening();
+  ASSERT_TRUE(run_until(runtime, [&] { return !peer.received.empty() || !sender.broken.empty(); }));
+  EXPECT_THAT(sender.broken, ElementsAre());
 }
 
 TEST_F(KeyedTransportTest, NeitherHearsNorTellsANodeWithAnotherKeyOrNone) {
