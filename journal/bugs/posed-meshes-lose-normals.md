@@ -8,7 +8,7 @@ unless it was subdivided.
 **Cause.** The translator skinned only points, and gave a posed mesh smooth normals in place of its own.
 
 **Fix.** `pose_normals` finds the matrix that USD's skinning applies at each point, and turns the mesh's own normals by it. A blend shape turns them
-as it turns the surface there. Its `normalOffsets` are not read.
+as it turns the surface there, unless the shapes in use have `normalOffsets`.
 
 **Test.** `test_a_posed_mesh_keeps_its_own_normals` of `system.usd_omissions.InstancesThatDiffer`, which was seen to fail without the fix.
 
@@ -18,4 +18,5 @@ The last assertion of `test_a_skeleton_poses_its_mesh_after_the_blend_shapes` ha
 
 **Attempts to break it.** An independent review compared four rigs with what Pixar's `BakeSkinning` makes of them: rigid, linear and dual-quaternion, with normals at points
 and at corners, an uneven scale and a bind transform. The rigid one agreed to 2e-7, and no other normal differed by more than 0.03. The changed assertion is as tight as before,
-and no longer passes for a mesh that has lost its normals.
+and no longer passes for a mesh that has lost its normals. A later review found that `normalOffsets` were ignored in silence. They are read now
+(`test_a_blend_shape_moves_normals_by_its_own_offsets` of `system.usd_geometry`, which was seen to fail without that).

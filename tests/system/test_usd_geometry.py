@@ -219,3 +219,23 @@ class Geometry(UsdTest):
             albedo = self.albedo(stage, "--time", time)
             self.assertEqual({(x, y) for y in range(4) for x in range(8) if cell(albedo, x, y).any()}, expected)
         numpy.testing.assert_allclose(cell(self.render(stage, aovs=["normal"])["normal.Z"], 0, 1), 0.8, atol=1e-3)
+
+    def test_a_blend_shape_moves_normals_by_its_own_offsets(self):
+        still, turned = [(0, 0, 0)] * 4, [(0.6, 0, -0.2)] * 4
+        shape = prim(
+            "BlendShape",
+            "dent",
+            f"uniform vector3f[] offsets = {still}\nuniform vector3f[] normalOffsets = {turned}",
+            f"uniform vector3f[] inbetweens:half = {still} (weight = 0.5)",
+            f"uniform vector3f[] inbetweens:half:normalOffsets = {[(-0.8, 0, -0.4)] * 4}",
+        )
+        links = 'uniform token[] skel:blendShapes = ["dent"]', "rel skel:blendShapeTargets = <dent>"
+        links += "rel skel:skeleton = </figure/skeleton>", f"normal3f[] normals = {[(0, 0, 1)] * 4}"
+        mesh = square("skin", 0, 0, *links, shape).replace('"MaterialBindingAPI"', '"SkelBindingAPI"')
+        weights = 'uniform token[] blendShapes = ["dent"]\nfloat[] blendShapeWeights.timeSamples = {0: [0], 2: [1]}'
+        source = "rel skel:animationSource = </figure/animation>"
+        skeleton = prim("Skeleton", "skeleton", source, metadata='prepend apiSchemas = ["SkelBindingAPI"]')
+        stage = self.stage(prim("SkelRoot", "figure", skeleton, prim("SkelAnimation", "animation", weights), mesh))
+        for time, expected in enumerate([0, -0.8, 0.6]):
+            normals = self.render(stage, "--time", time, aovs=["normal"])
+            numpy.testing.assert_allclose(cell(normals["normal.X"], 0, 0), expected, atol=1e-3)

@@ -41,11 +41,14 @@ def _posed(context, prim, scope, points):
 
 
 def pose_normals(context, prim, scope, normals, owners, smooth_normals):
-    """Each normal is at the point whose number is in `owners`. Blend shapes turn it as they turn the
-    surface's `smooth_normals(points)`, and joints as they turn that point's neighbourhood."""
+    """Each normal is at the point whose number is in `owners`. Blend shapes that have no offsets for it
+    turn it as they turn the surface's `smooth_normals(points)`, and joints as they turn that point's
+    neighbourhood."""
     rig = rig_of(context, prim, scope)
     rest = _unposed_points(context, prim)
-    if (blended := _blended(context, prim, *rig, rest)) is not rest:
+    if (shifts := _blended(context, prim, *rig, numpy.zeros_like(rest), _normal_offsets)).any():
+        normals = normals + shifts[owners]
+    elif (blended := _blended(context, prim, *rig, rest)) is not rest:
         before, after = (_unit(smooth_normals(points))[owners] for points in (rest, blended))
         # Two reflections make the least rotation from the one to the other.
         normals = _reflected(_reflected(normals, before), _unit(before + after))
@@ -116,7 +119,20 @@ def _skinned(context, prim, skeleton, skinning, pose, points):
     return sum(numpy.asarray(points)[:, axis, None] * matrix[axis, :3] for axis in range(3)) + matrix[3, :3]
 
 
-def _blended(context, prim, _, skinning, pose, points):
+def _normal_offsets(shapes):
+    """For each shape and each of its inbetweens. One that has none for its points gives an empty array."""
+
+    def of(number, point_offsets):
+        inbetween = shapes.GetInbetween(number)
+        shape = inbetween if inbetween.IsDefined() else shapes.GetBlendShape(shapes.GetBlendShapeIndex(number))
+        attribute = len(point_offsets) and shape.GetNormalOffsetsAttr()
+        offsets = attribute and attribute.Get() or ()
+        return Vt.Vec3fArray(offsets if len(offsets) == len(point_offsets) else ())
+
+    return [of(*entry) for entry in enumerate(shapes.ComputeSubShapePointOffsets())]
+
+
+def _blended(context, prim, _, skinning, pose, points, offsets_of=UsdSkel.BlendShapeQuery.ComputeSubShapePointOffsets):
     """It returns the very same array if there are no blend shapes."""
     animation = pose.GetAnimQuery()
     weights = animation and skinning.HasBlendShapes() and animation.ComputeBlendShapeWeights(context.time)
@@ -125,7 +141,7 @@ def _blended(context, prim, _, skinning, pose, points):
     if mapper := skinning.GetBlendShapeMapper():
         weights = mapper.Remap(weights)
     shapes = UsdSkel.BlendShapeQuery(UsdSkel.BindingAPI(prim))
-    indices, offsets = shapes.ComputeBlendShapePointIndices(), shapes.ComputeSubShapePointOffsets()
+    indices, offsets = shapes.ComputeBlendShapePointIndices(), offsets_of(shapes)
     points = Vt.Vec3fArray.FromNumpy(points)
     if not shapes.ComputeDeformedPoints(*shapes.ComputeSubShapeWeights(weights), indices, offsets, points):
         raise ValueError("its blend shapes do not fit its points")
