@@ -80,6 +80,37 @@ Survey::Bounds Survey::Placings::bounds_of(const Box& box) const {
   return sum;
 }
 
+void Survey::Intake::add(const std::array<Vec3d, 3>& triangle) {
+  const auto& [a, b, c] = triangle;
+  for (const Vec3d& corner : triangle) bounds.add(corner);
+  const double size = max_component(max(abs(b - a), abs(c - a)));
+  const double distance = max_component(abs(a));
+  if (size > distance * 0x1p-16) {
+    ++well_kept;
+  } else if (size > 0 && size < distance * 0x1p-19) {
+    ++spoiled;
+    spoiled_bounds.add(a);
+  }
+}
+
+void Survey::Intake::add(const Intake& other) {
+  bounds.add(other.bounds);
+  counts += other.counts;
+  spoiled += other.spoiled;
+  well_kept += other.well_kept;
+  spoiled_bounds.add(other.spoiled_bounds);
+}
+
+// A few triangles that stray from a far scene, or a ground that reaches from there to zero, must
+// not cost it its detail.
+Vec3d Survey::choose_origin(const Intake& all) {
+  const Vec3d usual = origin_for(all.bounds.lower, all.bounds.upper);
+  const uint64_t total = all.counts.triangles;
+  if (usual != Vec3d{} || all.spoiled <= total / 2 || all.well_kept > total / 100) return usual;
+  const Vec3d far = origin_for(all.spoiled_bounds.lower, all.spoiled_bounds.upper);
+  return is_in_range(all.bounds.lower - far) && is_in_range(all.bounds.upper - far) ? far : usual;
+}
+
 int64_t Survey::spare_memory() const {
   // Until the survey is sealed, a prototype also has its placings and a pile of triangles.
   constexpr uint64_t kPrototypeMemory = 1000;
@@ -105,9 +136,7 @@ void Survey::add_mesh(const PlacedMesh& mesh, AssetKey key, const std::string& p
   require_room(place);
   if (key == 0) {
     Intake& intake = intakes_.local();
-    for (size_t index = 0; index < mesh.size(); ++index) {
-      for (const Vec3d& corner : mesh.corners(index)) intake.bounds.add(corner);
-    }
+    for (size_t index = 0; index < mesh.size(); ++index) intake.add(mesh.corners(index));
     intake.counts.triangles += mesh.size();
     if (emits(mesh.material())) intake.counts.emissive_triangles += mesh.size();
     return;
@@ -167,10 +196,7 @@ void Survey::add_summary(ByteView summary, const std::string& place) {
   reader.next<AssetKey>();
   const std::lock_guard lock(mutex_);
   most_materials_ += reader.next_one<uint64_t>();
-  for (const Intake& intake : reader.next<Intake>()) {
-    intakes_.local().bounds.add(intake.bounds);
-    intakes_.local().counts += intake.counts;
-  }
+  for (const Intake& intake : reader.next<Intake>()) intakes_.local().add(intake);
   for (const PrototypeSummary& listed : reader.next<PrototypeSummary>()) {
     Prototype& prototype = prototypes_[listed.key];
     if (prototype.place.empty()) prototype.place = place;
@@ -194,20 +220,18 @@ void Survey::seal(uint64_t region_size, BakeBudget& budget) {
   most_materials_ += materials.all().size();
   for (const BakedMaterial& material : materials.all()) images.require_images_of(material);
 
-  Bounds bounds;
-  for (const Intake& intake : intakes_) {
-    bounds.add(intake.bounds);
-    counts_ += intake.counts;
-  }
+  Intake all;
+  for (const Intake& intake : intakes_) all.add(intake);
   std::erase_if(prototypes_, [](const auto& entry) {
     return entry.second.instances == 0 || entry.second.baked.triangles == 0;
   });
   for (const auto& [key, prototype] : prototypes_) {
-    bounds.add(placings_.at(key).bounds_of(prototype.baked.bounds));
-    counts_ += prototype.counts();
+    all.bounds.add(placings_.at(key).bounds_of(prototype.baked.bounds));
+    all.counts += prototype.counts();
   }
   placings_.clear();
-  origin_ = origin_for(bounds.lower, bounds.upper);
+  counts_ = all.counts;
+  origin_ = choose_origin(all);
   region_size_ = region_size != 0 ? region_size : default_region_size(geometry_bytes());
   const uint64_t largest_whole = largest_whole_prototype();
   for (auto& [key, prototype] : prototypes_)

@@ -114,10 +114,18 @@ class Survey {
 
   // What one thread has added to the world.
   struct Intake {
+    void add(const std::array<Vec3d, 3>& triangle);
+    void add(const Intake& other);
+
     Bounds bounds;
     SceneCounts counts;
+    // If the origin were zero, floats would spoil the shapes of some triangles, and keep some well.
+    uint64_t spoiled = 0;
+    uint64_t well_kept = 0;
+    Bounds spoiled_bounds;
   };
 
+  static Vec3d choose_origin(const Intake& all);
   void require_room(const std::string& place) const;
   uint64_t largest_whole_prototype() const;
 

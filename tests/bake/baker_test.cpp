@@ -104,6 +104,22 @@ TEST(Baker, KeepsTheDetailOfAFarScene) {
   EXPECT_NEAR(region.instances[0].pose.position.z + baked.scene.origin.z, offset.z, 1e-6);
 }
 
+TEST(Baker, KeepsTheDetailOfAFarSceneThatHasAStrayNearZero) {
+  const Vec3d offset{500'000.3, 0, -4'000'000.7};
+  TestScene scene;
+  scene.add(terrain(1, 20, {}, 0.2f),
+            Transform::translate(offset) * Transform::scale({0.1, 0.1, 0.1}));
+  const uint64_t triangles = Baked(scene, {}).scene.whole.counts.triangles;
+  scene.add(quad(2, 1));
+  const Baked strayed(scene, {});
+  EXPECT_EQ(strayed.scene.whole.counts.triangles, triangles + 2);
+  EXPECT_LT(length(strayed.scene.origin - offset), 10);
+
+  // What is near zero keeps its own detail if there is much of it.
+  scene.add(terrain(3, 4, {}, 0.2f));
+  EXPECT_EQ(Baked(scene, {}).scene.origin, Vec3d{});
+}
+
 TEST(Baker, AMirrorKeepsTheOutsideOutside) {
   Mesh mesh = with_material(quad(1, 1), glowing(1));
   mesh.normals.assign(4, {3, 3, 0});
