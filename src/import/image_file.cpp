@@ -39,9 +39,15 @@ ImageHeader probe_image(const ByteSource& file) {
 }
 
 TexelImage decode_image(const ByteSource& file, ImageUse use) {
-  TexelWriter writer(file.name(), probe_image(file), use);
-  decoder_for(file).decode(file.held_open(), writer);
-  return std::move(writer).finish();
+  const auto decode = [&](int channel) {
+    TexelWriter writer(file.name(), probe_image(file), {use.kind, use.srgb, channel});
+    decoder_for(file).decode(file.held_open(), writer);
+    return writer;
+  };
+  if (use.channel != ImageUse::kAlphaOrMean) return decode(use.channel).finish();
+  if (TexelWriter mean = decode(ImageUse::kMean); mean.is_opaque()) return std::move(mean).finish();
+  constexpr int kAlpha = 3;
+  return decode(kAlpha).finish();
 }
 
 ImageSource image_source(AssetKey key, const ByteSource& file, ImageUse use) {

@@ -23,7 +23,8 @@ struct ImageUse {
   bool srgb = true;  // Whether integer colour is under the sRGB curve. Floats and alpha never are.
   int channel = kMean;
 
-  static constexpr int kMean = -1;  // Of red, green and blue.
+  static constexpr int kMean = -1;         // Of red, green and blue.
+  static constexpr int kAlphaOrMean = -2;  // The alpha, unless that is all ones.
 };
 
 inline constexpr ImageUse kColorImage{ImageUse::Kind::kColor, true};

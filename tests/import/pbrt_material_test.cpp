@@ -179,6 +179,20 @@ TEST_F(PbrtMaterial, NumbersMayBeImages) {
   EXPECT_NEAR(look_up(TextureTarget::kAlpha, {0.75f, 0.75f}).alpha, 0.25f, 0.005f);
 }
 
+TEST_F(PbrtMaterial, ANumberIsAnImagesAlphaUnlessThatIsAllOnes) {
+  const auto roughness_with = [&](char alpha) {
+    // One texel of 32 bits, whose colour is 0.2.
+    write("a.tga",
+          std::string{0, 0, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 1, 0, 32, 8, 51, 51, 51, alpha});
+    parameters(
+        R"(Texture "a" "float" "imagemap" "string filename" "a.tga" "string encoding" "linear"
+        Material "conductor" "texture roughness" "a" "bool remaproughness" false)");
+    return square(look_up(TextureTarget::kRoughness, {0.5f, 0.5f}).color.r);
+  };
+  EXPECT_NEAR(roughness_with(102), 0.4f, 1e-5f);
+  EXPECT_NEAR(roughness_with('\xff'), 0.2f, 1e-5f);
+}
+
 TEST_F(PbrtMaterial, ImagesOfOneNameInTwoFoldersStayApart) {
   write_image("other/a.pfm", {{0}});
   parameters(R"(Texture "a" "spectrum")" + image_ + R"(

@@ -25,7 +25,8 @@ std::span<uint32_t> TexelWriter::begin(bool from_floats, uint32_t y, size_t coun
   return std::span(image_.texels).subspan(size_t{y} * width(), count);
 }
 
-uint32_t TexelWriter::encode(Rgba value) const {
+uint32_t TexelWriter::encode(Rgba value) {
+  if (value.alpha != 1) is_opaque_ = false;
   if (use_.channel != ImageUse::kMean) {
     value.color = Rgb::gray(value[use_.channel]);
   } else if (!keeps_color()) {
@@ -76,8 +77,8 @@ void TexelWriter::write_floats(uint32_t y, std::span<const Rgba> values) {
 }
 
 TexelImage TexelWriter::finish() && {
-  const auto is_opaque = [](uint32_t texel) { return texel >> 24 == 0xff; };
-  if (use_.kind == Kind::kCoverage && std::ranges::all_of(image_.texels, is_opaque)) {
+  const auto is_full = [](uint32_t texel) { return texel >> 24 == 0xff; };
+  if (use_.kind == Kind::kCoverage && std::ranges::all_of(image_.texels, is_full)) {
     for (uint32_t& texel : image_.texels) texel = (texel & 0xff) * 0x01010101;
   }
   return std::move(image_);

@@ -18,6 +18,8 @@ class TexelWriter {
   // Throws BadInput if a value is not finite.
   void write_floats(uint32_t y, std::span<const Rgba> values);
 
+  // Whether every alpha so far has been one. It is known only for a scalar or a coverage.
+  bool is_opaque() const { return is_opaque_; }
   TexelImage finish() &&;
 
  private:
@@ -26,11 +28,12 @@ class TexelWriter {
   // Returns the texels of those rows.
   std::span<uint32_t> begin(bool from_floats, uint32_t y, size_t count);
   bool keeps_color() const;
-  uint32_t encode(Rgba value) const;
+  uint32_t encode(Rgba value);
 
   std::string name_;
   ImageUse use_;
   TexelImage image_;
+  bool is_opaque_ = true;
   std::vector<float> linear_;  // Of each integer sample.
 };
 

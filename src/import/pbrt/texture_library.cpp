@@ -33,9 +33,10 @@ std::shared_ptr<const Pattern> read_pattern(AssetKey key, const std::filesystem:
                                        ImageUse::Kind::kCoverage};
   const ByteSource file = place.blame([&] { return ByteSource::of_file(path); });
   const ImageHeader header = place.blame([&] { return probe_image(file); });
+  const int channel = use == TextureUse::kNumber ? ImageUse::kAlphaOrMean : ImageUse::kMean;
   const auto load = [=] {
     TexelImage image = place.blame([&] {
-      return decode_image(file, {kKinds[static_cast<int>(use)], srgb});
+      return decode_image(file, {kKinds[static_cast<int>(use)], srgb, channel});
     });
     return use == TextureUse::kCoverage ? spread_alpha(std::move(image)) : std::move(image);
   };
