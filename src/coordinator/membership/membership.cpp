@@ -58,12 +58,13 @@ Membership::Member* Membership::hear(const pb::Heartbeat& heartbeat) {
     // If two processes run under one name, the first keeps it.
     const bool is_rival = claimed.address() != member.record.address() && !member.said_goodbye;
     const bool is_over = std::ranges::count(member.former_incarnations, claimed.incarnation()) > 0;
-    if ((is_rival || is_over) && now - member.last_heard < FailureDetector::kSilenceLimit)
+    if ((is_rival || is_over) && now - member.last_heard < detector_.silence_limit())
       return nullptr;
     admit(member, claimed);
   }
   detector_.hear(member, heartbeat);
   member.free_bytes = heartbeat.free_bytes();
+  member.disk_measured_at = now - 1ms * heartbeat.free_bytes_age_ms();
   member.volume = heartbeat.volume();
   member.blob_changes = heartbeat.blob_changes();
   member.disk_use = heartbeat.disk_use();
@@ -290,7 +291,7 @@ void Membership::list_live_workers() {
 
 size_t Membership::count_heard() const {
   return std::ranges::count_if(members_, [&](const Member& member) {
-    return last_review_ - member.last_heard < FailureDetector::kSilenceLimit;
+    return last_review_ - member.last_heard < detector_.silence_limit();
   });
 }
 
