@@ -3,6 +3,7 @@
 #include "worker/bake/bake_service.h"
 #include "worker/jobs/known_jobs.h"
 #include "worker/leader_link.h"
+#include "worker/status/caller_watch.h"
 #include "worker/status/disk_health.h"
 #include "worker/status/health.h"
 #include "worker/storage/mark_keeper.h"
@@ -33,7 +34,8 @@ class Worker::Parts {
                      router_.on_broken(peer);
                    },
                    [this](const Address& to, ByteView letter) { return router_.add(to, letter); },
-                   [this] { router_.report_loss(); }}),
+                   [this] { router_.report_loss(); },
+                   [this](const Address& from, uint64_t call) { callers_.note_call(from, call); }}),
         context_{options_,
                  runtime,
                  endpoint_,
@@ -306,6 +308,7 @@ class Worker::Parts {
   RecordLog records_;
   DiskHealth disk_health_;
   Health health_;
+  CallerWatch callers_{context_};
 
   KnownJobs jobs_;
   Lifetime lifetime_;

@@ -243,7 +243,10 @@ class LastCopies : public Stalls {
     farm_.lose(worker(3));
     farm_.lose(worker(2));
     run_for(5s);
-    artist_ = &order();
+    // Its one region takes more than one chunk.
+    static const ToyScene crates = bake_crates("crates", 4000, 8 * kMegabyte);
+    ASSERT_GT(crates.index->regions()[0].bytes, kBlobChunkBytes);
+    artist_ = &order(crates);
     ASSERT_TRUE(run_until([&] { return job_.state() == pb::JobInfo::RUNNING; }, 25s));
     farm_.crash(worker(1), Farm::Crash::kKill);
     worker(1).disk.replace_with({});
@@ -279,6 +282,17 @@ TEST_F(Stalls, AJobEndsThoughNoTwoWorkersCanReachEachOther) {
     for (size_t other = 1; other < 4; ++other) cut.to.insert(worker((index + other) % 4).name);
   }
   EXPECT_TRUE(finishes(artist, 300s));
+}
+
+TEST_F(Stalls, NoUploadTimesOutAfterTheGatewaysHaveLostPower) {
+  ASSERT_TRUE(finishes(order(), 25s));
+  const std::vector<Machine*> all = farm_.remaining(Machine::Role::kCoordinator);
+  for (Machine* machine : all) farm_.crash(*machine, Farm::Crash::kPowerLoss);
+  run_for(1s);
+  for (Machine* machine : all) farm_.start(*machine);
+  run_for(15s);
+  const Artist& artist = order(toy_scenes().back());
+  EXPECT_TRUE(run_until([&] { return artist.is_acknowledged(); }, 5s));
 }
 
 TEST_F(Stalls, AWorkerThatGetsOnlySmallPlansIsDown) {

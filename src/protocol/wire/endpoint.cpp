@@ -165,6 +165,7 @@ void Endpoint::dispatch(pb::Envelope envelope) {
   const bool is_request = envelope.has_request();
   try {
     if (is_request) {
+      if (handlers_.on_call) handlers_.on_call(envelope.from(), envelope.call());
       handlers_.on_request(std::move(*envelope.mutable_request()), respond);
     } else {
       handlers_.on_notice(envelope);

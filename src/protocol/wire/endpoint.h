@@ -31,6 +31,7 @@ class Endpoint {
     // Queues a letter, which is an envelope that travels in a batch. Returns false if it cannot.
     std::function<bool(const Address&, ByteView)> carry;
     std::function<void()> on_damaged;  // A message has failed its checksum.
+    std::function<void(const Address& from, uint64_t number)> on_call;  // Before `on_request`.
   };
 
   Endpoint(Runtime& runtime, Transport& transport, Handlers handlers);

@@ -1,0 +1,18 @@
+# A push crawled after a coordinator's machine had lost power
+
+**Status:** fixed. **Kind:** hang. **Reproductions:** `ferry_simulator --seed 94000179 --janitor`.
+
+**How it showed.** Two minutes after every fault had healed, a push to 20 workers was still sending a blob or two every ten seconds.
+
+**Cause.** Replies travel on the worker's own link to the gateway. A machine that loses power resets no connection, so each worker's idle link still
+seemed sound, and its first reply to the restarted gateway was lost on it. Each worker so cost one whole timeout. On a real farm that needs a fixed
+`--gateway-port`. It was not run on one.
+
+**Fix.** Calls are numbered upward from a random start, so a worker can see that a caller is a new process. `CallerWatch` then drops the old link before
+the reply is sent.
+
+**Test.** `simulator.Stalls.NoUploadTimesOutAfterTheGatewaysHaveLostPower`, which was seen to fail without the fix.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.
