@@ -16,4 +16,7 @@ Both were seen to fail without the fix.
 **Cost.** Fewer frames that are larger than 4K can wait: 68 of 7680 x 4320, of which one artist can take half. More exit 75. Raise `--queue`, and the
 coordinators' memory, to take more.
 
+The limits still add up to more than 1 GB: a full queue of 4K frames and a full library took 1,016 MB. To fit every limit into 1 GB, the library would have to
+shrink to about seven versions of the studio's scene. That was not done, and the manual now gives the sum.
+
 **Attempts to break it.** None yet.
