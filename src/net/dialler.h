@@ -36,8 +36,7 @@ class Dialler {
   struct Link {
     enum class State { kDialling, kIdle, kWriting };
 
-    Link(asio::io_context& loop, Address address)
-        : to(std::move(address)), socket(loop) {}
+    Link(asio::io_context& loop, Address address) : to(std::move(address)), socket(loop) {}
 
     Address to;
     asio::ip::tcp::socket socket;
