@@ -10,9 +10,11 @@ other, and moved tiles and regions. That work kept the loops 3 to 5 s late.
 
 **Fix.** The limit is twice a silence that three workers have come out of in the last 30 s, and from 3 to 30 s (`coordinator/membership/silence_limit.h`). Only a
 silence through which a probe found the process there counts, and only if it was within twice the limit. A worker that has died or is cut off fails its probe, and is down as soon as before.
+Starved workers' links stall too, and with TLS one was put in quarantine in every second. So reports of broken links are gathered for as much longer as the limit has grown.
 
-**Test.** `coordinator.Membership.WorkersThatAreShortOfCpuTimeAreGivenLongerForAWhile`, which was seen to fail without the fix.
+**Test.** `coordinator.Membership.WorkersThatAreShortOfCpuTimeAreGivenLongerForAWhile`
+and `ALinkMustStayBrokenForLongerWhileWorkersAreShortOfCpuTime`, which were seen to fail without the fix.
 
-**Cost.** For 30 s after three workers have each been silent for over 1.5 s, a frozen worker is waited for longer than 3 s, and for 30 s at most.
+**Cost.** For 30 s after three workers have each been silent for over 1.5 s, a frozen worker is waited for longer than 3 s, and for 30 s at most. A quarantine begins later by as much.
 
 **Attempts to break it.** A limit that grew brought back a frozen worker that was down already. It no longer does (`AFrozenWorkerStaysDownWhenTheOthersAreGivenLonger`).

@@ -134,7 +134,9 @@ void FailureDetector::quarantine_a_cut_off_worker() {
   }
   if (broken.empty()) return links_broken_since_.reset();
   if (!links_broken_since_) links_broken_since_ = now;
-  if (now - *links_broken_since_ < kBlameWindow) return;
+  // Links also stall for want of CPU time, and then each quarantine only makes more work.
+  const Duration overload = silence_limit_.get() - SilenceLimit::kLeast;
+  if (now - *links_broken_since_ < kBlameWindow + overload) return;
 
   auto choice =
       std::ranges::max_element(broken, {}, [&](const auto& entry) { return blame[entry.first]; });

@@ -149,6 +149,17 @@ TEST(Membership, AFarmThatKnowsTwoDomainsTakesNothingNewInOne) {
   EXPECT_TRUE(membership.get().can_take_new_data());
 }
 
+TEST(Membership, ALinkMustStayBrokenForLongerWhileWorkersAreShortOfCpuTime) {
+  TestMembership membership({"a", "b", "c", "d", "e"});
+  membership.open_ports();
+  outlast_a_silence(membership, 3, 5s);
+  membership.heartbeat(3).add_unreachable(4);
+  membership.run_for(3s);
+  EXPECT_EQ(membership.get().up().size(), 5);
+  membership.run_for(6s);
+  EXPECT_EQ(membership.get().up().size(), 4);
+}
+
 TEST(Membership, OneBrokenLinkDoesNotPutTheOnlyWorkerOfADomainInQuarantine) {
   for (const auto& [from, to] : {std::pair<WorkerNumber, WorkerNumber>{0, 2}, {2, 0}}) {
     TestMembership membership({"a", "a", "b"});
