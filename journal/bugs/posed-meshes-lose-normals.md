@@ -20,3 +20,6 @@ The last assertion of `test_a_skeleton_poses_its_mesh_after_the_blend_shapes` ha
 and at corners, an uneven scale and a bind transform. The rigid one agreed to 2e-7, and no other normal differed by more than 0.03. The changed assertion is as tight as before,
 and no longer passes for a mesh that has lost its normals. A later review found that `normalOffsets` were ignored in silence. They are read now
 (`test_a_blend_shape_moves_normals_by_its_own_offsets` of `system.usd_geometry`, which was seen to fail without that).
+
+Another mixed a shape that has them with one that has none. A weight of 0.01 on the first undid the second's turn of 45 degrees. Each shape now counts in its own way
+(`test_a_blend_shape_without_such_offsets_still_turns_normals_beside_one_that_has_them`, which was seen to fail without that).

@@ -239,3 +239,18 @@ class Geometry(UsdTest):
         for time, expected in enumerate([0, -0.8, 0.6]):
             normals = self.render(stage, "--time", time, aovs=["normal"])
             numpy.testing.assert_allclose(cell(normals["normal.X"], 0, 0), expected, atol=1e-3)
+
+    def test_a_blend_shape_without_such_offsets_still_turns_normals_beside_one_that_has_them(self):
+        dent = f"uniform vector3f[] offsets = {[(0, 0, 0)] * 4}\nuniform vector3f[] normalOffsets = {[(0, 0.6, -0.2)] * 4}"
+        tilt = "uniform vector3f[] offsets = [(0, 0, 1), (0, 0, 1)]\nuniform int[] pointIndices = [1, 2]"
+        links = 'uniform token[] skel:blendShapes = ["dent", "tilt"]', "rel skel:blendShapeTargets = [<dent>, <tilt>]"
+        links += "rel skel:skeleton = </figure/skeleton>", f"normal3f[] normals = {[(0, 0, 1)] * 4}"
+        mesh = square("skin", 0, 0, *links, prim("BlendShape", "dent", dent), prim("BlendShape", "tilt", tilt))
+        mesh = mesh.replace('"MaterialBindingAPI"', '"SkelBindingAPI"')
+        weights = 'uniform token[] blendShapes = ["dent", "tilt"]\nfloat[] blendShapeWeights = [1, 1]'
+        source = "rel skel:animationSource = </figure/animation>"
+        skeleton = prim("Skeleton", "skeleton", source, metadata='prepend apiSchemas = ["SkelBindingAPI"]')
+        stage = self.stage(prim("SkelRoot", "figure", skeleton, prim("SkelAnimation", "animation", weights), mesh))
+        image = self.render(stage, aovs=["normal"])
+        found = [cell(image[f"normal.{axis}"], 0, 0) for axis in "XYZ"]
+        numpy.testing.assert_allclose(found, [-0.8 * 0.5**0.5, 0.6, 0.8 * 0.5**0.5], atol=1e-3)

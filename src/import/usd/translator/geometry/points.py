@@ -48,7 +48,7 @@ def pose_normals(context, prim, scope, normals, owners, smooth_normals):
     rest = _unposed_points(context, prim)
     if (shifts := _blended(context, prim, *rig, numpy.zeros_like(rest), _normal_offsets)).any():
         normals = normals + shifts[owners]
-    elif (blended := _blended(context, prim, *rig, rest)) is not rest:
+    if (blended := _blended(context, prim, *rig, rest, _offsets_without_normals)) is not rest:
         before, after = (_unit(smooth_normals(points))[owners] for points in (rest, blended))
         # Two reflections make the least rotation from the one to the other.
         normals = _reflected(_reflected(normals, before), _unit(before + after))
@@ -130,6 +130,12 @@ def _normal_offsets(shapes):
         return Vt.Vec3fArray(offsets if len(offsets) == len(point_offsets) else ())
 
     return [of(*entry) for entry in enumerate(shapes.ComputeSubShapePointOffsets())]
+
+
+def _offsets_without_normals(shapes):
+    """Those of the points. A shape that moves the normals itself gives an empty array."""
+    pairs = zip(shapes.ComputeSubShapePointOffsets(), _normal_offsets(shapes))
+    return [Vt.Vec3fArray() if numpy.asarray(normals).any() else points for points, normals in pairs]
 
 
 def _blended(context, prim, _, skinning, pose, points, offsets_of=UsdSkel.BlendShapeQuery.ComputeSubShapePointOffsets):
