@@ -14,4 +14,6 @@ farm baked such a PLY file to the id that `ferry bake` gives.
 
 **Cost.** Such a scene has a new id, and its strays are rounded in its place. A push's summaries are `FerrySv3`, which changes the kernel probe. They never outlive a build.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review put instanced detail near zero, beside a far mesh. Instanced triangles were never counted as kept well, so the origin left
+them even if they were nearly half of the scene. A prototype now counts so if all its instances are much nearer to zero (`KeepsTheDetailOfManyInstancedTrianglesNearZeroToo`,
+which was seen to fail without that).

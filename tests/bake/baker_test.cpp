@@ -120,6 +120,19 @@ TEST(Baker, KeepsTheDetailOfAFarSceneThatHasAStrayNearZero) {
   EXPECT_EQ(Baked(scene, {}).scene.origin, Vec3d{});
 }
 
+TEST(Baker, KeepsTheDetailOfManyInstancedTrianglesNearZeroToo) {
+  const Transform far = Transform::translate({500'000.3, 0, -4'000'000.7});
+  TestScene scene;
+  scene.add(terrain(1, 20, {}, 0.2f), far * Transform::scale({0.1, 0.1, 0.1}));
+  scene.add(terrain(2, 8, {}, 0.2f), {}, 5);
+  scene.place(1, 5, {});
+  EXPECT_EQ(Baked(scene, {}).scene.origin, Vec3d{});
+
+  // The first instance has strayed from the others.
+  scene.place(2, 5, far);
+  EXPECT_NE(Baked(scene, {}).scene.origin, Vec3d{});
+}
+
 TEST(Baker, AMirrorKeepsTheOutsideOutside) {
   Mesh mesh = with_material(quad(1, 1), glowing(1));
   mesh.normals.assign(4, {3, 3, 0});
