@@ -40,7 +40,8 @@ ImageHeader probe_image(const ByteSource& file) {
 
 TexelImage decode_image(const ByteSource& file, ImageUse use) {
   const auto decode = [&](int channel) {
-    TexelWriter writer(file.name(), probe_image(file), {use.kind, use.srgb, channel});
+    TexelWriter writer(file.name(), probe_image(file),
+                       {use.kind, use.srgb, channel, use.srgb_alpha && channel != ImageUse::kMean});
     decoder_for(file).decode(file.held_open(), writer);
     return writer;
   };

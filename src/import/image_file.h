@@ -20,8 +20,9 @@ struct ImageUse {
   };
 
   Kind kind = Kind::kColor;
-  bool srgb = true;  // Whether integer colour is under the sRGB curve. Floats and alpha never are.
+  bool srgb = true;  // Whether integer colour is under the sRGB curve. Floats and alpha are not.
   int channel = kMean;
+  bool srgb_alpha = false;  // Whether a scalar that is an integer alpha is under that curve after all.
 
   static constexpr int kMean = -1;         // Of red, green and blue.
   static constexpr int kAlphaOrMean = -2;  // The alpha, unless that is all ones.
@@ -34,6 +35,7 @@ struct ImageHeader {
   uint32_t height = 0;
   uint64_t memory = 0;        // About how much decoding needs at its peak, the result included.
   uint64_t blank_texels = 0;  // Those for which the file has no data.
+  bool is_rgba = false;       // Whether it is a PNG or an EXR that stores colour and alpha.
 };
 
 // Reads no texels.

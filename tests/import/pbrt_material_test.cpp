@@ -1,3 +1,7 @@
+#define STB_IMAGE_WRITE_IMPLEMENTATION
+#define STB_IMAGE_WRITE_STATIC
+#include <stb/stb_image_write.h>
+
 #include <complex>
 
 #include "import/pbrt_fixture.h"
@@ -180,17 +184,31 @@ TEST_F(PbrtMaterial, NumbersMayBeImages) {
 }
 
 TEST_F(PbrtMaterial, ANumberIsAnImagesAlphaUnlessThatIsAllOnes) {
-  const auto roughness_with = [&](char alpha) {
-    // One texel of 32 bits, whose colour is 0.2.
-    write("a.tga",
-          std::string{0, 0, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 1, 0, 32, 8, 51, 51, 51, alpha});
-    parameters(
-        R"(Texture "a" "float" "imagemap" "string filename" "a.tga" "string encoding" "linear"
-        Material "conductor" "texture roughness" "a" "bool remaproughness" false)");
+  const auto roughness_of = [&](const std::string& file, const char* encoding = "linear") {
+    write("a.image", file);
+    parameters(fmt::format(
+        R"(Texture "a" "float" "imagemap" "string filename" "a.image" "string encoding" "{}"
+        Material "conductor" "texture roughness" "a" "bool remaproughness" false)",
+        encoding));
     return square(look_up(TextureTarget::kRoughness, {0.5f, 0.5f}).color.r);
   };
-  EXPECT_NEAR(roughness_with(102), 0.4f, 1e-5f);
-  EXPECT_NEAR(roughness_with('\xff'), 0.2f, 1e-5f);
+  // Each file has one texel, whose colour is 0.2.
+  const auto png = [](const std::vector<uint8_t>& texel) {
+    std::string file;
+    const auto append = [](void* to, void* bytes, int count) {
+      static_cast<std::string*>(to)->append(static_cast<const char*>(bytes), count);
+    };
+    stbi_write_png_to_func(append, &file, 1, 1, static_cast<int>(texel.size()), texel.data(), 0);
+    return file;
+  };
+  EXPECT_NEAR(roughness_of(png({51, 51, 51, 102})), 0.4f, 1e-5f);
+  EXPECT_NEAR(roughness_of(png({51, 51, 51, 255})), 0.2f, 1e-5f);
+  EXPECT_NEAR(roughness_of(png({51, 51, 51, 102}), "sRGB"), 0.13287f, 1e-4f);
+  EXPECT_NEAR(roughness_of(png({51, 51, 51, 255}), "sRGB"), 0.03310f, 1e-4f);
+  // pbrt reads no alpha from a grey PNG, or from a TGA.
+  EXPECT_NEAR(roughness_of(png({51, 102})), 0.2f, 1e-5f);
+  const std::string tga{0, 0, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 1, 0, 32, 8, 51, 51, 51, 102};
+  EXPECT_NEAR(roughness_of(tga), 0.2f, 1e-5f);
 }
 
 TEST_F(PbrtMaterial, ImagesOfOneNameInTwoFoldersStayApart) {

@@ -120,7 +120,8 @@ ImageHeader probe(const ByteSource& file) {
     if (max(data_width, data_height) > kMaxImageSide) return ImageHeader{data_width, data_height};
     return ImageHeader{
         width, height, decoding_memory(header, max(width, data_width), max(height, data_height)),
-        uint64_t{width} * height - uint64_t{min(width, data_width)} * min(height, data_height)};
+        uint64_t{width} * height - uint64_t{min(width, data_width)} * min(height, data_height),
+        header.channels().findChannel("R") != nullptr && header.channels().findChannel("A") != nullptr};
   });
 }
 

@@ -35,6 +35,7 @@ class PngReader {
     const uint64_t row_bytes = uint64_t{header.width} * (has_wide_samples() ? 8 : 4);
     // libpng keeps two rows of its own.
     header.memory = kLibpngBytes + (rows_held() + 2) * row_bytes;
+    header.is_rgba = png_get_color_type(png_, info_) == PNG_COLOR_TYPE_RGB_ALPHA;
     return header;
   }
 

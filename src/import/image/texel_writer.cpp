@@ -52,8 +52,8 @@ void TexelWriter::convert_integers(uint32_t y, std::span<const Sample> samples) 
   }
   for (size_t i = 0; i < texels.size(); ++i) {
     const Sample* s = &samples[i * 4];
-    texels[i] =
-        encode({{linear_[s[0]], linear_[s[1]], linear_[s[2]]}, static_cast<float>(s[3]) / kTop});
+    const float alpha = use_.srgb_alpha ? linear_[s[3]] : static_cast<float>(s[3]) / kTop;
+    texels[i] = encode({{linear_[s[0]], linear_[s[1]], linear_[s[2]]}, alpha});
   }
 }
 

@@ -33,10 +33,12 @@ std::shared_ptr<const Pattern> read_pattern(AssetKey key, const std::filesystem:
                                        ImageUse::Kind::kCoverage};
   const ByteSource file = place.blame([&] { return ByteSource::of_file(path); });
   const ImageHeader header = place.blame([&] { return probe_image(file); });
-  const int channel = use == TextureUse::kNumber ? ImageUse::kAlphaOrMean : ImageUse::kMean;
+  // pbrt drops the alpha of any other file, and decodes this one as it does the colour.
+  const bool reads_alpha = use == TextureUse::kNumber && header.is_rgba;
+  const int channel = reads_alpha ? ImageUse::kAlphaOrMean : ImageUse::kMean;
   const auto load = [=] {
     TexelImage image = place.blame([&] {
-      return decode_image(file, {kKinds[static_cast<int>(use)], srgb, channel});
+      return decode_image(file, {kKinds[static_cast<int>(use)], srgb, channel, reads_alpha});
     });
     return use == TextureUse::kCoverage ? spread_alpha(std::move(image)) : std::move(image);
   };
