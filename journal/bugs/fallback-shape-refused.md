@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review let a type fall back to each of the eight shapes, after a type that is unknown. Each stage baked to the id of the shape itself.

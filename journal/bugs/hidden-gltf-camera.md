@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review tried a camera under a hidden and moved parent, before a shown one, and cameras that are in no scene. Each time the right one was used.

@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review wrote images, statistics, sequences, bakes over older bakes and a harbor under names of 100 to 255 bytes, some of two-byte letters. All
+were written, and no draft was left. A name of 256 bytes fails, and Ferry says why.

@@ -17,4 +17,5 @@ What Ferry ignores gets its warning, and is in the guide's table. Then none of 4
 
 **Cost.** A stage that uses these nodes may have a new id. The samples have kept theirs, and their warnings.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the change, and put four ordinary adjustments of an image's colour under an image with another mapping, where they are now stored
+raised. None had a warning, and each was within 0.004 of what the build before gave. It made no comparison of its own with MaterialX's library.

@@ -15,3 +15,6 @@ changes nothing that Ferry reads, and the file is accepted.
 
 **Attempts to break it.** An independent review saw that a file that was cut just after a decimal point had no warning. At that time the fix was only a warning, and
 the wrong triangle was still baked. Another review replaced it by the refusal, and its test by ones that require that.
+
+A third cut up to 13 bytes from a file of 9,800 faces, with either kind of line end, plain and compressed. It kept its id while its last number was whole, and was refused after that.
+The new tests are stricter than the old one, since they require a refusal wherever it required a warning and the number could have been another.
