@@ -1,5 +1,7 @@
 #include "store/blob_store.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "base/former_ids.h"
 #include "base/math/math.h"
@@ -253,6 +255,7 @@ bool BlobStore::unlist_for_good(const BlobId& id) {
   }
   unread_.erase(id);
   untried_.erase(id);
+  ++losses_;
   note_change(id);
   return was_here;
 }
@@ -273,6 +276,7 @@ void BlobStore::doubt(const BlobId& id) const {
 
 void BlobStore::unlist(const BlobId& id) const {
   doubted_.insert(listed_.extract(id));
+  ++losses_;
   untried_.insert(id);
   note_change(id);
 }
@@ -362,7 +366,10 @@ bool BlobStore::scrub() {
   listed_.erase(id);
   if (intact) listed_[id] = size;
   if (!intact) bytes_ -= size;
-  if (!intact && was_listed) distrust_all();
+  if (!intact && was_listed) {
+    ++losses_;
+    distrust_all();
+  }
   return true;
 }
 
@@ -401,12 +408,12 @@ void BlobStore::scrub_again(const BlobId& id) {
   if (listed_.contains(id)) unread_.insert(id);
 }
 
-std::vector<BlobId> BlobStore::offer_spare(const std::set<BlobId>& wanted, uint64_t offer,
+std::vector<BlobId> BlobStore::offer_spare(const std::vector<BlobId>& wanted, uint64_t offer,
                                            const BlobId& after, size_t most) {
   const std::lock_guard lock(mutex_);
   std::vector<BlobId> spare;
   for (auto i = listed_.upper_bound(after); i != listed_.end() && spare.size() < most; ++i) {
-    if (!wanted.contains(i->first)) spare.push_back(i->first);
+    if (!std::binary_search(wanted.begin(), wanted.end(), i->first)) spare.push_back(i->first);
   }
   offer_ = offer;
   offered_ = {spare.begin(), spare.end()};

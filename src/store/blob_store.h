@@ -47,6 +47,8 @@ class BlobStore final : public BlobSource, public BlobSink {
   // Returns the next blob in the order of ids, with its size.
   std::optional<std::pair<BlobId, uint64_t>> first_after(const BlobId& id) const;
   uint64_t changes() const { return changes_; }
+  // How many of those have unlisted a blob, other than by `discard`.
+  uint64_t losses() const { return losses_; }
   // The size of all blob files, including those in doubt.
   uint64_t bytes() const { return bytes_; }
   uint64_t write_failures() const { return write_failures_; }
@@ -91,8 +93,8 @@ class BlobStore final : public BlobSource, public BlobSink {
   bool has_untried_blobs() const;
 
   // Offers to discard the first `most` blobs after `after` that are not wanted, in place of any
-  // earlier offer. A blob leaves the offer when it is written again or vouched for.
-  std::vector<BlobId> offer_spare(const std::set<BlobId>& wanted, uint64_t offer,
+  // earlier offer. A blob leaves the offer when it is written again or vouched for. `wanted` must be sorted.
+  std::vector<BlobId> offer_spare(const std::vector<BlobId>& wanted, uint64_t offer,
                                   const BlobId& after, size_t most);
   void withdraw_offer();
   // Deletes a blob if it is still in that offer. Returns false if the blob stays.
@@ -145,6 +147,7 @@ class BlobStore final : public BlobSource, public BlobSink {
   std::map<BlobId, BlobId> former_ids_;  // By alias, for the files that are named by them.
   uint32_t scrubbed_since_retry_ = 0;
   mutable std::atomic<uint64_t> changes_ = 0;
+  mutable std::atomic<uint64_t> losses_ = 0;
   std::atomic<uint64_t> bytes_ = 0;
   std::atomic<uint64_t> write_failures_ = 0;
 };

@@ -19,7 +19,7 @@ BlobGcAgent::BlobGcAgent(const WorkerContext& context, const BlobSync& blob_sync
 }
 
 pb::Response BlobGcAgent::offer_spare(const pb::OfferSpare& request) {
-  const std::optional<std::set<BlobId>> wanted = blob_sync_.wanted();
+  const std::optional<std::vector<BlobId>> wanted = blob_sync_.wanted();
   if (context_.cluster.number == kNoWorker || !wanted)
     return error_response("the worker does not know yet what it is to hold");
   const std::vector<BlobId> after = unpack_ids(request.after());

@@ -1,6 +1,7 @@
 #include "worker/storage/blob_sync.h"
 
 #include <algorithm>
+#include <set>
 
 #include "protocol/wire/blob_transfer.h"
 
@@ -9,6 +10,21 @@ namespace {
 
 constexpr size_t kBlobsPerRound = 512;
 constexpr Duration kPauseAfterFailure = 1s;
+// A scene is never split, so this may be passed by one scene.
+constexpr uint64_t kStepsAtOnce = 16'384;
+
+// Visits the scenes that come after `cursor`, and then the others, until the budget is spent.
+void visit_in_turn(auto& scenes, std::string& cursor, const uint64_t& steps, const auto& visit) {
+  const uint64_t end = steps + kStepsAtOnce;
+  auto next = scenes.upper_bound(std::exchange(cursor, {}));
+  for (size_t left = scenes.size(); left > 0; --left, ++next) {
+    if (next == scenes.end()) next = scenes.begin();
+    visit(next->first, next->second);
+    if (steps < end) continue;
+    cursor = next->first;
+    return;
+  }
+}
 
 }  // namespace
 
@@ -37,34 +53,47 @@ void BlobSync::apply(const pb::ScenePlan& plan) {
     scene.planned.assign(plan.regions().begin(), plan.regions().end());
     scene.listed = false;
   }
-  stale_ = true;
+  scene.is_stale = true;
 }
 
 pb::SceneReport BlobSync::report(const std::string& scene) const {
   return scenes_.at(scene).report;
 }
 
-std::optional<std::set<BlobId>> BlobSync::wanted() const {
-  std::set<BlobId> ids;
+std::optional<std::vector<BlobId>> BlobSync::wanted() const {
+  std::vector<BlobId> ids;
   const auto add = [&](const std::vector<Blob>& blobs) {
-    for (const Blob& blob : blobs) ids.insert(blob.id);
+    for (const Blob& blob : blobs) ids.push_back(blob.id);
   };
   for (const auto& [id, scene] : scenes_) {
     if (!scene.listed && context_.blobs.has(scene.common[0].id)) return std::nullopt;
     add(scene.common);
     for (const RegionBlobs& region : scene.regions) add(region.blobs);
   }
+  std::sort(ids.begin(), ids.end());
   return ids;
 }
 
 void BlobSync::review() {
-  if (const uint64_t changes = context_.blobs.changes(); stale_ || changes != changes_seen_) {
-    stale_ = satisfied_ = false;
-    changes_seen_ = changes;
-    update_reports();
-  }
+  notice_changes();
+  update_reports();
   list_next_scene();
   start_round();
+}
+
+// What is discarded was on offer, and so is in no region that is whole.
+void BlobSync::notice_changes() {
+  const uint64_t changes = context_.blobs.changes();
+  const uint64_t losses = context_.blobs.losses();
+  if (changes == changes_seen_ && losses == losses_seen_) return;
+  for (auto& [id, scene] : scenes_) {
+    scene.is_in_doubt |= losses != losses_seen_;
+    scene.is_stale |= scene.is_in_doubt || !scene.report.has_common_blobs() ||
+                      scene.report.whole_regions_size() < std::ssize(scene.regions);
+  }
+  changes_seen_ = changes;
+  losses_seen_ = losses;
+  satisfied_ = false;
 }
 
 void BlobSync::list_next_scene() {
@@ -75,7 +104,8 @@ void BlobSync::list_next_scene() {
   if (listing_ || next == scenes_.end()) return;
   if (next->second.planned.empty()) {
     next->second.regions.clear();
-    next->second.listed = stale_ = true;
+    next->second.is_whole.clear();
+    next->second.listed = next->second.is_stale = true;
     return list_next_scene();
   }
   listing_ = true;
@@ -90,21 +120,30 @@ void BlobSync::list_next_scene() {
         listing_ = false;
         const auto scene = scenes_.find(id);
         if (scene == scenes_.end()) return;
-        scene->second.was_read = stale_ = true;
+        scene->second.was_read = true;
         if (result.value) {
           scene->second.regions = std::move(*result.value);
+          scene->second.is_whole.assign(scene->second.regions.size(), false);
           scene->second.listed = scene->second.planned == planned;
         } else {
           // If another version made the index, the leader finds that too, and plans no regions.
           context_.runtime.warn("cannot read scene {}: {}", LogField("scene", id), result.error);
           scene->second.next_listing = context_.runtime.now() + kPauseAfterFailure;
         }
+        update_report(id, scene->second);
         review();
       });
 }
 
 void BlobSync::update_reports() {
+  visit_in_turn(scenes_, reported_to_, steps_, [this](const std::string& id, Scene& scene) {
+    if (scene.is_stale) update_report(id, scene);
+  });
+}
+
+void BlobSync::update_report(const std::string& id, Scene& scene) {
   const auto has_all = [&](const std::vector<Blob>& blobs) {
+    steps_ += blobs.size();
     // Memory is budgeted by the sizes in the index, so a scene that misstates one is never whole.
     const auto vouch = [&](const Blob& blob) {
       if (!context_.blobs.vouch_for(blob.id) || context_.blobs.find_size(blob.id) != blob.bytes)
@@ -114,33 +153,36 @@ void BlobSync::update_reports() {
     };
     return std::ranges::count_if(blobs, vouch) == std::ssize(blobs);
   };
-  for (auto& [id, scene] : scenes_) {
-    pb::SceneReport report;
-    report.set_scene(id);
-    report.set_has_common_blobs(has_all(scene.common));
-    report.set_is_listing(!scene.was_read && context_.blobs.has(scene.common[0].id));
-    for (const RegionBlobs& region : scene.regions) {
-      if (has_all(region.blobs)) report.add_whole_regions(region.region);
-    }
-    if (report.SerializeAsString() == scene.report.SerializeAsString()) continue;
-    scene.report = std::move(report);
-    on_change_(id);
+  pb::SceneReport report;
+  report.set_scene(id);
+  report.set_has_common_blobs(has_all(scene.common));
+  report.set_is_listing(!scene.was_read && context_.blobs.has(scene.common[0].id));
+  for (size_t i = 0; i < scene.regions.size(); ++i) {
+    if (scene.is_in_doubt || !scene.is_whole[i]) scene.is_whole[i] = has_all(scene.regions[i].blobs);
+    if (scene.is_whole[i]) report.add_whole_regions(scene.regions[i].region);
   }
+  scene.is_stale = scene.is_in_doubt = satisfied_ = false;
+  if (report.SerializeAsString() == scene.report.SerializeAsString()) return;
+  scene.report = std::move(report);
+  on_change_(id);
 }
 
 // Starts at a random place in the list, so that unavailable blobs cannot starve the others.
-std::vector<pb::BlobRef> BlobSync::lacking() const {
+std::vector<pb::BlobRef> BlobSync::lacking() {
   std::vector<Blob> blobs;
   const auto consider = [&](const std::vector<Blob>& wanted) {
+    steps_ += wanted.size();
     for (const Blob& blob : wanted) {
       if (!context_.blobs.has(blob.id)) blobs.push_back(blob);
     }
   };
-  for (const auto& [id, scene] : scenes_) {
-    if (!scene.repair) continue;
+  visit_in_turn(scenes_, searched_to_, steps_, [&](const std::string&, const Scene& scene) {
+    if (!scene.repair) return;
     consider(scene.common);
-    for (const RegionBlobs& region : scene.regions) consider(region.blobs);
-  }
+    for (size_t i = 0; i < scene.regions.size(); ++i) {
+      if (!scene.is_whole[i]) consider(scene.regions[i].blobs);
+    }
+  });
 
   std::vector<pb::BlobRef> chosen;
   std::set<BlobId> seen;
@@ -157,8 +199,8 @@ void BlobSync::start_round() {
   if (context_.cluster.is_drained()) return;
   if (satisfied_ || fetching_ > 0 || context_.runtime.now() < next_round_) return;
   const std::vector<pb::BlobRef> blobs = lacking();
-  satisfied_ = blobs.empty();
-  if (satisfied_) return;
+  satisfied_ = blobs.empty() && searched_to_.empty();
+  if (blobs.empty()) return;
   ++fetching_;
   had_failure_ = false;
   fetcher_.locate(blobs, [this, blobs](std::vector<BlobFetcher::Sources> sources) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <set>
 
 #include "worker/storage/blob_fetcher.h"
 #include "worker/storage/region_listing.h"
@@ -11,6 +10,9 @@ namespace ferry {
 // Reconciles a worker's disk with the plan, which gives it some regions of each scene, with their
 // assets, and each scene's index and images. It repeatedly fetches whatever is missing, so a first
 // copy, a repair and a restart with an old or empty disk all run the same code.
+//
+// It runs on the loop, and a disk may have a million blobs. So a region that is whole is looked at
+// again only after the store has lost a blob, and each review has a budget.
 class BlobSync {
  public:
   // Returns a scene's index if it is loaded for tracing, which saves reading it again.
@@ -23,8 +25,10 @@ class BlobSync {
   void forget_scene(const std::string& scene) { scenes_.erase(scene); }
 
   pb::SceneReport report(const std::string& scene) const;
-  // Returns every blob that the plan wants on this disk, or nothing while that is not yet known.
-  std::optional<std::set<BlobId>> wanted() const;
+  // Returns every blob that the plan wants on this disk, sorted, or nothing while that is not yet known.
+  std::optional<std::vector<BlobId>> wanted() const;
+  // How many blobs it has looked for in the store. A test bounds it.
+  uint64_t steps() const { return steps_; }
 
  private:
   using Blob = SizedBlob;
@@ -36,6 +40,9 @@ class BlobSync {
     Instant next_listing;   // After a failure, so that other scenes have their turn.
     bool was_read = false;  // Whether it has tried to read the index, even if in vain.
     std::vector<RegionBlobs> regions;
+    std::vector<bool> is_whole;  // For each of those.
+    bool is_stale = true;  // Whether the report may be out of date.
+    bool is_in_doubt = false;  // Whether `is_whole` may be, too.
     pb::SceneReport report;
   };
   struct Fetch {
@@ -45,8 +52,10 @@ class BlobSync {
 
   void review();
   void list_next_scene();
+  void notice_changes();
   void update_reports();
-  std::vector<pb::BlobRef> lacking() const;
+  void update_report(const std::string& id, Scene& scene);
+  std::vector<pb::BlobRef> lacking();
   void start_round();
   void fetch_next();
 
@@ -56,8 +65,12 @@ class BlobSync {
   std::function<void(const std::string&)> on_change_;
   std::map<std::string, Scene> scenes_;
 
-  bool stale_ = false;  // Whether the reports may be out of date.
   uint64_t changes_seen_ = 0;
+  uint64_t losses_seen_ = 0;
+  uint64_t steps_ = 0;
+  // The scenes at which the last review, and the last look for lacking blobs, ran out of budget.
+  std::string reported_to_;
+  std::string searched_to_;
   bool listing_ = false;
 
   bool satisfied_ = false;  // Whether no blob was lacking at the last look.
