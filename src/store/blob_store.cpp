@@ -177,16 +177,15 @@ void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, By
     disk_.write_at(partial, offset, chunk);
     if (offset + chunk.size() < size) return;
     const bool takes_alias = end_upload(id) && sender == Sender::kWorker;
+    disk_.verify(partial, offset, chunk);
     const Names names =
         offset == 0 ? Names{BlobId::of(chunk), former_id_of(chunk)} : hash_file(partial, size, {});
     const bool whole = (takes_alias ? names.allow(id) : names.id == id) &&
                        (offset == 0 || !has_byte(disk_, partial, size));
     if (!whole) {
-      if (offset > 0) disk_.verify(partial, offset, chunk);
       if (names.former_id == id) throw BadInput("{} is not named by its SHA-256", name_of(id));
       throw BadInput("{} arrived damaged or incomplete", name_of(id));
     }
-    if (offset == 0) disk_.verify(partial, 0, chunk);
     is_alias = names.id != id;
     unlist_alias_of(id);
     disk_.commit(partial, final_name(id));

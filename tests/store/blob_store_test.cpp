@@ -267,6 +267,13 @@ TEST_F(BlobStoreTest, WhatTheDiskGarblesIsNotListedAndCountsAsAFailure) {
   EXPECT_TRUE(disk.list("blobs").empty());
 }
 
+TEST_F(BlobStoreTest, TheLastChunkIsCheckedAsTheDeviceHasIt) {
+  for (const size_t third : {0, 1}) write_third(third);
+  disk.garbles_flushes = true;
+  EXPECT_THROW(write_third(2), Failure);
+  EXPECT_FALSE(store.has(id));
+}
+
 TEST_F(BlobStoreTest, WhatTheDiskGarbledIsNotListedAfterAPowerLoss) {
   disk.garbles_writes = disk.forgets_removals = true;
   EXPECT_THROW(store.put(blob), Failure);

@@ -12,6 +12,7 @@ class FailingDisk final : public Disk {
   std::set<std::string> unreadable;
   bool refuses_commits = false;
   bool garbles_writes = false;
+  bool garbles_flushes = false;  // What was written reads back well until it leaves the cache.
   bool forgets_removals = false;  // As it may in a power loss.
 
   void flip_bit(const std::string& name, uint64_t offset) {
@@ -30,9 +31,11 @@ class FailingDisk final : public Disk {
     Bytes written(bytes.begin(), bytes.end());
     if (garbles_writes) written[written.size() / 2] ^= 1;
     disk_.write_at(name, offset, written);
+    if (garbles_flushes) last_written_ = offset;
   }
   void commit(const std::string& from, const std::string& to) override {
     if (refuses_commits) throw Failure("{}: cannot sync", from);
+    flush(from);
     disk_.commit(from, to);
   }
   void remove(const std::string& name) override {
@@ -42,6 +45,11 @@ class FailingDisk final : public Disk {
   std::chrono::microseconds longest_wait() const override { return disk_.longest_wait(); }
 
  private:
+  void flush(const std::string& name) override {
+    if (garbles_flushes) flip_bit(name, last_written_);
+  }
+
+  uint64_t last_written_ = 0;
   TemporaryFolder folder_;
   LocalDisk disk_{folder_.path()};
 };
