@@ -16,4 +16,5 @@ lists every file that has a name.
 
 **Cost.** A file of under 256 KB makes one more trip to the disk, since its data is written before its sync.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read every place that names a file. It found that the last chunk of a blob of several was checked as the page cache had it, if it was under 256 KB,
+and not as the device had. Every last chunk is now flushed and read back first, which costs one more read of it (`store.BlobStoreTest.TheLastChunkIsCheckedAsTheDeviceHasIt`, which was seen to fail without that). It tried no real power loss.

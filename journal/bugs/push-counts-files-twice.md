@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review pushed ToyCar, LightsPunctualLamp and the kitchen twice each. Each first push read all its files once, and each second none.

@@ -14,4 +14,5 @@ Each also gave the allowance of 16 MB, so many workers together gave more than t
 
 **Cost.** New fields in heartbeats and calls. On a shared volume an artist can pass the share by what the workers write before their next heartbeats, or bake from orders that they already have.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review had an artist upload to all eight workers of one volume at once, until each refused. That left 51 of 160 MB, which is the third that is meant.
+Filling [the cache of summaries](bake-cache-fills-disks.md) on each as well left 35 MB.

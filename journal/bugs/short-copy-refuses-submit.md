@@ -14,4 +14,5 @@ request. Otherwise the client tries again, until the scrub has dealt with the co
 
 **Cost.** None. Such a submit waits for the scrub.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review cut short or lengthened one copy or every copy of a sky, and then of a scene, on a real farm, with the workers stopped and with them running. Each of the twelve submits that followed
+gave the right image in about a second. The disks were small, so the scrub was quick.

@@ -51,3 +51,7 @@ which the scenes' `filters/` keys were right; going back to b4660598 and forward
 turn no cancel took over 0.1 s, and two of sixteen submits took 3 s, as they do with b4660598. A flood of 2,200 jobs cost the leader 6% more processor time than b4660598, and etcd's file 9% more. In
 120 ordinary seeds no leader thought that etcd had gone back. Artists' charges after a recall were only read: each leader counts them afresh from the names.
 The older tests that the fix changed are as strict as they were.
+
+A second independent review found that [the farm acted on old records which it knew to be old](old-records-while-keepers-are-down.md). After that fix it ran 39 faults one after another on two real farms of five
+workers, with repair between: restores with none, one or three workers down, empty, old and truncated disks, drains, and leaders killed. No name, removal, cancel or finished job was lost or came back. It found no way for the copies,
+the stamps or the renewal to do harm with a sound etcd; the renewal it only read. Stamps do grow, by a few keys for each new scene or name, for as long as a worker stays down and unforgotten after a restore.
