@@ -229,7 +229,8 @@ void Survey::seal(uint64_t region_size, BakeBudget& budget) {
     const Bounds placed = placings_.at(key).bounds_of(prototype.baked.bounds);
     all.bounds.add(placed);
     // One whose instances are all much nearer to zero would lose by an origin among the spoiled.
-    if (2 * max_component(max(-placed.lower, placed.upper)) < max_component(abs(all.spoiled_bounds.lower)))
+    if (2 * max_component(max(-placed.lower, placed.upper)) <
+        max_component(abs(all.spoiled_bounds.lower)))
       all.well_kept += prototype.baked.triangles;
     all.counts += prototype.counts();
   }

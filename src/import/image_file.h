@@ -22,7 +22,8 @@ struct ImageUse {
   Kind kind = Kind::kColor;
   bool srgb = true;  // Whether integer colour is under the sRGB curve. Floats and alpha are not.
   int channel = kMean;
-  bool srgb_alpha = false;  // Whether a scalar that is an integer alpha is under that curve after all.
+  bool srgb_alpha =
+      false;  // Whether a scalar that is an integer alpha is under that curve after all.
 
   static constexpr int kMean = -1;         // Of red, green and blue.
   static constexpr int kAlphaOrMean = -2;  // The alpha, unless that is all ones.

@@ -121,7 +121,8 @@ ImageHeader probe(const ByteSource& file) {
     return ImageHeader{
         width, height, decoding_memory(header, max(width, data_width), max(height, data_height)),
         uint64_t{width} * height - uint64_t{min(width, data_width)} * min(height, data_height),
-        header.channels().findChannel("R") != nullptr && header.channels().findChannel("A") != nullptr};
+        header.channels().findChannel("R") != nullptr &&
+            header.channels().findChannel("A") != nullptr};
   });
 }
 
