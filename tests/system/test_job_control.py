@@ -69,6 +69,16 @@ class Changes(JobControlTest):
         self.assert_same_image("out.exr", self.reference(self.scene, *FRAME))
         self.assertIn("ended already", self.ferry("pause", job).stderr)
 
+    def test_a_paused_job_also_reports_the_regions_that_are_lost(self):
+        self.start_with_harbor()
+        job = self.detach("harbor", *ENDLESS)
+        self.ferry("pause", job)
+        for worker in self.farm.processes("worker")[1:]:
+            self.farm.kill(worker)
+        reason = self.await_status(job, lambda status: status["lost_regions"], "the loss")["reason"]
+        for words in ("no copy of region", "worker-1", f"ferry resume {job}"):
+            self.assertIn(words, reason)
+
     def test_only_the_previous_try_is_superseded(self):
         self.start_with_harbor()
         older, previous = (

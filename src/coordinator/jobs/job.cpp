@@ -395,9 +395,14 @@ std::string Job::obstacle() const {
     return "it has lost tiles that only the version of Ferry that rendered it could trace again; "
            "it waits for the workers that are down, until they are back or forgotten";
   }
-  if (record_.paused() && !has_ended())
+  if (record_.paused() && !has_ended()) {
+    if (scene_.is_readable() && scene_.is_missing_blobs()) {
+      return fmt::format("{}, but only after `ferry resume {}`, since it was paused by request",
+                         scene_.describe_loss(), record_.number());
+    }
     return fmt::format("it was paused by request; `ferry resume {}` lets it go on",
                        record_.number());
+  }
   if (!scene_.is_whole())
     return scene_.is_missing_blobs() ? scene_.describe_loss() : "waiting for the workers to report";
   if (membership_.writable().empty()) return "no worker is up that can write to its disk";

@@ -1,0 +1,15 @@
+# A job that was paused by request did not say that its regions were lost
+
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** `system.history.Disks`, when an artist happens to keep a job paused well into the outage.
+
+**How it showed.** Some regions had no copy. The job's reason named no machine, and said that `ferry resume` would let it go on, which was not so.
+
+**Cause.** A job gave only the first of its obstacles, and a pause by request came first.
+
+**Fix.** Such a job now gives both. The checker's rule is as it was.
+
+**Test.** `test_a_paused_job_also_reports_the_regions_that_are_lost` of `system.job_control.Changes`, which was seen to fail without the fix.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.
