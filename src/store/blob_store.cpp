@@ -1,5 +1,7 @@
 #include "store/blob_store.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "base/former_ids.h"
 #include "base/math/math.h"
@@ -175,16 +177,15 @@ void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, By
     disk_.write_at(partial, offset, chunk);
     if (offset + chunk.size() < size) return;
     const bool takes_alias = end_upload(id) && sender == Sender::kWorker;
+    disk_.verify(partial, offset, chunk);
     const Names names =
         offset == 0 ? Names{BlobId::of(chunk), former_id_of(chunk)} : hash_file(partial, size, {});
     const bool whole = (takes_alias ? names.allow(id) : names.id == id) &&
                        (offset == 0 || !has_byte(disk_, partial, size));
     if (!whole) {
-      if (offset > 0) disk_.verify(partial, offset, chunk);
       if (names.former_id == id) throw BadInput("{} is not named by its SHA-256", name_of(id));
       throw BadInput("{} arrived damaged or incomplete", name_of(id));
     }
-    if (offset == 0) disk_.verify(partial, 0, chunk);
     is_alias = names.id != id;
     unlist_alias_of(id);
     disk_.commit(partial, final_name(id));
@@ -253,6 +254,7 @@ bool BlobStore::unlist_for_good(const BlobId& id) {
   }
   unread_.erase(id);
   untried_.erase(id);
+  ++losses_;
   note_change(id);
   return was_here;
 }
@@ -273,6 +275,7 @@ void BlobStore::doubt(const BlobId& id) const {
 
 void BlobStore::unlist(const BlobId& id) const {
   doubted_.insert(listed_.extract(id));
+  ++losses_;
   untried_.insert(id);
   note_change(id);
 }
@@ -362,7 +365,10 @@ bool BlobStore::scrub() {
   listed_.erase(id);
   if (intact) listed_[id] = size;
   if (!intact) bytes_ -= size;
-  if (!intact && was_listed) distrust_all();
+  if (!intact && was_listed) {
+    ++losses_;
+    distrust_all();
+  }
   return true;
 }
 
@@ -401,12 +407,12 @@ void BlobStore::scrub_again(const BlobId& id) {
   if (listed_.contains(id)) unread_.insert(id);
 }
 
-std::vector<BlobId> BlobStore::offer_spare(const std::set<BlobId>& wanted, uint64_t offer,
+std::vector<BlobId> BlobStore::offer_spare(const std::vector<BlobId>& wanted, uint64_t offer,
                                            const BlobId& after, size_t most) {
   const std::lock_guard lock(mutex_);
   std::vector<BlobId> spare;
   for (auto i = listed_.upper_bound(after); i != listed_.end() && spare.size() < most; ++i) {
-    if (!wanted.contains(i->first)) spare.push_back(i->first);
+    if (!std::binary_search(wanted.begin(), wanted.end(), i->first)) spare.push_back(i->first);
   }
   offer_ = offer;
   offered_ = {spare.begin(), spare.end()};
