@@ -19,4 +19,4 @@ coordinators' memory, to take more.
 The limits still add up to more than 1 GB: a full queue of 4K frames and a full library took 1,016 MB. To fit every limit into 1 GB, the library would have to
 shrink to about seven versions of the studio's scene. That was not done, and the manual now gives the sum.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review only read the change, for a job that is closed while it is in use and for a refusal of frames up to 4K. It found neither.

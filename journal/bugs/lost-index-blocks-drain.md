@@ -12,5 +12,5 @@
 
 **Cost.** These copies go at 128 a second at most. One that a usual repair also makes is collected later.
 
-**Attempts to break it.** An independent review drained two of four workers at once beside such a scene, and meanwhile killed the leader and emptied the disk of a third. Both drains ended, and left two copies of each of their blobs.
-A blob that neither had was not copied again after the loss of that disk: such a scene is not repaired until it is pushed again. That push sent only the index.
+**Attempts to break it.** An independent review drained two of four workers at once beside such a scene, and meanwhile killed the leader and emptied the disk of a third. Both drains ended, and both workers' disks were then deleted.
+No blob was lost: the next push sent only the index. But what the third disk had held stayed at one copy until that push, since only a drain has such a scene's blobs copied.

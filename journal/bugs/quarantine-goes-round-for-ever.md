@@ -15,4 +15,4 @@ long enough to go on alone, with the copies that the leader [rescues](quarantine
 
 **Cost.** If the links among the others mend, and those of the last worker up do not, they may come back 90 s later than they did.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the change, and ran the seeds of [the last fix](quarantine-keeps-the-wrong-end.md). It found nothing. It cut no link on a real farm.

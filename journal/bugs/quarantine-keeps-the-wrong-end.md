@@ -15,4 +15,4 @@ link was mended, though the farm could have gone on with the other end.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the change, and ran 150 seeds of four workers with outcasts, lost workers, empty disks and killed leaders. It found nothing. It cut no link on a real farm.

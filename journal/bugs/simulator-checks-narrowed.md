@@ -41,3 +41,7 @@ unchanged. `simulator.Simulation.SeesTheFarmFormHoweverItsDrawsFall` has that se
 
 An independent review agreed with that: it tells the checkers sooner only of a fault that has really struck. It planted the rewritten
 `no_returns` and `job_on_a_lone_worker` again. They were caught in 4 of 60 seeds and 2 of 100.
+
+A later independent review checked two changes. The operator's turns only change whom it asks, within the same time. The check of accused disks is now also excused when busy disks meet the wrangler, whose new workers' disks are not busy.
+That is wider, but only for that one mix, which is now judged as every other mix with busy disks is. The review tried to excuse it only while at most half of the disks are busy. Then 2 of 60 seeds failed, each with a disk whose
+calls had truly waited for over 8 s, just after a worker had come or gone. So the excuse stays.

@@ -54,4 +54,5 @@ The older tests that the fix changed are as strict as they were.
 
 A second independent review found that [the farm acted on old records which it knew to be old](old-records-while-keepers-are-down.md). After that fix it ran 39 faults one after another on two real farms of five
 workers, with repair between: restores with none, one or three workers down, empty, old and truncated disks, drains, and leaders killed. No name, removal, cancel or finished job was lost or came back. It found no way for the copies,
-the stamps or the renewal to do harm with a sound etcd; the renewal it only read. Stamps do grow, by a few keys for each new scene or name, for as long as a worker stays down and unforgotten after a restore.
+the stamps or the renewal to do harm with a sound etcd; the renewal it only read. In one of 60 ordinary seeds a deposed leader that was cut off from etcd took a
+restarted worker's copies for forgotten ones. It said so and resigned, and could write nothing. Of 80 seeds of `etcd-rewind` beside killed and paused workers and power losses, one broke a promise, after a power loss and with workers down. Stamps do grow, by a few keys for each new scene or name, for as long as a worker stays down and unforgotten after a restore.

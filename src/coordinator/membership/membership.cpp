@@ -160,7 +160,6 @@ void Membership::forget(WorkerNumber worker) {
 void Membership::set_needed_for(WorkerNumber worker, std::string need) {
   Member& member = members_[worker];
   if (member.is_drained() != need.empty()) {
-    live_workers_changed_ = true;
     context_.runtime.info("worker {} is {}", LogField("worker", member.record.name()),
                           LogField("state", need.empty() ? "drained" : "draining"));
   }
@@ -201,7 +200,15 @@ void Membership::review() {
   const uint32_t copies = alone ? 1 : 2;
   const bool same = up == up_ && writable == writable_ && leaving == leaving_ && slow == slow_ &&
                     copies == copies_;
-  if (same && !live_workers_changed_) return;
+  // The end of a drain is news for the workers, but changes nothing about whose copies count.
+  const auto has_drain_news = [](const Member& member) {
+    return member.listing && member.listing->drained() != member.is_drained();
+  };
+  if (!same || live_workers_changed_) {
+    ++copies_revision_;
+  } else if (std::ranges::none_of(members_, has_drain_news)) {
+    return;
+  }
   live_workers_changed_ = false;
   copies_ = copies;
   up_ = std::move(up);
@@ -213,7 +220,6 @@ void Membership::review() {
   if (homes_.empty()) homes_ = writable_;
   has_domains_ = spans_domains(writable_);
   revision_ = context_.plan.stamp_urgent();
-  ++copies_revision_;
   list_traits();
   list_live_workers();
 }

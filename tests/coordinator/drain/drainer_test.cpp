@@ -38,6 +38,22 @@ TEST(Drainer, CollectionGoesOnBesideADrainedWorker) {
   EXPECT_TRUE(farm.membership[3].is_drained());
 }
 
+// A closed job that awaits its audit counts as relying on the worker, which would undo the drain.
+TEST(Drainer, TheEndOfADrainCallsForNoAudit) {
+  TestMembership workers({"a", "b", "c"});
+  Membership& membership = workers.get();
+  membership.set_draining(2, true);
+  workers.run_for(1s);
+  const uint64_t audited_at = membership.copies_revision();
+  const uint64_t planned_at = membership.revision();
+  membership.set_needed_for(2, "");
+  workers.run_for(1s);
+  EXPECT_EQ(membership.copies_revision(), audited_at);
+  const pb::LiveWorkers news = membership.live_workers(planned_at);
+  ASSERT_EQ(news.peers_size(), 1);
+  EXPECT_TRUE(news.peers(0).drained());
+}
+
 TEST(Drainer, AFailingDiskMayStillHaveTheSecondCopyOfATile) {
   LeaderParts leader;
   Job& job = leader.add_job("ann");
