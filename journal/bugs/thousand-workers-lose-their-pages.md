@@ -16,6 +16,11 @@ and [starved workers were taken for dead](starved-workers-flap.md).
 **Fix.** Silence no longer fails a call for pages. The call is sent again under the same number, with a backoff that follows its age and the usual time for an answer, and an answer to any
 copy ends it. The holder queues one copy. The asker leaves a holder only when that is down or the region has moved, which does not count against the page. After a long wait it reports trouble.
 
+With all the fixes the command passed, with a frame of 159 s on a machine that had other work. So did 500 workers on eight cores, and 1,000 with `--neighbours 4` once
+[trial writes had been slowed](trial-writes-starve-etcd.md). It is still slow: the first tile is recorded only after a minute or more, in which `status` says that the job has got nowhere.
+With `--secure` and four neighbours, 400 workers on eight cores got on at a crawl, and had done a quarter of the frame when they were stopped after 400 s. Most of such a farm's time goes on small
+messages and on retrying deferred rays. Retrying those less often seemed to help a little, and was left out.
+
 **Test.** `worker.PageFetcherTest.WaitsForASlowServerWhateverLossesAreReportedAndSaysSo`, `worker.BatchRouter.ASlowCallOutlastsReportsOfLossesAndIsSeldomRepeated` and
 `worker.PageServer.ACallThatIsRepeatedWhileItWaitsIsAnsweredOnceAndCrowdsNobodyOut`. Each was seen to fail with its part of the fix undone.
 

@@ -103,12 +103,20 @@ void DiskHealth::note_probe(bool failed) {
   probe_failed_ = failed;
 }
 
+// The workers of a big farm may share a volume. If each always had a probe in its queue, they would
+// keep it slow for each other, and for etcd.
+void DiskHealth::rest_after_a_probe(Duration taken) {
+  const Duration counted = std::min(taken, kProbePeriod);
+  rests_until_ = context_.runtime.now() + context_.cluster.stretched(counted) - counted;
+}
+
 void DiskHealth::measure() {
   if (measuring_) return;
   measuring_ = true;
   const Instant now = context_.runtime.now();
-  const bool probes =
+  const bool is_due =
       now >= next_probe_ || has_failed_lately() || recent_wait() >= kLeastDiskTimeout / 2;
+  const bool probes = is_due && now >= rests_until_;
   if (probes) next_probe_ = now + kProbePeriod;
   const Use before{context_.blobs.bytes(), tiles_.bytes()};
   context_.runtime.offload(
@@ -128,6 +136,7 @@ void DiskHealth::measure() {
       },
       [this, probes, before, now](const Result<Measurement>& result) {
         measuring_ = false;
+        if (probes) rest_after_a_probe(context_.runtime.now() - now);
         if (probes) note_probe(!result.value || result.value->probe_failed);
         if (!result.value) return;
         space_ = result.value->space;

@@ -12,7 +12,8 @@ namespace ferry {
 //
 // It probes the disk with a small file every few seconds, so that an idle disk's trouble is found
 // and its speed can be compared with a suspect's. A troubled disk, which the leader gives no work,
-// is probed every second until it has behaved for a while.
+// is probed every second until it has behaved for a while. On a big farm a slow probe is followed
+// by a rest.
 class DiskHealth {
  public:
   // The constructor blocks, to measure the free space.
@@ -30,6 +31,7 @@ class DiskHealth {
   Duration recent_wait() const;
   bool has_failed_lately() const;
   void note_probe(bool failed);
+  void rest_after_a_probe(Duration taken);
   void measure();
 
   const WorkerContext& context_;
@@ -46,6 +48,7 @@ class DiskHealth {
   uint64_t write_failures_ = 0;
   Instant last_write_failure_;
   Instant next_probe_;
+  Instant rests_until_;
   std::deque<Duration> waits_;  // The last few seconds' samples, the newest last.
   Lifetime lifetime_;
 };

@@ -1,0 +1,40 @@
+#include "worker/status/disk_health.h"
+
+#include <gtest/gtest.h>
+
+#include "worker/worker_parts.h"
+
+namespace ferry::testing {
+namespace {
+
+// Returns the share of the time for which an idle worker has a call waiting for its slow disk.
+double share_spent_on_probes(WorkerNumber workers) {
+  World world;
+  WorkerParts worker(world, 1);
+  simulator::Process process(
+      world.timeline, world.hardware, 0, [](const std::string&) {}, &worker.disk.latency);
+  WorkerContext context{worker.options, process, worker.endpoint, worker.blobs, {kGigabyte, 1}};
+  std::map<WorkerNumber, ClusterView::Peer> peers;
+  for (WorkerNumber peer = 0; peer < workers; ++peer) peers[peer] = {WorkerParts::address_of(peer)};
+  context.cluster.set_live_workers(peers);
+  const DiskHealth health(context, worker.disk, worker.keeper.store());
+  worker.disk.latency.set_delay(1s);
+
+  constexpr int kLooks = 3000;
+  int busy = 0;
+  for (int look = 0; look < kLooks; ++look) {
+    world.run_for(100ms);
+    busy += worker.disk.longest_wait() > 0s ? 1 : 0;
+  }
+  worker.disk.latency.forget_tasks();
+  return static_cast<double>(busy) / kLooks;
+}
+
+TEST(DiskHealth, TheWorkersOfABigFarmLeaveASlowDiskAloneForMostOfTheTime) {
+  EXPECT_GT(share_spent_on_probes(10), 0.5);
+  EXPECT_LT(share_spent_on_probes(1000), 0.3);
+  EXPECT_GT(share_spent_on_probes(1000), 0.1);
+}
+
+}  // namespace
+}  // namespace ferry::testing
