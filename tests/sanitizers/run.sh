@@ -12,6 +12,7 @@ export ASAN_OPTIONS=log_path=$reports/address
 export UBSAN_OPTIONS=log_path=$reports/undefined:print_stacktrace=1
 export TSAN_OPTIONS=log_path=$reports/thread:suppressions=$here/races.suppressions
 export FERRY_SANITIZED=1
+export FERRY_WHEELS=${FERRY_WHEELS:-$(realpath -m "$here/../../build/wheels")}
 unfit=$(grep -v '^#\|^$' "$here/unfit_tests.txt" | paste -sd '|')
 
 failed=0
