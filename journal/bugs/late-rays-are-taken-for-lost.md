@@ -7,11 +7,11 @@
 **Cause.** After a report of a loss, a home restarted each attempt that was silent for 1 s. The time doubled only for that attempt, stopped at 16 s, and went back to 1 s
 whenever a worker was down. If rays took longer than that, and reports kept coming, no attempt could end.
 
-**Fix.** A home remembers the tickets that it gave up. If a result comes under one, the restart was needless, and all that job's attempts get twice the time that
+**Fix.** A home remembers the tickets that it gave up. If a result comes under one while its piece is still open, the restart was needless, and all that job's attempts get twice the time that
 proved too short. The time is halved again only when a piece is finished. A farm whose lost rays are really lost behaves as before.
 
 **Test.** `worker.HomeTest.LearnsToWaitForLateRaysThoughLossesAreReportedAllTheTime`, which was seen to fail without the fix.
 
 **Cost.** For a while after rays have come late, a real loss is made good later, by up to twice their lateness. A home keeps up to 80 KB of tickets for each thread.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review froze one worker of a real farm again and again, and then the whole farm. Both [made every later loss cost 20 s or more](frozen-worker-teaches-patience.md), which is fixed.

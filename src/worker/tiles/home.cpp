@@ -35,6 +35,8 @@ constexpr Duration kPatienceAfterALoss = 1s;
 constexpr Duration kPatience = 12s;
 // What a job has learnt of late rays is halved after this many times as long.
 constexpr int kPatienceMemory = 8;
+// A home that has not looked at its deadlines for this long was paused, and not merely busy.
+constexpr Duration kOwnPause = 8s;
 constexpr size_t kAbandonedPerThread = 8 * kTasksPerThread;
 // A piece whose rays contradict the scene this often fails its job. The pauses add up to 5 s.
 constexpr uint32_t kMostImpossibilities = 10;
@@ -252,11 +254,15 @@ void Home::receive(const Run& run) {
 
 // News of an attempt that was given up for its silence shows that the farm is slower than that. On
 // an overloaded farm losses are reported all the time, and each needless restart adds to the load.
+// But if the piece has ended meanwhile, the restart paid, and the news is from a peer that froze.
 void Home::note_lateness(const Ticket& ticket) {
   const auto abandoned = abandoned_.find(ticket.attempt);
   if (abandoned == abandoned_.end() || abandoned->second.ticket != ticket) return;
-  if (const auto holding = holdings_.find(ticket.job); holding != holdings_.end()) {
-    Holding& own = holding->second;
+  const auto is_its_task = [&](const auto& entry) {
+    return entry.second.first_attempt == abandoned->second.first_attempt;
+  };
+  if (std::ranges::any_of(tasks_, is_its_task)) {
+    Holding& own = holdings_[ticket.job];
     own.least_patience = std::max(own.least_patience, 2 * abandoned->second.patience);
     own.patience_changed = context_.runtime.now();
   }
@@ -410,10 +416,13 @@ void Home::check_deadlines() {
       abandon(task, &JobCounters::timed_out_paths, last_resort);
     }
   }
+  last_check_ = now;
 }
 
 void Home::abandon(Tasks::iterator task, RetryCounter cause, Duration patience) {
-  abandoned_[task->first] = {task->second.ticket, patience};
+  // A silence in which the home itself was paused says nothing about the farm.
+  if (context_.runtime.now() - last_check_ < kOwnPause)
+    abandoned_[task->first] = {task->second.ticket, patience, task->second.first_attempt};
   if (abandoned_.size() > kAbandonedPerThread * context_.options.threads)
     abandoned_.erase(abandoned_.begin());
   restart(task, cause, false);

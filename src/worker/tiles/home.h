@@ -66,6 +66,7 @@ class Home {
     uint32_t timeouts = 0;
     uint32_t impossibilities = 0;
     uint32_t deferred_runs = 0;
+    uint32_t first_attempt = ticket.attempt;  // It names the task through its restarts.
   };
   using Tasks = std::map<uint32_t, Task>;  // By the number of the attempt.
   // One job's share of the home's credit, memory and tasks.
@@ -86,6 +87,7 @@ class Home {
   struct Abandoned {
     Ticket ticket;
     Duration patience{};
+    uint32_t first_attempt = 0;  // Of its task.
   };
   struct Candidates {
     std::span<const uint32_t> lineup;
@@ -135,6 +137,7 @@ class Home {
   uint32_t next_attempt_ = 0;
   uint32_t first_unsuspected_ = 0;  // Attempts below this number were out when a loss was reported.
   Instant last_worker_lost_;
+  Instant last_check_ = context_.runtime.now();
   std::vector<uint32_t> urgent_jobs_;
   CoalescingTimer next_release_;
 };

@@ -83,6 +83,15 @@ class HomeTest : public ::testing::Test {
     return 0;
   }
 
+  // Whether a new piece is traced again within 3 s of a reported loss.
+  bool retries_promptly(uint32_t tile) {
+    worker_.trace(row_of_tiles(8, 1), {tile});
+    const uint64_t paths = count_paths(start_paths(worker_));
+    worker_.home.receive({.kind = RunKind::kSomethingLost});
+    wait(3s);
+    return paths > 0 && count_paths(start_paths(worker_)) == paths;
+  }
+
   World world_;
   WorkerParts worker_{world_, 0};
   const JobCounters& counters_ = worker_.stats.counters(WorkerParts::kJobNumber);
@@ -188,11 +197,30 @@ TEST_F(HomeTest, RetriesPromptlyAgainOnceTheFarmHasRecovered) {
     wait(5min);
     ASSERT_GT(trace_on_an_overloaded_farm(tile, 1), 0);
   }
-  worker_.trace(row_of_tiles(8, 1), {7});
-  const uint64_t paths = count_paths(start_paths(worker_));
-  worker_.home.receive({.kind = RunKind::kSomethingLost});
-  wait(3s);
-  EXPECT_EQ(count_paths(start_paths(worker_)), paths);
+  EXPECT_TRUE(retries_promptly(7));
+}
+
+TEST_F(HomeTest, LearnsNothingFromAPeerThatWakesWhenItsRaysHaveBeenTracedAgain) {
+  for (uint32_t tile = 0; tile < 5; ++tile) {
+    worker_.trace(row_of_tiles(8, 1), {tile});
+    const std::vector<Started> frozen = start_paths(worker_);
+    worker_.home.receive({.kind = RunKind::kSomethingLost});
+    for (int second = 0; second < 20; ++second) {
+      wait(1s);
+      send_credit_home(worker_, start_paths(worker_));
+    }
+    send_credit_home(worker_, frozen);
+  }
+  EXPECT_TRUE(retries_promptly(7));
+}
+
+TEST_F(HomeTest, LearnsNothingFromItsOwnPause) {
+  worker_.trace(row_of_tiles(8, 1), {0});
+  const std::vector<Started> started = start_paths(worker_);
+  wait(1min);
+  send_credit_home(worker_, started);
+  send_credit_home(worker_, start_paths(worker_));
+  EXPECT_TRUE(retries_promptly(7));
 }
 
 }  // namespace
