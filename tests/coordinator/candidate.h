@@ -84,6 +84,8 @@ class TestMembership {
     }
   }
 
+  void close_ports() { ports_.clear(); }
+
   void restart(WorkerNumber worker) {
     pb::WorkerRecord& record = *heartbeat(worker).mutable_worker();
     record.set_incarnation(record.incarnation() + 1);

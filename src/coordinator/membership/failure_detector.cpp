@@ -12,6 +12,8 @@ namespace {
 // misses a heartbeat is probed, and is down at once if its process is gone. One that is only busy
 // has the whole of the SilenceLimit.
 constexpr Duration kProbeAfter = 800ms;
+// A worker that is given longer than usual may die meanwhile.
+constexpr Duration kProbeAgainAfter = SilenceLimit::kLeast;
 // A worker may go this many times as long without a plan, because plans can be big and be queued.
 constexpr int kSilencesInADeafness = 2;
 // Reports of broken links are gathered for this long, so that the worker at fault stands out.
@@ -66,11 +68,13 @@ void FailureDetector::review_member(Member& member, Instant now, Duration gap) {
   if (is_expected && !member.probed && probes_left_ > 0 &&
       now - std::max(member.last_heard, started_at_) >= kProbeAfter)
     probe_domain_of(member);
-  // A limit that grows must not bring back a worker that is still silent.
-  const Duration limit = member.up ? silence_limit() : SilenceLimit::kLeast;
+  if (member.up && member.probed && probes_left_ > 0 &&
+      now - member.last_probed >= kProbeAgainAfter)
+    probe(member);
+  const Duration limit = silence_limit(member);
   const bool is_up = member.recorded && !member.is_gone && !member.said_goodbye &&
                      !member.disk_hangs && now - member.last_heard < limit &&
-                     now - member.last_in_touch < kSilencesInADeafness * silence_limit() &&
+                     now - member.last_in_touch < kSilencesInADeafness * limit &&
                      now >= member.quarantined_until;
   if (is_up == member.up) return;
   context_.runtime.info("worker {} is {}", LogField("worker", member.record.name()),
@@ -88,12 +92,14 @@ void FailureDetector::probe_domain_of(Member& member) {
     if (other.up && other.record.domain() == member.record.domain()) mates.push_back(&other);
   }
   if (mates.size() > kMaxWorkersProbedTogether) return;
-  for (Member* mate : mates) probe(*mate);
+  for (Member* mate : mates) {
+    if (!mate->probed) probe(*mate);
+  }
 }
 
 void FailureDetector::probe(Member& member) {
-  if (member.probed) return;
   member.probed = true;
+  member.last_probed = context_.runtime.now();
   --probes_left_;
   const auto judge = [this, number = member.record.number(),
                       probed_at = context_.runtime.now()](bool is_there) {
@@ -203,9 +209,14 @@ void FailureDetector::find_hung_disks() {
   }
 }
 
+// Only a worker that is up is given longer, or a rise of the limit would bring a silent one back.
+Duration FailureDetector::silence_limit(const Member& member) const {
+  return member.up ? silence_limit_.get() : SilenceLimit::kLeast;
+}
+
 bool FailureDetector::seems_to_run(const Member& member) const {
   return member.up || (!member.is_gone && !member.said_goodbye &&
-                       context_.runtime.now() - member.last_heard < silence_limit());
+                       context_.runtime.now() - member.last_heard < silence_limit(member));
 }
 
 }  // namespace ferry

@@ -23,7 +23,7 @@ class FailureDetector {
   void review();
   // Whether the worker is up, or is down although its process still runs.
   bool seems_to_run(const Member& member) const;
-  Duration silence_limit() const { return silence_limit_.get(); }
+  Duration silence_limit(const Member& member) const;
 
  private:
   void review_member(Member& member, Instant now, Duration gap);

@@ -14,6 +14,7 @@ struct Member {
   Instant last_heard;
   Instant last_in_touch;  // When it last had a plan from this leader.
   Instant down_since;
+  Instant last_probed{};
   bool probed = false;   // Whether it has been probed since it was last heard.
   bool is_gone = false;  // Whether that probe found its process gone.
   bool said_goodbye = false;

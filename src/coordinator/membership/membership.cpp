@@ -58,7 +58,7 @@ Membership::Member* Membership::hear(const pb::Heartbeat& heartbeat) {
     // If two processes run under one name, the first keeps it.
     const bool is_rival = claimed.address() != member.record.address() && !member.said_goodbye;
     const bool is_over = std::ranges::count(member.former_incarnations, claimed.incarnation()) > 0;
-    if ((is_rival || is_over) && now - member.last_heard < detector_.silence_limit())
+    if ((is_rival || is_over) && now - member.last_heard < detector_.silence_limit(member))
       return nullptr;
     admit(member, claimed);
   }
@@ -291,7 +291,7 @@ void Membership::list_live_workers() {
 
 size_t Membership::count_heard() const {
   return std::ranges::count_if(members_, [&](const Member& member) {
-    return last_review_ - member.last_heard < detector_.silence_limit();
+    return last_review_ - member.last_heard < detector_.silence_limit(member);
   });
 }
 

@@ -63,6 +63,34 @@ TEST(Membership, NeitherTwoSlowWorkersNorALongPauseNorACutGivesTheOthersLonger) 
   for (int time = 0; time < 3; ++time) EXPECT_FALSE(outlast_a_silence(membership, 2, 4s));
 }
 
+TEST(Membership, AWorkerThatHearsNoPlansStaysDownWhenTheOthersAreGivenLonger) {
+  TestMembership membership({"a", "b", "c", "d", "e"});
+  membership.open_ports();
+  membership.heartbeat(4).set_unled_ms(60'000);
+  membership.run_for(7s);
+  ASSERT_FALSE(membership.get().is_up(4));
+  outlast_a_silence(membership, 3, 4s);
+  EXPECT_THAT(membership.get().up(), ElementsAre(0, 1, 2, 3));
+}
+
+TEST(Membership, AWorkerThatDiesInALongSilenceIsSoonDownAndMayComeBackAtAnotherAddress) {
+  TestMembership membership({"a", "b", "c", "d", "e"});
+  membership.open_ports();
+  for (const Duration silence : {4s, 12s}) outlast_a_silence(membership, 3, silence);
+  pb::Heartbeat successor = membership.heartbeat(4);
+  membership.silence(4, 5s);
+  ASSERT_TRUE(membership.get().is_up(4));
+  membership.close_ports();
+  membership.run_for(4s);
+  EXPECT_FALSE(membership.get().is_up(4));
+  EXPECT_EQ(membership.get().count_heard(), 4);
+
+  successor.mutable_worker()->set_address("elsewhere");
+  membership.heartbeat(4) = successor;
+  membership.restart(4);
+  EXPECT_EQ(membership.get()[4].record.address(), "elsewhere");
+}
+
 void set_disk_wait(pb::Heartbeat& heartbeat, Duration now, Duration lately) {
   heartbeat.set_disk_wait_ms(static_cast<uint32_t>(now / 1ms));
   heartbeat.set_recent_disk_wait_ms(static_cast<uint32_t>(lately / 1ms));
