@@ -22,4 +22,6 @@ copy ends it. The holder queues one copy. The asker leaves a holder only when th
 **Cost.** A call that really was lost is repeated later if answers have lately been slow, or if it has been lost before. Hits wait for a holder that is up and silent for as long as
 it has their region and their job is traced. No message has changed.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review cut a worker off for 37 s in the simulator. When it came back its calls were 16 s apart (80 s on a large farm), and the next frame took 9 s in place of 1.5.
+A worker that is listed as up anew now repeats its calls at once (`simulator.Stalls.AWorkerThatWasCutOffDoesNotWaitOutTheBackoffOfItsCallsForPages`, which was seen to fail without that).
+The two tests of `BatchRouter` that expected a lost call to fail now expect its answer within the same time, and a third checks that a call to a lost peer still fails at once, so they are as strict as they were.

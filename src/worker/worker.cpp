@@ -192,6 +192,9 @@ class Worker::Parts {
     }
     context_.cluster.set_live_workers(std::move(peers));
     router_.on_live_workers_change();
+    // A worker that is listed anew has been down, or has a new leader.
+    if (std::ranges::count(live_workers.peers(), context_.cluster.number, &pb::Peer::number) > 0)
+      endpoint_.renew_calls_in_batches();
     if (!any_lost) return;
     home_.reset_backoff_after_a_loss();
     // The workers hear of the loss at different times, and each sends rays to the lost one until it

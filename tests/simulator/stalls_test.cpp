@@ -284,6 +284,19 @@ TEST_F(Stalls, AJobEndsThoughNoTwoWorkersCanReachEachOther) {
   EXPECT_TRUE(finishes(artist, 300s));
 }
 
+TEST_F(Stalls, AWorkerThatWasCutOffDoesNotWaitOutTheBackoffOfItsCallsForPages) {
+  order();
+  ASSERT_TRUE(run_until([&] { return worker(0).running->worker->queued_ray_bytes() > 0; }, 25s));
+  Network::Hosts others;
+  for (const Machine& machine : farm_.machines()) others.insert(machine.name);
+  others.erase(worker(0).name);
+  farm_.network.cuts[0] = {others, {worker(0).name}};
+  run_for(37s);
+  farm_.network.cuts.clear();
+  run_for(2s);
+  EXPECT_TRUE(finishes(place(orders_.emplace_back("ann/again", orders_.front())), 5s));
+}
+
 TEST_F(Stalls, NoUploadTimesOutAfterTheGatewaysHaveLostPower) {
   ASSERT_TRUE(finishes(order(), 25s));
   const std::vector<Machine*> all = farm_.remaining(Machine::Role::kCoordinator);

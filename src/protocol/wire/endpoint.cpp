@@ -141,6 +141,14 @@ void Endpoint::doubt_calls_in_batches(Duration patience) {
   }
 }
 
+void Endpoint::renew_calls_in_batches() {
+  for (auto& [number, call] : calls_) {
+    if (!call.repetition) continue;
+    call.repetition->first_sent = runtime_.now();
+    repeat_by(*call.repetition, runtime_.now());
+  }
+}
+
 void Endpoint::send(const Address& to, Kind kind, Bytes payload) {
   put(payload, kind);
   put(payload, hash_bytes(payload));

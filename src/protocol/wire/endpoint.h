@@ -56,6 +56,8 @@ class Endpoint {
   // After a reported loss: repeats the calls now in batches unless they are answered within
   // `patience`, or within their backoff.
   void doubt_calls_in_batches(Duration patience);
+  // After this node was cut off: repeats the calls in batches at once, as if they were new.
+  void renew_calls_in_batches();
 
  private:
   enum class Kind : uint8_t { kEnvelope, kBatch, kPiece };
