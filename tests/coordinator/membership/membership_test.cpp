@@ -47,6 +47,14 @@ TEST(Membership, WorkersThatAreShortOfCpuTimeAreGivenLongerForAWhile) {
   EXPECT_FALSE(outlast_a_silence(membership, 1, 3200ms));
 }
 
+TEST(Membership, AFrozenWorkerStaysDownWhenTheOthersAreGivenLonger) {
+  TestMembership membership({"a", "b", "c", "d", "e"});
+  membership.open_ports();
+  membership.silence(4, 0s);
+  outlast_a_silence(membership, 3, 4s);
+  EXPECT_THAT(membership.get().up(), ElementsAre(0, 1, 2, 3));
+}
+
 TEST(Membership, NeitherTwoSlowWorkersNorALongPauseNorACutGivesTheOthersLonger) {
   TestMembership membership({"a", "b", "c", "d", "e"});
   for (int cut = 0; cut < 2; ++cut) EXPECT_FALSE(outlast_a_silence(membership, 3, 4s));
@@ -139,6 +147,17 @@ TEST(Membership, AFarmThatKnowsTwoDomainsTakesNothingNewInOne) {
   membership.get().forget(2);
   membership.run_for(1s);
   EXPECT_TRUE(membership.get().can_take_new_data());
+}
+
+TEST(Membership, ALinkMustStayBrokenForLongerWhileWorkersAreShortOfCpuTime) {
+  TestMembership membership({"a", "b", "c", "d", "e"});
+  membership.open_ports();
+  outlast_a_silence(membership, 3, 5s);
+  membership.heartbeat(3).add_unreachable(4);
+  membership.run_for(3s);
+  EXPECT_EQ(membership.get().up().size(), 5);
+  membership.run_for(6s);
+  EXPECT_EQ(membership.get().up().size(), 4);
 }
 
 TEST(Membership, OneBrokenLinkDoesNotPutTheOnlyWorkerOfADomainInQuarantine) {
