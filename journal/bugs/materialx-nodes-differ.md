@@ -11,7 +11,8 @@ Nor did some things that Ferry ignores, such as a coat's own normal map or a pat
 **Cause.** Every value has four lanes, and the nodes did not look at their types. Some inputs were never read.
 
 **Fix.** The nodes follow the library. A computed colour that may be negative is raised before it is stored, by one at most, and lowered again as it is shaded.
-What Ferry ignores gets its warning, and is in the guide's table. Then none of 4,628 such graphs differed.
+What Ferry ignores gets its warning, and is in the guide's table. Then none of 4,628 such graphs differed. Of 1,024 rendered graphs of images with
+different mappings, three did: two by a mix's weight beyond 1, and one by a colour far below -1. Those are clamped, which is now among the approximations that get a warning.
 
 **Test.** `system.usd_nodes.Nodes`, all of which were seen to fail without the fix.
 

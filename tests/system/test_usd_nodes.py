@@ -93,7 +93,14 @@ class Nodes(MaterialTest):
         vector = "token outputs:mtlx:displacement.connect = <moved.outputs:out>", shader(
             "moved", "ND_displacement_displacementshader", "float3 displacement = (1, 0, 0)"
         )
+        beyond_one = (
+            image("x", "color3"),
+            image("mask", "float", "float2 uvtiling = (2, 2)"),
+            shader("twice", "ND_multiply_float", "float in1 <- mask.out", "float in2 = 2"),
+            shader("y", "ND_mix_color3", "color3f fg <- x.out", "float mix <- twice.out"),
+        )
         cases = {
+            "a mix's weight": (["color3f base_color <- y.out"], beyond_one),
             "computed from the normal": (["color3f base_color <- normal.out"], [normal]),
             "scattering within glass": ([*glass, "color3f transmission_scatter = (1, 1, 1)"], []),
             "extra roughness": ([*glass, "float transmission_extra_roughness = 0.5"], []),
@@ -108,7 +115,7 @@ class Nodes(MaterialTest):
         looks = [material(f"m{i}", STANDARD, *inputs, nodes=nodes) for i, (inputs, nodes) in enumerate(cases.values())]
         self.albedo(self.row_of(*looks))
         for number, text in enumerate(cases):
-            self.assert_warned_once(f"/m{number}/", text)
+            self.assert_warned_once(f"/m{number}", text)
 
         one_map = coat, "float3 coat_normal <- y.out", "float3 normal <- y.out"
         flat = "float3 normal <- normal.out", "float coat_rotation = 0.2", "float transmission_extra_roughness = 0.5"

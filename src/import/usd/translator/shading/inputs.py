@@ -26,6 +26,8 @@ def encode_inputs(surface, warn):
             warn(f"an input that needs {reason} is left out")
             continue
         inputs[name] = encoded
+        if encoded.pop("is_clamped", False):
+            warn("among images with different mappings, a mix's weight is kept from 0 to 1, and a colour above -1")
         for layer in encoded.get("layers", ()):
             if layer.get("is_resampled"):
                 warn("maths on images with different mappings is resampled over uv from 0 to 1, and repeats")

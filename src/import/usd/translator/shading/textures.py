@@ -29,7 +29,9 @@ def encode(value, use):
         return {"factor": values.mean(value)[:3].tolist()}
     stack = _stack(value) if use in (COLOR, NUMBER) and len(value.mappings) > 1 else None
     if stack and len(stack) <= MOST_LAYERS:
-        return {"factor": [1, 1, 1], "layers": [_stacked_layer(blend, part, use) for blend, part in stack]}
+        layers = [_stacked_layer(blend, part, use) for blend, part in stack]
+        is_clamped = any(_may_be_clamped(blend, part, use) for blend, part in stack)
+        return {"factor": [1, 1, 1], "layers": layers} | ({"is_clamped": True} if is_clamped else {})
     if len(value.mappings) > 1:
         if any(is_set for _, is_set, *_ in value.mappings) or len({uv for uv, *_ in value.mappings}) > 1:
             raise CannotEncode("this maths on images with different mappings")
@@ -77,6 +79,14 @@ def _as_node(value, node):
     if values.is_node(value):
         return value
     return values.Node("linear", [values.as_linear(node)[0]], matrix=0 * values.IDENTITY, offset=value)
+
+
+def _may_be_clamped(blend, value, use):
+    """Shading keeps a weight from 0 to 1, and `_signed_layer` a computed colour above -1."""
+    least, most = (end[:3].round(6) for end in value.bounds)
+    if blend == "weight":
+        return least.min() < 0 or most.max() > 1
+    return use == COLOR and least.min() < -1 and values.as_linear(value)[0].operation != "image"
 
 
 def _stacked_layer(blend, value, use):
