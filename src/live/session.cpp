@@ -241,14 +241,19 @@ std::optional<Pick> Session::pick(uint32_t x, uint32_t y) {
   return picker_.pick(shot, x, y);
 }
 
-std::string Session::close() try {
-  previewer_.close();
+// The changes are rescued before the wait for the farm, and the page can make no more meanwhile.
+std::string Session::close() {
   const std::lock_guard lock(mutex_);
-  if (!is_unsaved_) return {};
-  return fmt::format("The page's last changes were not saved, so they are in {}.",
-                     rescue_changes().string());
-} catch (const Error& error) {
-  return fmt::format("The page's last changes are lost: {}.", error.what());
+  std::string note;
+  try {
+    if (is_unsaved_)
+      note = fmt::format("The page's last changes were not saved, so they are in {}.",
+                         rescue_changes().string());
+  } catch (const Error& error) {
+    note = fmt::format("The page's last changes are lost: {}.", error.what());
+  }
+  const std::string of_job = previewer_.close();
+  return note + (note.empty() || of_job.empty() ? "" : "\n") + of_job;
 }
 
 // Throws before it has changed anything.

@@ -67,7 +67,7 @@ class Session {
 
   std::optional<Pick> pick(uint32_t x, uint32_t y);
   // Cancels its job. If there are unsaved changes, it writes them to a file beside the shot's, and
-  // returns a sentence that says so.
+  // returns a sentence that says so. It also says if the job may go on.
   std::string close();
 
  private:

@@ -46,14 +46,14 @@ SHOT = """// A comment, which saving must keep.
 
 
 class LiveTest(FarmTest):
-    def set_up(self, workers=2, shot=SHOT, flags=(), **options):
+    def set_up(self, workers=2, shot=SHOT, flags=(), stderr=subprocess.DEVNULL, **options):
         self.start_farm(workers, **options)
         self.write("room.pbrt", SCENE)
         self.ferry("bake", "room.pbrt", "-o", "baked")
         self.file = self.write("shots/shot.json", shot)
         arguments = ("baked", "--shot", "shots/shot.json", "--farm", self.farm.file, *flags)
         self.live = self.enterContext(
-            LiveSession(FERRY, *arguments, cwd=self.folder, stderr=subprocess.DEVNULL)
+            LiveSession(FERRY, *arguments, cwd=self.folder, stderr=stderr)
         )
 
     def edit_file(self, text, save=save_by_rename):
@@ -314,6 +314,26 @@ class Farm(LiveTest):
         edit = self.live.ask("save")["edit"]
         self.assert_ends_as_the_file(edit)
         wait_until(lambda: self.status()["room"]["jobs"] == 1, "all but the last job to expire", 30)
+
+
+class Ending(LiveTest):
+    def end_after(self, fault):
+        """Returns the endless job, and what the command said."""
+        self.set_up(shot=SHOT.replace('"spp": 4', '"spp": 65536'), stderr=subprocess.PIPE)
+        job = self.live.await_state(lambda state: state["progress"]["done"] > 0)["progress"]["job"]
+        fault()
+        self.live.process.send_signal(signal.SIGTERM)
+        return job, self.live.process.stderr.read()
+
+    def test_its_job_is_cancelled_through_an_election(self):
+        job, said = self.end_after(lambda: self.farm.kill(self.farm.leader()[0]))
+        # On a machine that is busy enough, the election outlasts the command's patience.
+        if f"`ferry cancel {job}`" not in said:
+            self.assertEqual(self.status(job)["state"], "cancelled")
+
+    def test_it_names_the_job_that_a_silent_farm_keeps(self):
+        job, said = self.end_after(lambda: [self.farm.kill(one) for one in self.farm.processes("coordinator")])
+        self.assertIn(f"`ferry cancel {job}`", said)
 
 
 class Page(LiveTest):

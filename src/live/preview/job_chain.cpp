@@ -4,6 +4,13 @@
 #include "shading/shot_json.h"
 
 namespace ferry {
+namespace {
+
+// A leader that is frozen is replaced in about five seconds.
+constexpr std::chrono::seconds kClosingPatience{15};
+constexpr std::chrono::seconds kClosingGrace{2};
+
+}  // namespace
 
 std::optional<pb::JobInfo> JobChain::submit(const LoadedShot& shot,
                                             const std::function<bool()>& is_wanted) {
@@ -19,14 +26,26 @@ std::optional<pb::JobInfo> JobChain::submit(const LoadedShot& shot,
   return job;
 }
 
-void JobChain::close() {
+std::string JobChain::close() {
   is_closed_ = true;
-  // A submit that is under way has a moment to learn its job's number.
-  const std::unique_lock lock(mutex_, std::chrono::seconds(1));
-  if (last_ == 0) return;
+  // A submit that is under way must first learn its job's number.
+  const std::unique_lock lock(mutex_, kClosingPatience);
+  if (!lock.owns_lock())
+    return "The farm does not answer, so a job may go on. `ferry status` lists it, and `ferry "
+           "cancel` ends it.";
+  if (last_ == 0) return {};
   pb::ApiRequest request;
   request.mutable_cancel()->set_job(last_);
-  farm_.ask_once(request);
+  try {
+    FarmClient({.farm = farm_.options().farm, .patience = kClosingPatience, .grace = kClosingGrace})
+        .call(request);
+  } catch (const NotOnTheFarm&) {
+    return {};  // It has expired.
+  } catch (const Error& error) {
+    return fmt::format("Job {0} may go on, since {1}. `ferry cancel {0}` ends it.", last_.load(),
+                       error.what());
+  }
+  return {};
 }
 
 }  // namespace ferry

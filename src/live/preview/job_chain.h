@@ -24,8 +24,9 @@ class JobChain {
   // Returns once the job is acknowledged. `is_wanted` is asked when no other submit can come
   // between; if it says no, nothing is submitted.
   std::optional<pb::JobInfo> submit(const LoadedShot& shot, const std::function<bool()>& is_wanted);
-  // Cancels the last job, and submits no more. It gives up within seconds if the farm is silent.
-  void close();
+  // Cancels the last job, and submits no more. It outlasts an election, but gives up on a farm that
+  // stays silent, and then returns what the user must do.
+  std::string close();
 
  private:
   FarmClient& farm_;

@@ -42,15 +42,15 @@ void Previewer::render(Edit edit) {
   changed_.notify_all();
 }
 
-void Previewer::close() {
+std::string Previewer::close() {
   {
     const std::lock_guard lock(mutex_);
-    if (is_closed_) return;
+    if (is_closed_) return {};
     is_closed_ = true;
     newest_ = 0;
     changed_.notify_all();
   }
-  chain_.close();
+  return chain_.close();
 }
 
 Previewer::EditPointer Previewer::take(EditPointer& slot) {

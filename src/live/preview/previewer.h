@@ -44,8 +44,8 @@ class Previewer {
   ~Previewer();
 
   void render(Edit edit);
-  // Cancels its job, for good.
-  void close();
+  // Cancels its job, for good. Returns what JobChain::close does.
+  std::string close();
 
  private:
   using Clock = std::chrono::steady_clock;
