@@ -28,3 +28,5 @@ that 200 thin glowing tubes cross, 9 times. Panels and balls took up to a fifth 
 **Attempts to break it.** An independent review found that the first fix let a far camera [see through what lay just before an emitter](far-camera-sees-through-covers.md).
 Finely divided glowing balls, as small as 1 cm and as far off as 3 km, counted once. Random scenes full of near twins, with textures and instances, had the same bits
 in any regions and on farms. Without the twins, or without those of one shot's light, the kernel probe is another. The changed tests are as strict as they were.
+
+A later review put one of a shot's lights 0, 0.001 and 0.1 behind another, and looked from 5, 500 and 5,000 away. Only those in one place gave their sum.

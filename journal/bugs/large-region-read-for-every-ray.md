@@ -22,4 +22,6 @@ in 64 MB its CPU time is as it was. No pixel has changed.
 
 **Attempts to break it.** An independent review put four soft masks of 4,096 in each of two regions that every ray crossed. With a `--memory` of 64, 128
 or 200 MB, 2,048 paths did not finish in 20 s, and the process took 170 MB all the same. The first fix had made room for only one region. A second review timed the case of
-three or more, which was left then, and made rays share their reads.
+three or more, which was left then, and made rays share their reads. A third rendered a harbor of 2 GB in 128 to 512 MB, on 4 to 32 threads, and every frame that it let finish had the
+bits of one with room to spare. With 4 or 6 threads it took 3 to 21% more CPU time than before the reads were shared, and with 32 threads 30 to 80% more. Those are single runs on a loaded
+machine. [32 threads passed a small `--memory`](many-threads-pass-memory.md), before and after.

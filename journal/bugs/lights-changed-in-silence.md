@@ -26,3 +26,5 @@ seen to fail without it).
 A third review saw that beyond 5,000 such spheres the rest were still round, and one of (1, 1, 4) gave 3.2 times its light from its end. They are now all meshes. The last
 line of that test expected the round light, and now expects the ellipsoid's, which was seen to fail without the change. 20,000 took 17 s and 300 MB. The cost is that a stage with over
 50,000 much stretched spheres is refused, as is any shot of over a million lights and triangles. An exact ellipsoid would need a new kind of light in the shot.
+
+Another review read 10,000 such spheres, and saw 60,000 refused with exit 2, by the shot's limit. The test's changed line has the same tolerance as before, and now requires the true light.

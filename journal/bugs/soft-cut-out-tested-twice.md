@@ -16,4 +16,6 @@ search of `tests/render` states the same rule in its own words, and the tests th
 
 **Cost.** The kernel probe has changed. The harbor has no soft cut-outs, and keeps its pixels.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review aimed unfiltered rays at the edges and corners of a veil's grid: plain, turned, tilted, instanced and mirrored, doubled, and as a ball, with
+both cameras, and with and without the merged tree. No pixel's alpha was further from the truth than its noise. The brute-force search is as strict as it was: it lost no check, and its new
+rule touches only soft cut-outs.

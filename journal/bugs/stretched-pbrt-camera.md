@@ -15,3 +15,5 @@
 **Attempts to break it.** An independent review tried nine transforms and screen windows. A sheared camera had no warning, and now has one
 (`ACameraThatIsShearedIsWarnedOf`). A screen window that runs backward was not flipped, and its warning spoke of something else. It now flips the
 picture (`AScreenWindowThatRunsBackwardFlipsThePicture`). Such files were seen to go wrong without those changes. They were not rendered with pbrt itself.
+
+Another review turned the screen window round in x, in y and in both, for both cameras, mirrored and not. Each picture was the exact flip of the plain one.

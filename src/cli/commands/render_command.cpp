@@ -1,4 +1,5 @@
 #include <malloc.h>
+#include <tbb/task_arena.h>
 
 #include <algorithm>
 #include <memory>
@@ -119,6 +120,14 @@ void render_frame(const RenderOptions& options, const SceneFolder& folder, Refer
     fmt::print(stderr, "warning: {}\n", warning);
 }
 
+// Each thread holds its rays, and regions that the cache may have evicted.
+int affordable_threads(uint64_t memory) {
+  constexpr uint64_t kPerThread = 10 * kMegabyte;
+  constexpr uint64_t kAlwaysAfforded = 8;
+  return static_cast<int>(min<uint64_t>(tbb::this_task_arena::max_concurrency(),
+                                        max(memory / kPerThread, kAlwaysAfforded)));
+}
+
 void render(const RenderOptions& options) {
   Clock::time_point start = Clock::now();
   check_import_options(options.scene, options.import);
@@ -135,9 +144,10 @@ void render(const RenderOptions& options) {
     const Merging merging = options.no_merged_tree ? Merging::kOff : Merging::kOn;
     Reference reference(scene.folder(), {memory, options.preload, merging});
     const auto end = scene.is_animated() && !options.import.frame ? frame + 1 : frames.end();
-    for (; frame != end; ++frame, start = Clock::now()) {
-      render_frame(options, scene.folder(), reference, *frame, start);
-    }
+    tbb::task_arena(affordable_threads(memory)).execute([&] {
+      for (; frame != end; ++frame, start = Clock::now())
+        render_frame(options, scene.folder(), reference, *frame, start);
+    });
   }
 }
 
@@ -157,8 +167,8 @@ void add_render_command(CLI::App& program) {
   options->finishing.add_to(command);
   options->threads.add_to(command);
   add_size_option(command, "--memory", options->memory,
-                  "Stay within this, reading the scene from disk as needed (default: three "
-                  "quarters of what there is)");
+                  "Stay within this, reading the scene from disk as needed, with one thread for "
+                  "each 10 MB or else eight (default: three quarters of what there is)");
   command.add_flag("--preload", options->preload,
                    "Read all the geometry first, if it fits, so that tracing is timed alone");
   command.add_flag("--no-merged-tree", options->no_merged_tree,

@@ -1,0 +1,15 @@
+# Many threads took `ferry render` past a small `--memory`
+
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** its test.
+
+**How it showed.** A harbor of 2 GB on 32 threads took 148 MB with `--memory 128MB`, and 118 MB with 64. It had done so before rays shared their reads.
+
+**Cause.** Each thread holds its rays, and regions that the cache may have evicted. The caches have a floor, so nothing made room for many threads.
+
+**Fix.** It uses at most one thread for each 10 MB, as a bake limits its own, but always as many as eight. The first case then took 123 MB.
+
+**Test.** `system.render_memory.ManyThreads`, which was seen to fail without the fix.
+
+**Cost.** A small `--memory` uses fewer cores. One that is near the floor can still be passed a little: that frame of 960 x 540 took 97 MB with 96, and 68 MB with 64.
+
+**Attempts to break it.** None yet.
