@@ -16,3 +16,4 @@
 
 **Attempts to break it.** An independent review found that the first fix, a wait of 3 s, covered only an artist's share. An operator's source of 33 MB was refused by disks with 40 MB to spare in 9 of 12 pushes,
 and a push just after a file had been deleted was refused for good, with exit 2. The fix above covers those. Some of the nine had [another cause](lost-scene-needs-its-room-twice.md).
+That fix made a bake that no worker's memory could hold wait for the disks too, and `system.farm_hostile.HostileClient` failed. Such a bake is again refused at once.

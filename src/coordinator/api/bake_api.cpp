@@ -75,7 +75,8 @@ void BakeApi::check_room_for(const pb::FindBakedRequest& scene) {
     burdens[worker] = {share_of(scene.geometry_bytes()),
                        share_of(new_bytes) * membership_.copies()};
   }
-  if (!has_disk_for(burdens, membership_)) shortages_.confirm(std::to_string(scene.bake()));
+  if (has_memory_for(burdens, membership_) && !has_disk_for(burdens, membership_))
+    shortages_.confirm(std::to_string(scene.bake()));
   check_capacity(burdens, membership_);
 }
 

@@ -341,11 +341,15 @@ void check_capacity(const std::map<WorkerNumber, Burden>& burdens, const Members
 }
 
 bool has_capacity(const std::map<WorkerNumber, Burden>& burdens, const Membership& membership) {
-  const auto can_bear = [&](const auto& entry) {
-    const Membership::Member& member = membership[entry.first];
-    return !member.cannot_write && room_needed(entry.second) <= member.budget().scene;
-  };
-  return std::ranges::all_of(burdens, can_bear) && has_disk_for(burdens, membership);
+  const auto can_write = [&](const auto& entry) { return !membership[entry.first].cannot_write; };
+  return std::ranges::all_of(burdens, can_write) && has_memory_for(burdens, membership) &&
+         has_disk_for(burdens, membership);
+}
+
+bool has_memory_for(const std::map<WorkerNumber, Burden>& burdens, const Membership& membership) {
+  return std::ranges::all_of(burdens, [&](const auto& entry) {
+    return room_needed(entry.second) <= membership[entry.first].budget().scene;
+  });
 }
 
 bool has_disk_for(const std::map<WorkerNumber, Burden>& burdens, const Membership& membership) {

@@ -41,7 +41,8 @@ std::map<WorkerNumber, Burden> burdens_of(
 void check_capacity(const std::map<WorkerNumber, Burden>& burdens, const Membership& membership);
 // Whether `check_capacity` would pass.
 bool has_capacity(const std::map<WorkerNumber, Burden>& burdens, const Membership& membership);
-// Whether it would, if memory were no object.
+// These judge the workers' memory alone, and their disks alone.
+bool has_memory_for(const std::map<WorkerNumber, Burden>& burdens, const Membership& membership);
 bool has_disk_for(const std::map<WorkerNumber, Burden>& burdens, const Membership& membership);
 
 // Adds stand-ins for holders that are lost or leaving, and drops those that are no longer needed.
