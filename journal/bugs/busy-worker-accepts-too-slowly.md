@@ -14,4 +14,4 @@ filled its small buffer, stalled, and was dialled again, at the end of the same 
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review found nothing. The sieges of an open and a secure farm passed on a very busy machine, and the test passed 500 times on two busy cores.

@@ -14,4 +14,4 @@ that it had, so each freeze doubled every home's patience. A home that was itsel
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** Both reproductions were run again on a real farm. No freeze stopped the frame for over 3 s, and no kill for a whole second.

@@ -17,4 +17,4 @@ and `net.KeyedTransportTest.AHandshakeOutlastsALongTurnOfTheDiallersOwnLoop`, wh
 
 **Cost.** A link to a peer that is cut off or frozen breaks after 4 to 5 s, and not after 4.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review found nothing. It cut a worker of a real farm off for 34 s, froze workers for up to 18 s, and ran the tests of stalled links 24 times on two busy cores.
