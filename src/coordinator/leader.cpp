@@ -237,7 +237,8 @@ void Leader::describe(pb::CoordinatorInfo& info) const {
 }
 
 bool Leader::settle() {
-  bool all_reported = true;
+  // An etcd that has gone back in time may not know of every worker.
+  bool all_reported = !context_.farm.has_gone_back();
   for (const auto& entry : membership_.known()) {
     const Membership::Member& member = membership_[entry.second];
     all_reported = all_reported && ((member.up && member.reported > 0) || member.is_gone);

@@ -162,6 +162,30 @@ TEST_F(Stalls, ALeaderWhoseEtcdWentBackInTimeUsesNoTermAgain) {
   EXPECT_EQ(sightings_[Sighting::kNewIdentity], 0);
 }
 
+TEST_F(Stalls, ALeaderWhoseEtcdWentBackInTimeWaitsForWorkersThatItDoesNotKnow) {
+  const std::map<std::string, std::string> backup = farm_.etcd.entries();
+  Machine& newcomer = farm_.add(Machine::Role::kWorker);
+  farm_.start(newcomer);
+  ASSERT_TRUE(finishes(order(), 25s));
+  run_for(5s);
+  const std::vector<Machine*> all = farm_.remaining(Machine::Role::kCoordinator);
+  for (Machine* machine : all) farm_.crash(*machine, Farm::Crash::kKill);
+  newcomer.running->process.pause();
+  farm_.etcd.go_back_to(backup);
+  farm_.start(farm_.leader());
+  timeline_.after(2s, [&] { newcomer.running->process.resume(); });
+  std::optional<pb::FarmInfo> first;
+  pb::ApiRequest request;
+  request.mutable_farm();
+  ASSERT_TRUE(run_until([&] {
+    operator_.ask(nullptr, request, [&](const Exchange& exchange) {
+      if (exchange.is_ok() && !first) first = exchange.response.farm();
+    });
+    return first.has_value();
+  }, 30s));
+  EXPECT_EQ(first->workers_size(), 5);
+}
+
 TEST_F(Stalls, CopiesThatAreDamagedAreAskedForOnce) {
   const std::map<std::string, std::string> backup = farm_.etcd.entries();
   ASSERT_TRUE(finishes(order(), 25s));
