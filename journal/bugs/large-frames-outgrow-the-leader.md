@@ -10,13 +10,16 @@ leader took 914 MB to load them.
 **Fix.** The queue also counts tiles, and has room for those of 256 frames of 4096 x 2160, or more with a larger `--queue`. The limits on finished jobs
 that are open, for reading or for repair, count tiles in the same way, and each new job applies the first of them.
 
+A full queue and a full library together still took 1,016 MB. So scenes, jobs and workers now share one budget (`LeaderMemory`), which refuses only what is new.
+
 **Test.** `coordinator.Admission.TheQueueTakesFewerFramesOnlyIfTheyAreLargerThan4K` and `coordinator.JobBoard.LargeFramesThatHaveEndedDoNotAllStayOpen`.
-Both were seen to fail without the fix.
+Both were seen to fail without the fix. `coordinator.JobBoard.JobsAndScenesShareOneBudgetOfTheLeadersMemory` tests the budget.
 
 **Cost.** Fewer frames that are larger than 4K can wait: 68 of 7680 x 4320, of which one artist can take half. More exit 75. Raise `--queue`, and the
 coordinators' memory, to take more.
 
-The limits still add up to more than 1 GB: a full queue of 4K frames and a full library took 1,016 MB. To fit every limit into 1 GB, the library would have to
-shrink to about seven versions of the studio's scene. That was not done, and the manual now gives the sum.
+With 400 workers the library may take 554 MB, and not 600: about 19 versions of a scene of 99,000 regions and 400,000 blobs, or 14 beside a full queue. Beside a
+full library only about 60 frames of 4K can wait. Images that are past their time go once jobs take half of their room. The cost of a worker and of a finished
+tile are estimates from the manual's figure for 1,000 workers, and were not measured apart.
 
 **Attempts to break it.** None yet.

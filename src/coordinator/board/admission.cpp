@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "coordinator/common/leader_memory.h"
+
 namespace ferry {
 namespace {
 
@@ -57,6 +59,7 @@ void check_room(std::span<const Tenant> tenants, std::string_view artist, uint64
                 uint64_t tiles, const JobLimits& limits, std::optional<uint64_t> inherited_tiles) {
   Resource queue(limits.unfinished_jobs);
   Resource queued_tiles(limits.unfinished_tiles());
+  Resource leader(limits.leader_bytes);
   Resource board(limits.jobs);
   Resource disks(limits.image_bytes);
   Resource memory(std::max(limits.tiles, tiles));
@@ -65,11 +68,13 @@ void check_room(std::span<const Tenant> tenants, std::string_view artist, uint64
     if (tenant.ends_in) {
       queue.lease(1, is_own, *tenant.ends_in);
       queued_tiles.lease(tenant.tiles, is_own, *tenant.ends_in);
+      leader.lease(tenant.tiles * LeaderMemory::kBytesAnOpenTile, is_own, *tenant.ends_in);
     }
     const Duration stay = tenant.ends_in.value_or(Duration{}) + tenant.kept_for;
     board.lease(1, is_own, stay);
     disks.lease(tenant.image_bytes, is_own, stay);
     memory.lease(tenant.tiles, is_own, stay);
+    leader.lease(tenant.tiles * LeaderMemory::kBytesAKeptTile, is_own, stay);
   }
 
   std::string why;
@@ -99,6 +104,11 @@ void check_room(std::span<const Tenant> tenants, std::string_view artist, uint64
   if (const auto lack = std::move(memory).shortage(tiles))
     note(*lack, fmt::format("{} tiles of images that must be kept", lack->held),
          std::to_string(limits.tiles));
+  if (const auto lack = std::move(leader).shortage(
+          tiles * (LeaderMemory::kBytesAKeptTile + LeaderMemory::kBytesAnOpenTile))) {
+    note(*lack, format_size(lack->held) + " of jobs in the leader's memory",
+         format_size(limits.leader_bytes) + " beside its scenes");
+  }
   if (!why.empty()) throw NoRoom(why, std::chrono::ceil<std::chrono::seconds>(wait));
 }
 

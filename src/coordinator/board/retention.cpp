@@ -28,6 +28,11 @@ bool never_started(const Job& job) { return job.has_ended() && job.record().star
 uint64_t image_bytes(const Job& job) { return never_started(job) ? 0 : job.record().film_bytes(); }
 uint64_t tiles_of(const Job& job) { return never_started(job) ? 0 : job.record().tiles(); }
 
+uint64_t leader_bytes_of(uint64_t tiles, bool has_ended) {
+  return tiles * (LeaderMemory::kBytesAKeptTile + (has_ended ? 0 : LeaderMemory::kBytesAnOpenTile));
+}
+uint64_t leader_bytes_of(const Job& job) { return leader_bytes_of(tiles_of(job), job.has_ended()); }
+
 uint64_t room_for_images(const Membership& membership, std::span<const WorkerNumber> workers) {
   const std::vector<uint64_t> rooms = room_for_jobs(membership, workers);
   return std::reduce(rooms.begin(), rooms.end()) / kDiskBytesPerImageByte;
@@ -68,6 +73,7 @@ std::optional<uint64_t> Retention::spare_room(const Workers& workers) const {
 
 JobLimits Retention::limits(const Workers& workers) const {
   JobLimits limits = context_.options.limits;
+  limits.leader_bytes = context_.memory.room_for_jobs(context_.options, membership_.known().size());
   std::optional<uint64_t> room = spare_room(workers);
   if (!room) return limits;
   *room += shots_.bytes();
@@ -124,6 +130,13 @@ uint64_t Retention::unfinished_bytes(const std::map<uint32_t, pb::JobRecord>& ar
 }
 
 void Retention::claim_room(const std::map<uint32_t, pb::JobRecord>& arriving) {
+  context_.memory.jobs = 0;
+  for (const auto& [number, job] : jobs_) {
+    if (!job.has_ended() || kept_for(job) > Duration{}) context_.memory.jobs += leader_bytes_of(job);
+  }
+  for (const auto& entry : arriving)
+    context_.memory.jobs += leader_bytes_of(entry.second.tiles(), false);
+
   const Workers& workers = membership_.writable();
   const std::vector<uint64_t> rooms = room_for_jobs(membership_, workers);
   const double share = static_cast<double>(kDiskBytesPerImageByte * unfinished_bytes(arriving)) /
@@ -218,16 +231,20 @@ std::vector<uint32_t> Retention::review() {
   const JobLimits most = limits_of_the_whole_farm();
   uint64_t bytes = shots_.bytes();
   uint64_t tiles = 0;
+  uint64_t leader_bytes = 0;
   for (const auto& entry : jobs_) {
     bytes += image_bytes(entry.second);
+    leader_bytes += leader_bytes_of(entry.second);
     tiles += tiles_of(entry.second);
   }
   std::vector<uint32_t> expired;
   for (const Job* job : ended) {
     const bool has_room = jobs_.size() - expired.size() <= most.jobs / 2 &&
-                          bytes <= most.image_bytes / 2 && tiles <= most.tiles / 2;
+                          bytes <= most.image_bytes / 2 && tiles <= most.tiles / 2 &&
+ leader_bytes <= most.leader_bytes / 2;
     if (has_room && !job->record().transient()) continue;
     bytes -= bytes_of(*job);
+    leader_bytes -= leader_bytes_of(*job);
     tiles -= tiles_of(*job);
     expired.push_back(job->record().number());
   }

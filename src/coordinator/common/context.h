@@ -3,6 +3,7 @@
 #include "coordinator/common/blob_holds.h"
 #include "coordinator/common/farm_state.h"
 #include "coordinator/common/history.h"
+#include "coordinator/common/leader_memory.h"
 #include "coordinator/common/logbook.h"
 #include "coordinator/common/plan_clock.h"
 #include "coordinator/common/refusals.h"
@@ -29,6 +30,7 @@ struct LeaderContext {
   PlanClock plan;
   BlobHolds holds{[this] { return runtime.now(); }, options.keep_unused};
   Logbook logbook{runtime};
+  LeaderMemory memory{};
 
   // By worker: about how many bytes of regions it has been told to hold and has not yet reported.
   // RegionCopies keeps the count, and Membership takes it off the worker's free space.

@@ -141,6 +141,7 @@ void SceneLibrary::review() {
   if (context_.runtime.now() >= next_index_read_) learn_blobs();
   if (context_.runtime.now() < next_drop_) return;
   drop_unwanted();
+  context_.memory.scenes = load().memory;
   for (auto& [id, scene] : scenes_) scene.charge_to(artist_of(name_of(scene)));
 }
 
@@ -491,6 +492,7 @@ void SceneLibrary::check_room_for(const pb::SceneRecord& record, uint64_t on_one
   const uint64_t room = room_for_scenes(membership_) + on_one_disk / membership_.copies();
   try {
     check_room_for_scene(record, load(), own, room, artist, context_.options);
+    check_memory_for_scene(record, load(), context_.memory.room_for_scenes(context_.options, membership_.known().size()));
   } catch (const NoDiskShare&) {
     if (!is_counted) throw NotYetKnown("the blobs of {}'s scenes are being counted", artist);
     shortages_.confirm(record.index().id());
@@ -535,6 +537,7 @@ void SceneLibrary::add(const Push& push, const Placement& placement, const NewBy
   catalog_revision_ = context_.plan.stamp_urgent();
   scenes_.try_emplace(index.id().hex(), context_, membership_, std::move(record),
                       catalog_revision_);
+  context_.memory.scenes = load().memory;
 }
 
 void SceneLibrary::describe(const std::string& scene, const Reply& reply) {

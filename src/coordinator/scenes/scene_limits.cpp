@@ -94,6 +94,13 @@ void check_room_for_scene(const pb::SceneRecord& scene, const SceneLoad& all, co
                               format_size(own.new_bytes) + " of scenes on the workers' disks");
 }
 
+void check_memory_for_scene(const pb::SceneRecord& scene, const SceneLoad& all, uint64_t room) {
+  if (all.memory + memory_of(scene) <= room) return;
+  refuse(fmt::format(
+      "the farm's {} scenes take {} of the leader's memory, and its jobs and workers leave {}",
+      all.scenes, format_size(all.memory), format_size(room)));
+}
+
 void check_room_for_name(size_t all, size_t own, std::string_view artist) {
   if (all >= kMaxNames)
     refuse(fmt::format("the farm has {} names for scenes, which is its limit", kMaxNames));

@@ -41,6 +41,8 @@ struct SceneLoad {
 void check_room_for_scene(const pb::SceneRecord& scene, const SceneLoad& all, const SceneLoad& own,
                           uint64_t free_bytes, std::string_view artist,
                           const CoordinatorOptions& options);
+// `room` is what the leader's jobs and workers leave for all scenes.
+void check_memory_for_scene(const pb::SceneRecord& scene, const SceneLoad& all, uint64_t room);
 void check_room_for_name(size_t all, size_t own, std::string_view artist);
 
 }  // namespace ferry

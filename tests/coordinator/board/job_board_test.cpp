@@ -40,6 +40,35 @@ TEST(JobBoard, LargeFramesThatHaveEndedDoNotAllStayOpen) {
   EXPECT_LE(board.open_jobs().size(), 128 * JobLimits::kTilesOfAFrame / record.tiles() + 1);
 }
 
+TEST(JobBoard, JobsAndScenesShareOneBudgetOfTheLeadersMemory) {
+  const auto fill_the_queue = [](uint64_t scenes) {
+    LeaderParts leader;
+    for (const WorkerNumber worker : {0, 1, 2})
+      leader.workers.heartbeat(worker).mutable_worker()->set_memory(64 * kGigabyte);
+    for (const WorkerNumber worker : {0, 1, 2}) leader.workers.restart(worker);
+    leader.context.farm.raise_next_job(1);
+    leader.context.memory.scenes = scenes;
+    JobBoard board(leader.context, leader.membership, leader.directory, leader.library, {}, [] {});
+    pb::JobRecord record = record_of({.width = 4096, .height = 2160}, leader);
+    record.set_film_bytes(1);
+    for (int jobs = 0;; ++jobs) try {
+      record.set_request_key(std::to_string(jobs));
+      record.set_artist(record.request_key());
+      board.add(record);
+    } catch (const NoRoom&) {
+      return std::pair(jobs, leader.context.memory.room_for_scenes(leader.context.options, 3));
+    }
+  };
+  const auto [alone, left_for_scenes] = fill_the_queue(0);
+  EXPECT_GT(alone, 150) << "only the three workers' memory should stop it";
+  EXPECT_LT(left_for_scenes, 550 * kMegabyte);
+  EXPECT_GT(LeaderMemory().room_for_jobs({}, 1000), JobLimits().unfinished_tiles() * 100);
+  const int beside_a_full_library = fill_the_queue(CoordinatorOptions().library_memory).first;
+  EXPECT_GT(beside_a_full_library, 50);
+  EXPECT_LT(beside_a_full_library, 100);
+  EXPECT_GE(LeaderMemory().room_for_scenes({}, 3), CoordinatorOptions().library_memory);
+}
+
 TEST(JobBoard, AJobIsGivenRoomForTheLargestMattesThatItCouldHave) {
   LeaderParts leader;
   for (const uint32_t samples : {1, 31, 32, 63, 100, 4096}) {
