@@ -22,4 +22,4 @@ With 400 workers the library may take 554 MB, and not 600: about 19 versions of 
 full library only about 60 frames of 4K can wait. Images that are past their time go once jobs take half of their room. The cost of a worker and of a finished
 tile are estimates from the manual's figure for 1,000 workers, and were not measured apart.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review only read the change, for a job that is closed while it is in use and for a refusal of frames up to 4K. It found neither.
