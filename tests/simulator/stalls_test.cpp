@@ -177,12 +177,14 @@ TEST_F(Stalls, ALeaderWhoseEtcdWentBackInTimeWaitsForWorkersThatItDoesNotKnow) {
   std::optional<pb::FarmInfo> first;
   pb::ApiRequest request;
   request.mutable_farm();
-  ASSERT_TRUE(run_until([&] {
-    operator_.ask(nullptr, request, [&](const Exchange& exchange) {
-      if (exchange.is_ok() && !first) first = exchange.response.farm();
-    });
-    return first.has_value();
-  }, 30s));
+  ASSERT_TRUE(run_until(
+      [&] {
+        operator_.ask(nullptr, request, [&](const Exchange& exchange) {
+          if (exchange.is_ok() && !first) first = exchange.response.farm();
+        });
+        return first.has_value();
+      },
+      30s));
   EXPECT_EQ(first->workers_size(), 5);
 }
 

@@ -132,7 +132,8 @@ uint64_t Retention::unfinished_bytes(const std::map<uint32_t, pb::JobRecord>& ar
 void Retention::claim_room(const std::map<uint32_t, pb::JobRecord>& arriving) {
   context_.memory.jobs = 0;
   for (const auto& [number, job] : jobs_) {
-    if (!job.has_ended() || kept_for(job) > Duration{}) context_.memory.jobs += leader_bytes_of(job);
+    if (!job.has_ended() || kept_for(job) > Duration{})
+      context_.memory.jobs += leader_bytes_of(job);
   }
   for (const auto& entry : arriving)
     context_.memory.jobs += leader_bytes_of(entry.second.tiles(), false);
@@ -241,7 +242,7 @@ std::vector<uint32_t> Retention::review() {
   for (const Job* job : ended) {
     const bool has_room = jobs_.size() - expired.size() <= most.jobs / 2 &&
                           bytes <= most.image_bytes / 2 && tiles <= most.tiles / 2 &&
- leader_bytes <= most.leader_bytes / 2;
+                          leader_bytes <= most.leader_bytes / 2;
     if (has_room && !job->record().transient()) continue;
     bytes -= bytes_of(*job);
     leader_bytes -= leader_bytes_of(*job);

@@ -24,7 +24,7 @@ struct JobLimits {
   uint32_t jobs = 4096;                     // Including those that have ended.
   uint64_t image_bytes = 1024 * kGigabyte;  // For one copy. The disks may allow less.
   uint64_t tiles = uint64_t{1} << 25;       // For all images. The workers' memory may allow fewer.
-  uint64_t leader_bytes = UINT64_MAX / 2;  // No option sets it: see LeaderMemory.
+  uint64_t leader_bytes = UINT64_MAX / 2;   // No option sets it: see LeaderMemory.
   // An image is kept for this long after its job is done, whatever else is submitted. After that it
   // is kept until its room is needed.
   Duration keep_images = 1h;

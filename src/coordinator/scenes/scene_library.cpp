@@ -492,7 +492,9 @@ void SceneLibrary::check_room_for(const pb::SceneRecord& record, uint64_t on_one
   const uint64_t room = room_for_scenes(membership_) + on_one_disk / membership_.copies();
   try {
     check_room_for_scene(record, load(), own, room, artist, context_.options);
-    check_memory_for_scene(record, load(), context_.memory.room_for_scenes(context_.options, membership_.known().size()));
+    check_memory_for_scene(
+        record, load(),
+        context_.memory.room_for_scenes(context_.options, membership_.known().size()));
   } catch (const NoDiskShare&) {
     if (!is_counted) throw NotYetKnown("the blobs of {}'s scenes are being counted", artist);
     shortages_.confirm(record.index().id());

@@ -52,12 +52,12 @@ TEST(JobBoard, JobsAndScenesShareOneBudgetOfTheLeadersMemory) {
     pb::JobRecord record = record_of({.width = 4096, .height = 2160}, leader);
     record.set_film_bytes(1);
     for (int jobs = 0;; ++jobs) try {
-      record.set_request_key(std::to_string(jobs));
-      record.set_artist(record.request_key());
-      board.add(record);
-    } catch (const NoRoom&) {
-      return std::pair(jobs, leader.context.memory.room_for_scenes(leader.context.options, 3));
-    }
+        record.set_request_key(std::to_string(jobs));
+        record.set_artist(record.request_key());
+        board.add(record);
+      } catch (const NoRoom&) {
+        return std::pair(jobs, leader.context.memory.room_for_scenes(leader.context.options, 3));
+      }
   };
   const auto [alone, left_for_scenes] = fill_the_queue(0);
   EXPECT_GT(alone, 150) << "only the three workers' memory should stop it";
