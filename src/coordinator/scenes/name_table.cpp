@@ -76,4 +76,16 @@ void NameTable::forget(const std::string& name) {
   if (names.empty()) names_by_id_.erase(record.mapped().scene());
 }
 
+pb::SceneStanding standing_after_push(pb::SceneStanding standing, const std::string& name,
+                                      const std::string& artist, bool is_complete) {
+  if (standing.removed()) {
+    standing.Clear();
+    standing.set_name(name);
+  }
+  const bool is_anothers = artist_of(standing.name()) != artist_of(name);
+  if (is_anothers) standing.set_is_shared(true);
+  if (is_complete && (!is_anothers || artist.empty())) standing.set_name(name);
+  return standing;
+}
+
 }  // namespace ferry

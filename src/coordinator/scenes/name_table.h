@@ -40,4 +40,9 @@ class NameTable {
   std::map<std::string, std::set<std::string>> names_by_id_;
 };
 
+// A scene that has been removed is nobody's. Any other keeps its name when another artist pushes
+// it.
+pb::SceneStanding standing_after_push(pb::SceneStanding standing, const std::string& name,
+                                      const std::string& artist, bool is_complete);
+
 }  // namespace ferry

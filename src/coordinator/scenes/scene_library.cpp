@@ -30,20 +30,6 @@ void list(const NameList& names, google::protobuf::RepeatedPtrField<std::string>
   }
 }
 
-// A scene that has been removed is nobody's. Any other keeps its name when another artist pushes
-// it.
-pb::SceneStanding standing_after_push(pb::SceneStanding standing, const std::string& name,
-                                      const std::string& artist, bool is_complete) {
-  if (standing.removed()) {
-    standing.Clear();
-    standing.set_name(name);
-  }
-  const bool is_anothers = artist_of(standing.name()) != artist_of(name);
-  if (is_anothers) standing.set_is_shared(true);
-  if (is_complete && (!is_anothers || artist.empty())) standing.set_name(name);
-  return standing;
-}
-
 }  // namespace
 
 SceneLibrary::SceneLibrary(LeaderContext& context, const Membership& membership,
