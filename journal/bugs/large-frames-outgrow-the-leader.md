@@ -11,6 +11,7 @@ leader took 914 MB to load them.
 that are open, for reading or for repair, count tiles in the same way, and each new job applies the first of them.
 
 A full queue and a full library together still took 1,016 MB. So scenes, jobs and workers now share one budget (`LeaderMemory`), which refuses only what is new.
+The same run then took 855 MB. It had 20 workers and no finished jobs.
 
 **Test.** `coordinator.Admission.TheQueueTakesFewerFramesOnlyIfTheyAreLargerThan4K` and `coordinator.JobBoard.LargeFramesThatHaveEndedDoNotAllStayOpen`.
 Both were seen to fail without the fix. `coordinator.JobBoard.JobsAndScenesShareOneBudgetOfTheLeadersMemory` tests the budget.

@@ -13,4 +13,5 @@ An offer to delete sorts the wanted blobs in one array.
 
 **Cost.** A worker with a million blobs may take some seconds to report a lost one. An offer still goes over all its blobs once.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the cache of whole regions. Every way in which a blob is unlisted counts as a loss, except `discard`, which
+cannot take a blob that a whole region has vouched for. It found nothing.

@@ -25,4 +25,4 @@ Where any worker that is up has heard of the change, [the farm now waits](old-re
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review read the argument, and found no gap in it. It ran nothing.

@@ -18,4 +18,7 @@ which pushed and submitted in the state in which the farm now waits. It makes th
 **Cost.** After a wrong `--vouch` or a restore, a farm with workers down in two failure domains stops until an operator starts or forgets them, even if they had nothing that it lacks.
 With a sound etcd it never waits. Every worker syncs its mark up to once a second while jobs end or change too. The mark has 8 more bytes, the farm's record a flag, and `GET /v1/farm` the parameter `only_workers`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review looked for false alarms, in 400 simulated seeds with elections, pauses, doubtful writes, skewed clocks, old disks and
+blackouts, and no rewind. Six logged the warning. Each came from a leader that had already been replaced, whose writes are fenced, and which resigned within 0.1 s.
+About 600 seeds with rewinds found [a count that fell](count-falls-for-a-forgotten-worker.md). Trimmed spans and older marks were only read, and nothing was found.
+The test that was replaced was compared with its successors, which keep its assertions.
