@@ -83,6 +83,27 @@ TEST_F(RetentionTest, TheOldestImagesGoOnceTheFarmIsHalfFull) {
   EXPECT_THAT(review(), ElementsAre(1));
 }
 
+TEST_F(RetentionTest, AQueueThatFitsTheLeadersMemoryCostsNoOldImage) {
+  for (WorkerNumber worker = 0; worker < kWorkers; ++worker) {
+    workers_.heartbeat(worker).mutable_worker()->set_memory(16 * kGigabyte);
+    workers_.restart(worker);
+  }
+  workers_.run_for(1s);
+  add_old_image(kMegabyte);
+  for (int frame = 0; frame < 200; ++frame) {
+    pb::SubmitRequest request;
+    request.set_shot(shot_to_json({.width = 3840, .height = 2160}));
+    pb::JobRecord record = new_job_record(request, scene_.record());
+    record.set_number(static_cast<uint32_t>(jobs_.size() + 1));
+    record.set_film_bytes(1);
+    add(record);
+  }
+  context_.memory.scenes = 400 * kMegabyte;
+  EXPECT_THAT(retention_.review(), IsEmpty());
+  context_.memory.scenes = 600 * kMegabyte;
+  EXPECT_THAT(retention_.review(), ElementsAre(1));
+}
+
 TEST_F(RetentionTest, WorkersThatAreDownDoNotMakeTheFarmFull) {
   for (int image = 0; image < 3; ++image) add_old_image(600 * kMegabyte);
   for (const Duration time : {Duration(5s), Duration(1h)}) {
