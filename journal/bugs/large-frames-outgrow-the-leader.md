@@ -20,7 +20,9 @@ Both were seen to fail without the fix. `coordinator.JobBoard.JobsAndScenesShare
 coordinators' memory, to take more.
 
 With 400 workers the library may take 554 MB, and not 600: about 19 versions of a scene of 99,000 regions and 400,000 blobs, or 14 beside a full queue. Beside a
-full library only about 60 frames of 4K can wait. Images that are past their time go once jobs take half of their room. The cost of a worker and of a finished
+full library only about 60 frames of 4K can wait. Images that are past their time go once jobs take all of their room. The cost of a worker and of a finished
 tile are estimates from the manual's figure for 1,000 workers, and were not measured apart.
 
-**Attempts to break it.** An independent review only read the change, for a job that is closed while it is in use and for a refusal of frames up to 4K. It found neither.
+**Attempts to break it.** An independent review only read the change, for a job that is closed while it is in use and for a refusal of frames up to 4K. It found neither. Another found that the shared budget at first deleted every image that was past its time as soon as a queue took half
+of the jobs' room, as 200 frames of 4K do beside a library of 400 MB. They now go only when the room is needed:
+`coordinator.RetentionTest.AQueueThatFitsTheLeadersMemoryCostsNoOldImage`, which was seen to fail before. By the budget's arithmetic, a frame of more than about 22,000 x 22,000 exits 75 beside a full library until scenes are removed.

@@ -242,7 +242,7 @@ std::vector<uint32_t> Retention::review() {
   for (const Job* job : ended) {
     const bool has_room = jobs_.size() - expired.size() <= most.jobs / 2 &&
                           bytes <= most.image_bytes / 2 && tiles <= most.tiles / 2 &&
-                          leader_bytes <= most.leader_bytes / 2;
+                          leader_bytes <= most.leader_bytes;
     if (has_room && !job->record().transient()) continue;
     bytes -= bytes_of(*job);
     leader_bytes -= leader_bytes_of(*job);
