@@ -15,4 +15,5 @@ of the room to be truly free, as they first did.
 **Cost.** On a disk with under 4 GB to spare the caches are smaller, so a second push may read or bake more again. A new push is judged by the free disk, and so does not get the caches' part of it.
 Workers that share a volume each have caches of their own.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review compared the tests of `Shares` with the older ones, and ran them. All but one are stricter, since the cache no longer counts as room. That one asks for 8 MB that are free, where it
+asked for 12 MB with a cache of about 4. It made no new attack on the cache.

@@ -12,4 +12,4 @@
 
 **Cost.** Taking back records takes up to 6 s more.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review ran the seed again, and 150 new ones with rewinds, killed leaders and `--wrangler`. All passed. By reading, a farm whose etcd has not gone back waits no longer than before.

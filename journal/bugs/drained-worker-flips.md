@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review drained two of five workers in turn, on a real farm with 200 finished jobs, and killed the leader during the second drain. As each drain ended it killed that worker
+and one more. Every job was still done, and every image was exact. By reading, the start of a drain still calls for an audit, and a closed job relies on the worker until it has had one.

@@ -18,3 +18,5 @@ lists every file that has a name.
 
 **Attempts to break it.** An independent review read every place that names a file. It found that the last chunk of a blob of several was checked as the page cache had it, if it was under 256 KB,
 and not as the device had. Every last chunk is now flushed and read back first, which costs one more read of it (`store.BlobStoreTest.TheLastChunkIsCheckedAsTheDeviceHasIt`, which was seen to fail without that). It tried no real power loss.
+Another review pushed 194 MB, with blobs of more than one chunk, to three workers, four times with that change and four without. It took 2.9 to 3.9 s against 2.5 to 4.4, but for one push of 36 s with the change,
+on a machine that was heavily loaded, whose cause was not found. 60 seeds with garbling disks and crashes in writes passed.

@@ -15,3 +15,4 @@ proved too short. The time is halved again only when a piece is finished. A farm
 **Cost.** For a while after rays have come late, a real loss is made good later, by up to twice their lateness. A home keeps up to 80 KB of tickets for each thread.
 
 **Attempts to break it.** An independent review froze one worker of a real farm again and again, and then the whole farm. Both [made every later loss cost 20 s or more](frozen-worker-teaches-patience.md), which is fixed.
+A second review found that `HomeTest` lost no assertion when its check of a prompt retry became a function.

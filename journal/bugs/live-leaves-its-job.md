@@ -12,4 +12,5 @@
 
 **Cost.** With a silent farm, the command takes 15 s to end, and at worst twice that.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review ended the command on real farms with a frozen leader, with a frozen leader and an edit that had just been saved, and with no workers. It took under 5 s each time, and left no
+unfinished job. With a sound farm it ended at once. `Ending` passed three times on two busy cores.

@@ -13,4 +13,4 @@ refused in the same way, after it had been admitted, when it had to bake a few b
 
 **Cost.** While a saved scene has lost regions, the bake of another may begin, and be refused only when it is pushed. A bake that was admitted, lost blobs and was then interrupted may still have to wait ten minutes to be resumed on such disks.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review emptied both small disks under a paused job and killed the leader too, twice. The scene was accepted again from its recipe, and then from a baked folder, and its images were exact.

@@ -20,3 +20,4 @@ different mappings, three did: two by a mix's weight beyond 1, and one by a colo
 
 **Attempts to break it.** An independent review read the change, and put four ordinary adjustments of an image's colour under an image with another mapping, where they are now stored
 raised. None had a warning, and each was within 0.004 of what the build before gave. It made no comparison of its own with MaterialX's library.
+A second review read the one changed assertion of `test_usd_nodes`. It no longer tells the path `/m1` from `/m10`, but still asks for exactly one warning with each text.

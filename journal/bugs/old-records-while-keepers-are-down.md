@@ -22,3 +22,4 @@ With a sound etcd it never waits. Every worker syncs its mark up to once a secon
 blackouts, and no rewind. Six logged the warning. Each came from a leader that had already been replaced, whose writes are fenced, and which resigned within 0.1 s.
 About 600 seeds with rewinds found [a count that fell](count-falls-for-a-forgotten-worker.md). Trimmed spans and older marks were only read, and nothing was found.
 The test that was replaced was compared with its successors, which keep its assertions.
+A second review also found `AbsentKeepers` as strict as the test that it replaced, and `MarkKeeper`'s test stricter, since it damages every byte and checks every field.

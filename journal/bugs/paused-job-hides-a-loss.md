@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review lost two of three workers under a paused job, then the leader, and then the last worker. The reason named the regions and the machines, after about 2 s in which a new
+leader reports no loss yet. With the workers back it named only the pause, and the resumed job's image was exact.

@@ -15,3 +15,4 @@
 **Attempts to break it.** An independent review read pbrt's image readers too. They drop the alpha of a TGA, and of a PNG that is grey or has a palette, so the first fix
 made such a number wrong where it had been right. They also apply a texture's `encoding` to the alpha. Ferry now does both for a number. The test had expected a TGA's alpha,
 and now has three kinds of file, which were seen to fail without that change. A shape's `alpha` is as it was: that of any file, as it is stored.
+A second review found the changed test stricter than the one before it.

@@ -22,3 +22,4 @@ and its copies wait for it.
 **Attempts to break it.** An independent review hung one call of a worker's disk on real farms of three, and then emptied a second worker's disk, which left over 100 regions only on the first. The job ended with the right image
 after 6 s on a farm with secrets, and after 22 s when the leader was killed as well. 150 seeds of outcasts beside lost workers, empty disks and killed leaders passed. The simulator's new `is_recoverable` was read, and is stricter
 than the old. By reading, a shot from 50a9a74 cannot be rescued, since a worker takes such a blob only from another worker. It waits for its holder, as before.
+A second review found `LastCopies` as strict as before: only its scene has changed, to one whose region takes several chunks.

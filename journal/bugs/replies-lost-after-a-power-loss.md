@@ -15,4 +15,5 @@ the reply is sent.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review ran the seed again, and 60 new ones with blackouts, lost leaders and `--janitor`. On a real farm with fixed gateway ports it killed and restarted one coordinator or both during
+each of eight pushes. Each push took under 5 s, and each image was exact. It tried no real power loss.

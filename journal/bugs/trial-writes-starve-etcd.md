@@ -14,4 +14,4 @@ The command then passed, in the one run that was made. etcd logged 52 slow syncs
 
 **Cost.** On a big farm, an idle disk that is slow and then hangs or fails is found up to 16 s later. A disk that is quick is tried as often as before.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent review only read the change. A farm of up to 40 workers never rests, and a rest holds up only the trial write, and not the measuring of room.

@@ -18,3 +18,4 @@ the wrong triangle was still baked. Another review replaced it by the refusal, a
 
 A third cut up to 13 bytes from a file of 9,800 faces, with either kind of line end, plain and compressed. It kept its id while its last number was whole, and was refused after that.
 The new tests are stricter than the old one, since they require a refusal wherever it required a warning and the number could have been another.
+A second review compared the tests too. Only the case of a last index that ends in a full stop has gone.
