@@ -9,8 +9,9 @@ was read as a list with no workers. The same draw could spoil the push that ends
 
 **Fix.** Only the artists draw. The threads that inject faults and settle the accounts always know every coordinator (`Studio.become_auditor`).
 
-Reading found a second way to a false alarm. A coordinator or an etcd member could be restarted while the last thread of the killed one still held its
-ports. A restart now waits for that, as systemd does.
+There were two more ways to a false alarm. A coordinator or an etcd member could be restarted while the last thread of the killed one still held its
+ports. A restart now waits for that, as systemd does. And the audit waited until every node was in service, and then judged a second look, in which
+an etcd member that took 2 s to answer was absent. It now judges the look that ended the wait.
 
 **Test.** `system.history.Draws`, which was seen to fail without the fix. A real trial with the draw forced gave the same report as the one that had
 failed, and passed once the audit knew every coordinator.

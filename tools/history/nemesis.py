@@ -138,7 +138,11 @@ class Nemesis:
         return missing + [node for node in self.present("etcd") if not self.nodes.answers(node)]
 
     def await_service(self):
-        eventually(lambda: not self.out_of_service(), 60)
+        """Returns the nodes that were missing at the last look."""
+        deadline = time.monotonic() + 60
+        while (missing := self.out_of_service()) and time.monotonic() < deadline:
+            time.sleep(0.5)
+        return missing
 
     def await_copies(self):
         eventually(self.is_whole)
@@ -157,8 +161,7 @@ class Nemesis:
     def audit(self):
         """Once the farm has healed: is every node back, and every blob in two failure domains?"""
         self.revive()
-        self.await_service()
-        for node in self.out_of_service():
+        for node in self.await_service():
             self.record.add("absent", node=node["name"], log=self.nodes.last_words(node))
         self.await_copies()
         short = self.short_of_copies(self.studio.scenes, self.present("worker"))
