@@ -6,8 +6,8 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Open
 
-- [The worker that is taken out for a broken link may have a blob's last copy](quarantine-hides-last-copy.md)
-- [A thousand workers on 32 cores lose their rays for want of texture pages, and get nowhere](thousand-workers-lose-their-pages.md)
+- [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
+- [Of two detailed places that are very far apart, one loses its detail](two-far-places-lose-detail.md)
 
 ## Fixed: lost data
 
@@ -62,6 +62,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`--frames` repeated the first frame of some animated stages](frames-repeat-first.md): `import/sequence-freezes`, `client/frames-repeat-first`
 - [A glowing pane lost the light beyond it at the last bounce](glowing-pane-loses-light.md)
 - [Displacement read the wrong channel, and float images lost their sign](height-and-normal-channels.md): `import/height-and-normal-channels`
+- [A glTF camera under a hidden node was passed over](hidden-gltf-camera.md)
 - [Absorption ended at the first tinted thing in the water](ice-stops-absorption.md): `render/ice-stops-absorption`
 - [`--camera`, `--variant` and `--time` were ignored for a baked scene](import-options-ignored.md): `client/import-options-ignored`
 - [An instanced lamp that was modelled away from its origin shaded itself](instanced-lamp-shades-itself.md): `render/instanced-lamp-shades-itself`
@@ -73,9 +74,12 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A light that was linked to a part of an instance shone on nothing](links-in-instances.md)
 - [`ferry live` kept an old sky](live-keeps-old-sky.md): `client/live-keeps-old-sky`
 - [A solo showed all the lights of a shot with over 16 groups](live-solo-shows-all.md): `client/live-solo-shows-all`
+- [Some MaterialX nodes gave other values than MaterialX's own library](materialx-nodes-differ.md)
 - [A TGA file that starts at its right was mirrored](mirrored-tga.md)
 - [A missing value clip made its mesh vanish](missing-value-clip.md): `import/missing-value-clip`
 - [Hiding one object could hide another](names-collide.md): `render/names-collide`
+- [A farm that knew that etcd had gone back in time rendered a name's older scene](old-records-while-keepers-are-down.md)
+- [A pbrt image that gave a number was read by its colour, and not its alpha](pbrt-number-ignores-alpha.md)
 - [A link that moved during one push spoiled all later pushes](poisoned-stamp.md): `client/poisoned-stamp`
 - [A USD mesh with a skeleton or a blend shape lost its normals](posed-meshes-lose-normals.md)
 - [A push said "Read 9 of 8"](push-counts-files-twice.md)
@@ -87,8 +91,10 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Curves with too few points were dropped or shortened](short-curves-vanish.md): `import/short-curves-vanish`
 - [A lamp shone through a near shade, and very bright light was cut](silent-limits.md): `render/silent-limits`
 - [A window with a roughness map let in up to twice the light](smudged-window-doubles-light.md): `render/smudged-window-doubles-light`
+- [A soft cut-out was denser along the edges of its triangles](soft-cut-out-tested-twice.md)
 - [With no pixel filter, a soft cut-out was speckled at any number of samples](soft-cut-outs-never-converge.md)
 - [The queue showed another job's thumbnail](stale-thumbnail.md): `operator/stale-thumbnail`
+- [One triangle near zero spoiled a scene that lay far from it](stray-spoils-far-scene.md)
 - [An instance that was stretched or sheared had blurred textures](stretched-instances-blur-textures.md)
 - [A submit of an older version left the name on the newer one](submit-leaves-name.md): `client/submit-leaves-name`
 - [Subsets lost their materials in a prototype under a class](subsets-of-class-prototypes.md): `import/subsets-of-class-prototypes`
@@ -108,6 +114,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 ## Fixed: security
 
 - [An artist could take more than their share of the disks in three ways](artists-share-has-gaps.md)
+- [One artist could fill small disks for good through the cache of summaries](bake-cache-fills-disks.md)
 - [An artist could forge another's blob](forged-blob.md): `security/forged-blob`
 - [An artist could put her own texture into another's push](forged-summary.md): `security/forged-summary`
 - [Names, folders and wheels were trusted too far](hardening.md)
@@ -121,6 +128,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 ## Fixed: crashes
 
 - [A worker read an index that it had no room for, and returned free memory too late](index-read-past-the-cap.md)
+- [A queue of very large frames outgrew the leader's memory](large-frames-outgrow-the-leader.md)
 - [The leader's memory grew with every version of a big scene](leader-outgrows-its-memory.md): `limits/leader-outgrows-its-memory`
 - [A failed read or a full disk aborted the worker](lost-state-aborts-keeper.md): `worker/failed-read-aborts-keeper`, `known/full-disk-abort`
 - [A malformed message could end a worker some time later](messages-end-a-worker.md)
@@ -141,6 +149,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 - [An abandoned push held up a drain](abandoned-push-blocks-drain.md): `promises/abandoned-push-blocks-drain`
 - [A push made no progress, and gave no reason, while a large frame was traced](busy-farm-starves-push.md): `client/busy-farm-starves-push`
+- [A busy worker accepted connections more slowly than they came, and was put in quarantine](busy-worker-accepts-too-slowly.md)
 - [A bake task kept the compute threads from frames for minutes](endless-bake-task.md): `security/endless-bake-task`
 - [A job with very costly rays kept the compute threads, even after it was cancelled](endless-turn.md): `security/endless-turn`
 - [Ordinary use filled etcd, and nothing cleared its alarm](etcd-fills-up.md): `limits/new-worker-fills-etcd`, `coordinator/own-etcd-never-compacted`, `security/etcd-history`
@@ -150,7 +159,9 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [One disk that garbled its writes hung jobs and pushes](garbling-disk.md): `worker/garbling-disk`
 - [A job with a Cryptomatte outgrew the disks](image-outgrows-disks.md): `worker/image-outgrows-disks`
 - [A job could get nowhere for ever, with no reason, and keep others out](job-gets-nowhere.md)
+- [Healthy workers with a very large library went down and up, and pushes never ended](large-library-starves-heartbeats.md)
 - [`ferry render` all but hung on a region whose masks were larger than `--memory`](large-region-read-for-every-ray.md)
+- [While losses were reported all the time, rays that were only late were traced again and again](late-rays-are-taken-for-lost.md)
 - [One coordinator's bad `tokens` file shut out every client](leader-without-tokens.md): `coordinator/leader-without-tokens`
 - [A link that dropped large packets stalled frames and pushes](link-drops-large-packets.md): `promises/link-drops-large-packets`
 - [A drain never ended beside a scene whose index was lost](lost-index-blocks-drain.md)
@@ -161,7 +172,11 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Large scene records made a whole plan too big to send](oversized-plan.md): `security/oversized-plan`
 - [A tile state over 1 MB was dropped, and traced again for ever](oversized-tile-state.md): `worker/oversized-tile-state`
 - [One cut link at a standby stopped every push](push-sticks-to-cut-gateway.md): `promises/push-sticks-to-cut-gateway`
+- [Workers that all could not reach each other took turns in quarantine for ever](quarantine-goes-round-for-ever.md)
+- [The worker that is taken out for a broken link may have a blob's last copy](quarantine-hides-last-copy.md)
+- [The end of a broken link that stayed up could be the one that the farm could not work with](quarantine-keeps-the-wrong-end.md)
 - [A refinement waited for a state that the job it refines no longer had](refinement-waits-for-a-lost-state.md)
+- [A push crawled after a coordinator's machine had lost power](replies-lost-after-a-power-loss.md)
 - [Pushes and uploads took the disk that accepted jobs needed](room-of-accepted-jobs.md): `coordinator/push-takes-accepted-jobs-room`, `security/uploads-fill-disks`
 - [A push or a job was refused for room that the farm could have made](room-that-never-came.md)
 - [1,024 animated frames closed the farm to new scenes for good](scene-limit-never-frees.md): `coordinator/scene-limit-never-frees`, `client/sequence-fills-farm`
@@ -169,9 +184,12 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [When etcd was slow or the records were large, no leader lasted](slow-etcd-deposes-leaders.md): `scale/thousand-workers-no-leader`, `coordinator/big-records-stop-elections`
 - [A slow etcd or a busy coordinator locked the clients out](slow-etcd-locks-out-clients.md): `known/slow-etcd-wait`, `limits/one-slow-etcd-disk`, `promises/many-verifies-collapse`
 - [Slow name lookups kept a farm from coming together](slow-name-lookups.md): `worker/slow-name-lookups`
+- [A link broke although its peer was reading steadily](slow-reader-breaks-its-link.md)
 - [A frame whose units were slow had them thrown away again and again](slow-units-thrown-away.md)
 - [No leader was elected while etcd read promptly and wrote slowly](slow-writes-prompt-reads.md)
+- [Workers that were short of CPU time went down and came up for ever, and nothing was finished](starved-workers-flap.md)
 - [After etcd went back in time, the workers ignored the new leader](term-used-twice.md): `coordinator/restored-etcd-reuses-term`
+- [A thousand workers on 32 cores lost their rays for want of texture pages, and got nowhere](thousand-workers-lose-their-pages.md)
 - [After a new build, a farm with an unfinished job could not start](upgrade-strands-local-farm.md): `operator/upgrade-strands-local-farm`
 - [A worker that came back under another number, or to another farm, stopped jobs for good](worker-with-a-new-identity.md): `worker/renumbered-worker`, `known/forgotten-worker-returns`, `worker/leftover-worker`
 - [A wrong size in a submit stalled the farm, or killed workers](wrong-blob-size.md): `coordinator/wrong-image-size-stalls-farm`, `security/wrong-size`
@@ -181,18 +199,24 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Bad input that only a worker found gave exit 1](bad-input-exits-1-on-a-farm.md)
 - [A bake did not bound its tables, or a glTF file's JSON](bake-tables-unbounded.md)
 - [One sample's indirect light could add more than `clamp`](clamp-does-not-bound-a-sample.md)
+- [A count fell after etcd had gone back to before a worker joined](count-falls-for-a-forgotten-worker.md)
 - [An EXR that was cropped to a few texels was refused as cut short](cropped-exr-refused.md)
 - [One damaged ray could fail its job as too bright](damaged-ray-fails-job.md)
 - [The doctor passed while an etcd member was dead](doctor-passes-dead-member.md): `operator/doctor-passes-dead-member`
 - [A Draco header of a few bytes took gigabytes](draco-header-eats-memory.md): `import/draco-header-eats-memory`
 - [A worker was called drained while others lacked its blobs](drained-too-soon.md): `coordinator/drained-too-soon-after-restart`, `known/drained-too-soon`
+- [A drained worker went back to draining again and again](drained-worker-flips.md)
 - [A drained worker that was left running stopped all collection](drained-worker-stops-collection.md): `known/drained-worker-stops-collection`
+- [A studio's type that falls back to a USD shape was refused](fallback-shape-refused.md)
+- [The history checker called every worker absent, now and then](flaky-audit.md)
+- [Tests of real farms could fail by chance, in several small ways](flaky-farm-tests.md)
 - [The test of a full farm failed now and then](flaky-full-farm-test.md): `known/flaky-full-farm-test`
 - [The test of a resumed push failed now and then](flaky-push-test.md): `known/flaky-push-test`
 - [The test of a harbor that is generated again failed now and then](flaky-regeneration-test.md)
 - [A node that a test restarted could find its port in use](flaky-restarts.md)
 - [The test of a replaced sky failed now and then](flaky-sky-test.md)
 - [An artist who floods a simulated farm now and then gets too much of it](flood-gets-too-much.md)
+- [After a worker had frozen a few times, every later loss stopped the frame for half a minute](frozen-worker-teaches-patience.md)
 - [An etcd member whose disk had been full never returned](full-etcd-disk-never-returns.md): `limits/full-etcd-disk-never-returns`
 - [A full farm deleted the scenes that a restored etcd had forgotten](full-farm-drops-forgotten-scenes.md)
 - [`objects` did not reach a shot's area lights](holdout-misses-area-lights.md): `render/holdout-misses-area-lights`
@@ -201,10 +225,15 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Of several stuck jobs, only the first said why](job-behind-a-stall-has-no-reason.md)
 - [Small workers refused a scene whose cut-outs kept every texel](large-masks-refused.md)
 - [A large order on one simulated worker of 1.2 MB can miss the simulator's bound on time](large-orders-miss-the-time-bound.md)
+- [`ferry live` left its job running if it ended during an election](live-leaves-its-job.md)
+- [An output with a very long name could not be written](long-output-name.md)
 - [After a restart, `status` called sound regions lost](lost-after-restart.md): `promises/lost-after-restart`
 - [One lost answer held a command for 40 s, whatever its patience](lost-answer-outlasts-patience.md)
+- [A scene that had lost regions could not be baked again on disks that had room for it](lost-scene-needs-its-room-twice.md)
+- [Many threads took `ferry render` past a small `--memory`](many-threads-pass-memory.md)
 - [Requests, tile states and job records carried no version](nothing-carried-a-version.md)
 - [A deep stack of panes took a worker over its memory cap](panes-swell-a-turn.md)
+- [A job that was paused by request did not say that its regions were lost](paused-job-hides-a-loss.md)
 - [The kernel probe missed many features, so one picture could mix two kernels](probe-misses-features.md): `render/probe-misses-features`
 - [A simulated worker of 512 KB had 1% more rays waiting than its budget](rays-pass-their-budget.md)
 - [A push of a known scene succeeded with blobs on one disk](repeated-push-one-copy.md): `client/repeated-push-one-copy`
@@ -221,6 +250,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A full queue refused `--supersede`](supersede-refused-by-full-queue.md): `promises/supersede-refused-by-full-queue`
 - [A removal between its push and its job made `ferry submit FILE` exit 2](tidy-defeats-submit.md)
 - [Reads of tiles were bounded by their number, and not their bytes](tile-reads-too-big.md): `worker/tile-reads-too-big`
+- [A thousand workers' trial writes kept a shared disk so slow that the leader lost etcd](trial-writes-starve-etcd.md)
 - [A viewer could not fetch a Cryptomatte that was too wide for a band](viewer-cannot-fetch-wide-cryptomatte.md)
 
 ## Looked into, and not bugs
@@ -228,3 +258,4 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Blender's USD export without MaterialX has no glass](blender-glass-without-materialx.md)
 - [A farm that is down to one worker finishes jobs on one copy](lone-worker-keeps-one-copy.md)
 - [A shot is lost if both of its disks are](shot-lost-with-two-disks.md)
+- [An emitter that is not sampled can be hidden by a surface that lies in it](unsampled-emitter-in-a-surface.md)
