@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/units.h"
+#include "support/known_bug.h"
 
 namespace ferry::simulator {
 namespace {
@@ -22,6 +23,15 @@ void expect_promises_kept(Variation variation, uint64_t seeds,
   }
   for (const Sighting sighting : expected)
     EXPECT_GT(seen[sighting], 0U) << kSightingNames[static_cast<size_t>(sighting)];
+}
+
+// The run may break the bound whose message has `excuse` in it, by the open `bug`, but no other.
+void expect_only_lateness(const Variation& variation, std::string_view bug,
+                          std::string_view excuse) {
+  const std::string violation = simulate(variation.scenario()).violation;
+  const bool is_late = violation.find(excuse) != std::string::npos;
+  testing::known_bug(bug, !is_late, violation);
+  EXPECT_TRUE(is_late || violation.empty()) << variation.replay_command() << ": " << violation;
 }
 
 using enum Sighting;
@@ -129,6 +139,16 @@ TEST(Simulation, TakesScenesInTurnsWhenTheyDoNotFit) {
 TEST(Simulation, FinishesLargeOrdersInTimeOnOneSmallWorker) {
   for (const uint64_t seed : {110038, 120040, 7300393})
     expect_promises_kept({.seed = seed, .rivals = true}, 1, {kTurn});
+}
+
+TEST(Simulation, WastesTooLittleOnRivalScenesToBeLate) {
+  expect_only_lateness({.seed = 96000242, .rivals = true}, "rival-scenes-waste-work",
+                       " s of work, artist");
+}
+
+TEST(Simulation, ShowsProgressWithManyJobsOnATightFarm) {
+  expect_only_lateness({.seed = 94001297, .tight = true}, "tight-farm-sheds-its-work",
+                       "after 120 s, artist");
 }
 
 TEST(Simulation, KeepsTheRaysOfATinyWorkerWithinItsBudget) {

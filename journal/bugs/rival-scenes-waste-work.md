@@ -1,0 +1,38 @@
+# Scenes that take turns on tiny workers waste enough work to miss the simulator's bound on time
+
+**Status:** open. **Kind:** broken promise. **Reproductions:** `ferry_simulator --rivals`, with `--seed 96000242`, with `--seed 5007`, and with
+`--seed 95160182 --janitor --faults failing-disk,old-disk,one-way-cut,outcast`.
+
+**How it showed.** The orders were not done within [the rivals' bound](large-orders-miss-the-time-bound.md). Nothing stalled. In a trial build
+with no such bound, each of these runs ended and passed every other check.
+
+| Seed | Needed | Allowed | Rays beyond the reference's | Paths thrown away by turns | Paths speculated |
+|---|---|---|---|---|---|
+| 96000242 | 489 s | 480 s | 29% | 3,421 | 10,888 |
+| 5007 | 932 s | 597 s | 23% | 19,904 | 3,552 |
+| 95160182 | 244 s | 240 s | 11% | 5,192 | 0 |
+
+**Cause.** These workers have 1.2 MB, so their windows set the pace, and any waste is lost time. There are two kinds.
+
+- The end of a scene's turn throws away the finished pieces of every unit that is still open. A turn is five times as long as the scene
+  took to record its *first* progress, which is early when one of its jobs has small units and another has large ones.
+- A keeper speculates on a stolen piece that is slow but sound. In 96000242 the thief's disk had failed, so it held no regions, and nearly all the
+  rays of both copies were traced by the other worker. The usual time of a stolen piece is taken to be 4 s at most.
+
+The bound is also close to what a farm that wastes nothing needs. It counts 150 ms for each window of rays, but a simulated turn takes about
+200 ms. `--seed 95180369 --bakes --faults etcd-rewind,kill-leader,pause-leader` missed it on an earlier commit. It now needs 278 s of 288, and
+wastes 1%.
+
+The homes' longer patience is not the cause: none of the three runs retried a path for silence. Forty-eight seeds with no faults took
+4,379 s in all before that change and 4,289 s after it. With faults they took 6,711 s and 6,935 s, the median ratio was 1.00, and only 5007 failed.
+
+**Fix.** None yet. With turns twice as long, 96000242 needed 415 s and 95160182 needed 222 s, but 5007 still needed 812 s, and other scenes would wait
+twice as long. With the 4 s raised to a minute, 96000242 wasted 10% but needed 521 s. Neither was kept. What is left to try is to open
+no new units near the end of a turn, and to let the open ones finish.
+
+**Test.** `simulator.Simulation.WastesTooLittleOnRivalScenesToBeLate`, which is marked as expected to fail. Any change that moves the
+simulator's random numbers may hide the bug from that seed.
+
+**Cost.** None.
+
+**Attempts to break it.** There is no fix to break.
