@@ -169,7 +169,6 @@ The faults `forgotten` and `narrow-link` did not show their bugs in that build, 
 
 Someone who wrote none of Ferry read the changes above, and found no rule weaker. They added seven rules, `--caps`, `--volumes`, `--clocks`, `--clients`,
 `--other-ferry` and seventeen faults. The machine had a load of 50 to 115 on 32 cores, and of 600 to 1,900 during the first three trials.
-[The list of promises](../tools/history/promises.md) has the verdicts of b0a5577f.
 
 | Commit | Seed | Aimed at | Faults | Images | Outcome |
 |---|---|---|---|---|---|
@@ -240,6 +239,58 @@ Each newer rule has been seen to fail on a real farm, with a bug planted in b466
 | A worker leaks | 51120 | `workers_stay_under_caps`. A shorter trial missed it (51108) |
 | Another version's job is not paused | 51123 | `upgrades_keep_jobs`. Three trials missed it, before `upgrade` stopped the workers in mid-frame |
 
+## A check with hostile clients, replays and full limits
+
+Someone else who wrote none of Ferry checked the changes above, and found no older rule weaker. The older tests of the rules pass with the newer rules, and 42 records
+gave the same violations under both, by every rule but the four that compare with references. The machine was shared, at times with a farm of 1,000 workers. From 61023 on,
+most farms had their disks in memory. Hostile artists, replayed packets and mixed builds came from a script around `trial.py`, which is not kept.
+[The list of promises](../tools/history/promises.md) has the verdicts of fb68cdab.
+
+| Commit | Seed | Aimed at | Faults | Images | Outcome |
+|---|---|---|---|---|---|
+| b9022938 | 61001, 61003, 61004 | Domains and power losses; three workers; second losses under caps | 43 | 4,374 | Kept |
+| b9022938 | 61002 | Secrets, limits, lasting lost answers |  |  | Stopped: with a share of all answers lost for good, it crawled. What it had recorded kept every rule but `jobs_complete` |
+| b9022938 | 61005 | Hostile artists. A first try failed to set up | 23 | 519 | Kept |
+| b9022938 | 61006 | Replays | 17 | 250 | **Failed** by N |
+| b9022938 | 61006 | Replays, at the ports of the farm alone | 20 | 615 | Kept |
+| b9022938 | 61009 | Replays on an open farm, as a control | 8 | 3 | Broke four rules, as it should |
+| b9022938 | 61007 | Wrong clocks at etcd's members | 15 | 512 | Kept |
+| b9022938 | 61008 | Two compilers, and two emulated processors. A first try was stopped by O | 10 | 944 | Kept |
+| b9022938 | 61010, 61011, 61012, 61014 | Two domains; tight limits; eight workers; a lasting slow disk | 66 | 6,743 | Kept |
+| b9022938 | 61013 | etcd's disks, with a member gone |  |  | Stopped by P |
+| 1ec65b7a | 61015, 61016, 61017, 61022 | Hostile artists; broken links beside lost disks; twelve workers | 70 | 4,607 | Kept |
+| 1ec65b7a | 61018 | etcd's disks and clocks | 4 | 662 | **Failed** by Q |
+| 1ec65b7a | 61018 | That seed again | 4 | 451 | Kept |
+| 1ec65b7a | 61019 | Second losses, volumes, `ferry live` | 13 | 836 | **Failed** by Q and R. A second try could not set up, by Q |
+| b4660598 | 61020 | Upgrades to 1ec65b7a, with a blackout | 4 | 381 | Kept |
+| 1ec65b7a | 61021 | Two workers | 9 | 755 | **Broke** `live_sessions_follow` (11), and the job that was left held up three bakes |
+| 59a888f7 | 61023, 61024, 61025 | As 61019 and 61021 without `ferry live`, and as 61018, with the disks in memory | 26 | 3,571 | Kept |
+| 59a888f7 | 61026, 61027 | `archive` with drains; broken links with amnesia | 18 | 3,518 | Kept |
+| 571b55fc | 61028 | The usual faults |  |  | Stopped by P |
+| fb68cdab | 61031 | The usual faults, gateways, drains | 25 | 4,210 | Kept |
+| fb68cdab | 61032 | Secrets, power losses, clocks, lost answers, elections, every client | 13 | 939 | Kept |
+| fb68cdab | 61033 | etcd's disks, amnesia, an idle farm | 6 | 1,537 | Kept |
+| fb68cdab | 61034, 61042 | Domains and broken links | 28 | 1,923 | Kept |
+| fb68cdab | 61035 | Limits, the last writer lost, lost tiles, a hoard | 4 | 1,074 | Kept |
+| fb68cdab | 61036, 61037, 61038 | Hostile artists under caps; replays; an emulated processor and a lasting hung disk | 39 | 1,982 | Kept |
+| b4660598 | 61039 | An upgrade to fb68cdab | 2 | 90 | Kept |
+| fb68cdab | 61040, 61041 | A narrow network and a long pause; `archive` with drains | 4 | 4,191 | Kept |
+| 642e01e7 | 61043, 61044, 61045 | Limits, amnesia, forgotten workers, power losses | 37 | 3,015 | Kept |
+
+| | What was found | Then |
+|---|---|---|
+| 11 | `ferry live` tried only once to cancel its job | [Fixed](bugs/live-leaves-its-job.md) |
+| 12 | In the logs of 61019, a drained worker went back to draining. No rule sees that | [Fixed](bugs/drained-worker-flips.md) |
+| 13 | By hand, a queue of large frames took the leader past 1 GB | [Fixed](bugs/large-frames-outgrow-the-leader.md), at the second try |
+| 14 | By hand, workers with a very large library missed their heartbeats, on a machine that was short of cores | [Fixed](bugs/large-library-starves-heartbeats.md) |
+| 15 | `OpenFarmUnderSiege` failed once in five runs, during what seemed a stall of the disk. On an open farm garbage makes every attempt suspect, so a worker that is frozen for 1.6 s fails it too | Left, since the same assertion sees a siege break real links |
+| 16 | An upload that is malformed, or names a worker that is down, gets a 500 | Left. `ferry` posts again |
+| N | Packets were also put into connections that never leave a machine: the page of `ferry live`, and it seems etcd's to itself | Only the farm's own ports are attacked |
+| O | QEMU 7.2 enters a signal's handler with a misaligned stack, and the worker crashed there | A preloaded library aligns it |
+| P | With one etcd member gone, `slow-disk` restarted another on a mirror. That is a replaced folder, so it waited for an operator, as the manual says | Left. No trial in CI has both |
+| Q | Pushes took over 150 s while other work had the machine's cores or its disk. That this was the cause is inferred from the times | Later trials like them kept the rule |
+| R | After a second loss, `ferry live` waited for regions whose last copies were on a forgotten worker. That had returned, and over three minutes later, on the slow disk of Q, some were still called lost | The jobs went on with no push. Not looked into further |
+
 ## Planted bugs
 
 One trial each at 9270383, seed 1, 90 s, with the patches of `tests/planted`.
@@ -273,4 +324,4 @@ So one passing trial says little, and CI does not run it; the simulator and the 
 
 ## What it cannot see
 
-What a disk's own cache loses, and an etcd member whose time of day is wrong.
+What a disk's own cache loses.

@@ -23,3 +23,4 @@
 
 **Attempts to break it.** An independent review compared the changes to `local_farm` with the older tests. A node that runs must still be seen to run, so the new way to tell cannot pass idly. `Restart` no longer sees new files
 within a node's folder, but still sees a new node's folder. `HarborDeathTest.APartFitsItsMemoryAtAnySize` is now left out under every sanitizer by `unfit_tests.txt`, and runs in every other build, as before.
+A second review read the changes to `forgotten_records`, `full_disks`, `security`, `local_farm` and `verify`, and found no other assertion weaker.

@@ -26,3 +26,4 @@ tile are estimates from the manual's figure for 1,000 workers, and were not meas
 **Attempts to break it.** An independent review only read the change, for a job that is closed while it is in use and for a refusal of frames up to 4K. It found neither. Another found that the shared budget at first deleted every image that was past its time as soon as a queue took half
 of the jobs' room, as 200 frames of 4K do beside a library of 400 MB. They now go only when the room is needed:
 `coordinator.RetentionTest.AQueueThatFitsTheLeadersMemoryCostsNoOldImage`, which was seen to fail before. By the budget's arithmetic, a frame of more than about 22,000 x 22,000 exits 75 beside a full library until scenes are removed.
+At 642e01e7, an independent run with 1,002 scenes that filled the library, 3,830 finished jobs and a full queue of 4K frames, on eight workers, took the leader to 887 MB. No etcd member passed 250 MB, and its store had 32 MB.
