@@ -6,6 +6,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Open
 
+- [A worker is called drained though its failing disk has the last copy of a cancelled job's tile](drain-leaves-a-cancelled-tile.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [Scenes that take turns on tiny workers waste enough work to miss the simulator's bound on time](rival-scenes-waste-work.md)
 - [Many jobs on a tight farm of tiny workers shed half their work, and show no progress for minutes](tight-farm-sheds-its-work.md)

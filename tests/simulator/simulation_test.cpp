@@ -25,13 +25,13 @@ void expect_promises_kept(Variation variation, uint64_t seeds,
     EXPECT_GT(seen[sighting], 0U) << kSightingNames[static_cast<size_t>(sighting)];
 }
 
-// The run may break the bound whose message has `excuse` in it, by the open `bug`, but no other.
-void expect_only_lateness(const Variation& variation, std::string_view bug,
-                          std::string_view excuse) {
+// The run may break the check whose message has `excuse` in it, by the open `bug`, but no other.
+void expect_only_known_bug(const Variation& variation, std::string_view bug,
+                           std::string_view excuse) {
   const std::string violation = simulate(variation.scenario()).violation;
-  const bool is_late = violation.find(excuse) != std::string::npos;
-  testing::known_bug(bug, !is_late, violation);
-  EXPECT_TRUE(is_late || violation.empty()) << variation.replay_command() << ": " << violation;
+  const bool shows = violation.find(excuse) != std::string::npos;
+  testing::known_bug(bug, !shows, violation);
+  EXPECT_TRUE(shows || violation.empty()) << variation.replay_command() << ": " << violation;
 }
 
 using enum Sighting;
@@ -142,13 +142,18 @@ TEST(Simulation, FinishesLargeOrdersInTimeOnOneSmallWorker) {
 }
 
 TEST(Simulation, WastesTooLittleOnRivalScenesToBeLate) {
-  expect_only_lateness({.seed = 96000242, .rivals = true}, "rival-scenes-waste-work",
-                       " s of work, artist");
+  expect_only_known_bug({.seed = 96000242, .rivals = true}, "rival-scenes-waste-work",
+                        " s of work, artist");
 }
 
 TEST(Simulation, ShowsProgressWithManyJobsOnATightFarm) {
-  expect_only_lateness({.seed = 94001297, .tight = true}, "tight-farm-sheds-its-work",
-                       "after 120 s, artist");
+  expect_only_known_bug({.seed = 94001297, .tight = true}, "tight-farm-sheds-its-work",
+                        "after 120 s, artist");
+}
+
+TEST(Simulation, DrainsNoFailingDiskThatHasTheLastCopyOfACancelledJobsTile) {
+  expect_only_known_bug({.seed = 97003883, .faults = "failing-disk,one-way-cut", .wrangler = true},
+                        "drain-leaves-a-cancelled-tile", "is drained, and tile");
 }
 
 TEST(Simulation, KeepsTheRaysOfATinyWorkerWithinItsBudget) {
