@@ -93,7 +93,8 @@ class BlobStore final : public BlobSource, public BlobSink {
   bool has_untried_blobs() const;
 
   // Offers to discard the first `most` blobs after `after` that are not wanted, in place of any
-  // earlier offer. A blob leaves the offer when it is written again or vouched for. `wanted` must be sorted.
+  // earlier offer. A blob leaves the offer when it is written again or vouched for. `wanted` must
+  // be sorted.
   std::vector<BlobId> offer_spare(const std::vector<BlobId>& wanted, uint64_t offer,
                                   const BlobId& after, size_t most);
   void withdraw_offer();

@@ -12,7 +12,7 @@ class FailingDisk final : public Disk {
   std::set<std::string> unreadable;
   bool refuses_commits = false;
   bool garbles_writes = false;
-  bool garbles_flushes = false;  // What was written reads back well until it leaves the cache.
+  bool garbles_flushes = false;   // What was written reads back well until it leaves the cache.
   bool forgets_removals = false;  // As it may in a power loss.
 
   void flip_bit(const std::string& name, uint64_t offset) {

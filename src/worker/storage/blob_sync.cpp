@@ -158,7 +158,8 @@ void BlobSync::update_report(const std::string& id, Scene& scene) {
   report.set_has_common_blobs(has_all(scene.common));
   report.set_is_listing(!scene.was_read && context_.blobs.has(scene.common[0].id));
   for (size_t i = 0; i < scene.regions.size(); ++i) {
-    if (scene.is_in_doubt || !scene.is_whole[i]) scene.is_whole[i] = has_all(scene.regions[i].blobs);
+    if (scene.is_in_doubt || !scene.is_whole[i])
+      scene.is_whole[i] = has_all(scene.regions[i].blobs);
     if (scene.is_whole[i]) report.add_whole_regions(scene.regions[i].region);
   }
   scene.is_stale = scene.is_in_doubt = satisfied_ = false;

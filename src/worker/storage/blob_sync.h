@@ -25,7 +25,8 @@ class BlobSync {
   void forget_scene(const std::string& scene) { scenes_.erase(scene); }
 
   pb::SceneReport report(const std::string& scene) const;
-  // Returns every blob that the plan wants on this disk, sorted, or nothing while that is not yet known.
+  // Returns every blob that the plan wants on this disk, sorted, or nothing while that is not yet
+  // known.
   std::optional<std::vector<BlobId>> wanted() const;
   // How many blobs it has looked for in the store. A test bounds it.
   uint64_t steps() const { return steps_; }
@@ -41,8 +42,8 @@ class BlobSync {
     bool was_read = false;  // Whether it has tried to read the index, even if in vain.
     std::vector<RegionBlobs> regions;
     std::vector<bool> is_whole;  // For each of those.
-    bool is_stale = true;  // Whether the report may be out of date.
-    bool is_in_doubt = false;  // Whether `is_whole` may be, too.
+    bool is_stale = true;        // Whether the report may be out of date.
+    bool is_in_doubt = false;    // Whether `is_whole` may be, too.
     pb::SceneReport report;
   };
   struct Fetch {
