@@ -26,6 +26,11 @@ Slot slot_of(const PlyProperty& property) {
   return kUnused;
 }
 
+bool is_finer_than_a_float(const PlyProperty& property) {
+  return slot_of(property) <= kZ && size_of(property.type) >= sizeof(float) &&
+         property.type != PlyType::kFloat32;
+}
+
 bool lists_corners(const PlyProperty& property) {
   return property.is_list && (property.name == "vertex_indices" || property.name == "vertex_index");
 }
@@ -58,6 +63,7 @@ class PlyReader {
         header_(read_ply_header(input_)),
         line_(header_.lines + 1),
         mesh_(scratch),
+        scratch_(scratch),
         waiting_(scratch) {}
 
   SourceMesh read() && {
@@ -166,25 +172,34 @@ class PlyReader {
     if (!(has[kX] && has[kY] && has[kZ])) {
       throw BadInput("{}: its vertices lack x, y or z", input_.name());
     }
+    const bool outdoes_floats = std::ranges::any_of(properties, is_finer_than_a_float);
+    SpillArray<Vec3d> exact(scratch_);
     for (row_ = 0; row_ < element_->count; ++row_) {
+      std::array<double, kSlots> given{};
       std::array<float, kSlots> v{};
       for (size_t i = 0; i < slots.size(); ++i) {
         if (slots[i] == kUnused) {
           skip(properties[i]);
           continue;
         }
-        v[slots[i]] = static_cast<float>(next(properties[i].type));
+        given[slots[i]] = next(properties[i].type);
+        v[slots[i]] = static_cast<float>(given[slots[i]]);
         require_its_end();
         const bool is_normal = slots[i] == kNormalX || slots[i] == kNormalY || slots[i] == kNormalZ;
         if (!is_normal && !std::isfinite(v[slots[i]]))
           fail(properties[i].name + " is not a finite number");
       }
-      mesh_.positions.push_back({v[kX], v[kY], v[kZ]});
+      if (outdoes_floats) {
+        exact.push_back({given[kX], given[kY], given[kZ]});
+      } else {
+        mesh_.positions.push_back({v[kX], v[kY], v[kZ]});
+      }
       if (has[kNormalX] && has[kNormalY] && has[kNormalZ]) {
         mesh_.normals.push_back({v[kNormalX], v[kNormalY], v[kNormalZ]});
       }
       if (has[kU] && has[kV]) mesh_.uvs.push_back({v[kU], v[kV]});
     }
+    if (outdoes_floats) mesh_.set_positions(exact);
   }
 
   void read_faces() {
@@ -255,6 +270,7 @@ class PlyReader {
   uint32_t row_ = 0;
   bool has_open_end_ = false;  // Whether the text ended with the last digit of the last number.
   SourceMesh mesh_;
+  const std::filesystem::path& scratch_;
   // From the first polygon on, each face's number of corners and then those. They are cut when the
   // vertices have been read, many at a time, since those may be on disk.
   SpillArray<uint32_t> waiting_;

@@ -53,7 +53,42 @@ std::vector<uint32_t> renumber(std::vector<IndexedTriangle>& triangles) {
   return compact ? renumber_by_table(triangles, lowest, highest) : renumber_by_sorting(triangles);
 }
 
+// It goes by the bulk of a sample, so that a few strays, such as a scan's points at zero, do not
+// count.
+Vec3d choose_origin(const SpillArray<Vec3d>& positions) {
+  constexpr uint64_t kSamples = 256;
+  constexpr size_t kSamplesToAStray = 32;
+  constexpr double kFarInSizes = 4;
+  std::vector<Vec3d> sample;
+  const uint64_t count = min(kSamples, positions.size());
+  for (uint64_t i = 0; i < count; ++i) sample.push_back(positions.at(i * positions.size() / count));
+  if (sample.empty()) return {};
+  const size_t strays = sample.size() / kSamplesToAStray;
+  Vec3d midst;
+  double size = 0;
+  for (double Vec3d::*axis : {&Vec3d::x, &Vec3d::y, &Vec3d::z}) {
+    std::ranges::sort(sample, {}, axis);
+    midst.*axis = sample[sample.size() / 2].*axis;
+    size = max(size, sample[sample.size() - 1 - strays].*axis - sample[strays].*axis);
+  }
+  return max_component(abs(midst)) > kFarInSizes * size ? midst : Vec3d{};
+}
+
 }  // namespace
+
+void SourceMesh::set_positions(const SpillArray<Vec3d>& exact) {
+  constexpr uint64_t kBatch = 4096;
+  FERRY_ASSERT(positions.empty());
+  origin = choose_origin(exact);
+  for (uint64_t first = 0; first < exact.size(); first += kBatch) {
+    for (const Vec3d position : exact.read(first, min(kBatch, exact.size() - first)))
+      positions.push_back(to_float(position - origin));
+  }
+}
+
+Transform SourceMesh::placing(const Transform& to_world) const {
+  return origin == Vec3d{} ? to_world : to_world * Transform::translate(origin);
+}
 
 Mesh SourceMesh::run(size_t index) const {
   FERRY_ASSERT(index < run_count() && triangles.size() <= UINT32_MAX);

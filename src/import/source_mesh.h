@@ -22,7 +22,12 @@ struct SourceMesh {
   Mesh run(size_t index) const;
   // It must have normals and uvs if, and only if, the earlier ones had.
   void append(const Mesh& run);
+  // Keeps them as floats about zero, or about a point in their midst if they lie far from zero.
+  void set_positions(const SpillArray<Vec3d>& exact);
+  // Returns what places the runs, given what places the mesh.
+  Transform placing(const Transform& to_world) const;
 
+  Vec3d origin;  // That of `positions`.
   SpillArray<Vec3f> positions;
   SpillArray<Vec3f> normals;              // One for each position, or none.
   SpillArray<Vec2f> uvs;                  // Likewise.

@@ -26,6 +26,65 @@ class PbrtPly : public PbrtTest {
   }
 };
 
+class PbrtPlyOnAMap : public PbrtTest {
+ protected:
+  static constexpr std::string_view kShape = R"(Shape "plymesh" "string filename" "a.ply" )";
+
+  // Its one face has the first three of these as corners.
+  void write_ply(const std::vector<Vec3d>& vertices, std::string_view type = "double") {
+    std::string text = fmt::format(
+        "ply\nformat ascii 1.0\nelement vertex {0}\nproperty {1} x\nproperty {1} y\n"
+        "property {1} z\nproperty float u\nproperty float v\n"
+        "element face 1\nproperty list uchar int vertex_indices\nend_header\n",
+        vertices.size(), type);
+    for (const Vec3d p : vertices) text += fmt::format("{} {} {} 0 0\n", p.x, p.y, p.z);
+    write("a.ply", text + "3 0 1 2\n");
+  }
+
+  std::vector<Vec3d> points = {
+      {500000.01, 4000000.01, 7}, {500000.03, 4000000.01, 7}, {500000.01, 4000000.04, 7}};
+};
+
+TEST_F(PbrtPlyOnAMap, DoublesKeepTheirDetail) {
+  write_ply(points);
+  load_world(fmt::format("Scale 2 1 1 {}", kShape));
+  for (int i = 0; i < 3; ++i)
+    EXPECT_THAT(only_mesh().corner(0, i), is_at(2 * points[i].x, points[i].y, 7));
+}
+
+TEST_F(PbrtPlyOnAMap, SoDoLargeIntegers) {
+  write_ply({{1, 400000001, 0}, {2, 400000001, 0}, {1, 400000002, 0}}, "int");
+  load_world(std::string(kShape));
+  EXPECT_THAT(only_mesh().corner(0, 2), is_at(1, 400000002, 0));
+}
+
+TEST_F(PbrtPlyOnAMap, SoDoLightsAndDisplacedMeshes) {
+  write_ply(points);
+  load_world(fmt::format(R"(AreaLightSource "diffuse" {})", kShape));
+  EXPECT_THAT(std::get<MeshShape>(light<AreaLight>().shape).positions.at(2),
+              is_at(500000.01, 4000000.04, 7));
+  load_world(fmt::format(R"(Texture "lift" "float" "constant" "float value" 0.5
+                            {} "texture displacement" "lift")",
+                         kShape));
+  std::vector<Vec3d> corners;
+  for (int i = 0; i < 3; ++i) corners.push_back(only_mesh().corner(0, i));
+  EXPECT_THAT(corners, ::testing::Contains(is_at(500000.01, 4000000.04, 7.5)));
+}
+
+TEST_F(PbrtPlyOnAMap, AStrayPointDoesNotDecideWhereTheDetailIs) {
+  points.resize(100, points[0]);
+  points[50] = {};
+  write_ply(points);
+  load_world(std::string(kShape));
+  EXPECT_THAT(only_mesh().corner(0, 2), is_at(500000.01, 4000000.04, 7));
+
+  points.assign(100, {0.01, 0.02, 0});
+  points[0] = {500000, 4000000, 0};
+  write_ply(points);
+  load_world(std::string(kShape));
+  EXPECT_THAT(only_mesh().corner(0, 2), is_at(0.01, 0.02, 0));
+}
+
 TEST_F(PbrtPly, ATextFileThatMayBeCutWithinItsLastIndexIsRefused) {
   const std::string header = fmt::format("{}{}", kVertices, kFaces);
   EXPECT_THAT(error_of_ply(header, positions() + "3 4 5 1"),
