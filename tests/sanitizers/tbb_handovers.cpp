@@ -6,6 +6,8 @@
 #include <sanitizer/tsan_interface.h>
 #include <tbb/task_group.h>
 
+#include <new>
+
 namespace {
 
 using tbb::task_group_context;
@@ -13,6 +15,8 @@ using tbb::detail::d1::execution_data;
 using tbb::detail::d1::small_object_pool;
 using tbb::detail::d1::task;
 using tbb::detail::d1::wait_context;
+
+constexpr std::align_val_t kCacheLines{tbb::detail::max_nfs_size};
 
 // Takes a task to whichever thread will run it.
 class Escort final : public task {
@@ -89,4 +93,13 @@ WRAP("8allocateERPNS0_2d117small_object_poolEmRKNS2_14execution_dataE", void*, a
 WRAP("10deallocateERNS0_2d117small_object_poolEPvmRKNS2_14execution_dataE", void, deallocate,
      small_object_pool& pool, void* block, size_t bytes, const execution_data& data) {
   real_deallocate(pool, given_up(block), bytes, data);
+}
+
+// The library's containers reuse their blocks between threads, so they get the watched heap.
+WRAP("22cache_aligned_allocateEm", void*, allocate_aligned, size_t bytes) {
+  return operator new(bytes, kCacheLines);
+}
+
+WRAP("24cache_aligned_deallocateEPv", void, deallocate_aligned, void* block) {
+  operator delete(block, kCacheLines);
 }
