@@ -12,6 +12,9 @@ struct BvhOptions {
   uint32_t leaf_items = kMaxLeafItems;
   // How many boxes `Bvh::cover` may have.
   uint32_t cover_boxes = 0;
+  // For the map, kUneven made the harbor 1.03 to 1.07 times as fast, and did nothing for the
+  // kitchen. It is off because it tries four times as many planes. Choose it for boxes like a
+  // map's. See journal/many-rays-at-once.md.
   Heuristic heuristic = Heuristic::kPlain;
 };
 

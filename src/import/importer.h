@@ -42,6 +42,9 @@ struct ImportOptions {
   std::string camera;                 // A prim's path.
   std::string animation;              // The name of the only one of a glTF file's that plays.
   double frames_per_second = 24;      // For glTF, whose times are seconds.
+  // This lets a stage render without its volumes, NURBS and the like. It is off because the image
+  // would lack geometry and still exit 0. Turn it on once the errors have named only prims that the
+  // shot can do without. There is no measured gain. See journal/bugs/usd-geometry-left-out.md.
   bool leave_out_unreadable = false;  // A prim that cannot be drawn is then no error.
 };
 

@@ -7,8 +7,15 @@
 namespace ferry {
 
 struct ReferenceOptions {
-  uint64_t memory = 0;   // For the frame, the image, and the regions and pages that are paged in.
+  uint64_t memory = 0;  // For the frame, the image, and the regions and pages that are paged in.
+  // This keeps the disk out of the time of tracing, and is for benchmarks (bench/README.md). It is
+  // off because it also reads regions that no ray visits. No gain was measured, and it has no
+  // journal entry.
   bool preload = false;  // Read all the geometry before the clock starts, if it fits.
+  // The merged tree made one process 1.45 to 2.14 times as fast on whole frames, and 1.16 on a
+  // draft. It is off here because it takes memory and time to build; no gain was measured for the
+  // few crops of `ferry verify`. Turn it on for whole frames, as `ferry render` does. See
+  // journal/merged-tree.md.
   Merging merging = Merging::kOff;
 };
 

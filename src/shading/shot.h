@@ -37,6 +37,9 @@ struct CameraSettings {
   double focus_distance = 1;
   double orthographic_height = 0;  // Above zero, rays are parallel and this is the view's height.
   double exposure = 1;             // Multiplies all light.
+  // Motion blurs the frame as an open shutter does, and there is none unless the shot has a
+  // `shutter`, since a still should be sharp. Give one to a moving camera. Neither gain nor cost
+  // was measured. See journal/fog.md.
   CameraMotion motion;
   // The camera sees only what is between two planes, this far along the view. Zero is for none.
   double near_clip = 0;
@@ -115,6 +118,8 @@ struct AreaLight {
   std::variant<SphereShape, DiskShape, RectangleShape, MeshShape> shape;
   Rgb radiance;
   Rgb reflectance;  // It also reflects this much, diffusely.
+  // This lights both sides with one shape. It is off because most lamps face one way, and is for a
+  // sign or a shade that glows on both. It has no measured gain, and no journal entry.
   bool two_sided = false;
 };
 
@@ -130,7 +135,10 @@ struct Light {
   std::optional<float> temperature;  // In kelvin. It is tinted as a black body that hot glows.
   bool visible_to_camera = true;
   bool casts_shadows = true;  // If not, nothing blocks its light, and its shape blocks no other's.
-  bool visible_in_reflections = true;         // If not, only diffuse lobes scatter its light.
+  bool visible_in_reflections = true;  // If not, only diffuse lobes scatter its light.
+  // Linking confines a light or its shadows to some objects with no new bake, a gain that was not
+  // measured. It is off because it is not physical, and each list of receivers needs a light tree.
+  // Use it to light one object apart from the rest. See journal/linking.md.
   std::optional<ObjectPatterns> illuminates;  // Every object, if it is not given.
   std::optional<ObjectPatterns> shadowed_by;
 };
@@ -175,6 +183,10 @@ struct MaterialOverride {
 };
 
 struct FogSettings {
+  // Fog gives a shot haze and halos, a gain that was not measured. It is off because it changes the
+  // picture and costs a second shadow ray at each bounce: the street in mist cast 1.6 times the
+  // rays, and took twice the CPU time in one run. Give it a density where the air should show. See
+  // journal/fog.md.
   double density = 0;        // The chance of meeting it in each unit of length. Zero is no fog.
   Rgb color = Rgb::gray(1);  // The share of that light which it scatters. It absorbs the rest.
   float anisotropy = 0;      // Above zero it scatters light onward, and below zero back.
@@ -198,12 +210,21 @@ struct PixelRect {
 };
 
 struct Aovs {
+  // Each layer is off because it takes room in every pixel, and has no measured gain. Ask for those
+  // that a compositor needs, and for these two if the image will be denoised later
+  // (journal/fireflies.md). Position is in journal/passes.md, and depth has no entry.
   bool albedo = false;
   bool normal = false;
   bool depth = false;
+  // These two let a compositor balance lights and pick out objects with no new render, which was
+  // not measured. They are off because every pixel then keeps more sums, or counts for 16 objects.
+  // Turn them on for a frame that will be composited. See journal/layers.md.
   bool light_groups = false;
   bool cryptomatte = false;
   bool position = false;
+  // The three passes add up to the beauty exactly, so that each can be graded alone. That gain was
+  // not measured. They are off because they cost sums, and up to six bytes a ray on the wire. Turn
+  // them on for a frame that will be composited. See journal/passes.md.
   bool diffuse = false;
   bool specular = false;
   bool emission = false;
@@ -233,6 +254,11 @@ struct Shot {
   uint32_t samples = 64;
   uint32_t bounces = 8;  // As pbrt's maxdepth: 0 shows what emits, 1 adds direct light.
   uint64_t seed = 0;
+  // These two remove fireflies, and are off because they bias the image. With both, the whole
+  // waterfront had no specks, against 9,054 in a million pixels, and lost 4.6% of its light. A
+  // clamp of 10 alone lost 4.2%. That was with an earlier clamp, and what each gains alone was not
+  // measured. Turn them on if indirect light still speckles at the final count of samples. See
+  // journal/fireflies.md.
   double clamp = 0;         // The most that one sample's indirect light may add. Zero is no limit.
   bool regularize = false;  // Surfaces are rougher to a path that has been diffused.
   std::optional<PixelRect> crop;
@@ -240,9 +266,22 @@ struct Shot {
   std::vector<MaterialOverride> materials;
   std::vector<GroupSetting> groups;
   std::vector<ObjectSetting> objects;
+  // Overscan gives a compositor pixels beyond the frame, and is off because they must be traced
+  // too. Ask for it if the image will be moved, blurred or distorted. Neither gain nor cost was
+  // measured. See journal/passes.md.
   Overscan overscan{};
+  // This leaves the sky out of the colours, and is off because a finished picture should show it.
+  // Turn it on to lay the image over another background. There is no measured gain.
+  // journal/passes.md records the need.
   bool transparent_sky = false;
+  // Halves make the file and its transfer smaller, by how much was not measured. They are off
+  // because they round, and end at 65,504. Turn them on where size matters more than that. See
+  // journal/passes.md.
   bool half_floats = false;
+  // ACEScg traces light in the space in which studios composite, which converting the image does
+  // not equal: one box's red is 1.22, against 0.89. It is off because scenes are in Rec. 709, and
+  // it costs a few multiplications a hit. Choose it for a show that works in ACEScg. See
+  // journal/colour-spaces.md.
   ColorSpace color_space = ColorSpace::kRec709;
   bool convert_colors = true;  // If not, the scene's and the shot's are in `color_space` already.
 

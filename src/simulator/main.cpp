@@ -18,6 +18,8 @@ struct Options {
   Variation first;
   uint64_t seeds = 1;
   uint32_t jobs = 1;
+  // This shows how a seed came to fail, and is off because it prints every node's log. Turn it on
+  // to replay one seed. It has no measured gain, and no journal entry of its own.
   bool verbose = false;
 };
 

@@ -96,12 +96,24 @@ struct Variation {
   uint32_t workers = 0;  // Zero, or empty, leaves the seed's own.
   std::string faults;
   uint64_t memory = 0;
+  // Each of these adds a workload, to reach code that a plain seed does not. They are off because
+  // each changes the scenario that a seed stands for. Turn one on after a change to what it
+  // exercises. The janitor is for collection: its first run failed 106 of 150 seeds
+  // (journal/collecting-blobs.md).
   bool janitor = false;
+  // For changes to jobs, and drains: it first failed 5 of 500 seeds
+  // (journal/joining-and-draining.md).
   bool wrangler = false;
+  // For bakes on the farm (journal/baking-on-the-farm.md). What it catches was not measured.
   bool bakes = false;
+  // For artists' shares. It found journal/bugs/flood-gets-too-much.md, and no rate was measured.
   bool flood = false;
+  // For flow control: it showed a stall in 4 of 60 seeds (journal/flow-control.md).
   bool tight = false;
+  // For full disks: all of 12 seeds catch one planted bug, and 5 another
+  // (journal/shots-on-disk.md).
   bool hoarder = false;
+  // For scenes' turns. It found journal/bugs/rival-scenes-waste-work.md, and no rate was measured.
   bool rivals = false;
 };
 

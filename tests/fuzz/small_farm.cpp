@@ -26,6 +26,8 @@ simulator::Scenario calm_scenario() {
 
 }  // namespace
 
+// FERRY_VERBOSE prints the farm's logs, which would drown a fuzzer's own. Set it to replay one
+// input. It has no measured gain, and no journal entry.
 SmallFarm::SmallFarm(simulator::Network::Meddler meddler)
     : scenario_(calm_scenario()),
       timeline_(1, std::getenv("FERRY_VERBOSE") != nullptr),

@@ -20,6 +20,9 @@ def add_load_options(parser):
     parser.add_argument("--seconds", type=float, default=60, help="of load, with faults")
     parser.add_argument("--artists", type=int, default=4)
     parser.add_argument("--burst", type=int, default=16, help="jobs to submit at once, at times")
+    # --drains, --gateways, --names, --clients and --grove each add a kind of load, and so check
+    # more of the promises. They are off to keep a plain run small. Turn one on after a change to
+    # what it uses. What each alone catches was not measured (journal/history-checker.md).
     parser.add_argument("--drains", action="store_true", help="drain and forget workers too")
     parser.add_argument(
         "--limits",

@@ -66,6 +66,11 @@ def parse_options():
     parser.add_argument("--once", action="store_true", help="each fault once, ignoring --seconds")
     parser.add_argument("--lasting", help="a last fault, which stays until every job is done")
     parser.add_argument("--overlap", type=float, default=0.3, help="the chance of a second fault")
+    # The next five widen a trial, and what each alone catches was not measured
+    # (journal/history-checker.md). --second-loss is off because the farm may then rightly lose
+    # data, and is for checking that it says so. --secure, --caps, --volumes and --clocks are off
+    # because each needs more setting up. Turn them on after a change to links, to memory, to what
+    # is synced, and to timers.
     parser.add_argument("--second-loss", action="store_true", help="destroy last copies too")
     parser.add_argument("--secure", action="store_true", help="with a key, TLS and tokens")
     parser.add_argument("--caps", action="store_true", help="put each worker in a memory cgroup")

@@ -15,6 +15,8 @@ struct DoctorCommand {
   std::vector<std::string> subjects;
   std::string config = "/etc/ferry/ferry.toml";
   FarmOption farm;
+  // This makes a warning exit 1, and is off because a farm with warnings still works. Turn it on in
+  // a script that should hear of them. It has no measured gain, and no journal entry.
   bool strict = false;
 };
 

@@ -20,7 +20,14 @@ struct EtcdCommand {
   std::string program;
   std::optional<Secrets> secrets;
   uint32_t grace = 15;
+  // This lets empty disks found a farm. It is off because three empty disks may be volumes that
+  // failed to mount. Give it once for each member of a new farm. There is no gain to measure. See
+  // journal/etcd-members.md.
   bool init = false;
+  // This lets a rebooted member go on without one that is gone for good. It is off because an old
+  // disk that votes can lose acknowledged writes. Give it only if this disk is surely no backup or
+  // snapshot. Its gain was not measured. See journal/etcd-members.md and
+  // journal/bugs/wrong-vouch-forgets-jobs.md.
   bool vouch = false;
   std::vector<std::string> warden_of;
   LogStyle log;

@@ -26,6 +26,9 @@ struct InfoOptions {
   std::string scene;
   ImportOptions import;
   bool json = false;
+  // This finds damaged blobs before a render meets them, and is off because it reads the whole
+  // scene. Turn it on after a copy, or if a disk is in doubt. Nothing was measured, and it has no
+  // journal entry.
   bool verify = false;
   ThreadsOption threads;
 };

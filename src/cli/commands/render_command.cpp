@@ -38,6 +38,9 @@ struct RenderOptions {
   ThreadsOption threads;
   uint64_t memory = 0;
   bool preload = false;
+  // This saves the merged tree's memory, and is off because tracing is then slower: see
+  // ReferenceOptions::merging. Turn it on to measure the tree, or to rule it out as the cause of a
+  // fault. The figures are in journal/merged-tree.md.
   bool no_merged_tree = false;
 };
 

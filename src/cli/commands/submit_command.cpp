@@ -25,6 +25,10 @@ struct SubmitOptions {
   ShotOptions shot;
   FramesOption frames;
   OrderOptions order;
+  // This frees the farm from a try that the artist has given up. It is off because it cancels an
+  // accepted job. Turn it on when trying one shot again and again. Its gain was not measured.
+  // journal/live-lighting.md uses the mechanism, and journal/bugs/supersede-cancels-other-shot.md
+  // says which job it takes.
   bool supersede = false;
 };
 

@@ -23,6 +23,10 @@ struct WorkerCommand {
   NodeOptions node{.listen = {"127.0.0.1", 7410}};
   std::string data_dir;
   std::vector<std::string> coordinators;
+  // `cgroup` keeps the worker's cap equal to the one that the kernel enforces, so that the two
+  // cannot be set apart by mistake. It is not the default because a worker may have no such limit.
+  // Choose it under systemd, Slurm or a container. Its gain was not measured. See
+  // journal/deployment.md.
   std::optional<uint64_t> memory = 512 * kMegabyte;  // If empty, the cgroup's limit is used.
   ThreadsOption threads;
   std::string domain = own_host_name();

@@ -33,7 +33,14 @@ class FinishingOptions {
   // Nothing if no transform was asked for.
   std::optional<OcioTransform> transform_for(const std::string& path) const;
 
+  // With this, 16 samples had less error than 128 without in four views of six: 44 against 206 in
+  // the kitchen, but 41 against 14 in `aerial`. It is off because it blurs fine detail, is not
+  // exact, and needs an optional wheel. Turn it on for drafts, most of all indoors and at night.
+  // See journal/fireflies.md.
   bool denoise_ = false;
+  // These show or convert an image as a studio's config does, a gain that was not measured. They
+  // are off, even if OCIO is set, so that a plain PNG needs no optional wheel. Give them to judge a
+  // frame through a show's view, or to deliver it in another space. See journal/colour-spaces.md.
   OcioChoice ocio_;
 };
 

@@ -13,6 +13,10 @@ struct ReaderPlace {
   static constexpr uint32_t kMostReaders = 256;
 
   uint32_t index = 0;
+  // Several readers share the reading of a source: 16 pushed 100 GB at 804 MB/s, and one pushed 6.7
+  // GB at 166 MB/s, in one run each. There is one by default because the user must start each,
+  // where it can see the files. Give --reader if a source is large and has many files. See
+  // journal/many-readers.md.
   uint32_t count = 1;
 };
 
