@@ -4,6 +4,8 @@
 
 **How it showed.** After a push was killed half-way, a drain waited for its blobs, and would have done so for a day.
 
+**Found by.** The independent review of 50a9a74 that covered the promises.
+
 **Cause.** Such a scene is never repaired, yet its blobs counted as needed.
 
 **Fix.** While a worker is leaving, such a scene is repaired like any other, as far as it has come. So the drain ends when two others have what the worker had.

@@ -5,6 +5,8 @@
 **How it showed.** Six of eight workers came up 8 s after the others, and two of three images expired on a farm that was a fifth
 full.
 
+**Found by.** The independent review of 50a9a74 that covered the coordinator.
+
 **Cause.** `Retention` measured the farm by the workers that were up just then. A disk that could not be measured also counted as
 full.
 

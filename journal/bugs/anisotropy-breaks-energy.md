@@ -4,6 +4,8 @@
 
 **How it showed.** White plastic gave back 109% of the light, and a clear slab 43%.
 
+**Found by.** The independent review of 50a9a74 that covered the renderer.
+
 **Cause.** Their albedos were guessed from isotropic tables.
 
 **Fix.** They are integrated at each hit, over a fixed lattice of facets. So is that of rough glass with an index within 0.1 of one, which was

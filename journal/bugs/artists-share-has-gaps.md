@@ -6,6 +6,8 @@
 upload stray blobs under one leader after another. They could send a bake's source without end. Or they could push a scene, push a second that shared its
 blobs, and remove the first.
 
+**Found by.** An independent reviewer, in an attempt to break [another fix](one-artist-takes-all.md).
+
 **Cause.** Nothing durable said whose a blob was. A leader counted strays only in its memory, and never heard of a bake's chunks. A scene was charged once,
 for the blobs that were new when it came.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** A surface that glowed at 1e18 made `ferry render` exit with 2, and `ferry submit` with 1. A queue that retries failures would try it again.
 
+**Found by.** An independent reviewer, in an attempt to break [another fix](film-cuts-baked-emitters.md).
+
 **Cause.** A job's failure had a reason, but did not say whose fault it was.
 
 **Fix.** A worker marks a failure as `bad_input` if the shot cannot be built, or if tracing refuses it. The job's record keeps that. The commands that wait for the job

@@ -4,6 +4,8 @@
 
 **How it showed.** An artist stored summaries until disks with 48 MB to spare had none. Every push was then refused, an operator's too, and nothing ever freed the room.
 
+**Found by.** An independent reviewer, in an attempt to break [another fix](artists-share-has-gaps.md).
+
 **Cause.** A worker's caches of summaries and of receipts had fixed bounds of 256 MB each. They were in no share, knew nothing of the room that was promised to a push, and gave none back.
 
 **Fix.** Each takes at most a sixteenth of what its disk can spare, counted in whole blocks, and a worker shrinks them every second as the disk fills. So they keep at most 1 MB each from anything that was accepted.

@@ -5,6 +5,8 @@
 **How it showed.** After an upgrade that changed the format of skies, `generate` gave the old version's scene, however
 often it was run.
 
+**Found by.** The independent review of 50a9a74 that covered the operator's tools.
+
 **Cause.** Receipts were keyed by the probe, which saw neither every format nor every path of the baker.
 
 **Fix.** Receipts are keyed by the program's build id as well. Every format's tag is in `base/formats.h`, and the probe

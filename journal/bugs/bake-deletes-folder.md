@@ -4,6 +4,8 @@
 
 **How it showed.** A folder held a shot file named scene.json, and blobs/metaballs.ply. `bake -o` and `generate -o` exited 0 and destroyed both.
 
+**Found by.** The independent review of 50a9a74 that covered the clients.
+
 **Cause.** Any file named scene.json was taken for a manifest, and nothing looked into blobs/.
 
 **Fix.** A folder is replaced only if its manifest names a format of Ferry's, and every file under blobs/ is named by an id.

@@ -5,6 +5,8 @@
 **How it showed.** C5 of the ledger. A source with millions of materials or prototypes was refused only after all had been read, far past `--memory`.
 A large JSON got a warning, and was then parsed.
 
+**Found by.** The independent reviewers of 50a9a74, who listed it in their ledger of what Ferry's own records admit.
+
 **Cause.** The tables were counted when the survey was sealed.
 
 **Fix.** The survey counts them at every mesh, and the JSON is measured before it is parsed. A whole prototype was already built within the budget, or

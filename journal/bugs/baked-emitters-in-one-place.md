@@ -6,6 +6,8 @@
 plane gave between once and twice the light of one. So did a shot's light that lay in a glowing mesh. An emitter that lay in a plain surface, or
 back to back with another, lost light too.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** Light sampling reaches both, but a bounced ray was shaded only at its nearest triangle.
 
 **Fix.** Wherever a path lands, it asks the light tree for the rows of the light table that lie there, and takes their light too, each with its own

@@ -4,6 +4,8 @@
 
 **How it showed.** Beside the sun and the sky, they vanished.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** It is Blender's fault. Exports from 4.5 in metres and in centimetres differ by a scale of 100 at the root, and have the same `intensity`.
 With `normalize`, USD divides that by the area in the stage's units.
 

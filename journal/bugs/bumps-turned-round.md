@@ -4,6 +4,8 @@
 
 **How it showed.** A slope that faced away from the sun was 0.00 from 38 degrees up, and 0.92 from 35.
 
+**Found by.** The independent review of 50a9a74 that covered the operator's tools.
+
 **Cause.** Such a slope's normal was turned half way round, to stand for the slopes that would have hidden it.
 
 **Fix.** Diffuse reflection keeps the bump's own normal, from whichever side it is seen.

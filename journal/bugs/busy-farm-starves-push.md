@@ -4,6 +4,8 @@
 
 **How it showed.** A push of 0.6 s had not ended after 90 s beside a frame, even with `--patience 5`.
 
+**Found by.** The independent review of 50a9a74 that covered the clients.
+
 **Cause.** A task could not take memory from a busy scene's replicas, which fill all that is spare. It then waited in silence, and
 so did every task behind it. Chunks and summaries also each counted against the whole budget for sending.
 

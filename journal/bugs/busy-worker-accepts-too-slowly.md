@@ -5,6 +5,8 @@
 **How it showed.** On 250 workers that were short of cores, hundreds of links to the two busiest workers broke. The leader said that those workers and their peers could not reach
 each other, and took them out again and again. Nothing was recorded.
 
+**Found by.** Runs of the stand-in, on hundreds of real workers.
+
 **Cause.** A node accepted one connection in each turn of its loop, and a turn of a busy worker on a shared core took about a second. A link that waited to be accepted
 filled its small buffer, stalled, and was dialled again, at the end of the same queue. So were the pings that should have cleared the worker.
 

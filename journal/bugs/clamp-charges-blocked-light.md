@@ -4,6 +4,8 @@
 
 **How it showed.** A sealed room that a clamp of 10 did not touch kept 0.64 of its light once a sun was put outside.
 
+**Found by.** The independent review of 50a9a74 that covered the renderer.
+
 **Cause.** The clamp was a budget for the whole path, and a shadow ray was charged to it even if it was then blocked.
 
 **Fix.** Each contribution is clamped by itself, and a path carries no budget. A bound on the whole sample cannot be kept without this bias

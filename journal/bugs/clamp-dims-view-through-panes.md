@@ -5,6 +5,8 @@
 **How it showed.** Through two panes a lamp of 85.9 was 2.7 with a clamp of 3, and black at one bounce. Light through 255 panes was dropped.
 Furnaces with deep stacks of sheets were 3 to 24% low.
 
+**Found by.** The independent review of 50a9a74 that covered the renderer.
+
 **Cause.** A crossing counted as no scattering only for a path that competed with light sampling, and only until it next scattered. Each
 crossing used a bounce, and the count had eight bits. So the furnaces were cut short: the loss was real, and was the shot's limit on
 bounces, spent on crossings.

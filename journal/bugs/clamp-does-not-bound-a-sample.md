@@ -5,6 +5,8 @@
 **How it showed.** `clamp` was promised to be the most that one sample's indirect light may add. In a glowing box with 7 bounces and a clamp
 of 0.1, a sample added up to 1.2. And a lamp behind a dark pane was clamped before the pane had dimmed it, so samples far under the limit lost half of their light.
 
+**Found by.** An independent reviewer, in an attempt to break [another fix](clamp-charges-blocked-light.md).
+
 **Cause.** [The fix of a worse bug](clamp-charges-blocked-light.md) clamped each contribution by itself, when its ray was made.
 
 **Fix.** Indirect light is marked with its sample, and summed by sample in integers, at the home or in the reference loop. When a piece is

@@ -4,6 +4,8 @@
 
 **How it showed.** A camera that looked through a wall by its near plane gave a frame that was all wall.
 
+**Found by.** The independent review of 50a9a74 that covered the importers.
+
 **Cause.** A shot had no such planes.
 
 **Fix.** A shot's camera has `near_clip` and `far_clip`, which USD and glTF cameras set. A camera ray starts at the near plane, and a hit beyond the

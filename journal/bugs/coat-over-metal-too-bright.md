@@ -4,6 +4,8 @@
 
 **How it showed.** Against a real layer of glass over the same metal, a coat gave 1.20 to 1.69 for a low viewer.
 
+**Found by.** The independent review of 50a9a74 that covered the renderer.
+
 **Cause.** The metal's Fresnel term was taken at the outer angle, and the light that the coat keeps in was a rough fit.
 
 **Fix.** The metal is lit at the refracted angle. The chances that its light gets out, at the first try and at later ones, come from a table

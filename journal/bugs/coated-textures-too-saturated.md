@@ -4,6 +4,8 @@
 
 **How it showed.** W12 of the ledger. An orange texture under a coat was redder than the same colour as a constant, which agrees with pbrt.
 
+**Found by.** The independent reviewers of 50a9a74, who listed it in their ledger of what Ferry's own records admit.
+
 **Cause.** The fit of a spectrum was made only for constants.
 
 **Fix.** A texture's texels are interpolated among the fits of 17 x 17 x 17 colours. The kitchen's blocks then differ from pbrt's by 0.0140 on

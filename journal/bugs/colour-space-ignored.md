@@ -4,6 +4,8 @@
 
 **How it showed.** A `displayColor` or a light's colour in sRGB, and a dome's image in ACEScg, were taken as linear Rec. 709.
 
+**Found by.** The independent review of 50a9a74 that covered the importers.
+
 **Cause.** Only a shader's inputs asked for their space.
 
 **Fix.** Every colour asks `space_of`, which also follows `ColorSpaceAPI`. A dome's image is converted as it is stored.

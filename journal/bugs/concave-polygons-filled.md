@@ -5,6 +5,8 @@
 **How it showed.** A concave quad in a PLY file, any concave face of one that lists its faces first, and a USD face of over 4,096 points became fans.
 A PLY file with faces that its header did not count lost them.
 
+**Found by.** The independent review of 50a9a74 that covered the importers.
+
 **Cause.** Each was a short cut around `triangulate_polygon`.
 
 **Fix.** Every face goes through it. The PLY reader cuts its polygons in batches, once it has the vertices. A large face becomes a fan only if that is

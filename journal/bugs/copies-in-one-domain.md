@@ -5,6 +5,8 @@
 **How it showed.** With one of two racks off, a push and a submit succeeded with no warning. The scene then went with the other
 rack's disks.
 
+**Found by.** The independent reviews of 50a9a74 that covered the coordinator and the promises.
+
 **Cause.** `Membership` took the farm to have one domain whenever only one could write.
 
 **Fix.** A farm that knows two domains refuses new scenes and jobs until two can write, as it does for workers. What it has

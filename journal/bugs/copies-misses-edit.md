@@ -5,6 +5,8 @@
 **How it showed.** A texture was replaced by another of the same size and modification time. A push with `--copies` exited 0 with
 the old scene.
 
+**Found by.** The independent review of 50a9a74 that covered the clients.
+
 **Cause.** With that option a summary was stored for good under the path, the size and the modification time alone.
 
 **Fix.** A summary is always stored under the exact stamp of the file that was read. The weaker stamp only lets readers meet and

@@ -4,6 +4,8 @@
 
 **How it showed.** With every worker running, a tile that had shown 36 samples showed none, a tenth of a second after the records were taken back.
 
+**Found by.** The simulator, in a sweep of new seeds.
+
 **Cause.** A new leader answers as soon as every worker that it knows has reported. The restored etcd did not know the newest worker.
 
 **Fix.** While etcd is known to have gone back in time, a new leader waits the whole 3 s for reports.

@@ -5,6 +5,8 @@
 **How it showed.** A file of 8,192 by 8,192 whose data window was one texel, as an autocrop leaves an empty tile, was refused. It was caused by [the
 fix of cropped files](cropped-exr-stretched.md).
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** A file must have a byte for every 16,384 texels, and that counted the display window.
 
 **Fix.** Only the texels that the file has data for are counted.

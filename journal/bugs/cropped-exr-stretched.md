@@ -4,6 +4,8 @@
 
 **How it showed.** An image whose data window was the middle of its display window was enlarged to cover the surface.
 
+**Found by.** The independent review of 50a9a74 that covered the importers.
+
 **Cause.** The decoder used only the data window.
 
 **Fix.** The image is the display window, with zeros where there is no data.

@@ -5,6 +5,8 @@
 **How it showed.** After `ferry remove`, the image came with no manifest and no warning. After a change to the index's
 format, it did not come at all.
 
+**Found by.** The independent reviews of 50a9a74 that covered the operator's tools and the clients and the promises.
+
 **Cause.** `ImageAssembler` asked the leader to describe the scene, which needs a scene that is not removed and an index
 that parses whole.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** A mask of 4,096 with stripes two texels wide was an even haze.
 
+**Found by.** The independent review of 50a9a74 that covered the renderer.
+
 **Cause.** A mask is resident with its geometry, and was averaged down to bound its size.
 
 **Fix.** A mask keeps every texel, in tiles of 16 by 16 that are even, a bit a texel or a byte a texel.

@@ -4,6 +4,8 @@
 
 **How it showed.** A ray whose light had been changed to a huge number made its worker fail the whole job, and blame the shot.
 
+**Found by.** The fuzzers.
+
 **Cause.** [The refusal of light that the film cannot hold](film-cuts-baked-emitters.md) was final at once, though it depends on a ray's
 state. So was the refusal of solids that lie too deep.
 

@@ -5,6 +5,8 @@
 **How it showed.** A minute after a disk had died under a running worker, 311 of its 340 blobs had one copy, and `doctor` said
 that there were two of everything.
 
+**Found by.** The independent review of 50a9a74 that covered the promises.
+
 **Cause.** The scrub doubted one blob for each failed read, slept for a second after each, and retried all the failed ones before
 every eighth new one.
 

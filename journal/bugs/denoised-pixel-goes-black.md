@@ -4,6 +4,8 @@
 
 **How it showed.** A flat sky of 1 became 0.02 in a crop of one pixel, and strips one pixel wide were up to a fifth too dark.
 
+**Found by.** The independent review of 50a9a74 that covered the operator's tools.
+
 **Cause.** The library takes what lies outside an image for black.
 
 **Fix.** An image under 16 pixels wide or high is given a margin that repeats its edges.

@@ -5,6 +5,8 @@
 **How it showed.** A flat field of 1 had pixels near its corners that were 15% off, and a noisy one 35 to 75%, at widths that were a multiple of 16 and at others. A crop under 16 pixels
 wide or high kept much of its noise.
 
+**Found by.** An independent reviewer, in an attempt to break [another fix](denoised-pixel-goes-black.md).
+
 **Cause.** The library takes what lies outside an image for black, and [only narrow images had a margin](denoised-pixel-goes-black.md). That margin repeated the edges, which draws
 noise out into streaks. The library then takes the whole image's noise for detail.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** It called two files equal whose second parts differ.
 
+**Found by.** The independent review of 50a9a74 that covered the clients.
+
 **Cause.** `read_exr` read only the first part and the first level, and turned integers into floats.
 
 **Fix.** It refuses, with exit 2, a file with several parts or levels, deep pixels or a channel of integers. Ferry writes no such file.

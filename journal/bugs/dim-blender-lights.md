@@ -4,6 +4,8 @@
 
 **How it showed.** A lamp of 1 W was 68 times as bright as one of 10 W.
 
+**Found by.** The independent review of 50a9a74 that covered the importers.
+
 **Cause.** Ferry guessed from the brightest light whether Blender had multiplied them.
 
 **Fix.** The exporter's mode is told from the digits of its numbers, and not from their size. Blender keeps a lamp's power as a float and converts it in

@@ -4,6 +4,8 @@
 
 **How it showed.** On a loaded machine, `ferry doctor farm` exited 1 after 5 of 14 starts of a sound farm, and named a member that was serving.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** A coordinator asks a member that was down again only every 2 s, and `farm up` did not wait for that.
 
 **Fix.** `farm up` returns only once the leader has reached every member.

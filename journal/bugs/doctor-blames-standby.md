@@ -5,6 +5,8 @@
 **How it showed.** Just after one member was frozen, `ferry doctor farm` said that no standby answered. If that member had led
 etcd, it also said that there was no quorum.
 
+**Found by.** An independent reviewer, in an attempt to break [another fix](doctor-passes-dead-member.md).
+
 **Cause.** Since [the doctor asks the members afresh](doctor-passes-dead-member.md), its request can take seconds. A client gave
 up any slow request to a coordinator that did not lead. And a member counted as down if it refused a read because etcd had just
 elected a leader.

@@ -4,6 +4,8 @@
 
 **How it showed.** For up to 2 s after a member was stopped, `ferry doctor farm` passed, so a rolling restart could stop a second.
 
+**Found by.** The independent review of 50a9a74 that covered the operator's tools.
+
 **Cause.** The coordinator reported what it had last seen. A member also answered clients during its trial, just before the gate
 restarted it.
 

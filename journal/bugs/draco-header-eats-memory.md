@@ -4,6 +4,8 @@
 
 **How it showed.** A file of 635 bytes took 1.46 GB with `--memory 400MB` before it was refused.
 
+**Found by.** The independent review of 50a9a74 that covered the importers.
+
 **Cause.** Ferry checked the count in the JSON, and the library fills its tables by the counts in its own stream.
 
 **Fix.** Those counts are read first, for both of Draco's encodings, and must fit in `--memory`. The number and width of a stream's attributes come

@@ -5,6 +5,8 @@
 **How it showed.** In one of 5,000 new seeds, several disks gave errors at once, and a tile was reported to have lost both its copies. Its job was then
 superseded, and one of those workers was drained. The drain ended, although that worker's disk still had the tile's state.
 
+**Found by.** The simulator, in a sweep of new seeds.
+
 **Cause.** By reading: a worker does not report a state that it cannot read. So [the drain of a failing disk](drained-too-soon.md) waits for every tile
 that is short of a copy, but for a tile with none only if its job will trace it again. A cancelled job will not.
 

@@ -6,6 +6,8 @@
 **How it showed.** After a restart in mid-drain, a worker was called safe to stop while half of its blobs were on only one other.
 In other seeds a drained worker gained a blob and stayed drained.
 
+**Found by.** The independent reviews of 50a9a74 that covered the coordinator and the tests and the records.
+
 **Cause.** A blob of a scene whose index the leader had not read was counted as not needed. A drained worker went on fetching,
 could be sent uploads and bakes, and its copies counted toward a scene being held.
 

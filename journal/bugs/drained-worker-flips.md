@@ -4,6 +4,8 @@
 
 **How it showed.** On a farm with 300 finished jobs and no fault, `ferry status` called a worker drained in 9 of 100 looks after its drain had ended. With 2,000 jobs `ferry drain` took 40 s to catch such a moment. No data was at risk.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** The end of a drain counted as a change of workers, after which every closed job is audited again. A job that awaits its audit counts as relying on the worker. So the drain was undone, which was another change.
 
 **Fix.** The end of a drain is still sent to the workers, but calls for no audit, since it changes nothing about whose copies count.

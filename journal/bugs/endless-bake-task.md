@@ -5,6 +5,8 @@
 **How it showed.** Ann generated a harbor with regions of one byte, and pressed Ctrl-C. Bob's frame of 0.3 s had not finished 90 s
 later.
 
+**Found by.** The independent review of 50a9a74 that covered security.
+
 **Cause.** An idle worker runs tasks on its compute threads, and nothing stopped one when a frame came or its round ended.
 
 **Fix.** A task looks at a flag before each chunk that it reads and each blob that it stores. The flag is set when its round is

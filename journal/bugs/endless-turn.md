@@ -5,6 +5,8 @@
 **How it showed.** A scene of 8,000 overlapping instances held every thread for many minutes, and another artist's small frame
 waited.
 
+**Found by.** The independent review of 50a9a74 that covered security.
+
 **Cause.** A turn is a number of rays, whatever they cost, and nothing could stop one.
 
 **Fix.** The casters count their steps in a `CastMeter`, and stop when the loop says that the job is no longer traced. A job whose

@@ -5,6 +5,8 @@
 **How it showed.** A worker joined a farm with many versions of a big scene, or a studio's own etcd ran for long enough. etcd
 reached its quota, and nobody could lead again. Many large writes also took a member past 1 GB of memory.
 
+**Found by.** The independent reviews of 50a9a74 that covered the limits and the coordinator and security.
+
 **Cause.** Only `ferry etcd` turned compaction on, and by time, so history had no bound in bytes. Every scene saved its whole
 record each second while regions moved. A member keeps its last 10,000 transactions in memory, whatever their size. Nothing
 cleared the alarm.

@@ -5,6 +5,8 @@
 **How it showed.** A job was on two members' disks. One came back old, and the other empty, as when its volume is not mounted. The
 old one and the laggard elected a leader without the job.
 
+**Found by.** The independent reviewers of 50a9a74, who listed it in their ledger of what Ferry's own records admit.
+
 **Cause.** A member that had no log counted as having answered, although it could be no witness.
 
 **Fix.** A member that is not sealed waits for one that has lost its log as for a silent one, and ends its probation at once on

@@ -6,6 +6,8 @@
 had been, under the same inodes. It elected the laggard, and the job was gone. Before Linux 6.8, a disk that is rolled back and
 mounted again looks just so. So did the member's own earlier folder, renamed back.
 
+**Found by.** The independent reviewers of 50a9a74, who listed it in their ledger of what Ferry's own records admit.
+
 **Cause.** All of the seal's evidence was on the disk, or was a mount id that such kernels reuse.
 
 **Fix.** A warden beside etcd follows its log, and keeps its end in `/dev/shm` as a watermark. A member whose log ends before its

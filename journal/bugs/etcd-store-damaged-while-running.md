@@ -5,6 +5,8 @@
 **How it showed.** Some bytes of one member's `snap/db` were overwritten while it ran. The next leader loaded the changed record,
 and a job had another artist.
 
+**Found by.** The independent reviewers of 50a9a74, who listed it in their ledger of what Ferry's own records admit.
+
 **Cause.** etcd's store has no checksums, and a coordinator believed one member. Each member also judges a transaction's condition
 by its own store, so a damaged one could acknowledge a write that the others had refused.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** With `fallbackPrimTypes` naming `Cube` for `Crate`, the stage exited 2, and the message was only `'Crate'`.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** The shape was chosen by the type that stands in, and then read by the prim's own.
 
 **Fix.** Both go by the type that stands in.

@@ -6,6 +6,8 @@
 from there. Both were right before [twin emitters](baked-emitters-in-one-place.md) were looked for. A shot's area light showed through a cover in the same way, since
 [the fix of its own twins](twin-lights-lose-light.md).
 
+**Found by.** An independent reviewer, in an attempt to break [another fix](baked-emitters-in-one-place.md).
+
 **Cause.** An emitter counted as lying in a surface if it was within a shadow ray's margin, and that grows with the ray's length.
 
 **Fix.** Behind an opaque surface it counts only within four roundings of the largest coordinate of the two triangles, wherever the ray came from. That is half a millimetre at 2 km

@@ -4,6 +4,8 @@
 
 **How it showed.** In a project's folder, logs/simulation.log was cut from 42 MB to 4, and a file named `lock` was emptied.
 
+**Found by.** The independent review of 50a9a74 that covered the clients.
+
 **Cause.** Every `*.log` was rotated, and a lock file was opened with truncation.
 
 **Fix.** Only the logs of etcd members, coordinators and workers are rotated, and a lock file is never written.

@@ -4,6 +4,8 @@
 
 **How it showed.** Both holders of a blob were forgotten, and when one returned, the repairs went on only after 20 s.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** A worker hangs up on a peer that goes down, which fails its calls at once. But a fetch then went on to the next holder in its list, or to the same one after a
 failed referral, although that was down too. One that is frozen or cut off costs the whole timeout of a chunk, and the worker's round of repairs waits for each of its fetches.
 

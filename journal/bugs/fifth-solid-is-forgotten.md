@@ -4,6 +4,8 @@
 
 **How it showed.** A glowing floor under eight tinted cubes, each inside the last, was a third too bright.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** A ray's stack had four places of 16 bits, and a fifth solid displaced one. On its way out the ray took that one for the outermost.
 
 **Fix.** The same 64 bits now hold the solids as the digits of a number, whose base is two more than the shot's kinds of solid. That is 32 deep if one material

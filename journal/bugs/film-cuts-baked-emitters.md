@@ -4,6 +4,8 @@
 
 **How it showed.** A lamp of 1e18 lit a floor too dimly, with no error. A glTF surface that glowed at 9e14 showed as 1e9.
 
+**Found by.** An independent reviewer, in an attempt to break [another fix](silent-limits.md).
+
 **Cause.** The film's integers hold 1.1e15 for one contribution, and [the check of a new shot](silent-limits.md) sees only the shot's own
 numbers. The glTF importer also cut an emitter's strength at 1e9.
 

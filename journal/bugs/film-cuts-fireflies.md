@@ -5,6 +5,8 @@
 **How it showed.** A floor that glowed at 9e8, seen out through seven faces of dense glass, should give a ray 4e15. The film cut that to 1.1e15, with no error. And a lamp
 of 1e18 in a sealed box failed a frame to which it gave no light.
 
+**Found by.** An independent reviewer, in an attempt to break [another fix](film-cuts-baked-emitters.md).
+
 **Cause.** [The check](film-cuts-baked-emitters.md) made an exception for dim sources, so as not to lose a frame to one firefly. It needed the source, and so was made before a shadow ray was cast.
 
 **Fix.** The exception is gone, and light is judged when it arrives (`admit`). Fireflies cannot make that a risk. The mean of the contributions is the

@@ -4,6 +4,8 @@
 
 **How it showed.** A trial in which every job had ended said that no worker was back in service. The workers' logs showed nothing wrong.
 
+**Found by.** Repeated runs of the tests.
+
 **Cause.** One command in twenty is given a single coordinator, by chance. The audit's last listing drew the one that was gone for good, and its silence
 was read as a list with no workers. The same draw could spoil the push that ends an outage, a drain and its undoing, and the push that rescues a paused job.
 

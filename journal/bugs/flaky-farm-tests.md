@@ -4,6 +4,8 @@
 
 **How it showed.** `Restored` and `Restart` failed when the test's own process was made to dawdle. The others were found by reading, and by measuring margins.
 
+**Found by.** Repeated runs of the tests.
+
 **Cause and fix.** In each case the test was wrong, and not the farm.
 
 | Test | Cause | Fix |

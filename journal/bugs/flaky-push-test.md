@@ -4,6 +4,8 @@
 
 **How it showed.** `Push.test_resumes_after_the_client_is_killed` failed once in six runs under load, and at once with slow syncs.
 
+**Found by.** The independent review of 50a9a74 that covered the tests and the records.
+
 **Cause.** The test took files in `incoming/`, and files whose folder was not yet synced, for blobs that had arrived.
 
 **Fix.** The test counts only blobs that are in their place, at a moment when each worker reports just the bytes that are there. It still demands that

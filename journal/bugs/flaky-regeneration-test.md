@@ -4,6 +4,8 @@
 
 **How it showed.** `test_a_harbor_that_is_generated_again_takes_no_more_disk` once found 100 MB on the disks, and not 79.
 
+**Found by.** Repeated runs of the tests.
+
 **Cause.** The test adds three workers, which soon start to copy their share of the scene. It assumed that `ferry generate` ends first.
 
 **Fix.** If no move has begun, every copy must be as it was. Otherwise only the new workers may have gained any. In both cases there may be no

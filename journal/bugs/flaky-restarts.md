@@ -4,6 +4,8 @@
 
 **How it showed.** Four of 32 runs waited in vain for a restarted node. Where its log was read, it had exited with "Address already in use".
 
+**Found by.** Repeated runs of the tests.
+
 **Cause.** The harness took a killed process for dead once it listed no open files. That is so as soon as its first thread has exited, while
 the others still hold its sockets.
 

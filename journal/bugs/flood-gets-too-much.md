@@ -6,6 +6,8 @@ none`, at b4660598.
 **How it showed.** In 2 of 520 seeds the flooding artist got 24 s of the farm ahead of another, whose job went on slowly. No image was
 wrong. None of 200 failed at 50a9a74, which is too few to tell a difference, and the code at fault is the same there.
 
+**Found by.** The simulator, in a sweep of new seeds.
+
 **Cause.** The leader had put the other artist's job first. But a keeper of 8 MB has room for about two units, and the flood's jobs held
 both. When one ended, a thief or the home often opened another of theirs. So the first job had samples left at a keeper and no unit there,
 for 10 s at a time. A real worker of 96 MB has room for about eight units, and fewer with AOVs. A home's room for the sums of pieces was taken in the

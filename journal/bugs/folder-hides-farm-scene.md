@@ -5,6 +5,8 @@
 **How it showed.** Beside a baked folder ./harbor, `ferry submit harbor` rendered the folder, and moved the farm's name to it. A submit of
 any other generated harbor moved the name too. The farm's own scene was then deleted after a day.
 
+**Found by.** The independent review of 50a9a74 that covered the clients.
+
 **Cause.** A local path always won, and a submit pushed as `ferry push` does.
 
 **Fix.** A name's record has a hash of the path that it was pushed from, and whether it was given on purpose. A submit does not take such a

@@ -4,6 +4,8 @@
 
 **How it showed.** A worker with another farm's disk joined, and a refinement stayed `running` at 75%.
 
+**Found by.** The independent review of 50a9a74 that covered the worker.
+
 **Cause.** A job's id left out its farm and its samples, so two farms' refinements of one frame had one id. The keeper
 took the other's state for a finished tile, and the leader ignored it.
 

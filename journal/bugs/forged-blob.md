@@ -5,6 +5,8 @@
 **How it showed.** Twenty lines of arithmetic gave other bytes with the id of Bob's sky. His job then rendered under
 them, and `ferry verify` passed it.
 
+**Found by.** The independent review of 50a9a74 that covered security.
+
 **Cause.** `BlobId::of` was XXH3-128, which is not built against an adversary.
 
 **Fix.** An id is the first 128 bits of the SHA-256, from OpenSSL. That covers blobs, chunks, receipts' keys and

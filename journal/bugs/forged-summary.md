@@ -5,6 +5,8 @@
 **How it showed.** Ann stored her texture's summary under the key of a shared file. Bob's push then read nothing, and gave a scene
 with her texture.
 
+**Found by.** The independent review of 50a9a74 that covered security.
+
 **Cause.** All artists shared one space of keys for summaries, readers' heartbeats and notices, and receipts. A receipt's key
 rests on a sum of hashes, which no choice of hash makes safe. Rounds and bakes were also named by the client alone.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** A hidden skeleton's motion, a camera's `exposure:iso` or an instancer's `ids` did not change from frame to frame.
 
+**Found by.** The independent reviews of 50a9a74 that covered the importers and the clients.
+
 **Cause.** A stage counted as animated only if the translator itself had read a varying value, and USD's own functions read these.
 
 **Fix.** Every prim that is used passes through `Stage.load`, which calls the stage animated if any of the prim's attributes may vary, or if it has

@@ -5,6 +5,8 @@
 **How it showed.** With secrets, a member's two processes were frozen, and etcd was then killed. Every restart exited, since its
 address was in use. And while etcd alone was frozen, its warden kept every connection that was made to it.
 
+**Found by.** An independent reviewer, in an attempt to break [another fix](etcd-seal-misses-rollbacks.md).
+
 **Cause.** A frozen warden could not see that etcd had ended, and still held both ports. The relay had no time limit once a client
 had shown its certificate.
 

@@ -5,6 +5,8 @@
 **How it showed.** The first freeze stopped the frame for 3 s, and the fifth for all of its length. The kill then stopped it for about 20 s. After the one pause of the whole farm, a kill stopped it for 24 s.
 The documents say that lost rays are traced again after 1 s.
 
+**Found by.** An independent reviewer, in an attempt to break [another fix](late-rays-are-taken-for-lost.md).
+
 **Cause.** [The fix for late rays](late-rays-are-taken-for-lost.md) took any result under an abandoned ticket to show that the farm was slow. A worker that wakes sends home the results of the rays
 that it had, so each freeze doubled every home's patience. A home that was itself paused gave up all its attempts as it woke, after a "silence" of 12 s, and then got their results.
 

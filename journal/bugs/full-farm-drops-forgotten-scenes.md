@@ -5,6 +5,8 @@
 **How it showed.** After etcd was put back to an earlier state, disks that were full lost the blobs of the later scenes after
 `keep-images`, and not after the promised day.
 
+**Found by.** The independent reviewers of 50a9a74, who listed it in their ledger of what Ferry's own records admit.
+
 **Cause.** A full farm gives up its strays, and could not tell those that an earlier leader had let go from those that etcd had
 lost.
 

@@ -5,6 +5,8 @@
 **How it showed.** In one of 1,600 seeds, a job was acknowledged though the only copy of its shot was garbled. On a larger farm it would
 have had one sound copy, until the scrub reached the other.
 
+**Found by.** The simulator, in a sweep of new seeds.
+
 **Cause.** [The check of what a disk has written](garbling-disk.md) came after the file had been given its name. A file that failed was
 removed, but a removal is not synced. So a power loss brought it back, as would a crash just before the check, and a worker that starts
 lists every file that has a name.

@@ -4,6 +4,8 @@
 
 **How it showed.** A job stood at 73% and a push never ended, and no worker was shown as in trouble.
 
+**Found by.** The independent review of 50a9a74 that covered the worker.
+
 **Cause.** Nothing that was written was compared with what the disk then had. So damaged blobs and tile states counted as copies,
 and the disk passed its trial writes.
 

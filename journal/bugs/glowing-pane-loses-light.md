@@ -4,6 +4,8 @@
 
 **How it showed.** At one bounce, a floor under a glowing pane lacked the share of the sky that light sampling leaves to the path.
 
+**Found by.** The independent reviewers of 50a9a74, who listed it in their ledger of what Ferry's own records admit.
+
 **Cause.** After its last bounce a path has one credit, which went home with the glow, so it could not go on.
 
 **Fix.** Such a path takes the glow or goes on, each half of the time and at twice the weight.

@@ -6,6 +6,8 @@
 ran a `venv.py` from the working folder, and installed wheels unchecked. A secure local farm's workers had folders that any user
 could read. `examples/dailies.py` joined a scene's shot names to its output folder.
 
+**Found by.** The independent reviewers of 50a9a74.
+
 **Cause.** None of these was checked.
 
 **Fix.** The leader refuses a control character in the name of a shot, an artist or a scene, and tables replace any that is left.

@@ -5,6 +5,8 @@
 **How it showed.** A height from `outputs:r` was the mean of three channels. Negative heights in other channels, and negative tilts in a float normal
 map, became zero.
 
+**Found by.** The independent review of 50a9a74 that covered the importers.
+
 **Cause.** An image was decoded either to the mean of its channels, or to a colour that has no sign.
 
 **Fix.** `ImageUse` has a channel. A texel program reads each channel that it needs as floats, for any height, and for any file that may hold floats

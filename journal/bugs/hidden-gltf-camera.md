@@ -4,6 +4,8 @@
 
 **How it showed.** The frame was seen through the next camera, or a default one. `KHR_node_visibility` says that it does not affect cameras.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** The camera was looked for among the nodes that are shown.
 
 **Fix.** It is looked for among all the nodes of the scene.

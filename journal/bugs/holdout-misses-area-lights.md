@@ -5,6 +5,8 @@
 **How it showed.** With every object held out or hidden, the area lights still had light and alpha, and the name `lights` was refused. A
 holdout kept the fog in front of it.
 
+**Found by.** The independent review of 50a9a74 that covered the renderer.
+
 **Cause.** Nothing asked the shot's rules about the object `lights`.
 
 **Fix.** Its three settings apply to the area lights as to any object. A camera ray that ends on a holdout gives nothing, not even from the

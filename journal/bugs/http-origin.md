@@ -5,6 +5,8 @@
 **How it showed.** A farm with TLS took `http://HOST:PORT` for its own origin. Whoever could redirect packets served a form there,
 and the browser added the operator's token.
 
+**Found by.** The independent review of 50a9a74 that covered security.
+
 **Cause.** `is_from_another_site` allowed both schemes.
 
 **Fix.** It allows only the server's own.

@@ -4,6 +4,8 @@
 
 **How it showed.** A lamp under four units of water should have been 0.0625, and was 0.93 with a slab of tinted ice near the top.
 
+**Found by.** The independent review of 50a9a74 that covered the renderer.
+
 **Cause.** A ray remembered one solid, and was in the air once it left that.
 
 **Fix.** A ray carries a stack of four solids. Clear glass inside an absorbing solid is on it too, so clear ice no longer absorbs as the

@@ -4,6 +4,8 @@
 
 **How it showed.** A frame that was accepted as 20 MB took 90 MB on each worker, and paused for good.
 
+**Found by.** The independent review of 50a9a74 that covered the worker.
+
 **Cause.** Nothing was reserved for the mattes.
 
 **Fix.** A job's size includes the most covers that its pixels can have at its count of samples. A refinement is measured afresh.

@@ -4,6 +4,8 @@
 
 **How it showed.** `ferry submit car --camera /close` exited 0 with the other camera's picture. So did `render` of a baked folder.
 
+**Found by.** The independent review of 50a9a74 that covered the clients.
+
 **Cause.** The options went only to an importer, and an importer ignored those that its format lacks.
 
 **Fix.** Every command that takes them first calls `check_import_options`, which refuses an option that the scene cannot honour. That includes

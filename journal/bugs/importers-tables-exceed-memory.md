@@ -6,6 +6,8 @@
 objects took 128 MB, and 20,000 glTF meshes with a material each took 120 MB. The scenes were right. With the default of 2 GB it would take some
 hundreds of thousands of them.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** The bake counts its own tables, at 600 bytes a record. An importer's tables of names, materials and planned meshes were counted by nobody, and
 took up to 4 KB a record.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** Two of 1,000 workers were once seen over their cap. It was not reproduced.
 
+**Found by.** The independent reviewers of 50a9a74, who listed it in their ledger of what Ferry's own records admit.
+
 **Cause.** `BlobSync` read a scene's whole index to list its regions' blobs, even if it could not borrow the memory. The heap's holes
 were returned only after the resident size had passed the cap.
 

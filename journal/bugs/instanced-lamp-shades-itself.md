@@ -5,6 +5,8 @@
 **How it showed.** A glowing square whose vertices were 100 from its own origin gave 0.44 to 0.92 of the closed form once it was an
 instance.
 
+**Found by.** The independent review of 50a9a74 that covered the renderer.
+
 **Cause.** A shadow ray stopped short by the rounding of the world, but met the lamp in the prototype's space, where rounding was coarser.
 
 **Fix.** A row of the light table records that rounding along its normal, and shadow rays stop that much shorter.

@@ -5,6 +5,8 @@
 **How it showed.** 2.5 million copies, in 40 MB of arrays, took 830 MB of an allowed 400. Half a million instanced lights took 900 MB before they were
 refused.
 
+**Found by.** The independent review of 50a9a74 that covered the importers.
+
 **Cause.** A matrix of doubles was made for every copy at once, and then copied.
 
 **Fix.** Instancers and points make their matrices in batches, as they are written. USD still computes them, from a small instancer that holds one

@@ -5,6 +5,8 @@
 **How it showed.** Instances took another's materials, pose or mesh. Inherited texture coordinates, and a relationship on the instance's root, were
 shared wrongly too.
 
+**Found by.** The independent review of 50a9a74 that covered the importers.
+
 **Cause.** The key of a prototype, and the key of the cache that saves reading it again, left out collections, a binding's purpose, skeletons and
 expression variables.
 

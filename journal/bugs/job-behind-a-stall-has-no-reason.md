@@ -4,6 +4,8 @@
 
 **How it showed.** The other jobs were `running` at 0%, with no reason, for minutes.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** A job is not called [stalled](job-gets-nowhere.md) for the time in which others had the workers, and had no other reason to give.
 
 **Fix.** After 30 s without progress such a job says that other jobs had the workers. It is still not called stalled.

@@ -5,6 +5,8 @@
 **How it showed.** Whatever made one worker useless while it stayed up, or lost a job's rays every time, left the job `running`
 with no reason. `doctor` passed, and a job that had recorded nothing could not be preempted.
 
+**Found by.** The independent reviewers of 50a9a74, who listed it in their ledger of what Ferry's own records admit.
+
 **Cause.** The leader judged workers only by their heartbeats, and never judged a job's progress. A home also gave up on its rays
 after 192 s at most, so slower ones could never finish.
 

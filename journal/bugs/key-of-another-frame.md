@@ -5,6 +5,8 @@
 **How it showed.** A frame that was submitted again with its key, after an edit to the scene, exited 0 with the old picture. Two submits
 with one key and different seeds, made together, were acknowledged as one job.
 
+**Found by.** The independent reviews of 50a9a74 that covered the coordinator and the clients and the promises.
+
 **Cause.** Only the shot was compared, and only with a job that was already on the board. The later steps of a submit took any job that had
 the key.
 

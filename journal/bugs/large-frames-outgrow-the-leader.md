@@ -5,6 +5,8 @@
 **How it showed.** With the default options, 218 paused frames of 10240 x 5760 took the leader to 1,163 MB, where the manual allows it 1 GB. The next
 leader took 914 MB to load them.
 
+**Found by.** The independent check of the promises, on a real farm.
+
 **Cause.** An open job costs about 95 bytes a tile, and every limit on open jobs counted jobs. Jobs that were cancelled stayed open for 5 s, however many there were.
 
 **Fix.** The queue also counts tiles, and has room for those of 256 frames of 4096 x 2160, or more with a larger `--queue`. The limits on finished jobs

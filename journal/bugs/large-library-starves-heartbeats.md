@@ -4,6 +4,8 @@
 
 **How it showed.** Six workers on a loaded machine held about 20 versions of a scene of 99,000 regions, within every limit. They went down and up 250 times in 11 minutes, and three pushes never ended.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** Whenever any blob changed or any plan came, a worker looked up every blob of every scene, on its loop. That took seconds, so it missed its heartbeats. The repairs that followed changed more blobs.
 
 **Fix.** A region that is whole is looked at again only after the store has lost a blob. Each review, and each search for blobs that are lacking, stops after the scene in which it has looked up 16,384, and the next goes on from there.

@@ -5,6 +5,8 @@
 **How it showed.** Eight soft masks of 4,096 take 130 MB since [masks keep every texel](cut-out-shrunk-to-1024.md). Workers of 128 MB had rendered that
 scene, and now refused it. `ferry render` exceeded a small `--memory`.
 
+**Found by.** An independent reviewer, in an attempt to break [another fix](cut-out-shrunk-to-1024.md).
+
 **Cause.** A mask was whole in memory with each region that used it.
 
 **Fix.** A mask that is larger than the largest of before, about 1 MB, stays on the disk of the worker that serves it, and is read in pages of 4 KB through

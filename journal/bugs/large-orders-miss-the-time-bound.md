@@ -5,6 +5,8 @@
 **How it showed.** The orders were not done in the 120 s that each is allowed. One of 300 seeds missed it, and two of the same 300 did
 at 50a9a74. Nothing stalled, and no image was wrong.
 
+**Found by.** The simulator, in a sweep of new seeds.
+
 **Cause.** Mostly the test's own. A simulated turn takes about 200 ms however few rays it has, and such a worker's window has room for
 30 to 170 paths. In 120040 the farm traced only 3% more rays than the reference, and still needed 740 s of the 720 allowed. The least real
 worker has 75 times that window.

@@ -5,6 +5,8 @@
 **How it showed.** Eight soft masks of 4,096 under `--memory 64MB` had taken 0.2 s for a small frame. Once
 [masks kept every texel](cut-out-shrunk-to-1024.md), even 64 paths did not finish in 25 s.
 
+**Found by.** An independent reviewer, in an attempt to break [another fix](cut-out-shrunk-to-1024.md).
+
 **Cause.** The region and its masks, 130 MB, were evicted as soon as they were read, and so were read and hashed again for every few rays. So were any
 three or more regions that rays kept crossing: each ray read what it needed, and the tracer answered evictions by taking fewer rays at once, down to one.
 

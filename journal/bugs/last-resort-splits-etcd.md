@@ -5,6 +5,8 @@
 **How it showed.** Members that were restored as the manual said each formed a cluster of one. The doctor passed, and a new job
 was on one disk. The recipe also dropped what was only in the log.
 
+**Found by.** The independent review of 50a9a74 that covered the operator's tools.
+
 **Cause.** The manual left out the names and peers, and nothing compared cluster ids or lists of members.
 
 **Fix.** The manual has the whole commands, and replays the log first. The gate refuses data that names other peers than

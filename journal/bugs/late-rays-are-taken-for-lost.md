@@ -4,6 +4,8 @@
 
 **How it showed.** On an overloaded farm, a third or more of the paths in flight were traced again in every 20 s for a reported loss, and no piece was finished.
 
+**Found by.** Runs of the stand-in, on hundreds of real workers.
+
 **Cause.** After a report of a loss, a home restarted each attempt that was silent for 1 s. The time doubled only for that attempt, stopped at 16 s, and went back to 1 s
 whenever a worker was down. If rays took longer than that, and reports kept coming, no attempt could end.
 

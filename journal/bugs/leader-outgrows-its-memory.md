@@ -4,6 +4,8 @@
 
 **How it showed.** After 56 versions of a scene of 99,000 regions the leader had 1,273 MB, where the manual allows it 1 GB.
 
+**Found by.** The independent review of 50a9a74 that covered the limits.
+
 **Cause.** The library counted scenes, and not their size.
 
 **Fix.** Each scene is charged for its regions, blobs and images, against `--library-memory`. Above half of that, older versions go after

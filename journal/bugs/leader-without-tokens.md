@@ -5,6 +5,8 @@
 **How it showed.** A leader whose file could not be read refused every request, and went on leading. A standby whose disk hung
 before its first request had no tokens at all.
 
+**Found by.** The independent review of 50a9a74 that covered the coordinator.
+
 **Cause.** A failed reading replaced the good one, and the reading at the start was thrown away.
 
 **Fix.** `TokenCache` starts with that reading, and keeps the last good one through a failure as through a hang. The log says so.

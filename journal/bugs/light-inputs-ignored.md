@@ -5,6 +5,8 @@
 **How it showed.** A light whose intensity was connected to a rig's input had the default of 1. A mesh light with a red emissive material gave white
 light. The colour and distance of shadows, and a profile's `angleScale`, were dropped. None had a warning.
 
+**Found by.** An independent reviewer, in an attempt to break [another fix](lights-changed-in-silence.md).
+
 **Cause.** A light's attributes were read as plain values, and `light:materialSyncMode` was not read.
 
 **Fix.** A light's inputs follow their connections, as a shader's do. In the mode `materialGlowTintsLight`, which is a mesh light's default, its

@@ -4,6 +4,8 @@
 
 **How it showed.** A closed corridor that was lined with a box whose corners had averaged normals had pixels of 0.30 under a sun.
 
+**Found by.** The independent review of 50a9a74 that covered the renderer.
+
 **Cause.** Near the shadow terminator a shadow ray starts from the curved surface that the normals imply. On a coarse mesh that is metres
 away, and nothing tested the step.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** Stretched disks and spheres became round, a flat light with no scale in z was dropped, and a cylinder's cone was ignored.
 
+**Found by.** The independent review of 50a9a74 that covered the importers.
+
 **Cause.** Radii were averaged, and a light with no z axis was skipped.
 
 **Fix.** Stretched disks and spheres become mesh lights. A flat light takes its normal from x and y. Shaping that is not used, and a light that has no

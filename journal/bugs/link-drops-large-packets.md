@@ -4,6 +4,8 @@
 
 **How it showed.** With a wrong MTU between two workers, all stayed up, and a push never ended.
 
+**Found by.** The independent review of 50a9a74 that covered the promises.
+
 **Cause.** The link kept breaking, but each new connection carried an empty ping, which cleared the suspicion.
 
 **Fix.** A ping and its answer carry 10 KB, so such a link counts as cut, and one of its workers is put in quarantine.

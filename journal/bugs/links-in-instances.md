@@ -5,6 +5,8 @@
 **How it showed.** The guide says that such an instance is linked as a whole, but it was not linked at all. A light within an instance also had the
 links of the first instance's.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** Membership was asked only of the instance's own path, and a prototype's lights were read once.
 
 **Fix.** An object is a member if a part of it is included. A link is moved to each instance that has its light.

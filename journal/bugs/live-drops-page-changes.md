@@ -4,6 +4,8 @@
 
 **How it showed.** Changes were lost in silence when a save edited an unnamed light and added another, named a `base`, or made one change impossible.
 
+**Found by.** The independent review of 50a9a74 that covered the clients.
+
 **Cause.** A light was followed only if it was unchanged, named or in a list of the same length. The other two cases cleared all the changes.
 
 **Fix.** A change follows the light that is most like its own. A new base clears nothing. If the result is no valid shot, only the values that make it

@@ -4,6 +4,8 @@
 
 **How it showed.** A sky that was replaced by a file with the same modification time was never read again.
 
+**Found by.** The independent review of 50a9a74 that covered the clients.
+
 **Cause.** `ShotFileCache` compared only that time.
 
 **Fix.** It compares the file's whole stamp.

@@ -4,6 +4,8 @@
 
 **How it showed.** Ctrl-C just after the leader was killed or frozen left a frame of 60,000 samples on the farm, and nothing was said.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** It asked once, at the leader that it knew, and ignored the answer. It waited only a second for a submit that was under way.
 
 **Fix.** It waits 15 s for such a submit, and then tries for as long to cancel. If that fails it says what to run. Unsaved changes are written before the wait.

@@ -4,6 +4,8 @@
 
 **How it showed.** A second session that ended with unsaved changes replaced dusk.unsaved.json.
 
+**Found by.** The independent reviews of 50a9a74 that covered the clients and the promises.
+
 **Cause.** The name was always the same.
 
 **Fix.** It takes the first name that is free, and creates the file exclusively.

@@ -4,6 +4,8 @@
 
 **How it showed.** A comment that was typed after a snapshot was gone once the page went back to the snapshot and saved.
 
+**Found by.** The independent review of 50a9a74 that covered the clients.
+
 **Cause.** A snapshot brought back its whole old text.
 
 **Fix.** Its values are put into the file's present text, by `set_json_values`, which changes, adds and removes only what differs.

@@ -4,6 +4,8 @@
 
 **How it showed.** With 17 groups a solo was accepted, and the picture stayed that of all the lights.
 
+**Found by.** The independent review of 50a9a74 that covered the clients.
+
 **Cause.** A solo only mixed the picture's layers, and such a shot has none.
 
 **Fix.** Without layers, a solo renders the shot with the other groups' gains at zero.

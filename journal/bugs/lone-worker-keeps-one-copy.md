@@ -4,6 +4,8 @@
 
 **How it showed.** On a farm of two, a job is done after one worker has crashed, with its tiles on the other's disk alone.
 
+**Found by.** The independent reviewers of 50a9a74, who listed it in their ledger of what Ferry's own records admit.
+
 **Cause.** An acknowledged job must complete after any single crash, and there is then no second disk. So no farm can both finish
 it and keep two copies.
 

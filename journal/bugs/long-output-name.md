@@ -4,6 +4,8 @@
 
 **How it showed.** `ferry render -o` and `ferry bake -o` exited 1 for a name of 245 bytes, which the file system takes. So did 50a9a74.
 
+**Found by.** An independent reviewer, in an attempt to break [another fix](name-not-utf8.md).
+
 **Cause.** A draft's name was its destination's and 16 bytes more.
 
 **Fix.** A draft borrows only a name of up to 100 bytes.

@@ -4,6 +4,8 @@
 
 **How it showed.** The first `status` after `farm up` listed no scene as held, and hundreds of regions as lost.
 
+**Found by.** The independent review of 50a9a74 that covered the promises.
+
 **Cause.** A worker reports a scene before it has read the index, and the leader took that, or no report at all, for no regions.
 
 **Fix.** A report says that the worker is still listing. A region whose holder is up and has not finished is not called lost, nor

@@ -5,6 +5,8 @@
 **How it showed.** A connection was reset on the leader's side only. `ferry status --patience 3` then said nothing for 40 s before it asked
 again. P64 allows the patience and half a minute.
 
+**Found by.** The independent check of the promises, on a real farm.
+
 **Cause.** The client had nothing more to send, so it never met the reset, and its probe kept passing on another connection. Each try had
 40 s, and the first tries did not count against the patience. The Python client's last try could also take 40 s.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** In a simulation with damaged disks, a worker said for good that 5 blobs were still to be copied.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** The other blobs of such a scene are promised to stay, so the drain waits for them. But workers find a region's blobs in the index, and so none copied them.
 
 **Fix.** Once a drain has waited for blobs for 3 s, the leader has them copied one by one, as it does a shot.

@@ -5,6 +5,8 @@
 **How it showed.** Every copy of one scene's index was lost, and the leader changed. The new leader then freed no scene's disk, until that
 scene was pushed again or removed.
 
+**Found by.** The independent reviewers of 50a9a74, who listed it in their ledger of what Ferry's own records admit.
+
 **Cause.** Only its index said which blobs were a scene's. Without it, those of a removed scene could not be told from this one's, which are
 promised to stay.
 

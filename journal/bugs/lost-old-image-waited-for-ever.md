@@ -5,6 +5,8 @@
 **How it showed.** `ferry wait` never ended, `preview` said that the tiles were being traced again, and the doctor
 passed.
 
+**Found by.** The independent review of 50a9a74 that covered the operator's tools.
+
 **Cause.** `Job::obstacle` took another kernel for something that would pass.
 
 **Fix.** Once every known worker is up and has reported, the job says that its image cannot be fetched. `wait` and

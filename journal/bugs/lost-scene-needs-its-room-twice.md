@@ -5,6 +5,8 @@
 **How it showed.** Two workers with 32 MB to spare lost their disks, and with them a scene of 21 MB. The command that had made it was now refused, and so its jobs could never resume. A push from a source was
 refused in the same way, after it had been admitted, when it had to bake a few blobs again.
 
+**Found by.** An independent reviewer, in an attempt to break [another fix](stale-room-refuses-a-push.md).
+
 **Cause.** The leader keeps room for every region that a worker is to hold. The check before each round of a bake asked for that room a second time.
 
 **Fix.** That check takes off the room that is kept for the lost regions of saved scenes, and a client does not ask for it once its scene has been admitted.

@@ -4,6 +4,8 @@
 
 **How it showed.** A worker whose disk failed a read or a write of a tile state died at an assertion in `TileScheduler::give`.
 
+**Found by.** The independent reviews of 50a9a74 that covered the worker and the tests and the records.
+
 **Cause.** The tile was traced again from an earlier count, and reached a unit that was still being committed. That unit was then
 given out as if it were new.
 

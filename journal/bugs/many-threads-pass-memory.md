@@ -4,6 +4,8 @@
 
 **How it showed.** A harbor of 2 GB on 32 threads took 148 MB with `--memory 128MB`, and 118 MB with 64. It had done so before rays shared their reads.
 
+**Found by.** An independent reviewer, in an attempt to break [another fix](large-region-read-for-every-ray.md).
+
 **Cause.** Each thread holds its rays, and regions that the cache may have evicted. The caches have a floor, so nothing made room for many threads.
 
 **Fix.** It uses at most one thread for each 10 MB, as a bake limits its own, but always as many as eight. The first case then took 123 MB.

@@ -8,6 +8,8 @@
 real-world sizes, an image whose file came from a `constant` node, `normalize` of an image, and a negative colour among images with different mappings. None got a warning.
 Nor did some things that Ferry ignores, such as a coat's own normal map or a pattern that is computed from the normal.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** Every value has four lanes, and the nodes did not look at their types. Some inputs were never read.
 
 **Fix.** The nodes follow the library. A computed colour that may be negative is raised before it is stored, by one at most, and lowered again as it is shaded.

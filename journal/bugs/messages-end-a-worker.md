@@ -4,6 +4,8 @@
 
 **How it showed.** It was not seen on a farm.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** A malformed run of returned rays, or a plan with a malformed id, was kept before it was checked. The check then threw
 again from a timer, where nothing catches it. The assertion on a ray's credit also rested on fields that a peer sends.
 

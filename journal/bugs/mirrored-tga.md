@@ -4,6 +4,8 @@
 
 **How it showed.** Its texture was flipped from left to right, with no warning. Few programs write such files, but the format allows them.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** stb reads only one of the two bits that give a file's first corner.
 
 **Fix.** Ferry reads the other, and reverses the rows.

@@ -4,6 +4,8 @@
 
 **How it showed.** A mesh that took its points from clips was not drawn if a clip's file was absent, with exit 0.
 
+**Found by.** The independent review of 50a9a74 that covered the importers.
+
 **Cause.** With no manifest, USD opens the clips as it composes, and the translator threw those complaints away. Of a template's missing files USD
 says nothing.
 

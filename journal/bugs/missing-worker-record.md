@@ -5,6 +5,8 @@
 **How it showed.** It did not. Every `FERRY_ASSERT` and `.at(` of the coordinator was traced back to its inputs. Apart from the records of
 jobs and scenes, only this one could be reached, by a damaged etcd.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** `Membership` asserted that the workers' records are numbered without a gap.
 
 **Fix.** A number with no record is vacant, and its worker enrolls again.

@@ -5,6 +5,8 @@
 **How it showed.** Scene B had scene A's id as its name, and A was removed during a submit. The job was recorded with a scene that etcd
 lacked, and every leader died of it.
 
+**Found by.** The independent review of 50a9a74 that covered the coordinator.
+
 **Cause.** `JobBoard::add` pinned the scene through a look-up that fell back to names.
 
 **Fix.** A name is resolved once, as a request arrives, and all later steps go by id alone. A name that looks like an id is refused.

@@ -5,6 +5,8 @@
 **How it showed.** `ferry submit` of a missing file with a Latin-1 name never ended. With the leader's standard error blocked,
 four such requests stopped all the HTTP server's helpers.
 
+**Found by.** The independent reviews of 50a9a74 that covered the clients and the coordinator.
+
 **Cause.** The refusal quoted the name, so the client could not parse it and tried again. Protobuf also complained straight to
 standard error.
 

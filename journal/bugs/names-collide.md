@@ -4,6 +4,8 @@
 
 **How it showed.** Hiding `crate_4680` also removed `barrel_7829`, and the same held for materials.
 
+**Found by.** The independent review of 50a9a74 that covered the renderer.
+
 **Cause.** Scenes and shots knew a name only by its 32-bit Cryptomatte id.
 
 **Fix.** They know it by a key of 64 bits, whose low half is that id. Among ten million names, the chance that any two share a key is three

@@ -6,6 +6,8 @@
 is started with only those two. The name means the older scene, until one of the other two is back. Nothing is lost: the change is
 [taken back](wrong-vouch-forgets-jobs.md) then.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** Nothing that runs knows of the change. It takes two bad disks of etcd or an operator's mistake, and then the absence of every
 worker that was up at the time. For a change in the last second or so before the fault, only its three keepers have heard of it.
 

@@ -5,6 +5,8 @@
 **How it showed.** A client of another version sent for 60 s and exited 75, or had its job accepted and then exited 2.
 By reading, a version with another layout of sums would have developed kept images wrongly.
 
+**Found by.** The independent reviewers of 50a9a74.
+
 **Cause.** Nothing said which version had made a request, a state or a record.
 
 **Fix.** `ferry`, the Python client and the page send `Ferry-API-Version`, and the farm refuses another with 400. A

@@ -5,6 +5,8 @@
 **How it showed.** After an upgrade or after going back, each coordinator exited a moment after its election, with "a
 job's record: unknown key".
 
+**Found by.** The independent review of 50a9a74 that covered the operator's tools.
+
 **Cause.** `Job::open` parsed the recorded shot as strictly as a new one, and nothing caught the error. A malformed
 record, or a job with no scene, met an assertion.
 

@@ -5,6 +5,8 @@
 **How it showed.** etcd was restored while the three workers that [keep copies of its records](wrong-vouch-forgets-jobs.md) were down. The other workers'
 marks showed the loss, and yet the farm accepted a job for the scene that the name had meant before. By the same cause a repeated submit made a second job, and a cancelled job was traced again.
 
+**Found by.** An independent reviewer, in an attempt to break [another fix](wrong-vouch-forgets-jobs.md).
+
 **Cause.** The leader only refrained from deleting. And a mark counted only submits and changes to scenes, so a forgotten cancel, pause or drain left no sign at all.
 
 **Fix.** The mark also has the serial of the latest change. Once a mark or a copy is ahead of etcd, the leader goes back to where a new leader starts: it neither plans nor

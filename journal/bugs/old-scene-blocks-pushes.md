@@ -5,6 +5,8 @@
 **How it showed.** With a scene whose index could not be read, no scene with a later id was ever held, and a push under
 its name exited 2. Nothing was collected, and the doctor called its regions lost.
 
+**Found by.** The independent reviews of 50a9a74 that covered the coordinator and the operator's tools.
+
 **Cause.** `BlobSync::list_next_scene` tried the first unlisted scene for ever. `SceneLibrary::load_last_version` gave
 the failure of a mere hint to the push. The leader held every blob until it had read every index.
 

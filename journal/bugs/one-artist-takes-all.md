@@ -4,6 +4,8 @@
 
 **How it showed.** Nothing limited an artist's share, so one token could have every other artist's pushes refused.
 
+**Found by.** The independent reviewers of 50a9a74, who listed it in their ledger of what Ferry's own records admit.
+
 **Cause.** Only jobs were shared out.
 
 **Fix.** An artist may take more names, scenes, leader's memory or disk only while holding less than twice what is free (`scene_limits.h`).

@@ -5,6 +5,8 @@
 **How it showed.** Ann gave a name of hers to Bob's older version, and removed that name. The scene was removed, and Bob could not refine
 his job.
 
+**Found by.** The independent review of 50a9a74 that covered security.
+
 **Cause.** Any push renamed the scene, and any removal of a last name removed it.
 
 **Fix.** A scene keeps its name when another artist pushes it, and is marked as shared. An artist's removal takes only the name from such a

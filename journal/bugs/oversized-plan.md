@@ -5,6 +5,8 @@
 **How it showed.** Beside 72 scenes of 12,800 shot images each, no job ran after an election. The leader built a plan of
 33 MB for each worker, and dropped it.
 
+**Found by.** The independent review of 50a9a74 that covered security.
+
 **Cause.** A whole plan lists the images of every scene's shots, and those of every open job. Nothing bounded their
 total.
 

@@ -5,6 +5,8 @@
 **How it showed.** A shot with every AOV, 17 groups and many objects in each pixel stayed `running` at 992 of 1,023
 samples, with no reason.
 
+**Found by.** The independent review of 50a9a74 that covered the worker.
+
 **Cause.** `TileStore` passed over any state above 1 MB in silence, and a sound one can take 1.6 MB.
 
 **Fix.** The limit is gone. A state's size follows from its shot, and a file's rows are checked against their checksum

@@ -4,6 +4,8 @@
 
 **How it showed.** Under 1,500 panes in fog, a worker with a cap of 48 MB reached 64 MB.
 
+**Found by.** An independent reviewer, in an attempt to break [another fix](clamp-dims-view-through-panes.md).
+
 **Cause.** A turn's outbox kept 12 bytes for every landing, even for one that handed all its credit on. Since
 [panes use no bounces](clamp-dims-view-through-panes.md), a path may have thousands of those in one turn.
 

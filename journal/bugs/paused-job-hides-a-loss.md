@@ -4,6 +4,8 @@
 
 **How it showed.** Some regions had no copy. The job's reason named no machine, and said that `ferry resume` would let it go on, which was not so.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** A job gave only the first of its obstacles, and a pause by request came first.
 
 **Fix.** Such a job now gives both. The checker's rule is as it was.

@@ -4,6 +4,8 @@
 
 **How it showed.** A float `imagemap` of a file with alpha gave the mean of its colour as a roughness, a height or a mix's `amount`. pbrt's default filter takes the alpha, unless that is all ones.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** Only a shape's `alpha` followed that rule.
 
 **Fix.** Every number does.

@@ -5,6 +5,8 @@
 **How it showed.** A link moved from one version of a texture to another during a push, and was rolled back. The next push read
 nothing, and gave the other version's scene.
 
+**Found by.** The independent review of 50a9a74 that covered the clients.
+
 **Cause.** A file's stamp was taken from its path at import. The path was opened again later, and what was read was stored under
 the old stamp.
 

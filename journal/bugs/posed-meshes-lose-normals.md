@@ -5,6 +5,8 @@
 **How it showed.** A rigged crate from Blender was shaded like a ball, with no warning. So was any posed mesh with hard edges or normals of its own,
 unless it was subdivided.
 
+**Found by.** An independent reviewer, in an attempt to break [another fix](shapes-ignore-skeletons.md).
+
 **Cause.** The translator skinned only points, and gave a posed mesh smooth normals in place of its own.
 
 **Fix.** `pose_normals` finds the matrix that USD's skinning applies at each point, and turns the mesh's own normals by it. A blend shape turns them

@@ -5,6 +5,8 @@
 **How it showed.** A build with another ACEScg matrix had the same probe and joined a farm. The finished picture differed from both
 builds' own.
 
+**Found by.** The independent review of 50a9a74 that covered the renderer.
+
 **Cause.** The probe's shots were written by hand, and nothing held them to the list of a shot's keys. They had no ACEScg, links,
 groups, passes or settings of objects. The scene had no cut prototype, instanced lamp or textured pane. The mattes were not hashed.
 

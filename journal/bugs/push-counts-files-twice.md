@@ -4,6 +4,8 @@
 
 **How it showed.** A push of the glTF sample ToyCar said that it had read more files than there are.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** An image that glows is read for the light table, and again to be sent. Each reading was counted.
 
 **Fix.** The plan notes which images have been read, as it does for meshes.

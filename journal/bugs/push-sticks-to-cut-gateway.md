@@ -5,6 +5,8 @@
 **How it showed.** A standby could not reach one worker. A push stopped at 80%, though the leader's gateway could have finished
 it.
 
+**Found by.** The independent review of 50a9a74 that covered the promises.
+
 **Cause.** The client preferred the standby, and gave up on a gateway only if that itself did not answer.
 
 **Fix.** A request for bulk data that fails at one gateway is put to the others. If one succeeds, those that failed come last for

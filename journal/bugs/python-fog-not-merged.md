@@ -5,6 +5,8 @@
 **How it showed.** A change to the fog's density put its other keys back to their defaults, so every pixel differed from that of the same change in a
 shot file.
 
+**Found by.** The independent reviews of 50a9a74 that covered the clients and the promises.
+
 **Cause.** `Farm.submit` merged only `camera` and `filter`, and only one level deep.
 
 **Fix.** It merges objects at every depth, as a shot file does.

@@ -5,6 +5,8 @@
 **How it showed.** In the simulator, with every link between three workers cut for good and the leader's links sound. Every ten seconds another worker
 was the only one up, and accepted jobs never ended, though one worker could have finished them.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** The last worker up changes places with those that it keeps in quarantine, if they are more. The leader did not ask whether those could reach
 each other.
 

@@ -6,6 +6,8 @@
 cut for good. A new worker joined, which could reach both. The leader took the third out, and a job whose blob only that one had stayed paused. It
 said which blob it lacked. Nothing was lost, and no image was wrong.
 
+**Found by.** The simulator, in a sweep of new seeds.
+
 **Cause.** The leader chooses an end of a broken link without regard to what each has, and nobody fetches from a worker that is out. The same held
 for a worker that is out because its disk hangs on one call. Workers that are slow, get nowhere, drain, or cannot write stay up, and were always read.
 

@@ -6,6 +6,8 @@
 could write and every job paused. And if the worker in quarantine became the last of its failure domain, all new work was refused. Both lasted until the
 link was mended, though the farm could have gone on with the other end.
 
+**Found by.** An independent reviewer, in an attempt to break [another fix](quarantine-goes-round-for-ever.md).
+
 **Cause.** The choice of an end asked only whether two domains were left, and was never made again.
 
 **Fix.** It prefers the end that leaves more domains able to write, up to two, and the ends change places when the other would leave more.

@@ -4,6 +4,8 @@
 
 **How it showed.** In one seed of about 4,400, a worker had 9.09 KB of rays waiting against a budget of 8.96 KB.
 
+**Found by.** The simulator, in a sweep of new seeds.
+
 **Cause.** The inbox is charged for what its bundles allocate, and that could grow unchecked in three ways. Rays were let in by their
 bytes alone. A bundle that dropped a closed attempt's rays was built again with up to twice the room. And deferred rays, which take more
 memory in the inbox, were released into it even when none was free.

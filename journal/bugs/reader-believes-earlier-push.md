@@ -6,6 +6,8 @@
 started while a worker was down. When the worker came back, the reader printed the first scene's id and exited 0. Nothing was pushed, so the
 next submit rendered the other scene.
 
+**Found by.** The independent check of the promises, on a real farm.
+
 **Cause.** A reader believed a heartbeat that it had seen change. But the cache's shards move when workers come and go, and a look-up can
 fail. So the last heartbeat of an earlier push could appear, and look like a change.
 

@@ -5,6 +5,8 @@
 **How it showed.** Two readers read the main file before and after an edit. Both exited 0 with the old scene. If the edit made a
 texture glow, each waited for a step that the other did not have.
 
+**Found by.** The independent review of 50a9a74 that covered the clients.
+
 **Cause.** Readers met on the stamps of the images and the deferred meshes alone.
 
 **Fix.** They meet on all that the scene depends on: also the main file's triangles, materials, instances and shots, and the

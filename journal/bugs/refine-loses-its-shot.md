@@ -5,6 +5,8 @@
 **How it showed.** A job was refined just before it expired, while etcd was slow. Both copies of the shot were collected, and the
 new job paused for ever.
 
+**Found by.** The independent review of 50a9a74 that covered the coordinator.
+
 **Cause.** Nothing held the shot between the old job's expiry and the commit of the new one. Nor did a refinement look whether the
 shot still had its copies.
 

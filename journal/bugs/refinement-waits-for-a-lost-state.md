@@ -6,6 +6,8 @@ folder, restart the workers, and wait for each job.
 **How it showed.** One of the refinements stood still within two tries. On two or three workers it went on after 30 s, when a keeper was
 blamed. On one worker, where none can be blamed, it still stood when the run gave up after 48 s. The artist's later jobs waited behind it.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** A keeper is told to inherit the best state of the refined job, and waits for that state. While that job is itself traced
 again, its states come and go, and it may also expire. The refinement's plan was made afresh only when its own states or keepers changed.
 

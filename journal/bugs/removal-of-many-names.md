@@ -4,6 +4,8 @@
 
 **How it showed.** `ferry remove ID` aborted the leader, and then the standby.
 
+**Found by.** The independent review of 50a9a74 that covered the coordinator.
+
 **Cause.** All the names were erased in one transaction, which may have fewer than 100 operations.
 
 **Fix.** The removal and its version are one write, and the names are erased after it. A new leader erases the names of any removed scene.

@@ -4,6 +4,8 @@
 
 **How it showed.** Just after a worker had lost its disk, a push under a new name exited 0 with most blobs on one disk.
 
+**Found by.** The independent review of 50a9a74 that covered the clients.
+
 **Cause.** A scene that had once been held was answered as held if every region had one copy.
 
 **Fix.** A push succeeds only when every region and the index have all their copies. It has the copies of workers that are down

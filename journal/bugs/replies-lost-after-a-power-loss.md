@@ -4,6 +4,8 @@
 
 **How it showed.** Two minutes after every fault had healed, a push to 20 workers was still sending a blob or two every ten seconds.
 
+**Found by.** The simulator, in a sweep of new seeds.
+
 **Cause.** Replies travel on the worker's own link to the gateway. A machine that loses power resets no connection, so each worker's idle link still
 seemed sound, and its first reply to the restarted gateway was lost on it. Each worker so cost one whole timeout. On a real farm that needs a fixed
 `--gateway-port`. It was not run on one.

@@ -4,6 +4,8 @@
 
 **How it showed.** A task with a fixed key and a scene's id exited 2 on its retry after `ferry remove`, though its job and image were there.
 
+**Found by.** The independent review of 50a9a74 that covered the promises.
+
 **Cause.** The client asks for the scene before it sends the key, and the leader hid a removed scene.
 
 **Fix.** The leader describes by its id a removed scene that jobs still keep, and refuses only a new job on it. A request that gives the

@@ -5,6 +5,8 @@
 **How it showed.** The answer to a removal was lost, and another artist pushed the scene again. The client repeated the removal, and the
 scene went. A repeated push took back its name in the same way, and `remove --unused` carried no version at all.
 
+**Found by.** The independent reviews of 50a9a74 that covered the coordinator and the clients.
+
 **Cause.** The client met every conflict by taking the new version and asking again. It could not do otherwise, since every election is a
 conflict too.
 

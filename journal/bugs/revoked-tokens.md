@@ -5,6 +5,8 @@
 **How it showed.** `ferry token revoke` replaced a linked `tokens` file and left the shared one as it was. A coordinator whose
 copy was old, or whose disk hung, also went on taking the token.
 
+**Found by.** The independent review of 50a9a74 that covered security.
+
 **Cause.** The file was renamed over the path as given. And each coordinator's own file was its only source.
 
 **Fix.** The link is resolved first. A revocation leaves a line in the file, and `RevocationList` passes those lines among the

@@ -12,6 +12,8 @@ with no such bound, each of these runs ended and passed every other check.
 | 5007 | 932 s | 597 s | 23% | 19,904 | 3,552 |
 | 95160182 | 244 s | 240 s | 11% | 5,192 | 0 |
 
+**Found by.** The simulator, in a sweep of new seeds.
+
 **Cause.** These workers have 1.2 MB, so their windows set the pace, and any waste is lost time. There are two kinds.
 
 - The end of a scene's turn throws away the finished pieces of every unit that is still open. A turn is five times as long as the scene

@@ -6,6 +6,8 @@ and H10 of the ledger.
 **How it showed.** Scenes, or blobs that nobody had asked for, filled the disks after a job was accepted. The job then paused for
 good, and the farm refused all others.
 
+**Found by.** The independent reviews of 50a9a74 that covered the coordinator and security.
+
 **Cause.** A job's room was counted when it was admitted, but not kept. A push was checked against the free bytes of that moment,
 an upload was not checked at all, and a repair could fill a disk. Old images made way for none of them.
 

@@ -6,6 +6,8 @@
 that room was freed, the push exited 2 if it came in the second after. A job was refused for as long as another worker's disk could not be
 written. And a scene that needed every worker exited 2 because one disk had just filled.
 
+**Found by.** The simulator, in a sweep of new seeds.
+
 **Cause.** Old jobs gave up their scenes only when blobs took half of the disks. A worker reported deleted blobs as gone before it measured
 their room as free, so its disk seemed too small. The room of a failed disk counted as about to come back. A worker whose disk had no room
 for a share counted as present.

@@ -6,6 +6,8 @@
 returns all of it, to within 1%. The layer was the wrong reference. Against photons that go from facet to facet, the coat gave 0.90 to 1.00 over diffuse bases of 0.1 and 0.8. But over metal
 it gave up to 1.36.
 
+**Found by.** An independent reviewer, in an attempt to break [another fix](coat-over-metal-too-bright.md).
+
 **Cause.** The table of escapes, like the test's own walk, shared out the light that meets a second facet as the first facet had. Under a rough coat nearly all such light has been mirrored,
 and stays in.
 

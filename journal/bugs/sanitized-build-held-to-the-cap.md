@@ -4,6 +4,8 @@
 
 **How it showed.** `./run sanitize all` failed `security.OffLoopback` and `metrics.Scraping`.
 
+**Found by.** The independent review of 50a9a74 that covered the tests and the records.
+
 **Cause.** A sanitizer's own memory counts as resident.
 
 **Fix.** Both check the cap only in a build without sanitizers, as the other tests do.

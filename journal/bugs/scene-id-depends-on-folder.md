@@ -4,6 +4,8 @@
 
 **How it showed.** A stage that named a texture or a layer by an absolute path had another id in a folder of another depth.
 
+**Found by.** The independent review of 50a9a74 that covered the importers.
+
 **Cause.** Files were named by their paths from the stage's folder, and those names are hashed into keys.
 
 **Fix.** `composition/file_names.py` names a file as it was first authored, and numbers later files of that name.

@@ -5,6 +5,8 @@
 **How it showed.** Each frame is a scene, which its finished job keeps. After 1,024 of them every push exited 2, long after the images' time
 was over.
 
+**Found by.** The independent reviews of 50a9a74 that covered the coordinator and the clients.
+
 **Cause.** Jobs expired only for want of room for jobs and images, and never for want of room for scenes.
 
 **Fix.** When the library or the disks are half full, jobs that are past their time expire if they alone keep a scene that would otherwise

@@ -4,6 +4,8 @@
 
 **How it showed.** A cube that was bound to a joint stood still. A prim with `!resetXformStack!` moved with its instance.
 
+**Found by.** The independent review of 50a9a74 that covered the importers.
+
 **Cause.** Only points were skinned, and a reset went back only to the prototype's space.
 
 **Fix.** A prim with no points takes USD's skinned transform. A reset undoes the transforms of the instances that it is in, each of which gets a

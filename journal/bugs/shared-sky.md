@@ -4,6 +4,8 @@
 
 **How it showed.** A valid shot with 12 environment lights on one image of 17 MB killed each worker that loaded it, again and again.
 
+**Found by.** The independent review of 50a9a74 that covered security.
+
 **Cause.** Each light decoded the image for itself, and the farm counted it once.
 
 **Fix.** The lights share the texels, and the farm counts each one's grid.

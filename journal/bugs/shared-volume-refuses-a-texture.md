@@ -5,6 +5,8 @@
 **How it showed.** Sixteen workers shared a volume with 236 MB to spare. An artist's scene of 31 MB, nearly all of it one texture, was refused for good.
 It had been accepted before [the fix of the artists' shares](artists-share-has-gaps.md).
 
+**Found by.** An independent reviewer, in an attempt to break [another fix](artists-share-has-gaps.md).
+
 **Cause.** Each worker counts only its own files, so those on one volume each allowed an equal part of the artist's share. But a texture is baked on one worker.
 Each also gave the allowance of 16 MB, so many workers together gave more than the share.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** A worker came back with a damaged disk, and an artist was told that "the image has 64 bytes, and the request says 304".
 
+**Found by.** The simulator, in a sweep of new seeds.
+
 **Cause.** The fix for [wrong sizes](wrong-blob-size.md) believed the size of any copy, even one that the worker had not read since it
 started.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** A cubic curve of two or three points drew nothing, and a Bézier curve of six lost its end, with exit 0.
 
+**Found by.** The independent review of 50a9a74 that covered the importers.
+
 **Cause.** The number of spans was rounded down.
 
 **Fix.** A curve with points that shape no span is an error, unless `--leave-out-unreadable` is given. A curve of one point has no length, and is

@@ -4,6 +4,8 @@
 
 **How it showed.** With both copies of its shot deleted, an accepted job pauses until the same submit is made again.
 
+**Found by.** The independent reviewers of 50a9a74, who listed it in their ledger of what Ferry's own records admit.
+
 **Cause.** Two disks were lost before a repair, which starts as soon as one is. The promise is for one, and any number of copies
 can be outnumbered.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** After every disk had been slow for minutes, a job stood at 75% for two more, on an idle and healthy farm.
 
+**Found by.** The simulator, in a sweep of new seeds.
+
 **Cause.** The fix of [job-gets-nowhere](job-gets-nowhere.md) names no shunned worker as the source of a state, so that another traces
 the tile again. But when most workers are shunned, one of them stays the first keeper. It had the state and so traced nothing, and the second
 keeper was never told to fetch it.

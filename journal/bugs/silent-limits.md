@@ -5,6 +5,8 @@
 **How it showed.** A point light shone through a shade 0.05 from it, as seen from 1,000 away. A sun of 1e18 gave 0.007 of its light. The
 limit on panes is in [another entry](clamp-dims-view-through-panes.md).
 
+**Found by.** The independent review of 50a9a74 that covered the renderer.
+
 **Cause.** A shadow ray stopped short of a lamp by 1/16,384 of its distance. The film's integers hold 1.1e15 for one contribution.
 
 **Fix.** The ray stops short by a few roundings of its two ends. A new shot is refused, with the light's place in it, if a sky, a sun or an

@@ -5,6 +5,8 @@
 **How it showed.** `--tight` left out four faults, excused a final refusal, and gave every order 1,200 s. The disk checker judged
 only seeds that had no other fault.
 
+**Found by.** The independent reviewers of 50a9a74, who listed it in their ledger of what Ferry's own records admit.
+
 **Cause.** Each was narrowed to let a seed pass.
 
 **Fix.** `--tight` has every fault, and a worker that it loses is replaced. No final refusal is excused. Where windows are tiny,

@@ -5,6 +5,8 @@
 **How it showed.** With syncs of some seconds, the term rose again and again, and some terms were never led. With 240 MB of
 records, one crash of the leader started elections that never ended.
 
+**Found by.** The independent reviews of 50a9a74 that covered large farms and the coordinator.
+
 **Cause.** The limits for resigning and for taking over were fixed. A write that timed out was never given longer. A claim whose
 answer was lost was made again under a new term. The claim read every record, and the key stood still until all were parsed.
 

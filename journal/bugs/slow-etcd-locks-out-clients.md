@@ -5,6 +5,8 @@
 **How it showed.** The leader worked, yet `submit` and `wait` exited 75 or never ended while etcd took seconds, even if only one
 member's disk was slow. So did most of 45 runs of `verify` at once.
 
+**Found by.** The independent reviews of 50a9a74 that covered the tests and the records and the limits and the promises.
+
 **Cause.** A client gave a request up when its probe took 2 s, and the probe itself waited for etcd. That limit never grew, and
 each of 64 threads probed on a new connection. A coordinator left an etcd member only if it failed, and a gateway gave the leader
 5 s to locate tiles.

@@ -5,6 +5,8 @@
 **How it showed.** If a job [got nowhere](job-gets-nowhere.md) for 30 s while a worker was still loading it, that worker got no rays or
 tiles, of any job, for as long as that job was traced.
 
+**Found by.** An independent reviewer, in an attempt to break [another fix](job-gets-nowhere.md).
+
 **Cause.** The leader never took its blame back. And its limit of half of the workers was for each time that it blamed some, so in time
 it could relieve them all.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** With lookups of 1 s, 3 of 12 workers were up after 90 s, and the leader kept changing.
 
+**Found by.** The independent review of 50a9a74 that covered the worker.
+
 **Cause.** All lookups shared one thread, and each link that timed out in the queue added another lookup to it.
 
 **Fix.** `NameCache` makes one lookup at a time for each name, and up to 64 in all. It remembers answers, and uses an old one

@@ -5,6 +5,8 @@
 **How it showed.** On 250 workers with no fault, links timed out several times a second, though no loop was ever 2 s late. Each break told every worker that rays were lost,
 which began [the collapse of a thousand workers](thousand-workers-lose-their-pages.md).
 
+**Found by.** Runs of the stand-in, on hundreds of real workers.
+
 **Cause.** The dialler set `TCP_USER_TIMEOUT` to 4 s. Linux (seen on 6.18) applies that to a peer that keeps reading, if its window is smaller than what was written at once.
 A small worker's window is 4 KB at first. A dozen lines of Python show it: a reader that empties such a buffer twice a second is cut off after 4.3 s.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** A job stood at 44% for two minutes, in which its workers finished 5,000 paths, though only 1,400 were left.
 
+**Found by.** The simulator, in a sweep of new seeds.
+
 **Cause.** No unit ended within 30 s, so the leader took the job for one that [gets nowhere](job-gets-nowhere.md), and moved its tiles to
 other keepers. That threw away the finished pieces, and so did each later move. The waits double, so the job would have ended at last.
 

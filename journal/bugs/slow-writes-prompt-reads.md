@@ -4,6 +4,8 @@
 
 **How it showed.** Each answer to a write was held back for 2 s, and reads were left alone. No coordinator ever led.
 
+**Found by.** An independent reviewer, in an attempt to break [another fix](revoked-tokens.md).
+
 **Cause.** `EtcdMetadata` doubles its timeout after timeouts in a row, but any answer ended the row. A standby reads the leader's
 key between its claims, and with secrets every coordinator reads the revocations each second. So a write was never given more than
 1.5 s.

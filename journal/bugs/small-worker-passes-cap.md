@@ -4,6 +4,8 @@
 
 **How it showed.** A worker of 64 MB joined a farm that had accepted a large sky, and was killed for memory at every restart.
 
+**Found by.** The independent reviews of 50a9a74 that covered the coordinator and the promises.
+
 **Cause.** A shot was measured only against the workers that were up at its submit, and a worker loaded whatever it was told.
 
 **Fix.** A worker loads only the jobs that fit its budget, and reports the others. The leader gives its rays and tiles to other

@@ -4,6 +4,8 @@
 
 **How it showed.** A window that was 15% smudged gave the floor 1.84 times the sunlight of a clear one.
 
+**Found by.** The independent review of 50a9a74 that covered the renderer.
+
 **Cause.** A retraced shadow ray read the finest level of the map and found a pane. A bounced path read a coarse level, found rough glass at
 the same place, and sampled the same light again.
 

@@ -5,6 +5,8 @@
 **How it showed.** No worker has been seen to die of it. In a test, a node with 8 MB for sockets held more than that in the kernel,
 both when 500 peers stopped reading, and when its own loop stood still while 500 peers wrote to it.
 
+**Found by.** The independent reviewers of 50a9a74, who listed it in their ledger of what Ferry's own records admit.
+
 **Cause.** Each link's buffers are sized for 128 links each way, and a worker may have more. Its reserve for TLS is for 400 links.
 
 **Fix.** `SendQueues` holds all outgoing links together to half of the budget, plus 8 KB each, so that stalled links cannot stop the

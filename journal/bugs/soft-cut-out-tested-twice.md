@@ -5,6 +5,8 @@
 **How it showed.** With no pixel filter, a veil of alpha 0.5 had an alpha of 0.75 in each pixel whose ray ran through an edge between two of its triangles. An
 orthographic view of a square has such pixels all along the diagonal.
 
+**Found by.** An independent reviewer, in an attempt to break [another fix](soft-cut-outs-never-converge.md).
+
 **Cause.** Both triangles pass the watertight edge test, and each drew its own chance to stop the ray.
 
 **Fix.** Where a cut-out is neither clear nor opaque, only the triangle that owns the ray is tested (`owns_ray` in `geometry/triangle.h`). That is the same edge test made

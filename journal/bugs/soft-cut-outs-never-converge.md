@@ -5,6 +5,8 @@
 **How it showed.** In a shot whose filter had a radius of zero, each pixel of a veil was either clear or opaque, whatever the samples and the seed. So was its
 shadow under a point light.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** A hash of the ray decides whether it passes a cut-out, so that every region gives the same answer. All the samples of such a pixel cast the same rays.
 
 **Fix.** If the filter's radius is under a sixteenth of a pixel, the hash also takes 15 bits of the sample's number and the seed, which a shadow ray carries with

@@ -4,6 +4,8 @@
 
 **How it showed.** An artist's scene of 33 MB was refused by disks with 48 MB to spare, as taking over nine tenths of them. That was so in 2 of 24 pushes.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** A worker measures its disk once a second. Just after a bake it may still report the chunks of the source, which it has deleted.
 
 **Fix.** A heartbeat says how old its figure is. The leader refuses a push or a bake for want of disk only on figures that were measured after it first saw the shortage

@@ -4,6 +4,8 @@
 
 **How it showed.** After the farm was founded again, a page that had stayed open showed the old job 1's picture for the new job 1.
 
+**Found by.** The independent review of 50a9a74 that covered the operator's tools.
+
 **Cause.** Thumbnails were kept by the job's number alone.
 
 **Fix.** They are kept by its number and the time of its submit.

@@ -5,6 +5,8 @@
 **How it showed.** With 500 workers on eight cores, a tenth were killed and restarted in mid-frame. From then on about two other workers went down in each second, each for under
 a second, and no piece was finished in the 90 s that were watched.
 
+**Found by.** Runs of the stand-in, on hundreds of real workers.
+
 **Cause.** A worker that was silent for 3 s was down, however slow the whole farm was. Each such false alarm dropped messages, had every worker report a loss to every
 other, and moved tiles and regions. That work kept the loops 3 to 5 s late.
 

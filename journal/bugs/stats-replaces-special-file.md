@@ -4,6 +4,8 @@
 
 **How it showed.** A named pipe became a plain file, and `-o X --stats X` left JSON in X. Both exited 0.
 
+**Found by.** The independent review of 50a9a74 that covered the clients.
+
 **Cause.** A finished file was renamed over whatever had its name, and the two outputs were never compared.
 
 **Fix.** `AtomicFile` refuses a pipe, a device and a link to a stream, for every output. Two outputs in one place are refused before anything is

@@ -5,6 +5,8 @@
 **How it showed.** Connections that never finished a handshake took all of each member's descriptors. A coordinator that was
 restarted could then not reach etcd, and the farm had no leader.
 
+**Found by.** The independent reviewers of 50a9a74, who listed it in their ledger of what Ferry's own records admit.
+
 **Cause.** etcd 3.4 sets no limit on such connections.
 
 **Fix.** With secrets, etcd listens on loopback. The warden holds both of the member's ports with a `CertifiedRelay`, which passes

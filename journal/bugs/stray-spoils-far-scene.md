@@ -4,6 +4,8 @@
 
 **How it showed.** A ball at (500,000, 4,000,000), as in a map's coordinates, became a stack of steps once one triangle lay at zero. 38% of the triangles were lost, with no warning.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** The origin about which positions are rounded to floats was chosen by the scene's bounds alone. Those reached to zero, so it stayed there.
 
 **Fix.** If rounding about zero would spoil over half of the triangles, and keep under a hundredth of them well, the origin is put among the spoiled ones. [Two

@@ -5,6 +5,8 @@
 **How it showed.** Random scenes were rendered with their meshes as instances, and with the transforms baked in. A ball that was squashed to a twentieth of
 its width kept a quarter of its texture's contrast as an instance.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** The gradients of the texture coordinates were taken into the world as normals are. Under an uneven scale that tips them out of the surface and
 lengthens them, so that a coarser level was read.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** With `Scale 2 1 1` before `Camera`, pbrt stretches the picture. Ferry did not, and gave no warning.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** Only the length of the camera's y axis was read.
 
 **Fix.** Ferry's pixels are square, so it gets the warning that any other approximation does.

@@ -4,6 +4,8 @@
 
 **How it showed.** After an edit was undone and the file submitted again, `ferry submit NAME` rendered the undone version.
 
+**Found by.** The independent review of 50a9a74 that covered the clients.
+
 **Cause.** The push was left out if any held scene had the id.
 
 **Fix.** It is left out only if the name means that scene already.

@@ -4,6 +4,8 @@
 
 **How it showed.** The faces were grey.
 
+**Found by.** The independent review of 50a9a74 that covered the importers.
+
 **Cause.** USD's list of a mesh's subsets skips abstract prims.
 
 **Fix.** The subsets are listed with the walk's own predicate.

@@ -5,6 +5,8 @@
 **How it showed.** A draft on `wip` cancelled a final on `approved`, since both names had once meant one scene. Another artist could bring
 that about.
 
+**Found by.** The independent reviews of 50a9a74 that covered the promises and security.
+
 **Cause.** A job was listed under the name by which anyone had last pushed its scene, and the previous try was found by that.
 
 **Fix.** A job records the name by which it was submitted, and tries are matched by it. If either has no name, the scenes' ids must be

@@ -4,6 +4,8 @@
 
 **How it showed.** Two shot files whose names began with the same 50 characters were taken for one.
 
+**Found by.** The independent review of 50a9a74 that covered the clients.
+
 **Cause.** The name was cut to 50 characters before it was compared.
 
 **Fix.** Up to 190 bytes are kept. A name that is cut or altered ends with a hash of the whole.

@@ -4,6 +4,8 @@
 
 **How it showed.** An artist with two jobs in a full queue could replace neither.
 
+**Found by.** The independent review of 50a9a74 that covered the promises.
+
 **Cause.** The old job was left out of the count, but the artist still had to hold less than was free.
 
 **Fix.** A job that supersedes an unfinished one inherits its place, and the queue is not tested.

@@ -5,6 +5,8 @@
 **How it showed.** On one worker a texture's file was overwritten with another texture of the same size. The job was done with
 half its pixels wrong, and later jobs got the same pages from the caches.
 
+**Found by.** The independent review of 50a9a74 that covered the worker.
+
 **Cause.** Pages are read alone, so the blob's id cannot check them, and a page's checksum covered only its bytes and its offset.
 
 **Fix.** The checksum also covers the texture's fingerprint, a hash of its shape and texels that the index records. Every reader

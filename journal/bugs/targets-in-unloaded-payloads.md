@@ -6,6 +6,8 @@
 in a payload that was not loaded. So the scene depended on `--memory`. Prims for rendering under a proxy were also lost, if they were in a payload or
 an instance.
 
+**Found by.** The independent review of 50a9a74 that covered the importers.
+
 **Cause.** Only the direct bindings of the prims that the walk had reached were loaded.
 
 **Fix.** `composition/targets.py` follows relationships, connections and collections, loading as it goes, wherever one is resolved. The walk also

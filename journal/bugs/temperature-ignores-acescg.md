@@ -4,6 +4,8 @@
 
 **How it showed.** In a shot whose colours were ACEScg already, 2,700 K was (1.91, 0.81, 0.19) and not (1.46, 0.88, 0.29).
 
+**Found by.** The independent review of 50a9a74 that covered the renderer.
+
 **Cause.** The black body's colour was always in Rec. 709, and nothing converted it afterwards.
 
 **Fix.** It is converted when the shot's own colours are not.

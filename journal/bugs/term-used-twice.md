@@ -4,6 +4,8 @@
 
 **How it showed.** Every worker was up, and a new job stayed `running` with no reason.
 
+**Found by.** The independent review of 50a9a74 that covered the coordinator.
+
 **Cause.** Coordinators raised the term by one until it equalled the workers', and so used it twice. The workers dropped the new
 leader's plans, whose revisions were lower.
 

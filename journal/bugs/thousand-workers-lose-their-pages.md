@@ -5,6 +5,8 @@
 **How it showed.** With no fault, on an otherwise idle machine, 1,000 workers of 96 MB in cgroups had recorded nothing after 260 s. One process renders the frame in 6 s.
 `status` said that 875 workers could not fetch a texture page, and `explain` that 94% of the paths were traced twice for that. 50a9a74 is no better.
 
+**Found by.** Runs of the stand-in, on hundreds of real workers.
+
 **Cause.** Congestion collapse. The holder of a popular texture had a thirtieth of a core, so its answers took many seconds. [Links broke for no reason](slow-reader-breaks-its-link.md),
 so losses were reported all the time, and each report failed every call for pages that was not answered within 1 s. The answer was thrown away when it came, and
 the new call joined the holder's queue behind the old one, until the queue was full. After four such failures the page was given up, and every attempt that waited for it was traced again,

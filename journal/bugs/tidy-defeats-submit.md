@@ -5,6 +5,8 @@
 **How it showed.** Another push took the name of a scene that had just been pushed for a job, and `ferry remove --unused` then removed the scene. The
 submit said that the farm held no such scene, as if its file were bad.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** Nothing kept a scene with no name between the two requests.
 
 **Fix.** `remove --unused` leaves a scene that was pushed for a job until the job comes, for five minutes at most. That mark is only in the leader's memory, and a scene can

@@ -6,6 +6,8 @@
 stall. The jobs said that they had got nowhere and might only be slow. In a trial build with no bounds on time they all ended, about 200 s later,
 and the run passed every other check.
 
+**Found by.** The simulator, in a sweep of new seeds.
+
 **Cause.** A home lets out more credit than it could store as rays. If a returned run does not fit, it sheds that run's whole attempt, and halves the
 window of that job. Here a home has 24 KB for rays, and a ray of the grove takes about 200 bytes. Other homes' rays can fill two thirds of
 that, and other jobs' deferred rays the rest. So the attempt that is shed is often not the one to blame, and halving its window does not help:

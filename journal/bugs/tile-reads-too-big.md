@@ -5,6 +5,8 @@
 **How it showed.** A band of a frame with every AOV was refused every time, and keepers with a cap of 96 MB peaked at
 130 MB.
 
+**Found by.** The independent review of 50a9a74 that covered the worker.
+
 **Cause.** `FilmKeeper` held up to 127 states of any size, and put 64 in one message, which was then too big to send.
 
 **Fix.** A keeper answers for as many of the tiles as fit in 1 to 4 MB, by its budget, and says how many are left. It

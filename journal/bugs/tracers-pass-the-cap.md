@@ -4,6 +4,8 @@
 
 **How it showed.** Sixteen small jobs with every AOV took workers of 96 MB to 120 MB.
 
+**Found by.** The independent review of 50a9a74 that covered the worker.
+
 **Cause.** A worker kept ten tracers a thread, of up to a few megabytes each, and no budget counted them.
 
 **Fix.** `TracerPool` keeps the tracers at work and the spares within `MemoryBudget::tracers`, by their bytes.

@@ -4,6 +4,8 @@
 
 **How it showed.** White metal in a material with a diffuse transmission of 0.5 reflected 0.498.
 
+**Found by.** The independent review of 50a9a74 that covered the renderer.
+
 **Cause.** The importer took the share from the base colour, which is also the metal's and the glass's.
 
 **Fix.** Diffuse reflection has a weight of its own.

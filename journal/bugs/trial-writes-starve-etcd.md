@@ -4,6 +4,8 @@
 
 **How it showed.** With no fault, etcd's syncs took 1 to 3 s for minutes, and the leader resigned twice. `status` exited 75 twice. The frame ended, and was exact.
 
+**Found by.** Runs of the stand-in, on hundreds of real workers.
+
 **Cause.** A worker tries its disk with a small write every 4 s, and again at once if the disk is slow. So once the shared disk was slow, each of 1,000 workers nearly always had a write in its
 queue, and etcd's waited behind them. About a thousand threads were blocked on the disk, while it wrote a tenth of what it can.
 

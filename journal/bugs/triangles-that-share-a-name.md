@@ -6,6 +6,8 @@
 regions keep, a merged tree saw one and a plain search the other. That is once in 4 billion pairs that overlap or touch. Each of 30 such pairs, found by
 a search, showed it. That exact copies become one is no fault: they have one material and one object, and a ray would see only one.
 
+**Found by.** The independent reviewers of 50a9a74, who listed it in their ledger of what Ferry's own records admit.
+
 **Cause.** Regions keep 32 bits of a triangle's name. Between equal ids, the order of the search decided.
 
 **Fix.** A hit also has a 32-bit hash of its triangle's positions, normals and texture coordinates, which decides between equal ids. A tie is so

@@ -4,6 +4,8 @@
 
 **How it showed.** It baked with one wrong triangle, and nothing was said.
 
+**Found by.** The independent review of 50a9a74 that covered the importers.
+
 **Cause.** The end of the file was taken for the end of a number.
 
 **Fix.** A file whose last line has no end is refused if its last number is a coordinate, or an index that another vertex's starts with. Any other cut there

@@ -4,6 +4,8 @@
 
 **How it showed.** A package cut in half rendered without its textures, with exit 0.
 
+**Found by.** The independent review of 50a9a74 that covered the importers.
+
 **Cause.** USD reads a zip file from the front, and never looks for its directory.
 
 **Fix.** `composition/packages.py` requires the directory of every package that a layer or an image comes from.

@@ -5,6 +5,8 @@
 **How it showed.** A key light that was split into two linked twins gave a glossy floor 0.21 of its light in one order, and all of it in the
 other.
 
+**Found by.** The independent review of 50a9a74 that covered the renderer.
+
 **Cause.** A shadow ray stops short of its light, so nothing in the same place blocks it. A bounced ray ended on one shape, and the others'
 share of the light was lost. A ceiling in a light's own plane did the same.
 

@@ -5,6 +5,8 @@
 **How it showed.** With one ball of radius 1 at zero and another at (500,000, 4,000,000), the far one is rounded to steps of a quarter, and loses over a third of its triangles.
 A ball of radius 0.1 that is 4,000,000 out on all three axes vanishes. Nothing is said.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** All of a scene's positions are floats about one origin, and so is the start of every ray. A ray therefore leaves a surface from a few steps above it
 (`clearance_at`), which at 4,000,000 is about one unit.
 

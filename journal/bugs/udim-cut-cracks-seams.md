@@ -4,6 +4,8 @@
 
 **How it showed.** W9 of the ledger. Where a cut edge was also a seam of uvs or of materials, a gap as wide as a rounding error opened beside it.
 
+**Found by.** The independent reviewers of 50a9a74, who listed it in their ledger of what Ferry's own records admit.
+
 **Cause.** The crossing is rounded off its edge, and the triangle across the seam has no corner there.
 
 **Fix.** An edge that has no twin with the same uvs in its mesh gets a sliver between itself and each crossing. So does a crossing that is exactly on its

@@ -4,6 +4,8 @@
 
 **How it showed.** Tile 1101 was black. A whole set was missing once a layer in another folder gave its input a colour space.
 
+**Found by.** The independent review of 50a9a74 that covered the importers.
+
 **Cause.** USD's search for tiles ends at 1100, and the path was anchored to the strongest layer with any opinion.
 
 **Fix.** The translator finds the tiles itself, from the layer that has the value.

@@ -5,6 +5,8 @@
 **How it showed.** A ray says which of its extras it carries. One that named an extra beyond the last ended the worker with
 `std::out_of_range`. It takes a message with a sound checksum, so a node with a bug or with bad memory.
 
+**Found by.** The fuzzers.
+
 **Cause.** The record's size was checked, but not the set of its extras.
 
 **Fix.** The check of the size refuses such a set, so the ray is dropped with its message.

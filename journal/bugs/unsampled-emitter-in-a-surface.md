@@ -5,6 +5,8 @@
 **How it showed.** A glowing cut-out that lies exactly in a plain surface shows in some of its triangles and not in others. So does an emitter that a full light table has
 left out. [A sampled emitter](baked-emitters-in-one-place.md) always shows.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** Two surfaces in one place have no order, so either may be in front, as with any two that do not glow. Mitsuba 3 does the same. Of a glowing
 card in a black one it showed 0.87, or 0.75 once both were turned, where Ferry showed 0.94 and 0.56.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** With `"shadowed_by": ["!water"]`, the bed of absorbing water kept none of a sun's light.
 
+**Found by.** The independent review of 50a9a74 that covered the renderer.
+
 **Cause.** A shadow ray that arrives was taken never to have left its solid, so it was absorbed over the whole way to the light.
 
 **Fix.** A ray knows which lights each of its solids shades. A shadow ray is absorbed by the innermost solid that is among its light's

@@ -5,6 +5,8 @@
 **How it showed.** `ferry farm up` exited 1 every time, because the farm refused the new workers. No coordinator stayed
 up for `ferry cancel`.
 
+**Found by.** The independent review of 50a9a74 that covered the operator's tools.
+
 **Cause.** A farm kept its old kernel for an unfinished job even if no worker had that kernel any more, or if the leader
 could not talk to those that had.
 

@@ -5,6 +5,8 @@
 **How it showed.** NURBS, volumes, procedurals, a renderer's own lights, and meshes or instancers that lacked an array were missing from the image,
 with exit 0. So was a glTF primitive whose positions were in no buffer view.
 
+**Found by.** The independent review of 50a9a74 that covered the importers.
+
 **Cause.** The translator warned of known types, and passed over unknown types and incomplete prims.
 
 **Fix.** Each is an error that names the prim, unless `--leave-out-unreadable` is given. The library has no renderer's schemas, so

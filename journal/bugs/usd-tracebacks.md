@@ -4,6 +4,8 @@
 
 **How it showed.** Prims nested 600 deep, or a layer's description that was not UTF-8, gave a traceback and exit 1.
 
+**Found by.** A developer or a reviewer of the fixes. Which of them was not recorded.
+
 **Cause.** The walk was recursive, and the description was read outside any handler.
 
 **Fix.** The walk keeps its own stack, such a description is passed over, and any other fault of a value is an error of the stage.

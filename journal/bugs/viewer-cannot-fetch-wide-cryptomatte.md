@@ -4,6 +4,8 @@
 
 **How it showed.** With a viewer's token, `ferry wait` on a frame of 12,288 pixels with many layers exited with 2, and advised `ferry wait`.
 
+**Found by.** An independent reviewer, in an attempt to break [another fix](cryptomatte-loses-its-names.md).
+
 **Cause.** A viewer may read no blob, so it [takes the objects' names from the first band](cryptomatte-loses-its-names.md). A gateway refuses a band of over 42 MB.
 
 **Fix.** A request for a band may give `most_tiles`, and the client asks for one. If an older farm refuses that, it asks for the whole band.

@@ -4,6 +4,8 @@
 
 **How it showed.** A viewer asked 900 times at once for a description of 3 MB, and the leader passed 1 GB.
 
+**Found by.** The independent review of 50a9a74 that covered security.
+
 **Cause.** A request was weighed by its body. Its answer waited for a helper, and counted for nothing. Each request for an index
 that was not at hand also read its own copy.
 

@@ -6,6 +6,8 @@
 reason. The simulator showed the first with `--seed 11001940 --wrangler --faults failing-disk,one-way-cut`, and `--seed 9000068
 --wrangler --faults pause-worker`.
 
+**Found by.** The independent reviews of 50a9a74 that covered the worker and the tests and the records.
+
 **Cause.** The old number lived on in tickets, pieces, tracers and routes. A worker of an earlier farm dropped the new farm's
 plans, whose revisions were lower.
 

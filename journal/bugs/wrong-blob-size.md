@@ -5,6 +5,8 @@
 **How it showed.** A job that misstated its sky's size was acknowledged, could never be loaded, and held up other artists. With a size that
 was much too small, the sky's holders read it whole and passed their caps.
 
+**Found by.** The independent reviews of 50a9a74 that covered the coordinator and security.
+
 **Cause.** Holders vouched for ids alone, and a worker trusted the size in a request to read a blob.
 
 **Fix.** Holders give the sizes of what they vouch for, and a submit that differs is refused. A worker refuses to serve a blob by a wrong

@@ -6,6 +6,8 @@
 went on without the job. The same happened unasked if a studio started its own etcd on an old disk. Scenes, names, cancellations,
 removals and drains went back in time with it.
 
+**Found by.** The independent reviewers of 50a9a74, who listed it in their ledger of what Ferry's own records admit.
+
 **Cause.** The only record was in etcd. The two members that are left hold exactly what they would hold had the job never been
 submitted, so no fix is possible among them. And a leader that outlived the event wrote on top of the old records, since its fence
 only kept it from being behind etcd.
