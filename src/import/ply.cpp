@@ -1,6 +1,7 @@
 #include "import/ply.h"
 
 #include "base/error.h"
+#include "import/byte_source.h"
 #include "import/parse_number.h"
 #include "import/ply_header.h"
 #include "import/polygon.h"
@@ -133,14 +134,9 @@ class PlyReader {
     while (length < text.size() && text[length] > ' ') ++length;
     if (length >= kMaxNumberLength) fail("a number is too long");
     input_.skip(length);
-    has_open_end_ = length == text.size();
+    if (length == text.size() && text.find_last_of("+-eE") == length - 1)
+      fail("the file is cut short");
     return parse_number<double>(text.substr(0, length)).value_or(NAN);
-  }
-
-  // For a number that would be another if the file had been cut within it.
-  void require_its_end() const {
-    if (has_open_end_)
-      fail("the file may be cut short within its last number; if it is whole, end its last line");
   }
 
   uint32_t next_below(PlyType type, uint32_t end, const char* what) {
@@ -174,7 +170,6 @@ class PlyReader {
           continue;
         }
         v[slots[i]] = static_cast<float>(next(properties[i].type));
-        require_its_end();
         const bool is_normal = slots[i] == kNormalX || slots[i] == kNormalY || slots[i] == kNormalZ;
         if (!is_normal && !std::isfinite(v[slots[i]]))
           fail(properties[i].name + " is not a finite number");
@@ -202,10 +197,8 @@ class PlyReader {
           continue;
         }
         corners.resize(next_below(property.length_type, kMaxPolygonCorners, "the corner count"));
-        for (uint32_t& corner : corners) {
+        for (uint32_t& corner : corners)
           corner = next_below(property.type, vertices, "vertex index");
-          if (corner > 0 && uint64_t{corner} * 10 < vertices) require_its_end();
-        }
         add_face(corners);
       }
     }
@@ -253,7 +246,6 @@ class PlyReader {
   uint64_t line_;
   const PlyElement* element_ = nullptr;
   uint32_t row_ = 0;
-  bool has_open_end_ = false;  // Whether the text ended with the last digit of the last number.
   SourceMesh mesh_;
   // From the first polygon on, each face's number of corners and then those. They are cut when the
   // vertices have been read, many at a time, since those may be on disk.
@@ -261,11 +253,56 @@ class PlyReader {
   uint64_t triangles_ = 0;
 };
 
+bool is_gzipped(const ByteSource& file) {
+  return file.size() >= 2 && file.read(0, 2) == Bytes{0x1f, 0x8b};
+}
+
+// The last bytes, enough for any number.
+std::string tail_of(const ByteSource& file) {
+  const uint64_t size = min<uint64_t>(file.size(), kMaxNumberLength);
+  return std::string(text_of(file.read(file.size() - size, size)));
+}
+
+// Empty for a binary file, which is not worth unpacking.
+std::string tail_of_gzipped_text(const std::filesystem::path& path) {
+  InputStream input(path);
+  if (read_ply_header(input).format != PlyHeader::Format::kAscii) return {};
+  for (;;) {
+    const std::string_view text = input.peek(InputStream::kMaxPeek);
+    if (text.size() < InputStream::kMaxPeek) return std::string(text);
+    input.skip(text.size() - kMaxNumberLength);
+  }
+}
+
+// Whether the mesh could be another if the file's last number had more digits.
+bool could_go_on(const PlyHeader& header, double number) {
+  const auto last = std::find_if(
+      header.elements.rbegin(), header.elements.rend(),
+      [](const PlyElement& element) { return element.count > 0 && !element.properties.empty(); });
+  const PlyElement* vertices = header.find("vertex");
+  if (last == header.elements.rend() || vertices == nullptr) return false;
+  const PlyProperty& property = last->properties.back();
+  if (last->name == "vertex") return slot_of(property) != kUnused;
+  return last->name == "face" && lists_corners(property) && number > 0 &&
+         number * 10 < vertices->count;
+}
+
 }  // namespace
 
 SourceMesh read_ply(const std::filesystem::path& path, const std::filesystem::path& scratch,
                     Stamp stamp) {
   return PlyReader(path, scratch, stamp).read();
+}
+
+bool may_be_cut_in_last_number(const std::filesystem::path& path) {
+  const ByteSource file = ByteSource::of_file(path);
+  const std::string tail = is_gzipped(file) ? tail_of_gzipped_text(path) : tail_of(file);
+  const auto blank = std::find_if(tail.rbegin(), tail.rend(), [](char c) { return c <= ' '; });
+  const std::optional<double> number = parse_number<double>({blank.base(), tail.end()});
+  if (!number) return false;
+  InputStream input(path);
+  const PlyHeader header = read_ply_header(input);
+  return header.format == PlyHeader::Format::kAscii && could_go_on(header, *number);
 }
 
 uint32_t count_ply_faces(const std::filesystem::path& path) {

@@ -11,6 +11,11 @@ namespace ferry {
 SourceMesh read_ply(const std::filesystem::path& path, const std::filesystem::path& scratch,
                     Stamp stamp = {});
 
+// Whether it is text that stops at a digit which more could have followed, to give another mesh.
+// Such a file may be whole, with no end to its last line, and nothing can tell. This does not parse
+// the mesh, so it can be asked of a file that a push will skip.
+bool may_be_cut_in_last_number(const std::filesystem::path& path);
+
 // Returns the count that the header states.
 uint32_t count_ply_faces(const std::filesystem::path& path);
 

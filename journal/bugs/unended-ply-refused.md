@@ -1,0 +1,19 @@
+# A sound text PLY file with no final newline was refused
+
+**Status:** fixed. **Kind:** regression. **Reproductions:** a `plymesh` of 13 vertices whose file ends in `3 4 5 1`.
+
+**How it showed.** The bake exited 2, and asked for a newline that the format does not need.
+
+**Found by.** A review of the earlier fixes.
+
+**Cause.** The fix for [a file that is cut within its last number](truncated-text-ply.md) refused every file that might be one. A sound file can have the same bytes.
+
+**Fix.** Such a file is read, with a warning that names it. The importer looks at the file's end when it meets the shape, so a push that skips the unchanged file still
+warns. A file that lacks a number, or stops at a sign or an exponent's letter, is still refused.
+
+**Test.** The tests of `import.PbrtPly`. Those that require the warning were seen to fail without the fix, and replace two that required the refusal.
+
+**Cost.** A file that really is cut there bakes with one wrong index or coordinate, and the warning. Each reading of a scene reads the last 512 bytes of each plain PLY file and the
+header of each gzipped one. It unpacks one that is both text and gzipped to its end, even in a push that then skips it.
+
+**Attempts to break it.** None yet.
