@@ -24,21 +24,22 @@ constexpr auto kRetryPause = 250ms;
 
 }  // namespace
 
-FarmBlobSource::FarmBlobSource(FarmClient& farm, const pb::BlobRef& blob)
-    : farm_(farm), locations_{{blob_id(blob), Location{blob.bytes()}}} {}
-
 Bytes FarmBlobSource::read_one(FarmClient& farm, const pb::BlobRef& blob) {
-  return FarmBlobSource(farm, blob).read(blob_id(blob));
+  FarmBlobSource source(farm);
+  source.add(blob);
+  return source.read(blob_id(blob));
 }
 
 FarmBlobSource::FarmBlobSource(FarmClient& farm, const pb::JobInfo& job)
-    : farm_(farm), scene_(job.scene()) {
-  for (const pb::BlobRef& blob : {job.index(), job.shot()})
-    locations_.try_emplace(blob_id(blob), Location{blob.bytes()});
-  for (const pb::BlobRef& image : job.images())
-    locations_.try_emplace(blob_id(image), Location{image.bytes()});
+    : FarmBlobSource(farm, job.index()) {
+  add(job.shot());
+  for (const pb::BlobRef& image : job.images()) add(image);
+}
 
-  index_ = std::make_shared<SceneIndex>(read(blob_id(job.index())), "the scene's index");
+FarmBlobSource::FarmBlobSource(FarmClient& farm, const pb::BlobRef& index)
+    : farm_(farm), scene_(index.id()) {
+  add(index);
+  index_ = std::make_shared<SceneIndex>(read(blob_id(index)), "the scene's index");
   uint32_t number = 0;
   for (const SceneIndex::RegionRecord& region : index_->regions())
     locations_.try_emplace(region.blob, Location{region.bytes, number++});
@@ -48,6 +49,11 @@ FarmBlobSource::FarmBlobSource(FarmClient& farm, const pb::JobInfo& job)
     if (asset.kind == AssetKind::kTexture) location.fingerprint = asset.fingerprint;
     locations_.try_emplace(asset.blob, location);
   }
+}
+
+// Such a blob is sought wherever it is, even if the scene also has it.
+void FarmBlobSource::add(const pb::BlobRef& blob) {
+  locations_.insert_or_assign(blob_id(blob), Location{blob.bytes()});
 }
 
 Bytes FarmBlobSource::read(const BlobId& id) const {
@@ -88,7 +94,8 @@ void FarmBlobSource::reject_copy(const BlobId& id) const {
 
 const FarmBlobSource::Location& FarmBlobSource::location_of(const BlobId& id) const {
   const auto location = locations_.find(id);
-  if (location == locations_.end()) throw BadInput("{}: is not one of the job's", name_of(id));
+  if (location == locations_.end())
+    throw BadInput("{}: is not one of the scene's or the job's", name_of(id));
   return location->second;
 }
 

@@ -9,12 +9,13 @@
 
 namespace ferry {
 
-// Reads a job's blobs from the farm's workers, through the gateways: its shot, the images that the
-// shot names, and everything in its scene. It keeps only the scene's index. Each read blocks, so
-// it takes many threads to keep many reads in flight.
+// Reads a scene's blobs from the farm's workers, through the gateways, and for a job also its shot
+// and the images that the shot names. It keeps only the scene's index. Each read blocks, so it
+// takes many threads to keep many reads in flight.
 class FarmBlobSource final : public BlobSource {
  public:
-  // `job` is the answer about that one job. This downloads the index.
+  // Both download the index. `job` is the answer about that one job.
+  FarmBlobSource(FarmClient& farm, const pb::BlobRef& index);
   FarmBlobSource(FarmClient& farm, const pb::JobInfo& job);
   // Reads a blob that is not stored with a region, such as an index.
   static Bytes read_one(FarmClient& farm, const pb::BlobRef& blob);
@@ -37,7 +38,8 @@ class FarmBlobSource final : public BlobSource {
     std::optional<uint64_t> fingerprint;  // Of a texture.
   };
 
-  FarmBlobSource(FarmClient& farm, const pb::BlobRef& blob);
+  explicit FarmBlobSource(FarmClient& farm) : farm_(farm) {}
+  void add(const pb::BlobRef& blob);
   const Location& location_of(const BlobId& id) const;
   void download(const BlobId& id, uint32_t copy, uint64_t offset, std::span<uint8_t> into) const;
 

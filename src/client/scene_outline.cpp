@@ -15,7 +15,9 @@ std::optional<SceneOutline> SceneOutline::look_up(FarmClient& farm, const std::s
     throw RefusedForNow("the farm cannot read scene '{}' for now; pushing it again will mend that",
                         scene);
   }
-  SceneOutline outline{.id = info.id(), .is_removed = info.removed()};
+  SceneOutline outline{.id = info.id(), .is_removed = info.removed(), .label = info.name()};
+  outline.index.set_id(info.id());
+  outline.index.set_bytes(info.index_bytes());
   if (scene != info.id()) outline.name = info.name();
   for (const pb::SceneInfo::Shot& shot : info.shots())
     outline.shots.push_back({shot.name(), shot.json()});

@@ -52,7 +52,7 @@ std::optional<pb::SceneInfo> scene_named(const pb::FarmInfo& farm, const std::st
 
 void check_unambiguous(FarmClient& farm, const PushOrder& order) {
   const std::string text = order.path;
-  if (order.path.is_absolute() || text.starts_with("./") || text.starts_with("../")) return;
+  if (is_plainly_a_path(text)) return;
   const std::optional<pb::SceneInfo> other = scene_named(look_up_farm(farm), text);
   if (!other || other->sources(0) == hash_text(full_path_of(order))) return;
   if (SceneFolder::exists_at(text) && SceneFolder(text).index()->id().hex() == other->id()) return;
@@ -237,6 +237,10 @@ SceneOutline push_for_a_job(FarmClient& farm, const FarmOption& option, PushOrde
 
 bool is_local_scene(const std::string& scene) {
   return SceneFolder::exists_at(scene) || (is_source_file(scene) && std::filesystem::exists(scene));
+}
+
+bool is_plainly_a_path(const std::string& scene) {
+  return scene.starts_with('/') || scene.starts_with("./") || scene.starts_with("../");
 }
 
 std::optional<SceneOutline> find_by_removed_name(FarmClient& farm, const std::string& name) {

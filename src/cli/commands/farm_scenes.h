@@ -38,6 +38,8 @@ SceneOutline push_for_a_job(FarmClient& farm, const FarmOption& option, PushOrde
 
 // A folder or file that is no scene does not hide the farm's scene of that name.
 bool is_local_scene(const std::string& scene);
+// Whether it starts with /, ./ or ../, and so is not meant as a name on a farm.
+bool is_plainly_a_path(const std::string& scene);
 // If the name has been removed, this finds the scene of the latest job that was submitted by it.
 // The outline has the name in place of an id, so the farm takes a retry with it, and no new job.
 std::optional<SceneOutline> find_by_removed_name(FarmClient& farm, const std::string& name);

@@ -9,10 +9,9 @@
 #include "base/system/resources.h"
 #include "base/units.h"
 #include "cli/commands/commands.h"
-#include "cli/commands/local_scene.h"
+#include "cli/commands/readable_scene.h"
 #include "cli/options/options.h"
 #include "cli/output/progress_bar.h"
-#include "scene/scene_folder.h"
 #include "shading/shot_json.h"
 
 namespace ferry {
@@ -31,10 +30,11 @@ struct InfoOptions {
   // journal entry.
   bool verify = false;
   ThreadsOption threads;
+  FarmOption farm;
 };
 
 // Returns how many blobs there are. Throws BadInput naming those that are missing or corrupt.
-size_t verify_blobs(const SceneFolder& scene) {
+size_t verify_blobs(const ReadableScene& scene) {
   std::vector<BlobId> blobs;
   for (const auto& region : scene.index()->regions()) blobs.push_back(region.blob);
   for (const auto& record : scene.index()->assets()) blobs.push_back(record.asset.blob);
@@ -46,7 +46,9 @@ size_t verify_blobs(const SceneFolder& scene) {
   std::vector<std::string> faults(blobs.size());
   tbb::parallel_for(size_t{0}, blobs.size(), [&](size_t i) {
     try {
-      scene.read(blobs[i]);
+      scene.blobs().read(blobs[i]);
+    } catch (const RefusedForNow&) {
+      throw;  // A farm that does not answer says nothing of its blobs.
     } catch (const Error& error) {
       faults[i] = error.what();
     }
@@ -80,7 +82,7 @@ Shot shot_of(const NamedShot& named) {
   return parse_shot(named.json, fmt::format("the scene's shot '{}'", named.name));
 }
 
-Json describe(const SceneFolder& scene) {
+Json describe(const ReadableScene& scene) {
   const SceneIndex& index = *scene.index();
   Json bounds;
   if (!index.bounds().empty()) {
@@ -151,8 +153,7 @@ void print_for_people(const Json& info) {
 
 void show_info(const InfoOptions& options) {
   check_import_options(options.scene, options.import);
-  const LocalScene local(options.scene, {memory_limit() / 2}, options.import);
-  const SceneFolder& scene = local.folder();
+  const ReadableScene scene(options.scene, options.farm, {memory_limit() / 2}, options.import);
   Json info = describe(scene);
   if (options.verify) info["verified_blobs"] = verify_blobs(scene);
   if (options.json) {
@@ -167,13 +168,16 @@ void show_info(const InfoOptions& options) {
 void add_info_command(CLI::App& program) {
   const auto options = std::make_shared<InfoOptions>();
   CLI::App& command = *program.add_subcommand("info", "Describe a scene");
-  command.add_option("SCENE", options->scene, "A baked folder, or a pbrt, glTF or USD file")
-      ->type_name("PATH")
+  command
+      .add_option("SCENE", options->scene,
+                  "A baked folder, a pbrt, glTF or USD file, or a scene on the farm")
+      ->type_name("NAME|PATH")
       ->required();
   command.add_flag("--json", options->json, "Print JSON, with exact figures");
   command.add_flag("--verify", options->verify, "Read every blob and check it against its id");
   add_import_options(command, options->import);
   options->threads.add_to(command);
+  options->farm.add_to(command);
   command.callback([options] { options->threads.run([&] { show_info(*options); }); });
 }
 

@@ -11,7 +11,7 @@
 #include "base/system/settled_bytes.h"
 #include "base/units.h"
 #include "cli/commands/commands.h"
-#include "cli/commands/local_scene.h"
+#include "cli/commands/readable_scene.h"
 #include "cli/options/display_option.h"
 #include "cli/options/finishing_options.h"
 #include "cli/options/options.h"
@@ -36,6 +36,7 @@ struct RenderOptions {
   DisplayOption display;
   FinishingOptions finishing;
   ThreadsOption threads;
+  FarmOption farm;
   uint64_t memory = 0;
   bool preload = false;
   // This saves the merged tree's memory, and is off because tracing is then slower: see
@@ -48,11 +49,11 @@ double seconds_since(Clock::time_point start) {
   return std::chrono::duration<double>(Clock::now() - start).count();
 }
 
-Bytes load_shot_blob(const ChosenShot& chosen, const SceneFolder& scene, const BlobId& id) {
+Bytes load_shot_blob(const ChosenShot& chosen, const ReadableScene& scene, const BlobId& id) {
   for (const Bytes& file : chosen.files) {
     if (BlobId::of(file) == id) return file;
   }
-  return scene.read(id);
+  return scene.blobs().read(id);
 }
 
 ReferenceResult trace(const Frame& frame, Reference& reference, Viewer* viewer) {
@@ -96,14 +97,14 @@ void write_stats(const ReferenceResult& result, double wall_seconds, const std::
   write_file_atomically(path, bytes_of(stats.dump(2) + "\n"));
 }
 
-void render_frame(const RenderOptions& options, const SceneFolder& folder, Reference& reference,
+void render_frame(const RenderOptions& options, const ReadableScene& scene, Reference& reference,
                   FrameNumber number, Clock::time_point start) {
-  const SceneOutline scene = SceneOutline::of(*folder.index());
-  ChosenShot chosen = options.shot.choose(scene.shots, number);
+  const SceneOutline outline = SceneOutline::of(*scene.index());
+  ChosenShot chosen = options.shot.choose(outline.shots, number);
   options.finishing.request_layers(chosen.shot);
-  scene.check(chosen.shot, chosen.name);
-  const Frame frame(folder.index(), chosen.shot,
-                    [&](const BlobId& id) { return load_shot_blob(chosen, folder, id); });
+  outline.check(chosen.shot, chosen.name);
+  const Frame frame(scene.index(), chosen.shot,
+                    [&](const BlobId& id) { return load_shot_blob(chosen, scene, id); });
   const std::string output = numbered(options.output, number);
   options.finishing.check(output, frame.shot.color_space);
   Viewer* viewer = options.display.viewer();
@@ -139,17 +140,17 @@ void render(const RenderOptions& options) {
 
   const std::vector<FrameNumber>& frames = options.frames.frames();
   for (auto frame = frames.begin(); frame != frames.end();) {
-    const LocalScene scene(options.scene, {memory}, at_frame(options.import, *frame),
-                           options.shot.moot_warnings());
+    const ReadableScene scene(options.scene, options.farm, {memory},
+                              at_frame(options.import, *frame), options.shot.moot_warnings());
     // The room that an evicted region leaves in one arena is of no use to the threads of another.
     mallopt(M_ARENA_MAX, 1);
     SettledBytes::allow_huge_pages(memory);
     const Merging merging = options.no_merged_tree ? Merging::kOff : Merging::kOn;
-    Reference reference(scene.folder(), {memory, options.preload, merging});
+    Reference reference(scene.blobs(), {memory, options.preload, merging});
     const auto end = scene.is_animated() && !options.import.frame ? frame + 1 : frames.end();
     tbb::task_arena(affordable_threads(memory)).execute([&] {
       for (; frame != end; ++frame, start = Clock::now())
-        render_frame(options, scene.folder(), reference, *frame, start);
+        render_frame(options, scene, reference, *frame, start);
     });
   }
 }
@@ -159,8 +160,10 @@ void render(const RenderOptions& options) {
 void add_render_command(CLI::App& program) {
   const auto options = std::make_shared<RenderOptions>();
   CLI::App& command = *program.add_subcommand("render", "Render a frame on this machine");
-  command.add_option("SCENE", options->scene, "A baked folder, or a pbrt, glTF or USD file")
-      ->type_name("PATH")
+  command
+      .add_option("SCENE", options->scene,
+                  "A baked folder, a pbrt, glTF or USD file, or a scene on the farm")
+      ->type_name("NAME|PATH")
       ->required();
   add_image_option(command, options->output)->required();
   options->shot.add_to(command);
@@ -170,7 +173,7 @@ void add_render_command(CLI::App& program) {
   options->finishing.add_to(command);
   options->threads.add_to(command);
   add_size_option(command, "--memory", options->memory,
-                  "Stay within this, reading the scene from disk as needed, with one thread for "
+                  "Stay within this, reading the scene as needed, with one thread for "
                   "each 10 MB or else eight (default: three quarters of what there is)");
   command.add_flag("--preload", options->preload,
                    "Read all the geometry first, if it fits, so that tracing is timed alone");
@@ -178,6 +181,7 @@ void add_render_command(CLI::App& program) {
                    "Do not merge hot regions into one tree: slower, but it takes less memory");
   command.add_option("--stats", options->stats, "Write counts and times here, as JSON")
       ->type_name("FILE");
+  options->farm.add_to(command);
   command.footer("The image is the same, bit for bit, for any --threads, --memory and machine.");
   command.callback([options] { options->threads.run([&] { render(*options); }); });
 }

@@ -28,9 +28,13 @@ CLI::Option* FarmOption::add_to(CLI::App& command) {
   return farm;
 }
 
-FarmClient FarmOption::connect(Waiting waiting) const {
+std::string FarmOption::address() const {
   const char* variable = std::getenv(kFarmVariable);
-  const std::string farm = given() || variable == nullptr ? farm_ : variable;
+  return given() || variable == nullptr ? farm_ : variable;
+}
+
+FarmClient FarmOption::connect(Waiting waiting) const {
+  const std::string farm = address();
   if (farm.empty()) {
     throw BadInput("which farm? Give --farm DIR/farm.json or set {}; `ferry farm up` starts one",
                    kFarmVariable);

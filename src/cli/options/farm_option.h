@@ -16,12 +16,16 @@ class FarmOption {
   CLI::Option* add_to(CLI::App& command);
 
   bool given() const { return !farm_.empty(); }
+  // Whether the option or FERRY_FARM does.
+  bool names_a_farm() const { return !address().empty(); }
   // Throws BadInput if neither the option nor FERRY_FARM names a farm.
   FarmClient connect(Waiting waiting = Waiting::kForAWhile) const;
   // A command line for the user to copy, such as "`ferry wait 3 --farm farm.json`".
   std::string suggest(const std::string& arguments) const;
 
  private:
+  std::string address() const;
+
   std::string farm_;
   std::optional<FarmClient::Seconds> patience_;
 };

@@ -444,6 +444,7 @@ pb::SceneInfo HeldScene::info() const {
   info.set_triangles(record_.triangles());
   info.set_geometry_bytes(record_.geometry_bytes());
   info.set_texture_bytes(record_.texture_bytes());
+  info.set_index_bytes(record_.index().bytes());
   info.set_removed(record_.removed());
   info.set_used_at(record_.used_at());
   info.mutable_jobs()->Add(pins_.begin(), pins_.end());
