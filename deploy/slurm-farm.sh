@@ -19,6 +19,7 @@ set -euo pipefail
 
 readonly ferry=${FERRY:-ferry}
 readonly scratch=${FERRY_SCRATCH:-/var/tmp}/ferry-${SLURM_JOB_ID:?run this with sbatch}
+readonly end_mark=logs/ended-$SLURM_JOB_ID
 readonly mem=${SLURM_MEM_PER_NODE:?give sbatch --mem}
 readonly control_megabytes=256  # Kept from the worker, for each etcd member or coordinator.
 readonly port=$((20000 + SLURM_JOB_ID % 500 * 20))  # Jobs may share a node.
@@ -65,10 +66,12 @@ run_task() {
   wait
 }
 
-# Beside each task, since that may be lost, and a cancelled job can start nothing more.
+# Beside each task, since that may be lost, and a cancelled job can start nothing more. It waits
+# to be told of the end, because a shared folder that fails for a moment looks like an empty one.
 run_sweeper() {
-  trap : TERM
-  while [[ -e $dir/secrets ]]; do sleep 1 || break; done
+  local is_cancelled=false
+  trap 'is_cancelled=true' TERM
+  until $is_cancelled || [[ -e $dir/$end_mark ]]; do sleep 1 || true; done
   trap '' TERM
   for _ in {1..10}; do
     rm -rf "$scratch" && sleep 0.5 && [[ ! -e $scratch ]] && return
@@ -89,6 +92,7 @@ take_down() {
   trap '' TERM
   kill -TERM "$tasks" 2>/dev/null || true
   rm -rf "$dir/farm.json" "$dir/secrets"
+  touch "$dir/$end_mark"
   wait
 }
 
@@ -107,6 +111,7 @@ run_job() {
   ((mem >= least)) || refuse "--mem: on ${#hosts[@]} node(s) a farm needs at least ${least}M"
   [[ ! -e $dir/secrets ]] || refuse "$dir has another farm; if that has ended, remove $dir/secrets"
   mkdir -p "$dir/logs"
+  rm -f "$dir/$end_mark"  # A requeued job keeps its number.
   "$ferry" secrets "$dir/secrets" --hosts "$(host_of 0),$(host_of 1),$(host_of 2)" >/dev/null
   "$ferry" token issue "$SLURM_JOB_USER" --role operator --secrets "$dir/secrets" --farm "$urls" \
     -o "$dir/secrets/farm.json" >/dev/null

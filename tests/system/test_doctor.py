@@ -1,5 +1,6 @@
 """`ferry doctor`, on a node's config and on a farm that is falling apart."""
 
+import os
 import resource
 import socket
 
@@ -89,6 +90,49 @@ class Farm(FarmTest):
         self.await_finding("there is no quorum", expect=1)
         farm.down()
         self.await_finding("none answers", expect=1)
+
+    def test_it_names_a_coordinator_with_another_key_or_unreadable_tokens(self):
+        farm = self.start_farm(workers=2, secure=True)
+        secrets = farm.folder / "secrets"
+        (standby,) = (node for node in farm.processes("coordinator") if node["name"] != farm.leader()[0]["name"])
+        farm.kill(standby)
+        (secrets / "farm.key").write_text("5" * 64 + "\n")
+        farm.restart(standby)
+        self.await_finding("has another farm.key than the leader", expect=1)
+        (secrets / "tokens").write_text("damaged\n")
+        self.await_finding("cannot read its tokens", expect=1)
+
+
+class SlurmSweeper(FerryTest):
+    def setUp(self):
+        super().setUp()
+        self.write("bin/scontrol", "#!/bin/sh\necho node\n").chmod(0o755)
+        # Each of the sweeper's naps is counted, so that the test need not wait by the clock.
+        self.write("bin/sleep", "#!/bin/sh\necho >>naps\nexec /bin/sleep 0.05\n").chmod(0o755)
+        self.naps, self.data = self.write("naps", ""), self.write("ferry-7/worker/blob", "saved")
+        self.write("shared/secrets/farm.key", "")
+        slurm = {"SLURM_JOB_ID": "7", "SLURM_MEM_PER_NODE": "2000", "SLURM_JOB_NODELIST": "node"}
+        here = {"PATH": f"{self.folder}/bin:{os.environ['PATH']}", "FERRY_SCRATCH": str(self.folder)}
+        script = ROOT / "deploy/slurm-farm.sh"
+        self.sweeper = self.start(script, "--sweeper", "shared", program="bash", env=slurm | here)
+        self.await_naps()
+
+    def await_naps(self):
+        wanted = self.naps.stat().st_size + 3
+        wait_until(lambda: self.naps.stat().st_size >= wanted or self.sweeper.poll() is not None, "three naps")
+
+    def test_it_outlasts_a_shared_folder_that_is_away_and_sweeps_at_the_end(self):
+        (self.folder / "shared").rename(self.folder / "away")
+        self.await_naps()
+        self.assertTrue(self.data.exists())
+        self.write("shared/logs/ended-7", "")
+        self.assertEqual(self.sweeper.wait(60), 0)
+        self.assertFalse(self.data.exists())
+
+    def test_it_sweeps_when_the_job_is_cancelled(self):
+        self.sweeper.terminate()
+        self.assertEqual(self.sweeper.wait(60), 0)
+        self.assertFalse(self.data.exists())
 
 
 class Deployment(FerryTest):

@@ -69,6 +69,23 @@ class Refusals(FerryTest):
         (self.folder / "s/farm.key").chmod(0o644)
         self.assert_fails(coordinator, "farm.key", "chmod")
 
+    def test_files_that_root_replaces_stay_readable_by_the_farms_user(self):
+        if os.geteuid() != 0:
+            self.skipTest("only root can give a file away")
+        self.ferry("secrets", "s", "--hosts", "c1")
+        self.ferry("token", "issue", "ann", "--secrets", "s", "-o", "ann.json", "--farm", "https://c1:7480")
+        files = sorted((self.folder / "s").iterdir())
+        for file in files:
+            os.chown(file, 1234, 5678)
+
+        def access():
+            return {file.name: (file.stat().st_uid, file.stat().st_gid, file.stat().st_mode) for file in files}
+
+        before = access()
+        self.ferry("token", "revoke", "ann", "--secrets", "s", umask=0o077)
+        self.ferry("secrets", "s", "--hosts", "c1,c2", umask=0o077)
+        self.assertEqual(access(), before)
+
 
 class Tokens(FarmTest):
     processors = 3
@@ -171,6 +188,17 @@ class Tokens(FarmTest):
         self.assert_fails(["remove", "--unused", *self.bob], "role artist")
         self.assertIn(f"job {anns}", self.ferry("remove", "mine", "--images", *self.bob).stderr)
         self.assertEqual(self.status(anns)["state"], "done")
+
+    def test_an_operator_who_was_an_artist_gets_the_scene_that_they_pushed_last(self):
+        self.ferry("push", self.make_harbor("other", "10MB", "--seed", 2), "--name", "harbor", *self.ann)
+        self.ferry("token", "issue", "ann", "--role", "operator", "--secrets", self.secrets, "-o", "promoted.json")
+        promoted = ("--farm", "promoted.json")
+        self.ferry("push", "baked", "--name", "harbor", *promoted)
+        plain, anns, operators = (
+            self.status(self.detach("harbor", *DRAFT, *who))["scene"] for who in ((), self.ann, promoted)
+        )
+        self.assertNotEqual(anns, plain)
+        self.assertEqual(operators, plain)
 
     def test_etcd_and_its_lobby_answer_only_the_farms_certificate(self):
         def answers(url, certified):

@@ -173,6 +173,18 @@ void write_new_file(const fs::path& path, ByteView bytes) {
   }
 }
 
+void write_file_keeping_access(const fs::path& path, ByteView bytes) {
+  AtomicFile file(path);
+  if (struct stat old{}; ::stat(path.c_str(), &old) == 0) {
+    const int draft = file.draft().descriptor();
+    if (::fchown(draft, old.st_uid, old.st_gid) != 0 && (old.st_mode & S_IROTH) == 0)
+      fail(path, "keep its owner and group");
+    if (::fchmod(draft, old.st_mode & ACCESSPERMS) != 0) fail(path, "keep its mode");
+  }
+  file.draft().append(bytes);
+  file.commit();
+}
+
 void check_writable(const fs::path& path) {
   if (!path.has_filename() || fs::is_directory(path)) {
     throw BadInput("{}: is a folder, not a file", path.string());

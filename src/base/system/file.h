@@ -80,6 +80,9 @@ Bytes read_file(const std::filesystem::path& path);
 void write_file_atomically(const std::filesystem::path& path, ByteView bytes);
 // The same, but it fails if the name is taken.
 void write_new_file(const std::filesystem::path& path, ByteView bytes);
+// The same, for a file that another user must go on reading: one that is replaced keeps its owner,
+// group and mode. It fails if they cannot be kept, unless the mode lets anybody read.
+void write_file_keeping_access(const std::filesystem::path& path, ByteView bytes);
 // Throws now what would stop a file from being written there later, as far as can be known.
 void check_writable(const std::filesystem::path& path);
 // Makes the names in a folder durable.

@@ -99,6 +99,19 @@ void keep_chunks_in_the_heap() {
   mallopt(M_TRIM_THRESHOLD, 16 * kMegabyte);
 }
 
+Reply::Answer with_health_of_secrets(Reply::Answer answer, const Bits256& key,
+                                     const TokenCache& tokens) {
+  const std::string fingerprint = to_hex(sha256(bytes_of("fingerprint of " + to_hex(key))));
+  return [answer = std::move(answer), fingerprint,
+          trouble = tokens.report().trouble](pb::ApiResponse response) {
+    if (response.has_coordinator()) {
+      response.mutable_coordinator()->set_key_fingerprint(fingerprint);
+      response.mutable_coordinator()->set_tokens_trouble(trouble);
+    }
+    answer(std::move(response));
+  };
+}
+
 void run_coordinator(const CoordinatorCommand& command) {
   if (command.http.port == 0) throw BadInput("--http: clients need a fixed port, not 0");
   keep_chunks_in_the_heap();
@@ -154,6 +167,7 @@ void run_coordinator(const CoordinatorCommand& command) {
     if (is_for_a_gateway(request)) return gateway.handle(std::move(request), std::move(answer));
     if (!request.has_coordinator()) return handle_on_loop(std::move(request), std::move(answer));
     // The doctor asks this, and a rolling restart goes by its word.
+    if (security) answer = with_health_of_secrets(std::move(answer), *key, *security->tokens);
     watch.refresh([handle_on_loop, request, answer] { handle_on_loop(request, answer); });
   };
   const HttpServer server(command.http, security, handle);

@@ -33,9 +33,14 @@ Naming naming_of(const PushOrder& order, const std::string& own_name) {
           order.is_for_a_job};
 }
 
+// The name that the farm gives to what this client pushes under that one.
+std::string full_name(const pb::FarmInfo& farm, const std::string& name) {
+  return farm.caller_is_artist() ? farm.caller() + "/" + name : name;
+}
+
 // Finds the scene that the name means to this client, with that name in full, and only its source.
 std::optional<pb::SceneInfo> scene_named(const pb::FarmInfo& farm, const std::string& name) {
-  for (const std::string& full : {farm.caller() + "/" + name, name}) {
+  for (const std::string& full : {full_name(farm, name), name}) {
     for (const pb::SceneInfo& scene : farm.scenes()) {
       for (int i = 0; i < min(scene.names_size(), scene.sources_size()); ++i) {
         if (scene.names(i) != full) continue;
@@ -76,7 +81,7 @@ std::optional<pb::SceneInfo> find_held(const pb::FarmInfo& farm, const std::stri
   const auto same = std::ranges::find(farm.scenes(), id.hex(), &pb::SceneInfo::id);
   if (!scene && same != farm.scenes().end() && !is_another_artists(farm, *same)) {
     scene = *same;
-    scene->set_name(farm.caller_is_artist() ? farm.caller() + "/" + name : name);
+    scene->set_name(full_name(farm, name));
     scene->add_names(scene->name());
   }
   if (scene && scene->id() == id.hex() && scene->held() && !scene->removed()) return scene;
@@ -242,7 +247,7 @@ bool is_local_scene(const std::string& scene) {
 std::optional<SceneOutline> find_by_removed_name(FarmClient& farm, const std::string& name) {
   const pb::FarmInfo info = look_up_farm(farm);
   const auto latest = std::find_if(info.jobs().rbegin(), info.jobs().rend(), [&](const auto& job) {
-    return job.submitted_as() == name || job.submitted_as() == info.caller() + "/" + name;
+    return job.submitted_as() == name || job.submitted_as() == full_name(info, name);
   });
   if (name.empty() || latest == info.jobs().rend()) return std::nullopt;
   std::optional<SceneOutline> scene = SceneOutline::look_up(farm, latest->scene());

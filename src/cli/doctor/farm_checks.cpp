@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/units.h"
 #include "protocol/terms.h"
@@ -53,6 +54,24 @@ void check_coordinators(const std::vector<Visit>& visits, const pb::CoordinatorI
   }
 }
 
+// A coordinator may answer, and still be of no use once it has to lead.
+void check_fitness(const pb::CoordinatorInfo& coordinator, const pb::CoordinatorInfo& leader,
+                   Findings& findings) {
+  const auto problem = [&](const std::string& what, const char* advice) {
+    findings.problem("coordinators", coordinator.name() + " " + what, advice);
+  };
+  if (&coordinator != &leader && std::ranges::none_of(coordinator.etcd(), &pb::EtcdMemberInfo::up))
+    problem("reaches no etcd member, so it could not lead", "Check its --etcd, and the firewalls");
+  if (coordinator.key_fingerprint() != leader.key_fingerprint()) {
+    problem("has another farm.key than the leader",
+            "Give every node the same one, and restart those that had another");
+  }
+  if (!coordinator.tokens_trouble().empty()) {
+    problem("cannot read its tokens: " + coordinator.tokens_trouble(),
+            "Mend the file. Until then no change to it counts, not even a revocation");
+  }
+}
+
 void check_etcd(const pb::CoordinatorInfo& witness, Findings& findings) {
   const auto up = std::ranges::count_if(witness.etcd(), &pb::EtcdMemberInfo::up);
   if (up == 0) {
@@ -70,16 +89,29 @@ void check_etcd(const pb::CoordinatorInfo& witness, Findings& findings) {
   if (up == witness.etcd_size()) findings.fine("etcd", fmt::format("all {} members serve", up));
 }
 
+template <typename Predicate>
+size_t count_domains(const pb::FarmInfo& farm, Predicate matches) {
+  std::set<std::string> domains;
+  for (const pb::WorkerInfo& worker : farm.workers()) {
+    if (matches(worker)) domains.insert(worker.domain());
+  }
+  return domains.size();
+}
+
 void check_workers(const pb::FarmInfo& farm, Findings& findings) {
   using Worker = pb::WorkerInfo;
   const auto up = std::ranges::count_if(farm.workers(), &Worker::up);
-  const auto writers = std::ranges::count_if(
-      farm.workers(), [](const Worker& worker) { return worker.up() && !worker.cannot_write(); });
+  const auto can_write = [](const Worker& worker) { return worker.up() && !worker.cannot_write(); };
+  const auto writers = std::ranges::count_if(farm.workers(), can_write);
   const std::string summary =
       fmt::format("{} of {} are up, and {} can write", up, farm.workers_size(), writers);
   if (writers < std::clamp(farm.workers_size(), 1, 2)) {
     findings.problem("workers", summary + ", so new jobs are refused",
                      "Start workers, or free their disks");
+  } else if (count_domains(farm, can_write) == 1 &&
+             count_domains(farm, [](const Worker&) { return true; }) > 1) {
+    findings.problem("workers", summary + ", all in one failure domain, so new jobs are refused",
+                     "Start one in another, or `ferry forget` those that have left for good");
   } else {
     findings.fine("workers", summary);
   }
@@ -177,6 +209,10 @@ void check_copies(const pb::FarmInfo& farm, Findings& findings) {
 
 void check_jobs(const pb::FarmInfo& farm, Findings& findings) {
   for (const pb::JobInfo& job : farm.jobs()) {
+    if (job.state() == pb::JobInfo::PAUSED && !job.paused_by_request()) {
+      findings.problem("jobs", fmt::format("job {} is paused: {}", job.job(), job.reason()),
+                       "Give it what it lacks, or cancel it");
+    }
     if (!job.stalled()) continue;
     findings.problem("jobs", fmt::format("job {} is stalled: {}", job.job(), job.reason()),
                      "It goes on trying. Read the logs of the workers, or cancel it");
@@ -278,6 +314,9 @@ Findings check_farm(const std::vector<Visit>& visits) {
   check_coordinators(visits, leader, findings);
   if (newest != nullptr) check_etcd(*newest, findings);
   if (leader == nullptr) return findings;
+  for (const Visit& visit : visits) {
+    if (visit.info) check_fitness(*visit.info, *leader, findings);
+  }
   check_workers(leader->farm(), findings);
   check_domains(leader->farm(), findings);
   check_copies(leader->farm(), findings);

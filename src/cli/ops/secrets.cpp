@@ -34,6 +34,14 @@ std::string read_secret(const fs::path& path) {
   return text;
 }
 
+// A key that anybody could read does not hand that on to its successor.
+void renew_key(const fs::path& path, std::string_view key) {
+  std::error_code absent;
+  fs::permissions(path, fs::perms::others_all, fs::perm_options::remove, absent);
+  const PrivateFiles all;
+  write_file_keeping_access(path, bytes_of(key));
+}
+
 }  // namespace
 
 void Secrets::make(const std::vector<std::string>& hosts) const {
@@ -50,8 +58,8 @@ void Secrets::make(const std::vector<std::string>& hosts) const {
     write_secret_file(authority_key_file(), authority.key);
     write_file_atomically(authority_file(), bytes_of(authority.certificate));
   }
-  write_secret_file(key_file(), server.key);
-  write_file_atomically(certificate_file(), bytes_of(server.certificate));
+  renew_key(key_file(), server.key);
+  write_file_keeping_access(certificate_file(), bytes_of(server.certificate));
 }
 
 FarmAddress Secrets::admit(const pb::Caller& bearer,

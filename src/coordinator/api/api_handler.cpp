@@ -40,9 +40,10 @@ void ApiHandler::handle(const pb::ApiRequest& request, const Reply& reply) {
   }));
 }
 
-// Resolves a scene's name. The caller's own scene shadows a farm-wide one of the same name.
+// Resolves a scene's name. The caller's own scene shadows a farm-wide one of the same name. An
+// operator gives names as they are, and so must read them as they are.
 std::string ApiHandler::scene_meant(const pb::ApiRequest& request, const std::string& scene) const {
-  if (!request.has_caller() || library_.scenes().contains(scene)) return scene;
+  if (artist_in(request).empty() || library_.scenes().contains(scene)) return scene;
   const std::string own = own_scene_name(request.caller(), scene);
   return library_.has_name(own) ? own : scene;
 }

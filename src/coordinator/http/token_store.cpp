@@ -111,7 +111,7 @@ void TokenStore::amend(const std::function<void(Contents&)>& change) const {
   }
   for (const Bits256& digest : amended.revoked)
     text += fmt::format("{} {}\n", to_hex(digest), kRevoked);
-  write_file_atomically(target.file_, bytes_of(text));
+  write_file_keeping_access(target.file_, bytes_of(text));
 }
 
 std::string role_name(pb::Caller::Role role) { return std::string(kRoleNames.at(role)); }

@@ -43,6 +43,25 @@ TEST_F(FarmChecks, AStandbyOfAnotherVersionIsAProblem) {
   expect(Verdict::kProblem, "has the kernel 0000000000000abc");
 }
 
+TEST_F(FarmChecks, AStandbyThatReachesNoEtcdMemberIsAProblem) {
+  visits_[0].info->mutable_etcd(0)->set_up(false);
+  expect(Verdict::kProblem, "reaches no etcd member");
+}
+
+TEST_F(FarmChecks, TheLossOfOneOfTwoDomainsIsAProblem) {
+  for (int i = 0; i < 12; i += 2) farm().mutable_workers(i)->set_up(false);
+  expect(Verdict::kProblem, "all in one failure domain, so new jobs are refused");
+}
+
+TEST_F(FarmChecks, AJobThatNobodyPausedIsAProblem) {
+  pb::JobInfo& job = *farm().add_jobs();
+  job.set_state(pb::JobInfo::PAUSED);
+  job.set_reason("its shot has no copy");
+  expect(Verdict::kProblem, "is paused: its shot has no copy");
+  job.set_paused_by_request(true);
+  expect(Verdict::kFine, "12 of 12 are up");
+}
+
 TEST_F(FarmChecks, ADeposedLeaderIsNotBelieved) {
   visits_[0].info->set_term(6);
   visits_[0].info->mutable_farm()->add_workers();
