@@ -52,7 +52,7 @@ mapped alike is run once for each texel, which makes a new texture but costs not
 not the inputs. Only images with different mappings are stacked at render time.
 
 Vertex colours first used glTF's palette, with one colour a triangle (3d29430), and the sample of primvar interpolation came out in facets. They now travel
-as the two sets of uv, into two ramps, which interpolates them exactly and took colours out of the tessellator.
+as the two sets of uv, into [a ramp for each channel](bugs/vertex-colours-turn-grey.md), which interpolates them exactly and took colours out of the tessellator.
 
 ## Blender's export
 

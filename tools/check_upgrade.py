@@ -17,7 +17,6 @@ import struct
 import subprocess
 import sys
 import tempfile
-import time
 
 REPO = pathlib.Path(__file__).resolve().parents[1]
 sys.dont_write_bytecode = True
@@ -39,6 +38,13 @@ Shape "trianglemesh" "point3 P" [-1 -1 0 1 -1 0 %s 1 0] "integer indices" [0 1 2
 def require(condition, message):
     if not condition:
         raise AssertionError(message)
+
+
+def has_exited(process):
+    try:
+        return not pathlib.Path(f"/proc/{process['pid']}/cmdline").read_bytes()
+    except OSError:
+        return True
 
 
 class Trial:
@@ -112,11 +118,15 @@ class Trial:
             self.farm.kill(coordinator)
         for coordinator in self.farm.processes("coordinator"):
             self.farm.restart(coordinator, program)
-        # Workers that are refused have exited by now. Any others are restarted all the same.
-        time.sleep(5)
+        wait_until(self.has_judged_its_workers, "every worker to be refused or to join", PATIENCE)
         for worker in self.farm.processes("worker"):
             self.restart(worker)
         self.await_workers()
+
+    def has_judged_its_workers(self):
+        """A worker that is refused exits. Any other is then restarted all the same."""
+        up = {worker["name"] for worker in self.status()["workers"] if worker["up"]}
+        return all(worker["name"] in up or has_exited(worker) for worker in self.farm.processes("worker"))
 
     def restart(self, worker, with_empty_disk=False):
         if os.path.exists(f"/proc/{worker['pid']}"):

@@ -1,6 +1,6 @@
 # A sound text PLY file with no final newline was refused
 
-**Status:** fixed. **Kind:** regression. **Reproductions:** a `plymesh` of 13 vertices whose file ends in `3 4 5 1`.
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** a `plymesh` of 13 vertices whose file ends in `3 4 5 1`.
 
 **How it showed.** The bake exited 2, and asked for a newline that the format does not need.
 

@@ -99,9 +99,12 @@ bool Leader::is_of_another_farm(const pb::Heartbeat& heartbeat) const {
   return heartbeat.farm() != 0 && heartbeat.farm() != context_.farm.id();
 }
 
+// A worker of an earlier version names no leadership, and so no rival for this term.
 bool Leader::is_outranked_by(const pb::Heartbeat& heartbeat) const {
-  return !is_of_another_farm(heartbeat) && heartbeat.term() >= context_.election.term() &&
-         (heartbeat.term() != context_.election.term() || heartbeat.leadership() != leadership_);
+  if (is_of_another_farm(heartbeat)) return false;
+  if (heartbeat.term() != context_.election.term())
+    return heartbeat.term() > context_.election.term();
+  return heartbeat.leadership() != 0 && heartbeat.leadership() != leadership_;
 }
 
 pb::Envelope Leader::bare_plan(const pb::WorkerRecord& worker) const {

@@ -73,6 +73,23 @@ class Geometry(UsdTest):
         self.assert_row(albedo, [(1 - t, t, 0), (0, 1 - t, t), (0, 0, 1 - t)], tolerance=0.02)
         self.assertEqual(self.warnings, [])
 
+    def test_display_colours_at_points_keep_their_mean_when_a_pixel_covers_many(self):
+        side, dark, light = 64, (0, 0, 0), (0.2, 0.4, 0.1)
+        points = [(x / side, y / side, 0) for y in range(side + 1) for x in range(side + 1)]
+        firsts = [y * (side + 1) + x for y in range(side) for x in range(side)]
+        colors = [(dark, light)[i % (side + 1) % 2] if i // (side + 1) % 2 else (0.2, 0, 0) for i in range(len(points))]
+        grid = prim(
+            "Mesh",
+            "grid",
+            f"point3f[] points = {points}",
+            f"int[] faceVertexCounts = {[4] * len(firsts)}",
+            f"int[] faceVertexIndices = {[i + step for i in firsts for step in (0, 1, side + 2, side + 1)]}",
+            'uniform token subdivisionScheme = "none"',
+            f'color3f[] primvars:displayColor = {colors} (interpolation = "vertex")',
+        )
+        albedo = self.albedo(self.stage(grid), "--spp", 1024)
+        self.assert_row(albedo, [(0.15, 0.1, 0.025)], tolerance=0.02)
+
     def test_handedness_decides_the_side_that_emits_and_mirroring_does_not(self):
         left = 'uniform token orientation = "leftHanded"'
         mirror = 'float3 xformOp:scale = (-1, 1, 1)\nuniform token[] xformOpOrder = ["xformOp:scale"]'

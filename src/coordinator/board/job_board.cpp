@@ -118,12 +118,17 @@ Job& JobBoard::find(uint32_t number) {
   throw NotFound("the farm has no job {}", number);
 }
 
-const pb::JobRecord* JobBoard::twin_of(const pb::JobRecord& asked) const {
+const pb::JobRecord* JobBoard::twin_of(pb::JobRecord asked) const {
   const auto found = numbers_by_key_.find(asked.request_key());
   if (found == numbers_by_key_.end()) return nullptr;
   const auto job = jobs_.find(found->second);
   const pb::JobRecord& twin =
       job != jobs_.end() ? job->second.record() : being_recorded_.at(found->second);
+  // A draft that has expired and been submitted again has a new number, but is the same frame.
+  if (const auto draft = jobs_.find(asked.refines()); draft != jobs_.end()) {
+    asked.set_scene(draft->second.record().scene());
+    *asked.mutable_shot() = draft->second.record().shot();
+  }
   if (const std::string_view difference = difference_between(asked, twin); !difference.empty()) {
     throw BadInput("the request key belongs to job {}, which {}; use a new key", twin.number(),
                    difference);

@@ -26,7 +26,7 @@ class JobBoard {
   Job& find(uint32_t number);
   // Finds the job that has the request key of `asked`, among those that are recorded or being
   // recorded, or returns null. Throws BadInput if that job is another frame than `asked`.
-  const pb::JobRecord* twin_of(const pb::JobRecord& asked) const;
+  const pb::JobRecord* twin_of(pb::JobRecord asked) const;
 
   // Whether the job's shot or one of its images has no live copy.
   bool has_lost_blobs(const pb::JobRecord& job) const;

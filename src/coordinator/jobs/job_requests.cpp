@@ -56,8 +56,10 @@ std::string_view difference_between(const pb::JobRecord& asked, const pb::JobRec
   if (asked.transient() != job.transient())
     return job.transient() ? "is transient" : "is not transient";
   if (asked.refines() != 0) {
-    const bool is_same = asked.refines() == job.refines() && asked.samples() == job.samples();
-    return is_same ? "" : "is another frame";
+    const bool has_same_draft =
+        asked.refines() == job.refines() || (job.refines() != 0 && asked.scene() == job.scene() &&
+                                             asked.shot().id() == job.shot().id());
+    return has_same_draft && asked.samples() == job.samples() ? "" : "is another frame";
   }
   if (job.refines() != 0 || asked.shot().id() != job.shot().id()) return "has another shot";
   const bool by_a_removed_name = !BlobId::parse(asked.scene()) && asked.scene() == job.scene_name();

@@ -24,24 +24,23 @@ UvTransform transform_of(const Json& json) {
   return {kFlipV.vector(column(0)), kFlipV.vector(column(1)), kFlipV.point(column(2))};
 }
 
-// Each texel has its own place in the image as its colour, so that a lookup gives back its uv.
-Layer ramp(uint8_t uv_set) {
+// A row of texels in which one channel runs from 0 to 1, so that a lookup gives back one
+// coordinate. The other does not count. A footprint thus has no area there, and no coarser level is
+// ever read.
+Layer ramp(uint32_t channel, uint8_t uv_set, Vec2f coordinate) {
   constexpr uint32_t kSide = 256;
-  const auto load = [uv_set] {
-    TexelImage image{kSide, kSide, TexelFormat::kLinear8};
-    for (uint32_t y = 0; y < kSide; ++y) {
-      for (uint32_t x = 0; x < kSide; ++x)
-        image.texels.push_back(uv_set == 0 ? 0xffff0000 | y << 8 | x : 0xff00ffff | x << 16);
-    }
+  const auto load = [shift = 8 * channel] {
+    TexelImage image{kSide, 1, TexelFormat::kLinear8};
+    for (uint32_t x = 0; x < kSide; ++x) image.texels.push_back(~((kSide - 1 - x) << shift));
     return image;
   };
-  constexpr uint64_t kTexels = uint64_t{kSide} * kSide;
-  const ImageSource source{hash_of(hash_text("ramp"), uv_set) | 1, "a ramp for vertex colours",
-                           sizeof(uint32_t) * kTexels, load, kTexels};
+  const ImageSource source{hash_of(hash_text("ramp of a channel"), channel) | 1,
+                           "a ramp for vertex colours", sizeof(uint32_t) * kSide, load, kSide};
   constexpr float kTexel = 1.0f / kSide;
+  const Vec2f along = coordinate * (1 - kTexel);
   const Texture texture{Rgb::gray(1),
-                        std::make_shared<Pattern>(Pattern{source, kSide, kSide}),
-                        {{1 - kTexel, 0}, {0, 1 - kTexel}, {kTexel / 2, kTexel / 2}},
+                        std::make_shared<Pattern>(Pattern{source, kSide, 1}),
+                        {{along.x, 0}, {along.y, 0}, {kTexel / 2, 0.5f}},
                         Wrap::kClamp};
   Layer layer{texture.pattern, texture.binding({})};
   layer.binding.uv_set = uv_set;
@@ -55,7 +54,9 @@ Rgb rgb_of(const Json& numbers) {
   return {at(0), at(1), at(2)};
 }
 
-std::array<Layer, 2> vertex_color_layers() { return {ramp(0), ramp(1)}; }
+std::array<Layer, 3> vertex_color_layers() {
+  return {ramp(0, 0, {1, 0}), ramp(1, 0, {0, 1}), ramp(2, 1, {1, 0})};
+}
 
 ByteSource open_file(const Json& file) {
   const ByteSource whole = ByteSource::of_file(file["path"].text());

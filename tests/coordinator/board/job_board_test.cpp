@@ -25,6 +25,30 @@ TEST(JobBoard, AJobHoldsItsShotWhileItIsBeingRecorded) {
   EXPECT_TRUE(leader.context.holds.is_held(blob_id(record.shot())));
 }
 
+TEST(JobBoard, ARefinementsKeyHoldsForAnotherJobOfTheSameDraft) {
+  LeaderParts leader;
+  leader.context.farm.raise_next_job(1);
+  JobBoard board(leader.context, leader.membership, leader.directory, leader.library, {}, [] {});
+  const auto add = [&](const std::string& key, const Shot& shot, uint32_t refines) {
+    pb::JobRecord record = record_of(shot, leader);
+    record.set_request_key(key);
+    record.set_refines(refines);
+    record.set_samples(64);
+    const uint32_t number = board.add(record);
+    leader.workers.run_for(200ms);
+    return number;
+  };
+  const Shot shot{.width = 8, .height = 8};
+  const uint32_t refinement = add("final", shot, add("draft", shot, 0));
+  pb::JobRecord asked;
+  asked.set_request_key("final");
+  asked.set_samples(64);
+  asked.set_refines(add("the draft again", shot, 0));
+  EXPECT_EQ(board.twin_of(asked)->number(), refinement);
+  asked.set_refines(add("another draft", {.width = 9, .height = 8}, 0));
+  EXPECT_THROW(board.twin_of(asked), BadInput);
+}
+
 TEST(JobBoard, LargeFramesThatHaveEndedDoNotAllStayOpen) {
   LeaderParts leader;
   leader.context.farm.raise_next_job(1);
