@@ -1,6 +1,8 @@
 #include "cli/program.h"
 
+#include <fcntl.h>
 #include <google/protobuf/stubs/logging.h>
+#include <unistd.h>
 
 #include <cerrno>
 #include <cstdio>
@@ -8,6 +10,7 @@
 #include <iostream>
 
 #include "base/error.h"
+#include "base/system/notes.h"
 #include "cli/commands/commands.h"
 #include "cli/help.h"
 #include "cli/ops/signals.h"
@@ -28,8 +31,17 @@ void add_group(CLI::App& program, const std::string& heading,
 void quieten_protobuf() {
   using google::protobuf::LogLevel;
   google::protobuf::SetLogHandler([](LogLevel level, const char*, int, const std::string& message) {
-    if (level == LogLevel::LOGLEVEL_FATAL) fmt::print(stderr, "ferry: {}\n", message);
+    if (level == LogLevel::LOGLEVEL_FATAL) print_note("ferry: {}\n", message);
   });
+}
+
+// The next file or socket would take the number of one that is closed, and get what is printed.
+// Writing to a closed standard output must still fail.
+void fill_closed_standard_streams() {
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(stream, F_GETFD) < 0)
+      open("/dev/null", stream == STDERR_FILENO ? O_WRONLY : O_RDONLY);
+  }
 }
 
 [[noreturn]] void reject_usage(const CLI::App& program, const CLI::ParseError& error) {
@@ -95,6 +107,7 @@ void define_program(CLI::App& program) {
 
 int run_program(int argc, char** argv) {
   try {
+    fill_closed_standard_streams();
     handle_signals();
     quieten_protobuf();
     const int exit_code = run_command(argc, argv);

@@ -47,13 +47,15 @@ ShotFileCache::Blobs ShotFileCache::load(Shot& shot, const std::filesystem::path
   std::vector<std::filesystem::path> files;
   files.reserve(paths.size());
   for (const std::string* path : paths) files.push_back(base / *path);
-  if (files != files_) {
+  Stamps stamps;
+  for (const std::filesystem::path& file : files) stamps.try_emplace(file);
+  for (auto& [file, stamp] : stamps) stamp = Stamp::of_file(file).exact;
+  watched_.insert(stamps.begin(), stamps.end());
+  if (files != files_ || stamps != loaded_) {
     files_ = std::move(files);
-    stamps_.clear();
-    for (const std::filesystem::path& file : files_) stamps_.try_emplace(file);
+    loaded_ = std::move(stamps);
     blobs_ = nullptr;
   }
-  poll();
   if (!blobs_) {
     blobs_ = std::make_shared<const std::vector<Bytes>>(load_shot_files(shot, base));
     references_.clear();
@@ -65,12 +67,11 @@ ShotFileCache::Blobs ShotFileCache::load(Shot& shot, const std::filesystem::path
 
 bool ShotFileCache::poll() {
   bool has_changed = false;
-  for (auto& [file, known] : stamps_) {
+  for (auto& [file, known] : watched_) {
     const uint64_t stamp = Stamp::of_file(file).exact;
     if (stamp != known) has_changed = true;
     known = stamp;
   }
-  if (has_changed) blobs_ = nullptr;
   return has_changed;
 }
 

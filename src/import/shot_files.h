@@ -22,13 +22,18 @@ class ShotFileCache {
 
   Blobs load(Shot& shot, const std::filesystem::path& base);
 
-  // Whether a file that the last shot named has been written, made or removed. Each change is
-  // reported once, and also if that shot could not be loaded.
+  // Whether a file that any shot has named has been written, made or removed. Each change is
+  // reported once, even if that shot could not be loaded, or a later `load` has met the change.
   bool poll();
+  // `poll` then heeds only the files of later shots.
+  void stop_watching() { watched_.clear(); }
 
  private:
+  using Stamps = std::map<std::filesystem::path, uint64_t>;
+
+  Stamps watched_;
   std::vector<std::filesystem::path> files_;  // One for each place where the shot names a file.
-  std::map<std::filesystem::path, uint64_t> stamps_;
+  Stamps loaded_;
   std::vector<std::string> references_;  // To the blob of each of `files_`.
   Blobs blobs_;                          // Null if the files have to be loaded again.
 };

@@ -125,6 +125,7 @@ std::vector<std::string> Session::poll_file() {
 
 void Session::read_file_if_saved() try {
   if (!file_.poll() && !options_.poll_named_files()) return;
+  options_.forget_named_files();
   const std::string& text = file_.text();
   const Shot shot = options_.read_shot(text).shot;
   WorkingCopy rebased = copy_;
@@ -139,7 +140,7 @@ void Session::read_file_if_saved() try {
   file_error_.clear();
   gesture_.clear();
   adopt(std::move(rebased));
-} catch (const Error& error) {
+} catch (const std::exception& error) {
   if (file_error_ == error.what()) return;
   file_error_ = error.what();
   warnings_.push_back(file_error_ + "; the picture stays as it was");
@@ -249,7 +250,7 @@ std::string Session::close() {
     if (is_unsaved_)
       note = fmt::format("The page's last changes were not saved, so they are in {}.",
                          rescue_changes().string());
-  } catch (const Error& error) {
+  } catch (const std::exception& error) {
     note = fmt::format("The page's last changes are lost: {}.", error.what());
   }
   const std::string of_job = previewer_.close();

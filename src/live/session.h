@@ -21,7 +21,8 @@ class Session {
     std::filesystem::path file;                                  // It need not exist yet.
     std::function<LoadedShot(std::string_view text)> read_shot;  // Throws BadInput.
     std::function<bool()> poll_named_files;                      // See ShotFileCache::poll.
-    pb::SubmitRequest order;                                     // See JobChain.
+    std::function<void()> forget_named_files;  // See ShotFileCache::stop_watching.
+    pb::SubmitRequest order;                   // See JobChain.
     std::string scene_name;
     NameList objects;
     std::optional<OcioTransform> view;

@@ -324,6 +324,8 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
   // Those of the lights have been taken, so a list here would be one that was keyed whole.
   if (document.is_object() && document.contains("lights") && !document["lights"].is_array())
     wrong_kind(document["lights"], place / "lights", "a list");
+  if (document.is_object() && document.contains("keys"))
+    (place / "keys").fail("a whole shot cannot have keys; give them to the values that change");
   const Json keyed_camera = document.is_object() ? document.value("camera", Json()) : Json();
   if (frame) document = at_frame(document, *frame, place);
   ObjectReader object(document, place);

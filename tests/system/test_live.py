@@ -152,6 +152,23 @@ class Files(LiveTest):
         state = self.live.await_state(lambda state: brighter in json.dumps(state["shot"]["groups"]))
         self.assert_ends_as_the_file(state["edit"])
 
+    def test_a_sky_that_comes_late_is_seen_though_the_page_has_changed_meanwhile(self):
+        self.set_up()
+        self.edit_file(SHOT.replace('"radiance": 0.3', '"image": "sky.exr"'))
+        self.live.await_state(lambda state: state["file_error"])
+        self.live.change(camera={"fov": 30})
+        write_exr(self.folder / "new.exr", {name: numpy.full((4, 8), 0.5) for name in "RGB"})
+        (self.folder / "new.exr").rename(self.folder / "shots/sky.exr")
+        state = self.live.await_state(lambda state: not state["file_error"], seconds=60)
+        self.live.ask("save")
+        self.assert_ends_as_the_file(state["edit"])
+
+    def test_a_click_finds_the_surface_though_the_camera_moves(self):
+        motion = '"motion": {"position": [0, 0, -2], "look_at": [0.5, 0, 0]}, "fov": 40'
+        self.set_up(shot=SHOT.replace('"fov": 40', motion))
+        for x in range(190, 230, 10):
+            self.assertAlmostEqual(self.live.ask("pick", x=x, y=80)["position"][2], -1, delta=0.01)
+
     def test_a_solo_among_too_many_groups_for_layers_is_rendered(self):
         lamps = [{"type": "point", "position": [n / 9, 2, 2], "intensity": 1, "group": f"g{n}"} for n in range(17)]
         shot = {"resolution": [64, 32], "spp": 2, "lights": lamps}
@@ -330,6 +347,18 @@ class Ending(LiveTest):
         # On a machine that is busy enough, the election outlasts the command's patience.
         if f"`ferry cancel {job}`" not in said:
             self.assertEqual(self.status(job)["state"], "cancelled")
+
+    def test_a_warning_that_cannot_be_printed_loses_no_change(self):
+        self.set_up(stderr=subprocess.PIPE)
+        self.live.change(camera={"fov": 31})
+        self.live.process.stderr.close()
+        self.live.process.stderr = None
+        self.edit_file("{")
+        self.live.await_state(lambda state: state["file_error"])
+        self.live.await_end(self.edit_file(SHOT))
+        self.live.process.send_signal(signal.SIGTERM)
+        self.assertEqual(self.live.process.wait(), -signal.SIGTERM)
+        self.assertIn('"fov": 31', (self.folder / "shots/shot.unsaved.json").read_text())
 
     def test_it_names_the_job_that_a_silent_farm_keeps(self):
         job, said = self.end_after(lambda: [self.farm.kill(one) for one in self.farm.processes("coordinator")])

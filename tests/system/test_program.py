@@ -36,6 +36,14 @@ class Usage(FerryTest):
         with open("/dev/full", "w") as full:
             self.assert_fails(["--help"], "standard output", expect=1, stdout=full)
 
+    def test_notes_that_cannot_be_written_stop_nothing(self):
+        self.write("empty.pbrt", "WorldBegin")
+        frames = ("render", "empty.pbrt", "--resolution", "8x8", "--spp", 1, "--frames", "1-2")
+        with open("/dev/full", "w") as full:
+            self.ferry(*frames, "-o", "full.#.exr", stderr=full)
+        self.ferry(*frames, "-o", "closed.#.exr", preexec_fn=lambda: os.close(2))
+        self.ferry("diff", "full.2.exr", "closed.2.exr")
+
     def test_a_reader_that_has_gone_ends_it_without_a_word(self):
         reader, writer = os.pipe()
         os.close(reader)

@@ -43,6 +43,10 @@ class Sequences(FarmTest, MadeSceneTest):
             still = self.reference("still", "--shot", self.write_shot(**shot))
             self.assert_same_image(pattern.format(number), still)
 
+    def test_a_shot_that_is_keyed_as_a_whole_is_refused(self):
+        whole = self.write("whole.json", json.dumps({"keys": STILLS}))
+        self.assert_fails(["render", "still", "--shot", whole, "-o", "a.exr"], "whole.json: keys", "whole shot")
+
     def test_on_one_machine(self):
         self.ferry("render", *self.pan, *FRAMES, "-o", "pan.####.exr")
         self.assert_are_the_stills("pan.{:04}.exr")

@@ -1,6 +1,7 @@
 #include <chrono>
 #include <memory>
 
+#include "base/system/notes.h"
 #include "base/system/resources.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/local_scene.h"
@@ -30,7 +31,7 @@ void bake(const BakeCommandOptions& options) {
 
   const SceneFolder scene(options.output);
   const SceneIndex& index = *scene.index();
-  fmt::print(stderr, "Baked {} into {} in {}: {} triangles, {} instances, {}. Its id is {}.\n",
+  print_note("Baked {} into {} in {}: {} triangles, {} instances, {}. Its id is {}.\n",
              scene.name(), options.output, format_duration(elapsed.count()),
              format_count(static_cast<double>(index.counts().triangles)),
              format_count(static_cast<double>(index.counts().instances)),

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "base/system/installation.h"
+#include "base/system/notes.h"
 #include "cli/commands/commands.h"
 #include "cli/ops/etcd/gate.h"
 #include "cli/ops/etcd/member_folder.h"
@@ -79,13 +80,12 @@ void run_etcd(const EtcdCommand& command) {
   const MemberFolder folder(settings.data_dir, settings.self.name);
   if (command.init) {
     folder.allow_founding();
-    fmt::print(stderr, "{} will found a cluster at its next start, without --init.\n",
-               command.name);
+    print_note("{} will found a cluster at its next start, without --init.\n", command.name);
   } else if (command.vouch) {
     if (folder.log_end().is_empty())
       throw BadInput("{}: has no log to vouch for", command.data_dir);
     folder.seal();
-    fmt::print(stderr, "{} may now go on without a silent member.\n", command.name);
+    print_note("{} may now go on without a silent member.\n", command.name);
   } else {
     Log log(command.name, command.log);
     run_etcd_member(settings, log);

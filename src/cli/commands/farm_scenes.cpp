@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/system/notes.h"
 #include "base/units.h"
 #include "cli/commands/local_scene.h"
 #include "cli/options/shot_options.h"
@@ -96,8 +97,8 @@ Pushed push_with_progress(FarmClient& farm, const Naming& naming, const BlobId& 
   });
   bar.finish();
   if (!pushed.scene.replaces().empty()) {
-    fmt::print(stderr, "The name '{}' now means this scene, and no longer scene {}.\n",
-               pushed.scene.name(), pushed.scene.replaces());
+    print_note("The name '{}' now means this scene, and no longer scene {}.\n", pushed.scene.name(),
+               pushed.scene.replaces());
   }
   return pushed;
 }
@@ -105,7 +106,7 @@ Pushed push_with_progress(FarmClient& farm, const Naming& naming, const BlobId& 
 void report(const PushOrder& order, const Pushed& pushed, const BakeProgress& baked = {}) {
   const uint64_t sent = pushed.sent.sent_bytes + baked.sent_bytes;
   if (sent == 0) {
-    if (!order.is_for_a_job) fmt::print(stderr, "Sent nothing: the farm had it all.\n");
+    if (!order.is_for_a_job) print_note("Sent nothing: the farm had it all.\n");
     return;
   }
   const uint64_t whole = pushed.scene.geometry_bytes() + pushed.scene.texture_bytes();
@@ -113,13 +114,13 @@ void report(const PushOrder& order, const Pushed& pushed, const BakeProgress& ba
                                ? fmt::format("in {} blobs. Workers", pushed.sent.sent_blobs)
                                : fmt::format("of source and index. Workers baked {} and",
                                              format_size(baked.baked_bytes));
-  fmt::print(stderr, "Sent {} {} copied {} among them, for a scene of {}.\n", format_size(sent),
-             work, format_size(pushed.sent.copied_bytes), format_size(whole));
+  print_note("Sent {} {} copied {} among them, for a scene of {}.\n", format_size(sent), work,
+             format_size(pushed.sent.copied_bytes), format_size(whole));
 }
 
 void report_reading(const PushOrder& order, const BakeProgress& baked) {
   if (order.is_for_a_job || baked.files == 0) return;
-  fmt::print(stderr, "Read {} of {} mesh and image files.\n", baked.files_read, baked.files);
+  print_note("Read {} of {} mesh and image files.\n", baked.files_read, baked.files);
 }
 
 pb::SceneInfo push_baked_here(FarmClient& farm, const PushOrder& order) {
@@ -158,9 +159,8 @@ std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder&
   const TemporaryDraft scratch;
   ProgressBar bar("Baking");
   const Naming naming = naming_of(order, files.scene_name());
-  ReaderGroup readers(
-      farm, order.reader, purpose_of(order, naming.name),
-      [](const std::string& warning) { fmt::print(stderr, "warning: {}\n", warning); });
+  ReaderGroup readers(farm, order.reader, purpose_of(order, naming.name),
+                      [](const std::string& warning) { print_note("warning: {}\n", warning); });
   BakePlan::Source source{order.path.string(), pour, scratch.path()};
   source.hash_of_shots = [&] { return files.hash_of_shots(); };
   FarmBake bake(farm, readers, source, options, [&](const BakeProgress& progress) {
@@ -171,12 +171,12 @@ std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder&
   bar.finish();
   if (const std::optional<pb::SceneInfo> pushed = bake.pushed_by_another()) {
     report_reading(order, bake.progress());
-    fmt::print(stderr, "Sent {} of source.\n", format_size(bake.progress().sent_bytes));
+    print_note("Sent {} of source.\n", format_size(bake.progress().sent_bytes));
     return pushed;
   }
   if (!scene) {
     if (readers.count() > 1) throw BadInput("{}; push it without --reader", bake.obstacle());
-    fmt::print(stderr, "warning: {}; baking the scene on this machine instead\n", bake.obstacle());
+    print_note("warning: {}; baking the scene on this machine instead\n", bake.obstacle());
     return std::nullopt;
   }
   files.add_shots(*scene);
@@ -191,11 +191,11 @@ std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder&
   bake.finish(pushed.scene);
   if (const FarmClient::Seconds copying = FarmClient::Clock::now() - baked_at;
       copying > kLongCopying)
-    fmt::print(stderr, "The second copy took {} of this push.\n", format_duration(copying.count()));
+    print_note("The second copy took {} of this push.\n", format_duration(copying.count()));
   report_reading(order, bake.progress());
   if (readers.count() > 1) {
     // This reader does not know what the others have sent, or have had baked.
-    fmt::print(stderr, "Sent {} of source.\n", format_size(bake.progress().sent_bytes));
+    print_note("Sent {} of source.\n", format_size(bake.progress().sent_bytes));
   } else {
     report(order, pushed, bake.progress());
   }
@@ -228,7 +228,7 @@ SceneOutline push_for_a_job(FarmClient& farm, const FarmOption& option, PushOrde
   SceneOutline scene = find_on_farm(farm, option, pushed.id());
   scene.name = pushed.name();
   if (std::ranges::count(pushed.names(), pushed.name()) == 0) {
-    fmt::print(stderr, "The name '{}' stays with another scene; `ferry push` would move it.\n",
+    print_note("The name '{}' stays with another scene; `ferry push` would move it.\n",
                pushed.name());
     scene.name = fit_for_a_farm(full_path_of(order));
   }
@@ -276,10 +276,10 @@ void announce_scene(const pb::SceneInfo& scene) {
 
 void warn_of_one_copy(uint32_t copies, std::string_view what) {
   if (copies > 1) return;
-  fmt::print(stderr,
-             "warning: this farm keeps one copy of {}, which goes if a disk does; a worker "
-             "in another failure domain would keep a second\n",
-             what);
+  print_note(
+      "warning: this farm keeps one copy of {}, which goes if a disk does; a worker "
+      "in another failure domain would keep a second\n",
+      what);
 }
 
 }  // namespace ferry

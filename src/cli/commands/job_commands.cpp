@@ -1,6 +1,7 @@
 #include <memory>
 
 #include "base/system/file.h"
+#include "base/system/notes.h"
 #include "cli/commands/commands.h"
 #include "cli/options/options.h"
 #include "cli/output/delivery.h"
@@ -31,7 +32,7 @@ void preview(const JobOptions& options, const std::string& output,
     throw RefusedForNow("job {} has no preview for now: {}", options.job, *trouble);
   }
   finishing.write(assembler.image(), output);
-  fmt::print(stderr, "Wrote {}: its tiles have from {} to {} of {} spp.\n", output,
+  print_note("Wrote {}: its tiles have from {} to {} of {} spp.\n", output,
              assembler.least_samples(), assembler.most_samples(), job.samples());
 }
 
@@ -75,8 +76,8 @@ void cancel(const JobOptions& options) {
   pb::ApiRequest request;
   request.mutable_cancel()->set_job(options.job);
   const pb::JobInfo::State state = options.farm.connect().call(request).job().state();
-  fmt::print(
-      stderr, "Job {} {}.\n", options.job,
+  print_note(
+      "Job {} {}.\n", options.job,
       state == pb::JobInfo::CANCELLED ? "is cancelled" : "had ended already: " + state_name(state));
 }
 
@@ -84,8 +85,8 @@ void change(const JobOptions& options, pb::JobChange change, const std::string& 
   FarmClient farm = options.farm.connect();
   change.set_job(options.job);
   const pb::JobInfo job = change_job(farm, std::move(change));
-  fmt::print(
-      stderr, "Job {} {}.\n", options.job,
+  print_note(
+      "Job {} {}.\n", options.job,
       job.state() >= pb::JobInfo::DONE ? "had ended already: " + state_name(job.state()) : outcome);
 }
 

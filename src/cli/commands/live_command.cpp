@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "base/system/notes.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/farm_scenes.h"
 #include "cli/ops/signals.h"
@@ -60,10 +61,23 @@ Session::Options session_options(const LiveOptions& options, const SceneOutline&
   return {file,
           read_shot,
           [files] { return files->poll(); },
+          [files] { files->stop_watching(); },
           std::move(order),
           std::filesystem::path(options.scene).filename(),
           scene.names.objects,
           options.finishing.view()};
+}
+
+[[noreturn]] void serve(Session& session, LiveServer& server, const std::filesystem::path& file) {
+  print_note("Open this in a browser. Each save of {} renders again, and Ctrl-C ends it.\n",
+             file.string());
+  fmt::print("{}\n", server.url());
+  std::fflush(stdout);
+  while (true) {
+    for (const std::string& warning : session.poll_file()) print_note("warning: {}\n", warning);
+    server.release_old_waiters();
+    std::this_thread::sleep_for(kPollPeriod);
+  }
 }
 
 void live(const LiveOptions& options) {
@@ -73,18 +87,15 @@ void live(const LiveOptions& options) {
   farm.expect_bulk_data();
   Session session(farm, session_options(options, scene));
   LiveServer server(session, options.port);
-  const OnInterruption farewell([&] {
-    if (const std::string note = session.close(); !note.empty()) fmt::print(stderr, "\n{}\n", note);
-  });
-  fmt::print(stderr, "Open this in a browser. Each save of {} renders again, and Ctrl-C ends it.\n",
-             options.shot.file(scene.shots).string());
-  fmt::print("{}\n", server.url());
-  std::fflush(stdout);
-  while (true) {
-    for (const std::string& warning : session.poll_file())
-      fmt::print(stderr, "warning: {}\n", warning);
-    server.release_old_waiters();
-    std::this_thread::sleep_for(kPollPeriod);
+  const auto close = [&] {
+    if (const std::string note = session.close(); !note.empty()) print_note("\n{}\n", note);
+  };
+  const OnInterruption farewell(close);
+  try {
+    serve(session, server, options.shot.file(scene.shots));
+  } catch (...) {
+    close();
+    throw;
   }
 }
 

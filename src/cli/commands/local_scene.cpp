@@ -1,5 +1,7 @@
 #include "cli/commands/local_scene.h"
 
+#include "base/system/notes.h"
+
 #include <malloc.h>
 #include <sys/stat.h>
 
@@ -19,7 +21,7 @@ TemporaryDraft::TemporaryDraft() : Draft(fs::temp_directory_path() / "ferry") {
 void print_warnings(const Warnings& warnings) {
   static std::set<std::string> printed;
   for (const std::string& message : warnings.messages()) {
-    if (printed.insert(message).second) fmt::print(stderr, "warning: {}\n", message);
+    if (printed.insert(message).second) print_note("warning: {}\n", message);
   }
 }
 

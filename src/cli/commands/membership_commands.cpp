@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/system/notes.h"
 #include "cli/commands/commands.h"
 #include "cli/ops/signals.h"
 #include "cli/options/farm_option.h"
@@ -68,17 +69,17 @@ void await_drain(FarmClient& farm, const MembershipOptions& options) {
     if (worker.still_needed() == last_need || FarmClient::Clock::now() < next_report) continue;
     next_report = FarmClient::Clock::now() + kReportPeriod;
     last_need = worker.still_needed();
-    fmt::print(stderr, "Draining {}: {}.\n", worker.name(), last_need);
+    print_note("Draining {}: {}.\n", worker.name(), last_need);
   }
 }
 
 void drain(const MembershipOptions& options) {
   FarmClient farm = options.farm.connect();
   change_worker(farm, options, options.undo ? pb::WorkerChange::UNDRAIN : pb::WorkerChange::DRAIN);
-  if (options.undo) return fmt::print(stderr, "{} takes work again.\n", options.worker);
-  if (options.detach) return fmt::print(stderr, "{} is draining.\n", options.worker);
+  if (options.undo) return print_note("{} takes work again.\n", options.worker);
+  if (options.detach) return print_note("{} is draining.\n", options.worker);
   await_drain(farm, options);
-  fmt::print(stderr, "{} is drained, and safe to stop. If it will not be back, then run {}.\n",
+  print_note("{} is drained, and safe to stop. If it will not be back, then run {}.\n",
              options.worker, options.farm.suggest("forget " + options.worker));
 }
 
@@ -109,7 +110,7 @@ void add_forget_command(CLI::App& program) {
   command.callback([options] {
     FarmClient farm = options->farm.connect();
     change_worker(farm, *options, pb::WorkerChange::FORGET);
-    fmt::print(stderr, "{} is forgotten.\n", options->worker);
+    print_note("{} is forgotten.\n", options->worker);
   });
 }
 

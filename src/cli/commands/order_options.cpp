@@ -1,5 +1,6 @@
 #include "cli/commands/order_options.h"
 
+#include "base/system/notes.h"
 #include "cli/commands/farm_scenes.h"
 #include "cli/ops/signals.h"
 
@@ -43,8 +44,7 @@ uint32_t OrderOptions::place(FarmClient& farm, pb::SubmitRequest request,
     fmt::print("{}\n", job.job());
     std::fflush(stdout);
   } else {
-    fmt::print(stderr, "Submitted job {}{}.\n", job.job(),
-               frame ? fmt::format(", frame {}", *frame) : "");
+    print_note("Submitted job {}{}.\n", job.job(), frame ? fmt::format(", frame {}", *frame) : "");
   }
   return job.job();
 }

@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "base/system/file.h"
+#include "base/system/notes.h"
 #include "base/system/resources.h"
 #include "base/system/settled_bytes.h"
 #include "base/units.h"
@@ -115,13 +116,13 @@ void render_frame(const RenderOptions& options, const ReadableScene& scene, Refe
   if (!options.stats.empty())
     write_stats(result, seconds_since(start), numbered(options.stats, number));
   const PixelRect window = frame.shot.window();
-  fmt::print(stderr, "Wrote {}: {}x{} at {} spp in {}, {} paths/s.\n", output, window.width(),
+  print_note("Wrote {}: {}x{} at {} spp in {}, {} paths/s.\n", output, window.width(),
              window.height(), frame.shot.samples, format_duration(seconds_since(start)),
              format_count(static_cast<double>(result.counts.paths) / result.tracing_seconds));
   DarknessCheck darkness(frame.shot);
   darkness.add(result.image);
   if (const std::string warning = darkness.warning(); !warning.empty())
-    fmt::print(stderr, "warning: {}\n", warning);
+    print_note("warning: {}\n", warning);
 }
 
 // Each thread holds its rays, and regions that the cache may have evicted.

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/system/notes.h"
 #include "cli/commands/commands.h"
 #include "cli/options/farm_option.h"
 #include "cli/output/job_json.h"
@@ -52,23 +53,22 @@ const pb::SceneInfo& find_scene(const pb::FarmInfo& farm, const std::string& tex
 void announce_removal(const std::string& text, const pb::ApiResponse& response) {
   const pb::SceneInfo& scene = response.scene();
   if (!scene.names().empty()) {
-    fmt::print(stderr, "Removed the name {}. The scene stays, as {}.\n", text,
+    print_note("Removed the name {}. The scene stays, as {}.\n", text,
                fmt::join(scene.names(), " and "));
   } else if (response.has_scene() && !scene.removed()) {
-    fmt::print(stderr,
-               "Removed what was yours of {}. The scene stays for now, as an older version.\n",
+    print_note("Removed what was yours of {}. The scene stays for now, as an older version.\n",
                text);
   } else if (scene.jobs().empty()) {
-    fmt::print(stderr, "Removed {}. The workers are deleting what no other scene shares.\n", text);
+    print_note("Removed {}. The workers are deleting what no other scene shares.\n", text);
   } else {
-    fmt::print(stderr,
-               "Removed {}: it takes no new job. It stays on the workers' disks until {} expired.\n"
-               "To free them now, cancel any that is unfinished, and give up the images with "
-               "`ferry remove {} --images`.\n",
-               text,
-               scene.jobs_size() == 1 ? fmt::format("job {} has", scene.jobs(0))
-                                      : fmt::format("its {} jobs have", scene.jobs_size()),
-               scene.id());
+    print_note(
+        "Removed {}: it takes no new job. It stays on the workers' disks until {} expired.\n"
+        "To free them now, cancel any that is unfinished, and give up the images with "
+        "`ferry remove {} --images`.\n",
+        text,
+        scene.jobs_size() == 1 ? fmt::format("job {} has", scene.jobs(0))
+                               : fmt::format("its {} jobs have", scene.jobs_size()),
+        scene.id());
   }
 }
 
@@ -96,9 +96,8 @@ void remove_unused(const FarmOption& option) {
   const auto& scenes = response.farm().scenes();
   const auto pinned = std::ranges::count_if(
       scenes, [](const pb::SceneInfo& scene) { return scene.removed() && !scene.jobs().empty(); });
-  fmt::print(stderr, "The workers are deleting all that no named scene or job needs.\n");
-  if (pinned > 0)
-    fmt::print(stderr, "Jobs keep {} of the removed scenes; see `ferry scenes`.\n", pinned);
+  print_note("The workers are deleting all that no named scene or job needs.\n");
+  if (pinned > 0) print_note("Jobs keep {} of the removed scenes; see `ferry scenes`.\n", pinned);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "cli/options/farm_option.h"
 
 #include "base/error.h"
+#include "base/system/notes.h"
 #include "cli/options/options.h"
 
 namespace ferry {
@@ -43,7 +44,7 @@ FarmClient FarmOption::connect(Waiting waiting) const {
       {.farm = FarmAddress::find(farm),
        .patience = patience_ || waiting == Waiting::kForEver ? patience_ : kUsualPatience,
        .on_trouble = [](const std::string& trouble) {
-         fmt::print(stderr, "Still trying: {}.\n", trouble);
+         print_note("Still trying: {}.\n", trouble);
        }});
 }
 

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/system/file.h"
 #include "base/system/installation.h"
+#include "base/system/notes.h"
 #include "client/finishing/denoiser.h"
 #include "render/image_output.h"
 
@@ -63,9 +64,9 @@ void FinishingOptions::check(const std::string& path, std::optional<ColorSpace> 
 void FinishingOptions::write(Image& image, const std::string& path) const {
   if (denoise_) {
     if (!Denoiser::has_guides(image)) {
-      fmt::print(stderr,
-                 "warning: the job has no albedo and normal layers, so the denoiser will blur fine "
-                 "detail. Give --denoise to `ferry submit` too.\n");
+      print_note(
+          "warning: the job has no albedo and normal layers, so the denoiser will blur fine "
+          "detail. Give --denoise to `ferry submit` too.\n");
     }
     load_denoiser().denoise(image);
   }

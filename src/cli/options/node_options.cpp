@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/system/notes.h"
 #include "cli/ops/signals.h"
 #include "cli/options/config_file.h"
 #include "cli/options/options.h"
@@ -89,7 +90,7 @@ void run_until_stopped(AsioRuntime& runtime, const std::string& description,
   } catch (const std::exception& error) {
     // Unwinding any further would destroy the role under the threads that are working for it.
     runtime.flush_log();
-    fmt::print(stderr, "ferry: {}\n", error.what());
+    print_note("ferry: {}\n", error.what());
     std::_Exit(Failure::kExitCode);
   }
 }

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/system/file.h"
+#include "base/system/notes.h"
 #include "base/units.h"
 #include "cli/ops/signals.h"
 #include "cli/options/options.h"
@@ -55,8 +56,7 @@ class JobProgress {
   void announce_pause(const pb::JobInfo& job) const {
     const bool paused = job.state() == pb::JobInfo::PAUSED;
     if (paused == (state_ == pb::JobInfo::PAUSED)) return;
-    fmt::print(stderr, "Job {} {}.\n", job.job(),
-               paused ? "is paused: " + job.reason() : "goes on");
+    print_note("Job {} {}.\n", job.job(), paused ? "is paused: " + job.reason() : "goes on");
   }
 
   ProgressBar bar_;
@@ -144,11 +144,11 @@ void Delivery::await(FarmClient& farm, const FarmOption& option, uint32_t number
       format_count(static_cast<double>(job.paths() - job.inherited_paths()) / wall_seconds));
   if (!output_.empty()) {
     const PixelRect window = assembler->shot().window();
-    fmt::print(stderr, "Wrote {}: {}x{} at {}.\n", output_, window.width(), window.height(), speed);
+    print_note("Wrote {}: {}x{} at {}.\n", output_, window.width(), window.height(), speed);
     if (const std::string warning = assembler->darkness().warning(); !warning.empty())
-      fmt::print(stderr, "warning: {}\n", warning);
+      print_note("warning: {}\n", warning);
   } else {
-    fmt::print(stderr, "Job {} is done: {}. {} fetches the image.\n", number, speed, to_fetch);
+    print_note("Job {} is done: {}. {} fetches the image.\n", number, speed, to_fetch);
   }
 }
 

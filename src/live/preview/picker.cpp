@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::chrono::seconds kPatience{10};
 
-// One ray from the middle of the lens through the middle of the pixel.
+// One ray from the middle of the lens through the middle of the pixel, as the shutter opens.
 Shot probe_of(const Shot& shot, uint32_t x, uint32_t y) {
   Shot probe{.camera = shot.camera,
              .filter = {PixelFilter::Shape::kBox, 0.01},
@@ -21,6 +21,7 @@ Shot probe_of(const Shot& shot, uint32_t x, uint32_t y) {
              .aovs = {.normal = true, .depth = true, .cryptomatte = true}};
   probe.objects = shot.objects;
   probe.camera.lens_radius = 0;
+  probe.camera.motion = {};
   check_shot(probe, "the pixel to pick");
   return probe;
 }
