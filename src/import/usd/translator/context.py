@@ -1,19 +1,8 @@
 """What every part of the translator is given."""
 
-import re
-
 import numpy
 
 from stream import StageError
-
-
-def _blender_version(layer):
-    """Of the Blender that wrote a layer, as two numbers, or None if it is not Blender's."""
-    try:
-        found = re.match(r"Blender(?: v(\d+)\.(\d+))?", layer.documentation)
-    except UnicodeError:
-        return None
-    return found and tuple(map(int, found.groups("0")))
 
 
 class Context:
@@ -24,8 +13,6 @@ class Context:
         self.stream = stream
         self.time = stage.time
         self.request = request
-        self.blender_version = _blender_version(stage.usd.GetRootLayer())
-        self.is_from_blender = self.blender_version is not None
         self.first_moving_prim = None
 
     def value(self, attribute, default=None):

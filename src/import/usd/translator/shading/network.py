@@ -4,6 +4,7 @@ import re
 
 from pxr import UsdShade
 
+from composition.blender import blender_export_of
 from composition.targets import load_targets
 from shading import values
 from shading.color_spaces import space_of, to_rec709
@@ -71,6 +72,10 @@ class Shader:
         self.category = TYPE_SUFFIX.split(self.identifier.removeprefix("ND_"))[0]
         self.types = [kind for kind, _ in TYPE_SUFFIX.findall(self.identifier)]
 
+    @property
+    def is_from_blender(self):
+        return blender_export_of(self.prim) is not None
+
     def warn(self, text):
         self.context.warn(self.prim, text)
 
@@ -80,6 +85,10 @@ class Shader:
     def is_connected(self, name):
         source = self.source(name)
         return bool(source) and is_output(source)
+
+    def node_before(self, name):
+        """The shader that is connected to an input, or None."""
+        return Shader(self.network, self.source(name).GetPrim()) if self.is_connected(name) else None
 
     def width(self, name, default):
         """How many numbers an input's type has."""

@@ -5,6 +5,7 @@ output's value (values.py).
 """
 
 import math
+import re
 
 import numpy
 
@@ -133,9 +134,24 @@ def place2d(shader, _):
     return add(uv, pivot)
 
 
+def is_reversed_by_blender(shader):
+    """Blender exports a tangent's rotation, and a Mapping of the type Point or Normal, as if MaterialX turned
+    counter-clockwise. The others are right. Vector Rotate and the type Texture start with a subtraction, and
+    only the type Vector ends in a rotation, which therefore has the name of Blender's own node."""
+    if not shader.is_from_blender:
+        return False
+    start = shader
+    for _ in "xyz":
+        if start and start.category == "rotate3d":
+            start = start.node_before("in")
+    category = start and start.category
+    ends_a_node = category == "multiply" and not re.fullmatch(r"node(_\d+)?", shader.prim.GetName())
+    return category != "subtract" and not ends_a_node
+
+
 def rotate3d(shader, _):
-    """MaterialX turns clockwise. Blender exports angles as if it did not."""
-    degrees = shader.constant("amount", 0)[0] * (1 if shader.context.is_from_blender else -1)
+    """MaterialX turns clockwise."""
+    degrees = shader.constant("amount", 0)[0] * (1 if is_reversed_by_blender(shader) else -1)
     axis = shader.input("axis", (0, 1, 0))
     # An axis that comes from an image is a normal.
     return rotated(shader.input("in", 0), degrees, (0, 0, 1) if values.is_node(axis) else values.mean(axis))

@@ -81,7 +81,7 @@ def preview_surface(shader):
     def read(name):
         return shader.input(name, PREVIEW_DEFAULTS[name])
 
-    if shader.context.is_from_blender:
+    if shader.is_from_blender:
         shader.warn("Blender writes glass and sheen only if its exporter's MaterialX Network is on")
     surface = {
         "base_color": read("diffuseColor"),
@@ -102,7 +102,7 @@ def preview_surface(shader):
     opacity = read("opacity")
     if (threshold := shader.constant("opacityThreshold", 0)[0]) > 0:
         surface["alpha"] = apply("at_least", opacity, threshold)
-    elif is_node(opacity) or shader.setting("opacityMode") in PRESENCE or shader.context.is_from_blender:
+    elif is_node(opacity) or shader.setting("opacityMode") in PRESENCE or shader.is_from_blender:
         surface["alpha"] = opacity
     else:
         surface["transmission_weight"] = subtract(1, opacity)
@@ -187,7 +187,7 @@ class LayeredSurface:
         """MaterialX tints light as it enters a solid and again as it leaves. Ferry's tint is that of both
         together, and so is the colour that Blender exports."""
         color = self._read("transmission_color")
-        is_whole = self._has("geometry_thin_walled") or self._shader.context.is_from_blender
+        is_whole = self._has("geometry_thin_walled") or self._shader.is_from_blender
         return color if is_whole else multiply(color, color)
 
     def _rotation(self):

@@ -7,6 +7,7 @@ import numpy
 from pxr import UsdGeom, UsdLux, UsdShade
 
 from composition.assets import locate_image
+from composition.blender import blender_export_of
 from composition.prim_types import type_of
 from shading import values
 from shading.color_spaces import SRGB_CURVE, find_space, space_of, to_rec709
@@ -148,13 +149,14 @@ def read_light(context, prim):
         context.warn(prim, "the texture of a rectangular light is ignored")
     if context.get(prim, "treatAsPoint") and light.normalize:
         light.sizes["radius"] = 0
-    if kind == "DistantLight" and context.is_from_blender:
+    blender = blender_export_of(prim)
+    if kind == "DistantLight" and blender:
         # Blender exports a quarter of its sun's strength, and half of its angle.
         light.luminance *= 4
         light.sizes["angle"] *= 2
-    if kind in SHAPED and light.normalize and (context.blender_version or ()) >= BLENDER_WITH_UNITS:
-        # It scales the scene to the stage's unit, and leaves a lamp's power as it is for metres.
-        light.luminance /= UsdGeom.GetStageMetersPerUnit(prim.GetStage()) ** 2
+    if kind in SHAPED and light.normalize and blender and blender.version >= BLENDER_WITH_UNITS:
+        # It scales the scene to the file's unit, and leaves a lamp's power as it is for metres.
+        light.luminance /= blender.meters_per_unit ** 2
     return light
 
 
@@ -167,7 +169,7 @@ def _keys_of(context, prim, kind):
     }
     kelvin = _input(context, prim, "colorTemperature")
     # Blender enables the temperature of every light, and leaves it at the default if it is not in use.
-    if _input(context, prim, "enableColorTemperature") and not (context.is_from_blender and kelvin == 6500):
+    if _input(context, prim, "enableColorTemperature") and not (kelvin == 6500 and blender_export_of(prim)):
         keys["temperature"] = min(max(kelvin, 1000), 40000)
     if group := next(filter(None, (context.get(prim, name) for name in GROUP_ATTRIBUTES)), None):
         keys["group"] = "".join(letter if letter.isascii() and letter.isalnum() else "_" for letter in group)

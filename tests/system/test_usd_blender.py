@@ -1,0 +1,75 @@
+"""The slips of Blender's exporter are undone in what it wrote, and nowhere else."""
+
+from test_usd_materials import QUARTERS, STANDARD, MaterialTest
+from usd_stages import BLUE, GREEN, material, prim, shader
+
+BLENDER = 'doc = "Blender v4.5.0"\nmetersPerUnit = 0.1'
+X, Y, Z = (1, 0, 0), (0, 1, 0), (0, 0, 1)
+
+
+class Layers(MaterialTest):
+    def setUp(self):
+        super().setUp()
+        sun = prim("DistantLight", "sun", "float inputs:intensity = 0.5", "bool inputs:normalize = 1")
+        lamp = prim("RectLight", "lamp", "bool inputs:normalize = 1", "bool inputs:enableColorTemperature = 1")
+        self.lights = prim("Xform", "set", sun, lamp)
+
+    def lights_of(self, *prims, metadata=""):
+        return self.shot(self.stage(*prims, metadata=metadata))["lights"]
+
+    def test_an_export_is_corrected_however_it_is_brought_in(self):
+        alone = self.lights_of(self.lights, metadata=BLENDER)
+        self.assertNotEqual(alone, self.lights_of(self.lights))
+        self.layer("set.usda", self.lights, metadata=BLENDER)
+        self.assertEqual(self.lights_of(metadata="subLayers = [@set.usda@]"), alone)
+        for arc in ("references", "payload"):
+            self.assertEqual(self.lights_of(prim("", "set", metadata=f"{arc} = @set.usda@</set>")), alone)
+
+    def test_what_an_export_only_refers_to_is_not_corrected(self):
+        self.layer("set.usda", self.lights)
+        referring = prim("", "set", metadata="references = @set.usda@</set>")
+        self.assertEqual(self.lights_of(referring, metadata=BLENDER), self.lights_of(self.lights))
+
+    def test_opacity_in_a_sublayer_still_cuts_out(self):
+        self.row_of(material("m0", "UsdPreviewSurface", "float opacity = 0"))
+        text = (self.folder / "stage.usda").read_text()
+        self.write("set.usda", text.replace("(\n", f"(\n{BLENDER}", 1))
+        image = self.render(self.layer("shot.usda", metadata="subLayers = [@set.usda@]"), lights=[])
+        self.assertEqual(image["A"].max(), 0)
+
+
+class Rotations(MaterialTest):
+    def turned(self, number, first, turns, last=None):
+        """Blender's network for one of its nodes, whose name only the last shader has. It looks up a quarter of
+        the image, which is red, or else that quarter turned about the origin."""
+        steps = [(first, f"float3 in2 = {(0, 0, 0) if first == 'subtract' else (1, 1, 1)}")]
+        steps += [("rotate3d", f"float amount = {degrees}", f"float3 axis = {axis}") for degrees, axis in turns]
+        steps += [(last, f"float3 in2 = {(0, 0, 0) if last == 'add' else (1, 1, 1)}")] if last else []
+        nodes = [
+            shader("uv", "ND_texcoord_vector2"),
+            shader("node", "ND_convert_vector2_vector3", "float2 in <- uv.out"),
+        ]
+        source = "node"
+        for index, (category, *inputs) in enumerate(steps, 1):
+            name = "Mapping" if index == len(steps) else f"node_{index:03}"
+            port = "in" if category == "rotate3d" else "in1"
+            nodes.append(shader(name, f"ND_{category}_vector3", f"float3 {port} <- {source}.out", *inputs))
+            source = name
+        nodes.append(shader("st", "ND_convert_vector3_vector2", "float3 in <- Mapping.out"))
+        nodes.append(shader("image", "ND_image_color3", "asset file = @q.png@", "float2 texcoord <- st.out"))
+        return material(f"m{number}", STANDARD, "float emission = 1", "color3f emission_color <- image.out", nodes=nodes)
+
+    def test_each_turns_as_it_does_in_blender(self):
+        self.image("q.png", QUARTERS)
+        # Each is a quarter turn. Counter-clockwise it reaches green, and clockwise blue.
+        cases = {
+            "Point": ("multiply", [(0, X), (0, Y), (90, Z)], "add", GREEN),
+            "Vector": ("multiply", [(0, X), (0, Y), (-90, Z)], None, GREEN),
+            "Texture": ("subtract", [(90, Z), (0, Y), (0, X)], "divide", BLUE),
+            "Vector Rotate about z": ("subtract", [(90, (0, 0, -1))], "add", GREEN),
+            "Vector Rotate by Euler angles": ("subtract", [(0, X), (0, Y), (-90, Z)], "add", GREEN),
+        }
+        self.row_of(*(self.turned(i, *case[:3]) for i, case in enumerate(cases.values())), uv_size=0.5)
+        text = (self.folder / "stage.usda").read_text()
+        stage = self.write("stage.usda", text.replace("(\n", f"(\n{BLENDER}", 1))
+        self.assert_row(self.emission(stage), [case[3] for case in cases.values()])
