@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/system/notes.h"
 #include "base/units.h"
 #include "cli/commands/local_scene.h"
 #include "cli/options/shot_options.h"
@@ -33,9 +34,14 @@ Naming naming_of(const PushOrder& order, const std::string& own_name) {
           order.is_for_a_job};
 }
 
+// The name that the farm gives to what this client pushes under that one.
+std::string full_name(const pb::FarmInfo& farm, const std::string& name) {
+  return farm.caller_is_artist() ? farm.caller() + "/" + name : name;
+}
+
 // Finds the scene that the name means to this client, with that name in full, and only its source.
 std::optional<pb::SceneInfo> scene_named(const pb::FarmInfo& farm, const std::string& name) {
-  for (const std::string& full : {farm.caller() + "/" + name, name}) {
+  for (const std::string& full : {full_name(farm, name), name}) {
     for (const pb::SceneInfo& scene : farm.scenes()) {
       for (int i = 0; i < min(scene.names_size(), scene.sources_size()); ++i) {
         if (scene.names(i) != full) continue;
@@ -76,7 +82,7 @@ std::optional<pb::SceneInfo> find_held(const pb::FarmInfo& farm, const std::stri
   const auto same = std::ranges::find(farm.scenes(), id.hex(), &pb::SceneInfo::id);
   if (!scene && same != farm.scenes().end() && !is_another_artists(farm, *same)) {
     scene = *same;
-    scene->set_name(farm.caller_is_artist() ? farm.caller() + "/" + name : name);
+    scene->set_name(full_name(farm, name));
     scene->add_names(scene->name());
   }
   if (scene && scene->id() == id.hex() && scene->held() && !scene->removed()) return scene;
@@ -96,8 +102,8 @@ Pushed push_with_progress(FarmClient& farm, const Naming& naming, const BlobId& 
   });
   bar.finish();
   if (!pushed.scene.replaces().empty()) {
-    fmt::print(stderr, "The name '{}' now means this scene, and no longer scene {}.\n",
-               pushed.scene.name(), pushed.scene.replaces());
+    print_note("The name '{}' now means this scene, and no longer scene {}.\n", pushed.scene.name(),
+               pushed.scene.replaces());
   }
   return pushed;
 }
@@ -105,7 +111,7 @@ Pushed push_with_progress(FarmClient& farm, const Naming& naming, const BlobId& 
 void report(const PushOrder& order, const Pushed& pushed, const BakeProgress& baked = {}) {
   const uint64_t sent = pushed.sent.sent_bytes + baked.sent_bytes;
   if (sent == 0) {
-    if (!order.is_for_a_job) fmt::print(stderr, "Sent nothing: the farm had it all.\n");
+    if (!order.is_for_a_job) print_note("Sent nothing: the farm had it all.\n");
     return;
   }
   const uint64_t whole = pushed.scene.geometry_bytes() + pushed.scene.texture_bytes();
@@ -113,13 +119,13 @@ void report(const PushOrder& order, const Pushed& pushed, const BakeProgress& ba
                                ? fmt::format("in {} blobs. Workers", pushed.sent.sent_blobs)
                                : fmt::format("of source and index. Workers baked {} and",
                                              format_size(baked.baked_bytes));
-  fmt::print(stderr, "Sent {} {} copied {} among them, for a scene of {}.\n", format_size(sent),
-             work, format_size(pushed.sent.copied_bytes), format_size(whole));
+  print_note("Sent {} {} copied {} among them, for a scene of {}.\n", format_size(sent), work,
+             format_size(pushed.sent.copied_bytes), format_size(whole));
 }
 
 void report_reading(const PushOrder& order, const BakeProgress& baked) {
   if (order.is_for_a_job || baked.files == 0) return;
-  fmt::print(stderr, "Read {} of {} mesh and image files.\n", baked.files_read, baked.files);
+  print_note("Read {} of {} mesh and image files.\n", baked.files_read, baked.files);
 }
 
 pb::SceneInfo push_baked_here(FarmClient& farm, const PushOrder& order) {
@@ -158,9 +164,8 @@ std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder&
   const TemporaryDraft scratch;
   ProgressBar bar("Baking");
   const Naming naming = naming_of(order, files.scene_name());
-  ReaderGroup readers(
-      farm, order.reader, purpose_of(order, naming.name),
-      [](const std::string& warning) { fmt::print(stderr, "warning: {}\n", warning); });
+  ReaderGroup readers(farm, order.reader, purpose_of(order, naming.name),
+                      [](const std::string& warning) { print_note("warning: {}\n", warning); });
   BakePlan::Source source{order.path.string(), pour, scratch.path()};
   source.hash_of_shots = [&] { return files.hash_of_shots(); };
   FarmBake bake(farm, readers, source, options, [&](const BakeProgress& progress) {
@@ -171,12 +176,12 @@ std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder&
   bar.finish();
   if (const std::optional<pb::SceneInfo> pushed = bake.pushed_by_another()) {
     report_reading(order, bake.progress());
-    fmt::print(stderr, "Sent {} of source.\n", format_size(bake.progress().sent_bytes));
+    print_note("Sent {} of source.\n", format_size(bake.progress().sent_bytes));
     return pushed;
   }
   if (!scene) {
     if (readers.count() > 1) throw BadInput("{}; push it without --reader", bake.obstacle());
-    fmt::print(stderr, "warning: {}; baking the scene on this machine instead\n", bake.obstacle());
+    print_note("warning: {}; baking the scene on this machine instead\n", bake.obstacle());
     return std::nullopt;
   }
   files.add_shots(*scene);
@@ -191,11 +196,11 @@ std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder&
   bake.finish(pushed.scene);
   if (const FarmClient::Seconds copying = FarmClient::Clock::now() - baked_at;
       copying > kLongCopying)
-    fmt::print(stderr, "The second copy took {} of this push.\n", format_duration(copying.count()));
+    print_note("The second copy took {} of this push.\n", format_duration(copying.count()));
   report_reading(order, bake.progress());
   if (readers.count() > 1) {
     // This reader does not know what the others have sent, or have had baked.
-    fmt::print(stderr, "Sent {} of source.\n", format_size(bake.progress().sent_bytes));
+    print_note("Sent {} of source.\n", format_size(bake.progress().sent_bytes));
   } else {
     report(order, pushed, bake.progress());
   }
@@ -228,7 +233,7 @@ SceneOutline push_for_a_job(FarmClient& farm, const FarmOption& option, PushOrde
   SceneOutline scene = find_on_farm(farm, option, pushed.id());
   scene.name = pushed.name();
   if (std::ranges::count(pushed.names(), pushed.name()) == 0) {
-    fmt::print(stderr, "The name '{}' stays with another scene; `ferry push` would move it.\n",
+    print_note("The name '{}' stays with another scene; `ferry push` would move it.\n",
                pushed.name());
     scene.name = fit_for_a_farm(full_path_of(order));
   }
@@ -246,7 +251,7 @@ bool is_plainly_a_path(const std::string& scene) {
 std::optional<SceneOutline> find_by_removed_name(FarmClient& farm, const std::string& name) {
   const pb::FarmInfo info = look_up_farm(farm);
   const auto latest = std::find_if(info.jobs().rbegin(), info.jobs().rend(), [&](const auto& job) {
-    return job.submitted_as() == name || job.submitted_as() == info.caller() + "/" + name;
+    return job.submitted_as() == name || job.submitted_as() == full_name(info, name);
   });
   if (name.empty() || latest == info.jobs().rend()) return std::nullopt;
   std::optional<SceneOutline> scene = SceneOutline::look_up(farm, latest->scene());
@@ -276,10 +281,10 @@ void announce_scene(const pb::SceneInfo& scene) {
 
 void warn_of_one_copy(uint32_t copies, std::string_view what) {
   if (copies > 1) return;
-  fmt::print(stderr,
-             "warning: this farm keeps one copy of {}, which goes if a disk does; a worker "
-             "in another failure domain would keep a second\n",
-             what);
+  print_note(
+      "warning: this farm keeps one copy of {}, which goes if a disk does; a worker "
+      "in another failure domain would keep a second\n",
+      what);
 }
 
 }  // namespace ferry
