@@ -6,4 +6,8 @@ if(FERRY_SANITIZER STREQUAL thread)
   list(TRANSFORM options REPLACE "WRAP\\(\"" "LINKER:--wrap=_ZN3tbb6detail2r1")
   target_link_options(tbb_handovers INTERFACE ${options})
   target_link_libraries(ferry_render PUBLIC tbb_handovers)
+
+  add_library(timed_locks STATIC timed_locks.cpp)
+  target_link_options(timed_locks INTERFACE LINKER:--wrap=pthread_mutex_clocklock)
+  target_link_libraries(ferry_base PUBLIC timed_locks)
 endif()

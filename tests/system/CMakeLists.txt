@@ -14,6 +14,9 @@ function(add_system_tests script)
     elseif(line MATCHES "^    (processors|timeout) = ([0-9]+)")
       set(${CMAKE_MATCH_1} ${CMAKE_MATCH_2})
     elseif(NOT TEST ${topic}.${class})
+      if(FERRY_SANITIZER)
+        math(EXPR timeout "4 * ${timeout}")  # As long as tests/sanitizers/run.sh gives the others.
+      endif()
       add_test(NAME ${topic}.${class}
         COMMAND ${SYSTEM_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/harness.py ${script} ${class})
       set_tests_properties(${topic}.${class} PROPERTIES

@@ -33,6 +33,11 @@ WHEELS = pathlib.Path(os.environ.get("FERRY_WHEELS", ROOT / "build/wheels")).res
 SKIPPED_EXIT_CODE = 77
 
 
+def baking_memory(megabytes):
+    """The option for a bake or a push, which counts a sanitizer's own memory as spent."""
+    return "--memory", f"{megabytes + (512 if 'FERRY_SANITIZED' in os.environ else 0)}MB"
+
+
 @dataclasses.dataclass
 class Image:
     """An EXR file, as OpenImageIO reads it."""

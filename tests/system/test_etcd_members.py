@@ -294,7 +294,11 @@ class OldDisk(Amnesia):
         self.stop(old, witness)
         restore()
         with stalled(witness):
-            self.restart(old, laggard)
+            # On a busy machine, a start can take longer than the laggard's short grace.
+            said = len(log(old))
+            self.restart(old)
+            wait_until(lambda: "at the gate" in log(old)[said:], "the old disk to reach the gate")
+            self.restart(laggard)
             time.sleep(3 * ELECTION_SECONDS)  # The gate's own questions time out first.
             self.assertFalse(is_etcd(old) or is_etcd(laggard))
         self.restart(witness)

@@ -11,7 +11,7 @@ import subprocess
 import numpy
 from edited_scenes import EDITS, MADE, SAMPLES, Cost, as_plys, edited, stored_blobs, terrain
 from farm import FarmTest
-from harness import FERRY
+from harness import FERRY, baking_memory
 from local_farm import wait_until
 from spanning_scene import write_scene
 
@@ -149,8 +149,10 @@ class Interrupted(FarmBakeTest):
 
     def push_until(self, kind, count):
         """Returns the push, stopped, when the workers have so many files of that kind."""
-        push = self.start("push", self.source, "--memory", "64MB")
-        wait_until(lambda: len(self.kept(kind)) >= count, f"{count} {kind}")
+        push = self.start("push", self.source, *baking_memory(64))
+        wait_until(lambda: len(self.kept(kind)) >= count or push.poll() is not None, f"{count} {kind}")
+        if push.returncode is not None:
+            self.fail(f"the push ended too soon:\n{push.stderr.read()}")
         push.send_signal(signal.SIGSTOP)
         self.assertEqual(self.status()["scenes"], [], "the scene is too small for this test")
         return push
@@ -190,7 +192,7 @@ class Interrupted(FarmBakeTest):
 
     def test_the_client_dies_and_the_next_resumes(self):
         self.push_until("receipts", 20).kill()
-        pushed = self.ferry("push", self.source, "--memory", "64MB")
+        pushed = self.ferry("push", self.source, *baking_memory(64))
         self.assert_is_the_scene(pushed.stdout, self.source)
         whole = json.loads(self.ferry("info", "baked", "--json").stdout)["total_bytes"]
         self.assertLess(Cost.of(pushed.stderr).baked, whole - 19 * 32 * 1024)
@@ -207,11 +209,11 @@ class Bounded(FarmBakeTest):
         rays = self.status(job)["counters"]["rays"]
 
         source = write_scene(self.folder, 7_000_000, files=4)
-        command = ["/usr/bin/time", "-f", "%M", FERRY, "push", source, "--memory", "64MB"]
+        command = ["/usr/bin/time", "-f", "%M", FERRY, "push", source, *baking_memory(64)]
         pushed = subprocess.run([*command, "--farm", self.farm.file], capture_output=True, text=True)
         self.assertEqual(pushed.returncode, 0, pushed.stderr)
         self.assertGreater(Cost.of(pushed.stderr).baked, 2.5 * 96 * MEGABYTE)
-        self.assertLess(int(pushed.stderr.split()[-1]) * 1024, 64 * MEGABYTE)
+        self.assert_memory_under(int(pushed.stderr.split()[-1]) * 1024, 64 * MEGABYTE)
         self.assert_workers_stayed_under(96 * MEGABYTE)
         status = self.status(job)
         self.assertEqual(status["state"], "running")

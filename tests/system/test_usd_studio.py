@@ -5,7 +5,7 @@ import subprocess
 
 import numpy
 from farm import FarmTest
-from harness import FERRY, ROOT, read_exr
+from harness import FERRY, ROOT, baking_memory, read_exr
 from spanning_scene import measure_bake
 from usd_stages import UsdTest, at, bound, material, prim, shader, square
 
@@ -125,7 +125,7 @@ class LargerThanMemory(UsdTest):
     def test_a_stage_ten_times_the_memory(self):
         city = self.write_city(240, 180, "usdc")
         self.assertGreater(sum(file.stat().st_size for file in self.folder.iterdir()), 10 * 64 * MEGABYTE)
-        bake = measure_bake(FERRY, city, self.folder / "baked", "--memory", "64MB", "--threads", self.processors)
+        bake = measure_bake(FERRY, city, self.folder / "baked", *baking_memory(64), "--threads", self.processors)
         # The peak is that of the larger process, which is the translator: USD alone takes 130 MB.
         self.assert_memory_under(bake.peak_bytes, 180 * MEGABYTE)
         self.assertEqual(bake.info["instances"], 240)
@@ -134,7 +134,7 @@ class LargerThanMemory(UsdTest):
 
     def test_an_instancer_whose_arrays_are_a_tenth_of_the_memory(self):
         subprocess.run([self.python, "-c", WRITE_PEBBLES], cwd=self.folder, check=True)
-        options = ("--memory", "256MB", "--threads", 2)
+        options = (*baking_memory(256), "--threads", 2)
         bake = measure_bake(FERRY, self.folder / "pebbles.usdc", self.folder / "baked", *options)
         self.assert_memory_under(bake.peak_bytes, 256 * MEGABYTE)
         self.assertEqual(bake.info["instances"], 1_500_000)
@@ -142,8 +142,8 @@ class LargerThanMemory(UsdTest):
     def test_the_scene_is_the_same_however_often_payloads_are_unloaded(self):
         city = self.write_city(40, 60, "usda")
 
-        def baked_id(memory):
-            self.ferry("bake", city, "-o", "baked", "--memory", memory, "--region-size", "256KB")
+        def baked_id(megabytes):
+            self.ferry("bake", city, "-o", "baked", *baking_memory(megabytes), "--region-size", "256KB")
             return json.loads(self.ferry("info", "baked", "--json").stdout)["id"]
 
-        self.assertEqual(baked_id("48MB"), baked_id("4GB"))
+        self.assertEqual(baked_id(48), baked_id(4096))
