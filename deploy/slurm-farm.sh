@@ -110,6 +110,7 @@ run_job() {
   local least=$((128 + control_megabytes * (${#hosts[@]} == 1 ? 5 : ${#hosts[@]} == 2 ? 3 : 2)))
   ((mem >= least)) || refuse "--mem: on ${#hosts[@]} node(s) a farm needs at least ${least}M"
   [[ ! -e $dir/secrets ]] || refuse "$dir has another farm; if that has ended, remove $dir/secrets"
+  [[ ! -e $dir/farm.json ]] || refuse "$dir has another farm, whose file is $dir/farm.json"
   mkdir -p "$dir/logs"
   rm -f "$dir/$end_mark"  # A requeued job keeps its number.
   "$ferry" secrets "$dir/secrets" --hosts "$(host_of 0),$(host_of 1),$(host_of 2)" >/dev/null

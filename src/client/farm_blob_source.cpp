@@ -99,6 +99,23 @@ const FarmBlobSource::Location& FarmBlobSource::location_of(const BlobId& id) co
   return location->second;
 }
 
+// Threads queue up for one blob, so each would otherwise wait in its turn for as long as the first.
+pb::ApiResponse FarmBlobSource::insist(const pb::ApiRequest& request, const BlobId& id) const {
+  if (const std::lock_guard lock(mutex_); given_up_) std::rethrow_exception(given_up_);
+  try {
+    for (int tries = 1;; ++tries) {
+      pb::ApiResponse response = farm_.ask(request);
+      if (response.status() != pb::ApiResponse::REFUSED_FOR_NOW) return response;
+      if (tries == kTries) throw RefusedForNow("{}: {}", name_of(id), response.message());
+      std::this_thread::sleep_for(kRetryPause);
+    }
+  } catch (const RefusedForNow&) {
+    const std::lock_guard lock(mutex_);
+    given_up_ = std::current_exception();
+    throw;
+  }
+}
+
 void FarmBlobSource::download(const BlobId& id, uint32_t copy, uint64_t offset,
                               std::span<uint8_t> into) const {
   pb::ApiRequest request;
@@ -111,13 +128,7 @@ void FarmBlobSource::download(const BlobId& id, uint32_t copy, uint64_t offset,
     part.set_scene(scene_);
     part.set_region(*region);
   }
-  pb::ApiResponse response = farm_.ask(request);
-  for (int tries = 1; response.status() == pb::ApiResponse::REFUSED_FOR_NOW; ++tries) {
-    if (tries == kTries) throw RefusedForNow("{}: {}", name_of(id), response.message());
-    std::this_thread::sleep_for(kRetryPause);
-    response = farm_.ask(request);
-  }
-  response = FarmClient::accepted(std::move(response));
+  const pb::ApiResponse response = FarmClient::accepted(insist(request, id));
   if (response.data().size() != into.size())
     throw Failure("{}: a part of it came with the wrong size", name_of(id));
   std::ranges::copy(bytes_of(response.data()), into.begin());

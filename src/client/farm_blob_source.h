@@ -23,7 +23,8 @@ class FarmBlobSource final : public BlobSource {
   const std::shared_ptr<const SceneIndex>& index() const { return index_; }
   uint64_t bytes_read() const { return bytes_read_; }
 
-  // These throw RefusedForNow if no worker gives the blob for several seconds. After a damaged copy
+  // These throw RefusedForNow if no worker gives the blob for several seconds, and from then on
+  // throw it at once. After a damaged copy
   // they try another.
   Bytes read(const BlobId& id) const override;
   // Of a texture, only a whole page.
@@ -41,6 +42,7 @@ class FarmBlobSource final : public BlobSource {
   explicit FarmBlobSource(FarmClient& farm) : farm_(farm) {}
   void add(const pb::BlobRef& blob);
   const Location& location_of(const BlobId& id) const;
+  pb::ApiResponse insist(const pb::ApiRequest& request, const BlobId& id) const;
   void download(const BlobId& id, uint32_t copy, uint64_t offset, std::span<uint8_t> into) const;
 
   FarmClient& farm_;
@@ -49,6 +51,7 @@ class FarmBlobSource final : public BlobSource {
   mutable std::atomic<uint64_t> bytes_read_ = 0;
   mutable std::mutex mutex_;
   mutable std::unordered_map<BlobId, uint32_t> rejections_;
+  mutable std::exception_ptr given_up_;
   std::shared_ptr<const SceneIndex> index_;
 };
 

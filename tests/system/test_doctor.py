@@ -8,6 +8,8 @@ from farm import FarmTest
 from harness import FERRY, ROOT, FerryTest
 from local_farm import wait_until
 
+SLURM = {"SLURM_JOB_ID": "7", "SLURM_MEM_PER_NODE": "2000", "SLURM_JOB_NODELIST": "node"}
+
 
 class Node(FerryTest):
     def doctor(self, *arguments, expect, settings={}, **options):
@@ -111,10 +113,9 @@ class SlurmSweeper(FerryTest):
         self.write("bin/sleep", "#!/bin/sh\necho >>naps\nexec /bin/sleep 0.05\n").chmod(0o755)
         self.naps, self.data = self.write("naps", ""), self.write("ferry-7/worker/blob", "saved")
         self.write("shared/secrets/farm.key", "")
-        slurm = {"SLURM_JOB_ID": "7", "SLURM_MEM_PER_NODE": "2000", "SLURM_JOB_NODELIST": "node"}
         here = {"PATH": f"{self.folder}/bin:{os.environ['PATH']}", "FERRY_SCRATCH": str(self.folder)}
         script = ROOT / "deploy/slurm-farm.sh"
-        self.sweeper = self.start(script, "--sweeper", "shared", program="bash", env=slurm | here)
+        self.sweeper = self.start(script, "--sweeper", "shared", program="bash", env=SLURM | here)
         self.await_naps()
 
     def await_naps(self):
@@ -141,6 +142,15 @@ class Deployment(FerryTest):
             copy = self.write(unit.name, unit.read_text().replace("/usr/bin/ferry", str(FERRY)))
             verdict = self.ferry("verify", copy, program="systemd-analyze")
             self.assertNotIn("ferry", verdict.stderr)
+
+    def test_the_slurm_script_leaves_a_local_farms_folder_alone(self):
+        self.write("bin/scontrol", "#!/bin/sh\necho node\n").chmod(0o755)
+        self.write("farm/farm.json", "{}")
+        before = self.files()
+        here = {"PATH": f"{self.folder}/bin:{os.environ['PATH']}", "FERRY": str(FERRY)}
+        said = self.ferry(ROOT / "deploy/slurm-farm.sh", "farm", program="bash", env=SLURM | here, expect=2)
+        self.assertIn("has another farm", said.stderr)
+        self.assertEqual(self.files(), before)
 
     def test_the_shipped_config_has_no_unknown_key(self):
         worker = ["worker", "--config", ROOT / "deploy/ferry.toml", "--memory", "1MB"]

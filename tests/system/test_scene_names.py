@@ -7,6 +7,7 @@ import http.server
 import json
 import os
 import threading
+import time
 import urllib.error
 
 from farm import FarmTest
@@ -99,6 +100,16 @@ class Names(LibraryTest):
         for version, name in enumerate(("港" * 80, "a\tb", os.fsdecode(b"caf\xe9")), 1):
             shot = (self.source(f"{name}.pbrt", version), *TINY)
             self.assert_farm_renders(shot, self.reference(*shot))
+
+    def test_an_older_version_is_kept_from_when_it_loses_its_name(self):
+        self.give_coordinators("--keep-unused", 60)
+        older = self.push("set", 1)
+        idle = self.push("idle", 2)
+        self.push("idle", 3)
+        wait_until(lambda: idle not in (scene["id"] for scene in self.scenes()), "the idle scene to leave")
+        self.push("set", 4)
+        time.sleep(2)
+        self.ferry("submit", older, *TINY, "-o", "older.exr")
 
     def test_a_name_follows_its_file_back_to_an_older_version(self):
         self.push("set", 1)

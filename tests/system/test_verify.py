@@ -109,6 +109,13 @@ class Verify(FarmTest):
         said = self.ferry("verify", job, *everything, "--image", "wrong.exr", expect=1).stdout
         self.assertIn("channel G: 1 of 1024 pixels differ, first at 70,41", said)
 
+    def test_it_gives_up_once_for_all_its_threads_if_the_scene_has_no_copy(self):
+        job = self.finish("submit", "harbor", *FRAME)
+        for worker in self.farm.processes("worker")[:2]:
+            self.farm.kill(worker)
+        verifying = self.start("verify", job, "--image", "farm.exr")
+        self.assertEqual(verifying.wait(100), 75)
+
     def test_an_unfinished_job_is_refused_for_now(self):
         job = self.detach("harbor", "--resolution", "96x64", "--spp", 60000)
         self.assert_fails(["verify", job], "not done", expect=75)

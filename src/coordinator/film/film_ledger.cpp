@@ -103,13 +103,18 @@ WorkerNumber FilmLedger::choose_keeper(uint32_t place, WorkerNumber other,
 }
 
 bool FilmLedger::mend(bool wait_for_the_absent) {
-  const auto can_keep = [&](WorkerNumber worker) {
-    return worker != kNoWorker && (membership_.can_write(worker) ||
-                                   (wait_for_the_absent && membership_.is_briefly_down(worker)));
-  };
   bool changed = false;
   for (uint32_t place = 0; place < tiles_.size(); ++place) {
-    Tile& tile = tiles_[patches_.order()[place]];
+    const uint32_t index = patches_.order()[place];
+    Tile& tile = tiles_[index];
+    const auto can_keep = [&](WorkerNumber worker) {
+      if (worker == kNoWorker) return false;
+      if (membership_.can_write(worker)) return true;
+      const bool had_the_state =
+          recorded_[index] == 0 ||
+          std::ranges::count(tile.copies, Copy{worker, recorded_[index]}) > 0;
+      return wait_for_the_absent && membership_.is_worth_awaiting(worker, had_the_state);
+    };
     const std::pair before(tile.first, tile.second);
     const auto choose = [&](WorkerNumber other) {
       return choose_keeper(place, other, wait_for_the_absent);

@@ -73,6 +73,11 @@ class Membership {
   bool seems_to_run(WorkerNumber worker) const { return detector_.seems_to_run(members_[worker]); }
   // Whether the worker is expected back, and has been down for less than `time`.
   bool is_briefly_down(WorkerNumber worker, Duration time = kRepairDelay) const;
+  // Whether the repair of a copy should wait for the worker. It should not if the worker lacked the
+  // copy when it went, since one that keeps crashing is always briefly down.
+  bool is_worth_awaiting(WorkerNumber worker, bool had_the_copy) const {
+    return is_briefly_down(worker) && (had_the_copy || members_[worker].last_heard == Instant{});
+  }
   // Whether every worker that is up, or may be about to come up, has said what it has of this job.
   bool all_have_reported_on(uint32_t job) const { return job >= unreported_below_; }
   // Changes whenever a copy may have stopped counting: when `revision` changes, and when a worker

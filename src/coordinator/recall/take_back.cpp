@@ -56,12 +56,17 @@ class Mender {
   }
 
   void for_each_forgotten(const std::string& prefix, void (Mender::*take)(const pb::RecordCopy&)) {
+    std::vector<const pb::RecordCopy*> copies;
     for (auto next = gathering_.copies.lower_bound(prefix);
-         next != gathering_.copies.end() && next->first.starts_with(prefix); ++next) {
-      const pb::RecordCopy& copy = next->second;
-      if (!History::has(history_, copy.serial()) &&
-          copy.serial() > Stamps::serial_of(copy.key(), entries_))
-        (this->*take)(copy);
+         next != gathering_.copies.end() && next->first.starts_with(prefix); ++next)
+      copies.push_back(&next->second);
+    // Several workers may have had one number, and so one stamp.
+    if (prefix == Membership::kPrefix)
+      std::ranges::stable_sort(copies, {}, &pb::RecordCopy::serial);
+    for (const pb::RecordCopy* copy : copies) {
+      if (!History::has(history_, copy->serial()) &&
+          copy->serial() > Stamps::serial_of(copy->key(), entries_))
+        (this->*take)(*copy);
     }
   }
 
@@ -165,7 +170,10 @@ class Mender {
 void Gathering::add(const pb::RecordCopy& copy) {
   if (copy.ByteSizeLong() > Transaction::kMaxBytes * 3 / 4) return;
   highest_serial = max(highest_serial, copy.serial());
-  pb::RecordCopy& newest = copies[copy.key()];
+  const bool is_of_a_worker = copy.key().starts_with(Membership::kPrefix);
+  pb::RecordCopy& newest =
+      copies[is_of_a_worker ? Membership::kPrefix + parsed<pb::WorkerRecord>(copy.value()).name()
+                            : copy.key()];
   if (copy.serial() >= newest.serial()) newest = copy;
 }
 

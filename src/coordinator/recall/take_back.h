@@ -4,7 +4,8 @@
 
 namespace ferry {
 
-// The copies that some workers have: the newest of each key.
+// The copies that some workers have: the newest of each key. A worker's record goes by its name,
+// since its number may have been given out again.
 struct Gathering {
   void add(const pb::RecordCopy& copy);
 

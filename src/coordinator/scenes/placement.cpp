@@ -383,7 +383,7 @@ bool mend_holders(Holders& holders, uint32_t region, uint64_t region_bytes,
 
   const auto is_promising = [&](WorkerNumber worker) {
     return is_good(worker) || membership.can_write(worker) ||
-           (wait_for_the_absent && membership.is_briefly_down(worker));
+           (wait_for_the_absent && membership.is_worth_awaiting(worker, is_whole(worker)));
   };
   const auto [copies, last] = count_copies(holders, membership, is_promising);
   const WorkerNumber kept = copies == 0 ? kNoWorker : holders[last];

@@ -243,7 +243,10 @@ void SceneLibrary::remove(HeldScene& scene, const std::string& name, uint64_t ch
   subjects.push_back(id);
   Election::Writes writes;
   changes_.record(change_key, subjects, writes);
-  if (has_the_name) names_.erase(name, writes);
+  if (has_the_name) {
+    names_.erase(name, writes);
+    scene.note_use();
+  }
   pb::SceneStanding standing = scene.standing();
   if (name.empty() || (!names_.is_named(id) && !(by_an_artist && standing.is_shared()))) {
     standing.set_removed(true);
@@ -432,6 +435,9 @@ std::string SceneLibrary::give_name(const Push& push, Election::Writes& writes) 
   record.set_source(push.request.source());
   record.set_is_kept(before.is_kept() || !push.request.is_for_a_job());
   names_.give(push.request.name(), record, writes);
+  // A name kept the scene until now, so its time as an older version starts here.
+  if (const auto older = scenes_.find(before.scene()); older != scenes_.end())
+    older->second.note_use();
   return before.scene() == record.scene() ? "" : before.scene();
 }
 

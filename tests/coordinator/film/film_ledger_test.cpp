@@ -85,6 +85,18 @@ TEST_F(FilmLedgerTest, AKeeperThatRefusesACallIsReplacedBeforeItsSilenceWouldTel
   EXPECT_THAT(film.holders(0), ElementsAre(0));
 }
 
+TEST_F(FilmLedgerTest, AnAbsentKeeperIsAwaitedOnlyIfItHadTheState) {
+  for (const WorkerNumber worker : {0, 2}) report(worker, {16});
+  film.set_recorded(film.recordable());
+  film.mend(true);
+  membership.silence(2);
+  film.mend(true);
+  EXPECT_FALSE(keepers_of(0).contains(3));
+  report(2, {});
+  film.mend(true);
+  EXPECT_TRUE(keepers_of(0).contains(3));
+}
+
 TEST_F(FilmLedgerTest, IgnoresStatesThatTheJobCannotHave) {
   pb::JobReport wild;
   for (const uint32_t tile : {0, 4}) wild.add_tiles(tile);

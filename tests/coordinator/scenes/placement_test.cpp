@@ -200,6 +200,15 @@ TEST(Placement, WaitsAWhileForAHolderThenFindsAStandInApartFromTheOther) {
   EXPECT_THAT(holders, ElementsAre(0, 1, 3));
 }
 
+TEST(Placement, DoesNotWaitForAHolderThatLackedTheRegionWhenItWent) {
+  TestMembership membership({"a", "b", "a", "c"});
+  Holders holders = {0, 1};
+  membership.silence(1);
+  EXPECT_TRUE(mend_holders(holders, 0, kMegabyte, membership.get(), true,
+                           [](WorkerNumber worker) { return worker != 1; }));
+  EXPECT_THAT(holders, ElementsAre(0, 1, 3));
+}
+
 TEST(Placement, KeepsAStandInUntilTheHolderIsWholeAgain) {
   const TestMembership membership({"a", "b", "c"});
   Holders holders = {0, 1, 2};
