@@ -10,4 +10,9 @@ if(FERRY_SANITIZER STREQUAL thread)
   add_library(timed_locks STATIC timed_locks.cpp)
   target_link_options(timed_locks INTERFACE LINKER:--wrap=pthread_mutex_clocklock)
   target_link_libraries(ferry_base PUBLIC timed_locks)
+
+  add_library(default_options OBJECT default_options.cpp)
+  target_compile_definitions(default_options PRIVATE
+    FERRY_SUPPRESSIONS="${CMAKE_CURRENT_SOURCE_DIR}/races.suppressions")
+  target_link_libraries(ferry PRIVATE default_options)
 endif()
