@@ -21,8 +21,10 @@ Listener::Listener(AsioRuntime& runtime, const HostPort& bind_to, const Limits& 
       kernel_buffers_(limits.buffers),
       buffer_(size_t{2} * limits.buffers.full_bytes) {}
 
-void Listener::start(const LinkTls* tls, std::function<void(ByteView)> on_message) {
+void Listener::start(const LinkTls* tls, std::function<void(ByteView)> on_message,
+                     std::function<bool(ByteView)> is_sound) {
   tls_ = tls;
+  is_sound_ = std::move(is_sound);
   on_message_ = std::move(on_message);
   acceptor_.open(
       {std::bind_front(&Listener::admit, this),
@@ -85,15 +87,20 @@ bool Listener::hear_records(Connection& connection, ByteView bytes) {
 }
 
 bool Listener::hear_frames(Connection& connection, ByteView bytes) {
-  const bool sound = connection.frames.feed(bytes, [&](ByteView message) {
+  bool is_noise = false;
+  const bool is_framed = connection.frames.feed(bytes, [&](ByteView message) {
+    is_noise = is_noise || !(connection.has_made_sense || is_sound_(message));
+    if (is_noise) return;
+    connection.has_made_sense = true;
     connection.slot->hold(0);
     on_message_(message);
   });
-  if (sound && connection.time_to_prove && connection.frames.has_begun()) {
+  if (!is_framed || is_noise) return false;
+  if (connection.time_to_prove && connection.frames.has_begun()) {
     connection.time_to_prove.reset();
     connection.slot->enter(peers_, connection.from);
   }
-  return sound;
+  return true;
 }
 
 }  // namespace ferry

@@ -27,8 +27,9 @@ class Listener {
   Listener(AsioRuntime& runtime, const HostPort& bind_to, const Limits& limits);
 
   uint16_t port() const { return acceptor_.port(); }
-  // Without TLS, whoever says hello is a peer.
-  void start(const LinkTls* tls, std::function<void(ByteView)> on_message);
+  // Without TLS, whoever says hello is a peer, unless `is_sound` refuses its first message.
+  void start(const LinkTls* tls, std::function<void(ByteView)> on_message,
+             std::function<bool(ByteView)> is_sound);
 
  private:
   struct Connection {
@@ -40,6 +41,7 @@ class Listener {
     ReceiveBuffers::Buffer buffer;
     std::unique_ptr<TlsSession> tls;
     FrameReader frames;
+    bool has_made_sense = false;
     std::optional<ConnectionLimiter::Slot> slot;
     std::unique_ptr<asio::steady_timer> time_to_prove;
     Lifetime lifetime;
@@ -55,6 +57,7 @@ class Listener {
   Acceptor acceptor_;
   const LinkTls* tls_ = nullptr;
   std::function<void(ByteView)> on_message_;
+  std::function<bool(ByteView)> is_sound_;
   ConnectionLimiter strangers_;
   ConnectionLimiter handshakes_;
   ConnectionLimiter peers_;

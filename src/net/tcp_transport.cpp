@@ -57,7 +57,7 @@ TcpTransport::TcpTransport(AsioRuntime& runtime, const HostPort& bind_to,
 TcpTransport::~TcpTransport() = default;
 
 void TcpTransport::listen(Handlers handlers) {
-  listener_->start(tls_.get(), std::move(handlers.on_message));
+  listener_->start(tls_.get(), std::move(handlers.on_message), std::move(handlers.is_sound));
   dialler_->report_to(std::move(handlers.on_broken));
 }
 

@@ -24,6 +24,10 @@ class Transport {
     // Called when a connection to that address could not be made, failed with messages on it, or
     // has been stalled for a few seconds. The messages that were waiting for it are dropped.
     std::function<void(const Address&)> on_broken;
+    // Judges the first message of each connection. One that fails is not passed on, and its
+    // connection is closed: a stranger's noise is then nobody's news, and a peer sees a broken
+    // link.
+    std::function<bool(ByteView message)> is_sound = [](ByteView) { return true; };
   };
 
   virtual ~Transport() = default;

@@ -18,6 +18,12 @@ struct PieceHeader {
   uint64_t total;
 };
 
+bool passes_checksum(ByteView message) {
+  if (message.size() <= sizeof(uint64_t)) return false;
+  return ByteReader(message.last(sizeof(uint64_t))).get<uint64_t>() ==
+         hash_bytes(message.first(message.size() - sizeof(uint64_t)));
+}
+
 }  // namespace
 
 pb::Response error_response(const std::string& error) {
@@ -37,7 +43,8 @@ Endpoint::Endpoint(Runtime& runtime, Transport& transport, Handlers handlers)
                           [&](const Call& call) { return call.to == to && !call.repetition; },
                           "cannot be reached");
                       if (handlers_.on_broken) handlers_.on_broken(to);
-                    }});
+                    },
+                    passes_checksum});
 }
 
 void Endpoint::notify(const Address& to, pb::Envelope notice) {
@@ -160,13 +167,12 @@ void Endpoint::send(const Address& to, Kind kind, Bytes payload) {
 }
 
 void Endpoint::receive(ByteView message) {
-  if (message.size() <= sizeof(uint64_t)) return;
-  const ByteView body = message.first(message.size() - sizeof(uint64_t));
-  if (ByteReader(message.last(sizeof(uint64_t))).get<uint64_t>() != hash_bytes(body)) {
+  if (!passes_checksum(message)) {
     runtime_.warn("dropped a message that fails its checksum");
     if (handlers_.on_damaged) handlers_.on_damaged();
     return;
   }
+  const ByteView body = message.first(message.size() - sizeof(uint64_t));
   const ByteView payload = body.first(body.size() - 1);
   if (static_cast<Kind>(body.back()) == Kind::kEnvelope) return open_letter(payload);
   if (static_cast<Kind>(body.back()) == Kind::kPiece) return receive_piece(payload);

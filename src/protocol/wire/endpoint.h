@@ -31,7 +31,7 @@ class Endpoint {
     std::function<void(const Address&)> on_broken;
     // Queues a letter, which is an envelope that travels in a batch. Returns false if it cannot.
     std::function<bool(const Address&, ByteView)> carry;
-    std::function<void()> on_damaged;  // A message has failed its checksum.
+    std::function<void()> on_damaged;  // A peer's message has failed its checksum.
     std::function<void(const Address& from, uint64_t number)> on_call;  // Before `on_request`.
   };
 

@@ -2,8 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include "net/framing.h"
+#include "store/byte_stream.h"
 #include "support/noise.h"
 #include "support/real_loop.h"
+#include "support/stranger.h"
 #include "test_node.h"
 
 namespace ferry::testing {
@@ -102,6 +105,7 @@ TEST_F(EndpointTest, APlanThatIsTooLargeForOneMessageArrivesWholeOrNotAtAll) {
 TEST_F(EndpointTest, DropsAMessageThatWasDamagedAnywhere) {
   TcpTransport relay(runtime, {"127.0.0.1", 0}, "127.0.0.1");
   relay.listen({[&](ByteView message) {
+    relay.send(server.address(), Bytes(message.begin(), message.end()));
     for (size_t i = 0; i < message.size(); ++i) {
       Bytes damaged(message.begin(), message.end());
       damaged[i] ^= 1;
@@ -112,10 +116,34 @@ TEST_F(EndpointTest, DropsAMessageThatWasDamagedAnywhere) {
   }});
   caller.endpoint.send_batch(relay.address(), noise(5));
   caller.endpoint.notify(relay.address(), {});
-  ASSERT_TRUE(run_until(runtime, [&] { return !server.notices.empty(); }));
-  EXPECT_EQ(server.batches, std::vector<Bytes>{noise(5)});
-  EXPECT_EQ(server.notices.size(), 1);
-  EXPECT_EQ(server.notices[0].from(), caller.address());
+  caller.endpoint.send_batch(relay.address(), noise(6));
+  ASSERT_TRUE(
+      run_until(runtime, [&] { return std::ranges::count(server.batches, noise(6)) >= 2; }));
+  EXPECT_EQ(server.batches, (std::vector{noise(5), noise(5), noise(6), noise(6)}));
+  ASSERT_EQ(server.notices.size(), 2);
+  for (const pb::Envelope& notice : server.notices) EXPECT_EQ(notice.from(), caller.address());
+  EXPECT_GT(server.damaged, 0);
+}
+
+TEST_F(EndpointTest, AStrangersNoiseIsNoSignOfALoss) {
+  Bytes stream(kHello.begin(), kHello.end());
+  for (const FrameLength length : {1000, 100}) {
+    put(stream, length);
+    append(stream, noise(length));
+  }
+  const File stranger = connect_and_say(HostPort::parse(server.address()).port, text_of(stream));
+  EXPECT_TRUE(run_until(runtime, [&] { return server.damaged > 0 || was_closed(stranger); }));
+  EXPECT_EQ(server.damaged, 0);
+}
+
+TEST_F(EndpointTest, APeerWhoseFirstMessageIsDamagedLearnsOfTheLossAndIsHeardAfterwards) {
+  call(server.address());
+  caller.transport.disconnect(server.address());
+  caller.transport.send(server.address(), noise(100));
+  ASSERT_TRUE(all_end());
+  EXPECT_THAT(replies[0].error(), HasSubstr("cannot be reached"));
+  caller.endpoint.send_batch(server.address(), noise(5));
+  EXPECT_TRUE(run_until(runtime, [&] { return !server.batches.empty(); }));
 }
 
 }  // namespace

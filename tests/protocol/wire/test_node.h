@@ -14,13 +14,17 @@ struct TestNode {
                     serve(request, respond);
                   },
                   [this](const pb::Envelope& notice) { notices.push_back(notice); },
-                  [this](ByteView batch) { batches.emplace_back(batch.begin(), batch.end()); }}) {}
+                  [this](ByteView batch) { batches.emplace_back(batch.begin(), batch.end()); },
+                  {},
+                  {},
+                  [this] { ++damaged; }}) {}
 
   const Address& address() const { return transport.address(); }
 
   std::function<void(const pb::Request&, const Endpoint::Respond&)> serve;
   std::vector<pb::Envelope> notices;
   std::vector<Bytes> batches;
+  int damaged = 0;
   TcpTransport transport;
   Endpoint endpoint;
 };
