@@ -266,6 +266,81 @@ class LastResort(MembersTest):
         self.restart(*self.farm.record["processes"])
         self.assert_counts(first)
 
+    def test_a_later_log_of_another_history_with_the_same_ids_overwrites_nothing(self):
+        """As when the recipe is followed twice with the same token."""
+        copy = self.lose_two_disks()
+        peers = {member["name"]: option(member, "--listen-peer-urls") for member in self.members}
+        cluster = ",".join(f"{name}={url}" for name, url in peers.items())
+
+        def restore_all():
+            for member, (name, url) in zip(self.members, peers.items()):
+                shutil.rmtree(folder(member), ignore_errors=True)
+                options = "--name", name, "--initial-advertise-peer-urls", url
+                self.restore(copy, member, *options, "--initial-cluster", cluster)
+
+        restore_all()
+        for _ in range(4):
+            self.restart(*self.members)
+            self.await_service(*self.members)
+            self.stop(*self.members)
+        first, _, last = self.members
+        earlier = shutil.copytree(folder(last), self.folder / "earlier")
+        restore_all()
+        self.restart(*self.members)
+        self.await_service(*self.members)
+        key = encode(b"only in the second history")
+        wait_until(lambda: ask(first, "kv/put", key=key, value=key), "a put")
+        self.stop(last)
+        self.await_service(*self.members[:2])
+        shutil.rmtree(folder(last))
+        shutil.move(earlier, folder(last))
+        self.restart(last)
+        self.await_service(*self.members)
+        for member in self.members:
+            self.assertIn("kvs", wait_until(lambda: ask(member, "kv/range", key=key), "a read"))
+
+
+class EarlierCluster(Amnesia):
+    """One member comes back on its disk from before all of etcd's data was lost."""
+
+    def begin_a_new_farm(self):
+        """The first one has had more elections and writes than the second will."""
+        for _ in range(3):
+            self.stop(*self.members)
+            self.restart(*self.members)
+            self.await_service(*self.members)
+        self.stop(*self.farm.record["processes"])
+        self.earlier = shutil.copytree(folder(self.members[2]), self.folder / "earlier")
+        for process in self.members + self.farm.processes("worker"):
+            shutil.rmtree(folder(process))
+        for member in self.members:
+            subprocess.run([*member["command"], "--init"], check=True, capture_output=True)
+        self.restart(*self.farm.record["processes"])
+        self.await_service(*self.members)
+        wait_until(lambda: self.ferry("push", "baked", expect=None).returncode == 0, "a push")
+        self.submit()
+
+    def put_the_earlier_disk_back(self):
+        shutil.rmtree(folder(self.members[2]))
+        shutil.move(self.earlier, folder(self.members[2]))
+
+    def test_while_the_others_serve(self):
+        self.begin_a_new_farm()
+        self.stop(self.members[2])
+        self.put_the_earlier_disk_back()
+        self.restart(self.members[2])
+        self.await_service(*self.members)
+        self.assert_nothing_forgotten()
+
+    def test_while_all_three_start(self):
+        self.shorten_grace()
+        self.begin_a_new_farm()
+        self.stop(*self.members)
+        self.put_the_earlier_disk_back()
+        self.restart(*reversed(self.members))
+        self.await_service(*self.members)
+        self.assert_nothing_forgotten()
+
 
 class Strangers(FarmTest):
     def test_silent_connections_use_up_none_of_etcds_descriptors(self):

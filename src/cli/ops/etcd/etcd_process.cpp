@@ -34,7 +34,7 @@ void shut_out_browsers(const HostPort& client, std::vector<std::string>& command
                                  "--host-whitelist=127.0.0.1,localhost," + client.host});
 }
 
-std::vector<std::string> command_for(const MemberSettings& settings, Cluster cluster) {
+std::vector<std::string> command_for(const MemberSettings& settings, const Founding& founding) {
   const EtcdMember& self = settings.self;
   std::string members = self.name + "=" + self.peer_url();
   for (const EtcdMember& other : settings.others) {
@@ -48,15 +48,14 @@ std::vector<std::string> command_for(const MemberSettings& settings, Cluster clu
        "--listen-peer-urls=" + url_of(settings.listen_peer, self.tls),
        "--advertise-client-urls=" + self.client_url(),
        "--initial-advertise-peer-urls=" + self.peer_url(), "--initial-cluster=" + members,
-       cluster == Cluster::kNew ? "--initial-cluster-state=new"
-                                : "--initial-cluster-state=existing",
-       "--pre-vote", "--logger=zap", "--auto-compaction-mode=periodic",
-       "--auto-compaction-retention=1m",
+       founding ? "--initial-cluster-state=new" : "--initial-cluster-state=existing", "--pre-vote",
+       "--logger=zap", "--auto-compaction-mode=periodic", "--auto-compaction-retention=1m",
        // etcd keeps every write since its last snapshot in memory.
        "--snapshot-count=5000",
        // The gate's own check is stricter. etcd's would let a member be removed and then refuse its
        // successor for seconds, during which the cluster could not survive another failure.
        "--strict-reconfig-check=false"});
+  if (founding) command.push_back("--initial-cluster-token=" + *founding);
   if (settings.secrets) {
     require_tls(*settings.secrets, command);
   } else {
@@ -120,14 +119,14 @@ std::vector<std::string> etcd_signature(const std::string& name, const std::stri
   return {"--name", name, "--data-dir", data_dir};
 }
 
-void become_etcd(const MemberSettings& settings, Cluster cluster) {
-  Invocation(command_for(settings, cluster)).execute();
+void become_etcd(const MemberSettings& settings, const Founding& founding) {
+  Invocation(command_for(settings, founding)).execute();
   throw Failure("{}: cannot be run: {}", settings.program.string(), std::strerror(errno));
 }
 
 TrialRun::TrialRun(MemberSettings settings, const HostPort& listen_client) {
   settings.listen_client = listen_client;
-  const Invocation etcd(command_for(settings, Cluster::kExisting));
+  const Invocation etcd(command_for(settings, std::nullopt));
   const pid_t parent = getpid();
   child_ = fork();
   if (child_ < 0) throw Failure("cannot start etcd: {}", std::strerror(errno));

@@ -22,8 +22,9 @@ struct MemberSettings {
   std::chrono::seconds grace;  // How long it waits for a member that does not answer.
 };
 
-// What etcd is to do if its folder has no log.
-enum class Cluster { kNew, kExisting };
+// What etcd is to do if its folder has no log: found a cluster with this token, or without one join
+// the others. etcd derives its ids from the token, and hears no peer whose cluster has another id.
+using Founding = std::optional<std::string>;
 
 // The first arguments of that member's etcd, by which it can be found among a machine's processes.
 std::vector<std::string> etcd_signature(const std::string& name, const std::string& data_dir);
@@ -33,7 +34,7 @@ std::vector<std::string> etcd_signature(const std::string& name, const std::stri
 void require_known_etcd(const std::filesystem::path& program);
 
 // Replaces this process with etcd. Throws Failure.
-[[noreturn]] void become_etcd(const MemberSettings& settings, Cluster cluster);
+[[noreturn]] void become_etcd(const MemberSettings& settings, const Founding& founding);
 
 // Runs etcd as a child process, to see whether it can work from its disk. The child is killed with
 // this object or this process.

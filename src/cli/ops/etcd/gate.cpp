@@ -34,15 +34,19 @@ class Gate {
 
   // Returns when etcd may be started, which is when the member is new, has lost no writes, or has
   // caught up.
-  Cluster pass() {
+  Founding pass() {
     wait_until_free(settings_.listen_peer);
-    if (folder_.take_permission_to_found() && folder_.log_end().is_empty()) {
+    Founding founding = folder_.log_end().is_empty() ? folder_.permission_to_found() : std::nullopt;
+    if (founding) founding = is_first() ? propose(*founding) : await_proposal();
+    folder_.end_permission_to_found();
+    if (founding) {
       set_aside();
       say("founding a new cluster");
-      return Cluster::kNew;
+      return founding;
     }
     for (;;) {
       const LogEnd end = folder_.log_end();
+      cluster_ = folder_.cluster();
       const Verdict verdict = end.is_empty() ? Verdict::kUnfit : try_disk(await_turn(end), end);
       if (verdict == Verdict::kFit) break;
       if (verdict == Verdict::kNotYet) continue;
@@ -50,7 +54,7 @@ class Gate {
       // So the disk is tried again unless the member can rejoin in time.
       if (rejoin(end.is_empty() ? Clock::time_point::max() : Clock::now() + kRetrialGap)) break;
     }
-    return Cluster::kExisting;
+    return std::nullopt;
   }
 
  private:
@@ -72,18 +76,54 @@ class Gate {
     last_said_ = news;
   }
 
-  bool others_serve() const {
-    if (!std::ranges::all_of(settings_.others, &EtcdMember::is_running)) return false;
-    const std::optional<std::string> cluster = settings_.others.front().read_cluster();
-    return cluster && cluster == settings_.others.back().read_cluster();
+  bool others_serve() const { return cluster_served_by(settings_.others).has_value(); }
+
+  const EtcdMember& first_other() const {
+    return *std::ranges::min_element(settings_.others, {}, &EtcdMember::name);
+  }
+  bool is_first() const { return settings_.self.name < first_other().name; }
+
+  // Each cluster has a token of its own, so that no disk of an earlier one at the same addresses
+  // can take part in it. The member whose name comes first proposes the token, and starts once the
+  // others have repeated it. Both functions return nothing if the other two serve without this
+  // member.
+  Founding propose(const std::string& token) {
+    const Lobby lobby(settings_, {.token = token});
+    const auto agrees = [&](const EtcdMember& other) {
+      return Lobby::ask(other).value_or(Lobby::Notice()).token == token;
+    };
+    for (const auto start = Clock::now(); !others_serve(); std::this_thread::sleep_for(kPollGap)) {
+      const auto needed = Clock::now() - start < settings_.grace ? std::ssize(settings_.others) : 1;
+      if (std::ranges::count_if(settings_.others, agrees) >= needed) return token;
+      say("waiting for the others, which need --init too, to found a new cluster");
+    }
+    return std::nullopt;
+  }
+
+  Founding await_proposal() {
+    const EtcdMember& first = first_other();
+    std::string token;
+    std::optional<Lobby> lobby(std::in_place, settings_, Lobby::Notice());
+    for (;; std::this_thread::sleep_for(kPollGap)) {
+      if (!token.empty() && first.is_running()) return token;
+      if (const auto theirs = Lobby::ask(first); theirs && !theirs->token.empty()) {
+        if (theirs->token != token) lobby.emplace(settings_, *theirs);
+        token = theirs->token;
+      }
+      if (token.empty() && others_serve()) return std::nullopt;
+      say(fmt::format("waiting for {}, which needs --init too, to found a new cluster",
+                      first.name));
+    }
   }
 
   // Asks etcd first and the lobby second, since a member announces its probation before its etcd
-  // starts.
+  // starts. A log of another cluster is as good as none.
   std::vector<Sight> look_at_others() const {
     std::vector<Sight> sights;
     for (const EtcdMember& other : settings_.others) {
       sights.push_back({other.is_running(), Lobby::ask(other)});
+      std::optional<Lobby::Notice>& notice = sights.back().notice;
+      if (notice && notice->cluster != 0 && notice->cluster != cluster_) notice = Lobby::Notice();
     }
     return sights;
   }
@@ -94,7 +134,7 @@ class Gate {
   // that is on probation. A member that has lost its log may have had the best, so to one that is
   // not sealed it is no better than a silent one.
   Turn await_turn(LogEnd end) {
-    const Lobby lobby(settings_, {end});
+    const Lobby lobby(settings_, {end, false, cluster_});
     std::vector<Clock::time_point> heard(settings_.others.size(), Clock::now());
     std::optional<Clock::time_point> last_in_line_since;
     Clock::time_point probation_seen = Clock::now();
@@ -145,11 +185,15 @@ class Gate {
   // stays open, so that the others see it however long etcd takes to load. On any trial, etcd
   // answers no client but the gate.
   Verdict try_disk(Turn turn, LogEnd end) {
+    if (turn == Turn::kBehindQuorum && is_of_another_history(end)) {
+      say("its log is not of the cluster that the others serve in");
+      return Verdict::kUnfit;
+    }
     say(turn == Turn::kBehindQuorum ? "the others serve; trying its disk"
                                     : "its turn has come; trying its disk");
     const bool unproven = turn == Turn::kNeededButUnproven;
     std::optional<Lobby> lobby;
-    if (unproven) lobby.emplace(settings_, Lobby::Notice{end, true});
+    if (unproven) lobby.emplace(settings_, Lobby::Notice{end, true, cluster_});
     EtcdMember self = settings_.self;
     self.client = spare_address();
     TrialRun trial(settings_, self.client);
@@ -179,6 +223,11 @@ class Gate {
     if (trial.was_killed() || (unproven && self.is_running())) return Verdict::kNotYet;
     say("etcd cannot work from this disk");
     return Verdict::kUnfit;
+  }
+
+  bool is_of_another_history(LogEnd end) const {
+    return cluster_served_by(settings_.others).value_or(cluster_) != cluster_ ||
+           is_ahead_of(end, settings_.others);
   }
 
   // Until etcd serves, it may know only some of its members.
@@ -241,6 +290,7 @@ class Gate {
   const MemberSettings& settings_;
   Log& log_;
   const MemberFolder folder_;
+  uint64_t cluster_ = 0;  // The id in its log.
   std::string last_said_;
 };
 
@@ -249,7 +299,7 @@ class Gate {
 void run_etcd_member(const MemberSettings& settings, Log& log) {
   FERRY_ASSERT(settings.others.size() == kEtcdMembers - 1);
   Watermark::sweep();
-  const Cluster cluster = Gate(settings, log).pass();
+  const Founding founding = Gate(settings, log).pass();
   const MemberFolder folder(settings.data_dir, settings.self.name);
   try {
     folder.seal();
@@ -267,7 +317,7 @@ void run_etcd_member(const MemberSettings& settings, Log& log) {
     while ((etcd.listen_client = spare_address()).port == etcd.listen_peer.port) continue;
   }
   const Warden warden(etcd);
-  become_etcd(etcd, cluster);
+  become_etcd(etcd, founding);
 }
 
 }  // namespace ferry

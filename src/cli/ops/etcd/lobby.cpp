@@ -19,8 +19,8 @@ constexpr size_t kSeats = 256;
 
 Lobby::Lobby(const MemberSettings& settings, Notice notice) {
   const std::optional<Tls>& tls = settings.self.tls;
-  const std::string text =
-      fmt::format("{} {} {:d}\n", notice.end.term, notice.end.index, notice.on_probation);
+  const std::string text = fmt::format("{} {} {:d} {} {}\n", notice.end.term, notice.end.index,
+                                       notice.on_probation, notice.cluster, notice.token);
   wait_until_free(settings.listen_client);
   server_.emplace(
       settings.listen_client,
@@ -34,7 +34,9 @@ std::optional<Lobby::Notice> Lobby::ask(const EtcdMember& member) {
   std::istringstream answer(member.fetch(member.client, kPath).value_or(""));
   Notice notice;
   answer >> notice.end.term >> notice.end.index >> notice.on_probation;
-  return answer ? std::optional(notice) : std::nullopt;
+  if (!answer) return std::nullopt;
+  answer >> notice.cluster >> notice.token;
+  return notice;
 }
 
 void wait_until_free(const HostPort& listen) {

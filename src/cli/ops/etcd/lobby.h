@@ -14,6 +14,8 @@ class Lobby {
   struct Notice {
     LogEnd end;
     bool on_probation = false;  // Its etcd has been started from a disk that may have lost writes.
+    uint64_t cluster = 0;       // The id in its log. An earlier version gives none.
+    std::string token;          // Of the cluster that it is ready to found, if any.
   };
 
   // The lobby requires the same client certificate as etcd would. Throws Failure if the port stays

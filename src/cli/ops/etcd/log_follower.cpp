@@ -45,12 +45,14 @@ class Fields {
   google::protobuf::UnknownFieldSet fields_;
 };
 
-// The numbers are those of etcd's walpb.Record, raftpb.Entry and walpb.Snapshot.
-void follow_record(const Fields& record, LogEnd& end) {
+// The numbers are those of etcd's walpb.Record, Metadata, raftpb.Entry and walpb.Snapshot.
+void follow_record(const Fields& record, LogEnd& end, uint64_t& cluster) {
+  constexpr uint64_t kMetadata = 1;
   constexpr uint64_t kEntry = 2;
   constexpr uint64_t kSnapshot = 5;
   const uint64_t type = record.integer(1);
   const Fields data(record.bytes(3));
+  if (type == kMetadata) cluster = data.integer(2);
   // A Raft entry replaces all entries from its index on, so the last one written is the log's end.
   if (type == kEntry && data.integer(3) != 0) end = {data.integer(2), data.integer(3)};
   if (type == kSnapshot) end = std::max(end, LogEnd{data.integer(2), data.integer(1)});
@@ -95,7 +97,7 @@ void LogFollower::read_segment() {
     const uint64_t length = word << 8 >> 8;
     const uint64_t next = offset + sizeof(word) + length + (word >> 56 & 7);
     if (length == 0 || next > size) return;
-    follow_record(Fields(read(offset + sizeof(word), length)), end_);
+    follow_record(Fields(read(offset + sizeof(word), length)), end_, cluster_);
     last_record_ = offset;
     offset = next;
   }

@@ -23,6 +23,8 @@ class LogFollower {
 
   // Throws Error if a segment cannot be read.
   LogEnd read_on();
+  // The id of the cluster that wrote what has been read, or zero.
+  uint64_t cluster() const { return cluster_; }
 
  private:
   void read_segment();
@@ -31,6 +33,7 @@ class LogFollower {
   std::filesystem::path segment_;
   uint64_t last_record_ = 0;  // Its offset. It is read again, since it may have been half written.
   LogEnd end_;
+  uint64_t cluster_ = 0;
 };
 
 }  // namespace ferry

@@ -78,6 +78,14 @@ std::optional<EtcdMember::Page> EtcdMember::page_at(uint64_t revision,
   return std::nullopt;
 }
 
+std::optional<LogEnd> EtcdMember::committed() const try {
+  const json status = ask(*this, "maintenance/status", json::object());
+  return LogEnd{std::stoull(status.value("raftTerm", "0")),
+                std::stoull(status.value("raftIndex", "0"))};
+} catch (const Failure&) {
+  return std::nullopt;
+}
+
 uint64_t EtcdMember::store_bytes() const try {
   return std::stoull(ask(*this, "maintenance/status", json::object()).value("dbSize", "0"));
 } catch (const Failure&) {

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/ops/etcd/log_follower.h"
 #include "net/web/client.h"
 
 namespace ferry {
@@ -38,6 +39,8 @@ struct EtcdMember {
   // The id of its cluster, by such a read.
   std::optional<std::string> read_cluster() const;
   std::optional<Page> page_at(uint64_t revision, const std::string& after) const;
+  // Its term, and the last index that it knows to be committed.
+  std::optional<LogEnd> committed() const;
   // The size of its store's file, or zero.
   uint64_t store_bytes() const;
   // The peer URLs of the members that it knows of so far. Empty if it does not say.

@@ -1,5 +1,7 @@
 #include "cli/ops/etcd/member_folder.h"
 
+#include <random>
+
 #include "base/error.h"
 #include "base/system/file.h"
 
@@ -24,6 +26,14 @@ LogEnd MemberFolder::log_end() const try { return follow_log().read_on(); } catc
   return {};
 }
 
+uint64_t MemberFolder::cluster() const try {
+  LogFollower follower = follow_log();
+  follower.read_on();
+  return follower.cluster();
+} catch (const Error&) {
+  return 0;
+}
+
 uint64_t MemberFolder::free_bytes() const { return fs::space(path_).available; }
 
 void MemberFolder::seal() const {
@@ -41,18 +51,24 @@ void MemberFolder::allow_founding() const {
   }
   fs::remove(path_ / kPermissionToFound);
   File permission = File::create(path_ / kPermissionToFound);
-  permission.append(bytes_of(file_identity(permission.path())));
+  std::random_device random;
+  permission.append(bytes_of(
+      fmt::format("{}{:08x}{:08x}", file_identity(permission.path()), random(), random())));
   permission.sync();
   sync_folder(path_);
 }
 
-bool MemberFolder::take_permission_to_found() const {
+std::optional<std::string> MemberFolder::permission_to_found() const {
   const fs::path permission = path_ / kPermissionToFound;
-  if (!fs::exists(permission)) return false;
-  const bool is_original = text_of(read_file(permission)) == file_identity(permission);
-  fs::remove(permission);
-  sync_folder(path_);
-  return is_original;
+  if (!fs::exists(permission)) return std::nullopt;
+  const std::string text(text_of(read_file(permission)));
+  const std::string identity = file_identity(permission);
+  if (!text.starts_with(identity)) return std::nullopt;
+  return "ferry-" + text.substr(identity.size());
+}
+
+void MemberFolder::end_permission_to_found() const {
+  if (fs::remove(path_ / kPermissionToFound)) sync_folder(path_);
 }
 
 std::optional<fs::path> MemberFolder::set_aside() const {

@@ -15,7 +15,8 @@ class MemberFolder {
   MemberFolder(std::filesystem::path path, const std::string& member);
 
   LogFollower follow_log() const;
-  LogEnd log_end() const;  // Empty if the log cannot be read.
+  LogEnd log_end() const;    // Empty if the log cannot be read.
+  uint64_t cluster() const;  // The id in its log, or zero.
   const Watermark& watermark() const { return watermark_; }
   uint64_t free_bytes() const;
 
@@ -25,11 +26,13 @@ class MemberFolder {
   // Whether that is still so, by the seal and by the watermark. `end` is what `log_end` gave.
   bool is_sealed(LogEnd end) const;
 
-  // Lets the next start, and only that one, found a cluster. Throws BadInput if there is a log.
+  // Lets the member found one cluster. Throws BadInput if there is a log.
   void allow_founding() const;
-  // Returns whether founding was allowed, and uses up the permission. It cannot come back after a
-  // power loss, or in a restored copy.
-  bool take_permission_to_found() const;
+  // Returns a word that was drawn at random when founding was allowed, or nothing if it was not. A
+  // copy of the folder has no permission.
+  std::optional<std::string> permission_to_found() const;
+  // It cannot come back after a power loss.
+  void end_permission_to_found() const;
 
   // Moves etcd's data, if there is any, to the sub-folder that it returns. Nothing is deleted.
   std::optional<std::filesystem::path> set_aside() const;

@@ -48,4 +48,21 @@ bool is_outvoted(const EtcdMember& member, std::span<const EtcdMember> others) {
   return seems_outvoted(member, others);
 }
 
+std::optional<uint64_t> cluster_served_by(std::span<const EtcdMember> members) {
+  if (!std::ranges::all_of(members, &EtcdMember::is_running)) return std::nullopt;
+  const std::optional<std::string> cluster = members.front().read_cluster();
+  if (!cluster || cluster != members.back().read_cluster()) return std::nullopt;
+  return std::stoull(*cluster);
+}
+
+// An entry that their leader has only just sent out is committed a moment later.
+bool is_ahead_of(LogEnd end, std::span<const EtcdMember> others) {
+  const auto is_behind = [&](const EtcdMember& other) {
+    return other.committed().value_or(end) < end;
+  };
+  if (!std::ranges::all_of(others, is_behind)) return false;
+  std::this_thread::sleep_for(kTimeToSettle);
+  return std::ranges::all_of(others, is_behind);
+}
+
 }  // namespace ferry

@@ -12,4 +12,11 @@ namespace ferry {
 // false unless all three serve.
 bool is_outvoted(const EtcdMember& member, std::span<const EtcdMember> others);
 
+// The id of their cluster, if both members serve in the same one.
+std::optional<uint64_t> cluster_served_by(std::span<const EtcdMember> members);
+
+// Whether a log that ends there is more up to date than those of the two others, which serve. No
+// log of their own history can be, and Raft would let it overwrite theirs.
+bool is_ahead_of(LogEnd end, std::span<const EtcdMember> others);
+
 }  // namespace ferry

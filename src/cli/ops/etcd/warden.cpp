@@ -49,11 +49,14 @@ void ask_for_signal(int tether, int number) {
 }
 
 [[noreturn]] void keep_comparing(const EtcdMember& self, std::span<const EtcdMember> others,
-                                 Log& log) {
+                                 const MemberFolder& folder, Log& log) {
   using Clock = std::chrono::steady_clock;
+  uint64_t cluster = 0;
   for (Clock::duration took{};;) {
     std::this_thread::sleep_for(std::max<Clock::duration>(kComparisonGap, took));
     const Clock::time_point start = Clock::now();
+    if (cluster == 0) cluster = folder.cluster();
+    if (cluster != 0 && cluster_served_by(others).value_or(cluster) != cluster) break;
     if (is_outvoted(self, others)) break;
     took = (Clock::now() - start) * kRestPerComparisonTime;
   }
@@ -109,7 +112,7 @@ void run_warden(const MemberSettings& settings, const HostPort& etcds_peer_port,
     clients.emplace(settings.listen_client, etcds_client_port, *self.tls);
     self.client = etcds_client_port;
   }
-  std::thread([&] { keep_comparing(self, settings.others, log); }).detach();
+  std::thread([&] { keep_comparing(self, settings.others, folder, log); }).detach();
   keep_watermark(folder, log);
   end_both(log);
 }

@@ -33,8 +33,13 @@ void prepare_etcd(const FarmRecord& farm) {
     has_elected |= end.term > 1;
   }
   if (!has_elected && !fs::exists(formed_mark(farm))) {
-    for (const FarmProcess& process : empty)
-      MemberFolder(process.data_dir, process.name).allow_founding();
+    // A founding that was cut short begins again, since only all three can agree on a new token.
+    for (const FarmProcess& process : farm.processes) {
+      if (process.role != "etcd" || empty.empty()) continue;
+      const MemberFolder folder(process.data_dir, process.name);
+      folder.set_aside();
+      folder.allow_founding();
+    }
   } else if (empty.size() > 1) {
     throw Failure(
         "{} and {} have lost their data, and etcd can do without only one; put either back, "
