@@ -1,5 +1,6 @@
 #include "store/tile_store.h"
 
+#include <algorithm>
 #include <charconv>
 #include <utility>
 
@@ -20,6 +21,8 @@ struct Row {
 
 constexpr size_t kMaxRows = 256;
 constexpr size_t kMaxFileBytes = 2 * kMegabyte;
+// Most sparse files would soon go by themselves, so a little waste is left.
+constexpr uint64_t kBearableWaste = kMegabyte;
 constexpr const char* kDraft = "tiles/draft";
 
 std::string file_name(uint64_t file) { return fmt::format("tiles/{:016x}", file); }
@@ -36,8 +39,7 @@ TileStore::TileStore(Runtime& runtime, Disk& disk, std::function<void(uint64_t)>
     uint64_t file = 0;
     std::from_chars(entry.name.data(), entry.name.data() + entry.name.size(), file, 16);
     if ("tiles/" + entry.name != file_name(file)) continue;
-    states_in_file_[file] = 1;
-    bytes_ += file_bytes_[file] = entry.bytes;
+    add_file(file, entry.bytes);
     try {
       recover(file, entry.bytes);
     } catch (const BadInput& error) {
@@ -76,8 +78,10 @@ void TileStore::recover(uint64_t file, uint64_t bytes) {
     // A state is in two files if one copy was found damaged, and replaced.
     const auto [known, is_new] = entries_.emplace(name, entry);
     if (!is_new && !read(disk_, name, entry)) continue;
-    ++states_in_file_[file];
-    if (!is_new) release(std::exchange(known->second, entry).file);
+    use(file, entry.bytes);
+    if (is_new) continue;
+    release(known->second.file, known->second.bytes);
+    known->second = entry;
   }
 }
 
@@ -96,6 +100,8 @@ TileStore::Entries TileStore::read_intact(const Disk& disk, uint64_t file) {
 }
 
 void TileStore::reread() {
+  if (compaction_ == Compaction::kRefused) compaction_ = Compaction::kIdle;
+  compact();
   if (rereading_ > 0) return;
   rereading_ = unreadable_.size();
   for (const uint64_t file : unreadable_) {
@@ -107,7 +113,7 @@ void TileStore::reread() {
           unreadable_.erase(file);
           for (const auto& [name, entry] : *result.value) {
             if (!entries_.emplace(name, entry).second) continue;
-            ++states_in_file_[file];
+            use(file, entry.bytes);
             on_change_(name.job);
           }
           release(file);
@@ -144,35 +150,39 @@ void TileStore::scrub_after(const TileStateName& name, uint64_t round) {
 void TileStore::put(const TileStateName& name, State state) {
   if (!entries_.emplace(name, Entry{state}).second) return;
   unsynced_bytes_ += state->size();
-  waiting_.emplace_back(name, std::move(state));
+  waiting_.push_back({name, std::move(state)});
   write_next();
 }
 
 void TileStore::write_next() {
-  if (writing_ || waiting_.empty()) return;
-  writing_ = true;
+  if (writing_) return;
+  if (!moving_.empty()) return write(std::exchange(moving_, {}));
   Batch batch;
   for (size_t bytes = 0; !waiting_.empty() && batch.size() < kMaxRows && bytes < kMaxFileBytes;) {
-    bytes += waiting_.front().second->size();
+    bytes += waiting_.front().state->size();
     batch.push_back(std::move(waiting_.front()));
     waiting_.pop_front();
   }
+  if (!batch.empty()) write(batch);
+}
 
+void TileStore::write(const Batch& batch) {
+  writing_ = true;
   const uint64_t file = runtime_.random() | 1;
-  const auto write = [&disk = disk_, file, batch] {
+  const auto work = [&disk = disk_, file, batch] {
     const ScopedActivity doing(Activity::kFilm);
     Bytes content;
     ferry::put(content, uint64_t{batch.size()});
-    for (const auto& [name, state] : batch) ferry::put(content, Row{name, state->size()});
+    for (const Write& one : batch) ferry::put(content, Row{one.name, one.state->size()});
     ferry::put(content, hash_bytes(ByteView(content).subspan(sizeof(uint64_t))));
-    for (const auto& entry : batch) append(content, *entry.second);
+    for (const Write& one : batch) append(content, *one.state);
     disk.remove(kDraft);
     disk.write_at(kDraft, 0, content);
     disk.verify(kDraft, 0, content);
     disk.commit(kDraft, file_name(file));
     return true;
   };
-  runtime_.offload(Runtime::Pool::kDisk, write, [this, file, batch](const Result<bool>& result) {
+  runtime_.offload(Runtime::Pool::kDisk, work, [this, file, batch](const Result<bool>& result) {
     if (!result.value) runtime_.warn("cannot keep tiles: {}", result.error);
     finish_write(file, batch, result.value.has_value());
   });
@@ -181,28 +191,84 @@ void TileStore::write_next() {
 void TileStore::finish_write(uint64_t file, const Batch& batch, bool succeeded) {
   writing_ = false;
   write_failures_ += succeeded ? 0 : 1;
-  states_in_file_[file] = 1;
   uint32_t offset = head_bytes(batch.size());
-  file_bytes_[file] = offset;
-  for (const auto& entry : batch) file_bytes_[file] += entry.second->size();
-  bytes_ += file_bytes_[file];
-  for (const auto& [name, state] : batch) {
-    const auto bytes = static_cast<uint32_t>(state->size());
-    unsynced_bytes_ -= bytes;
-    if (const auto entry = entries_.find(name); entry != entries_.end() && entry->second.unsynced) {
+  uint64_t file_bytes = offset;
+  for (const Write& one : batch) file_bytes += one.state->size();
+  add_file(file, file_bytes);
+  const bool is_compaction = batch.front().moved_from != 0;
+  for (const Write& one : batch) {
+    const auto bytes = static_cast<uint32_t>(one.state->size());
+    if (!is_compaction) unsynced_bytes_ -= bytes;
+    const auto entry = entries_.find(one.name);
+    if (entry != entries_.end() && entry->second.file == one.moved_from) {
       if (succeeded) {
         entry->second = {nullptr, file, offset, bytes};
-        ++states_in_file_[file];
-      } else {
+        use(file, bytes);
+        if (is_compaction) release(one.moved_from, bytes);
+      } else if (!is_compaction) {
         entries_.erase(entry);
       }
     }
     offset += bytes;
   }
   release(file);
+  if (is_compaction) compaction_ = succeeded ? Compaction::kIdle : Compaction::kRefused;
   write_next();
-  for (size_t i = 0; i < batch.size(); ++i) {
-    if (i == 0 || batch[i].first.job != batch[i - 1].first.job) on_change_(batch[i].first.job);
+  compact();
+  for (size_t i = 0; i < batch.size() && !is_compaction; ++i) {
+    if (i == 0 || batch[i].name.job != batch[i - 1].name.job) on_change_(batch[i].name.job);
+  }
+}
+
+// Returns the emptiest sparse files, as many as have about one file's worth of states.
+std::set<uint64_t> TileStore::files_to_compact() const {
+  std::vector<uint64_t> candidates;
+  uint64_t waste = 0;
+  for (const uint64_t file : sparse_) {
+    if (unreadable_.contains(file)) continue;
+    candidates.push_back(file);
+    waste += files_.at(file).bytes - files_.at(file).live_bytes;
+  }
+  if (waste <= kBearableWaste) return {};
+  std::ranges::stable_sort(candidates, {}, [&](uint64_t file) {
+    return static_cast<double>(files_.at(file).live_bytes) /
+           static_cast<double>(files_.at(file).bytes);
+  });
+  std::set<uint64_t> chosen;
+  uint64_t rows = 0;
+  uint64_t bytes = 0;
+  for (const uint64_t file : candidates) {
+    rows += files_.at(file).uses;
+    bytes += files_.at(file).live_bytes;
+    if (!chosen.empty() && (rows > kMaxRows || bytes > kMaxFileBytes)) break;
+    chosen.insert(file);
+  }
+  return chosen;
+}
+
+// A state counts as kept all the while, since its old file goes only after the new one is synced.
+void TileStore::compact() {
+  if (compaction_ != Compaction::kIdle) return;
+  const std::set<uint64_t> files = files_to_compact();
+  if (files.empty()) return;
+  compaction_ = Compaction::kUnderWay;
+  const auto batch = std::make_shared<Batch>();
+  for (const auto& [name, entry] : entries_) {
+    if (files.contains(entry.file)) batch->push_back({name, nullptr, entry.file});
+  }
+  FERRY_ASSERT(!batch->empty());
+  const auto count_one = countdown(batch->size(), [this, batch] {
+    std::erase_if(*batch, [&](const Write& one) { return !one.state || !has(one.name); });
+    moving_ = std::move(*batch);
+    if (!moving_.empty()) return write_next();
+    compaction_ = Compaction::kIdle;
+    compact();
+  });
+  for (Write& one : *batch) {
+    get(one.name, [&one, count_one](State state) {
+      one.state = std::move(state);
+      count_one();
+    });
   }
 }
 
@@ -219,12 +285,14 @@ void TileStore::get(const TileStateName& name, std::function<void(State)> done) 
       [this, name, entry, done = std::move(done)](const Result<State>& result) {
         const State state = result.value.value_or(nullptr);
         const auto still = entries_.find(name);
-        if (!state && still != entries_.end() && still->second.file == entry.file) {
+        if (!state && still != entries_.end()) {
+          // It has been moved meanwhile.
+          if (still->second.file != entry.file) return get(name, done);
           runtime_.warn("a state of tile {} is lost: {}", LogField("tile", name.tile),
                         result.value ? "it is damaged" : result.error);
           // A failed read does not show that the file is damaged, so the file is kept and tried
           // again.
-          if (!result.value && unreadable_.insert(entry.file).second) ++states_in_file_[entry.file];
+          if (!result.value && unreadable_.insert(entry.file).second) use(entry.file);
           drop(still, std::next(still));
           // Damage comes in clusters, and only damage that is found gets repaired, so scrub at
           // once.
@@ -285,16 +353,33 @@ void TileStore::drop(Entries::iterator first, Entries::iterator last) {
   if (first == last) return;
   const uint64_t job = first->first.job;
   for (auto i = first; i != last; ++i) {
-    if (!i->second.unsynced) release(i->second.file);
+    if (!i->second.unsynced) release(i->second.file, i->second.bytes);
   }
   entries_.erase(first, last);
   on_change_(job);
 }
 
-void TileStore::release(uint64_t file) {
-  if (--states_in_file_.at(file) > 0) return;
-  states_in_file_.erase(file);
-  if (const auto size = file_bytes_.extract(file)) bytes_ -= size.mapped();
+void TileStore::add_file(uint64_t file, uint64_t bytes) {
+  files_[file] = {bytes};
+  bytes_ += bytes;
+}
+
+void TileStore::use(uint64_t file, uint64_t state_bytes) {
+  FileUse& used = files_.at(file);
+  ++used.uses;
+  if (state_bytes > 0) used.live_bytes += sizeof(Row) + state_bytes;
+}
+
+void TileStore::release(uint64_t file, uint64_t state_bytes) {
+  FileUse& released = files_.at(file);
+  if (state_bytes > 0) released.live_bytes -= sizeof(Row) + state_bytes;
+  sparse_.erase(file);
+  if (--released.uses > 0) {
+    if (3 * (head_bytes(0) + released.live_bytes) < 2 * released.bytes) sparse_.insert(file);
+    return;
+  }
+  bytes_ -= released.bytes;
+  files_.erase(file);
   runtime_.run_in(
       Runtime::Pool::kDisk, [&disk = disk_, file] { disk.remove(file_name(file)); }, [] {});
 }

@@ -12,7 +12,8 @@ namespace ferry {
 
 // The tile states on a worker's disk. It uses group commit: states that arrive while one file is
 // being synced go into the next file together. A state that was dropped may come back after a
-// restart, which does no harm. Use it only on the loop.
+// restart, which does no harm. Files that are a third dead are compacted, so the files take at most
+// one and a half times the size of the states, and a megabyte. Use it only on the loop.
 class TileStore {
  public:
   using State = std::shared_ptr<const Bytes>;
@@ -44,12 +45,15 @@ class TileStore {
   // Starts to verify every state, one each `gap`, unless that is already under way as fast. The
   // store also does this by itself, quickly, after a restart or any damage.
   void scrub(Duration gap);
-  // Retries the files that the disk failed to read, and restores their states.
+  // Retries the files that the disk failed to read, and restores their states. It also retries a
+  // compaction that the disk refused.
   void reread();
 
-  // The size of its files. A file stays until the last of its states is dropped.
+  // The size of its files.
   uint64_t bytes() const { return bytes_; }
   uint64_t unsynced_bytes() const { return unsynced_bytes_; }
+  // Whether it may have states that it cannot list.
+  bool has_unreadable_files() const { return !unreadable_.empty(); }
   uint64_t write_failures() const { return write_failures_; }
 
  private:
@@ -60,7 +64,17 @@ class TileStore {
     uint32_t bytes = 0;
   };
   using Entries = std::map<TileStateName, Entry>;
-  using Batch = std::vector<std::pair<TileStateName, State>>;
+  struct FileUse {
+    uint64_t bytes = 0;
+    uint64_t live_bytes = 0;  // Of its states, with their rows.
+    uint32_t uses = 1;        // One for each state, and one while it is being listed or unreadable.
+  };
+  struct Write {
+    TileStateName name;
+    State state;
+    uint64_t moved_from = 0;  // The file that has it now, or zero for a new state.
+  };
+  using Batch = std::vector<Write>;
 
   // Blocks. Nothing if the state is damaged; throws Failure if the disk cannot say.
   static State read(const Disk& disk, const TileStateName& name, const Entry& entry);
@@ -69,23 +83,31 @@ class TileStore {
   static Entries read_intact(const Disk& disk, uint64_t file);
   void recover(uint64_t file, uint64_t bytes);
   void write_next();
+  void write(const Batch& batch);
   void finish_write(uint64_t file, const Batch& batch, bool succeeded);
   void drop(Entries::iterator first, Entries::iterator last);
-  void release(uint64_t file);
+  void add_file(uint64_t file, uint64_t bytes);
+  // These count a state, or with no bytes any other use of the file. It goes with its last use.
+  void use(uint64_t file, uint64_t state_bytes = 0);
+  void release(uint64_t file, uint64_t state_bytes = 0);
+  std::set<uint64_t> files_to_compact() const;
+  void compact();
   void scrub_after(const TileStateName& name, uint64_t round);
 
   Runtime& runtime_;
   Disk& disk_;
   std::function<void(uint64_t)> on_change_;
   Entries entries_;
-  std::map<uint64_t, uint32_t> states_in_file_;
-  std::set<uint64_t> unreadable_;  // Each counts as a state in its file, which keeps the file.
-  std::deque<std::pair<TileStateName, State>> waiting_;
+  std::map<uint64_t, FileUse> files_;
+  std::set<uint64_t> unreadable_;
+  std::set<uint64_t> sparse_;
+  std::deque<Write> waiting_;
+  Batch moving_;  // The states that a compaction has read, and that wait to be written.
+  enum class Compaction : uint8_t { kIdle, kUnderWay, kRefused } compaction_ = Compaction::kIdle;
   bool writing_ = false;
   std::optional<Duration> scrub_gap_;  // While a round of scrubbing is under way.
   uint64_t scrub_round_ = 0;
   size_t rereading_ = 0;
-  std::map<uint64_t, uint64_t> file_bytes_;
   uint64_t bytes_ = 0;
   uint64_t unsynced_bytes_ = 0;
   uint64_t write_failures_ = 0;

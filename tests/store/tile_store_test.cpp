@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "base/units.h"
 #include "failing_disk.h"
 
 namespace ferry::testing {
@@ -24,7 +25,19 @@ Bytes state_of(const TileStateName& name) {
 class OneThread final : public Runtime {
  public:
   void settle() {
-    for (; !tasks_.empty(); tasks_.pop_front()) tasks_.front()();
+    while (step()) continue;
+  }
+  bool step() {
+    if (tasks_.empty()) return false;
+    tasks_.front()();
+    tasks_.pop_front();
+    return true;
+  }
+  // The tasks that `start` makes go to `held`.
+  void hold_back(std::deque<Task>& held, const Task& start) {
+    tasks_.swap(held);
+    start();
+    tasks_.swap(held);
   }
 
   Instant now() const override { return {}; }
@@ -113,6 +126,82 @@ TEST_F(TileStoreTest, ManyStatesShareASyncAndAFileGoesWithItsLastState) {
   runtime.settle();
   EXPECT_TRUE(store->jobs().empty());
   EXPECT_TRUE(disk.list("tiles").empty());
+}
+
+// Each file has one final state among many that are soon superseded, as on a slow disk.
+class SparseFilesTest : public TileStoreTest {
+ protected:
+  static constexpr uint32_t kTiles = 1000;
+  static constexpr uint32_t kFinal = 32;
+
+  SparseFilesTest() {
+    for (uint32_t tile = 0; tile < kTiles; ++tile) {
+      for (uint32_t samples = 1; samples <= kFinal; ++samples) put({kJob, tile, samples});
+      runtime.settle();
+      finals.push_back({kJob, tile, kFinal});
+      live_bytes += state_of(finals.back()).size();
+    }
+    for (const TileStateName& name : finals) store->drop_below(name);
+  }
+
+  uint64_t bytes_on_disk() const {
+    uint64_t bytes = 0;
+    for (const Disk::Entry& entry : disk.list("tiles")) bytes += entry.bytes;
+    return bytes;
+  }
+  void expect_compact() {
+    store->reread();
+    runtime.settle();
+    EXPECT_LT(bytes_on_disk(), 2 * live_bytes + kMegabyte);
+    EXPECT_EQ(store->bytes(), bytes_on_disk());
+    EXPECT_EQ(store->synced(kJob), finals);
+    restart();
+    for (const TileStateName& name : finals) EXPECT_EQ(get(name), state_of(name));
+  }
+
+  Names finals;
+  uint64_t live_bytes = 0;
+};
+
+TEST_F(SparseFilesTest, SupersededStatesTakeLittleRoom) { expect_compact(); }
+
+TEST_F(SparseFilesTest, AStateIsKeptAndCanBeReadWhileItMoves) {
+  store->reread();
+  runtime.after({}, [&] { EXPECT_EQ(store->synced(kJob), finals); });
+  // Reads that begin at every step of the compaction, and reach the disk only after it.
+  std::deque<Runtime::Task> late;
+  size_t answers = 0;
+  size_t reads = 0;
+  for (; runtime.step(); ++reads) {
+    const TileStateName name = finals[reads % kTiles];
+    runtime.hold_back(late, [&] {
+      store->get(name, [&](const TileStore::State& state) { answers += state ? 1 : 0; });
+    });
+  }
+  for (const Runtime::Task& task : late) task();
+  runtime.settle();
+  EXPECT_EQ(answers, reads);
+  expect_compact();
+}
+
+TEST_F(SparseFilesTest, ACompactionThatTheDiskRefusesLosesNothingAndIsTriedAgain) {
+  disk.refuses_commits = true;
+  store->reread();
+  runtime.settle();
+  EXPECT_EQ(store->synced(kJob), finals);
+  disk.refuses_commits = false;
+  expect_compact();
+}
+
+TEST_F(SparseFilesTest, AnUnreadableFileHoldsUpNoOtherAndIsKept) {
+  const std::string file = biggest_file().first;
+  disk.unreadable = {file};
+  store->reread();
+  runtime.settle();
+  EXPECT_LT(bytes_on_disk(), 2 * live_bytes + kMegabyte + 64 * kKilobyte);
+  disk.unreadable.clear();
+  restart();
+  for (const TileStateName& name : finals) EXPECT_EQ(get(name), state_of(name));
 }
 
 TEST_F(TileStoreTest, ForgetsWhatTheDiskRefuses) {
