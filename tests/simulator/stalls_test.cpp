@@ -95,28 +95,32 @@ class Stalls : public ::testing::Test {
     restart(machine);
     run_for(3s);
   }
-  void forget(const Machine& machine) {
+  pb::ApiResponse ask(const pb::ApiRequest& request) {
+    std::optional<pb::ApiResponse> answer;
+    while (!answer) {
+      bool is_over = false;
+      operator_.ask(nullptr, request, [&](const Exchange& exchange) {
+        if (exchange.is_ok()) answer = exchange.response;
+        is_over = true;
+      });
+      while (!is_over) timeline_.step();
+    }
+    return *answer;
+  }
+  pb::FarmInfo ask_about_the_farm() {
     pb::ApiRequest request;
     request.mutable_farm();
-    const auto ask = [&] {
-      std::optional<pb::ApiResponse> answer;
-      while (!answer) {
-        bool is_over = false;
-        operator_.ask(nullptr, request, [&](const Exchange& exchange) {
-          if (exchange.is_ok()) answer = exchange.response;
-          is_over = true;
-        });
-        while (!is_over) timeline_.step();
-      }
-      return *answer;
-    };
-    const pb::FarmInfo farm = ask().farm();
+    return ask(request).farm();
+  }
+  void forget(const Machine& machine) {
+    const pb::FarmInfo farm = ask_about_the_farm();
+    pb::ApiRequest request;
     pb::WorkerChange& change = *request.mutable_change_worker();
     change.set_worker(machine.name);
     change.set_version(
         std::ranges::find(farm.workers(), machine.name, &pb::WorkerInfo::name)->version());
     change.set_action(pb::WorkerChange::FORGET);
-    ask();
+    ask(request);
   }
 
   const Scenario scenario_ = scenario();
@@ -141,6 +145,23 @@ TEST_F(Stalls, AForgottenWorkerThatComesBackUnderAnotherNumberStartsAfresh) {
   run_for(5s);
   EXPECT_EQ(sightings_[Sighting::kNewIdentity], 1);
   EXPECT_TRUE(finishes(order(), 25s));
+}
+
+TEST_F(Stalls, LostRegionsAreBackAsSoonAsAForgottenHolderIsThoughCopiesAreSlow) {
+  static const ToyScene crates = bake_crates("crates", 8000, 16 * kKilobyte);
+  ASSERT_TRUE(finishes(order(crates), 60s));
+  for (size_t index = 0; index < 3; ++index) farm_.crash(worker(index), Farm::Crash::kKill);
+  run_for(5s);
+  for (size_t index = 0; index < 3; ++index) forget(worker(index));
+  Machine& newcomer = farm_.add(Machine::Role::kWorker);
+  farm_.start(newcomer);
+  run_for(15s);
+  ASSERT_GT(ask_about_the_farm().scenes(0).lost_regions(), 0);
+
+  for (Machine* stand_in : {&worker(3), &newcomer}) stand_in->disk.latency.set_delay(3s);
+  for (size_t index = 0; index < 2; ++index) farm_.start(worker(index));
+  run_for(5s);
+  EXPECT_EQ(ask_about_the_farm().scenes(0).lost_regions(), 0);
 }
 
 TEST_F(Stalls, WorkersThatOutliveTheirFarmJoinTheNextOne) {

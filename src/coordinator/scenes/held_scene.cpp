@@ -15,6 +15,7 @@ constexpr Duration kUseRecordPeriod = 10min;
 constexpr Duration kSharingPeriod = 1s;
 // While regions move, the placement is saved and `fullness` is recomputed this often at most.
 constexpr Duration kPlacementPeriod = 1s;
+constexpr Duration kSearchPeriod = 1s;
 constexpr size_t kMendingPerReview = 16'384;
 constexpr double kFullnessTolerance = 0.05;
 constexpr size_t kRegionsNamed = 12;
@@ -188,6 +189,20 @@ size_t HeldScene::review_copies() {
     context_.history.write(record_to_save());
   }
   return work;
+}
+
+size_t HeldScene::find_lost_regions(const BlobDirectory& directory) {
+  if (!known_blobs_ || !record_.was_held() || !is_readable_ || !is_missing_blobs() ||
+      context_.runtime.now() < next_search_)
+    return 0;
+  const size_t first = min(searched_, lost_regions().size());
+  const size_t count = min(kMaxIdsPerCall, lost_regions().size() - first);
+  // The regions' blobs come after the index.
+  for (const uint32_t region : std::span(lost_regions()).subspan(first, count))
+    copies_.adopt(region, directory.holders(known_blobs_->ids.at(1 + region)));
+  searched_ = first + count < lost_regions().size() ? first + count : 0;
+  if (searched_ == 0) next_search_ = context_.runtime.now() + kSearchPeriod;
+  return count;
 }
 
 // A forgotten worker leaves the placement, and its number goes to another, so its name is kept.

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "coordinator/blobs/blob_directory.h"
 #include "coordinator/scenes/footprint.h"
 #include "coordinator/scenes/hot_region_balancer.h"
 #include "coordinator/scenes/region_copies.h"
@@ -36,6 +37,9 @@ class HeldScene {
   size_t review();
   // Only chooses servers. It also returns how many regions it looked at.
   size_t survey();
+  // A worker reports only the regions that it is to hold. So this gives each lost region to any
+  // other worker that has it, such as one that was forgotten. It returns how many it looked at.
+  size_t find_lost_regions(const BlobDirectory& directory);
   bool is_traced() const { return traced_; }
 
   // Replaces holders that are down without the usual wait, because a client is here with the blobs.
@@ -149,6 +153,8 @@ class HeldScene {
   uint64_t shared_at_revision_;  // The membership's revision when shares were last level.
   uint64_t steady_revision_ = 0;
   Instant next_sharing_;
+  Instant next_search_;
+  size_t searched_ = 0;  // How many of the lost regions the present search has looked for.
   bool traced_ = false;
   bool is_readable_ = true;
 

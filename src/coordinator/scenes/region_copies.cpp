@@ -217,6 +217,23 @@ bool RegionCopies::mend(uint32_t region, bool wait_for_the_absent) {
   return true;
 }
 
+// It never displaces another of them, which may only have yet to report.
+void RegionCopies::adopt(uint32_t region, std::span<const WorkerNumber> finders) {
+  Holders holders = placement_[region];
+  const auto newcomer = std::ranges::find_if(
+      finders, [&](WorkerNumber worker) { return std::ranges::count(holders, worker) == 0; });
+  if (newcomer == finders.end()) return;
+  if (holders.size() == kMaxHolders) {
+    const auto spare = std::find_if(holders.rbegin(), holders.rend(), [&](WorkerNumber worker) {
+      return std::ranges::count(finders, worker) == 0;
+    });
+    if (spare == holders.rend()) return;
+    holders.erase(std::next(spare).base());
+  }
+  holders.insert(holders.begin(), *newcomer);
+  place(region, holders);
+}
+
 void RegionCopies::move_to(const Placement& placement) {
   for (uint32_t region = 0; region < placement_.size(); ++region) {
     if (placement[region] != placement_[region]) place(region, placement[region]);

@@ -33,6 +33,8 @@ class RegionCopies {
   // Mends every region at once, without waiting for holders that are briefly down. Returns false if
   // some region has nowhere to be copied to.
   bool replace_absent_holders();
+  // Makes one of these workers, which have the region's own blob, a holder of it.
+  void adopt(uint32_t region, std::span<const WorkerNumber> finders);
   void move_to(const Placement& placement);
   bool is_mended() const { return unmended_.empty(); }
 

@@ -123,6 +123,7 @@ void SceneLibrary::review() {
   size_t work = 0;
   for (auto& [id, scene] : scenes_) {
     if (scene.is_traced() || work < kRegionsPerTick) work += scene.review();
+    if (work < kRegionsPerTick) work += scene.find_lost_regions(directory_);
   }
   if (context_.runtime.now() >= next_index_read_) learn_blobs();
   if (context_.runtime.now() < next_drop_) return;
