@@ -12,6 +12,7 @@ from harness import FERRY, ROOT, FerryTest
 
 TOOLS = ROOT / "tools/history"
 sys.path.append(str(TOOLS))
+from faults import FAULTS
 from load import settle
 from mirror import can_mirror
 from nemesis import Nemesis
@@ -66,6 +67,20 @@ class Draws(FerryTest):
         known = [len(command[command.index("--farm") + 1].split(",")) for command in commands]
         self.assertIn("submit", [command[0] for command in commands])
         self.assertEqual(known, [1] + [2] * (len(commands) - 1))
+
+    def test_no_etcd_member_is_gone_while_the_folder_of_another_counts_as_replaced(self):
+        members = [{"name": name, "role": "etcd"} for name in "abc"]
+        nodes = unittest.mock.MagicMock(all=members)
+        nodes.processes.return_value = members
+        nemesis = Nemesis(nodes, unittest.mock.Mock(), self.folder, types.SimpleNamespace(seed=0))
+        members[1]["runs_on_mirror"] = True
+        with FAULTS["gone"].act(nemesis, members[0]):
+            self.assertEqual(nemesis.gone, set())
+        with FAULTS["gone"].act(nemesis, members[1]):
+            self.assertEqual(nemesis.gone, {"b"})
+        for fault in "slow-disk:etcd", "hung-disk:etcd":
+            with nemesis.inflict(fault):
+                nodes.mirror_for.assert_not_called()
 
 
 class Crashes(HistoryTest):

@@ -60,11 +60,18 @@ def kill(nemesis, node):
     nemesis.nodes.restart(node)
 
 
+def is_back(nemesis, member):
+    eventually(lambda: nemesis.nodes.answers(member), 10)
+    return nemesis.nodes.answers(member)
+
+
 @fault(ANYONE, DESTROYS)
 def gone(nemesis, node):
     """For good, as long as the farm can spare it."""
     nemesis.nodes.kill_all([node])
     left = [one for one in nemesis.present(node["role"]) if one is not node]
+    if node["role"] == "etcd":  # One whose folder counts as replaced needs both others.
+        left = [one for one in left if not one.get("runs_on_mirror") and is_back(nemesis, one)]
     places = {domain(one) for one in left} if node["role"] == "worker" else left
     if len(places) >= {"worker": 3, "coordinator": 1, "etcd": 2}[node["role"]]:
         nemesis.gone.add(node["name"])

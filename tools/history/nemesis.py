@@ -4,7 +4,7 @@ import contextlib
 import random
 import time
 
-from faults import ALONE, DESTROYS, FAULTS, SPOILS
+from faults import ALONE, DESTROYS, FAULTS, MIRRORED, SPOILS
 from load import eventually
 from nodes import domain, holders
 from workload import MAIN_SCENE
@@ -64,6 +64,8 @@ class Nemesis:
         node = self.choose_victim(role, spared, pick)
         if DESTROYS in FAULTS[name].traits and node["role"] == "worker" and not self.may_destroy():
             name = "kill"
+        if MIRRORED in FAULTS[name].traits and node["role"] == "etcd" and len(self.present("etcd")) < 3:
+            name = "pause"  # A mirror counts as a replaced folder, which needs both other members.
         if moment:
             self.studio.await_moment(moment, 3)
             time.sleep(delay * (0.5 if moment in ("push", "generate", "last percent") else 0.04))

@@ -139,6 +139,7 @@ class Nodes(LocalFarm):
             command = node["clock"].wrap(command)
         if group := node.get("cgroup"):
             command = ["sh", "-c", 'echo 0 > "$0/cgroup.procs" && exec "$@"', group, *command]
+        node["runs_on_mirror"] = bool(mirror)
         if mirror and node["role"] != "coordinator":
             command = mirror.wrap(command, node["data_dir"])
         with open(mirror.path(node["log"]) if mirror else node["log"], "a") as log:
