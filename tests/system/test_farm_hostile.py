@@ -74,7 +74,11 @@ class HostileClient(FarmTest):
 
         submit = {"request_key": "key", "scene": "harbor"}
         wild_chunk = {"blob": {"id": "0" * 32, "bytes": 2**64 - 1}, "offset": 2**63, "data": "AA=="}
+        wrong_chunk = {"blob": {"id": "0" * 32, "bytes": 1}, "data": "AA=="}
+        light = {"type": "point", "position": [0, 0, 0], "illuminates": ["no such object"]}
         for path, body, status in [
+            ("/v1/jobs", submit | {"shot": '{"objects": [{"name": "no such object"}]}'}, 400),
+            ("/v1/jobs", submit | {"shot": json.dumps({"lights": [light]})}, 400),
             ("/v1/scenes/%ff%fe", None, 404),
             ("/v1/jobs/0/tiles?tiles=4294967295", None, 404),
             ("/v1/jobs", submit | {"shot": "é"}, 400),
@@ -83,7 +87,10 @@ class HostileClient(FarmTest):
             ("/v1/jobs", field(1, b"\xff") + field(2, b"harbor"), 400),
             ("/v1/scenes", {"name": "x", "index": {"id": index, "bytes": 2**60}}, 400),
             ("/v1/bakes", {"geometry_bytes": 2**64 - 1, "new_bytes": 2**64 - 1}, 400),
-            ("/v1/blobs", {"chunk": wild_chunk}, 500),
+            ("/v1/blobs", {"chunk": wild_chunk}, 409),
+            ("/v1/blobs", {"chunk": wrong_chunk}, 400),
+            ("/v1/blobs", {"chunk": wrong_chunk | {"offset": 1}}, 400),
+            ("/v1/blobs", {"chunk": wrong_chunk, "worker": 7}, 409),
         ]:
             with self.subTest(path=path, body=str(body)[:80]):
                 answer = self.ask(path, body)

@@ -119,7 +119,7 @@ class RealAnswers(FarmTest):
         blob = {"id": "ab" * 16, "bytes": "3"}
         self.assertEqual(self.ask("push", {"index": blob, "name": "x"})["wanted"][0]["blob"], blob)
         chunk = {"blob": blob, "data": base64.b64encode(b"odd").decode()}
-        self.ask("upload", {"chunk": chunk}, expect=500)  # Those bytes have another id.
+        self.ask("upload", {"chunk": chunk}, expect=400)  # Those bytes have another id.
         baker = self.ask("find_baked", {"bake": "1"})["bakers"][0]["worker"]
         self.ask("bake", {"bake": "1", "worker": baker, "work": {}})
         self.ask("change", {"priority": -1}, job=job)

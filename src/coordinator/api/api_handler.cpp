@@ -3,6 +3,7 @@
 #include "base/utf8.h"
 #include "coordinator/api/access.h"
 #include "coordinator/jobs/job_requests.h"
+#include "shading/shot_json.h"
 
 namespace ferry {
 namespace {
@@ -138,9 +139,17 @@ void ApiHandler::submit(pb::SubmitRequest request, const Reply& reply) {
   const pb::SceneRecord& scene = held.record();
 
   const auto shot = std::make_shared<const Bytes>(request.shot().begin(), request.shot().end());
+  const auto parsed = std::make_shared<Shot>();
   context_.runtime.offload(
-      Runtime::Pool::kCompute, [request, scene] { return new_job_record(request, scene); },
-      lifetime_.guard(reply.catching([this, shot, reply](const Result<pb::JobRecord>& record) {
+      Runtime::Pool::kCompute,
+      [request, scene, parsed] {
+        Shot whole = parse_shot(request.shot(), "the shot");
+        pb::JobRecord record = new_job_record(request, scene, whole);
+        if (names_objects(whole)) *parsed = std::move(whole);
+        return record;
+      },
+      lifetime_.guard(reply.catching([this, shot, parsed, index = scene.index(),
+                                      reply](const Result<pb::JobRecord>& record) {
         if (!record.value) throw BadInput("{}", record.error);
         if (record.value->frame_bytes() > frame_memory(membership_)) {
           throw BadInput(
@@ -148,8 +157,27 @@ void ApiHandler::submit(pb::SubmitRequest request, const Reply& reply) {
               "for them; use fewer lights or smaller images, or give the workers more memory",
               format_size(record.value->frame_bytes()), format_size(frame_memory(membership_)));
         }
-        secure_blobs({*record.value, shot}, holding_blobs(*record.value, reply));
+        check_names({*record.value, shot}, parsed, index, reply);
       })));
+}
+
+// If the index cannot be had, the job is taken all the same, and its workers check the names.
+void ApiHandler::check_names(const Submission& submission, const std::shared_ptr<const Shot>& shot,
+                             const pb::BlobRef& index, const Reply& reply) {
+  const Runtime::Task go_on = lifetime_.guard(reply.catching([this, submission, reply] {
+    secure_blobs(submission, holding_blobs(submission.record, reply));
+  }));
+  if (!names_objects(*shot)) return go_on();
+  const auto judge = [go_on, reply](const std::string& error) {
+    if (!error.empty()) return reply.fail(pb::ApiResponse::BAD_INPUT, error);
+    go_on();
+  };
+  library_.load_index(index, Reply([go_on](const pb::ApiResponse&) { go_on(); }),
+                      [this, shot, judge](const std::shared_ptr<const SceneIndex>& scene) {
+                        context_.runtime.try_in(
+                            Runtime::Pool::kCompute,
+                            [shot, scene] { check_object_names(*shot, *scene); }, judge);
+                      });
 }
 
 // A refinement needs no uploads, because the finished job has kept all the blobs.

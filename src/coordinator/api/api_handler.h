@@ -31,6 +31,8 @@ class ApiHandler {
   void dispatch_confirmed(pb::ApiRequest request, const Reply& reply);
   void submit(pb::SubmitRequest request, const Reply& reply);
   void refine(const pb::SubmitRequest& request, const Reply& reply);
+  void check_names(const Submission& submission, const std::shared_ptr<const Shot>& shot,
+                   const pb::BlobRef& index, const Reply& reply);
   void secure_blobs(const Submission& submission, const Reply& reply);
   void settle_size(const pb::BlobRef& image, const Reply& reply);
   void store_shot(const Submission& submission, const Reply& reply);

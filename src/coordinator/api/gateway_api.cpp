@@ -137,13 +137,13 @@ pb::Response GatewayApi::place_upload(const pb::PlaceUpload& request, const std:
   const auto named = static_cast<WorkerNumber>(min<uint32_t>(request.worker(), kNoWorker));
   const std::vector<WorkerNumber> workers =
       request.has_worker() ? std::vector{named} : directory_.choose_holders(request.blob());
-  if (workers.empty()) throw Failure("no worker is up that can write to its disk");
+  if (workers.empty()) throw RefusedForNow("no worker is up that can write to its disk");
   const BlobId id = blob_id(request.blob());
   const bool is_awaited = context_.holds.is_held(id) && !directory_.has_enough_copies(id);
   pb::Response response;
   for (const WorkerNumber worker : workers) {
     if (!membership_.is_staying(worker))
-      throw Failure("the worker that should take it is not up, or is leaving");
+      throw Conflict("the worker that should take it is not up, or is leaving");
     pb::UploadTarget& target =
         add_target(membership_[worker].record, directory_.reserve_for(id, worker), response);
     set_payer(target, artist, is_awaited ? kTimesSpareIfAwaited : kTimesSpare, membership_);
@@ -157,7 +157,7 @@ void GatewayApi::note_upload(const pb::NoteUpload& note, const Endpoint::Respond
   for (const pb::UploadTarget& target : note.targets()) {
     const auto worker = static_cast<WorkerNumber>(min<uint32_t>(target.worker(), kNoWorker));
     if (!membership_.is_up(worker) || membership_[worker].record.session() != target.session())
-      throw Failure("worker {} has stopped since it took the blob", target.name());
+      throw Conflict("worker {} has stopped since it took the blob", target.name());
     workers.push_back(worker);
   }
   directory_.catch_up(workers, [respond](bool /*all_answered*/) { respond({}); });

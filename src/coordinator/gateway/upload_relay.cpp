@@ -11,13 +11,20 @@ struct Relay {
   pb::Request write;
   pb::NoteUpload note;
   bool is_last_chunk = false;
-  std::string error;
-  bool is_over_share = false;
+  bool is_first_chunk = false;
+  pb::Response failure;
 };
 
+// Only a first chunk is surely its sender's fault. A later one is also refused if the worker has
+// lost those before it, or someone else has sent others.
 void finish(GatewayContext& context, const Relay& relay, const Reply& reply) {
-  if (relay.is_over_share) return reply.refuse(relay.error, kRetryOverShare);
-  if (!relay.error.empty()) return reply.fail(pb::ApiResponse::FAILED, relay.error);
+  const std::string& error = relay.failure.error();
+  if (relay.failure.is_over_share()) return reply.refuse(error, kRetryOverShare);
+  if (relay.failure.is_bad_chunk()) {
+    if (relay.is_first_chunk) return reply.fail(pb::ApiResponse::BAD_INPUT, error);
+    return reply.fail(pb::ApiResponse::CONFLICT, error + "; send it again from its start");
+  }
+  if (!error.empty()) return reply.fail(pb::ApiResponse::FAILED, error);
   if (!relay.is_last_chunk) return reply.send({});
   pb::GatewayQuery query;
   *query.mutable_note_upload() = relay.note;
@@ -32,8 +39,8 @@ void write_to_targets(GatewayContext& context, const std::shared_ptr<Relay>& rel
   for (const pb::UploadTarget& target : relay->note.targets()) {
     const auto hear = [relay, count_one, name = target.name()](const pb::Response& response) {
       if (!response.error().empty()) {
-        relay->error = fmt::format("worker {}: {}", name, response.error());
-        relay->is_over_share = response.is_over_share();
+        relay->failure = response;
+        relay->failure.set_error(fmt::format("worker {}: {}", name, response.error()));
       }
       count_one();
     };
@@ -53,8 +60,12 @@ void relay_upload(GatewayContext& context, pb::UploadRequest upload, const std::
   if (chunk.data().size() > kBlobChunkBytes)
     throw BadInput("a chunk may be {} at most", format_size(kBlobChunkBytes));
   blob_id(chunk.blob());  // Throws BadInput if the id is malformed.
+  const uint64_t size = chunk.blob().bytes();
+  if (chunk.offset() > size || chunk.data().size() > size - chunk.offset())
+    throw BadInput("the chunk goes beyond the {} bytes of its blob", size);
   const auto relay = std::make_shared<Relay>();
-  relay->is_last_chunk = chunk.offset() + chunk.data().size() == chunk.blob().bytes();
+  relay->is_first_chunk = chunk.offset() == 0;
+  relay->is_last_chunk = chunk.offset() + chunk.data().size() == size;
   *relay->write.mutable_write_blob() = std::move(*upload.mutable_chunk());
 
   pb::GatewayQuery query;

@@ -65,7 +65,11 @@ std::string_view difference_between(const pb::JobRecord& asked, const pb::JobRec
 }
 
 pb::JobRecord new_job_record(const pb::SubmitRequest& request, const pb::SceneRecord& scene) {
-  Shot shot = parse_shot(request.shot(), "the shot");
+  return new_job_record(request, scene, parse_shot(request.shot(), "the shot"));
+}
+
+pb::JobRecord new_job_record(const pb::SubmitRequest& request, const pb::SceneRecord& scene,
+                             const Shot& shot) {
   check_film_range(shot, "the shot");
   if (const TileGrid tiles = film_tiles(shot); tiles.count() > kMaxTiles) {
     throw BadInput(
@@ -133,6 +137,17 @@ pb::JobRecord new_refinement_record(const pb::SubmitRequest& request, const Job&
   record.set_film_bytes(film_bytes(shot));
   record.set_tiles(old.tiles());
   return record;
+}
+
+bool names_objects(const Shot& shot) {
+  return !shot.objects.empty() || std::ranges::any_of(shot.lights, [](const Light& light) {
+    return light.illuminates || light.shadowed_by;
+  });
+}
+
+void check_object_names(const Shot& shot, const SceneIndex& scene) {
+  const MaterialOverrides materials(shot.materials, ColorConversion(shot));
+  const ObjectRules rules(shot, scene.names().objects, materials);
 }
 
 }  // namespace ferry

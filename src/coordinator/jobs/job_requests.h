@@ -9,8 +9,15 @@ pb::JobRecord outline_of(const pb::SubmitRequest& request);
 // Says how the job differs from the outline of what is asked for, or nothing if it does not.
 std::string_view difference_between(const pb::JobRecord& asked, const pb::JobRecord& job);
 
-// These two build a new job's record from its request. Both throw BadInput.
+// These build a new job's record from its request. They throw BadInput.
 pb::JobRecord new_job_record(const pb::SubmitRequest& request, const pb::SceneRecord& scene);
+pb::JobRecord new_job_record(const pb::SubmitRequest& request, const pb::SceneRecord& scene,
+                             const Shot& shot);
 pb::JobRecord new_refinement_record(const pb::SubmitRequest& request, const Job& finished);
+
+// Whether the shot has any names for `check_object_names` to check.
+bool names_objects(const Shot& shot);
+// Throws BadInput if one of them matches no object of the scene.
+void check_object_names(const Shot& shot, const SceneIndex& scene);
 
 }  // namespace ferry

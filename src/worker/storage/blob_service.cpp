@@ -52,6 +52,9 @@ pb::Response carry_out(BlobStore& blobs, const pb::Request& request) {
     } catch (const OverShare& refusal) {
       response.set_error(refusal.what());
       response.set_is_over_share(true);
+    } catch (const BadInput& refusal) {
+      response.set_error(refusal.what());
+      response.set_is_bad_chunk(true);
     }
   }
   return response;
