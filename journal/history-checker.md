@@ -283,13 +283,13 @@ most farms had their disks in memory. Hostile artists, replayed packets and mixe
 | 12 | In the logs of 61019, a drained worker went back to draining. No rule sees that | [Fixed](bugs/drained-worker-flips.md) |
 | 13 | By hand, a queue of large frames took the leader past 1 GB | [Fixed](bugs/large-frames-outgrow-the-leader.md), at the second try |
 | 14 | By hand, workers with a very large library missed their heartbeats, on a machine that was short of cores | [Fixed](bugs/large-library-starves-heartbeats.md) |
-| 15 | `OpenFarmUnderSiege` failed once in five runs, during what seemed a stall of the disk. On an open farm garbage makes every attempt suspect, so a worker that is frozen for 1.6 s fails it too | Left, since the same assertion sees a siege break real links |
-| 16 | An upload that is malformed, or names a worker that is down, gets a 500 | Left. `ferry` posts again |
+| 15 | `OpenFarmUnderSiege` failed once in five runs, during what seemed a stall of the disk. On an open farm garbage makes every attempt suspect, so a worker that is frozen for 1.6 s fails it too | [Fixed](bugs/noise-is-taken-for-a-loss.md) |
+| 16 | An upload that is malformed, or names a worker that is down, gets a 500 | [Fixed](bugs/bad-upload-blames-the-farm.md) |
 | N | Packets were also put into connections that never leave a machine: the page of `ferry live`, and it seems etcd's to itself | Only the farm's own ports are attacked |
 | O | QEMU 7.2 enters a signal's handler with a misaligned stack, and the worker crashed there | A preloaded library aligns it |
-| P | With one etcd member gone, `slow-disk` restarted another on a mirror. That is a replaced folder, so it waited for an operator, as the manual says | Left. No trial in CI has both |
+| P | With one etcd member gone, `slow-disk` restarted another on a mirror. That is a replaced folder, so it waited for an operator, as the manual says | The two faults no longer meet |
 | Q | Pushes took over 150 s while other work had the machine's cores or its disk. That this was the cause is inferred from the times | Later trials like them kept the rule |
-| R | After a second loss, `ferry live` waited for regions whose last copies were on a forgotten worker. That had returned, and over three minutes later, on the slow disk of Q, some were still called lost | The jobs went on with no push. Not looked into further |
+| R | After a second loss, `ferry live` waited for regions whose last copies were on a forgotten worker. That had returned, and over three minutes later, on the slow disk of Q, some were still called lost | [Fixed](bugs/returned-regions-still-called-lost.md) |
 
 ## Planted bugs
 

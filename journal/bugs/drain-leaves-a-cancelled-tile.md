@@ -1,21 +1,22 @@
-# A worker is called drained though its failing disk has the last copy of a cancelled job's tile
+# A worker was called drained though its failing disk had the last copy of a cancelled job's tile
 
-**Status:** open. **Kind:** broken promise. **Reproductions:** `ferry_simulator --seed 97003883 --wrangler --faults failing-disk,one-way-cut`.
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** `ferry_simulator --seed 97003883 --wrangler --faults failing-disk,one-way-cut`.
 
 **How it showed.** In one of 5,000 new seeds, several disks gave errors at once, and a tile was reported to have lost both its copies. Its job was then
 superseded, and one of those workers was drained. The drain ended, although that worker's disk still had the tile's state.
 
 **Found by.** The simulator, in a sweep of new seeds.
 
-**Cause.** By reading: a worker does not report a state that it cannot read. So [the drain of a failing disk](drained-too-soon.md) waits for every tile
-that is short of a copy, but for a tile with none only if its job will trace it again. A cancelled job will not.
+**Cause.** A worker does not report a state that it cannot read. So [the drain of a failing disk](drained-too-soon.md) waited for every tile
+that was short of a copy, but for a tile with none only if its job was open and would trace it again. A cancelled job will not.
 
-**Fix.** None was tried. To wait for such a tile too is one line of `Job::count_relying_on`, but a disk that never recovers would then hold up its drain until
-the cancelled job expires, and a drain must end. Left to try is to wait only for the five minutes for which a cancelled job is promised to stay, or to give the tile up for good
-before the drain ends.
+**Fix.** Such a drain waits for every lost tile of every job. So that it ends though the disk never recovers, a cancelled or failed job that holds it up
+expires as soon as it has had its five minutes. A worker also says when it has files of states that it cannot read, so one bad sector counts as a failing disk does.
 
-**Test.** `simulator.Simulation.DrainsNoFailingDiskThatHasTheLastCopyOfACancelledJobsTile`, which is marked as expected to fail.
+**Test.** `simulator.Simulation.DrainsNoFailingDiskThatHasTheLastCopyOfACancelledJobsTile`, and
+`coordinator.RetentionTest.ADrainWaitsForACancelledJobsLostTileUntilThatJobHasHadItsTime`.
 
-**Cost.** None yet.
+**Cost.** The drain of a full or failing disk may take five minutes more. It also waits for a finished image whose lost tiles cannot be traced again, until that image goes.
+A heartbeat has one more field.
 
 **Attempts to break it.** None yet.

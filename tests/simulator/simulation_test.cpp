@@ -152,8 +152,8 @@ TEST(Simulation, ShowsProgressWithManyJobsOnATightFarm) {
 }
 
 TEST(Simulation, DrainsNoFailingDiskThatHasTheLastCopyOfACancelledJobsTile) {
-  expect_only_known_bug({.seed = 97003883, .faults = "failing-disk,one-way-cut", .wrangler = true},
-                        "drain-leaves-a-cancelled-tile", "is drained, and tile");
+  expect_promises_kept({.seed = 97003883, .faults = "failing-disk,one-way-cut", .wrangler = true},
+                       1, {});
 }
 
 TEST(Simulation, KeepsTheRaysOfATinyWorkerWithinItsBudget) {

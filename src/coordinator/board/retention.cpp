@@ -243,7 +243,7 @@ std::vector<uint32_t> Retention::review() {
     const bool has_room = jobs_.size() - expired.size() <= most.jobs / 2 &&
                           bytes <= most.image_bytes / 2 && tiles <= most.tiles / 2 &&
                           leader_bytes <= most.leader_bytes;
-    if (has_room && !job->record().transient()) continue;
+    if (has_room && !job->record().transient() && !job->holds_up_a_drain()) continue;
     bytes -= bytes_of(*job);
     leader_bytes -= leader_bytes_of(*job);
     tiles -= tiles_of(*job);

@@ -121,17 +121,31 @@ bool Job::needs_attention() const {
          (findings_.has_lost_tiles && record_.ending() == pb::JobRecord::DONE);
 }
 
+bool Job::has_lost_tiles() const {
+  if (is_open()) return !film_->lost_tiles().empty();
+  return findings_.has_lost_tiles && audited_at_ == membership_.copies_revision();
+}
+
 // A failing disk reports no state that it cannot read, but may have any that the others lack.
+bool Job::may_have_more(WorkerNumber worker) const {
+  return membership_[worker].cannot_write || membership_[worker].has_unreadable_tiles;
+}
+
 size_t Job::count_relying_on(WorkerNumber worker) const {
-  const bool may_have_more = membership_[worker].cannot_write;
   if (is_open()) {
     const size_t known = film_->count_relying_on(worker);
-    if (!may_have_more) return known;
-    return max(known,
-               film_->count_with_one_copy() + (needs_tracing() ? film_->lost_tiles().size() : 0));
+    if (!may_have_more(worker)) return known;
+    return max(known, film_->count_with_one_copy() + film_->lost_tiles().size());
   }
-  if (audited_at_ == membership_.copies_revision() && !findings_.needs_repair) return 0;
-  return max<size_t>(reports_.count_on(worker), may_have_more ? 1 : 0);
+  if (audited_at_ == membership_.copies_revision() && !findings_.needs_repair)
+    return may_have_more(worker) && findings_.has_lost_tiles ? 1 : 0;
+  return max<size_t>(reports_.count_on(worker), may_have_more(worker) ? 1 : 0);
+}
+
+bool Job::holds_up_a_drain() const {
+  return has_ended() && record_.ending() != pb::JobRecord::DONE &&
+         std::ranges::any_of(membership_.leaving(), std::bind_front(&Job::may_have_more, this)) &&
+         membership_.all_have_reported_on(record_.number()) && has_lost_tiles();
 }
 
 void Job::hear(WorkerNumber worker, const pb::JobReport& report) {
@@ -375,10 +389,7 @@ bool Job::is_of_this_version() const {
 std::string Job::why_unfetchable() const {
   if (!unreadable_.empty() || is_of_this_version()) return unreadable_;
   const auto is_up = [&](const auto& entry) { return membership_.is_up(entry.second); };
-  const bool has_lost_tiles =
-      is_open() ? !film_->lost_tiles().empty()
-                : findings_.has_lost_tiles && audited_at_ == membership_.copies_revision();
-  if (!has_lost_tiles || !membership_.all_have_reported_on(record_.number()) ||
+  if (!has_lost_tiles() || !membership_.all_have_reported_on(record_.number()) ||
       !std::ranges::all_of(membership_.known(), is_up))
     return {};
   return "it has lost tiles that only the version of Ferry that rendered it could trace again; "

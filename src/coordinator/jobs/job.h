@@ -60,6 +60,9 @@ class Job {
   }
   // Counts the tiles for which a leaving worker may still be needed.
   size_t count_relying_on(WorkerNumber worker) const;
+  // Whether a drain waits for a tile that will not be traced again, and that only a failing disk
+  // may have. Such a job expires as soon as it may, or that drain might never end.
+  bool holds_up_a_drain() const;
 
   // Replaces lost keepers, records new counts, and ends the job once they are final. `refined` is
   // the job that this one refines, or null. Returns true if it went over all the tiles, which is
@@ -125,6 +128,8 @@ class Job {
  private:
   static constexpr const char* kNotYetPlaced = "it is about to be given its place";
 
+  bool has_lost_tiles() const;
+  bool may_have_more(WorkerNumber worker) const;
   bool review_keepers();
   double seconds_left() const;
   bool may_record() const;

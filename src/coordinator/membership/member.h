@@ -31,6 +31,7 @@ struct Member {
   pb::DiskUse disk_use;
   std::map<uint64_t, uint64_t> charged_bytes{};  // By the hash of an artist's name.
   bool cannot_write = false;
+  bool has_unreadable_tiles = false;
   Duration disk_wait{};
   Duration recent_disk_wait{};
   bool disk_hangs = false;  // Such a worker is kept down, since its threads may be stuck.

@@ -72,6 +72,7 @@ Membership::Member* Membership::hear(const pb::Heartbeat& heartbeat) {
   for (int i = 0; i < min(heartbeat.charged_artists_size(), heartbeat.charged_bytes_size()); ++i)
     member.charged_bytes[heartbeat.charged_artists(i)] = heartbeat.charged_bytes(i);
   member.cannot_write = heartbeat.cannot_write();
+  member.has_unreadable_tiles = heartbeat.has_unreadable_tiles();
   member.metrics = heartbeat.metrics();
   member.clock_offset = heartbeat.unix_seconds() - context_.runtime.unix_seconds();
   stragglers_.hear(number, claimed.threads(),

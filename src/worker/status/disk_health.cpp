@@ -69,6 +69,7 @@ void DiskHealth::describe(pb::Heartbeat& heartbeat) {
   heartbeat.mutable_disk_use()->set_tiles(std::max(tiles_.bytes(), before_measuring_.tiles));
   heartbeat.mutable_disk_use()->set_temporary(temporary_bytes_);
   heartbeat.set_cannot_write(space_.free_bytes < kLeastFreeBytes || has_failed_lately());
+  heartbeat.set_has_unreadable_tiles(tiles_.has_unreadable_files());
   heartbeat.set_disk_wait_ms(static_cast<uint32_t>(waits_.back() / 1ms));
   heartbeat.set_recent_disk_wait_ms(static_cast<uint32_t>(recent_wait() / 1ms));
 }

@@ -83,6 +83,32 @@ TEST_F(RetentionTest, TheOldestImagesGoOnceTheFarmIsHalfFull) {
   EXPECT_THAT(review(), ElementsAre(1));
 }
 
+TEST_F(RetentionTest, ADrainWaitsForACancelledJobsLostTileUntilThatJobHasHadItsTime) {
+  pb::JobRecord record = record_of(kMegabyte);
+  record.set_ending(pb::JobRecord::CANCELLED);
+  record.set_ending_order(1);
+  record.set_started_at(1);
+  record.set_least_samples(1);
+  Job& job = add(record);
+  for (WorkerNumber worker = 0; worker < kWorkers; ++worker)
+    workers_.get()[worker].unreported_below = 0;
+  workers_.get().set_draining(0, true);
+  workers_.run_for(1s);
+  EXPECT_THAT(review(), IsEmpty());
+  EXPECT_EQ(job.count_relying_on(0), 0);
+
+  workers_.heartbeat(0).set_has_unreadable_tiles(true);
+  workers_.run_for(1s);
+  EXPECT_EQ(job.count_relying_on(0), 1);
+  job.close();
+  EXPECT_THAT(review(), IsEmpty());
+  EXPECT_EQ(job.count_relying_on(0), 1);
+  workers_.run_for(5min);
+  EXPECT_THAT(review(), ElementsAre(1));
+  workers_.get().set_draining(0, false);
+  EXPECT_THAT(review(), IsEmpty());
+}
+
 TEST_F(RetentionTest, AQueueThatFitsTheLeadersMemoryCostsNoOldImage) {
   for (WorkerNumber worker = 0; worker < kWorkers; ++worker) {
     workers_.heartbeat(worker).mutable_worker()->set_memory(16 * kGigabyte);
