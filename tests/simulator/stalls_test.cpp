@@ -112,15 +112,16 @@ class Stalls : public ::testing::Test {
     request.mutable_farm();
     return ask(request).farm();
   }
-  void forget(const Machine& machine) {
+  void forget(const Machine& machine) { change(machine, pb::WorkerChange::FORGET); }
+  pb::WorkerInfo change(const Machine& machine, pb::WorkerChange::Action action) {
     const pb::FarmInfo farm = ask_about_the_farm();
     pb::ApiRequest request;
     pb::WorkerChange& change = *request.mutable_change_worker();
     change.set_worker(machine.name);
     change.set_version(
         std::ranges::find(farm.workers(), machine.name, &pb::WorkerInfo::name)->version());
-    change.set_action(pb::WorkerChange::FORGET);
-    ask(request);
+    change.set_action(action);
+    return ask(request).worker();
   }
 
   const Scenario scenario_ = scenario();
@@ -207,6 +208,56 @@ TEST_F(Stalls, ALeaderWhoseEtcdWentBackInTimeWaitsForWorkersThatItDoesNotKnow) {
       },
       30s));
   EXPECT_EQ(first->workers_size(), 5);
+}
+
+// Three of the four workers keep the copies of the farm's records.
+class Keepers : public Stalls {
+ protected:
+  Keepers() {
+    EXPECT_TRUE(finishes(order(), 25s));
+    run_for(3s);
+    for (size_t index = 0; index < 4; ++index) {
+      const auto is_a_copy = [](const auto& file) { return file.first.starts_with("records/"); };
+      if (std::ranges::any_of(worker(index).disk.files(), is_a_copy))
+        keepers_.push_back(&worker(index));
+    }
+    EXPECT_EQ(keepers_.size(), 3);
+  }
+
+  void lose_disk(Machine& machine) {
+    farm_.crash(machine, Farm::Crash::kKill);
+    machine.disk.replace_with({});
+  }
+  void expect_the_job_to_be_taken_back() {
+    restart_coordinators([&] { farm_.etcd.go_back_to(backup_); });
+    run_for(10s);
+    EXPECT_EQ(ask_about_the_farm().jobs_size(), 1);
+  }
+
+  const std::map<std::string, std::string> backup_ = farm_.etcd.entries();
+  std::vector<Machine*> keepers_;
+};
+
+TEST_F(Keepers, HandOverTheirCopiesWhenTheyAreDrained) {
+  farm_.start(farm_.add(Machine::Role::kWorker));
+  run_for(3s);
+  for (Machine* keeper : keepers_) change(*keeper, pb::WorkerChange::DRAIN);
+  const auto count_drained = [&] {
+    return std::ranges::count(ask_about_the_farm().workers(), true, &pb::WorkerInfo::drained);
+  };
+  ASSERT_TRUE(run_until([&] { return count_drained() == 3; }, 60s));
+  for (Machine* keeper : keepers_) lose_disk(*keeper);
+  for (Machine* keeper : keepers_) farm_.start(*keeper);
+  expect_the_job_to_be_taken_back();
+}
+
+TEST_F(Keepers, GetTheirCopiesBackWhenTheyLoseTheirDisksInTurn) {
+  for (Machine* keeper : keepers_) {
+    lose_disk(*keeper);
+    farm_.start(*keeper);
+    run_for(20s);
+  }
+  expect_the_job_to_be_taken_back();
 }
 
 TEST_F(Stalls, CopiesThatAreDamagedAreAskedForOnce) {

@@ -1,12 +1,17 @@
 """Revocations reach every coordinator, and what an artist or a working folder supplies gives nobody orders."""
 
+import contextlib
 import json
 import os
+import select
 import shutil
+import socket
+import socketserver
 import ssl
 import stat
 import subprocess
 import sys
+import threading
 import urllib.error
 import urllib.request
 
@@ -52,6 +57,54 @@ class Revocations(FarmTest):
         self.ferry("token", "revoke", "bob", "--secrets", secrets)
         wait_until(lambda: status_for("bob") == 401, "the revocation to pass a hung disk", 60)
         self.assertEqual(status_for("eve"), 200)
+
+    def test_a_standby_that_is_cut_off_from_etcd_stops_serving(self):
+        """It could not learn of a revocation."""
+        self.start_farm(1, secure=True)
+        self.ferry("submit", self.make_harbor(), "--resolution", "8x8", "--spp", 1)
+        standby, url = self.farm.processes("coordinator")[0], self.farm.record["coordinators"][0]
+        self.farm.kill(standby)
+        self.farm.leader()
+        cut = threading.Event()
+        self.addCleanup(cut.set)
+        place = standby["command"].index("--etcd") + 1
+        members = standby["command"][place].split(",")
+        standby["command"][place] = ",".join(self.relay_to(member, cut) for member in members)
+        self.farm.restart(standby)
+        self.addCleanup(self.farm.kill, standby)
+
+        def refusal():
+            try:
+                self.farm.open(f"{url}/v1/jobs/1/bands/0", timeout=60).close()
+                return ""
+            except urllib.error.HTTPError as error:
+                return error.read().decode()
+            except OSError as error:
+                return str(error)
+
+        wait_until(lambda: not refusal(), "the standby to serve")
+        cut.set()
+        wait_until(lambda: "lost touch with etcd" in refusal(), "the standby to refuse", 60)
+
+    def relay_to(self, url, cut):
+        """Returns a URL that leads to that one until `cut` is set."""
+        host, port = url.removeprefix("https://").split(":")
+
+        class Relay(socketserver.BaseRequestHandler):
+            def handle(self):
+                with contextlib.suppress(OSError), socket.create_connection((host, int(port))) as far:
+                    other = {self.request: far, far: self.request}
+                    while not cut.is_set():
+                        for end in select.select(other, [], [], 0.1)[0]:
+                            if not (data := end.recv(1 << 16)):
+                                return
+                            other[end].sendall(data)
+
+        server = socketserver.ThreadingTCPServer((host, 0), Relay)
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.socket.close)
+        self.addCleanup(server.shutdown)
+        return f"https://{host}:{server.server_address[1]}"
 
 
 class Folders(FarmTest):

@@ -49,6 +49,19 @@ class LibraryTest(FarmTest):
         return json.loads(self.ferry("shot", scene).stdout) | {"resolution": [8, 8], "spp": 1}
 
 
+class TwoNames(LibraryTest):
+    def test_the_removal_of_one_takes_no_image_of_the_other(self):
+        self.start_farm(2)
+        self.assertEqual(self.push("test", 1), self.push("final", 1))
+        test, final = (self.detach(name, *TINY) for name in ("test", "final"))
+        for job in test, final:
+            self.ferry("wait", job)
+        self.ferry("remove", "test", "--images")
+        self.assertEqual([job["job"] for job in self.status()["jobs"]], [final])
+        self.ferry("remove", "final", "--images")
+        self.assertEqual(self.status()["jobs"], [])
+
+
 class RequestKeys(LibraryTest):
     def setUp(self):
         super().setUp()

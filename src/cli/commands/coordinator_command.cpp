@@ -117,6 +117,11 @@ void run_coordinator(const CoordinatorCommand& command) {
   TcpTransport transport(runtime, node.listen, node.advertised_host(node.listen), {.key = key});
   GatewayThread gateway(node, command.gateway_port);
   const uint64_t kernel = kernel_probe();
+  std::atomic<bool> leads = false;
+  const auto on_leader = [&](const Address& at) {
+    leads = at == transport.address();
+    gateway.set_leader(at);
+  };
   const CoordinatorOptions options{.name = node.name,
                                    .url = url,
                                    .kernel = kernel,
@@ -125,7 +130,7 @@ void run_coordinator(const CoordinatorCommand& command) {
                                    .keep_unused = command.keep_unused,
                                    .library_memory = command.library_memory,
                                    .address = transport.address(),
-                                   .on_leader = [&](const Address& at) { gateway.set_leader(at); }};
+                                   .on_leader = on_leader};
   Coordinator coordinator(options, runtime, transport, metadata);
   CoordinatorRegistry registry(options, runtime, metadata);
   std::optional<RevocationList> revocations;
@@ -148,6 +153,9 @@ void run_coordinator(const CoordinatorCommand& command) {
   const auto handle = [&](pb::ApiRequest request, Reply::Answer answer) {
     if (revocations && !revocations->has_been_read() && !request.has_coordinator())
       return answer(api_refusal(pb::ApiResponse::UNAVAILABLE, "it has not yet heard from etcd"));
+    // A leader that is cut off from etcd resigns, but a standby's gateway would go on for ever.
+    if (revocations && is_for_a_gateway(request) && !leads && !revocations->is_fresh())
+      return answer(api_refusal(pb::ApiResponse::UNAVAILABLE, "it has lost touch with etcd"));
     if (is_for_a_gateway(request)) return gateway.handle(std::move(request), std::move(answer));
     if (!request.has_coordinator()) return handle_on_loop(std::move(request), std::move(answer));
     // The doctor asks this, and a rolling restart goes by its word.

@@ -293,7 +293,8 @@ void ApiHandler::remove(const pb::ApiRequest& request, const Reply& reply) {
 }
 
 // An artist may remove only their own names for a scene, and only their own jobs' images. The
-// images go first, so that a removal that etcd has is complete.
+// images go first, so that a removal that etcd has is complete. Two people may have pushed the same
+// content, so if the scene keeps another name, only the images of this name go.
 void ApiHandler::remove(HeldScene& scene, const pb::RemoveRequest& removal,
                         const std::string& artist) {
   const std::string& id = scene.record().index().id();
@@ -302,10 +303,13 @@ void ApiHandler::remove(HeldScene& scene, const pb::RemoveRequest& removal,
   const bool wants_only_images = names.empty() && !removal.jobs().empty();
   if (!may_remove && !wants_only_images && !scene.record().removed())
     throw BadInput("an artist can remove a scene only by a name of their own; ask an operator");
+  const bool keeps_a_name =
+      !removal.name().empty() && std::ranges::count(names, removal.name()) < std::ssize(names);
   for (const uint32_t number : removal.jobs()) {
     const auto job = board_.jobs().find(number);
     if (job == board_.jobs().end() || !job->second.has_ended()) continue;
     const pb::JobRecord& record = job->second.record();
+    if (keeps_a_name && record.scene_name() != removal.name()) continue;
     if (record.scene() == id && (artist.empty() || record.artist() == artist))
       board_.forget(number);
   }

@@ -27,6 +27,8 @@ struct LeaderContext {
   // Whether a worker may yet bring back records that etcd has forgotten. Meanwhile nothing is
   // deleted for want of a record. Recall decides it.
   bool may_lack_records = false;
+  // The leaving workers whose copies of records have yet to be handed over.
+  std::vector<WorkerNumber> leavers_with_copies;
   PlanClock plan;
   BlobHolds holds{[this] { return runtime.now(); }, options.keep_unused};
   Logbook logbook{runtime};

@@ -96,6 +96,8 @@ std::string Drainer::need_for(WorkerNumber worker) {
   if (regions + tiles > 0)
     return fmt::format("{} regions and {} tiles are still to be copied", regions, tiles);
 
+  if (std::ranges::count(context_.leavers_with_copies, worker) > 0)
+    return "its copies of the farm's records are still to be handed over";
   if (membership_[worker].unreported_below > 0) return "it has yet to say all that it has";
   if (board_.shots().is_copying_to(worker) || rescue_.is_copying_to(worker)) {
     counts_.erase(worker);

@@ -6,6 +6,7 @@ namespace {
 const std::string kPrefix = "/ferry/revoked/";
 constexpr Duration kPeriod = 1s;
 constexpr Duration kFirstRetry = 100ms;
+constexpr Duration kFreshFor = 5s;
 
 }  // namespace
 
@@ -14,6 +15,8 @@ RevocationList::RevocationList(std::shared_ptr<TokenCache> tokens, Runtime& runt
     : tokens_(std::move(tokens)), runtime_(runtime), metadata_(metadata) {
   runtime.after({}, lifetime_.guard([this] { review(); }));
 }
+
+bool RevocationList::is_fresh() const { return Clock::now() - last_read_.load() < kFreshFor; }
 
 void RevocationList::review() {
   runtime_.offload(
@@ -31,7 +34,7 @@ void RevocationList::exchange(const TokenCache::Report& report) {
   }
   const auto hear = [this](const std::optional<TransactionOutcome>& outcome) {
     if (outcome) take(outcome->entries);
-    runtime_.after(has_been_read_ ? kPeriod : kFirstRetry, lifetime_.guard([this] { review(); }));
+    runtime_.after(has_been_read() ? kPeriod : kFirstRetry, lifetime_.guard([this] { review(); }));
   };
   metadata_.transact(std::move(transaction), lifetime_.guard(hear));
 }
@@ -42,7 +45,7 @@ void RevocationList::take(const std::map<std::string, std::string>& entries) {
     if (const auto digest = from_hex(entry.first.substr(kPrefix.size()))) listed_.insert(*digest);
   }
   tokens_->revoke(listed_);
-  has_been_read_ = true;
+  last_read_ = Clock::now();
 }
 
 }  // namespace ferry

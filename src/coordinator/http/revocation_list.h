@@ -17,9 +17,13 @@ class RevocationList {
 
   // Until this is so, the tokens may include some that the farm has long refused. Any thread may
   // ask.
-  bool has_been_read() const { return has_been_read_; }
+  bool has_been_read() const { return last_read_.load() != Clock::time_point(); }
+  // Whether it was read in the last few seconds. Any thread may ask.
+  bool is_fresh() const;
 
  private:
+  using Clock = std::chrono::steady_clock;
+
   void review();
   void exchange(const TokenCache::Report& report);
   void take(const std::map<std::string, std::string>& entries);
@@ -28,7 +32,7 @@ class RevocationList {
   Runtime& runtime_;
   Metadata& metadata_;
   std::set<Bits256> listed_;  // In etcd.
-  std::atomic<bool> has_been_read_ = false;
+  std::atomic<Clock::time_point> last_read_{};
   Lifetime lifetime_;
 };
 

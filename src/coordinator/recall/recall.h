@@ -20,6 +20,10 @@ class Recall {
 
   // Whether the worker has been heard, and has no copy that could be news.
   bool is_checked(WorkerNumber worker) const;
+  // The highest serial that the worker has a copy of, or zero.
+  uint64_t newest_on(WorkerNumber worker) const {
+    return newest_.contains(worker) ? newest_.at(worker) : 0;
+  }
   // Whether news is about to be gathered. This is so for one try at each worker that has some.
   bool expects_news() const { return is_awaited_ || !untried_.empty(); }
   // While etcd is known to have gone back in time, and the only copies of some change may be on

@@ -24,6 +24,9 @@ void RecordCopier::when_copied(Runtime::Task done) {
 }
 
 void RecordCopier::review() {
+  const std::vector<WorkerNumber> keepers = choose_keepers();
+  handover_.meet(keepers);
+  handover_.review(keepers);
   send();
   release_waiters();
 }
@@ -64,6 +67,7 @@ void RecordCopier::send() {
     return;
   const std::vector<WorkerNumber> keepers = choose_keepers();
   if (keepers.empty()) return;
+  handover_.meet(keepers);
   std::multimap<uint64_t, const pb::RecordCopy*> by_serial;
   for (const auto& entry : context_.history.uncopied())
     by_serial.emplace(entry.second.serial(), &entry.second);

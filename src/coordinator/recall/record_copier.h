@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/recall/recall.h"
+#include "coordinator/recall/handover.h"
 
 namespace ferry {
 
@@ -30,6 +30,7 @@ class RecordCopier {
   LeaderContext& context_;
   const Membership& membership_;
   const Recall& recall_;
+  Handover handover_{context_, membership_, recall_};
   bool is_sending_ = false;
   size_t failures_ = 0;  // Each moves the choice on to other workers.
   Instant next_try_;

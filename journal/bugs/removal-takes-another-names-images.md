@@ -1,0 +1,17 @@
+# The removal of one name deleted the images of another
+
+**Status:** fixed. **Kind:** lost data. **Reproductions:** `tops-remove-name-takes-others-images`.
+
+**How it showed.** Two artists had pushed the same content. `ferry remove ann/test --images` said that the scene stayed as `bob/final`, and deleted his images too.
+
+**Found by.** An independent tester of the operator's commands, on the real programs.
+
+**Cause.** Jobs were matched by the scene's id alone.
+
+**Fix.** If the scene keeps another name, only the jobs that were submitted by the removed name expire.
+
+**Test.** `system.scene_names.TwoNames`, which was seen to fail without the fix.
+
+**Cost.** A job that was submitted by the scene's id keeps its image until the last name goes with `--images`, or its time is up.
+
+**Attempts to break it.** None yet.
