@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "base/system/installation.h"
+#include "base/system/notes.h"
 #include "cli/commands/commands.h"
 #include "cli/ops/etcd/gate.h"
 #include "cli/ops/etcd/member_folder.h"
@@ -20,7 +21,14 @@ struct EtcdCommand {
   std::string program;
   std::optional<Secrets> secrets;
   uint32_t grace = 15;
+  // This lets empty disks found a farm. It is off because three empty disks may be volumes that
+  // failed to mount. Give it once for each member of a new farm. There is no gain to measure. See
+  // journal/etcd-members.md.
   bool init = false;
+  // This lets a rebooted member go on without one that is gone for good. It is off because an old
+  // disk that votes can lose acknowledged writes. Give it only if this disk is surely no backup or
+  // snapshot. Its gain was not measured. See journal/etcd-members.md and
+  // journal/bugs/wrong-vouch-forgets-jobs.md.
   bool vouch = false;
   std::vector<std::string> warden_of;
   LogStyle log;
@@ -72,13 +80,12 @@ void run_etcd(const EtcdCommand& command) {
   const MemberFolder folder(settings.data_dir, settings.self.name);
   if (command.init) {
     folder.allow_founding();
-    fmt::print(stderr, "{} will found a cluster at its next start, without --init.\n",
-               command.name);
+    print_note("{} will found a cluster at its next start, without --init.\n", command.name);
   } else if (command.vouch) {
     if (folder.log_end().is_empty())
       throw BadInput("{}: has no log to vouch for", command.data_dir);
     folder.seal();
-    fmt::print(stderr, "{} may now go on without a silent member.\n", command.name);
+    print_note("{} may now go on without a silent member.\n", command.name);
   } else {
     Log log(command.name, command.log);
     run_etcd_member(settings, log);

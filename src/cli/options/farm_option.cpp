@@ -1,6 +1,7 @@
 #include "cli/options/farm_option.h"
 
 #include "base/error.h"
+#include "base/system/notes.h"
 #include "cli/options/options.h"
 
 namespace ferry {
@@ -28,9 +29,13 @@ CLI::Option* FarmOption::add_to(CLI::App& command) {
   return farm;
 }
 
-FarmClient FarmOption::connect(Waiting waiting) const {
+std::string FarmOption::address() const {
   const char* variable = std::getenv(kFarmVariable);
-  const std::string farm = given() || variable == nullptr ? farm_ : variable;
+  return given() || variable == nullptr ? farm_ : variable;
+}
+
+FarmClient FarmOption::connect(Waiting waiting) const {
+  const std::string farm = address();
   if (farm.empty()) {
     throw BadInput("which farm? Give --farm DIR/farm.json or set {}; `ferry farm up` starts one",
                    kFarmVariable);
@@ -39,7 +44,7 @@ FarmClient FarmOption::connect(Waiting waiting) const {
       {.farm = FarmAddress::find(farm),
        .patience = patience_ || waiting == Waiting::kForEver ? patience_ : kUsualPatience,
        .on_trouble = [](const std::string& trouble) {
-         fmt::print(stderr, "Still trying: {}.\n", trouble);
+         print_note("Still trying: {}.\n", trouble);
        }});
 }
 
