@@ -168,14 +168,16 @@ void BlobDirectory::locate(std::vector<BlobId> ids, WithLocations done) {
 
 void BlobDirectory::count_relying_on_leavers(
     std::function<void(std::map<WorkerNumber, size_t>)> done,
-    std::function<void(const BlobId&)> on_each) {
+    std::function<void(const BlobId&)> on_each, bool strays_are_needed) {
   const auto counts = std::make_shared<std::map<WorkerNumber, size_t>>();
   for (const WorkerNumber worker : membership_.leaving()) (*counts)[worker] = 0;
-  const auto visit = [this, counts, on_each = std::move(on_each)](
+  const auto visit = [this, counts, strays_are_needed, on_each = std::move(on_each)](
                          const BlobId& id, std::span<const BlobTable::Copy> copies) {
     for (const BlobTable::Copy& copy : copies) {
       const auto count = counts->find(copy.worker);
-      if (count == counts->end() || has_enough_copies(id) || !context_.holds.is_needed(id))
+      if (count == counts->end() || has_enough_copies(id)) continue;
+      if (!context_.holds.is_needed(id) &&
+          !(strays_are_needed && context_.holds.is_kept_as_a_stray(id)))
         continue;
       ++count->second;
       on_each(id);

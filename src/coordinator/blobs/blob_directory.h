@@ -61,7 +61,8 @@ class BlobDirectory {
   // `on_each` is told of each such blob.
   void count_relying_on_leavers(
       std::function<void(std::map<WorkerNumber, size_t>)> done,
-      std::function<void(const BlobId&)> on_each = [](const BlobId&) {});
+      std::function<void(const BlobId&)> on_each = [](const BlobId&) {},
+      bool strays_are_needed = false);
 
   void serve(const pb::LocateBlobs& request, const Endpoint::Respond& respond);
 

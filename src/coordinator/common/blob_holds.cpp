@@ -151,6 +151,12 @@ bool BlobHolds::is_needed(const BlobId& id) const {
          table_->may_be_of_an_unread_scene(id, entry);
 }
 
+bool BlobHolds::is_kept_as_a_stray(const BlobId& id) const {
+  const auto found = table_->entries.find(id);
+  return found == table_->entries.end() ||
+         (found->second.is_stray && table_->now() < found->second.garbage_from);
+}
+
 bool BlobHolds::is_garbage(const BlobId& id) {
   const Instant now = table_->now();
   const Entry stray{.is_stray = true, .garbage_from = now + keep_strays_};

@@ -56,6 +56,8 @@ class BlobHolds {
   bool is_held(const BlobId& id) const;
   // Whether the blob may be one that must not be lost: any hold counts but `hold_replaceable`.
   bool is_needed(const BlobId& id) const;
+  // Whether this leader has never held the blob, and still keeps it.
+  bool is_kept_as_a_stray(const BlobId& id) const;
   // A stray's grace period starts when it is first asked about.
   bool is_garbage(const BlobId& id);
   // The bytes of the blobs that this artist's scenes have and no other scene has, each counted

@@ -139,7 +139,13 @@ void Drainer::count_blobs() {
       --left;
       copy(id);
     };
-    directory_.count_relying_on_leavers(lifetime_.guard(keep), lifetime_.guard(copy_some));
+    // The regions of a scene of another version are strays, in case the farm goes back.
+    const bool may_go_back = std::ranges::any_of(library_.scenes(), [](const auto& entry) {
+      const HeldScene& scene = entry.second;
+      return !scene.is_readable() && (!scene.record().removed() || scene.is_pinned());
+    });
+    directory_.count_relying_on_leavers(lifetime_.guard(keep), lifetime_.guard(copy_some),
+                                        may_go_back);
   };
   using Offers = BlobListings::Offers;
   const bool withdraws = offers_withdrawn_at_ != membership_.revision();

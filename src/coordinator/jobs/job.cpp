@@ -224,19 +224,42 @@ bool Job::review_keepers() {
   // A worker that has joined gets a patch. When one leaves, only its own tiles move.
   if (tracing_ && !std::ranges::includes(dealt_to_, membership_.homes())) {
     if (!was_ever_dealt()) dealt_at_ = now;
+    cramped_ = find_cramped_workers();
     film_->deal();
     changed = true;
   }
   if (!tracing_ && !dealt_to_.empty()) changed = true;
   dealt_to_ = tracing_ ? membership_.homes() : std::vector<WorkerNumber>{};
   if (tracing_) stalls_.review(*film_, effort());
-  changed |= film_->shun(stalls_.shunned());
+  std::set<WorkerNumber> shunned = stalls_.shunned();
+  if (tracing_ && shunned.empty()) shunned = cramped_;
+  changed |= film_->shun(std::move(shunned));
   if (changed) unmended_ = true;
   if (unmended_ && (tracing_ || film_->is_started())) {
     unmended_ = false;
     changed |= film_->mend(!tracing_);
   }
   return changed;
+}
+
+// A job is admitted by the room of all the disks together. So the few that lack room for an even
+// share of its tiles, with two copies and two states of each, keep none if the rest have room for
+// all. They still steal pieces.
+std::set<WorkerNumber> Job::find_cramped_workers() const {
+  const std::vector<WorkerNumber>& workers = membership_.writable();
+  const auto lacking_room = [&](size_t sharers) {
+    std::set<WorkerNumber> found;
+    for (const WorkerNumber worker : workers) {
+      const uint64_t needed = kDiskReserveOfJobs + 4 * record_.film_bytes() / sharers;
+      if (membership_.unpromised_disk(worker) < static_cast<double>(needed)) found.insert(worker);
+    }
+    return found;
+  };
+  std::set<WorkerNumber> cramped = lacking_room(workers.size());
+  if (2 * cramped.size() >= workers.size() ||
+      lacking_room(workers.size() - cramped.size()) != cramped)
+    cramped.clear();
+  return cramped;
 }
 
 // Estimates the time left from the pace so far.

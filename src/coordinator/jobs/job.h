@@ -131,6 +131,7 @@ class Job {
   bool has_lost_tiles() const;
   bool may_have_more(WorkerNumber worker) const;
   bool review_keepers();
+  std::set<WorkerNumber> find_cramped_workers() const;
   double seconds_left() const;
   bool may_record() const;
   bool is_time_to_record() const;
@@ -180,7 +181,8 @@ class Job {
   std::optional<BlobId> missing_blob_;
 
   std::vector<WorkerNumber> dealt_to_;
-  Instant dealt_at_;  // When its tiles were first dealt.
+  std::set<WorkerNumber> cramped_;  // As of the last dealing.
+  Instant dealt_at_;                // When its tiles were first dealt.
   uint64_t membership_revision_ = 0;
   bool unmended_ = true;
   bool unpublished_ = true;

@@ -59,14 +59,14 @@ void Handover::read(uint64_t from) {
 // What etcd has forgotten is left to Recall.
 void Handover::take(WorkerNumber worker, const pb::RecordCopy& copy) {
   if (!context_.history.has(copy.serial())) return;
-  Entry& entry = round_->by_key[copy.key()];
+  Entry& entry = round_->by_subject[subject_of(copy)];
   if (copy.serial() > entry.copy.serial()) entry = {copy};
   if (copy.serial() == entry.copy.serial()) entry.holders.insert(worker);
 }
 
 void Handover::send_all() {
   std::vector<const Entry*>& entries = round_->by_serial;
-  for (const auto& [key, entry] : round_->by_key) entries.push_back(&entry);
+  for (const auto& [subject, entry] : round_->by_subject) entries.push_back(&entry);
   std::ranges::stable_sort(entries, {}, [](const Entry* entry) { return entry->copy.serial(); });
   const Runtime::Task done = countdown(round_->keepers.size() + 1, [this] { finish(); });
   for (const WorkerNumber keeper : round_->keepers) {

@@ -27,7 +27,7 @@ class Handover {
     std::vector<WorkerNumber> keepers;
     std::vector<WorkerNumber> leavers;
     std::vector<WorkerNumber> unread;
-    std::map<std::string, Entry> by_key;
+    std::map<std::string, Entry> by_subject;
     std::vector<const Entry*> by_serial;
     bool has_failed = false;
   };

@@ -166,14 +166,16 @@ class Mender {
 
 }  // namespace
 
+std::string subject_of(const pb::RecordCopy& copy) {
+  if (!copy.key().starts_with(Membership::kPrefix)) return copy.key();
+  return Membership::kPrefix + parsed<pb::WorkerRecord>(copy.value()).name();
+}
+
 // No leader wrote a record that is too large for etcd, and none could write it back.
 void Gathering::add(const pb::RecordCopy& copy) {
   if (copy.ByteSizeLong() > Transaction::kMaxBytes * 3 / 4) return;
   highest_serial = max(highest_serial, copy.serial());
-  const bool is_of_a_worker = copy.key().starts_with(Membership::kPrefix);
-  pb::RecordCopy& newest =
-      copies[is_of_a_worker ? Membership::kPrefix + parsed<pb::WorkerRecord>(copy.value()).name()
-                            : copy.key()];
+  pb::RecordCopy& newest = copies[subject_of(copy)];
   if (copy.serial() >= newest.serial()) newest = copy;
 }
 

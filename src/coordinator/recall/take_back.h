@@ -4,8 +4,11 @@
 
 namespace ferry {
 
-// The copies that some workers have: the newest of each key. A worker's record goes by its name,
-// since its number may have been given out again.
+// What a copy is about. That is its key, but a worker's record goes by its name, since its number
+// may have been given out again.
+std::string subject_of(const pb::RecordCopy& copy);
+
+// The copies that some workers have: the newest of each subject.
 struct Gathering {
   void add(const pb::RecordCopy& copy);
 

@@ -38,6 +38,25 @@ TEST(Drainer, CollectionGoesOnBesideADrainedWorker) {
   EXPECT_TRUE(farm.membership[3].is_drained());
 }
 
+TEST(Drainer, CopiesTheStraysThatMayBeOfASceneOfAnotherVersion) {
+  StorageFarm farm(4);
+  SceneLibrary library(farm.context, farm.membership, farm.directory, LeaderParts::entries());
+  library.scenes().begin()->second.set_unreadable();
+  JobBoard board(farm.context, farm.membership, farm.directory, library, {}, [] {});
+  const BlobRescue rescue(farm.context, farm.membership, farm.directory);
+  Drainer drainer(farm.context, farm.membership, farm.directory, rescue, library, board);
+  const BlobId region = farm[3].blobs.put(noise(10));
+  farm.membership.set_draining(3, true);
+  farm.membership[3].reported = 1;
+  farm.membership[3].unreported_below = 0;
+  ASSERT_TRUE(farm.run_until([&] {
+    drainer.review();
+    return farm.membership[3].is_drained();
+  }));
+  farm.kill(3);
+  EXPECT_EQ(farm.count_copies(region), 2);
+}
+
 // A closed job that awaits its audit counts as relying on the worker, which would undo the drain.
 TEST(Drainer, TheEndOfADrainCallsForNoAudit) {
   TestMembership workers({"a", "b", "c"});

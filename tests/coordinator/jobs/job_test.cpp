@@ -29,6 +29,21 @@ class JobTest : public ::testing::Test {
   Job& job_ = leader_.add_job("ann", 16);
 };
 
+TEST(Job, GivesNoTileToAWorkerWhoseDiskLacksRoomForItsShare) {
+  for (WorkerNumber small = 0; small < 3; ++small) {
+    LeaderParts leader;
+    leader.workers.heartbeat(small).set_free_bytes(kDiskReserveOfJobs);
+    leader.run_for(1s);
+    const Job& job = leader.add_job("ann");
+    leader.run_for(1s);
+    for (WorkerNumber worker = 0; worker < 3; ++worker) {
+      pb::Plan plan;
+      job.add_to_plan(worker, 0, plan);
+      EXPECT_EQ(plan.jobs(0).tiles_size(), worker == small ? 0 : 1);
+    }
+  }
+}
+
 TEST_F(JobTest, ShowsACountOnlyOnceTwoWorkersHaveItAndNeverALowerOne) {
   report_state(0, 4);
   leader_.run_for(2s);

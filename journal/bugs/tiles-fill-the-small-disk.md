@@ -1,0 +1,18 @@
+# Frames filled the disk of a worker that had less room than the others
+
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** `tcore-tiles-fill-the-small-disk`.
+
+**How it showed.** Of three workers, one had 100 MB free and two had 4 GB. Three 4K frames left the first with 1.2 MB, and it took no more data until they expired.
+
+**Found by.** An independent tester of the core promises, on the real programs.
+
+**Cause.** A job is admitted by the sum of the disks' room, but its tiles went evenly to every worker that could still write.
+
+**Fix.** When a job's tiles are dealt, a worker that lacks room for an even share of them keeps none, if most workers have room for all of them. A disk can
+still fill if several frames begin at once, or by repairs. Its tiles then go to others, as before.
+
+**Test.** `coordinator.Job.GivesNoTileToAWorkerWhoseDiskLacksRoomForItsShare`.
+
+**Cost.** Such a worker has no patch, and traces only the pieces that it steals.
+
+**Attempts to break it.** None yet.
