@@ -43,17 +43,24 @@ std::vector<Bytes> load_shot_files(Shot& shot, const std::filesystem::path& base
 }
 
 ShotFileCache::Blobs ShotFileCache::load(Shot& shot, const std::filesystem::path& base) {
+  Stamps stamps;
+  for (const std::string* path : paths_in(shot)) stamps.try_emplace(base / *path);
+  for (auto& [file, stamp] : stamps) stamp = Stamp::of_file(file).exact;
+  watched_.insert(stamps.begin(), stamps.end());
+  if (stamps != loaded_) {
+    loaded_ = std::move(stamps);
+    blobs_ = nullptr;
+  }
+  return load_unchanging(shot, base);
+}
+
+ShotFileCache::Blobs ShotFileCache::load_unchanging(Shot& shot, const std::filesystem::path& base) {
   const std::vector<std::string*> paths = paths_in(shot);
   std::vector<std::filesystem::path> files;
   files.reserve(paths.size());
   for (const std::string* path : paths) files.push_back(base / *path);
-  Stamps stamps;
-  for (const std::filesystem::path& file : files) stamps.try_emplace(file);
-  for (auto& [file, stamp] : stamps) stamp = Stamp::of_file(file).exact;
-  watched_.insert(stamps.begin(), stamps.end());
-  if (files != files_ || stamps != loaded_) {
+  if (files != files_) {
     files_ = std::move(files);
-    loaded_ = std::move(stamps);
     blobs_ = nullptr;
   }
   if (!blobs_) {

@@ -21,6 +21,8 @@ class ShotFileCache {
   using Blobs = std::shared_ptr<const std::vector<Bytes>>;
 
   Blobs load(Shot& shot, const std::filesystem::path& base);
+  // The same, but it keeps what it has read even if the files have changed.
+  Blobs load_unchanging(Shot& shot, const std::filesystem::path& base);
 
   // Whether a file that any shot has named has been written, made or removed. Each change is
   // reported once, even if that shot could not be loaded, or a later `load` has met the change.

@@ -342,6 +342,17 @@ class Ending(LiveTest):
         self.live.process.send_signal(signal.SIGTERM)
         return job, self.live.process.stderr.read()
 
+    def test_a_job_that_expires_while_it_sleeps_is_submitted_again(self):
+        self.set_up(shot=SHOT.replace('"spp": 4', '"spp": 65536'))
+        job = self.live.await_state(lambda state: state["progress"]["done"] > 0)["progress"]["job"]
+        self.live.process.send_signal(signal.SIGSTOP)
+        self.give_coordinators("--keep-images", 1)
+        self.ferry("cancel", job)
+        wait_until(lambda: "expired" in self.ferry("status", job, expect=None).stderr, "the job to expire")
+        self.live.process.send_signal(signal.SIGCONT)
+        state = self.live.await_state(lambda state: state["progress"]["job"] > job or state["progress"]["is_over"])
+        self.assertGreater(state["progress"]["job"], job)
+
     def test_its_job_is_cancelled_through_an_election(self):
         job, said = self.end_after(lambda: self.farm.kill(self.farm.leader()[0]))
         # On a machine that is busy enough, the election outlasts the command's patience.

@@ -132,6 +132,16 @@ class Names(LibraryTest):
         self.ferry("bake", self.source("mine/set.pbrt", 3), "-o", "set")
         self.assertEqual(self.status(self.detach("set", *TINY))["scene"], self.id_of("set"))
 
+    def test_a_submit_of_another_variant_leaves_the_name_with_what_was_pushed(self):
+        self.wheel_python("usd")
+        variants = "\n".join(f'"{name}" {{\ndouble radius = {size}\n}}' for name, size in (("high", 1), ("low", 2)))
+        head = '(\nvariants = {\nstring lod = "high"\n}\nprepend variantSets = "lod"\n)'
+        self.write("city.usda", f'#usda 1.0\ndef Sphere "ball" {head} {{\nvariantSet "lod" = {{\n{variants}\n}}\n}}\n')
+        pushed = self.ferry("push", "city.usda").stdout.split()[-1]
+        job = self.detach("city.usda", "--variant", "lod=low", *TINY)
+        self.assertNotEqual(self.status(job)["scene"], pushed)
+        self.assertEqual(self.id_of("city"), pushed)
+
     def test_a_name_is_never_an_id_though_a_file_may_be_called_like_one(self):
         scene = self.push("set", 1)
         self.assert_fails(["push", "set.pbrt", "--name", scene], "id")

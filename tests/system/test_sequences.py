@@ -61,6 +61,13 @@ class Sequences(FarmTest, MadeSceneTest):
         self.assertEqual(list(map(int, self.ferry(*submit, "--detach").stdout.split())), jobs)
         self.assertEqual(json.loads(self.ferry("shot", "still").stdout)["spp"], 64)
 
+    def test_a_still_supersedes_no_frame_of_a_sequence(self):
+        self.start_farm(2)
+        endless = ("--resolution", "512x512", "--spp", 60000)
+        frames = self.ferry("submit", *self.pan, *endless, "--frames", "1-2", "--detach").stdout.split()
+        self.detach(*self.pan, "--supersede")
+        self.assertNotIn("cancelled", [self.status(job)["state"] for job in frames])
+
     def test_slips_are_explained(self):
         render = ("render", *self.pan, "-o")
         self.assert_fails([*render, "one.exr", *FRAMES], "####")

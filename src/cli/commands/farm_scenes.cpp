@@ -27,11 +27,22 @@ std::string full_path_of(const PushOrder& order) {
   return (std::filesystem::absolute(order.path) / "").lexically_normal().parent_path();
 }
 
+std::string describe(const ImportOptions& import) {
+  return fmt::format("{}\n{}\n{}\n{}\n{}\n{}", import.frame ? fmt::to_string(*import.frame) : "",
+                     fmt::join(import.variants, "\n"), import.camera, import.animation,
+                     import.frames_per_second, import.leave_out_unreadable);
+}
+
+// A file that is read with other options is another source.
+uint64_t source_of(const PushOrder& order) {
+  const std::string options = describe(order.import);
+  return hash_text(full_path_of(order) + (options == describe({}) ? "" : "\n" + options));
+}
+
 // A file may be named by a hash, or by any bytes, but a scene may not.
 Naming naming_of(const PushOrder& order, const std::string& own_name) {
   const std::string name = BlobId::parse(own_name) ? "scene-" + own_name : fit_for_a_farm(own_name);
-  return {order.name.empty() ? name : order.name, hash_text(full_path_of(order)),
-          order.is_for_a_job};
+  return {order.name.empty() ? name : order.name, source_of(order), order.is_for_a_job};
 }
 
 // The name that the farm gives to what this client pushes under that one.
@@ -60,7 +71,7 @@ void check_unambiguous(FarmClient& farm, const PushOrder& order) {
   const std::string text = order.path;
   if (is_plainly_a_path(text)) return;
   const std::optional<pb::SceneInfo> other = scene_named(look_up_farm(farm), text);
-  if (!other || other->sources(0) == hash_text(full_path_of(order))) return;
+  if (!other || other->sources(0) == source_of(order)) return;
   if (SceneFolder::exists_at(text) && SceneFolder(text).index()->id().hex() == other->id()) return;
   throw BadInput(
       "{0}: is here, and is also the name of another scene on the farm; give ./{0} for this one, "
@@ -143,12 +154,9 @@ pb::SceneInfo push_baked_here(FarmClient& farm, const PushOrder& order) {
 
 // Two sources may share every mesh and image file, and their readers must still not meet.
 uint64_t purpose_of(const PushOrder& order, const std::string& name) {
-  const ImportOptions& import = order.import;
-  return hash_text(fmt::format("{}\n{}\n{}\n{}\n{}\n{}\n{}\n{}", name,
+  return hash_text(fmt::format("{}\n{}\n{}", name,
                                std::filesystem::absolute(order.path).lexically_normal().string(),
-                               import.frame ? fmt::to_string(*import.frame) : "",
-                               fmt::join(import.variants, "\n"), import.camera, import.animation,
-                               import.frames_per_second, import.leave_out_unreadable));
+                               describe(order.import)));
 }
 
 std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder& order,

@@ -51,7 +51,7 @@ double seconds_since(Clock::time_point start) {
 }
 
 Bytes load_shot_blob(const ChosenShot& chosen, const ReadableScene& scene, const BlobId& id) {
-  for (const Bytes& file : chosen.files) {
+  for (const Bytes& file : *chosen.files) {
     if (BlobId::of(file) == id) return file;
   }
   return scene.blobs().read(id);

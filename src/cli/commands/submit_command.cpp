@@ -82,9 +82,10 @@ uint32_t place(FarmClient& farm, const SceneOutline& scene, FrameNumber frame,
   request.set_scene(scene.id);
   request.set_scene_name(scene.name);
   request.set_shot(shot_to_json(chosen.shot));
-  request.set_shot_name(chosen.label());
+  // The frame of a sequence is no try, so a later --supersede must not take it for one.
+  request.set_shot_name(chosen.label() + (frame ? " (frames)" : ""));
   if (options.supersede) request.set_supersedes(previous_try(look_up_farm(farm), request));
-  return options.order.place(farm, std::move(request), chosen.files, frame);
+  return options.order.place(farm, std::move(request), *chosen.files, frame);
 }
 
 // Nothing keeps a scene on the farm between its push and its job, so one that someone removes just

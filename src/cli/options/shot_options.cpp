@@ -12,7 +12,6 @@
 #include "base/utf8.h"
 #include "cli/options/options.h"
 #include "import/default_shot.h"
-#include "import/shot_files.h"
 #include "scene/image_blob.h"
 #include "shading/shot_fields.h"
 #include "shading/shot_images.h"
@@ -61,13 +60,6 @@ Shot parse_shot_file(std::string_view text, const std::string& path,
 bool names_a_file(const std::string& choice, std::span<const NamedShot> scene_shots) {
   return (choice.ends_with(".json") || choice.find('/') != std::string::npos) &&
          std::ranges::count(scene_shots, choice, &NamedShot::name) == 0;
-}
-
-ChosenShot find_shot(const std::string& choice, std::span<const NamedShot> scene_shots,
-                     FrameNumber frame) {
-  if (!names_a_file(choice, scene_shots)) return {choice, named_shot(scene_shots, choice)};
-  return {
-      choice, parse_shot_file(text_of(read_file(choice)), choice, scene_shots, frame), {}, true};
 }
 
 }  // namespace
@@ -132,12 +124,24 @@ void ShotOptions::add_to(CLI::App& command) {
       "Extra channels, with commas between", [this](Text text) { aovs_ = parse_aovs(text); });
 }
 
+const Bytes& ShotOptions::file_text() const {
+  if (!file_text_) file_text_ = read_file(shot_.value());
+  return *file_text_;
+}
+
+ChosenShot ShotOptions::find_shot(std::span<const NamedShot> scene_shots, FrameNumber frame) const {
+  const std::string choice = shot_.value_or(scene_shots.front().name);
+  if (!names_a_file(choice, scene_shots)) return {choice, named_shot(scene_shots, choice)};
+  return {choice, parse_shot_file(text_of(file_text()), choice, scene_shots, frame), {}, true};
+}
+
 ChosenShot ShotOptions::choose(std::span<const NamedShot> scene_shots, FrameNumber frame) const {
   FERRY_ASSERT(!scene_shots.empty());
-  ChosenShot chosen = find_shot(shot_.value_or(scene_shots.front().name), scene_shots, frame);
+  ChosenShot chosen = find_shot(scene_shots, frame);
   override_settings(chosen.shot);
   check_shot(chosen.shot, "the shot options");
-  chosen.files = load_shot_files(chosen.shot, std::filesystem::path(chosen.name).parent_path());
+  chosen.files =
+      images_.load_unchanging(chosen.shot, std::filesystem::path(chosen.name).parent_path());
   return chosen;
 }
 
@@ -162,7 +166,7 @@ std::vector<std::string> ShotOptions::moot_warnings() const {
   const auto is_shallow = [](int depth, auto /*event*/, const auto& /*value*/) {
     return depth <= 2;
   };
-  const auto file = nlohmann::json::parse(read_file(*shot_), is_shallow, /*allow_exceptions=*/false,
+  const auto file = nlohmann::json::parse(file_text(), is_shallow, /*allow_exceptions=*/false,
                                           /*ignore_comments=*/true);
   std::vector<std::string> moot;
   if (file.contains("camera") && file["camera"].contains("position"))

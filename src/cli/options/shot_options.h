@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cli/options/frames_option.h"
+#include "import/shot_files.h"
 #include "scene/scene_index.h"
 #include "shading/shot.h"
 
@@ -23,7 +24,7 @@ struct ChosenShot {
   std::string name;  // Of the scene's shot, or the path of the file.
   Shot shot;         // It has passed `check_shot`, and names every image by its blob.
   // The blobs of the images that it named by path. Its other images are the scene's.
-  std::vector<Bytes> files;
+  ShotFileCache::Blobs files;
   bool is_from_file = false;
 };
 
@@ -37,7 +38,8 @@ class ShotOptions {
   // This object must outlive the parsing of the command line.
   void add_to(CLI::App& command);
 
-  // A still is at the shot's first keys. Throws BadInput.
+  // A still is at the shot's first keys. The file and its images are read once, so a save in
+  // mid-sequence changes no frame. Throws BadInput.
   ChosenShot choose(std::span<const NamedShot> scene_shots, FrameNumber frame = {}) const;
   // These two are for a caller that reads the file itself, so --shot must have been given. The shot
   // still names its images by their paths. They throw BadInput.
@@ -54,6 +56,8 @@ class ShotOptions {
     uint32_t height;
   };
 
+  ChosenShot find_shot(std::span<const NamedShot> scene_shots, FrameNumber frame) const;
+  const Bytes& file_text() const;
   void override_settings(Shot& shot) const;
 
   std::optional<std::string> shot_;
@@ -63,6 +67,8 @@ class ShotOptions {
   std::optional<uint64_t> seed_;
   std::optional<PixelRect> crop_;
   std::optional<Aovs> aovs_;
+  mutable std::optional<Bytes> file_text_;
+  mutable ShotFileCache images_;
 };
 
 }  // namespace ferry

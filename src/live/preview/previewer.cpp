@@ -100,20 +100,25 @@ void Previewer::run_finer_jobs() {
   }
 }
 
-// A full queue is tried again. Any other failure stands until the next edit.
+// A full queue is tried again, and so is a job that expired while this process was asleep or cut
+// off. Any other failure stands until the next edit.
 bool Previewer::render_level(const Edit& edit, const Level& level) {
   const auto is_wanted = [&] {
     return !is_overtaken(edit) || Clock::now() < level.protected_until;
   };
   do {
+    std::optional<pb::JobInfo> job;
     try {
-      const std::optional<pb::JobInfo> job = chain_.submit(level.shot, is_wanted);
+      job = chain_.submit(level.shot, is_wanted);
       if (job) follow_job(edit, level, *job);
       return job.has_value();
     } catch (const Overtaken&) {
       return false;
     } catch (const RefusedForNow& refusal) {
       listener_.on_news(edit, {.trouble = refusal.what()});
+    } catch (const NotOnTheFarm& absence) {
+      listener_.on_news(edit, {.is_over = !job, .trouble = absence.what()});
+      if (!job) return false;
     } catch (const std::exception& error) {
       listener_.on_news(edit, {.is_over = true, .trouble = error.what()});
       return false;

@@ -35,6 +35,26 @@ TEST(SceneShot, MayNameNoFileOfThisMachine) {
   EXPECT_THROW(with_sky("private.exr"), BadInput);
 }
 
+TEST(ShotOptions, ASaveInMidSequenceChangesNoFrame) {
+  const testing::TemporaryFolder folder;
+  const auto save = [&](int samples, char brightness) {
+    const std::string shot = fmt::format(
+        R"({{"spp": {}, "lights": [{{"type": "environment", "image": "sky.pfm"}}]}})", samples);
+    write_file_atomically(folder / "pan.json", bytes_of(shot));
+    write_file_atomically(folder / "sky.pfm",
+                          bytes_of("PF\n2 1\n-1\n" + std::string(24, brightness)));
+  };
+  const std::vector<NamedShot> shots{{"day", shot_to_json({})}};
+  CLI::App command;
+  ShotOptions options;
+  options.add_to(command);
+  command.parse("--shot " + (folder / "pan.json").string());
+  save(3, '?');
+  const std::string first = shot_to_json(options.choose(shots, 1).shot);
+  save(5, '@');
+  EXPECT_EQ(shot_to_json(options.choose(shots, 2).shot), first);
+}
+
 TEST(ShotOptions, DefaultToTheFirstShotOrTheNamedOne) {
   EXPECT_EQ(choose("").name, "day");
   EXPECT_EQ(choose("").shot.samples, 7u);
@@ -72,9 +92,9 @@ TEST(ShotOptions, AFileLiesOverTheDefaultShotAndBringsItsImages) {
   EXPECT_EQ(chosen.shot.width, 200u);
   EXPECT_EQ(chosen.shot.samples, 5u);
   EXPECT_EQ(chosen.shot.bounces, 2u);
-  ASSERT_EQ(chosen.files.size(), 1u);
+  ASSERT_EQ(chosen.files->size(), 1u);
   EXPECT_EQ(std::get<EnvironmentLight>(chosen.shot.lights.at(0).source).image,
-            blob_reference(BlobId::of(chosen.files[0])));
+            blob_reference(BlobId::of(chosen.files->front())));
 }
 
 TEST(ShotOptions, MistakesAreExplained) {
