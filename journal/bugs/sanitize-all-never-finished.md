@@ -20,4 +20,4 @@
 
 **Cost.** None. Without a sanitizer, every limit is as it was.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A second reader went through each change to a test. Without a sanitizer, no assertion, limit or workload differs, and the stalled witness's test only orders two starts.

@@ -19,6 +19,20 @@ __attribute__((constructor(101))) void require_x86_64_v3() {
   std::_Exit(EXIT_FAILURE);
 }
 
+// The address sanitizer looks for leaks only in an ordinary exit.
+#ifdef __has_feature
+constexpr bool kLooksForLeaks = __has_feature(address_sanitizer);
+#else
+constexpr bool kLooksForLeaks = false;
+#endif
+
 }  // namespace
 
-int main(int argc, char** argv) { return ferry::run_program(argc, argv); }
+// No library's destructor runs. That of oneTBB detaches threads just as they end, which can crash
+// in the C library.
+int main(int argc, char** argv) {
+  const int exit_code = ferry::run_program(argc, argv);
+  if (kLooksForLeaks) return exit_code;
+  std::fflush(nullptr);
+  std::_Exit(exit_code);
+}

@@ -10,6 +10,13 @@ from harness import FERRY, FerryTest
 class Usage(FerryTest):
     processors = 1
 
+    def test_no_destructor_of_a_library_runs_as_a_command_ends(self):
+        generate = ("generate", "harbor", "--size", "10MB", "--threads", 2, "-o", "baked")
+        loader = self.ferry(*generate, env=os.environ | {"LD_DEBUG": "libs"}).stderr
+        self.assertIn("calling init", loader)
+        if "FERRY_SANITIZED" not in os.environ:
+            self.assertNotIn("calling fini", loader)
+
     def test_version(self):
         self.assertRegex(self.ferry("--version").stdout, r"^ferry \d+\.\d+\.\d+\n$")
 

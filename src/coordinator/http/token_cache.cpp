@@ -9,7 +9,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
+using Clock = std::chrono::steady_clock;
+
 constexpr auto kPatience = 1s;
+constexpr auto kCopyingTime = 2s;
 
 // A disk that fails or is unmounted takes the folder too, or leaves a link that names nothing.
 bool has_been_removed(const std::filesystem::path& file) {
@@ -38,8 +41,12 @@ void TokenCache::start_reading() const {
 void TokenCache::take_reading() const {
   Reading reading = reading_.get();
   trouble_ = std::move(reading.trouble);
+  const Clock::time_point now = Clock::now();
+  std::erase_if(vanished_at_, [&](const auto& entry) { return now - entry.second > kCopyingTime; });
   if (!reading.contents) return;
+  for (const TokenStore::Entry& entry : entries_) vanished_at_[entry.digest] = now;
   entries_ = std::move(reading.contents->entries);
+  for (const TokenStore::Entry& entry : entries_) vanished_at_.erase(entry.digest);
   revoke(reading.contents->revoked);
 }
 
@@ -57,7 +64,10 @@ std::optional<pb::Caller> TokenCache::bearer_of(std::string_view token) const {
   const std::lock_guard lock(mutex_);
   refresh();
   const std::lock_guard revoked_lock(revoked_mutex_);
-  if (revoked_.contains(sha256(bytes_of(token)))) return std::nullopt;
+  const Bits256 digest = sha256(bytes_of(token));
+  if (revoked_.contains(digest)) return std::nullopt;
+  if (vanished_at_.contains(digest))
+    throw Failure("{}: has only just lost this token", store_.file().string());
   std::optional<pb::Caller> bearer = TokenStore::bearer_among(entries_, token);
   if (!bearer && !trouble_.empty()) throw Failure("{}", trouble_);
   return bearer;

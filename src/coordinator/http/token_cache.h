@@ -1,6 +1,7 @@
 #pragma once
 
 #include <future>
+#include <map>
 #include <mutex>
 
 #include "coordinator/http/token_store.h"
@@ -21,6 +22,8 @@ class TokenCache {
         revoked_(std::move(known.revoked)) {}
 
   // Throws Failure for an unknown token while the file cannot be read, since that token may be new.
+  // It also does for a moment after a token has vanished unrevoked, since the file may be half
+  // copied.
   std::optional<pb::Caller> bearer_of(std::string_view token) const;
 
   struct Report {
@@ -44,6 +47,7 @@ class TokenCache {
   const TokenStore store_;
   mutable std::mutex mutex_;
   mutable std::vector<TokenStore::Entry> entries_;
+  mutable std::map<Bits256, std::chrono::steady_clock::time_point> vanished_at_;
   mutable std::future<Reading> reading_;
   mutable std::string trouble_;
   mutable std::mutex revoked_mutex_;

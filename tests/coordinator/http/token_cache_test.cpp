@@ -60,6 +60,26 @@ TEST(TokenCache, KeepsTheTokensThatItBeganWithWhileTheFileCannotBeRead) {
   EXPECT_FALSE(cache.bearer_of(token));
 }
 
+TEST(TokenCache, DoesNotTakeAFileThatIsBeingCopiedForARefusal) {
+  const TemporaryFolder folder;
+  const TokenStore store(folder / "tokens");
+  write_file_atomically(store.file(), {});
+  pb::Caller ann;
+  ann.set_name("ann");
+  const std::string token = store.issue(ann);
+  const TokenCache cache(store, store.read());
+  std::filesystem::resize_file(store.file(), 0);
+  const auto is_refused = [&] {
+    try {
+      return !cache.bearer_of(token);
+    } catch (const Failure&) {
+      return false;
+    }
+  };
+  EXPECT_FALSE(is_refused());
+  while (!is_refused()) std::this_thread::sleep_for(std::chrono::milliseconds(50));
+}
+
 TEST(TokenStore, RevokesInTheFileThatALinkNames) {
   const TemporaryFolder folder;
   const TokenStore shared(folder / "shared");
