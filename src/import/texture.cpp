@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "import/padding.h"
 
 namespace ferry {
 namespace {
@@ -218,6 +219,27 @@ std::shared_ptr<const Pattern> draw_pattern(AssetKey key, TextureUse use,
   const ImageSource source{hash_of(key, use) | 1, "a procedural texture",
                            sizeof(uint32_t) * kTexels, load, kTexels};
   return std::make_shared<Pattern>(Pattern{source, kDrawnSize, kDrawnSize});
+}
+
+std::shared_ptr<const Pattern> padded(const Pattern& colors, const Pattern& mask) {
+  Pattern result = colors;
+  if (colors.tiles.empty() != mask.tiles.empty()) return std::make_shared<Pattern>(result);
+  result.source = padded(colors.source, mask.source);
+  for (auto& [number, tile] : result.tiles) {
+    if (mask.tiles.contains(number)) tile = padded(*tile, *mask.tiles.at(number));
+  }
+  return std::make_shared<Pattern>(std::move(result));
+}
+
+bool have_one_mapping(const TextureBinding& a, const TextureBinding& b) {
+  return a.transform == b.transform && a.uv_set == b.uv_set && a.wrap_u == b.wrap_u &&
+         a.wrap_v == b.wrap_v;
+}
+
+void keep_to_mesh_tangents(TextureBinding& normal_map, NormalFrame frame) {
+  const auto& [u, v, offset] = normal_map.transform;
+  const float along_v = frame == NormalFrame::kOfUvWithVUp ? -v.y : v.y;
+  if (u.x <= 0 || along_v <= 0 || u.y != 0 || v.x != 0) normal_map.normal_frame = frame;
 }
 
 void add_images(const Pattern& pattern, void (SceneSink::*add)(ImageSource), UdimSink& sink) {

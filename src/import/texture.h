@@ -56,6 +56,13 @@ Texture blend(TextureUse use, const Texture& a, const Texture& b, const Texture&
 std::shared_ptr<const Pattern> draw_pattern(AssetKey key, TextureUse use,
                                             std::function<Rgb(Vec2f)> color_at);
 
+// As padding.h describes, and for a UDIM set tile by tile.
+std::shared_ptr<const Pattern> padded(const Pattern& colors, const Pattern& mask);
+bool have_one_mapping(const TextureBinding& a, const TextureBinding& b);
+
+// Makes a normal map follow the mesh's own uv, if its transform turns or mirrors the image.
+void keep_to_mesh_tangents(TextureBinding& normal_map, NormalFrame frame);
+
 // Gives the sink the pattern's image, and those of its tiles, as textures or as masks.
 void add_images(const Pattern& pattern, void (SceneSink::*add)(ImageSource), UdimSink& sink);
 

@@ -41,7 +41,7 @@ void TextureStack::apply(const TextureBinding& binding, const TextureMath& math,
   switch (binding.target) {
     case TextureTarget::kNormal:
       normal =
-          normal_mapped(normal, {uvs, lane, binding.transform, normal}, color, binding.strength);
+          normal_mapped(normal, {uvs, lane, frame_of(binding), normal}, color, binding.strength);
       break;
     case TextureTarget::kBump:
       if (is_black) break;

@@ -23,6 +23,11 @@ inline Vec3f bumped(Vec3f normal, const ImageGradients& image, Vec2f slope) {
   return normalize_or(normal - image.x * slope.x - image.y * slope.y, normal);
 }
 
+inline UvTransform frame_of(const TextureBinding& normal_map) {
+  if (normal_map.normal_frame == NormalFrame::kOfImage) return normal_map.transform;
+  return {.v_axis = {0, normal_map.normal_frame == NormalFrame::kOfUvWithVUp ? -1.0f : 1.0f}};
+}
+
 inline Vec3f normal_mapped(Vec3f normal, const ImageGradients& image, Rgb texel, float strength) {
   // Maps are made for a tangent that runs along the image's rows, also where the UVs are sheared.
   const Vec3f up = -normalize_or(image.y, Vec3f{});
@@ -55,7 +60,7 @@ inline void apply_plainly(const TextureBinding& binding, const TexelPatch& patch
                           Vec3f& normal) {
   const Rgba texel = patch.value();
   if (binding.target == TextureTarget::kNormal) {
-    normal = normal_mapped(normal, {uvs, lane, binding.transform, normal}, texel.color,
+    normal = normal_mapped(normal, {uvs, lane, frame_of(binding), normal}, texel.color,
                            binding.strength);
   } else if (binding.target == TextureTarget::kBump) {
     normal = bumped(normal, {uvs, lane, binding.transform, normal},

@@ -35,7 +35,8 @@ void check_bindings(const Region& region, const SectionReader& reader) {
   const TextureTarget last = is_extended ? TextureTarget::kLast : TextureTarget::kAlpha;
   const int uv_sets = is_extended && !region.second_uvs.empty() ? 2 : 1;
   for (const TextureBinding& binding : region.bindings) {
-    reader.require(binding.target <= last && binding.channel < 4 && binding.uv_set < uv_sets,
+    reader.require(binding.target <= last && binding.channel < 4 && binding.uv_set < uv_sets &&
+                       binding.normal_frame <= NormalFrame::kOfUvWithVUp,
                    "a texture is bound to nothing");
   }
 }

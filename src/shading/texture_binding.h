@@ -47,7 +47,12 @@ struct UvTransform {
 
   Vec2f vector(Vec2f uv) const { return u_axis * uv.x + v_axis * uv.y; }
   Vec2f point(Vec2f uv) const { return vector(uv) + offset; }
+  friend bool operator==(const UvTransform&, const UvTransform&) = default;
 };
+
+// Along what a normal map's red and green lie. A file's tangents come from its mesh's coordinates,
+// however the image is laid on those.
+enum NormalFrame : uint8_t { kOfImage, kOfUvWithVDown, kOfUvWithVUp };
 
 struct TextureBinding {
   AssetKey texture = 0;
@@ -55,7 +60,8 @@ struct TextureBinding {
   float strength = 1;
   TextureTarget target = TextureTarget::kBaseColor;
   uint8_t channel : 4 = 0;  // Which of red, green, blue and alpha a single number is read from.
-  uint8_t uv_set : 4 = 0;   // One for a mesh's second set of coordinates.
+  uint8_t uv_set : 2 = 0;   // One for a mesh's second set of coordinates.
+  uint8_t normal_frame : 2 = NormalFrame::kOfImage;
   Wrap wrap_u = Wrap::kRepeat;
   Wrap wrap_v = Wrap::kRepeat;
 };

@@ -136,6 +136,17 @@ class Pictures(GltfTest):
             expected = [[[1, 0, 0], [0, 0.215, 0]], [[0, 0, 1], [0, 0, 0]]]
             numpy.testing.assert_allclose(self.render(glb).rgb[4::8, 4::8], expected, atol=0.003)
 
+    def test_a_normal_map_keeps_to_the_meshs_tangents_when_its_image_is_turned(self):
+        picture = self.image("normal.png", [[[0.74, 0.82, 0.8]]])
+        for transform in ({"rotation": 1}, {"scale": [-1, 1]}, {"scale": [2, -3]}, {"scale": [2, 3]}):
+            glb = Glb()
+            turned = glb.texture(picture) | {"extensions": {"KHR_texture_transform": transform}}
+            glb.square(matte() | {"normalTexture": turned})
+            glb.camera()
+            image = self.render(glb, "--aovs", "normal")
+            normal = [image[name][8, 8] for name in ("normal.X", "normal.Y", "normal.Z")]
+            numpy.testing.assert_allclose(normal, (0.48, 0.64, 0.6), atol=0.01)
+
     def test_a_normal_maps_red_lies_along_u_and_its_green_up(self):
         picture = self.image("normal.png", [[[0.74, 0.82, 0.8]]])
         for mirror, shear in ((1, 0), (-1, 0), (1, 0.5)):

@@ -42,6 +42,20 @@ class MaterialTest(UsdTest):
 
 
 class PreviewSurface(MaterialTest):
+    def test_a_normal_map_keeps_to_the_meshs_tangents_when_its_image_is_turned(self):
+        self.image("n.exr", [[(0.48, 0.64, 0.6)]])
+        moves = ("float rotation = 0", "float rotation = 90", "float2 scale = (-1, 1)", "float2 scale = (2, -3)")
+        uv = shader("uv", "UsdPrimvarReader_float2", 'string varname = "st"')
+        image = texture("n.exr", "float2 st <- move.result", 'token wrapS = "repeat"', 'token wrapT = "repeat"')
+
+        def look(number, move):
+            nodes = uv, shader("move", "UsdTransform2d", "float2 in <- uv.result", move), image
+            return material(f"m{number}", "UsdPreviewSurface", "normal3f normal <- map.rgb", nodes=nodes)
+
+        rendered = self.render(self.row_of(*(look(*case) for case in enumerate(moves))), aovs=["normal"])
+        normals = numpy.stack([rendered[f"normal.{axis}"] for axis in "XYZ"], -1)
+        self.assert_row(normals, [(0.48, 0.64, 0.6)] * len(moves))
+
     def test_an_image_is_upright_and_is_moved_as_transform2d_says(self):
         self.image("q.png", QUARTERS)
         uv = shader("uv", "UsdPrimvarReader_float2", 'string varname = "st"')

@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "base/math/elementary.h"
+#include "import/texture.h"
 
 namespace ferry::gltf {
 namespace {
@@ -84,7 +85,8 @@ class MaterialReader {
       warn(info, "a mesh has two UV sets, so textures that need a third are left out");
       return nullptr;
     }
-    std::optional<TextureBinding> binding = textures_.bind(info, target, channel, recoding);
+    std::optional<TextureBinding> binding = textures_.bind(
+        info, target, channel, recoding, target == kBaseColor ? cut_out_ : std::nullopt);
     if (!binding) return nullptr;
     if (place == uv_sets_.size()) uv_sets_.push_back(set);
     binding->uv_set = place;
@@ -109,13 +111,14 @@ class MaterialReader {
     if (mode == "MASK") {
       const auto cutoff = static_cast<float>(json_["alphaCutoff"].number_or(0.5));
       if (factor < cutoff) presence = 0;
-      if (factor >= cutoff) bind(texture, kAlpha, kAlphaChannel, cut_at(cutoff, factor));
+      if (factor >= cutoff) cut_out_ = cut_at(cutoff, factor);
     } else if (mode == "BLEND") {
       presence = factor;
-      bind(texture, kAlpha, kAlphaChannel);
+      cut_out_.emplace();
     } else if (mode != "OPAQUE") {
       json_["alphaMode"].fail("must be OPAQUE, MASK or BLEND, and is {}", mode);
     }
+    if (cut_out_) bind(texture, kAlpha, kAlphaChannel, *cut_out_);
     if (presence == 1) return;
     if (bindings_.empty() || bindings_.back().target != kAlpha)
       bindings_.push_back({.target = kAlpha});
@@ -216,6 +219,7 @@ class MaterialReader {
     const Json info = json_["normalTexture"];
     if (TextureBinding* binding = bind(info, kNormal)) {
       binding->strength = static_cast<float>(info["scale"].number_or(1));
+      keep_to_mesh_tangents(*binding, NormalFrame::kOfUvWithVDown);
     }
   }
 
@@ -276,6 +280,7 @@ class MaterialReader {
   std::vector<TextureBinding> bindings_;
   SurfaceExtras extras_;
   std::vector<uint64_t> uv_sets_;
+  std::optional<Textures::Recoding> cut_out_;  // Of the base colour's image, if it is the mask too.
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "base/math/elementary.h"
 #include "import/gltf/unique_keys.h"
+#include "import/padding.h"
 #include "import/vertex_colors.h"
 
 namespace ferry::gltf {
@@ -67,7 +68,8 @@ uint64_t Textures::uv_set(const Json& info) {
 }
 
 std::optional<TextureBinding> Textures::bind(const Json& info, TextureTarget target,
-                                             uint8_t channel, const Recoding& recoding) {
+                                             uint8_t channel, const Recoding& recoding,
+                                             const std::optional<Recoding>& cut_out) {
   const Json texture = info["index"].element_of(document_["textures"]);
   if (!texture["source"]) {
     warnings_.warn(texture.place(), "textures that have no PNG or JPEG image are left out");
@@ -75,8 +77,10 @@ std::optional<TextureBinding> Textures::bind(const Json& info, TextureTarget tar
   }
   const size_t image = texture["source"].index_into(document_["images"]);
   const bool is_mask = target == TextureTarget::kAlpha;
-  const AssetKey key = hash_of(image_keys_[image], is_color(target), is_mask, recoding.id) | 1;
-  if (added_.insert(key).second) add_image(key, document_["images"].at(image), target, recoding);
+  AssetKey key = hash_of(image_keys_[image], is_color(target), is_mask, recoding.id) | 1;
+  if (cut_out) key = hash_of(key, cut_out->id) | 1;
+  if (added_.insert(key).second)
+    add_image(key, document_["images"].at(image), target, recoding, cut_out);
 
   TextureBinding binding{.texture = key, .target = target, .channel = channel};
   if (const Json transform = info.extension("KHR_texture_transform")) {
@@ -94,7 +98,7 @@ std::optional<TextureBinding> Textures::bind(const Json& info, TextureTarget tar
 }
 
 void Textures::add_image(AssetKey key, const Json& image, TextureTarget target,
-                         const Recoding& recoding) {
+                         const Recoding& recoding, const std::optional<Recoding>& cut_out) {
   const auto add = [&](const ImageSource& source) {
     if (target == TextureTarget::kAlpha) {
       sink_.add_mask(source);
@@ -106,7 +110,12 @@ void Textures::add_image(AssetKey key, const Json& image, TextureTarget target,
   const ImageUse use{keeps_range ? ImageUse::Kind::kColor : ImageUse::Kind::kBytes,
                      is_color(target)};
   const auto read = [&](AssetKey its_key, const ByteSource& file) {
-    return recoded(image_source(its_key, file, use), recoding);
+    ImageSource source = recoded(image_source(its_key, file, use), recoding);
+    if (!cut_out) return source;
+    source = padded(
+        source, recoded(image_source(its_key, file, {ImageUse::Kind::kBytes, false}), *cut_out));
+    source.key = its_key;
+    return source;
   };
   const std::string name = UriResolver::file_name(image["uri"]);
   if (!names_udim_set(name)) return add(read(key, document_.bytes_of_image(image)));

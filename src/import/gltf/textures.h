@@ -23,15 +23,18 @@ class Textures {
   // Which TEXCOORD set a textureInfo reads.
   static uint64_t uv_set(const Json& info);
 
-  // Nothing if the image is only in a format that an extension adds.
+  // Nothing if the image is only in a format that an extension adds. If it is also the mask, under
+  // the recoding `cut_out`, it is padded.
   std::optional<TextureBinding> bind(const Json& info, TextureTarget target, uint8_t channel,
-                                     const Recoding& recoding);
+                                     const Recoding& recoding,
+                                     const std::optional<Recoding>& cut_out);
 
   // Binds the palette texture that stands in for vertex colours.
   TextureBinding bind_palette(TextureTarget target);
 
  private:
-  void add_image(AssetKey key, const Json& image, TextureTarget target, const Recoding& recoding);
+  void add_image(AssetKey key, const Json& image, TextureTarget target, const Recoding& recoding,
+                 const std::optional<Recoding>& cut_out);
 
   const Document& document_;
   UdimSink& sink_;

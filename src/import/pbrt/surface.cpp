@@ -80,8 +80,11 @@ std::shared_ptr<const Material> Surface::to_material(UdimSink& sink) const {
     material.bindings.emplace_back(texture.binding(target)).strength = strength;
   };
   SurfaceParameters& parameters = material.parameters;
+  const Texture alpha = within_one(coverage, TextureUse::kCoverage);
   for (const Input<Rgb>& input : kColors) {
-    const Texture texture = within_one(this->*input.texture, TextureUse::kColor);
+    Texture texture = within_one(this->*input.texture, TextureUse::kColor);
+    if (texture.pattern && alpha.pattern && aligned({texture, alpha}))
+      texture.pattern = padded(*texture.pattern, *alpha.pattern);
     parameters.*input.parameter = texture.factor;
     bind(texture, input.target);
   }
@@ -104,8 +107,7 @@ std::shared_ptr<const Material> Surface::to_material(UdimSink& sink) const {
   bind(normal, kNormal);
   if (!normal.pattern) bind(bump, kBump, bump.number());
 
-  if (const Texture alpha = within_one(coverage, TextureUse::kCoverage);
-      alpha.pattern || alpha.number() < 1) {
+  if (alpha.pattern || alpha.number() < 1) {
     if (alpha.pattern) add_images(*alpha.pattern, &SceneSink::add_mask, sink);
     material.bindings.emplace_back(alpha.binding(kAlpha)).strength = alpha.number();
   }

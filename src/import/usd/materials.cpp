@@ -56,8 +56,11 @@ void Materials::add(const Record& record) {
   const Json fields = record.fields();
   const Json inputs = fields["inputs"];
   Material material{fields["name"].text()};
+  std::optional<Layer> cut_out;
+  if (const Json layer = inputs["alpha"]["layers"].at(0))
+    cut_out = textures_.read(layer, TextureUse::kCoverage);
   for (const auto& [name, value, target] : colors_of(material))
-    value = saturate(bind(inputs[name], target, TextureUse::kColor, value, material));
+    value = saturate(bind(inputs[name], target, TextureUse::kColor, value, material, cut_out));
   for (const auto& [name, value, target] : weights_of(material))
     value = saturate(bind(inputs[name], target, TextureUse::kNumber, Rgb::gray(value), material)).r;
   const Rgb emission = bind(inputs["emission"], kEmission, TextureUse::kColor, {}, material);
@@ -83,10 +86,17 @@ const CagePart& Materials::find(const Json& key) const {
 }
 
 Rgb Materials::bind(const Json& input, TextureTarget target, TextureUse use, Rgb fallback,
-                    Material& material) {
+                    Material& material, const std::optional<Layer>& cut_out) {
   if (!input) return fallback;
-  for (const Json& layer : input["layers"].elements())
-    bind(textures_.read(layer, use), target, material);
+  for (const Json& json : input["layers"].elements()) {
+    Layer layer = textures_.read(json, use);
+    if (cut_out && have_one_mapping(layer.binding, cut_out->binding)) {
+      layer.pattern = padded(*layer.pattern, *cut_out->pattern);
+      layer.binding.texture = layer.pattern->source.key;
+    }
+    if (target == kNormal) keep_to_mesh_tangents(layer.binding, NormalFrame::kOfUvWithVUp);
+    bind(layer, target, material);
+  }
   return rgb_of(input["factor"]);
 }
 

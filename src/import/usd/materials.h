@@ -17,7 +17,7 @@ class Materials {
  private:
   // Binds the input's layers, and returns the factor that they start from.
   Rgb bind(const Json& input, TextureTarget target, TextureUse use, Rgb fallback,
-           Material& material);
+           Material& material, const std::optional<Layer>& cut_out = {});
   void bind(const Layer& layer, TextureTarget target, Material& material);
   void bind_cut_out(const Json& input, Material& material);
   std::optional<Displacement> read_displacement(const Json& input);

@@ -35,7 +35,8 @@ TexelImage holes() {
 }
 
 TextureBinding bind(Key key, TextureTarget target, uint8_t channel = 0, Wrap wrap = Wrap::kRepeat) {
-  return {key, {{0.9f, 0.2f}, {-0.1f, 0.8f}, {0.3f, 0.1f}}, 0.8f, target, channel, 0, wrap, wrap};
+  return {key, {{0.9f, 0.2f}, {-0.1f, 0.8f}, {0.3f, 0.1f}}, 0.8f, target, channel, 0, {}, wrap,
+          wrap};
 }
 
 std::vector<Material> probe_materials() {
@@ -44,6 +45,11 @@ std::vector<Material> probe_materials() {
   constexpr Rgb kTeal{0.1f, 0.4f, 0.5f};
   TextureBinding decal = bind(kColours, kBaseColor);
   decal.uv_set = 1;
+  const auto normal_map = [](NormalFrame frame) {
+    TextureBinding binding = bind(kData, kNormal);
+    binding.normal_frame = frame;
+    return binding;
+  };
   return {
       {"plastic",
        {.specular_weight = 0.9f, .specular_color = kAmber},
@@ -67,7 +73,10 @@ std::vector<Material> probe_materials() {
        {.base_color = kTeal, .coat_weight = 1, .coat_roughness = 0.4f, .coat_absorption = 0.1f},
        {bind(kData, kCoatWeight), bind(kData, kCoatRoughness, 1)}},
       {"varnish", {.coat_weight = 1, .coat_ior = 1.7f, .coat_darkening = 0.5f}},
-      {"plaster", {}, {bind(kHeights, kBump)}},
+      {"plaster",
+       {},
+       {bind(kHeights, kBump), normal_map(NormalFrame::kOfUvWithVDown),
+        normal_map(NormalFrame::kOfUvWithVUp)}},
       {"ember", {.emission = kAmber}, {bind(kGlow, kEmission)}},
       {"brushed",
        {.base_color = kAmber, .metalness = 1},

@@ -72,6 +72,18 @@ TEST(KernelProbe, ShowsATextureOnEveryTarget) {
   EXPECT_EQ(shown.size(), static_cast<size_t>(TextureTarget::kLast) + 1);
 }
 
+TEST(KernelProbe, ShowsEveryFrameOfANormalMap) {
+  for (const NormalFrame frame : {NormalFrame::kOfUvWithVDown, NormalFrame::kOfUvWithVUp}) {
+    EXPECT_TRUE(shows([&](ProbeScene& scene) {
+      for (Material& material : scene.materials) {
+        for (TextureBinding& binding : material.bindings) {
+          if (binding.normal_frame == frame) binding.normal_frame = NormalFrame::kOfImage;
+        }
+      }
+    }));
+  }
+}
+
 TEST(KernelProbe, ShowsEveryKindOfLight) {
   const std::vector<Light> lights = ProbeScene().shots.front().lights;
   const auto tint = [](auto& source) {
