@@ -6,7 +6,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Open
 
-- [A worker is called drained though its failing disk has the last copy of a cancelled job's tile](drain-leaves-a-cancelled-tile.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [Scenes that take turns on tiny workers waste enough work to miss the simulator's bound on time](rival-scenes-waste-work.md)
 - [Many jobs on a tight farm of tiny workers shed half their work, and show no progress for minutes](tight-farm-sheds-its-work.md)
@@ -17,21 +16,31 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Images expired because workers were late to start](absent-workers-expire-images.md): `coordinator/absent-workers-expire-images`
 - [`bake -o` deleted a user's scene.json and blobs/](bake-deletes-folder.md): `client/bake-deletes-folder`
 - [New work was acknowledged with both copies in one failure domain](copies-in-one-domain.md): `coordinator/one-domain-acknowledged`, `promises/copies-in-one-domain`
+- [The copies of a worker that kept crashing were never made again](crash-loop-stops-repair.md)
 - [A finished Cryptomatte lost its names, or could not be fetched](cryptomatte-loses-its-names.md): `operator/old-cryptomatte-cannot-be-fetched`, `client/removal-drops-matte-names`, `promises/manifest-lost-after-removal`
 - [A disk that gave only errors went on counting as a copy](dead-disk-counts-as-copy.md): `promises/dead-disk-counts-as-copy`
+- [The workers' copies of etcd's records were never moved or repaired](drain-drops-record-copies.md)
+- [A drain did not copy the regions that were kept for going back to an earlier version](drain-spoils-going-back.md)
+- [One etcd member on a disk of an earlier cluster overwrote the other two](etcd-disk-of-an-earlier-cluster.md)
 - [One old etcd disk and one empty one lost a job in silence](etcd-old-and-empty-disks.md)
 - [The seal took a disk that had gone back in time for a good one](etcd-seal-misses-rollbacks.md)
 - [A member whose store was damaged while it ran gave wrong records](etcd-store-damaged-while-running.md)
 - [`farm up --dir` cut a user's logs](farm-up-cuts-user-logs.md): `client/farm-up-cuts-user-logs`
 - [A file that had failed its check came back after a power loss, and counted as a copy](garbled-file-comes-back.md)
 - [The last resort made three etcd clusters](last-resort-splits-etcd.md): `operator/last-resort-splits-etcd`
+- [`ferry live` lost the page's changes if it could not print a warning](live-dies-with-its-terminal.md)
 - [`ferry live` dropped the page's changes at an editor's save](live-drops-page-changes.md): `client/live-drops-page-changes`
 - [`ferry live` overwrote the last session's unsaved changes](live-overwrites-unsaved.md): `client/live-overwrites-unsaved`, `promises/live-overwrites-unsaved`
 - [Saving after going back to a snapshot deleted newer comments](live-restore-drops-comments.md): `client/live-restore-drops-comments`
+- [A push deleted the scene's older version at once, if that had lain idle](older-version-leaves-at-once.md)
 - [An acknowledged refinement lost its shot](refine-loses-its-shot.md): `coordinator/refine-loses-its-shot`
+- [The removal of one name deleted the images of another](removal-takes-another-names-images.md)
 - [A repeated push or removal undid a later push](retry-undoes-later-push.md): `coordinator/repeated-removal-undoes-push`, `client/retry-undoes-later-push`
+- [The Slurm script deleted the farm.json of a local farm](slurm-deletes-local-farm-file.md)
+- [A blip of the shared folder made the Slurm script delete a running farm](slurm-sweeper-wipes-farm.md)
 - [`--stats` replaced a pipe, a device or the image](stats-replaces-special-file.md): `client/stats-replaces-special-file`
 - [`--supersede` cancelled a job on another name](supersede-cancels-another-name.md): `promises/supersede-cancels-another-name`, `security/others-scene`
+- [`--supersede` on a still cancelled the last frame of a sequence](supersede-cancels-sequence-frame.md)
 - [A wrong `--vouch`, or an old disk in a studio's own etcd, forgot jobs](wrong-vouch-forgets-jobs.md)
 
 ## Fixed: wrong answers
@@ -39,7 +48,9 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Anisotropic plastic gained energy, and anisotropic glass lost most of it](anisotropy-breaks-energy.md): `render/anisotropy-breaks-energy`
 - [The bake cache gave an old version's scene to a new one](bake-cache-outlives-upgrade.md): `operator/bake-cache-outlives-upgrade`
 - [Baked emitters that lie in one another gave less than their sum](baked-emitters-in-one-place.md)
+- [Blender's export gave another picture as a sublayer or a reference](blender-export-under-a-shot.md)
 - [Lamps in Blender's USD in centimetres were 10,000 times too dim](blender-lamps-in-centimetres.md)
+- [Ferry reversed the rotations that Blender exports correctly](blender-rotation-overcorrected.md)
 - [Slopes of a normal map that faced away from the camera were turned round](bumps-turned-round.md): `operator/bumps-turned-round`
 - [With a clamp, a sun that could not get in darkened a room](clamp-charges-blocked-light.md): `render/clamp-charges-blocked-light`
 - [Panes counted as scatterings, and so were clamped and used up bounces](clamp-dims-view-through-panes.md): `render/clamp-dims-view-through-panes`, `render/silent-limits`
@@ -62,6 +73,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Light of over 1e15 from a baked emitter, a sky's texel or a very near lamp was cut](film-cuts-baked-emitters.md)
 - [The film cut a contribution of over 1e15 if its source was under 1e9](film-cuts-fireflies.md)
 - [A local folder hid the farm's scene, and took its name](folder-hides-farm-scene.md): `client/folder-hides-farm-scene`
+- [Leaves took the colour of the texels that are cut away](foliage-takes-cut-away-colour.md)
 - [`--frames` repeated the first frame of some animated stages](frames-repeat-first.md): `import/sequence-freezes`, `client/frames-repeat-first`
 - [A glowing pane lost the light beyond it at the last bounce](glowing-pane-loses-light.md)
 - [Displacement read the wrong channel, and float images lost their sign](height-and-normal-channels.md): `import/height-and-normal-channels`
@@ -75,14 +87,19 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Smooth-shaded boxes let daylight into a sealed room](light-leaks-into-sealed-room.md): `render/light-leaks-into-sealed-room`
 - [USD lights were changed or dropped in silence](lights-changed-in-silence.md): `import/lights-changed-in-silence`
 - [A light that was linked to a part of an instance shone on nothing](links-in-instances.md)
+- [`ferry live` stopped watching a sky that was not there yet](live-forgets-late-sky.md)
 - [`ferry live` kept an old sky](live-keeps-old-sky.md): `client/live-keeps-old-sky`
+- [A click in `ferry live` missed the surface if the camera moved](live-pick-off-surface.md)
 - [A solo showed all the lights of a shot with over 16 groups](live-solo-shows-all.md): `client/live-solo-shows-all`
 - [Some MaterialX nodes gave other values than MaterialX's own library](materialx-nodes-differ.md)
 - [A TGA file that starts at its right was mirrored](mirrored-tga.md)
 - [A missing value clip made its mesh vanish](missing-value-clip.md): `import/missing-value-clip`
 - [Hiding one object could hide another](names-collide.md): `render/names-collide`
+- [A normal map under a texture transform was lit from the wrong side](normal-map-turns-with-its-uv.md)
 - [A farm that knew that etcd had gone back in time rendered a name's older scene](old-records-while-keepers-are-down.md)
+- [An operator who had been an artist was given an older scene](operator-renders-own-old-scene.md)
 - [A pbrt image that gave a number was read by its colour, and not its alpha](pbrt-number-ignores-alpha.md)
+- [A PLY file of doubles in a map's coordinates lost its detail](ply-doubles-rounded.md)
 - [A link that moved during one push spoiled all later pushes](poisoned-stamp.md): `client/poisoned-stamp`
 - [A USD mesh with a skeleton or a blend shape lost its normals](posed-meshes-lose-normals.md)
 - [A push said "Read 9 of 8"](push-counts-files-twice.md)
@@ -90,8 +107,10 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A reader took the end of an earlier push for the end of its own](reader-believes-earlier-push.md)
 - [Readers of two versions of a file took each other's scene, or waited for ever](readers-of-two-versions.md): `client/readers-ignore-main-file`, `client/readers-deadlock`
 - [The roughest coat over metal was up to 1.36 times too bright](roughest-coat-over-metal.md)
+- [A save of the shot file in mid-sequence changed the later frames](sequence-rereads-shot.md)
 - [A rigged shape, and a reset transform in an instance, were misplaced](shapes-ignore-skeletons.md): `import/shapes-ignore-skeletons`
 - [Curves with too few points were dropped or shortened](short-curves-vanish.md): `import/short-curves-vanish`
+- [A shot file that was keyed as a whole lost its lights](shot-keyed-whole.md)
 - [A lamp shone through a near shade, and very bright light was cut](silent-limits.md): `render/silent-limits`
 - [A window with a roughness map let in up to twice the light](smudged-window-doubles-light.md): `render/smudged-window-doubles-light`
 - [A soft cut-out was denser along the edges of its triangles](soft-cut-out-tested-twice.md)
@@ -113,6 +132,8 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [UDIM tiles of a USD stage were lost](udim-tiles-lost.md): `import/udim-tiles-lost`
 - [A light that water did not shade left its bed black](unshadowed-water-turns-black.md): `render/unshadowed-water-turns-black`
 - [USD geometry that Ferry could not draw was left out](usd-geometry-left-out.md): `import/unknown-prims-vanish`, `import/known-geometry-left-out`
+- [One artist's `submit --variant` changed what a pushed name meant for everybody](variant-moves-name.md)
+- [USD's vertex colours turned grey at a distance and in bounce light](vertex-colours-turn-grey.md)
 
 ## Fixed: security
 
@@ -124,12 +145,14 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A page over plain HTTP could give orders through an operator's browser](http-origin.md): `security/http-origin`
 - [One artist could use up every name, scene or disk](one-artist-takes-all.md)
 - [An artist could rename and remove another's scene](others-scene.md): `security/others-scene`
+- [A token that root had revoked went on working](revocation-makes-tokens-unreadable.md)
 - [A revoked token still worked at some coordinators](revoked-tokens.md): `security/linked-tokens`
 - [Another artist's scene could make the client upload a private image](scene-names-a-path.md): `security/scene-names-a-path`
 - [A stranger could use up etcd's descriptors](strangers-use-up-etcds-descriptors.md)
 
 ## Fixed: crashes
 
+- [A command could crash as it exited, after it had succeeded](crash-at-exit.md)
 - [A worker read an index that it had no room for, and returned free memory too late](index-read-past-the-cap.md)
 - [A queue of very large frames outgrew the leader's memory](large-frames-outgrow-the-leader.md)
 - [The leader's memory grew with every version of a big scene](leader-outgrows-its-memory.md): `limits/leader-outgrows-its-memory`
@@ -172,6 +195,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [An old image that had lost a tile was waited for for ever](lost-old-image-waited-for-ever.md): `operator/lost-old-image-waited-for-ever`
 - [A name that was not UTF-8 was asked for without end, and with a hung log stopped the API](name-not-utf8.md): `client/bad-name-retried-for-ever`, `coordinator/hung-log-stops-the-api`
 - [A scene of another version blocked pushes, even its own](old-scene-blocks-pushes.md): `coordinator/old-scene-blocks-pushes`, `operator/old-scene-blocks-its-rebake`
+- [Superseded tile states filled slow disks, and an accepted job paused for good](old-tile-states-fill-disks.md)
 - [Large scene records made a whole plan too big to send](oversized-plan.md): `security/oversized-plan`
 - [A tile state over 1 MB was dropped, and traced again for ever](oversized-tile-state.md): `worker/oversized-tile-state`
 - [One cut link at a standby stopped every push](push-sticks-to-cut-gateway.md): `promises/push-sticks-to-cut-gateway`
@@ -193,24 +217,32 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Workers that were short of CPU time went down and came up for ever, and nothing was finished](starved-workers-flap.md)
 - [After etcd went back in time, the workers ignored the new leader](term-used-twice.md): `coordinator/restored-etcd-reuses-term`
 - [A thousand workers on 32 cores lost their rays for want of texture pages, and got nowhere](thousand-workers-lose-their-pages.md)
+- [The upgrade from 50a9a74 left the farm with no leader](upgrade-leaves-no-leader.md)
 - [After a new build, a farm with an unfinished job could not start](upgrade-strands-local-farm.md): `operator/upgrade-strands-local-farm`
+- [`ferry verify` was silent for minutes while a region had no copy](verify-outlasts-patience.md)
 - [A worker that came back under another number, or to another farm, stopped jobs for good](worker-with-a-new-identity.md): `worker/renumbered-worker`, `known/forgotten-worker-returns`, `worker/leftover-worker`
 - [A wrong size in a submit stalled the farm, or killed workers](wrong-blob-size.md): `coordinator/wrong-image-size-stalls-farm`, `security/wrong-size`
 
 ## Fixed: other broken promises
 
 - [Bad input that only a worker found gave exit 1](bad-input-exits-1-on-a-farm.md)
+- [A bad upload was answered as a fault of the farm](bad-upload-blames-the-farm.md)
 - [A bake did not bound its tables, or a glTF file's JSON](bake-tables-unbounded.md)
 - [One sample's indirect light could add more than `clamp`](clamp-does-not-bound-a-sample.md)
+- [Copying `tokens` to a coordinator ended other artists' commands](copying-tokens-ends-clients.md)
 - [A count fell after etcd had gone back to before a worker joined](count-falls-for-a-forgotten-worker.md)
 - [An EXR that was cropped to a few texels was refused as cut short](cropped-exr-refused.md)
+- [A standby that was cut off from etcd served a revoked token for ever](cut-standby-takes-revoked-token.md)
 - [One damaged ray could fail its job as too bright](damaged-ray-fails-job.md)
+- [The doctor passed farms that did not work](doctor-passes-broken-farm.md)
 - [The doctor passed while an etcd member was dead](doctor-passes-dead-member.md): `operator/doctor-passes-dead-member`
 - [A Draco header of a few bytes took gigabytes](draco-header-eats-memory.md): `import/draco-header-eats-memory`
+- [A worker was called drained though its failing disk had the last copy of a cancelled job's tile](drain-leaves-a-cancelled-tile.md)
 - [A worker was called drained while others lacked its blobs](drained-too-soon.md): `coordinator/drained-too-soon-after-restart`, `known/drained-too-soon`
 - [A drained worker went back to draining again and again](drained-worker-flips.md)
 - [A drained worker that was left running stopped all collection](drained-worker-stops-collection.md): `known/drained-worker-stops-collection`
 - [A studio's type that falls back to a USD shape was refused](fallback-shape-refused.md)
+- [`info` and `render` did not take a scene that a farm holds](farm-scene-not-readable.md)
 - [The history checker called every worker absent, now and then](flaky-audit.md)
 - [Tests of real farms could fail by chance, in several small ways](flaky-farm-tests.md)
 - [The test of a full farm failed now and then](flaky-full-farm-test.md): `known/flaky-full-farm-test`
@@ -228,19 +260,24 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Of several stuck jobs, only the first said why](job-behind-a-stall-has-no-reason.md)
 - [Small workers refused a scene whose cut-outs kept every texel](large-masks-refused.md)
 - [A large order on one simulated worker of 1.2 MB can miss the simulator's bound on time](large-orders-miss-the-time-bound.md)
+- [`ferry live` never got its picture after five minutes asleep or cut off](live-gives-up-after-sleep.md)
 - [`ferry live` left its job running if it ended during an election](live-leaves-its-job.md)
 - [An output with a very long name could not be written](long-output-name.md)
 - [After a restart, `status` called sound regions lost](lost-after-restart.md): `promises/lost-after-restart`
 - [One lost answer held a command for 40 s, whatever its patience](lost-answer-outlasts-patience.md)
 - [A scene that had lost regions could not be baked again on disks that had room for it](lost-scene-needs-its-room-twice.md)
 - [Many threads took `ferry render` past a small `--memory`](many-threads-pass-memory.md)
+- [A stranger's noise was taken for lost rays](noise-is-taken-for-a-loss.md)
 - [Requests, tile states and job records carried no version](nothing-carried-a-version.md)
 - [A deep stack of panes took a worker over its memory cap](panes-swell-a-turn.md)
 - [A job that was paused by request did not say that its regions were lost](paused-job-hides-a-loss.md)
 - [The kernel probe missed many features, so one picture could mix two kernels](probe-misses-features.md): `render/probe-misses-features`
 - [A simulated worker of 512 KB had 1% more rays waiting than its budget](rays-pass-their-budget.md)
+- [A script with request keys could not be run again once its draft had expired](refinement-key-outlives-draft.md)
 - [A push of a known scene succeeded with blobs on one disk](repeated-push-one-copy.md): `client/repeated-push-one-copy`
 - [A retry could not find its job once the scene was removed](retry-after-removal.md): `promises/retry-after-removal`
+- [Regions were still called lost minutes after a forgotten worker had brought them back](returned-regions-still-called-lost.md)
+- [`./run sanitize all` failed for reasons of the tests' own](sanitize-all-never-finished.md)
 - [Two tests held a sanitized build to a worker's memory cap](sanitized-build-held-to-the-cap.md): `known/sanitize-all-fails`
 - [A scene's id depended on its stage's folder](scene-id-depends-on-folder.md): `import/scene-id-depends-on-folder`
 - [Workers that shared a volume refused an artist's large texture](shared-volume-refuses-a-texture.md)
@@ -251,9 +288,13 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A pbrt camera's stretch was dropped in silence](stretched-pbrt-camera.md)
 - [`--supersede` cancelled the job of another shot file](supersede-cancels-other-shot.md): `client/supersede-cancels-other-shot`
 - [A full queue refused `--supersede`](supersede-refused-by-full-queue.md): `promises/supersede-refused-by-full-queue`
+- [Taking back records undid a drain, if a worker's number had been given out again](take-back-undoes-drain.md)
 - [A removal between its push and its job made `ferry submit FILE` exit 2](tidy-defeats-submit.md)
 - [Reads of tiles were bounded by their number, and not their bytes](tile-reads-too-big.md): `worker/tile-reads-too-big`
+- [Frames filled the disk of a worker that had less room than the others](tiles-fill-the-small-disk.md)
 - [A thousand workers' trial writes kept a shared disk so slow that the leader lost etcd](trial-writes-starve-etcd.md)
+- [A sound text PLY file with no final newline was refused](unended-ply-refused.md)
+- [A shot that named no object of its scene was acknowledged, and then failed](unknown-object-is-acknowledged.md)
 - [A viewer could not fetch a Cryptomatte that was too wide for a band](viewer-cannot-fetch-wide-cryptomatte.md)
 
 ## Looked into, and not bugs
