@@ -15,7 +15,8 @@
 | A race on a cached patch of a subdivision surface, in `usd_studio.FromBlender` | OpenSubdiv counts the owners of a patch down in its own code, where the sanitizer cannot see it. | A suppression names that one function. One command gave 69 reports in 25 runs before, and none in 50 after. |
 | `pipeline.Examples` failed with a report from within oneTBB | It runs the program in a bare environment, which named no suppressions. | That build of the program knows where they are. |
 | `farm_bake.Interrupted` timed out | A sanitized push holds over its `--memory` of 64 MB as it starts, so it was refused, and each test waited five minutes for its chunks. | Bakes that have a tight `--memory` get 512 MB more under a sanitizer, here and in `farm_bake.Bounded` and `usd_studio.LargerThanMemory`. The test fails at once if its push ends. |
-| `full_disks.SmallDisks` timed out | The system tests' own limit of 15 minutes overruled the hour that `tests/sanitizers/run.sh` asks for. | Their limit is four times as long under a sanitizer. |
+| `full_disks.SmallDisks` and `shots.Shots` timed out | The system tests' own limit of 15 minutes overruled the hour that `tests/sanitizers/run.sh` asks for. | Their limit is four times as long under a sanitizer. |
+| `farm_stalls.Caps` waited five minutes in vain | Its jobs were ending steadily, one in 25 s, under the thread sanitizer. | The usual limit of `wait_until` is four times as long there too. |
 | `etcd_members.OldDisk` failed once | That run's message was not kept. One of its tests starts two members together with a grace of a second, and fails in any build if the first is slower to start by that much, as a delay of two seconds showed. | The second is started when the first is at the gate. |
 
 **Test.** Those tests. Nothing was added to the unfit tests.

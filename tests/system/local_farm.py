@@ -15,9 +15,11 @@ import urllib.request
 # No proxy, whatever the environment says.
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 SOCKET_NAME_BYTES = 108
+# A sanitized farm renders over ten times more slowly.
+PATIENCE_SECONDS = 1200 if "FERRY_SANITIZED" in os.environ else 300
 
 
-def wait_until(condition, what, seconds=300):
+def wait_until(condition, what, seconds=PATIENCE_SECONDS):
     """Returns the first true value of `condition()`."""
     deadline = time.monotonic() + seconds
     while not (value := condition()):
