@@ -95,28 +95,33 @@ class Stalls : public ::testing::Test {
     restart(machine);
     run_for(3s);
   }
-  void forget(const Machine& machine) {
+  pb::ApiResponse ask(const pb::ApiRequest& request) {
+    std::optional<pb::ApiResponse> answer;
+    while (!answer) {
+      bool is_over = false;
+      operator_.ask(nullptr, request, [&](const Exchange& exchange) {
+        if (exchange.is_ok()) answer = exchange.response;
+        is_over = true;
+      });
+      while (!is_over) timeline_.step();
+    }
+    return *answer;
+  }
+  pb::FarmInfo ask_about_the_farm() {
     pb::ApiRequest request;
     request.mutable_farm();
-    const auto ask = [&] {
-      std::optional<pb::ApiResponse> answer;
-      while (!answer) {
-        bool is_over = false;
-        operator_.ask(nullptr, request, [&](const Exchange& exchange) {
-          if (exchange.is_ok()) answer = exchange.response;
-          is_over = true;
-        });
-        while (!is_over) timeline_.step();
-      }
-      return *answer;
-    };
-    const pb::FarmInfo farm = ask().farm();
+    return ask(request).farm();
+  }
+  void forget(const Machine& machine) { change(machine, pb::WorkerChange::FORGET); }
+  pb::WorkerInfo change(const Machine& machine, pb::WorkerChange::Action action) {
+    const pb::FarmInfo farm = ask_about_the_farm();
+    pb::ApiRequest request;
     pb::WorkerChange& change = *request.mutable_change_worker();
     change.set_worker(machine.name);
     change.set_version(
         std::ranges::find(farm.workers(), machine.name, &pb::WorkerInfo::name)->version());
-    change.set_action(pb::WorkerChange::FORGET);
-    ask();
+    change.set_action(action);
+    return ask(request).worker();
   }
 
   const Scenario scenario_ = scenario();
@@ -141,6 +146,23 @@ TEST_F(Stalls, AForgottenWorkerThatComesBackUnderAnotherNumberStartsAfresh) {
   run_for(5s);
   EXPECT_EQ(sightings_[Sighting::kNewIdentity], 1);
   EXPECT_TRUE(finishes(order(), 25s));
+}
+
+TEST_F(Stalls, LostRegionsAreBackAsSoonAsAForgottenHolderIsThoughCopiesAreSlow) {
+  static const ToyScene crates = bake_crates("crates", 8000, 16 * kKilobyte);
+  ASSERT_TRUE(finishes(order(crates), 60s));
+  for (size_t index = 0; index < 3; ++index) farm_.crash(worker(index), Farm::Crash::kKill);
+  run_for(5s);
+  for (size_t index = 0; index < 3; ++index) forget(worker(index));
+  Machine& newcomer = farm_.add(Machine::Role::kWorker);
+  farm_.start(newcomer);
+  run_for(15s);
+  ASSERT_GT(ask_about_the_farm().scenes(0).lost_regions(), 0);
+
+  for (Machine* stand_in : {&worker(3), &newcomer}) stand_in->disk.latency.set_delay(3s);
+  for (size_t index = 0; index < 2; ++index) farm_.start(worker(index));
+  run_for(5s);
+  EXPECT_EQ(ask_about_the_farm().scenes(0).lost_regions(), 0);
 }
 
 TEST_F(Stalls, WorkersThatOutliveTheirFarmJoinTheNextOne) {
@@ -186,6 +208,56 @@ TEST_F(Stalls, ALeaderWhoseEtcdWentBackInTimeWaitsForWorkersThatItDoesNotKnow) {
       },
       30s));
   EXPECT_EQ(first->workers_size(), 5);
+}
+
+// Three of the four workers keep the copies of the farm's records.
+class Keepers : public Stalls {
+ protected:
+  Keepers() {
+    EXPECT_TRUE(finishes(order(), 25s));
+    run_for(3s);
+    for (size_t index = 0; index < 4; ++index) {
+      const auto is_a_copy = [](const auto& file) { return file.first.starts_with("records/"); };
+      if (std::ranges::any_of(worker(index).disk.files(), is_a_copy))
+        keepers_.push_back(&worker(index));
+    }
+    EXPECT_EQ(keepers_.size(), 3);
+  }
+
+  void lose_disk(Machine& machine) {
+    farm_.crash(machine, Farm::Crash::kKill);
+    machine.disk.replace_with({});
+  }
+  void expect_the_job_to_be_taken_back() {
+    restart_coordinators([&] { farm_.etcd.go_back_to(backup_); });
+    run_for(10s);
+    EXPECT_EQ(ask_about_the_farm().jobs_size(), 1);
+  }
+
+  const std::map<std::string, std::string> backup_ = farm_.etcd.entries();
+  std::vector<Machine*> keepers_;
+};
+
+TEST_F(Keepers, HandOverTheirCopiesWhenTheyAreDrained) {
+  farm_.start(farm_.add(Machine::Role::kWorker));
+  run_for(3s);
+  for (Machine* keeper : keepers_) change(*keeper, pb::WorkerChange::DRAIN);
+  const auto count_drained = [&] {
+    return std::ranges::count(ask_about_the_farm().workers(), true, &pb::WorkerInfo::drained);
+  };
+  ASSERT_TRUE(run_until([&] { return count_drained() == 3; }, 60s));
+  for (Machine* keeper : keepers_) lose_disk(*keeper);
+  for (Machine* keeper : keepers_) farm_.start(*keeper);
+  expect_the_job_to_be_taken_back();
+}
+
+TEST_F(Keepers, GetTheirCopiesBackWhenTheyLoseTheirDisksInTurn) {
+  for (Machine* keeper : keepers_) {
+    lose_disk(*keeper);
+    farm_.start(*keeper);
+    run_for(20s);
+  }
+  expect_the_job_to_be_taken_back();
 }
 
 TEST_F(Stalls, CopiesThatAreDamagedAreAskedForOnce) {

@@ -96,6 +96,8 @@ std::string Drainer::need_for(WorkerNumber worker) {
   if (regions + tiles > 0)
     return fmt::format("{} regions and {} tiles are still to be copied", regions, tiles);
 
+  if (std::ranges::count(context_.leavers_with_copies, worker) > 0)
+    return "its copies of the farm's records are still to be handed over";
   if (membership_[worker].unreported_below > 0) return "it has yet to say all that it has";
   if (board_.shots().is_copying_to(worker) || rescue_.is_copying_to(worker)) {
     counts_.erase(worker);
@@ -137,7 +139,13 @@ void Drainer::count_blobs() {
       --left;
       copy(id);
     };
-    directory_.count_relying_on_leavers(lifetime_.guard(keep), lifetime_.guard(copy_some));
+    // The regions of a scene of another version are strays, in case the farm goes back.
+    const bool may_go_back = std::ranges::any_of(library_.scenes(), [](const auto& entry) {
+      const HeldScene& scene = entry.second;
+      return !scene.is_readable() && (!scene.record().removed() || scene.is_pinned());
+    });
+    directory_.count_relying_on_leavers(lifetime_.guard(keep), lifetime_.guard(copy_some),
+                                        may_go_back);
   };
   using Offers = BlobListings::Offers;
   const bool withdraws = offers_withdrawn_at_ != membership_.revision();

@@ -121,17 +121,31 @@ bool Job::needs_attention() const {
          (findings_.has_lost_tiles && record_.ending() == pb::JobRecord::DONE);
 }
 
+bool Job::has_lost_tiles() const {
+  if (is_open()) return !film_->lost_tiles().empty();
+  return findings_.has_lost_tiles && audited_at_ == membership_.copies_revision();
+}
+
 // A failing disk reports no state that it cannot read, but may have any that the others lack.
+bool Job::may_have_more(WorkerNumber worker) const {
+  return membership_[worker].cannot_write || membership_[worker].has_unreadable_tiles;
+}
+
 size_t Job::count_relying_on(WorkerNumber worker) const {
-  const bool may_have_more = membership_[worker].cannot_write;
   if (is_open()) {
     const size_t known = film_->count_relying_on(worker);
-    if (!may_have_more) return known;
-    return max(known,
-               film_->count_with_one_copy() + (needs_tracing() ? film_->lost_tiles().size() : 0));
+    if (!may_have_more(worker)) return known;
+    return max(known, film_->count_with_one_copy() + film_->lost_tiles().size());
   }
-  if (audited_at_ == membership_.copies_revision() && !findings_.needs_repair) return 0;
-  return max<size_t>(reports_.count_on(worker), may_have_more ? 1 : 0);
+  if (audited_at_ == membership_.copies_revision() && !findings_.needs_repair)
+    return may_have_more(worker) && findings_.has_lost_tiles ? 1 : 0;
+  return max<size_t>(reports_.count_on(worker), may_have_more(worker) ? 1 : 0);
+}
+
+bool Job::holds_up_a_drain() const {
+  return has_ended() && record_.ending() != pb::JobRecord::DONE &&
+         std::ranges::any_of(membership_.leaving(), std::bind_front(&Job::may_have_more, this)) &&
+         membership_.all_have_reported_on(record_.number()) && has_lost_tiles();
 }
 
 void Job::hear(WorkerNumber worker, const pb::JobReport& report) {
@@ -210,19 +224,42 @@ bool Job::review_keepers() {
   // A worker that has joined gets a patch. When one leaves, only its own tiles move.
   if (tracing_ && !std::ranges::includes(dealt_to_, membership_.homes())) {
     if (!was_ever_dealt()) dealt_at_ = now;
+    cramped_ = find_cramped_workers();
     film_->deal();
     changed = true;
   }
   if (!tracing_ && !dealt_to_.empty()) changed = true;
   dealt_to_ = tracing_ ? membership_.homes() : std::vector<WorkerNumber>{};
   if (tracing_) stalls_.review(*film_, effort());
-  changed |= film_->shun(stalls_.shunned());
+  std::set<WorkerNumber> shunned = stalls_.shunned();
+  if (tracing_ && shunned.empty()) shunned = cramped_;
+  changed |= film_->shun(std::move(shunned));
   if (changed) unmended_ = true;
   if (unmended_ && (tracing_ || film_->is_started())) {
     unmended_ = false;
     changed |= film_->mend(!tracing_);
   }
   return changed;
+}
+
+// A job is admitted by the room of all the disks together. So the few that lack room for an even
+// share of its tiles, with two copies and two states of each, keep none if the rest have room for
+// all. They still steal pieces.
+std::set<WorkerNumber> Job::find_cramped_workers() const {
+  const std::vector<WorkerNumber>& workers = membership_.writable();
+  const auto lacking_room = [&](size_t sharers) {
+    std::set<WorkerNumber> found;
+    for (const WorkerNumber worker : workers) {
+      const uint64_t needed = kDiskReserveOfJobs + 4 * record_.film_bytes() / sharers;
+      if (membership_.unpromised_disk(worker) < static_cast<double>(needed)) found.insert(worker);
+    }
+    return found;
+  };
+  std::set<WorkerNumber> cramped = lacking_room(workers.size());
+  if (2 * cramped.size() >= workers.size() ||
+      lacking_room(workers.size() - cramped.size()) != cramped)
+    cramped.clear();
+  return cramped;
 }
 
 // Estimates the time left from the pace so far.
@@ -375,10 +412,7 @@ bool Job::is_of_this_version() const {
 std::string Job::why_unfetchable() const {
   if (!unreadable_.empty() || is_of_this_version()) return unreadable_;
   const auto is_up = [&](const auto& entry) { return membership_.is_up(entry.second); };
-  const bool has_lost_tiles =
-      is_open() ? !film_->lost_tiles().empty()
-                : findings_.has_lost_tiles && audited_at_ == membership_.copies_revision();
-  if (!has_lost_tiles || !membership_.all_have_reported_on(record_.number()) ||
+  if (!has_lost_tiles() || !membership_.all_have_reported_on(record_.number()) ||
       !std::ranges::all_of(membership_.known(), is_up))
     return {};
   return "it has lost tiles that only the version of Ferry that rendered it could trace again; "
