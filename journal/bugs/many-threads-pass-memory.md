@@ -12,6 +12,6 @@
 
 **Test.** `system.render_memory.ManyThreads`, which was seen to fail without the fix.
 
-**Cost.** A small `--memory` uses fewer cores. One that is near the floor can still be passed a little: that frame of 960 x 540 took 97 MB with 96, and 68 MB with 64.
+**Cost.** A small `--memory` uses fewer cores. That frame of 960 x 540 still took 97 MB with 96, and 68 MB with 64, for [another reason](writing-passes-memory.md).
 
 **Attempts to break it.** An independent review ran the test's frame four times, on two cores and on eight. It took 65 or 66 MB of its 100, and the image was that of two threads, bit for bit. It tried no larger scene.

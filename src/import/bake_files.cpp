@@ -160,7 +160,7 @@ uint64_t SourceFiles::hash_of_shots() const {
   uint64_t hash = 0;
   for (const ImportedShot& imported : shots_) {
     hash = hash_of(hash, hash_text(shot_to_json(imported.shot)), imported.has_camera,
-                   imported.emission_may_be_ornament);
+                   imported.emission_may_be_ornament, imported.is_dark_on_purpose);
   }
   return hash;
 }

@@ -132,7 +132,8 @@ void forget_absent_names(Shot& shot, const SceneNames& names) {
 
 Shot complete_shot(ImportedShot imported, const SceneDescription& scene, const std::string& file,
                    Warnings& warnings) {
-  const bool is_lit = !imported.shot.lights.empty() || is_lit_by_emitters(imported, scene.whole);
+  const bool is_lit = !imported.shot.lights.empty() || imported.is_dark_on_purpose ||
+                      is_lit_by_emitters(imported, scene.whole);
   Shot shot = std::move(imported.shot);
   forget_absent_names(shot, scene.whole.names);
   if (imported.has_camera) {

@@ -13,7 +13,7 @@ inline constexpr uint64_t kMaxImageTexels = uint64_t{1} << 29;
 
 struct ImageUse {
   enum class Kind {
-    kColor,     // kSrgb8 or kLinear8 from a file of integers, kRgbe from a file of floats.
+    kColor,     // kRgbe from floats or from 16 linear bits, or else kSrgb8 or kLinear8.
     kBytes,     // kSrgb8 or kLinear8 from any file, and so with its alpha.
     kScalar,    // kFloat: `channel`, at the file's full precision and with its sign.
     kCoverage,  // kLinear8, whose alpha is the file's; if that is all ones, the scalar above.

@@ -53,7 +53,8 @@ struct ImportedShot {
   bool has_camera = false;  // If not, only the camera's `up` counts, which is +y or +z.
   // Whether files of this format expect their viewer to light them, even if parts of them glow.
   bool emission_may_be_ornament = false;
-  bool is_animated = false;  // Whether another frame may give another scene or shot.
+  bool is_dark_on_purpose = false;  // It has a light that is switched off at this frame.
+  bool is_animated = false;         // Whether another frame may give another scene or shot.
 };
 
 // Passes a file's geometry and textures to the sink, on the threads of the calling TBB arena, and

@@ -32,8 +32,6 @@ namespace {
 
 constexpr uint64_t kMaxValues = uint64_t{1} << 32;
 
-// OpenEXR writes its table of offsets from a destructor, which swallows errors. So it is given
-// memory, and never the disk.
 class MemoryOutput final : public Imf::OStream {
  public:
   explicit MemoryOutput(Bytes& bytes) : Imf::OStream("memory"), bytes_(bytes) {}
@@ -49,6 +47,33 @@ class MemoryOutput final : public Imf::OStream {
  private:
   Bytes& bytes_;
   uint64_t position_ = 0;
+};
+
+// OpenEXR writes its table of offsets from a destructor, which swallows errors. So the first error
+// is kept until that has run.
+class FileOutput final : public Imf::OStream {
+ public:
+  explicit FileOutput(File& file) : Imf::OStream(file.path().c_str()), file_(file) {}
+
+  void write(const char* data, int size) override {
+    try {
+      if (!error_) file_.write_at(position_, bytes_of(std::string_view(data, size)));
+    } catch (const Error&) {
+      error_ = std::current_exception();
+    }
+    position_ += size;
+  }
+  uint64_t tellp() override { return position_; }
+  void seekp(uint64_t position) override { position_ = position; }
+
+  void throw_any_error() const {
+    if (error_) std::rethrow_exception(error_);
+  }
+
+ private:
+  File& file_;
+  uint64_t position_ = 0;
+  std::exception_ptr error_;
 };
 
 // OpenEXR has one pool for the process. It gets as many threads as the caller may use.
@@ -85,20 +110,26 @@ PixelRect rect_of(const Imath::Box2i& box) {
 // OpenEXR converts halves to floats when it reads, but does not convert when it writes.
 using Halves = std::map<std::string, std::vector<uint16_t>>;
 
-Halves halves_of(const Image& image) {
+// `rows` has the whole width of the image's window.
+Halves halves_of(const Image& image, const PixelRect& rows) {
+  const size_t first = size_t{rows.y0 - image.window.y0} * rows.width();
   Halves halves;
-  for (const std::string& name : image.half_channels)
-    std::ranges::transform(image.channels.at(name), std::back_inserter(halves[name]), half_bits);
+  for (const std::string& name : image.half_channels) {
+    const std::span values = std::span(image.channels.at(name)).subspan(first, rows.area());
+    std::ranges::transform(values, std::back_inserter(halves[name]), half_bits);
+  }
   return halves;
 }
 
-Imf::FrameBuffer frame_buffer_of(const Image& image, const Halves& halves = {}) {
+Imf::FrameBuffer frame_buffer_of(const Image& image, const Halves& halves = {},
+                                 const PixelRect& rows = {}) {
   const Imath::Box2i window = box_of(image.window, image.overscan);
   Imf::FrameBuffer buffer;
   for (const auto& [name, values] : image.channels) {
     FERRY_ASSERT(values.size() == image.window.area());
     if (halves.contains(name)) {
-      buffer.insert(name, Imf::Slice::Make(Imf::HALF, halves.at(name).data(), window));
+      buffer.insert(
+          name, Imf::Slice::Make(Imf::HALF, halves.at(name).data(), box_of(rows, image.overscan)));
     } else {
       buffer.insert(name, Imf::Slice::Make(Imf::FLOAT, values.data(), window));
     }
@@ -180,19 +211,33 @@ void require_exr(const File& file) {
   }
 }
 
+void write_to(Imf::OStream& stream, const Image& image) {
+  constexpr uint32_t kRowsAtOnce = 64;
+  start_threads();
+  Imf::OutputFile file(stream, header_of(image));
+  for (PixelRect rows = image.window; rows.y0 < image.window.y1; rows.y0 = rows.y1) {
+    rows.y1 = min(rows.y0 + kRowsAtOnce, image.window.y1);
+    const Halves halves = halves_of(image, rows);
+    file.setFrameBuffer(frame_buffer_of(image, halves, rows));
+    file.writePixels(static_cast<int>(rows.height()));
+  }
+}
+
 }  // namespace
 
 Bytes encode_exr(const Image& image) {
-  start_threads();
   Bytes bytes;
-  {
-    MemoryOutput stream(bytes);
-    Imf::OutputFile file(stream, header_of(image));
-    const Halves halves = halves_of(image);
-    file.setFrameBuffer(frame_buffer_of(image, halves));
-    file.writePixels(static_cast<int>(image.window.height()));
-  }
+  MemoryOutput stream(bytes);
+  write_to(stream, image);
   return bytes;
+}
+
+void write_exr(const Image& image, const std::filesystem::path& path) {
+  AtomicFile file(path);
+  FileOutput stream(file.draft());
+  write_to(stream, image);
+  stream.throw_any_error();
+  file.commit();
 }
 
 Bytes encode_tiled_exr_header(const Image& image, uint32_t tile_side) {

@@ -48,11 +48,13 @@ uint64_t two_largest_regions(const SceneIndex& scene) {
 }
 
 // However little is left, the render goes on: a cache that is too small only costs time.
-Budgets share_memory(const SceneIndex& scene, const ReferenceOptions& options) {
+Budgets share_memory(const Frame& frame, const ReferenceOptions& options) {
+  const SceneIndex& scene = *frame.scene;
   const uint64_t memory = options.memory;
   // The program, the frame and the image are resident by now.
-  const uint64_t fixed =
-      resident_bytes() + kUncountedMemory + tbb::this_task_arena::max_concurrency() * kWaveMemory;
+  const uint64_t fixed = resident_bytes() + kUncountedMemory +
+                         tbb::this_task_arena::max_concurrency() * kWaveMemory +
+                         options.spare_a_pixel * frame.shot.window().area();
   // A fifth is slack, for regions that threads still hold and for the allocator.
   const uint64_t caches = max(memory - min(memory, fixed), memory / 8) / 5 * 4;
   uint64_t resident = scene.geometry_bytes();
@@ -84,8 +86,9 @@ uint32_t tile_side(uint32_t samples, uint64_t most_paths) {
 
 }  // namespace
 
-void Reference::make_caches(const SceneIndex& scene) {
-  const Budgets budgets = share_memory(scene, options_);
+void Reference::make_caches(const Frame& frame) {
+  const SceneIndex& scene = *frame.scene;
+  const Budgets budgets = share_memory(frame, options_);
   pages_.emplace(budgets.pages);
   regions_.emplace(scene, blobs_, budgets.regions, &*pages_);
   if (!options_.preload || budgets.regions < scene.geometry_bytes()) return;
@@ -98,7 +101,7 @@ ReferenceResult Reference::render(const Frame& frame, const OnTile& on_tile) {
   const Shot& shot = frame.shot;
   ReferenceResult result{blank_image(shot, frame.scene->id())};
   if (frame.film.has_mattes()) add_cryptomatte_manifest(frame.scene->names().objects, result.image);
-  if (!regions_) make_caches(*frame.scene);
+  if (!regions_) make_caches(frame);
 
   const auto start = std::chrono::steady_clock::now();
   const double cpu_at_start = cpu_seconds_used();
@@ -144,7 +147,7 @@ std::vector<Image> Reference::render_crops(const Frame& frame, std::span<const P
       tiles.emplace_back(images.size(), grid.rect(tile));
     images.push_back(header.blank(crop));
   }
-  if (!regions_) make_caches(*frame.scene);
+  if (!regions_) make_caches(frame);
 
   std::atomic<size_t> next_tile = 0;
   std::atomic<size_t> tiles_done = 0;

@@ -17,6 +17,7 @@ struct ReferenceOptions {
   // few crops of `ferry verify`. Turn it on for whole frames, as `ferry render` does. See
   // journal/merged-tree.md.
   Merging merging = Merging::kOff;
+  uint64_t spare_a_pixel = 0;  // The part of `memory` that the caller needs to write an image.
 };
 
 struct ReferenceResult {
@@ -44,7 +45,7 @@ class Reference {
                                   const std::function<void(double)>& on_progress);
 
  private:
-  void make_caches(const SceneIndex& scene);
+  void make_caches(const Frame& frame);
 
   const BlobSource& blobs_;
   const ReferenceOptions options_;

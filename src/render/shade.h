@@ -45,6 +45,13 @@ class Shader {
  private:
   enum Kind : uint8_t { kSky, kShotLight, kTriangle, kInstanced, kRetraced, kKindCount };
 
+  // An emitter that lies where a lane's ray has landed.
+  struct Twin {
+    int lane;
+    Emission emission;
+    LightGroup group = 0;
+  };
+
   Hit first_met(const PathRay& path, const Hit& in_scene) const;
   Kind classify(Landing& landing) const;
   template <typename Shade>
@@ -54,7 +61,7 @@ class Shader {
   bool find_twins(const Packet& packet, int lane, LandingPlace& place);
   Mask find_twins(const Packet& packet, const PerLane<HitTriangle>& triangles,
                   SurfacePoints& points);
-  void add_twin_lights(const Packet& packet, int lane) const;
+  void find_twin_lights(const Packet& packet, int lane);
   template <typename Shade>
   void with_triangles(std::span<Landing* const> batch, Shade shade_packet);
   Mask apply_materials(const Packet& packet, const Surfaces& surfaces);
@@ -73,7 +80,7 @@ class Shader {
   ShadingSource& source_;
   Texturing texturing_;
   TexturedSurfaces surfaces_;
-  std::vector<std::pair<int, Emission>> twins_;  // The baked ones of a packet's lanes.
+  std::vector<Twin> twins_;  // Of a packet's lanes.
   std::array<std::vector<Landing*>, kKindCount> by_kind_;
 };
 

@@ -63,6 +63,7 @@ class Lights {
   float margin_of(const Ray& ray, const AreaLightHit& hit) const {
     return hit.distance - areas_.shadow_distance(ray, hit);
   }
+  bool is_opaque(uint32_t area_light) const { return areas_.traits(area_light).opaque; }
   Box box_of(uint32_t area_light) const { return areas_.bounds(area_light).box; }
   bool occludes(const Ray& ray, float distance) const { return areas_.occludes(ray, distance); }
   AreaLightSurface surface(const Receiver& from, Vec3f direction, const AreaLightHit& hit,

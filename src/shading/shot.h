@@ -113,7 +113,7 @@ struct MeshShape {
   std::vector<std::array<uint32_t, 3>> triangles;
 };
 
-// It is hit, and casts shadows, like any geometry.
+// By default it is hit, and casts shadows, like any geometry.
 struct AreaLight {
   std::variant<SphereShape, DiskShape, RectangleShape, MeshShape> shape;
   Rgb radiance;
@@ -121,6 +121,7 @@ struct AreaLight {
   // This lights both sides with one shape. It is off because most lamps face one way, and is for a
   // sign or a shade that glows on both. It has no measured gain, and no journal entry.
   bool two_sided = false;
+  bool opaque = true;  // If not, rays take its light and go on through it, and it reflects nothing.
 };
 
 // Patterns of objects' names (scene/name_pattern.h). One that starts with '!' takes objects away,

@@ -89,6 +89,10 @@ void check_relations(const MeshShape& mesh, const Place& place) {
 
 void check_relations(const AreaLight& light, const Place& place) {
   std::visit([&](const auto& shape) { check_relations(shape, place); }, light.shape);
+  if (light.opaque) return;
+  if (!is_black(light.reflectance)) (place / "reflectance").fail("needs a light that is opaque");
+  if (light.two_sided && std::holds_alternative<SphereShape>(light.shape))
+    (place / "two_sided").fail("needs a sphere that is opaque");
 }
 
 void check_relations(const Light& light, const Place& place) {

@@ -188,6 +188,8 @@ void describe(Is<AreaLight> auto& light, auto& field) {
   field("radiance", light.radiance, required(kBrightness));
   field("reflectance", light.reflectance, kShare);
   field("two_sided", light.two_sided, {});
+  if (!std::is_const_v<std::remove_reference_t<decltype(light)>> || !light.opaque)
+    field("opaque", light.opaque, {});
 }
 
 // All but its "type".

@@ -11,3 +11,21 @@ class ManyThreads(FerryTest):
         frame = ("--shot", "aerial", "--resolution", "512x288", "--spp", 4, "--bounces", 1)
         self.ferry("render", "baked", *frame, "--memory", "100MB", "--threads", 200, "-o", "a.exr", "--stats", "a.json")
         self.assert_memory_under(json.loads((self.folder / "a.json").read_text())["peak_bytes"], 100 << 20)
+
+
+class Writing(FerryTest):
+    def peak_of(self, *options):
+        frame = ("--shot", "aerial", "--spp", 1, "--bounces", 0, "--threads", 2)
+        self.ferry("render", "baked", *frame, *options, "--stats", "a.json")
+        return json.loads((self.folder / "a.json").read_text())["peak_bytes"]
+
+    def test_an_exr_needs_no_second_copy_of_the_image(self):
+        self.ferry("generate", "harbor", "--size", "10MB", "--threads", 2, "-o", "baked")
+        # The image takes 62 MB.
+        frame = ("--resolution", "1280x720", "--aovs", "albedo,normal,position,depth,light_groups")
+        self.assert_memory_under(self.peak_of(*frame, "--memory", "128MB", "-o", "a.exr"), 128 << 20)
+
+    def test_the_caches_leave_room_for_a_png(self):
+        self.ferry("generate", "harbor", "--size", "300MB", "--threads", 2, "-o", "baked")
+        peak = self.peak_of("--resolution", "1920x1080", "--memory", "140MB", "-o", "a.png")
+        self.assert_memory_under(peak, 140 << 20)

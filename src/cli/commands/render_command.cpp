@@ -20,12 +20,16 @@
 #include "cli/output/progress_bar.h"
 #include "client/scene_outline.h"
 #include "render/darkness_check.h"
+#include "render/image_output.h"
 #include "render/reference.h"
 
 namespace ferry {
 namespace {
 
 using Clock = ProgressBar::Clock;
+
+// For the colours that are shown, their codes, and the file.
+constexpr uint64_t kPngBytesAPixel = 20;
 
 struct RenderOptions {
   std::string scene;
@@ -147,7 +151,8 @@ void render(const RenderOptions& options) {
     mallopt(M_ARENA_MAX, 1);
     SettledBytes::allow_huge_pages(memory);
     const Merging merging = options.no_merged_tree ? Merging::kOff : Merging::kOn;
-    Reference reference(scene.blobs(), {memory, options.preload, merging});
+    Reference reference(scene.blobs(), {memory, options.preload, merging,
+                                        is_exr_name(options.output) ? 0 : kPngBytesAPixel});
     const auto end = scene.is_animated() && !options.import.frame ? frame + 1 : frames.end();
     tbb::task_arena(affordable_threads(memory)).execute([&] {
       for (; frame != end; ++frame, start = Clock::now())

@@ -271,6 +271,9 @@ class MaterialReader {
                     kCoatRoughness, kGreen);
     surface_.coat_darkening = 0;  // glTF's coat traps no light.
     warn(coat["clearcoatNormalTexture"], "a clearcoat's own normal map is ignored");
+    if (!coat["clearcoatNormalTexture"])
+      warn(json_["normalTexture"],
+           "a clearcoat follows the normal map of its base, where it should be smooth");
   }
 
   const Json& json_;

@@ -39,8 +39,10 @@ uint32_t TexelWriter::encode(Rgba value) {
 template <typename Sample>
 void TexelWriter::convert_integers(uint32_t y, std::span<const Sample> samples) {
   constexpr uint32_t kTop = std::numeric_limits<Sample>::max();
-  const std::span<uint32_t> texels = begin(false, y, samples.size() / 4);
-  if (keeps_color()) {
+  // In eight linear bits, a dark colour would be black.
+  const bool keeps_range = sizeof(Sample) > 1 && use_.kind == Kind::kColor && !use_.srgb;
+  const std::span<uint32_t> texels = begin(keeps_range, y, samples.size() / 4);
+  if (keeps_color() && !keeps_range) {
     std::ranges::transform(samples, reinterpret_cast<uint8_t*>(texels.data()), [](uint32_t sample) {
       return static_cast<uint8_t>((sample * 255 + kTop / 2) / kTop);
     });

@@ -73,6 +73,7 @@ class StreamReader {
     ImportedShot imported{.shot = parse_shot(fields["shot"].text(), record.place()),
                           .has_camera = fields["has_camera"].boolean_or(false),
                           .emission_may_be_ornament = true,
+                          .is_dark_on_purpose = fields["is_dark_on_purpose"].boolean_or(false),
                           .is_animated = fields["is_animated"].boolean_or(false)};
     std::map<std::string, Json> files;
     for (const Json& file : fields["files"].elements()) files.emplace(file["name"].text(), file);

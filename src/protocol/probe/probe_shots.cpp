@@ -23,6 +23,9 @@ std::vector<Light> every_kind_of_light(const std::string& sky) {
       {"square sky", EnvironmentLight{kDim, sky, Mapping::kEqualArea}},
       {"sphere", AreaLight{SphereShape{{0, 1.5, -1}, 0.4}, kWarm, kDim}},
       {"disk", AreaLight{DiskShape{{-3, 3, 3}, {0.3, -1, 0}, 0.7}, kWarm}},
+      {"clear",
+       AreaLight{
+           .shape = DiskShape{{1, 2, 1}, {0, -1, 0}, 1.5}, .radiance = kDim, .opaque = false}},
       {"rectangle", AreaLight{RectangleShape{{0, 3, -3.5}, {1.2, 0, 0}, {0, 0.2, 1}}, kWarm}},
       {"mesh", AreaLight{tent, kWarm, kDim, true}},
   };

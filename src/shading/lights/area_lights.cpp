@@ -188,7 +188,7 @@ std::vector<AreaLightHit> AreaLights::twins_of(const Ray& ray, const AreaLightHi
 
 bool AreaLights::occludes(const Ray& ray, float distance) const {
   return Walk::kStop == visit_hits(ray, distance, [&](AreaLightHit hit) {
-           const bool blocks = hit.distance < distance && traits(hit.emitter).casts_shadows;
+           const bool blocks = hit.distance < distance && traits(hit.emitter).blocks_light();
            return blocks ? Walk::kStop : Walk::kContinue;
          });
 }

@@ -32,14 +32,15 @@ Rgb LightControls::color(Rgb stated, const Light& light) const {
 }
 
 LightTraits LightControls::traits(const Light& light) const {
-  const bool is_off_camera =
-      areas_.is_off_camera && std::holds_alternative<AreaLight>(light.source);
+  const auto* area = std::get_if<AreaLight>(&light.source);
+  const bool is_off_camera = areas_.is_off_camera && area != nullptr;
   return {groups_.of(light),
           receivers_.of(light),
           blockers_.of(light),
           light.visible_to_camera && !is_off_camera,
           light.visible_in_reflections,
-          light.casts_shadows};
+          light.casts_shadows,
+          area == nullptr || area->opaque};
 }
 
 Rgb LightControls::factor_of(std::string_view group) const {

@@ -22,6 +22,9 @@ struct LightTraits {
   bool visible_to_camera = true;
   bool visible_in_reflections = true;
   bool casts_shadows = true;
+  bool opaque = true;
+
+  bool blocks_light() const { return casts_shadows && opaque; }
 
   // A spread ray is stopped by every object and may come from any lobe, so it cannot honour these
   // controls. Such a light is left to light sampling alone, and is dark to spread rays.
@@ -36,10 +39,10 @@ struct LightTraits {
     return ray == RayKind::kSpecular ? visible_in_reflections : !is_only_sampled();
   }
 
-  // Whether a ray ends on the light's shape. A spread ray must agree with shadow rays, which are
+  // Whether a ray lands on the light's shape. A spread ray must agree with shadow rays, which are
   // its rivals. Any other passes through a light that is dark to it, and shows no black shape.
   bool stops(RayKind ray, LinkMask unlinked) const {
-    return ray == RayKind::kSpread ? casts_shadows : shines_along(ray, unlinked);
+    return ray == RayKind::kSpread && opaque ? casts_shadows : shines_along(ray, unlinked);
   }
 
   friend bool operator==(const LightTraits&, const LightTraits&) = default;

@@ -91,7 +91,7 @@ void for_each_key(auto& record, const std::string& prefix, const std::function<v
 
 // The keys that all area lights share count once.
 std::string shared_name(const std::string& name) {
-  for (const char* key : {".reflectance", ".two_sided"}) {
+  for (const char* key : {".reflectance", ".two_sided", ".opaque"}) {
     if (name.ends_with(key)) return fmt::format("lights{}", key);
   }
   return name;

@@ -115,12 +115,11 @@ class SceneWriter:
             context.cannot_read(prim, f"what its {procedural} makes cannot be rendered")
         if kind in ("Mesh", "BasisCurves"):
             looks = [self._looks.of(prim, scope, subset) for subset in [None, *subsets_of(context, prim)]]
+            if kind == "BasisCurves" and looks[0].is_displaced:
+                context.warn(prim, "the displacement of curves is ignored")
             yield Surface(prim, scope, looks)
-        elif kind in SHAPES:
-            yield Surface(prim, scope, [self._looks.of(prim, scope, may_vary=False)])
-        elif kind in ("Sphere", "Points"):
-            transforms = sphere_transforms(context, self._primvars, prim, scope)
-            yield Copies(prim, scope, self._sphere(self._looks.of(prim, scope, may_vary=False)), transforms)
+        elif kind in SHAPES or kind == "Points":
+            yield self._shape(prim, scope)
         elif kind == "PointInstancer":
             yield from self._instances_of(prim, scope)
         elif loses_transform(prim):
@@ -129,6 +128,19 @@ class SceneWriter:
             context.cannot_read(prim, f"a prim of the type {kind} cannot be rendered")
         elif prim.HasAPI(UsdLux.LightAPI) and (light := read_light(context, prim)):
             yield Copies(prim, scope, Space("", lights=[(light, numpy.identity(4))]))
+
+    def _shape(self, prim, scope):
+        """Spheres are copies of one, unless that would scale their displacement."""
+        context, kind = self._context, type_of(prim)
+        look = self._looks.of(prim, scope, may_vary=False)
+        own_uvs = (prim.GetAttribute(f"primvars:{name}") for name in look.uv_sets if isinstance(name, str))
+        if any(attribute and attribute.HasAuthoredValue() for attribute in own_uvs):
+            context.warn(prim, "the uv of points and shapes is ignored, and an image is wrapped around each")
+        if kind == "Points" and look.is_displaced:
+            context.warn(prim, "the displacement of points is multiplied by their radius")
+        elif kind != "Points" and (kind != "Sphere" or look.is_displaced):
+            return Surface(prim, scope, [look])
+        return Copies(prim, scope, self._sphere(look), sphere_transforms(context, self._primvars, prim, scope))
 
     def _sphere(self, look):
         key = digest("sphere", look.key)

@@ -42,5 +42,6 @@ def translate(request, stream):
         shot=json.dumps(shot),
         files=files,
         has_camera=framing.has_camera,
+        is_dark_on_purpose=traversal.has_switched_off_light,
         is_animated=stage.is_animated,
     )

@@ -3,7 +3,7 @@
 import dataclasses
 
 import numpy
-from pxr import Gf, Sdf, UsdGeom, UsdShade, UsdSkel
+from pxr import Gf, Sdf, Usd, UsdGeom, UsdLux, UsdShade, UsdSkel
 
 from composition.stage import ACTIVE_PRIMS, UnreadablePayload
 from composition.targets import load_bindings, load_rig
@@ -36,6 +36,7 @@ class Traversal:
         self._context = context
         self._stage = context.stage
         self._purposes = purposes
+        self.has_switched_off_light = False  # One that is hidden now, and may show at another frame.
 
     def is_drawn(self, scope):
         return scope.purpose in self._purposes
@@ -92,7 +93,11 @@ class Traversal:
         return prim if prim.IsActive() and self._is_visible(prim) else None
 
     def _is_visible(self, prim):
-        return self._context.get(prim, "visibility") != "invisible"
+        if self._context.get(prim, "visibility") != "invisible":
+            return True
+        if not self.has_switched_off_light and prim.GetAttribute("visibility").ValueMightBeTimeVarying():
+            self.has_switched_off_light = any(each.HasAPI(UsdLux.LightAPI) for each in Usd.PrimRange(prim))
+        return False
 
     def _scope_of(self, prim, outer):
         changes = {"purpose": purpose_of(prim, outer)}

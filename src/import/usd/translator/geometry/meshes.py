@@ -8,6 +8,8 @@ from composition.targets import load_bindings
 from geometry.points import is_complete, points_of, pose_normals, rig_of
 from geometry.primvars import UV_FIELDS, Primvar
 
+MOST_FACE_POINTS = 128  # As in tessellation/mended_cage.h.
+
 
 def subsets_of(context, prim):
     """Those that bind materials to faces. USD's own list is empty under a class."""
@@ -41,6 +43,8 @@ def read_mesh(context, primvars, prim, scope, looks):
     }
     if scheme != "none":
         fields |= _subdivision_rules(context, prim)
+        if scheme == "catmullClark" and (faces.sizes > MOST_FACE_POINTS).any():
+            context.warn(prim, f"a face of over {MOST_FACE_POINTS} points is cut in halves, which changes the surface")
     elif normals := faces.fit(primvars.built_in(prim, "normals"), 3):
         is_posed = rig_of(context, prim, scope)
         fields["normals"] = _posed_normals(context, prim, scope, faces, normals) if is_posed else normals

@@ -85,6 +85,7 @@ def _plane(get):
 # By the prim's type. Each takes a function that gives the value of an attribute.
 SHAPES = {
     "Cube": _cube,
+    "Sphere": lambda get: _revolved(_arc(get("radius"), 0, -1, 1), "Z"),
     "Plane": _plane,
     "Cone": lambda get: _frustum(get, get("radius"), 0),
     "Cylinder": lambda get: _frustum(get, get("radius"), get("radius")),

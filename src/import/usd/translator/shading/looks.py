@@ -23,6 +23,7 @@ class Look:
     key: str  # Of its record.
     # Up to two. Each is the name of a primvar, or else a `Primvar` that stands for vertex colours.
     uv_sets: tuple
+    is_displaced: bool
 
 
 class Looks:
@@ -124,7 +125,7 @@ class Looks:
         if key not in self._written:
             self._written.add(key)
             self._context.stream.write("material", key=key, place=place, **fields)
-        return Look(key, tuple(uv_sets))
+        return Look(key, tuple(uv_sets), "displacement" in surface)
 
 
 def _is_averaged(value):

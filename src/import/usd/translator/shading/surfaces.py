@@ -154,6 +154,8 @@ class LayeredSurface:
             surface["coat_anisotropy"] = self._read("coat_roughness_anisotropy")
             if is_node(normal := self._read("geometry_coat_normal")) and not is_same(normal, surface["normal"]):
                 self._shader.warn("a coat's own normal map is ignored")
+            elif is_node(surface["normal"]) and not is_node(normal):
+                self._shader.warn("a coat follows the normal map of its base, where it should be smooth")
         if self._has("fuzz_weight"):
             surface["sheen_color"] = multiply(self._read("fuzz_weight"), self._read("fuzz_color"))
             surface["sheen_roughness"] = self._read("fuzz_roughness")

@@ -90,7 +90,7 @@ def _area_light(light, area, seen_area, axes, position, **shape):
     if light.cone or area == 0:
         share = seen_area / area if area > 0 else 1 / 4 if light.kind == "SphereLight" else 0
         intensity = light.luminance * (share if light.normalize else seen_area)
-        if not intensity.any():
+        if light.luminance.any() and not intensity.any():
             return None
         if not light.cone:
             return {"type": "point", "position": position, "intensity": intensity}
@@ -102,7 +102,7 @@ def _area_light(light, area, seen_area, axes, position, **shape):
             "outer_angle": light.cone[1],
         }
         return {"type": "spot", "position": position, "intensity": intensity, "radius": radius, **cone}
-    return {"radiance": light.luminance / area if light.normalize else light.luminance, **shape}
+    return {"radiance": light.luminance / area if light.normalize else light.luminance, "opaque": False, **shape}
 
 
 def _sphere(light, axes, position):

@@ -93,6 +93,10 @@ def glow_of(context, gprim):
     is_unlinked = Link(context.stage, gprim, "lightLink").includes_everything
     if _input(context, gprim, "normalize") or not is_unlinked:
         context.warn(gprim, "a mesh light is baked as an emissive surface, without normalize or links")
+    controls = {"shaping:cone:angle": 180, "diffuse": 1, "specular": 1, "shadow:enable": True}
+    has_group = any(context.get(gprim, name) for name in GROUP_ATTRIBUTES)
+    if has_group or any(_input(context, gprim, name, usual) != usual for name, usual in controls.items()):
+        context.warn(gprim, "a mesh light's cone, group, shadow:enable, diffuse and specular are ignored")
     luminance = _luminance(context, gprim)
     if _input(context, gprim, "enableColorTemperature"):
         luminance *= UsdLux.BlackbodyTemperatureAsRgb(_input(context, gprim, "colorTemperature"))

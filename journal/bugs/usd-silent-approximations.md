@@ -1,0 +1,19 @@
+# Several small things in a source were changed with no warning
+
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** its tests.
+
+**How it showed.** A sphere's displacement was multiplied by its radius, and a linear image of 16 bits lost its dark colours. Nothing was said when Ferry dropped the displacement of curves, the uv of
+points and shapes or a mesh light's controls, when it cut a large face before subdividing it, or when a smooth coat followed its base's normal map.
+
+**Found by.** An independent tester of the importers and the renderer, on the real program.
+
+**Cause.** Every sphere was a copy of one of radius 1, and integers were always stored in eight bits. The rest are approximations that had no warning.
+
+**Fix.** A displaced sphere is a mesh of its own, and 16 linear bits are stored as floats are. The others get the warning that is promised, for glTF's coat too.
+
+**Test.** `system.usd_approximations.Approximations`, which was seen to fail without the fix.
+
+**Cost.** Displaced spheres are no longer instances. Those approximations remain: a coat with a normal of its own would need a second basis in the kernel. So does the blur of textures
+in bounced light, which the same tester measured on an atlas with black gaps, and which [material.md](../../docs/material.md) now states.
+
+**Attempts to break it.** None yet.

@@ -1,0 +1,61 @@
+"""Area lights that are not opaque, as a USD stage's are."""
+
+import json
+
+from farm import FarmTest
+from usd_stages import UsdTest, at, prim, square
+
+FLOOR = square("floor", -46, -48, size=100)
+SUN = prim("DistantLight", "sun", "float inputs:intensity = 2", "bool inputs:normalize = 1")
+DOME = prim("DomeLight", "dome", "float inputs:intensity = 0.5")
+MATT = [{"name": "*", "base_color": 0.5, "specular_weight": 0}]
+
+
+def lamp(name, height, intensity, kind="RectLight"):
+    sizes = "float inputs:width = 12\nfloat inputs:height = 8\nfloat inputs:radius = 1.5"
+    return prim(kind, name, sizes, f"float inputs:intensity = {intensity}", at(4, 2, height))
+
+
+class Stages(UsdTest):
+    def floor_under(self, *lights, **shot):
+        return self.render(self.stage(FLOOR, *lights), spp=64, materials=MATT, **shot).rgb.mean()
+
+    def test_lights_add_up_and_do_not_shade_each_other(self):
+        lights = SUN, DOME, lamp("low", 2, 0.3), lamp("twin", 2, 0.2), lamp("high", 3, 1), lamp("ball", 5, 4, "SphereLight")
+        apart = sum(map(self.floor_under, lights))
+        for bounces in (1, 2, 8):
+            self.assertAlmostEqual(self.floor_under(*lights, bounces=bounces) / apart, 1, delta=0.01)
+
+    def test_a_dark_light_changes_nothing(self):
+        self.assertAlmostEqual(self.floor_under(SUN, DOME, lamp("off", 2, 0)) / self.floor_under(SUN, DOME), 1, delta=0.01)
+
+    def test_no_light_leaks_where_a_lamp_lies_on_the_ceiling(self):
+        view = {"position": [4, 2, 1], "look_at": [4, 2, 0]}
+        room = prim("Cube", "room", "double size = 20", at(4, 2, -8))
+        for height in (2, 1.9999999, 1.999999, 1.99999):
+            self.assertEqual(self.floor_under(room, DOME, lamp("off", height, 0), camera=view), 0)
+
+    def test_a_light_that_fades_or_is_switched_off_leaves_the_frame_dark(self):
+        cone = "float inputs:shaping:cone:angle = 60"
+        fading = prim("SphereLight", "spot", cone, "float inputs:intensity.timeSamples = {1: 10, 2: 0}", at(4, 2, 3))
+        switch = 'token visibility.timeSamples = {1: "inherited", 2: "invisible"}'
+        for light in fading, prim("Xform", "rig", switch, SUN):
+            stage = self.stage(FLOOR, light)
+            self.assertGreater(self.render(stage, "--time", 1).rgb.max(), 0)
+            self.assertEqual(self.render(stage, "--time", 2).rgb.max(), 0)
+
+
+class OnAFarm(FarmTest):
+    def test_the_bits_are_those_of_one_machine(self):
+        def sheet(height, edge_u, **more):
+            shape = {"center": [0, height, 0], "edge_u": [edge_u, 0, 0], "edge_v": [0, 0, 4000]}
+            return {"type": "rectangle", "radiance": 0.3, "opaque": False, "visible_to_camera": False} | shape | more
+
+        # The first two lie back to back, so a ray may land on the dark one and take the other's light.
+        lights = [sheet(12, -4000), sheet(12, 4000, group="a"), sheet(20, 4000, two_sided=True), {"type": "environment"}]
+        self.start_farm(3)
+        self.make_harbor(size="10MB")
+        for bounces, fog in ((1, 0), (3, 0), (2, 0.002)):
+            shot = {"lights": lights, "bounces": bounces, "fog": {"density": fog}, "resolution": [64, 36], "spp": 8}
+            frame = ("baked", "--shot", self.write("shot.json", json.dumps(shot)), "--aovs", "light_groups")
+            self.assert_farm_renders(frame, self.reference(*frame))
