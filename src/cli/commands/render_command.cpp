@@ -116,6 +116,7 @@ void render_frame(const RenderOptions& options, const ReadableScene& scene, Refe
   if (viewer != nullptr) viewer->begin(output, blank_image(frame.shot, frame.scene->id()));
   ReferenceResult result = trace(frame, reference, viewer);
 
+  malloc_trim(0);  // The tracers have ended, and writing needs their room.
   options.finishing.write(result.image, output);
   if (!options.stats.empty())
     write_stats(result, seconds_since(start), numbered(options.stats, number));
