@@ -13,7 +13,6 @@ points and shapes or a mesh light's controls, when it cut a large face before su
 
 **Test.** `system.usd_approximations.Approximations`, which was seen to fail without the fix.
 
-**Cost.** Displaced spheres are no longer instances. Those approximations remain: a coat with a normal of its own would need a second basis in the kernel. So does the blur of textures
-in bounced light, which the same tester measured on an atlas with black gaps, and which [material.md](../../docs/material.md) now states.
+**Cost.** Displaced spheres are no longer instances. Those approximations remain: a coat with a normal of its own would need a second basis in the kernel.
 
 **Attempts to break it.** None yet.

@@ -6,7 +6,7 @@ import numpy
 import OpenImageIO
 from harness import read_exr
 from test_gltf import Glb, matte
-from usd_stages import UsdTest, bound, material, shader, square
+from usd_stages import UsdTest, at, bound, material, prim, shader, square
 
 SIDE = 48  # Not a power of two.
 GREEN = (0, 255, 0)
@@ -64,3 +64,27 @@ class Leaves(UsdTest):
             inputs = "color3f diffuseColor <- map.rgb", "float opacity <- map.a", "float opacityThreshold = 0.5"
             stage = self.stage(material("m", "UsdPreviewSurface", *inputs, nodes=[texture]), square("s", 0, 0, bound("/m")))
             self.assert_only_green_counts(lambda stage=stage: stage, name.replace("<UDIM>", "1001"), faint=100)
+
+
+class Atlas(UsdTest):
+    def bounce_of(self, gap):
+        """The light that a ground throws on a card above it. The ground shows only the left half of its image."""
+        self.image("atlas.png", [[(200, 200, 200), gap]])
+        texture = shader("map", "UsdUVTexture", "asset file = @atlas.png@")
+        look = material("m", "UsdPreviewSurface", "color3f diffuseColor <- map.rgb", nodes=[texture])
+        corners = [(0.2, 0.2), (0.3, 0.2), (0.3, 0.3), (0.2, 0.3)]
+        tile = square("tile", 0, 0, bound("/m"), size=0.25).replace(str([(0, 0), (1, 0), (1, 1), (0, 1)]), str(corners))
+        self.layer("tile.usda", prim("Xform", "t", tile.replace("</m>", "</t/m>"), look))
+        arc = "references = @tile.usda@</t>"
+        tiles = [prim("Xform", f"t{i}", at(i % 4 / 4, i // 4 / 4), metadata=arc) for i in range(16)]
+        card = prim("Xform", "card", at(2, 0, 20), square("face"))
+        camera = {"position": [2.5, 0.5, 10], "look_at": [2.5, 0.5, 20], "orthographic_height": 0.1}
+        sun = {"type": "distant", "direction": [0, 0, -1], "irradiance": 1000}
+        return self.render(self.stage(*tiles, card), camera=camera, lights=[sun], spp=256, bounces=2).rgb.mean()
+
+    def test_texels_that_no_triangle_uses_do_not_darken_bounced_light(self):
+        filled = self.bounce_of((200, 200, 200))
+        self.assertGreater(filled, 0)
+        gapped = self.bounce_of((0, 0, 0))
+        with self.known_bug("atlas-gaps-darken-bounce-light"):
+            self.assertAlmostEqual(gapped / filled, 1, delta=0.05)
