@@ -86,7 +86,7 @@ void SourceMesh::set_positions(const SpillArray<Vec3d>& exact) {
   }
 }
 
-Transform SourceMesh::placing(const Transform& to_world) const {
+Transform placing(Vec3d origin, const Transform& to_world) {
   return origin == Vec3d{} ? to_world : to_world * Transform::translate(origin);
 }
 

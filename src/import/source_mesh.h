@@ -24,8 +24,6 @@ struct SourceMesh {
   void append(const Mesh& run);
   // Keeps them as floats about zero, or about a point in their midst if they lie far from zero.
   void set_positions(const SpillArray<Vec3d>& exact);
-  // Returns what places the runs, given what places the mesh.
-  Transform placing(const Transform& to_world) const;
 
   Vec3d origin;  // That of `positions`.
   SpillArray<Vec3f> positions;
@@ -33,5 +31,8 @@ struct SourceMesh {
   SpillArray<Vec2f> uvs;                  // Likewise.
   SpillArray<IndexedTriangle> triangles;  // Whoever fills it checks the indices.
 };
+
+// Returns what places runs that are kept about `origin`, given what places their mesh.
+Transform placing(Vec3d origin, const Transform& to_world);
 
 }  // namespace ferry

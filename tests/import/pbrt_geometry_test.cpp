@@ -164,6 +164,36 @@ TEST_F(PbrtGeometry, ObjectsMayBeUsedBeforeTheyAreDefined) {
   EXPECT_EQ(sink->instances.begin()->second.prototype, only_mesh().prototype);
 }
 
+TEST_F(PbrtGeometry, WhatIsMadeFromPointsOnAMapKeepsItsDetail) {
+  const auto corners_about = [&](std::string_view shape, Vec3d place) {
+    std::string points;
+    for (const Vec3d point : {place, place + Vec3d{1, 0, 0}, place + Vec3d{0, 1, 1}})
+      points += fmt::format("{} {} {} ", point.x, point.y, point.z);
+    write("a.ply",
+          "ply\nformat ascii 1.0\nelement vertex 3\nproperty float x\nproperty float y\n"
+          "property float z\nproperty float u\nproperty float v\nelement face 1\n"
+          "property list uchar int vertex_indices\nend_header\n" +
+              fmt::format("{0} {1} 0 0 0\n{2} {1} 0 1 0\n{0} {3} 1 0 1\n3 0 1 2\n", place.x,
+                          place.y, place.x + 1, place.y + 1));
+    load_world(R"(Texture "lift" "float" "constant" "float value" 0.01 Shape )" +
+               fmt::format(fmt::runtime(shape), points));
+    std::vector<Vec3d> corners;
+    for (size_t t = 0; t < only_mesh().mesh.triangles.size(); ++t)
+      corners.push_back(only_mesh().corner(t, 1) - place);
+    return corners;
+  };
+  for (const std::string_view shape :
+       {R"("curve" "integer degree" 2 "float width" 0.02 "point3 P" [{}])",
+        R"("loopsubdiv" "point3 P" [{}])",
+        R"("plymesh" "string filename" "a.ply" "texture displacement" "lift")"}) {
+    SCOPED_TRACE(shape);
+    const std::vector<Vec3d> near = corners_about(shape, {});
+    const std::vector<Vec3d> far = corners_about(shape, {500000, 4000000, 0});
+    ASSERT_EQ(far.size(), near.size());
+    for (size_t i = 0; i < near.size(); ++i) ASSERT_LT(length(far[i] - near[i]), 1e-5);
+  }
+}
+
 // Vertex i is at (i, 0, 0). The first run's are close together, and the others' are scattered.
 TEST_F(PbrtGeometry, AMeshThatSpillsComesInRuns) {
   constexpr uint64_t kVertices = 600'000;

@@ -61,6 +61,11 @@ TEST_F(PbrtShot, ACameraThatIsStretchedIsWarnedOf) {
   EXPECT_THAT(warnings, ElementsAre(::testing::HasSubstr("stretches")));
 }
 
+TEST_F(PbrtShot, APortalIsWarnedOf) {
+  load_world(R"(LightSource "infinite" "point3 portal" [0 0 1  0 1 1  1 1 1  1 0 1])");
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("\"portal\" is ignored")));
+}
+
 TEST_F(PbrtShot, ACameraThatIsShearedIsWarnedOf) {
   load(R"(Transform [1 0 0 0  0 1 0 0  0.5 0 1 0  0 0 0 1] Camera "perspective" WorldBegin)");
   EXPECT_THAT(warnings, ElementsAre(HasSubstr("shears")));

@@ -7,7 +7,7 @@ import subprocess
 import numpy
 from farm import FarmTest
 from harness import read_exr
-from made_scenes import Gltf, MadeSceneTest, camera, cube, lambert, rotate, scale, square, translate
+from made_scenes import Gltf, MadeSceneTest, ball, camera, cube, lambert, rotate, scale, square, translate
 from test_direct_light import unit
 from test_panes import pane
 
@@ -76,6 +76,19 @@ class SingleScattering(FogTest):
         sideways = {"density": 0.1, "color": 0, "up": [1, 0, 0], "height": 0}
         found = self.look(scene, sideways, spp=1)["G"]
         numpy.testing.assert_allclose(found[0], 4 * [math.exp(-1)] + 4 * [1], 1e-4)
+
+    def test_its_default_top_is_the_same_whether_or_not_a_mesh_is_instanced(self):
+        def seen(instanced):
+            """Above the wall is a ball, whose box is higher than it once it is turned."""
+            place = translate(0, 2, -DEPTH) @ rotate(45, 0, 0, 1)
+            scene = wall(lambert(0, 1)).add(ball(), lambert(0), place, instanced=instanced)
+            view = camera((0, 4, 0), (0, 0, -DEPTH))
+            return self.look(scene, {"density": 0.1, "color": 0}, camera=view, resolution=(1, 1), spp=1)["G"][0, 0]
+
+        flat, instanced = seen(False), seen(True)
+        self.assertAlmostEqual(flat, math.exp(-0.1 * math.hypot(4, DEPTH) * 3 / 4), delta=0.005)
+        with self.known_bug("fog-top-follows-boxes"):
+            self.assertAlmostEqual(instanced, flat, delta=0.005)
 
     def test_a_lamp_has_a_halo(self):
         lamp = numpy.array([0.25, 0.25, -4])

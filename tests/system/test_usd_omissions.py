@@ -68,6 +68,22 @@ class WhatCannotBeRead(OmissionsTest):
                 self.assert_row(self.albedo(stage, "--leave-out-unreadable"), [RED, BLACK])
                 self.assert_warned_once("/lost: ", "left out")
 
+    def test_an_instancer_that_hides_by_too_few_ids_is_refused(self):
+        ids = "int64[] ids = [5]\nint64[] invisibleIds = [5]"
+        row = instancer("row", [(0, 0, 0), (1, 0, 0)], [0, 0], square("a"), more=ids)
+        self.assert_refused(self.stage(row), "/row: ", "2 protoIndices, but 1 ids")
+
+    def test_a_matrix_is_divided_by_its_w_and_may_not_be_projective(self):
+        def placed(rows):
+            order = 'uniform token[] xformOpOrder = ["xformOp:transform"]'
+            matrix = f"matrix4d xformOp:transform = {rows}"
+            return self.stage(prim("Xform", "group", matrix, order, square("s", 0, 0, colored(RED))))
+
+        doubled = placed(((1, 0, 0, 0), (0, 1, 0, 0), (0, 0, 1, 0), (0.5, 0, 0, 0.5)))
+        self.assert_row(self.albedo(doubled), [BLACK, RED, RED, BLACK])
+        tapered = placed(((1, 0, 0, 0.5), (0, 1, 0, 0), (0, 0, 1, 0), (0, 0, 0, 1)))
+        self.assert_refused(tapered, "/group/s: ", "projective")
+
     def test_instances_that_are_nested_too_deeply_are_refused_from_the_outside(self):
         """Reading down to the innermost would take minutes."""
         arc = "instanceable = true\nreferences = </c{}>"

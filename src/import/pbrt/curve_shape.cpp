@@ -1,5 +1,6 @@
 #include "import/pbrt/curve_shape.h"
 
+#include "import/recenter.h"
 #include "import/tessellation/curves.h"
 
 namespace ferry::pbrt {
@@ -21,7 +22,8 @@ std::vector<Vec3f> raise_degree(const std::vector<Vec3f>& points, bool is_bezier
   return cubic;
 }
 
-Curves read_curve(Statement& shape, const SourceMesh& arrays) {
+// Returns it with the origin of its points.
+std::pair<Curves, Vec3d> read_curve(Statement& shape, const SourceMesh& arrays) {
   const Place& place = shape.place();
   const std::string basis = shape.string("basis", "bezier");
   const std::string type = shape.string("type", "flat");
@@ -39,6 +41,7 @@ Curves read_curve(Statement& shape, const SourceMesh& arrays) {
 
   Curves curve{.basis = is_bezier || degree == 2 ? Curves::Basis::kBezier : Curves::Basis::kBspline,
                .points = arrays.positions.read_all()};
+  const Vec3d origin = recenter(curve.points);
   if (degree == 2) curve.points = raise_degree(curve.points, is_bezier);
   curve.counts = {static_cast<uint32_t>(curve.points.size())};
   const double width = shape.number("width", 1);
@@ -53,14 +56,16 @@ Curves read_curve(Statement& shape, const SourceMesh& arrays) {
     curve.normals = {Curves::Rate::kVarying, arrays.normals.read_all()};
   }
   shape.accept({"splitdepth"});
-  return curve;
+  return {std::move(curve), origin};
 }
 
 }  // namespace
 
 MeshRecipe read_curve_shape(Statement& shape, const ShapeArrays& arrays, const Context& context) {
-  const auto make = [curve = read_curve(shape, arrays.mesh), &context] {
+  const auto make = [read = read_curve(shape, arrays.mesh), &context] {
+    const auto& [curve, origin] = read;
     auto whole = std::make_shared<SourceMesh>(context.scratch);
+    whole->origin = origin;
     // The runs of one curve come in order, from one thread.
     tessellate(curve, [&](const Mesh& run) { whole->append(run); });
     return whole;

@@ -1,5 +1,7 @@
 #include "import/pbrt/displaced_mesh.h"
 
+#include "import/recenter.h"
+
 namespace ferry::pbrt {
 namespace {
 
@@ -33,7 +35,7 @@ Displacement read_displacement(Statement& shape, const Texture& height, const Tr
 }
 
 void displace(const SourceMesh& mesh, const Displacement& displacement, Workspace workspace,
-              const MeshOutput& output) {
+              const std::function<void(Mesh, Vec3d origin)>& output) {
   if (mesh.uvs.empty()) throw BadInput("a mesh that is displaced needs texture coordinates");
   const uint64_t held = mesh.positions.size() * (2 * sizeof(Vec3f) + sizeof(Vec2f)) +
                         mesh.triangles.size() * (sizeof(IndexedTriangle) + sizeof(uint32_t));
@@ -49,7 +51,8 @@ void displace(const SourceMesh& mesh, const Displacement& displacement, Workspac
     cage.face_points.insert(cage.face_points.end(), {a, b, c});
   }
   if (mesh.normals.empty()) cage.normals.values = smooth_normals(cage);
-  tessellate(cage, workspace, output);
+  const Vec3d origin = mesh.origin + recenter(cage.points);
+  tessellate(cage, workspace, [&](Mesh run) { output(std::move(run), origin); });
 }
 
 }  // namespace ferry::pbrt

@@ -12,6 +12,6 @@ Displacement read_displacement(Statement& shape, const Texture& height, const Tr
 // As in pbrt, a mesh that has no normals is displaced along smooth ones. Throws BadInput if it has
 // no uvs, or does not fit in memory.
 void displace(const SourceMesh& mesh, const Displacement& displacement, Workspace workspace,
-              const MeshOutput& output);
+              const std::function<void(Mesh, Vec3d origin)>& output);
 
 }  // namespace ferry::pbrt

@@ -73,7 +73,6 @@ TexelImage load_environment(const std::filesystem::path& path, const SceneSink& 
 EnvironmentLight make_environment(Statement& statement, const Transform& to_world,
                                   const Context& context) {
   EnvironmentLight light{brightness(statement, "L", context)};
-  statement.accept({"portal"});  // It only guides sampling.
   const std::string file_name = statement.string("filename");
   if (file_name.empty()) {
     light.radiance *= normalization(statement, "illuminance", pi);

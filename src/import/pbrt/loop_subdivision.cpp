@@ -1,5 +1,7 @@
 #include "import/pbrt/loop_subdivision.h"
 
+#include "import/recenter.h"
+
 namespace ferry::pbrt {
 namespace {
 
@@ -101,10 +103,12 @@ Level refine(const Level& coarse) {
 SourceMesh subdivide(const SourceMesh& cage, uint32_t levels,
                      const std::filesystem::path& scratch) {
   Level level{cage.positions.read_all(), cage.triangles.read_all()};
+  const Vec3d origin = cage.origin + recenter(level.positions);
   for (uint32_t i = 0; i < levels; ++i) level = refine(level);
   const std::vector<Vec3f> p = smooth(level, true);
 
   SourceMesh mesh(scratch);
+  mesh.origin = origin;
   std::vector<Vec3d> normals(p.size());
   for (const auto& [a, b, c] : level.triangles) {
     const Vec3d area = cross(to_double(p[b] - p[a]), to_double(p[c] - p[a]));

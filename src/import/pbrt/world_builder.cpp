@@ -71,12 +71,12 @@ bool needs_uvs(const Material& material) {
 
 // A mesh with all that the graphics state says of it.
 struct MeshJob {
-  void send(const SourceMesh& source, Mesh mesh, SceneSink& sink) const {
+  void send(Vec3d origin, Mesh mesh, SceneSink& sink) const {
     mesh.material = material;
     mesh.object = recipe.object;
     if (mesh.uvs.empty() && needs_uvs(*material)) add_default_uvs(mesh);
     orient(mesh, reversed);
-    sink.add_mesh(std::move(mesh), source.placing(to_world), prototype, recipe.place);
+    sink.add_mesh(std::move(mesh), placing(origin, to_world), prototype, recipe.place);
   }
 
   MeshRecipe recipe;
@@ -94,8 +94,8 @@ MeshSource deferred(const std::shared_ptr<const MeshJob>& job, const Place& plac
         place.blame([&] { return read_ply(job->recipe.ply_file, scratch, stamp); });
     BoundedTasks tasks(task_limit(sink));
     for (size_t run = 1; run < source.run_count(); ++run)
-      tasks.run([&, run] { job->send(source, source.run(run), sink); });
-    if (source.run_count() > 0) job->send(source, source.run(0), sink);
+      tasks.run([&, run] { job->send(source.origin, source.run(run), sink); });
+    if (source.run_count() > 0) job->send(source.origin, source.run(0), sink);
     tasks.finish();
   };
   std::error_code missing;  // Then the stamp is unknown, and the sink declines.
@@ -230,7 +230,7 @@ bool WorldBuilder::add_mesh_light(const MeshRecipe& recipe, const ShapeSetting& 
   Mesh mesh = source->run(0);
   orient(mesh, setting.reversed);
   MeshShape shape{.triangles = std::move(mesh.triangles)};
-  const Transform to_world = source->placing(setting.to_world);
+  const Transform to_world = placing(source->origin, setting.to_world);
   for (const Vec3f p : mesh.positions) shape.positions.push_back(to_world.point(to_double(p)));
   if (setting.to_world.mirrors()) {
     for (auto& [a, b, c] : shape.triangles) std::swap(b, c);
@@ -265,7 +265,9 @@ void WorldBuilder::add_mesh(MeshRecipe recipe, const ShapeSetting& setting) {
     tasks_.finish();
     const std::shared_ptr<const SourceMesh> source = job->recipe.make();
     const Workspace workspace{context_.sink.importer_memory(), context_.scratch};
-    const auto send = [&](Mesh mesh) { job->send(*source, std::move(mesh), context_.sink); };
+    const auto send = [&](Mesh mesh, Vec3d origin) {
+      job->send(origin, std::move(mesh), context_.sink);
+    };
     return setting.place.blame([&] { displace(*source, *setting.displacement, workspace, send); });
   }
   if (!job->recipe.ply_file.empty() && context_.sink.defer(deferred(job, setting.place))) return;
@@ -273,9 +275,10 @@ void WorldBuilder::add_mesh(MeshRecipe recipe, const ShapeSetting& setting) {
   const auto send_all = [this, job] {
     const std::shared_ptr<const SourceMesh> source = job->recipe.make();
     for (size_t run = 1; run < source->run_count(); ++run) {
-      tasks_.run([this, job, source, run] { job->send(*source, source->run(run), context_.sink); });
+      tasks_.run(
+          [this, job, source, run] { job->send(source->origin, source->run(run), context_.sink); });
     }
-    if (source->run_count() > 0) job->send(*source, source->run(0), context_.sink);
+    if (source->run_count() > 0) job->send(source->origin, source->run(0), context_.sink);
   };
   if (job->recipe.is_quick) {
     send_all();

@@ -10,10 +10,11 @@ from pxr import Usd, UsdGeom, UsdLux, UsdSkel
 from composition.identity import identity_of
 from composition.prim_types import loses_transform, may_draw, procedural_of, type_of
 from composition.targets import load_bindings, load_inherited_bindings
-from composition.traversal import compose
+from composition.traversal import compose, is_projective
 from geometry.curves import read_curves
 from geometry.instancers import MOST_VARIATIONS, PointInstancer, sphere_transforms
 from geometry.meshes import read_mesh, subsets_of
+from geometry.origins import recentered
 from geometry.points import points_of, rig_of, rigid_pose
 from geometry.primvars import Primvars
 from geometry.shapes import SHAPES, read_shape, unit_sphere
@@ -92,6 +93,9 @@ class SceneWriter:
                 items += self._own_items(prim, self._posed(prim, scope))
             if prim.IsInstance() and not prim.IsA(UsdGeom.PointInstancer):
                 items.append(Copies(prim, scope, self._native_prototype(prim, scope)))
+        if items and is_projective(scope.transform):
+            self._context.cannot_read(prim, "a projective transform cannot be applied")
+            return []
         if items and scope.is_moving:
             self._context.note_motion(prim)
         if items and scope.is_reset:
@@ -264,9 +268,10 @@ class SceneWriter:
             read = read_mesh if kind == "Mesh" else read_curves
             geometry = read(self._context, self._primvars, surface.prim, surface.scope, surface.looks)
         if geometry:
+            geometry["points"], transform = recentered(geometry["points"], surface.scope.transform)
             self._stream.write(
                 "curves" if kind == "BasisCurves" else "mesh",
-                transform=surface.scope.transform[:, :3],
+                transform=transform[:, :3],
                 materials=[look.key for look in surface.looks],
                 **fields,
                 **geometry,

@@ -97,7 +97,7 @@ class Traversal:
     def _scope_of(self, prim, outer):
         changes = {"purpose": purpose_of(prim, outer)}
         if xformable := UsdGeom.Xformable(prim):
-            local = numpy.array(xformable.GetLocalTransformation(self._context.time))
+            local = normalized(xformable.GetLocalTransformation(self._context.time))
             if xformable.GetResetXformStack():
                 changes |= {"transform": _undo(outer.placements, local), "is_reset": True}
             else:
@@ -120,6 +120,17 @@ def _undo(placements, transform):
     for placement in placements:
         transform = compose(transform, inverse_of(placement))
     return transform
+
+
+def normalized(matrix):
+    """The same transform with a w of one, since USD divides each point by its w."""
+    matrix = numpy.array(matrix)
+    return matrix / (matrix[3, 3] or 1)
+
+
+def is_projective(transform):
+    """One of all zeros is not, and only hides what it places."""
+    return abs(transform[:3, 3]).max() > 1e-6 or (transform[3, 3] == 0 and transform.any())
 
 
 def inverse_of(transform):

@@ -38,6 +38,8 @@ class PointInstancer:
         ):
             context.note_motion(prim)
         mask = instancer.ComputeMaskAtTime(context.time) if indices.size else ()
+        if len(mask) not in (0, len(indices)):
+            raise ValueError(f"it has {len(indices)} protoIndices, but {len(mask)} ids")
         self._indices = numpy.where(mask, indices, len(self.prototypes)) if len(mask) else indices
         self._samples = {name: self._samples_of(prim.GetAttribute(name)) for name in (*POSES, *SPEEDS)}
         for name in POSES if indices.size else ():

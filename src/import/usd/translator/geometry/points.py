@@ -1,9 +1,10 @@
 """The points of a mesh or of curves at the chosen time, after velocities, blend shapes and skinning."""
 
 import numpy
-from pxr import UsdGeom, UsdSkel, Vt
+from pxr import Gf, UsdGeom, UsdSkel, Vt
 
-from composition.traversal import compose, inverse_of
+from composition.traversal import compose, inverse_of, normalized
+from geometry.origins import origin_of, translation
 
 
 def is_complete(context, prim, points, *topology):
@@ -20,6 +21,7 @@ def is_complete(context, prim, points, *topology):
 
 
 def points_of(context, prim, scope):
+    """They are floats, unless a pose puts them where they need doubles."""
     return _posed(context, prim, scope, _unposed_points(context, prim))
 
 
@@ -35,9 +37,14 @@ def _unposed_points(context, prim):
 
 
 def _posed(context, prim, scope, points):
-    if rig := len(points) and rig_of(context, prim, scope):
-        return _skinned(context, prim, *rig, _blended(context, prim, *rig, points)).astype(numpy.float32)
-    return points
+    if not (rig := len(points) and rig_of(context, prim, scope)):
+        return points
+    origin = origin_of(points)
+    blended = _blended(context, prim, *rig, points - origin)
+    if origin.any():
+        blended = blended + origin.astype(numpy.float64)
+    posed = _skinned(context, prim, *rig, blended, _skinning_origins(context, *rig, points))
+    return posed if origin_of(posed).any() else posed.astype(numpy.float32)
 
 
 def pose_normals(context, prim, scope, normals, owners, smooth_normals):
@@ -53,10 +60,11 @@ def pose_normals(context, prim, scope, normals, owners, smooth_normals):
         # Two reflections make the least rotation from the one to the other.
         normals = _reflected(_reflected(normals, before), _unit(before + after))
     # At each point skinning is affine, so the images of an origin and of three axes give its matrix.
-    origin = _skinned(context, prim, *rig, numpy.zeros_like(rest))
+    origins = _skinning_origins(context, *rig, rest)
+    origin = _skinned(context, prim, *rig, numpy.zeros_like(rest), origins)
     step = abs(origin).max() + abs(rest).max() or 1
     x, y, z = (
-        (_skinned(context, prim, *rig, numpy.broadcast_to(axis * step, rest.shape)) - origin) / step
+        (_skinned(context, prim, *rig, numpy.broadcast_to(axis * step, rest.shape), origins) - origin) / step
         for axis in numpy.identity(3)
     )
     faces = numpy.cross(y, z), numpy.cross(z, x), numpy.cross(x, y)
@@ -104,19 +112,64 @@ def _transform_between(context, source, target):
     matrices, resets = zip(*(transforms.ComputeRelativeTransform(prim, common) for prim in (source, target)))
     if any(resets):
         matrices = map(transforms.GetLocalToWorldTransform, (source, target))
-    there, back = map(numpy.array, matrices)
+    there, back = map(normalized, matrices)
     return compose(there, inverse_of(back))
 
 
-def _skinned(context, prim, skeleton, skinning, pose, points):
-    """In the prim's own space."""
+def _transformed(points, matrix):
+    return sum(points[:, axis, None] * matrix[axis, :3] for axis in range(3)) + matrix[3, :3]
+
+
+def _joint_transforms(context, skinning, pose):
+    """In the order in which the prim's indices name them."""
+    joints = numpy.array(pose.ComputeSkinningTransforms(context.time) or ()).reshape(-1, 4, 4)
+    if not (names := skinning.GetJointOrder()):
+        return joints
+    by_name = dict(zip(pose.GetJointOrder(), joints))
+    return numpy.array([by_name.get(name, numpy.identity(4)) for name in names])
+
+
+def _skinning_origins(context, _, skinning, pose, rest):
+    """Those of the points as they are given, as they are bound and as they are posed; or None if all are zero."""
+    influences = skinning.HasJointInfluences() and skinning.ComputeJointInfluences(context.time)
+    if not influences or not len(influences[0]):
+        return None
+    indices, weights = map(numpy.asarray, influences)
+    joints, leader = _joint_transforms(context, skinning, pose), indices[weights.argmax()]
+    if not 0 <= leader < len(joints):
+        return None
+    bound = _transformed(rest, numpy.array(skinning.GetGeomBindTransform(context.time)))
+    origins = numpy.float64([origin_of(points) for points in (rest, bound, _transformed(bound, joints[leader]))])
+    return origins if origins.any() else None
+
+
+def _skinned(context, prim, skeleton, skinning, pose, points, origins):
+    """In the prim's own space. USD skins in floats, so it is given each step about that step's origin."""
     if not skinning.HasJointInfluences():
         return points
-    points = Vt.Vec3fArray.FromNumpy(numpy.ascontiguousarray(points, numpy.float32))
-    if not skinning.ComputeSkinnedPoints(pose.ComputeSkinningTransforms(context.time), points, context.time):
-        raise ValueError("its joint indices and weights do not fit its points and its skeleton")
+    given, bound, posed = numpy.zeros((3, 3)) if origins is None else origins
+    points = Vt.Vec3fArray.FromNumpy(numpy.ascontiguousarray(points - given, numpy.float32))
     matrix = _transform_between(context, skeleton, prim)
-    return sum(numpy.asarray(points)[:, axis, None] * matrix[axis, :3] for axis in range(3)) + matrix[3, :3]
+    if origins is None:
+        fits = skinning.ComputeSkinnedPoints(pose.ComputeSkinningTransforms(context.time), points, context.time)
+    else:
+        binding = numpy.array(skinning.GetGeomBindTransform(context.time))
+        binding = compose(compose(translation(given), binding), translation(-bound))
+        joints = _joint_transforms(context, skinning, pose)
+        joints = compose(compose(translation(bound), joints), translation(-posed))
+        matrix = compose(translation(posed), matrix)
+        influences = skinning.ComputeVaryingJointInfluences(len(points), context.time)
+        fits = influences and UsdSkel.SkinPoints(
+            skinning.GetSkinningMethod(),
+            Gf.Matrix4d(binding),
+            Vt.Matrix4dArray.FromNumpy(joints),
+            *influences,
+            skinning.GetNumInfluencesPerComponent(),
+            points,
+        )
+    if not fits:
+        raise ValueError("its joint indices and weights do not fit its points and its skeleton")
+    return _transformed(numpy.asarray(points), matrix)
 
 
 def _normal_offsets(shapes):

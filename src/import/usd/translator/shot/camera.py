@@ -5,6 +5,7 @@ import math
 import numpy
 from pxr import Sdf, Usd, UsdGeom
 
+from composition.traversal import normalized
 from stream import StageError, blaming, require_finite
 
 DEFAULT_WIDTH = 1280
@@ -13,7 +14,7 @@ LENS_UNIT = 0.1  # USD gives apertures and focal lengths in tenths of the stage'
 
 
 def _pose_at(camera, time):
-    _, up, back, position = numpy.array(UsdGeom.Camera(camera).ComputeLocalToWorldTransform(time))[:, :3]
+    _, up, back, position = normalized(UsdGeom.Camera(camera).ComputeLocalToWorldTransform(time))[:, :3]
     return {"position": position, "look_at": position - back / math.hypot(*back), "up": up}
 
 
