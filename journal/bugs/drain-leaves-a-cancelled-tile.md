@@ -14,7 +14,8 @@ that was short of a copy, but for a tile with none only if its job was open and 
 expires as soon as it has had its five minutes. A worker also says when it has files of states that it cannot read, so one bad sector counts as a failing disk does.
 
 **Test.** `simulator.Simulation.DrainsNoFailingDiskThatHasTheLastCopyOfACancelledJobsTile`, and
-`coordinator.RetentionTest.ADrainWaitsForACancelledJobsLostTileUntilThatJobHasHadItsTime`.
+`coordinator.RetentionTest.ADrainWaitsForACancelledJobsLostTileUntilThatJobHasHadItsTime`, which was seen to fail without the fix. The seed has since taken
+another course, and passes either way.
 
 **Cost.** The drain of a full or failing disk may take five minutes more. It also waits for a finished image whose lost tiles cannot be traced again, until that image goes.
 A heartbeat has one more field.

@@ -11,7 +11,7 @@ refused a `tokens` file with a revocation in it.
 
 **Fix.** While the farm has such a scene, a drain copies every stray that is still kept. The manual says to delete the lines of revocations before going back.
 
-**Test.** `coordinator.Drainer.CopiesTheStraysThatMayBeOfASceneOfAnotherVersion`.
+**Test.** `coordinator.Drainer.CopiesTheStraysThatMayBeOfASceneOfAnotherVersion`, which was seen to fail without the fix.
 
 **Cost.** Such a drain copies more, at about 128 blobs a second. `ferry remove --unused` spares it that.
 

@@ -15,6 +15,7 @@ others in their lobbies. The manual's restore names one too. The gate takes a lo
 that was left running in another cluster. Where the ids are the same all the same, a log that is ahead of two members that serve is set aside untried.
 
 **Test.** `system.etcd_recovery.EarlierCluster` and `LastResort.test_a_later_log_of_another_history_with_the_same_ids_overwrites_nothing`.
+Without the fix the old disk only sometimes wins its election, so they also require that it is never tried, and were seen to fail for that.
 
 **Cost.** A new farm forms only once the member whose name comes first is up, and waits `--grace` for a third that is missing. The lobby's notice and the
 mark of `--init` each have more in them. A mark that an earlier version made still works, but draws no token.

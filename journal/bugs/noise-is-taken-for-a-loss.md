@@ -13,7 +13,8 @@ attempt suspect, so each was given up after 1 s of silence and not 12 s.
 finds its link broken and reports the loss, as it does for any damage on a farm with secrets.
 
 **Test.** `protocol.EndpointTest.AStrangersNoiseIsNoSignOfALoss` and `APeerWhoseFirstMessageIsDamagedLearnsOfTheLossAndIsHeardAfterwards`, which were seen
-to fail without the fix. `DropsAMessageThatWasDamagedAnywhere` now sends each message whole before its damaged copies as well as after them.
+to fail without the fix. So did the siege with a frozen worker.
+`DropsAMessageThatWasDamagedAnywhere` now sends each message whole before its damaged copies as well as after them.
 
 **Cost.** The first message of each connection is hashed twice. If it is damaged, the messages that wait behind it are lost too.
 

@@ -11,7 +11,7 @@
 **Fix.** When a job's tiles are dealt, a worker that lacks room for an even share of them keeps none, if most workers have room for all of them. A disk can
 still fill if several frames begin at once, or by repairs. Its tiles then go to others, as before.
 
-**Test.** `coordinator.Job.GivesNoTileToAWorkerWhoseDiskLacksRoomForItsShare`.
+**Test.** `coordinator.Job.GivesNoTileToAWorkerWhoseDiskLacksRoomForItsShare`, which was seen to fail without the fix.
 
 **Cost.** Such a worker has no patch, and traces only the pieces that it steals.
 

@@ -131,8 +131,8 @@ TEST_F(TileStoreTest, ManyStatesShareASyncAndAFileGoesWithItsLastState) {
 // Each file has one final state among many that are soon superseded, as on a slow disk.
 class SparseFilesTest : public TileStoreTest {
  protected:
-  static constexpr uint32_t kTiles = 1000;
-  static constexpr uint32_t kFinal = 32;
+  static constexpr uint32_t kTiles = 120;
+  static constexpr uint32_t kFinal = 250;
 
   SparseFilesTest() {
     for (uint32_t tile = 0; tile < kTiles; ++tile) {

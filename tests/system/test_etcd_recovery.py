@@ -279,7 +279,7 @@ class LastResort(MembersTest):
                 self.restore(copy, member, *options, "--initial-cluster", cluster)
 
         restore_all()
-        for _ in range(4):
+        for _ in range(8):  # Far more elections than the second history will have.
             self.restart(*self.members)
             self.await_service(*self.members)
             self.stop(*self.members)
@@ -296,6 +296,7 @@ class LastResort(MembersTest):
         shutil.move(earlier, folder(last))
         self.restart(last)
         self.await_service(*self.members)
+        self.assertIn("its log is not of the cluster", log(last))
         for member in self.members:
             self.assertIn("kvs", wait_until(lambda: ask(member, "kv/range", key=key), "a read"))
 
@@ -324,13 +325,18 @@ class EarlierCluster(Amnesia):
         shutil.rmtree(folder(self.members[2]))
         shutil.move(self.earlier, folder(self.members[2]))
 
+    def assert_it_was_replaced_untried(self):
+        """Once it is tried, it may win an election or lose one."""
+        self.await_service(*self.members)
+        self.assertIn("its log is not of the cluster", log(self.members[2]))
+        self.assert_nothing_forgotten()
+
     def test_while_the_others_serve(self):
         self.begin_a_new_farm()
         self.stop(self.members[2])
         self.put_the_earlier_disk_back()
         self.restart(self.members[2])
-        self.await_service(*self.members)
-        self.assert_nothing_forgotten()
+        self.assert_it_was_replaced_untried()
 
     def test_while_all_three_start(self):
         self.shorten_grace()
@@ -338,8 +344,7 @@ class EarlierCluster(Amnesia):
         self.stop(*self.members)
         self.put_the_earlier_disk_back()
         self.restart(*reversed(self.members))
-        self.await_service(*self.members)
-        self.assert_nothing_forgotten()
+        self.assert_it_was_replaced_untried()
 
 
 class Strangers(FarmTest):
