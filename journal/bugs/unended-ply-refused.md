@@ -11,7 +11,7 @@
 **Fix.** Such a file is read, with a warning that names it. The importer looks at the file's end when it meets the shape, so a push that skips the unchanged file still
 warns. A file that lacks a number, or stops at a sign or an exponent's letter, is still refused.
 
-**Test.** The tests of `import.PbrtPly`. Those that require the warning were seen to fail without the fix, and replace two that required the refusal.
+**Test.** The tests of `import.PbrtPly`. Those that require the warning replace two that required the refusal of the same files. They were not run against the earlier code.
 
 **Cost.** A file that really is cut there bakes with one wrong index or coordinate, and the warning. Each reading of a scene reads the last 512 bytes of each plain PLY file and the
 header of each gzipped one. It unpacks one that is both text and gzipped to its end, even in a push that then skips it.
