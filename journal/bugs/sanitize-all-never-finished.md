@@ -6,7 +6,7 @@
 
 **Found by.** A developer, who ran the tests under both sanitizers on a busy machine.
 
-**Cause and fix.** None was a fault of the program.
+**Cause and fix.** None was a fault of the ordinary program.
 
 | What showed | Cause | Fix |
 |---|---|---|
@@ -17,6 +17,7 @@
 | `farm_bake.Interrupted` timed out | A sanitized push holds over its `--memory` of 64 MB as it starts, so it was refused, and each test waited five minutes for its chunks. | Bakes that have a tight `--memory` get 512 MB more under a sanitizer, here and in `farm_bake.Bounded` and `usd_studio.LargerThanMemory`. The test fails at once if its push ends. |
 | `full_disks.SmallDisks` and `shots.Shots` timed out | The system tests' own limit of 15 minutes overruled the hour that `tests/sanitizers/run.sh` asks for. | Their limit is four times as long under a sanitizer. |
 | `farm_stalls.Caps` waited five minutes in vain | Its jobs were ending steadily, one in 25 s, under the thread sanitizer. | The usual limit of `wait_until` is four times as long there too. |
+| A worker crashed once in `malloc_trim`, in `readers.BulkCopies` | By the stack, two threads made the first call at once. A sanitizer replaces `malloc`, so the C library had not yet set up its heap, which it does without a lock. | `main` makes the first call. A program of only two such threads crashed in 61 of 150 runs without that, and in none with it. The test was not run again. |
 | `etcd_members.OldDisk` failed once | That run's message was not kept. One of its tests starts two members together with a grace of a second, and fails in any build if the first is slower to start by that much, as a delay of two seconds showed. | The second is started when the first is at the gate. |
 
 **Test.** Those tests. Nothing was added to the unfit tests.

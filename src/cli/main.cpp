@@ -1,3 +1,5 @@
+#include <malloc.h>
+
 #include <cstdio>
 #include <cstdlib>
 
@@ -31,6 +33,8 @@ constexpr bool kLooksForLeaks = false;
 // No library's destructor runs. That of oneTBB detaches threads just as they end, which can crash
 // in the C library.
 int main(int argc, char** argv) {
+  // Under a sanitizer nothing else sets up the C library's heap, and two threads must not both try.
+  malloc_trim(0);
   const int exit_code = ferry::run_program(argc, argv);
   if (kLooksForLeaks) return exit_code;
   std::fflush(nullptr);
