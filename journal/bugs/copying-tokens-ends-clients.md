@@ -14,4 +14,5 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester reran the original script, which passed, and copied the file 1,478 times during pushes, submits, drains and a
+revocation. No such command failed. `ferry doctor` asks only once, so at the instant of a copy it can say that a coordinator does not answer.

@@ -14,4 +14,4 @@
 
 **Cost.** On a farm with secrets whose etcd takes over 4 s to answer, bulk data may all go through the leader's gateway. A standby that is cut off can take a revoked token for 5 s, and not 2 s.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester reran the original script, which passed, and read the change. No other cut was tried.

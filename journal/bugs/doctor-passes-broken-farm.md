@@ -15,4 +15,6 @@ reached no etcd member, and a job that was paused for a lost shot.
 
 **Cost.** `/v1/coordinator` has two more fields.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester reran the original script, which passed, and ran the doctor 140 times on a sound farm through pauses, drains and
+forgotten workers, with no false alarm. There was one beside a coordinator of an earlier version
+([doctor-blames-old-coordinators-key](doctor-blames-old-coordinators-key.md)).

@@ -16,4 +16,5 @@ gives the keepers those that they lack. A drain waits for that. It gives up afte
 
 **Cost.** After the loss, restart or drain of a keeper, the leader may read up to 64 MB from each worker that has copies, a megabyte at a time, and hold the newest of each key meanwhile.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester reran the original script, which passed. The tester then drained, forgot and wiped all five workers of a farm in
+turn, killed the leader during two of the drains, and restored an old etcd. Every job was still there, in both of two runs.

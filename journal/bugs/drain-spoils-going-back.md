@@ -15,4 +15,4 @@ refused a `tokens` file with a revocation in it.
 
 **Cost.** Such a drain copies more, at about 128 blobs a second. `ferry remove --unused` spares it that.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester reran the original script, which passed, and read the change. No other case was tried.

@@ -19,4 +19,6 @@ that was left running in another cluster. Where the ids are the same all the sam
 **Cost.** A new farm forms only once the member whose name comes first is up, and waits `--grace` for a third that is missing. The lobby's notice and the
 mark of `--init` each have more in them. A mark that an earlier version made still works, but draws no token.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester reran the original script (refounded, restored, `away` and `cold`), cut `farm up` short 14 times, and started
+members late. The tester also restarted, wiped and founded again clusters of 50a9a74 and b4660598. All that held, but a kill of the first member during the
+founding did not ([founding-stops-after-a-kill](founding-stops-after-a-kill.md)).

@@ -15,4 +15,5 @@
 
 **Cost.** With her operator's token, Ann must write `ann/harbor` in full.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester reran the original script, which passed. An operator, the artist who owned a name, and another artist then each
+got the scene that it should mean to them.

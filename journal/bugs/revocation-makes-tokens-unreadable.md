@@ -16,4 +16,4 @@ read its tokens.
 
 **Cost.** A file that not everybody may read can be replaced only by its owner or by root.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester reran the original script, which passed, and read the change. No other case was tried.

@@ -14,4 +14,4 @@
 
 **Cost.** After a Slurm job whose first node went down, that file must be removed as well as `secrets`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester reran the original script, which passed, and read the change. Slurm itself was not at hand.

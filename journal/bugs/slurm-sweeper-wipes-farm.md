@@ -14,4 +14,4 @@
 
 **Cost.** An empty file, `ended-JOB`, is left among the logs.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester reran the original script, which passed, and read the change. Slurm itself was not at hand.

@@ -16,4 +16,5 @@ as one old worker ran.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester reran the original script, which passed. A new coordinator also led beside running workers of 50a9a74 and of
+b4660598, and refused them.

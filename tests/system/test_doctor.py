@@ -96,7 +96,8 @@ class Farm(FarmTest):
     def test_it_names_a_coordinator_with_another_key_or_unreadable_tokens(self):
         farm = self.start_farm(workers=2, secure=True)
         secrets = farm.folder / "secrets"
-        (standby,) = (node for node in farm.processes("coordinator") if node["name"] != farm.leader()[0]["name"])
+        leader = farm.leader()[0]
+        (standby,) = (node for node in farm.processes("coordinator") if node["name"] != leader["name"])
         farm.kill(standby)
         (secrets / "farm.key").write_text("5" * 64 + "\n")
         farm.restart(standby)

@@ -13,9 +13,10 @@ import time
 
 from farm import FarmTest
 from harness import ROOT
-from local_farm import wait_until
+from local_farm import HTTP, wait_until
 from test_etcd_members import (
     ELECTION_SECONDS,
+    FRAME,
     Amnesia,
     MembersTest,
     ask,
@@ -340,6 +341,52 @@ class EarlierCluster(Amnesia):
         self.restart(*reversed(self.members))
         self.await_service(*self.members)
         self.assert_nothing_forgotten()
+
+
+class Founding(MembersTest):
+    def mark_empty_folders(self):
+        for member in self.members:
+            shutil.rmtree(folder(member))
+            subprocess.run([*member["command"], "--init"], check=True, capture_output=True)
+
+    def test_it_outlasts_a_kill_when_the_first_has_used_its_mark_and_has_no_log(self):
+        def has_a_token(member):
+            with contextlib.suppress(OSError):
+                with HTTP.open(option(member, "--listen-client-urls") + "/ferry/log-end", timeout=5) as notice:
+                    return b"ferry-" in notice.read()
+
+        first, *others = self.members
+        self.stop(*self.farm.record["processes"])
+        self.mark_empty_folders()
+        patient = first | {"command": [*first["command"], "--grace", "600"]}
+        self.restart(patient)
+        self.addCleanup(self.farm.restarted[-1].kill)
+        # One at a time, so that the first never sees both agree.
+        for other in others:
+            self.restart(other)
+            wait_until(lambda: has_a_token(other), "the token to be repeated")
+            self.stop(other)
+        self.stop(patient)
+        (folder(first) / "may-found").unlink()
+        self.restart(*self.members)
+        self.await_service(*self.members)
+
+    def test_workers_keep_the_images_of_the_farm_that_they_came_from(self):
+        """A new cluster stands in for the wrong one, which the coordinators were given by mistake."""
+
+        def tile_files():
+            folders = (folder(worker) / "tiles" for worker in self.farm.processes("worker"))
+            return {tiles / name for tiles in folders for name in os.listdir(tiles)}
+
+        self.ferry("submit", "harbor", *FRAME, "-o", "frame.exr")
+        control = self.members + self.farm.processes("coordinator")
+        self.stop(*control)
+        self.mark_empty_folders()
+        self.restart(*control)
+        wait_until(lambda: self.ferry("push", "baked", expect=None).returncode == 0, "a push")
+        time.sleep(ELECTION_SECONDS)
+        self.assertTrue(tile_files())
+        wait_until(lambda: self.ferry("remove", "--unused") and not tile_files(), "the tiles to go")
 
 
 class Strangers(FarmTest):

@@ -62,7 +62,9 @@ void check_fitness(const pb::CoordinatorInfo& coordinator, const pb::Coordinator
   };
   if (&coordinator != &leader && std::ranges::none_of(coordinator.etcd(), &pb::EtcdMemberInfo::up))
     problem("reaches no etcd member, so it could not lead", "Check its --etcd, and the firewalls");
-  if (coordinator.key_fingerprint() != leader.key_fingerprint()) {
+  // An earlier version gives no fingerprint.
+  if (!coordinator.key_fingerprint().empty() && !leader.key_fingerprint().empty() &&
+      coordinator.key_fingerprint() != leader.key_fingerprint()) {
     problem("has another farm.key than the leader",
             "Give every node the same one, and restart those that had another");
   }

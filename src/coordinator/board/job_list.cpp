@@ -38,16 +38,21 @@ void JobList::set_open(uint32_t number, bool is_open) {
   }
 }
 
+// The coordinators may have been given the wrong etcd, and be given the right one again.
+bool JobList::may_lack_jobs() const {
+  return context_.may_lack_records || context_.farm.keeps_foreign_images();
+}
+
 void JobList::review() {
-  if (may_have_lacked_jobs_ && !context_.may_lack_records) revision_ = context_.plan.stamp();
-  may_have_lacked_jobs_ = context_.may_lack_records;
+  if (may_have_lacked_jobs_ && !may_lack_jobs()) revision_ = context_.plan.stamp();
+  may_have_lacked_jobs_ = may_lack_jobs();
 }
 
 void JobList::add_to_plan(uint64_t since, pb::Plan& plan) const {
   if (revision_ <= since) return;
   pb::JobList& list = *plan.mutable_job_list();
   list.set_next_job(context_.farm.next_job());
-  list.set_may_lack_jobs(context_.may_lack_records);
+  list.set_may_lack_jobs(may_lack_jobs());
   list.mutable_open()->Add(open_.begin(), open_.end());
   if (since < changes_known_since_) {
     list.set_is_whole(true);

@@ -28,6 +28,7 @@ class JobList {
     bool is_added;
   };
 
+  bool may_lack_jobs() const;
   void note(JobId job, bool is_added);
 
   LeaderContext& context_;

@@ -32,6 +32,8 @@ class FarmState {
   void raise_scenes_version() { record_.set_scenes_version(scenes_version() + 1); }
   bool has_forgotten_scenes() const { return record_.has_forgotten_scenes(); }
   void set_has_forgotten_scenes(bool has) { record_.set_has_forgotten_scenes(has); }
+  bool keeps_foreign_images() const { return record_.keeps_foreign_images(); }
+  void set_keeps_foreign_images(bool keeps) { record_.set_keeps_foreign_images(keeps); }
   bool has_gone_back() const { return record_.has_gone_back(); }
   void set_has_gone_back(bool has) { record_.set_has_gone_back(has); }
   bool lacks_keepers() const { return record_.lacks_keepers(); }

@@ -19,12 +19,15 @@ void RollbackDetector::hear(const pb::Heartbeat& heartbeat) {
     last_sign_ = context_.runtime.now();
     if (!farm.has_forgotten_scenes())
       context_.runtime.warn("the workers know of scenes or jobs that etcd does not");
-    if (!farm.has_forgotten_scenes() || (is_ours && !farm.lacks_keepers())) {
+    if (!farm.has_forgotten_scenes() ||
+        !(is_ours ? farm.lacks_keepers() : farm.keeps_foreign_images())) {
       farm.set_has_forgotten_scenes(true);
       if (is_ours) {
         farm.set_has_gone_back(true);
         farm.set_lacks_keepers(true);
         context_.may_lack_records = true;
+      } else {
+        farm.set_keeps_foreign_images(true);
       }
       save();
     }
@@ -50,6 +53,7 @@ void RollbackDetector::review() {
   if (farm.has_forgotten_scenes() && now - last_sign_ >= context_.options.keep_unused) {
     farm.set_has_forgotten_scenes(false);
     farm.set_has_gone_back(false);
+    farm.set_keeps_foreign_images(false);
     save();
   }
   pb::LibraryMark mark;

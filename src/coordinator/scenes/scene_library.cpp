@@ -279,6 +279,7 @@ bool SceneLibrary::tidy(const pb::TidyRequest& request, const Reply& reply) {
     context_.history.write(std::move(writes));
     removed.push_back(id);
   }
+  context_.farm.set_keeps_foreign_images(false);
   Election::Writes writes;
   changes_.record(request.change_key(), removed, writes);
   context_.history.write(std::move(writes));

@@ -48,6 +48,13 @@ TEST_F(FarmChecks, AStandbyThatReachesNoEtcdMemberIsAProblem) {
   expect(Verdict::kProblem, "reaches no etcd member");
 }
 
+TEST_F(FarmChecks, ACoordinatorThatGivesNoFingerprintIsNotSaidToHaveAnotherKey) {
+  visits_[1].info->set_key_fingerprint("one");
+  EXPECT_EQ(check_farm(visits_).worst(), Verdict::kFine);
+  visits_[0].info->set_key_fingerprint("another");
+  expect(Verdict::kProblem, "has another farm.key");
+}
+
 TEST_F(FarmChecks, TheLossOfOneOfTwoDomainsIsAProblem) {
   for (int i = 0; i < 12; i += 2) farm().mutable_workers(i)->set_up(false);
   expect(Verdict::kProblem, "all in one failure domain, so new jobs are refused");

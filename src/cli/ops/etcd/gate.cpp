@@ -100,15 +100,20 @@ class Gate {
     return std::nullopt;
   }
 
+  // The first may be killed when it has used up its mark and has no log yet, and then only the
+  // others can found the cluster. So they keep its token on disk, and start once its lobby lacks
+  // it.
   Founding await_proposal() {
     const EtcdMember& first = first_other();
-    std::string token;
-    std::optional<Lobby> lobby(std::in_place, settings_, Lobby::Notice());
+    std::string token = folder_.agreed_token();
+    std::optional<Lobby> lobby(std::in_place, settings_, Lobby::Notice{.token = token});
     for (;; std::this_thread::sleep_for(kPollGap)) {
-      if (!token.empty() && first.is_running()) return token;
-      if (const auto theirs = Lobby::ask(first); theirs && !theirs->token.empty()) {
-        if (theirs->token != token) lobby.emplace(settings_, *theirs);
+      const std::optional<Lobby::Notice> theirs = Lobby::ask(first);
+      if (!token.empty() && (theirs ? theirs->token.empty() : first.is_running())) return token;
+      if (theirs && theirs->token != token) {
         token = theirs->token;
+        folder_.agree_to(token);
+        lobby.emplace(settings_, *theirs);
       }
       if (token.empty() && others_serve()) return std::nullopt;
       say(fmt::format("waiting for {}, which needs --init too, to found a new cluster",

@@ -12,6 +12,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kData = "member";
 constexpr const char* kPermissionToFound = "may-found";
+constexpr const char* kAgreedToken = "agreed-token";
 
 }  // namespace
 
@@ -49,7 +50,7 @@ void MemberFolder::allow_founding() const {
   if (!log_end().is_empty()) {
     throw BadInput("{}: already belongs to an etcd cluster", path_.string());
   }
-  fs::remove(path_ / kPermissionToFound);
+  end_permission_to_found();
   File permission = File::create(path_ / kPermissionToFound);
   std::random_device random;
   permission.append(bytes_of(
@@ -67,8 +68,19 @@ std::optional<std::string> MemberFolder::permission_to_found() const {
   return "ferry-" + text.substr(identity.size());
 }
 
+void MemberFolder::agree_to(const std::string& token) const {
+  write_file_atomically(path_ / kAgreedToken, bytes_of(token));
+}
+
+std::string MemberFolder::agreed_token() const {
+  if (!fs::exists(path_ / kAgreedToken)) return {};
+  return std::string(text_of(read_file(path_ / kAgreedToken)));
+}
+
 void MemberFolder::end_permission_to_found() const {
-  if (fs::remove(path_ / kPermissionToFound)) sync_folder(path_);
+  for (const char* name : {kPermissionToFound, kAgreedToken}) {
+    if (fs::remove(path_ / name)) sync_folder(path_);
+  }
 }
 
 std::optional<fs::path> MemberFolder::set_aside() const {

@@ -31,6 +31,9 @@ class MemberFolder {
   // Returns a word that was drawn at random when founding was allowed, or nothing if it was not. A
   // copy of the folder has no permission.
   std::optional<std::string> permission_to_found() const;
+  // Keeps the token that another member has proposed, for as long as the permission lasts.
+  void agree_to(const std::string& token) const;
+  std::string agreed_token() const;  // Empty if there is none.
   // It cannot come back after a power loss.
   void end_permission_to_found() const;
 
