@@ -10,10 +10,11 @@ from pxr import Usd, UsdGeom, UsdLux, UsdSkel
 from composition.identity import identity_of
 from composition.prim_types import loses_transform, may_draw, procedural_of, type_of
 from composition.targets import load_bindings, load_inherited_bindings
-from composition.traversal import compose
+from composition.traversal import compose, is_projective
 from geometry.curves import read_curves
 from geometry.instancers import MOST_VARIATIONS, PointInstancer, sphere_transforms
 from geometry.meshes import read_mesh, subsets_of
+from geometry.origins import recentered
 from geometry.points import points_of, rig_of, rigid_pose
 from geometry.primvars import Primvars
 from geometry.shapes import SHAPES, read_shape, unit_sphere
@@ -92,6 +93,9 @@ class SceneWriter:
                 items += self._own_items(prim, self._posed(prim, scope))
             if prim.IsInstance() and not prim.IsA(UsdGeom.PointInstancer):
                 items.append(Copies(prim, scope, self._native_prototype(prim, scope)))
+        if items and is_projective(scope.transform):
+            self._context.cannot_read(prim, "a projective transform cannot be applied")
+            return []
         if items and scope.is_moving:
             self._context.note_motion(prim)
         if items and scope.is_reset:
@@ -115,12 +119,11 @@ class SceneWriter:
             context.cannot_read(prim, f"what its {procedural} makes cannot be rendered")
         if kind in ("Mesh", "BasisCurves"):
             looks = [self._looks.of(prim, scope, subset) for subset in [None, *subsets_of(context, prim)]]
+            if kind == "BasisCurves" and looks[0].is_displaced:
+                context.warn(prim, "the displacement of curves is ignored")
             yield Surface(prim, scope, looks)
-        elif kind in SHAPES:
-            yield Surface(prim, scope, [self._looks.of(prim, scope, may_vary=False)])
-        elif kind in ("Sphere", "Points"):
-            transforms = sphere_transforms(context, self._primvars, prim, scope)
-            yield Copies(prim, scope, self._sphere(self._looks.of(prim, scope, may_vary=False)), transforms)
+        elif kind in SHAPES or kind == "Points":
+            yield self._shape(prim, scope)
         elif kind == "PointInstancer":
             yield from self._instances_of(prim, scope)
         elif loses_transform(prim):
@@ -129,6 +132,19 @@ class SceneWriter:
             context.cannot_read(prim, f"a prim of the type {kind} cannot be rendered")
         elif prim.HasAPI(UsdLux.LightAPI) and (light := read_light(context, prim)):
             yield Copies(prim, scope, Space("", lights=[(light, numpy.identity(4))]))
+
+    def _shape(self, prim, scope):
+        """Spheres are copies of one, unless that would scale their displacement."""
+        context, kind = self._context, type_of(prim)
+        look = self._looks.of(prim, scope, may_vary=False)
+        own_uvs = (prim.GetAttribute(f"primvars:{name}") for name in look.uv_sets if isinstance(name, str))
+        if any(attribute and attribute.HasAuthoredValue() for attribute in own_uvs):
+            context.warn(prim, "the uv of points and shapes is ignored, and an image is wrapped around each")
+        if kind == "Points" and look.is_displaced:
+            context.warn(prim, "the displacement of points is multiplied by their radius")
+        elif kind != "Points" and (kind != "Sphere" or look.is_displaced):
+            return Surface(prim, scope, [look])
+        return Copies(prim, scope, self._sphere(look), sphere_transforms(context, self._primvars, prim, scope))
 
     def _sphere(self, look):
         key = digest("sphere", look.key)
@@ -264,9 +280,10 @@ class SceneWriter:
             read = read_mesh if kind == "Mesh" else read_curves
             geometry = read(self._context, self._primvars, surface.prim, surface.scope, surface.looks)
         if geometry:
+            geometry["points"], transform = recentered(geometry["points"], surface.scope.transform)
             self._stream.write(
                 "curves" if kind == "BasisCurves" else "mesh",
-                transform=surface.scope.transform[:, :3],
+                transform=transform[:, :3],
                 materials=[look.key for look in surface.looks],
                 **fields,
                 **geometry,
