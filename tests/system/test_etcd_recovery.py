@@ -216,9 +216,10 @@ class LastResort(MembersTest):
     def lose_two_disks(self):
         """Returns a copy of the third."""
         self.submit()
+        self.stop(*self.farm.processes("coordinator"))  # The job's end must not be written after the puts.
         for _ in range(2):  # After these its log has the job, and says that it is committed.
             wait_until(lambda: ask(self.members[0], "kv/put", key=encode(b"~")), "a put")
-        self.stop(*self.farm.record["processes"])
+        self.stop(*self.members, *self.farm.processes("worker"))
         copy = shutil.copytree(folder(self.members[0]), self.folder / "copy")
         for member in self.members:
             shutil.rmtree(folder(member))
