@@ -15,4 +15,6 @@ its sender may be blameless. A farm in which no disk can write answers 429.
 
 **Cost.** A worker's answer has one more field.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester made ten pushes to a real farm while workers or the leader were killed, a worker was drained, or unfinished
+uploads were deleted. Each exited 0, or 75 while too few workers could write. The client takes any refusal of a chunk as passing trouble, so the new codes
+cannot end a push.

@@ -14,4 +14,5 @@
 
 **Cost.** A worker that falls while it is being given a copy is replaced at once, so a few more copies are made.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester ran six real workers under load for five minutes, with crash loops, emptied disks and drains. After each of 17
+faults every blob and tile was in two domains again, and 1,278 images were right. The copies were counted only after each loop had ended.

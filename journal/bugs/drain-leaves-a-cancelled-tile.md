@@ -19,4 +19,5 @@ expires as soon as it has had its five minutes. A worker also says when it has f
 **Cost.** The drain of a full or failing disk may take five minutes more. It also waits for a finished image whose lost tiles cannot be traced again, until that image goes.
 A heartbeat has one more field.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester read the change, and ran 150 new seeds of the simulator with the same faults, of which none failed. It was not
+tried on a real failing disk.

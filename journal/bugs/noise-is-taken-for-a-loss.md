@@ -17,4 +17,5 @@ to fail without the fix. `DropsAMessageThatWasDamagedAnywhere` now sends each me
 
 **Cost.** The first message of each connection is hashed twice. If it is damaged, the messages that wait behind it are lost too.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester read the change and every sender of messages, and ran the siege once more. Nothing broke, and no new attack was
+made.

@@ -14,6 +14,9 @@ old file goes only after that is synced, and a read that finds its state moved f
 
 **Test.** `store.SparseFilesTest`, which was seen to fail without the fix.
 
-**Cost.** A state may be written again, at worst two bytes for each byte that is freed. No format has changed.
+**Cost.** A state may be written again, at worst two bytes for each byte that is freed. It is read first, so with 20 ms for each read and sync a small frame took
+26 s and not 20 s, and with 200 ms it took 92 s and not 50 s, in single runs on a loaded machine. No format has changed.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester cut the power of three real workers 77 times, killed them 23 times, and filled their disks or took their
+descriptors, nearly always during a compaction. Every count that had been shown was still on two disks, the images were right, and workers of 48 MB stayed under
+35 MB. The previous version started on 18 such folders and found nothing damaged.

@@ -14,4 +14,4 @@
 
 **Cost.** Such a scene takes its room for a day longer, unless `ferry remove --unused` frees it.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester only read the change, its test, and each way in which a scene loses a name, and found no fault.

@@ -8,10 +8,12 @@
 
 **Cause.** Jobs were matched by the scene's id alone.
 
-**Fix.** If the scene keeps another name, only the jobs that were submitted by the removed name expire.
+**Fix.** If the scene keeps another name, only the jobs that were submitted by the removed name expire. Those of another name that is still in use
+stay in any case.
 
 **Test.** `system.scene_names.TwoNames`, which was seen to fail without the fix.
 
 **Cost.** A job that was submitted by the scene's id keeps its image until the last name goes with `--images`, or its time is up.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester broke the first fix on the real programs: once the other name had been pushed again, the removal still took its
+images of the older version. That is fixed too, and has a test of its own in the same class.

@@ -16,4 +16,5 @@ had copied it from the returned worker, and the jobs waited for the last.
 
 **Cost.** Up to 2,048 look-ups a tick for each scene that has lost regions.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester killed and forgot three of four real workers, restarted the coordinators, and brought two workers back. All 53
+lost regions were back in 2 s, and the next image was right.

@@ -15,4 +15,5 @@ still fill if several frames begin at once, or by repairs. Its tiles then go to 
 
 **Cost.** Such a worker has no patch, and traces only the pieces that it steals.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester ran 12 frames and refinements on three real workers, one with 48 MB, and killed each worker, both large ones,
+and the coordinators. Every image was right. The small disk took tiles only in the runs in which a large worker was killed.

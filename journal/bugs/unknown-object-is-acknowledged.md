@@ -15,4 +15,5 @@ that the name is refused.
 
 **Cost.** The submit of a shot that names objects waits for the index, unless the leader has it among its last four.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester posted good and bad names and patterns to a leader that had just started, with up to two of four workers frozen.
+Every bad one got a 400, and every good one was rendered.

@@ -2,6 +2,7 @@
 
 import collections
 import concurrent.futures
+import random
 import re
 import subprocess
 import sys
@@ -16,6 +17,7 @@ from faults import FAULTS
 from load import settle
 from mirror import can_mirror
 from nemesis import Nemesis
+from nodes import swap_files
 from record import RecordWriter, read_record
 from studio import Studio
 from trial import can_isolate
@@ -68,6 +70,11 @@ class Draws(FerryTest):
         self.assertIn("submit", [command[0] for command in commands])
         self.assertEqual(known, [1] + [2] * (len(commands) - 1))
 
+    def test_files_are_swapped_on_a_worker_that_has_no_tiles_yet(self):
+        blobs = [self.write(f"worker/blobs/{number}", str(number)) for number in range(40)]
+        swap_files(self.folder / "worker", random.Random(0))
+        self.assertTrue(any(blob.read_text() != blob.name for blob in blobs))
+
     def test_no_etcd_member_is_gone_while_the_folder_of_another_counts_as_replaced(self):
         members = [{"name": name, "role": "etcd"} for name in "abc"]
         nodes = unittest.mock.MagicMock(all=members)
@@ -76,6 +83,8 @@ class Draws(FerryTest):
         members[1]["runs_on_mirror"] = True
         with FAULTS["gone"].act(nemesis, members[0]):
             self.assertEqual(nemesis.gone, set())
+        nodes.kill_all.reset_mock()
+        nodes.answers.side_effect = lambda _: not nodes.kill_all.called  # That would be the farm's fault.
         with FAULTS["gone"].act(nemesis, members[1]):
             self.assertEqual(nemesis.gone, {"b"})
         for fault in "slow-disk:etcd", "hung-disk:etcd":

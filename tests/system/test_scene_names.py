@@ -62,6 +62,20 @@ class TwoNames(LibraryTest):
         self.ferry("remove", "final", "--images")
         self.assertEqual(self.status()["jobs"], [])
 
+    def test_nor_does_it_once_the_other_has_moved_on(self):
+        self.start_farm(2)
+        older = self.push("test", 1)
+        self.push("final", 1)
+        test, final = (self.detach(name, *TINY) for name in ("test", "final"))
+        for job in test, final:
+            self.ferry("wait", job)
+        self.push("final", 2)
+        self.ferry("remove", "test", "--images")
+        self.assertEqual([job["job"] for job in self.status()["jobs"]], [final])
+        self.ferry("wait", final, "-o", "final.exr")
+        self.ferry("remove", older, "--images")
+        self.assertEqual(self.status()["jobs"], [])
+
 
 class RequestKeys(LibraryTest):
     def setUp(self):

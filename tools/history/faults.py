@@ -67,11 +67,12 @@ def is_back(nemesis, member):
 
 @fault(ANYONE, DESTROYS)
 def gone(nemesis, node):
-    """For good, as long as the farm can spare it."""
-    nemesis.nodes.kill_all([node])
+    """For good, as long as the farm can spare it. That is judged beforehand, so that a farm which
+    stops for want of the node is not given it back."""
     left = [one for one in nemesis.present(node["role"]) if one is not node]
     if node["role"] == "etcd":  # One whose folder counts as replaced needs both others.
         left = [one for one in left if not one.get("runs_on_mirror") and is_back(nemesis, one)]
+    nemesis.nodes.kill_all([node])
     places = {domain(one) for one in left} if node["role"] == "worker" else left
     if len(places) >= {"worker": 3, "coordinator": 1, "etcd": 2}[node["role"]]:
         nemesis.gone.add(node["name"])

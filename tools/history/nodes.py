@@ -195,7 +195,7 @@ def corrupt(folder, dice):
 def swap_files(folder, dice):
     """Gives some files each other's names, so that each is sound in itself."""
     for kind in ("blobs", "tiles"):
-        paths = [path for path in sorted(pathlib.Path(folder, kind).iterdir()) if path.is_file()]
+        paths = [path for path in sorted(pathlib.Path(folder, kind).glob("*")) if path.is_file()]
         paths = dice.sample(paths, len(paths) // dice.choice((1, 3, 20)))
         for one, other in zip(paths[::2], paths[1::2]):
             aside = one.rename(pathlib.Path(folder, "aside"))

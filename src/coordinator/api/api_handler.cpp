@@ -295,7 +295,8 @@ void ApiHandler::remove(const pb::ApiRequest& request, const Reply& reply) {
 
 // An artist may remove only their own names for a scene, and only their own jobs' images. The
 // images go first, so that a removal that etcd has is complete. Two people may have pushed the same
-// content, so if the scene keeps another name, only the images of this name go.
+// content, so if the scene keeps another name, only the images of this name go. Those of another
+// name also stay if it has moved on to a newer version.
 void ApiHandler::remove(HeldScene& scene, const pb::RemoveRequest& removal,
                         const std::string& artist) {
   const std::string& id = scene.record().index().id();
@@ -304,13 +305,16 @@ void ApiHandler::remove(HeldScene& scene, const pb::RemoveRequest& removal,
   const bool wants_only_images = names.empty() && !removal.jobs().empty();
   if (!may_remove && !wants_only_images && !scene.record().removed())
     throw BadInput("an artist can remove a scene only by a name of their own; ask an operator");
-  const bool keeps_a_name =
-      !removal.name().empty() && std::ranges::count(names, removal.name()) < std::ssize(names);
+  const bool keeps_a_name = std::ranges::count(names, removal.name()) < std::ssize(names);
+  const auto is_spared = [&](const std::string& submitted_as) {
+    return !removal.name().empty() && submitted_as != removal.name() &&
+           (keeps_a_name || library_.has_name(submitted_as));
+  };
   for (const uint32_t number : removal.jobs()) {
     const auto job = board_.jobs().find(number);
     if (job == board_.jobs().end() || !job->second.has_ended()) continue;
     const pb::JobRecord& record = job->second.record();
-    if (keeps_a_name && record.scene_name() != removal.name()) continue;
+    if (is_spared(record.scene_name())) continue;
     if (record.scene() == id && (artist.empty() || record.artist() == artist))
       board_.forget(number);
   }
