@@ -75,7 +75,8 @@ class Recorder final : private ShadingSource, private RegionGate {
   }
 
   SiteGeometry geometry_of(const Hit& hit) override {
-    return {hit.site, caster_.carried().pose_of(hit, frame_.scene->map()), regions_.get(hit.site)};
+    return {hit.site, caster_.carried().instance_of(hit, frame_.scene->map()),
+            regions_.get(hit.site)};
   }
   void release_geometry() override { regions_.release(); }
 

@@ -79,6 +79,7 @@ the commits that it cites.
 | Entry | Question | Answer | Key number |
 |---|---|---|---|
 | [exact-hits](exact-hits.md) | How is a hit the same on every machine? | By Ferry's own triangle test, which no tree can change. | No leak in 12 M rays, against Embree's 13,538 |
+| [wide-scenes](wide-scenes.md) | How do two places that are very far apart both keep their detail? | Meshes and lights are kept about anchors, and rays start between floats. | No wrong pixel at 4,000,000,000, against 7% to 23% at 4,000,000 before |
 | [regions-and-map](regions-and-map.md) † | How finely does the map describe a region? | With 16 tight boxes. | 2.5 MB for 6,400 regions |
 | [instances](instances.md) | How is an instanced scene divided? | Prototypes are cut into regions, and a ray carries up to four instances. | 20 GB of prototypes and 20 M instances on 64 workers of 1 GB |
 | [merged-tree](merged-tree.md) | Must a ray that stays at home pay for the map? | No: hot regions are copied into one tree in spare memory. | 1.45 to 2.14 times as fast in one process, and 1.16 on a short draft |

@@ -95,5 +95,4 @@ multiply-adds in both importers, which would have changed scene ids. gcc now run
 ## Limits
 
 Floats are 3 cm apart 500 km from the origin. The baker moves the origin to a scene that lies far away
-as a whole. In one that really spans 1,000 km, rays at its ends start some 10 cm off their surfaces:
-still the same bits in any cut, but no contact shadows for small things there.
+as a whole. One that has detail at both ends is a [wide scene](wide-scenes.md).

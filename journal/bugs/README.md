@@ -6,10 +6,12 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Open
 
+- [Bounced light takes the colour of texels that no triangle uses](atlas-gaps-darken-bounce-light.md)
+- [A bounce can step through a sharp fold of a closed mesh](bounce-steps-through-sharp-fold.md)
+- [The fog's default top is too high over a turned instance](fog-top-follows-boxes.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [Scenes that take turns on tiny workers waste enough work to miss the simulator's bound on time](rival-scenes-waste-work.md)
 - [Many jobs on a tight farm of tiny workers shed half their work, and show no progress for minutes](tight-farm-sheds-its-work.md)
-- [Of two detailed places that are very far apart, one loses its detail](two-far-places-lose-detail.md)
 
 ## Fixed: lost data
 
@@ -68,7 +70,10 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Dim lights in Blender's glTF files were 683 times too bright](dim-blender-lights.md): `import/dim-blender-lights`
 - [The doctor called an etcd member down just after `ferry farm up`](doctor-after-farm-up.md)
 - [The doctor blamed a sound standby for a frozen etcd member](doctor-blames-standby.md)
+- [A frame whose lights had faded out got the default lights](faded-light-turns-default-lights-on.md)
 - [A far camera saw a glowing surface through what covered it](far-camera-sees-through-covers.md)
+- [An asset in a map's coordinates lost its detail, or vanished, once it was instanced](far-prototype-vanishes.md)
+- [In a map's coordinates, a skinned mesh and a curve vanished](far-rigs-and-curves-vanish.md)
 - [A ray inside five solids forgot one](fifth-solid-is-forgotten.md)
 - [Light of over 1e15 from a baked emitter, a sky's texel or a very near lamp was cut](film-cuts-baked-emitters.md)
 - [The film cut a contribution of over 1e15 if its source was under 1e9](film-cuts-fireflies.md)
@@ -81,6 +86,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Absorption ended at the first tinted thing in the water](ice-stops-absorption.md): `render/ice-stops-absorption`
 - [`--camera`, `--variant` and `--time` were ignored for a baked scene](import-options-ignored.md): `client/import-options-ignored`
 - [An instanced lamp that was modelled away from its origin shaded itself](instanced-lamp-shades-itself.md): `render/instanced-lamp-shades-itself`
+- [A point instancer with one hidden id and several instances vanished](instancer-with-too-few-ids-vanishes.md)
 - [Instances that differed were given the first one's prototype](instances-share-wrong-prototype.md): `import/instances-share-wrong-prototype`
 - [A request key gave the image of another scene or shot](key-of-another-frame.md): `coordinator/one-key-two-frames`, `client/key-ignores-scene`, `promises/key-of-another-scene`
 - [A USD light's connections, and the glow of a mesh light's material, were ignored](light-inputs-ignored.md)
@@ -99,6 +105,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A farm that knew that etcd had gone back in time rendered a name's older scene](old-records-while-keepers-are-down.md)
 - [An operator who had been an artist was given an older scene](operator-renders-own-old-scene.md)
 - [A pbrt image that gave a number was read by its colour, and not its alpha](pbrt-number-ignores-alpha.md)
+- [pbrt's portal was ignored with no warning](pbrt-portal-ignored-in-silence.md)
 - [A PLY file of doubles in a map's coordinates lost its detail](ply-doubles-rounded.md)
 - [A link that moved during one push spoiled all later pushes](poisoned-stamp.md): `client/poisoned-stamp`
 - [A USD mesh with a skeleton or a blend shape lost its normals](posed-meshes-lose-normals.md)
@@ -128,10 +135,14 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A text PLY file that was cut within its last number was accepted](truncated-text-ply.md): `import/truncated-text-ply`
 - [A .usdz that was cut short was accepted](truncated-usdz.md): `import/truncated-usdz`
 - [Two area lights in one place lost light](twin-lights-lose-light.md): `render/twin-lights-lose-light`
+- [Of two detailed places that are very far apart, one loses its detail](two-far-places-lose-detail.md)
 - [A cut at a UDIM border could open a crack at a seam](udim-cut-cracks-seams.md)
 - [UDIM tiles of a USD stage were lost](udim-tiles-lost.md): `import/udim-tiles-lost`
 - [A light that water did not shade left its bed black](unshadowed-water-turns-black.md): `render/unshadowed-water-turns-black`
 - [USD geometry that Ferry could not draw was left out](usd-geometry-left-out.md): `import/unknown-prims-vanish`, `import/known-geometry-left-out`
+- [A USD light that nothing showed cast a black shadow](usd-lights-cast-shadows.md)
+- [The last column of a USD matrix was dropped](usd-matrix-loses-its-w.md)
+- [Several small things in a source were changed with no warning](usd-silent-approximations.md)
 - [One artist's `submit --variant` changed what a pushed name meant for everybody](variant-moves-name.md)
 - [USD's vertex colours turned grey at a distance and in bounce light](vertex-colours-turn-grey.md)
 
@@ -181,6 +192,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Ordinary use filled etcd, and nothing cleared its alarm](etcd-fills-up.md): `limits/new-worker-fills-etcd`, `coordinator/own-etcd-never-compacted`, `security/etcd-history`
 - [Repairs stood still for 20 s after both holders of a blob had gone](fetch-waits-for-lost-holders.md)
 - [Another farm's tile state with more samples stopped a job](foreign-state-past-end.md): `worker/foreign-state-past-end`
+- [A new etcd cluster never formed if its first member was killed as it started](founding-stops-after-a-kill.md)
 - [A frozen warden kept its member from starting again](frozen-warden-keeps-ports.md)
 - [One disk that garbled its writes hung jobs and pushes](garbling-disk.md): `worker/garbling-disk`
 - [A job with a Cryptomatte outgrew the disks](image-outgrows-disks.md): `worker/image-outgrows-disks`
@@ -234,6 +246,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [An EXR that was cropped to a few texels was refused as cut short](cropped-exr-refused.md)
 - [A standby that was cut off from etcd served a revoked token for ever](cut-standby-takes-revoked-token.md)
 - [One damaged ray could fail its job as too bright](damaged-ray-fails-job.md)
+- [The doctor said that a coordinator of an earlier version had another key](doctor-blames-old-coordinators-key.md)
 - [The doctor passed farms that did not work](doctor-passes-broken-farm.md)
 - [The doctor passed while an etcd member was dead](doctor-passes-dead-member.md): `operator/doctor-passes-dead-member`
 - [A Draco header of a few bytes took gigabytes](draco-header-eats-memory.md): `import/draco-header-eats-memory`
@@ -246,6 +259,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The history checker called every worker absent, now and then](flaky-audit.md)
 - [Tests of real farms could fail by chance, in several small ways](flaky-farm-tests.md)
 - [The test of a full farm failed now and then](flaky-full-farm-test.md): `known/flaky-full-farm-test`
+- [The test of the last resort failed now and then](flaky-last-resort.md)
 - [The test of a resumed push failed now and then](flaky-push-test.md): `known/flaky-push-test`
 - [The test of a harbor that is generated again failed now and then](flaky-regeneration-test.md)
 - [A node that a test restarted could find its port in use](flaky-restarts.md)
@@ -296,6 +310,8 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A sound text PLY file with no final newline was refused](unended-ply-refused.md)
 - [A shot that named no object of its scene was acknowledged, and then failed](unknown-object-is-acknowledged.md)
 - [A viewer could not fetch a Cryptomatte that was too wide for a band](viewer-cannot-fetch-wide-cryptomatte.md)
+- [Writing the image took `ferry render` past its `--memory`](writing-passes-memory.md)
+- [Coordinators that were given the wrong etcd had the workers delete every image](wrong-etcd-deletes-images.md)
 
 ## Looked into, and not bugs
 

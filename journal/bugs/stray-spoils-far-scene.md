@@ -9,7 +9,7 @@
 **Cause.** The origin about which positions are rounded to floats was chosen by the scene's bounds alone. Those reached to zero, so it stayed there.
 
 **Fix.** If rounding about zero would spoil over half of the triangles, and keep under a hundredth of them well, the origin is put among the spoiled ones. [Two
-detailed places that are far apart](two-far-places-lose-detail.md) are still open.
+detailed places that are far apart](two-far-places-lose-detail.md) took another fix.
 
 **Test.** `bake.Baker.KeepsTheDetailOfAFarSceneThatHasAStrayNearZero`, which was seen to fail without the fix. The ball's picture is now the same with the triangle as without, and a
 farm baked such a PLY file to the id that `ferry bake` gives.

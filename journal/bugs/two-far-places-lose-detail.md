@@ -1,6 +1,6 @@
 # Of two detailed places that are very far apart, one loses its detail
 
-**Status:** open. **Kind:** wrong answer. **Reproductions:** its test.
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** its test.
 
 **How it showed.** With one ball of radius 1 at zero and another at (500,000, 4,000,000), the far one is rounded to steps of a quarter, and loses over a third of its triangles.
 A ball of radius 0.1 that is 4,000,000 out on all three axes vanishes. Nothing is said.
@@ -10,8 +10,21 @@ A ball of radius 0.1 that is 4,000,000 out on all three axes vanishes. Nothing i
 **Cause.** All of a scene's positions are floats about one origin, and so is the start of every ray. A ray therefore leaves a surface from a few steps above it
 (`clearance_at`), which at 4,000,000 is about one unit.
 
-**Fix.** [Moving the origin](stray-spoils-far-scene.md) mends a scene with one such place. It can also move this bug: a close view of ten triangles at zero, with 16,000 fine ones far away, was right before
-that change, and now has 7.5% of its pixels wrong. Three ways were tried for two places, and each failed.
+**Fix.** Such a scene is now baked as a [wide one](../wide-scenes.md). Its far meshes and lights are kept about anchors, and its rays carry what rounding added to their origins. That also mends a place that is far
+within its prototype, and one near zero when [the origin has moved](stray-spoils-far-scene.md) to another.
+
+These are the shares of wrong pixels for a ball on a floor at (D / 8, D, 0), with another ball at zero, at 128 x 128. They are measured as in the next table.
+
+| Lit by | Before, at 4e6 | After, at 4e3, 4e4, 4e5, 4e6 and 4e9 | After, at 4e11 |
+|---|---|---|---|
+| A sun | 7.3% | 0.0% | 0.7% |
+| A sun, as an instance | 6.3% | 0.0% | 0.7% |
+| A point light | 18.9% | 0.0% | 1.1% |
+| A point light, in fog | 17.5% | 0.0% | 0.4% |
+| A sphere, a disk or a square | 13.8% to 22.8% | 0.0% | 0.2% to 1.7% |
+| A baked ball that glows | 14.3% | 0.9% to 1.4%, which is noise | 2.4% |
+
+**What failed first.** Three cheaper ways were tried before that.
 
 The scene for them has a ball at zero, and a second ball on a floor at (D / 8, D, 0), with y up. That one is lit by a sun and seen from 6 units away, at 256 x 256 and 16 samples.
 The figures are the share of pixels that differ by over 0.05 from the same renderer's picture of the same view at zero. Lit surfaces are about 0.4.
@@ -47,14 +60,14 @@ the scene without it, so the same blobs and shot give a picture that is wrong fo
 refuse a fine prop far in the background.
 
 *3. Putting the origin at the camera.* This was measured by moving the scene, and leaves no wrong pixel. But the other place is then spoiled in the same measure, and a shot may move the camera there with
-no new bake. Files that differ only in their cameras would also cease to share their blobs. It is the remedy that [importing.md](../../docs/importing.md) gives to do by hand.
+no new bake. Files that differ only in their cameras would also cease to share their blobs. 
 
-*Left to try.* A fix is possible, but is not small, and has not been tried. It needs both an origin for each region or far mesh, and rays that start from doubles or from such an origin. The map, the boxes of instances and the
-lights would have to follow. That changes the stored regions and every ray on the wire, and the [exact hit](../exact-hits.md) must still not depend on where regions are cut.
-A lesser step is to store where the bake rounded and by how much, so that a refusal could know of what vanished. That would not see the rays' own rounding.
+**Test.** `system.wide_scenes.Pictures` compares each far picture with the same at zero, and each of its tests was seen to fail without the fix. `system.wide_scenes.OnAFarm` has two readers bake the id that `ferry bake` gives.
+`system.random_scenes` now also makes wide scenes, whose bits no region size, memory, thread, replica, merged tree or compiler may change. The kernel probe renders one.
 
-**Test.** `system.bake.FarPlaces.test_two_balls_that_are_far_apart_keep_their_triangles`, which is marked as expected to fail. It only counts triangles, so a fix must also compare pictures as above.
+**Cost.** Other scenes keep their ids and pixels, and their speed within the noise of a busy machine. A ray takes 12 bytes more in memory, and an instance 16 more while it is baked. The probe has changed, and a push's summaries are `FerrySv4`.
 
-**Cost.** None yet.
+A wide scene has a new id, which earlier versions refuse to read. Its geometry is read once more in a bake, and each far place takes a prototype's share of `--memory`. Its rays take 13 bytes more on the wire, an instance
+12 more, and a row of the light table 12 more. The kitchen took a quarter longer to render when all of it was far.
 
 **Attempts to break it.** None yet.

@@ -1,5 +1,6 @@
 #include "bake/baker.h"
 
+#include "bake/emitters.h"
 #include "bake/inventory.h"
 #include "bake/mesh_files.h"
 #include "bake/spilled_partition.h"
@@ -20,6 +21,13 @@ constexpr uint64_t kLeastSpilledBytes = 20;
 constexpr uint64_t kLeastNormalBytes = 4;
 constexpr uint64_t kLeastUvBytes = 8;
 
+// A triangle whose space is not yet known, with what decides that.
+struct WaitingTriangle {
+  UnroundedTriangle triangle;
+  AssetKey prototype;
+  Vec3d translation;
+};
+
 }  // namespace
 
 // The scene waits on disk while it is surveyed. The world's triangles do so in double precision,
@@ -27,7 +35,8 @@ constexpr uint64_t kLeastUvBytes = 8;
 struct Baker::State {
   // What one thread is adding to the world.
   struct Intake {
-    PileWriter<UnroundedTriangle> triangles;
+    PileWriter<WaitingTriangle> triangles;
+    PileWriter<WaitingTriangle> outliers;
     PileWriter<UnplacedInstance> instances;
   };
   struct SpilledPrototype {
@@ -36,8 +45,11 @@ struct Baker::State {
   };
 
   Pile<LooseTriangle>& pile_for_mesh_of(AssetKey prototype);
-  void read_deferred(const TakeMesh& take);
+  void read_deferred(std::span<const MeshSource> files, const TakeMesh& take);
   void survey_deferred();
+  // These two give to their prototypes the triangles that turn out to have one.
+  void deal_to_prototypes(Pile<WaitingTriangle>& pile, Scan mode);
+  void anchor_deferred();
   void seal();
   void require_disk() const;
   // Stores the whole prototypes, adding them to `assets`, and returns the cells of the others.
@@ -52,10 +64,11 @@ struct Baker::State {
   BakeBudget budget{options.memory, options.working_memory()};
   Scratch scratch{folder};
   Survey survey{options.table_memory()};
-  Pile<UnroundedTriangle> triangles{scratch};
+  Pile<WaitingTriangle> triangles{scratch};
+  Pile<WaitingTriangle> outliers{scratch};  // Of prototypes.
   Pile<UnplacedInstance> instances{scratch};
   tbb::enumerable_thread_specific<Intake> intakes{[this] {
-    return Intake{PileWriter(triangles), PileWriter(instances)};
+    return Intake{PileWriter(triangles), PileWriter(outliers), PileWriter(instances)};
   }};
   tbb::mutex mutex;
   std::map<AssetKey, SpilledPrototype> prototypes;
@@ -87,8 +100,13 @@ void Baker::add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
   const PlacedMesh placed(mesh, transform, state_->survey.materials, place);
   state_->survey.add_mesh(placed, prototype, place);
   if (prototype == 0) {
-    PileWriter<UnroundedTriangle>& writer = state_->intakes.local().triangles;
-    for (size_t index = 0; index < placed.size(); ++index) writer.add(placed.triangle(index));
+    PileWriter<WaitingTriangle>& writer = state_->intakes.local().triangles;
+    for (size_t index = 0; index < placed.size(); ++index)
+      writer.add({placed.triangle(index), 0, transform.translation});
+  } else if (is_outlying(transform.translation)) {
+    PileWriter<WaitingTriangle>& writer = state_->intakes.local().outliers;
+    for (size_t index = 0; index < placed.size(); ++index)
+      writer.add({placed.triangle(index), prototype, transform.translation});
   } else {
     Pile<LooseTriangle>& pile = state_->pile_for_mesh_of(prototype);
     placed.settle({}, [&](std::span<const LooseTriangle> batch) { pile.append(batch); });
@@ -132,24 +150,24 @@ uint64_t Baker::importer_memory() const { return state_->options.importer_memory
 
 std::filesystem::path Baker::scratch() const { return state_->folder; }
 
-void Baker::State::read_deferred(const TakeMesh& take) {
+void Baker::State::read_deferred(std::span<const MeshSource> files, const TakeMesh& take) {
   std::vector<uint64_t> sizes;
-  for (const MeshSource& source : deferred) sizes.push_back(source.bytes);
+  for (const MeshSource& source : files) sizes.push_back(source.bytes);
   const uint64_t memory = min(options.importer_memory(), budget.available());
   for_each_file(sizes, memory, [&](size_t index, uint64_t its_memory) {
-    read_meshes(deferred[index], its_memory, folder, take);
+    read_meshes(files[index], its_memory, folder, take);
   });
 }
 
 void Baker::State::survey_deferred() {
-  read_deferred(
-      [&](const Mesh& mesh, const Transform& to_world, AssetKey, const std::string& place) {
-        const PlacedMesh placed(mesh, to_world, survey.materials, place);
-        survey.add_mesh(placed, 0, place);
-        const bool has_uvs = !mesh.uvs.empty() && !placed.material().bindings.empty();
-        deferred_bytes += placed.size() * (kLeastSpilledBytes + (has_uvs ? kLeastUvBytes : 0) +
-                                           (mesh.normals.empty() ? 0 : kLeastNormalBytes));
-      });
+  read_deferred(deferred, [&](const Mesh& mesh, const Transform& to_world, AssetKey,
+                              const std::string& place) {
+    const PlacedMesh placed(mesh, to_world, survey.materials, place);
+    survey.add_mesh(placed, 0, place);
+    const bool has_uvs = !mesh.uvs.empty() && !placed.material().bindings.empty();
+    deferred_bytes += placed.size() * (kLeastSpilledBytes + (has_uvs ? kLeastUvBytes : 0) +
+                                       (mesh.normals.empty() ? 0 : kLeastNormalBytes));
+  });
 }
 
 // The disk is fullest when the textures are written and the triangles are being sorted.
@@ -163,18 +181,67 @@ void Baker::State::require_disk() const {
                 format_size(free));
 }
 
+void Baker::State::deal_to_prototypes(Pile<WaitingTriangle>& pile, Scan mode) {
+  scan(pile, mode, budget, [&](std::span<const WaitingTriangle> batch) {
+    struct Share {
+      MeshSpace space;
+      AnchoredTally tally;
+      std::vector<LooseTriangle> triangles;
+    };
+    std::map<AssetKey, Share> shares;
+    for (const auto& [triangle, prototype, translation] : batch) {
+      const MeshSpace space = survey.space_of(prototype, translation);
+      if (space.key == 0) continue;
+      Share& share = shares.try_emplace(space.key, Share{space}).first->second;
+      share.tally.add(triangle.corners, emits(survey.materials[triangle.material]), space);
+      share.triangles.push_back(rounded(triangle, space.origin));
+    }
+    for (auto& [key, share] : shares) {
+      if (share.space.is_anchored) survey.add_anchored(share.space, share.tally, "a far place");
+      std::erase_if(share.triangles, is_collapsed);
+      pile_for_mesh_of(key).append(share.triangles);
+    }
+  });
+}
+
+void Baker::State::anchor_deferred() {
+  const auto far = std::partition(deferred.begin(), deferred.end(), [&](const MeshSource& source) {
+    return !survey.space_of(0, source.transform.translation).is_anchored;
+  });
+  read_deferred({far, deferred.end()}, [&](const Mesh& mesh, const Transform& to_world, AssetKey,
+                                           const std::string& place) {
+    const PlacedMesh placed(mesh, to_world, survey.materials, place);
+    const MeshSpace space = survey.space_of(0, to_world.translation);
+    AnchoredTally tally;
+    tally.add(placed, space);
+    survey.add_anchored(space, tally, place);
+    Pile<LooseTriangle>& pile = pile_for_mesh_of(space.key);
+    placed.settle(space.origin, [&](std::span<const LooseTriangle> batch) { pile.append(batch); });
+  });
+  deferred.erase(far, deferred.end());
+}
+
 void Baker::State::seal() {
   for (Intake& intake : intakes) {
     intake.triangles.flush();
+    intake.outliers.flush();
     intake.instances.flush();
   }
   intakes.clear();
   triangles.seal();
+  outliers.seal();
+  survey_deferred();
+  survey.choose_spaces();
+  require_disk();
+  deal_to_prototypes(outliers, Scan::kConsume);
+  if (survey.grid().is_wide()) {
+    deal_to_prototypes(triangles, Scan::kKeep);
+    anchor_deferred();
+    instances.append(survey.anchor_instances());
+  }
   instances.seal();
   for (const auto& [key, prototype] : prototypes) prototype.cell->triangles.seal();
-  survey_deferred();
   survey.seal(options.region_size, budget);
-  require_disk();
 }
 
 SpilledCells Baker::State::bake_prototypes(BakeContext& context, std::vector<Asset>& assets) {
@@ -206,18 +273,19 @@ SpilledCells Baker::State::bake_prototypes(BakeContext& context, std::vector<Ass
 std::unique_ptr<SpilledCell> Baker::State::settle(Inventory& inventory) {
   auto root = std::make_unique<SpilledCell>(scratch);
   root->triangles.start_buffering();
-  scan(triangles, Scan::kConsume, budget, [&](std::span<const UnroundedTriangle> batch) {
+  scan(triangles, Scan::kConsume, budget, [&](std::span<const WaitingTriangle> batch) {
     std::vector<LooseTriangle> settled;
     settled.reserve(batch.size());
-    for (const UnroundedTriangle& triangle : batch) {
-      settled.push_back(rounded(triangle, survey.origin()));
+    for (const auto& [triangle, prototype, translation] : batch) {
+      if (!survey.space_of(0, translation).is_anchored)
+        settled.push_back(rounded(triangle, survey.origin()));
     }
     std::erase_if(settled, is_collapsed);
     inventory.add(settled);
     root->triangles.append(settled);
   });
-  read_deferred([&](const Mesh& mesh, const Transform& to_world, AssetKey,
-                    const std::string& place) {
+  read_deferred(deferred, [&](const Mesh& mesh, const Transform& to_world, AssetKey,
+                              const std::string& place) {
     PlacedMesh(mesh, to_world, survey.materials, place).settle(survey.origin(), [&](auto batch) {
       inventory.add(batch);
       root->triangles.append(batch);
@@ -230,10 +298,10 @@ std::unique_ptr<SpilledCell> Baker::State::settle(Inventory& inventory) {
   scan(instances, Scan::kConsume, budget, [&](std::span<const UnplacedInstance> batch) {
     PileWriter writer(root->instances);
     for (const UnplacedInstance& unplaced : batch) {
-      const std::optional<Instance> instance = survey.settle(unplaced);
-      if (!instance) continue;
-      inventory.add(*instance);
-      writer.add(*instance);
+      survey.settle(unplaced, [&](const Instance& instance) {
+        inventory.add(instance);
+        writer.add(instance);
+      });
     }
     writer.flush();
   });
@@ -258,7 +326,7 @@ SceneDescription Baker::finish() {
   SpilledCells cells = state.bake_prototypes(context, assets);
   inventory.close_prototypes();
   cells.insert(cells.begin(), state.settle(inventory));
-  SceneDescription scene{inventory.finish(), survey.origin()};
+  SceneDescription scene = inventory.finish();
   ScenePart& whole = scene.whole;
   whole.join({.assets = std::move(assets)});
 

@@ -19,6 +19,12 @@ std::optional<EmissiveTriangle> light_of(const LooseTriangle& triangle,
   return light;
 }
 
+AnchoredLight anchored(EmissiveTriangle light, const ExactCorners& corners, AnchorGrid grid) {
+  const Vec3f anchor = grid.anchor_of(corners[0]);
+  for (int i = 0; i < 3; ++i) light.corners[i] = to_float(corners[i] - to_double(anchor));
+  return {light, anchor};
+}
+
 // A ray's origin is rounded on its way into object space. This bounds that error along the normal,
 // in the world's units, as render/surface.cpp does for a ray that leaves an instance.
 float LightPlacer::slack_of(const Corners& corners) const {
@@ -32,16 +38,19 @@ float LightPlacer::slack_of(const Corners& corners) const {
   return stretch > 0 ? to_float(dot(abs(normal), rounding) / stretch) : 0;
 }
 
-EmissiveTriangle LightPlacer::operator()(EmissiveTriangle light) const {
+AnchoredLight LightPlacer::operator()(EmissiveTriangle light, AnchorGrid grid) const {
   light.id += triangle_id(instance_, 0, 0) - triangle_id(0, 0, 0);
   if (object_ != 0) light.object = object_;
-  light.slack = ShortFloat(slack_of(light.corners));
-  for (Vec3f& corner : light.corners) corner = to_float(to_world_.point(to_double(corner)));
+  // A fine ray is not rounded, so the slack need only cover a wall that the light was laid in.
+  const float most_slack = grid.is_wide() ? to_float(grid.spacing * 0x1p-21) : kInfinity;
+  light.slack = ShortFloat(min(slack_of(light.corners), most_slack));
+  ExactCorners corners = exactly(light.corners);
+  for (Vec3d& corner : corners) corner = to_world_.point(corner);
   if (to_world_.mirrors()) {
-    std::swap(light.corners[1], light.corners[2]);
+    std::swap(corners[1], corners[2]);
     std::swap(light.uvs[1], light.uvs[2]);
   }
-  return light;
+  return anchored(light, corners, grid);
 }
 
 }  // namespace ferry

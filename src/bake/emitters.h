@@ -4,6 +4,8 @@
 
 #include "bake/items.h"
 #include "bake/material_table.h"
+#include "geometry/anchor_grid.h"
+#include "geometry/overlap.h"
 #include "shading/emissive_triangle.h"
 
 namespace ferry {
@@ -15,6 +17,14 @@ inline bool emits(const BakedMaterial& material) { return !is_black(material.par
 std::optional<EmissiveTriangle> light_of(const LooseTriangle& triangle,
                                          const BakedMaterial& material);
 
+struct AnchoredLight {
+  EmissiveTriangle light;
+  Vec3f anchor;
+};
+
+// The light with these corners of scene space.
+AnchoredLight anchored(EmissiveTriangle light, const ExactCorners& corners, AnchorGrid grid);
+
 // Moves the lights of a prototype to where one instance shows them.
 class LightPlacer {
  public:
@@ -22,9 +32,9 @@ class LightPlacer {
       : instance_(instance.id),
         object_(instance.pose.object),
         to_object_(to_double(instance.pose.to_object)),
-        to_world_(instance.pose.to_world()) {}
+        to_world_(instance.pose.to_world(instance.excess)) {}
 
-  EmissiveTriangle operator()(EmissiveTriangle light) const;
+  AnchoredLight operator()(EmissiveTriangle light, AnchorGrid grid) const;
 
  private:
   float slack_of(const Corners& corners) const;

@@ -51,8 +51,8 @@ void Inventory::close_prototypes() {
   }
   prototype_lights_.clear();
   const uint64_t size = min(survey_.counts().emissive_triangles, kMaxTableLights);
-  budget_.set_aside(LightTable::memory(size), "the table of lights");
-  lights_.emplace(size);
+  budget_.set_aside(LightTable::memory(size, survey_.grid()), "the table of lights");
+  lights_.emplace(size, survey_.grid());
 }
 
 void Inventory::add(std::span<const LooseTriangle> triangles) {
@@ -67,7 +67,7 @@ void Inventory::add(const Instance& instance) {
   lights_->add(survey_.find(instance.prototype)->baked.lights, instance);
 }
 
-ScenePart Inventory::finish() {
+SceneDescription Inventory::finish() {
   ScenePart part{.lights = lights_->take(),
                  .counts = {.triangles = triangles_, .emissive_triangles = emissive_triangles_},
                  .names = survey_.materials.names()};
@@ -77,7 +77,7 @@ ScenePart Inventory::finish() {
   }
   budget_.give_back(prototype_light_memory_);
   for (const auto& [key, asset] : survey_.shot_images()) part.assets.push_back(asset);
-  return part;
+  return {std::move(part), survey_.origin(), {}, survey_.grid(), lights_->take_anchors()};
 }
 
 }  // namespace ferry

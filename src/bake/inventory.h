@@ -2,6 +2,7 @@
 
 #include "bake/light_table.h"
 #include "bake/survey.h"
+#include "scene/scene_index.h"
 
 namespace ferry {
 
@@ -23,8 +24,8 @@ class Inventory {
   // Counts triangles that another process read. None of them may emit.
   void count(uint64_t triangles) { triangles_ += triangles; }
 
-  // Its only assets are the shots' images.
-  ScenePart finish();
+  // It has no regions and no shots, and its only assets are the shots' images.
+  SceneDescription finish();
 
  private:
   uint64_t light_share() const;

@@ -69,6 +69,11 @@ inline bool is_collapsed(const LooseTriangle& triangle) {
 inline Box box_of(const LooseTriangle& triangle) { return own_box(triangle.corners); }
 inline Box box_of(const Instance& instance) { return instance.bounds; }
 
+// Blobs leave out the excesses of their instances unless this holds.
+inline bool has_excess(std::span<const Vec3f> excesses) {
+  return std::ranges::any_of(excesses, [](Vec3f excess) { return excess != Vec3f{}; });
+}
+
 // A place in one fixed shuffle of all items. It hides the order in which they arrived, and the
 // lowest ranks in any cell are a fair sample of it.
 inline uint64_t rank_of(const LooseTriangle& triangle) {

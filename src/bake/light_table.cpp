@@ -2,15 +2,13 @@
 
 #include <algorithm>
 
-#include "bake/emitters.h"
-
 namespace ferry {
 
 void LightTable::add(std::span<const EmissiveTriangle> lights, const Instance& instance) {
   if (lights.empty()) return;
   const LightPlacer place(instance);
   const std::lock_guard lock(mutex_);
-  for (const EmissiveTriangle& light : lights) offer(place(light));
+  for (const EmissiveTriangle& light : lights) offer(place(light, grid_));
 }
 
 void LightTable::add(std::span<const LooseTriangle> triangles, const MaterialTable& materials,
@@ -21,15 +19,22 @@ void LightTable::add(std::span<const LooseTriangle> triangles, const MaterialTab
     if (!light) continue;
     if (light->texture.texture != 0) light->mean_texture = images.mean_of(light->texture.texture);
     if (!lock) lock.lock();
-    offer(*light);
+    offer(anchored(*light, exactly(light->corners), grid_));
   }
 }
 
-void LightTable::offer(const EmissiveTriangle& light) {
+void LightTable::offer(const AnchoredLight& anchored) {
+  const auto& [light, anchor] = anchored;
   if (first_dropped_ && precedence_of(light) > *first_dropped_) return;
   lights_.reserve(capacity(limit_));
   lights_.push_back(light);
-  if (lights_.size() == capacity(limit_)) trim();
+  if (grid_.is_wide()) {
+    anchors_.reserve(capacity(limit_));
+    anchors_.push_back({light.id, anchor});
+  }
+  if (lights_.size() < capacity(limit_)) return;
+  trim();
+  if (grid_.is_wide()) trim_anchors();
 }
 
 void LightTable::trim() {
@@ -41,9 +46,18 @@ void LightTable::trim() {
   lights_.resize(limit_);
 }
 
+// It leaves both lists sorted.
+void LightTable::trim_anchors() {
+  std::ranges::sort(lights_, {}, &EmissiveTriangle::id);
+  drop_copies(anchors_, &LightAnchor::id);
+  std::erase_if(anchors_, [&](const LightAnchor& one) {
+    return !std::ranges::binary_search(lights_, one.id, {}, &EmissiveTriangle::id);
+  });
+}
+
 std::vector<EmissiveTriangle> LightTable::take() {
   trim();
-  std::ranges::sort(lights_, {}, &EmissiveTriangle::id);
+  trim_anchors();
   return std::move(lights_);
 }
 

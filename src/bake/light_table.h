@@ -4,6 +4,7 @@
 
 #include <mutex>
 
+#include "bake/emitters.h"
 #include "bake/image_baker.h"
 #include "bake/items.h"
 
@@ -13,9 +14,12 @@ namespace ferry {
 // and the order makes no difference.
 class LightTable {
  public:
-  explicit LightTable(size_t limit) : limit_(limit) {}
+  explicit LightTable(size_t limit, AnchorGrid grid = {}) : limit_(limit), grid_(grid) {}
 
-  static uint64_t memory(uint64_t lights) { return capacity(lights) * sizeof(EmissiveTriangle); }
+  static uint64_t memory(uint64_t lights, AnchorGrid grid = {}) {
+    return capacity(lights) *
+           (sizeof(EmissiveTriangle) + (grid.is_wide() ? sizeof(LightAnchor) : 0));
+  }
 
   // A prototype's lights, where an instance shows them.
   void add(std::span<const EmissiveTriangle> lights, const Instance& instance);
@@ -25,15 +29,20 @@ class LightTable {
 
   // Sorted by id.
   std::vector<EmissiveTriangle> take();
+  // Those of the lights that were taken, if the grid is wide.
+  std::vector<LightAnchor> take_anchors() { return std::move(anchors_); }
 
  private:
   static size_t capacity(size_t limit) { return limit + limit / 8 + 1; }
-  void offer(const EmissiveTriangle& light);
+  void offer(const AnchoredLight& anchored);
   void trim();
+  void trim_anchors();
 
   size_t limit_;
+  AnchorGrid grid_;
   tbb::mutex mutex_;
   std::vector<EmissiveTriangle> lights_;
+  std::vector<LightAnchor> anchors_;
   std::optional<LightPrecedence> first_dropped_;
 };
 

@@ -44,7 +44,8 @@ void add_instance(const Instance& instance, const BakedPrototype& prototype, Sce
   part.counts.emissive_triangles += prototype.emissive_triangles;
   if (prototype.lights.empty()) return;
   const LightPlacer place(instance);
-  for (const EmissiveTriangle& light : prototype.lights) part.lights.push_back(place(light));
+  for (const EmissiveTriangle& light : prototype.lights)
+    part.lights.push_back(place(light, {}).light);
   if (part.lights.size() > 2 * kMaxTableLights) part.trim_lights();
 }
 

@@ -14,6 +14,7 @@ class PlacedMesh {
 
   size_t size() const { return mesh_.triangles.size(); }
   const BakedMaterial& material() const { return material_.material; }
+  Vec3d translation() const { return transform_.translation; }
   std::array<Vec3d, 3> corners(size_t index) const;
   UnroundedTriangle triangle(size_t index) const;
   // Rounds the triangles about `origin`, and hands over in batches those that do not collapse.

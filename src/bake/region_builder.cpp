@@ -61,8 +61,11 @@ RegionBuilder::RegionBuilder(const Items& items, std::span<const ItemPiece> piec
     const Instance& instance = items.instances[piece.item - items.triangles.size()];
     const bool is_cut = context.prototypes.at(instance.prototype)->is_cut;
     (is_cut ? contents_.cut_instances : contents_.instances).push_back(instance);
+    (is_cut ? cut_excesses_ : excesses_).push_back(instance.excess);
     (is_cut ? cut_instance_boxes_ : instance_boxes_).push_back(piece.box);
   }
+  if (has_excess(excesses_) || has_excess(cut_excesses_))
+    contents_.excesses.resize(excesses_.size() + cut_excesses_.size());
   add_triangles(items.triangles, pieces);
   extend(items.triangles, pieces);
 }
@@ -170,7 +173,8 @@ uint64_t RegionBuilder::expected_bytes() const {
   return kFraming + nodes * sizeof(BvhNode) +
          bytes(contents_.triangles, contents_.vertices, contents_.uvs, contents_.surfaces,
                contents_.materials, contents_.bindings, contents_.instances,
-               contents_.cut_instances, contents_.extras, contents_.maths, contents_.second_uvs);
+               contents_.cut_instances, contents_.extras, contents_.maths, contents_.second_uvs,
+               contents_.excesses);
 }
 
 // Vertices follow in the order of their first use, so that a leaf touches few cache lines.
@@ -199,7 +203,7 @@ std::vector<AssetKey> RegionBuilder::assets() const {
   for (const TextureBinding& binding : contents_.bindings) {
     if (binding.texture != 0) keys(binding.texture);
   }
-  for (const Instance& instance : contents_.instances) {
+  for (const StoredInstance& instance : contents_.instances) {
     const size_t known = keys.records().size();
     if (keys(instance.prototype) < known) continue;
     for (const AssetKey key : context_.prototypes.at(instance.prototype)->assets) keys(key);
@@ -221,6 +225,11 @@ RegionSummary RegionBuilder::store() && {
   contents_.instance_nodes = std::move(instances.nodes);
   contents_.cut_instances = permuted(contents_.cut_instances, cut_instances.order);
   contents_.cut_instance_nodes = std::move(cut_instances.nodes);
+  if (!contents_.excesses.empty()) {
+    const auto rest =
+        std::ranges::copy(permuted(excesses_, instances.order), contents_.excesses.begin()).out;
+    std::ranges::copy(permuted(cut_excesses_, cut_instances.order), rest);
+  }
 
   const Bytes blob = encode_region(contents_);
   RegionSummary summary{.blob = context_.blobs.put(blob),

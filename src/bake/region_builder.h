@@ -44,6 +44,8 @@ class RegionBuilder {
   const BakeContext& context_;
   RegionContents contents_;
   std::vector<Box> triangle_boxes_;
+  std::vector<Vec3f> excesses_;
+  std::vector<Vec3f> cut_excesses_;
   std::vector<Box> instance_boxes_;
   std::vector<Box> cut_instance_boxes_;
   // By a material's number in the table: a surface that has it, for any mesh.

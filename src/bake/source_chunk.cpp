@@ -14,11 +14,11 @@ struct ChunkTriangle {
 static_assert(3 * kMaxChunkItems <= 1 << 16);
 
 struct ChunkInstance {
-  Instance instance;
+  StoredInstance instance;
   uint64_t whole_triangles;  // Of its prototype, or zero if that is cut.
 };
 
-ChunkInstance chunk_instance(const Instance& instance, const BakedPrototype& prototype) {
+ChunkInstance chunk_instance(const StoredInstance& instance, const BakedPrototype& prototype) {
   return {instance, prototype.is_cut ? 0 : prototype.triangles};
 }
 
@@ -41,7 +41,7 @@ bool is_sound(const WholeVertex& whole) {
 bool is_sound(const Instance& instance) {
   return instance.id != 0 && instance.prototype != 0 && is_near(instance.bounds.lower) &&
          is_near(instance.bounds.upper) && is_finite(instance.pose.to_object) &&
-         is_finite(instance.pose.position);
+         is_finite(instance.pose.position) && is_near(instance.excess);
 }
 
 void add_materials(std::span<const uint64_t> numbers, const MaterialTable& table,
@@ -87,7 +87,9 @@ void ItemDigest::add(const LooseTriangle& triangle, const BakedMaterial& materia
 
 void ItemDigest::add(const Instance& instance, const BakedPrototype& prototype) {
   const ChunkInstance record = chunk_instance(instance, prototype);
-  add_to(sum, bytes_of(std::span(&record, 1)), {});
+  const ByteView excess = bytes_of(std::span(&instance.excess, 1));
+  add_to(sum, bytes_of(std::span(&record, 1)),
+         instance.excess == Vec3f{} ? BlobId{} : BlobId::of(excess));
   bounds.add(box_of(instance));
   ++instances;
 }
@@ -116,7 +118,9 @@ Bytes encode_chunk(const Items& items, const Survey& survey) {
   }
   if (std::ranges::all_of(indices, [](uint32_t i) { return i == kUnnumbered; })) indices.clear();
   std::vector<ChunkInstance> instances;
+  std::vector<Vec3f> excesses;
   for (const Instance& instance : items.instances) {
+    excesses.push_back(instance.excess);
     instances.push_back(chunk_instance(instance, survey.find(instance.prototype)->baked));
   }
 
@@ -127,6 +131,7 @@ Bytes encode_chunk(const Items& items, const Survey& survey) {
   writer.add(indices);
   writer.add(second_uvs_of(items.triangles));
   writer.add(instances);
+  if (has_excess(excesses)) writer.add(excesses);
   return std::move(writer).finish();
 }
 
@@ -202,7 +207,12 @@ std::vector<LooseTriangle> ChunkDecoder::read_triangles(SectionReader& reader) {
 
 std::vector<Instance> ChunkDecoder::read_instances(SectionReader& reader) {
   std::vector<Instance> instances;
-  for (const auto& [instance, triangles] : reader.next<ChunkInstance>()) {
+  const auto records = reader.next<ChunkInstance>();
+  const auto excesses = reader.at_end() ? std::span<const Vec3f>() : reader.next<Vec3f>();
+  reader.require(excesses.empty() || excesses.size() == records.size(),
+                 "its instances and their excesses differ in number");
+  for (const auto& [stored, triangles] : records) {
+    const Instance instance{stored, excesses.empty() ? Vec3f{} : excesses[instances.size()]};
     const BakedPrototype& prototype =
         prototypes_
             .try_emplace(instance.prototype,

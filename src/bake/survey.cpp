@@ -34,10 +34,29 @@ constexpr size_t kMostCutPrototypes = 40'000;
 
 struct PrototypeSummary {
   AssetKey key;
-  Box bounds;
-  uint64_t triangles;
-  uint64_t emissive_triangles;
+  AnchoredTally inner;
+  AnchoredTally outlying;
+  double tolerance;
+  uint64_t needs_anchors;
 };
+
+void add_to(BakedPrototype& baked, const AnchoredTally& tally) {
+  baked.bounds.add(tally.bounds);
+  baked.triangles += tally.triangles;
+  baked.emissive_triangles += tally.emissive_triangles;
+}
+
+void add_to(Survey::Prototype& prototype, const PrototypeSummary& more, const std::string& place) {
+  if (prototype.place.empty()) prototype.place = place;
+  add_to(prototype.baked, more.inner);
+  prototype.outlying.add(more.outlying);
+  prototype.tolerance = min(prototype.tolerance, more.tolerance);
+  prototype.needs_anchors = prototype.needs_anchors || more.needs_anchors != 0;
+}
+
+bool draws_nothing(const std::pair<const AssetKey, Survey::Prototype>& entry) {
+  return entry.second.instances == 0 || entry.second.baked.triangles == 0;
+}
 
 }  // namespace
 
@@ -65,6 +84,8 @@ void Survey::Placings::add(const Transform& transform) {
   axes[1].add(transform.linear.y);
   axes[2].add(transform.linear.z);
   translations.add(transform.translation);
+  const auto& [x, y, z] = transform.linear;
+  least_scale = min(least_scale, max_component(Vec3d{length(x), length(y), length(z)}));
 }
 
 Survey::Bounds Survey::Placings::bounds_of(const Box& box) const {
@@ -99,6 +120,18 @@ void Survey::Intake::add(const Intake& other) {
   spoiled += other.spoiled;
   well_kept += other.well_kept;
   spoiled_bounds.add(other.spoiled_bounds);
+  tolerated = {max(tolerated.lower, other.tolerated.lower),
+               min(tolerated.upper, other.tolerated.upper)};
+  least_tolerance = min(least_tolerance, other.least_tolerance);
+  least_exceeded = min(least_exceeded, other.least_exceeded);
+}
+
+void Survey::Intake::add_detail(const Bounds& where, double tolerance) {
+  if (tolerance == kInfinity) return;
+  const Vec3d reach{tolerance, tolerance, tolerance};
+  tolerated = {max(tolerated.lower, where.upper - reach),
+               min(tolerated.upper, where.lower + reach)};
+  least_tolerance = min(least_tolerance, tolerance);
 }
 
 // A few triangles that stray from a far scene, or a ground that reaches from there to zero, must
@@ -109,6 +142,20 @@ Vec3d Survey::choose_origin(const Intake& all) {
   if (usual != Vec3d{} || all.spoiled <= total / 2 || all.well_kept > total / 100) return usual;
   const Vec3d far = origin_for(all.spoiled_bounds.lower, all.spoiled_bounds.upper);
   return is_in_range(all.bounds.lower - far) && is_in_range(all.bounds.upper - far) ? far : usual;
+}
+
+// Each anchor of meshes costs a prototype. So their grid is coarser if that keeps them few, as long
+// as every mesh tolerates it.
+void Survey::choose_grids(const Intake& all) {
+  const auto [lower, upper] = all.tolerated;
+  if (max(lower, origin_) == origin_ && min(upper, origin_) == origin_) return;
+  const auto grid_within = [](double spacing) {
+    return AnchorGrid{std::ldexp(
+        1.0, std::ilogb(clamp<double>(spacing, AnchorGrid::kLeastSpacing, kMaxCoordinate)))};
+  };
+  const double ample = all.least_tolerance / 512;
+  grid_ = grid_within(ample);
+  mesh_grid_ = grid_within(max(ample, min(spread_.spacing(), all.least_exceeded)));
 }
 
 int64_t Survey::spare_memory() const {
@@ -134,29 +181,39 @@ void Survey::count_table(uint64_t bytes, const std::string& place) {
 
 void Survey::add_mesh(const PlacedMesh& mesh, AssetKey key, const std::string& place) {
   require_room(place);
+  MeshDetail detail;
   if (key == 0) {
     Intake& intake = intakes_.local();
-    for (size_t index = 0; index < mesh.size(); ++index) intake.add(mesh.corners(index));
+    for (size_t index = 0; index < mesh.size(); ++index) {
+      const std::array<Vec3d, 3> corners = mesh.corners(index);
+      intake.add(corners);
+      detail.add(corners);
+    }
+    intake.add_detail({detail.lower(), detail.upper()}, detail.tolerance());
+    if (detail.is_exceeded_by(mesh.translation()))
+      intake.least_exceeded = min(intake.least_exceeded, detail.tolerance());
     intake.counts.triangles += mesh.size();
     if (emits(mesh.material())) intake.counts.emissive_triangles += mesh.size();
+    const std::lock_guard lock(mutex_);
+    if (mesh.size() > 0) spread_.add(mesh.translation());
     return;
   }
 
-  Box bounds;
-  uint64_t count = 0;
+  AnchoredTally tally;
+  const bool is_emitter = emits(mesh.material());
   for (size_t index = 0; index < mesh.size(); ++index) {
-    const LooseTriangle triangle = rounded({.corners = mesh.corners(index)}, {});
-    if (is_collapsed(triangle)) continue;
-    bounds.add(box_of(triangle));
-    ++count;
+    const std::array<Vec3d, 3> corners = mesh.corners(index);
+    detail.add(corners);
+    tally.add(corners, is_emitter, {});
   }
+  PrototypeSummary summary{.key = key, .tolerance = detail.tolerance()};
+  const bool may_be_anchored = is_outlying(mesh.translation()) && mesh.size() > 0;
+  (may_be_anchored ? summary.outlying : summary.inner) = tally;
+  if (may_be_anchored && detail.is_exceeded_by(mesh.translation())) summary.needs_anchors = 1;
   const std::lock_guard lock(mutex_);
-  Prototype& prototype = prototypes_[key];
+  if (may_be_anchored) spread_.add(mesh.translation());
+  add_to(prototypes_[key], summary, place);
   prototypes_seen_ = prototypes_.size();
-  if (prototype.place.empty()) prototype.place = place;
-  prototype.baked.bounds.add(bounds);
-  prototype.baked.triangles += count;
-  if (emits(mesh.material())) prototype.baked.emissive_triangles += count;
 }
 
 void Survey::add_instance(const UnplacedInstance& instance) {
@@ -175,13 +232,18 @@ Bytes Survey::summary() const {
   std::vector<PrototypeSummary> listed;
   for (const auto& [key, prototype] : prototypes_) {
     const BakedPrototype& baked = prototype.baked;
-    listed.push_back({key, baked.bounds, baked.triangles, baked.emissive_triangles});
+    const AnchoredTally inner{.triangles = baked.triangles,
+                              .emissive_triangles = baked.emissive_triangles,
+                              .bounds = baked.bounds};
+    listed.push_back(
+        {key, inner, prototype.outlying, prototype.tolerance, prototype.needs_anchors ? 1U : 0U});
   }
   SectionWriter writer(kSurveyTag);
   writer.add(used);
   writer.add_one(uint64_t{materials.all().size()});
   writer.add(std::vector<Intake>(intakes_.begin(), intakes_.end()));
   writer.add(listed);
+  spread_.write(writer);
   materials.names().materials.write(writer);
   materials.names().objects.write(writer);
   return std::move(writer).finish();
@@ -197,13 +259,9 @@ void Survey::add_summary(ByteView summary, const std::string& place) {
   const std::lock_guard lock(mutex_);
   most_materials_ += reader.next_one<uint64_t>();
   for (const Intake& intake : reader.next<Intake>()) intakes_.local().add(intake);
-  for (const PrototypeSummary& listed : reader.next<PrototypeSummary>()) {
-    Prototype& prototype = prototypes_[listed.key];
-    if (prototype.place.empty()) prototype.place = place;
-    prototype.baked.bounds.add(listed.bounds);
-    prototype.baked.triangles += listed.triangles;
-    prototype.baked.emissive_triangles += listed.emissive_triangles;
-  }
+  for (const PrototypeSummary& listed : reader.next<PrototypeSummary>())
+    add_to(prototypes_[listed.key], listed, place);
+  spread_.add(reader);
   materials.note_names({NameList(reader), NameList(reader)});
 }
 
@@ -216,18 +274,29 @@ std::string Survey::add_shot_image(const TexelImage& image, BlobSink& blobs) {
   return blob_reference(id);
 }
 
-void Survey::seal(uint64_t region_size, BakeBudget& budget) {
+void Survey::choose_spaces() {
   most_materials_ += materials.all().size();
   for (const BakedMaterial& material : materials.all()) images.require_images_of(material);
 
   Intake all;
   for (const Intake& intake : intakes_) all.add(intake);
-  std::erase_if(prototypes_, [](const auto& entry) {
-    return entry.second.instances == 0 || entry.second.baked.triangles == 0;
-  });
-  for (const auto& [key, prototype] : prototypes_) {
+  for (auto& [key, prototype] : prototypes_) {
+    if (!prototype.needs_anchors) {
+      add_to(prototype.baked, prototype.outlying);
+    } else if (prototype.instances > 0) {
+      anchors_of_[key];
+      all.tolerated = {};
+      all.least_exceeded = min(all.least_exceeded, prototype.tolerance);
+      all.least_tolerance =
+          min(all.least_tolerance, prototype.tolerance * min(placings_.at(key).least_scale, 1.0));
+    }
+  }
+  for (const auto& entry : prototypes_) {
+    if (draws_nothing(entry)) continue;
+    const auto& [key, prototype] = entry;
     const Bounds placed = placings_.at(key).bounds_of(prototype.baked.bounds);
     all.bounds.add(placed);
+    all.add_detail(placed, prototype.tolerance * placings_.at(key).least_scale);
     // One whose instances are all much nearer to zero would lose by an origin among the spoiled.
     if (2 * max_component(max(-placed.lower, placed.upper)) <
         max_component(abs(all.spoiled_bounds.lower)))
@@ -237,6 +306,55 @@ void Survey::seal(uint64_t region_size, BakeBudget& budget) {
   placings_.clear();
   counts_ = all.counts;
   origin_ = choose_origin(all);
+  choose_grids(all);
+  spread_ = {};
+}
+
+// The grid is laid from the source's zero, so a mesh that is given in place keeps its own floats.
+MeshSpace Survey::space_of(AssetKey prototype, Vec3d translation) const {
+  if (prototype != 0 && !(is_outlying(translation) && anchors_of_.contains(prototype)))
+    return {prototype};
+  if (prototype == 0 && (mesh_grid_.is_near(translation - origin_) || !is_in_range(translation)))
+    return {0, origin_};
+  const Vec3d anchor = mesh_grid_.nearest(translation);
+  const AssetKey key = hash_of(hash_bytes(bytes_of(std::span(&anchor, 1))), prototype) | 1;
+  return {key, anchor, true, prototype};
+}
+
+void Survey::add_anchored(const MeshSpace& space, const AnchoredTally& tally,
+                          const std::string& place) {
+  if (tally.given == 0) return;
+  require_room(place);
+  const std::lock_guard lock(mutex_);
+  Prototype& prototype = prototypes_[space.key];
+  prototypes_seen_ = prototypes_.size();
+  if (prototype.place.empty()) prototype.place = place;
+  if (!prototype.anchor && space.parent != 0) anchors_of_.at(space.parent).push_back(space.key);
+  prototype.anchor = space.origin;
+  prototype.parent = space.parent;
+  prototype.instances = space.parent == 0 ? 1 : prototypes_.at(space.parent).instances;
+  add_to(prototype.baked, tally);
+  if (space.parent != 0) return;
+  counts_.triangles -= tally.given;
+  counts_.emissive_triangles -= tally.emissive_given;
+}
+
+std::vector<UnplacedInstance> Survey::anchor_instances() const {
+  std::vector<UnplacedInstance> instances;
+  for (const auto& [key, prototype] : prototypes_) {
+    if (!prototype.anchor || prototype.parent != 0) continue;
+    const Transform to_world = Transform::translate(*prototype.anchor);
+    instances.push_back(
+        UnplacedInstance::of(instance_id(key, to_world), key, to_world, "an anchor", {}).value());
+  }
+  return instances;
+}
+
+void Survey::seal(uint64_t region_size, BakeBudget& budget) {
+  std::erase_if(prototypes_, draws_nothing);
+  for (const auto& [key, prototype] : prototypes_) {
+    if (prototype.anchor) counts_ += prototype.counts();
+  }
   region_size_ = region_size != 0 ? region_size : default_region_size(geometry_bytes());
   const uint64_t largest_whole = largest_whole_prototype();
   for (auto& [key, prototype] : prototypes_)
@@ -282,24 +400,40 @@ const Survey::Prototype* Survey::find(AssetKey key) const {
   return found == prototypes_.end() ? nullptr : &found->second;
 }
 
-std::optional<Instance> Survey::settle(const UnplacedInstance& unplaced) const {
-  const Prototype* prototype = find(unplaced.prototype);
-  if (prototype == nullptr) return std::nullopt;
+void Survey::settle(const UnplacedInstance& unplaced,
+                    const std::function<void(const Instance&)>& take) const {
+  if (const Prototype* prototype = find(unplaced.prototype)) take(settle(unplaced, *prototype));
+  const auto anchors = anchors_of_.find(unplaced.prototype);
+  if (anchors == anchors_of_.end()) return;
+  for (const AssetKey key : anchors->second) {
+    const Prototype* prototype = find(key);
+    if (prototype == nullptr) continue;
+    UnplacedInstance outlier = unplaced;
+    outlier.id = hash_of(unplaced.id, key) | 1;
+    outlier.prototype = key;
+    outlier.to_world.translation = unplaced.to_world.point(prototype->anchor.value());
+    take(settle(outlier, *prototype));
+  }
+}
+
+Instance Survey::settle(const UnplacedInstance& unplaced, const Prototype& prototype) const {
+  // The vertices of the world's meshes have been checked already.
+  const bool is_checked = prototype.anchor && prototype.parent == 0;
   Placings alone;
   alone.add(unplaced.to_world);
-  if (const Bounds bounds = alone.bounds_of(prototype->baked.bounds);
-      !is_in_range(bounds.lower) || !is_in_range(bounds.upper)) {
+  if (const Bounds bounds = alone.bounds_of(prototype.baked.bounds);
+      !is_checked && (!is_in_range(bounds.lower) || !is_in_range(bounds.upper))) {
     throw BadInput("{}: the instance reaches beyond {:g}", unplaced.place.data(), kMaxCoordinate);
   }
-  std::optional<Instance> instance =
-      Instance::place(unplaced.id, unplaced.prototype, prototype->baked.bounds,
-                      {unplaced.to_world.linear, unplaced.to_world.translation - origin_});
+  std::optional<Instance> instance = Instance::place(
+      unplaced.id, unplaced.prototype, prototype.baked.bounds,
+      {unplaced.to_world.linear, unplaced.to_world.translation - origin_}, grid_.is_wide());
   if (!instance) {
     throw BadInput("{}: the instance's transform is singular in single precision",
                    unplaced.place.data());
   }
   instance->pose.object = unplaced.object;
-  return instance;
+  return *instance;
 }
 
 }  // namespace ferry

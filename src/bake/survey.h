@@ -5,9 +5,11 @@
 
 #include <map>
 
+#include "bake/anchoring.h"
 #include "bake/image_baker.h"
 #include "bake/part_baker.h"
 #include "bake/placed_mesh.h"
+#include "geometry/anchor_grid.h"
 
 namespace ferry {
 
@@ -44,7 +46,14 @@ class Survey {
     // fill in the rest.
     BakedPrototype baked;
     uint64_t instances = 0;
-    std::string place;  // Of one of its meshes.
+    std::string place;             // Of one of its meshes.
+    double tolerance = kInfinity;  // The least of its meshes', in its own space.
+    // Its outlying meshes. They join `baked`, unless its own floats would spoil one of them.
+    AnchoredTally outlying;
+    bool needs_anchors = false;
+    // If it holds anchored meshes, which stand there in the world or in their parent.
+    std::optional<Vec3d> anchor;
+    AssetKey parent = 0;
   };
 
   // It refuses what takes its materials, images and prototypes, and the importer's tables, past
@@ -67,10 +76,21 @@ class Survey {
   // The images that the materials in a summary use.
   static std::vector<AssetKey> images_in(ByteView summary);
 
-  // Ends the additions, and forgets the prototypes that draw nothing. Zero asks for the default.
+  // Ends the additions, and chooses the origin and the grids. If the scene is wide, every anchored
+  // mesh must then be given to `add_anchored`, which is safe from many threads.
+  void choose_spaces();
+  // It depends on no more of a mesh than this, so the runs of one mesh, or file, stay together.
+  MeshSpace space_of(AssetKey prototype, Vec3d translation) const;
+  void add_anchored(const MeshSpace& space, const AnchoredTally& tally, const std::string& place);
+  // The one instance of each of the world's anchors, which the source does not give.
+  std::vector<UnplacedInstance> anchor_instances() const;
+
+  // Follows those, and forgets the prototypes that draw nothing. Zero asks for the default.
   void seal(uint64_t region_size, BakeBudget& budget);
 
   Vec3d origin() const { return origin_; }
+  const AnchorGrid& grid() const { return grid_; }
+  const AnchorGrid& mesh_grid() const { return mesh_grid_; }  // It is never the finer.
   uint64_t region_size() const { return region_size_; }
   // They include the world's collapsed triangles, and any copies.
   const SceneCounts& counts() const { return counts_; }
@@ -84,8 +104,10 @@ class Survey {
   const Prototype* find(AssetKey key) const;
   const std::map<AssetKey, Asset>& shot_images() const { return shot_images_; }
 
-  // In scene space, or nothing if it draws nothing. Throws BadInput with its place.
-  std::optional<Instance> settle(const UnplacedInstance& instance) const;
+  // Gives it in scene space, unless it draws nothing, and then an instance for each of its
+  // prototype's anchors. Throws BadInput with its place.
+  void settle(const UnplacedInstance& instance,
+              const std::function<void(const Instance&)>& take) const;
 
   MaterialTable materials;
   ImageBaker images;
@@ -110,12 +132,14 @@ class Survey {
 
     std::array<Bounds, 3> axes;
     Bounds translations;
+    double least_scale = kInfinity;
   };
 
   // What one thread has added to the world.
   struct Intake {
     void add(const std::array<Vec3d, 3>& triangle);
     void add(const Intake& other);
+    void add_detail(const Bounds& where, double tolerance);
 
     Bounds bounds;
     SceneCounts counts;
@@ -123,9 +147,15 @@ class Survey {
     uint64_t spoiled = 0;
     uint64_t well_kept = 0;
     Bounds spoiled_bounds;
+    // The origin must be in this box, which is often empty, or else the scene is wide.
+    Bounds tolerated{Bounds().upper, Bounds().lower};
+    double least_tolerance = kInfinity;
+    double least_exceeded = kInfinity;  // Of the meshes whose own translations exceed theirs.
   };
 
   static Vec3d choose_origin(const Intake& all);
+  void choose_grids(const Intake& all);
+  Instance settle(const UnplacedInstance& instance, const Prototype& prototype) const;
   void require_room(const std::string& place) const;
   uint64_t largest_whole_prototype() const;
 
@@ -137,7 +167,12 @@ class Survey {
   std::map<AssetKey, Prototype> prototypes_;
   std::map<AssetKey, Placings> placings_;
   std::map<AssetKey, Asset> shot_images_;
+  Spread spread_;  // Of the translations of all meshes that may be anchored.
+  // For each prototype that needs anchors, the keys of those.
+  std::map<AssetKey, std::vector<AssetKey>> anchors_of_;
   Vec3d origin_;
+  AnchorGrid grid_;
+  AnchorGrid mesh_grid_;
   uint64_t region_size_ = 0;
   SceneCounts counts_;
   uint64_t most_materials_ = 0;

@@ -19,7 +19,8 @@ inline constexpr std::string_view kChunkTag = "FerrySc4";
 inline constexpr std::string_view kPartTag = "FerryPt4";
 
 // What the readers of a source keep, and tell each other.
-inline constexpr std::string_view kSurveyTag = "FerrySv3";
+inline constexpr std::string_view kSurveyTag = "FerrySv4";
+inline constexpr std::string_view kTallyTag = "FerryTa1";
 inline constexpr std::string_view kBundleTag = "FerryBu2";
 inline constexpr std::string_view kSampleTag = "FerrySa1";
 inline constexpr std::string_view kSumsTag = "FerrySu2";
@@ -29,8 +30,8 @@ inline constexpr std::string_view kDeliveredTag = "FerryRd1";
 inline constexpr std::string_view kReaderTag = "FerryHb2";
 
 inline constexpr std::string_view kFormatTags[] = {
-    kIndexTag, kRegionTag,       kExtendedRegionTag, kMaskTag,      kImageTag,
-    kChunkTag, kPartTag,         kSurveyTag,         kBundleTag,    kSampleTag,
-    kSumsTag,  kImageSummaryTag, kOrdersTag,         kDeliveredTag, kReaderTag};
+    kIndexTag,  kRegionTag,    kExtendedRegionTag, kMaskTag,   kImageTag, kChunkTag,
+    kPartTag,   kSurveyTag,    kBundleTag,         kSampleTag, kSumsTag,  kImageSummaryTag,
+    kOrdersTag, kDeliveredTag, kReaderTag,         kTallyTag};
 
 }  // namespace ferry

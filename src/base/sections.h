@@ -41,6 +41,7 @@ class SectionReader {
  public:
   SectionReader(ByteView blob, std::string_view tag, std::string name);
 
+  bool at_end() const { return position_ == blob_.size(); }
   ByteView next_bytes();
   template <PlainData T>
   std::span<const T> next() {

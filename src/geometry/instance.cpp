@@ -3,10 +3,13 @@
 namespace ferry {
 
 std::optional<Instance> Instance::place(uint64_t id, uint64_t prototype, const Box& object_bounds,
-                                        const Transform& to_world) {
+                                        const Transform& to_world, bool is_wide) {
   const Pose pose{to_float(to_world.linear.inverse()), to_float(to_world.translation)};
-  Instance instance{id, prototype, {}, pose};
-  const Transform rounded = pose.to_world();
+  Instance instance{{id, prototype, {}, pose}};
+  if (is_wide) instance.excess = to_float(to_double(pose.position) - to_world.translation);
+  const Transform rounded = pose.to_world(instance.excess);
+  // Padding can take a mesh that has been anchored a little out of range.
+  const float range = is_wide ? 2 * kMaxCoordinate : kMaxCoordinate;
   if (!is_finite(pose.to_object) || !is_finite(rounded.linear)) return std::nullopt;
 
   for (int corner = 0; corner < 8; ++corner) {
@@ -15,7 +18,7 @@ std::optional<Instance> Instance::place(uint64_t id, uint64_t prototype, const B
       point[axis] = (corner >> axis & 1 ? object_bounds.upper : object_bounds.lower)[axis];
     }
     const Vec3f placed = to_float(rounded.point(to_double(point)));
-    if (!is_finite(placed) || max_component(abs(placed)) > kMaxCoordinate) return std::nullopt;
+    if (!is_finite(placed) || max_component(abs(placed)) > range) return std::nullopt;
     instance.bounds.add(placed);
   }
   // Rounding the ray in object space costs in proportion to the distance from the instance's

@@ -31,6 +31,7 @@ struct TriangleRay {
     ray = source;
     slab = SlabRay(source);
     direction = d;
+    excess = to_lanes(source.excess);
     const Float4 size = abs4(d);
     const uint32_t longest =
         std::countr_zero(_mm_movemask_ps(_mm_cmpeq_ps(size, greatest(size))) | 4U);
@@ -47,6 +48,7 @@ struct TriangleRay {
   Ray ray;
   SlabRay slab;
   Float4 direction;
+  Float4 excess;
   uint32_t z, x, y;
   float shear_x, shear_y;
 };
@@ -62,7 +64,9 @@ inline uint32_t pass_edges(const TriangleRay& ray, const Point8& a, const Point8
     Float8 x, y;
   };
   const auto shear = [&](const Point8& p) {
-    const auto from_origin = [&](uint32_t k) { return p.axis[k] - broadcast(ray.slab.origin[k]); };
+    const auto from_origin = [&](uint32_t k) {
+      return p.axis[k] - broadcast(ray.slab.origin[k]) + broadcast(ray.excess[k]);
+    };
     const Float8 z = from_origin(ray.z);
     return Sheared{from_origin(ray.x) - broadcast(ray.shear_x) * z,
                    from_origin(ray.y) - broadcast(ray.shear_y) * z};
@@ -83,7 +87,7 @@ inline uint32_t pass_edges(const TriangleRay& ray, const Point8& a, const Point8
 // aside.
 inline bool owns_ray(const TriangleRay& ray, const Corners& corners) {
   const auto shear = [&](Vec3f corner) {
-    const Vec3f p = corner - ray.ray.origin;
+    const Vec3f p = corner - ray.ray.origin + ray.ray.excess;
     return Vec2f{p[ray.x] - ray.shear_x * p[ray.z], p[ray.y] - ray.shear_y * p[ray.z]};
   };
   const auto is_left = [](Vec2f a, Vec2f b) {
@@ -116,7 +120,8 @@ inline float hit_distance(const TriangleRay& ray, const CornerLanes& p, Interval
   const Double4 u = _mm256_cvtps_pd(p.b) - a;
   const Double4 v = _mm256_cvtps_pd(p.c) - a;
   const Double4 normal = turned(u * turned(v) - turned(u) * v);
-  const Double4 height = (a - _mm256_cvtps_pd(ray.slab.origin)) * normal;
+  const Double4 height =
+      (a - _mm256_cvtps_pd(ray.slab.origin) + _mm256_cvtps_pd(ray.excess)) * normal;
   const Double4 rate = _mm256_cvtps_pd(ray.direction) * normal;
   return own_box.clamp(
       static_cast<float>((height[0] + height[1] + height[2]) / (rate[0] + rate[1] + rate[2])));
@@ -126,7 +131,7 @@ inline float hit_distance(const TriangleRay& ray, const CornerLanes& p, Interval
 template <Real T>
 Vec3<DoubleOf<T>> barycentric_weights(const RayOf<T>& ray, const CornersOf<T>& p) {
   using Vector = Vec3<DoubleOf<T>>;
-  const Vector origin = to_double(ray.origin);
+  const Vector origin = ray.start();
   const Vector d = to_double(ray.direction);
   const Vector a = to_double(p[0]) - origin;
   const Vector b = to_double(p[1]) - origin;

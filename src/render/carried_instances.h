@@ -14,12 +14,15 @@ namespace ferry {
 // All that is needed to search the parts of an instance's prototype, and to shade a hit in them.
 struct CarriedInstance {
   static CarriedInstance of(const Instance& instance) {
-    return {instance.id, instance.bounds, instance.pose};
+    return {instance.id, instance.bounds, instance.pose, instance.excess};
   }
+
+  Ray in_object_space(const Ray& ray) const { return pose.in_object_space(ray, excess); }
 
   uint64_t id = 0;
   Box bounds;
   Pose pose;
+  Vec3f excess;
 };
 
 // One ray's passage through one instance of a cut prototype.
@@ -74,10 +77,6 @@ class CarriedInstances {
     if (hit.site >= map.region_count() || !map.is_part(hit.site)) return nullptr;
     if (hit.instance >= of_hits_.size()) throw ImpossibleRay("a ray's hit lacks its instance");
     return &of_hits_[hit.instance];
-  }
-  const Pose* pose_of(const Hit& hit, const SceneMap& map) const {
-    const CarriedInstance* instance = instance_of(hit, map);
-    return instance != nullptr ? &instance->pose : nullptr;
   }
 
   // These stay until they are removed.

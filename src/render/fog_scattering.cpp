@@ -43,7 +43,10 @@ Mask FogScattering::sample_lights(Texturing& texturing) const {
     points[lane] = choose_point(lane, segments[lane], chosen[lane], u[1][lane]);
 
   const Floats weight = gather(points, &Point::weight);
-  const Receivers receivers{gather(points, &Point::position), {}, unlinked_};
+  const Receivers receivers{gather([&](int lane) { return points[lane].from.origin; }),
+                            {},
+                            unlinked_,
+                            gather([&](int lane) { return points[lane].from.excess; })};
   PerLane<LightOrigin> origins;
   LightSamples light = frame_.lights.sample(weight > 0, chosen, receivers, {v[0], v[1]}, origins);
   mix_with_phase(chosen, receivers, u[3] < kPhaseShare, {v[0], v[1]}, light);
@@ -56,7 +59,7 @@ Mask FogScattering::sample_lights(Texturing& texturing) const {
     const double factor = frame_.shot.camera.exposure * weight[lane] *
                           phase_.value(path.ray.direction, direction) /
                           (light.pdf[lane] * chosen[lane].probability);
-    const ShadowRay shadow{{points[lane].position, direction},
+    const ShadowRay shadow{{points[lane].from.origin, direction, points[lane].from.excess},
                            path.pixel,
                            light.distance[lane],
                            {in_lane(scattered_, lane) * frame_.colors(radiance) * to_float(factor)},
@@ -82,10 +85,11 @@ void FogScattering::sample_phase() const {
     next.reset();
     const PathRay& path = *landing.path;
     const double distance = profile(lane).distance_at(depth_of(u[2][lane]));
-    const std::optional<Vec3f> position = position_at(lane, distance);
-    if (!position || u[3][lane] >= survival[lane] || is_black(in_lane(scattered_, lane))) continue;
+    const std::optional<Ray> from = ray_at(lane, distance);
+    if (!from || u[3][lane] >= survival[lane] || is_black(in_lane(scattered_, lane))) continue;
     next = {
-        .ray = {*position, phase_.sample(path.ray.direction, {u[0][lane], u[1][lane]})},
+        .ray = {from->origin, phase_.sample(path.ray.direction, {u[0][lane], u[1][lane]}),
+                from->excess},
         .pixel = path.pixel,
         .sample = path.sample,
         .bounce = static_cast<uint16_t>(path.bounce + 1),
@@ -101,18 +105,18 @@ void FogScattering::sample_phase() const {
 }
 
 // Returns nothing if the point lies outside the space in which rays can be traced.
-std::optional<Vec3f> FogScattering::position_at(int lane, double distance) const {
+std::optional<Ray> FogScattering::ray_at(int lane, double distance) const {
   const Ray& ray = packet_.paths[lane]->ray;
-  const Vec3d position = to_double(ray.origin) + to_double(ray.direction) * distance;
+  const Vec3d position = ray.start() + to_double(ray.direction) * distance;
   if (!(max_component(abs(position)) < kMaxCoordinate)) return std::nullopt;
-  return to_float(position);
+  return ray_from(position, ray.direction, frame_.has_fine_rays);
 }
 
 LightSegment FogScattering::segment(int lane) const {
   const Ray& ray = packet_.paths[lane]->ray;
   const FogProfile fog = profile(lane);
   const double median_depth = depth_of(opacity_[lane] / 2);
-  return {ray.origin, ray.direction,
+  return {ray.about(frame_.lights.focus()).origin, ray.direction,
           min(packet_.distance[lane], to_float(min(fog.end(), double{kMaxCoordinate}))),
           to_float(median_depth / fog.distance_at(median_depth)), to_float(opacity_[lane])};
 }
@@ -141,8 +145,8 @@ FogScattering::Point FogScattering::choose_point(int lane, const LightSegment& s
   } else {
     distance = by_density(u);
   }
-  const std::optional<Vec3f> position = position_at(lane, distance);
-  return position ? Point{*position, to_float(weight)} : Point{};
+  const std::optional<Ray> from = ray_at(lane, distance);
+  return from ? Point{*from, to_float(weight)} : Point{};
 }
 
 // A sky is wide, and fog may scatter in a narrow cone. So the lanes that chose a sky sample their

@@ -23,12 +23,12 @@ class FogScattering {
  private:
   // A point on a lane's ray.
   struct Point {
-    Vec3f position;
+    Ray from;          // The rest of that ray.
     float weight = 0;  // The share of the ray that scatters there, over the point's own density.
   };
 
   FogProfile profile(int lane) const { return {frame_.fog, packet_.paths[lane]->ray}; }
-  std::optional<Vec3f> position_at(int lane, double distance) const;
+  std::optional<Ray> ray_at(int lane, double distance) const;
   LightSegment segment(int lane) const;
   Point choose_point(int lane, const LightSegment& segment, const ChosenLight& light,
                      float u) const;

@@ -19,7 +19,7 @@ Frame::Frame(std::shared_ptr<const SceneIndex> index, Shot settings, const BlobL
     : scene(std::move(index)),
       shot(std::move(settings)),
       film(shot),
-      camera(shot, scene->origin()),
+      camera(shot, scene->origin(), scene->grid().is_wide()),
       materials(shot.materials, colors),
       objects(shot, scene->names().objects, materials),
       lights(
@@ -28,7 +28,8 @@ Frame::Frame(std::shared_ptr<const SceneIndex> index, Shot settings, const BlobL
             return decode_image_blob(load_blob(blob_named(image)), image);
           },
           LightControls(shot, objects.visibility_of_shot_lights()),
-          [this](const EmissiveTriangle& row) { return !objects.is_hidden(row.object); }),
+          [this](const EmissiveTriangle& row) { return !objects.is_hidden(row.object); },
+          {scene->grid(), scene->light_anchors(), shot.camera.position}),
       fog(shot.fog, scene->origin(), scene->bounds()) {}
 
 std::vector<BlobId> shot_blobs(const Shot& shot) {

@@ -45,6 +45,7 @@ struct Frame {
   ObjectRules objects;
   Lights lights;
   Fog fog;
+  bool has_fine_rays = scene->grid().is_wide();
   // Whether anything dims a ray between surfaces.
   bool has_media = fog.is_there() || materials.absorbs();
   // If not, a ray that leaves a surface has no link, no passes and no medium.

@@ -36,7 +36,7 @@ void InstanceWalk::start(const SceneMap& map, const TriangleRay& ray,
   region_ = nullptr;
   crossing_ = {.instance = instance, .inside = ray.slab.cross(instance.bounds)};
   phase_ = Phase::kAtOwnInstance;
-  object_ray_.aim(instance.pose.in_object_space(ray.ray));
+  object_ray_.aim(instance.in_object_space(ray.ray));
   parts_.start(map, object_ray_, tree);
 }
 
@@ -97,7 +97,7 @@ InstanceWalk::Need InstanceWalk::choose_in_list(float limit) {
       return Need::kStep;
     }
     if (InstanceCursor{entry, target - kToInstance} < list_start_) continue;
-    prefetch_all<sizeof(Instance)>(&region_->cut_instances[target - kToInstance]);
+    prefetch_all<sizeof(StoredInstance)>(&region_->cut_instances[target - kToInstance]);
     phase_ = Phase::kAtInstance;
     return Need::kStep;
   }
@@ -129,20 +129,20 @@ void InstanceWalk::open_list_node(float limit) {
 // but only from the region in which the ray enters it.
 bool InstanceWalk::enter_instance(float limit) {
   const uint32_t place = list_step_.target - kToInstance;
-  const Instance& instance = region_->cut_instances[place];
+  const StoredInstance& instance = region_->cut_instances[place];
   pending_.rest = {list_step_.distance, place + 1};
   const Interval inside = ray_->slab.cross(instance.bounds);
   if (inside.near > min(inside.far, limit) || inside.near < list_step_.distance) return false;
   if (instance.id == searched_) return false;
-  crossing_ = {.instance = CarriedInstance::of(instance), .inside = inside};
-  object_ray_.aim(instance.pose.in_object_space(ray_->ray));
+  crossing_ = {.instance = CarriedInstance::of(region_->cut_instance(place)), .inside = inside};
+  object_ray_.aim(crossing_.instance.in_object_space(ray_->ray));
   parts_.start(*map_, object_ray_, map_->tree_of_prototype(instance.prototype));
   return true;
 }
 
 const TriangleRay& InstanceWalk::aim_at_part() {
   if (phase_ == Phase::kAtCarriedPart)
-    object_ray_.aim(crossing_.instance.pose.in_object_space(ray_->ray));
+    object_ray_.aim(crossing_.instance.in_object_space(ray_->ray));
   return object_ray_;
 }
 

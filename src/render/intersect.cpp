@@ -27,7 +27,9 @@ bool is_cut_out(const ResidentRegion& resident, const Region& geometry,
   // Neighbours must not each have a chance to stop the ray.
   if (presence > 0 && presence < 1 && !owns_ray(object_ray, geometry.corners(triangle)))
     return true;
-  const auto words = std::bit_cast<std::array<uint64_t, 3>>(world_ray);
+  auto words =
+      std::bit_cast<std::array<uint64_t, 3>>(std::array{world_ray.origin, world_ray.direction});
+  if (is_fine(world_ray)) words[0] ^= hash_bytes(bytes_of(std::span(&world_ray.excess, 1)));
   return !(unit_float(hash_of(words[0], words[1], words[2], id ^ uint64_t{salt} << 48)) < presence);
 }
 

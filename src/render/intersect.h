@@ -1,5 +1,6 @@
 #pragma once
 
+#include "render/carried_instances.h"
 #include "render/frame.h"
 #include "render/path.h"
 #include "scene/resident_region.h"
@@ -40,7 +41,8 @@ inline uint32_t shape_of(const Region& region, const RegionTriangle& triangle) {
 // One site, with its region in memory.
 struct SiteGeometry {
   Site site;
-  const Pose* pose;  // Of the instance that was hit, if the region is a part. Otherwise null.
+  const CarriedInstance*
+      instance;  // The one that was hit, if the region is a part. Otherwise null.
   const ResidentRegion& region;
 };
 

@@ -18,6 +18,8 @@ struct Packet {
     }
     ray = {gather([&](int lane) { return paths[lane]->ray.origin; }),
            gather([&](int lane) { return paths[lane]->ray.direction; })};
+    if (is_fine(paths[0]->ray))
+      ray.excess = gather([&](int lane) { return paths[lane]->ray.excess; });
     distance = gather([&](int lane) { return landings[lane]->hit.distance; });
     bounce = gather(paths, &PathRay::bounce);
     depth = gather([&](int lane) { return paths[lane]->depth(); });

@@ -22,7 +22,8 @@ Contribution light_of_retraced(const PathRay& path) {
 }
 
 PathRay beyond_pane(const PathRay& path, const Ray& ray, Throughput throughput) {
-  const float step = dot(ray.origin - path.ray.origin, ray.direction);
+  const float step =
+      dot(ray.origin - path.ray.origin - (ray.excess - path.ray.excess), ray.direction);
   PathRay next = path;
   next.ray = ray;
   next.throughput = throughput;

@@ -7,8 +7,10 @@ namespace {
 struct Placements {
   Matrix3<Floats> to_object;
   WideVec3 position;
+  WideVec3 excess;
+  bool is_wide;
 
-  explicit Placements(const PerLane<HitTriangle>& triangles) {
+  Placements(const PerLane<HitTriangle>& triangles, AnchorGrid grid) : is_wide(grid.is_wide()) {
     static constexpr Pose kNone{};
     PerLane<const Pose*> poses;
     for (int lane = 0; lane < kLaneCount; ++lane) {
@@ -18,10 +20,17 @@ struct Placements {
                  gather([&](int lane) { return poses[lane]->to_object.y; }),
                  gather([&](int lane) { return poses[lane]->to_object.z; })};
     position = gather(poses, &Pose::position);
+    if (is_wide) excess = gather(triangles, &HitTriangle::excess);
   }
 
   // As Pose::in_object_space does, in `lanes`.
   WideRay in_object_space(Mask lanes, const WideRay& rays) const {
+    if (is_wide) {
+      const WideRay fine = fine_in_object_space(rays, to_object, position, excess);
+      return {select(lanes, fine.origin, rays.origin),
+              select(lanes, fine.direction, rays.direction),
+              select(lanes, fine.excess, rays.excess)};
+    }
     return {select(lanes, to_object * (rays.origin - position), rays.origin),
             select(lanes, to_object * rays.direction, rays.direction)};
   }
@@ -73,9 +82,16 @@ Floats bulge_at(const WideVec3& weights, const CornersOf<Floats>& corners,
          weights.y * weights.z * bend(1, 2);
 }
 
+// The clearance that a plain ray would need in the triangles' own space, and the part of it that is
+// due to their sizes.
+struct OwnClearance {
+  Floats whole;
+  Floats for_size;
+};
+
 // In the space of the regions' own vertices.
-[[gnu::flatten]] void find_local(const PerLane<HitTriangle>& triangles, const WideRay& rays,
-                                 bool needs_uvs, Surfaces& surfaces) {
+[[gnu::flatten]] OwnClearance find_local(const PerLane<HitTriangle>& triangles, const WideRay& rays,
+                                         bool needs_uvs, Surfaces& surfaces) {
   CornersOf<Floats> corners;
   std::array<Words, 3> packed_normals;
   for (int corner = 0; corner < 3; ++corner) {
@@ -95,8 +111,9 @@ Floats bulge_at(const WideVec3& weights, const CornersOf<Floats>& corners,
   SurfacePoints& point = surfaces.point;
   point.position = to_double(corners[0]) + edge1 * weights.y + edge2 * weights.z;
   point.normal = to_float(normalize_or(area, {0, 0, 1}));
-  point.clearance =
-      clearance_at(point.position, point.normal, max_component(max(abs(edge1), abs(edge2))));
+  const Doubles size = max_component(max(abs(edge1), abs(edge2)));
+  point.clearance = clearance_at(point.position, point.normal, size);
+  const OwnClearance own{point.clearance, to_float(size) * kClearancePerSize};
 
   const auto normal_at = [&](int corner) {
     return select(packed_normals[corner] == 0, point.normal,
@@ -108,7 +125,7 @@ Floats bulge_at(const WideVec3& weights, const CornersOf<Floats>& corners,
   surfaces.bulge =
       select(dot(surfaces.smooth_normal, point.normal) < 0, -surfaces.bulge, surfaces.bulge);
 
-  if (!needs_uvs) return;
+  if (!needs_uvs) return own;
   const Doubles squared = length_squared(area);
   const std::array toward = {
       select(isnormal(squared), to_float(cross(edge2, area) / squared), WideVec3{}),
@@ -116,13 +133,16 @@ Floats bulge_at(const WideVec3& weights, const CornersOf<Floats>& corners,
   surfaces.uvs = find_uvs(triangles, &Region::uvs, to_float(weights), toward);
   if (surfaces.has_extras) [[unlikely]]
     surfaces.second_uvs = find_uvs(triangles, &Region::second_uvs, to_float(weights), toward);
+  return own;
 }
 
-[[gnu::flatten]] void place_in_world(Mask lanes, const Placements& placements, Surfaces& surfaces) {
+// Returns how much longer a step along the normal is in the world than in object space.
+[[gnu::flatten]] Floats place_in_world(Mask lanes, const Placements& placements,
+                                       Surfaces& surfaces) {
   const Matrix3<Floats>& m = placements.to_object;
   SurfacePoints& point = surfaces.point;
-  const Vec3<Doubles> position =
-      to_double(m).inverse() * point.position + to_double(placements.position);
+  const Vec3<Doubles> position = to_double(m).inverse() * point.position +
+                                 to_double(placements.position) - to_double(placements.excess);
   const Vec3<Doubles> stretched = to_double(m).transposed_times(to_double(point.normal));
   const WideVec3 normal = to_float(normalize(stretched));
   // The next ray's origin is rounded in the world, and then again on its way into object space.
@@ -149,16 +169,33 @@ Floats bulge_at(const WideVec3& weights, const CornersOf<Floats>& corners,
   };
   place(surfaces.uvs);
   if (surfaces.second_uvs) place(*surfaces.second_uvs);
+  return select(lanes, 1 / to_float(length(stretched)), 1);
+}
+
+// A fine ray needs very little clearance. But two surfaces that were meant to lie in one place must
+// not shade each other. So it also clears the rounding of its hit's distance and of the anchored
+// meshes, and as much of that of the triangle's own corners as will not show.
+void narrow_clearance(SurfacePoints& point, const WideRay& rays, AnchorGrid grid,
+                      const OwnClearance& own) {
+  const Floats distance = to_float(length(point.position - rays.start()));
+  const Floats for_corners =
+      max(min(own.whole, distance * 0x1p-14f), to_float(grid.spacing * 0x1p-22));
+  const Floats for_ray = point.clearance * kFineness + own.for_size;
+  point.clearance = min(point.clearance, max(max(for_corners, distance * 0x1p-21f), for_ray));
 }
 
 }  // namespace
 
 HitTriangle::HitTriangle(const SiteGeometry& geometry, const Hit& hit)
-    : region(&geometry.region.geometry()), pose(geometry.pose) {
+    : region(&geometry.region.geometry()), pose(nullptr) {
   FERRY_ASSERT(hit.site == geometry.site && hit.triangle != Hit::kNone);
-  if (pose == nullptr && hit.instance != Hit::kNone) {
-    const Instance& instance = region->instances[hit.instance];
+  if (geometry.instance != nullptr) {
+    pose = &geometry.instance->pose;
+    excess = geometry.instance->excess;
+  } else if (hit.instance != Hit::kNone) {
+    const StoredInstance& instance = region->instances[hit.instance];
     pose = &instance.pose;
+    excess = region->excess_of(hit.instance);
     region = &geometry.region.prototype(instance.prototype);
   }
   triangle = &region->triangles[hit.triangle];
@@ -166,7 +203,7 @@ HitTriangle::HitTriangle(const SiteGeometry& geometry, const Hit& hit)
 }
 
 void prefetch_surfaces(std::span<const HitTriangle> hits) {
-  for (const auto& [region, triangle, pose] : hits) {
+  for (const auto& [region, triangle, pose, excess] : hits) {
     prefetch(&region->surfaces[triangle->surface]);
     for (const uint32_t vertex : triangle->vertices) {
       prefetch(&region->vertices[vertex]);
@@ -191,17 +228,21 @@ void prefetch_surfaces(std::span<const HitTriangle> hits) {
   }
 }
 
-Surfaces::Surfaces(const PerLane<HitTriangle>& triangles, const WideRay& rays, bool needs_extras)
+Surfaces::Surfaces(const PerLane<HitTriangle>& triangles, const WideRay& rays, AnchorGrid grid,
+                   bool needs_extras)
     : hits(triangles), has_extras(needs_extras) {
   const bool needs_uvs = find_materials(triangles, *this);
   const Mask placed = gather([&](int lane) { return triangles[lane].pose != nullptr; });
+  OwnClearance own;
   if (any(placed)) {
-    const Placements placements(triangles);
-    find_local(triangles, placements.in_object_space(placed, rays), needs_uvs, *this);
-    place_in_world(placed, placements, *this);
+    const Placements placements(triangles, grid);
+    own = find_local(triangles, placements.in_object_space(placed, rays), needs_uvs, *this);
+    const Floats scale = place_in_world(placed, placements, *this);
+    own = {own.whole * scale, own.for_size * scale};
   } else {
-    find_local(triangles, rays, needs_uvs, *this);
+    own = find_local(triangles, rays, needs_uvs, *this);
   }
+  if (grid.is_wide()) narrow_clearance(point, rays, grid, own);
   smooth_normal = select(dot(smooth_normal, point.normal) < 0, -smooth_normal, smooth_normal);
 }
 

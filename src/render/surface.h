@@ -8,6 +8,13 @@ namespace ferry {
 using WideRay = RayOf<Floats>;
 using SurfacePoints = SurfacePointOf<Floats>;
 
+inline WideRay widen(const Ray& ray) {
+  return {widen(ray.origin), widen(ray.direction), widen(ray.excess)};
+}
+inline Ray in_lane(const WideRay& rays, int lane) {
+  return {in_lane(rays.origin, lane), in_lane(rays.direction, lane), in_lane(rays.excess, lane)};
+}
+
 // Where the triangle of a hit lies in memory.
 struct HitTriangle {
   HitTriangle() = default;
@@ -17,6 +24,7 @@ struct HitTriangle {
   const Region* region;
   const RegionTriangle* triangle;
   const Pose* pose;  // Null unless it is in an instance.
+  Vec3f excess;      // Of that instance.
 };
 
 // Prefetches everything that Surfaces will read of these triangles.
@@ -33,7 +41,8 @@ struct UvPoints {
 // triangle, so it does not depend on which region found the hit.
 struct Surfaces {
   // The triangles must outlive it. `needs_extras` is for a shot that gives extras to any material.
-  Surfaces(const PerLane<HitTriangle>& triangles, const WideRay& rays, bool needs_extras = false);
+  Surfaces(const PerLane<HitTriangle>& triangles, const WideRay& rays, AnchorGrid grid = {},
+           bool needs_extras = false);
 
   // These two give the defaults for a lane whose region is not extended.
   SurfaceExtras extras(int lane) const;

@@ -66,6 +66,10 @@ void check(const Region& region, const SectionReader& reader) {
         size_t{material.first_binding} + material.binding_count <= region.bindings.size(),
         "a material refers to a texture that is not there");
   }
+  reader.require(
+      region.excesses.empty() ||
+          region.excesses.size() == region.instances.size() + region.cut_instances.size(),
+      "its instances and their excesses differ in number");
   check_bindings(region, reader);
 }
 
@@ -74,6 +78,7 @@ void check(const Region& region, const SectionReader& reader) {
 Bytes encode_region(const RegionContents& contents) {
   SectionWriter writer(contents.is_extended() ? kExtendedRegionTag : kRegionTag);
   for_each_array(contents, contents.is_extended(), [&](const auto& array) { writer.add(array); });
+  if (!contents.excesses.empty()) writer.add(contents.excesses);
   return std::move(writer).finish();
 }
 
@@ -82,6 +87,7 @@ Region::Region(SettledBytes blob, const std::string& name) : blob_(std::move(blo
   SectionReader reader(blob_.view(), has_extension ? kExtendedRegionTag : kRegionTag, name);
   for_each_array(*this, has_extension,
                  [&]<typename T>(std::span<const T>& array) { array = reader.next<T>(); });
+  if (!reader.at_end()) excesses = reader.next<Vec3f>();
   check(*this, reader);
   for (const RegionMaterial& material : materials)
     has_sheets_ = has_sheets_ || material.parameters.thin_walled != 0;

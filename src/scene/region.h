@@ -57,14 +57,17 @@ struct RegionArrays {
   // Instances are in the order of the leaves, one in each. The prototypes of the first kind are
   // whole, and resident with the region. Those of the second are cut into regions of their own.
   Array<BvhNode> instance_nodes;
-  Array<Instance> instances;
+  Array<StoredInstance> instances;
   Array<BvhNode> cut_instance_nodes;
-  Array<Instance> cut_instances;
+  Array<StoredInstance> cut_instances;
 
   // These are stored only in an extended region: one that has a material which needs any of them.
   Array<SurfaceExtras> extras;  // One for each material.
   Array<TextureMath> maths;     // One for each binding.
   Array<Vec2f> second_uvs;      // One for each vertex; or none, and then no binding reads them.
+
+  // One for each instance, and then for each cut one. It is stored only if any is not zero.
+  Array<Vec3f> excesses;
 
   bool is_extended() const { return !extras.empty(); }
 };
@@ -87,6 +90,14 @@ class Region : public RegionArrays<ViewedArray> {
   Region& operator=(const Region&) = delete;
 
   ByteView blob() const { return blob_.view(); }
+
+  Vec3f excess_of(uint32_t instance) const {
+    return excesses.empty() ? Vec3f{} : excesses[instance];
+  }
+  Instance instance(uint32_t place) const { return {instances[place], excess_of(place)}; }
+  Instance cut_instance(uint32_t place) const {
+    return {cut_instances[place], excess_of(static_cast<uint32_t>(instances.size()) + place)};
+  }
 
   Corners corners(const RegionTriangle& triangle) const {
     return {vertices[triangle.vertices[0]].position, vertices[triangle.vertices[1]].position,

@@ -31,7 +31,7 @@ ResidentRegion::ResidentRegion(SettledBytes blob,
   for (const auto& companion : companions_) {
     whole = whole && (companion->prototype() == nullptr || has_masks_of(*companion->prototype()));
   }
-  for (const Instance& instance : geometry_.instances) {
+  for (const StoredInstance& instance : geometry_.instances) {
     const Companion* companion = find(instance.prototype);
     whole = whole && companion != nullptr && companion->prototype() != nullptr;
   }

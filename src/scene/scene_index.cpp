@@ -14,6 +14,29 @@ struct Header {
   uint64_t shot_count;
 };
 
+// The lights' anchors follow it. A version of Ferry that knows no wide scenes refuses its size.
+struct WideHeader {
+  Header header;
+  AnchorGrid grid;
+};
+
+std::vector<Vec3f> anchor_of_each_light(const SceneDescription& scene) {
+  std::vector<Vec3f> anchors;
+  if (!scene.grid.is_wide()) return anchors;
+  anchors.reserve(scene.whole.lights.size());
+  for (const EmissiveTriangle& light : scene.whole.lights) {
+    const auto found =
+        std::ranges::lower_bound(scene.light_anchors, light.id, {}, &LightAnchor::id);
+    const bool has_one = found != scene.light_anchors.end() && found->id == light.id;
+    anchors.push_back(has_one ? found->anchor : Vec3f{});
+  }
+  return anchors;
+}
+
+bool is_in_reach(Vec3f anchor) {
+  return is_finite(anchor) && max_component(abs(anchor)) <= 4 * kMaxCoordinate;
+}
+
 bool is_geometry(AssetKind kind) {
   return kind == AssetKind::kMask || kind == AssetKind::kPrototype;
 }
@@ -75,6 +98,7 @@ Bytes encode_index(SceneDescription scene) {
   whole.trim_lights();
   std::ranges::sort(whole.lights, {}, &EmissiveTriangle::id);
   const Tables tables = make_tables(whole);
+  const std::vector<Vec3f> anchors = anchor_of_each_light(scene);
 
   SectionWriter writer(kIndexTag);
   writer.add(tables.regions);
@@ -84,7 +108,13 @@ Bytes encode_index(SceneDescription scene) {
   const Box bounds = SceneMap::encode(whole, writer);
   whole.names.materials.write(writer);
   whole.names.objects.write(writer);
-  writer.add_one(Header{scene.origin, bounds, whole.counts, scene.shots.size()});
+  const Header header{scene.origin, bounds, whole.counts, scene.shots.size()};
+  if (scene.grid.is_wide()) {
+    writer.add_one(WideHeader{header, scene.grid});
+    writer.add(anchors);
+  } else {
+    writer.add_one(header);
+  }
   for (const NamedShot& shot : scene.shots) {
     writer.add_bytes(bytes_of(shot.name));
     writer.add_bytes(bytes_of(shot.json));
@@ -101,7 +131,18 @@ SceneIndex::SceneIndex(Bytes blob, const std::string& name)
   lights_ = reader.next<EmissiveTriangle>();
   map_ = SceneMap(reader, static_cast<uint32_t>(regions_.size()));
   names_ = {NameList(reader), NameList(reader)};
-  const Header header = reader.next_one<Header>();
+  const bool is_wide = SectionReader(reader).next_bytes().size() == sizeof(WideHeader);
+  const auto [header, grid] =
+      is_wide ? reader.next_one<WideHeader>() : WideHeader{reader.next_one<Header>()};
+  grid_ = grid;
+  if (is_wide) {
+    light_anchors_ = reader.next<Vec3f>();
+    reader.require(grid_.spacing >= AnchorGrid::kLeastSpacing &&
+                       grid_.spacing <= 4 * kMaxCoordinate &&
+                       light_anchors_.size() == lights_.size() &&
+                       std::ranges::all_of(light_anchors_, is_in_reach),
+                   "its anchors make no sense");
+  }
   origin_ = header.origin;
   bounds_ = header.bounds;
   counts_ = header.counts;

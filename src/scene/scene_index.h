@@ -1,5 +1,6 @@
 #pragma once
 
+#include "geometry/anchor_grid.h"
 #include "scene/scene_map.h"
 #include "scene/scene_part.h"
 
@@ -16,6 +17,8 @@ struct SceneDescription {
   // coordinates. It keeps floats fine for a scene that lies far from the source's zero.
   Vec3d origin;
   std::vector<NamedShot> shots;  // At least one. The first is the default.
+  AnchorGrid grid;
+  std::vector<LightAnchor> light_anchors;  // Sorted by id. Those that are zero may be left out.
 };
 
 // Builds the map. A scene's id is the id of this blob.
@@ -44,10 +47,13 @@ class SceneIndex {
   const BlobId& id() const { return id_; }
   ByteView blob() const { return blob_; }
   Vec3d origin() const { return origin_; }
+  const AnchorGrid& grid() const { return grid_; }
   const Box& bounds() const { return bounds_; }  // In scene space; empty if the scene is.
   const SceneCounts& counts() const { return counts_; }
   const SceneMap& map() const { return map_; }
   std::span<const EmissiveTriangle> lights() const { return lights_; }  // Sorted by id.
+  // One for each light of a wide scene, and otherwise none.
+  std::span<const Vec3f> light_anchors() const { return light_anchors_; }
   std::span<const NamedShot> shots() const { return shots_; }
   const SceneNames& names() const { return names_; }
 
@@ -74,6 +80,7 @@ class SceneIndex {
   std::string name_;
   BlobId id_;
   Vec3d origin_;
+  AnchorGrid grid_;
   Box bounds_;
   SceneCounts counts_;
   SceneMap map_;
@@ -81,6 +88,7 @@ class SceneIndex {
   std::span<const AssetRecord> assets_;
   std::span<const uint32_t> companions_;
   std::span<const EmissiveTriangle> lights_;
+  std::span<const Vec3f> light_anchors_;
   std::vector<NamedShot> shots_;
   SceneNames names_;
   // A hash table of indices into `assets_`, each plus one, probed linearly. Every lookup of a texel

@@ -40,6 +40,13 @@ struct RegionSummary {
   std::vector<AssetKey> assets;  // All that it names, directly or through a prototype.
 };
 
+// The point about which a light of a wide scene has its corners.
+struct LightAnchor {
+  TriangleId id = 0;
+  Vec3f anchor;
+  uint32_t unused = 0;
+};
+
 struct SceneCounts {
   uint64_t triangles = 0;  // Unique ones: a prototype's count once.
   uint64_t instances = 0;

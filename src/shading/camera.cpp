@@ -16,7 +16,7 @@ double span_of(const Shot& shot) {
 
 }  // namespace
 
-Camera::Camera(const Shot& shot, Vec3d scene_origin)
+Camera::Camera(const Shot& shot, Vec3d scene_origin, bool has_fine_rays)
     : filter_(shot.filter),
       settings_(shot.camera),
       scene_origin_(scene_origin),
@@ -25,6 +25,7 @@ Camera::Camera(const Shot& shot, Vec3d scene_origin)
       span_(span_of(shot)),
       orthographic_(shot.camera.orthographic_height > 0),
       moves_(shot.camera.motion != CameraMotion{}),
+      has_fine_rays_(has_fine_rays),
       still_(view_at(0)) {}
 
 // The shot has been checked only as the shutter opens. Later the camera may be at the point that it
@@ -48,8 +49,8 @@ Ray Camera::ray(uint32_t pixel_x, uint32_t pixel_y, Vec2f u_filter, Vec2f u_lens
   const Vec2f offset = filter_.offset(u_filter);
   const double x = pixel_x + 0.5 + offset.x - center_x_;
   const double y = pixel_y + 0.5 + offset.y - center_y_;
-  if (moves_) return ray_from(view_at(time), x, y, u_lens);
-  return ray_from(still_, x, y, u_lens);
+  if (moves_) return ray_of(view_at(time), x, y, u_lens);
+  return ray_of(still_, x, y, u_lens);
 }
 
 Interval Camera::visible_span(Vec3f direction, float time) const {
@@ -60,7 +61,7 @@ Interval Camera::visible_span(Vec3f direction, float time) const {
           settings_.far_clip > 0 ? to_float(settings_.far_clip / cosine) : kInfinity};
 }
 
-inline Ray Camera::ray_from(const View& view, double x, double y, Vec2f u_lens) const {
+inline Ray Camera::ray_of(const View& view, double x, double y, Vec2f u_lens) const {
   const Vec3d on_film = view.right * (x * view.pixel_size) - view.up * (y * view.pixel_size);
   Vec3d origin = orthographic_ ? view.position + on_film : view.position;
   Vec3d direction = orthographic_ ? view.forward : view.forward + on_film;
@@ -71,7 +72,7 @@ inline Ray Camera::ray_from(const View& view, double x, double y, Vec2f u_lens) 
     origin += on_lens;
     direction = direction * settings_.focus_distance - on_lens;
   }
-  return {to_float(origin), to_float(normalize(direction))};
+  return ray_from(origin, to_float(normalize(direction)), has_fine_rays_);
 }
 
 }  // namespace ferry

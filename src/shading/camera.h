@@ -12,7 +12,7 @@ namespace ferry {
 class Camera {
  public:
   // Rays are in scene space, whose zero is at `scene_origin` in the shot's coordinates.
-  Camera(const Shot& shot, Vec3d scene_origin);
+  Camera(const Shot& shot, Vec3d scene_origin, bool has_fine_rays = false);
 
   bool moves() const { return moves_; }
 
@@ -39,7 +39,7 @@ class Camera {
 
   View view_at(double time) const;
   // `x` and `y` are in pixels from the middle of the frame.
-  Ray ray_from(const View& view, double x, double y, Vec2f u_lens) const;
+  Ray ray_of(const View& view, double x, double y, Vec2f u_lens) const;
 
   PixelFilterSampler filter_;
   CameraSettings settings_;
@@ -49,6 +49,7 @@ class Camera {
   double span_;  // How many pixels the field of view covers.
   bool orthographic_;
   bool moves_;
+  bool has_fine_rays_;
   View still_;  // As the shutter opens.
 };
 

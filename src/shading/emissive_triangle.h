@@ -11,7 +11,7 @@ namespace ferry {
 // the triangle without holding its region.
 struct EmissiveTriangle {
   TriangleId id = 0;
-  Corners corners;  // In scene space; counter-clockwise from the emitting side.
+  Corners corners;  // About its anchor; counter-clockwise from the emitting side.
   std::array<Vec2f, 3> uvs;
   Rgb emission;            // Multiplied by `texture`, if its key is not zero.
   float mean_texture = 1;  // A guess at that factor, above zero. It only guides the choice.

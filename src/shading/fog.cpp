@@ -37,7 +37,7 @@ float Fog::transmittance(const Ray& ray, float distance) const {
 
 FogProfile::FogProfile(const Fog& fog, const Ray& ray)
     : fog_(fog),
-      height_(dot(to_double(ray.origin), fog.up_) - fog.top_),
+      height_(dot(ray.start(), fog.up_) - fog.top_),
       slope_(dot(to_double(ray.direction), fog.up_)),
       starts_above_(height_ > 0),
       crossing_(kFar) {

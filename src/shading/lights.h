@@ -21,6 +21,13 @@ struct ChosenLight {
   bool is_sky = false;                    // It is an environment.
 };
 
+// Where the lights of a wide scene lie. The default serves for any other.
+struct LightAnchors {
+  AnchorGrid grid;
+  std::span<const Vec3f> of_rows;  // It must outlive the lights.
+  Vec3d camera;                    // In the shot's coordinates.
+};
+
 // Every light of a frame: the shot's, and the scene's light table. It is built by each worker, and
 // its answers are pure functions of what it was built from. It is safe to share between threads.
 class Lights {
@@ -34,7 +41,16 @@ class Lights {
   // `table` is sorted by id, and must outlive this.
   Lights(std::span<const Light> shot_lights, std::span<const EmissiveTriangle> table,
          Vec3d scene_origin, const ImageLoader& load_image, const LightControls& controls = {},
-         const RowFilter& keeps_row = {});
+         const RowFilter& keeps_row = {}, const LightAnchors& anchors = {});
+
+  // The choice of a light is worked out in floats about this point, which is near the camera. Far
+  // from it the odds are poorer, but still fair. Segments and outlines are about it too.
+  Vec3f focus() const { return focus_; }
+  Vec3f anchor_of(uint32_t area_light) const { return areas_.anchor(area_light); }
+  // It must be one of the table's own.
+  Vec3f anchor_of(const EmissiveTriangle& row) const {
+    return row_anchors_.empty() ? Vec3f{} : row_anchors_[&row - table_.data()];
+  }
 
   // For each of `lanes`. It also fills in their `origins`.
   // Among 100,000 lights a choice can be less likely than one step of a float, and would be drawn
@@ -64,6 +80,7 @@ class Lights {
     return hit.distance - areas_.shadow_distance(ray, hit);
   }
   bool is_opaque(uint32_t area_light) const { return areas_.traits(area_light).opaque; }
+  // About its anchor.
   Box box_of(uint32_t area_light) const { return areas_.bounds(area_light).box; }
   bool occludes(const Ray& ray, float distance) const { return areas_.occludes(ray, distance); }
   AreaLightSurface surface(const Receiver& from, Vec3f direction, const AreaLightHit& hit,
@@ -77,11 +94,13 @@ class Lights {
   bool has_rows() const { return !table_.empty(); }
   // Calls `visit` with at least each row that is sampled, and that comes within `reach` of the
   // point, beside what the row's own size and slack add to a shadow ray's margin.
-  void visit_rows_near(Vec3f point, float reach, auto visit) const {
+  void visit_rows_near(Vec3d point, float reach, auto visit) const {
     if (table_.empty()) return;
-    trees_[0].visit_near(point, reach + most_slack_, [&](uint32_t emitter) {
-      if (emitter >= first_row()) visit(table_[emitter - first_row()]);
-    });
+    const float per_size = row_anchors_.empty() ? 0x1p-18f : 4 * kUnseenMargin;
+    trees_[0].visit_near(to_float(point - to_double(focus_)), reach + most_slack_, per_size,
+                         [&](uint32_t emitter) {
+                           if (emitter >= first_row()) visit(table_[emitter - first_row()]);
+                         });
   }
 
   // For rays that left the scene: calls `see` with each environment, and each distant light that
@@ -106,6 +125,9 @@ class Lights {
   uint32_t first_lamp() const { return areas_.size(); }
   uint32_t first_row() const { return first_lamp() + static_cast<uint32_t>(lamps_.size()); }
 
+  Vec3f lamp_anchor(uint32_t emitter) const {
+    return lamp_anchors_.empty() ? Vec3f{} : lamp_anchors_[emitter - first_lamp()];
+  }
   void build_trees(size_t receiver_sets, const RowFilter& keeps_row);
   LightTraits traits_of(uint32_t emitter) const;
   LightSamples sample_emitters(Mask lanes, Words emitters, const Receivers& receivers, WideVec2 u,
@@ -121,7 +143,10 @@ class Lights {
   std::map<std::string, std::shared_ptr<const TexelImage>> skies_;
   std::vector<Lamp> lamps_;
   std::vector<LightTraits> lamp_traits_;
+  std::vector<Vec3f> lamp_anchors_;  // Only in a wide scene.
   std::span<const EmissiveTriangle> table_;
+  std::span<const Vec3f> row_anchors_;
+  Vec3f focus_;
   float most_slack_ = 0;  // Of the table's rows.
   Rgb baked_factor_;
   // A tree for each set of receivers, so that no sample goes to a light that passes its object by.

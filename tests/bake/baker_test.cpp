@@ -120,6 +120,31 @@ TEST(Baker, KeepsTheDetailOfAFarSceneThatHasAStrayNearZero) {
   EXPECT_EQ(Baked(scene, {}).scene.origin, Vec3d{});
 }
 
+TEST(Baker, MakesASceneWideOnlyIfFloatsWouldSpoilIt) {
+  const auto is_wide = [](const Mesh& mesh, double distance) {
+    TestScene scene;
+    scene.add(terrain(1, 100, {}, 0.2f));
+    scene.add(mesh, Transform::translate({distance, 0, 0}));
+    return Baked(scene, {}).scene.grid.is_wide();
+  };
+  EXPECT_FALSE(is_wide(quad(2, 1), 50'000));
+  EXPECT_TRUE(is_wide(quad(2, 1), 500'000));
+
+  // A few fine triangles in a coarse mesh count, unless they are slivers even where it was made.
+  const auto with_specks = [](float size) {
+    Mesh mesh{.id = 2};
+    for (uint32_t i = 0; i < 1000; ++i) {
+      const float side = i < 20 ? size : 500;
+      const float y = static_cast<float>(i);
+      mesh.positions.insert(mesh.positions.end(), {{0, y, 0}, {side, y, 0}, {0, y, side}});
+      mesh.triangles.push_back({3 * i, 3 * i + 1, 3 * i + 2});
+    }
+    return mesh;
+  };
+  EXPECT_TRUE(is_wide(with_specks(0.1f), 4e6));
+  EXPECT_FALSE(is_wide(with_specks(1e-6f), 4e6));
+}
+
 TEST(Baker, KeepsTheDetailOfManyInstancedTrianglesNearZeroToo) {
   const Transform far = Transform::translate({500'000.3, 0, -4'000'000.7});
   TestScene scene;

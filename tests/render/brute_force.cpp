@@ -133,7 +133,7 @@ BruteForce::BruteForce(const SourceScene& scene) : scene_(scene) {
 }
 
 BruteForce::Closest BruteForce::closest(const Ray& ray) const {
-  const auto words = std::bit_cast<std::array<uint64_t, 3>>(ray);
+  const auto words = std::bit_cast<std::array<uint64_t, 3>>(std::array{ray.origin, ray.direction});
   Closest best;
   const auto search = [&](std::span<const Mesh> meshes, const Ray& local, uint64_t owner, Span in) {
     for (const Mesh& mesh : meshes) {

@@ -32,7 +32,7 @@ class Machine final : private RegionGate, private RegionFinder {
       if (!random.chance(share)) continue;
       const ResidentRegion& resident = reader_.get(region);
       Expansion::Prototypes prototypes;
-      for (const Instance& instance : resident.geometry().instances) {
+      for (const StoredInstance& instance : resident.geometry().instances) {
         prototypes[instance.prototype] =
             Expansion::of_prototype(*arena, resident.prototype(instance.prototype));
       }
@@ -53,7 +53,8 @@ class Machine final : private RegionGate, private RegionFinder {
 
   // What shading would read for the hit.
   std::pair<Corners, Vec3f> corners_and_position(const Hit& hit) {
-    const SiteGeometry site{hit.site, caster_->carried().pose_of(hit, map_), reader_.get(hit.site)};
+    const SiteGeometry site{hit.site, caster_->carried().instance_of(hit, map_),
+                            reader_.get(hit.site)};
     const HitTriangle found(site, hit);
     return {found.region->corners(*found.triangle),
             found.pose != nullptr ? found.pose->position : Vec3f{}};

@@ -11,13 +11,17 @@ PROFILE = "IESNA:LM-63-2002\nTILT=NONE\n1 -1 1 3 1 1 2 0 0 0\n1 1 10\n0 60 120\n
 
 
 class RandomScene:
-    def __init__(self, seed, folder):
+    def __init__(self, seed, folder, wide=False):
+        """A wide scene stands far from zero, where it has one more ball."""
         self.random = numpy.random.default_rng(seed)
         self.folder = folder
         self.size = self.one_of(1, 1, 1, 1e-4, 3e4)
         self.where = scale(self.size) @ translate(*self.one_of((0, 0, 0), (0, 0, 0), (900, -40, 300)))
         self.gltf = Gltf()
         self.names = []
+        if wide:
+            self.gltf.add(ball(30), lambert(0.5), scale(self.size))
+            self.where = scale(self.size) @ translate(*self.random.normal(size=3) * self.one_of(3e5, 4e6))
         self.add_objects()
         self.source = self.gltf.write(folder)
         self.shot = self.make_shot()

@@ -147,17 +147,6 @@ class Defaults(BakeTest):
         self.assertNotIn("no light", self.ferry("bake", "a.pbrt", "-o", "out").stderr)
 
 
-class FarPlaces(BakeTest):
-    def test_two_balls_that_are_far_apart_keep_their_triangles(self):
-        def triangles(place):
-            world = f'Shape "sphere"\nTranslate {place} 0\nShape "sphere"\n'
-            return self.info(self.scene("balls.pbrt", world=world))["triangles"]
-
-        near, far = triangles("5 40"), triangles("500000 4000000")
-        with self.known_bug("two-far-places-lose-detail"):
-            self.assertEqual(far, near)
-
-
 class BadInput(BakeTest):
     def refuses(self, *mentions, **options):
         self.assert_fails(["bake", "a.pbrt", "-o", "out"], *mentions, **options)

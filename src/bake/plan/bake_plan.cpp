@@ -95,6 +95,8 @@ BakePlan::BakePlan(Source source, const BakeOptions& options, uint64_t task_memo
       subjects_(images_.keys()) {
   if (readers.count() > 1) meet_readers();
   survey_files();
+  survey_.choose_spaces();
+  if (survey_.grid().is_wide()) survey_anchors();
   survey_.seal(options.region_size, budget_);
   options.require_room_for_index(survey_.expected_regions(), {});
   images_.read_ahead(images_of_emitters(survey_.materials));
@@ -152,17 +154,18 @@ SourceGeometry::Visitor BakePlan::settling(Step step, ItemVisitor visitor) {
     source_.on_progress(step, min(1.0, static_cast<double>(before) / share));
   };
   const auto take_mesh = [this, count, take = std::move(visitor.triangles)](
-                             const Mesh& mesh, const Transform& transform, AssetKey key,
+                             const Mesh& mesh, const Transform& transform, AssetKey prototype,
                              const std::string& place) {
-    if (key != 0 && survey_.find(key) == nullptr) return;
+    const MeshSpace space = survey_.space_of(prototype, transform.translation);
+    if (space.key != 0 && survey_.find(space.key) == nullptr) return;
     PlacedMesh(mesh, transform, survey_.materials, place)
-        .settle(key == 0 ? survey_.origin() : Vec3d{},
-                [&](std::span<const LooseTriangle> batch) { take(key, batch); });
+        .settle(space.origin,
+                [&](std::span<const LooseTriangle> batch) { take(space.key, batch); });
     count(mesh.triangles.size());
   };
   const auto take_instance = [this, count,
                               take = std::move(visitor.instance)](const UnplacedInstance& given) {
-    if (const std::optional<Instance> placed = survey_.settle(given)) take(*placed);
+    survey_.settle(given, take);
     count(1);
   };
   return {take_mesh, take_instance};
@@ -193,9 +196,15 @@ BakePlan::ItemVisitor BakePlan::dealing(Inventory* inventory, const Take& take) 
           }};
 }
 
+MeshSpace BakePlan::mesh_space_of(size_t file) const {
+  const MeshSource& source = geometry_.files()[file].source;
+  return survey_.space_of(source.prototype, source.transform.translation);
+}
+
 uint64_t BakePlan::hash_of_origin() const {
   const Vec3d origin = survey_.origin();
-  return hash_bytes(bytes_of(std::span(&origin, 1)));
+  return hash_bytes(bytes_of(std::span(&origin, 1)),
+                    std::bit_cast<uint64_t>(survey_.mesh_grid().spacing));
 }
 
 void BakePlan::survey_files() {
@@ -216,6 +225,47 @@ void BakePlan::survey_files() {
     survey_.add_summary(summaries[file - 1], geometry_.files()[file].source.place);
     facts_[file].images = Survey::images_in(summaries[file - 1]);
   }
+}
+
+void BakePlan::survey_anchors() {
+  const auto tallying = [this](auto take) -> SourceGeometry::Visitor {
+    return {[this, take](const Mesh& mesh, const Transform& transform, AssetKey key,
+                         const std::string& place) {
+              const MeshSpace space = survey_.space_of(key, transform.translation);
+              if (!space.is_anchored) return;
+              AnchoredTally tally;
+              tally.add(PlacedMesh(mesh, transform, survey_.materials, place), space);
+              take(space, tally, place);
+            },
+            [](const UnplacedInstance&) {}};
+  };
+  geometry_.for_each({&SourceGeometry::kRoot, 1}, [&](size_t, const SourceGeometry::Read& read) {
+    read(tallying(std::bind_front(&Survey::add_anchored, &survey_)));
+  });
+
+  std::vector<size_t> files;
+  for (size_t file = 1; file < facts_.size(); ++file) {
+    if (mesh_space_of(file).is_anchored) files.push_back(file);
+  }
+  const auto tally_alone = [&](size_t, const SourceGeometry::Read& read) {
+    tbb::mutex mutex;
+    AnchoredTally all;
+    read(tallying([&](const MeshSpace&, const AnchoredTally& tally, const std::string&) {
+      const std::lock_guard lock(mutex);
+      all.add(tally);
+    }));
+    SectionWriter writer(kTallyTag);
+    writer.add_one(all);
+    return std::move(writer).finish();
+  };
+  const std::vector<Bytes> summaries = summaries_of(
+      Step::kAnchoring, files, [&](size_t) { return hash_of_origin(); }, tally_alone);
+  for (size_t place = 0; const size_t file : files) {
+    SectionReader reader(summaries[place++], kTallyTag, "a file's tally");
+    survey_.add_anchored(mesh_space_of(file), reader.next_one<AnchoredTally>(),
+                         geometry_.files()[file].source.place);
+  }
+  geometry_.add_to_root(survey_.anchor_instances());
 }
 
 // A power of two, so that a scene that changes a little is still divided in the same places.
@@ -431,7 +481,7 @@ void BakePlan::send_geometry(uint32_t share, std::span<const size_t> wanted,
 
 SceneDescription BakePlan::join(std::span<const ScenePart> parts) const {
   FERRY_ASSERT(parts.size() == tasks_.size());
-  SceneDescription scene{rest_, survey_.origin()};
+  SceneDescription scene = rest_;
   ScenePart& whole = scene.whole;
   std::map<AssetKey, std::vector<AssetKey>> assets_of_prototypes;
   for (size_t task = 0; task < tasks_.size(); ++task) {

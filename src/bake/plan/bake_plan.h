@@ -11,13 +11,13 @@ namespace ferry {
 // Divides a bake into tasks for other machines. Joined, their parts are exactly what the Baker
 // gives, however many readers there are and whatever their cache holds. The Baker keeps the scene
 // on disk, whereas a plan goes over the source four times: to survey it, to sample it, to hash each
-// task, and to send the tasks that are wanted. The first three passes need only a summary of each
-// mesh file, so they skip the files that an earlier push or another reader has read. It works on
-// the threads of the calling TBB arena. See journal/baking-on-the-farm.md and
-// journal/many-readers.md.
+// task, and to send the tasks that are wanted. A wide scene is surveyed twice. The first three
+// passes need only a summary of each mesh file, so they skip the files that an earlier push or
+// another reader has read. It works on the threads of the calling TBB arena. See
+// journal/baking-on-the-farm.md and journal/many-readers.md.
 class BakePlan final : public TaskPlan {
  public:
-  enum class Step { kSurveying, kSampling, kSumming, kSending };
+  enum class Step { kSurveying, kSampling, kSumming, kSending, kAnchoring };
 
   struct Source {
     std::string name;  // For messages.
@@ -80,12 +80,14 @@ class BakePlan final : public TaskPlan {
   // Gives a visitor that calls `take(task, item)` for each task that gets an item.
   template <typename Take>
   ItemVisitor dealing(Inventory* inventory, const Take& take) const;
-  AssetKey space_of(size_t file) const { return geometry_.files()[file].source.prototype; }
+  MeshSpace mesh_space_of(size_t file) const;
+  AssetKey space_of(size_t file) const { return mesh_space_of(file).key; }
   uint64_t hash_of_origin() const;
   void require_unchanged(bool is_unchanged) const;
 
   void meet_readers();
   void survey_files();
+  void survey_anchors();
   uint64_t ample_items(uint64_t task_memory) const;
   void divide(uint64_t task_memory, Inventory& inventory);
   void sample_files(std::map<AssetKey, RankSample>& samples, Inventory& inventory);
@@ -106,7 +108,7 @@ class BakePlan final : public TaskPlan {
   std::map<AssetKey, Space> spaces_;
   std::vector<AssetKey> subjects_;    // Each task's space or image.
   std::map<AssetKey, size_t> users_;  // Of images.
-  ScenePart rest_;                    // The part of the scene that comes from no task.
+  SceneDescription rest_;             // The part of the scene that comes from no task.
   std::atomic<uint64_t> seen_ = 0;    // Items, in this step.
 };
 

@@ -161,6 +161,7 @@ bool SourceGeometry::reserve(Kept& kept, uint64_t bytes, int64_t most) {
 }
 
 void SourceGeometry::read(size_t file, uint64_t importer_memory, const Visitor& visitor) {
+  if (file == kRoot) std::ranges::for_each(added_, visitor.instance);
   Kept& kept = kept_[file];
   if (!kept.was_read || kept.is_dropped) {
     Sink sink(*this, kept, importer_memory, visitor);

@@ -42,6 +42,9 @@ class SourceGeometry {
   // How many files besides the root have had to be opened.
   size_t files_read() const;
 
+  // From now on the root has these too.
+  void add_to_root(std::vector<UnplacedInstance> instances) { added_ = std::move(instances); }
+
   // The visitor is good for one reading of its file, which is made if `read` is called.
   using Read = std::function<void(const Visitor&)>;
   // Calls `work(place, read)` for each of the files, in parallel, with its place in `files`.
@@ -73,6 +76,7 @@ class SourceGeometry {
   BakeOptions options_;
   std::vector<File> files_;
   std::deque<Kept> kept_;  // For each file.
+  std::vector<UnplacedInstance> added_;
   std::atomic<int64_t> room_;
   std::atomic<uint64_t> hash_of_root_ = 0;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "bake/emitters.h"
 #include "bake/part_baker.h"
 #include "base/formats.h"
 #include "base/units.h"
@@ -17,6 +18,7 @@ namespace {
 constexpr AssetKey kPrototype = 100;
 constexpr uint64_t kRegionBytes = 4 * kKilobyte;  // So that rays cross several.
 constexpr uint64_t kPartBytes = kKilobyte;
+constexpr AnchorGrid kWideGrid{4};  // So that the lights have several anchors.
 constexpr uint64_t kCacheBytes = 512 * kKilobyte;
 
 class BlobsInMemory final : public BlobSource, public BlobSink {
@@ -34,27 +36,52 @@ class BlobsInMemory final : public BlobSource, public BlobSink {
   std::map<BlobId, Bytes> blobs_;
 };
 
-std::shared_ptr<const SceneIndex> bake(const ProbeScene& scene, BlobSink& blobs) {
+// A wide scene has its meshes in a third prototype, and one more in the world.
+std::shared_ptr<const SceneIndex> bake(const ProbeScene& scene, AnchorGrid grid, BlobSink& blobs) {
+  const Transform place = Transform::translate(grid.is_wide() ? scene.far_place : Vec3d{});
   ScenePart parts;
-  const std::array<BakedPrototype, ProbeScene::kPrototypes> prototypes{
+  std::vector<BakedPrototype> prototypes{
       bake_prototype(kPrototype, std::array{scene.prototype(0)}, blobs),
       bake_cut_prototype(kPrototype + 1, std::array{scene.prototype(1)}, kPartBytes, blobs, parts)};
-  std::vector<Instance> instances;
-  for (size_t i = 0; i < prototypes.size(); ++i) {
-    const Transform to_world = ProbeScene::prototype_to_world(i);
-    instances.push_back(
-        Instance::place(i + 1, kPrototype + i, prototypes[i].bounds, to_world).value());
-    parts.names.objects.add(scene.materials[i].name);
+  std::vector<Mesh> meshes = scene.meshes();
+  if (grid.is_wide()) {
+    prototypes.push_back(bake_cut_prototype(kPrototype + 2, meshes, kRegionBytes, blobs, parts));
+    for (const Mesh& mesh : meshes) {
+      parts.names.objects.add(mesh.material->name);
+      parts.names.materials.add(mesh.material->name);
+    }
+    meshes = {ProbeScene::far_mesh()};
   }
-  ScenePart whole = bake_part(scene.meshes(), instances, prototypes, kRegionBytes, blobs);
+  std::vector<Instance> instances;
+  std::vector<EmissiveTriangle> lights;
+  std::vector<LightAnchor> anchors;
+  for (size_t i = 0; i < prototypes.size(); ++i) {
+    const bool is_stone = i < ProbeScene::kPrototypes;
+    const Transform to_world = is_stone ? place * ProbeScene::prototype_to_world(i) : place;
+    instances.push_back(
+        Instance::place(i + 1, kPrototype + i, prototypes[i].bounds, to_world, grid.is_wide())
+            .value());
+    if (is_stone) parts.names.objects.add(scene.materials[i].name);
+    for (const EmissiveTriangle& row : prototypes[i].lights) {
+      const auto [light, anchor] = LightPlacer(instances.back())(row, grid);
+      lights.push_back(light);
+      anchors.push_back({light.id, anchor});
+    }
+  }
+  ScenePart whole = bake_part(meshes, instances, prototypes, kRegionBytes, blobs);
   whole.join(std::move(parts));
+  if (grid.is_wide()) whole.lights = std::move(lights);
+  std::ranges::sort(anchors, {}, &LightAnchor::id);
   whole.assets.push_back(prototypes[0].asset);
   for (const auto& [key, image] : scene.masks) whole.assets.push_back(bake_mask(key, image, blobs));
   for (const auto& [key, image] : scene.textures) {
     whole.assets.push_back(bake_texture(key, image, blobs));
   }
+  const Vec3d origin = grid.is_wide() ? -ProbeScene::kFar : Vec3d{};
   return std::make_shared<SceneIndex>(
-      encode_index({std::move(whole), {}, {{"kernel probe shot", "{}"}}}), "the probe's scene");
+      encode_index(
+          {std::move(whole), origin, {{"kernel probe shot", "{}"}}, grid, std::move(anchors)}),
+      "the probe's scene");
 }
 
 // Of the sums, and of the image that is developed from them and from the mattes.
@@ -76,13 +103,19 @@ uint64_t hash_of_sums(const Frame& frame, const BlobSource& blobs) {
 
 ProbeHashes bake_and_render(const ProbeScene& scene) {
   BlobsInMemory blobs;
-  const std::shared_ptr<const SceneIndex> index = bake(scene, blobs);
-  ProbeHashes hashes{.blobs = index->id().low};
+  const std::shared_ptr<const SceneIndex> index = bake(scene, {}, blobs);
+  const std::shared_ptr<const SceneIndex> wide = bake(scene, kWideGrid, blobs);
+  ProbeHashes hashes{.blobs = hash_of(index->id().low, wide->id().low)};
   for (const TexelImage* image : {&scene.sky, &scene.ies_profile})
     blobs.put(encode_image_blob(*image));
-  for (const Shot& shot : scene.shots) {
-    const Frame frame(index, shot, [&](const BlobId& id) { return blobs.read(id); });
+  const auto render = [&](const std::shared_ptr<const SceneIndex>& baked, const Shot& shot) {
+    const Frame frame(baked, shot, [&](const BlobId& id) { return blobs.read(id); });
     hashes.sums = hash_of(hashes.sums, hash_of_sums(frame, blobs));
+  };
+  for (const Shot& shot : scene.shots) render(index, shot);
+  for (const Shot& shot : scene.shots) {
+    if (&shot == &scene.shots.front() || shot.fog.density > 0 || shot.camera.near_clip > 0)
+      render(wide, shot);
   }
   return hashes;
 }

@@ -167,6 +167,14 @@ std::vector<Mesh> ProbeScene::meshes() const {
   return all;
 }
 
+Mesh ProbeScene::far_mesh() {
+  Mesh mesh{.id = 1, .material = std::make_shared<Material>(Material{"shelf"})};
+  for (const Vec3d corner : {Vec3d{-2, 0, -2}, Vec3d{0, -0.5, 2}, Vec3d{2, 0.5, -1}})
+    mesh.positions.push_back(to_float(kFar + corner));
+  mesh.triangles = {{0, 1, 2}};
+  return mesh;
+}
+
 Mesh ProbeScene::prototype(size_t number) const { return stone(number, materials[number], {}); }
 
 Transform ProbeScene::prototype_to_world(size_t number) {

@@ -18,9 +18,14 @@ struct ProbeScene {
   TexelImage sky;  // Every environment's image, and the gobo.
   TexelImage ies_profile;
   std::vector<Shot> shots;
+  // It is also rendered as a wide scene, in which it stands here and the shots' zero is at kFar.
+  static constexpr Vec3d kFar{500'000.3, 4'000'000.1, -70'000.7};
+  Vec3d far_place = kFar;
 
   // The floor, the stones that are not instances, and one more inside that of glass.
   std::vector<Mesh> meshes() const;
+  // A triangle whose corners are floats near kFar.
+  static Mesh far_mesh();
   // The first stones are instances: one of a whole prototype, and one of a cut one.
   static constexpr size_t kPrototypes = 2;
   Mesh prototype(size_t number) const;

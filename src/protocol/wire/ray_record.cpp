@@ -19,7 +19,8 @@ enum Tag : uint8_t {
 
 // The first byte of a trailer.
 enum TrailerTag : uint8_t {
-  kCrossingCount = 15,
+  kCrossingCount = 7,
+  kIsFine = 8,  // The ray, and each instance that it carries, has an excess.
   kHasHitInstance = 16,
   kHasRest = 32,
   kHasOwnInstance = 64,
@@ -27,7 +28,12 @@ enum TrailerTag : uint8_t {
 };
 static_assert(PendingInstances::kMaxCrossings <= kCrossingCount);
 constexpr size_t kInstanceBytes = offsetof(CarriedInstance, pose) + sizeof(Pose);
-constexpr size_t kCrossingBytes = kInstanceBytes + sizeof(Crossing::part) + sizeof(Crossing::entry);
+constexpr size_t kRayBytes = offsetof(Ray, excess);
+
+size_t instance_bytes(uint8_t trailer) {
+  static_assert(offsetof(CarriedInstance, excess) == kInstanceBytes);
+  return kInstanceBytes + ((trailer & kIsFine) != 0 ? sizeof(CarriedInstance::excess) : 0);
+}
 
 using ExtraWords = std::array<uint16_t, sizeof(RayExtras) / 2>;
 using WordSet = uint16_t;  // A bit for each of those words that is sent.
@@ -56,10 +62,9 @@ constexpr size_t size_of(uint8_t tag) {
                         sizeof(Pixel);
   const bool has_end = (tag & kHasEnd) != 0;
   if ((tag & kShadow) != 0)
-    return common + sizeof(Ray) + sizeof(Rgb) + (has_end ? 4 : 0) +
-           ((tag & kHasGroup) != 0 ? 1 : 0);
+    return common + kRayBytes + sizeof(Rgb) + (has_end ? 4 : 0) + ((tag & kHasGroup) != 0 ? 1 : 0);
   return common + sizeof(PathRay::sample) +
-         ((tag & kFromCamera) != 0 ? 0 : sizeof(Ray) + 1 + kStateBytes) +
+         ((tag & kFromCamera) != 0 ? 0 : kRayBytes + 1 + kStateBytes) +
          (has_panes ? sizeof(PathRay::panes) : 0) +
          (has_end ? sizeof(TriangleId) + sizeof(Hit::shape) + 4 + 3 * number : 0);
 }
@@ -78,9 +83,11 @@ size_t size_of_trailer(uint8_t tag, WordSet extras) {
   if ((tag & kHasExtras) != 0 && extras >> std::tuple_size_v<ExtraWords> != 0)
     throw BadInput("a ray's extras are of no known kind");
   return ((tag & kHasExtras) != 0 ? sizeof(WordSet) + 2 * std::popcount(extras) : 0) +
-         ((tag & kHasHitInstance) != 0 ? kInstanceBytes : 0) +
+         ((tag & kIsFine) != 0 ? sizeof(Ray::excess) : 0) +
+         ((tag & kHasHitInstance) != 0 ? instance_bytes(tag) : 0) +
          ((tag & kHasOwnInstance) != 0 ? sizeof(uint64_t) : 0) +
-         ((tag & kHasRest) != 0 ? sizeof(InstanceCursor) : 0) + crossings * kCrossingBytes;
+         ((tag & kHasRest) != 0 ? sizeof(InstanceCursor) : 0) +
+         crossings * (instance_bytes(tag) + sizeof(Crossing::part) + sizeof(Crossing::entry));
 }
 
 size_t checked_size(ByteView records) {
@@ -109,11 +116,12 @@ uint8_t tag_for(Cursor cursor) {
 }
 
 // Returns zero if the ray needs no trailer.
-uint8_t trailer_tag_for(const Cursor& cursor, RayRecord::Instances instances, WordSet extras) {
+uint8_t trailer_tag_for(const Ray& ray, const Cursor& cursor, RayRecord::Instances instances,
+                        WordSet extras) {
   const PendingInstances* pending = instances.pending;
   const uint8_t parts = (instances.hit != nullptr ? kHasHitInstance : 0) |
                         (cursor.own_instance != 0 ? kHasOwnInstance : 0) |
-                        (extras != 0 ? kHasExtras : 0);
+                        (extras != 0 ? kHasExtras : 0) | (is_fine(ray) ? kIsFine : 0);
   if (pending == nullptr) return parts;
   return parts | pending->count | (pending->rest.place != InstanceCursor::kEnd ? kHasRest : 0);
 }
@@ -122,13 +130,13 @@ uint8_t trailer_tag_for(const Cursor& cursor, RayRecord::Instances instances, Wo
 // nothing.
 class Packer {
  public:
-  Packer(Bytes& out, int tag, const Cursor& cursor, RayRecord::Instances instances,
+  Packer(Bytes& out, int tag, const Ray& ray, const Cursor& cursor, RayRecord::Instances instances,
          const RayExtras& extras)
       : is_wide_((tag & kWide) != 0),
         instances_(instances),
         extras_(std::bit_cast<ExtraWords>(extras)),
         extras_in_use_(words_in_use(extras_)),
-        trailer_(trailer_tag_for(cursor, instances, extras_in_use_)) {
+        trailer_(trailer_tag_for(ray, cursor, instances, extras_in_use_)) {
     if (trailer_ != 0) tag |= kHasTrailer;
     const size_t size = kSizes[tag] + size_of_trailer(trailer_, extras_in_use_);
     out.resize(out.size() + size);
@@ -154,17 +162,18 @@ class Packer {
       put(static_cast<uint16_t>(std::bit_cast<uint32_t>(cursor.clear) >> 16));
     if ((tag_for(cursor) & kHasPassed) != 0) put(cursor.passed);
   }
-  void put_trailer(const Cursor& cursor) {
+  void put_trailer(const Ray& ray, const Cursor& cursor) {
     if (trailer_ == 0) return;
     put(trailer_);
     if ((trailer_ & kHasExtras) != 0) put(extras_in_use_);
     for (const int word : Bits(extras_in_use_)) put(extras_[word]);
-    if ((trailer_ & kHasHitInstance) != 0) put(instances_.hit, kInstanceBytes);
+    if ((trailer_ & kIsFine) != 0) put(ray.excess);
+    if ((trailer_ & kHasHitInstance) != 0) put(instances_.hit, instance_bytes(trailer_));
     if ((trailer_ & kHasOwnInstance) != 0) put(cursor.own_instance);
     if ((trailer_ & kHasRest) != 0) put(instances_.pending->rest);
     for (int i = 0; i < (trailer_ & kCrossingCount); ++i) {
       const Crossing& crossing = instances_.pending->slots[i];
-      put(&crossing.instance, kInstanceBytes);
+      put(&crossing.instance, instance_bytes(trailer_));
       put(crossing.part);
       put(crossing.entry);
     }
@@ -202,29 +211,31 @@ class Unpacker {
             has(kHasClear) ? std::bit_cast<float>(uint32_t{get<uint16_t>()} << 16) : kInfinity,
             has(kHasPassed) ? get<float>() : 0};
   }
-  void get_trailer(CarriedInstances& carried, Cursor& cursor, uint32_t& hit_instance,
+  void get_trailer(CarriedInstances& carried, Cursor& cursor, uint32_t& hit_instance, Ray& ray,
                    RayExtras& extras) {
     if (!has(kHasTrailer)) return;
     const auto trailer = get<uint8_t>();
     if ((trailer & kHasExtras) != 0) extras = get_extras();
-    if ((trailer & kHasHitInstance) != 0) hit_instance = carried.add(get_instance());
+    if ((trailer & kIsFine) != 0) ray.excess = get<Vec3f>();
+    if ((trailer & kHasHitInstance) != 0) hit_instance = carried.add(get_instance(trailer));
     if ((trailer & kHasOwnInstance) != 0) cursor.own_instance = get<uint64_t>();
     if ((trailer & (kHasRest | kCrossingCount)) == 0) return;
     PendingInstances pending;
     if ((trailer & kHasRest) != 0) pending.rest = get<InstanceCursor>();
     pending.count = trailer & kCrossingCount;
     for (uint32_t i = 0; i < pending.count; ++i)
-      pending.slots[i] = {get_instance(), get<Site>(), get<float>()};
+      pending.slots[i] = {get_instance(trailer), get<Site>(), get<float>()};
     cursor.instances = carried.add(pending);
   }
+  Ray get_ray() { return {get<Vec3f>(), get<Vec3f>()}; }
   RayExtras get_extras() {
     ExtraWords words{};
     for (const int word : Bits(get<WordSet>())) words.at(word) = get<uint16_t>();
     return std::bit_cast<RayExtras>(words);
   }
-  CarriedInstance get_instance() {
+  CarriedInstance get_instance(uint8_t trailer) {
     CarriedInstance instance;
-    get(&instance, kInstanceBytes);
+    get(&instance, instance_bytes(trailer));
     return instance;
   }
 
@@ -245,12 +256,12 @@ void RayRecord::write(Bytes& out, const PathRay& path, const Hit& hit, Cursor cu
                 tag_for(cursor) | width_for(cursor.site, hit.site, hit.triangle, instance) |
                     (has_hit ? kHasEnd : 0) | (path.bounce == 0 ? kFromCamera : 0) |
                     (has_panes ? kHasPanes : 0),
-                cursor, instances, path.extras);
+                path.ray, cursor, instances, path.extras);
   record.put_cursor(cursor);
   record.put(path.pixel);
   record.put(path.sample);
   if (path.bounce > 0) {
-    record.put(path.ray);
+    record.put(&path.ray, kRayBytes);
     record.put(static_cast<uint8_t>(path.scatterings()));
     record.put(reinterpret_cast<const uint8_t*>(&path) + kStateOffset, kStateBytes);
   }
@@ -261,7 +272,7 @@ void RayRecord::write(Bytes& out, const PathRay& path, const Hit& hit, Cursor cu
     record.put(hit.distance);
     for (const uint32_t number : {hit.site, hit.triangle, instance}) record.put_number(number);
   }
-  record.put_trailer(cursor);
+  record.put_trailer(path.ray, cursor);
 }
 
 void RayRecord::write(Bytes& out, const ShadowRay& shadow, Cursor cursor, Instances instances) {
@@ -269,14 +280,14 @@ void RayRecord::write(Bytes& out, const ShadowRay& shadow, Cursor cursor, Instan
   Packer record(out,
                 kShadow | tag_for(cursor) | width_for(cursor.site) | (ends ? kHasEnd : 0) |
                     (shadow.light.group != 0 ? kHasGroup : 0),
-                cursor, instances, shadow.extras);
+                shadow.ray, cursor, instances, shadow.extras);
   record.put_cursor(cursor);
   record.put(shadow.pixel);
-  record.put(shadow.ray);
+  record.put(&shadow.ray, kRayBytes);
   record.put(shadow.light.color);
   if (shadow.light.group != 0) record.put(shadow.light.group);
   if (ends) record.put(shadow.distance);
-  record.put_trailer(cursor);
+  record.put_trailer(shadow.ray, cursor);
 }
 
 bool RayRecord::is_shadow(const ByteReader& reader) {
@@ -291,7 +302,7 @@ Cursor RayRecord::read(ByteReader& reader, PathRay& path, Hit& hit, CarriedInsta
   path.pixel = record.get<Pixel>();
   path.sample = record.get<uint16_t>();
   if (!record.has(kFromCamera)) {
-    path.ray = record.get<Ray>();
+    path.ray = record.get_ray();
     path.bounce = record.get<uint8_t>();
     record.get(reinterpret_cast<uint8_t*>(&path) + kStateOffset, kStateBytes);
   }
@@ -306,7 +317,7 @@ Cursor RayRecord::read(ByteReader& reader, PathRay& path, Hit& hit, CarriedInsta
     for (uint32_t* number : {&hit.site, &hit.triangle, &hit.instance})
       *number = record.get_number();
   }
-  record.get_trailer(carried, cursor, hit.instance, path.extras);
+  record.get_trailer(carried, cursor, hit.instance, path.ray, path.extras);
   return cursor;
 }
 
@@ -315,13 +326,13 @@ Cursor RayRecord::read(ByteReader& reader, ShadowRay& shadow, CarriedInstances& 
   Unpacker record(reader);
   Cursor cursor = record.get_cursor();
   shadow.pixel = record.get<Pixel>();
-  shadow.ray = record.get<Ray>();
+  shadow.ray = record.get_ray();
   shadow.light.color = record.get<Rgb>();
   shadow.light.group = record.has(kHasGroup) ? record.get<LightGroup>() : 0;
   shadow.distance = record.has(kHasEnd) ? record.get<float>() : kInfinity;
   uint32_t no_hit = 0;
   shadow.extras = {};
-  record.get_trailer(carried, cursor, no_hit, shadow.extras);
+  record.get_trailer(carried, cursor, no_hit, shadow.ray, shadow.extras);
   return cursor;
 }
 

@@ -23,6 +23,8 @@ namespace ferry {
 // A ray with RayExtras has a trailer too. They take two bytes that say which of their 16-bit words
 // are not zero, and 2 for each of those.
 //
+// So has a fine ray: 12 bytes for its excess, and 12 more for each instance that it carries.
+//
 // Readers throw BadInput on what is malformed, and ImpossibleRay on a ray that no path could make.
 struct RayRecord {
   struct Extent {

@@ -152,7 +152,7 @@ inline void MergedSearch::enter_instance(const Instance& instance, MergedLink ro
   const Interval inside = ray_.slab.cross(instance.bounds);
   if (inside.near > min(inside.far, distance_) || inside.near < walk_.last_entry()) return;
   world_ray_ = ray_;
-  ray_.aim(instance.pose.in_object_space(world_ray_.ray));
+  ray_.aim(instance.pose.in_object_space(world_ray_.ray, instance.excess));
   inside_ = inside;
   instance_ = at_;
   limit_ = inside.unclamped_limit(distance_);

@@ -39,7 +39,7 @@ class Expansion::Copier {
   }
   Branch copy_cut_instances(const SceneMap& map) {
     return copy_tree(region_.cut_instance_nodes, [&](uint32_t place, uint32_t) {
-      const Instance& instance = region_.cut_instances[place];
+      const Instance instance = region_.cut_instance(place);
       const MergedLink link =
           add({.instance = instance, .map_tree = map.tree_of_prototype(instance.prototype)});
       return Branch{instance.bounds, MergedLink::to(MergedLink::kCutInstance, link.index())};
@@ -99,7 +99,7 @@ class Expansion::Copier {
   }
 
   Branch copy_instance(uint32_t place) {
-    const Instance& instance = region_.instances[place];
+    const Instance instance = region_.instance(place);
     const Branch& prototype = expansion_.prototypes_.at(instance.prototype)->roots()[0];
     if (prototype.box.empty()) return prototype;
     return {instance.bounds, add({instance, number_, place, prototype.link})};

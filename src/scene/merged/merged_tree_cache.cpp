@@ -126,7 +126,7 @@ float MergedTreeCache::worth(uint32_t region) const {
 void MergedTreeCache::expand(uint32_t region, const ResidentRegion& resident) {
   Expansion::Prototypes prototypes;
   const bool has_prototypes =
-      std::ranges::all_of(resident.geometry().instances, [&](const Instance& instance) {
+      std::ranges::all_of(resident.geometry().instances, [&](const StoredInstance& instance) {
         std::shared_ptr<const Expansion>& expanded = prototypes[instance.prototype];
         if (!expanded) expanded = prototype(instance.prototype, resident);
         return expanded != nullptr;

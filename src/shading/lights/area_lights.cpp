@@ -11,6 +11,14 @@ namespace {
 // How far behind a blocker to look for lights that it does not shade.
 constexpr float kBeyondMargins = 1 + 0x1p-6f;
 
+Vec3d center_of(const auto& shape) { return shape.center; }
+
+Vec3d center_of(const MeshShape& mesh) {
+  Vec3d sum;
+  for (const Vec3d& position : mesh.positions) sum += position;
+  return sum / static_cast<double>(max<size_t>(mesh.positions.size(), 1));
+}
+
 }  // namespace
 
 template <typename Use>
@@ -30,16 +38,16 @@ Walk AreaLights::visit_hits(const Ray& ray, const float& limit, Visit visit) con
     const uint32_t emitter = bvh_.order[place];
     return with_shape(emitter, [&](auto& shape) {
       // A shadow ray ends inside the tree's rounded box of its light, but mostly outside this one.
-      const Interval inside = slab.cross(shape.box());
+      const Interval inside = slab.cross(about_zero(shape.box(), anchor(emitter)));
       if (inside.empty() || inside.near > limit) return Walk::kContinue;
-      const std::optional<float> distance = shape.intersect(ray);
+      const std::optional<float> distance = shape.intersect(ray.about(anchor(emitter)));
       return distance ? visit(AreaLightHit{*distance, emitter}) : Walk::kContinue;
     });
   });
 }
 
 AreaLights::AreaLights(std::span<const Light> lights, const LightControls& controls,
-                       Vec3d scene_origin) {
+                       Vec3d scene_origin, AnchorGrid grid) {
   std::vector<std::pair<const AreaLight*, const Light*>> by_shape;
   for (const Light& light : lights) {
     const auto* area = std::get_if<AreaLight>(&light.source);
@@ -48,44 +56,48 @@ AreaLights::AreaLights(std::span<const Light> lights, const LightControls& contr
   std::ranges::stable_sort(by_shape, {}, [](const auto& one) { return one.first->shape.index(); });
 
   for (const auto& [area, light] : by_shape) {
+    const Vec3d center =
+        std::visit([](const auto& shape) { return center_of(shape); }, area->shape);
     const Finish finish{controls.color(area->radiance, *light), area->reflectance, area->two_sided,
-                        controls.traits(*light)};
+                        controls.traits(*light), grid.anchor_of(center - scene_origin)};
     finishes_.push_back(finish);
-    std::visit([&](const auto& shape) { add(shape, scene_origin); }, area->shape);
+    const Vec3d origin = scene_origin + to_double(finish.anchor);
+    std::visit([&](const auto& shape) { add(shape, origin, margin_of_anchor(finish.anchor)); },
+               area->shape);
     finish_of_.resize(spheres_.size() + disks_.size() + triangles_.size(),
                       static_cast<uint32_t>(finishes_.size() - 1));
   }
 
   std::vector<Box> boxes(size());
   for (uint32_t i = 0; i < size(); ++i) {
-    boxes[i] = with_shape(i, [](auto& shape) { return shape.box(); });
+    boxes[i] = about_zero(with_shape(i, [](auto& shape) { return shape.box(); }), anchor(i));
   }
   bvh_ = build_bvh(boxes, {.leaf_items = 1});
   [](auto&... vectors) { (vectors.shrink_to_fit(), ...); }(spheres_, disks_, triangles_, finishes_,
                                                            finish_of_, bvh_.nodes, bvh_.order);
 }
 
-void AreaLights::add(const SphereShape& sphere, Vec3d scene_origin) {
-  spheres_.push_back({sphere.center - scene_origin, sphere.radius});
+void AreaLights::add(const SphereShape& sphere, Vec3d origin, float anchor_margin) {
+  spheres_.push_back({sphere.center - origin, sphere.radius, anchor_margin});
 }
 
-void AreaLights::add(const DiskShape& disk, Vec3d scene_origin) {
-  disks_.push_back({disk.center - scene_origin, to_float(normalize(disk.normal)),
-                    static_cast<float>(disk.radius)});
+void AreaLights::add(const DiskShape& disk, Vec3d origin, float anchor_margin) {
+  disks_.push_back({disk.center - origin, to_float(normalize(disk.normal)),
+                    static_cast<float>(disk.radius), anchor_margin});
 }
 
-void AreaLights::add(const RectangleShape& rectangle, Vec3d scene_origin) {
+void AreaLights::add(const RectangleShape& rectangle, Vec3d origin, float anchor_margin) {
   const auto corner = [&](double u, double v) {
-    return to_float(rectangle.center - scene_origin + rectangle.edge_u * u + rectangle.edge_v * v);
+    return to_float(rectangle.center - origin + rectangle.edge_u * u + rectangle.edge_v * v);
   };
-  triangles_.push_back({{corner(-0.5, -0.5), corner(0.5, -0.5), corner(0.5, 0.5)}});
-  triangles_.push_back({{corner(0.5, 0.5), corner(-0.5, 0.5), corner(-0.5, -0.5)}});
+  triangles_.push_back({{corner(-0.5, -0.5), corner(0.5, -0.5), corner(0.5, 0.5)}, anchor_margin});
+  triangles_.push_back({{corner(0.5, 0.5), corner(-0.5, 0.5), corner(-0.5, -0.5)}, anchor_margin});
 }
 
-void AreaLights::add(const MeshShape& mesh, Vec3d scene_origin) {
-  const auto corner = [&](uint32_t i) { return to_float(mesh.positions[i] - scene_origin); };
+void AreaLights::add(const MeshShape& mesh, Vec3d origin, float anchor_margin) {
+  const auto corner = [&](uint32_t i) { return to_float(mesh.positions[i] - origin); };
   for (const auto [a, b, c] : mesh.triangles) {
-    triangles_.push_back({{corner(a), corner(b), corner(c)}});
+    triangles_.push_back({{corner(a), corner(b), corner(c)}, anchor_margin});
   }
 }
 
@@ -102,7 +114,8 @@ LightSamples AreaLights::sample(Mask lanes, Words emitters, const Receivers& rec
   const Mask round = lanes && emitters < first_triangle();
   if (!any(round)) return sample_triangles(lanes, emitters, receivers, u);
   const LightSamples samples = sample_each(round, [&](int lane) {
-    return sample_round(emitters[lane], in_lane(receivers, lane), in_lane(u, lane));
+    return sample_round(emitters[lane], in_lane(receivers, lane).about(anchor(emitters[lane])),
+                        in_lane(u, lane));
   });
   if (!any(lanes && !round)) return samples;
   return select(round, samples, sample_triangles(lanes && !round, emitters, receivers, u));
@@ -128,8 +141,10 @@ LightSamples AreaLights::sample_triangles(Mask lanes, Words emitters, const Rece
     corners[lane] = &triangles_[emitters[lane] - first_triangle()].corners;
     finishes[lane] = &finishes_[finish_of_[emitters[lane]]];
   }
+  const WideVec3 anchors = gather(finishes, &Finish::anchor);
   const auto points =
-      EmitterTriangle::sample(lanes, corners, receivers, u, gather(finishes, &Finish::two_sided));
+      EmitterTriangle::sample(lanes, corners, receivers.about(anchors), u,
+                              gather(finishes, &Finish::two_sided), 0, margin_of_anchor(anchors));
   return {points.direction, points.distance, gather(finishes, &Finish::radiance), points.pdf};
 }
 
@@ -152,13 +167,14 @@ bool AreaLights::is_shaded(const Ray& ray, const AreaLightHit& hit, float blocke
 }
 
 float AreaLights::shadow_distance(const Ray& ray, const AreaLightHit& hit) const {
-  return with_shape(hit.emitter,
-                    [&](auto& shape) { return shape.shadow_distance(ray, hit.distance); });
+  return with_shape(hit.emitter, [&](auto& shape) {
+    return shape.shadow_distance(ray.about(anchor(hit.emitter)), hit.distance);
+  });
 }
 
 std::vector<AreaLightHit> AreaLights::twins_of(const Ray& ray, const AreaLightHit& first) const {
   const auto shines = [&](const AreaLightHit& hit) {
-    return !is_black(surface({ray.origin}, ray.direction, hit).emission.radiance);
+    return !is_black(surface(receiver_at_start(ray), ray.direction, hit).emission.radiance);
   };
   std::vector<AreaLightHit> twins;
   visit_hits(ray, first.distance * kBeyondMargins, [&](AreaLightHit hit) {
@@ -173,7 +189,8 @@ std::vector<AreaLightHit> AreaLights::twins_of(const Ray& ray, const AreaLightHi
       return triangles_[hit.emitter - first_triangle()].corners;
     };
     const ExactCorners own = exactly(corners(a));
-    const Vec3d point = interpolate(own, barycentric_weights(ray, corners(a)));
+    const Vec3d point =
+        interpolate(own, barycentric_weights(ray.about(anchor(a.emitter)), corners(a)));
     return !covers(exactly(corners(b)), well_inside(own, point), doubled_area(own));
   };
   std::ranges::sort(twins, {}, &AreaLightHit::emitter);
@@ -196,10 +213,15 @@ bool AreaLights::occludes(const Ray& ray, float distance) const {
 AreaLightSurface AreaLights::surface(const Receiver& from, Vec3f direction,
                                      const AreaLightHit& hit) const {
   const Finish& finish = finishes_[finish_of_[hit.emitter]];
+  const Receiver near = from.about(finish.anchor);
   return with_shape(hit.emitter, [&](auto& shape) {
-    AreaLightSurface surface{shape.surface({from.position, direction}), finish.reflectance};
+    AreaLightSurface surface{shape.surface({near.position, direction}), finish.reflectance};
+    if (finish.anchor != Vec3f{}) {
+      surface.point.position += to_double(finish.anchor);
+      surface.point.clearance += shape.anchor_margin * kFineness;
+    }
     if (finish.two_sided || dot(surface.point.normal, direction) < 0) {
-      surface.emission = {finish.radiance, shape.pdf(from, direction, hit.distance)};
+      surface.emission = {finish.radiance, shape.pdf(near, direction, hit.distance)};
     }
     return surface;
   });

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "geometry/anchor_grid.h"
 #include "geometry/bvh_builder.h"
 #include "shading/lights/light_controls.h"
 #include "shading/lights/shapes.h"
@@ -25,10 +26,12 @@ struct AreaLightSurface {
 class AreaLights {
  public:
   // Takes the area lights from among `lights`.
-  AreaLights(std::span<const Light> lights, const LightControls& controls, Vec3d scene_origin);
+  AreaLights(std::span<const Light> lights, const LightControls& controls, Vec3d scene_origin,
+             AnchorGrid grid = {});
 
   uint32_t size() const { return static_cast<uint32_t>(finish_of_.size()); }
-  EmitterBounds bounds(uint32_t emitter) const;
+  Vec3f anchor(uint32_t emitter) const { return finishes_[finish_of_[emitter]].anchor; }
+  EmitterBounds bounds(uint32_t emitter) const;  // About its anchor.
   const LightTraits& traits(uint32_t emitter) const {
     return finishes_[finish_of_[emitter]].traits;
   }
@@ -52,12 +55,14 @@ class AreaLights {
     Rgb reflectance;
     bool two_sided;
     LightTraits traits;
+    Vec3f anchor;
   };
 
-  void add(const SphereShape& sphere, Vec3d scene_origin);
-  void add(const DiskShape& disk, Vec3d scene_origin);
-  void add(const RectangleShape& rectangle, Vec3d scene_origin);
-  void add(const MeshShape& mesh, Vec3d scene_origin);
+  // `origin` is the anchor, in the shot's coordinates.
+  void add(const SphereShape& sphere, Vec3d origin, float anchor_margin);
+  void add(const DiskShape& disk, Vec3d origin, float anchor_margin);
+  void add(const RectangleShape& rectangle, Vec3d origin, float anchor_margin);
+  void add(const MeshShape& mesh, Vec3d origin, float anchor_margin);
 
   uint32_t first_triangle() const { return static_cast<uint32_t>(spheres_.size() + disks_.size()); }
   std::optional<LightSample> sample_round(uint32_t emitter, const Receiver& receiver,

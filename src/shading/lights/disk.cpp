@@ -10,7 +10,8 @@ double area_of(const EmitterDisk& disk) { return std::numbers::pi * square(doubl
 FlatView<float> view_of(const EmitterDisk& disk, Vec3f eye) {
   const Vec3d from_center = to_double(eye) - disk.center;
   return {dot(from_center, to_double(disk.normal)),
-          shadow_margin(abs(disk.center) + Vec3d{3.0 * disk.radius, 0, 0}, from_center),
+          shadow_margin(abs(disk.center) + Vec3d{3.0 * disk.radius, 0, 0}, from_center,
+                        double{disk.anchor_margin}),
           area_of(disk)};
 }
 

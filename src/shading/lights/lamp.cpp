@@ -48,8 +48,8 @@ Lamp::Lamp(const SpotLight& light, Vec3d scene_origin, BeamShape shape)
     intensity_ = scaled_light(intensity_, Rgb::gray(1 / max(shape.profile->peak(), 1e-12f)));
 }
 
-std::optional<LightSample> Lamp::sample(const Receiver& receiver, Vec2f u) const {
-  const Vec3f offset = position_ - receiver.position;
+std::optional<LightSample> Lamp::sample(const Receiver& receiver, Vec2f u, Vec3f anchor) const {
+  const Vec3f offset = position_ - receiver.about(anchor).position;
   const float squared_distance = length_squared(offset);
   if (!std::isnormal(squared_distance)) return std::nullopt;
   const float distance = std::sqrt(squared_distance);
@@ -60,7 +60,7 @@ std::optional<LightSample> Lamp::sample(const Receiver& receiver, Vec2f u) const
   if (falloff == 0) return std::nullopt;
   const Rgb intensity = scaled_light(intensity_, shaping(-approach.direction));
   // Stopping short by a few roundings lets a lamp be put right on a wall.
-  const float margin = shadow_margin(abs(position_), offset * 4);
+  const float margin = shadow_margin(abs(position_), offset * 4, margin_of_anchor(anchor));
   return LightSample{.direction = approach.direction,
                      .distance = max(0.0f, approach.distance - margin),
                      .radiance = intensity * (falloff / approach.squared_distance),

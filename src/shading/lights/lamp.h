@@ -22,8 +22,9 @@ class Lamp {
   Lamp(const PointLight& light, Vec3d scene_origin);
   Lamp(const SpotLight& light, Vec3d scene_origin, BeamShape shape = {});
 
-  // The sample counts as a delta light's, since it has no rival.
-  std::optional<LightSample> sample(const Receiver& receiver, Vec2f u) const;
+  // The sample counts as a delta light's, since it has no rival. `anchor` is how far from the
+  // receiver's zero the lamp's own is.
+  std::optional<LightSample> sample(const Receiver& receiver, Vec2f u, Vec3f anchor = {}) const;
   EmitterBounds bounds() const;
   // For a lamp whose bounds are shaped: about how many times their intensity it sheds toward a
   // point. It is above zero.

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/math/lanes.h"
+#include "geometry/ray.h"
 #include "shading/lights/light_controls.h"
 #include "shading/texture_binding.h"
 
@@ -18,21 +19,27 @@ struct ReceiverOf {
   Vec3<T> normal;
   // The LinkMask of the lights that pass its object by.
   std::conditional_t<std::is_same_v<T, float>, uint32_t, Words> unlinked = 0;
+  Vec3<T> excess{};  // Of the position, as in a ray.
 
   static constexpr float kNormalError = 0.02f;
   // Added to a cosine, it leaves a light at that limit a fair chance and not a vanishing one.
   static constexpr float kHorizonSlack = 1.5f * kNormalError;
 
+  // The same receiver, in plain floats about that point.
+  ReceiverOf about(Vec3<T> anchor) const { return {position - anchor - excess, normal, unlinked}; }
   auto is_lit_from_both_sides() const { return normal.x == 0 && normal.y == 0 && normal.z == 0; }
 };
 using Receiver = ReceiverOf<float>;
 using Receivers = ReceiverOf<Floats>;
 
+inline Receiver receiver_at_start(const Ray& ray) { return {ray.origin, {}, 0, ray.excess}; }
+
 inline Receivers widen(const Receiver& one) {
-  return {widen(one.position), widen(one.normal), one.unlinked};
+  return {widen(one.position), widen(one.normal), one.unlinked, widen(one.excess)};
 }
 inline Receiver in_lane(const Receivers& all, int lane) {
-  return {in_lane(all.position, lane), in_lane(all.normal, lane), all.unlinked[lane]};
+  return {in_lane(all.position, lane), in_lane(all.normal, lane), all.unlinked[lane],
+          in_lane(all.excess, lane)};
 }
 
 template <Real T>

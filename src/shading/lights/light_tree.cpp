@@ -303,10 +303,10 @@ Doubles LightTree::probability(Mask lanes, const Receivers& receivers, const Sur
   return probability * Lottery(survey.importance).probability(slot);
 }
 
-Mask LightTree::children_near(const LightNode& node, Vec3f point, float reach) {
+Mask LightTree::children_near(const LightNode& node, Vec3f point, float reach, float per_size) {
   const WideVec3 half = decode(node.half_extent);
   const Floats gap = max_component(abs(decode(node.center) - widen(point)) - half);
-  return gap <= reach + (half.x + half.y + half.z) * 0x1p-18f && decode(node.intensity) > 0;
+  return gap <= reach + (half.x + half.y + half.z) * per_size && decode(node.intensity) > 0;
 }
 
 size_t LightTree::resident_bytes() const { return allocated_bytes(nodes_, slots_); }

@@ -76,19 +76,20 @@ class LightTree {
   EmitterOutline outline_of(uint32_t emitter) const;
 
   // Calls `visit` with at least each emitter that is not dark, and whose box comes within `reach`
-  // of the point, or within the part of a shadow ray's margin that is due to the box's own size.
-  void visit_near(Vec3f point, float reach, auto visit) const {
-    if (!nodes_.empty()) visit_near(nodes_[0], point, reach, visit);
+  // of the point, or within `per_size` times the box's own size.
+  void visit_near(Vec3f point, float reach, float per_size, auto visit) const {
+    if (!nodes_.empty()) visit_near(nodes_[0], point, reach, per_size, visit);
   }
 
   size_t resident_bytes() const;
 
  private:
-  static Mask children_near(const LightNode& node, Vec3f point, float reach);
-  void visit_near(const LightNode& node, Vec3f point, float reach, auto& visit) const {
-    for (const int lane : children_near(node, point, reach)) {
+  static Mask children_near(const LightNode& node, Vec3f point, float reach, float per_size);
+  void visit_near(const LightNode& node, Vec3f point, float reach, float per_size,
+                  auto& visit) const {
+    for (const int lane : children_near(node, point, reach, per_size)) {
       if (node.child[lane] < LightNode::kEmitter) {
-        visit_near(nodes_[node.child[lane]], point, reach, visit);
+        visit_near(nodes_[node.child[lane]], point, reach, per_size, visit);
       } else {
         visit(node.child[lane] & ~LightNode::kEmitter);
       }

@@ -4,7 +4,7 @@
 #include "shading/lights/emitter_bounds.h"
 #include "shading/lights/light_sample.h"
 
-// The shapes that emit, in scene space. Each can be aimed at, and be hit.
+// The shapes that emit, each about its anchor. Each can be aimed at, and be hit.
 //
 // A shadow ray stops short of a shape by a margin that covers every rounding between here and the
 // hit test. A receiver within twice that margin of the surface, such as one that lies on it, gets
@@ -24,6 +24,7 @@ using ShapeSample = ShapeSampleOf<float>;
 struct EmitterSphere {
   Vec3d center;
   double radius;
+  float anchor_margin = 0;
 
   std::optional<ShapeSample> sample(const Receiver& receiver, Vec2f u, bool two_sided) const;
   float pdf(const Receiver& receiver, Vec3f direction, float distance) const;
@@ -40,6 +41,7 @@ struct EmitterDisk {
   Vec3d center;
   Vec3f normal;
   float radius;
+  float anchor_margin = 0;
 
   std::optional<ShapeSample> sample(const Receiver& receiver, Vec2f u, bool two_sided) const;
   float pdf(const Receiver& receiver, Vec3f direction, float distance) const;
@@ -54,12 +56,13 @@ struct EmitterDisk {
 // Sampled by solid angle where it is near, and by area, which is quicker, where it is not.
 struct EmitterTriangle {
   Corners corners;
+  float anchor_margin = 0;
 
   // Of a triangle in each of `lanes`. Where there is no sample the pdf is zero. `slack` is added to
   // the margin.
   static ShapeSampleOf<Floats> sample(Mask lanes, const PerLane<const Corners*>& triangles,
                                       const Receivers& receivers, WideVec2 u, Mask two_sided,
-                                      Floats slack = 0);
+                                      Floats slack = 0, Floats anchor_margin = 0);
   float pdf(const Receiver& receiver, Vec3f direction, float distance, float slack = 0) const;
   EmitterBounds bounds(bool two_sided) const;
 
@@ -69,13 +72,24 @@ struct EmitterTriangle {
   SurfacePoint surface(const Ray& ray) const;
 };
 
+// The margin that a shape at this anchor would need if it were kept about zero.
+template <Real T>
+T margin_of_anchor(Vec3<T> anchor) {
+  return (abs(anchor.x) + abs(anchor.y) + abs(anchor.z)) * 0x1p-22f;
+}
+
+// The wall that a light lies in may be in floats about zero, though the light has an anchor. So the
+// light keeps its anchor's margin, up to this share of its distance, which is too little to show.
+inline constexpr float kUnseenMargin = 0x1p-13f;
+
 // `reach` bounds the size of each coordinate of the shape, and `offset` leads to it from the
 // receiver. The margin is the same in all directions because a baked triangle may really be an
 // instance, which is hit in its own turned and rounded space.
 template <Real T>
-T shadow_margin(Vec3<T> reach, Vec3<T> offset) {
+T shadow_margin(Vec3<T> reach, Vec3<T> offset, T anchor_margin) {
   const auto sum = [](Vec3<T> v) { return v.x + v.y + v.z; };
-  return sum(reach) * 0x1p-22 + sum(abs(offset)) * 0x1p-20;
+  return sum(reach) * 0x1p-22 + sum(abs(offset)) * 0x1p-20 +
+         min(anchor_margin, sum(abs(offset)) * T(kUnseenMargin));
 }
 
 }  // namespace ferry

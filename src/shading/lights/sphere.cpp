@@ -27,7 +27,8 @@ struct SphereView {
       : to_center(sphere.center - to_double(eye)),
         distance(length(to_center)),
         radius(sphere.radius),
-        margin(shadow_margin(abs(sphere.center) + Vec3d{radius, 0, 0}, to_center)) {}
+        margin(shadow_margin(abs(sphere.center) + Vec3d{radius, 0, 0}, to_center,
+                             double{sphere.anchor_margin})) {}
 
   bool is_outside() const { return distance > radius + 2 * margin; }
   bool is_inside() const { return distance < radius - 2 * margin; }

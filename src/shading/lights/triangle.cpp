@@ -13,7 +13,7 @@ template <Real T>
 struct TriangleView : FlatView<T> {
   using Double = DoubleOf<T>;
 
-  TriangleView(const CornersOf<T>& p, Vec3<T> eye, T slack = 0)
+  TriangleView(const CornersOf<T>& p, Vec3<T> eye, T slack = 0, T anchor_margin = 0)
       : a(to_double(p[0]) - to_double(eye)),
         b(to_double(p[1]) - to_double(eye)),
         c(to_double(p[2]) - to_double(eye)),
@@ -21,8 +21,9 @@ struct TriangleView : FlatView<T> {
     this->area = length(normal) / 2;
     normal = normal / (2 * this->area);
     this->height = -dot(a, normal);
-    this->margin =
-        shadow_margin(to_double(max(max(abs(p[0]), abs(p[1])), abs(p[2]))), a) + to_double(slack);
+    this->margin = shadow_margin(to_double(max(max(abs(p[0]), abs(p[1])), abs(p[2]))), a,
+                                 to_double(anchor_margin)) +
+                   to_double(slack);
   }
 
   Double longest_edge_squared() const {
@@ -80,11 +81,12 @@ class SphericalTriangle {
 
 [[gnu::flatten]] ShapeSampleOf<Floats> EmitterTriangle::sample(
     Mask lanes, const PerLane<const Corners*>& triangles, const Receivers& receivers, WideVec2 u,
-    Mask two_sided, Floats slack) {
+    Mask two_sided, Floats slack, Floats anchor_margin) {
   const auto corner = [&](int i) {
     return gather([&](int lane) { return (*triangles[lane])[i]; });
   };
-  const TriangleView<Floats> view({corner(0), corner(1), corner(2)}, receivers.position, slack);
+  const TriangleView<Floats> view({corner(0), corner(1), corner(2)}, receivers.position, slack,
+                                  anchor_margin);
   const Mask lit = lanes && view.is_lit(two_sided);
   const WideVec2 weights = sample_triangle(u);
   ShapeSampleOf<Floats> sample = view.area_sample(
@@ -103,7 +105,7 @@ class SphericalTriangle {
 
 float EmitterTriangle::pdf(const Receiver& receiver, Vec3f /*direction*/, float distance,
                            float slack) const {
-  const TriangleView<float> view(corners, receiver.position, slack);
+  const TriangleView<float> view(corners, receiver.position, slack, anchor_margin);
   if (!view.is_clear()) return 0;
   return view.is_near() ? SphericalTriangle(view).pdf() : view.area_pdf(distance);
 }
@@ -115,7 +117,7 @@ EmitterBounds EmitterTriangle::bounds(bool two_sided) const {
 }
 
 float EmitterTriangle::shadow_distance(const Ray& ray, float distance) const {
-  const TriangleView<float> view(corners, ray.origin);
+  const TriangleView<float> view(corners, ray.origin, 0, anchor_margin);
   return view.is_clear() ? view.shadow_distance(distance) : distance;
 }
 

@@ -13,7 +13,7 @@ constexpr size_t kMostWaiting = 4096;
 // Checks a hit's numbers against its region, since the hit may have come from another worker.
 bool has_hit(const SiteGeometry& geometry, const Hit& hit) {
   const Region& region = geometry.region.geometry();
-  if (geometry.pose != nullptr || hit.instance == Hit::kNone)
+  if (geometry.instance != nullptr || hit.instance == Hit::kNone)
     return hit.triangle < region.triangles.size();
   return hit.instance < region.instances.size() &&
          hit.triangle <
@@ -388,7 +388,8 @@ const ResidentRegion* BundleTracer::find(uint32_t region) {
 }
 
 SiteGeometry BundleTracer::geometry_of(const Hit& hit) {
-  const SiteGeometry geometry{hit.site, caster_.carried().pose_of(hit, map_), resident(hit.site)};
+  const SiteGeometry geometry{hit.site, caster_.carried().instance_of(hit, map_),
+                              resident(hit.site)};
   if (!has_hit(geometry, hit))
     throw ImpossibleRay("a ray's hit is not in the region that it names");
   return geometry;

@@ -34,6 +34,10 @@ TEST(KernelProbe, NoticesTheLastBitOfAnyMaterialsColour) {
   }
 }
 
+TEST(KernelProbe, NoticesAFarPlaceMoveByLessThanAFloatsStep) {
+  EXPECT_TRUE(shows([](ProbeScene& scene) { scene.far_place.y += 1e-4; }));
+}
+
 // Both records are made of four-byte words, with no padding.
 template <typename Record>
 void expect_every_word_to_show(Record Material::*record) {

@@ -40,6 +40,8 @@ TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
   auto path = with_random_bits<PathRay>(1);
   path.panes = PathRay::kMostPanes;
   path.bounce = kMaxBounces + path.panes;
+  expect_round_trip(path, {}, 0, 65 + sizeof(RayExtras));
+  path.ray.excess = {};
   expect_round_trip(path, {}, 0, 53 + sizeof(RayExtras));
   path.extras = {.link = 3};
   expect_round_trip(path, {}, 0, 55);
@@ -64,6 +66,7 @@ TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
 TEST(RayRecord, KeepsEveryBitOfAShadowRay) {
   auto shadow = with_random_bits<ShadowRay>(2);
   shadow.extras = {};
+  shadow.ray.excess = {};
   for (const auto& [distance, cursor, group, bytes] : {std::tuple{kInfinity, 6U, 0, 43},
                                                        {2.f, 6U, 0, 47},
                                                        {2.f, 6U, 9, 48},
@@ -168,6 +171,26 @@ TEST(RayRecord, CarriesTheInstancesOfARayToAnotherTracer) {
   }
   records.pop_back();
   EXPECT_THROW(RayRecord::measure(records, 1), BadInput);
+}
+
+TEST(RayRecord, CarriesTheExcessOfAFineRayAndOfItsInstances) {
+  PendingInstances pending{.count = 1};
+  pending.slots[0] = {with_random_bits<CarriedInstance>(6), 3, 1.25f};
+  // The first starts on a float, and must still be fine when it is read.
+  for (const Vec3d start : {Vec3d{1, 2, 3}, Vec3d{500'000.3, 4'000'000.1, 0}}) {
+    const ShadowRay shadow{.ray = ray_from(start, Vec3f{0, 1, 0}, true), .distance = kInfinity};
+    Bytes records;
+    RayRecord::write(records, shadow, {5, kInfinity}, {nullptr, &pending});
+    EXPECT_EQ(records.size(), 43 + 1 + 12 + 96 + 12);
+    CarriedInstances carried;
+    ByteReader reader(records);
+    ShadowRay read;
+    const Cursor cursor = RayRecord::read(reader, read, carried);
+    EXPECT_TRUE(is_fine(read.ray));
+    EXPECT_EQ(bits_of(read.ray), bits_of(shadow.ray));
+    EXPECT_EQ(bits_of(carried.pending(cursor.instances).slots[0].instance.excess),
+              bits_of(pending.slots[0].instance.excess));
+  }
 }
 
 TEST(RayRecord, RefusesARecordThatIsCutShortOrOfNoKind) {

@@ -1,0 +1,154 @@
+"""A detailed place that is very far from another looks as it does at zero, and a farm bakes and renders it alike."""
+
+import json
+
+import numpy
+from harness import FerryTest, read_exr
+from test_bake import ground
+from test_farm_bake import FarmBakeTest
+
+FAR = (500_000.37, 4_000_000.21, -70_000.13)
+BALL = 'Shape "sphere"\n'
+SQUARE = 'Shape "trianglemesh" "point3 P" [-1 0 -1  1 0 -1  1 0 1  -1 0 1] "integer indices" [0 1 2 0 2 3]\n'
+SUN = 'LightSource "distant" "point3 from" [1 2 1] "point3 to" [0 0 0] "rgb L" [3 3 3]\n'
+GLOW = 'AreaLightSource "diffuse" "rgb L" [20 20 20]\n'
+
+
+def block(*statements):
+    return f"AttributeBegin {' '.join(statements)}AttributeEnd\n"
+
+
+def placed(at, *statements):
+    return block("Translate {!r} {!r} {!r}".format(*at), *statements)
+
+
+FLOOR = block("Translate 0 -1 0 Scale 8 8 8", SQUARE)
+LAMP = 'LightSource "point" "point3 from" [1.3 0 1] "rgb I" [2 2 2]\n'
+PLACES = {
+    "sun": SUN + FLOOR + BALL,
+    "slope": SUN + block("Rotate 10 1 0 1", FLOOR, BALL),
+    "small ball": SUN + FLOOR + placed((0, 0.8, 4), 'Shape "sphere" "float radius" 0.1\n'),
+    "instance": SUN + FLOOR + block('Rotate 30 1 2 3 Scale 1 0.8 1 ObjectInstance "ball"\n'),
+    "file": SUN + BALL + placed((0, -1, 0), 'Shape "plymesh" "string filename" "ground.ply"\n'),
+    "lamp": LAMP + FLOOR + BALL,
+    "sphere light": FLOOR + BALL + placed((1.4, -0.5, 0.7), GLOW, 'Shape "sphere" "float radius" 0.15\n'),
+    "disk light": FLOOR + BALL + placed((1.4, 0.5, 0.7), GLOW, 'Rotate 90 1 0 0 Shape "disk" "float radius" 0.3\n'),
+    "mesh light": FLOOR + BALL + placed((1.3, 0.3, 0.7), GLOW, "Scale 0.2 0.2 0.2", SQUARE),
+    "baked light": FLOOR + BALL + placed((1.3, 0.3, 0.7), 'Scale 0.2 0.2 0.2 ObjectInstance "panel"\n'),
+    "glass": SUN
+    + FLOOR
+    + block('Material "dielectric"', BALL)
+    + placed((1, 1.5, 1), 'Material "thindielectric"', SQUARE),
+}
+
+
+def source(at, world, other=BALL):
+    """`world` is seen from near `at`. There is also something just below zero."""
+    x, y, z = at
+    return f"""LookAt {x + 0.1!r} {y + 1.7!r} {z + 6.05!r}  {x!r} {y!r} {z!r}  0 1 0
+        Camera "perspective" "float fov" 40
+        WorldBegin
+        ObjectBegin "ball" {BALL} ObjectEnd
+        ObjectBegin "panel" {GLOW} {SQUARE} ObjectEnd
+        {placed((0, -30, 0), other)} {world}"""
+
+
+class Pictures(FerryTest):
+    processors = 2
+
+    def picture(self, at, world, other=BALL, **shot):
+        self.write("ground.ply", ground(40))
+        self.write("shot.json", json.dumps(shot))
+        options = ("--shot", "shot.json", "--resolution", "64x64", "--spp", 32, "--threads", self.processors)
+        self.ferry("render", self.write("a.pbrt", source(at, world, other)), *options, "-o", "out.exr")
+        return read_exr(self.folder / "out.exr").rgb
+
+    def assert_alike(self, far, near):
+        self.assertGreater(near.mean(), 0.005)
+        self.assertLess((abs(far - near).max(axis=-1) > 0.05).mean(), 0.002)
+        self.assertAlmostEqual(far.mean() / near.mean(), 1, delta=0.003)
+
+    def check(self, world, at=FAR):
+        self.assert_alike(*(self.picture(place, placed(place, world)) for place in (at, (0, 0, 0))))
+
+    def test_every_kind_of_light_and_geometry(self):
+        for name, world in PLACES.items():
+            with self.subTest(name):
+                self.check(world)
+
+    def test_any_distance(self):
+        for distance in (4e4, 4e5, 4e9):
+            with self.subTest(distance):
+                self.check(PLACES["lamp"], (distance / 8 + 0.37, distance + 0.21, 0))
+
+    def test_fog_and_a_near_plane(self):
+        def picture(at):
+            fog = {"density": 0.2, "height": at[1] + 0.1}
+            return self.picture(at, placed(at, PLACES["lamp"]), fog=fog, camera={"near_clip": 5.4})
+
+        self.assert_alike(picture(FAR), picture((0, 0, 0)))
+
+    def test_a_light_that_rays_go_through(self):
+        def picture(at):
+            light = {"type": "sphere", "center": numpy.add(at, (0.5, 0.3, 2)).tolist(), "radius": 0.4, "radiance": 2}
+            return self.picture(at, placed(at, FLOOR, BALL), lights=[light | {"opaque": False}])
+
+        self.assert_alike(picture(FAR), picture((0, 0, 0)))
+
+    def test_a_place_that_is_far_within_its_prototype(self):
+        def picture(at):
+            inside = BALL.replace("Shape", "Translate 0 -60 0 Shape")
+            world = f'{SUN} ObjectBegin "both" {placed(at, FLOOR, BALL)} {inside} ObjectEnd ObjectInstance "both"'
+            return self.picture(at, world)
+
+        self.assert_alike(picture(FAR), picture((0, 0, 0)))
+
+    def test_a_far_prototype_that_its_instance_brings_back(self):
+        def picture(at):
+            back = placed([-x for x in at], 'ObjectInstance "tile"\n')
+            return self.picture((0, 0, 0), f'{SUN} ObjectBegin "tile" {placed(at, FLOOR, BALL)} ObjectEnd {back}')
+
+        self.assert_alike(picture(FAR), picture((0, 0, 0)))
+
+    def test_a_floor_that_reaches_from_one_place_to_the_other(self):
+        def picture(at, side):
+            floor = placed((0, at[1] - 1, 0), f"Scale {side} 1 {side}", SQUARE)
+            return self.picture(at, SUN + floor + placed(at, BALL))
+
+        self.assert_alike(picture((4_000_000.21, 0, 500_000.37), 1 << 23), picture((0, 0, 0), 1 << 23))
+
+    def test_the_place_at_zero_if_the_origin_has_gone_to_the_other(self):
+        many = placed(FAR, "Scale 0.1 0.1 0.1", 'Shape "plymesh" "string filename" "fine.ply"\n')
+        self.write("fine.ply", ground(100))
+        world = SUN + block("Rotate 10 1 0 1", FLOOR, "Rotate 40 1 0 0", SQUARE)
+        self.assert_alike(self.picture((0, 0, 0), world + many, SQUARE), self.picture((0, 0, 0), world, SQUARE))
+
+    def test_thousands_of_places(self):
+        others = numpy.random.default_rng(1).uniform(-4e6, 0, (3000, 3)).tolist()
+        world = placed(FAR, PLACES["sun"]) + "".join(placed(at, SQUARE) for at in others)
+        self.assert_alike(self.picture(FAR, world), self.picture((0, 0, 0), PLACES["sun"]))
+
+    def test_no_triangle_is_lost(self):
+        def triangles(at):
+            path = self.write("a.pbrt", source(at, placed(at, 'Shape "sphere" "float radius" 0.1\n')))
+            return json.loads(self.ferry("info", path, "--json").stdout)["triangles"]
+
+        self.assertEqual(triangles((4e6, 4e6, 4e6)), triangles((5, 40, 0)))
+
+
+class OnAFarm(FarmBakeTest):
+    def test_readers_and_workers_bake_the_same_scene(self):
+        self.start_farm(3)
+        self.write("ground.ply", ground(40))
+        far_within = f'ObjectBegin "both" {placed(FAR, "Translate 3 0 0", PLACES["file"][len(SUN) :])} ObjectEnd\n'
+        world = "".join(placed(FAR, PLACES[name]) for name in ("file", "instance", "baked light"))
+        world += far_within + 'ObjectInstance "both"\n' + placed((-6, 0, 0), 'ObjectInstance "both"\n')
+        path = self.write("a.pbrt", source(FAR, world))
+        options = ("--region-size", "32KB")
+        pushes = [self.start("push", path, "--reader", f"{number}/2", *options) for number in range(2)]
+        for push in pushes:
+            self.assert_is_the_scene(push.communicate(timeout=self.timeout)[0], path, *options)
+
+        # The files are as they were, but their anchors are not.
+        path.write_text(path.read_text() + placed(FAR, 'Shape "sphere" "float radius" 0.001\n'))
+        self.assert_is_the_scene(self.ferry("push", path, *options).stdout, path, *options)
