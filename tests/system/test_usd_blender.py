@@ -25,6 +25,19 @@ class Layers(MaterialTest):
         for arc in ("references", "payload"):
             self.assertEqual(self.lights_of(prim("", "set", metadata=f"{arc} = @set.usda@</set>")), alone)
 
+    def test_a_lamp_is_as_bright_if_its_export_is_scaled_to_the_stages_unit(self):
+        def scaled(scale):
+            return f'float3 xformOp:scale = {(scale,) * 3}\nuniform token[] xformOpOrder = ["xformOp:scale"]'
+
+        lamp = prim("RectLight", "lamp", "float inputs:intensity = 7", "bool inputs:normalize = 1")
+        for own, declared, fit in ((0.01, 1, 0.01), (1, 0.01, 100), (0.01, 1, 1), (1, 0.01, 1)):
+            metadata = f'doc = "Blender v4.5.0"\nmetersPerUnit = {own}'
+            self.layer("set.usda", prim("Xform", "root", scaled(1 / own), lamp), metadata=metadata)
+            for instancing in ("", "instanceable = true"):
+                export = prim("", "set", metadata=f"references = @set.usda@</root>\n{instancing}")
+                [light] = self.lights_of(prim("Xform", "fit", scaled(fit), export), metadata=f"metersPerUnit = {declared}")
+                self.assertAlmostEqual(light["radiance"][0], 7, 3, (own, declared, fit, instancing))
+
     def test_what_an_export_only_refers_to_is_not_corrected(self):
         self.layer("set.usda", self.lights)
         referring = prim("", "set", metadata="references = @set.usda@</set>")

@@ -7,7 +7,7 @@ import numpy
 from pxr import UsdGeom, UsdLux, UsdShade
 
 from composition.assets import locate_image
-from composition.blender import blender_export_of
+from composition.blender import blender_export_of, meters_per_unit_as_placed
 from composition.prim_types import type_of
 from shading import values
 from shading.color_spaces import SRGB_CURVE, find_space, space_of, to_rec709
@@ -156,7 +156,7 @@ def read_light(context, prim):
         light.sizes["angle"] *= 2
     if kind in SHAPED and light.normalize and blender and blender.version >= BLENDER_WITH_UNITS:
         # It scales the scene to the file's unit, and leaves a lamp's power as it is for metres.
-        light.luminance /= blender.meters_per_unit ** 2
+        light.luminance /= meters_per_unit_as_placed(prim, blender, context.time) ** 2
     return light
 
 
