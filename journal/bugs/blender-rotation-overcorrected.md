@@ -14,4 +14,4 @@
 
 **Cost.** It depends on the shapes of those networks and on the names of their nodes, which a later Blender may change.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester only read the change and its test, without Blender, and found no fault.

@@ -15,4 +15,5 @@ destructor calls it. The crash could not be repeated, so this cause was inferred
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester ran 16 commands that succeed or fail, with USD, the denoiser and a farm, and found no draft, scratch file or process left.
+A full or closed standard output still gives exit 1, and no static object of Ferry's has work to do at exit. The crash itself was not sought.

@@ -16,4 +16,6 @@
 **Cost.** The API's `SceneInfo` gains `index_bytes`. With `FERRY_FARM` set, a mistyped path is now looked up on the farm, unless it starts with `/`, `./` or `../`. If that farm
 is down, the command exits 75 after 30 s, where it had exited 2 at once. `ferry push` still needs a path, since a scene that is only on the farm has nothing to send.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester rendered a pushed and a generated scene by name, with little memory, and while a worker or either coordinator was paused.
+Every image equalled the folder's, and options for a source file were refused. With all workers paused it exits 75 after about 15 s, whatever `--patience` says, since
+that counts only a farm's silence.

@@ -16,4 +16,6 @@ shows takes the mean of what shows in its parent. That needs one bit a texel, an
 **Cost.** Scenes with such materials bake to other textures, and each mask is decoded once more. An image that is also used with no cut-out, or with another, is stored twice.
 The padding leans toward the colours of a leaf's edge. Emission, roughness and normal maps are not padded, nor is an image whose cut-out has another size.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester tried separate and inverted masks in pbrt and USD, images of one row or column, an empty mask and one of another shape.
+Nine pushes after only the mask had changed each gave the id of a fresh bake. With images of 4096 by 4096, the peak and the refusals at four values of `--memory` were as
+before the fix.

@@ -17,4 +17,5 @@ without the fix. No test makes another exception end a session.
 
 **Cost.** A command goes on after the reader of its standard error has gone.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester closed the session's pseudo-terminal, saved a typo, and put a folder in the file's place. The session lived, and rescued
+the page's change at SIGTERM, as another did at SIGHUP.

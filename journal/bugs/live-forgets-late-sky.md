@@ -14,4 +14,5 @@
 
 **Cost.** A sky that is saved during a drag may start one more edit.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester rewrote, removed, half wrote and restored skies among drags, typos and saves, in 12 steps. Each change was seen, and an
+idle session started no edit.

@@ -14,4 +14,5 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester only read the change and its test, and found no fault. A scene that has gone ends the tries, since the submission itself
+is then refused.

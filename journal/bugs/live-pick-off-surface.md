@@ -14,4 +14,5 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester picked nine points of a plane with a moving camera: plain, with a lens, and orthographic. All lay within 4 mm of it, from
+6 m away, in a frame of 16 by 8 pixels.

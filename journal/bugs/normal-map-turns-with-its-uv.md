@@ -16,4 +16,5 @@
 **Cost.** Two bits of a binding that had to be zero now have a meaning, and the probe has changed. Such a scene must be baked again to be mended, and an earlier version then
 refuses it. Other scenes keep their ids. A glTF viewer that derives tangents from the transformed coordinates now differs from Ferry.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester gave a constant normal map in USD eight transforms: turned, mirrored, stretched and with a scale of zero. Each gave the
+normal that no transform gives, and a farm gave the same bits. The change for glTF was only read.

@@ -15,4 +15,5 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester gave one key to the refinements of four drafts. An equal draft got the same job, and another seed, other bounces or
+another count of samples was refused. No draft was left to expire.

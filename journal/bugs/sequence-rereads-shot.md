@@ -14,4 +14,5 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester removed the shot file and replaced its sky after the first of 12 frames, under `render` and `submit`, and all frames kept
+the first sky. A sky that is keyed from one file to another and back was right in each frame.

@@ -14,4 +14,5 @@
 
 **Cost.** Such a file that had no lights used to work, and must now key each value.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester saved such a file under `ferry live`, which refused it and went on at the next save. A keyed value within a light still
+works.

@@ -14,4 +14,5 @@
 
 **Cost.** `ferry status` and the API show that label.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester queued a sequence of one frame and a still, from a shot file whose name has 225 bytes. `--supersede` cancelled the still
+alone.

@@ -16,4 +16,5 @@ warns. A file that lacks a number, or stops at a sign or an exponent's letter, i
 **Cost.** A file that really is cut there bakes with one wrong index or coordinate, and the warning. Each reading of a scene reads the last 512 bytes of each plain PLY file and the
 header of each gzipped one. It unpacks one that is both text and gzipped to its end, even in a push that then skips it.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester tried seven endings, plain and gzipped, with a last index that could or could not go on. All 28 files were read, and only
+the two that might be cut got the warning. An empty, missing or damaged file is still refused.

@@ -14,4 +14,5 @@
 
 **Cost.** The frames of an animated file whose name was pushed on purpose no longer take that name in turn.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester found that it broke sequences of a baked folder: see [that bug](sequence-of-a-folder-refused.md). `--frames` also counts
+as another option for an edited file that is not animated, so the pushed name then stays where it was, and the command says so.

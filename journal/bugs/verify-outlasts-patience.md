@@ -14,4 +14,5 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester paused one worker, and each coordinator, under `ferry verify` and `ferry info --verify`, and both still passed. With every
+worker paused both exited 75 within 20 s.

@@ -14,4 +14,5 @@
 
 **Cost.** Such a material makes three lookups, and not two. Its stage gets a new id.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester gave a grid random colours at its vertices, corners and faces, subdivided it, and read them through a material. At 4 by 2
+pixels each mean was within 0.01 of the truth, and in ACEScg within 0.01 of a close view.

@@ -145,6 +145,18 @@ class Names(LibraryTest):
         self.ferry("bake", self.source("mine/set.pbrt", 3), "-o", "set")
         self.assertEqual(self.status(self.detach("set", *TINY))["scene"], self.id_of("set"))
 
+    def test_a_name_follows_its_folder_through_sequences(self):
+        self.ferry("bake", self.source("set.pbrt", 1), "-o", "set")
+        self.ferry("push", "set")
+        for version in (2, 3):
+            self.ferry("bake", self.source("set.pbrt", version), "-o", "set")
+            job = self.detach("set", *TINY, "--frames", version)
+            self.assertEqual(self.status(job)["scene"], self.id_of("set"))
+
+    def test_a_file_that_was_pushed_under_its_whole_name_may_be_submitted_with_options(self):
+        pushed = self.push("set", 1, "--name", "set.pbrt")
+        self.assertEqual(self.status(self.detach("set.pbrt", *TINY, "--frames", 1))["scene"], pushed)
+
     def test_a_submit_of_another_variant_leaves_the_name_with_what_was_pushed(self):
         self.wheel_python("usd")
         variants = "\n".join(f'"{name}" {{\ndouble radius = {size}\n}}' for name, size in (("high", 1), ("low", 2)))

@@ -33,9 +33,10 @@ std::string describe(const ImportOptions& import) {
                      import.frames_per_second, import.leave_out_unreadable);
 }
 
-// A file that is read with other options is another source.
+// A file that is read with other options is another source. A folder is the same at every frame.
 uint64_t source_of(const PushOrder& order) {
-  const std::string options = describe(order.import);
+  const std::string options =
+      describe(SceneFolder::exists_at(order.path) ? ImportOptions{} : order.import);
   return hash_text(full_path_of(order) + (options == describe({}) ? "" : "\n" + options));
 }
 
@@ -72,6 +73,7 @@ void check_unambiguous(FarmClient& farm, const PushOrder& order) {
   if (is_plainly_a_path(text)) return;
   const std::optional<pb::SceneInfo> other = scene_named(look_up_farm(farm), text);
   if (!other || other->sources(0) == source_of(order)) return;
+  if (other->sources(0) == source_of({.path = order.path})) return;
   if (SceneFolder::exists_at(text) && SceneFolder(text).index()->id().hex() == other->id()) return;
   throw BadInput(
       "{0}: is here, and is also the name of another scene on the farm; give ./{0} for this one, "
