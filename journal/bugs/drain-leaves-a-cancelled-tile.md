@@ -14,9 +14,11 @@ that was short of a copy, but for a tile with none only if its job was open and 
 expires as soon as it has had its five minutes. A worker also says when it has files of states that it cannot read, so one bad sector counts as a failing disk does.
 
 **Test.** `simulator.Simulation.DrainsNoFailingDiskThatHasTheLastCopyOfACancelledJobsTile`, and
-`coordinator.RetentionTest.ADrainWaitsForACancelledJobsLostTileUntilThatJobHasHadItsTime`.
+`coordinator.RetentionTest.ADrainWaitsForACancelledJobsLostTileUntilThatJobHasHadItsTime`, which was seen to fail without the fix. The seed has since taken
+another course, and passes either way.
 
 **Cost.** The drain of a full or failing disk may take five minutes more. It also waits for a finished image whose lost tiles cannot be traced again, until that image goes.
 A heartbeat has one more field.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester read the change, and ran 150 new seeds of the simulator with the same faults, of which none failed. It was not
+tried on a real failing disk.

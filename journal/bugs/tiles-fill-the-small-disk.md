@@ -11,8 +11,9 @@
 **Fix.** When a job's tiles are dealt, a worker that lacks room for an even share of them keeps none, if most workers have room for all of them. A disk can
 still fill if several frames begin at once, or by repairs. Its tiles then go to others, as before.
 
-**Test.** `coordinator.Job.GivesNoTileToAWorkerWhoseDiskLacksRoomForItsShare`.
+**Test.** `coordinator.Job.GivesNoTileToAWorkerWhoseDiskLacksRoomForItsShare`, which was seen to fail without the fix.
 
 **Cost.** Such a worker has no patch, and traces only the pieces that it steals.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester ran 12 frames and refinements on three real workers, one with 48 MB, and killed each worker, both large ones,
+and the coordinators. Every image was right. The small disk took tiles only in the runs in which a large worker was killed.

@@ -13,9 +13,10 @@ import time
 
 from farm import FarmTest
 from harness import ROOT
-from local_farm import wait_until
+from local_farm import HTTP, wait_until
 from test_etcd_members import (
     ELECTION_SECONDS,
+    FRAME,
     Amnesia,
     MembersTest,
     ask,
@@ -215,9 +216,10 @@ class LastResort(MembersTest):
     def lose_two_disks(self):
         """Returns a copy of the third."""
         self.submit()
+        self.stop(*self.farm.processes("coordinator"))  # The job's end must not be written after the puts.
         for _ in range(2):  # After these its log has the job, and says that it is committed.
             wait_until(lambda: ask(self.members[0], "kv/put", key=encode(b"~")), "a put")
-        self.stop(*self.farm.record["processes"])
+        self.stop(*self.members, *self.farm.processes("worker"))
         copy = shutil.copytree(folder(self.members[0]), self.folder / "copy")
         for member in self.members:
             shutil.rmtree(folder(member))
@@ -279,7 +281,7 @@ class LastResort(MembersTest):
                 self.restore(copy, member, *options, "--initial-cluster", cluster)
 
         restore_all()
-        for _ in range(4):
+        for _ in range(8):  # Far more elections than the second history will have.
             self.restart(*self.members)
             self.await_service(*self.members)
             self.stop(*self.members)
@@ -296,6 +298,7 @@ class LastResort(MembersTest):
         shutil.move(earlier, folder(last))
         self.restart(last)
         self.await_service(*self.members)
+        self.assertIn("its log is not of the cluster", log(last))
         for member in self.members:
             self.assertIn("kvs", wait_until(lambda: ask(member, "kv/range", key=key), "a read"))
 
@@ -324,13 +327,18 @@ class EarlierCluster(Amnesia):
         shutil.rmtree(folder(self.members[2]))
         shutil.move(self.earlier, folder(self.members[2]))
 
+    def assert_it_was_replaced_untried(self):
+        """Once it is tried, it may win an election or lose one."""
+        self.await_service(*self.members)
+        self.assertIn("its log is not of the cluster", log(self.members[2]))
+        self.assert_nothing_forgotten()
+
     def test_while_the_others_serve(self):
         self.begin_a_new_farm()
         self.stop(self.members[2])
         self.put_the_earlier_disk_back()
         self.restart(self.members[2])
-        self.await_service(*self.members)
-        self.assert_nothing_forgotten()
+        self.assert_it_was_replaced_untried()
 
     def test_while_all_three_start(self):
         self.shorten_grace()
@@ -338,8 +346,53 @@ class EarlierCluster(Amnesia):
         self.stop(*self.members)
         self.put_the_earlier_disk_back()
         self.restart(*reversed(self.members))
+        self.assert_it_was_replaced_untried()
+
+
+class Founding(MembersTest):
+    def mark_empty_folders(self):
+        for member in self.members:
+            shutil.rmtree(folder(member))
+            subprocess.run([*member["command"], "--init"], check=True, capture_output=True)
+
+    def test_it_outlasts_a_kill_when_the_first_has_used_its_mark_and_has_no_log(self):
+        def has_a_token(member):
+            with contextlib.suppress(OSError):
+                with HTTP.open(option(member, "--listen-client-urls") + "/ferry/log-end", timeout=5) as notice:
+                    return b"ferry-" in notice.read()
+
+        first, *others = self.members
+        self.stop(*self.farm.record["processes"])
+        self.mark_empty_folders()
+        patient = first | {"command": [*first["command"], "--grace", "600"]}
+        self.restart(patient)
+        self.addCleanup(self.farm.restarted[-1].kill)
+        # One at a time, so that the first never sees both agree.
+        for other in others:
+            self.restart(other)
+            wait_until(lambda: has_a_token(other), "the token to be repeated")
+            self.stop(other)
+        self.stop(patient)
+        (folder(first) / "may-found").unlink()
+        self.restart(*self.members)
         self.await_service(*self.members)
-        self.assert_nothing_forgotten()
+
+    def test_workers_keep_the_images_of_the_farm_that_they_came_from(self):
+        """A new cluster stands in for the wrong one, which the coordinators were given by mistake."""
+
+        def tile_files():
+            folders = (folder(worker) / "tiles" for worker in self.farm.processes("worker"))
+            return {tiles / name for tiles in folders for name in os.listdir(tiles)}
+
+        self.ferry("submit", "harbor", *FRAME, "-o", "frame.exr")
+        control = self.members + self.farm.processes("coordinator")
+        self.stop(*control)
+        self.mark_empty_folders()
+        self.restart(*control)
+        wait_until(lambda: self.ferry("push", "baked", expect=None).returncode == 0, "a push")
+        time.sleep(ELECTION_SECONDS)
+        self.assertTrue(tile_files())
+        wait_until(lambda: self.ferry("remove", "--unused") and not tile_files(), "the tiles to go")
 
 
 class Strangers(FarmTest):
