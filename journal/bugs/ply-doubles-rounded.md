@@ -17,6 +17,6 @@ Coordinates that a file declares to be floats are read as floats, as before. One
 
 **Cost.** The positions of such a file pass through the scratch folder once more. A scene with such a mesh far from zero gets another id.
 
-**Attempts to break it.** An independent tester compared a file of doubles on a map with its translated twin: plain, reversed, displaced and as a light beside other
-geometry. They agreed, a push gave the bake's id, and no light came through the seam of two tiles. Within an `ObjectBegin`, or as a light in a scene with no geometry,
-both vanished, and the twin did before the fix too.
+**Attempts to break it.** An independent tester compared a file of doubles on a map with its translated twin: plain, reversed, displaced, instanced and as a light beside
+other geometry. They agreed, and no light came through the seam of two tiles. A mesh light on a map is still unseen if the scene has no geometry near it, as its twin
+was before the fix; the cause was not sought.
