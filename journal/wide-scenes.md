@@ -14,6 +14,8 @@ its tolerance. That is judged by meshes, since any large scene has a few slivers
 A tolerance is at most 2^16 times the mesh's size. At 2^17, a box that was lit by a small sphere had 1.3% of its pixels wrong just inside the limit, and at 2^16 it has 0.9%. Lower limits would make wide
 scenes of ordinary ones that have one small screw.
 
+A frame of any other scene is wide too if [its shot has an area light](bugs/far-light-alone-is-lost.md) that floats would spoil.
+
 ## What is anchored
 
 | | How | Where |

@@ -18,5 +18,5 @@ Coordinates that a file declares to be floats are read as floats, as before. One
 **Cost.** The positions of such a file pass through the scratch folder once more. A scene with such a mesh far from zero gets another id.
 
 **Attempts to break it.** An independent tester compared a file of doubles on a map with its translated twin: plain, reversed, displaced, instanced and as a light beside
-other geometry. They agreed, and no light came through the seam of two tiles. A mesh light on a map is still unseen if the scene has no geometry near it, as its twin
-was before the fix; the cause was not sought.
+other geometry. They agreed, and no light came through the seam of two tiles. A mesh light on a map was unseen if the scene had no geometry near it, which was
+[another bug](far-light-alone-is-lost.md).

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "render/light_grid.h"
 #include "scene/image_blob.h"
 #include "shading/shot_images.h"
 
@@ -18,8 +19,9 @@ BlobId blob_named(const std::string& image) {
 Frame::Frame(std::shared_ptr<const SceneIndex> index, Shot settings, const BlobLoader& load_blob)
     : scene(std::move(index)),
       shot(std::move(settings)),
+      grid(scene->grid().is_wide() ? scene->grid() : grid_for_lights(shot, scene->origin())),
       film(shot),
-      camera(shot, scene->origin(), scene->grid().is_wide()),
+      camera(shot, scene->origin(), grid.is_wide()),
       materials(shot.materials, colors),
       objects(shot, scene->names().objects, materials),
       lights(
@@ -29,7 +31,7 @@ Frame::Frame(std::shared_ptr<const SceneIndex> index, Shot settings, const BlobL
           },
           LightControls(shot, objects.visibility_of_shot_lights()),
           [this](const EmissiveTriangle& row) { return !objects.is_hidden(row.object); },
-          {scene->grid(), scene->light_anchors(), shot.camera.position}),
+          {grid, scene->light_anchors(), shot.camera.position}),
       fog(shot.fog, scene->origin(), scene->bounds()) {}
 
 std::vector<BlobId> shot_blobs(const Shot& shot) {

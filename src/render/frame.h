@@ -37,6 +37,7 @@ struct Frame {
 
   std::shared_ptr<const SceneIndex> scene;
   Shot shot;
+  AnchorGrid grid;  // The scene's, unless only the shot's lights need one.
   FilmLayout film;
   IndirectClamp clamp{shot};
   ColorConversion colors{shot};
@@ -45,7 +46,7 @@ struct Frame {
   ObjectRules objects;
   Lights lights;
   Fog fog;
-  bool has_fine_rays = scene->grid().is_wide();
+  bool has_fine_rays = grid.is_wide();
   // Whether anything dims a ray between surfaces.
   bool has_media = fog.is_there() || materials.absorbs();
   // If not, a ray that leaves a surface has no link, no passes and no medium.

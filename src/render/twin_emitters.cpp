@@ -92,8 +92,7 @@ double depth_behind(const Frame& frame, const Ray& ray, const SurfacePoint& poin
 float margin_at(const Frame& frame, Vec3d point, const Ray& from) {
   const Vec3f position = to_float(point);
   if (!frame.has_fine_rays) return shadow_margin(abs(position), position - from.origin, 0.0f);
-  const Vec3f reach =
-      abs(position) * 0x1p-23f + Vec3f{1, 1, 1} * to_float(frame.scene->grid().spacing);
+  const Vec3f reach = abs(position) * 0x1p-23f + Vec3f{1, 1, 1} * to_float(frame.grid.spacing);
   return shadow_margin(reach, to_float(point - from.start()),
                        margin_of_anchor(abs(position) + reach));
 }
@@ -109,7 +108,7 @@ bool hides_shot_light(const Frame& frame, const Ray& ray, const HitTriangle& tri
                       const AreaLightHit& light) {
   PerLane<HitTriangle> triangles;
   triangles.fill(triangle);
-  const SurfacePoints points = Surfaces(triangles, widen(ray), frame.scene->grid()).point;
+  const SurfacePoints points = Surfaces(triangles, widen(ray), frame.grid).point;
   const LandingPlace place{
       {in_lane(points.position, 0), in_lane(points.normal, 0), points.clearance[0]}, &triangle};
   return depth_behind(frame, ray, place.point, light) >

@@ -95,6 +95,26 @@ class Pictures(FerryTest):
 
         self.assert_alike(picture(FAR), picture((0, 0, 0)))
 
+    def test_a_light_with_no_geometry_near_it(self):
+        lights = {
+            "small mesh": placed((0.1, 1.5, 5.5), GLOW, "Rotate 70 1 0 0 Scale 0.04 0.04 0.04", SQUARE),
+            "mesh": block(GLOW, "Rotate 70 1 0 0", SQUARE),
+            "disk": block(GLOW, 'Shape "disk"\n'),
+            "sphere": block(GLOW, BALL),
+        }
+        for name, light in lights.items():
+            with self.subTest(name):
+                self.check(light.replace('"diffuse"', '"diffuse" "bool twosided" true').replace("20", "0.5"))
+
+    def test_a_small_light_over_a_floor_that_floats_hold(self):
+        def picture(at):
+            floor = placed((0, -1, 0), f"Scale {1 << 23} 1 {1 << 23}", SQUARE)
+            light = placed((1.3, 0.3, 0.7), GLOW.replace("20", "500"), "Scale 0.04 0.04 0.04", SQUARE)
+            return self.picture(at, floor + placed(at, light))
+
+        # Both places are on the same triangle of the floor.
+        self.assert_alike(picture((4_000_000.21, 0, 500_000.37)), picture((30, 0, 7)))
+
     def test_a_place_that_is_far_within_its_prototype(self):
         def picture(at):
             inside = BALL.replace("Shape", "Translate 0 -60 0 Shape")
