@@ -25,6 +25,13 @@ const pb::JobInfo& fetchable(const pb::JobInfo& job) {
   throw Failure("job {}'s image cannot be fetched: {}", job.job(), job.unfetchable());
 }
 
+pb::ApiRequest pixels_request(uint32_t job, std::span<const uint32_t> tiles) {
+  pb::ApiRequest request;
+  request.mutable_pixels()->set_job(job);
+  request.mutable_pixels()->mutable_tiles()->Add(tiles.begin(), tiles.end());
+  return request;
+}
+
 // A gateway develops only a few bands at once, so it may refuse for a moment.
 pb::ApiResponse ask_for_first_band(FarmClient& farm, uint32_t job, uint32_t most_tiles) {
   pb::ApiRequest request;
@@ -108,16 +115,24 @@ std::optional<std::string> ImageAssembler::fetch(const pb::JobInfo& job, uint32_
   side_by_side(refusals.size(), kLanes, [&](size_t index) {
     const auto asked =
         std::span(due).subspan(index * batch, min(batch, due.size() - index * batch));
-    pb::ApiRequest request;
-    request.mutable_pixels()->set_job(job_.job());
-    request.mutable_pixels()->mutable_tiles()->Add(asked.begin(), asked.end());
-    pb::ApiResponse response = farm_.ask(request);
-    if (response.status() == pb::ApiResponse::REFUSED_FOR_NOW) {
-      refusals[index] = response.message();
+    const auto take_all = [&](pb::ApiResponse response) {
+      if (response.status() == pb::ApiResponse::REFUSED_FOR_NOW) {
+        refusals[index] = response.message();
+        return false;
+      }
+      response = FarmClient::accepted(std::move(response));
+      for (const pb::TilePixels& pixels : response.pixels()) take(pixels, asked);
+      return true;
+    };
+    pb::ApiResponse whole = farm_.ask_once(pixels_request(job_.job(), asked));
+    if (whole.status() != pb::ApiResponse::UNAVAILABLE) {
+      take_all(std::move(whole));
       return;
     }
-    response = FarmClient::accepted(std::move(response));
-    for (const pb::TilePixels& pixels : response.pixels()) take(pixels, asked);
+    // Slow disks may never give a whole batch in the time that the farm allows a request.
+    for (size_t i = 0; i < asked.size(); ++i) {
+      if (!take_all(farm_.ask(pixels_request(job_.job(), asked.subspan(i, 1))))) return;
+    }
   });
 
   if (std::ranges::any_of(

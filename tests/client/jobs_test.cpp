@@ -87,6 +87,19 @@ TEST(ImageAssembler, TakesNoTileThatIsDamagedOrMisnamed) {
   }
 }
 
+TEST(ImageAssembler, AsksForOneTileAtATimeIfTheFarmCannotGiveABatch) {
+  FakeCoordinator leader([](const pb::ApiRequest& request) {
+    if (request.has_leader()) return pb::ApiResponse();
+    if (request.pixels().tiles_size() == 1)
+      return with_pixels(pixels_of(request.pixels().tiles(0), 4));
+    return api_refusal(pb::ApiResponse::UNAVAILABLE, "the keepers of some tiles are too busy");
+  });
+  FarmClient farm({.farm = {{leader.url()}}, .patience = std::chrono::seconds(20)});
+  ImageAssembler assembler(farm, job_at(4, 4), {});
+  EXPECT_EQ(assembler.fetch(job_at(4, 4), 1), std::nullopt);
+  EXPECT_EQ(assembler.least_samples(), 4);
+}
+
 TEST(AwaitJob, FetchesEachTileOnceFinalAndOutlastsALostOne) {
   FakeCoordinator leader(in_turn({
       with_pixels(pixels_of(0, kSamples)),

@@ -11,7 +11,8 @@ namespace ferry {
 namespace {
 
 // The first round times out quickly and tries each tile's other holder, since a machine that has
-// lost power is silent for seconds before the leader knows. Later rounds wait for busy keepers.
+// lost power is silent for seconds before the leader knows. Later rounds wait for busy keepers,
+// and once both holders have had such a round, for slow disks.
 constexpr Duration kFirstTileTimeout = 400ms;
 constexpr Duration kTileTimeout = 3s;
 constexpr uint32_t kTileRounds = 6;
@@ -20,6 +21,11 @@ constexpr uint64_t kBandBytes = 42 * kMegabyte;
 // The memory for all large answers that are partly gathered. One can take 100 MB.
 constexpr uint64_t kGatheredBytes = 192 * kMegabyte;
 constexpr uint64_t kSmallAnswerBytes = 64 * kKilobyte;
+
+Duration timeout_of_round(uint32_t round) {
+  if (round == 1) return kFirstTileTimeout;
+  return round <= 3 ? kTileTimeout : kSlowCallTimeout;
+}
 
 std::set<uint32_t> tiles_in(const google::protobuf::RepeatedField<uint32_t>& tiles) {
   if (tiles.size() > kMaxTilesPerRequest)
@@ -255,7 +261,7 @@ void ImageApi::make_room(const std::shared_ptr<Gathering>& growing, uint64_t byt
 void ImageApi::ask_for_tiles(const Address& keeper, pb::ReadTiles request,
                              const std::shared_ptr<Gathering>& gathering) {
   const auto next_round = [this, gathering] { gather(gathering); };
-  const Duration timeout = gathering->round == 1 ? kFirstTileTimeout : kTileTimeout;
+  const Duration timeout = timeout_of_round(gathering->round);
   tiles_.read(
       keeper, std::move(request), timeout, [this, gathering, next_round](pb::Response response) {
         make_room(gathering, response.ByteSizeLong());

@@ -10,6 +10,8 @@ constexpr int kMaxFetches = 4;
 constexpr int kTilesPerFetch = 8;
 constexpr size_t kMaxWaitingReads = 1024;
 constexpr uint64_t kMostBytesARead = 4 * kMegabyte;
+constexpr Duration kTimeARead = 1s;
+constexpr int kLeastTilesARead = 4;
 
 pb::Response as_they_are(std::span<const TileStore::State> states) {
   pb::Response response;
@@ -174,10 +176,18 @@ void FilmKeeper::start_reads() {
   }
 }
 
+// An answer that comes after its caller's timeout is wasted, and so would every repetition be. So
+// an answer has only as many states as the disk has lately read in a second.
+void FilmKeeper::pace_reads(int count, Duration took) {
+  const auto pace = static_cast<int>(clamp<int64_t>(
+      count * kTimeARead / std::max<Duration>(took, 1ms), kLeastTilesARead, kMaxTilesPerRequest));
+  if (took > kTimeARead || pace > tiles_a_read_) tiles_a_read_ = pace;
+}
+
 void FilmKeeper::read(const pb::ReadTiles& request, const Endpoint::Respond& respond) {
   int count = 0;
   uint64_t bytes = 0;
-  for (; count < request.tiles_size(); ++count) {
+  for (; count < min(request.tiles_size(), tiles_a_read_); ++count) {
     const uint64_t size =
         store_.size_of({request.job(), request.tiles(count), request.samples(count)});
     if (bytes > 0 && bytes + size > bytes_a_read()) break;
@@ -194,7 +204,9 @@ void FilmKeeper::read(const pb::ReadTiles& request, const Endpoint::Respond& res
     start_reads();
   };
   const auto states = std::make_shared<std::vector<TileStore::State>>();
-  const auto count_one = countdown(count, [this, request, states, finish] {
+  const Instant began = context_.runtime.now();
+  const auto count_one = countdown(count, [this, request, states, finish, count, began] {
+    pace_reads(count, context_.runtime.now() - began);
     if (!needs_developing(request)) return finish({as_they_are(*states)});
     context_.runtime.offload(
         Runtime::Pool::kDisk, [request, states] { return develop_states(*states, request); },

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "protocol/terms.h"
 #include "store/tile_store.h"
 #include "worker/common/context.h"
 
@@ -39,7 +40,8 @@ class FilmKeeper {
   // Stores a state from a peer, unless it is damaged or not wanted here.
   void receive(ByteView state);
   // Answers with those of the requested states that are here, or with their proofs or pixels.
-  // If they are large it answers for the first few, and says how many are left.
+  // If they are large, or the disk is slow, it answers for the first few, and says how many are
+  // left.
   void serve(const pb::ReadTiles& request, const Endpoint::Respond& respond);
 
   void describe(JobId job, pb::JobReport& report) const;
@@ -62,6 +64,7 @@ class FilmKeeper {
   void keep(const TileStateName& name, const TileStore::State& state);
   uint64_t bytes_a_read() const;
   void start_reads();
+  void pace_reads(int count, Duration took);
   void read(const pb::ReadTiles& request, const Endpoint::Respond& respond);
   void drop_old_states(JobId job);
   void find_wanted(JobId job);
@@ -74,6 +77,7 @@ class FilmKeeper {
   std::set<std::pair<JobId, uint32_t>> wanted_;  // Tiles that may have a better state elsewhere.
   int fetches_ = 0;
   std::deque<std::pair<pb::ReadTiles, Endpoint::Respond>> waiting_reads_;
+  int tiles_a_read_ = kMaxTilesPerRequest;
   int states_in_hand_ = 0;
   uint64_t bytes_in_hand_ = 0;
   CoalescingTimer next_look_;

@@ -76,6 +76,24 @@ TEST_F(GatewayTest, KeepersThatAreOnlySlowAreWaitedFor) {
   EXPECT_EQ(answers[0].pixels_size(), 1);
 }
 
+TEST_F(GatewayTest, AKeeperThatTakesFiveSecondsOverEveryReadIsWaitedFor) {
+  simulator::SimulatedTransport line{world.timeline, world.network, first.process, "slow"};
+  const auto answer_late = [&](const pb::Request&, const Endpoint::Respond& respond) {
+    first.process.after(5s, [respond] { respond(pixels()); });
+  };
+  const Endpoint keeper(first.process, line, {.on_request = answer_late});
+  const Node other_leader(world, "other leader", [] {
+    pb::Response response;
+    response.mutable_gateway()->mutable_tiles()->add_tiles()->add_holders("slow");
+    return response;
+  });
+  gateway.set_leader("other leader");
+  ask_for_the_tile();
+  world.run_for(30s);
+  ASSERT_EQ(answers.size(), 1);
+  EXPECT_EQ(answers[0].pixels_size(), 1);
+}
+
 TEST_F(GatewayTest, ItAnswersOnceWhenNoKeeperDoes) {
   world.network.powered_off = {"first", "second"};
   ask_for_the_tile();

@@ -15,10 +15,10 @@ class FilmKeeperTest : public ::testing::Test {
   Timeline timeline{1, false};
   const Hardware hardware{};
   Network network;
-  Process process{timeline, hardware, 0, [](const std::string&) {}};
-  SimulatedTransport transport{timeline, network, process, "worker"};
   Ledger ledger{timeline};
   SimulatedDisk disk{timeline, ledger, 0};
+  Process process{timeline, hardware, 0, [](const std::string&) {}, &disk.latency};
+  SimulatedTransport transport{timeline, network, process, "worker"};
   BlobStore blobs{disk};
   Endpoint endpoint{process, transport, {}};
   const WorkerOptions options{};
@@ -73,6 +73,39 @@ TEST_F(FilmKeeperTest, AnswersForAFewLargeStatesAndSaysHowManyAreLeft) {
   EXPECT_LE(answer->ByteSizeLong(), 4 * kMegabyte);
   EXPECT_GT(answer->states_size(), 0);
   EXPECT_EQ(answer->states_size() + answer->tiles_left(), 10);
+}
+
+TEST_F(FilmKeeperTest, AnswersForFewerStatesWhileItsDiskIsSlow) {
+  pb::JobPlan plan;
+  plan.set_job(kJob);
+  pb::ReadTiles request;
+  request.set_job(kJob);
+  for (uint32_t tile = 0; tile < 64; ++tile) {
+    plan.add_tiles()->set_tile(tile);
+    request.add_tiles(tile);
+    request.add_samples(1);
+  }
+  keeper.apply(plan);
+  for (const uint32_t tile : request.tiles())
+    keeper.receive(encode_tile_state({kJob, tile, 1}, TileSums({0, 0, 2, 2}, 3)));
+  while (keeper.store().unsynced_bytes() > 0) timeline.step();
+  const auto ask = [&] {
+    std::optional<pb::Response> answer;
+    keeper.serve(request, [&](pb::Response response) { answer = std::move(response); });
+    while (!answer) timeline.step();
+    EXPECT_EQ(answer->states_size() + answer->tiles_left(), 64);
+    return answer->states_size();
+  };
+
+  disk.latency.set_delay(400ms);
+  ask();
+  const Instant began = process.now();
+  EXPECT_GT(ask(), 0);
+  EXPECT_LT(process.now() - began, 2s);
+
+  disk.latency.set_delay({});
+  ask();
+  EXPECT_EQ(ask(), 64);
 }
 
 }  // namespace
