@@ -67,12 +67,11 @@ class Leaves(UsdTest):
 
 
 class Atlas(UsdTest):
-    def bounce_of(self, gap):
+    def bounce_of(self, gap, texels, corners):
         """The light that a ground throws on a card above it. The ground shows only the left half of its image."""
-        self.image("atlas.png", [[(200, 200, 200), gap]])
+        self.image("atlas.png", [[(200, 200, 200)] * texels + [gap] * texels] * (2 * texels - 1))
         texture = shader("map", "UsdUVTexture", "asset file = @atlas.png@")
         look = material("m", "UsdPreviewSurface", "color3f diffuseColor <- map.rgb", nodes=[texture])
-        corners = [(0.2, 0.2), (0.3, 0.2), (0.3, 0.3), (0.2, 0.3)]
         tile = square("tile", 0, 0, bound("/m"), size=0.25).replace(str([(0, 0), (1, 0), (1, 1), (0, 1)]), str(corners))
         self.layer("tile.usda", prim("Xform", "t", tile.replace("</m>", "</t/m>"), look))
         arc = "references = @tile.usda@</t>"
@@ -82,9 +81,14 @@ class Atlas(UsdTest):
         sun = {"type": "distant", "direction": [0, 0, -1], "irradiance": 1000}
         return self.render(self.stage(*tiles, card), camera=camera, lights=[sun], spp=256, bounces=2).rgb.mean()
 
-    def test_texels_that_no_triangle_uses_do_not_darken_bounced_light(self):
-        filled = self.bounce_of((200, 200, 200))
+    def assert_gap_is_unseen(self, texels, low, high):
+        corners = [(low, low), (high, low), (high, high), (low, high)]
+        filled = self.bounce_of((200, 200, 200), texels, corners)
         self.assertGreater(filled, 0)
-        gapped = self.bounce_of((0, 0, 0))
-        with self.known_bug("atlas-gaps-darken-bounce-light"):
-            self.assertAlmostEqual(gapped / filled, 1, delta=0.05)
+        self.assertAlmostEqual(self.bounce_of((0, 0, 0), texels, corners) / filled, 1, delta=0.05)
+
+    def test_texels_that_no_triangle_uses_do_not_darken_bounced_light(self):
+        self.assert_gap_is_unseen(1, 0.2, 0.3)
+
+    def test_a_margin_of_one_texel_is_enough_for_a_small_island_far_away(self):
+        self.assert_gap_is_unseen(8, 1 / 16, 7 / 16)
