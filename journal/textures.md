@@ -49,7 +49,7 @@ A 4 GB harbor at 960 x 540 with 8 samples. MB that the frame reads:
 | 8, and four times the spread | 45.9 | 37.4 |
 
 The pictures' means moved by 0.04%, and the median block of 20 x 20 pixels by 0.02%. The kitchen still passes
-against pbrt's. The spread was left alone. The figures elsewhere on this page are from before this change.
+against pbrt's. The spread was left alone, and [later narrowed](bugs/atlas-gaps-darken-bounce-light.md). The figures elsewhere on this page are from before this change.
 
 ## Bump maps need a finer level
 

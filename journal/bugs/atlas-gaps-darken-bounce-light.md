@@ -1,18 +1,36 @@
 # Bounced light takes the colour of texels that no triangle uses
 
-**Status:** open. **Kind:** wrong answer. **Reproductions:** its test.
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** its tests.
 
 **How it showed.** A ground of 256 grey islands of uv, on a black image that they covered two thirds of, looked right. The light that it threw on a card was 0.214, against 0.321 with no texture.
 
 **Found by.** An independent tester of the importers and the renderer, on the real program.
 
-**Cause.** A diffuse bounce widens the ray's cone so much that it reads one of a texture's coarsest levels, which averages the islands with their gaps.
+**Cause.** A diffuse bounce widened the ray's cone so much that it read one of a texture's coarsest levels, which averages the islands with their gaps.
 
-**Fix.** None was tried. [Padding](foliage-takes-cut-away-colour.md) needs to know which texels show, and here that depends on every mesh that uses the image, where a bake makes each texture
-from its file alone. Finer levels for bounced light would have workers fetch far more pages. An author can fill the gaps, as [material.md](../../docs/material.md) says.
+**Fix.** A diffuse bounce widens the footprint by 1/1024 of a radian, about a pixel's angle, in place of a quarter (`footprint_spread` in `src/render/packet.h`). Bounced light
+thus sees a texture about as a camera would. Like a camera, it still takes in gaps where an island's margin is narrower than a pixel. Three bounds were built:
 
-**Test.** `system.padding.Atlas`, which is expected to fail.
+| Light over that with filled gaps | The ground | 64 times the triangles | Islands a quarter as wide | No margin | `aerial` of a 300 MB harbor reads |
+|---|---|---|---|---|---|
+| Before | 0.67 | 0.67 | 0.67 | 0.67 | 6.1 MB |
+| An eighth of the triangle's extent in uv | 1.00 | 1.00 | 1.00 | 0.93 | 49 MB |
+| No level under 256 texels across | 1.00 | 1.00 | 0.81 | 0.93 | 92 MB |
+| **A spread of 1/1024** | 1.00 | 1.00 | 0.97 | 0.97 | 7.1 MB |
+| The finest level | 1.00 | 1.00 | 1.00 | 0.99 | 92 MB |
 
-**Cost.** None.
+A spread of 1/64 gave 0.96, 0.96, 0.68 and 0.84.
+
+**Test.** `system.padding.Atlas`, both of whose cases were seen to fail without the fix.
+
+**Cost.** Textured scenes have other pixels, the harbor among them, and the probe has changed. More pages are read. Each figure is of one run, on a busy machine, and no large farm was tried.
+
+| Pages in MB, and CPU seconds | Before | After |
+|---|---|---|
+| The kitchen, 480 x 270 x 8 | 1.6, 4.2 | 2.9, 4.0 |
+| A 2 GB harbor: `waterfront`, 3840 x 2160 x 1 | 214, 39 | 265, 39 |
+| `street`, 960 x 540 x 2 | 18, 6.4 | 26, 6.5 |
+| `aerial`, 960 x 540 x 8 | 36, 17 | 41, 17 |
+| `aerial`, 960 x 540 x 2, with `--memory 64MB` | 68, 40 | 89, 39 |
 
 **Attempts to break it.** None yet.

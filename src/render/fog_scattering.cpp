@@ -95,8 +95,8 @@ void FogScattering::sample_phase() const {
         .bounce = static_cast<uint16_t>(path.bounce + 1),
         .throughput = throughput[lane],
         .pdf = ShortFloat(kNoClaim),
-        .cone_width =
-            ShortFloat(path.cone_width.value() + path.cone_spread.value() * to_float(distance)),
+        .cone_width = ShortFloat(path.cone_width.value() +
+                                 footprint_spread(frame_, path) * to_float(distance)),
         .cone_spread = ShortFloat(path.cone_spread.value() + kSpreadPerRoughness),
         .panes = path.panes,
         .extras = {

@@ -9,9 +9,17 @@ namespace ferry {
 // How much a bounce widens the ray cone, in radians for each unit of roughness.
 inline constexpr float kSpreadPerRoughness = 0.25f;
 
+// How fast a ray's footprint grows. Of what bounces add to the cone it takes a small share, about a
+// pixel's angle for a diffuse one. The whole cone would average in texels that no surface shows,
+// such as an atlas's gaps, and no number of samples would undo that.
+inline float footprint_spread(const Frame& frame, const PathRay& path) {
+  const float from_camera = ShortFloat(frame.camera.pixel_spread()).value();
+  return from_camera + (path.cone_spread.value() - from_camera) * 0x1p-8f;
+}
+
 // Up to eight landings, with their paths side by side. Spare lanes repeat the first.
 struct Packet {
-  explicit Packet(std::span<Landing* const> some) : live(Mask::first(some.size())) {
+  Packet(const Frame& frame, std::span<Landing* const> some) : live(Mask::first(some.size())) {
     for (size_t lane = 0; lane < kLaneCount; ++lane) {
       landings[lane] = some[lane < some.size() ? lane : 0];
       paths[lane] = landings[lane]->path;
@@ -27,8 +35,8 @@ struct Packet {
         Throughput::values([&](int lane) -> const Throughput& { return paths[lane]->throughput; });
     pdf = gather([&](int lane) { return paths[lane]->pdf.value(); });
     cone_spread = gather([&](int lane) { return paths[lane]->cone_spread.value(); });
-    cone_width =
-        gather([&](int lane) { return paths[lane]->cone_width.value(); }) + cone_spread * distance;
+    cone_width = gather([&](int lane) { return paths[lane]->cone_width.value(); }) +
+                 gather([&](int lane) { return footprint_spread(frame, *paths[lane]); }) * distance;
   }
 
   Scatter& result(int lane) const { return landings[lane]->scatter; }
