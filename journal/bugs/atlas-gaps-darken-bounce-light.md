@@ -28,9 +28,12 @@ A spread of 1/64 gave 0.96, 0.96, 0.68 and 0.84.
 | Pages in MB, and CPU seconds | Before | After |
 |---|---|---|
 | The kitchen, 480 x 270 x 8 | 1.6, 4.2 | 2.9, 4.0 |
+| The kitchen, 480 x 270 x 4, with `--memory 48MB` | 1.5, 73 | 3.5, 70 |
 | A 2 GB harbor: `waterfront`, 3840 x 2160 x 1 | 214, 39 | 265, 39 |
 | `street`, 960 x 540 x 2 | 18, 6.4 | 26, 6.5 |
 | `aerial`, 960 x 540 x 8 | 36, 17 | 41, 17 |
 | `aerial`, 960 x 540 x 2, with `--memory 64MB` | 68, 40 | 89, 39 |
+
+On four workers of 160 MB, a 300 MB harbor's `street` at 640 x 360 x 4 took 2.8 s cold and 1.8 s warm, against 2.6 and 1.5. Its mean moved by 0.05%.
 
 **Attempts to break it.** None yet.
