@@ -51,6 +51,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The bake cache gave an old version's scene to a new one](bake-cache-outlives-upgrade.md): `operator/bake-cache-outlives-upgrade`
 - [Baked emitters that lie in one another gave less than their sum](baked-emitters-in-one-place.md)
 - [Blender's export gave another picture as a sublayer or a reference](blender-export-under-a-shot.md)
+- [A Blender lamp was 10,000 times too bright or dim if its export was scaled to the stage's unit](blender-lamp-scaled-to-the-stage.md)
 - [Lamps in Blender's USD in centimetres were 10,000 times too dim](blender-lamps-in-centimetres.md)
 - [Ferry reversed the rotations that Blender exports correctly](blender-rotation-overcorrected.md)
 - [Slopes of a normal map that faced away from the camera were turned round](bumps-turned-round.md): `operator/bumps-turned-round`
@@ -286,6 +287,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A deep stack of panes took a worker over its memory cap](panes-swell-a-turn.md)
 - [A job that was paused by request did not say that its regions were lost](paused-job-hides-a-loss.md)
 - [The kernel probe missed many features, so one picture could mix two kernels](probe-misses-features.md): `render/probe-misses-features`
+- [One cut-off worker had a sound one quarantined too, and a job paused](quarantine-counts-drained-workers.md)
 - [A simulated worker of 512 KB had 1% more rays waiting than its budget](rays-pass-their-budget.md)
 - [A script with request keys could not be run again once its draft had expired](refinement-key-outlives-draft.md)
 - [A push of a known scene succeeded with blobs on one disk](repeated-push-one-copy.md): `client/repeated-push-one-copy`
@@ -294,6 +296,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`./run sanitize all` failed for reasons of the tests' own](sanitize-all-never-finished.md)
 - [Two tests held a sanitized build to a worker's memory cap](sanitized-build-held-to-the-cap.md): `known/sanitize-all-fails`
 - [A scene's id depended on its stage's folder](scene-id-depends-on-folder.md): `import/scene-id-depends-on-folder`
+- [`submit --frames` refused a folder that had been baked again](sequence-of-a-folder-refused.md)
 - [Workers that shared a volume refused an artist's large texture](shared-volume-refuses-a-texture.md)
 - [A copy of an image that was cut short on a disk had a sound submit refused for good](short-copy-refuses-submit.md)
 - [Some of the simulator's faults had been switched off, and some of its checks excused](simulator-checks-narrowed.md)

@@ -156,6 +156,10 @@ TEST(Simulation, DrainsNoFailingDiskThatHasTheLastCopyOfACancelledJobsTile) {
                        1, {});
 }
 
+TEST(Simulation, QuarantinesNoSoundWorkerForTheDomainOfADrainedOne) {
+  expect_promises_kept({.seed = 99002558, .wrangler = true}, 1, {});
+}
+
 TEST(Simulation, KeepsTheRaysOfATinyWorkerWithinItsBudget) {
   expect_promises_kept({.seed = 91300554, .janitor = true}, 1, {});
 }

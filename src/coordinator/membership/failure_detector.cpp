@@ -185,7 +185,8 @@ size_t FailureDetector::count_domains(uint32_t without, std::span<const uint32_t
   for (uint32_t worker = 0; worker < members_.size() && domains.size() < 2; ++worker) {
     const Member& member = members_[worker];
     const bool is_in = member.up || (!member.disk_hangs && std::ranges::count(with, worker) > 0);
-    if (is_in && worker != without && !member.cannot_write) domains.insert(member.record.domain());
+    const bool takes_data = !member.cannot_write && !member.record.draining();
+    if (is_in && worker != without && takes_data) domains.insert(member.record.domain());
   }
   return domains.size();
 }

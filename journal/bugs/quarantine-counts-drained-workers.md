@@ -1,0 +1,17 @@
+# One cut-off worker had a sound one quarantined too, and a job paused
+
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** `ferry_simulator --seed 99002558 --wrangler`.
+
+**How it showed.** Of four workers, two were drained, and a third was cut off from all the others and quarantined. The leader then quarantined the fourth as well, and every region was without a copy.
+
+**Found by.** The simulator, in a sweep of 5,000 new seeds.
+
+**Cause.** The leader swaps the two ends of a broken link if that leaves more failure domains that can take data. It counted the domain of a drained worker, which takes none.
+
+**Fix.** Workers that are draining do not count.
+
+**Test.** `simulator.Simulation.QuarantinesNoSoundWorkerForTheDomainOfADrainedOne`, whose seed was seen to fail without the fix.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.
