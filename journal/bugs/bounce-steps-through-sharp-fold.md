@@ -10,8 +10,33 @@
 its colours had no tiles. A ray starts a few steps of a float above its surface (`clearance_at`), and within a few steps of a fold that is sharper than a right angle, that
 point is beyond the other face. A plain wedge of four triangles shows it. That this is what the displaced meshes met is inferred, and was not traced.
 
-**Fix.** None has been built. Drawing the start towards the middle of its triangle would mend only the blunter folds, and not faces that cross. Searching the step itself would
-cost a second ray at every bounce. Either changes the bits of images.
+**Fix.** None is in use. Two were built in `find_local` (`render/surface.cpp`), and each made a worse error than it mended. Both act only on a hit that is within a margin of
+an edge of its triangle. A step here is 2^-22 of the hit's largest coordinate.
+
+- **Inward** moves the point within the triangle's plane, until it is the margin away from each edge.
+- **Back** moves it by the margin along the ray that found it, since that stretch is known to be empty.
+
+The first rows give the mean light inside a closed white wedge at (100, 100, 0), under a sky of 1, in a view 0.0002 wide of its edge. Each has two figures: along the wedge's
+middle, and nearly along one face. The wall is that of a closed box, sunk through a floor whose tiles meet 0.0001 inside it. The last rows give the share of pixels that are
+over 5% wrong when a lamp, a floor of 4 x 4 quads and a small box on it are that far from the origin on each axis. All should be zero.
+
+| | As it is | Inward, 16 steps | Inward, 64 | Back, 4 | Back, 16 | Back, 64 |
+|---|---|---|---|---|---|---|
+| A fold of 120 degrees | 0, 0 | 0, 0 | 0, 0 | 0, 0 | 0, 0 | 0, 0 |
+| 60 | 0.09, 0.06 | 0, 0 | 0, 0 | 0, 0.03 | 0, 0 | 0, 0 |
+| 30 | 0.11, 0.11 | 0, 0 | 0, 0 | 0.04, 0.11 | 0, 0.06 | 0, 0 |
+| 11 | 0.11, 0.15 | 0, 0 | 0, 0 | 0.04, 0.11 | 0, 0.08 | 0, 0.04 |
+| 3 | 0.11, 0.11 | 0.11, 0.11 | 0, 0 | 0.11, 0.11 | 0.04, 0.11 | 0, 0.11 |
+| 1 | 0.11, 0.11 | 0.11, 0.11 | 0, 0 | 0.11, 0.11 | 0.11, 0.11 | 0.04, 0.08 |
+| The foot of the wall | 0 | **0.24** | **0.24** | 0 | 0 | 0 |
+| Wrong pixels at 1,000 | 0.01% | 0.03% | 0.1% | 0.02% | 0.04% | 0.3% |
+| Wrong pixels at 10,000 | 0.18% | 1.2% | **49%** | 0.29% | **8.6%** | **65%** |
+
+With 16 steps inward, or 64 back, the test passes. But a move inward goes through whatever stands on the triangle, so it lets light into a room that is tight today. A move back
+made no new leak, but a margin that is wide enough to help shifts the shading along every edge, flat ones too, because a triangle does not know its neighbours. One that is too narrow to
+show leaves most of the leak.
+
+What is left to try is to trace the step itself near an edge, which may need another region, or to give every scene the fine rays of a [wide one](../wide-scenes.md). Neither was built.
 
 **Test.** `system.sharp_folds.SharpFolds`, which is marked as expected to fail.
 

@@ -3,6 +3,7 @@
 #include <set>
 #include <vector>
 
+#include "bake/bevelled_box.h"
 #include "bake/placed_mesh.h"
 #include "base/sections.h"
 
@@ -75,10 +76,11 @@ struct AnchoredTally {
 
   uint64_t given = 0;
   uint64_t emissive_given = 0;
-  // These three leave out the triangles that collapse.
+  // These four leave out the triangles that collapse.
   uint64_t triangles = 0;
   uint64_t emissive_triangles = 0;
   Box bounds;
+  BevelledBox outline;
 };
 
 }  // namespace ferry

@@ -6,9 +6,9 @@
 
 namespace ferry {
 
-// Gathers what a scene's index has beside regions and textures: the counts and the light table.
-// It is shown the prototypes' triangles, and then the world, each
-// once, in any order and from many threads. The images must have been loaded.
+// Gathers what a scene's index has beside regions and textures: the counts, the light table and the
+// limits of its bounds. It is shown the prototypes' triangles, and then the world, each once, in
+// any order and from many threads. The images must have been loaded.
 class Inventory {
  public:
   Inventory(Survey& survey, BakeBudget& budget);
@@ -29,6 +29,7 @@ class Inventory {
 
  private:
   uint64_t light_share() const;
+  Box limits() const;
 
   Survey& survey_;
   BakeBudget& budget_;
@@ -37,6 +38,9 @@ class Inventory {
   std::optional<LightTable> lights_;
   std::atomic<uint64_t> triangles_ = 0;
   std::atomic<uint64_t> emissive_triangles_ = 0;
+  tbb::mutex mutex_;
+  Box instance_bounds_;
+  Box trimmed_instance_bounds_;
 };
 
 }  // namespace ferry

@@ -40,7 +40,9 @@ struct PrototypeSummary {
   uint64_t needs_anchors;
 };
 
-void add_to(BakedPrototype& baked, const AnchoredTally& tally) {
+void add_to(Survey::Prototype& prototype, const AnchoredTally& tally) {
+  prototype.outline.add(tally.outline);
+  BakedPrototype& baked = prototype.baked;
   baked.bounds.add(tally.bounds);
   baked.triangles += tally.triangles;
   baked.emissive_triangles += tally.emissive_triangles;
@@ -48,7 +50,7 @@ void add_to(BakedPrototype& baked, const AnchoredTally& tally) {
 
 void add_to(Survey::Prototype& prototype, const PrototypeSummary& more, const std::string& place) {
   if (prototype.place.empty()) prototype.place = place;
-  add_to(prototype.baked, more.inner);
+  add_to(prototype, more.inner);
   prototype.outlying.add(more.outlying);
   prototype.tolerance = min(prototype.tolerance, more.tolerance);
   prototype.needs_anchors = prototype.needs_anchors || more.needs_anchors != 0;
@@ -234,7 +236,8 @@ Bytes Survey::summary() const {
     const BakedPrototype& baked = prototype.baked;
     const AnchoredTally inner{.triangles = baked.triangles,
                               .emissive_triangles = baked.emissive_triangles,
-                              .bounds = baked.bounds};
+                              .bounds = baked.bounds,
+                              .outline = prototype.outline};
     listed.push_back(
         {key, inner, prototype.outlying, prototype.tolerance, prototype.needs_anchors ? 1U : 0U});
   }
@@ -280,9 +283,10 @@ void Survey::choose_spaces() {
 
   Intake all;
   for (const Intake& intake : intakes_) all.add(intake);
+  bounds_of_meshes_ = all.bounds;
   for (auto& [key, prototype] : prototypes_) {
     if (!prototype.needs_anchors) {
-      add_to(prototype.baked, prototype.outlying);
+      add_to(prototype, prototype.outlying);
     } else if (prototype.instances > 0) {
       anchors_of_[key];
       all.tolerated = {};
@@ -310,6 +314,12 @@ void Survey::choose_spaces() {
   spread_ = {};
 }
 
+Box Survey::bounds_of_meshes() const {
+  const auto [lower, upper] = bounds_of_meshes_;
+  const Box box{to_float(lower - origin_), to_float(upper - origin_)};
+  return box.empty() ? box : padded(box);
+}
+
 // The grid is laid from the source's zero, so a mesh that is given in place keeps its own floats.
 MeshSpace Survey::space_of(AssetKey prototype, Vec3d translation) const {
   if (prototype != 0 && !(is_outlying(translation) && anchors_of_.contains(prototype)))
@@ -333,7 +343,7 @@ void Survey::add_anchored(const MeshSpace& space, const AnchoredTally& tally,
   prototype.anchor = space.origin;
   prototype.parent = space.parent;
   prototype.instances = space.parent == 0 ? 1 : prototypes_.at(space.parent).instances;
-  add_to(prototype.baked, tally);
+  add_to(prototype, tally);
   if (space.parent != 0) return;
   counts_.triangles -= tally.given;
   counts_.emissive_triangles -= tally.emissive_given;

@@ -45,6 +45,7 @@ class Survey {
     // The survey gives its bounds and counts, and decides whether it is cut. Later steps of a bake
     // fill in the rest.
     BakedPrototype baked;
+    BevelledBox outline;  // Of the same triangles.
     uint64_t instances = 0;
     std::string place;             // Of one of its meshes.
     double tolerance = kInfinity;  // The least of its meshes', in its own space.
@@ -89,6 +90,8 @@ class Survey {
   void seal(uint64_t region_size, BakeBudget& budget);
 
   Vec3d origin() const { return origin_; }
+  // In scene space. It holds all that the source does not instance.
+  Box bounds_of_meshes() const;
   const AnchorGrid& grid() const { return grid_; }
   const AnchorGrid& mesh_grid() const { return mesh_grid_; }  // It is never the finer.
   uint64_t region_size() const { return region_size_; }
@@ -170,6 +173,7 @@ class Survey {
   Spread spread_;  // Of the translations of all meshes that may be anchored.
   // For each prototype that needs anchors, the keys of those.
   std::map<AssetKey, std::vector<AssetKey>> anchors_of_;
+  Bounds bounds_of_meshes_;
   Vec3d origin_;
   AnchorGrid grid_;
   AnchorGrid mesh_grid_;

@@ -105,7 +105,7 @@ Bytes encode_index(SceneDescription scene) {
   writer.add(tables.assets);
   writer.add(tables.companions);
   writer.add(std::exchange(whole.lights, {}));
-  const Box bounds = SceneMap::encode(whole, writer);
+  const Box bounds = intersection(SceneMap::encode(whole, writer), scene.limits);
   whole.names.materials.write(writer);
   whole.names.objects.write(writer);
   const Header header{scene.origin, bounds, whole.counts, scene.shots.size()};

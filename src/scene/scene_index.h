@@ -19,6 +19,8 @@ struct SceneDescription {
   std::vector<NamedShot> shots;  // At least one. The first is the default.
   AnchorGrid grid;
   std::vector<LightAnchor> light_anchors;  // Sorted by id. Those that are zero may be left out.
+  // No geometry is beyond it, though the boxes of turned instances may be.
+  Box limits = Box::everything();
 };
 
 // Builds the map. A scene's id is the id of this blob.

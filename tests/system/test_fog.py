@@ -87,8 +87,33 @@ class SingleScattering(FogTest):
 
         flat, instanced = seen(False), seen(True)
         self.assertAlmostEqual(flat, math.exp(-0.1 * math.hypot(4, DEPTH) * 3 / 4), delta=0.005)
-        with self.known_bug("fog-top-follows-boxes"):
-            self.assertAlmostEqual(instanced, flat, delta=0.005)
+        self.assertAlmostEqual(instanced, flat, delta=0.005)
+
+    def default_top(self, shape, place, instanced, up=(0, 1, 0)):
+        """Along `up`, from the light that reaches a camera over a lit floor, beside the shape."""
+        up = unit(numpy.array(up, float))
+        floor = Gltf().add(square(), lambert(0, 1), scale(0.01))
+        scene = floor.add(shape, lambert(0), translate(*(9 * up + (0, 0, 6))) @ place, instanced=instanced)
+        view = camera(30 * up, (0, 0, 0), up=(0, 0, 1), orthographic_height=1e-3)
+        found = self.look(scene, {"density": 0.1, "color": 0, "up": up}, camera=view, resolution=(1, 1), spp=1)
+        return -10 * math.log(found["G"][0, 0]) - 9
+
+    def test_its_default_top_holds_a_turned_instance_closely(self):
+        random = numpy.random.default_rng(1)
+        for _ in range(6):
+            place = rotate(random.uniform(0, 360), *random.normal(size=3)) @ scale(-1, 1, 1)
+            for shape, most_excess in ((cube(), 0), (ball(), 0.14)):
+                flat, instanced = (self.default_top(shape, place, instanced) for instanced in (False, True))
+                self.assertGreater(instanced, flat - 1e-3)
+                self.assertLess(instanced, flat + most_excess + 1e-3)
+
+    def test_its_default_top_is_exact_however_a_ball_or_up_is_turned(self):
+        turned = self.default_top(ball(), rotate(22, 0, 0, 1), True)
+        slanted = self.default_top(ball(), numpy.eye(4), False, up=(1, 1, 0))
+        for top in (turned, slanted):
+            self.assertGreater(top, 0.98)
+            with self.known_bug("fog-top-follows-boxes"):
+                self.assertLess(top, 1.01)
 
     def test_a_lamp_has_a_halo(self):
         lamp = numpy.array([0.25, 0.25, -4])

@@ -6,7 +6,7 @@ import re
 import signal
 import sys
 
-from edited_scenes import as_gltf, terrain
+from edited_scenes import as_gltf, terrain, write_pbrt, write_ply
 from harness import ROOT
 from local_farm import wait_until
 from test_farm_bake import FarmBakeTest
@@ -66,6 +66,15 @@ class Sharing(ReadersTest):
         self.studio.meshes[50].version += 1
         self.studio.write(self.source.parent)
         self.assertLess(files_read(*self.finish([self.reader(0, 1)])), len(self.studio.meshes) / 4)
+
+    def test_readers_of_a_turned_prototypes_files_agree_on_its_bounds(self):
+        shapes = []
+        for number in range(6):
+            write_ply(self.folder / f"{number}.ply", terrain(f"part{number}", 8 + number))
+            shapes.append(f'Translate 3 5 1 Shape "plymesh" "string filename" "{number}.ply"')
+        turned = (f'Identity Rotate {angle} 1 2 3 ObjectInstance "heap"' for angle in (20, 50, 140))
+        self.source = write_pbrt(self.folder, ['ObjectBegin "heap"', *shapes, "ObjectEnd", *turned])
+        self.finish([self.reader(number, 3) for number in range(3)])
 
     def test_a_touched_file_is_not_sent_and_an_edit_that_hides_its_time_is_seen(self):
         self.ferry("push", self.source)
