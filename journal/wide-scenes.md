@@ -25,6 +25,7 @@ scenes of ordinary ones that have one small screw.
 | Lights | Each light, and each row of the table, has floats about a grid point. A ray or a receiver is moved there, and the usual code runs. The light tree is built about the camera's grid point. | `shading/lights.h` |
 
 The grid's spacing is a 512th of the least tolerance. For meshes it is coarser if they would otherwise fill over 1,024 cells, but never coarser than they tolerate.
+The least tolerant meshes [have grids of their own](bugs/one-speck-anchors-every-mesh.md), so that one speck does not refine the grid of all the others.
 
 A mesh that is given in a map's coordinates is no finer than its own floats, and a light that was laid in such a wall may be a rounding behind it. So a clearance and a shadow ray's margin do not shrink
 all the way. They keep up to 2^-14 and 2^-13 of the ray's length, which is under a pixel.

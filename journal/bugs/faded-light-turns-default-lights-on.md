@@ -14,4 +14,4 @@
 
 **Cost.** A stage whose only light is always dark now renders black. A light within a hidden payload that is never loaded is still not counted.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester darkened six kinds of light in four ways each, in fog, and every frame was black unless a sun was added.

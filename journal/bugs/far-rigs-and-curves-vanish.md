@@ -18,4 +18,4 @@ with curves or cages in two far places is no finer than its own floats.
 
 **Cost.** A scene with such a shape may get a new id. Others keep theirs.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester put two kinds of curve, a subdivided quad and a skin at two far places, with a ball near zero. Each looked as it does at zero.

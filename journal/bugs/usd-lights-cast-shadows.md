@@ -16,4 +16,5 @@ remain. Where it lies right on a surface it stays opaque, or the path would go o
 **Cost.** Shots have a new key, the probe has changed, and a stage with area lights must be baked again to be mended. A path that takes such a light uses a bounce, and goes on where it
 used to end. A lamp that lies exactly on a ceiling still makes that patch black to bounced light.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester compared stacked, nested, sunken and coplanar clear lights with lights that cast no shadows, at zero and in a wide scene, and found that
+[a light just behind a clear one was counted twice](clear-twin-counted-twice.md). In a wide scene, a lamp 0.01 mm under a ceiling already counts as lying on it. A farm that lost a worker gave the bits of `ferry render`.

@@ -14,4 +14,5 @@
 
 **Cost.** A PNG's render has smaller caches. A `--memory` with no room for the program, the image and two regions is still passed, since the render goes on regardless.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester got the same bytes as before with halves, a crop and an overscan. A limit on the size of files, which stood in for a full disk, gave an error and left the old image whole.
+Memory was not measured.

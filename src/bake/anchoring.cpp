@@ -70,6 +70,27 @@ void Spread::add(SectionReader& reader) {
   }
 }
 
+void FineMeshes::add(const Entry& entry) {
+  entries_.insert(entry);
+  if (entries_.size() > kMost) entries_.erase(std::prev(entries_.end()));
+}
+
+double FineMeshes::limit() const {
+  return entries_.size() < kMost ? kInfinity : entries_.rbegin()->tolerance;
+}
+
+void FineMeshes::write(SectionWriter& writer) const {
+  writer.add(std::vector(entries_.begin(), entries_.end()));
+}
+
+void FineMeshes::add(SectionReader& reader) {
+  for (const Entry& entry : reader.next<Entry>()) {
+    const auto [x, y, z] = entry.translation;
+    reader.require(entry.tolerance >= 0 && is_finite(Vec3d{x, y, z}), "its grid makes no sense");
+    add(entry);
+  }
+}
+
 void AnchoredTally::add(const std::array<Vec3d, 3>& corners, bool emits, const MeshSpace& space) {
   ++given;
   if (emits) ++emissive_given;

@@ -52,6 +52,32 @@ class Spread {
   std::set<Cell> cells_;
 };
 
+// The least tolerant of the meshes whose own translations exceed their tolerances, whatever their
+// order. Each can be given a grid that suits it, which the rest of the scene need not share.
+class FineMeshes {
+ public:
+  static constexpr size_t kMost = 16384;
+
+  struct Entry {
+    auto operator<=>(const Entry&) const = default;
+
+    double tolerance;
+    AssetKey prototype;
+    std::array<double, 3> translation;
+  };
+
+  void add(const Entry& entry);
+  const std::set<Entry>& entries() const { return entries_; }
+  // None that was left out has a tolerance under this.
+  double limit() const;
+
+  void write(SectionWriter& writer) const;
+  void add(SectionReader& reader);
+
+ private:
+  std::set<Entry> entries_;
+};
+
 // Where a mesh is baked.
 struct MeshSpace {
   AssetKey key = 0;  // Of a prototype, or zero for the world.

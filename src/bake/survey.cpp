@@ -32,6 +32,9 @@ constexpr uint64_t kNominalWorkers = 32;
 // Each cut prototype has at least one region, and a farm places only so many.
 constexpr size_t kMostCutPrototypes = 40'000;
 
+// What a prototype's meshes are anchored by, unless they are fine.
+constexpr double kPrototypeSpacing = 8192;
+
 struct PrototypeSummary {
   AssetKey key;
   AnchoredTally inner;
@@ -125,7 +128,6 @@ void Survey::Intake::add(const Intake& other) {
   tolerated = {max(tolerated.lower, other.tolerated.lower),
                min(tolerated.upper, other.tolerated.upper)};
   least_tolerance = min(least_tolerance, other.least_tolerance);
-  least_exceeded = min(least_exceeded, other.least_exceeded);
 }
 
 void Survey::Intake::add_detail(const Bounds& where, double tolerance) {
@@ -147,7 +149,8 @@ Vec3d Survey::choose_origin(const Intake& all) {
 }
 
 // Each anchor of meshes costs a prototype. So their grid is coarser if that keeps them few, as long
-// as every mesh tolerates it.
+// as every mesh tolerates it. An anchor in a prototype costs an instance for each of the
+// prototype's too, so there it is coarser still.
 void Survey::choose_grids(const Intake& all) {
   const auto [lower, upper] = all.tolerated;
   if (max(lower, origin_) == origin_ && min(upper, origin_) == origin_) return;
@@ -157,7 +160,22 @@ void Survey::choose_grids(const Intake& all) {
   };
   const double ample = all.least_tolerance / 512;
   grid_ = grid_within(ample);
-  mesh_grid_ = grid_within(max(ample, min(spread_.spacing(), all.least_exceeded)));
+  const auto tolerated_grid = [&](double wanted, double tolerance) {
+    return grid_within(max(ample, min(wanted, tolerance)));
+  };
+  world_grid_ = tolerated_grid(spread_.spacing(), fine_meshes_.limit());
+  prototype_grid_ = tolerated_grid(max(spread_.spacing(), kPrototypeSpacing), fine_meshes_.limit());
+  for (const auto& [tolerance, prototype, translation] : fine_meshes_.entries()) {
+    if (prototype != 0 || tolerance < world_grid_.spacing)
+      fine_grids_.try_emplace({prototype, translation},
+                              tolerated_grid(spread_.spacing(), tolerance));
+  }
+}
+
+AnchorGrid Survey::grid_for(AssetKey prototype, Vec3d translation) const {
+  const auto fine = fine_grids_.find({prototype, {translation.x, translation.y, translation.z}});
+  if (fine != fine_grids_.end()) return fine->second;
+  return prototype == 0 ? world_grid_ : prototype_grid_;
 }
 
 int64_t Survey::spare_memory() const {
@@ -184,6 +202,11 @@ void Survey::count_table(uint64_t bytes, const std::string& place) {
 void Survey::add_mesh(const PlacedMesh& mesh, AssetKey key, const std::string& place) {
   require_room(place);
   MeshDetail detail;
+  const auto note_place = [&] {
+    const Vec3d at = mesh.translation();
+    spread_.add(at);
+    if (detail.is_exceeded_by(at)) fine_meshes_.add({detail.tolerance(), key, {at.x, at.y, at.z}});
+  };
   if (key == 0) {
     Intake& intake = intakes_.local();
     for (size_t index = 0; index < mesh.size(); ++index) {
@@ -192,12 +215,10 @@ void Survey::add_mesh(const PlacedMesh& mesh, AssetKey key, const std::string& p
       detail.add(corners);
     }
     intake.add_detail({detail.lower(), detail.upper()}, detail.tolerance());
-    if (detail.is_exceeded_by(mesh.translation()))
-      intake.least_exceeded = min(intake.least_exceeded, detail.tolerance());
     intake.counts.triangles += mesh.size();
     if (emits(mesh.material())) intake.counts.emissive_triangles += mesh.size();
     const std::lock_guard lock(mutex_);
-    if (mesh.size() > 0) spread_.add(mesh.translation());
+    if (mesh.size() > 0) note_place();
     return;
   }
 
@@ -213,7 +234,7 @@ void Survey::add_mesh(const PlacedMesh& mesh, AssetKey key, const std::string& p
   (may_be_anchored ? summary.outlying : summary.inner) = tally;
   if (may_be_anchored && detail.is_exceeded_by(mesh.translation())) summary.needs_anchors = 1;
   const std::lock_guard lock(mutex_);
-  if (may_be_anchored) spread_.add(mesh.translation());
+  if (may_be_anchored) note_place();
   add_to(prototypes_[key], summary, place);
   prototypes_seen_ = prototypes_.size();
 }
@@ -247,6 +268,7 @@ Bytes Survey::summary() const {
   writer.add(std::vector<Intake>(intakes_.begin(), intakes_.end()));
   writer.add(listed);
   spread_.write(writer);
+  fine_meshes_.write(writer);
   materials.names().materials.write(writer);
   materials.names().objects.write(writer);
   return std::move(writer).finish();
@@ -265,6 +287,7 @@ void Survey::add_summary(ByteView summary, const std::string& place) {
   for (const PrototypeSummary& listed : reader.next<PrototypeSummary>())
     add_to(prototypes_[listed.key], listed, place);
   spread_.add(reader);
+  fine_meshes_.add(reader);
   materials.note_names({NameList(reader), NameList(reader)});
 }
 
@@ -290,7 +313,6 @@ void Survey::choose_spaces() {
     } else if (prototype.instances > 0) {
       anchors_of_[key];
       all.tolerated = {};
-      all.least_exceeded = min(all.least_exceeded, prototype.tolerance);
       all.least_tolerance =
           min(all.least_tolerance, prototype.tolerance * min(placings_.at(key).least_scale, 1.0));
     }
@@ -312,6 +334,7 @@ void Survey::choose_spaces() {
   origin_ = choose_origin(all);
   choose_grids(all);
   spread_ = {};
+  fine_meshes_ = {};
 }
 
 Box Survey::bounds_of_meshes() const {
@@ -324,9 +347,10 @@ Box Survey::bounds_of_meshes() const {
 MeshSpace Survey::space_of(AssetKey prototype, Vec3d translation) const {
   if (prototype != 0 && !(is_outlying(translation) && anchors_of_.contains(prototype)))
     return {prototype};
-  if (prototype == 0 && (mesh_grid_.is_near(translation - origin_) || !is_in_range(translation)))
+  const AnchorGrid grid = grid_for(prototype, translation);
+  if (prototype == 0 && (grid.is_near(translation - origin_) || !is_in_range(translation)))
     return {0, origin_};
-  const Vec3d anchor = mesh_grid_.nearest(translation);
+  const Vec3d anchor = grid.nearest(translation);
   const AssetKey key = hash_of(hash_bytes(bytes_of(std::span(&anchor, 1))), prototype) | 1;
   return {key, anchor, true, prototype};
 }

@@ -93,7 +93,6 @@ class Survey {
   // In scene space. It holds all that the source does not instance.
   Box bounds_of_meshes() const;
   const AnchorGrid& grid() const { return grid_; }
-  const AnchorGrid& mesh_grid() const { return mesh_grid_; }  // It is never the finer.
   uint64_t region_size() const { return region_size_; }
   // They include the world's collapsed triangles, and any copies.
   const SceneCounts& counts() const { return counts_; }
@@ -153,11 +152,11 @@ class Survey {
     // The origin must be in this box, which is often empty, or else the scene is wide.
     Bounds tolerated{Bounds().upper, Bounds().lower};
     double least_tolerance = kInfinity;
-    double least_exceeded = kInfinity;  // Of the meshes whose own translations exceed theirs.
   };
 
   static Vec3d choose_origin(const Intake& all);
   void choose_grids(const Intake& all);
+  AnchorGrid grid_for(AssetKey prototype, Vec3d translation) const;
   Instance settle(const UnplacedInstance& instance, const Prototype& prototype) const;
   void require_room(const std::string& place) const;
   uint64_t largest_whole_prototype() const;
@@ -171,12 +170,16 @@ class Survey {
   std::map<AssetKey, Placings> placings_;
   std::map<AssetKey, Asset> shot_images_;
   Spread spread_;  // Of the translations of all meshes that may be anchored.
+  FineMeshes fine_meshes_;
   // For each prototype that needs anchors, the keys of those.
   std::map<AssetKey, std::vector<AssetKey>> anchors_of_;
   Bounds bounds_of_meshes_;
   Vec3d origin_;
   AnchorGrid grid_;
-  AnchorGrid mesh_grid_;
+  // No mesh has a finer grid than `grid_`. The fine ones are listed by prototype and translation.
+  std::map<std::pair<AssetKey, std::array<double, 3>>, AnchorGrid> fine_grids_;
+  AnchorGrid world_grid_;
+  AnchorGrid prototype_grid_;
   uint64_t region_size_ = 0;
   SceneCounts counts_;
   uint64_t most_materials_ = 0;

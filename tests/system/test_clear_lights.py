@@ -26,6 +26,12 @@ class Stages(UsdTest):
         for bounces in (1, 2, 8):
             self.assertAlmostEqual(self.floor_under(*lights, bounces=bounces) / apart, 1, delta=0.01)
 
+    def test_lights_a_few_roundings_apart_count_once(self):
+        alone = self.floor_under(lamp("low", 2, 1))
+        for gap in (3e-7, 1e-6, 3e-6):
+            both = self.floor_under(lamp("low", 2, 1), lamp("high", 2 + gap, 1))
+            self.assertAlmostEqual(both / alone, 2, delta=0.02)
+
     def test_a_dark_light_changes_nothing(self):
         self.assertAlmostEqual(self.floor_under(SUN, DOME, lamp("off", 2, 0)) / self.floor_under(SUN, DOME), 1, delta=0.01)
 

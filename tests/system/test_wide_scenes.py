@@ -128,12 +128,38 @@ class Pictures(FerryTest):
         world = placed(FAR, PLACES["sun"]) + "".join(placed(at, SQUARE) for at in others)
         self.assert_alike(self.picture(FAR, world), self.picture((0, 0, 0), PLACES["sun"]))
 
+    def test_a_speck_among_thousands_of_places(self):
+        def triangles(at):
+            others = numpy.random.default_rng(1).uniform(-3000, 3000, (3000, 3)).tolist()
+            world = placed(at, "Scale 1e-5 1e-5 1e-5", BALL) + "".join(placed(other, SQUARE) for other in others)
+            return json.loads(self.ferry("info", self.write("a.pbrt", source(at, world)), "--json").stdout)["triangles"]
+
+        self.assertEqual(triangles((2000.3, 1100.7, 1500.1)), triangles((0, 0, 0)))
+
     def test_no_triangle_is_lost(self):
         def triangles(at):
             path = self.write("a.pbrt", source(at, placed(at, 'Shape "sphere" "float radius" 0.1\n')))
             return json.loads(self.ferry("info", path, "--json").stdout)["triangles"]
 
         self.assertEqual(triangles((4e6, 4e6, 4e6)), triangles((5, 40, 0)))
+
+
+class Specks(FerryTest):
+    """What one minute mesh needs is not spent on all the others."""
+
+    def instances(self, world):
+        return json.loads(self.ferry("info", self.write("a.pbrt", "WorldBegin " + world), "--json").stdout)["instances"]
+
+    def props(self, count, side):
+        places = numpy.random.default_rng(1).uniform(0, side, (count, 3)).tolist()
+        return "".join(placed(at, SQUARE) for at in places) + placed((2000, 1, 1500), "Scale 1e-5 1 1e-5", SQUARE)
+
+    def test_in_a_city(self):
+        self.assertIn(self.instances(self.props(5000, 3000)), range(1, 1100))
+
+    def test_in_a_prototype(self):
+        houses = "".join(placed((3000 * number, 0, 0), 'ObjectInstance "house"\n') for number in range(10))
+        self.assertEqual(self.instances(f'ObjectBegin "house" {self.props(300, 2500)} ObjectEnd {houses}'), 30)
 
 
 class OnAFarm(FarmBakeTest):

@@ -201,10 +201,9 @@ MeshSpace BakePlan::mesh_space_of(size_t file) const {
   return survey_.space_of(source.prototype, source.transform.translation);
 }
 
-uint64_t BakePlan::hash_of_origin() const {
+uint64_t BakePlan::hash_of_space(size_t file) const {
   const Vec3d origin = survey_.origin();
-  return hash_bytes(bytes_of(std::span(&origin, 1)),
-                    std::bit_cast<uint64_t>(survey_.mesh_grid().spacing));
+  return hash_bytes(bytes_of(std::span(&origin, 1)), space_of(file));
 }
 
 void BakePlan::survey_files() {
@@ -259,7 +258,7 @@ void BakePlan::survey_anchors() {
     return std::move(writer).finish();
   };
   const std::vector<Bytes> summaries = summaries_of(
-      Step::kAnchoring, files, [&](size_t) { return hash_of_origin(); }, tally_alone);
+      Step::kAnchoring, files, [&](size_t file) { return hash_of_space(file); }, tally_alone);
   for (size_t place = 0; const size_t file : files) {
     SectionReader reader(summaries[place++], kTallyTag, "a file's tally");
     survey_.add_anchored(mesh_space_of(file), reader.next_one<AnchoredTally>(),
@@ -338,7 +337,7 @@ void BakePlan::sample_files(std::map<AssetKey, RankSample>& samples, Inventory& 
     writer.add(chosen);
     return std::move(writer).finish();
   };
-  const auto context = [&](size_t file) { return hash_of(hash_of_origin(), last_rank(file)); };
+  const auto context = [&](size_t file) { return hash_of(hash_of_space(file), last_rank(file)); };
   std::vector<Bytes> summaries = summaries_of(Step::kSampling, files, context, sample_alone);
   for (size_t place = 0; const size_t file : files) {
     const Bytes summary = std::move(summaries[place++]);
@@ -414,7 +413,7 @@ void BakePlan::sum_up_files(std::vector<ItemDigest>& digests) {
     return std::move(writer).finish();
   };
   const auto context = [&](size_t file) {
-    return hash_of(hash_of_origin(), branches.at(file).hash);
+    return hash_of(hash_of_space(file), branches.at(file).hash);
   };
   const std::vector<Bytes> summaries = summaries_of(Step::kSumming, files, context, sum_alone);
   for (size_t index = 0; const size_t file : files) {

@@ -82,7 +82,7 @@ class BakePlan final : public TaskPlan {
   ItemVisitor dealing(Inventory* inventory, const Take& take) const;
   MeshSpace mesh_space_of(size_t file) const;
   AssetKey space_of(size_t file) const { return mesh_space_of(file).key; }
-  uint64_t hash_of_origin() const;
+  uint64_t hash_of_space(size_t file) const;
   void require_unchanged(bool is_unchanged) const;
 
   void meet_readers();
