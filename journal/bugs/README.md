@@ -57,6 +57,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Slopes of a normal map that faced away from the camera were turned round](bumps-turned-round.md): `operator/bumps-turned-round`
 - [With a clamp, a sun that could not get in darkened a room](clamp-charges-blocked-light.md): `render/clamp-charges-blocked-light`
 - [Panes counted as scatterings, and so were clamped and used up bounces](clamp-dims-view-through-panes.md): `render/clamp-dims-view-through-panes`, `render/silent-limits`
+- [A light just behind a clear one was counted twice](clear-twin-counted-twice.md)
 - [A camera's clipping planes were ignored](clipping-ignored.md): `import/known-clipping-ignored`
 - [A coat over metal was up to 1.8 times too bright](coat-over-metal-too-bright.md): `render/coat-over-metal-too-bright`
 - [A saturated texture under a pbrt coat was too saturated](coated-textures-too-saturated.md)
@@ -284,6 +285,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Many threads took `ferry render` past a small `--memory`](many-threads-pass-memory.md)
 - [A stranger's noise was taken for lost rays](noise-is-taken-for-a-loss.md)
 - [Requests, tile states and job records carried no version](nothing-carried-a-version.md)
+- [One minute mesh made a prototype of every other](one-speck-anchors-every-mesh.md)
 - [A deep stack of panes took a worker over its memory cap](panes-swell-a-turn.md)
 - [A job that was paused by request did not say that its regions were lost](paused-job-hides-a-loss.md)
 - [The kernel probe missed many features, so one picture could mix two kernels](probe-misses-features.md): `render/probe-misses-features`
