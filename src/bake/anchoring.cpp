@@ -70,6 +70,27 @@ void Spread::add(SectionReader& reader) {
   }
 }
 
+void FineMeshes::add(const Entry& entry) {
+  entries_.insert(entry);
+  if (entries_.size() > kMost) entries_.erase(std::prev(entries_.end()));
+}
+
+double FineMeshes::limit() const {
+  return entries_.size() < kMost ? kInfinity : entries_.rbegin()->tolerance;
+}
+
+void FineMeshes::write(SectionWriter& writer) const {
+  writer.add(std::vector(entries_.begin(), entries_.end()));
+}
+
+void FineMeshes::add(SectionReader& reader) {
+  for (const Entry& entry : reader.next<Entry>()) {
+    const auto [x, y, z] = entry.translation;
+    reader.require(entry.tolerance >= 0 && is_finite(Vec3d{x, y, z}), "its grid makes no sense");
+    add(entry);
+  }
+}
+
 void AnchoredTally::add(const std::array<Vec3d, 3>& corners, bool emits, const MeshSpace& space) {
   ++given;
   if (emits) ++emissive_given;
@@ -78,6 +99,7 @@ void AnchoredTally::add(const std::array<Vec3d, 3>& corners, bool emits, const M
   ++triangles;
   if (emits) ++emissive_triangles;
   bounds.add(box_of(triangle));
+  for (const Vec3f corner : triangle.corners) outline.add(corner);
 }
 
 void AnchoredTally::add(const PlacedMesh& mesh, const MeshSpace& space) {
@@ -91,6 +113,7 @@ void AnchoredTally::add(const AnchoredTally& other) {
   triangles += other.triangles;
   emissive_triangles += other.emissive_triangles;
   bounds.add(other.bounds);
+  outline.add(other.outline);
 }
 
 }  // namespace ferry

@@ -3,6 +3,7 @@
 #include <set>
 #include <vector>
 
+#include "bake/bevelled_box.h"
 #include "bake/placed_mesh.h"
 #include "base/sections.h"
 
@@ -51,6 +52,32 @@ class Spread {
   std::set<Cell> cells_;
 };
 
+// The least tolerant of the meshes whose own translations exceed their tolerances, whatever their
+// order. Each can be given a grid that suits it, which the rest of the scene need not share.
+class FineMeshes {
+ public:
+  static constexpr size_t kMost = 16384;
+
+  struct Entry {
+    auto operator<=>(const Entry&) const = default;
+
+    double tolerance;
+    AssetKey prototype;
+    std::array<double, 3> translation;
+  };
+
+  void add(const Entry& entry);
+  const std::set<Entry>& entries() const { return entries_; }
+  // None that was left out has a tolerance under this.
+  double limit() const;
+
+  void write(SectionWriter& writer) const;
+  void add(SectionReader& reader);
+
+ private:
+  std::set<Entry> entries_;
+};
+
 // Where a mesh is baked.
 struct MeshSpace {
   AssetKey key = 0;  // Of a prototype, or zero for the world.
@@ -75,10 +102,11 @@ struct AnchoredTally {
 
   uint64_t given = 0;
   uint64_t emissive_given = 0;
-  // These three leave out the triangles that collapse.
+  // These four leave out the triangles that collapse.
   uint64_t triangles = 0;
   uint64_t emissive_triangles = 0;
   Box bounds;
+  BevelledBox outline;
 };
 
 }  // namespace ferry
