@@ -6,7 +6,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Open
 
-- [Bounced light takes the colour of texels that no triangle uses](atlas-gaps-darken-bounce-light.md)
 - [A bounce can step through a sharp fold of a closed mesh](bounce-steps-through-sharp-fold.md)
 - [The fog's default top is too high over a turned instance](fog-top-follows-boxes.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
@@ -48,6 +47,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 ## Fixed: wrong answers
 
 - [Anisotropic plastic gained energy, and anisotropic glass lost most of it](anisotropy-breaks-energy.md): `render/anisotropy-breaks-energy`
+- [Bounced light takes the colour of texels that no triangle uses](atlas-gaps-darken-bounce-light.md)
 - [The bake cache gave an old version's scene to a new one](bake-cache-outlives-upgrade.md): `operator/bake-cache-outlives-upgrade`
 - [Baked emitters that lie in one another gave less than their sum](baked-emitters-in-one-place.md)
 - [Blender's export gave another picture as a sublayer or a reference](blender-export-under-a-shot.md)
