@@ -6,7 +6,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Open
 
-- [Bounced light takes the colour of texels that no triangle uses](atlas-gaps-darken-bounce-light.md)
 - [A bounce can step through a sharp fold of a closed mesh](bounce-steps-through-sharp-fold.md)
 - [The fog's default top is too high over a turned instance](fog-top-follows-boxes.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
@@ -48,14 +47,17 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 ## Fixed: wrong answers
 
 - [Anisotropic plastic gained energy, and anisotropic glass lost most of it](anisotropy-breaks-energy.md): `render/anisotropy-breaks-energy`
+- [Bounced light takes the colour of texels that no triangle uses](atlas-gaps-darken-bounce-light.md)
 - [The bake cache gave an old version's scene to a new one](bake-cache-outlives-upgrade.md): `operator/bake-cache-outlives-upgrade`
 - [Baked emitters that lie in one another gave less than their sum](baked-emitters-in-one-place.md)
 - [Blender's export gave another picture as a sublayer or a reference](blender-export-under-a-shot.md)
+- [A Blender lamp was 10,000 times too bright or dim if its export was scaled to the stage's unit](blender-lamp-scaled-to-the-stage.md)
 - [Lamps in Blender's USD in centimetres were 10,000 times too dim](blender-lamps-in-centimetres.md)
 - [Ferry reversed the rotations that Blender exports correctly](blender-rotation-overcorrected.md)
 - [Slopes of a normal map that faced away from the camera were turned round](bumps-turned-round.md): `operator/bumps-turned-round`
 - [With a clamp, a sun that could not get in darkened a room](clamp-charges-blocked-light.md): `render/clamp-charges-blocked-light`
 - [Panes counted as scatterings, and so were clamped and used up bounces](clamp-dims-view-through-panes.md): `render/clamp-dims-view-through-panes`, `render/silent-limits`
+- [A light just behind a clear one was counted twice](clear-twin-counted-twice.md)
 - [A camera's clipping planes were ignored](clipping-ignored.md): `import/known-clipping-ignored`
 - [A coat over metal was up to 1.8 times too bright](coat-over-metal-too-bright.md): `render/coat-over-metal-too-bright`
 - [A saturated texture under a pbrt coat was too saturated](coated-textures-too-saturated.md)
@@ -283,9 +285,11 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Many threads took `ferry render` past a small `--memory`](many-threads-pass-memory.md)
 - [A stranger's noise was taken for lost rays](noise-is-taken-for-a-loss.md)
 - [Requests, tile states and job records carried no version](nothing-carried-a-version.md)
+- [One minute mesh made a prototype of every other](one-speck-anchors-every-mesh.md)
 - [A deep stack of panes took a worker over its memory cap](panes-swell-a-turn.md)
 - [A job that was paused by request did not say that its regions were lost](paused-job-hides-a-loss.md)
 - [The kernel probe missed many features, so one picture could mix two kernels](probe-misses-features.md): `render/probe-misses-features`
+- [One cut-off worker had a sound one quarantined too, and a job paused](quarantine-counts-drained-workers.md)
 - [A simulated worker of 512 KB had 1% more rays waiting than its budget](rays-pass-their-budget.md)
 - [A script with request keys could not be run again once its draft had expired](refinement-key-outlives-draft.md)
 - [A push of a known scene succeeded with blobs on one disk](repeated-push-one-copy.md): `client/repeated-push-one-copy`
@@ -294,6 +298,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`./run sanitize all` failed for reasons of the tests' own](sanitize-all-never-finished.md)
 - [Two tests held a sanitized build to a worker's memory cap](sanitized-build-held-to-the-cap.md): `known/sanitize-all-fails`
 - [A scene's id depended on its stage's folder](scene-id-depends-on-folder.md): `import/scene-id-depends-on-folder`
+- [`submit --frames` refused a folder that had been baked again](sequence-of-a-folder-refused.md)
 - [Workers that shared a volume refused an artist's large texture](shared-volume-refuses-a-texture.md)
 - [A copy of an image that was cut short on a disk had a sound submit refused for good](short-copy-refuses-submit.md)
 - [Some of the simulator's faults had been switched off, and some of its checks excused](simulator-checks-narrowed.md)
