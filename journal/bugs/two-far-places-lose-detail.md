@@ -70,6 +70,7 @@ no new bake. Files that differ only in their cameras would also cease to share t
 A wide scene has a new id, which earlier versions refuse to read. Its geometry is read once more in a bake, and each far place takes a prototype's share of `--memory`. Its rays take 13 bytes more on the wire, an instance
 12 more, and a row of the light table 12 more. The kitchen took a quarter longer to render when all of it was far.
 
-**Attempts to break it.** An independent tester found that [one minute mesh made a prototype of every other](one-speck-anchors-every-mesh.md). Eight sample scenes kept their ids, and thirteen small ones with layers,
-linking, glass, fog and cut-outs looked as they do at zero, except for which of two surfaces in one place is seen. After that mend, three random cities, each edited twice, got one id from a bake, a push and three readers, and
+**Attempts to break it.** An independent tester found that [one minute mesh made a prototype of every other](one-speck-anchors-every-mesh.md), and that
+[a farm refused a city that it had held](wide-city-does-not-divide.md). Eight sample scenes kept their ids, and thirteen small ones with layers,
+linking, glass, fog and cut-outs looked as they do at zero, except for which of two surfaces in one place is seen. After those mends, three random cities, each edited twice, got one id from a bake, a push and three readers, and
 the bits of `ferry render` from a farm that lost a worker.

@@ -391,8 +391,15 @@ void Survey::seal(uint64_t region_size, BakeBudget& budget) {
   }
   region_size_ = region_size != 0 ? region_size : default_region_size(geometry_bytes());
   const uint64_t largest_whole = largest_whole_prototype();
-  for (auto& [key, prototype] : prototypes_)
-    prototype.baked.is_cut = prototype.baked.triangles * kTypicalTriangleBytes > largest_whole;
+  // The world's anchors hold what would have been its regions, and must divide as finely.
+  const uint64_t largest_whole_anchor = prototypes_.size() > kMostCutPrototypes
+                                            ? largest_whole
+                                            : min(largest_whole, region_size_ / kWholeAllowance);
+  for (auto& [key, prototype] : prototypes_) {
+    const bool is_of_world = prototype.anchor && prototype.parent == 0;
+    prototype.baked.is_cut = prototype.baked.triangles * kTypicalTriangleBytes >
+                             (is_of_world ? largest_whole_anchor : largest_whole);
+  }
 
   release_free_memory();
   const uint64_t records = most_materials_ + images.size() + prototypes_.size();

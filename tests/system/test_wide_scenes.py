@@ -157,6 +157,16 @@ class Specks(FerryTest):
     def test_in_a_city(self):
         self.assertIn(self.instances(self.props(5000, 3000)), range(1, 1100))
 
+    def test_a_city_divides_as_finely_as_without_it(self):
+        def regions(speck):
+            plots = "".join(placed((200 * (n % 10), 0, 200 * (n // 10)), plot) for n in range(100))
+            self.ferry("bake", self.write("a.pbrt", f"WorldBegin {plots} {speck}"), "-o", "baked", "--threads", 2)
+            return json.loads(self.ferry("info", "baked", "--json").stdout)["regions"]
+
+        self.write("ground.ply", ground(30))
+        plot = 'Shape "plymesh" "string filename" "ground.ply"\n'
+        self.assertGreaterEqual(regions(self.props(0, 0)), regions(""))
+
     def test_in_a_prototype(self):
         houses = "".join(placed((3000 * number, 0, 0), 'ObjectInstance "house"\n') for number in range(10))
         self.assertEqual(self.instances(f'ObjectBegin "house" {self.props(300, 2500)} ObjectEnd {houses}'), 30)
