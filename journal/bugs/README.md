@@ -8,6 +8,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 - [A bounce can step through a sharp fold of a closed mesh](bounce-steps-through-sharp-fold.md)
 - [The fog's default top is too high over a turned instance](fog-top-follows-boxes.md)
+- [A new etcd cluster does not form if all its members are killed as they found it](founding-stops-if-all-are-killed.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [Scenes that take turns on tiny workers waste enough work to miss the simulator's bound on time](rival-scenes-waste-work.md)
 - [Many jobs on a tight farm of tiny workers shed half their work, and show no progress for minutes](tight-farm-sheds-its-work.md)
@@ -315,6 +316,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A sound text PLY file with no final newline was refused](unended-ply-refused.md)
 - [A shot that named no object of its scene was acknowledged, and then failed](unknown-object-is-acknowledged.md)
 - [A viewer could not fetch a Cryptomatte that was too wide for a band](viewer-cannot-fetch-wide-cryptomatte.md)
+- [A farm that held a city refused it once it was wide](wide-city-does-not-divide.md)
 - [Writing the image took `ferry render` past its `--memory`](writing-passes-memory.md)
 - [Coordinators that were given the wrong etcd had the workers delete every image](wrong-etcd-deletes-images.md)
 

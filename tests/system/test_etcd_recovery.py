@@ -377,6 +377,19 @@ class Founding(MembersTest):
         self.restart(*self.members)
         self.await_service(*self.members)
 
+    def test_it_outlasts_a_kill_of_all_three_as_they_use_their_marks(self):
+        self.stop(*self.farm.record["processes"])
+        self.mark_empty_folders()
+        self.restart(*self.members)
+        deadline = time.monotonic() + 120
+        while any((folder(member) / "may-found").exists() for member in self.members):
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.001)
+        self.stop(*self.members)
+        self.restart(*self.members)
+        with self.known_bug("founding-stops-if-all-are-killed"):
+            wait_until(lambda: all(map(serves, self.members)), "a cluster", seconds=20)
+
     def test_workers_keep_the_images_of_the_farm_that_they_came_from(self):
         """A new cluster stands in for the wrong one, which the coordinators were given by mistake."""
 
@@ -386,9 +399,12 @@ class Founding(MembersTest):
 
         self.ferry("submit", "harbor", *FRAME, "-o", "frame.exr")
         control = self.members + self.farm.processes("coordinator")
-        self.stop(*control)
-        self.mark_empty_folders()
-        self.restart(*control)
+        for _ in range(2):  # The first of these farms gets no scene.
+            marks = {mark: mark.read_bytes() for mark in self.farm.folder.glob("worker-*/library/mark")}
+            self.stop(*control)
+            self.mark_empty_folders()
+            self.restart(*control)
+            wait_until(lambda: all(mark.read_bytes() != old for mark, old in marks.items()), "the new farm's mark")
         wait_until(lambda: self.ferry("push", "baked", expect=None).returncode == 0, "a push")
         time.sleep(ELECTION_SECONDS)
         self.assertTrue(tile_files())

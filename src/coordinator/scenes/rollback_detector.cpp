@@ -14,8 +14,12 @@ void RollbackDetector::hear(const pb::Heartbeat& heartbeat) {
   const pb::LibraryMark& mark = heartbeat.library_mark();
   const bool is_ours = mark.farm() == farm.id();
   const uint32_t marked_job = is_ours ? mark.next_job() : 0;
-  if (mark.scenes_version() > (is_ours ? farm.scenes_version() : 0) ||
-      marked_job > farm.next_job() || (is_ours && !context_.history.has(mark.serial()))) {
+  // Even a farm that had no scene may have been keeping those of another.
+  const bool is_a_sign = is_ours ? mark.scenes_version() > farm.scenes_version() ||
+                                       marked_job > farm.next_job() ||
+                                       !context_.history.has(mark.serial())
+                                 : mark.farm() != 0 || mark.scenes_version() > 0;
+  if (is_a_sign) {
     last_sign_ = context_.runtime.now();
     if (!farm.has_forgotten_scenes())
       context_.runtime.warn("the workers know of scenes or jobs that etcd does not");
