@@ -13,7 +13,8 @@ seemed sound, and its first reply to the restarted gateway was lost on it. Each 
 **Fix.** Calls are numbered upward from a random start, so a worker can see that a caller is a new process. `CallerWatch` then drops the old link before
 the reply is sent.
 
-**Test.** `simulator.Stalls.NoUploadTimesOutAfterTheGatewaysHaveLostPower`, which was seen to fail without the fix.
+**Test.** `simulator.Stalls.NoUploadTimesOutAfterTheGatewaysHaveLostPower`, which was seen to fail without the fix. It once allowed the push 5 s, but over 24 seeds a sound push takes
+3.1 to 5.5 s, before and after later changes alike, and those moved its own seed to 5.3 s. It now requires that no upload fails or takes 3 s, and that the push takes less than one timeout.
 
 **Cost.** None.
 

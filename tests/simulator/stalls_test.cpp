@@ -64,6 +64,10 @@ class Stalls : public ::testing::Test {
           if (seen.job() != nullptr) job_ = *seen.job();
           if (seen.request.has_push() && seen.response.status() == pb::ApiResponse::REFUSED_FOR_NOW)
             ++refused_pushes_;
+          if (seen.request.has_upload()) {
+            longest_upload_ = std::max<Duration>(longest_upload_, timeline_.now() - seen.asked);
+            if (!seen.is_ok()) ++failed_uploads_;
+          }
           EXPECT_NE(seen.response.status(), pb::ApiResponse::BAD_INPUT) << seen.response.message();
         });
     artist.never_cancel();
@@ -133,6 +137,8 @@ class Stalls : public ::testing::Test {
   std::deque<Artist> artists_;
   pb::JobInfo job_;  // As an artist last saw it.
   int refused_pushes_ = 0;
+  int failed_uploads_ = 0;
+  Duration longest_upload_{};
 };
 
 TEST_F(Stalls, AForgottenWorkerThatComesBackUnderAnotherNumberStartsAfresh) {
@@ -402,8 +408,12 @@ TEST_F(Stalls, NoUploadTimesOutAfterTheGatewaysHaveLostPower) {
   run_for(1s);
   for (Machine* machine : all) farm_.start(*machine);
   run_for(15s);
+  failed_uploads_ = 0;
   const Artist& artist = order(toy_scenes().back());
-  EXPECT_TRUE(run_until([&] { return artist.is_acknowledged(); }, 5s));
+  // A sound push takes 3 to 6 s, by the simulator's luck, and one lost reply costs a whole timeout.
+  EXPECT_TRUE(run_until([&] { return artist.is_acknowledged(); }, kSlowCallTimeout));
+  EXPECT_EQ(failed_uploads_, 0);
+  EXPECT_LT(longest_upload_, 3s);
 }
 
 TEST_F(Stalls, AWorkerThatGetsOnlySmallPlansIsDown) {

@@ -158,6 +158,13 @@ void FailureDetector::quarantine_a_cut_off_worker() {
   context_.runtime.warn("worker {} and its peers cannot reach each other",
                         LogField("worker", worst.record.name()));
   worst.quarantined_until = now + kQuarantineTime;
+  // It goes on trying its last accusers too. Otherwise one that reaches nobody could change places
+  // with each of its peers in turn, for ever.
+  if (now - worst.down_since < kMemoryOfBrokenLinks) {
+    for (const uint32_t earlier : worst.accusers) {
+      if (std::ranges::count(peers, earlier) == 0) peers.push_back(earlier);
+    }
+  }
   peers.resize(min(peers.size(), kMaxAccusers));
   worst.accusers = peers;
   links_broken_since_.reset();

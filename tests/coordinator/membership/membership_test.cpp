@@ -218,6 +218,33 @@ TEST(Membership, OfTwoWorkersThatCannotReachEachOtherOneThatCanWriteStaysUp) {
   }
 }
 
+// While it is in quarantine, a real worker tries only its accusers.
+TEST(Membership, TheOnlyWorkerOfADomainStaysInQuarantineIfItReachesNobody) {
+  TestMembership membership({"a", "a", "b"});
+  const Membership& farm = membership.get();
+  const auto run_for_beats = [&](int beats, bool reaches_the_first) {
+    int changes = 0;
+    for (int beat = 0; beat < beats; ++beat) {
+      membership.heartbeat(2).clear_unreachable();
+      for (const WorkerNumber peer : {0, 1}) {
+        membership.heartbeat(peer).clear_unreachable();
+        if (peer == 0 && reaches_the_first) continue;
+        if (farm.is_up(2)) membership.heartbeat(peer).add_unreachable(2);
+        if (farm.is_up(peer) && (farm.is_up(2) || std::ranges::count(farm[2].accusers, peer) > 0))
+          membership.heartbeat(2).add_unreachable(peer);
+      }
+      const std::vector<WorkerNumber> before = farm.up();
+      membership.run_for(200ms);
+      if (farm.up() != before) ++changes;
+    }
+    return changes;
+  };
+  run_for_beats(50, true);
+  run_for_beats(300, false);
+  EXPECT_EQ(run_for_beats(1000, false), 0);
+  EXPECT_THAT(farm.up(), ElementsAre(0, 1));
+}
+
 TEST(Membership, AWorkerInQuarantineChangesPlacesWhenItsDomainHasNoOtherLeft) {
   TestMembership membership({"a", "b", "a", "b"});
   run_with_a_broken_link(membership, 0, 1);
