@@ -244,7 +244,7 @@ Each newer rule has been seen to fail on a real farm, with a bug planted in b466
 Someone else who wrote none of Ferry checked the changes above, and found no older rule weaker. The older tests of the rules pass with the newer rules, and 42 records
 gave the same violations under both, by every rule but the four that compare with references. The machine was shared, at times with a farm of 1,000 workers. From 61023 on,
 most farms had their disks in memory. Hostile artists, replayed packets and mixed builds came from a script around `trial.py`, which is not kept.
-[The list of promises](../tools/history/promises.md) has the verdicts of fb68cdab.
+The last column of [the list of promises](../tools/history/promises.md) has the evidence from fb68cdab.
 
 | Commit | Seed | Aimed at | Faults | Images | Outcome |
 |---|---|---|---|---|---|
@@ -290,6 +290,40 @@ most farms had their disks in memory. Hostile artists, replayed packets and mixe
 | P | With one etcd member gone, `slow-disk` restarted another on a mirror. That is a replaced folder, so it waited for an operator, as the manual says | The two faults no longer meet |
 | Q | Pushes took over 150 s while other work had the machine's cores or its disk. That this was the cause is inferred from the times | Later trials like them kept the rule |
 | R | After a second loss, `ferry live` waited for regions whose last copies were on a forgotten worker. That had returned, and over three minutes later, on the slow disk of Q, some were still called lost | [Fixed](bugs/returned-regions-still-called-lost.md) |
+
+## The last two checks
+
+Two more testers who wrote none of Ferry repeated the check, one before the last fixes and one after. The first also wrote a rig with its own load, faults and checker, which is not kept.
+It reads images with OpenImageIO, and counts the copies on the disks after each fault. Its faults include swapped and cloned disks, two workers of one name, and nodes that crash in a loop.
+Most farms had their disks in memory, and the machine's load was from 50 to 2,100, so times say little.
+
+| Commit | Seed | Aimed at | Faults | Images | Outcome |
+|---|---|---|---|---|---|
+| 0cd64f35 | 71001, 71002, 71004, 71006 to 71010 | Eight trials, with most of the options | 75 | 11,261 | Six kept; **two failed**, by S and T |
+| 0cd64f35 | 71003, 71005 | Domains; caps |  |  | Stopped by a bug in `swap_files`, since fixed, and by a mistake in setting up |
+| 0cd64f35 | 71101 to 71107 | The rig | 172 | 9,364 | Five kept; **two failed**, by U |
+| dc554a7a | 81003 to 81009 | Seven trials, much as below, and a member of etcd gone on a farm with secrets | 72 | 6,307 | Kept |
+| dc554a7a | 81001, 81002 | The rig | 59 | 2,763 | Kept |
+| 4d8e73bb | 81013, 81018 | Gateways, drains, names, domains, limits | 26 | 3,027 | Kept |
+| 4d8e73bb | 81014, 81015 | Power losses; secrets, clocks, lost answers, every client | 19 | 1,135 | Kept |
+| 4d8e73bb | 81016 | etcd's disks, amnesia, outages, lost tiles, an idle farm | 9 | 1,544 | Kept |
+| 4d8e73bb | 81017, 81019 | Caps and a lasting hung disk; a hoard, a lone worker, damaged files | 20 | 3,019 | Kept |
+| 4d8e73bb | 81011, 81012 | The rig | 50 | 2,314 | Kept |
+| fd56eb4b | 81021, 81022 | A grove, drains, names; secrets and power losses | 12 | 1,538 | Kept |
+
+| | What failed | Why |
+|---|---|---|
+| S | `hung_disks_are_named`, in 71001 | The machine's own disk did hang for over 8 s |
+| T | `commands_end_cleanly`, in 71002: a reader's push took over 150 s, across five faults at a load of 1,800 | Not explained. 71008, 81005 and 81015 were like it, and kept the rule |
+| U | The rig wanted previews of cancelled jobs, and once found a finished job short of copies for 100 s | The first was its own mistake. The second was most likely its race with expiry, and did not recur once that was mended |
+
+Of P1 to P86, the first tester called 29 kept at 0cd64f35, 19 kept in part, 30 broken and 8 not judged. The broken rows came from 43 finds with scripts, three of that tester's own and the
+rest by testers of the clients, the operator's tools and the picture. At 4d8e73bb none of the 43 scripts showed its bug, nor did 13 reproductions of older ones.
+The second tester's attacks on three late fixes found that [a second wrong etcd](bugs/wrong-etcd-deletes-images.md) still deleted images, which is fixed, and that
+[a kill of all of etcd](bugs/founding-stops-if-all-are-killed.md) can stop its founding, which is open. [The list of promises](../tools/history/promises.md) has the verdicts of 4d8e73bb.
+
+The second tester also read the change to `gone`. It now spares a member of etcd only if another runs on a mirror, or has not answered for 10 s *before* the kill. Each of those is a second fault, and a member that
+never answers still breaks `nodes_recover`. So it is as strict for single faults, and in 81009 the member did stay away. The record does not say when a node was spared.
 
 ## Planted bugs
 

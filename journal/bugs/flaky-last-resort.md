@@ -14,4 +14,5 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A second reader found the test as strict as before. The same processes are killed, all three disks are still lost, and the acknowledged job must
+still come from etcd and not from the workers. It passed three times of three, at a load of about 190.

@@ -17,4 +17,6 @@ The program before that fix formed its cluster in both cases.
 **Cost.** A member's folder has one more file, `agreed-token`, until the cluster is founded. If the first is killed at that moment while the third has never
 been up, the folders must still be emptied and marked again. They hold nothing yet.
 
-**Attempts to break it.** Only its author's, who repeated both kills.
+**Attempts to break it.** Its author repeated both kills. An independent tester then killed members of new clusters on the real programs, up to 0.2 s after one had
+kept the token or used its mark. With any one member killed, all 58 clusters formed, each with one id, and a put was read from all three.
+With all three killed, 5 of 9 formed. The other four did not in 40 s, which is [an open bug](founding-stops-if-all-are-killed.md). By the code, it is older than this fix.

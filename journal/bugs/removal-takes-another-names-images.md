@@ -17,3 +17,6 @@ stay in any case.
 
 **Attempts to break it.** An independent tester broke the first fix on the real programs: once the other name had been pushed again, the removal still took its
 images of the older version. That is fixed too, and has a test of its own in the same class.
+Another could not break the second fix in nine cases on an open farm. The other name had moved twice, moved and come back, moved along with this one, or been removed and pushed
+anew; its jobs had been refined, or submitted as a file; there was a third name; or the coordinators' restart or `remove --unused` came between. The images of a name
+that had itself been removed did go with the last name's, as the manual allows.

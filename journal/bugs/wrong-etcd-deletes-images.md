@@ -15,4 +15,8 @@ that address, and the leader was killed. With the right etcd again, the finished
 
 **Cost.** The farm's record has one more field. Workers that are moved to another farm with their disks keep the old tiles for that time, on disk and in their table of tiles.
 
-**Attempts to break it.** Only its author's, who repeated both cases.
+**Attempts to break it.** Its author repeated both cases. An independent tester then tried five more on the real programs. Every tile stayed through restarts of the coordinators,
+the workers and the whole farm; on a worker that came late; through a drain; and while the wrong farm rendered frames and removed them with `--images`.
+But a second empty etcd in a row still had every tile deleted, in three runs of three. The workers then had the mark of the first wrong farm, to which
+nothing was pushed, and `RollbackDetector::hear` took a mark with no scenes for no sign. That is fixed too: any other farm's mark is now a sign.
+The tester ran that case and three of the others once more, and every tile stayed.
