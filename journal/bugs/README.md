@@ -75,6 +75,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The doctor blamed a sound standby for a frozen etcd member](doctor-blames-standby.md)
 - [A frame whose lights had faded out got the default lights](faded-light-turns-default-lights-on.md)
 - [A far camera saw a glowing surface through what covered it](far-camera-sees-through-covers.md)
+- [A far light with no detailed geometry near it was lost](far-light-alone-is-lost.md)
 - [An asset in a map's coordinates lost its detail, or vanished, once it was instanced](far-prototype-vanishes.md)
 - [In a map's coordinates, a skinned mesh and a curve vanished](far-rigs-and-curves-vanish.md)
 - [A ray inside five solids forgot one](fifth-solid-is-forgotten.md)
@@ -190,6 +191,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [An abandoned push held up a drain](abandoned-push-blocks-drain.md): `promises/abandoned-push-blocks-drain`
 - [A push made no progress, and gave no reason, while a large frame was traced](busy-farm-starves-push.md): `client/busy-farm-starves-push`
 - [A busy worker accepted connections more slowly than they came, and was put in quarantine](busy-worker-accepts-too-slowly.md)
+- [A worker that reached nobody changed places with its peers for ever, and no job ended](cut-off-worker-changes-places-for-ever.md)
 - [A bake task kept the compute threads from frames for minutes](endless-bake-task.md): `security/endless-bake-task`
 - [A job with very costly rays kept the compute threads, even after it was cancelled](endless-turn.md): `security/endless-turn`
 - [Ordinary use filled etcd, and nothing cleared its alarm](etcd-fills-up.md): `limits/new-worker-fills-etcd`, `coordinator/own-etcd-never-compacted`, `security/etcd-history`
@@ -223,6 +225,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A push or a job was refused for room that the farm could have made](room-that-never-came.md)
 - [1,024 animated frames closed the farm to new scenes for good](scene-limit-never-frees.md): `coordinator/scene-limit-never-frees`, `client/sequence-fills-farm`
 - [A finished tile was not copied while its first keeper was blamed for a stall](shunned-keeper-hides-its-tile.md)
+- [A finished image could not be fetched from slow disks](slow-disks-withhold-image.md)
 - [When etcd was slow or the records were large, no leader lasted](slow-etcd-deposes-leaders.md): `scale/thousand-workers-no-leader`, `coordinator/big-records-stop-elections`
 - [A slow etcd or a busy coordinator locked the clients out](slow-etcd-locks-out-clients.md): `known/slow-etcd-wait`, `limits/one-slow-etcd-disk`, `promises/many-verifies-collapse`
 - [Slow name lookups kept a farm from coming together](slow-name-lookups.md): `worker/slow-name-lookups`

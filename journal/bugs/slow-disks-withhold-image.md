@@ -1,6 +1,6 @@
 # A finished image could not be fetched from slow disks
 
-**Status:** fixed. **Kind:** stuck. **Reproductions:** its tests, and a farm of two workers whose every read of a tile's file was delayed by 200 ms.
+**Status:** fixed. **Kind:** hang. **Reproductions:** its tests, and a farm of two workers whose every read of a tile's file was delayed by 200 ms.
 
 **How it showed.** A job of 800 x 600 finished on that farm, but `ferry wait` had no image after 150 s. It said that "the keepers of some tiles do not answer".
 
