@@ -1,6 +1,6 @@
 # A standby that was cut off from etcd served a revoked token for ever
 
-**Status:** fixed. **Kind:** broken promise. **Reproductions:** `tops-revoked-token-at-cut-standby`.
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** its tests, and a tester's script.
 
 **How it showed.** A standby with its own `tokens` file could reach the leader and the workers, but not etcd. It gave pixels to a token that had been revoked 30 s before.
 

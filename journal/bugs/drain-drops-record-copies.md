@@ -1,6 +1,6 @@
 # The workers' copies of etcd's records were never moved or repaired
 
-**Status:** fixed. **Kind:** lost data. **Reproductions:** `tops-drain-drops-record-copies`.
+**Status:** fixed. **Kind:** lost data. **Reproductions:** its tests, and a tester's script.
 
 **How it showed.** Three workers of six were given new disks, one at a time, each after a drain. etcd was then restored from an old member. A finished job was
 said to have expired, and a name meant its older scene.

@@ -1,6 +1,6 @@
 # A drain did not copy the regions that were kept for going back to an earlier version
 
-**Status:** fixed. **Kind:** lost data. **Reproductions:** `tops-going-back-after-drain`.
+**Status:** fixed. **Kind:** lost data. **Reproductions:** its tests, and a tester's script.
 
 **How it showed.** After an upgrade from 50a9a74, two workers were drained and given new disks. When the farm went back, 15 regions were lost. The old coordinators also
 refused a `tokens` file with a revocation in it.

@@ -1,6 +1,6 @@
 # One etcd member on a disk of an earlier cluster overwrote the other two
 
-**Status:** fixed. **Kind:** lost data. **Reproductions:** `tops-etcd-disk-of-earlier-life`.
+**Status:** fixed. **Kind:** lost data. **Reproductions:** its tests, and a tester's script.
 
 **How it showed.** A farm had been founded again with `--init`, or restored by the manual's last resort. One member was then started on its disk from before
 that. The two sound members took the old farm's records in place of their own, or lost their quorum for good.

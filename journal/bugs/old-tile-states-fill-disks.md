@@ -1,6 +1,6 @@
 # Superseded tile states filled slow disks, and an accepted job paused for good
 
-**Status:** fixed. **Kind:** hang. **Reproductions:** `tcore-old-states-fill-disks`.
+**Status:** fixed. **Kind:** hang. **Reproductions:** its tests, and a tester's script.
 
 **How it showed.** Two workers with slow disks of 100 MB accepted a frame of 35 MB. At 69% both disks were full, with 16 MB of live states in 92 MB of files.
 

@@ -1,6 +1,6 @@
 # A PLY file of doubles in a map's coordinates lost its detail
 
-**Status:** fixed. **Kind:** wrong answer. **Reproductions:** `tpicture-ply-doubles-rounded`.
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** its tests, and a tester's script.
 
 **How it showed.** A ball of 20 cm at (500,000, 4,000,000), in a PLY file with `property double x`, vanished from the picture, and nothing was said.
 The same ball was right when a `Translate` put it there.

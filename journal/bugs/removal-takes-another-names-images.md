@@ -1,6 +1,6 @@
 # The removal of one name deleted the images of another
 
-**Status:** fixed. **Kind:** lost data. **Reproductions:** `tops-remove-name-takes-others-images`.
+**Status:** fixed. **Kind:** lost data. **Reproductions:** its tests, and a tester's script.
 
 **How it showed.** Two artists had pushed the same content. `ferry remove ann/test --images` said that the scene stayed as `bob/final`, and deleted his images too.
 

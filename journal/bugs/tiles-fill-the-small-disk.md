@@ -1,6 +1,6 @@
 # Frames filled the disk of a worker that had less room than the others
 
-**Status:** fixed. **Kind:** broken promise. **Reproductions:** `tcore-tiles-fill-the-small-disk`.
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** its tests, and a tester's script.
 
 **How it showed.** Of three workers, one had 100 MB free and two had 4 GB. Three 4K frames left the first with 1.2 MB, and it took no more data until they expired.
 
