@@ -154,7 +154,8 @@ class Restored(RestoreTest):
 
         self.ferry("resume", resumed)
         self.ferry("push", self.make_harbor("new", "12MB"), "--name", "harbor")
-        self.ferry("remove", "lost", "--images")
+        # By its id, since the job went by the folder's own name, harbor, which is still in use.
+        self.ferry("remove", self.names()["lost"], "--images")
         names = self.names()
         for worker in others:
             self.farm.kill(worker)
