@@ -36,4 +36,5 @@ A spread of 1/64 gave 0.96, 0.96, 0.68 and 0.84.
 
 On four workers of 160 MB, a 300 MB harbor's `street` at 640 x 360 x 4 took 2.8 s cold and 1.8 s warm, against 2.6 and 1.5. Its mean moved by 0.05%.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester ran the tests' scene on the real program with six layouts, in images 10 to 256 texels wide, with margins down to one texel and uv beyond 1. With black gaps or white, the bounced light was
+within 0.5% of that with filled ones. It tried no farm, and did not measure the cost again.

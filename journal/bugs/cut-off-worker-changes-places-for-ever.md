@@ -14,4 +14,5 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester ran 1,440 seeds with `--faults outcast,hermit,one-way-cut` on 3 to 5 workers, half of them with `--wrangler`. One hung, by [another fix](quarantine-counts-drained-workers.md).
+Of three real workers it cut off the only one of its rack: that one was quarantined once and stayed out, and the image was exact. No places were changed in that run, so it did not reach the new code.

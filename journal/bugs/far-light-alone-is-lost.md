@@ -15,4 +15,5 @@ a grid of its own. Its lights are then anchored and its rays are fine, as in a w
 
 **Cost.** Such a frame has other pixels, and the costs of a wide scene's rays. No scene's id changes, and no other frame's pixels.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester rendered eight frames that are wide only by their lights, each with baked emitters, glass and 119 regions: the camera at zero or beside the light, a vast floor, a large far emitter,
+fog, a light of a millionth of a unit, and one at 4e9. On three real workers each had the bits of `ferry render`, with its AOVs, and nothing crashed. The four seen from zero had the mean that they had before the fix.

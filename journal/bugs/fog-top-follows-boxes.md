@@ -23,4 +23,5 @@ fail without the fix. `test_its_default_top_is_exact_however_a_ball_or_up_is_tur
 **Cost.** A scene gets a new id if the box of a turned instance was its outermost thing on some side. Only its index changes, and `ferry info` gives the closer bounds.
 A bake keeps 208 more bytes for each prototype, and takes 26 sums at each corner of a prototype's triangles.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester read the change, and compared 30 cubes and balls with their flat twins on the real program. They were turned, moved, mirrored, and scaled by 0.01 to 2 along each axis. No top was too low,
+the cubes' were exact, and the balls' were at most 0.12 too high. It tried no nested or moving instance, and no farm.

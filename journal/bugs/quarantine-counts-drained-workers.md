@@ -14,4 +14,6 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester broke it, in one of 1,440 seeds with cuts: `ferry_simulator --seed 84010026 --wrangler --workers 4 --faults outcast,hermit,one-way-cut` hangs, and passes without this fix.
+Draining workers do take data when the farm cannot spare them. There two sound ones count as no domain, so they stay in quarantine, the cut-off worker is the only one up, and every push is refused.
+The test's own seed now has the same trace with and without this fix. On four real workers, two draining and one cut off, only the cut-off one was quarantined, and the image was exact.

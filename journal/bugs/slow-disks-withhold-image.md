@@ -19,4 +19,5 @@ and `client.ImageAssembler.AsksForOneTileAtATimeIfTheFarmCannotGiveABatch`.
 
 **Cost.** A batch that meets a failing coordinator is fetched in up to 64 small requests, and a client's patience begins anew after the batch. If both keepers of a tile are silent, the gateway says so after 25 s and not after 17.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester fetched an image of 640 x 480 from real workers whose reads of tiles took 250 ms. In mid-fetch it killed the leader twice, or paused it for 15 s, or killed it together with one of three workers.
+The image was exact each time, and came in 38 to 49 s.
