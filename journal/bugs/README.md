@@ -1,7 +1,7 @@
 # The bugs
 
 Each file is one bug: how it showed, its cause, its fix, the test that shows it, what the fix cost, and the attempts to break the fix.
-Most were found by reviews of 50a9a74, and the rest by attacks on the fixes. A reproduction such as `worker/swapped-texture` names a
+Each says who found it. A reproduction such as `worker/swapped-texture` names a
 reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger. Neither is in this repository, but each bug's test is.
 
 ## Open

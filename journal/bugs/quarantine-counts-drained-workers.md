@@ -8,12 +8,13 @@
 
 **Cause.** The leader swaps the two ends of a broken link if that leaves more failure domains that can take data. It counted the domain of a drained worker, which takes none.
 
-**Fix.** Workers that are draining do not count.
+**Fix.** Workers that are draining add no domain, unless there is no other worker that can write.
 
-**Test.** `simulator.Simulation.QuarantinesNoSoundWorkerForTheDomainOfADrainedOne`, whose seed was seen to fail without the fix.
+**Test.** `coordinator.Membership.NoWorkerChangesPlacesForTheDomainOfADrainingOne`, and for the hang below `simulator.Simulation.LetsDrainingWorkersChangePlacesWithOneThatIsCutOff`.
+Each was seen to fail without its part of the fix.
 
 **Cost.** None.
 
-**Attempts to break it.** An independent tester broke it, in one of 1,440 seeds with cuts: `ferry_simulator --seed 84010026 --wrangler --workers 4 --faults outcast,hermit,one-way-cut` hangs, and passes without this fix.
+**Attempts to break it.** An independent tester broke the first fix, in which draining workers never counted, in one of 1,440 seeds with cuts: `ferry_simulator --seed 84010026 --wrangler --workers 4 --faults outcast,hermit,one-way-cut` hung, and passed without it.
 Draining workers do take data when the farm cannot spare them. There two sound ones count as no domain, so they stay in quarantine, the cut-off worker is the only one up, and every push is refused.
-The test's own seed now has the same trace with and without this fix. On four real workers, two draining and one cut off, only the cut-off one was quarantined, and the image was exact.
+That is now mended, and nobody else has tried the mend. The first seed has since taken another course. On four real workers, two draining and one cut off, only the cut-off one was quarantined, and the image was exact.

@@ -156,8 +156,10 @@ TEST(Simulation, DrainsNoFailingDiskThatHasTheLastCopyOfACancelledJobsTile) {
                        1, {});
 }
 
-TEST(Simulation, QuarantinesNoSoundWorkerForTheDomainOfADrainedOne) {
-  expect_promises_kept({.seed = 99002558, .wrangler = true}, 1, {});
+TEST(Simulation, LetsDrainingWorkersChangePlacesWithOneThatIsCutOff) {
+  expect_promises_kept(
+      {.seed = 84010026, .workers = 4, .faults = "outcast,hermit,one-way-cut", .wrangler = true}, 1,
+      {});
 }
 
 TEST(Simulation, KeepsTheRaysOfATinyWorkerWithinItsBudget) {

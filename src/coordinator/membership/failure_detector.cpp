@@ -189,13 +189,16 @@ bool FailureDetector::should_change_places(uint32_t worker, std::vector<uint32_t
 
 size_t FailureDetector::count_domains(uint32_t without, std::span<const uint32_t> with) const {
   std::set<std::string_view> domains;
+  bool has_a_writer = false;
   for (uint32_t worker = 0; worker < members_.size() && domains.size() < 2; ++worker) {
     const Member& member = members_[worker];
     const bool is_in = member.up || (!member.disk_hangs && std::ranges::count(with, worker) > 0);
-    const bool takes_data = !member.cannot_write && !member.record.draining();
-    if (is_in && worker != without && takes_data) domains.insert(member.record.domain());
+    if (!is_in || worker == without || member.cannot_write) continue;
+    has_a_writer = true;
+    if (!member.record.draining()) domains.insert(member.record.domain());
   }
-  return domains.size();
+  // Workers that are draining take data only if the farm has no others.
+  return std::max<size_t>(domains.size(), has_a_writer ? 1 : 0);
 }
 
 // A disk stops being hung only by answering promptly, not because the others have grown busy.
