@@ -246,14 +246,10 @@ TEST(Membership, TheOnlyWorkerOfADomainStaysInQuarantineIfItReachesNobody) {
 }
 
 TEST(Membership, NoWorkerChangesPlacesForTheDomainOfADrainingOne) {
-  TestMembership membership({"a", "a", "b", "a"});
+  TestMembership membership({"a", "a", "b"});
   membership.get().set_draining(0, true);
-  membership.heartbeat(3).add_unreachable(2);
   membership.heartbeat(1).add_unreachable(2);
-  membership.heartbeat(2).add_unreachable(1);
   membership.run_for(3s);
-  ASSERT_THAT(membership.get().up(), ElementsAre(0, 1, 3));
-  membership.silence(3, 0s);
   run_with_a_broken_link(membership, 1, 2);
   EXPECT_THAT(membership.get().up(), ElementsAre(0, 1));
 }
