@@ -81,7 +81,7 @@ class Shot:
 
 
 def displayed(light):
-    """Codes from 0 to 255, by the tone curve of src/render/tone_map.h and then sRGB's."""
+    """Codes from 0 to 255, by the tone curve of src/render/image/tone_map.h and then sRGB's."""
     gray, contrast, leak = 0.18, 1.4, 0.08
     light = light.clip(0, 1e6)
     film = gray * ((light * (1 - leak) + leak * light.mean(-1, keepdims=True)) / gray) ** contrast

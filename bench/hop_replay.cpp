@@ -10,10 +10,10 @@
 
 #include "base/math/hilbert.h"
 #include "base/sampling/random.h"
+#include "render/cast/ray_caster.h"
 #include "render/local_tracer.h"
-#include "render/ray_caster.h"
 #include "scene/scene_folder.h"
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry {
 namespace {

@@ -9,7 +9,7 @@
 #include "base/sampling/random.h"
 #include "base/sampling/sampler.h"
 #include "base/sampling/warp.h"
-#include "shading/lights.h"
+#include "shading/lights/lights.h"
 
 namespace ferry {
 namespace {

@@ -9,10 +9,10 @@
 #include "base/system/resources.h"
 #include "base/system/settled_bytes.h"
 #include "base/units.h"
+#include "render/film/tile_grid.h"
 #include "render/local_tracer.h"
-#include "render/tile_grid.h"
 #include "scene/scene_folder.h"
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry {
 namespace {

@@ -26,7 +26,7 @@ bundle's `ferry` and `etcd` are one small static launcher that starts the bundle
 program. It finds itself by `AT_EXECFN`, which needs no /proc.
 
 Under that loader /proc/self/exe is the loader, so Ferry starts itself through `own_program()`.
-`tests/system/test_bundle.py` runs `ferry doctor` in a root that holds only the bundle. There etcd
+`tests/system/ops/test_bundle.py` runs `ferry doctor` in a root that holds only the bundle. There etcd
 serves too, given numeric addresses: its default, `localhost`, fails without /etc/hosts.
 
 ## Interruptions

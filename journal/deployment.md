@@ -27,4 +27,4 @@ called the node idle. And a task that is killed runs no trap, while a cancelled 
 each process dies with its parent, and a process that will clear the disk waits beside each task from the start.
 
 **An upgrade** from a build at protocol 11 to one at 14, by `farm up` on the same folder, kept the scene and an old job's
-image, and rendered the same bits again. `tests/system/test_upgrade.py` does it with a changed probe, and also too soon.
+image, and rendered the same bits again. `tests/system/ops/test_upgrade.py` does it with a changed probe, and also too soon.

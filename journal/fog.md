@@ -12,7 +12,7 @@ keep a sample's bits on any farm, and cost next to nothing in a frame that has n
 ## Fog
 
 The density is uniform up to a height and falls exponentially above it. Its integral along a ray, and the inverse of that, have closed forms
-(`shading/fog.h`). So fog belongs to no region, and a ray that is forwarded carries nothing for it. The options below were weighed by argument.
+(`shading/media/fog.h`). So fog belongs to no region, and a ray that is forwarded carries nothing for it. The options below were weighed by argument.
 
 - **A collision as a hit to beat** is the usual design, and saves tracing beyond the collision. But a pixel then sees a halo only when its path happens
   to stop near the lamp, and a far wall only when it happens not to stop. Both are noise in direct light.

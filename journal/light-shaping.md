@@ -12,7 +12,7 @@ by distance alone.
 ## Sampling
 
 The figures are the deviation of a pixel from the exact irradiance, as a share of it, at 64 samples. The scene is a floor under a grid of
-downlights, 2.5 high and 1 apart, as in `tests/system/test_light_shaping.py`. One seed, 576 pixels.
+downlights, 2.5 high and 1 apart, as in `tests/system/light/test_light_shaping.py`. One seed, 576 pixels.
 
 | Option | 9 lamps | 169 lamps | Commit |
 |---|---|---|---|

@@ -11,7 +11,7 @@ as the test's reference.
 
 ## The coat against a walk
 
-`tests/shading/coat_walk_test.cpp` follows photons through a slab of index 1.5. The table is Ferry's
+`tests/shading/bsdf/coat_walk_test.cpp` follows photons through a slab of index 1.5. The table is Ferry's
 albedo over the walk's, at cosines 0.95 and 0.3, from 200,000 photons each.
 
 | GGX alpha | Optical depth | Base 0.2 | Base 0.6 | Base 0.9 |

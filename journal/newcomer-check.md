@@ -9,7 +9,7 @@ Paths are under `src/`.
 
 ## A ray and a job
 
-A ray is started in `worker/tiles/home.cpp`, made in `render/shade.cpp`, and cast and shaded from `worker/trace/bundle_tracer.cpp`. It hops through
+A ray is started in `worker/tiles/home.cpp`, made in `render/shade/shade.cpp`, and cast and shaded from `worker/trace/bundle_tracer.cpp`. It hops through
 `worker/flow/`, and its light returns to `worker/tiles/attempt.cpp`. The piece's sums go through `worker/tiles/tile_scheduler.cpp` and
 `worker/tiles/film_keeper.cpp` to `store/tile_store.cpp`. The architecture page stopped at the home, before any disk. It also left out unborn paths,
 the fog's shadow ray and the hop back to a hit's region, and it read as if shadow rays were shaded.

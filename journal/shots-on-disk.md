@@ -12,7 +12,7 @@ An independent check of 1b1c61a gave three workers small disks and submitted tin
 There were two causes. Every worker kept the shot of every job that the farm remembered, and nothing counted them. And when too few
 workers could write, retention went by its stated limit of 1 TB, so it found the farm nearly empty and expired nothing.
 
-`tests/system/test_full_disks.py` shows both on real processes with small file systems. Before the change (18e6436), one test ends with
+`tests/system/faults/test_full_disks.py` shows both on real processes with small file systems. Before the change (18e6436), one test ends with
 a paused job, and another waits 120 s in vain for old shots to go.
 
 ## Who keeps a shot

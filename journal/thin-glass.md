@@ -49,4 +49,4 @@ pane's reflection rough.
 ## What went wrong
 
 The note was first written over the hit. A leaf's triangles are tested together, so a pane could overwrite a wall that had just
-blocked the ray. One pixel of 6,144 differed between two sizes of region, which is how `tests/system/test_panes.py` found it.
+blocked the ray. One pixel of 6,144 differed between two sizes of region, which is how `tests/system/light/test_panes.py` found it.

@@ -24,7 +24,7 @@ A frame of any other scene is wide too if [its shot has a light](bugs/far-light-
 | Meshes in a prototype | The same, if one of them is further from the prototype's zero than its tolerance. Each instance then becomes several. | `Survey::settle` |
 | Instances | The position has an *excess*: what rounding added to it. | `geometry/instance.h` |
 | Rays | So has the origin, in the world and in an instance. Triangles are tested with it. Boxes are not, since their padding covers it, so the map and all the trees are as they were. | `geometry/ray.h` |
-| Lights | Each light, and each row of the table, has floats about a grid point. A ray or a receiver is moved there, and the usual code runs. The light tree is built about the camera's grid point. | `shading/lights.h` |
+| Lights | Each light, and each row of the table, has floats about a grid point. A ray or a receiver is moved there, and the usual code runs. The light tree is built about the camera's grid point. | `shading/lights/lights.h` |
 
 The grid's spacing is a 512th of the least tolerance. For meshes it is coarser if they would otherwise fill over 1,024 cells, but never coarser than they tolerate.
 The least tolerant meshes [have grids of their own](bugs/one-speck-anchors-every-mesh.md), so that one speck does not refine the grid of all the others.

@@ -1,27 +1,47 @@
 find_package(GTest REQUIRED)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 
-# One program a layer: tests/LAYER/*.cpp makes LAYER_test. Each may use tests/support, and
-# any layer to set its scene up.
-get_property(layers GLOBAL PROPERTY FERRY_LAYERS)
-list(TRANSFORM layers PREPEND ferry_ OUTPUT_VARIABLE libraries)
+# test_support(NAME LAYER SOURCES...) makes support_NAME from those files of tests/support.
+function(test_support name layer)
+  list(TRANSFORM ARGN PREPEND support/)
+  add_library(support_${name} STATIC ${ARGN})
+  target_include_directories(support_${name} PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+  target_link_libraries(support_${name} PUBLIC ferry_${layer} GTest::gmock)
+endfunction()
+test_support(base base chi_square.cpp temporary_folder.cpp)
+test_support(scenes bake baked_scene.cpp hostile_scene.cpp)
+test_support(sockets net stranger.cpp)
+test_support(storage simulator storage_farm.cpp)
+target_link_libraries(support_scenes PUBLIC support_base)
+target_link_libraries(support_storage PUBLIC support_scenes)
 
-file(GLOB support_sources CONFIGURE_DEPENDS support/*.cpp)
-add_library(test_support STATIC ${support_sources})
-target_include_directories(test_support PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
-target_link_libraries(test_support PUBLIC ${libraries} GTest::gmock GTest::gtest_main)
-
-foreach(layer ${layers})
+# layer_test(LAYER LIBRARIES...) makes LAYER_test from every source under tests/LAYER. It is linked
+# with that layer, and with only what its tests need besides, so that an edit relinks few programs.
+function(layer_test layer)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${layer}/*.cpp)
-  if(sources)
-    add_executable(${layer}_test ${sources})
-    target_link_libraries(${layer}_test PRIVATE test_support)
-    gtest_discover_tests(${layer}_test TEST_PREFIX ${layer}. DISCOVERY_MODE PRE_TEST
-      DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES)
-  endif()
-endforeach()
-target_link_libraries(coordinator_test PRIVATE PkgConfig::httplib)
-target_link_libraries(import_test PRIVATE PkgConfig::draco meshoptimizer::meshoptimizer)  # To compress.
+  add_executable(${layer}_test ${sources})
+  target_link_libraries(${layer}_test PRIVATE ferry_${layer} support_base ${ARGN} GTest::gtest_main)
+  gtest_discover_tests(${layer}_test TEST_PREFIX ${layer}. DISCOVERY_MODE PRE_TEST
+    DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES)
+endfunction()
+layer_test(base)
+layer_test(geometry support_scenes)
+layer_test(shading)
+layer_test(scene ferry_render support_scenes)
+layer_test(render support_scenes)
+layer_test(bake)
+layer_test(import ferry_render PkgConfig::draco meshoptimizer::meshoptimizer)  # To compress.
+layer_test(harbor)
+layer_test(runtime)
+layer_test(net ferry_cli support_sockets)
+layer_test(store ferry_cli ferry_simulator)
+layer_test(protocol support_sockets)
+layer_test(worker support_storage)
+layer_test(coordinator ferry_client support_storage PkgConfig::httplib)
+layer_test(client ferry_coordinator support_scenes)
+layer_test(live)
+layer_test(simulator)
+layer_test(cli)
 add_dependencies(store_test ferry)  # Which starts its etcd members.
 
 add_subdirectory(fuzz)

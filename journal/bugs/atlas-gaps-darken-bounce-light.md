@@ -8,7 +8,7 @@
 
 **Cause.** A diffuse bounce widened the ray's cone so much that it read one of a texture's coarsest levels, which averages the islands with their gaps.
 
-**Fix.** A diffuse bounce widens the footprint by 1/1024 of a radian, about a pixel's angle, in place of a quarter (`footprint_spread` in `src/render/packet.h`). Bounced light
+**Fix.** A diffuse bounce widens the footprint by 1/1024 of a radian, about a pixel's angle, in place of a quarter (`footprint_spread` in `src/render/cast/packet.h`). Bounced light
 thus sees a texture about as a camera would. Like a camera, it still takes in gaps where an island's margin is narrower than a pixel. Three bounds were built:
 
 | Light over that with filled gaps | The ground | 64 times the triangles | Islands a quarter as wide | No margin | `aerial` of a 300 MB harbor reads |

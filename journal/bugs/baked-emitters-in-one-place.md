@@ -11,7 +11,7 @@ back to back with another, lost light too.
 **Cause.** Light sampling reaches both, but a bounced ray was shaded only at its nearest triangle.
 
 **Fix.** Wherever a path lands, it asks the light tree for the rows of the light table that lie there, and takes their light too, each with its own
-texture and MIS weight (`render/twin_emitters.h`). A row counts if it is parallel to the surface, and within the margin by which its shadow rays stop
+texture and MIS weight (`render/shade/twin_emitters.h`). A row counts if it is parallel to the surface, and within the margin by which its shadow rays stop
 short. Behind an opaque surface it must also be within the rounding of their corners. The point is first moved off the edges of its own triangle, so that a neighbour never counts, and so a scene without such emitters keeps its
 pixels. The answer depends only on the hit and the table, which every worker has.
 

@@ -11,7 +11,7 @@ its colours had no tiles. A ray starts a few steps of a float above its surface 
 point is beyond the other face. A plain wedge of four triangles shows it. That this is what the displaced meshes met is inferred, and was not traced.
 
 **Fix.** A ray that turns back takes no step along the normal. It starts on the ray that came, at the same height, and it is a *fine* ray, whose origin is not rounded
-(`find_starts` in `render/surface.cpp`). That stretch is known to be empty, so no margin is needed, and the start is no further from the surface than it was. The edge test had to become
+(`find_starts` in `render/shade/surface.cpp`). That stretch is known to be empty, so no margin is needed, and the start is no further from the surface than it was. The edge test had to become
 [exact](vast-floor-moves-its-hits.md) too, or a ray from there could slip between the two faces. Wedges of 1 to 120 degrees are now black inside, level, turned or instanced.
 At first this was done only near an edge, which left [surfaces that cross](bounce-steps-through-a-crossing.md).
 

@@ -10,7 +10,7 @@ of 0.1, a sample added up to 1.2. And a lamp behind a dark pane was clamped befo
 **Cause.** [The fix of a worse bug](clamp-charges-blocked-light.md) clamped each contribution by itself, when its ray was made.
 
 **Fix.** Indirect light is marked with its sample, and summed by sample in integers, at the home or in the reference loop. When a piece is
-complete, each sample that is over the limit is scaled down to it, and any other is added with every bit (`render/indirect_clamp.h`). Credit, retries and tile states
+complete, each sample that is over the limit is scaled down to it, and any other is added with every bit (`render/film/indirect_clamp.h`). Credit, retries and tile states
 are as they were.
 
 The other way is to let the path carry what is left of the limit, and wait for its shadow rays. A shadow ray would then carry the next ray and the

@@ -10,7 +10,7 @@
 
 **Fix.** `farm up` returns only once the leader has reached every member.
 
-**Test.** `test_up_waits_until_the_leader_has_reached_a_late_etcd_member` in `tests/system/test_local_farm.py`, which was seen to fail without the fix.
+**Test.** `test_up_waits_until_the_leader_has_reached_a_late_etcd_member` in `tests/system/ops/test_local_farm.py`, which was seen to fail without the fix.
 
 **Cost.** `farm up` may take 2 s longer. After a start by other means, the doctor may still be that much behind.
 

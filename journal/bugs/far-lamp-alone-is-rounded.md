@@ -8,7 +8,7 @@
 
 **Cause.** [A frame could be wide for the sake of a light](far-light-alone-is-lost.md), but only of an area light. The lamp and the camera beside it were rounded to steps of a quarter.
 
-**Fix.** Point and spot lights count too (`render/light_grid.cpp`). For one that is on the camera, the distance that counts is that of `look_at`.
+**Fix.** Point and spot lights count too (`render/shade/light_grid.cpp`). For one that is on the camera, the distance that counts is that of `look_at`.
 
 **Test.** `system.wide_scenes.ClosedForms.test_a_far_lamp_with_no_detail_near_it`, which was seen to fail without the fix.
 

@@ -8,7 +8,7 @@
 
 **Cause.** Such a light belongs to the shot, and only geometry decided whether a scene is [wide](../wide-scenes.md). So the light's corners and the camera were rounded to steps of a quarter, and the triangles collapsed.
 
-**Fix.** A bake cannot know the shots to come, so the frame decides (`render/light_grid.cpp`). If the scene is not wide, but floats would spoil an area light's triangles or the view of a camera beside it, the frame takes
+**Fix.** A bake cannot know the shots to come, so the frame decides (`render/shade/light_grid.cpp`). If the scene is not wide, but floats would spoil an area light's triangles or the view of a camera beside it, the frame takes
 a grid of its own. Its lights are then anchored and its rays are fine, as in a wide scene.
 
 **Test.** `system.wide_scenes.Pictures`: `test_a_light_with_no_geometry_near_it` and `test_a_small_light_over_a_floor_that_floats_hold`.

@@ -13,7 +13,7 @@ any other generated harbor moved the name too. The farm's own scene was then del
 name from another path, and its job then goes by the path. A word that means one scene here and another, from elsewhere, on the farm is
 refused.
 
-**Test.** In `tests/system/test_scene_names.py`, `Names.test_a_submit_neither_hides_nor_renames_a_scene_that_was_pushed_from_elsewhere`. It
+**Test.** In `tests/system/jobs/test_scene_names.py`, `Names.test_a_submit_neither_hides_nor_renames_a_scene_that_was_pushed_from_elsewhere`. It
 was seen to fail without the fix.
 
 **Cost.** `names/NAME` in etcd is now a `NameRecord`. A plain id is still read, as a name of no known path that any push may take; push it

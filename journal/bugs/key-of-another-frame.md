@@ -13,7 +13,7 @@ the key.
 **Fix.** `JobBoard::twin_of` is the one place where a key is matched. It compares the scene, the shot, the job that is refined, its samples
 and `transient`, also with jobs that are being recorded, and refuses a difference.
 
-**Test.** In `tests/system/test_scene_names.py`, `RequestKeys.test_a_key_is_refused_with_another_scene` and
+**Test.** In `tests/system/jobs/test_scene_names.py`, `RequestKeys.test_a_key_is_refused_with_another_scene` and
 `test_a_key_is_one_frame_even_in_a_race`. They were seen to fail without the fix.
 
 **Cost.** A retry that gives a name is refused if the name has come to mean another scene. A pipeline should give the id, as

@@ -11,7 +11,7 @@ lacked, and every leader died of it.
 
 **Fix.** A name is resolved once, as a request arrives, and all later steps go by id alone. A name that looks like an id is refused.
 
-**Test.** In `tests/system/test_scene_names.py`, `Names.test_a_name_is_never_an_id_though_a_file_may_be_called_like_one`. It was seen to
+**Test.** In `tests/system/jobs/test_scene_names.py`, `Names.test_a_name_is_never_an_id_though_a_file_may_be_called_like_one`. It was seen to
 fail without the fix. Also `coordinator.SceneLibrary.AnIdIsNeverTakenForAName`.
 
 **Cost.** A file that is called by 32 hexadecimal digits is pushed as `scene-` and those digits. Such names that a farm has already still

@@ -14,7 +14,7 @@ the free disk. The shares of the disks are estimates: a blob is charged to the s
 has gone. A new leader counts strays afresh, and a bake's chunks of source are not counted.
 
 **Test.** `coordinator.SceneLimits.*`, and
-`OthersScenes.test_an_artist_cannot_upload_what_would_fill_the_disks` in `tests/system/test_scene_names.py`, which was seen to fail without
+`OthersScenes.test_an_artist_cannot_upload_what_would_fill_the_disks` in `tests/system/jobs/test_scene_names.py`, which was seen to fail without
 the fix.
 
 **Cost.** With tokens, one artist has 683 scenes at most, and so that many animated frames in an hour. `GatewayQuery` and `NoteBaked` have a

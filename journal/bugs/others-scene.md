@@ -13,7 +13,7 @@ his job.
 scene. The name and these marks are in a small record of their own, so no push or removal rewrites the placement, which is what
 `security/etcd-history` used.
 
-**Test.** In `tests/system/test_scene_names.py`, `OthersScenes.test_an_artist_can_neither_rename_nor_remove_what_another_has_pushed`. It was
+**Test.** In `tests/system/jobs/test_scene_names.py`, `OthersScenes.test_an_artist_can_neither_rename_nor_remove_what_another_has_pushed`. It was
 seen to fail without the fix.
 
 **Cost.** etcd has a new record, `standing/ID`. Without one, the scene's own record is read as before. A shared scene that loses its last

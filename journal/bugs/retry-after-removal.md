@@ -11,7 +11,7 @@
 **Fix.** The leader describes by its id a removed scene that jobs still keep, and refuses only a new job on it. A request that gives the
 removed name finds its job too.
 
-**Test.** In `tests/system/test_scene_names.py`, `RequestKeys.test_a_key_finds_its_job_after_the_scene_is_removed`. It was seen to fail
+**Test.** In `tests/system/jobs/test_scene_names.py`, `RequestKeys.test_a_key_finds_its_job_after_the_scene_is_removed`. It was seen to fail
 without the fix.
 
 **Cost.** `GET /v1/scenes/ID` answers 200, with `removed`, where it answered 404.

@@ -14,7 +14,7 @@ conflict too.
 nothing. The client takes a new version only if the leader knows that its change was not made, and otherwise exits 75. `remove --unused` has
 a key and a version, and leaves any scene that has changed since.
 
-**Test.** In `tests/system/test_scene_names.py`, the three tests of `LostAnswers`, each with an election before the repeat. They were seen
+**Test.** In `tests/system/jobs/test_scene_names.py`, the three tests of `LostAnswers`, each with an election before the repeat. They were seen
 to fail without the fix. Also `coordinator.SceneChanges.*` and `client.FarmClient.DoesNotRepeatAChangeThatMayHaveBeenMade`.
 
 **Cost.** Each request of a push or a removal takes one more round trip, to learn the version. etcd has a new record, `scene-changes`, of 4

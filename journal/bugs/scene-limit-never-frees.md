@@ -12,7 +12,7 @@ was over.
 **Fix.** When the library or the disks are half full, jobs that are past their time expire if they alone keep a scene that would otherwise
 leave (`SceneLibrary::jobs_in_the_way`). A full library refuses with 75.
 
-**Test.** In `tests/system/test_scene_names.py`, `Room.test_a_full_library_refuses_for_now_and_old_jobs_give_way`, which runs the rule for a
+**Test.** In `tests/system/jobs/test_scene_names.py`, `Room.test_a_full_library_refuses_for_now_and_old_jobs_give_way`, which runs the rule for a
 crowd on a real farm, and `coordinator.SceneLibrary.TheOldestJobsThatArePastTheirTimeGiveWayInACrowd`. They need the fix's own option and
 function, so only the reproductions were run without it.
 

@@ -10,7 +10,7 @@
 
 **Fix.** It is left out only if the name means that scene already.
 
-**Test.** In `tests/system/test_scene_names.py`, `Names.test_a_name_follows_its_file_back_to_an_older_version`. It was seen to fail without
+**Test.** In `tests/system/jobs/test_scene_names.py`, `Names.test_a_name_follows_its_file_back_to_an_older_version`. It was seen to fail without
 the fix.
 
 **Cost.** None.

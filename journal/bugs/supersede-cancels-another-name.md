@@ -12,7 +12,7 @@ that about.
 **Fix.** A job records the name by which it was submitted, and tries are matched by it. If either has no name, the scenes' ids must be
 equal.
 
-**Test.** In `tests/system/test_scene_names.py`, `Names.test_a_try_supersedes_only_one_on_the_same_name`. It was seen to fail without the
+**Test.** In `tests/system/jobs/test_scene_names.py`, `Names.test_a_try_supersedes_only_one_on_the_same_name`. It was seen to fail without the
 fix.
 
 **Cost.** `JobRecord`, `SubmitRequest` and `JobInfo` have a new field. A job that was submitted by id, or to an older version of Ferry, is

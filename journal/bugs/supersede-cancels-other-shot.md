@@ -10,7 +10,7 @@
 
 **Fix.** Up to 190 bytes are kept. A name that is cut or altered ends with a hash of the whole.
 
-**Test.** In `tests/system/test_scene_names.py`, `Names.test_a_try_supersedes_only_one_from_the_same_shot_file`. It was seen to fail without
+**Test.** In `tests/system/jobs/test_scene_names.py`, `Names.test_a_try_supersedes_only_one_from_the_same_shot_file`. It was seen to fail without
 the fix.
 
 **Cost.** None.

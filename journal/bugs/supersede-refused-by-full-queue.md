@@ -10,7 +10,7 @@
 
 **Fix.** A job that supersedes an unfinished one inherits its place, and the queue is not tested.
 
-**Test.** In `tests/system/test_scene_names.py`, `Names.test_a_full_queue_lets_a_try_replace_another`. It was seen to fail without the fix.
+**Test.** In `tests/system/jobs/test_scene_names.py`, `Names.test_a_full_queue_lets_a_try_replace_another`. It was seen to fail without the fix.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Cause.** A pixel covers an ellipse of an image, and a lookup averaged a square of about the same area. For a long ellipse that is much wider than its narrow way.
 
-**Fix.** A ray from the camera or a mirror reads the level that fits the ellipse's narrow way, in the image's own texels (`render/footprint.h`). The pixel's samples average the long way.
+**Fix.** A ray from the camera or a mirror reads the level that fits the ellipse's narrow way, in the image's own texels (`render/shade/footprint.h`). The pixel's samples average the long way.
 Bounced light keeps the square, since it is what [reads most pages](../textures.md).
 
 **Test.** `system.texture_filtering.Colours`, whose three tests were seen to fail without the fix.

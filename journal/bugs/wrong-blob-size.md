@@ -12,7 +12,7 @@ was much too small, the sky's holders read it whole and passed their caps.
 **Fix.** Holders give the sizes of what they vouch for, and a submit that differs is refused. A worker refuses to serve a blob by a wrong
 size, and never reports a scene whole if its index misstates one.
 
-**Test.** In `tests/system/test_scene_names.py`, `Room.test_an_image_is_refused_with_a_size_that_is_not_its_own`. It was seen to fail
+**Test.** In `tests/system/jobs/test_scene_names.py`, `Room.test_an_image_is_refused_with_a_size_that_is_not_its_own`. It was seen to fail
 without the fix.
 
 **Cost.** The answer to `Vouch` has a new field.

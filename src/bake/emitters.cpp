@@ -26,7 +26,7 @@ AnchoredLight anchored(EmissiveTriangle light, const ExactCorners& corners, Anch
 }
 
 // A ray's origin is rounded on its way into object space. This bounds that error along the normal,
-// in the world's units, as render/surface.cpp does for a ray that leaves an instance.
+// in the world's units, as render/shade/surface.cpp does for a ray that leaves an instance.
 float LightPlacer::slack_of(const Corners& corners) const {
   const Vec3d first = to_double(corners[0]);
   const Vec3d normal = cross(to_double(corners[1]) - first, to_double(corners[2]) - first);

@@ -6,7 +6,7 @@
 #include "bake/material_table.h"
 #include "geometry/anchor_grid.h"
 #include "geometry/overlap.h"
-#include "shading/emissive_triangle.h"
+#include "shading/lights/emissive_triangle.h"
 
 namespace ferry {
 

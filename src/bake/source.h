@@ -9,8 +9,8 @@
 #include "base/math/transform.h"
 #include "base/system/stamp.h"
 #include "base/texel_image.h"
-#include "shading/surface_parameters.h"
-#include "shading/texture_binding.h"
+#include "shading/material/surface_parameters.h"
+#include "shading/material/texture_binding.h"
 
 // A scene before it is baked, as importers and the generator describe it.
 namespace ferry {

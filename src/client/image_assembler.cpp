@@ -8,9 +8,9 @@
 #include "client/side_by_side.h"
 #include "protocol/terms.h"
 #include "protocol/wire/tile_pixels.h"
-#include "render/cryptomatte.h"
-#include "render/exr.h"
-#include "shading/shot_json.h"
+#include "render/film/cryptomatte.h"
+#include "render/image/exr.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry {
 namespace {
@@ -82,7 +82,7 @@ ImageAssembler::ImageAssembler(FarmClient& farm, const pb::JobInfo& job, const O
       outputs_(outputs),
       job_(fetchable(job)),
       shot_(parse_recorded_shot(job.bare_shot(), fmt::format("the shot of job {}", job.job()))),
-      tiles_(film_tiles(shot_)),
+      tiles_(film_tiles(shot_.window())),
       image_(image_header(shot_, blob_id(job.scene()))),
       samples_(tiles_.count()) {
   FERRY_ASSERT(outputs.keeps_image || outputs.viewer == nullptr);

@@ -3,8 +3,8 @@
 #include "base/error.h"
 #include "client/farm_client.h"
 #include "client/viewer.h"
-#include "render/darkness_check.h"
-#include "render/exr_tiles.h"
+#include "render/image/darkness_check.h"
+#include "render/image/exr_tiles.h"
 
 namespace ferry {
 

@@ -1,6 +1,6 @@
 #include "client/scene_outline.h"
 
-#include "render/film_range.h"
+#include "render/film/film_range.h"
 #include "render/shot_names.h"
 
 namespace ferry {

@@ -2,7 +2,7 @@
 
 #include "client/farm_client.h"
 #include "scene/scene_index.h"
-#include "shading/shot.h"
+#include "shading/shot/shot.h"
 
 namespace ferry {
 

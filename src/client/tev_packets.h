@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/bytes.h"
-#include "render/image.h"
+#include "render/image/image.h"
 
 // What the tev viewer reads from its socket. A packet starts with its whole length and its type.
 // Numbers are little-endian, and a zero ends each string. tev never answers.

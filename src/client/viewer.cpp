@@ -11,7 +11,7 @@
 
 #include "base/system/detached_thread.h"
 #include "client/tev_packets.h"
-#include "render/tile_grid.h"
+#include "render/film/tile_grid.h"
 
 namespace ferry {
 namespace {

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "net/host_port.h"
-#include "render/image.h"
+#include "render/image/image.h"
 
 namespace ferry {
 

@@ -7,11 +7,11 @@
 #include "bake/hull/hull.h"
 #include "bake/part_baker.h"
 #include "base/error.h"
-#include "harbor/budget.h"
-#include "harbor/hall.h"
-#include "harbor/lots.h"
-#include "harbor/props.h"
-#include "harbor/shots.h"
+#include "harbor/market/hall.h"
+#include "harbor/plan/budget.h"
+#include "harbor/plan/lots.h"
+#include "harbor/shots/shots.h"
+#include "harbor/town/props.h"
 #include "scene/image_blob.h"
 
 namespace ferry {

@@ -13,7 +13,7 @@
 #include "import/scene_digest.h"
 #include "import/usd/usd_importer.h"
 #include "scene/scene_folder.h"
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry {
 namespace {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "bake/scene_sink.h"
-#include "shading/shot.h"
+#include "shading/shot/shot.h"
 
 // What the readers of all source formats have in common.
 namespace ferry {

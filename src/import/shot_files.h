@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "shading/shot_images.h"
+#include "shading/shot/shot_images.h"
 
 namespace ferry {
 

@@ -1,7 +1,7 @@
 #include "live/live_server.h"
 
 #include "page/serving.h"
-#include "render/exr.h"
+#include "render/image/exr.h"
 
 namespace ferry {
 namespace {

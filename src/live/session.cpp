@@ -2,7 +2,7 @@
 
 #include "base/system/file.h"
 #include "live/shot_summary.h"
-#include "shading/light_groups.h"
+#include "shading/lights/light_groups.h"
 
 namespace ferry {
 namespace {

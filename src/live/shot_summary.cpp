@@ -1,7 +1,7 @@
 #include "live/shot_summary.h"
 
-#include "shading/light_groups.h"
-#include "shading/shot_json.h"
+#include "shading/lights/light_groups.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry {
 namespace {

@@ -1,5 +1,7 @@
 #include "protocol/memory_budget.h"
 
+#include "shading/shot/shot.h"
+
 namespace ferry {
 namespace {
 

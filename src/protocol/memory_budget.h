@@ -5,6 +5,8 @@
 
 namespace ferry {
 
+struct Shot;
+
 // How a worker divides its memory cap. The leader uses the same figures to refuse what cannot fit.
 // What is left over is slack, for the allocator and for the work that threads have in hand.
 struct MemoryBudget {

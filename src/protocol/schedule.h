@@ -2,7 +2,8 @@
 
 #include <bit>
 
-#include "render/mattes.h"
+#include "base/math/math.h"
+#include "render/film/mattes.h"
 
 // The order in which a frame's samples are traced, on which the leader and all workers agree.
 namespace ferry {

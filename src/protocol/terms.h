@@ -7,7 +7,7 @@
 #include "protocol/records.pb.h"
 #include "protocol/schedule.h"
 #include "protocol/versions.h"
-#include "render/tile_grid.h"
+#include "render/film/tile_grid.h"
 
 // The names, sizes and conventions on which all nodes and clients agree.
 namespace ferry {
@@ -43,7 +43,7 @@ inline constexpr int kMaxTilesPerRequest = 64;
 
 inline constexpr uint32_t kTileSide = 32;
 inline constexpr uint32_t kMaxTiles = 1 << 17;
-inline TileGrid film_tiles(const Shot& shot) { return {shot.window(), kTileSide}; }
+inline TileGrid film_tiles(const PixelRect& window) { return {window, kTileSide}; }
 
 // A disk whose calls are all answered sooner than this is never taken for hung.
 inline constexpr std::chrono::seconds kLeastDiskTimeout{8};

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry {
 

@@ -2,10 +2,10 @@
 
 #include <set>
 
-#include "render/light_grid.h"
+#include "render/shade/light_grid.h"
 #include "render/shot_names.h"
 #include "scene/image_blob.h"
-#include "shading/shot_images.h"
+#include "shading/shot/shot_images.h"
 
 namespace ferry {
 namespace {

@@ -3,15 +3,15 @@
 #include <algorithm>
 #include <memory>
 
-#include "render/film.h"
-#include "render/indirect_clamp.h"
-#include "render/object_rules.h"
+#include "render/cast/object_rules.h"
+#include "render/film/film.h"
+#include "render/film/indirect_clamp.h"
 #include "scene/scene_index.h"
-#include "shading/camera.h"
+#include "shading/camera/camera.h"
 #include "shading/color_conversion.h"
-#include "shading/fog.h"
-#include "shading/lights.h"
-#include "shading/material_overrides.h"
+#include "shading/lights/lights.h"
+#include "shading/material/material_overrides.h"
+#include "shading/media/fog.h"
 
 namespace ferry {
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "render/sample_sums.h"
-#include "render/scene_caster.h"
-#include "render/shade.h"
+#include "render/cast/scene_caster.h"
+#include "render/film/sample_sums.h"
+#include "render/shade/shade.h"
 #include "scene/page_cache.h"
 #include "scene/region_cache.h"
 

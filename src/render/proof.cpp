@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "render/tile_grid.h"
+#include "render/film/tile_grid.h"
 
 namespace ferry {
 namespace {

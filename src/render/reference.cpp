@@ -9,8 +9,8 @@
 #include "base/system/activity.h"
 #include "base/system/resources.h"
 #include "base/units.h"
-#include "render/cryptomatte.h"
-#include "render/tile_grid.h"
+#include "render/film/cryptomatte.h"
+#include "render/film/tile_grid.h"
 
 namespace ferry {
 namespace {

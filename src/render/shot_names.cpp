@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "render/object_rules.h"
+#include "render/cast/object_rules.h"
 
 namespace ferry {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "scene/scene_names.h"
-#include "shading/shot.h"
+#include "shading/shot/shot.h"
 
 namespace ferry {
 

@@ -4,7 +4,7 @@
 
 #include "base/bytes.h"
 #include "scene/paged_blob.h"
-#include "shading/texture_binding.h"
+#include "shading/material/texture_binding.h"
 
 namespace ferry {
 

@@ -6,8 +6,8 @@
 #include "geometry/bvh.h"
 #include "geometry/instance.h"
 #include "geometry/triangle.h"
-#include "shading/surface_parameters.h"
-#include "shading/texture_binding.h"
+#include "shading/material/surface_parameters.h"
+#include "shading/material/texture_binding.h"
 
 namespace ferry {
 

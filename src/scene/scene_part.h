@@ -7,7 +7,7 @@
 #include "geometry/instance.h"
 #include "scene/scene_names.h"
 #include "scene/texture.h"
-#include "shading/emissive_triangle.h"
+#include "shading/lights/emissive_triangle.h"
 
 namespace ferry {
 

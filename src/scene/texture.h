@@ -4,7 +4,7 @@
 #include "base/math/lanes.h"
 #include "base/texel_image.h"
 #include "scene/blobs.h"
-#include "shading/texture_binding.h"
+#include "shading/material/texture_binding.h"
 
 // A texture's blob is its MIP levels, finest first, each cut into pages. A page repeats the first
 // column and row of its neighbours, so that a bilinear lookup needs one page, and ends with its own

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "shading/texture_binding.h"
+#include "shading/material/texture_binding.h"
 
 namespace ferry {
 

@@ -2,8 +2,8 @@
 
 #include <span>
 
-#include "shading/shot.h"
-#include "shading/surface_parameters.h"
+#include "shading/material/surface_parameters.h"
+#include "shading/shot/shot.h"
 
 namespace ferry {
 

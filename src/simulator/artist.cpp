@@ -108,7 +108,7 @@ void Artist::step() {
 
 pb::ApiRequest Artist::next_request() {
   pb::ApiRequest request;
-  const uint32_t tiles = film_tiles(order_.shot).count();
+  const uint32_t tiles = film_tiles(order_.shot.window()).count();
   if (!wanted_.empty()) {
     *request.mutable_upload() = upload(wanted_.back());
   } else if (phase_ == Phase::kPush && !bake_.is_done()) {
@@ -132,7 +132,7 @@ pb::ApiRequest Artist::next_request() {
 pb::TilesRequest Artist::tiles_from(uint32_t first) const {
   pb::TilesRequest request;
   request.set_job(order_.job);
-  const uint32_t end = min(film_tiles(order_.shot).count(), first + kMaxTilesPerRequest);
+  const uint32_t end = min(film_tiles(order_.shot.window()).count(), first + kMaxTilesPerRequest);
   for (uint32_t tile = first; tile < end; ++tile) request.add_tiles(tile);
   return request;
 }
@@ -214,7 +214,7 @@ void Artist::advance(const pb::ApiResponse& response) {
   if (phase_ == Phase::kPreview) phase_ = Phase::kWatch;
   if (phase_ == Phase::kFetch) {
     fetched_ += kMaxTilesPerRequest;
-    if (fetched_ >= film_tiles(order_.shot).count()) phase_ = Phase::kSatisfied;
+    if (fetched_ >= film_tiles(order_.shot.window()).count()) phase_ = Phase::kSatisfied;
   }
 }
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
-#include "harbor/harbor_plan.h"
+#include "harbor/plan/harbor_plan.h"
 
 #include "base/math/math.h"
 #include "simulator/hoarder.h"

@@ -1,6 +1,6 @@
 #include "simulator/hoarder.h"
 
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 #include "simulator/promises/promise.h"
 
 namespace ferry::simulator {

@@ -1,6 +1,6 @@
 #include "simulator/order.h"
 
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry::simulator {
 

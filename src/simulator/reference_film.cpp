@@ -12,7 +12,7 @@ ReferenceFilm::ReferenceFilm(std::shared_ptr<const SceneIndex> scene, const Blob
       tracer_(frame_, blobs, regions_, pages_) {}
 
 const TileSums& ReferenceFilm::at(uint32_t tile, uint32_t samples) {
-  const PixelRect rect = film_tiles(frame_.shot).rect(tile);
+  const PixelRect rect = film_tiles(frame_.shot.window()).rect(tile);
   std::map<uint32_t, TileSums>& states = tiles_[tile];
   states.try_emplace(0, rect, frame_.film.channel_count());
   auto [first, sums] = *std::prev(states.upper_bound(samples));
@@ -23,7 +23,7 @@ const TileSums& ReferenceFilm::at(uint32_t tile, uint32_t samples) {
 uint64_t ReferenceFilm::rays() {
   if (rays_) return *rays_;
   const uint64_t before = tracer_.counts().rays;
-  const TileGrid tiles = film_tiles(frame_.shot);
+  const TileGrid tiles = film_tiles(frame_.shot.window());
   for (uint32_t tile = 0; tile < tiles.count(); ++tile) {
     TileSums sums(tiles.rect(tile), frame_.film.channel_count());
     tracer_.add_samples(0, frame_.shot.samples, sums);

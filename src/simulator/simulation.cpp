@@ -367,7 +367,8 @@ class Simulation {
           return fmt::format("blob {} of {} is only on {}", id.hex(), order.key,
                              farm_.holders(Ledger::blob(id)));
       }
-      for (uint32_t tile = 0; !order.is_unwanted && tile < film_tiles(order.shot).count(); ++tile) {
+      for (uint32_t tile = 0; !order.is_unwanted && tile < film_tiles(order.shot.window()).count();
+           ++tile) {
         const Ledger::Item state = Ledger::tile_state(order.job, tile, order.shot.samples);
         if ((can_trace || farm_.survives(state)) && !farm_.is_safe(state))
           return fmt::format("tile {} of job {} is only on {}", tile, order.job,

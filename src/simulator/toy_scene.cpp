@@ -5,10 +5,10 @@
 
 #include "bake/part_baker.h"
 #include "bake/plan/bake_plan.h"
-#include "harbor/harbor_plan.h"
+#include "harbor/plan/harbor_plan.h"
 #include "protocol/terms.h"
 #include "scene/image_blob.h"
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry::simulator {
 namespace {

@@ -5,7 +5,7 @@
 #include "bake/bake_task.h"
 #include "base/sampling/random.h"
 #include "scene/scene_index.h"
-#include "shading/shot.h"
+#include "shading/shot/shot.h"
 
 namespace ferry::simulator {
 

@@ -4,7 +4,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
-#include "render/film.h"
+#include "render/film/film.h"
 
 // Records laid end to end, without alignment: the encoding of rays, results and tile states.
 namespace ferry {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/bytes.h"
-#include "render/film.h"
+#include "render/film/film.h"
 
 // The sum of a tile's samples [0, n), as it is stored and sent. It names itself and its format, and
 // carries its own checksum. Two states with the same name are equal, whoever traced them, so copies

@@ -6,7 +6,7 @@
 #include "protocol/api/http_api.h"
 #include "protocol/terms.h"
 #include "protocol/wire/tile_pixels.h"
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 #include "support/fake_coordinator.h"
 
 namespace ferry {

@@ -5,7 +5,7 @@
 #include "coordinator/candidate.h"
 #include "coordinator/jobs/job_requests.h"
 #include "coordinator/schedule/scheduler.h"
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry::testing {
 

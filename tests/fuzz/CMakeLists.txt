@@ -1,10 +1,8 @@
 # The fuzzers link only where there is libFuzzer. Other builds list them all the same, so that
 # clang-tidy reads them.
-add_library(fuzz_support STATIC
-  small_farm.cpp specimen.cpp
-  ../support/baked_scene.cpp ../support/temporary_folder.cpp)
-target_include_directories(fuzz_support PUBLIC ..)
-target_link_libraries(fuzz_support PUBLIC ferry_simulator ferry_import nlohmann_json::nlohmann_json)
+add_library(fuzz_support STATIC small_farm.cpp specimen.cpp)
+target_link_libraries(fuzz_support
+  PUBLIC support_scenes ferry_simulator ferry_import nlohmann_json::nlohmann_json)
 add_library(fuzz_entry OBJECT fuzzer.cpp source_file.cpp tampering.cpp)
 target_compile_definitions(fuzz_entry PRIVATE FERRY_SEEDS="${CMAKE_CURRENT_SOURCE_DIR}/seeds")
 target_link_libraries(fuzz_entry PUBLIC fuzz_support)

@@ -6,7 +6,7 @@
 
 #include "fuzz/fuzzer.h"
 #include "import/image_file.h"
-#include "render/exr.h"
+#include "render/image/exr.h"
 #include "store/byte_stream.h"
 
 namespace ferry::fuzz {

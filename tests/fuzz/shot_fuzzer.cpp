@@ -4,7 +4,7 @@
 #include "fuzz/fuzzer.h"
 #include "fuzz/specimen.h"
 #include "protocol/probe/probe_scene.h"
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry::fuzz {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "protocol/terms.h"
 #include "render/frame.h"
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry::fuzz {
 namespace {

@@ -5,7 +5,7 @@
 #include "fuzz/fuzzer.h"
 #include "fuzz/specimen.h"
 #include "import/default_shot.h"
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 #include "support/temporary_folder.h"
 
 namespace ferry::fuzz {

@@ -4,7 +4,7 @@
 
 #include "scene/blobs.h"
 #include "scene/scene_index.h"
-#include "shading/shot.h"
+#include "shading/shot/shot.h"
 
 namespace ferry::fuzz {
 

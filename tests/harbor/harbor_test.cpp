@@ -6,9 +6,9 @@
 
 #include "base/error.h"
 #include "base/system/resources.h"
-#include "harbor/budget.h"
-#include "harbor/shots.h"
-#include "shading/shot_json.h"
+#include "harbor/plan/budget.h"
+#include "harbor/shots/shots.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry {
 namespace {

@@ -7,7 +7,7 @@
 #include <stb/stb_image_write.h>
 
 #include "base/error.h"
-#include "render/exr.h"
+#include "render/image/exr.h"
 
 namespace ferry {
 namespace {

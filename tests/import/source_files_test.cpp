@@ -3,7 +3,7 @@
 #include "base/system/file.h"
 #include "import/bake_files.h"
 #include "import/recording_sink.h"
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 #include "support/temporary_folder.h"
 
 namespace ferry {

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "live/preview/levels.h"
-#include "render/film.h"
+#include "render/film/film.h"
 
 namespace ferry {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "shading/lights.h"
+#include "shading/lights/lights.h"
 
 namespace ferry::testing {
 namespace {

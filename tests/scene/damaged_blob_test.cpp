@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/units.h"
-#include "render/intersect.h"
+#include "render/cast/intersect.h"
 #include "scene/itinerary.h"
 #include "scene/region_cache.h"
 #include "support/hostile_scene.h"

@@ -19,7 +19,7 @@ TEST(ReferenceFilm, IsTheReferenceImageAtEveryCountInAnyOrder) {
 
     Image image = blank_image(shot, order.scene.index->id());
     EXPECT_NE(image.channels.at("R"), expected.channels.at("R"));
-    for (uint32_t tile = 0; tile < film_tiles(shot).count(); ++tile)
+    for (uint32_t tile = 0; tile < film_tiles(shot.window()).count(); ++tile)
       develop(FilmLayout(shot), order.reference.at(tile, samples), samples, image);
     EXPECT_EQ(image.channels, expected.channels) << samples << " samples";
   }

@@ -1,9 +1,11 @@
-# One CTest test for each class in test_*.py that has tests of its own. harness.py says how a class
-# sets its processors and timeout.
+# One CTest test for each class in FOLDER/test_*.py that has tests of its own, with the folder as its
+# label. harness.py says how a class sets its processors and timeout.
 find_program(SYSTEM_PYTHON python3 PATHS /usr/bin NO_DEFAULT_PATH REQUIRED)
 
 function(add_system_tests script)
   get_filename_component(topic ${script} NAME_WE)
+  cmake_path(GET script PARENT_PATH folder)
+  cmake_path(GET folder FILENAME label)
   string(REGEX REPLACE "^test_" "system." topic ${topic})
   file(STRINGS ${script} lines REGEX "^(class |    (processors|timeout) = [0-9]+$|    def test)")
   foreach(line IN LISTS lines)
@@ -21,12 +23,12 @@ function(add_system_tests script)
         COMMAND ${SYSTEM_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/harness.py ${script} ${class})
       set_tests_properties(${topic}.${class} PROPERTIES
         ENVIRONMENT FERRY=$<TARGET_FILE:ferry>
-        PROCESSORS ${processors} TIMEOUT ${timeout} SKIP_RETURN_CODE 77)
+        LABELS ${label} PROCESSORS ${processors} TIMEOUT ${timeout} SKIP_RETURN_CODE 77)
     endif()
   endforeach()
 endfunction()
 
-file(GLOB scripts CONFIGURE_DEPENDS test_*.py)
+file(GLOB scripts CONFIGURE_DEPENDS */test_*.py)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${scripts})
 foreach(script ${scripts})
   add_system_tests(${script})

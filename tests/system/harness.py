@@ -134,16 +134,18 @@ class FerryTest(unittest.TestCase):
             self.assertLess(peak, cap)
 
     @contextlib.contextmanager
-    def known_bug(self, name):
+    def known_bug(self, name, needs_a_race=False):
         """Marks the assertions within as expected to fail, by the open bug journal/bugs/NAME.md.
 
-        They may also hold, since many bugs need a race. All that is outside must hold as usual.
+        The test fails if they hold, unless the bug needs a race. All that is outside must hold as usual.
         """
         self.assertIn("**Status:** open", (ROOT / f"journal/bugs/{name}.md").read_text())
         try:
             yield
         except AssertionError as failure:
             print(f"Failed as expected, by the known bug {name}: {failure}", file=sys.stderr)
+        else:
+            self.assertTrue(needs_a_race, f"The known bug {name} is gone: close it, and take its mark off.")
 
     def files(self):
         """Everything in the test's folder, hidden or not."""
@@ -176,6 +178,7 @@ class FerryTest(unittest.TestCase):
 
 def main(script, *classes):
     """A run that passed with any test skipped counts as skipped."""
+    sys.path += sorted({str(test.parent) for test in ROOT.glob("tests/system/*/test_*.py")})
     module = pathlib.Path(script).stem
     result = unittest.main(module, argv=[script, *classes], exit=False, verbosity=2).result
     if not result.wasSuccessful() or not (result.testsRun or result.skipped):

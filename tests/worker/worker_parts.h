@@ -2,7 +2,7 @@
 
 #include "coordinator/candidate.h"
 #include "protocol/server_table.h"
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 #include "simulator/disk.h"
 #include "simulator/toy_scene.h"
 #include "worker/storage/worker_storage.h"

@@ -2,8 +2,8 @@
 
 #include "base/error.h"
 #include "cli/commands/commands.h"
-#include "render/exr.h"
-#include "render/image_difference.h"
+#include "render/image/exr.h"
+#include "render/image/image_difference.h"
 
 namespace ferry {
 namespace {

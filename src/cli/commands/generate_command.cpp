@@ -8,7 +8,7 @@
 #include "cli/options/options.h"
 #include "cli/output/progress_bar.h"
 #include "client/bake/farm_bake.h"
-#include "harbor/harbor_plan.h"
+#include "harbor/plan/harbor_plan.h"
 #include "scene/scene_folder.h"
 
 namespace ferry {

@@ -12,7 +12,7 @@
 #include "cli/commands/readable_scene.h"
 #include "cli/options/options.h"
 #include "cli/output/progress_bar.h"
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry {
 namespace {

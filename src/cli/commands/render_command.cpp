@@ -19,8 +19,8 @@
 #include "cli/options/shot_options.h"
 #include "cli/output/progress_bar.h"
 #include "client/scene_outline.h"
-#include "render/darkness_check.h"
-#include "render/image_output.h"
+#include "render/image/darkness_check.h"
+#include "render/image/image_output.h"
 #include "render/reference.h"
 
 namespace ferry {

@@ -5,7 +5,7 @@
 #include "cli/options/options.h"
 #include "cli/options/shot_options.h"
 #include "scene/name_pattern.h"
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry {
 namespace {

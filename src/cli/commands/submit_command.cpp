@@ -9,7 +9,7 @@
 #include "cli/options/shot_options.h"
 #include "client/jobs.h"
 #include "import/bake_files.h"
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry {
 namespace {

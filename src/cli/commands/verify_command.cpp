@@ -15,10 +15,10 @@
 #include "client/jobs.h"
 #include "protocol/probe/kernel_probe.h"
 #include "protocol/terms.h"
-#include "render/exr.h"
-#include "render/image_difference.h"
+#include "render/image/exr.h"
+#include "render/image/image_difference.h"
 #include "render/reference.h"
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 #include "store/tile_state.h"
 
 namespace ferry {
@@ -54,7 +54,7 @@ uint32_t usual_crop_size(uint32_t samples) {
 
 // Each crop lies within one tile, and no tile gets a second crop before every tile has one.
 std::vector<Crop> draw_crops(const Shot& shot, const VerifyOptions& options) {
-  const TileGrid grid = film_tiles(shot);
+  const TileGrid grid = film_tiles(shot.window());
   const uint32_t side = options.crop_size > 0 ? options.crop_size : usual_crop_size(shot.samples);
   Random random(options.seed);
   std::vector<uint32_t> tiles(grid.count());
@@ -84,7 +84,7 @@ Image fetch_tile(FarmClient& farm, const pb::JobInfo& job, const Shot& shot, uin
   if (!name || name->tile != tile) throw RefusedForNow("tile {} did not arrive whole", tile);
 
   const FilmLayout layout(shot);
-  TileSums sums(film_tiles(shot).rect(tile), layout.channel_count());
+  TileSums sums(film_tiles(shot.window()).rect(tile), layout.channel_count());
   add_tile_state(state, sums);
   Image image = image_header(shot, blob_id(job.scene())).blank(sums.rect());
   develop(layout, sums, name->samples, image);

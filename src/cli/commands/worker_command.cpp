@@ -9,7 +9,7 @@
 #include "cli/ops/restart.h"
 #include "cli/options/node_options.h"
 #include "cli/options/options.h"
-#include "harbor/harbor_plan.h"
+#include "harbor/plan/harbor_plan.h"
 #include "net/tcp_transport.h"
 #include "protocol/memory_budget.h"
 #include "protocol/probe/kernel_probe.h"

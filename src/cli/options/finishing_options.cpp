@@ -7,7 +7,7 @@
 #include "base/system/installation.h"
 #include "base/system/notes.h"
 #include "client/finishing/denoiser.h"
-#include "render/image_output.h"
+#include "render/image/image_output.h"
 
 namespace ferry {
 namespace {

@@ -13,7 +13,7 @@
 #include "import/importer.h"
 #include "import/parse_number.h"
 #include "protocol/memory_budget.h"
-#include "render/image_output.h"
+#include "render/image/image_output.h"
 
 namespace ferry {
 

@@ -13,10 +13,10 @@
 #include "cli/options/options.h"
 #include "import/default_shot.h"
 #include "scene/image_blob.h"
-#include "shading/shot_fields.h"
-#include "shading/shot_images.h"
-#include "shading/shot_json.h"
-#include "shading/shot_size.h"
+#include "shading/shot/shot_fields.h"
+#include "shading/shot/shot_images.h"
+#include "shading/shot/shot_json.h"
+#include "shading/shot/shot_size.h"
 
 namespace ferry {
 namespace {

@@ -9,7 +9,7 @@
 #include "cli/options/frames_option.h"
 #include "cli/options/sequence_files.h"
 #include "scene/scene_index.h"
-#include "shading/shot.h"
+#include "shading/shot/shot.h"
 
 namespace ferry {
 

@@ -11,7 +11,7 @@
 #include "cli/output/progress_bar.h"
 #include "client/jobs.h"
 #include "protocol/api/farm_report.h"
-#include "render/image_output.h"
+#include "render/image/image_output.h"
 
 namespace ferry {
 namespace {

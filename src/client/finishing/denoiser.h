@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "render/image.h"
+#include "render/image/image.h"
 
 namespace ferry {
 

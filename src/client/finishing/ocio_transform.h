@@ -4,7 +4,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 
-#include "render/png.h"
+#include "render/image/png.h"
 
 namespace ferry {
 

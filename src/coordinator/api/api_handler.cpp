@@ -4,7 +4,7 @@
 #include "coordinator/api/access.h"
 #include "coordinator/jobs/job_requests.h"
 #include "render/shot_names.h"
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry {
 namespace {

@@ -1,10 +1,10 @@
 #include "coordinator/gateway/image_api.h"
 
-#include "render/cryptomatte.h"
-#include "render/exr.h"
+#include "render/film/cryptomatte.h"
+#include "render/image/exr.h"
 #include "render/proof.h"
 #include "scene/scene_index.h"
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 #include "store/tile_state.h"
 
 namespace ferry {
@@ -152,7 +152,7 @@ void ImageApi::send_band(const pb::BandRequest& request, const Reply& reply) {
 void ImageApi::start_band(const pb::BandRequest& request, const pb::TileLocations& job,
                           const Reply& reply) {
   const Shot shot = shot_of(job);
-  const TileGrid tiles = film_tiles(shot);
+  const TileGrid tiles = film_tiles(shot.window());
   if (request.band() >= tiles.rows()) throw BadInput("the job has no band {}", request.band());
   const uint32_t first = request.band() * tiles.columns();
   PixelRect rect = tiles.rect(first);

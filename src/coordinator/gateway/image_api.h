@@ -2,7 +2,7 @@
 
 #include "coordinator/gateway/blob_reader.h"
 #include "coordinator/gateway/tile_reader.h"
-#include "render/tile_grid.h"
+#include "render/film/tile_grid.h"
 
 namespace ferry {
 

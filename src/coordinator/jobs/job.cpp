@@ -3,7 +3,7 @@
 #include "coordinator/film/counts_record.h"
 #include "protocol/view.h"
 #include "render/proof.h"
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry {
 namespace {
@@ -33,7 +33,7 @@ Shot recorded_shot(const pb::JobRecord& record) {
   if (max(record.film_format(), 1U) != FilmLayout::kFormat)
     throw BadInput("its tiles are of another format");
   Shot shot = parse_recorded_shot(record.bare_shot(), "its shot");
-  if (record.tiles() != 0 && film_tiles(shot).count() != record.tiles())
+  if (record.tiles() != 0 && film_tiles(shot.window()).count() != record.tiles())
     throw BadInput("its shot has another number of tiles than was recorded");
   return shot;
 }
@@ -60,7 +60,7 @@ Job::Job(LeaderContext& context, const Membership& membership, const BlobDirecto
   open();
   record_.set_samples(shot_->samples);
   record_.set_pixels(shot_->window().area());
-  record_.set_tiles(film_tiles(*shot_).count());
+  record_.set_tiles(film_tiles(shot_->window()).count());
   record_.set_least_samples(std::ranges::min(film_->recorded()));
   record_.set_progress(film_->progress());
   intended_ = record_;
@@ -83,8 +83,8 @@ void Job::open() {
   }
   view_ = record_.scene() + view_of(*shot_);
   film_ = std::make_unique<FilmLedger>(
-      membership_, film_tiles(*shot_), shot_->samples,
-      decode_counts(counts_, film_tiles(*shot_).count(), record_.least_samples()));
+      membership_, film_tiles(shot_->window()), shot_->samples,
+      decode_counts(counts_, film_tiles(shot_->window()).count(), record_.least_samples()));
   reports_.replay(std::bind_front(&FilmLedger::hear, film_.get()));
   membership_revision_ = 0;
 }

@@ -6,6 +6,7 @@
 #include "coordinator/jobs/incident_log.h"
 #include "coordinator/jobs/job_accounts.h"
 #include "coordinator/jobs/stall_watch.h"
+#include "shading/shot/shot.h"
 
 namespace ferry {
 

@@ -1,10 +1,10 @@
 #include "coordinator/jobs/job_requests.h"
 
 #include "base/sampling/sampler.h"
-#include "render/film_range.h"
+#include "render/film/film_range.h"
+#include "render/film/mattes.h"
 #include "render/frame.h"
-#include "render/mattes.h"
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry {
 namespace {
@@ -73,7 +73,7 @@ pb::JobRecord new_job_record(const pb::SubmitRequest& request, const pb::SceneRe
 pb::JobRecord new_job_record(const pb::SubmitRequest& request, const pb::SceneRecord& scene,
                              const Shot& shot) {
   check_film_range(shot, "the shot");
-  if (const TileGrid tiles = film_tiles(shot); tiles.count() > kMaxTiles) {
+  if (const TileGrid tiles = film_tiles(shot.window()); tiles.count() > kMaxTiles) {
     throw BadInput(
         "the frame has {} tiles of {} pixels a side, and a farm takes {} at most; render it in "
         "crops",
@@ -82,7 +82,7 @@ pb::JobRecord new_job_record(const pb::SubmitRequest& request, const pb::SceneRe
   pb::JobRecord record = outline_of(request);
   record.set_shot_name(request.shot_name());
   record.set_film_bytes(film_bytes(shot));
-  record.set_tiles(film_tiles(shot).count());
+  record.set_tiles(film_tiles(shot.window()).count());
   record.set_scene(scene.index().id());
 
   std::map<std::string, pb::BlobRef> offered;

@@ -2,7 +2,7 @@
 
 #include "base/math/elementary.h"
 #include "base/sampling/sampler.h"
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry::pbrt {
 namespace {

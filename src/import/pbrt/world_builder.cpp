@@ -4,7 +4,7 @@
 
 #include "import/ply.h"
 #include "import/scene_digest.h"
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry::pbrt {
 namespace {

@@ -7,8 +7,8 @@
 #include "import/tessellation/refined_cage.h"
 #include "import/usd/geometry.h"
 #include "import/usd/prototypes.h"
-#include "shading/shot_images.h"
-#include "shading/shot_json.h"
+#include "shading/shot/shot_images.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry::usd {
 namespace {

@@ -1,7 +1,7 @@
 #include "live/preview/job_chain.h"
 
 #include "client/uploads.h"
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry {
 namespace {

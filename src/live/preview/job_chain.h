@@ -4,7 +4,7 @@
 
 #include "base/bytes.h"
 #include "client/farm_client.h"
-#include "shading/shot.h"
+#include "shading/shot/shot.h"
 
 namespace ferry {
 

@@ -1,6 +1,6 @@
 #include "live/preview/levels.h"
 
-#include "shading/shot_size.h"
+#include "shading/shot/shot_size.h"
 
 namespace ferry {
 namespace {

@@ -1,8 +1,8 @@
 #include "live/preview/picker.h"
 
 #include "client/jobs.h"
-#include "shading/camera.h"
-#include "shading/shot_json.h"
+#include "shading/camera/camera.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry {
 namespace {

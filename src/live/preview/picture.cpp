@@ -6,9 +6,9 @@
 
 #include "base/hash.h"
 #include "base/texel_image.h"
-#include "render/tone_map.h"
-#include "shading/light_groups.h"
-#include "shading/shot_json.h"
+#include "render/image/tone_map.h"
+#include "shading/lights/light_groups.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "base/bytes.h"
 #include "client/finishing/display_table.h"
-#include "render/image.h"
+#include "render/image/image.h"
 
 namespace ferry {
 

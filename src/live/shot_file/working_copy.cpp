@@ -6,8 +6,8 @@
 #include "live/shot_file/json_merge.h"
 #include "live/shot_file/json_text.h"
 #include "live/shot_file/shot_document.h"
-#include "shading/keyframes.h"
-#include "shading/shot_json.h"
+#include "shading/shot/keyframes.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry {
 namespace {

@@ -4,7 +4,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
-#include "shading/shot.h"
+#include "shading/shot/shot.h"
 
 namespace ferry {
 

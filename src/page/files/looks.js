@@ -1,6 +1,6 @@
 // A look turns a layer's three linear values into a pixel of the screen, as RGBA in one word.
 
-// These are those of render/tone_map.h, so that the page looks like `ferry wait -o FILE.png`.
+// These are those of render/image/tone_map.h, so that the page looks like `ferry wait -o FILE.png`.
 const MIDDLE_GRAY = 0.18;
 const CONTRAST = 1.4;
 const LEAK = 0.08;

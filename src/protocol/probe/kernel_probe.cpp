@@ -9,7 +9,7 @@
 #include "base/units.h"
 #include "protocol/probe/probe_scene.h"
 #include "protocol/versions.h"
-#include "render/film_layout.h"
+#include "render/film/film_layout.h"
 #include "render/local_tracer.h"
 #include "scene/image_blob.h"
 

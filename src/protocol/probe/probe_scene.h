@@ -3,7 +3,7 @@
 #include <map>
 
 #include "bake/source.h"
-#include "shading/shot.h"
+#include "shading/shot/shot.h"
 
 namespace ferry {
 

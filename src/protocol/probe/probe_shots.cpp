@@ -1,6 +1,6 @@
 #include "protocol/probe/probe_shots.h"
 
-#include "shading/shot_fields.h"
+#include "shading/shot/shot_fields.h"
 
 namespace ferry {
 namespace {

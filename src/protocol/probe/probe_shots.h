@@ -1,6 +1,6 @@
 #pragma once
 
-#include "shading/shot.h"
+#include "shading/shot/shot.h"
 
 namespace ferry {
 

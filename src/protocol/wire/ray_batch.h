@@ -1,7 +1,8 @@
 #pragma once
 
 #include "protocol/terms.h"
-#include "render/sample_sums.h"
+#include "render/film/sample_sums.h"
+#include "render/path/path.h"
 #include "store/byte_stream.h"
 
 // The messages that carry rays and results. A batch (worker/flow/batch_router.h) has runs of any
@@ -31,8 +32,8 @@ enum class RunKind : uint8_t {
   kSomethingLost,  // For every home, with no ticket: a message was dropped, and may have had rays.
   kProbe,  // Asks for a kEcho, which says how long the queue is (worker/flow/send_window.h).
   kEcho,
-  // As kLost, but because some ray contradicted the scene (render/impossible_ray.h), or was unfit
-  // (render/unfit_ray.h). The records are then the text of the refusal.
+  // As kLost, but because some ray contradicted the scene (render/path/impossible_ray.h), or was
+  // unfit (render/path/unfit_ray.h). The records are then the text of the refusal.
   kImpossible,
 };
 

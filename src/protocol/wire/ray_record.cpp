@@ -1,6 +1,6 @@
 #include "protocol/wire/ray_record.h"
 
-#include "render/impossible_ray.h"
+#include "render/path/impossible_ray.h"
 
 namespace ferry {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "render/carried_instances.h"
+#include "render/cast/carried_instances.h"
 #include "scene/itinerary.h"
 #include "store/byte_stream.h"
 

@@ -1,7 +1,7 @@
 #include "protocol/wire/tile_pixels.h"
 
 #include "protocol/terms.h"
-#include "render/exr_tiles.h"
+#include "render/image/exr_tiles.h"
 
 namespace ferry {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "render/cast_meter.h"
+#include "render/cast/cast_meter.h"
 #include "render/merged/merged_search.h"
 #include "scene/visit_counter.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "render/ray_caster.h"
+#include "render/cast/ray_caster.h"
 #include "scene/merged/merged_tree.h"
 #include "scene/merged/region_finder.h"
 

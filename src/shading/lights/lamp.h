@@ -4,7 +4,7 @@
 #include "shading/lights/gobo.h"
 #include "shading/lights/ies_profile.h"
 #include "shading/lights/light_sample.h"
-#include "shading/shot.h"
+#include "shading/shot/shot.h"
 
 namespace ferry {
 

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "shading/light_groups.h"
+#include "shading/lights/light_groups.h"
 #include "shading/lights/link_sets.h"
 
 // What the keys that every light takes, and a shot's `groups`, mean to the renderer.

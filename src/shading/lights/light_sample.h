@@ -5,7 +5,7 @@
 #include "base/math/lanes.h"
 #include "geometry/ray.h"
 #include "shading/lights/light_controls.h"
-#include "shading/texture_binding.h"
+#include "shading/material/texture_binding.h"
 
 namespace ferry {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <span>
 
-#include "shading/shot.h"
+#include "shading/shot/shot.h"
 
 namespace ferry {
 

@@ -2,7 +2,7 @@
 
 #include "base/math/elementary.h"
 #include "base/math/lanes.h"
-#include "shading/shot.h"
+#include "shading/shot/shot.h"
 
 namespace ferry {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <sstream>
 
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 #include "simulator/client.h"
 #include "simulator/load/model_tracer.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "render/path.h"
+#include "render/path/path.h"
 #include "simulator/toy_scene.h"
 
 namespace ferry::simulator {

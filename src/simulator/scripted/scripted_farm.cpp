@@ -1,10 +1,10 @@
 #include "simulator/scripted/scripted_farm.h"
 
 #include "coordinator/jobs/job_requests.h"
-#include "harbor/harbor_plan.h"
+#include "harbor/plan/harbor_plan.h"
 #include "protocol/api/http_api.h"
 #include "protocol/wire/bake_terms.h"
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry::simulator {
 namespace {

@@ -3,7 +3,7 @@
 #include "base/sampling/sampler.h"
 #include "base/system/activity.h"
 #include "base/system/resources.h"
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry {
 namespace {

@@ -3,8 +3,8 @@
 #include <map>
 
 #include "protocol/wire/ray_batch.h"
-#include "render/carried_instances.h"
-#include "render/texturing.h"
+#include "render/cast/carried_instances.h"
+#include "render/shade/texturing.h"
 
 namespace ferry {
 

@@ -4,14 +4,14 @@
 #include "protocol/terms.h"
 #include "protocol/wire/tile_pixels.h"
 #include "render/proof.h"
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry {
 namespace {
 
 void for_each_tile(std::span<const TileStore::State> states, const Shot& shot,
                    const std::function<void(const TileStateName&, const TileSums&)>& visit) {
-  const TileGrid tiles = film_tiles(shot);
+  const TileGrid tiles = film_tiles(shot.window());
   const FilmLayout layout(shot);
   for (const TileStore::State& state : states) {
     const TileStateName name = name_of_tile_state(*state);

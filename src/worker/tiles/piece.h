@@ -32,11 +32,11 @@ struct Piece {
 
   // Whether the piece lies within the shot. The methods below require that it does.
   bool is_part_of(const Shot& shot) const {
-    return tile < film_tiles(shot).count() && first_sample < shot.samples && rows > 0 &&
-           uint64_t{top} + rows <= film_tiles(shot).rect(tile).height();
+    return tile < film_tiles(shot.window()).count() && first_sample < shot.samples && rows > 0 &&
+           uint64_t{top} + rows <= film_tiles(shot.window()).rect(tile).height();
   }
   PixelRect rect(const Shot& shot) const {
-    const PixelRect whole = film_tiles(shot).rect(tile);
+    const PixelRect whole = film_tiles(shot.window()).rect(tile);
     return {whole.x0, whole.y0 + top, whole.x1, whole.y0 + top + rows};
   }
   uint32_t samples(const Shot& shot) const {

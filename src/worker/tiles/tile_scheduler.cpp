@@ -63,7 +63,7 @@ void TileScheduler::plan_units(const LoadedJob& job) {
   for (uint32_t position = 0; position < tiles.size(); ++position) {
     TileStateName next{job.id, tiles[position], keeper_.progress(job.id, tiles[position])};
     for (; units_.contains(next); next.samples = units_.at(next).end) in_line.insert(next);
-    if (next.samples < shot.samples && next.tile < film_tiles(shot).count()) {
+    if (next.samples < shot.samples && next.tile < film_tiles(shot.window()).count()) {
       next_units_.insert(
           {{job.id, pass_of(next.samples, shot.samples)}, position, next.tile, next.samples});
     }
@@ -257,7 +257,7 @@ TileStateName TileScheduler::open(const NextUnit& next, WorkerNumber taker) {
     next_units_.insert({{job, pass_of(end, shot.samples)}, next.position, next.tile, end});
 
   // A small worker cuts smaller pieces, so that a piece's rays fit in its memory.
-  const PixelRect rect = film_tiles(shot).rect(next.tile);
+  const PixelRect rect = film_tiles(shot.window()).rect(next.tile);
   const uint64_t paths =
       std::min({kPathsInAPiece, context_.budget.rays / kTypicalRayBytes / kRaysInAPath,
                 SampleSums::most_paths(frame.clamp)});

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "render/film.h"
+#include "render/film/film.h"
 #include "worker/tiles/familiar_victims.h"
 #include "worker/tiles/tile_scheduler.h"
 

@@ -1,8 +1,8 @@
 #include "worker/trace/bundle_tracer.h"
 
 #include "base/system/activity.h"
-#include "render/film_range.h"
-#include "render/panes.h"
+#include "render/film/film_range.h"
+#include "render/shade/panes.h"
 
 namespace ferry {
 namespace {
@@ -260,7 +260,8 @@ void BundleTracer::settle_shadows() {
   for (const auto& [attempt, shadow] : stepped) launch(attempt, shadow, {});
 }
 
-// A shadow ray that met only sheets of glass is retraced (render/panes.h), and keeps its credit.
+// A shadow ray that met only sheets of glass is retraced (render/shade/panes.h), and keeps its
+// credit.
 void BundleTracer::end_shadow(Attempt attempt, const ShadowRay& shadow, const Hit& hit) {
   if (arrives(*frame_, shadow, hit)) {
     if (hit.site == Hit::kSheets) return launch(attempt, retrace(shadow));

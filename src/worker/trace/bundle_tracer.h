@@ -1,7 +1,7 @@
 #pragma once
 
-#include "render/scene_caster.h"
-#include "render/shade.h"
+#include "render/cast/scene_caster.h"
+#include "render/shade/shade.h"
 #include "worker/trace/tracer.h"
 #include "worker/trace/waves.h"
 

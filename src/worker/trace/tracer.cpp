@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "render/impossible_ray.h"
-#include "render/unfit_ray.h"
+#include "render/path/impossible_ray.h"
+#include "render/path/unfit_ray.h"
 
 namespace ferry {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "render/cast_meter.h"
+#include "render/cast/cast_meter.h"
 #include "scene/visit_counter.h"
 #include "worker/inbox/bundle.h"
 #include "worker/scene/routes.h"

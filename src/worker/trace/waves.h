@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "render/ray_caster.h"
+#include "render/cast/ray_caster.h"
 #include "worker/trace/trace_outbox.h"
 
 namespace ferry {

@@ -12,7 +12,7 @@ namespace {
 using ::testing::HasSubstr;
 using Verdict = Findings::Verdict;
 
-// What tests/system/test_doctor.py cannot easily do to a real farm.
+// What tests/system/ops/test_doctor.py cannot easily do to a real farm.
 class FarmChecks : public testing::Test {
  protected:
   FarmChecks() {

@@ -5,7 +5,7 @@
 #include "base/error.h"
 #include "base/system/file.h"
 #include "scene/image_blob.h"
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 #include "support/temporary_folder.h"
 
 namespace ferry {

@@ -4,7 +4,7 @@
 
 #include "coordinator/board/job_board.h"
 #include "coordinator/leader_parts.h"
-#include "render/film_layout.h"
+#include "render/film/film_layout.h"
 
 namespace ferry::testing {
 namespace {

@@ -4,8 +4,8 @@
 
 #include "coordinator/candidate.h"
 #include "protocol/terms.h"
-#include "render/film_layout.h"
-#include "shading/shot_json.h"
+#include "render/film/film_layout.h"
+#include "shading/shot/shot_json.h"
 #include "store/tile_state.h"
 
 namespace ferry::testing {
@@ -166,7 +166,7 @@ class SlowBand : public GatewayTest {
 
   void read(const pb::Request& request, const Endpoint::Respond& respond) {
     const uint32_t tile = request.read_tiles().tiles(0);
-    const TileSums sums(film_tiles(shot).rect(tile), FilmLayout(shot).channel_count());
+    const TileSums sums(film_tiles(shot.window()).rect(tile), FilmLayout(shot).channel_count());
     pb::Response response;
     response.add_states(std::string(text_of(encode_tile_state({0, tile, recorded}, sums))));
     response.set_tiles_left(static_cast<uint32_t>(request.read_tiles().tiles_size() - 1));

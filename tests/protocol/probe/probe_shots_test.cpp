@@ -4,8 +4,8 @@
 
 #include "protocol/probe/kernel_probe.h"
 #include "protocol/probe/probe_scene.h"
-#include "shading/shot_fields.h"
-#include "shading/shot_json.h"
+#include "shading/shot/shot_fields.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry::testing {
 namespace {

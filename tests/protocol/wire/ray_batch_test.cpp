@@ -39,7 +39,7 @@ TEST(ResultMerger, GivesTheSumsOfAddingDirectlyHoweverItIsCut) {
   const Shot shot{.lights = {{.group = "key"}, {.group = "fill"}},
                   .crop = {{5, 3, 90, 60}},
                   .aovs = {true, true, true, true, true}};
-  const PixelRect rect = film_tiles(shot).rect(film_tiles(shot).count() - 1);
+  const PixelRect rect = film_tiles(shot.window()).rect(film_tiles(shot.window()).count() - 1);
   const FilmLayout layout(shot);
   TileSums direct(rect, layout.channel_count());
   TileSums merged = direct;

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "shading/shot_json.h"
+#include "shading/shot/shot_json.h"
 #include "simulator/toy_scene.h"
 #include "support/noise.h"
 #include "support/storage_farm.h"

@@ -7,7 +7,7 @@ const LEAST_TILT = 0.02;
 // A camera whose horizon slopes by less than this is level.
 const MOST_ROLL = 0.01;
 
-// As in shading/camera.cpp.
+// As in shading/camera/camera.cpp.
 function axesOf(camera) {
   const forward = normalize(subtract(camera.look_at, camera.position));
   const right = normalize(cross(forward, camera.up));

@@ -1,0 +1,85 @@
+#pragma once
+
+#include "base/sampling/sampler.h"
+#include "render/path/random_numbers.h"
+#include "render/shade/shade.h"
+
+namespace ferry {
+
+// How much a bounce widens the ray cone, in radians for each unit of roughness.
+inline constexpr float kSpreadPerRoughness = 0.25f;
+
+// How fast a ray's footprint grows. Of what bounces add to the cone it takes a small share, about a
+// pixel's angle for a diffuse one. The whole cone would average in texels that no surface shows,
+// such as an atlas's gaps, and no number of samples would undo that.
+inline float footprint_spread(const Frame& frame, const PathRay& path) {
+  const float from_camera = ShortFloat(frame.camera.pixel_spread()).value();
+  return from_camera + (path.cone_spread.value() - from_camera) * 0x1p-8f;
+}
+
+// Up to eight landings, with their paths side by side. Spare lanes repeat the first.
+struct Packet {
+  Packet(const Frame& frame, std::span<Landing* const> some) : live(Mask::first(some.size())) {
+    for (size_t lane = 0; lane < kLaneCount; ++lane) {
+      landings[lane] = some[lane < some.size() ? lane : 0];
+      paths[lane] = landings[lane]->path;
+    }
+    ray = {gather([&](int lane) { return paths[lane]->ray.origin; }),
+           gather([&](int lane) { return paths[lane]->ray.direction; }),
+           gather([&](int lane) { return paths[lane]->ray.excess; })};
+    distance = gather([&](int lane) { return landings[lane]->hit.distance; });
+    bounce = gather(paths, &PathRay::bounce);
+    depth = gather([&](int lane) { return paths[lane]->depth(); });
+    throughput =
+        Throughput::values([&](int lane) -> const Throughput& { return paths[lane]->throughput; });
+    pdf = gather([&](int lane) { return paths[lane]->pdf.value(); });
+    cone_spread = gather([&](int lane) { return paths[lane]->cone_spread.value(); });
+    cone_width = gather([&](int lane) { return paths[lane]->cone_width.value(); }) +
+                 gather([&](int lane) { return footprint_spread(frame, *paths[lane]); }) * distance;
+  }
+
+  Scatter& result(int lane) const { return landings[lane]->scatter; }
+  // The lanes whose ray light sampling could also have chosen, so that MIS applies.
+  Mask competes() const { return pdf > 0; }
+
+  WideSampler sampler(const Frame& frame) const {
+    return {frame.shot.seed,
+            gather([&](int lane) { return frame.sampler_pixel(paths[lane]->pixel).x; }),
+            gather([&](int lane) { return frame.sampler_pixel(paths[lane]->pixel).y; }),
+            gather(paths, &PathRay::sample)};
+  }
+  // The sampler's group for one kind of decision at this bounce.
+  Words numbers(uint32_t first_group) const {
+    return first_group + ((bounce & 0xff) << 1) + (bounce >> 8 << kBitsOfNumbers);
+  }
+
+  // Russian roulette: the chance that a next ray which would carry this much is cast.
+  Floats survival(const WideRgb& carried, Floats factor) const {
+    constexpr uint32_t kFirstRouletteBounce = 3;
+    return select(depth + 1 < kFirstRouletteBounce, 1,
+                  min(1, sqrt(max_component(carried)) * factor));
+  }
+
+  // Dims each ray by the fog, or the solid, that it has come through.
+  void cross_media(const Frame& frame);
+
+  Mask live;
+  PerLane<Landing*> landings;
+  PerLane<const PathRay*> paths;
+  WideRay ray;
+  Floats distance;
+  Words bounce;
+  Words depth;
+  WideRgb throughput;
+  // The share of the landing's own light that gets through the fog. It is no part of `throughput`,
+  // because a next ray leaves the landing only that often.
+  Floats through_fog = 1;
+  Floats pdf;
+  Floats cone_spread;
+  Floats cone_width;  // Where it has landed.
+};
+
+// The power heuristic, for the strategy that has the density `own`.
+inline Floats mis_weight(Floats own, Floats other) { return 1 / (1 + square(other / own)); }
+
+}  // namespace ferry

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "base/math/rgb.h"
+#include "base/name_id.h"
+#include "render/path/pass_split.h"
+#include "shading/lights/light_groups.h"
+
+// What shading gives to the film.
+namespace ferry {
+
+// Light for a pixel.
+struct Contribution {
+  Rgb color;
+  LightGroup group = 0;
+  PassSplit passes;
+  // Zero, unless it is the indirect light of a shot with a clamp. It is then one more than its
+  // sample.
+  uint32_t clamped_sample = 0;
+};
+
+// What a camera ray saw, for alpha and the AOVs.
+struct FirstHit {
+  Rgb albedo;
+  Vec3f normal;
+  float depth = 0;
+  NameId object = 0;
+  Vec3f position;  // In the source scene's own coordinates.
+};
+
+}  // namespace ferry

@@ -1,0 +1,79 @@
+#include "render/film/film.h"
+
+#include "render/film/cryptomatte.h"
+#include "shading/shot/shot_json.h"
+
+namespace ferry {
+namespace {
+
+constexpr const char* kSamplesChannel = "samples";
+
+}  // namespace
+
+void TileSums::add(const TileSums& rows) {
+  FERRY_ASSERT(rows.rect_.x0 == rect_.x0 && rows.rect_.x1 == rect_.x1 &&
+               rows.rect_.y0 >= rect_.y0 && rows.rect_.y1 <= rect_.y1 &&
+               rows.channel_count_ == channel_count_);
+  Sum* total = at({static_cast<uint16_t>(rect_.x0), static_cast<uint16_t>(rows.rect_.y0)});
+  for (const Sum sum : rows.sums_) *total++ += sum;
+  for (const Mattes::Cover& cover : rows.mattes_.ranked()) mattes_.add(cover);
+}
+
+Image image_header(const Shot& shot, const BlobId& scene) {
+  Image image{.width = shot.width,
+              .height = shot.height,
+              .window = shot.window(),
+              .overscan = shot.overscan_in_use(),
+              .color_space = shot.color_space,
+              .has_transparent_sky = shot.transparent_sky};
+  const FilmLayout layout(shot);
+  for (const FilmLayout::Channel& channel : layout.channels()) {
+    image.channels.try_emplace(channel.name);
+    // A half has three digits, which are too few for a depth or a position.
+    if (shot.half_floats && channel.source != FilmLayout::Channel::Source::kMeanOverHits)
+      image.half_channels.insert(channel.name);
+  }
+  image.channels.try_emplace(kSamplesChannel);
+  // A farm records no clipping planes, so every image gives them as zero.
+  CameraSettings camera = shot.camera;
+  camera.near_clip = camera.far_clip = 0;
+  image.attributes = {{"ferry:scene", scene.hex()},
+                      {"ferry:seed", std::to_string(shot.seed)},
+                      {"ferry:samples", static_cast<int>(shot.samples)},
+                      {"ferry:bounces", static_cast<int>(shot.bounces)},
+                      {"ferry:camera", camera_to_json(camera)}};
+  if (layout.has_mattes()) add_cryptomatte_layers(image);
+  return image;
+}
+
+Image blank_image(const Shot& shot, const BlobId& scene) {
+  return image_header(shot, scene).blank(shot.window());
+}
+
+void develop(const FilmLayout& layout, const TileSums& tile, uint32_t samples, Image& image) {
+  const PixelRect& rect = tile.rect();
+  const PixelRect& window = image.window;
+  FERRY_ASSERT(rect.x0 >= window.x0 && rect.y0 >= window.y0 && rect.x1 <= window.x1 &&
+               rect.y1 <= window.y1);
+  FERRY_ASSERT(tile.channel_count() == layout.channel_count());
+  std::vector<float*> planes;
+  for (const FilmLayout::Channel& channel : layout.channels())
+    planes.push_back(image.channels.at(channel.name).data());
+  float* counts = image.channels.at(kSamplesChannel).data();
+
+  const Sum* pixel = tile.sums().data();
+  std::vector<float> values(planes.size());
+  for (uint32_t y = rect.y0; y < rect.y1; ++y) {
+    for (uint32_t x = rect.x0; x < rect.x1; ++x, pixel += tile.channel_count()) {
+      const size_t place = image.place_of(x, y);
+      layout.develop(pixel, samples, values);
+      for (size_t channel = 0; channel < planes.size(); ++channel)
+        planes[channel][place] = values[channel];
+      counts[place] = static_cast<float>(samples);
+    }
+  }
+  image.round_halves(rect);
+  if (layout.has_mattes()) develop_cryptomatte(tile.mattes(), rect, samples, image);
+}
+
+}  // namespace ferry

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <vector>
+
+#include "base/hash.h"
+#include "render/film/film_layout.h"
+#include "render/image/image.h"
+
+namespace ferry {
+
+// The sums of a rectangle of pixels, in rows, over some samples of each.
+class TileSums {
+ public:
+  TileSums(const PixelRect& rect, uint32_t channel_count)
+      : rect_(rect), channel_count_(channel_count), sums_(rect.area() * channel_count) {}
+
+  const PixelRect& rect() const { return rect_; }
+  uint32_t channel_count() const { return channel_count_; }
+  std::span<Sum> sums() { return sums_; }
+  std::span<const Sum> sums() const { return sums_; }
+
+  Mattes& mattes() { return mattes_; }
+  const Mattes& mattes() const { return mattes_; }
+
+  // Some whole rows of the same rectangle, over other samples.
+  void add(const TileSums& rows);
+
+  Sum* at(Pixel pixel) {
+    return &sums_[(size_t{pixel.y - rect_.y0} * rect_.width() + (pixel.x - rect_.x0)) *
+                  channel_count_];
+  }
+
+ private:
+  PixelRect rect_;
+  uint32_t channel_count_;
+  std::vector<Sum> sums_;
+  Mattes mattes_;
+};
+
+// Its channels have names but no values yet. Its attributes say how to render it again.
+Image image_header(const Shot& shot, const BlobId& scene);
+// The same, black and with no samples.
+Image blank_image(const Shot& shot, const BlobId& scene);
+
+// Writes a tile's means and its count. Different tiles may be written from different threads.
+void develop(const FilmLayout& layout, const TileSums& tile, uint32_t samples, Image& image);
+
+}  // namespace ferry

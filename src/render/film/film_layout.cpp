@@ -1,0 +1,123 @@
+#include "render/film/film_layout.h"
+
+#include <fmt/format.h>
+
+namespace ferry {
+namespace {
+
+using Source = FilmLayout::Channel::Source;
+
+constexpr uint32_t kAlpha = 3;
+// These are offsets from the first sum of the passes.
+constexpr uint32_t kDiffuse = 0;
+constexpr uint32_t kSpecular = 3;
+
+}  // namespace
+
+// A layer that describes what a camera ray hit.
+struct FilmLayout::HitLayer {
+  bool Aovs::*is_wanted;
+  std::string_view name;
+  std::string_view letters;  // One for each channel.
+  Source source;
+  float (*value)(const FirstHit& hit, int channel);
+};
+
+FilmLayout::FilmLayout(const Shot& shot) : groups_(shot), has_mattes_(shot.aovs.cryptomatte) {
+  static constexpr HitLayer kHitLayers[] = {
+      {&Aovs::albedo, "albedo", "RGB", Source::kMean,
+       [](const FirstHit& hit, int i) { return hit.albedo[i]; }},
+      {&Aovs::normal, "normal", "XYZ", Source::kMean,
+       [](const FirstHit& hit, int i) { return hit.normal[i]; }},
+      {&Aovs::depth, "depth", "Z", Source::kMeanOverHits,
+       [](const FirstHit& hit, int) { return hit.depth; }},
+      {&Aovs::position, "position", "XYZ", Source::kMeanOverHits,
+       [](const FirstHit& hit, int i) { return hit.position[i]; }},
+  };
+
+  const Aovs& aovs = shot.aovs;
+  add_channels("", "RGB", Source::kBeauty, 0);
+  add_channels("", "A", Source::kMean, kAlpha);
+  ungrouped_ = kAlpha + 1;
+  for (const HitLayer& layer : kHitLayers) {
+    if (!(aovs.*layer.is_wanted)) continue;
+    hit_layers_.push_back(&layer);
+    add_channels(layer.name, layer.letters, layer.source, ungrouped_);
+    ungrouped_ += static_cast<uint32_t>(layer.letters.size());
+  }
+
+  if (aovs.diffuse || aovs.specular || aovs.emission) {
+    first_of_passes_ = ungrouped_;
+    ungrouped_ += kSumsOfPasses;
+  }
+  if (aovs.diffuse) add_channels("diffuse", "RGB", Source::kMean, first_of_passes_ + kDiffuse);
+  if (aovs.specular) add_channels("specular", "RGB", Source::kMean, first_of_passes_ + kSpecular);
+  if (aovs.emission) add_channels("emission", "RGB", Source::kEmission, 0);
+
+  const auto group_count = static_cast<LightGroup>(groups_.names().size());
+  channel_count_ = ungrouped_ + 3 * (group_count - 1);
+  FERRY_ASSERT(channel_count_ <= kMaxChannels);
+  for (LightGroup group = 0; group < group_count && aovs.light_groups; ++group)
+    add_channels("light_" + groups_.names()[group], "RGB", Source::kMean, first_of(group));
+}
+
+void FilmLayout::add_channels(std::string_view layer, std::string_view letters, Source source,
+                              uint32_t first_index) {
+  for (const char letter : letters) {
+    channels_.push_back(
+        {fmt::format("{}{}{}", layer, layer.empty() ? "" : ".", letter), source, first_index++});
+  }
+}
+
+size_t FilmLayout::pixel_bytes() const {
+  return channel_count_ * sizeof(Sum) +
+         (has_mattes() ? Mattes::kSamplesInARound * sizeof(Mattes::Cover) : 0);
+}
+
+uint32_t FilmLayout::add_first_hit(const FirstHit& hit, Sum* pixel) const {
+  uint32_t next = kAlpha;
+  pixel[next++] += to_sum(1);
+  for (const HitLayer* layer : hit_layers_) {
+    for (int i = 0; std::cmp_less(i, layer->letters.size()); ++i)
+      pixel[next++] += to_sum(layer->value(hit, i));
+  }
+  return next;
+}
+
+void FilmLayout::add_to_passes(const Contribution& light, Sum* passes) {
+  if (light.passes.is_emission()) return;
+  for (int i = 0; i < 3; ++i) {
+    const Sum diffuse = to_sum(light.color[i] * light.passes.diffuse_share(i));
+    passes[kDiffuse + i] += diffuse;
+    passes[kSpecular + i] += to_sum(light.color[i]) - diffuse;
+  }
+}
+
+Sum FilmLayout::beauty(const Sum* pixel, uint32_t channel) const {
+  Sum total = 0;
+  for (size_t group = 0; group < groups_.names().size(); ++group)
+    total += pixel[first_of(static_cast<LightGroup>(group)) + channel];
+  return total;
+}
+
+void FilmLayout::develop(const Sum* pixel, uint32_t samples, std::span<float> values) const {
+  const auto mean = [](Sum sum, double weight) {
+    return weight > 0 ? static_cast<float>(static_cast<double>(sum) / weight) : 0;
+  };
+  const double all = samples * 0x1p40;
+  const Sum* passes = pixel + first_of_passes_;
+  for (size_t place = 0; place < channels_.size(); ++place) {
+    const uint32_t i = channels_[place].index;
+    float& value = values[place];
+    switch (channels_[place].source) {
+      case Source::kMean: value = mean(pixel[i], all); break;
+      case Source::kMeanOverHits: value = mean(pixel[i], static_cast<double>(pixel[kAlpha])); break;
+      case Source::kBeauty: value = mean(beauty(pixel, i), all); break;
+      case Source::kEmission:
+        value = mean(beauty(pixel, i) - passes[kDiffuse + i] - passes[kSpecular + i], all);
+        break;
+    }
+  }
+}
+
+}  // namespace ferry

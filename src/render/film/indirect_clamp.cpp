@@ -1,0 +1,57 @@
+#include "render/film/indirect_clamp.h"
+
+namespace ferry {
+namespace {
+
+constexpr uint32_t kFirstOfPasses = 3;
+
+}  // namespace
+
+IndirectClamp::IndirectClamp(const Shot& shot) : limit_(to_float(shot.clamp)) {
+  if (shot.clamp == 0) return;
+  const FilmLayout film(shot);
+  group_count_ = static_cast<uint32_t>(film.groups().names().size());
+  sums_of_passes_ = film.has_passes() ? FilmLayout::kSumsOfPasses : 0;
+  channel_count_ = 3 * group_count_ + sums_of_passes_;
+  sums_of_hits_ = film.channel_count() - channel_count_;
+}
+
+void IndirectClamp::add_light(const Contribution& light, Sum* sample) const {
+  for (int i = 0; i < 3; ++i) sample[first_of(light.group) + i] += to_sum(light.color[i]);
+  if (sums_of_passes_ > 0) FilmLayout::add_to_passes(light, sample + kFirstOfPasses);
+}
+
+void IndirectClamp::add_sample(const Sum* sample, Sum* pixel) const {
+  Sum brightest = 0;
+  for (uint32_t channel = 0; channel < 3; ++channel) {
+    Sum total = 0;
+    for (uint32_t group = 0; group < group_count_; ++group)
+      total += sample[first_of(group) + channel];
+    brightest = std::max(brightest, total);
+  }
+  const double limit = limit_ * 0x1p40;
+  if (static_cast<double>(brightest) <= limit) {
+    for (uint32_t i = 0; i < channel_count_; ++i) pixel[in_pixel(i)] += sample[i];
+    return;
+  }
+  for (uint32_t channel = 0; channel < 3; ++channel)
+    add_scaled(sample, channel, limit / static_cast<double>(brightest), pixel);
+}
+
+// It is the running totals that are rounded. So the beauty does not depend on how the lights are
+// grouped, and a pass that had no light still has none.
+void IndirectClamp::add_scaled(const Sum* sample, uint32_t channel, double scale,
+                               Sum* pixel) const {
+  const auto scaled = [&](Sum sum) { return static_cast<Sum>(static_cast<double>(sum) * scale); };
+  const auto add_part = [&](uint32_t index, Sum& total) {
+    pixel[in_pixel(index)] += scaled(total + sample[index]) - scaled(total);
+    total += sample[index];
+  };
+  Sum of_groups = 0;
+  for (uint32_t group = 0; group < group_count_; ++group)
+    add_part(first_of(group) + channel, of_groups);
+  Sum of_passes = 0;
+  for (uint32_t i = channel; i < sums_of_passes_; i += 3) add_part(kFirstOfPasses + i, of_passes);
+}
+
+}  // namespace ferry

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "render/film/film_layout.h"
+
+namespace ferry {
+
+// Enforces a shot's `clamp`: all the indirect light of one sample adds no more than that to any
+// channel of its pixel, and a sample that is under the limit keeps every bit.
+//
+// A shadow ray never reports back to its path, so no ray can know what its sample has gathered.
+// Indirect light is therefore summed by sample (SampleSums), and limited once it has all arrived.
+// A sample has the sums of a pixel, without alpha and the layers of the first hit.
+class IndirectClamp {
+ public:
+  IndirectClamp() = default;
+  explicit IndirectClamp(const Shot& shot);
+
+  // The number of a sample's sums, which is zero if the shot has no clamp.
+  uint32_t channel_count() const { return channel_count_; }
+
+  // The `clamped_sample` of light that has scattered so often. It is indirect from two on.
+  uint32_t mark(uint16_t sample, uint32_t scatterings) const {
+    return channel_count_ > 0 && scatterings >= 2 ? sample + 1 : 0;
+  }
+
+  // Dims one ray's indirect light to the limit, and keeps its hue. So a firefly does not drown the
+  // rest of its sample.
+  Rgb dimmed(Rgb light) const {
+    const float brightest = max_component(light);
+    return brightest <= limit_ ? light : light * (limit_ / brightest);
+  }
+
+  void add_light(const Contribution& light, Sum* sample) const;
+  // Adds a complete sample to its pixel. If it is over the limit, all its sums are scaled alike.
+  void add_sample(const Sum* sample, Sum* pixel) const;
+
+ private:
+  uint32_t first_of(uint32_t group) const { return group == 0 ? 0 : sums_of_passes_ + 3 * group; }
+  uint32_t in_pixel(uint32_t index) const { return index < 3 ? index : index + sums_of_hits_; }
+  void add_scaled(const Sum* sample, uint32_t channel, double scale, Sum* pixel) const;
+
+  float limit_ = 0;
+  uint32_t group_count_ = 0;
+  uint32_t sums_of_passes_ = 0;
+  uint32_t channel_count_ = 0;
+  uint32_t sums_of_hits_ = 0;
+};
+
+}  // namespace ferry

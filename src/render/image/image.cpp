@@ -1,0 +1,72 @@
+#include "render/image/image.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "render/image/half_float.h"
+
+namespace ferry {
+
+ChannelTriple color_channels(std::string_view layer) {
+  if (layer.empty()) return {"R", "G", "B"};
+  const std::string name(layer);
+  return {name + ".R", name + ".G", name + ".B"};
+}
+
+Image Image::blank(const PixelRect& other_window) const {
+  Image image{width,         height,       other_window,        overscan,
+              color_space,   converted_to, has_transparent_sky, {},
+              half_channels, attributes};
+  for (const auto& [name, values] : channels) image.channels[name].resize(other_window.area());
+  return image;
+}
+
+void Image::round_halves(const PixelRect& rect) {
+  for (const std::string& name : half_channels) {
+    std::vector<float>& values = channels.at(name);
+    for (uint32_t y = rect.y0; y < rect.y1; ++y) {
+      for (float& value : std::span(values).subspan(place_of(rect.x0, y), rect.width()))
+        value = float_of_half(half_bits(value));
+    }
+  }
+}
+
+std::vector<Rgb> Image::colors(const ChannelTriple& names) const {
+  std::vector<Rgb> colors(window.area());
+  for (int channel = 0; channel < 3; ++channel) {
+    const std::vector<float>& values = channels.at(names[channel]);
+    for (size_t i = 0; i < colors.size(); ++i) colors[i][channel] = values[i];
+  }
+  return colors;
+}
+
+void Image::set_colors(const ChannelTriple& names, std::span<const Rgb> colors) {
+  FERRY_ASSERT(colors.size() == window.area());
+  for (int channel = 0; channel < 3; ++channel) {
+    std::vector<float>& values = channels[names[channel]];
+    values.resize(colors.size());
+    for (size_t i = 0; i < colors.size(); ++i) values[i] = colors[i][channel];
+  }
+}
+
+bool Image::remove_layer(std::string_view layer) {
+  const std::string prefix = std::string(layer) + '.';
+  std::erase_if(half_channels, [&](const std::string& name) { return name.starts_with(prefix); });
+  return std::erase_if(channels, [&](const auto& one) { return one.first.starts_with(prefix); }) >
+         0;
+}
+
+Image cropped(const Image& image, const PixelRect& rect) {
+  const PixelRect& window = image.window;
+  FERRY_ASSERT(rect.x0 >= window.x0 && rect.y0 >= window.y0 && rect.x1 <= window.x1 &&
+               rect.y1 <= window.y1);
+  Image part = image.blank(rect);
+  for (const auto& [name, values] : image.channels) {
+    float* kept = part.channels.at(name).data();
+    for (uint32_t y = rect.y0; y < rect.y1; ++y)
+      kept = std::copy_n(&values[image.place_of(rect.x0, y)], rect.width(), kept);
+  }
+  return part;
+}
+
+}  // namespace ferry

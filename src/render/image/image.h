@@ -1,0 +1,67 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <set>
+#include <span>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "shading/shot/shot.h"
+
+namespace ferry {
+
+// The one layer that is no exact function of the scene and the shot.
+inline constexpr std::string_view kDenoisedLayer = "denoised";
+
+// An image has this attribute if its colours were converted after the render. It names the space.
+inline constexpr const char* kOcioSpaceAttribute = "ferry:ocio_space";
+
+using ChannelTriple = std::array<std::string, 3>;
+
+// LAYER.R, LAYER.G and LAYER.B. The beauty is the layer with no name.
+ChannelTriple color_channels(std::string_view layer);
+
+// A developed picture, as an EXR file holds it.
+struct Image {
+  uint32_t width = 0;  // Of the whole frame.
+  uint32_t height = 0;
+  PixelRect window;  // The part that has data, counted from the top left of the overscan.
+  Overscan overscan{};
+  ColorSpace color_space = ColorSpace::kRec709;  // That in which it was rendered.
+  std::optional<ColorSpaceFacts> converted_to;
+  bool has_transparent_sky = false;  // If not, the picture is opaque whatever its alpha.
+  // Each covers the window, in rows from the top.
+  std::map<std::string, std::vector<float>> channels;
+  std::set<std::string> half_channels;  // Those that a file stores in 16 bits.
+  std::map<std::string, std::variant<int, std::string>> attributes;
+
+  // Gives every channel room for the window. What is new is zero.
+  void allocate() {
+    for (auto& entry : channels) entry.second.resize(window.area());
+  }
+
+  // An image with the same channels and attributes, which is all zeros in another window.
+  Image blank(const PixelRect& other_window) const;
+
+  // Gives the half channels the values that they will have in a file.
+  void round_halves(const PixelRect& rect);
+
+  // Three channels, interleaved. Setting them adds any that the image lacks.
+  std::vector<Rgb> colors(const ChannelTriple& names) const;
+  void set_colors(const ChannelTriple& names, std::span<const Rgb> colors);
+
+  // Returns whether the image had that layer.
+  bool remove_layer(std::string_view layer);
+
+  // Of a pixel of the frame, in any channel.
+  size_t place_of(uint32_t x, uint32_t y) const {
+    return size_t{y - window.y0} * window.width() + (x - window.x0);
+  }
+};
+
+// The pixels of a rectangle within its window.
+Image cropped(const Image& image, const PixelRect& rect);
+
+}  // namespace ferry

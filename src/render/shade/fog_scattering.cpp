@@ -1,0 +1,184 @@
+#include "render/shade/fog_scattering.h"
+
+#include "render/shade/shadow_rays.h"
+#include "shading/lights/light_segment.h"
+
+namespace ferry {
+namespace {
+
+// How often a point is chosen by its distance from the light, and not by the fog's density.
+constexpr double kEquiangularShare = 0.75;
+// How often the direction to a sky is chosen by the phase function, and not by the sky.
+constexpr float kPhaseShare = 0.5f;
+// The next ray is given this tiny pdf, so that MIS leaves to light sampling every light that it can
+// reach.
+constexpr float kNoClaim = 0x1p-100f;
+
+}  // namespace
+
+FogScattering::FogScattering(const Frame& frame, const Packet& packet, Mask lanes)
+    : frame_(frame),
+      packet_(packet),
+      sampler_(packet.sampler(frame)),
+      phase_{frame.shot.fog.anisotropy},
+      unlinked_(frame.objects.unlinked(name_key(kNameOfFog))),
+      scattered_(packet.throughput * widen(frame.colors(frame.shot.fog.color))) {
+  for (const int lane : lanes&& packet.depth < frame.shot.bounces) {
+    if (packet.paths[lane]->extras.solids.empty())
+      opacity_[lane] = opacity_of(profile(lane).depth_at(packet.distance[lane]));
+  }
+  lanes_ = gather([&](int lane) { return opacity_[lane] > 0x1p-40; });
+}
+
+Mask FogScattering::sample_lights(Texturing& texturing) const {
+  if (!any(lanes_)) return false;
+  const std::array<Floats, 4> u = sampler_.draw(packet_.numbers(kFogPlaceNumbers));
+  const std::array<Floats, 4> v = sampler_.draw(packet_.numbers(kFogLightNumbers));
+  PerLane<LightSegment> segments;
+  for (const int lane : lanes_) segments[lane] = segment(lane);
+  const PerLane<ChosenLight> chosen =
+      frame_.lights.choose(lanes_, segments, unlinked_, {u[0], u[2]});
+  PerLane<Point> points;
+  for (const int lane : lanes_)
+    points[lane] = choose_point(lane, segments[lane], chosen[lane], u[1][lane]);
+
+  const Floats weight = gather(points, &Point::weight);
+  const Receivers receivers{gather([&](int lane) { return points[lane].from.origin; }),
+                            {},
+                            unlinked_,
+                            gather([&](int lane) { return points[lane].from.excess; })};
+  PerLane<LightOrigin> origins;
+  LightSamples light = frame_.lights.sample(weight > 0, chosen, receivers, {v[0], v[1]}, origins);
+  mix_with_phase(chosen, receivers, u[3] < kPhaseShare, {v[0], v[1]}, light);
+
+  uint32_t lacking = 0;
+  for (const int lane : weight > 0 && light.pdf > 0) {
+    const PathRay& path = *packet_.paths[lane];
+    const Vec3f direction = in_lane(light.direction, lane);
+    const Rgb radiance = in_lane(light.radiance, lane);
+    const double factor = frame_.shot.camera.exposure * weight[lane] *
+                          phase_.value(path.ray.direction, direction) /
+                          (light.pdf[lane] * chosen[lane].probability);
+    const ShadowRay shadow{{points[lane].from.origin, direction, points[lane].from.excess},
+                           path.pixel,
+                           light.distance[lane],
+                           {in_lane(scattered_, lane) * frame_.colors(radiance) * to_float(factor)},
+                           {.passes = passes(lane)}};
+    Landing& landing = *packet_.landings[lane];
+    if (!cast_shadow(frame_, shadow, {origins[lane], radiance}, {texturing, lane}, landing,
+                     landing.scatter.fog_shadow))
+      lacking |= 1U << lane;
+  }
+  return Mask::of_bits(lacking);
+}
+
+void FogScattering::sample_phase() const {
+  if (!any(lanes_)) return;
+  const std::array<Floats, 4> u = sampler_.draw(packet_.numbers(kFogPhaseNumbers));
+  const Floats survival = packet_.survival(scattered_, 1);
+  const PerLane<Throughput> throughput = Throughput::each_of(scattered_ / survival);
+  for (const int lane : lanes_) {
+    Landing& landing = *packet_.landings[lane];
+    std::optional<PathRay>& next = landing.scatter.next;
+    if (u[2][lane] >= opacity_[lane]) continue;
+
+    next.reset();
+    const PathRay& path = *landing.path;
+    const double distance = profile(lane).distance_at(depth_of(u[2][lane]));
+    const std::optional<Ray> from = ray_at(lane, distance);
+    if (!from || u[3][lane] >= survival[lane] || is_black(in_lane(scattered_, lane))) continue;
+    next = {
+        .ray = {from->origin, phase_.sample(path.ray.direction, {u[0][lane], u[1][lane]}),
+                from->excess},
+        .pixel = path.pixel,
+        .sample = path.sample,
+        .bounce = static_cast<uint16_t>(path.bounce + 1),
+        .throughput = throughput[lane],
+        .pdf = ShortFloat(kNoClaim),
+        .cone_width = ShortFloat(path.cone_width.value() +
+                                 footprint_spread(frame_, path) * to_float(distance)),
+        .cone_spread = ShortFloat(path.cone_spread.value() + kSpreadPerRoughness),
+        .panes = path.panes,
+        .extras = {
+            .link = unlinked_, .passes = passes(lane), .charged_panes = path.extras.charged_panes}};
+    if (frame_.has_unshaded_lights) next->set_counted_lights(UnshadedLights::all());
+  }
+}
+
+// Returns nothing if the point lies outside the space in which rays can be traced.
+std::optional<Ray> FogScattering::ray_at(int lane, double distance) const {
+  const Ray& ray = packet_.paths[lane]->ray;
+  const Vec3d position = ray.start() + to_double(ray.direction) * distance;
+  if (!(max_component(abs(position)) < kMaxCoordinate)) return std::nullopt;
+  return ray_from(position, ray.direction, frame_.has_fine_rays);
+}
+
+LightSegment FogScattering::segment(int lane) const {
+  const Ray& ray = packet_.paths[lane]->ray;
+  const FogProfile fog = profile(lane);
+  const double median_depth = depth_of(opacity_[lane] / 2);
+  return {ray.about(frame_.lights.focus()).origin, ray.direction,
+          min(packet_.distance[lane], to_float(min(fog.end(), double{kMaxCoordinate}))),
+          to_float(median_depth / fog.distance_at(median_depth)), to_float(opacity_[lane])};
+}
+
+// Samples the point by one of two strategies, and weighs it by both (the balance heuristic).
+FogScattering::Point FogScattering::choose_point(int lane, const LightSegment& segment,
+                                                 const ChosenLight& light, float u) const {
+  if (light.probability == 0) return {};
+  const FogProfile fog = profile(lane);
+  const auto by_density = [&](double share) {
+    return fog.distance_at(depth_of(share * opacity_[lane]));
+  };
+  std::optional<EquiangularDistances> by_angle;
+  if (light.outline) by_angle.emplace(segment, *light.outline);
+
+  double distance = 0;
+  double weight = opacity_[lane];
+  if (by_angle && !by_angle->empty()) {
+    distance = u < kEquiangularShare
+                   ? by_angle->sample(u / kEquiangularShare)
+                   : by_density((u - kEquiangularShare) / (1 - kEquiangularShare));
+    const double scattering = fog.density_at(distance) * elementary::exp(-fog.depth_at(distance));
+    if (scattering == 0) return {};
+    weight =
+        scattering / mix(scattering / opacity_[lane], by_angle->pdf(distance), kEquiangularShare);
+  } else {
+    distance = by_density(u);
+  }
+  const std::optional<Ray> from = ray_at(lane, distance);
+  return from ? Point{*from, to_float(weight)} : Point{};
+}
+
+// A sky is wide, and fog may scatter in a narrow cone. So the lanes that chose a sky sample their
+// direction from either the sky or the phase function, and its pdf is that of the mixture.
+void FogScattering::mix_with_phase(const PerLane<ChosenLight>& chosen, const Receivers& receivers,
+                                   Mask by_phase, WideVec2 u, LightSamples& light) const {
+  const Mask skies = gather(chosen, &ChosenLight::is_sky);
+  if (!any(skies)) return;
+  PerLane<Vec3f> directions;
+  PerLane<float> phases{};
+  for (const int lane : skies) {
+    const Vec3f before = packet_.paths[lane]->ray.direction;
+    directions[lane] =
+        by_phase[lane] ? phase_.sample(before, in_lane(u, lane)) : in_lane(light.direction, lane);
+    phases[lane] = phase_.value(before, directions[lane]);
+  }
+  const WideVec3 direction = gather([&](int lane) { return directions[lane]; });
+  const Mask redrawn = skies && by_phase;
+  const Emissions seen = frame_.lights.emission(redrawn, chosen, receivers, direction);
+  light = select(redrawn, {direction, kInfinity, seen.radiance, seen.pdf}, light);
+  light.pdf =
+      select(skies && light.pdf > 0,
+             mix(light.pdf, gather([&](int lane) { return phases[lane]; }), Floats(kPhaseShare)),
+             light.pdf);
+}
+
+// Light that fog scatters straight to the camera has met no surface, so it counts as emission.
+PassSplit FogScattering::passes(int lane) const {
+  const PathRay& path = *packet_.paths[lane];
+  if (path.bounce > 0 || !frame_.film.has_passes()) return path.extras.passes;
+  return PassSplit::emission();
+}
+
+}  // namespace ferry

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "render/shade/surface.h"
+#include "scene/texture.h"
+
+namespace ferry {
+
+// Eight rays where they land.
+struct RayCones {
+  WideVec3 direction;
+  Floats width;
+  Mask is_sharp;  // It comes straight from the camera or a mirror.
+};
+
+// What one lookup may average, in a mesh's texture coordinates. A new one reads the finest level.
+//
+// A lookup blurs equally in all directions, while a cone covers an ellipse. For a sharp ray it is
+// therefore only as wide as that ellipse is narrow, and the pixel's samples average the rest.
+struct Footprint {
+  Footprint scaled(float share) const {
+    return {side * share, {axes[0] * share, axes[1] * share}, is_sharp};
+  }
+  // The side of the square that `locate_texels` should be given for that image.
+  float width_in(const UvTransform& transform, const TextureShape& shape) const;
+
+  float side = 0;             // Of a square about as large as the ellipse.
+  std::array<Vec2f, 2> axes;  // Conjugate diameters of the ellipse.
+  bool is_sharp = false;
+};
+
+PerLane<Footprint> footprints_of(const RayCones& cones, const WideVec3& normal,
+                                 const UvPoints& uvs);
+
+// Texture coordinates for each unit of length, as the side of a square of the same area. A mapping
+// that is stretched far, or collapses to a line, has next to no area, and would read the finest
+// level from any distance. So the steeper coordinate sets a least value.
+Floats uv_density(const WideVec3& u_gradient, const WideVec3& v_gradient);
+
+}  // namespace ferry

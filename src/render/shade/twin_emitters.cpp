@@ -1,0 +1,157 @@
+#include "render/shade/twin_emitters.h"
+
+#include "geometry/overlap.h"
+
+namespace ferry {
+namespace {
+
+// Surfaces at a greater angle only cross, and hide nothing of each other but a line.
+constexpr double kLeastCosine = 0.99;
+
+// A landing, about the anchor of the emitter that it is being compared with.
+struct AnchoredPlace : LandingPlace {
+  AnchoredPlace(const LandingPlace& place, Vec3f its_anchor)
+      : LandingPlace(place), anchor(its_anchor) {
+    point.position -= to_double(anchor);
+  }
+
+  ExactCorners corners() const {
+    ExactCorners p = exactly(triangle->region->corners(*triangle->triangle));
+    if (triangle->pose != nullptr) {
+      const Transform to_world = triangle->pose->to_world(triangle->excess);
+      for (Vec3d& corner : p) corner = to_world.point(corner);
+    }
+    for (Vec3d& corner : p) corner -= to_double(anchor);
+    return p;
+  }
+
+  Vec3f anchor;
+};
+
+// How far apart rounding can put a place, and an emitter that was meant to lie in it. `reach`
+// bounds the emitter's coordinates. A shadow ray's margin is no measure of that: it grows with the
+// ray.
+double rounding_between(const AnchoredPlace& place, Vec3d reach) {
+  if (place.triangle != nullptr) reach = max(reach, reach_of(place.corners()));
+  return max<double>(max_component(reach) * 0x1p-22, place.point.clearance);
+}
+
+bool is_hidden(const EmissiveTriangle& row, const AnchoredPlace& place, Vec3d toward_ray) {
+  if (place.transmits) return false;
+  const ExactCorners p = exactly(row.corners);
+  return dot(place.point.position - p[0], toward_ray) >
+         rounding_between(place, reach_of(p)) + row.slack.value();
+}
+
+bool lies_in(const EmissiveTriangle& row, const AnchoredPlace& place, const PathRay& path,
+             float distance) {
+  const ExactCorners p = exactly(row.corners);
+  const Vec3d normal = normalize_or(doubled_area(p), Vec3d{});
+  if (!(abs(dot(normal, to_double(place.point.normal))) > kLeastCosine)) return false;
+  const double start = dot(path.ray.start() - to_double(place.anchor) - p[0], normal);
+  const double rate = dot(to_double(path.ray.direction), normal);
+  if (start * rate >= 0 || (start < 0 && row.both_sides == 0)) return false;
+
+  // By the hit's own distance, since that is what would block a shadow ray.
+  const double depth = abs(start) - abs(rate) * distance;
+  const Vec3d receiver = to_double(path.from_last_vertex().about(place.anchor).origin);
+  const double margin =
+      shadow_margin(reach_of(p), p[0] - receiver, double{margin_of_anchor(place.anchor)}) +
+      row.slack.value();
+  if (depth > margin || depth < -max<double>(margin, place.margin)) return false;
+  if (is_hidden(row, place, start > 0 ? normal : -normal)) return false;
+  const Vec3d point = place.triangle != nullptr ? well_inside(place.corners(), place.point.position)
+                                                : place.point.position;
+  return covers(p, point, to_double(place.point.normal));
+}
+
+// Zero if the point's own clearance takes a ray past the row.
+float clearance_past(const EmissiveTriangle& row, const SurfacePoint& point, const PathRay& path) {
+  const ExactCorners p = exactly(row.corners);
+  const Vec3d normal = normalize(doubled_area(p));
+  const double height = dot(point.position - p[0], normal);
+  const double depth = dot(to_double(path.ray.direction), normal) < 0 ? height : -height;
+  if (depth <= point.clearance) return 0;
+  return to_float(depth / kLeastCosine) + point.clearance + row.slack.value();
+}
+
+Vec3d reach_of(const Frame& frame, const AreaLightHit& light) {
+  const Box box = frame.lights.box_of(light.emitter);
+  return to_double(max(-box.lower, box.upper));
+}
+
+double depth_behind(const Frame& frame, const Ray& ray, const SurfacePoint& point,
+                    const AreaLightHit& light) {
+  const SurfacePoint on_light =
+      frame.lights.surface(receiver_at_start(ray), ray.direction, light).point;
+  const double height = dot(on_light.position - point.position, to_double(point.normal));
+  return dot(ray.direction, point.normal) < 0 ? -height : height;
+}
+
+// The most margin that a row at this point has, apart from what its size and its slack add.
+float margin_at(const Frame& frame, Vec3d point, const Ray& from) {
+  const Vec3f position = to_float(point);
+  if (!frame.has_fine_rays) return shadow_margin(abs(position), position - from.origin, 0.0f);
+  const Vec3f reach = abs(position) * 0x1p-23f + Vec3f{1, 1, 1} * to_float(frame.grid.spacing);
+  return shadow_margin(reach, to_float(point - from.start()),
+                       margin_of_anchor(abs(position) + reach));
+}
+
+bool is_off_camera(const ObjectRules& rules, NameKey object) {
+  const ObjectFilter* filter = rules.camera_filter();
+  return rules.is_holdout(object) || (filter != nullptr && filter->ignores(object));
+}
+
+}  // namespace
+
+bool hides_shot_light(const Frame& frame, const Ray& ray, const HitTriangle& triangle,
+                      const AreaLightHit& light) {
+  PerLane<HitTriangle> triangles;
+  triangles.fill(triangle);
+  const SurfacePoints points = Surfaces(triangles, widen(ray), frame.grid).point;
+  const LandingPlace place{
+      {in_lane(points.position, 0), in_lane(points.normal, 0), points.clearance[0]}, &triangle};
+  return depth_behind(frame, ray, place.point, light) >
+         rounding_between({place, frame.lights.anchor_of(light.emitter)}, reach_of(frame, light));
+}
+
+bool hides_shot_light(const Frame& frame, const Ray& ray, const AreaLightHit& first,
+                      const AreaLightHit& light) {
+  const LandingPlace place{
+      frame.lights.surface(receiver_at_start(ray), ray.direction, first).point};
+  return depth_behind(frame, ray, place.point, light) >
+         rounding_between({place, frame.lights.anchor_of(light.emitter)},
+                          max(reach_of(frame, first), reach_of(frame, light)));
+}
+
+std::vector<TwinEmitter> twin_emitters(const Frame& frame, const PathRay& path, const Hit& hit,
+                                       const LandingPlace& place) {
+  const float margin = margin_at(frame, place.point.position, path.from_last_vertex());
+  std::vector<TwinEmitter> twins;
+  frame.lights.visit_rows_near(
+      place.point.position, 2 * margin + place.margin + place.point.clearance,
+      [&](const EmissiveTriangle& row) {
+        const AnchoredPlace near(place, frame.lights.anchor_of(row));
+        if ((hit.is_triangle() && row.id == hit.id) || !lies_in(row, near, path, hit.distance))
+          return;
+        if (path.bounce == 0 && is_off_camera(frame.objects, row.object)) return;
+        // A ray that goes on through the surface would meet this row a second time. One that light
+        // sampling has no share in can leave the row until then.
+        const float clearance = place.transmits ? clearance_past(row, near.point, path) : 0;
+        if (clearance > 0 && path.kind() != RayKind::kSpread) return;
+        TwinEmitter& twin = twins.emplace_back();
+        twin.clearance = clearance;
+        twin.emission.radiance = frame.lights.baked_emission(row.emission);
+        if (path.kind() == RayKind::kSpread) {
+          twin.emission.pdf = frame.lights.triangle_pdf(path.receiver(), path.ray.direction,
+                                                        path.extras.span + hit.distance, row.id);
+        }
+        if (row.texture.texture == 0) return;
+        twin.origin.texture = &row.texture;
+        twin.origin.uv = interpolate(
+            row.uvs, to_float(barycentric_weights(path.ray.about(near.anchor), row.corners)));
+      });
+  return twins;
+}
+
+}  // namespace ferry

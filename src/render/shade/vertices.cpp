@@ -1,0 +1,335 @@
+#include "render/shade/vertices.h"
+
+#include "render/shade/panes.h"
+#include "render/shade/shadow_rays.h"
+#include "render/shade/tangents.h"
+
+namespace ferry {
+namespace {
+
+// The least roughness that `regularize` leaves after a diffuse bounce.
+constexpr float kRegularRoughness = 0.4f;
+
+// Leans a shading normal straight back until the mirror direction clears the true surface. Whatever
+// is above both normals is then above the leaned one too.
+WideVec3 keep_reflection_above(const WideVec3& shading, const WideVec3& geometric,
+                               const WideVec3& wo) {
+  const WideVec3 mirror = shading * (2 * dot(shading, wo)) - wo;
+  const Floats up = dot(geometric, wo);
+  const Floats least = min(0.01f, 0.9f * up);
+  const Mask clears = dot(mirror, geometric) >= least && dot(shading, wo) > 0;
+  if (!any(!clears)) return shading;
+  // At an angle t from the true normal, the mirror direction's height is out sin 2t + up cos 2t.
+  const WideVec3 outward = normalize_or(shading - geometric * dot(shading, geometric), WideVec3{});
+  const Floats out = dot(outward, wo);
+  const Floats squared = max(square(out) + square(up), 1e-30f);
+  const Floats cos_twice = (up * least - out * safe_sqrt(squared - square(least))) / squared;
+  const WideVec3 leaned = outward * safe_sqrt(1 - cos_twice) + geometric * safe_sqrt(1 + cos_twice);
+  return select(clears, shading, normalize_or(leaned, geometric));
+}
+
+// The lanes whose coat and base have different normals.
+Mask has_two_normals(const TexturedSurfaces& surfaces) {
+  if (!any(surfaces.smoothly_coated)) return false;
+  return surfaces.smoothly_coated && surfaces.bumped &&
+         gather(surfaces.parameters, &SurfaceParameters::coat_weight) > 0;
+}
+
+WideVec3 top_normal(const TexturedSurfaces& surfaces) {
+  return select(has_two_normals(surfaces), surfaces.coat_normal, surfaces.normal);
+}
+
+// About a shading normal on the viewer's `side`.
+BasisOf<Floats> shading_basis(const TexturedSurfaces& surfaces, const WideVec3& normal,
+                              const WideVec3& geometric, Floats side, const WideVec3& wo) {
+  auto basis = BasisOf<Floats>::around(keep_reflection_above(normal * side, geometric * side, wo));
+  if (surfaces.extras) follow_tangents(surfaces, basis);
+  return basis;
+}
+
+// Keeps the lesser alpha above what the `least` roughness gives. glTF's model never goes below it.
+void limit_anisotropy(float& anisotropy, float roughness, float least) {
+  const float most = 1 - square(least / roughness);
+  anisotropy = clamp(anisotropy, -most, most);
+}
+
+// Lights are sampled from the near side of the surface. This points a shadow ray that starts
+// elsewhere, such as on the far side, at the same place on the light.
+void aim_again(ShadowRay& shadow, Vec3d near_side) {
+  const Vec3d direction = to_double(shadow.ray.direction);
+  const Vec3d to_light = near_side - shadow.ray.start() + direction * to_double(shadow.distance);
+  shadow.ray.direction = to_float(normalize_or(to_light, direction));
+  shadow.distance = to_float(length(to_light) * (1 - 0x1p-20));
+}
+
+}  // namespace
+
+// The ray cone has recorded the sum of the GGX alphas along the path, with one for a diffuse
+// bounce.
+void regularize(const Frame& frame, const Packet& packet, TexturedSurfaces& surfaces) {
+  const float from_camera = ShortFloat(frame.camera.pixel_spread()).value();
+  const Floats alphas = clamp((packet.cone_spread - from_camera) / kSpreadPerRoughness, 0, 1);
+  const Floats least = kRegularRoughness * sqrt(alphas);
+  uint32_t panes = 0;
+  for (const int lane : packet.live&& least > 0) {
+    SurfaceParameters& surface = surfaces.parameters[lane];
+    if (surface.thin_walled != 0 &&
+        square(max(surface.roughness, 0.0f)) < VisibleFacets::kLeastAlpha)
+      panes |= 1U << lane;
+    surface.roughness = max(surface.roughness, least[lane]);
+    surface.coat_roughness = max(surface.coat_roughness, least[lane]);
+  }
+  surfaces.panes = Mask::of_bits(panes);
+  if (!surfaces.extras) return;
+  for (const int lane : packet.live&& least > 0) {
+    SurfaceExtras& extras = (*surfaces.extras)[lane];
+    if (extras.anisotropy_model == AnisotropyModel::kGltf) continue;
+    limit_anisotropy(extras.anisotropy, surfaces.parameters[lane].roughness, least[lane]);
+    limit_anisotropy(extras.coat_anisotropy, surfaces.parameters[lane].coat_roughness, least[lane]);
+  }
+}
+
+Vertices::Vertices(const Frame& frame, const Packet& packet, Mask lanes, const SurfacePoints& point,
+                   const TexturedSurfaces& surfaces, Words unlinked, Words unblocked)
+    : frame_(frame),
+      packet_(packet),
+      point_(point),
+      parameters_(surfaces.parameters),
+      solids_(surfaces.solids),
+      side_(select(dot(packet.ray.direction, point.normal) <= 0, Floats(1), Floats(-1))),
+      bulge_(surfaces.bulge * side_),
+      basis_(shading_basis(surfaces, top_normal(surfaces), point.normal, side_,
+                           -packet.ray.direction)),
+      bsdf_(lanes, surfaces.parameters, local_wo(), side_ > 0, surfaces.panes,
+            surfaces.extras ? &*surfaces.extras : nullptr, tilted_base(surfaces)),
+      receiver_normal_(select(bsdf_.spreads_through(), 0, Octahedral<8>::encode(basis_.normal))),
+      unlinked_(unlinked),
+      unblocked_(unblocked),
+      sampler_(packet.sampler(frame)) {
+  if (any(surfaces.bumped)) follow_bumps(surfaces);
+}
+
+std::optional<TiltedBase> Vertices::tilted_base(const TexturedSurfaces& surfaces) const {
+  const Mask lanes = has_two_normals(surfaces);
+  if (!any(lanes)) return std::nullopt;
+  // A mirror reflection must clear the coat's horizon as well as the triangle's.
+  const WideVec3 wo = -packet_.ray.direction;
+  const WideVec3 leaned = keep_reflection_above(surfaces.normal * side_, basis_.normal, wo) * side_;
+  const auto [tangent, bitangent, normal] =
+      shading_basis(surfaces, leaned, point_.normal, side_, wo);
+  return TiltedBase{
+      lanes, {basis_.to_local(tangent), basis_.to_local(bitangent), basis_.to_local(normal)}};
+}
+
+// The basis has been leaned back for the sake of mirror reflections. Diffuse reflection needs none
+// of that, and a steep bump would get the light of a gentle one. So it keeps the bump's own normal,
+// and is as bright from every side.
+void Vertices::follow_bumps(const TexturedSurfaces& surfaces) {
+  const WideVec3 normal = surfaces.normal * side_;
+  const Mask leaned = surfaces.bumped && !(length_squared(basis_.normal - normal) == 0);
+  if (any(leaned)) bsdf_.tilt_diffuse(leaned, basis_.to_local(normal));
+}
+
+WideRay Vertices::spawn(const WideVec3& direction) const {
+  const WideRay stepped = point_.spawn(direction, frame_.has_fine_rays);
+  if (!any(point_.retreat > 0)) return stepped;
+  const Mask retreats = point_.retreat > 0 && dot(direction, point_.normal) * side_ >= 0;
+  const WideRay back =
+      ray_from(point_.position - to_double(packet_.ray.direction) * to_double(point_.retreat),
+               direction, true);
+  return {select(retreats, back.origin, stepped.origin), direction,
+          select(retreats, back.excess, stepped.excess)};
+}
+
+// At the first surface the light is divided as the lobes' values are. A delta lobe is all specular.
+PerLane<PassSplit> Vertices::split_into_passes(Mask spread, const WideVec3& wi,
+                                               auto whole_value) const {
+  PerLane<PassSplit> splits{};
+  if (!frame_.film.has_passes()) return splits;
+  for (const int lane : packet_.live) splits[lane] = packet_.paths[lane]->extras.passes;
+  if (const Mask first = spread && packet_.bounce == 0; any(first)) {
+    const WideRgb share = bsdf_.evaluate_diffuse(wi) / whole_value();
+    for (const int lane : first) splits[lane] = PassSplit::scattered(in_lane(share, lane));
+  }
+  return splits;
+}
+
+Mask Vertices::sample_lights(Texturing& texturing) const {
+  if (!any(bsdf_.spreads())) return false;
+  const std::array<Floats, 4> u = draw(kLightNumbers);
+  const WideRay near_side = point_.spawn(point_.normal * side_, frame_.has_fine_rays);
+  const Receivers receivers = PathRay::receiver_at(near_side, receiver_normal_, unlinked_);
+  PerLane<LightOrigin> origins;
+  const LightSamples light =
+      frame_.lights.sample(bsdf_.spreads(), receivers, {u[0], u[1]}, {u[2], u[3]}, origins);
+  const WideVec3 wi = basis_.to_local(light.direction);
+  const Mask agree = normals_agree(light.direction, wi);
+  // The shadow terminator: a light that is over the smooth surface's horizon may be under the flat
+  // triangle's. Its shadow ray then starts from the smooth surface. No BSDF ray goes that way.
+  const Mask retreats = point_.retreat > 0;
+  const Mask lifted = !agree && wi.z > 0 && bulge_ > 2 * point_.clearance;
+  const Mask lit = light.pdf > 0 && (agree || lifted);
+
+  BsdfValues bsdf = bsdf_.evaluate(wi);
+  const Mask only_sampled =
+      gather([&](int lane) { return origins[lane].traits.is_only_sampled(); });
+  if (any(only_sampled)) {
+    const Mask glints = gather([&](int lane) {
+      const LightTraits& traits = origins[lane].traits;
+      const bool is_counted = wi.z[lane] < 0 && parameters_[lane].transmission_weight > 0 &&
+                              traits.is_among(counted_through(lane));
+      return traits.visible_in_reflections && !is_counted;
+    });
+    bsdf.value = select(glints, bsdf.value, bsdf_.evaluate_diffuse(wi));
+  }
+  // Rounded as the ray's record would round it, so that the two weights add up to one.
+  const Mask has_no_rival = light.is_delta || lifted || only_sampled;
+  const Floats weight =
+      select(has_no_rival, 1, mis_weight(light.pdf, ShortFloat::rounded(bsdf.pdf)));
+  const WideRgb arriving =
+      packet_.throughput * bsdf.value * frame_.colors(light.radiance) *
+      (weight / light.pdf * to_float(frame_.shot.camera.exposure) * packet_.through_fog);
+  WideRay rays = spawn(light.direction);
+  Words lift = 0;
+  if (any(lifted)) {
+    lift = Octahedral<8>::encode(point_.normal * side_);
+    const WideVec3 step = Octahedral<8>::decode(lift) * bulge_;
+    const WideRay above =
+        ray_from(spawn(point_.normal * side_).start() + to_double(step), step, true);
+    rays.origin = select(lifted, above.origin, rays.origin);
+    rays.excess = select(lifted, above.excess, rays.excess);
+  }
+  const Mask moved = (wi.z < 0 || lifted || retreats) && light.distance < kInfinity;
+  const PerLane<PassSplit> passes = split_into_passes(lit, wi, [&] { return bsdf.value; });
+  uint32_t lacking = 0;
+  for (const int lane : lit && !is_black(arriving)) {
+    ShadowRay shadow{in_lane(rays, lane),
+                     packet_.paths[lane]->pixel,
+                     light.distance[lane],
+                     {in_lane(arriving, lane)}};
+    if (frame_.needs_ray_extras)
+      shadow.extras = {.passes = passes[lane], .solids = solids_toward(lane, wi.z[lane])};
+    if (lifted[lane]) {
+      shadow.extras.lift = static_cast<uint16_t>(lift[lane]);
+      shadow.extras.span = bulge_[lane] * (1 - 0x1p-16f);
+    }
+    if (moved[lane]) aim_again(shadow, in_lane(near_side, lane).start());
+    Landing& landing = *packet_.landings[lane];
+    if (!cast_shadow(frame_, shadow, {origins[lane], in_lane(light.radiance, lane)},
+                     {texturing, lane}, landing, landing.scatter.shadow))
+      lacking |= 1U << lane;
+  }
+  return Mask::of_bits(lacking);
+}
+
+void Vertices::sample_bsdfs(Mask glowing) const {
+  const std::array<Floats, 4> u = draw(kBsdfNumbers);
+  const BsdfSamples sample = bsdf_.sample({u[0], u[1]}, u[2]);
+  const WideVec3 direction = normalize(basis_.to_world(sample.wi));
+  const WideRgb carried = packet_.throughput * sample.weight;
+  const Floats survival = packet_.survival(carried, ior_along(direction));
+  const PerLane<Throughput> throughput = Throughput::each_of(carried / survival);
+  const WideRay rays = spawn(direction);
+  const Floats cone_spread = packet_.cone_spread + sample.roughness * kSpreadPerRoughness;
+
+  const Mask goes_on = normals_agree(direction, sample.wi) && !is_black(carried) &&
+                       is_finite(carried) && u[3] < survival;
+  const Mask crosses = sample.straight;
+  const Mask charged =
+      Mask(frame_.fog.is_there()) || bsdf_.spreads() || (glowing && 0 < packet_.bounce);
+  for (const int lane : goes_on&& crosses) cross_pane(lane, throughput[lane], charged[lane]);
+  for (const int lane : goes_on && !crosses) {
+    const PathRay& path = *packet_.paths[lane];
+    packet_.result(lane).next = {.ray = in_lane(rays, lane),
+                                 .pixel = path.pixel,
+                                 .sample = path.sample,
+                                 .bounce = static_cast<uint16_t>(path.bounce + 1),
+                                 .throughput = throughput[lane],
+                                 .pdf = ShortFloat(sample.pdf[lane]),
+                                 .cone_width = ShortFloat(packet_.cone_width[lane]),
+                                 .cone_spread = ShortFloat(cone_spread[lane]),
+                                 .receiver_normal = static_cast<uint16_t>(receiver_normal_[lane]),
+                                 .panes = path.panes,
+                                 .extras = {.charged_panes = path.extras.charged_panes}};
+    if (frame_.has_unshaded_lights) {
+      packet_.result(lane).next->set_counted_lights(
+          counted_toward(lane, sample.wi.z[lane], sample.pdf[lane] > 0));
+    }
+  }
+  if (!frame_.needs_ray_extras) return;
+  const PerLane<PassSplit> passes =
+      split_into_passes(sample.pdf > 0, sample.wi, [&] { return bsdf_.evaluate(sample.wi).value; });
+  for (const int lane : goes_on && !crosses) {
+    RayExtras& extras = packet_.result(lane).next->extras;
+    extras.link = static_cast<LinkMask>(unlinked_[lane]);
+    extras.passes = passes[lane];
+    extras.solids = solids_toward(lane, sample.wi.z[lane]);
+  }
+}
+
+Mask Vertices::panes() const { return !is_black(bsdf_.straight_through()); }
+
+void Vertices::cross_panes(Mask lanes, Floats weight) const {
+  const WideRgb carried =
+      packet_.throughput * bsdf_.straight_through() * (packet_.through_fog * weight);
+  const PerLane<Throughput> throughput = Throughput::each_of(carried);
+  for (const int lane : lanes && !is_black(carried)) cross_pane(lane, throughput[lane], false);
+}
+
+// Light sampling saw through the pane, so a path that competed with it goes on doing so.
+void Vertices::cross_pane(int lane, Throughput throughput, bool is_charged) const {
+  const PathRay& path = *packet_.paths[lane];
+  if (path.panes == PathRay::kMostPanes) return;
+  const Ray ray = in_lane(spawn(packet_.ray.direction), lane);
+  PathRay& next = packet_.result(lane).next.emplace(beyond_pane(path, ray, throughput));
+  if (is_charged) ++next.extras.charged_panes;
+  next.cone_width = ShortFloat(packet_.cone_width[lane]);
+}
+
+// `height` is negative for a ray that goes through.
+SolidStack Vertices::solids_toward(int lane, float height) const {
+  const SolidStack& current = packet_.paths[lane]->extras.solids;
+  if (solids_[lane] == 0 || height >= 0) return current;
+  return frame_.objects.beyond(current, solids_[lane], side_[lane] > 0);
+}
+
+bool Vertices::is_solid_glass(int lane) const {
+  return parameters_[lane].transmission_weight > 0 && parameters_[lane].thin_walled == 0;
+}
+
+// Those of the path's counted lights that this object does not shade either.
+UnshadedLights Vertices::counted_through(int lane) const {
+  UnshadedLights lights = packet_.paths[lane]->counted_lights();
+  lights.blockers &= static_cast<LinkMask>(unblocked_[lane]);
+  return lights;
+}
+
+// A ray that rough glass spreads inward has yet to be refracted on its way out. The light that was
+// sampled here is no substitute for what it will find there.
+UnshadedLights Vertices::counted_toward(int lane, float height, bool is_spread) const {
+  const bool heads_inside = is_solid_glass(lane) && height * side_[lane] < 0;
+  if (is_spread && !heads_inside) return UnshadedLights::all();
+  return height < 0 ? counted_through(lane) : UnshadedLights{};
+}
+
+WideVec3 Vertices::local_wo() const {
+  const WideVec3 wo = basis_.to_local(-packet_.ray.direction);
+  return {wo.x, wo.y, max(0x1p-20f, wo.z)};
+}
+
+std::array<Floats, 4> Vertices::draw(uint32_t first_group) const {
+  return sampler_.draw(packet_.numbers(first_group));
+}
+
+// Throughput drops by the square of this inside a solid, but comes back on the way out.
+Floats Vertices::ior_along(const WideVec3& direction) const {
+  return select(dot(direction, point_.normal) >= 0, 1,
+                select(side_ > 0, bsdf_.eta(), 1 / bsdf_.eta()));
+}
+
+// Light must not leak through a surface that the shading normal takes for a reflection.
+Mask Vertices::normals_agree(const WideVec3& world, const WideVec3& local) const {
+  return dot(world, point_.normal) * side_ * local.z > 0;
+}
+
+}  // namespace ferry

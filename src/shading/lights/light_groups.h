@@ -1,0 +1,38 @@
+#pragma once
+
+#include "shading/shot/shot.h"
+
+namespace ferry {
+
+// A place among a shot's groups. Zero is the default, which also has all that was baked to glow.
+using LightGroup = uint8_t;
+
+// The groups whose light a shot's film keeps apart. Unless it asks for that, there is only the
+// default. Groups change nothing in how a path is sampled.
+class LightGroups {
+ public:
+  static constexpr size_t kMost = 17;
+  static constexpr size_t kLongestName = 48;
+  static constexpr std::string_view kDefault = "default";
+  static bool is_a_name(std::string_view text);
+  static std::string_view name_of(const Light& light) {
+    return light.group.empty() ? kDefault : std::string_view(light.group);
+  }
+
+  LightGroups() = default;
+  // Stops at one more than `kMost`.
+  explicit LightGroups(const Shot& shot);
+
+  // "default", and then the others in order.
+  const std::vector<std::string>& names() const { return names_; }
+  LightGroup of(const Light& light) const;
+
+ private:
+  std::vector<std::string> names_ = {std::string(kDefault)};
+};
+
+// All of a shot that shapes its image's header and channels, and none of its bulk. One dark lamp
+// stands for each group of lights.
+Shot bare_shot(const Shot& shot);
+
+}  // namespace ferry

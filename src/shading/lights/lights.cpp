@@ -1,0 +1,402 @@
+#include "shading/lights/lights.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace ferry {
+namespace {
+
+// The result is always finite, though a tiny emitter's own pdf may not be.
+Floats joint_pdf(Floats pdf, Doubles probability) {
+  return to_float(to_double(min(pdf, std::numeric_limits<float>::max())) * probability);
+}
+
+EmitterBounds bounds_of(const EmissiveTriangle& row, Rgb emission) {
+  EmitterBounds bounds = EmitterTriangle{row.corners}.bounds(row.both_sides != 0);
+  bounds.intensity *= double{average(emission)} * row.mean_texture;
+  // A damaged row is left to BSDF rays.
+  const float reach = max_component(max(-bounds.box.lower, bounds.box.upper));
+  const bool is_sound =
+      bounds.intensity > 0 && std::isfinite(bounds.intensity) && reach < 2 * kMaxCoordinate;
+  return is_sound ? bounds : EmitterBounds{};
+}
+
+Mask is_linked(const Receivers& receivers, LinkSet set) {
+  return (receivers.unlinked & mask_of(set)) == 0;
+}
+
+// Null if the name is empty.
+template <typename Shape>
+const Shape* load_once(std::map<std::string, std::unique_ptr<const Shape>>& loaded,
+                       const std::string& name, const Lights::ImageLoader& load_image) {
+  if (name.empty()) return nullptr;
+  std::unique_ptr<const Shape>& shape = loaded[name];
+  if (!shape) shape = std::make_unique<const Shape>(load_image(name), name);
+  return shape.get();
+}
+
+}  // namespace
+
+// The first choice: one of the infinite lights, one of the linked trees, or else the main tree.
+// Their irradiances can be guessed, but not their shadows, and indoors the sun would take every
+// sample. So the odds go by the square roots of the guesses. See journal/light-tree.md.
+class Lights::Odds {
+ public:
+  Odds(const Lights& lights, Mask lanes, const Receivers& receivers)
+      : Odds(lights, lanes, receivers, receivers, 1) {}
+
+  // The trees are surveyed for `lit`, and their guesses are multiplied by `scale`.
+  Odds(const Lights& lights, Mask lanes, const Receivers& receivers, const auto& lit, Doubles scale)
+      : survey_(lights.trees_[0].survey(lanes, lit)),
+        infinite_count_(lights.infinite_.size()),
+        last_(infinite_count_ + lights.trees_.size() - 1) {
+    const auto weigh = [&](size_t index, Doubles irradiance, LinkSet set) {
+      weights_[index] = sqrt(irradiance);
+      if (set != 0) weights_[index] = select(is_linked(receivers, set), weights_[index], 0);
+      total_ = total_ + weights_[index];
+    };
+    for (size_t i = 0; i < infinite_count_; ++i) {
+      const auto& [light, traits] = lights.infinite_[i];
+      weigh(i, std::visit([&](const auto& one) { return one.irradiance_guess(receivers); }, light),
+            traits.receivers);
+    }
+    for (size_t tree = 1; tree < lights.trees_.size(); ++tree) {
+      const auto set = static_cast<LinkSet>(tree);
+      const Mask linked = lanes && is_linked(receivers, set);
+      weigh(index_of(set), lights.trees_[set].survey(linked, lit).irradiance * scale, set);
+    }
+    weights_[last_] = last_ == 0 ? 1 : sqrt(survey_.irradiance * scale);
+    total_ = total_ + weights_[last_];
+  }
+
+  // Of the main tree.
+  const LightTree::Survey& survey() const { return survey_; }
+  // Of the tree of a set of receivers. The trees follow the infinite lights, in reverse.
+  size_t index_of(LinkSet set) const { return last_ - set; }
+  LinkSet set_at(size_t index) const { return static_cast<LinkSet>(last_ - index); }
+  Doubles probability(size_t index) const {
+    return select(total_ > 0, weights_[index] / total_, 0);
+  }
+
+  // Calls `drawn(index, lanes, u)` for each choice that some lanes draw, with a new uniform number
+  // that is made of what the draw did not use.
+  template <typename Drawn>
+  void draw(Mask lanes, Doubles u, Drawn drawn) const {
+    if (last_ == 0) return drawn(0, lanes, u);
+    u = u * total_;
+    for (size_t i = 0; i <= last_; u = u - weights_[i++]) {
+      const Mask winners = i == last_ ? lanes : lanes && u < weights_[i];
+      if (any(winners)) drawn(i, winners, select(weights_[i] > 0, u / weights_[i], 0));
+      lanes = lanes && !winners;
+    }
+  }
+
+ private:
+  LightTree::Survey survey_;
+  size_t infinite_count_;
+  size_t last_;
+  std::array<Doubles, kMaxInfiniteLights + LinkSets::kMost + 1> weights_;
+  Doubles total_ = 0;
+};
+
+Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTriangle> table,
+               Vec3d scene_origin, const ImageLoader& load_image, const LightControls& controls,
+               const RowFilter& keeps_row, const LightAnchors& anchors)
+    : areas_(shot_lights, controls, scene_origin, anchors.grid),
+      table_(table),
+      row_anchors_(anchors.of_rows),
+      focus_(anchors.grid.anchor_of(anchors.camera - scene_origin)),
+      baked_factor_(controls.baked_factor()),
+      gamut_(controls.gamut()) {
+  // Returns the anchor of the next lamp, in the shot's coordinates.
+  const auto add_anchor = [&](Vec3d position) {
+    if (!anchors.grid.is_wide()) return scene_origin;
+    return scene_origin +
+           to_double(lamp_anchors_.emplace_back(anchors.grid.anchor_of(position - scene_origin)));
+  };
+  for (const Light& light : shot_lights) {
+    const LightTraits traits = controls.traits(light);
+    const auto controlled = [&](auto source, auto color) {
+      source.*color = controls.color(source.*color, light);
+      return source;
+    };
+    if (const auto* point = std::get_if<PointLight>(&light.source)) {
+      lamps_.emplace_back(controlled(*point, &PointLight::intensity), add_anchor(point->position));
+    } else if (const auto* spot = std::get_if<SpotLight>(&light.source)) {
+      const BeamShape shape{load_once(gobos_, spot->gobo, load_image),
+                            load_once(profiles_, spot->ies, load_image)};
+      lamps_.emplace_back(controlled(*spot, &SpotLight::intensity), add_anchor(spot->position),
+                          shape);
+    } else if (const auto* distant = std::get_if<DistantLight>(&light.source)) {
+      infinite_.emplace_back(Sun(controlled(*distant, &DistantLight::irradiance)), traits);
+    } else if (const auto* environment = std::get_if<EnvironmentLight>(&light.source)) {
+      const EnvironmentLight sky = controlled(*environment, &EnvironmentLight::radiance);
+      if (sky.image.empty()) {
+        infinite_.emplace_back(UniformSky(sky.radiance), traits);
+      } else {
+        std::shared_ptr<const TexelImage>& image = skies_[sky.image];
+        if (!image) image = std::make_shared<const TexelImage>(load_image(sky.image));
+        infinite_.emplace_back(EnvironmentMap(sky, image), traits);
+      }
+    }
+    lamp_traits_.resize(lamps_.size(), traits);
+  }
+  FERRY_ASSERT(infinite_.size() <= kMaxInfiniteLights);
+  lamps_.shrink_to_fit();
+  const auto unseen = std::stable_partition(infinite_.begin(), infinite_.end(), [](auto& one) {
+    return !std::holds_alternative<Sun>(one.light) || !std::get<Sun>(one.light).is_delta();
+  });
+  visible_infinite_count_ = unseen - infinite_.begin();
+  for (const EmissiveTriangle& row : table_) most_slack_ = std::max(most_slack_, row.slack.value());
+  build_trees(controls.receiver_set_count(), keeps_row);
+}
+
+// Every tree numbers the emitters alike, and takes those of the other trees to be dark.
+void Lights::build_trees(size_t receiver_sets, const RowFilter& keeps_row) {
+  FERRY_ASSERT(receiver_sets <= LinkSets::kMost);
+  // The function captures the lamps and not `this`, which may be moved.
+  const auto shaping = [lamps = lamps_.data(), first = first_lamp(), focus = focus_,
+                        anchors = std::span(lamp_anchors_)](uint32_t emitter, Vec3f point) {
+    if (!anchors.empty()) point -= anchors[emitter - first] - focus;
+    return lamps[emitter - first].brightness_toward(point);
+  };
+  const auto about_focus = [&](EmitterBounds bounds, Vec3f anchor) {
+    bounds.box = about_zero(bounds.box, anchor - focus_);
+    return bounds;
+  };
+  for (size_t set = 0; set <= receiver_sets; ++set) {
+    const std::span<const EmissiveTriangle> rows = table_.first(set == 0 ? table_.size() : 0);
+    std::vector<EmitterBounds> emitters(first_row() + rows.size());
+    for (uint32_t i = 0; i < first_row(); ++i) {
+      if (traits_of(i).receivers != set || traits_of(i).is_only_mirrored) continue;
+      emitters[i] = i < first_lamp()
+                        ? about_focus(areas_.bounds(i), areas_.anchor(i))
+                        : about_focus(lamps_[i - first_lamp()].bounds(), lamp_anchor(i));
+    }
+    for (size_t i = 0; i < rows.size(); ++i) {
+      if (keeps_row && !keeps_row(rows[i])) continue;
+      emitters[first_row() + i] =
+          about_focus(bounds_of(rows[i], baked_emission(rows[i].emission)), anchor_of(rows[i]));
+    }
+    trees_.emplace_back(emitters, shaping);
+  }
+}
+
+LightSamples Lights::sample(Mask lanes, const Receivers& receivers, WideVec2 u_point,
+                            WideVec2 u_choice, PerLane<LightOrigin>& origins) const {
+  const Receivers focused = receivers.about(widen(focus_));
+  const Odds odds(*this, lanes, focused);
+  LightSamples samples;
+  const auto keep = [&](Mask kept, LightSamples found, Doubles probability) {
+    found.pdf = joint_pdf(found.pdf, probability);
+    samples = select(kept && found.pdf > 0, found, samples);
+  };
+  const auto sample_infinite = [&](size_t index, Mask drawn) {
+    // The other lanes all sample the same point, and so cause no cache misses.
+    const WideVec2 own = select(drawn, u_point, WideVec2{0.5f, 0.5f});
+    keep(drawn,
+         std::visit([&](const auto& light) { return light.sample(receivers, own); },
+                    infinite_[index].light),
+         odds.probability(index));
+    for (const int lane : drawn) origins[lane].traits = infinite_[index].traits;
+  };
+  const auto sample_tree = [&](size_t index, Mask drawn, Doubles u) {
+    const LightTree& tree = trees_[odds.set_at(index)];
+    const LightTree::Choices choices =
+        odds.set_at(index) == 0 ? tree.choose(drawn, focused, odds.survey(), u)
+                                : tree.choose(drawn, focused, tree.survey(drawn, focused), u);
+    keep(choices.found,
+         sample_emitters(choices.found, choices.emitter, receivers, u_point, origins),
+         odds.probability(index) * choices.probability);
+    for (const int lane : choices.found) origins[lane].traits = traits_of(choices.emitter[lane]);
+  };
+  odds.draw(lanes, to_double(u_choice.x) + to_double(u_choice.y) * 0x1p-24,
+            [&](size_t index, Mask drawn, Doubles u) {
+              if (index < infinite_.size()) return sample_infinite(index, drawn);
+              sample_tree(index, drawn, u);
+            });
+  return samples;
+}
+
+PerLane<ChosenLight> Lights::choose(Mask lanes, const PerLane<LightSegment>& segments,
+                                    LinkMask unlinked, WideVec2 u_choice) const {
+  // This turns a tree's integral along a segment into a mean over where the fog scatters.
+  const Floats scale =
+      gather(segments, &LightSegment::density) / gather(segments, &LightSegment::opacity);
+  const Odds odds(*this, lanes, {gather(segments, &LightSegment::origin), {}, unlinked}, segments,
+                  to_double(clamp(scale, 0x1p-100f, 0x1p100f)));
+  PerLane<ChosenLight> chosen;
+  const auto note = [&](size_t index, Mask drawn, Doubles u) {
+    const Doubles probability = odds.probability(index);
+    if (index < infinite_.size()) {
+      for (const int lane : drawn)
+        chosen[lane] = {probability[lane],
+                        static_cast<uint32_t>(index),
+                        {},
+                        !std::holds_alternative<Sun>(infinite_[index].light)};
+      return;
+    }
+    const LightTree& tree = trees_[odds.set_at(index)];
+    const LightTree::Choices choices = tree.choose(
+        drawn, segments, odds.set_at(index) == 0 ? odds.survey() : tree.survey(drawn, segments), u);
+    for (const int lane : choices.found) {
+      chosen[lane] = {probability[lane] * choices.probability[lane], choices.emitter[lane],
+                      tree.outline_of(choices.emitter[lane])};
+    }
+  };
+  odds.draw(lanes, to_double(u_choice.x) + to_double(u_choice.y) * 0x1p-24, note);
+  return chosen;
+}
+
+LightSamples Lights::sample(Mask lanes, const PerLane<ChosenLight>& chosen,
+                            const Receivers& receivers, WideVec2 u_point,
+                            PerLane<LightOrigin>& origins) const {
+  const Words index = gather(chosen, &ChosenLight::index);
+  const Mask emitters = lanes && gather([&](int lane) { return chosen[lane].outline.has_value(); });
+  LightSamples samples =
+      select(emitters, sample_emitters(emitters, index, receivers, u_point, origins), {});
+  for (const int lane : emitters) origins[lane].traits = traits_of(index[lane]);
+  for (uint32_t i = 0; i < infinite_.size(); ++i) {
+    const Mask drawn = lanes && !emitters && index == i;
+    if (!any(drawn)) continue;
+    const auto sample_it = [&](const auto& light) { return light.sample(receivers, u_point); };
+    samples = select(drawn, std::visit(sample_it, infinite_[i].light), samples);
+    for (const int lane : drawn) origins[lane].traits = infinite_[i].traits;
+  }
+  return samples;
+}
+
+Emissions Lights::emission(Mask lanes, const PerLane<ChosenLight>& chosen,
+                           const Receivers& receivers, const WideVec3& direction) const {
+  Emissions all;
+  for (uint32_t i = 0; i < visible_infinite_count_; ++i) {
+    const Mask drawn = lanes && gather(chosen, &ChosenLight::index) == i;
+    if (!any(drawn)) continue;
+    const Emissions found =
+        std::visit([&](const auto& light) { return light.emission(receivers, direction); },
+                   infinite_[i].light);
+    all = {select(drawn, found.radiance, all.radiance), select(drawn, found.pdf, all.pdf)};
+  }
+  return all;
+}
+
+LightSamples Lights::sample_emitters(Mask lanes, Words emitters, const Receivers& receivers,
+                                     WideVec2 u, PerLane<LightOrigin>& origins) const {
+  const Mask areas = lanes && emitters < first_lamp();
+  const Mask lamps = lanes && !areas && emitters < first_row();
+  const Mask rows = lanes && !areas && !lamps;
+  LightSamples samples = any(areas) ? areas_.sample(areas, emitters, receivers, u) : LightSamples{};
+  if (any(lamps)) {
+    const auto sample_lamp = [&](int lane) {
+      return lamps_[emitters[lane] - first_lamp()].sample(
+          in_lane(receivers, lane), in_lane(u, lane), lamp_anchor(emitters[lane]));
+    };
+    samples = select(lamps, sample_each(lamps, sample_lamp), samples);
+  }
+  if (!any(rows)) return samples;
+  return select(rows,
+                sample_rows(rows, select(rows, emitters - first_row(), 0), receivers, u, origins),
+                samples);
+}
+
+LightSamples Lights::sample_rows(Mask lanes, Words rows, const Receivers& receivers, WideVec2 u,
+                                 PerLane<LightOrigin>& origins) const {
+  PerLane<const Corners*> corners;
+  for (int lane = 0; lane < kLaneCount; ++lane) corners[lane] = &table_[rows[lane]].corners;
+  const Mask two_sided = gather([&](int lane) { return table_[rows[lane]].both_sides != 0; });
+  const Floats slack = gather([&](int lane) { return table_[rows[lane]].slack.value(); });
+  const WideVec3 anchors = row_anchors_.empty()
+                               ? WideVec3{}
+                               : gather([&](int lane) { return row_anchors_[rows[lane]]; });
+  const Receivers near = receivers.about(anchors);
+  const auto points =
+      EmitterTriangle::sample(lanes, corners, near, u, two_sided, slack, margin_of_anchor(anchors));
+  for (const int lane : points.pdf > 0) {
+    const EmissiveTriangle& row = table_[rows[lane]];
+    if (row.texture.texture == 0) continue;
+    const Ray ray{in_lane(near.position, lane), in_lane(points.direction, lane)};
+    origins[lane] = {
+        {}, &row.texture, interpolate(row.uvs, to_float(barycentric_weights(ray, row.corners)))};
+  }
+  return {points.direction, points.distance,
+          gather([&](int lane) { return baked_emission(table_[rows[lane]].emission); }),
+          points.pdf};
+}
+
+// Few rays meet an emitter, so this has one lane to itself.
+float Lights::pdf_with_choice(float pdf, uint32_t emitter, const Receiver& receiver) const {
+  if (pdf == 0) return 0;
+  const Mask lane = Mask::first(1);
+  const Receivers receivers = widen(receiver.about(focus_));
+  const Odds odds(*this, lane, receivers);
+  const LinkSet set = traits_of(emitter).receivers;
+  const LightTree::Survey survey = set == 0 ? odds.survey() : trees_[set].survey(lane, receivers);
+  return joint_pdf(pdf, odds.probability(odds.index_of(set)) *
+                            trees_[set].probability(lane, receivers, survey, emitter))[0];
+}
+
+AreaLightSurface Lights::surface(const Receiver& from, Vec3f direction, const AreaLightHit& hit,
+                                 RayKind kind) const {
+  AreaLightSurface surface = areas_.surface(from, direction, hit);
+  if (!traits_of(hit.emitter).shines_along(kind, static_cast<LinkMask>(from.unlinked)))
+    surface.emission = {};
+  if (traits_of(hit.emitter).is_only_mirrored) {
+    const Rgb radiance = lamps_[areas_.lamp_of(hit.emitter)].radiance(-direction);
+    surface.emission = {surface.emission.radiance * radiance, 0};
+  }
+  surface.emission.pdf = pdf_with_choice(surface.emission.pdf, hit.emitter, from);
+  return surface;
+}
+
+LightTraits Lights::traits_of(uint32_t emitter) const {
+  if (emitter < first_lamp()) return areas_.traits(emitter);
+  return emitter < first_row() ? lamp_traits_[emitter - first_lamp()] : LightTraits{};
+}
+
+float Lights::triangle_pdf(const Receiver& from, Vec3f direction, float distance,
+                           TriangleId id) const {
+  const auto row = std::ranges::lower_bound(table_, id, {}, &EmissiveTriangle::id);
+  if (row == table_.end() || row->id != id) return 0;
+  const Vec3f anchor = anchor_of(*row);
+  const EmitterTriangle triangle{row->corners, margin_of_anchor(anchor)};
+  return pdf_with_choice(triangle.pdf(from.about(anchor), direction, distance, row->slack.value()),
+                         first_row() + static_cast<uint32_t>(row - table_.begin()), from);
+}
+
+void Lights::look_at_sky(
+    Mask from_camera, Mask spread, const Receivers& from, const WideVec3& direction,
+    const std::function<void(const Emissions&, const LightTraits&)>& see) const {
+  if (visible_infinite_count_ == 0) return;
+  const Odds odds(*this, spread, from.about(widen(focus_)));
+  for (size_t i = 0; i < visible_infinite_count_; ++i) {
+    Emissions found = std::visit([&](const auto& light) { return light.emission(from, direction); },
+                                 infinite_[i].light);
+    found.pdf = select(spread, joint_pdf(found.pdf, odds.probability(i)), 0);
+    const LightTraits& traits = infinite_[i].traits;
+    const auto hide_from = [&](Mask lanes, RayKind kind) {
+      if (!traits.shines_along(kind, 0)) found.radiance = select(lanes, WideRgb{}, found.radiance);
+    };
+    hide_from(from_camera, RayKind::kCamera);
+    hide_from(spread, RayKind::kSpread);
+    hide_from(!from_camera && !spread, RayKind::kSpecular);
+    if (traits.receivers != 0)
+      found.radiance = select(is_linked(from, traits.receivers), found.radiance, WideRgb{});
+    see(found, traits);
+  }
+}
+
+size_t Lights::resident_bytes() const {
+  size_t bytes =
+      areas_.resident_bytes() + allocated_bytes(lamps_, lamp_traits_, lamp_anchors_, infinite_);
+  for (const auto& entry : skies_) bytes += allocated_bytes(entry.second->texels);
+  for (const auto& entry : gobos_) bytes += entry.second->resident_bytes();
+  for (const auto& entry : profiles_) bytes += entry.second->resident_bytes();
+  for (const LightTree& tree : trees_) bytes += tree.resident_bytes();
+  for (const Infinite& one : infinite_) {
+    if (const auto* map = std::get_if<EnvironmentMap>(&one.light)) bytes += map->resident_bytes();
+  }
+  return bytes;
+}
+
+}  // namespace ferry

@@ -1,0 +1,163 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <span>
+
+#include "shading/lights/area_lights.h"
+#include "shading/lights/emissive_triangle.h"
+#include "shading/lights/infinite_light.h"
+#include "shading/lights/lamp.h"
+#include "shading/lights/light_tree.h"
+
+namespace ferry {
+
+// One light, chosen for the whole of a segment.
+struct ChosenLight {
+  double probability = 0;                 // Zero if there is none.
+  uint32_t index = 0;                     // Of an emitter or, with no outline, an infinite light.
+  std::optional<EmitterOutline> outline;  // Unless it is infinitely far away.
+  bool is_sky = false;                    // It is an environment.
+};
+
+// Where the lights of a wide scene lie. The default serves for any other.
+struct LightAnchors {
+  AnchorGrid grid;
+  std::span<const Vec3f> of_rows;  // It must outlive the lights.
+  Vec3d camera;                    // In the shot's coordinates.
+};
+
+// Every light of a frame: the shot's, and the scene's light table. It is built by each worker, and
+// its answers are pure functions of what it was built from. It is safe to share between threads.
+class Lights {
+ public:
+  // Gives the image that a light names.
+  using ImageLoader = std::function<TexelImage(const std::string& image)>;
+
+  // Says whether a row of the table is to be sampled.
+  using RowFilter = std::function<bool(const EmissiveTriangle&)>;
+
+  // `table` is sorted by id, and must outlive this.
+  Lights(std::span<const Light> shot_lights, std::span<const EmissiveTriangle> table,
+         Vec3d scene_origin, const ImageLoader& load_image, const LightControls& controls = {},
+         const RowFilter& keeps_row = {}, const LightAnchors& anchors = {});
+
+  // The choice of a light is worked out in floats about this point, which is near the camera. Far
+  // from it the odds are poorer, but still fair. Segments and outlines are about it too.
+  Vec3f focus() const { return focus_; }
+  Vec3f anchor_of(uint32_t area_light) const { return areas_.anchor(area_light); }
+  // It must be one of the table's own.
+  Vec3f anchor_of(const EmissiveTriangle& row) const {
+    return row_anchors_.empty() ? Vec3f{} : row_anchors_[&row - table_.data()];
+  }
+
+  // For each of `lanes`. It also fills in their `origins`.
+  // Among 100,000 lights a choice can be less likely than one step of a float, and would be drawn
+  // too often or never. So `u_choice` is two numbers, whose bits are put end to end.
+  LightSamples sample(Mask lanes, const Receivers& receivers, WideVec2 u_point, WideVec2 u_choice,
+                      PerLane<LightOrigin>& origins) const;
+
+  // For fog, which chooses its light first and then the point that is to receive it. The densities
+  // of these samples and emissions leave the choice out. `emission` is only for skies.
+  PerLane<ChosenLight> choose(Mask lanes, const PerLane<LightSegment>& segments, LinkMask unlinked,
+                              WideVec2 u_choice) const;
+  LightSamples sample(Mask lanes, const PerLane<ChosenLight>& chosen, const Receivers& receivers,
+                      WideVec2 u_point, PerLane<LightOrigin>& origins) const;
+  Emissions emission(Mask lanes, const PerLane<ChosenLight>& chosen, const Receivers& receivers,
+                     const WideVec3& direction) const;
+
+  // The shot's area lights, as geometry. Rays have unit directions.
+  std::optional<AreaLightHit> intersect(const Ray& ray, float limit = kInfinity,
+                                        RayKind kind = RayKind::kSpread,
+                                        LinkMask unlinked = 0) const {
+    return areas_.intersect(ray, limit, kind, unlinked);
+  }
+  std::vector<AreaLightHit> twins_of(const Ray& ray, const AreaLightHit& first) const {
+    return areas_.twins_of(ray, first);
+  }
+  float margin_of(const Ray& ray, const AreaLightHit& hit) const {
+    return hit.distance - areas_.shadow_distance(ray, hit);
+  }
+  bool is_opaque(uint32_t area_light) const { return areas_.traits(area_light).opaque; }
+  bool is_among(uint32_t area_light, UnshadedLights lights) const {
+    return areas_.traits(area_light).is_among(lights);
+  }
+  // About its anchor.
+  Box box_of(uint32_t area_light) const { return areas_.bounds(area_light).box; }
+  bool occludes(const Ray& ray, float distance) const { return areas_.occludes(ray, distance); }
+  AreaLightSurface surface(const Receiver& from, Vec3f direction, const AreaLightHit& hit,
+                           RayKind kind = RayKind::kSpread) const;
+  LightGroup group_of(uint32_t emitter) const { return traits_of(emitter).group; }
+
+  // What a baked surface emits in this shot.
+  Rgb baked_emission(Rgb emission) const { return scaled_light(emission, baked_factor_, gamut_); }
+  // For a ray that hit a baked triangle that emits. Zero if the table does not have it.
+  float triangle_pdf(const Receiver& from, Vec3f direction, float distance, TriangleId id) const;
+  bool has_rows() const { return !table_.empty(); }
+  // Calls `visit` with at least each row that is sampled, and that comes within `reach` of the
+  // point, beside what the row's own size and slack add to a shadow ray's margin.
+  void visit_rows_near(Vec3d point, float reach, auto visit) const {
+    if (table_.empty()) return;
+    const float per_size = row_anchors_.empty() ? 0x1p-18f : 4 * kUnseenMargin;
+    trees_[0].visit_near(to_float(point - to_double(focus_)), reach + most_slack_, per_size,
+                         [&](uint32_t emitter) {
+                           if (emitter >= first_row()) visit(table_[emitter - first_row()]);
+                         });
+  }
+
+  // For rays that left the scene: calls `see` with each environment, and each distant light that
+  // has a size. Only the lanes in `spread` are given a pdf. The rest, but for those in
+  // `from_camera`, are specular rays.
+  void look_at_sky(Mask from_camera, Mask spread, const Receivers& from, const WideVec3& direction,
+                   const std::function<void(const Emissions&, const LightTraits&)>& see) const;
+
+  // The table is not counted: it is the caller's.
+  size_t resident_bytes() const;
+
+ private:
+  class Odds;
+  struct Infinite {
+    Infinite(auto source, LightTraits its_traits) : light(std::move(source)), traits(its_traits) {}
+
+    InfiniteLight light;
+    LightTraits traits;
+  };
+
+  // The trees' emitters are numbered: those of `areas_`, then the lamps, then the table's rows.
+  uint32_t first_lamp() const { return areas_.size(); }
+  uint32_t first_row() const { return first_lamp() + static_cast<uint32_t>(lamps_.size()); }
+
+  Vec3f lamp_anchor(uint32_t emitter) const {
+    return lamp_anchors_.empty() ? Vec3f{} : lamp_anchors_[emitter - first_lamp()];
+  }
+  void build_trees(size_t receiver_sets, const RowFilter& keeps_row);
+  LightTraits traits_of(uint32_t emitter) const;
+  LightSamples sample_emitters(Mask lanes, Words emitters, const Receivers& receivers, WideVec2 u,
+                               PerLane<LightOrigin>& origins) const;
+  LightSamples sample_rows(Mask lanes, Words rows, const Receivers& receivers, WideVec2 u,
+                           PerLane<LightOrigin>& origins) const;
+  float pdf_with_choice(float pdf, uint32_t emitter, const Receiver& receiver) const;
+
+  AreaLights areas_;
+  // By the name of the image. Lamps point to these, so a Lights may be moved but not copied.
+  std::map<std::string, std::unique_ptr<const Gobo>> gobos_;
+  std::map<std::string, std::unique_ptr<const IesProfile>> profiles_;
+  std::map<std::string, std::shared_ptr<const TexelImage>> skies_;
+  std::vector<Lamp> lamps_;
+  std::vector<LightTraits> lamp_traits_;
+  std::vector<Vec3f> lamp_anchors_;  // Only in a wide scene.
+  std::span<const EmissiveTriangle> table_;
+  std::span<const Vec3f> row_anchors_;
+  Vec3f focus_;
+  float most_slack_ = 0;  // Of the table's rows.
+  Rgb baked_factor_;
+  ColorSpace gamut_;
+  // A tree for each set of receivers, so that no sample goes to a light that passes its object by.
+  // The first has all the emitters that are not linked.
+  std::vector<LightTree> trees_;
+  std::vector<Infinite> infinite_;  // Those that a ray can see come first.
+  size_t visible_infinite_count_ = 0;
+};
+
+}  // namespace ferry

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "base/name_id.h"
+#include "shading/color_conversion.h"
+#include "shading/material/surface_parameters.h"
+
+namespace ferry {
+
+// The inside of solid glass, by its number in one shot. Zero is the air.
+using Medium = uint16_t;
+inline constexpr Medium kClearMedium = 1;
+
+// A shot's changes to the scene's materials. They leave emission and cut-outs alone, because the
+// light table and the shadow rays depend on those.
+class MaterialOverrides {
+ public:
+  // Where two give the same value, the later wins.
+  MaterialOverrides(std::span<const MaterialOverride> overrides, const ColorConversion& colors);
+
+  bool empty() const { return is_empty_; }
+  // `parameters` are the material's, after its textures. Returns what lies inside the surface, if
+  // that is solid glass.
+  Medium apply(NameKey name, SurfaceParameters& parameters) const;
+  bool sets_extras() const { return sets_extras_; }
+  void apply(NameKey name, SurfaceExtras& extras) const;
+
+  // Whether the shot makes any material thin-walled, and whether it makes this one so.
+  bool makes_sheets() const { return makes_sheets_; }
+  bool makes_sheet(NameKey name) const { return entry_of(name).values.thin_walled.value_or(false); }
+
+  // Media are numbered from one to this.
+  size_t medium_count() const { return absorptions_.size(); }
+  bool absorbs() const { return medium_count() > kClearMedium; }
+  // By Beer and Lambert's law. The distance may be infinite.
+  Rgb transmittance(Medium medium, float distance) const;
+
+ private:
+  struct Entry {
+    MaterialOverride values;
+    Medium medium = kClearMedium;
+  };
+
+  const Entry& entry_of(NameKey name) const;
+  void finish(Entry& entry, const ColorConversion& colors);
+
+  bool is_empty_;
+  bool makes_sheets_ = false;
+  bool sets_extras_ = false;
+  Entry of_the_rest_;
+  std::map<NameKey, Entry> by_name_;
+  std::vector<Rgb> absorptions_ = {Rgb{}};  // Of each medium, for a unit of length.
+};
+
+}  // namespace ferry

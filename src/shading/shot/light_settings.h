@@ -1,0 +1,124 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/math/rgb.h"
+#include "base/math/transform.h"
+
+// The part of a shot that says what shines, and which objects it meets.
+namespace ferry {
+
+struct PointLight {
+  Vec3d position;
+  Rgb intensity;  // Radiant intensity: irradiance at a distance of one.
+};
+
+struct SpotLight {
+  Vec3d position;
+  Vec3d direction{0, -1, 0};
+  Rgb intensity;
+  double inner_angle = 25;  // Degrees from the axis: full up to here,
+  double outer_angle = 30;  // and dark from here.
+  double radius = 0;        // Of the ball that it shines from.
+  // These two shape the beam, and are named as an environment's image is.
+  std::string ies;
+  std::string gobo;
+  Vec3d up{0, 1, 0};           // Toward the top of the gobo, and the profile's plane at 90 degrees.
+  bool ies_normalized = true;  // If so, the profile's peak counts as one, and not as its candelas.
+  bool shows_ball = false;     // In mirrors and through smooth glass. No other ray meets it.
+
+  bool has_shown_ball() const { return shows_ball && radius > 0; }
+};
+
+struct DistantLight {
+  Vec3d direction{0, -1, 0};  // In which the light travels.
+  Rgb irradiance;
+  double angle = 0;  // Its angular diameter, in degrees.
+};
+
+struct EnvironmentLight {
+  // kLatitudeLongitude: +y is the top row, -z the middle column, +x three quarters across.
+  // kEqualArea: pbrt-v4's octahedral square, +z in the middle.
+  enum class Mapping { kLatitudeLongitude, kEqualArea };
+
+  Rgb radiance = Rgb::gray(1);  // Multiplies the image, if there is one.
+  std::string image;            // Empty, a file's path, or "blob:" and the id of an image blob.
+  Mapping mapping = Mapping::kLatitudeLongitude;
+  Matrix3d to_world;
+};
+
+struct SphereShape {
+  Vec3d center;
+  double radius = 1;
+};
+
+struct DiskShape {
+  Vec3d center;
+  Vec3d normal{0, -1, 0};
+  double radius = 1;
+};
+
+// Its corners are center +- edge_u / 2 +- edge_v / 2. Emits toward edge_u x edge_v.
+struct RectangleShape {
+  Vec3d center;
+  Vec3d edge_u{1, 0, 0};
+  Vec3d edge_v{0, 0, 1};
+};
+
+// Emits toward the side from which a triangle's corners run counter-clockwise.
+struct MeshShape {
+  std::vector<Vec3d> positions;
+  std::vector<std::array<uint32_t, 3>> triangles;
+};
+
+// By default it is hit, and casts shadows, like any geometry.
+struct AreaLight {
+  std::variant<SphereShape, DiskShape, RectangleShape, MeshShape> shape;
+  Rgb radiance;
+  Rgb reflectance;  // It also reflects this much, diffusely.
+  // This lights both sides with one shape. It is off because most lamps face one way, and is for a
+  // sign or a shade that glows on both. It has no measured gain, and no journal entry.
+  bool two_sided = false;
+  bool opaque = true;  // If not, rays take its light and go on through it, and it reflects nothing.
+};
+
+// Patterns of objects' names (scene/name_pattern.h). One that starts with '!' takes objects away,
+// and the last that matches decides. If the first takes away, the list starts from every object.
+using ObjectPatterns = std::vector<std::string>;
+
+struct Light {
+  std::string name;
+  std::variant<PointLight, SpotLight, DistantLight, EnvironmentLight, AreaLight> source;
+  std::string group;                 // Empty for the default.
+  float exposure = 0;                // In stops: each one doubles its brightness.
+  std::optional<float> temperature;  // In kelvin. It is tinted as a black body that hot glows.
+  bool visible_to_camera = true;
+  bool casts_shadows = true;  // If not, nothing blocks its light, and its shape blocks no other's.
+  bool visible_in_reflections = true;  // If not, only diffuse lobes scatter its light.
+  // Linking confines a light or its shadows to some objects with no new bake, a gain that was not
+  // measured. It is off because it is not physical, and each list of receivers needs a light tree.
+  // Use it to light one object apart from the rest. See journal/linking.md.
+  std::optional<ObjectPatterns> illuminates;  // Every object, if it is not given.
+  std::optional<ObjectPatterns> shadowed_by;
+};
+
+// Multiplies all the light of one group.
+struct GroupSetting {
+  std::string name;
+  float gain = 1;
+  Rgb tint = Rgb::gray(1);
+};
+
+// Each value that is given applies to the objects that match the name, which is a pattern.
+struct ObjectSetting {
+  std::string name;
+  std::optional<bool> visible;
+  std::optional<bool> visible_to_camera;
+  std::optional<bool> holdout;
+};
+
+}  // namespace ferry

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "base/math/pixel.h"
+#include "shading/color_space.h"
+#include "shading/shot/camera_settings.h"
+#include "shading/shot/fog_settings.h"
+#include "shading/shot/light_settings.h"
+#include "shading/shot/material_override.h"
+
+// What an artist changes between frames. Positions are in the source's own coordinates, in double.
+// docs/shots.md describes the JSON form.
+namespace ferry {
+
+struct Aovs {
+  // Each layer is off because it takes room in every pixel, and has no measured gain. Ask for those
+  // that a compositor needs, and for these two if the image will be denoised later
+  // (journal/fireflies.md). Position is in journal/passes.md, and depth has no entry.
+  bool albedo = false;
+  bool normal = false;
+  bool depth = false;
+  // These two let a compositor balance lights and pick out objects with no new render, which was
+  // not measured. They are off because every pixel then keeps more sums, or counts for 16 objects.
+  // Turn them on for a frame that will be composited. See journal/layers.md.
+  bool light_groups = false;
+  bool cryptomatte = false;
+  bool position = false;
+  // The three passes add up to the beauty exactly, so that each can be graded alone. That gain was
+  // not measured. They are off because they cost sums, and up to six bytes a ray on the wire. Turn
+  // them on for a frame that will be composited. See journal/passes.md.
+  bool diffuse = false;
+  bool specular = false;
+  bool emission = false;
+};
+
+// The pixels that are rendered beyond each side of the frame: left and right, then above and below.
+using Overscan = std::array<uint32_t, 2>;
+
+inline constexpr uint32_t kMaxResolution = 32768;
+inline constexpr uint32_t kMaxOverscan = 4096;
+inline constexpr uint32_t kMaxBounces = 255;
+inline constexpr size_t kMaxEmitters = 1'000'000;  // Each triangle of a mesh light is one.
+inline constexpr size_t kMaxInfiniteLights = 32;   // Distant lights and environments together.
+inline constexpr size_t kMaxGroupSettings = 1024;
+inline constexpr size_t kMaxObjectPatterns = 8192;  // In one list.
+inline constexpr size_t kMaxMaterialOverrides = 8192;
+
+struct Shot {
+  CameraSettings camera;
+  PixelFilter filter;
+  FogSettings fog;
+  std::vector<Light> lights;
+  uint32_t width = 1280;
+  uint32_t height = 720;
+  uint32_t samples = 64;
+  uint32_t bounces = 8;  // As pbrt's maxdepth: 0 shows what emits, 1 adds direct light.
+  uint64_t seed = 0;
+  // These two remove fireflies, and are off because they bias the image. With both, the whole
+  // waterfront had no specks, against 9,054 in a million pixels, and lost 4.6% of its light. A
+  // clamp of 10 alone lost 4.2%. That was with an earlier clamp, and what each gains alone was not
+  // measured. Turn them on if indirect light still speckles at the final count of samples. See
+  // journal/fireflies.md.
+  double clamp = 0;         // The most that one sample's indirect light may add. Zero is no limit.
+  bool regularize = false;  // Surfaces are rougher to a path that has been diffused.
+  std::optional<PixelRect> crop;
+  Aovs aovs;
+  std::vector<MaterialOverride> materials;
+  std::vector<GroupSetting> groups;
+  std::vector<ObjectSetting> objects;
+  // Overscan gives a compositor pixels beyond the frame, and is off because they must be traced
+  // too. Ask for it if the image will be moved, blurred or distorted. Neither gain nor cost was
+  // measured. See journal/passes.md.
+  Overscan overscan{};
+  // This leaves the sky out of the colours, and is off because a finished picture should show it.
+  // Turn it on to lay the image over another background. There is no measured gain.
+  // journal/passes.md records the need.
+  bool transparent_sky = false;
+  // Halves make the file and its transfer smaller, by how much was not measured. They are off
+  // because they round, and end at 65,504. Turn them on where size matters more than that. See
+  // journal/passes.md.
+  bool half_floats = false;
+  // ACEScg traces light in the space in which studios composite, which converting the image does
+  // not equal: one box's red is 1.22, against 0.89. It is off because scenes are in Rec. 709, and
+  // it costs a few multiplications a hit. Choose it for a show that works in ACEScg. See
+  // journal/colour-spaces.md.
+  ColorSpace color_space = ColorSpace::kRec709;
+  bool convert_colors = true;  // If not, the scene's and the shot's are in `color_space` already.
+
+  Overscan overscan_in_use() const { return crop ? Overscan{} : overscan; }
+  // The pixels to render. Inside Ferry they are counted from the top left of the overscan in use.
+  PixelRect window() const {
+    return crop.value_or(PixelRect{0, 0, width + 2 * overscan[0], height + 2 * overscan[1]});
+  }
+};
+
+}  // namespace ferry

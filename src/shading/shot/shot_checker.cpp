@@ -1,0 +1,239 @@
+#include <fmt/format.h>
+
+#include <set>
+
+#include "shading/lights/light_groups.h"
+#include "shading/lights/link_sets.h"
+#include "shading/shot/shot_fields.h"
+#include "shading/shot/shot_json.h"
+
+namespace ferry {
+namespace {
+
+using shot_fields::Place;
+using shot_fields::Rule;
+
+// Below this sine, two directions count as parallel.
+constexpr double kLeastSine = 1e-9;
+
+bool are_parallel(Vec3d a, Vec3d b) {
+  return !(length(cross(normalize_or(a, {}), normalize_or(b, {}))) > kLeastSine);
+}
+
+void check_direction(Vec3d direction, const Place& place) {
+  if (!std::isnormal(length_squared(direction))) place.fail("must not be zero");
+}
+
+// It allows for a colour on the edge of the gamut that was converted with fewer digits.
+bool is_in_acescg(Rgb color) {
+  const Rgb wide = acescg_from_rec709(color);
+  return is_finite(wide) && min(min(wide.r, wide.g), wide.b) >= -1e-4f * max_component(wide) &&
+         !is_black(wide);
+}
+
+// Checks the rules that relate several keys of one record. Most records have none.
+void check_relations(const auto& /*record*/, const Place& /*place*/) {}
+
+void check_relations(const CameraSettings& camera, const Place& place) {
+  const Vec3d forward = camera.look_at - camera.position;
+  if (!std::isnormal(length_squared(forward))) {
+    (place / "look_at").fail("must differ from the camera's position");
+  }
+  if (are_parallel(forward, camera.up)) {
+    (place / "up").fail("must not be zero, or along the direction in which the camera looks");
+  }
+  if (camera.far_clip > 0 && camera.far_clip <= camera.near_clip) {
+    (place / "far_clip").fail("must be zero, or beyond near_clip");
+  }
+}
+
+void check_relations(const FogSettings& fog, const Place& place) {
+  check_direction(fog.up, place / "up");
+}
+
+void check_relations(const SpotLight& light, const Place& place) {
+  check_direction(light.direction, place / "direction");
+  if (light.inner_angle > light.outer_angle) {
+    (place / "inner_angle")
+        .fail("must be at most outer_angle, {}, not {}", light.outer_angle, light.inner_angle);
+  }
+  if (!light.gobo.empty() && !(light.outer_angle > 0 && light.outer_angle < 90))
+    (place / "outer_angle")
+        .fail("must be above 0 and below 90 with a gobo, not {}", light.outer_angle);
+}
+
+void check_relations(const DistantLight& light, const Place& place) {
+  check_direction(light.direction, place / "direction");
+}
+
+void check_relations(const EnvironmentLight& light, const Place& place) {
+  const Matrix3d& m = light.to_world;
+  const double longest = max(max(length(m.x), length(m.y)), length(m.z));
+  if (!(std::abs(m.determinant()) > 1e-6 * longest * longest * longest)) {
+    (place / "matrix").fail("must not be singular, or nearly so");
+  }
+}
+
+void check_relations(const DiskShape& disk, const Place& place) {
+  check_direction(disk.normal, place / "normal");
+}
+
+void check_relations(const RectangleShape& rectangle, const Place& place) {
+  if (are_parallel(rectangle.edge_u, rectangle.edge_v)) {
+    place.fail("edge_u and edge_v must not be zero or parallel");
+  }
+}
+
+void check_relations(const MeshShape& mesh, const Place& place) {
+  for (size_t i = 0; i < mesh.triangles.size(); ++i) {
+    for (const uint32_t corner : mesh.triangles[i]) {
+      if (corner < mesh.positions.size()) continue;
+      (place / "triangles")[i].fail("has the index {}, but there are {} positions", corner,
+                                    mesh.positions.size());
+    }
+  }
+}
+
+void check_relations(const AreaLight& light, const Place& place) {
+  std::visit([&](const auto& shape) { check_relations(shape, place); }, light.shape);
+  if (light.opaque) return;
+  if (!is_black(light.reflectance)) (place / "reflectance").fail("needs a light that is opaque");
+  if (light.two_sided && std::holds_alternative<SphereShape>(light.shape))
+    (place / "two_sided").fail("needs a sphere that is opaque");
+}
+
+void check_relations(const Light& light, const Place& place) {
+  if (!LightGroups::is_a_name(light.group)) {
+    (place / "group")
+        .fail("must be at most {} letters, digits, '_' and '-'", LightGroups::kLongestName);
+  }
+  std::visit([&](const auto& source) { check_relations(source, place); }, light.source);
+}
+
+void check_counts(const std::vector<Light>& lights, const Place& place) {
+  size_t emitters = 0;
+  size_t infinite = 0;
+  for (const Light& light : lights) {
+    const auto* area = std::get_if<AreaLight>(&light.source);
+    const auto* mesh = area ? std::get_if<MeshShape>(&area->shape) : nullptr;
+    emitters += mesh ? max<size_t>(1, mesh->triangles.size()) : 1;
+    infinite += std::holds_alternative<DistantLight>(light.source) ||
+                std::holds_alternative<EnvironmentLight>(light.source);
+  }
+  if (emitters > kMaxEmitters) {
+    place.fail("there are {} lights and mesh triangles, and may be at most {}", emitters,
+               kMaxEmitters);
+  }
+  if (infinite > kMaxInfiniteLights) {
+    place.fail("there are {} distant and environment lights, and may be at most {}", infinite,
+               kMaxInfiniteLights);
+  }
+}
+
+void check_groups(const Shot& shot, const Place& place) {
+  if (shot.groups.empty()) return;
+  if (shot.groups.size() > kMaxGroupSettings)
+    place.fail("there may be at most {}", kMaxGroupSettings);
+  std::set<std::string_view> names = {LightGroups::kDefault};
+  for (const Light& light : shot.lights) names.insert(LightGroups::name_of(light));
+  for (size_t i = 0; i < shot.groups.size(); ++i) {
+    if (names.contains(shot.groups[i].name)) continue;
+    place[i].fail("no light is in the group \"{:.48}\"; the groups are {:.400}",
+                  shot.groups[i].name, fmt::to_string(fmt::join(names, ", ")));
+  }
+}
+
+void check_links(const LinkSets& sets, std::string_view key, const Place& place) {
+  if (sets.lists().size() > LinkSets::kMost)
+    place.fail("there may be at most {} different lists of \"{}\"", LinkSets::kMost, key);
+  for (const ObjectPatterns& list : sets.lists()) {
+    if (list.size() > kMaxObjectPatterns)
+      place.fail("a list of \"{}\" may have at most {} names", key, kMaxObjectPatterns);
+  }
+}
+
+void check_relations(const Shot& shot, const Place& place) {
+  const auto [x0, y0, x1, y1] = shot.window();
+  if (!shot.crop && max(x1, y1) > kMaxResolution)
+    (place / "overscan")
+        .fail("makes the image {}x{}, but a side may be at most {}", x1, y1, kMaxResolution);
+  if (shot.crop && (x0 >= x1 || y0 >= y1 || x1 > shot.width || y1 > shot.height)) {
+    (place / "crop")
+        .fail("{},{},{},{} must hold at least one pixel, and lie inside the {}x{} frame", x0, y0,
+              x1, y1, shot.width, shot.height);
+  }
+  check_counts(shot.lights, place / "lights");
+  if (LightGroups(shot).names().size() > LightGroups::kMost) {
+    (place / "lights")
+        .fail("there may be at most {} groups beside the default", LightGroups::kMost - 1);
+  }
+  check_groups(shot, place / "groups");
+  check_links(LinkSets(shot.lights, &Light::illuminates), "illuminates", place / "lights");
+  check_links(LinkSets(shot.lights, &Light::shadowed_by), "shadowed_by", place / "lights");
+  if (shot.objects.size() > kMaxObjectPatterns)
+    (place / "objects").fail("there may be at most {}", kMaxObjectPatterns);
+  if (shot.materials.size() > kMaxMaterialOverrides) {
+    (place / "materials").fail("there may be at most {}", kMaxMaterialOverrides);
+  }
+}
+
+// Checks every number under each key that it visits against that key's rule.
+class Checker {
+ public:
+  static void check_record(const auto& record, const Place& place) {
+    Checker checker(place);
+    shot_fields::describe(record, checker);
+    check_relations(record, place);
+  }
+
+  void operator()(std::string_view key, const auto& value, Rule rule) const {
+    check(value, place_ / key, rule);
+  }
+
+ private:
+  explicit Checker(const Place& place) : place_(place) {}
+
+  template <typename Value>
+  static void check(const Value& value, const Place& place, Rule rule) {
+    using shot_fields::Is;
+    if constexpr (std::is_arithmetic_v<Value>) {
+      // A float is compared with the limits rounded to float, so that the limits themselves pass.
+      using Real = std::conditional_t<Is<Value, float>, float, double>;
+      const auto number = static_cast<Real>(value);
+      if (number >= static_cast<Real>(rule.least) && number <= static_cast<Real>(rule.most)) return;
+      place.fail("must be from {:g} to {:g}, not {}", rule.least, rule.most, value);
+    } else if constexpr (Is<Value, Vec3d> || Is<Value, Rgb>) {
+      if constexpr (Is<Value, Rgb>) {
+        if (rule.may_be_wide && is_in_acescg(value)) rule.least = -rule.most;
+      }
+      for (int i = 0; i < 3; ++i) check(value[i], place, rule);
+    } else if constexpr (Is<Value, Matrix3d>) {
+      for (const Vec3d& column : {value.x, value.y, value.z}) check(column, place, rule);
+    } else if constexpr (Is<Value, std::optional<PixelRect>>) {
+      if (value) check(std::array{value->x0, value->y0, value->x1, value->y1}, place, rule);
+    } else if constexpr (Is<Value, std::optional<float>> || Is<Value, std::optional<double>> ||
+                         Is<Value, std::optional<Rgb>> ||
+                         Is<Value, std::optional<ObjectPatterns>>) {
+      if (value) check(*value, place, rule);
+    } else if constexpr (Is<Value, std::string>) {
+      if (value.size() > kMaxShotText) place.fail("may be at most {} bytes long", kMaxShotText);
+    } else if constexpr (std::ranges::range<Value>) {
+      for (size_t i = 0; i < value.size(); ++i) check(value[i], place[i], rule);
+    } else if constexpr (Is<Value, CameraSettings> || Is<Value, CameraMotion> ||
+                         Is<Value, PixelFilter> || Is<Value, FogSettings> || Is<Value, Light> ||
+                         Is<Value, GroupSetting> || Is<Value, ObjectSetting> ||
+                         Is<Value, MaterialOverride>) {
+      check_record(value, place);
+    }
+  }
+
+  const Place& place_;
+};
+
+}  // namespace
+
+void check_shot(const Shot& shot, const std::string& source) {
+  Checker::check_record(shot, Place(source));
+}
+
+}  // namespace ferry

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "base/sampling/sampler.h"
+#include "shading/shot/camera_fields.h"
+#include "shading/shot/light_fields.h"
+#include "shading/shot/material_fields.h"
+#include "shading/shot/shot.h"
+
+// The one list of a shot's keys and their limits. The reader, the writer and the checker all walk
+// it, so they cannot disagree. tests/system/pictures/test_shots.py holds the guide and the schema
+// to it too.
+namespace ferry::shot_fields {
+
+inline Names names_of(ColorSpace) {
+  static constexpr std::string_view kNames[] = {"rec709", "acescg"};
+  return kNames;
+}
+inline constexpr std::string_view kAovNames[] = {"albedo",   "normal",       "depth",
+                                                 "position", "diffuse",      "specular",
+                                                 "emission", "light_groups", "cryptomatte"};
+inline constexpr bool Aovs::*kAovFlags[] = {
+    &Aovs::albedo,   &Aovs::normal,   &Aovs::depth,        &Aovs::position,   &Aovs::diffuse,
+    &Aovs::specular, &Aovs::emission, &Aovs::light_groups, &Aovs::cryptomatte};
+
+void describe(Is<FogSettings> auto& fog, auto& field) {
+  field("density", fog.density, {0});
+  field("color", fog.color, kShare);
+  field("anisotropy", fog.anisotropy, {-0.95, 0.95});
+  field("height", fog.height, {});
+  field("falloff", fog.falloff, {0});
+  field("up", fog.up, {});
+}
+
+void describe(Is<Shot> auto& shot, auto& field) {
+  std::array resolution = {shot.width, shot.height};
+  field("resolution", resolution, {1, kMaxResolution});
+  if constexpr (!std::is_const_v<std::remove_reference_t<decltype(shot)>>) {
+    shot.width = resolution[0];
+    shot.height = resolution[1];
+  }
+  field("spp", shot.samples, {1, kMaxSamples});
+  field("bounces", shot.bounces, {0, kMaxBounces});
+  field("seed", shot.seed, {0, 0x1p64});
+  field("clamp", shot.clamp, kBrightness);
+  field("regularize", shot.regularize, {});
+  field("crop", shot.crop, {0, kMaxResolution});
+  field("overscan", shot.overscan, {0, kMaxOverscan});
+  field("aovs", shot.aovs, {});
+  field("transparent_sky", shot.transparent_sky, {});
+  field("half_floats", shot.half_floats, {});
+  field("color_space", shot.color_space, {});
+  field("convert_colors", shot.convert_colors, {});
+  field("filter", shot.filter, {});
+  field("camera", shot.camera, {});
+  if (!std::is_const_v<std::remove_reference_t<decltype(shot)>> || shot.fog.density != 0)
+    field("fog", shot.fog, {});
+  field("lights", shot.lights, {});
+  field("groups", shot.groups, {});
+  field("objects", shot.objects, {});
+  field("materials", shot.materials, {});
+}
+
+}  // namespace ferry::shot_fields

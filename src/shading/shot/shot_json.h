@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include "shading/shot/shot.h"
+
+namespace ferry {
+
+inline constexpr size_t kMaxShotBytes = size_t{512} << 20;
+inline constexpr size_t kMaxShotText = 4096;  // Bytes in a name or a path.
+
+// Gives the scene's shot of that name, or throws BadInput.
+using ShotFinder = std::function<Shot(const std::string& name)>;
+
+// Whatever the text leaves out is taken from the shot that it names as its "base", or else from
+// `defaults`. A list of lights replaces the whole list.
+// Throws BadInput with `source` and the place: a line and column, or a path such as
+// lights[3].radius. Unknown keys are errors. The result has passed `check_shot`. Values may have
+// keys (keyframes.h) only if a frame is given.
+Shot parse_shot(std::string_view json, const std::string& source, const Shot& defaults = {},
+                std::optional<int> frame = {}, const ShotFinder& find_base = {});
+
+// Reads a job's bare shot, which any version of Ferry may have recorded, in order to develop its
+// tiles. Unknown keys are passed over, and only the shape of the film is checked. Throws BadInput.
+Shot parse_recorded_shot(std::string_view json, const std::string& source);
+
+// Complete and exact: parsing it gives back the same numbers, and equal shots give equal text.
+std::string shot_to_json(const Shot& shot);
+// Also says that there is no fog or no motion, so that a scene's own does not show through.
+std::string shot_to_file_text(const Shot& shot);
+std::string camera_to_json(const CameraSettings& camera);
+
+// Throws BadInput, saying which value is wrong and what it may be, unless the shot can be rendered.
+void check_shot(const Shot& shot, const std::string& source);
+
+// "albedo,normal". Throws BadInput.
+Aovs parse_aovs(std::string_view names);
+
+}  // namespace ferry

@@ -1,0 +1,383 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "shading/lights/aim.h"
+#include "shading/lights/light_groups.h"
+#include "shading/shot/keyframes.h"
+#include "shading/shot/shot_json.h"
+#include "shading/shot/strict_json.h"
+
+namespace ferry {
+namespace {
+
+using Json = nlohmann::json;
+using shot_fields::Names;
+using shot_fields::Place;
+using shot_fields::Rule;
+
+[[noreturn]] void wrong_kind(const Json& json, const Place& place, std::string_view expected) {
+  if (json.is_array()) place.fail("must be {}, not a list of {}", expected, json.size());
+  if (json.is_object()) place.fail("must be {}, not an object", expected);
+  place.fail("must be {}, not {:.40}", expected, json.dump());
+}
+
+size_t index_of(std::string_view name, Names names, const Place& place) {
+  const auto found = std::ranges::find(names, name);
+  if (found == names.end()) place.fail("\"{:.40}\" is not one of {}", name, fmt::join(names, ", "));
+  return found - names.begin();
+}
+
+size_t read_choice(const Json& json, Names names, const Place& place) {
+  if (!json.is_string()) wrong_kind(json, place, fmt::format("one of {}", fmt::join(names, ", ")));
+  return index_of(json.get_ref<const std::string&>(), names, place);
+}
+
+void read(const Json& json, const Place& place, bool& value) {
+  if (!json.is_boolean()) wrong_kind(json, place, "true or false");
+  value = json;
+}
+
+void read(const Json& json, const Place& place, double& value) {
+  if (!json.is_number()) wrong_kind(json, place, "a number");
+  value = json;
+}
+
+void read(const Json& json, const Place& place, float& value) {
+  double exact = 0;
+  read(json, place, exact);
+  value = static_cast<float>(clamp(exact, -1e38, 1e38));
+}
+
+template <std::unsigned_integral Whole>
+void read(const Json& json, const Place& place, Whole& value) {
+  if (!json.is_number_unsigned()) wrong_kind(json, place, "a whole number, zero or more");
+  if (json.get<uint64_t>() > std::numeric_limits<Whole>::max()) {
+    place.fail("{} is far too large", json.dump());
+  }
+  value = json;
+}
+
+void read(const Json& json, const Place& place, std::string& value) {
+  if (!json.is_string()) wrong_kind(json, place, "a string");
+  value = json;
+}
+
+template <typename Enumeration>
+requires std::is_enum_v<Enumeration>
+void read(const Json& json, const Place& place, Enumeration& value) {
+  value = static_cast<Enumeration>(read_choice(json, shot_fields::names_of(value), place));
+}
+
+template <typename Number, size_t kCount>
+void read(const Json& json, const Place& place, std::array<Number, kCount>& numbers) {
+  if (!json.is_array() || json.size() != kCount) {
+    wrong_kind(json, place, fmt::format("a list of {}", kCount));
+  }
+  for (size_t i = 0; i < kCount; ++i) read(json[i], place[i], numbers[i]);
+}
+
+void read(const Json& json, const Place& place, Vec3d& value) {
+  std::array<double, 3> xyz{};
+  read(json, place, xyz);
+  value = {xyz[0], xyz[1], xyz[2]};
+}
+
+void read(const Json& json, const Place& place, Rgb& color) {
+  Vec3d channels;
+  if (json.is_number()) {
+    channels = Vec3d{1, 1, 1} * json.get<double>();
+  } else if (json.is_array()) {
+    read(json, place, channels);
+  } else {
+    wrong_kind(json, place, "a number or [red, green, blue]");
+  }
+  const Vec3f rounded = to_float(channels);
+  color = {rounded.x, rounded.y, rounded.z};
+}
+
+void read(const Json& json, const Place& place, Matrix3d& matrix) {
+  std::array<std::array<double, 3>, 3> rows{};
+  read(json, place, rows);
+  const auto column = [&](int k) { return Vec3d{rows[0][k], rows[1][k], rows[2][k]}; };
+  matrix = {column(0), column(1), column(2)};
+}
+
+void read(const Json& json, const Place& place, std::optional<PixelRect>& crop) {
+  crop.reset();
+  if (json.is_null()) return;
+  std::array<uint32_t, 4> ends{};
+  read(json, place, ends);
+  crop = {ends[0], ends[1], ends[2], ends[3]};
+}
+
+template <typename Item>
+void read(const Json& json, const Place& place, std::vector<Item>& items);
+
+template <typename Value>
+void read(const Json& json, const Place& place, std::optional<Value>& value) {
+  read(json, place, value.emplace());
+}
+
+void read(const Json& json, const Place& place, Aovs& aovs) {
+  if (!json.is_array()) wrong_kind(json, place, "a list of names");
+  aovs = {};
+  for (size_t i = 0; i < json.size(); ++i) {
+    aovs.*shot_fields::kAovFlags[read_choice(json[i], shot_fields::kAovNames, place[i])] = true;
+  }
+}
+
+void read(const Json& json, const Place& place, CameraMotion& motion);
+void read(const Json& json, const Place& place, CameraSettings& camera);
+void read(const Json& json, const Place& place, PixelFilter& filter);
+void read(const Json& json, const Place& place, FogSettings& fog);
+void read(const Json& json, const Place& place, Light& light);
+void read(const Json& json, const Place& place, GroupSetting& group);
+void read(const Json& json, const Place& place, ObjectSetting& object);
+void read(const Json& json, const Place& place, MaterialOverride& material);
+
+template <typename Item>
+void read(const Json& json, const Place& place, std::vector<Item>& items) {
+  if (!json.is_array()) wrong_kind(json, place, "a list");
+  items.clear();
+  for (size_t i = 0; i < json.size(); ++i) read(json[i], place[i], items.emplace_back());
+}
+
+// Reads the keys that it is asked for, and then refuses any others.
+class ObjectReader {
+ public:
+  ObjectReader(const Json& json, const Place& place) : json_(json), place_(place) {
+    if (!json.is_object()) wrong_kind(json, place, "an object");
+  }
+
+  const Json* find(std::string_view key) {
+    known_.push_back(key);
+    const auto found = json_.find(key);
+    return found == json_.end() ? nullptr : &*found;
+  }
+
+  void operator()(std::string_view key, auto& value, Rule rule) {
+    if (const Json* json = find(key)) {
+      read(*json, place_ / key, value);
+    } else if (rule.required) {
+      missing_ = key;
+    }
+  }
+
+  // A misspelt key also causes a missing one, and the misspelling is the more useful to report.
+  void finish() const {
+    if (place_.is_recorded()) return;
+    for (auto item = json_.begin(); item != json_.end(); ++item) {
+      if (std::ranges::find(known_, item.key()) != known_.end()) continue;
+      place_.fail("unknown key \"{:.40}\"; the keys are {}", item.key(), fmt::join(known_, ", "));
+    }
+    if (!missing_.empty()) place_.fail("needs \"{}\"", missing_);
+  }
+
+ private:
+  const Json& json_;
+  const Place& place_;
+  std::vector<std::string_view> known_;
+  std::string_view missing_;
+};
+
+void read_record(const Json& json, const Place& place, auto& record) {
+  ObjectReader object(json, place);
+  shot_fields::describe(record, object);
+  object.finish();
+}
+
+void read(const Json& json, const Place& place, CameraMotion& motion) {
+  read_record(json, place, motion);
+}
+
+void read(const Json& json, const Place& place, CameraSettings& camera) {
+  read_record(json, place, camera);
+}
+
+void read(const Json& json, const Place& place, FogSettings& fog) { read_record(json, place, fog); }
+
+void read(const Json& json, const Place& place, PixelFilter& filter) {
+  read_record(json, place, filter);
+}
+
+void read(const Json& json, const Place& place, MaterialOverride& material) {
+  read_record(json, place, material);
+}
+
+void read(const Json& json, const Place& place, GroupSetting& group) {
+  read_record(json, place, group);
+}
+
+void read(const Json& json, const Place& place, ObjectSetting& object) {
+  read_record(json, place, object);
+}
+
+// These keys are other ways to say how a light is turned, so a Light does not keep them.
+void read_turn(ObjectReader& /*object*/, const Place& /*place*/, auto& /*source*/) {}
+
+std::optional<Vec3d> read_point(ObjectReader& object, const Place& place, std::string_view key) {
+  std::optional<Vec3d> point;
+  object(key, point, {});
+  if (point && !(max_component(abs(*point)) <= Rule::kLargest))
+    (place / key).fail("must be from {:g} to {:g}", -Rule::kLargest, Rule::kLargest);
+  return point;
+}
+
+Vec3d direction_to(Vec3d look_at, Vec3d from, const Place& place) {
+  if (!std::isnormal(length_squared(look_at - from)))
+    (place / "look_at").fail("must differ from where the light is");
+  return normalize(look_at - from);
+}
+
+void read_turn(ObjectReader& object, const Place& place, SpotLight& spot) {
+  if (const std::optional<Vec3d> look_at = read_point(object, place, "look_at"))
+    spot.direction = direction_to(*look_at, spot.position, place);
+}
+
+void read_turn(ObjectReader& object, const Place& place, DistantLight& distant) {
+  const std::optional<Vec3d> position = read_point(object, place, "position");
+  if (const std::optional<Vec3d> look_at = read_point(object, place, "look_at"))
+    distant.direction = direction_to(*look_at, position.value_or(Vec3d{}), place);
+}
+
+void read_turn(ObjectReader& object, const Place& place, DiskShape& disk) {
+  if (const std::optional<Vec3d> look_at = read_point(object, place, "look_at"))
+    disk.normal = direction_to(*look_at, disk.center, place);
+}
+
+void read_turn(ObjectReader& object, const Place& place, RectangleShape& rectangle) {
+  const Vec3d up = read_point(object, place, "up").value_or(Vec3d{0, 1, 0});
+  const std::optional<Vec3d> look_at = read_point(object, place, "look_at");
+  if (!look_at) return;
+  const Aim aim(direction_to(*look_at, rectangle.center, place), up);
+  rectangle.edge_u = -aim.right * length(rectangle.edge_u);
+  rectangle.edge_v = aim.up * length(rectangle.edge_v);
+}
+
+void read_turn(ObjectReader& object, const Place& place, AreaLight& area) {
+  std::visit([&](auto& shape) { read_turn(object, place, shape); }, area.shape);
+}
+
+void read_turn(ObjectReader& object, const Place& place, EnvironmentLight& environment) {
+  double degrees = 0;
+  object("rotation", degrees, {});
+  if (std::abs(degrees) > 360) (place / "rotation").fail("must be from -360 to 360");
+  if (degrees != 0)
+    environment.to_world = Transform::rotate(degrees, {0, 1, 0}).linear * environment.to_world;
+}
+
+void read(const Json& json, const Place& place, Light& light) {
+  static const std::array<decltype(Light::source), std::size(shot_fields::kLightTypes)> kDefaults =
+      {PointLight{},
+       SpotLight{},
+       DistantLight{},
+       EnvironmentLight{},
+       AreaLight{SphereShape{}},
+       AreaLight{DiskShape{}},
+       AreaLight{RectangleShape{}},
+       AreaLight{MeshShape{}}};
+  ObjectReader object(json, place);
+  const Json* type = object.find("type");
+  if (!type) place.fail("needs a \"type\": one of {}", fmt::join(shot_fields::kLightTypes, ", "));
+  light.source = kDefaults[read_choice(*type, shot_fields::kLightTypes, place / "type")];
+  // A profile has its own falloff, so no cone cuts it unless the shot gives one.
+  if (auto* spot = std::get_if<SpotLight>(&light.source); spot != nullptr && json.contains("ies"))
+    spot->inner_angle = spot->outer_angle = 180;
+  shot_fields::describe(light, object);
+  std::visit([&](auto& source) { read_turn(object, place, source); }, light.source);
+  object.finish();
+}
+
+// A value that a file with a shutter gives is no longer the one whose motion the scene knew.
+void forget_motion(const Json& camera, CameraMotion& motion) {
+  if (camera.contains("position")) motion.position = {};
+  if (camera.contains("look_at")) motion.look_at = {};
+  if (camera.contains("up")) motion.up = {};
+  if (camera.contains("fov")) motion.fov = 0;
+}
+
+// Adds to the camera's motion how far its keys will have taken it when the shutter closes.
+void follow_keys(const Json& keyed, double closing, const Place& place, CameraSettings& camera) {
+  CameraSettings end = camera;
+  read(at_frame(keyed, closing, place), place, end);
+  camera.motion.position += end.position - camera.position;
+  camera.motion.look_at += end.look_at - camera.look_at;
+  camera.motion.up += end.up - camera.up;
+  camera.motion.fov += end.fov - camera.fov;
+}
+
+}  // namespace
+
+Shot parse_shot(std::string_view json, const std::string& source, const Shot& defaults,
+                std::optional<int> frame, const ShotFinder& find_base) {
+  if (json.size() > kMaxShotBytes) {
+    throw BadInput("{}: a shot may be at most {}", source, format_size(kMaxShotBytes));
+  }
+  const Place place(source);
+  std::vector<Light> lights;
+  const auto take_light = [&](const Json& item) {
+    const size_t index = lights.size();
+    if (index == kMaxEmitters) (place / "lights").fail("there may be at most {}", kMaxEmitters);
+    const Place list = place / "lights";
+    Light& light = lights.emplace_back();
+    if (frame) {
+      read(at_frame(item, *frame, list[index]), list[index], light);
+    } else {
+      read(item, list[index], light);
+    }
+  };
+  Json document = parse_strict_json(json, source, {"lights", take_light});
+  // Those of the lights have been taken, so a list here would be one that was keyed whole.
+  if (document.is_object() && document.contains("lights") && !document["lights"].is_array())
+    wrong_kind(document["lights"], place / "lights", "a list");
+  if (document.is_object() && document.contains("keys"))
+    (place / "keys").fail("a whole shot cannot have keys; give them to the values that change");
+  const Json keyed_camera = document.is_object() ? document.value("camera", Json()) : Json();
+  if (frame) document = at_frame(document, *frame, place);
+  ObjectReader object(document, place);
+  std::optional<std::string> base;
+  object("base", base, {});
+  if (base && !find_base)
+    (place / "base").fail("may be used only in a file that is given to --shot");
+  Shot shot = base ? find_base(*base) : defaults;
+  std::string schema;  // For editors, which then check and complete the file.
+  object("$schema", schema, {});
+  if (document.contains("shutter") && document.contains("camera"))
+    forget_motion(document["camera"], shot.camera.motion);
+  shot_fields::describe(shot, object);
+  double shutter = 0;
+  object("shutter", shutter, {});
+  if (shutter < 0 || shutter > 1) (place / "shutter").fail("must be from 0 to 1");
+  if (frame && shutter > 0 && !keyed_camera.is_null())
+    follow_keys(keyed_camera, *frame + shutter, place / "camera", shot.camera);
+  object.finish();
+  if (document.contains("lights")) shot.lights = std::move(lights);
+  check_shot(shot, source);
+  return shot;
+}
+
+Shot parse_recorded_shot(std::string_view json, const std::string& source) {
+  const Place place(source, true);
+  Shot shot;
+  read_record(parse_strict_json(json, source, {"", [](const Json&) {}}), place, shot);
+  Shot frame{.width = shot.width, .height = shot.height, .samples = shot.samples};
+  frame.crop = shot.crop;
+  frame.overscan = shot.overscan;
+  check_shot(frame, source);
+  if (LightGroups(shot).names().size() > LightGroups::kMost) place.fail("has too many groups");
+  return shot;
+}
+
+Aovs parse_aovs(std::string_view names) {
+  Aovs aovs;
+  while (!names.empty()) {
+    const std::string_view name = names.substr(0, names.find(','));
+    aovs.*shot_fields::kAovFlags[index_of(name, shot_fields::kAovNames, Place("AOVs"))] = true;
+    names.remove_prefix(min(names.size(), name.size() + 1));
+  }
+  return aovs;
+}
+
+}  // namespace ferry

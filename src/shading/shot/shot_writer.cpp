@@ -1,0 +1,181 @@
+#include <fmt/format.h>
+
+#include <charconv>
+#include <nlohmann/json.hpp>
+
+#include "shading/shot/shot_fields.h"
+#include "shading/shot/shot_json.h"
+
+namespace ferry {
+namespace {
+
+// Lays a shot out as a person would: a line for each setting and for each light.
+class Writer {
+ public:
+  explicit Writer(bool says_what_is_off = false) : says_what_is_off_(says_what_is_off) {}
+
+  std::string text() && { return std::move(text_); }
+
+  void operator()(std::string_view key, const auto& value, shot_fields::Rule /*rule*/) {
+    if (text_.back() != '{') text_ += depth_ == 1 && indented_ ? "," : ", ";
+    if (depth_ == 1 && indented_) text_ += "\n  ";
+    print("\"{}\": ", key);
+    write(value);
+  }
+
+  template <typename Value>
+  requires(!std::is_same_v<Value, PixelRect>) void operator()(std::string_view key,
+                                                              const std::optional<Value>& value,
+                                                              shot_fields::Rule rule) {
+    if (value) (*this)(key, *value, rule);
+  }
+
+  void write(const Shot& shot) {
+    indented_ = true;
+    write_object([&] {
+      shot_fields::describe(shot, *this);
+      if (says_what_is_off_ && shot.fog.density == 0) (*this)("fog", shot.fog, {});
+      text_ += '\n';
+    });
+    text_ += '\n';
+  }
+
+  void write(const CameraSettings& camera) {
+    write_object([&] {
+      shot_fields::describe(camera, *this);
+      if (says_what_is_off_ && camera.motion == CameraMotion{})
+        (*this)("motion", camera.motion, {});
+    });
+  }
+
+ private:
+  template <typename... Args>
+  void print(fmt::format_string<Args...> format, Args&&... args) {
+    fmt::format_to(std::back_inserter(text_), format, std::forward<Args>(args)...);
+  }
+
+  void write_object(auto write_fields) {
+    text_ += '{';
+    ++depth_;
+    write_fields();
+    --depth_;
+    text_ += '}';
+  }
+
+  void write(const FogSettings& fog) {
+    write_object([&] { shot_fields::describe(fog, *this); });
+  }
+
+  void write(const CameraMotion& motion) {
+    write_object([&] { shot_fields::describe(motion, *this); });
+  }
+
+  void write(const PixelFilter& filter) {
+    write_object([&] { shot_fields::describe(filter, *this); });
+  }
+
+  void write(const Light& light) {
+    const auto* area = std::get_if<AreaLight>(&light.source);
+    const size_t type = light.source.index() + (area ? area->shape.index() : 0);
+    write_object([&] {
+      (*this)("type", shot_fields::kLightTypes[type], {});
+      shot_fields::describe(light, *this);
+    });
+  }
+
+  void write(const MaterialOverride& material) {
+    write_object([&] { shot_fields::describe(material, *this); });
+  }
+
+  void write(const GroupSetting& group) {
+    write_object([&] { shot_fields::describe(group, *this); });
+  }
+
+  void write(const ObjectSetting& object) {
+    write_object([&] { shot_fields::describe(object, *this); });
+  }
+
+  void write(const std::vector<Light>& lights) { write_lines(lights); }
+  void write(const std::vector<ObjectSetting>& objects) { write_lines(objects); }
+  void write(const std::vector<GroupSetting>& groups) { write_lines(groups); }
+  void write(const std::vector<MaterialOverride>& materials) { write_lines(materials); }
+
+  void write_lines(const auto& records) {
+    text_ += '[';
+    for (const auto& record : records) {
+      text_ += &record == records.data() ? "\n    " : ",\n    ";
+      write(record);
+    }
+    text_ += records.empty() ? "]" : "\n  ]";
+  }
+
+  void write(std::integral auto value) { print("{}", value); }
+
+  // "-0" would be read as an integer, and lose its sign.
+  void write(double value) { print("{}{}", value, value == 0 && std::signbit(value) ? ".0" : ""); }
+
+  // The shortest digits that name the float, unless reading them by way of a double would miss it.
+  void write(float value) {
+    const std::string digits = fmt::to_string(value);
+    double parsed = 0;
+    std::from_chars(digits.data(), digits.data() + digits.size(), parsed);
+    write(static_cast<float>(parsed) == value ? parsed : double{value});
+  }
+
+  void write(std::string_view value) {
+    text_ += nlohmann::json(value).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  }
+  void write(const std::string& value) { write(std::string_view(value)); }
+
+  template <typename Enumeration>
+  requires std::is_enum_v<Enumeration>
+  void write(Enumeration value) { write(shot_fields::names_of(value)[static_cast<size_t>(value)]); }
+
+  void write(const std::ranges::range auto& items) {
+    text_ += '[';
+    for (const auto& item : items) {
+      if (text_.back() != '[') text_ += ", ";
+      write(item);
+    }
+    text_ += ']';
+  }
+
+  void write(Vec3d v) { write(std::array{v.x, v.y, v.z}); }
+  void write(Rgb color) { write(std::array{color.r, color.g, color.b}); }
+
+  void write(const Matrix3d& m) {
+    const auto row = [&](int k) { return Vec3d{m.x[k], m.y[k], m.z[k]}; };
+    write(std::array{row(0), row(1), row(2)});
+  }
+
+  void write(const std::optional<PixelRect>& crop) {
+    if (crop) return write(std::array{crop->x0, crop->y0, crop->x1, crop->y1});
+    text_ += "null";
+  }
+
+  void write(Aovs aovs) {
+    std::vector<std::string_view> names;
+    for (size_t i = 0; i < std::size(shot_fields::kAovNames); ++i) {
+      if (aovs.*shot_fields::kAovFlags[i]) names.push_back(shot_fields::kAovNames[i]);
+    }
+    write(names);
+  }
+
+  bool says_what_is_off_;
+  std::string text_;
+  int depth_ = 0;
+  bool indented_ = false;
+};
+
+std::string to_json(const auto& record, Writer writer = Writer()) {
+  writer.write(record);
+  return std::move(writer).text();
+}
+
+}  // namespace
+
+std::string shot_to_json(const Shot& shot) { return to_json(shot); }
+std::string shot_to_file_text(const Shot& shot) { return to_json(shot, Writer(true)); }
+std::string camera_to_json(const CameraSettings& camera) { return to_json(camera); }
+
+}  // namespace ferry
