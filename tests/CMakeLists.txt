@@ -15,6 +15,8 @@ test_support(storage simulator storage_farm.cpp)
 target_link_libraries(support_scenes PUBLIC support_base)
 target_link_libraries(support_storage PUBLIC support_scenes)
 
+add_custom_target(unit_tests)
+
 # layer_test(LAYER LIBRARIES...) makes LAYER_test from every source under tests/LAYER. It is linked
 # with that layer, and with only what its tests need besides, so that an edit relinks few programs.
 function(layer_test layer)
@@ -22,7 +24,8 @@ function(layer_test layer)
   add_executable(${layer}_test ${sources})
   target_link_libraries(${layer}_test PRIVATE ferry_${layer} support_base ${ARGN} GTest::gtest_main)
   gtest_discover_tests(${layer}_test TEST_PREFIX ${layer}. DISCOVERY_MODE PRE_TEST
-    DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES)
+    DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES PROPERTIES LABELS unit)
+  add_dependencies(unit_tests ${layer}_test)
 endfunction()
 layer_test(base)
 layer_test(geometry support_scenes)

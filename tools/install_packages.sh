@@ -8,8 +8,9 @@ packages_in() {
   awk -v sections="$*" -f "$tools/section_entries.awk" "$tools/../packages.txt"
 }
 
+# A package also counts as installed if another provides it, as NodeSource's nodejs does npm.
 is_installed() {
-  [[ $(dpkg-query --show --showformat='${db:Status-Status}' "$1" 2>/dev/null) == installed* ]]
+  [[ $installed == *" $1,"* ]]
 }
 
 fail() {
@@ -32,6 +33,7 @@ if ! command -v dpkg-query >/dev/null; then
   exit 0
 fi
 
+installed=$(dpkg-query --show --showformat='${db:Status-Status} ${Package}, ${Provides},\n' | grep '^installed')
 missing=()
 for package in "${wanted[@]}"; do
   is_installed "$package" || missing+=("$package")

@@ -9,10 +9,13 @@ import re
 import subprocess
 import sys
 import time
+from collections.abc import Iterator
 
 from check_control_flow import check_control_flow
 from check_layers import check_layers
 
+TOOLS = pathlib.Path(__file__).resolve().parent
+WHEELS = pathlib.Path(os.environ.get("FERRY_WHEELS", TOOLS.parent / "build/wheels")).resolve()
 MAX_LINES = 600
 CODE_FOLDERS = ("src", "tests", "bench", "tools", "deploy", "python", "examples")
 JOBS = int(os.environ.get("FERRY_JOBS", len(os.sched_getaffinity(0))))
@@ -26,7 +29,8 @@ INEXACT_FUNCTION = re.compile(
 
 def code_files(root, *suffixes):
     paths = (path for folder in CODE_FOLDERS for path in (root / folder).rglob("*"))
-    return sorted(path.relative_to(root) for path in paths if path.suffix in suffixes)
+    ours = (path for path in paths if "node_modules" not in path.parts)
+    return sorted(path.relative_to(root) for path in ours if path.suffix in suffixes)
 
 
 def complaints(root, commands):
@@ -81,6 +85,29 @@ def check_scripts(root):
     return complaints(root, commands)
 
 
+def newer_python(root: pathlib.Path) -> list[pathlib.Path]:
+    older = (TOOLS / "older_python.txt").read_text().splitlines()
+    return [path for path in code_files(root, ".py") if str(path) not in older]
+
+
+def check_ruff(root: pathlib.Path) -> Iterator[str]:
+    command = [WHEELS / "lint/bin/ruff", "check", "--no-cache", "--config", TOOLS / "ruff.toml"]
+    return complaints(root, ([*command, path] for path in newer_python(root)))
+
+
+def check_types(root: pathlib.Path) -> Iterator[str]:
+    """Each file is checked by itself, since the folders of scripts repeat each other's names."""
+    command = [WHEELS / "lint/bin/mypy", "--config-file", TOOLS / "mypy.ini"]
+    sources = [path for path in newer_python(root) if path.parts[0] != "tests"]
+    return complaints(root, ([*command, path] for path in sources))
+
+
+def check_javascript(root: pathlib.Path) -> Iterator[str]:
+    eslint = TOOLS / "eslint"
+    command = [eslint / "node_modules/.bin/eslint", "--config", eslint / "eslint.config.js"]
+    return complaints(root, [[*command, "src"]])
+
+
 def check_tidy(root):
     database = json.loads((root / "build/compile_commands.json").read_text())
     compiled = {pathlib.Path(entry["file"]).resolve() for entry in database}
@@ -101,6 +128,9 @@ CHECKS = {
     "format": check_format,
     "planted": check_planted,
     "scripts": check_scripts,
+    "ruff": check_ruff,
+    "types": check_types,
+    "javascript": check_javascript,
     "tidy": check_tidy,
 }
 

@@ -117,6 +117,23 @@ class Lint(FerryTest):
         self.assert_catches("scripts", "run", script % '"$1"', script % "$1", "SC2086")
         self.assert_catches("scripts", "bench/a.py", "print(1)\n", "print(x)\n", "undefined name")
 
+    def test_ruff(self):
+        self.wheel_python("lint")
+        source = "def f(a=%s):\n    return a\n"
+        self.assert_catches("ruff", "tests/a.py", source % "()", source % "[]", "tests/a.py:1")
+
+    def test_types(self):
+        self.wheel_python("lint")
+        self.write("tests/a.py", "def f(a):\n    return a\n")
+        sound = "def f(a: int) -> int:\n    return a\n"
+        self.assert_catches("types", "tools/a.py", sound, sound.replace(": int", ""), "no-untyped-def")
+        self.assert_catches("types", "tools/a.py", sound, sound.replace("> int", "> str"), "return-value")
+
+    def test_javascript(self):
+        self.require(ROOT / "tools/eslint/node_modules/.bin/eslint")
+        source = "export const title = %s.title;\n"
+        self.assert_catches("javascript", "src/page/a.js", source % "document", source % "page", "no-undef")
+
     def test_tidy(self):
         self.require("clang-tidy")
         shutil.copy(ROOT / ".clang-tidy", self.folder)
