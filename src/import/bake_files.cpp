@@ -147,6 +147,7 @@ std::string SourceFiles::scene_name() const {
 
 void SourceFiles::pour(SceneSink& sink) {
   std::vector<ImportedShot> shots = import_all(files_, sink, warnings_, options_);
+  warnings_.require_allowed(options_.allowed, files_[0].string());
   if (shots_.empty()) shots_ = std::move(shots);
 }
 

@@ -25,7 +25,7 @@ class SourceFiles {
 
   std::string scene_name() const;
   // Passes the scene to the sink. It may be called repeatedly, and the shots are those of the first
-  // call.
+  // call. Throws BadInput if the files ask for what is unsupported, and not allowed.
   void pour(SceneSink& sink);
   void add_shots(SceneDescription& scene) const { add_shots(scene, warnings_); }
   // Returns the shots as they would be in an empty scene, for checking a command's options before

@@ -1,37 +1,16 @@
 #pragma once
 
 #include <filesystem>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "bake/scene_sink.h"
+#include "import/warnings.h"
 #include "shading/shot/shot.h"
 
 // What the readers of all source formats have in common.
 namespace ferry {
-
-// What an import approximated or ignored, each thing once. It is safe to share between threads.
-class Warnings {
- public:
-  static constexpr size_t kMaxWarnings = 200;
-
-  // The `muted` texts are never recorded.
-  explicit Warnings(std::vector<std::string> muted = {}) : texts_(std::move(muted)) {}
-
-  // Records "place: text", unless this text has been recorded already, at any place.
-  void warn(const std::string& place, const std::string& text);
-  // Returns the warnings in the order in which they first came. If there were too many, the last
-  // says so.
-  std::vector<std::string> messages() const;
-
- private:
-  mutable std::mutex mutex_;
-  std::vector<std::string> texts_;
-  std::vector<std::string> messages_;
-  bool overflowed_ = false;
-};
 
 // Chooses among the scenes that one file can stand for. An importer ignores options that its format
 // lacks, so commands first call `check_import_options`.
@@ -42,10 +21,9 @@ struct ImportOptions {
   std::string camera;                 // A prim's path.
   std::string animation;              // The name of the only one of a glTF file's that plays.
   double frames_per_second = 24;      // For glTF, whose times are seconds.
-  // This lets a stage render without its volumes, NURBS and the like. It is off because the image
-  // would lack geometry and still exit 0. Turn it on once the errors have named only prims that the
-  // shot can do without. There is no measured gain. See journal/bugs/usd-geometry-left-out.md.
-  bool leave_out_unreadable = false;  // A prim that cannot be drawn is then no error.
+  // What the import may go on without. It is empty by default, because the image would be wrong and
+  // still exit 0. It changes nothing in what is read. See journal/refusing-wrong-pictures.md.
+  UnsupportedKinds allowed;
 };
 
 struct ImportedShot {

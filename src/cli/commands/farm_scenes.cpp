@@ -28,10 +28,12 @@ std::string full_path_of(const PushOrder& order) {
   return (std::filesystem::absolute(order.path) / "").lexically_normal().parent_path();
 }
 
+// Farms keep a hash of this with each name, so its form must stay. What is allowed is no part of
+// it.
 std::string describe(const ImportOptions& import) {
-  return fmt::format("{}\n{}\n{}\n{}\n{}\n{}", import.frame ? fmt::to_string(*import.frame) : "",
+  return fmt::format("{}\n{}\n{}\n{}\n{}\nfalse", import.frame ? fmt::to_string(*import.frame) : "",
                      fmt::join(import.variants, "\n"), import.camera, import.animation,
-                     import.frames_per_second, import.leave_out_unreadable);
+                     import.frames_per_second);
 }
 
 // A file that is read with other options is another source. A folder is the same at every frame.

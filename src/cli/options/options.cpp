@@ -16,6 +16,34 @@
 #include "render/image/image_output.h"
 
 namespace ferry {
+namespace {
+
+constexpr const char* kAllowVariable = "FERRY_ALLOW";
+constexpr const char* kUnreadableKinds =
+    "renderer-nodes,nurbs,alembic,volumes,geometry,lights,camera";
+
+// Each mention adds to what the others and the variable allow.
+void add_allow_option(CLI::App& command, UnsupportedKinds& allowed) {
+  add_parsed_option(
+      command, "--allow", [&allowed](const std::string& list) { allowed |= parse_kinds(list); },
+      fmt::format("Go on without these kinds of thing, which Ferry cannot render as the file asks, "
+                  "and without those of ${}: {}",
+                  kAllowVariable, format_kinds(UnsupportedKinds().set(), ", ")))
+      ->type_name("KIND,...|all")
+      ->trigger_on_parse();
+  command.add_flag_callback(
+      "--leave-out-unreadable", [&allowed] { allowed |= parse_kinds(kUnreadableKinds); },
+      fmt::format("The same as --allow {}", kUnreadableKinds));
+  command.preparse_callback([&allowed](size_t /*arguments*/) {
+    try {
+      if (const char* list = std::getenv(kAllowVariable)) allowed |= parse_kinds(list);
+    } catch (const BadInput& error) {
+      throw BadInput("{}: {}", kAllowVariable, error.what());
+    }
+  });
+}
+
+}  // namespace
 
 CLI::Option* add_parsed_option(CLI::App& command, const std::string& name,
                                std::function<void(const std::string&)> take,
@@ -75,8 +103,7 @@ void add_import_options(CLI::App& command, ImportOptions& options) {
       ->allow_extra_args(false);
   command.add_option("--camera", options.camera, "Look through this camera of a USD stage")
       ->type_name("PRIM");
-  command.add_flag("--leave-out-unreadable", options.leave_out_unreadable,
-                   "Do without the prims of a USD stage that Ferry cannot draw, such as volumes");
+  add_allow_option(command, options.allowed);
   const auto set_time = [&options](const std::string& text) {
     options.frame = parse_number<double>(text);
     if (!options.frame || !std::isfinite(*options.frame)) throw BadInput("must be a number");

@@ -29,7 +29,7 @@ CLI::Option* add_image_option(CLI::App& command, std::string& path);
 // --memory and --region-size.
 void add_bake_options(CLI::App& command, BakeOptions& options);
 
-// --variant, --camera and --time.
+// --variant, --camera, --time, --allow and the like.
 void add_import_options(CLI::App& command, ImportOptions& options);
 
 // --replicas. `take` gets a text that ReplicaAllowance can parse.

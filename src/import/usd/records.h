@@ -20,6 +20,7 @@
 //   instances   `transforms` of a `prototype`, for the prototype `into` or else  prototypes.h
 //               the world
 //   warning     a `text`
+//   unsupported a `text`, and `what`, which is the name of a kind in ../unsupported.h
 //   error       a `text`; the stream ends here
 //   shot        the camera, the settings and the lights; the stream ends here    stream.h
 //

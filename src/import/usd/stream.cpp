@@ -63,6 +63,11 @@ class StreamReader {
       prototypes_.add_instances(record);
     } else if (kind == "warning") {
       warnings_.warn(record.place(), record.fields()["text"].text());
+    } else if (kind == "unsupported") {
+      const Json name = record.fields()["what"];
+      const std::optional<Unsupported> what = find_unsupported(name.text());
+      if (!what) name.fail("\"{:.40}\" is not known", name.text());
+      warnings_.unsupported(*what, record.place(), record.fields()["text"].text());
     } else if (kind == "error") {
       tasks_.finish();
       throw BadInput("{}: {}", record.place(), record.fields()["text"].text());

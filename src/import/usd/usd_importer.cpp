@@ -48,7 +48,6 @@ std::string request_for(const std::filesystem::path& path, const ImportOptions& 
                         uint64_t memory) {
   nlohmann::json request = {{"variants", options.variants},
                             {"camera", options.camera},
-                            {"leave_out_unreadable", options.leave_out_unreadable},
                             {"file", path.string()},
                             {"memory", memory},
                             {"threads", tbb::this_task_arena::max_concurrency()}};

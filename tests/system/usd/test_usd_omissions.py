@@ -64,7 +64,7 @@ class WhatCannotBeRead(OmissionsTest):
         for text in cases:
             with self.subTest(text):
                 stage = self.stage(square("s", 0, 0, colored(RED)), text)
-                self.assert_refused(stage, "/lost: ", "--leave-out-unreadable")
+                self.assert_refused(stage, "/lost: ", "--allow ")
                 self.assert_row(self.albedo(stage, "--leave-out-unreadable"), [RED, BLACK])
                 self.assert_warned_once("/lost: ", "left out")
 

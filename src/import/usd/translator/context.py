@@ -4,7 +4,6 @@ import numpy
 from pxr import Usd, UsdLux
 
 from composition.stage import ACTIVE_PRIMS
-from stream import StageError
 
 
 class Context:
@@ -58,11 +57,11 @@ class Context:
                         self._searched_for_lights.add(prototype.GetPath())
                         roots.append(prototype)
 
-    def cannot_read(self, prim, reason):
-        """An error, unless the user has allowed leaving out what cannot be read."""
-        if not self.request.leave_out_unreadable:
-            raise StageError(f"{prim.GetPath()}: {reason}; to do without it, give --leave-out-unreadable")
-        self.warn(prim, f"{reason}, so it is left out")
+    def cannot_read(self, prim: Usd.Prim, reason: str, kind: str = "geometry") -> None:
+        self.unsupported(prim, kind, f"{reason}, so it is left out")
+
+    def unsupported(self, prim: Usd.Prim, kind: str, text: str) -> None:
+        self.stream.unsupported(prim.GetPath(), kind, text)
 
     def warn(self, prim, text):
         self.stream.warn(prim.GetPath(), text)

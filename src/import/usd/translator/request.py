@@ -9,6 +9,5 @@ class Request:
     frame: float | None = None  # A time code. None stands for the stage's first.
     variants: list = ()  # Each is "SET=VARIANT" or "/PRIM{SET=VARIANT}".
     camera: str = ""  # A prim's path.
-    leave_out_unreadable: bool = False
     memory: int = 1 << 30  # Above this many resident bytes, payloads that have been read are unloaded.
     threads: int = 1

@@ -74,8 +74,13 @@ class Stream:
         for array in arrays:
             self._output.write(array.reshape(-1).view(numpy.uint8))
 
+    def unsupported(self, place: object, kind: str, text: str) -> None:
+        """For every place where the picture would differ from what the stage asks for. The text says what is
+        asked for, and what is drawn instead. The kinds are those of ../../unsupported.h."""
+        self.write("unsupported", place=str(place), what=kind, text=text)
+
     def warn(self, place, text):
-        """Each text is given once, at the first place that has it."""
+        """For what leaves the picture as it is. Each text is given once, at the first place that has it."""
         if text not in self._warned:
             self._warned.add(text)
             self.write("warning", place=str(place), text=text)
