@@ -48,14 +48,15 @@ class Recorder final : private ShadingSource, private RegionGate {
 
   std::vector<Visit> record(Pixel pixel, uint32_t sample) {
     visits_.clear();
-    for (std::optional<PathRay> path = start_path(frame_, pixel, sample); path;) {
+    for (std::optional<PathRay> path = start_path(frame_, {pixel, static_cast<uint16_t>(sample)});
+         path;) {
       caster_.carried().clear();
       const Hit hit = follow(Cast::of_path(path->ray, {}), Traveller::kPath);
       if (hit.is_triangle()) visits_.push_back({hit.site, Traveller::kPath});
       Landing landing(*path, hit);
       shader_.shade({&landing, 1});
-      if (landing.scatter.shadow)
-        follow(Cast::of_shadow(*landing.scatter.shadow), Traveller::kNewShadow);
+      for (const ShadowRay& shadow : landing.scatter.shadows)
+        follow(Cast::of_shadow(shadow), Traveller::kNewShadow);
       path = landing.scatter.next;
     }
     return visits_;

@@ -3,9 +3,12 @@
 #include <algorithm>
 #include <memory>
 
+#include "base/sampling/sampler.h"
 #include "render/cast/object_rules.h"
 #include "render/film/film.h"
 #include "render/film/indirect_clamp.h"
+#include "render/path/random_numbers.h"
+#include "render/path/ray_key.h"
 #include "scene/scene_index.h"
 #include "shading/camera/camera.h"
 #include "shading/color_conversion.h"
@@ -30,6 +33,14 @@ struct Frame {
     return {static_cast<uint16_t>(pixel.x - left), static_cast<uint16_t>(pixel.y - top)};
   }
 
+  Sampler sampler_of(RayKey key) const {
+    const auto [x, y] = sampler_pixel(key.pixel);
+    return {shot.seed, x, y, key.sample};
+  }
+
+  // When within the shutter, from zero to one, all the rays of a sample are cast.
+  float time_of(RayKey key) const { return sampler_of(key).draw(kShutterNumbers)[0]; }
+
   // A ray's own bits decide whether it passes a soft cut-out. With next to no pixel filter, all of
   // a pixel's samples cast the same rays, and these 15 bits then tell them apart.
   uint16_t salt_of(uint32_t sample) const {
@@ -53,8 +64,6 @@ struct Frame {
   // If not, no path has any `counted_lights`.
   bool has_unshaded_lights = std::ranges::any_of(
       shot.lights, [](const Light& light) { return !light.casts_shadows || light.shadowed_by; });
-  // If not, a ray that leaves a surface has no link, no passes and no medium.
-  bool needs_ray_extras = objects.has_light_links() || film.has_passes() || has_media;
 };
 
 // The blobs that a shot's lights name, each once. Throws BadInput if one still names a file.

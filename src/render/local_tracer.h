@@ -40,6 +40,8 @@ class LocalTracer final : private ShadingSource, private RegionGate, private Reg
   const TraceCounts& counts() const { return counts_; }
 
  private:
+  struct Sink;
+
   // The region whose rays are being served. It stays, even if the cache evicts it meanwhile.
   struct Admitted {
     Site number = kNoSite;
@@ -62,8 +64,6 @@ class LocalTracer final : private ShadingSource, private RegionGate, private Reg
   void extend_paths(TileSums& tile);
   void cast_all(std::span<Cast> casts, std::span<Cast> more);
   void shade_landings(TileSums& tile);
-  void settle_shadows(TileSums& tile);
-  void add_light(Pixel pixel, const Contribution& arrived, TileSums& tile);
   Cast cast_alone(Cast cast);
 
   const Frame& frame_;
@@ -79,7 +79,7 @@ class LocalTracer final : private ShadingSource, private RegionGate, private Reg
   std::vector<PathRay> paths_;
   std::vector<PathRay> next_paths_;
   std::vector<ShadowRay> shadows_;
-  std::vector<PathRay> retraced_;  // Shadow rays that met sheets of glass.
+  std::vector<ShadowRay> next_shadows_;
   std::vector<Cast> casts_;
   std::vector<Cast> shadow_casts_;
   std::vector<Landing> landings_;

@@ -2,7 +2,7 @@
 
 #include "protocol/terms.h"
 #include "render/film/sample_sums.h"
-#include "render/path/path.h"
+#include "render/path/credit.h"
 #include "store/byte_stream.h"
 
 // The messages that carry rays and results. A batch (worker/flow/batch_router.h) has runs of any
@@ -46,24 +46,6 @@ struct Run {
   void write(Bytes& out) const;
   static Run read(ByteReader& reader);
 };
-
-// Each bounce casts a shadow ray and a next ray, and in fog a second shadow ray.
-inline uint32_t credit_at_depth(uint32_t depth, const Shot& shot) {
-  return 1 + (shot.fog.density > 0 ? 3 : 2) * (shot.bounces - min(depth, shot.bounces));
-}
-
-// A path starts with one credit for every ray that it could cast, and one to take its first hit
-// home if that is a pane. This returns the credit that it still holds at a given bounce. A shadow
-// ray holds one.
-inline uint32_t path_credit(uint32_t bounce, const Shot& shot) {
-  return credit_at_depth(bounce, shot) + (bounce == 0 ? 1 : 0);
-}
-
-// A ray that only crosses a pane hands its credit on, and a retraced shadow ray does nothing else.
-inline uint32_t path_credit(const PathRay& path, const Shot& shot) {
-  if (path.is_retraced_shadow()) return 1;
-  return path.bounce == 0 ? path_credit(0, shot) : credit_at_depth(path.depth(), shot);
-}
 
 // Merges the results of some rays of one attempt by pixel, into the records of a kResults run.
 // The indirect light of a shot with a clamp is merged only by sample.

@@ -20,7 +20,7 @@ inline bool arrives(const Frame& frame, const ShadowRay& shadow, const Hit& hit)
   if (hit.is_triangle() || (shadow.is_stepping() && hit.site == Hit::kSheets)) return false;
   const auto [ray, distance] = shadow.leg();
   return !frame.lights.occludes(ray, distance) ||
-         !frame.objects.shot_lights_block(shadow.extras.link);
+         !frame.objects.shot_lights_block(shadow.label.blockers);
 }
 
 // A hash of all that a triangle has at its corners, which is the same in every region that holds

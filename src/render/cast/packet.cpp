@@ -9,8 +9,8 @@ void Packet::cross_media(const Frame& frame) {
   solid.fill(Rgb::gray(1));
   for (const int lane : live) {
     const PathRay& path = *paths[lane];
-    if (!path.extras.solids.empty()) {
-      const Medium medium = frame.objects.medium_within(path.extras.solids);
+    if (!path.solids.empty()) {
+      const Medium medium = frame.objects.medium_within(path.solids);
       solid[lane] = frame.materials.transmittance(medium, distance[lane]);
     } else if (frame.fog.is_there()) {
       fog[lane] = frame.fog.transmittance(path.ray, distance[lane]);

@@ -1,7 +1,5 @@
 #pragma once
 
-#include "base/sampling/sampler.h"
-#include "render/path/random_numbers.h"
 #include "render/shade/shade.h"
 
 namespace ferry {
@@ -44,9 +42,9 @@ struct Packet {
 
   WideSampler sampler(const Frame& frame) const {
     return {frame.shot.seed,
-            gather([&](int lane) { return frame.sampler_pixel(paths[lane]->pixel).x; }),
-            gather([&](int lane) { return frame.sampler_pixel(paths[lane]->pixel).y; }),
-            gather(paths, &PathRay::sample)};
+            gather([&](int lane) { return frame.sampler_pixel(paths[lane]->key.pixel).x; }),
+            gather([&](int lane) { return frame.sampler_pixel(paths[lane]->key.pixel).y; }),
+            gather([&](int lane) { return paths[lane]->key.sample; })};
   }
   // The sampler's group for one kind of decision at this bounce.
   Words numbers(uint32_t first_group) const {

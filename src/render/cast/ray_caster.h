@@ -16,7 +16,7 @@ struct Cast {
   }
   // It is blocked if its hit becomes a triangle. Sheets of glass only mark it: see panes.h.
   static Cast of_shadow(const ShadowRay& shadow, Cursor cursor = {}) {
-    const Site met = shadow.extras.met_sheets != 0 ? Hit::kSheets : kNoSite;
+    const Site met = shadow.met_sheets ? Hit::kSheets : kNoSite;
     const auto [ray, distance] = shadow.leg();
     return {ray, {.distance = distance, .site = met}, cursor, Goal::kAnyHit};
   }
@@ -24,9 +24,9 @@ struct Cast {
   static Cast of_path(const Frame& frame, const PathRay& path, const Hit& so_far,
                       Cursor cursor = {}) {
     Cast cast = of_path(path.ray, so_far, cursor);
-    cast.salt = path.is_retraced_shadow() ? path.extras.salt : frame.salt_of(path.sample);
-    if (path.is_retraced_shadow()) {
-      cast.filter = frame.objects.shadow_filter(path.extras.link);
+    cast.salt = frame.salt_of(path.key.sample);
+    if (path.role == PathRay::Role::kRetrace) {
+      cast.filter = frame.objects.shadow_filter(path.retrace.label.blockers);
     } else if (path.bounce == 0) {
       cast.filter = frame.objects.camera_filter();
     } else {
@@ -36,8 +36,8 @@ struct Cast {
   }
   static Cast of_shadow(const Frame& frame, const ShadowRay& shadow, Cursor cursor = {}) {
     Cast cast = of_shadow(shadow, cursor);
-    cast.salt = shadow.extras.salt;
-    cast.filter = frame.objects.shadow_filter(shadow.extras.link);
+    cast.salt = frame.salt_of(shadow.key.sample);
+    cast.filter = frame.objects.shadow_filter(shadow.label.blockers);
     return cast;
   }
 

@@ -18,9 +18,9 @@ class IndirectClamp {
   // The number of a sample's sums, which is zero if the shot has no clamp.
   uint32_t channel_count() const { return channel_count_; }
 
-  // The `clamped_sample` of light that has scattered so often. It is indirect from two on.
-  uint32_t mark(uint16_t sample, uint32_t scatterings) const {
-    return channel_count_ > 0 && scatterings >= 2 ? sample + 1 : 0;
+  // The `clamped_sample` of some light. It is indirect if it has scattered twice or more.
+  uint32_t mark(uint16_t sample, bool is_indirect) const {
+    return channel_count_ > 0 && is_indirect ? sample + 1 : 0;
   }
 
   // Dims one ray's indirect light to the limit, and keeps its hue. So a firefly does not drown the

@@ -24,7 +24,7 @@ FogScattering::FogScattering(const Frame& frame, const Packet& packet, Mask lane
       unlinked_(frame.objects.unlinked(name_key(kNameOfFog))),
       scattered_(packet.throughput * widen(frame.colors(frame.shot.fog.color))) {
   for (const int lane : lanes&& packet.depth < frame.shot.bounces) {
-    if (packet.paths[lane]->extras.solids.empty())
+    if (packet.paths[lane]->solids.empty())
       opacity_[lane] = opacity_of(profile(lane).depth_at(packet.distance[lane]));
   }
   lanes_ = gather([&](int lane) { return opacity_[lane] > 0x1p-40; });
@@ -59,14 +59,13 @@ Mask FogScattering::sample_lights(Texturing& texturing) const {
     const double factor = frame_.shot.camera.exposure * weight[lane] *
                           phase_.value(path.ray.direction, direction) /
                           (light.pdf[lane] * chosen[lane].probability);
-    const ShadowRay shadow{{points[lane].from.origin, direction, points[lane].from.excess},
-                           path.pixel,
-                           light.distance[lane],
-                           {in_lane(scattered_, lane) * frame_.colors(radiance) * to_float(factor)},
-                           {.passes = passes(lane)}};
-    Landing& landing = *packet_.landings[lane];
-    if (!cast_shadow(frame_, shadow, {origins[lane], radiance}, {texturing, lane}, landing,
-                     landing.scatter.fog_shadow))
+    const ShadowRay shadow{
+        .ray = {points[lane].from.origin, direction, points[lane].from.excess},
+        .passes = passes(lane),
+        .distance = light.distance[lane],
+        .light = in_lane(scattered_, lane) * frame_.colors(radiance) * to_float(factor)};
+    if (!cast_shadow(frame_, shadow, {}, {origins[lane], radiance}, {texturing, lane},
+                     *packet_.landings[lane]))
       lacking |= 1U << lane;
   }
   return Mask::of_bits(lacking);
@@ -79,29 +78,24 @@ void FogScattering::sample_phase() const {
   const PerLane<Throughput> throughput = Throughput::each_of(scattered_ / survival);
   for (const int lane : lanes_) {
     Landing& landing = *packet_.landings[lane];
-    std::optional<PathRay>& next = landing.scatter.next;
     if (u[2][lane] >= opacity_[lane]) continue;
 
-    next.reset();
+    landing.scatter.next.reset();
     const PathRay& path = *landing.path;
     const double distance = profile(lane).distance_at(depth_of(u[2][lane]));
     const std::optional<Ray> from = ray_at(lane, distance);
     if (!from || u[3][lane] >= survival[lane] || is_black(in_lane(scattered_, lane))) continue;
-    next = {
-        .ray = {from->origin, phase_.sample(path.ray.direction, {u[0][lane], u[1][lane]}),
-                from->excess},
-        .pixel = path.pixel,
-        .sample = path.sample,
-        .bounce = static_cast<uint16_t>(path.bounce + 1),
-        .throughput = throughput[lane],
-        .pdf = ShortFloat(kNoClaim),
-        .cone_width = ShortFloat(path.cone_width.value() +
-                                 footprint_spread(frame_, path) * to_float(distance)),
-        .cone_spread = ShortFloat(path.cone_spread.value() + kSpreadPerRoughness),
-        .panes = path.panes,
-        .extras = {
-            .link = unlinked_, .passes = passes(lane), .charged_panes = path.extras.charged_panes}};
-    if (frame_.has_unshaded_lights) next->set_counted_lights(UnshadedLights::all());
+    PathRay& next = landing.scatter_on();
+    next.ray = {from->origin, phase_.sample(path.ray.direction, {u[0][lane], u[1][lane]}),
+                from->excess};
+    next.throughput = throughput[lane];
+    next.pdf = ShortFloat(kNoClaim);
+    next.cone_width =
+        ShortFloat(path.cone_width.value() + footprint_spread(frame_, path) * to_float(distance));
+    next.cone_spread = ShortFloat(path.cone_spread.value() + kSpreadPerRoughness);
+    next.unlinked = unlinked_;
+    next.passes = passes(lane);
+    if (frame_.has_unshaded_lights) next.counted_lights = UnshadedLights::all();
   }
 }
 
@@ -177,7 +171,7 @@ void FogScattering::mix_with_phase(const PerLane<ChosenLight>& chosen, const Rec
 // Light that fog scatters straight to the camera has met no surface, so it counts as emission.
 PassSplit FogScattering::passes(int lane) const {
   const PathRay& path = *packet_.paths[lane];
-  if (path.bounce > 0 || !frame_.film.has_passes()) return path.extras.passes;
+  if (path.bounce > 0 || !frame_.film.has_passes()) return path.passes;
   return PassSplit::emission();
 }
 

@@ -3,22 +3,21 @@
 namespace ferry {
 
 PathRay retrace(const ShadowRay& shadow) {
-  PathRay path{.ray = shadow.ray,
-               .pixel = shadow.pixel,
-               .bounce = 1,
-               .throughput = Throughput(shadow.light.color),
-               .extras = shadow.extras};
-  path.extras.met_sheets = 0;
-  path.extras.retraced_group = shadow.light.group + 1;
-  path.extras.span = shadow.distance;
-  return path;
+  return {.ray = shadow.ray,
+          .key = shadow.key,
+          .bounce = 1,
+          .throughput = Throughput(shadow.light),
+          .role = PathRay::Role::kRetrace,
+          .passes = shadow.passes,
+          .retrace = {shadow.distance, shadow.label}};
 }
 
-Contribution light_of_retraced(const PathRay& path) {
+Contribution light_of_retraced(const Frame& frame, const PathRay& path) {
   const WideRgb light =
       Throughput::values([&](int) -> const Throughput& { return path.throughput; });
-  return {in_lane(light, 0), static_cast<LightGroup>(path.extras.retraced_group - 1),
-          path.extras.passes, path.extras.clamped_sample};
+  const LightLabel& label = path.retrace.label;
+  return {in_lane(light, 0), label.group, path.passes,
+          frame.clamp.mark(path.key.sample, label.is_indirect)};
 }
 
 PathRay beyond_pane(const PathRay& path, const Ray& ray, Throughput throughput) {
@@ -29,8 +28,8 @@ PathRay beyond_pane(const PathRay& path, const Ray& ray, Throughput throughput) 
   next.throughput = throughput;
   ++next.bounce;
   ++next.panes;
-  if (path.is_retraced_shadow()) next.extras.span -= step;
-  if (path.kind() == RayKind::kSpread) next.extras.span += step;
+  if (path.role == PathRay::Role::kRetrace) next.retrace.distance -= step;
+  if (path.kind() == RayKind::kSpread) next.behind += step;
   return next;
 }
 

@@ -19,7 +19,7 @@ namespace ferry {
 // The path that retraces a shadow ray.
 PathRay retrace(const ShadowRay& shadow);
 // What such a path brings, once it has passed all the panes.
-Contribution light_of_retraced(const PathRay& path);
+Contribution light_of_retraced(const Frame& frame, const PathRay& path);
 
 // The same path beyond a pane. `ray` leaves the pane's far side.
 PathRay beyond_pane(const PathRay& path, const Ray& ray, Throughput throughput);

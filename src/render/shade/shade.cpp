@@ -37,7 +37,7 @@ Emissions side_by_side(const PerLane<Emission>& each) {
 AreaLightSurface seen_light(const Frame& frame, const PathRay& path, const AreaLightHit& hit) {
   AreaLightSurface light =
       frame.lights.surface(path.receiver(), path.ray.direction, hit, path.kind());
-  if (frame.lights.is_among(hit.emitter, path.counted_lights())) light.emission = {};
+  if (frame.lights.is_among(hit.emitter, path.counted_lights)) light.emission = {};
   return light;
 }
 
@@ -96,27 +96,23 @@ bool meets_next(const Frame& frame, const Ray& ray, const Hit& hit, const AreaLi
   return height * dot(ray.direction, point.normal) < 0;
 }
 
-float shutter_time(const Frame& frame, const Sampler& sampler) {
-  return frame.camera.moves() ? sampler.draw(kShutterNumbers)[0] : 0;
+float camera_time(const Frame& frame, RayKey key) {
+  return frame.camera.moves() ? frame.time_of(key) : 0;
 }
 
 // Of a ray from the camera, which starts at the near plane.
 Interval visible_span(const Frame& frame, const PathRay& path) {
   if (!frame.camera.clips()) return {0, kInfinity};
-  const auto [x, y] = frame.sampler_pixel(path.pixel);
-  const float time = shutter_time(frame, Sampler(frame.shot.seed, x, y, path.sample));
-  return frame.camera.visible_span(path.ray.direction, time);
+  return frame.camera.visible_span(path.ray.direction, camera_time(frame, path.key));
 }
 
 }  // namespace
 
-PathRay start_path(const Frame& frame, Pixel pixel, uint32_t sample) {
+PathRay start_path(const Frame& frame, RayKey key) {
   const ScopedActivity doing(Activity::kShading);
-  const auto [x, y] = frame.sampler_pixel(pixel);
-  const Sampler sampler(frame.shot.seed, x, y, sample);
-  const std::array<float, 4> u = sampler.draw(kCameraNumbers);
-  const float time = shutter_time(frame, sampler);
-  Ray ray = frame.camera.ray(pixel.x, pixel.y, {u[0], u[1]}, {u[2], u[3]}, time);
+  const std::array<float, 4> u = frame.sampler_of(key).draw(kCameraNumbers);
+  const float time = camera_time(frame, key);
+  Ray ray = frame.camera.ray(key.pixel.x, key.pixel.y, {u[0], u[1]}, {u[2], u[3]}, time);
   float width = frame.camera.pixel_width();
   if (frame.camera.clips()) {
     const float near = frame.camera.visible_span(ray.direction, time).near;
@@ -124,8 +120,7 @@ PathRay start_path(const Frame& frame, Pixel pixel, uint32_t sample) {
     width += frame.camera.pixel_spread() * near;
   }
   return {.ray = ray,
-          .pixel = pixel,
-          .sample = static_cast<uint16_t>(sample),
+          .key = key,
           .throughput = Throughput(Rgb::gray(1)),
           .cone_width = ShortFloat(width),
           .cone_spread = ShortFloat(frame.camera.pixel_spread())};
@@ -136,12 +131,12 @@ void Shader::shade(std::span<Landing> landings) {
   for (std::vector<Landing*>& list : by_kind_) list.clear();
   for (Landing& landing : landings) {
     const PathRay& path = *landing.path;
-    if (!path.is_retraced_shadow()) {
+    if (path.role == PathRay::Role::kPath) {
       by_kind_[classify(landing)].push_back(&landing);
-    } else if (landing.hit.is_triangle() && landing.hit.distance < path.extras.span) {
+    } else if (landing.hit.is_triangle() && landing.hit.distance < path.retrace.distance) {
       by_kind_[kRetraced].push_back(&landing);
     } else {
-      landing.scatter.add_light(light_of_retraced(path));
+      landing.scatter.add_light(light_of_retraced(frame_, path));
     }
   }
   // Instances cost more, so they come together, but they need no packets of their own.
@@ -190,7 +185,7 @@ void Shader::through_media(Packet& packet, Shade shade_landings) {
 // reach it. Any other need not see through what lies just before the light.
 Hit Shader::first_met(const PathRay& path, const Hit& in_scene) const {
   if (in_scene.site == Hit::kShotLight) return in_scene;  // It has been waiting for a page.
-  Hit hit = with_shot_lights(frame_, path.ray, in_scene, path.kind(), path.extras.link);
+  Hit hit = with_shot_lights(frame_, path.ray, in_scene, path.kind(), path.unlinked);
   if (hit.site == Hit::kShotLight && goes_through(frame_, path, hit, in_scene.distance))
     hit.shape = Hit::kClearLight;
   if (hit.site != Hit::kShotLight || !in_scene.is_triangle() || hit.distance < in_scene.distance ||
@@ -245,12 +240,12 @@ void Shader::shade_sky(const Packet& packet) {
   const Receivers from =
       PathRay::receiver_at(WideRay{gather(rays, &Ray::origin), {}, gather(rays, &Ray::excess)},
                            gather(packet.paths, &PathRay::receiver_normal),
-                           gather([&](int lane) { return packet.paths[lane]->extras.link; }));
+                           gather([&](int lane) { return packet.paths[lane]->unlinked; }));
   const Mask shown = frame_.shot.transparent_sky ? packet.live && 0 < packet.bounce : packet.live;
   const auto see = [&, this](const Emissions& seen, const LightTraits& traits) {
     const WideRgb light = weighted_emission(frame_, packet, seen);
     for (const int lane : shown && !is_black(light)) {
-      if (!traits.is_among(packet.paths[lane]->counted_lights()))
+      if (!traits.is_among(packet.paths[lane]->counted_lights))
         add_emission(packet, lane, in_lane(light, lane), traits.group);
     }
   };
@@ -270,7 +265,7 @@ void Shader::shade_shot_lights(Packet& packet) {
     const PathRay& path = *packet.paths[lane];
     const Hit& hit = packet.landings[lane]->hit;
     AreaLightSurface light =
-        seen_light(frame_, path, {path.extras.span + hit.distance, static_cast<uint32_t>(hit.id)});
+        seen_light(frame_, path, {path.behind + hit.distance, static_cast<uint32_t>(hit.id)});
     if (!frame_.lights.is_opaque(static_cast<uint32_t>(hit.id))) {
       const bool had_faced = dot(light.point.normal, path.ray.direction) < 0;
       light.point = point_on_light(frame_, path.ray, hit);
@@ -322,7 +317,7 @@ void Shader::find_twin_lights(const Packet& packet, int lane, const AreaLightHit
     if (path.kind() != RayKind::kSpread && hides_shot_light(frame_, path.ray, first, twin))
       continue;
     if (hit.shape == Hit::kClearLight && meets_next(frame_, path.ray, hit, twin)) continue;
-    twin.distance += path.extras.span;
+    twin.distance += path.behind;
     const Emission seen = seen_light(frame_, path, twin).emission;
     if (!is_black(seen.radiance))
       twins_.push_back({lane, seen, frame_.lights.group_of(twin.emitter)});
@@ -337,7 +332,7 @@ Floats Shader::take_lying_lights(const Packet& packet, const SurfacePoints& poin
     if (!landing.lying_light) continue;
     const PathRay& path = *landing.path;
     const auto [distance, emitter] = *landing.lying_light;
-    const AreaLightSurface light = seen_light(frame_, path, {path.extras.span + distance, emitter});
+    const AreaLightSurface light = seen_light(frame_, path, {path.behind + distance, emitter});
     if (!is_black(light.emission.radiance))
       twins_.push_back({lane, light.emission, frame_.lights.group_of(emitter)});
     find_twin_lights(packet, lane, *landing.lying_light);
@@ -413,7 +408,7 @@ void Shader::shade_triangles(Packet& packet, const PerLane<HitTriangle>& triangl
     const PathRay& path = *packet.paths[lane];
     const Hit& hit = packet.landings[lane]->hit;
     emissions[lane].pdf = frame_.lights.triangle_pdf(path.receiver(), path.ray.direction,
-                                                     path.extras.span + hit.distance, hit.id);
+                                                     path.behind + hit.distance, hit.id);
   }
   SurfacePoints point = surfaces.point;
   point.clearance = max(point.clearance, take_lying_lights(packet, point));
@@ -453,7 +448,7 @@ Floats Shader::cross_last_panes(const Packet& packet, Mask lanes, Mask glowing,
   const Mask torn = sheets && vertices.panes() && glowing && 0 < packet.bounce;
   const Floats odds = gather([&](int lane) {
     const PathRay& path = *packet.paths[lane];
-    return static_cast<float>(max(path.panes - path.extras.charged_panes, 0) + 2);
+    return static_cast<float>(max(path.panes - path.charged_panes, 0) + 2);
   });
   const Floats u = packet.sampler(frame_).draw(packet.numbers(kBsdfNumbers))[0];
   const Mask stays = torn && u * odds < 1;
@@ -464,9 +459,8 @@ Floats Shader::cross_last_panes(const Packet& packet, Mask lanes, Mask glowing,
 void Shader::add_emission(const Packet& packet, int lane, Rgb light, LightGroup group) const {
   Landing& landing = *packet.landings[lane];
   const PathRay& path = *landing.path;
-  landing.scatter.add_light({light, group,
-                             path.bounce == 0 ? PassSplit::emission() : path.extras.passes,
-                             frame_.clamp.mark(path.sample, path.scatterings())});
+  landing.scatter.add_light({light, group, path.bounce == 0 ? PassSplit::emission() : path.passes,
+                             frame_.clamp.mark(path.key.sample, path.scatterings() >= 2)});
 }
 
 LightGroup Shader::group_of(const Hit& hit) const {

@@ -1,12 +1,13 @@
 #pragma once
 
+#include "render/path/scatter.h"
 #include "render/shade/texturing.h"
 #include "render/shade/twin_emitters.h"
 
 // The stages that start a path and carry it on. Each is a pure function of the frame and the ray.
 namespace ferry {
 
-PathRay start_path(const Frame& frame, Pixel pixel, uint32_t sample);
+PathRay start_path(const Frame& frame, RayKey key);
 
 // A ray that has come to its end in the scene, on a triangle or in the sky. Shading finds out
 // whether one of the shot's lights was in the way.
@@ -20,6 +21,16 @@ struct Landing {
   // instead: shade it again when their pages have come.
   Scatter scatter;
   std::vector<TexelRead> reads;
+
+  // Begins the path's next ray, in the place of any other. The caller says how it was scattered.
+  PathRay& scatter_on() {
+    PathRay& next = scatter.next.emplace();
+    next.key = path->key;
+    next.bounce = path->bounce + 1;
+    next.panes = path->panes;
+    next.charged_panes = path->charged_panes;
+    return next;
+  }
 
   bool lacks_page() const { return !reads.empty(); }
 };

@@ -22,35 +22,36 @@ struct LaneTexturing {
 Rgb transmittance_along(const Frame& frame, Ray ray, float distance, const SolidStack& solids,
                         LinkSet blockers);
 
-// Completes a shadow ray that carries the light as if nothing lay between. It applies the light's
-// texture and controls, and what the ray travels through. The ray then goes into
-// `slot`, unless it is black or its light casts no shadows. Returns false if a page was lacking.
+// What a shadow ray brings if nothing is in its way.
+inline Contribution light_of(const Frame& frame, const ShadowRay& shadow) {
+  return {shadow.light, shadow.label.group, shadow.passes,
+          frame.clamp.mark(shadow.key.sample, shadow.label.is_indirect)};
+}
+
+// Completes a shadow ray that starts within `solids`, and carries the light as if nothing lay
+// between. It applies the light's texture and controls, and what the ray travels through. The
+// landing then casts it, unless it is black or its light casts no shadows. Returns false if a page
+// was lacking.
 [[gnu::always_inline]] inline bool cast_shadow(const Frame& frame, ShadowRay shadow,
-                                               SampledLight light, LaneTexturing textures,
-                                               Landing& landing, std::optional<ShadowRay>& slot) {
+                                               SolidStack solids, SampledLight light,
+                                               LaneTexturing textures, Landing& landing) {
   const LightTraits& traits = light.origin.traits;
-  Rgb& color = shadow.light.color;
-  shadow.light.group = traits.group;
-  shadow.extras.link = traits.blockers;
+  shadow.key = landing.path->key;
+  shadow.label = {traits.group, landing.path->scatterings() > 0, traits.blockers};
   if (light.origin.texture != nullptr) {
     const std::optional<Rgb> texel = textures.texturing.look_up(textures.lane, light.origin);
     if (!texel) return false;
-    color *= frame.colors.tint(*texel, light.radiance);
+    shadow.light *= frame.colors.tint(*texel, light.radiance);
   }
-  if (frame.has_media && traits.casts_shadows) {
-    color *= transmittance_along(frame, shadow.ray, shadow.distance, shadow.extras.solids,
-                                 traits.blockers);
-  }
-  shadow.extras.solids = {};
-  shadow.extras.salt = frame.salt_of(landing.path->sample);
-  shadow.extras.clamped_sample =
-      frame.clamp.mark(landing.path->sample, landing.path->scatterings() + 1);
+  if (frame.has_media && traits.casts_shadows)
+    shadow.light *=
+        transmittance_along(frame, shadow.ray, shadow.distance, solids, traits.blockers);
 
-  if (is_black(color)) return true;
+  if (is_black(shadow.light)) return true;
   if (traits.casts_shadows) {
-    slot = shadow;
+    landing.scatter.shadows.push_back(shadow);
   } else {
-    landing.scatter.add_light(shadow.contribution());
+    landing.scatter.add_light(light_of(frame, shadow));
   }
   return true;
 }

@@ -144,7 +144,7 @@ std::vector<TwinEmitter> twin_emitters(const Frame& frame, const PathRay& path, 
         twin.emission.radiance = frame.lights.baked_emission(row.emission);
         if (path.kind() == RayKind::kSpread) {
           twin.emission.pdf = frame.lights.triangle_pdf(path.receiver(), path.ray.direction,
-                                                        path.extras.span + hit.distance, row.id);
+                                                        path.behind + hit.distance, row.id);
         }
         if (row.texture.texture == 0) return;
         twin.origin.texture = &row.texture;

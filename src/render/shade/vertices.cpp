@@ -146,7 +146,7 @@ PerLane<PassSplit> Vertices::split_into_passes(Mask spread, const WideVec3& wi,
                                                auto whole_value) const {
   PerLane<PassSplit> splits{};
   if (!frame_.film.has_passes()) return splits;
-  for (const int lane : packet_.live) splits[lane] = packet_.paths[lane]->extras.passes;
+  for (const int lane : packet_.live) splits[lane] = packet_.paths[lane]->passes;
   if (const Mask first = spread && packet_.bounce == 0; any(first)) {
     const WideRgb share = bsdf_.evaluate_diffuse(wi) / whole_value();
     for (const int lane : first) splits[lane] = PassSplit::scattered(in_lane(share, lane));
@@ -203,20 +203,16 @@ Mask Vertices::sample_lights(Texturing& texturing) const {
   const PerLane<PassSplit> passes = split_into_passes(lit, wi, [&] { return bsdf.value; });
   uint32_t lacking = 0;
   for (const int lane : lit && !is_black(arriving)) {
-    ShadowRay shadow{in_lane(rays, lane),
-                     packet_.paths[lane]->pixel,
-                     light.distance[lane],
-                     {in_lane(arriving, lane)}};
-    if (frame_.needs_ray_extras)
-      shadow.extras = {.passes = passes[lane], .solids = solids_toward(lane, wi.z[lane])};
-    if (lifted[lane]) {
-      shadow.extras.lift = static_cast<uint16_t>(lift[lane]);
-      shadow.extras.span = bulge_[lane] * (1 - 0x1p-16f);
-    }
+    ShadowRay shadow{.ray = in_lane(rays, lane),
+                     .passes = passes[lane],
+                     .distance = light.distance[lane],
+                     .light = in_lane(arriving, lane)};
+    if (lifted[lane])
+      shadow.step = {static_cast<uint16_t>(lift[lane]), bulge_[lane] * (1 - 0x1p-16f)};
     if (moved[lane]) aim_again(shadow, in_lane(near_side, lane).start());
-    Landing& landing = *packet_.landings[lane];
-    if (!cast_shadow(frame_, shadow, {origins[lane], in_lane(light.radiance, lane)},
-                     {texturing, lane}, landing, landing.scatter.shadow))
+    const SolidStack solids = frame_.has_media ? solids_toward(lane, wi.z[lane]) : SolidStack{};
+    if (!cast_shadow(frame_, shadow, solids, {origins[lane], in_lane(light.radiance, lane)},
+                     {texturing, lane}, *packet_.landings[lane]))
       lacking |= 1U << lane;
   }
   return Mask::of_bits(lacking);
@@ -238,32 +234,21 @@ void Vertices::sample_bsdfs(Mask glowing) const {
   const Mask charged =
       Mask(frame_.fog.is_there()) || bsdf_.spreads() || (glowing && 0 < packet_.bounce);
   for (const int lane : goes_on&& crosses) cross_pane(lane, throughput[lane], charged[lane]);
-  for (const int lane : goes_on && !crosses) {
-    const PathRay& path = *packet_.paths[lane];
-    packet_.result(lane).next = {.ray = in_lane(rays, lane),
-                                 .pixel = path.pixel,
-                                 .sample = path.sample,
-                                 .bounce = static_cast<uint16_t>(path.bounce + 1),
-                                 .throughput = throughput[lane],
-                                 .pdf = ShortFloat(sample.pdf[lane]),
-                                 .cone_width = ShortFloat(packet_.cone_width[lane]),
-                                 .cone_spread = ShortFloat(cone_spread[lane]),
-                                 .receiver_normal = static_cast<uint16_t>(receiver_normal_[lane]),
-                                 .panes = path.panes,
-                                 .extras = {.charged_panes = path.extras.charged_panes}};
-    if (frame_.has_unshaded_lights) {
-      packet_.result(lane).next->set_counted_lights(
-          counted_toward(lane, sample.wi.z[lane], sample.pdf[lane] > 0));
-    }
-  }
-  if (!frame_.needs_ray_extras) return;
   const PerLane<PassSplit> passes =
       split_into_passes(sample.pdf > 0, sample.wi, [&] { return bsdf_.evaluate(sample.wi).value; });
   for (const int lane : goes_on && !crosses) {
-    RayExtras& extras = packet_.result(lane).next->extras;
-    extras.link = static_cast<LinkMask>(unlinked_[lane]);
-    extras.passes = passes[lane];
-    extras.solids = solids_toward(lane, sample.wi.z[lane]);
+    PathRay& next = packet_.landings[lane]->scatter_on();
+    next.ray = in_lane(rays, lane);
+    next.throughput = throughput[lane];
+    next.pdf = ShortFloat(sample.pdf[lane]);
+    next.cone_width = ShortFloat(packet_.cone_width[lane]);
+    next.cone_spread = ShortFloat(cone_spread[lane]);
+    next.receiver_normal = static_cast<uint16_t>(receiver_normal_[lane]);
+    next.unlinked = static_cast<LinkMask>(unlinked_[lane]);
+    next.passes = passes[lane];
+    if (frame_.has_media) next.solids = solids_toward(lane, sample.wi.z[lane]);
+    if (frame_.has_unshaded_lights)
+      next.counted_lights = counted_toward(lane, sample.wi.z[lane], sample.pdf[lane] > 0);
   }
 }
 
@@ -282,13 +267,13 @@ void Vertices::cross_pane(int lane, Throughput throughput, bool is_charged) cons
   if (path.panes == PathRay::kMostPanes) return;
   const Ray ray = in_lane(spawn(packet_.ray.direction), lane);
   PathRay& next = packet_.result(lane).next.emplace(beyond_pane(path, ray, throughput));
-  if (is_charged) ++next.extras.charged_panes;
+  if (is_charged) ++next.charged_panes;
   next.cone_width = ShortFloat(packet_.cone_width[lane]);
 }
 
 // `height` is negative for a ray that goes through.
 SolidStack Vertices::solids_toward(int lane, float height) const {
-  const SolidStack& current = packet_.paths[lane]->extras.solids;
+  const SolidStack& current = packet_.paths[lane]->solids;
   if (solids_[lane] == 0 || height >= 0) return current;
   return frame_.objects.beyond(current, solids_[lane], side_[lane] > 0);
 }
@@ -299,7 +284,7 @@ bool Vertices::is_solid_glass(int lane) const {
 
 // Those of the path's counted lights that this object does not shade either.
 UnshadedLights Vertices::counted_through(int lane) const {
-  UnshadedLights lights = packet_.paths[lane]->counted_lights();
+  UnshadedLights lights = packet_.paths[lane]->counted_lights;
   lights.blockers &= static_cast<LinkMask>(unblocked_[lane]);
   return lights;
 }

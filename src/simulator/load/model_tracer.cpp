@@ -83,11 +83,12 @@ void ModelTracer::resume_paths(Attempt attempt, ByteView records) {
   CarriedInstances carried;
   for (ByteReader reader(records); !reader.empty(); ++work_.guest_rays) {
     const Cursor cursor = RayRecord::read(reader, path, hit, carried);
-    const Stretch end = follow(path.pixel, path.sample, {path.bounce, cursor.site}, 1, false);
+    const Stretch end =
+        follow(path.key.pixel, path.key.sample, {path.bounce, cursor.site}, 1, false);
     steps_ += end.steps - path.bounce;
-    const uint32_t credit =
-        path_credit(path.bounce, frame_->shot) - forward(attempt, path.pixel, path.sample, end);
-    if (credit > 0) outbox_.add_credit(attempt, path.pixel, credit);
+    const uint32_t credit = path_credit(path.bounce, frame_->shot) -
+                            forward(attempt, path.key.pixel, path.key.sample, end);
+    if (credit > 0) outbox_.add_credit(attempt, path.key.pixel, credit);
   }
 }
 
@@ -110,7 +111,7 @@ ModelTracer::Stretch ModelTracer::follow(Pixel pixel, uint16_t sample, Stretch s
 
 uint32_t ModelTracer::forward(Attempt attempt, Pixel pixel, uint16_t sample, Stretch end) {
   if (end.steps == TrafficModel::kSteps) return 0;
-  PathRay path{.pixel = pixel, .sample = sample};
+  PathRay path{.key = {pixel, sample}};
   path.bounce = end.steps;
   outbox_.forward(attempt, routes_->workers[end.region], path, Hit{},
                   Cursor{end.region, kInfinity});

@@ -1,8 +1,7 @@
 #include "worker/trace/bundle_tracer.h"
 
 #include "base/system/activity.h"
-#include "render/film/film_range.h"
-#include "render/shade/panes.h"
+#include "render/advance.h"
 
 namespace ferry {
 namespace {
@@ -20,7 +19,42 @@ bool has_hit(const SiteGeometry& geometry, const Hit& hit) {
              geometry.region.prototype(region.instances[hit.instance].prototype).triangles.size();
 }
 
+// These check a ray from another worker against the shot.
+void check(const Frame& frame, const LightLabel& label) {
+  if (label.group >= frame.film.groups().names().size())
+    throw ImpossibleRay("a ray's light is of no group that the shot has");
+}
+
+void check(const Frame& frame, const PathRay& path) {
+  if (path.depth() > frame.shot.bounces) throw ImpossibleRay("a ray has bounced too often");
+  if (!frame.objects.has_solids(path.solids))
+    throw ImpossibleRay("a ray is in no medium that the shot has");
+  check(frame, path.retrace.label);
+}
+
 }  // namespace
+
+struct BundleTracer::Sink {
+  void launch(const auto& ray) const {
+    tracer.launch(attempt, ray,
+                  own != nullptr ? tracer.caster_.start_in_instance(*own, part) : Cursor{});
+  }
+  void add_light(Pixel pixel, const Contribution& light) const {
+    tracer.outbox_.add_light(attempt, pixel, light);
+  }
+  void add_first_hit(Pixel pixel, const FirstHit& hit) const {
+    tracer.outbox_.add_first_hit(attempt, pixel, hit);
+  }
+  void add_credit(Pixel pixel, uint32_t credit) const {
+    tracer.outbox_.add_credit(attempt, pixel, credit);
+  }
+
+  BundleTracer& tracer;
+  Attempt attempt;
+  // Unless it is null, new rays search this instance first. `part` is one of its prototype's.
+  const CarriedInstance* own = nullptr;
+  Site part = kNoSite;
+};
 
 BundleTracer::BundleTracer(const LoadedJob& job, WorkerNumber self)
     : job_(job_number(job.id)),
@@ -40,7 +74,8 @@ uint64_t BundleTracer::memory() const {
   constexpr uint64_t kBytesPerRegion = sizeof(std::shared_ptr<void>) + 2 * sizeof(uint32_t);
   constexpr uint64_t kCasterBytes = 256 * kKilobyte;
   return sizeof(*this) + kCasterBytes + kBytesPerRegion * map_.region_count() + paths_.memory() +
-         landed_.memory() + shadows_.memory() + allocated_bytes(landings_) + outbox_.memory();
+         landed_.memory() + shadows_.memory() + cast_shadows_.memory() +
+         allocated_bytes(landings_) + outbox_.memory();
 }
 
 TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& routes,
@@ -91,16 +126,15 @@ void BundleTracer::start_paths(Attempt attempt, const PathRange& range) {
     const uint32_t place = index / range.samples;
     const Pixel pixel{static_cast<uint16_t>(range.tile.x0 + place % range.tile.width()),
                       static_cast<uint16_t>(range.tile.y0 + place / range.tile.width())};
-    const auto sample = static_cast<uint16_t>(range.first_sample + index % range.samples);
+    const RayKey key{pixel, static_cast<uint16_t>(range.first_sample + index % range.samples)};
     if (range.samples > 1 &&
-        (index == range.first_path || (abroad && sample == range.first_sample)))
-      abroad = first_region_if_abroad(start_path(*frame_, pixel, sample).ray);
+        (index == range.first_path || (abroad && key.sample == range.first_sample)))
+      abroad = first_region_if_abroad(start_path(*frame_, key).ray);
     if (abroad) {
       visits_.count(*abroad);
-      outbox_.forward(attempt, routes_->workers[*abroad], PathRay{.pixel = pixel, .sample = sample},
-                      Hit{}, Cursor{});
+      outbox_.forward(attempt, routes_->workers[*abroad], PathRay{.key = key}, Hit{}, Cursor{});
     } else {
-      launch(attempt, start_path(*frame_, pixel, sample));
+      launch(attempt, start_path(*frame_, key));
       run_waves_of(caster_.wave_size());
     }
   }
@@ -122,16 +156,13 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
   for (ByteReader reader(records); !reader.empty(); run_waves_of(caster_.wave_size())) {
     if (RayRecord::is_shadow(reader)) {
       const Cursor cursor = RayRecord::read(reader, shadow, caster_.carried());
-      check_light(shadow.light.group, shadow.extras);
+      check(*frame_, shadow.label);
       resume(attempt, shadow, Cast::of_shadow(*frame_, shadow, cursor), shadows_);
       continue;
     }
     const Cursor cursor = RayRecord::read(reader, path, hit, caster_.carried());
-    if (path.depth() > frame_->shot.bounces) throw ImpossibleRay("a ray has bounced too often");
-    if (!frame_->objects.has_solids(path.extras.solids))
-      throw ImpossibleRay("a ray is in no medium that the shot has");
-    if (path.is_retraced_shadow()) check_light(path.extras.retraced_group - 1, path.extras);
-    if (path.bounce == 0) path = start_path(*frame_, path.pixel, path.sample);
+    check(*frame_, path);
+    if (path.bounce == 0) path = start_path(*frame_, path.key);
     if (cursor.site != kNoSite) {
       resume(attempt, path, Cast::of_path(*frame_, path, hit, cursor), paths_);
     } else if (hit.site != kNoSite) {
@@ -140,13 +171,6 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
       resume_unborn(attempt, path);
     }
   }
-}
-
-void BundleTracer::check_light(uint32_t group, const RayExtras& extras) const {
-  if (group >= frame_->film.groups().names().size())
-    throw ImpossibleRay("a ray's light is of no group that the shot has");
-  if (extras.clamped_sample != 0 && frame_->shot.clamp == 0)
-    throw ImpossibleRay("a ray's light is to be clamped, and the shot has no clamp");
 }
 
 // A deferred ray may be retried many times before a replica arrives or its server has room. Until
@@ -239,35 +263,22 @@ void BundleTracer::settle_paths() {
 }
 
 void BundleTracer::settle_shadows() {
-  std::vector<std::pair<Attempt, ShadowRay>> stepped;
-  for (size_t i = 0; i < shadows_.size(); ++i) {
-    const Attempt attempt = shadows_.attempts[i];
-    ShadowRay& shadow = shadows_.records[i];
-    const Cast& cast = shadows_.casts[i];
-    if (cast.hit.site == Hit::kSheets) shadow.extras.met_sheets = 1;
+  std::swap(shadows_, cast_shadows_);
+  shadows_.clear();
+  for (size_t i = 0; i < cast_shadows_.size(); ++i) {
+    const Attempt attempt = cast_shadows_.attempts[i];
+    ShadowRay& shadow = cast_shadows_.records[i];
+    const Cast& cast = cast_shadows_.casts[i];
+    if (cast.hit.site == Hit::kSheets) shadow.met_sheets = true;
     const Site next = caster_.next_site(cast);
-    if (next == kNoSite && shadow.is_stepping() && arrives(*frame_, shadow, cast.hit)) {
-      stepped.emplace_back(attempt, shadow.after_step());
-    } else if (next == kNoSite) {
-      end_shadow(attempt, shadow, cast.hit);
+    if (next == kNoSite) {
+      advance(*frame_, shadow, cast.hit, Sink{*this, attempt});
     } else if (route_to(next) == self_) {
       waiting_.group_to_join(next).shadows.add(attempt, shadow, cast);
     } else {
       forward(attempt, route_to(next), shadow, cast);
     }
   }
-  shadows_.clear();
-  for (const auto& [attempt, shadow] : stepped) launch(attempt, shadow, {});
-}
-
-// A shadow ray that met only sheets of glass is retraced (render/shade/panes.h), and keeps its
-// credit.
-void BundleTracer::end_shadow(Attempt attempt, const ShadowRay& shadow, const Hit& hit) {
-  if (arrives(*frame_, shadow, hit)) {
-    if (hit.site == Hit::kSheets) return launch(attempt, retrace(shadow));
-    add_light(attempt, shadow.pixel, shadow.contribution());
-  }
-  outbox_.add_credit(attempt, shadow.pixel, 1);
 }
 
 template <typename Record>
@@ -307,37 +318,12 @@ void BundleTracer::shade_landed() {
       if (const CarriedInstance* instance = caster_.carried().instance_of(landing.hit, map_))
         output_.parked.back().instance = *instance;
     } else {
-      carry_on(landed_.attempts[i], landing);
+      advance(
+          *frame_, landing,
+          Sink{*this, landed_.attempts[i], instance_to_search_first(landing), landing.hit.site});
     }
   }
   landed_.clear();
-}
-
-void BundleTracer::add_light(Attempt attempt, Pixel pixel, const Contribution& light) {
-  outbox_.add_light(attempt, pixel, admit(light, frame_->clamp));
-}
-
-void BundleTracer::carry_on(Attempt attempt, const Landing& landing) {
-  const PathRay& path = *landing.path;
-  const Scatter& scatter = landing.scatter;
-  const uint32_t held = path_credit(path, frame_->shot);
-  const uint32_t passed_on = (scatter.shadow ? 1 : 0) + (scatter.fog_shadow ? 1 : 0) +
-                             (scatter.next ? path_credit(*scatter.next, frame_->shot) : 0);
-  // Light that went home without credit could arrive after its pixel was taken to be complete.
-  if (passed_on > held ||
-      (passed_on == held && (scatter.light.color != Rgb{} || scatter.first_hit)))
-    throw ImpossibleRay("a ray has too little credit for what it casts");
-  outbox_.add_credit(attempt, path.pixel, held - passed_on);
-  add_light(attempt, path.pixel, scatter.light);
-  for (const Contribution& light : scatter.more_light) add_light(attempt, path.pixel, light);
-  if (scatter.first_hit) outbox_.add_first_hit(attempt, path.pixel, *scatter.first_hit);
-  const CarriedInstance* own = instance_to_search_first(landing);
-  const auto first_cursor = [&] {
-    return own != nullptr ? caster_.start_in_instance(*own, landing.hit.site) : Cursor{};
-  };
-  if (scatter.shadow) launch(attempt, *scatter.shadow, first_cursor());
-  if (scatter.fog_shadow) launch(attempt, *scatter.fog_shadow, {});
-  if (scatter.next) launch(attempt, *scatter.next, first_cursor());
 }
 
 // Returns the cut instance that was hit if the rays leaving it would otherwise hop at once, or
@@ -345,8 +331,8 @@ void BundleTracer::carry_on(Attempt attempt, const Landing& landing) {
 const CarriedInstance* BundleTracer::instance_to_search_first(const Landing& landing) {
   const CarriedInstance* instance = caster_.carried().instance_of(landing.hit, map_);
   const Scatter& scatter = landing.scatter;
-  if (instance == nullptr || (!scatter.next && !scatter.shadow)) return nullptr;
-  const Ray& ray = scatter.next ? scatter.next->ray : scatter.shadow->ray;
+  if (instance == nullptr || (!scatter.next && scatter.shadows.empty())) return nullptr;
+  const Ray& ray = scatter.next ? scatter.next->ray : scatter.shadows.front().ray;
   return first_region_if_abroad(ray) ? instance : nullptr;
 }
 

@@ -30,11 +30,11 @@ class BundleTracer final : public Tracer,
 
  private:
   using Attempt = TraceOutbox::Attempt;
+  struct Sink;
 
   void start_paths(Attempt attempt, const PathRange& range);
   std::optional<uint32_t> first_region_if_abroad(const Ray& ray);
   void unpack(Attempt attempt, ByteView records);
-  void check_light(uint32_t group, const RayExtras& extras) const;
   template <typename Record>
   void resume(Attempt attempt, const Record& record, const Cast& cast, Wave<Record>& wave);
   void resume_unborn(Attempt attempt, const PathRay& path);
@@ -46,13 +46,10 @@ class BundleTracer final : public Tracer,
   void requeue(const Wave<Record>& wave);
   void settle_paths();
   void settle_shadows();
-  void end_shadow(Attempt attempt, const ShadowRay& shadow, const Hit& hit);
   template <typename Record>
   void forward(Attempt attempt, WorkerNumber to, const Record& record, const Cast& cast);
   void land(Attempt attempt, const PathRay& path, const Hit& hit);
   void shade_landed();
-  void add_light(Attempt attempt, Pixel pixel, const Contribution& light);
-  void carry_on(Attempt attempt, const Landing& landing);
   const CarriedInstance* instance_to_search_first(const Landing& landing);
   void discard_rays();
 
@@ -83,6 +80,7 @@ class BundleTracer final : public Tracer,
   Wave<PathRay> landed_;  // The paths whose hits are final, and wait to be shaded.
   std::vector<Landing> landings_;
   Wave<ShadowRay> shadows_;
+  Wave<ShadowRay> cast_shadows_;  // The last wave of those, from which more may come.
   WaitingRoom waiting_;
   std::optional<uint32_t> admitted_;  // The one region that may now be read from disk.
   TraceOutbox outbox_;

@@ -20,98 +20,129 @@ Bytes bits_of(const T& record) {
   return bits;
 }
 
+// Random in every byte but its padding. So a field that the codec does not list is found out.
+template <PlainData T>
+T with_random_fields(uint64_t seed) {
+  T record = with_random_bits<T>(seed);
+  if constexpr (std::is_same_v<T, PathRay>) {
+    record.role = PathRay::Role::kRetrace;
+    record.counted_lights.shadowless = record.retrace.label.is_indirect = true;
+    record.panes = PathRay::kMostPanes;
+    record.bounce = kMaxBounces + record.panes;
+  } else {
+    record.met_sheets = record.label.is_indirect = true;
+  }
+  return record;
+}
+
+// Only gcc can tell padding from fields.
+template <PlainData T>
+void expect_same_fields([[maybe_unused]] T read, [[maybe_unused]] T written) {
+  EXPECT_EQ(read.key, written.key);
+  EXPECT_EQ(bits_of(read.ray), bits_of(written.ray));
+#if __has_builtin(__builtin_clear_padding)
+  __builtin_clear_padding(&read);
+  __builtin_clear_padding(&written);
+  EXPECT_EQ(bits_of(read), bits_of(written));
+#endif
+}
+
+void expect_measured(ByteView records, size_t bytes) {
+  EXPECT_EQ(records.size(), bytes);
+  EXPECT_EQ(RayRecord::measure(records, 1).bytes, bytes);
+  for (size_t size = 1; size < records.size(); ++size)
+    EXPECT_THROW(RayRecord::measure(records.first(size), 1), BadInput);
+}
+
 void expect_round_trip(const PathRay& path, const Hit& hit, Site site, size_t bytes) {
   const Cursor cursor{site, kInfinity};
   Bytes records;
   RayRecord::write(records, path, hit, cursor);
-  EXPECT_EQ(records.size(), bytes);
+  expect_measured(records, bytes);
   CarriedInstances carried;
   ByteReader reader(records);
   ASSERT_FALSE(RayRecord::is_shadow(reader));
-  auto path_read = with_random_bits<PathRay>(3);
+  auto path_read = with_random_fields<PathRay>(3);
   auto hit_read = with_random_bits<Hit>(4);
   EXPECT_EQ(RayRecord::read(reader, path_read, hit_read, carried), cursor);
-  EXPECT_EQ(bits_of(path_read), bits_of(path));
+  expect_same_fields(path_read, path);
   EXPECT_EQ(bits_of(hit_read), bits_of(hit));
   EXPECT_TRUE(reader.empty());
 }
 
+void expect_round_trip(const ShadowRay& shadow, Site site, size_t bytes) {
+  const Cursor cursor{site, kInfinity};
+  Bytes records;
+  RayRecord::write(records, shadow, cursor);
+  expect_measured(records, bytes);
+  CarriedInstances carried;
+  ByteReader reader(records);
+  ASSERT_TRUE(RayRecord::is_shadow(reader));
+  auto read = with_random_fields<ShadowRay>(3);
+  EXPECT_EQ(RayRecord::read(reader, read, carried), cursor);
+  expect_same_fields(read, shadow);
+  EXPECT_TRUE(reader.empty());
+}
+
 TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
-  auto path = with_random_bits<PathRay>(1);
-  path.panes = PathRay::kMostPanes;
-  path.bounce = kMaxBounces + path.panes;
-  expect_round_trip(path, {}, 0, 65 + sizeof(RayExtras));
-  path.ray.excess = {};
-  expect_round_trip(path, {}, 0, 53 + sizeof(RayExtras));
-  path.extras = {.link = 3};
-  expect_round_trip(path, {}, 0, 55);
-  path.extras = {};
-  expect_round_trip(path, {}, 0, 50);
-  path.panes = 0;
-  path.bounce = kMaxBounces;
+  const auto full = with_random_fields<PathRay>(1);
+  expect_round_trip(full, {}, 0, 95);
+  const PathRay path{.ray = {full.ray.origin, full.ray.direction},
+                     .key = full.key,
+                     .bounce = kMaxBounces,
+                     .throughput = full.throughput,
+                     .pdf = full.pdf,
+                     .cone_width = full.cone_width,
+                     .cone_spread = full.cone_spread,
+                     .receiver_normal = full.receiver_normal};
   const Hit hit{.id = 0x0123456789abcdef,
                 .distance = 2.5f,
                 .site = 77,
                 .triangle = 0xfffe,
                 .shape = 0x76543210};
   expect_round_trip(path, {}, 0xfffe, 48);
-  expect_round_trip(path, {}, 0xffff, 50);
-  expect_round_trip(path, hit, kNoSite, 70);
-  expect_round_trip(path, {7, 1, 77, 0xffff, 3}, 5, 78);
-  expect_round_trip(path, {7, 1, Hit::kShotLight}, 5, 78);
-  expect_round_trip({.pixel = {3, 30'000}, .sample = 0xffff}, {}, 0, 9);
-  expect_round_trip({.pixel = {3, 4}}, hit, 0, 31);
+  expect_round_trip(path, {}, 0xffff, 51);
+  expect_round_trip(path, hit, kNoSite, 68);
+  expect_round_trip(path, {7, 1, 77, 0xffff, 3}, 5, 77);
+  expect_round_trip(path, {7, 1, Hit::kShotLight}, 5, 75);
+  expect_round_trip({.key = {{3, 30'000}, 0xffff}}, {}, 0, 9);
+  expect_round_trip({.key = {{3, 4}}}, hit, 0, 29);
 }
 
 TEST(RayRecord, KeepsEveryBitOfAShadowRay) {
-  auto shadow = with_random_bits<ShadowRay>(2);
-  shadow.extras = {};
-  shadow.ray.excess = {};
-  for (const auto& [distance, cursor, group, bytes] : {std::tuple{kInfinity, 6U, 0, 43},
-                                                       {2.f, 6U, 0, 47},
-                                                       {2.f, 6U, 9, 48},
-                                                       {2.f, kMaxSites - 1, 0, 49}}) {
-    shadow.distance = distance;
-    shadow.light.group = static_cast<LightGroup>(group);
-    Bytes records;
-    RayRecord::write(records, shadow, {cursor, kInfinity});
-    EXPECT_EQ(records.size(), bytes);
+  const auto full = with_random_fields<ShadowRay>(2);
+  expect_round_trip(full, 6, 76);
+  ShadowRay shadow{.ray = {full.ray.origin, full.ray.direction},
+                   .key = full.key,
+                   .distance = kInfinity,
+                   .light = full.light};
+  expect_round_trip(shadow, 6, 45);
+  shadow.distance = 2;
+  expect_round_trip(shadow, 6, 49);
+  expect_round_trip(shadow, kMaxSites - 1, 52);
+  shadow.label = {.group = 9, .is_indirect = true};
+  expect_round_trip(shadow, 6, 50);
+}
+
+TEST(RayRecord, SendsOnlyTheFieldsThatAreInUse) {
+  expect_round_trip({.bounce = 1, .unlinked = 3}, {}, 0, 48 + 2 + sizeof(PathRay::unlinked));
+  expect_round_trip({.distance = kInfinity, .label = {.blockers = 9}, .met_sheets = true}, 6,
+                    45 + 1 + sizeof(LinkSet));
+}
+
+TEST(RayRecord, RefusesAPartThatNoRayHas) {
+  Bytes sound;
+  RayRecord::write(sound, ShadowRay{.distance = kInfinity}, {6, kInfinity});
+  for (const Bytes& more_head : {Bytes{0x80, 0x80, 0x40}, Bytes(20, 0x80)}) {
+    Bytes records = sound;
+    records[0] |= 0x80;
+    records.insert(records.begin() + 1, more_head.begin(), more_head.end());
+    EXPECT_THROW(RayRecord::measure(records, 1), BadInput);
     CarriedInstances carried;
     ByteReader reader(records);
-    ASSERT_TRUE(RayRecord::is_shadow(reader));
     ShadowRay read;
-    EXPECT_EQ(RayRecord::read(reader, read, carried).site, cursor);
-    const size_t unpadded = offsetof(ShadowRay, light.group) + sizeof(LightGroup);
-    EXPECT_EQ(std::memcmp(&read, &shadow, unpadded), 0);
+    EXPECT_THROW(RayRecord::read(reader, read, carried), BadInput);
   }
-}
-
-TEST(RayRecord, SendsOnlyTheExtrasOfAShadowRayThatAreInUse) {
-  const ShadowRay shadow{.distance = kInfinity, .extras = {.link = 9, .met_sheets = 1}};
-  Bytes records;
-  RayRecord::write(records, shadow, {6, kInfinity});
-  EXPECT_EQ(records.size(), 43 + 3 + 2 * 2);
-  for (size_t size = 1; size < records.size(); ++size)
-    EXPECT_THROW(RayRecord::measure(ByteView(records).first(size), 1), BadInput);
-  CarriedInstances carried;
-  ByteReader reader(records);
-  auto read = with_random_bits<ShadowRay>(3);
-  RayRecord::read(reader, read, carried);
-  EXPECT_EQ(bits_of(read.extras), bits_of(shadow.extras));
-}
-
-TEST(RayRecord, RefusesAnExtraThatNoRayHas) {
-  Bytes records;
-  RayRecord::write(records, ShadowRay{.distance = kInfinity, .extras = {.link = 9}},
-                   {6, kInfinity});
-  const size_t word_set = records.size() - 4;
-  records[word_set] = 0;
-  records[word_set + 1] = 0x80;
-  EXPECT_THROW(RayRecord::measure(records, 1), BadInput);
-  CarriedInstances carried;
-  ByteReader reader(records);
-  ShadowRay read;
-  EXPECT_THROW(RayRecord::read(reader, read, carried), BadInput);
 }
 
 TEST(RayRecord, NeverRoundsACursorUp) {
@@ -132,7 +163,7 @@ TEST(RayRecord, SaysExactlyHowFarALongItineraryHasGot) {
   const Cursor cursor{5, 2, 1.2345678f};
   Bytes records;
   RayRecord::write(records, ShadowRay{.distance = kInfinity}, cursor);
-  EXPECT_EQ(records.size(), 49);
+  EXPECT_EQ(records.size(), 51);
   CarriedInstances carried;
   ByteReader reader(records);
   ShadowRay shadow;
@@ -151,7 +182,7 @@ TEST(RayRecord, CarriesTheInstancesOfARayToAnotherTracer) {
   Bytes records;
   RayRecord::write(records, {.bounce = 1}, {7, 1, 0, 9, 100'000},
                    {.site = 5, .clear = kInfinity, .own_instance = 11}, {&instance, &pending});
-  EXPECT_EQ(records.size(), 70 + 1 + 88 + 8 + 8 + 2 * 96);
+  EXPECT_EQ(records.size(), 68 + 2 + 88 + 8 + 8 + 2 * 96 + 3 * sizeof(instance.excess));
 
   CarriedInstances carried;
   carried.add(CarriedInstance{});
@@ -181,7 +212,7 @@ TEST(RayRecord, CarriesTheExcessOfAFineRayAndOfItsInstances) {
     const ShadowRay shadow{.ray = ray_from(start, Vec3f{0, 1, 0}, true), .distance = kInfinity};
     Bytes records;
     RayRecord::write(records, shadow, {5, kInfinity}, {nullptr, &pending});
-    EXPECT_EQ(records.size(), 43 + 1 + 12 + 96 + 12);
+    EXPECT_EQ(records.size(), 45 + 1 + 12 + 2 + 96 + 12);
     CarriedInstances carried;
     ByteReader reader(records);
     ShadowRay read;
@@ -194,7 +225,7 @@ TEST(RayRecord, CarriesTheExcessOfAFineRayAndOfItsInstances) {
 }
 
 TEST(RayRecord, RefusesARecordThatIsCutShortOrOfNoKind) {
-  for (const Bytes& records : {Bytes(47, 0), Bytes(65, 2), Bytes(8, 8), Bytes(100, 32)}) {
+  for (const Bytes& records : {Bytes(47, 0x10), Bytes(67, 0x30), Bytes(8, 0), Bytes(200, 0xfc)}) {
     CarriedInstances carried;
     ByteReader reader(records);
     PathRay path;

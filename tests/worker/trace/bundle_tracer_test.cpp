@@ -117,7 +117,7 @@ TEST(BundleTracer, ARayThatArrivesWithTooManyPanesDoesNotFailItsJob) {
 
 TEST(BundleTracer, ARayThatArrivesTooBrightIsTracedAgainBeforeItsJobIsRefused) {
   ShadowRay shadow{.ray = {{0, 1e6f, 0}, {0, 1, 0}}, .distance = kInfinity};
-  shadow.light.color = Rgb::gray(1e30f);
+  shadow.light = Rgb::gray(1e30f);
   Bytes records;
   RayRecord::write(records, shadow, {0, kInfinity});
   const TraceOutput output = trace_one_record(records);
