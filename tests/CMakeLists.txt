@@ -28,6 +28,7 @@ layer_test(base)
 layer_test(geometry support_scenes)
 layer_test(shading)
 layer_test(scene ferry_render support_scenes)
+target_compile_definitions(scene_test PRIVATE FERRY_RELEASED="${CMAKE_CURRENT_SOURCE_DIR}/released")
 layer_test(render support_scenes)
 layer_test(bake)
 layer_test(import ferry_render PkgConfig::draco meshoptimizer::meshoptimizer)  # To compress.

@@ -3,17 +3,14 @@
 #include <string_view>
 
 // The tag of each kind of structured blob (sections.h). Its digit must change with the layout, or
-// with what the layout means. The kernel probe hashes every tag, so two versions that differ in one
-// never share a farm.
+// with what the layout means, but not for a new optional section (docs/formats.md). The kernel
+// probe hashes every tag, so two versions that differ in one never share a farm.
 namespace ferry {
 
 // The blobs of a scene.
-inline constexpr std::string_view kIndexTag = "FerryIx5";
-inline constexpr std::string_view kIndexWithHullTag = "FerryIx6";
-inline constexpr std::string_view kRegionTag = "FerryRg3";
-inline constexpr std::string_view kExtendedRegionTag = "FerryRx2";
-inline constexpr std::string_view kMaskTag = "FerryMk2";
-inline constexpr std::string_view kThresholdMaskTag = "FerryMk3";
+inline constexpr std::string_view kIndexTag = "FerryIx7";
+inline constexpr std::string_view kRegionTag = "FerryRg4";
+inline constexpr std::string_view kMaskTag = "FerryMk3";
 inline constexpr std::string_view kImageTag = "FerryIm1";
 
 // What a client and a worker exchange in a bake. A change to these also raises kApiVersion.
@@ -32,9 +29,8 @@ inline constexpr std::string_view kDeliveredTag = "FerryRd1";
 inline constexpr std::string_view kReaderTag = "FerryHb2";
 
 inline constexpr std::string_view kFormatTags[] = {
-    kIndexTag, kRegionTag,        kExtendedRegionTag, kMaskTag,      kImageTag,
-    kChunkTag, kPartTag,          kSurveyTag,         kBundleTag,    kSampleTag,
-    kSumsTag,  kImageSummaryTag,  kOrdersTag,         kDeliveredTag, kReaderTag,
-    kTallyTag, kIndexWithHullTag, kThresholdMaskTag};
+    kIndexTag,        kRegionTag, kMaskTag,      kImageTag,  kChunkTag,
+    kPartTag,         kSurveyTag, kBundleTag,    kSampleTag, kSumsTag,
+    kImageSummaryTag, kOrdersTag, kDeliveredTag, kReaderTag, kTallyTag};
 
 }  // namespace ferry

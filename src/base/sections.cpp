@@ -11,12 +11,29 @@ void SectionWriter::add_bytes(ByteView section) {
   bytes_.insert(bytes_.end(), section.begin(), section.end());
 }
 
-SectionReader::SectionReader(ByteView blob, std::string_view tag, std::string name)
-    : blob_(blob), position_(tag.size()), name_(std::move(name)) {
+void SectionWriter::add_optional(ByteView section) {
+  if (section.empty()) {
+    ++withheld_;
+    return;
+  }
+  for (; withheld_ > 0; --withheld_) add_bytes({});
+  add_bytes(section);
+}
+
+SectionReader::SectionReader(ByteView blob, std::string name)
+    : blob_(blob), position_(kTagBytes), name_(std::move(name)) {
   FERRY_ASSERT(reinterpret_cast<uintptr_t>(blob.data()) % kSectionAlignment == 0);
+}
+
+void SectionReader::require_tag(std::string_view tag) const {
   require(
-      text_of(blob).starts_with(tag),
+      has_tag(tag),
       "it is of another kind, or from another version of Ferry; bake the scene and push it again");
+}
+
+void SectionReader::require_known(bool condition) const {
+  if (!condition)
+    throw BadInput("{}: is damaged, or uses what only a later version of Ferry knows", name_);
 }
 
 ByteView SectionReader::next_bytes() {

@@ -4,13 +4,11 @@
 
 #include "base/formats.h"
 #include "base/section_stream.h"
+#include "scene/released/convert.h"
 #include "scene/wrap.h"
 
 namespace ferry {
 namespace {
-
-using Size = std::array<uint32_t, 2>;
-using SizeAndThreshold = std::array<uint32_t, 3>;
 
 constexpr size_t kTileSide = 16;
 constexpr size_t kTileTexels = kTileSide * kTileSide;
@@ -100,12 +98,8 @@ Bytes AlphaMask::encode(uint32_t width, uint32_t height, Bytes coverage, uint32_
     }
   }
   coverage = Bytes();
-  SectionWriter writer(threshold == 0 ? kMaskTag : kThresholdMaskTag);
-  if (threshold == 0) {
-    writer.add_one(Size{width, height});
-  } else {
-    writer.add_one(SizeAndThreshold{width, height, threshold});
-  }
+  SectionWriter writer(kMaskTag);
+  writer.add_one(Header{width, height, threshold});
   writer.add(tiles);
   writer.add(stored);
   return std::move(writer).finish();
@@ -123,17 +117,13 @@ void AlphaMask::read_layout(uint64_t size, const std::string& name) {
   alignas(kSectionAlignment) std::array<uint32_t, 7> head{};
   for (size_t i = 0; i < min(head.size(), size / sizeof(uint32_t)); ++i)
     head[i] = word(i * sizeof(uint32_t));
-  const ByteView start = bytes_of(std::span<const uint32_t>(head));
-  const bool has_threshold = text_of(start).starts_with(kThresholdMaskTag);
-  const ByteView header = start.first(start.size() - (has_threshold ? 0 : sizeof(threshold_)));
-  SectionReader reader(header, has_threshold ? kThresholdMaskTag : kMaskTag, name);
-  const std::span<const uint32_t> fields = reader.next<uint32_t>();
-  reader.require(fields.size() == (has_threshold ? 3 : 2), "a header has the wrong size");
-  width_ = fields[0];
-  height_ = fields[1];
-  if (has_threshold) threshold_ = fields[2];
-  const uint64_t tiles = tiles_across(width_) * tiles_across(height_);
-  tiles_ = records_start(header.size());
+  SectionReader reader(bytes_of(std::span<const uint32_t>(head)), name);
+  if (!released::convert(reader, header_)) {
+    reader.require_tag(kMaskTag);
+    header_ = reader.next_one<Header>();
+  }
+  const uint64_t tiles = tiles_across(header_.width) * tiles_across(header_.height);
+  tiles_ = records_start(reader.position());
   texels_ = records_start(tiles_ + tiles * sizeof(uint32_t));
   reader.require(texels_ <= size, "it is cut short");
   const auto length_of = [&](uint64_t section) {
@@ -164,7 +154,7 @@ inline uint8_t AlphaMask::byte(uint64_t offset) const {
 }
 
 inline uint8_t AlphaMask::texel(size_t x, size_t y) const {
-  const size_t number = y / kTileSide * tiles_across(width_) + x / kTileSide;
+  const size_t number = y / kTileSide * tiles_across(header_.width) + x / kTileSide;
   const Tile tile = Tile::of(word(tiles_ + number * sizeof(uint32_t)));
   const uint64_t first = texels_ + tile.offset();
   const size_t place = y % kTileSide * kTileSide + x % kTileSide;
@@ -174,8 +164,8 @@ inline uint8_t AlphaMask::texel(size_t x, size_t y) const {
 }
 
 float AlphaMask::coverage(Vec2f point, Wrap wrap_u, Wrap wrap_v) const {
-  const Neighbours x(point.x, width_, wrap_u);
-  const Neighbours y(point.y, height_, wrap_v);
+  const Neighbours x(point.x, header_.width, wrap_u);
+  const Neighbours y(point.y, header_.height, wrap_v);
   uint32_t sum = 0;
   bool are_hard = true;
   for (int corner = 0; corner < 4; ++corner) {
@@ -183,7 +173,7 @@ float AlphaMask::coverage(Vec2f point, Wrap wrap_u, Wrap wrap_v) const {
     sum += value * x.weights[corner & 1] * y.weights[corner >> 1];
     are_hard = are_hard && is_hard(value);
   }
-  if (threshold_ != 0) return sum < threshold_ ? 0 : 1;
+  if (header_.threshold != 0) return sum < header_.threshold ? 0 : 1;
   // To cut their blend at a half would wear away fine dots and lines.
   if (are_hard) return texel(x.nearest(), y.nearest()) == 0 ? 0 : 1;
   return static_cast<float>(sum) / square(Neighbours::kWhole) / 255;

@@ -16,6 +16,12 @@ class AlphaMask {
   // A threshold counts this many steps from one value of a texel to the next.
   static constexpr uint32_t kThresholdSteps = 1 << 16;
 
+  struct Header {
+    uint32_t width = 0;
+    uint32_t height = 0;
+    uint32_t threshold = 0;
+  };
+
   // Rows from the top. A threshold of zero is none.
   static Bytes encode(uint32_t width, uint32_t height, Bytes coverage, uint32_t threshold = 0);
 
@@ -39,9 +45,7 @@ class AlphaMask {
 
   Bytes blob_;
   std::optional<PagedBlob> paged_;
-  uint32_t width_ = 0;
-  uint32_t height_ = 0;
-  uint32_t threshold_ = 0;
+  Header header_;
   uint64_t tiles_ = 0;  // Where these two sections start.
   uint64_t texels_ = 0;
 };

@@ -3,13 +3,13 @@
 #include <algorithm>
 
 #include "base/formats.h"
-#include "base/sections.h"
+#include "scene/released/convert.h"
 
 namespace ferry {
 namespace {
 
-template <typename Arrays, typename Visit>
-void for_each_array(Arrays& region, bool is_extended, Visit visit) {
+// In the order of the blob, so a new one goes last. Growing records come with their number.
+void for_each_section(auto& region, auto visit) {
   visit(region.triangle_nodes);
   visit(region.triangles);
   visit(region.vertices);
@@ -21,10 +21,17 @@ void for_each_array(Arrays& region, bool is_extended, Visit visit) {
   visit(region.instances);
   visit(region.cut_instance_nodes);
   visit(region.cut_instances);
-  if (!is_extended) return;
-  visit(region.extras);
-  visit(region.maths);
+  visit(region.excesses);
+  visit(region.extras, region.materials.size());
+  visit(region.maths, region.bindings.size());
   visit(region.second_uvs);
+}
+
+void read_sections(SectionReader& reader, RegionView& region) {
+  reader.require_tag(kRegionTag);
+  for_each_section(region,
+                   [&](auto& section, auto... count) { reader.read_optional(section, count...); });
+  reader.require_end();
 }
 
 void check_bindings(const Region& region, const SectionReader& reader) {
@@ -76,18 +83,15 @@ void check(const Region& region, const SectionReader& reader) {
 }  // namespace
 
 Bytes encode_region(const RegionContents& contents) {
-  SectionWriter writer(contents.is_extended() ? kExtendedRegionTag : kRegionTag);
-  for_each_array(contents, contents.is_extended(), [&](const auto& array) { writer.add(array); });
-  if (!contents.excesses.empty()) writer.add(contents.excesses);
+  SectionWriter writer(kRegionTag);
+  for_each_section(contents,
+                   [&](const auto& section, auto...) { writer.add_optional(bytes_of(section)); });
   return std::move(writer).finish();
 }
 
 Region::Region(SettledBytes blob, const std::string& name) : blob_(std::move(blob)) {
-  const bool has_extension = text_of(blob_.view()).starts_with(kExtendedRegionTag);
-  SectionReader reader(blob_.view(), has_extension ? kExtendedRegionTag : kRegionTag, name);
-  for_each_array(*this, has_extension,
-                 [&]<typename T>(std::span<const T>& array) { array = reader.next<T>(); });
-  if (!reader.at_end()) excesses = reader.next<Vec3f>();
+  SectionReader reader(blob_.view(), name);
+  if (!released::convert(reader, *this)) read_sections(reader, *this);
   check(*this, reader);
   for (const RegionMaterial& material : materials)
     has_sheets_ = has_sheets_ || material.parameters.thin_walled != 0;

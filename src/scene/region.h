@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/sections.h"
 #include "base/system/settled_bytes.h"
 #include "geometry/bvh.h"
 #include "geometry/instance.h"
@@ -44,8 +45,9 @@ struct RegionMaterial {
 };
 static_assert(sizeof(RegionMaterial) == 28 + sizeof(SurfaceParameters));
 
-// The arrays of a region's blob. A prototype's blob is the same, without instances.
-template <template <typename> typename Array>
+// The sections of a region's blob, any of which may be empty (docs/formats.md). A prototype's blob
+// is the same, without instances.
+template <template <typename> typename Array, template <typename> typename GrowingArray>
 struct RegionArrays {
   Array<BvhNode> triangle_nodes;
   Array<RegionTriangle> triangles;  // In the order of the leaves.
@@ -62,9 +64,9 @@ struct RegionArrays {
   Array<StoredInstance> cut_instances;
 
   // These are stored only in an extended region: one that has a material which needs any of them.
-  Array<SurfaceExtras> extras;  // One for each material.
-  Array<TextureMath> maths;     // One for each binding.
-  Array<Vec2f> second_uvs;      // One for each vertex; or none, and then no binding reads them.
+  GrowingArray<SurfaceExtras> extras;  // One for each material.
+  GrowingArray<TextureMath> maths;     // One for each binding.
+  Array<Vec2f> second_uvs;  // One for each vertex; or none, and then no binding reads them.
 
   // One for each instance, and then for each cut one. It is stored only if any is not zero.
   Array<Vec3f> excesses;
@@ -77,13 +79,14 @@ using OwnedArray = std::vector<T>;
 template <typename T>
 using ViewedArray = std::span<const T>;
 
-using RegionContents = RegionArrays<OwnedArray>;
+using RegionContents = RegionArrays<OwnedArray, OwnedArray>;
+using RegionView = RegionArrays<ViewedArray, GrowingRecords>;
 
 Bytes encode_region(const RegionContents& contents);
 
 // A view of a region's blob, with no copy or decoding. The constructor checks every index in it, so
 // that no blob can lead a ray out of bounds, and throws BadInput with `name` otherwise.
-class Region : public RegionArrays<ViewedArray> {
+class Region : public RegionView {
  public:
   Region(SettledBytes blob, const std::string& name);
   Region(const Region&) = delete;

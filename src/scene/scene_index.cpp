@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <utility>
+
 #include "base/formats.h"
+#include "scene/released/convert.h"
 
 namespace ferry {
 namespace {
@@ -10,14 +12,8 @@ namespace {
 struct Header {
   Vec3d origin;
   Box bounds;
-  SceneCounts counts;
-  uint64_t shot_count;
-};
-
-// The lights' anchors follow it. A version of Ferry that knows no wide scenes refuses its size.
-struct WideHeader {
-  Header header;
   AnchorGrid grid;
+  uint64_t shot_count;
 };
 
 std::vector<Vec3f> anchor_of_each_light(const SceneDescription& scene) {
@@ -105,6 +101,33 @@ std::vector<Vec3d> corners_of(const Box& box) {
   return corners;
 }
 
+// In the order of `encode_index`.
+void read_sections(SectionReader& reader, SceneIndex::Sections& index) {
+  reader.require_tag(kIndexTag);
+  index.regions = reader.next<SceneIndex::RegionRecord>();
+  index.assets = reader.next<SceneIndex::AssetRecord>();
+  index.companions = reader.next<uint32_t>();
+  index.lights = reader.next<EmissiveTriangle>();
+  index.map = SceneMap::Sections::read(reader);
+  index.names = {NameList(reader), NameList(reader)};
+  const Header& header = reader.next_one<Header>();
+  index.origin = header.origin;
+  index.bounds = header.bounds;
+  index.grid = header.grid;
+  for (uint64_t i = 0; i < header.shot_count; ++i) {
+    index.shots.push_back(
+        {std::string(text_of(reader.next_bytes())), std::string(text_of(reader.next_bytes()))});
+  }
+  GrowingRecords<SceneCounts> counts;
+  reader.read_optional(counts, 1);
+  reader.require(!counts.empty(), "it is cut short");
+  index.counts = counts[0];
+  reader.read_optional(index.hull);
+  reader.read_optional(index.light_anchors);
+  reader.read_optional(index.allowed);
+  reader.require_end();
+}
+
 }  // namespace
 
 Bytes encode_index(SceneDescription scene) {
@@ -115,7 +138,7 @@ Bytes encode_index(SceneDescription scene) {
   const Tables tables = make_tables(whole);
   const std::vector<Vec3f> anchors = anchor_of_each_light(scene);
 
-  SectionWriter writer(whole.hull.empty() ? kIndexTag : kIndexWithHullTag);
+  SectionWriter writer(kIndexTag);
   writer.add(tables.regions);
   writer.add(tables.assets);
   writer.add(tables.companions);
@@ -123,87 +146,67 @@ Bytes encode_index(SceneDescription scene) {
   const Box bounds = trimmed(SceneMap::encode(whole, writer), whole.hull);
   whole.names.materials.write(writer);
   whole.names.objects.write(writer);
-  const Header header{scene.origin, bounds, whole.counts, scene.shots.size()};
-  if (scene.grid.is_wide()) {
-    writer.add_one(WideHeader{header, scene.grid});
-    writer.add(anchors);
-  } else {
-    writer.add_one(header);
-  }
+  writer.add_one(Header{scene.origin, bounds, scene.grid, scene.shots.size()});
   for (const NamedShot& shot : scene.shots) {
     writer.add_bytes(bytes_of(shot.name));
     writer.add_bytes(bytes_of(shot.json));
   }
-  if (!whole.hull.empty()) writer.add(whole.hull);
+  writer.add_one(whole.counts);
+  writer.add_optional(bytes_of(whole.hull));
+  writer.add_optional(bytes_of(anchors));
+  writer.add_optional(bytes_of(scene.allowed));
   return std::move(writer).finish();
 }
 
 SceneIndex::SceneIndex(Bytes blob, const std::string& name)
     : blob_(std::move(blob)), name_(name), id_(BlobId::of(blob_)) {
-  SectionReader reader(blob_, index_tag_for(blob_), name);
-  regions_ = reader.next<RegionRecord>();
-  assets_ = reader.next<AssetRecord>();
-  companions_ = reader.next<uint32_t>();
-  lights_ = reader.next<EmissiveTriangle>();
-  map_ = SceneMap(reader, static_cast<uint32_t>(regions_.size()));
-  names_ = {NameList(reader), NameList(reader)};
-  const bool is_wide = SectionReader(reader).next_bytes().size() == sizeof(WideHeader);
-  const auto [header, grid] =
-      is_wide ? reader.next_one<WideHeader>() : WideHeader{reader.next_one<Header>()};
-  grid_ = grid;
-  if (is_wide) {
-    light_anchors_ = reader.next<Vec3f>();
-    reader.require(grid_.spacing >= AnchorGrid::kLeastSpacing &&
-                       grid_.spacing <= 4 * kMaxCoordinate &&
-                       light_anchors_.size() == lights_.size() &&
-                       std::ranges::all_of(light_anchors_, is_in_reach),
-                   "its anchors make no sense");
+  SectionReader reader(blob_, name);
+  if (!released::convert(reader, stored_)) read_sections(reader, stored_);
+  check(reader);
+  map_ = SceneMap(stored_.map, static_cast<uint32_t>(regions().size()), reader);
+  if (hull().empty()) stored_.hull = corners_of_bounds_ = corners_of(bounds());
+
+  assets_by_key_.resize(std::bit_ceil(assets().size() * 4 + 1));
+  for (uint32_t index = 0; const AssetRecord& record : assets()) {
+    uint32_t& entry = assets_by_key_[place_of(record.asset.key)];
+    reader.require(entry == 0 && record.home < max<size_t>(regions().size(), 1) &&
+                       (record.asset.kind != AssetKind::kTexture || is_sound_texture(record.asset)),
+                   "an asset's record makes no sense");
+    entry = ++index;
   }
-  origin_ = header.origin;
-  bounds_ = header.bounds;
-  counts_ = header.counts;
-  reader.require(is_finite(origin_) && max_component(abs(origin_)) <= 2 * kMaxCoordinate,
+}
+
+void SceneIndex::check(const SectionReader& reader) const {
+  const double spacing = grid().spacing;
+  reader.require(
+      (spacing == 0 || (spacing >= AnchorGrid::kLeastSpacing && spacing <= 4 * kMaxCoordinate)) &&
+          light_anchors().size() == (grid().is_wide() ? lights().size() : 0) &&
+          std::ranges::all_of(light_anchors(), is_in_reach),
+      "its anchors make no sense");
+  reader.require(is_finite(origin()) && max_component(abs(origin())) <= 2 * kMaxCoordinate,
                  "its origin is out of range");
-  reader.require(header.shot_count > 0, "it has no shot");
-  for (uint64_t i = 0; i < header.shot_count; ++i) {
-    shots_.push_back(
-        {std::string(text_of(reader.next_bytes())), std::string(text_of(reader.next_bytes()))});
-  }
-  if (index_tag_for(blob_) == kIndexWithHullTag) {
-    hull_ = reader.next<Vec3d>();
-    reader.require(is_sound_hull(hull_), "its hull is out of range");
-  } else {
-    hull_ = corners_of_bounds_ = corners_of(bounds_);
-  }
+  reader.require(!shots().empty(), "it has no shot");
+  reader.require(is_sound_hull(hull()), "its hull is out of range");
 
   // Nodes copy each region's companions, so ranges that overlap would swell far beyond the blob.
   size_t listed = 0;
-  for (uint32_t region = 0; region < regions_.size(); ++region) {
-    reader.require(regions_[region].first_companion == listed &&
-                       regions_[region].companion_count <= companions_.size() - listed,
+  for (uint32_t region = 0; region < regions().size(); ++region) {
+    reader.require(regions()[region].first_companion == listed &&
+                       regions()[region].companion_count <= stored_.companions.size() - listed,
                    "a region's companions are not there");
     const std::span<const uint32_t> own = companions(region);
     reader.require(std::ranges::adjacent_find(own, std::greater_equal()) == own.end(),
                    "a region's companions are repeated, or out of order");
     listed += own.size();
   }
-  for (const uint32_t companion : companions_) {
-    reader.require(companion < assets_.size() && is_geometry(assets_[companion].asset.kind),
+  for (const uint32_t companion : stored_.companions) {
+    reader.require(companion < assets().size() && is_geometry(assets()[companion].asset.kind),
                    "a region's companion is not geometry");
-  }
-  assets_by_key_.resize(std::bit_ceil(assets_.size() * 4 + 1));
-  for (uint32_t index = 0; index < assets_.size(); ++index) {
-    const Asset& asset = assets_[index].asset;
-    const bool is_new = assets_by_key_[place_of(asset.key)] == 0;
-    assets_by_key_[place_of(asset.key)] = index + 1;
-    reader.require(is_new && assets_[index].home < max<size_t>(regions_.size(), 1) &&
-                       (asset.kind != AssetKind::kTexture || is_sound_texture(asset)),
-                   "an asset's record makes no sense");
   }
 }
 
 std::string_view index_tag_for(ByteView start) {
-  return text_of(start).starts_with(kIndexWithHullTag) ? kIndexWithHullTag : kIndexTag;
+  return released::index_tag_of(start).value_or(kIndexTag);
 }
 
 NameList object_names_in(ByteView index) {
@@ -218,21 +221,21 @@ NameList object_names_in(ByteView index) {
 
 uint64_t SceneIndex::resident_bytes() const {
   uint64_t bytes = blob_.size() + map_.table_bytes() + allocated_bytes(assets_by_key_);
-  for (const auto& [name, json] : shots_) bytes += json.size();
+  for (const auto& [name, json] : shots()) bytes += json.size();
   return bytes;
 }
 
 size_t SceneIndex::place_of(AssetKey key) const {
   const size_t mask = assets_by_key_.size() - 1;
   size_t place = scramble(key) & mask;
-  while (assets_by_key_[place] != 0 && assets_[assets_by_key_[place] - 1].asset.key != key)
+  while (assets_by_key_[place] != 0 && assets()[assets_by_key_[place] - 1].asset.key != key)
     place = (place + 1) & mask;
   return place;
 }
 
 uint32_t SceneIndex::find_asset(AssetKey key, AssetKind kind) const {
   const uint32_t entry = assets_by_key_[place_of(key)];
-  if (entry == 0 || assets_[entry - 1].asset.kind != kind) {
+  if (entry == 0 || assets()[entry - 1].asset.kind != kind) {
     throw BadInput("{}: is damaged: it lacks the asset {:016x}, which the scene uses", name_, key);
   }
   return entry - 1;
@@ -240,8 +243,8 @@ uint32_t SceneIndex::find_asset(AssetKey key, AssetKind kind) const {
 
 uint64_t SceneIndex::geometry_bytes() const {
   uint64_t bytes = 0;
-  for (const RegionRecord& region : regions_) bytes += region.bytes;
-  for (const AssetRecord& record : assets_) {
+  for (const RegionRecord& region : regions()) bytes += region.bytes;
+  for (const AssetRecord& record : assets()) {
     if (is_geometry(record.asset.kind) && !record.asset.is_paged_mask())
       bytes += record.asset.bytes;
   }
@@ -250,7 +253,7 @@ uint64_t SceneIndex::geometry_bytes() const {
 
 uint64_t SceneIndex::texture_bytes() const {
   uint64_t bytes = 0;
-  for (const AssetRecord& record : assets_) {
+  for (const AssetRecord& record : assets()) {
     if (!is_geometry(record.asset.kind) || record.asset.is_paged_mask())
       bytes += record.asset.bytes;
   }

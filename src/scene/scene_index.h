@@ -19,6 +19,7 @@ struct SceneDescription {
   std::vector<NamedShot> shots;  // At least one. The first is the default.
   AnchorGrid grid;
   std::vector<LightAnchor> light_anchors;  // Sorted by id. Those that are zero may be left out.
+  std::string allowed;  // What the bake went on without, in its importer's words. Empty if nothing.
 };
 
 // Builds the map. A scene's id is the id of this blob.
@@ -40,31 +41,51 @@ class SceneIndex {
     uint32_t unused = 0;
   };
 
+  // What the blob holds (docs/formats.md), unchecked.
+  struct Sections {
+    std::span<const RegionRecord> regions;
+    std::span<const AssetRecord> assets;
+    std::span<const uint32_t> companions;
+    std::span<const EmissiveTriangle> lights;
+    SceneMap::Sections map;
+    SceneNames names;
+    Vec3d origin;
+    Box bounds;
+    AnchorGrid grid;
+    SceneCounts counts;
+    std::vector<NamedShot> shots;
+    std::span<const Vec3d> hull;
+    std::span<const Vec3f> light_anchors;
+    std::span<const char> allowed;
+  };
+
   SceneIndex(Bytes blob, const std::string& name);
   SceneIndex(const SceneIndex&) = delete;
   SceneIndex& operator=(const SceneIndex&) = delete;
 
   const BlobId& id() const { return id_; }
   ByteView blob() const { return blob_; }
-  Vec3d origin() const { return origin_; }
-  const AnchorGrid& grid() const { return grid_; }
-  const Box& bounds() const { return bounds_; }  // In scene space; empty if the scene is.
+  Vec3d origin() const { return stored_.origin; }
+  const AnchorGrid& grid() const { return stored_.grid; }
+  const Box& bounds() const { return stored_.bounds; }  // In scene space; empty if the scene is.
   // Points in scene space that reach as far as the scene does, in any direction. An index that was
   // made without a hull gives the corners of its bounds.
-  std::span<const Vec3d> hull() const { return hull_; }
-  const SceneCounts& counts() const { return counts_; }
+  std::span<const Vec3d> hull() const { return stored_.hull; }
+  const SceneCounts& counts() const { return stored_.counts; }
   const SceneMap& map() const { return map_; }
-  std::span<const EmissiveTriangle> lights() const { return lights_; }  // Sorted by id.
+  std::span<const EmissiveTriangle> lights() const { return stored_.lights; }  // Sorted by id.
   // One for each light of a wide scene, and otherwise none.
-  std::span<const Vec3f> light_anchors() const { return light_anchors_; }
-  std::span<const NamedShot> shots() const { return shots_; }
-  const SceneNames& names() const { return names_; }
+  std::span<const Vec3f> light_anchors() const { return stored_.light_anchors; }
+  std::span<const NamedShot> shots() const { return stored_.shots; }
+  const SceneNames& names() const { return stored_.names; }
+  std::string_view allowed() const { return {stored_.allowed.data(), stored_.allowed.size()}; }
 
-  std::span<const RegionRecord> regions() const { return regions_; }
-  std::span<const AssetRecord> assets() const { return assets_; }
+  std::span<const RegionRecord> regions() const { return stored_.regions; }
+  std::span<const AssetRecord> assets() const { return stored_.assets; }
   // The masks and prototypes that must be resident to trace a region, as indices into `assets`.
   std::span<const uint32_t> companions(uint32_t region) const {
-    return companions_.subspan(regions_[region].first_companion, regions_[region].companion_count);
+    const RegionRecord& record = stored_.regions[region];
+    return stored_.companions.subspan(record.first_companion, record.companion_count);
   }
   // Throws BadInput unless the scene has such an asset.
   uint32_t find_asset(AssetKey key, AssetKind kind) const;
@@ -76,32 +97,23 @@ class SceneIndex {
   uint64_t resident_bytes() const;
 
  private:
+  void check(const SectionReader& reader) const;
   // Where the key is in `assets_by_key_`, or else would go.
   size_t place_of(AssetKey key) const;
 
   Bytes blob_;
   std::string name_;
   BlobId id_;
-  Vec3d origin_;
-  AnchorGrid grid_;
-  Box bounds_;
-  std::span<const Vec3d> hull_;
+  Sections stored_;
   std::vector<Vec3d> corners_of_bounds_;  // Only if the blob has no hull.
-  SceneCounts counts_;
   SceneMap map_;
-  std::span<const RegionRecord> regions_;
-  std::span<const AssetRecord> assets_;
-  std::span<const uint32_t> companions_;
-  std::span<const EmissiveTriangle> lights_;
-  std::span<const Vec3f> light_anchors_;
-  std::vector<NamedShot> shots_;
-  SceneNames names_;
-  // A hash table of indices into `assets_`, each plus one, probed linearly. Every lookup of a texel
+  // A hash table of indices into `assets`, each plus one, probed linearly. Every lookup of a texel
   // starts here, and so it is small.
   std::vector<uint32_t> assets_by_key_;
 };
 
-// This version reads indices with a hull and without. Returns the tag that the blob must have.
+// The tag that a blob which starts so must have, to be an index that this version reads. All of
+// those begin with the same three sections.
 std::string_view index_tag_for(ByteView start);
 
 // Reads only the objects' names, from an index of any version. Finished Cryptomattes need them

@@ -39,10 +39,10 @@ Box SceneMap::encode(const ScenePart& whole, SectionWriter& writer) {
   return bounds;
 }
 
-SceneMap::SceneMap(SectionReader& reader, uint32_t region_count)
-    : trees_(reader.next<Tree>()),
-      nodes_(reader.next<BvhNode>()),
-      items_(reader.next<uint32_t>()),
+SceneMap::SceneMap(const Sections& sections, uint32_t region_count, const SectionReader& reader)
+    : trees_(sections.trees),
+      nodes_(sections.nodes),
+      items_(sections.items),
       region_trees_(region_count, kWorld) {
   const auto require = [&](bool condition) { reader.require(condition, "its map leads nowhere"); };
   require(!trees_.empty() && nodes_.size() <= kMaxBvhItems && region_count <= kMaxSites);

@@ -45,5 +45,45 @@ TEST(Sections, WrongKindsAndLengthsAreRefused) {
   EXPECT_THROW(SectionReader(blob, "EXAMPLE1", "blob").next_bytes(), BadInput);
 }
 
+Bytes with_optional(const std::vector<std::vector<uint32_t>>& sections) {
+  SectionWriter writer("Optional");
+  for (const std::vector<uint32_t>& section : sections) writer.add_optional(bytes_of(section));
+  return std::move(writer).finish();
+}
+
+TEST(OptionalSections, ThatAreEmptyAtTheEndChangeNoByteAndAreReadAsEmpty) {
+  const Bytes blob = with_optional({{}, {7}});
+  EXPECT_EQ(with_optional({{}, {7}, {}, {}}), blob);
+  SectionReader reader(blob, "Optional", "a blob");
+  for (const size_t size : {0, 1, 0}) {
+    std::span<const uint32_t> section;
+    reader.read_optional(section);
+    EXPECT_EQ(section.size(), size);
+  }
+  EXPECT_NO_THROW(reader.require_end());
+}
+
+TEST(OptionalSections, ThatTheReaderDoesNotKnowAreRefused) {
+  const Bytes blob = with_optional({{1}, {2}});
+  SectionReader reader(blob, "Optional", "a blob");
+  reader.next_bytes();
+  EXPECT_THROW(reader.require_end(), BadInput);
+}
+
+TEST(GrowingRecords, GiveDefaultsForWhatWasNotStoredAndRefuseWhatIsNotKnown) {
+  struct Grown {
+    uint32_t first = 0, second = 0, third = 9;
+  };
+  const Bytes blob = with_optional({{1, 2, 3, 4}});
+  const auto read = [&](size_t count) {
+    GrowingRecords<Grown> records;
+    SectionReader(blob, "Optional", "a blob").read_optional(records, count);
+    return records;
+  };
+  const Grown last = read(2)[1];
+  EXPECT_EQ((std::array{last.first, last.second, last.third}), (std::array{3U, 4U, 9U}));
+  for (const size_t count : {0, 1, 3}) EXPECT_THROW(read(count), BadInput) << count;
+}
+
 }  // namespace
 }  // namespace ferry

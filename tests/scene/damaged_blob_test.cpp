@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "base/formats.h"
+#include "base/system/file.h"
 #include "base/units.h"
 #include "render/cast/intersect.h"
 #include "scene/itinerary.h"
@@ -43,6 +45,38 @@ TEST(DamagedBlob, OfARegionIsRefusedOrHarmless) {
       intersect({0, nullptr, region}, TriangleRay(ray_through({}, random_direction(random))), hit);
     }
   });
+}
+
+// Every cut and every changed word of the framing, for the converters.
+TEST(DamagedBlob, OfAReleasedFormatIsRefusedOrHarmless) {
+  std::set<std::string> tried;
+  const auto open = [](std::string_view kind, const Bytes& blob) {
+    if (kind == "FerryIx") SceneIndex(blob, "the-blob").hull();
+    if (kind == "FerryMk") AlphaMask(blob, "the-blob").coverage({1, 1}, Wrap::kClamp, Wrap::kClamp);
+    if (kind != "FerryRg" && kind != "FerryRx") return;
+    const Region region(blob, "the-blob");
+    for (size_t i = 0; i < region.extras.size(); ++i) region.extras[i].is_anisotropic();
+  };
+  for (const auto& file : std::filesystem::recursive_directory_iterator(FERRY_RELEASED)) {
+    if (!BlobId::parse(file.path().filename().string())) continue;
+    const Bytes blob = read_file(file);
+    const std::string tag(text_of(blob).substr(0, kTagBytes));
+    if (!tag.starts_with("Ferry") || tag == kImageTag || !tried.insert(tag).second) continue;
+    const std::string kind = tag.substr(0, kTagBytes - 1);
+    ASSERT_NO_THROW(open(kind, blob)) << tag;
+    for (size_t place = 0; place < blob.size(); place += 4) {
+      const Bytes start(blob.begin(), blob.begin() + static_cast<ptrdiff_t>(place));
+      ASSERT_THROW(open(kind, start), BadInput) << tag << " cut at " << place;
+      Bytes changed = blob;
+      changed[place] ^= 0x1c;
+      try {
+        open(kind, changed);
+      } catch (const BadInput& error) {
+        ASSERT_THAT(error.what(), ::testing::HasSubstr("the-blob"));
+      }
+    }
+  }
+  EXPECT_GE(tried.size(), 6);
 }
 
 TEST(DamagedBlob, ThatIsBiggerThanTheIndexSaysIsRefused) {
@@ -106,7 +140,7 @@ TEST(DamagedBlob, AMapWithARegionInTwoTreesIsRefused) {
   Bytes blob = std::move(writer).finish();
   const auto read_map = [&] {
     SectionReader reader(blob, "some-map", "the-blob");
-    return SceneMap(reader, 2);
+    return SceneMap(SceneMap::Sections::read(reader), 2, reader);
   };
   EXPECT_TRUE(read_map().is_part(1));
 

@@ -223,7 +223,7 @@ RayCaster::Slots RayCaster::enter_sites() {
       walks_[place].open_list(slot.region->geometry());
       stages_.at_instances |= bit(place);
     } else {
-      prefetch_all<sizeof(RegionArrays<ViewedArray>)>(slot.region);
+      prefetch_all<sizeof(RegionView)>(slot.region);
       entered |= bit(place);
     }
   }

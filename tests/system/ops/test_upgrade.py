@@ -73,7 +73,8 @@ def another_version(test, *replacements):
 
 class Versions(FerryTest):
     def test_the_tag_of_every_format_is_in_the_probe(self):
-        sources = pathlib.Path(__file__).parents[3].glob("src/**/*.[ch]*")
+        # Released formats are only read, and never change.
+        sources = (file for file in pathlib.Path(__file__).parents[3].glob("src/**/*.[ch]*") if file.parent.name != "released")
         tags = {tag for file in sources for tag in re.findall(b'"(%s)"' % TAG, file.read_bytes())}
         self.assertGreater(len(tags), 10)
         probes = {self.ferry("doctor", expect=None).stdout.splitlines()[-1]}
