@@ -41,6 +41,39 @@ Texture "mixed" "spectrum" "mix" "texture tex1" "sky" "rgb tex2" [0.9 0.1 0.1] "
 Material "diffuse" "texture reflectance" "mixed"
 Shape "bilinearmesh" "point3 P" [-2 -1 0  1 -1 0  -2 1 0  1 1 0] "point2 uv" [0 0 1 0 0 1 1 1]
 """
+POSTER = """#usda 1.0
+def Mesh "poster" (prepend apiSchemas = ["MaterialBindingAPI"]) {
+    uniform token subdivisionScheme = "none"
+    int[] faceVertexCounts = [4]
+    int[] faceVertexIndices = [0, 1, 2, 3]
+    point3f[] points = [(-3, -2, 0), (3, -2, 0), (3, 2, 0), (-3, 2, 0)]
+    texCoord2f[] primvars:st = [(-0.3, 0), (1, 0), (1, 1.5), (-0.3, 1.5)] (interpolation = "vertex")
+    rel material:binding = </paint>
+}
+def Material "paint" {
+    token outputs:surface.connect = </paint/surface.outputs:surface>
+    def Shader "surface" {
+        uniform token info:id = "UsdPreviewSurface"
+        color3f inputs:diffuseColor.connect = </paint/image.outputs:rgb>
+        token outputs:surface
+    }
+    def Shader "image" {
+        uniform token info:id = "UsdUVTexture"
+        asset inputs:file = @sky.exr@
+        float2 inputs:st.connect = </paint/st.outputs:result>
+        float4 inputs:scale = (0.5, -0.8, 0.2, 1)
+        float4 inputs:bias = (0.4, 0.9, 0, 0)
+        token inputs:wrapS = "black"
+        token inputs:wrapT = "mirror"
+        float3 outputs:rgb
+    }
+    def Shader "st" {
+        uniform token info:id = "UsdPrimvarReader_float2"
+        string inputs:varname = "st"
+        float2 outputs:result
+    }
+}
+"""
 
 
 def shelf(where: Matrix) -> Gltf:
@@ -74,7 +107,8 @@ def shelf(where: Matrix) -> Gltf:
         add(name, square(), material, translate(1.6 * column - 2.4, 1.2, 0) @ upright @ scale(0.7))
     velvet = painted()
     velvet["pbrMetallicRoughness"]["baseColorTexture"]["texCoord"] = 1
-    velvet["extensions"]["KHR_materials_sheen"] = {"sheenColorFactor": [0.1, 0.9, 0.9], "sheenRoughnessFactor": 0.7}
+    sheen = {"sheenColorFactor": [1, 1, 1], "sheenRoughnessFactor": 0.9, "sheenColorTexture": scene.texture(stripes)}
+    velvet["extensions"]["KHR_materials_sheen"] = sheen
     cushion = dataclasses.replace(square(2), second_uvs=square(2).uvs[:, ::-1])
     add("velvet", cushion, velvet, translate(-2.4, -0.4, 0) @ upright @ scale(0.7))
     globe = dataclasses.replace(ball(12), normals=ball(12).positions)
@@ -128,8 +162,8 @@ class Maker:
         self.ferry("bake", *files, "-o", name, "--region-size", "4KB")
         (self.out / f"{name}.info").write_text(self.ferry("info", name, "--json"))
 
-    def bake_pbrt(self, name: str, **texts: str) -> None:
-        files = [self.sources / f"{shot}.pbrt" for shot in texts]
+    def bake_texts(self, name: str, suffix: str, **texts: str) -> None:
+        files = [self.sources / f"{shot}{suffix}" for shot in texts]
         for file, text in zip(files, texts.values()):
             file.write_text(text)
         self.bake(name, *files)
@@ -157,10 +191,12 @@ class Maker:
         self.record("shelf", "stage", stage_lights(near))
         self.bake("wide", shelf(far).add(ball(20), lambert(0.5)).write(self.sources))
         self.record("wide", "daylight", daylight(far))
-        self.bake_pbrt("cards", dusk=DUSK + CARDS, noon=DUSK.replace("12 9 6", "30 30 40") + CARDS)
+        self.bake_texts("cards", ".pbrt", dusk=DUSK + CARDS, noon=DUSK.replace("12 9 6", "30 30 40") + CARDS)
         self.record("cards", "noon")
-        self.bake_pbrt("empty", dusk=DUSK)
+        self.bake_texts("empty", ".pbrt", dusk=DUSK)
         self.record("empty", "default")
+        self.bake_texts("poster", ".usda", poster=POSTER)
+        self.record("poster", "daylight", daylight(translate(0, 0, 0)))
 
 
 if __name__ == "__main__":

@@ -3,6 +3,7 @@
 import json
 
 import numpy
+
 from farm import FarmTest
 from harness import ROOT, read_exr
 
@@ -23,7 +24,7 @@ class ReleasedScenes(FarmTest):
     def test_they_hold_every_released_format(self):
         tags = {blob.read_bytes()[:8].decode("latin-1") for blob in RELEASES.glob("289be607/*/blobs/*/*")}
         self.assertLessEqual({f"Ferry{kind}" for kind in ("Ix5", "Ix6", "Rg3", "Rx2", "Mk2", "Mk3", "Im1")}, tags)
-        self.assertGreaterEqual(len(SHOTS), 5)
+        self.assertGreaterEqual(len(SHOTS), 6)
 
     def test_they_keep_their_ids_and_their_figures(self):
         for scene in {scene_of(shot) for shot in SHOTS}:
