@@ -17,6 +17,18 @@ add_custom_command(
           --descriptor_set_out=api.descriptors protocol/api.proto
   COMMAND openapi_writer api.descriptors ${PROJECT_BINARY_DIR}/openapi.json
   DEPENDS ${schemas} openapi_writer)
+
+# The same for docs/shot.schema.json, which `./run schema` copies.
+add_executable(shot_schema_writer EXCLUDE_FROM_ALL shot_schema.cpp)
+target_link_libraries(shot_schema_writer PRIVATE ferry_base nlohmann_json::nlohmann_json)
+target_compile_options(shot_schema_writer PRIVATE -O0)
+add_custom_command(
+  OUTPUT ${PROJECT_BINARY_DIR}/shot.schema.json
+  COMMAND shot_schema_writer ${PROJECT_SOURCE_DIR}/docs/shots.md
+          ${PROJECT_BINARY_DIR}/shot.schema.json
+  DEPENDS ${PROJECT_SOURCE_DIR}/docs/shots.md shot_schema_writer)
+
 if(NOT FERRY_SANITIZER)
   add_custom_target(openapi ALL DEPENDS ${PROJECT_BINARY_DIR}/openapi.json)
+  add_custom_target(schema ALL DEPENDS ${PROJECT_BINARY_DIR}/shot.schema.json)
 endif()

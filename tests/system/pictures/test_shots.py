@@ -6,7 +6,7 @@ import re
 import jsonschema
 import numpy
 
-from harness import ROOT, FerryTest, read_exr, write_exr
+from harness import FERRY, ROOT, FerryTest, read_exr, write_exr
 
 GUIDE = (ROOT / "docs/shots.md").read_text()
 SCHEMA = json.loads((ROOT / "docs/shot.schema.json").read_text())
@@ -28,10 +28,6 @@ def example_with(key):
     return next(example for example in EXAMPLES if f'"{key}"' in json.dumps(example))
 
 
-def resolved(rule):
-    return resolved(SCHEMA["$defs"][rule["$ref"].split("/")[-1]]) if "$ref" in rule else rule
-
-
 def records():
     """For each kind of object: its schema, a valid one, and how to make a shot around it."""
     yield SCHEMA, {}, lambda record: record
@@ -40,18 +36,17 @@ def records():
     yield SCHEMA["properties"]["fog"], {"density": 0.1}, lambda record: {"fog": record}
     motion = SCHEMA["properties"]["camera"]["properties"]["motion"]
     yield motion, {}, lambda record: {"camera": {"motion": record}}
-    yield SCHEMA["$defs"]["material"], {"name": "*"}, lambda record: {"materials": [record]}
-    yield SCHEMA["$defs"]["group_setting"], {"name": "default"}, lambda record: {"groups": [record]}
-    yield SCHEMA["$defs"]["object"], {"name": "*"}, lambda record: {"objects": [record]}
+    yield SCHEMA["properties"]["materials"]["items"], {"name": "*"}, lambda record: {"materials": [record]}
+    yield SCHEMA["properties"]["groups"]["items"], {"name": "default"}, lambda record: {"groups": [record]}
+    yield SCHEMA["properties"]["objects"]["items"], {"name": "*"}, lambda record: {"objects": [record]}
     lights = {light["type"]: light for light in example_with("triangles")["lights"]}
     lights["spot"] = lights["spot"] | {"inner_angle": 0, "outer_angle": 180}
-    for rule in map(resolved, SCHEMA["properties"]["lights"]["items"]["oneOf"]):
+    for rule in SCHEMA["properties"]["lights"]["items"]["oneOf"]:
         yield rule, lights[rule["properties"]["type"]["const"]], lambda light: {"lights": [light]}
 
 
 def edge_values(rule):
     """Values at the edges of what a rule allows, and just over them."""
-    rule = resolved(rule)
     for option in rule.get("anyOf", []):
         yield from edge_values(option)
     yield from rule.get("enum", [])
@@ -61,7 +56,7 @@ def edge_values(rule):
             yield from (rule[end], rule[end] + outward * step)
     if rule.get("type") == "boolean":
         yield from (True, 1)
-    if "minItems" in rule and resolved(rule["items"]).get("type") != "array":
+    if "minItems" in rule and rule["items"].get("type") != "array":
         count = rule["minItems"]
         yield from ([1] * (count - 1), [1] * (count + 1))
         for value in edge_values(rule["items"]):
@@ -86,6 +81,12 @@ class Shots(FerryTest):
         if result.returncode == 0:
             self.assertTrue(numpy.isfinite(read_exr(self.folder / "out.exr").rgb).all(), shot)
         return result.stderr if result.returncode else ""
+
+    def test_the_schema_is_what_the_keys_and_the_guide_make(self):
+        made = FERRY.with_name("shot.schema.json")
+        if not made.exists():
+            self.skipTest(f"{made} is absent")
+        self.assertTrue(json.loads(made.read_text()) == SCHEMA, "it is stale: ./run schema")
 
     def test_the_examples_are_valid_and_render(self):
         jsonschema.Draft202012Validator.check_schema(SCHEMA)
