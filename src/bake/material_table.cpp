@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "shading/material/parameter_table.h"
 
 namespace ferry {
 namespace {
@@ -32,7 +33,7 @@ void check(const Material& material, const std::string& place) {
     throw BadInput("{} has math for only some of its textures", place);
   for (size_t i = 0; i < bindings.size(); ++i) {
     const TextureTarget target = bindings[i].target;
-    if (target > TextureTarget::kLast || bindings[i].channel > 3 || bindings[i].uv_set > 1)
+    if (target > kLastTextureTarget || bindings[i].channel > 3 || bindings[i].uv_set > 1)
       throw BadInput("{} has a texture that is bound to nothing", place);
     if (target != TextureTarget::kEmission && target != TextureTarget::kAlpha) continue;
     if (std::ranges::count(bindings, target, &TextureBinding::target) > 1 ||

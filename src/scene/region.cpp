@@ -4,6 +4,7 @@
 
 #include "base/formats.h"
 #include "base/sections.h"
+#include "shading/material/parameter_table.h"
 
 namespace ferry {
 namespace {
@@ -32,7 +33,7 @@ void check_bindings(const Region& region, const SectionReader& reader) {
   reader.require(!is_extended || (region.extras.size() == region.materials.size() &&
                                   region.maths.size() == region.bindings.size()),
                  "its materials and their extras differ in number");
-  const TextureTarget last = is_extended ? TextureTarget::kLast : TextureTarget::kAlpha;
+  const TextureTarget last = is_extended ? kLastTextureTarget : TextureTarget::kAlpha;
   const int uv_sets = is_extended && !region.second_uvs.empty() ? 2 : 1;
   for (const TextureBinding& binding : region.bindings) {
     reader.require(binding.target <= last && binding.channel < 4 && binding.uv_set < uv_sets &&

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <span>
+#include <array>
 
-#include "shading/material/surface_parameters.h"
+#include "shading/material/parameter_table.h"
 #include "shading/shot/shot.h"
 
 namespace ferry {
@@ -21,21 +21,20 @@ class ColorConversion {
   }
 
   // Emission is left alone, since it is converted with the light of every other source.
-  void convert_reflectances(std::span<SurfaceParameters> surfaces) const {
+  template <typename Record, size_t kCount>
+  void convert_reflectances(std::array<Record, kCount>& records) const {
     if (!is_needed_) return;
-    for (SurfaceParameters& one : surfaces) {
-      for (Rgb* color : {&one.base_color, &one.specular_color, &one.diffuse_transmission})
-        *color = reflectance(*color);
-    }
-  }
-
-  void convert_reflectances(std::span<SurfaceExtras> extras) const {
-    if (!is_needed_) return;
-    for (SurfaceExtras& one : extras) {
-      one.sheen_color = reflectance(one.sheen_color);
-      // White must stay exactly white, since a lane has extras whenever one of its neighbours does.
-      if (one.coat_color != Rgb::gray(1)) one.coat_color = reflectance(one.coat_color);
-    }
+    for_each_parameter<Record>([&]<typename Row>(const Row& parameter) {
+      if constexpr (Row::kIsColor) {
+        if (parameter.rules.is_light) return;
+        for (Record& one : records) {
+          Rgb& color = one.*parameter.member;
+          // An extra's default must stay exact: a lane has extras whenever a neighbour does.
+          if (std::is_same_v<Record, SurfaceParameters> || color != Record{}.*parameter.member)
+            color = reflectance(color);
+        }
+      }
+    });
   }
 
   // The factor that a texel is on an emitter's radiance, once that radiance has been converted.

@@ -111,7 +111,7 @@ Shot street(const CityPlan& plan, uint64_t lot_triangles, const BlobId& sky) {
       outdoors(kNight, sky, start + Vec3f{-0.8f, 1.7f, 0}, up_the_hill + Vec3f{0, 2, 0}, 66);
   shot.clamp = kClampAtNight;
   // As baked, the cobbles would glint with hundreds of distant lamps, which few samples find.
-  shot.materials = {{.name = "cobbles", .roughness = 0.65f, .specular_weight = 0.7f}};
+  shot.materials = {{"cobbles", {{"roughness", 0.65f}, {"specular_weight", 0.7f}}}};
 
   std::vector<Cell> cells = plan.cells();
   std::ranges::stable_sort(cells, {},

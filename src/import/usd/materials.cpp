@@ -1,49 +1,12 @@
 #include "import/usd/materials.h"
 
 #include "shading/color_space.h"
+#include "shading/material/parameter_table.h"
 
 namespace ferry::usd {
 namespace {
 
 using enum TextureTarget;
-
-constexpr float kMaxEmission = 1e24f;
-constexpr float kMaxIor = 100;
-
-template <typename T>
-struct Parameter {
-  std::string_view name;
-  T& value;
-  TextureTarget target;
-};
-
-std::vector<Parameter<Rgb>> colors_of(Material& material) {
-  return {{"base_color", material.parameters.base_color, kBaseColor},
-          {"specular_color", material.parameters.specular_color, kSpecularColor},
-          {"coat_color", material.extras.coat_color, kCoatColor},
-          {"sheen_color", material.extras.sheen_color, kSheenColor}};
-}
-
-std::vector<Parameter<float>> weights_of(Material& material) {
-  SurfaceParameters& surface = material.parameters;
-  SurfaceExtras& extras = material.extras;
-  return {{"metalness", surface.metalness, kMetalness},
-          {"roughness", surface.roughness, kRoughness},
-          {"specular_weight", surface.specular_weight, kSpecularWeight},
-          {"transmission_weight", surface.transmission_weight, kTransmissionWeight},
-          {"coat_weight", surface.coat_weight, kCoatWeight},
-          {"coat_roughness", surface.coat_roughness, kCoatRoughness},
-          {"sheen_roughness", extras.sheen_roughness, kSheenRoughness},
-          {"anisotropy", extras.anisotropy, kAnisotropy},
-          {"coat_anisotropy", extras.coat_anisotropy, kCoatAnisotropy},
-          {"anisotropy_rotation", extras.anisotropy_rotation, kAnisotropyRotation}};
-}
-
-// It leaves room for every colour of ACEScg. Shading clamps a colour in the shot's own space.
-Rgb bounded(Rgb color) {
-  for (int i = 0; i < 3; ++i) color[i] = clamp(color[i], -1.0f, 2.0f);
-  return color;
-}
 
 // For vertex colours that are kept in ACEScg. Each channel brings its share of those of Rec. 709.
 std::array<Layer, 3> wide_vertex_color_layers() {
@@ -59,17 +22,14 @@ std::array<Layer, 3> wide_vertex_color_layers() {
   return layers;
 }
 
-void read_constants(const Json& fields, SurfaceParameters& surface) {
-  const auto number = [&](std::string_view name, float fallback, float least, float most) {
-    const double value = fields["inputs"][name]["factor"].at(0).number_or(fallback);
-    return clamp(static_cast<float>(value), least, most);
-  };
-  surface.ior = number("ior", surface.ior, 1, kMaxIor);
-  surface.coat_ior = number("coat_ior", surface.coat_ior, 1, kMaxIor);
-  surface.coat_darkening = number("coat_darkening", surface.coat_darkening, 0, 1);
-  surface.thin_walled = number("thin_walled", 0, 0, 1) > 0 ? 1 : 0;
-  const bool emits = !is_black(surface.emission);
-  surface.emits_both_sides = emits && fields["emits_both_sides"].boolean_or(false) ? 1 : 0;
+// A colour keeps room for all of ACEScg, since shading clamps it in the shot's own space.
+Rgb bounded(Rgb value, const ParameterRules& rules, bool is_color, bool is_wide) {
+  float least = rules.least;
+  float most = rules.most;
+  if (rules.is_light && is_wide) least = -most;
+  if (is_color && !rules.is_light) std::tie(least, most) = std::pair(least - 1, most + 1);
+  for (int i = 0; i < 3; ++i) value[i] = clamp(value[i], least, most);
+  return value;
 }
 
 }  // namespace
@@ -81,18 +41,28 @@ void Materials::add(const Record& record) {
   std::optional<Layer> cut_out;
   if (const Json layer = inputs["alpha"]["layers"].at(0))
     cut_out = textures_.read(layer, TextureUse::kCoverage);
-  for (const auto& [name, value, target] : colors_of(material))
-    value = bounded(bind(inputs[name], target, TextureUse::kColor, value, material, cut_out));
-  for (const auto& [name, value, target] : weights_of(material))
-    value = saturate(bind(inputs[name], target, TextureUse::kNumber, Rgb::gray(value), material)).r;
-  const Rgb emission = bind(inputs["emission"], kEmission, TextureUse::kColor, {}, material);
-  const float least = inputs["emission"]["is_wide"].boolean_or(false) ? -kMaxEmission : 0;
-  for (int i = 0; i < 3; ++i)
-    material.parameters.emission[i] = clamp(emission[i], least, kMaxEmission);
-  bind(inputs["normal"], kNormal, TextureUse::kCoverage, {}, material);
-  bind(inputs["base_normal"], kBaseNormal, TextureUse::kCoverage, {}, material);
+  for_each_parameter([&]<typename Row>(const Row& parameter) {
+    const Json input = inputs[parameter.name];
+    if (!input) return;
+    const ParameterRules& rules = parameter.rules;
+    const Rgb factor =
+        bind(input, rules.target, Row::kIsColor ? TextureUse::kColor : TextureUse::kNumber,
+             material, Row::kIsColor && !rules.is_light ? cut_out : std::nullopt);
+    const Rgb value = bounded(factor, rules, Row::kIsColor, input["is_wide"].boolean_or(false));
+    auto& member = parameter.in(material.parameters, material.extras);
+    if constexpr (Row::kIsColor) {
+      member = value;
+    } else if constexpr (Row::kIsFlag) {
+      member = value.r > 0 ? 1 : 0;
+    } else {
+      member = value.r;
+    }
+  });
+  if (!is_black(material.parameters.emission) && fields["emits_both_sides"].boolean_or(false))
+    material.parameters.emits_both_sides = 1;
+  bind(inputs["normal"], kNormal, TextureUse::kCoverage, material);
+  bind(inputs["base_normal"], kBaseNormal, TextureUse::kCoverage, material);
   bind_cut_out(inputs["alpha"], material);
-  read_constants(fields, material.parameters);
   if (fields["has_vertex_colors"].boolean_or(false)) {
     const bool is_wide = inputs["base_color"]["is_wide"].boolean_or(false);
     for (const Layer& layer : is_wide ? wide_vertex_color_layers() : vertex_color_layers())
@@ -111,9 +81,9 @@ const CagePart& Materials::find(const Json& key) const {
   return found->second;
 }
 
-Rgb Materials::bind(const Json& input, TextureTarget target, TextureUse use, Rgb fallback,
-                    Material& material, const std::optional<Layer>& cut_out) {
-  if (!input) return fallback;
+Rgb Materials::bind(const Json& input, TextureTarget target, TextureUse use, Material& material,
+                    const std::optional<Layer>& cut_out) {
+  if (!input) return Rgb::gray(1);
   for (const Json& json : input["layers"].elements()) {
     Layer layer = textures_.read(json, use);
     if (cut_out && have_one_mapping(layer.binding, cut_out->binding)) {
@@ -136,8 +106,7 @@ void Materials::bind(const Layer& layer, TextureTarget target, Material& materia
 
 void Materials::bind_cut_out(const Json& input, Material& material) {
   const size_t others = material.bindings.size();
-  const float presence =
-      saturate(bind(input, kAlpha, TextureUse::kCoverage, Rgb::gray(1), material)).r;
+  const float presence = saturate(bind(input, kAlpha, TextureUse::kCoverage, material)).r;
   if (presence == 1) return;
   if (material.bindings.size() == others) {
     material.bindings.push_back({.target = kAlpha});

@@ -15,9 +15,9 @@ class Materials {
   const CagePart& find(const Json& key) const;
 
  private:
-  // Binds the input's layers, and returns the factor that they start from.
-  Rgb bind(const Json& input, TextureTarget target, TextureUse use, Rgb fallback,
-           Material& material, const std::optional<Layer>& cut_out = {});
+  // Binds the input's layers, and returns the factor that they start from: one if it is absent.
+  Rgb bind(const Json& input, TextureTarget target, TextureUse use, Material& material,
+           const std::optional<Layer>& cut_out = {});
   void bind(const Layer& layer, TextureTarget target, Material& material);
   void bind_cut_out(const Json& input, Material& material);
   std::optional<Displacement> read_displacement(const Json& input);

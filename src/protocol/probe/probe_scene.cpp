@@ -5,6 +5,7 @@
 #include "base/sampling/random.h"
 #include "protocol/probe/probe_shots.h"
 #include "scene/image_blob.h"
+#include "shading/material/parameter_table.h"
 
 namespace ferry {
 namespace {
@@ -37,6 +38,23 @@ TexelImage holes() {
 TextureBinding bind(Key key, TextureTarget target, uint8_t channel = 0, Wrap wrap = Wrap::kRepeat) {
   return {key, {{0.9f, 0.2f}, {-0.1f, 0.8f}, {0.3f, 0.1f}}, 0.8f, target, channel, 0, {}, wrap,
           wrap};
+}
+
+// It has some of every layer, and a texture on each parameter that TextureTarget does not name.
+Material patchwork() {
+  Material material{"patchwork",
+                    {.metalness = 0.3f,
+                     .specular_weight = 1,
+                     .ior = 3,
+                     .transmission_weight = 0.4f,
+                     .coat_weight = 0.5f,
+                     .coat_ior = 3,
+                     .coat_absorption = 0.2f}};
+  for_each_parameter([&]<typename Row>(const Row& parameter) {
+    if (!Row::kIsFlag && parameter.rules.target >= TextureTarget::kOfFirstRow)
+      material.bindings.push_back(bind(kData, parameter.rules.target, parameter.row % 4));
+  });
+  return material;
 }
 
 std::vector<Material> probe_materials() {
@@ -102,6 +120,7 @@ std::vector<Material> probe_materials() {
         .anisotropy = 0.8f,
         .anisotropy_model = AnisotropyModel::kGltf,
         .coat_color = kAmber}},
+      patchwork(),
   };
 }
 

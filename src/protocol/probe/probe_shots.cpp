@@ -75,22 +75,29 @@ Shot redressed(Shot shot) {
   // One hides the other, though it is nearer to it than the camera's shadow rays could tell.
   for (const double height : {3.0, 3.000004})
     shot.lights.push_back({.source = AreaLight{DiskShape{{0, height, 1}, {0, 1, 0}, 0.6}, kDim}});
-  shot.materials = {{.name = "floor",
-                     .base_color = kDim,
-                     .metalness = 0.4f,
-                     .roughness = 0.6f,
-                     .specular_weight = 0.8f,
-                     .ior = 1.8f,
-                     .transmission_weight = 0.3f,
-                     .coat_weight = 0.7f,
-                     .coat_roughness = 0.2f,
-                     .coat_color = Rgb{0.9f, 0.8f, 0.7f},
-                     .sheen_color = kDim,
-                     .sheen_roughness = 0.3f,
-                     .anisotropy = 0.6f,
-                     .anisotropy_rotation = 30},
+  shot.materials = {{"floor",
+                     {{"base_color", kDim},
+                      {"metalness", 0.4f},
+                      {"roughness", 0.6f},
+                      {"specular_weight", 0.8f},
+                      {"specular_color", Rgb{0.7f, 0.9f, 0.8f}},
+                      {"ior", 1.8f},
+                      {"transmission_weight", 0.3f},
+                      {"diffuse_transmission", kDim},
+                      {"diffuse_weight", 0.9f},
+                      {"coat_weight", 0.7f},
+                      {"coat_roughness", 0.2f},
+                      {"coat_ior", 1.4f},
+                      {"coat_darkening", 0.8f},
+                      {"coat_absorption", 0.1f},
+                      {"coat_color", Rgb{0.9f, 0.8f, 0.7f}},
+                      {"sheen_color", kDim},
+                      {"sheen_roughness", 0.3f},
+                      {"anisotropy", 0.6f},
+                      {"coat_anisotropy", 0.4f},
+                      {"anisotropy_rotation", 30.0f}}},
                     {.name = "*", .transmission_color = kDim},
-                    {.name = "frosted", .thin_walled = true}};
+                    {"frosted", {{"thin_walled", true}}}};
   return shot;
 }
 
@@ -105,7 +112,7 @@ Shot misty(Shot shot) {
 // Everything is partly glass, and nothing shades the lights.
 Shot unshaded(Shot shot) {
   for (Light& light : shot.lights) light.casts_shadows = false;
-  shot.materials = {{.name = "*", .transmission_weight = 0.6f}};
+  shot.materials = {{"*", {{"transmission_weight", 0.6f}}}};
   return shot;
 }
 

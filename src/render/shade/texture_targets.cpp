@@ -3,18 +3,6 @@
 namespace ferry {
 namespace {
 
-void visit_target(TextureTarget target, SurfaceExtras& extras, auto visit) {
-  switch (target) {
-    case TextureTarget::kSheenColor: return visit(extras.sheen_color);
-    case TextureTarget::kSheenRoughness: return visit(extras.sheen_roughness);
-    case TextureTarget::kAnisotropy: return visit(extras.anisotropy);
-    case TextureTarget::kCoatAnisotropy: return visit(extras.coat_anisotropy);
-    case TextureTarget::kAnisotropyRotation: return visit(extras.anisotropy_rotation);
-    case TextureTarget::kCoatColor: return visit(extras.coat_color);
-    default: return;
-  }
-}
-
 template <typename T>
 T blended(TextureBlend blend, T parameter, T value, float weight) {
   if (blend == TextureBlend::kAdd) return parameter + value;

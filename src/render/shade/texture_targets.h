@@ -1,6 +1,7 @@
 #pragma once
 
 #include "render/shade/surface.h"
+#include "shading/material/parameter_table.h"
 
 // What a texture's value does to the surface that it is bound to.
 namespace ferry {
@@ -35,23 +36,6 @@ inline Vec3f normal_mapped(Vec3f normal, const ImageGradients& image, Rgb texel,
   const Vec3f right = dot(along, image.x) < 0 ? -along : along;
   const Vec3f tilt = (right * (2 * texel.r - 1) + up * (2 * texel.g - 1)) * strength;
   return normalize_or(normal * (2 * texel.b - 1) + tilt, normal);
-}
-
-// Calls `visit` with the colour or the number that a target names among the parameters, if any.
-void visit_target(TextureTarget target, SurfaceParameters& p, auto visit) {
-  switch (target) {
-    case TextureTarget::kBaseColor: return visit(p.base_color);
-    case TextureTarget::kMetalness: return visit(p.metalness);
-    case TextureTarget::kRoughness: return visit(p.roughness);
-    case TextureTarget::kSpecularWeight: return visit(p.specular_weight);
-    case TextureTarget::kSpecularColor: return visit(p.specular_color);
-    case TextureTarget::kTransmissionWeight: return visit(p.transmission_weight);
-    case TextureTarget::kDiffuseTransmission: return visit(p.diffuse_transmission);
-    case TextureTarget::kCoatWeight: return visit(p.coat_weight);
-    case TextureTarget::kCoatRoughness: return visit(p.coat_roughness);
-    case TextureTarget::kEmission: return visit(p.emission);
-    default: return;
-  }
 }
 
 // Applies a binding that has no math and needs no extras.

@@ -1,11 +1,12 @@
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <span>
 
 #include "base/name_id.h"
 #include "shading/color_conversion.h"
-#include "shading/material/surface_parameters.h"
+#include "shading/material/parameter_table.h"
 
 namespace ferry {
 
@@ -29,7 +30,7 @@ class MaterialOverrides {
 
   // Whether the shot makes any material thin-walled, and whether it makes this one so.
   bool makes_sheets() const { return makes_sheets_; }
-  bool makes_sheet(NameKey name) const { return entry_of(name).values.thin_walled.value_or(false); }
+  bool makes_sheet(NameKey name) const { return entry_of(name).parameters.thin_walled != 0; }
 
   // Media are numbered from one to this.
   size_t medium_count() const { return absorptions_.size(); }
@@ -39,7 +40,16 @@ class MaterialOverrides {
 
  private:
   struct Entry {
-    MaterialOverride values;
+    void take(const MaterialOverride& above);
+    template <typename Record>
+    void lay_over(Record& below, const Record& values) const;
+
+    std::bitset<kParameterCount> given;  // By row. The two records hold those values.
+    SurfaceParameters parameters;
+    SurfaceExtras extras;
+    bool gives_anisotropy = false;
+    Rgb transmission_color = Rgb::gray(1);
+    float transmission_depth = 1;
     Medium medium = kClearMedium;
   };
 

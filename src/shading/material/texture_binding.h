@@ -28,7 +28,7 @@ enum class TextureTarget : uint8_t {
   kAlpha,   // A cut-out. The key names a mask, which lives with the geometry, or is zero for none.
             // The surface is present with probability value * `strength`.
 
-  // The rest need SurfaceExtras.
+  // The rest need a region that is extended.
   kSheenColor,
   kSheenRoughness,
   kAnisotropy,
@@ -38,7 +38,8 @@ enum class TextureTarget : uint8_t {
   kCoatColor,
   kMixWeight,   // Not a parameter: see TextureBlend::kMix.
   kBaseNormal,  // As kNormal, but the coat keeps the mesh's own normal.
-  kLast = kBaseNormal,
+
+  kOfFirstRow = 32,  // The other parameters follow, as parameter_table.h lists them.
 };
 
 struct UvTransform {

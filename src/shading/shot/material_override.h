@@ -1,7 +1,9 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
+#include <variant>
 
 #include "base/math/rgb.h"
 
@@ -11,21 +13,15 @@ namespace ferry {
 struct MaterialOverride {
   static constexpr std::string_view kEvery = "*";
 
+  template <typename Value>
+  std::optional<Value> find(std::string_view parameter) const {
+    const auto found = values.find(parameter);
+    return found == values.end() ? std::nullopt : std::optional(std::get<Value>(found->second));
+  }
+
   std::string name;
-  std::optional<Rgb> base_color;
-  std::optional<float> metalness;
-  std::optional<float> roughness;
-  std::optional<float> specular_weight;
-  std::optional<float> ior;
-  std::optional<float> transmission_weight;
-  std::optional<float> coat_weight;
-  std::optional<float> coat_roughness;
-  std::optional<Rgb> coat_color;
-  std::optional<Rgb> sheen_color;
-  std::optional<float> sheen_roughness;
-  std::optional<float> anisotropy;           // By OpenPBR's model.
-  std::optional<float> anisotropy_rotation;  // In degrees.
-  std::optional<bool> thin_walled;
+  // By the names in shading/material/parameter_table.h, whose texts the keys point to.
+  std::map<std::string_view, std::variant<float, Rgb, bool>> values;
   // What is left of white light that has gone so far through solid glass. No baked glass absorbs.
   std::optional<Rgb> transmission_color;
   std::optional<float> transmission_depth;

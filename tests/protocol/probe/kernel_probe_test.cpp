@@ -7,6 +7,7 @@
 #include <set>
 
 #include "protocol/probe/probe_scene.h"
+#include "shading/material/parameter_table.h"
 
 namespace ferry::testing {
 namespace {
@@ -73,7 +74,13 @@ TEST(KernelProbe, ShowsATextureOnEveryTarget) {
       }
     }
   }
-  EXPECT_EQ(shown.size(), static_cast<size_t>(TextureTarget::kLast) + 1);
+  std::set<TextureTarget> all;
+  for (int i = 0; i <= static_cast<int>(TextureTarget::kBaseNormal); ++i)
+    all.insert(static_cast<TextureTarget>(i));
+  for_each_parameter([&]<typename Row>(const Row& parameter) {
+    if (!Row::kIsFlag) all.insert(parameter.rules.target);
+  });
+  EXPECT_EQ(shown, all);
 }
 
 TEST(KernelProbe, ShowsEveryFrameOfANormalMap) {

@@ -1,0 +1,130 @@
+#pragma once
+
+#include <algorithm>
+#include <string_view>
+#include <tuple>
+
+#include "shading/material/surface_parameters.h"
+#include "shading/material/texture_binding.h"
+
+// The one list of the material's parameters. Texturing, a shot's keys and overrides, the conversion
+// of colours and the USD importer all walk it. A parameter's default is that of its member, and it
+// is a number, a colour or a flag as its member is a float, an Rgb or an integer.
+namespace ferry {
+
+struct ParameterRules {
+  // What a shot may give, and to what an importer cuts what it reads.
+  float least = 0;
+  float most = 1;
+  // Only for a parameter that TextureTarget names. The target of any other comes from its row.
+  TextureTarget target = TextureTarget::kOfFirstRow;
+  float shot_scale = 1;  // A shot's value is this many times the member's.
+  // The light table has a copy, so no shot can change it. It is converted with all other light.
+  bool is_light = false;
+};
+
+template <typename Owner, typename Value>
+struct MaterialParameter {
+  static constexpr bool kIsFlag = std::is_same_v<Value, uint32_t>;
+  static constexpr bool kIsColor = std::is_same_v<Value, Rgb>;
+  using Record = Owner;
+  using InShot = std::conditional_t<kIsFlag, bool, Value>;
+
+  constexpr MaterialParameter(std::string_view its_name, Value Owner::*its_member,
+                              ParameterRules its_rules = {})
+      : name(its_name), member(its_member), rules(its_rules) {}
+
+  // Its value in whichever of the two records has it.
+  constexpr Value& in(SurfaceParameters& parameters, SurfaceExtras& extras) const {
+    return std::get<Owner&>(std::tie(parameters, extras)).*member;
+  }
+
+  std::string_view name;
+  Value Owner::*member;
+  ParameterRules rules;
+  size_t row = 0;
+};
+
+// Baked scenes hold targets that come from the rows' numbers, so a new row goes at the end.
+inline constexpr auto kMaterialParameters = [] {
+  using enum TextureTarget;
+  using P = SurfaceParameters;
+  using E = SurfaceExtras;
+  std::tuple table{
+      MaterialParameter("base_color", &P::base_color, {.target = kBaseColor}),
+      MaterialParameter("metalness", &P::metalness, {.target = kMetalness}),
+      MaterialParameter("roughness", &P::roughness, {.target = kRoughness}),
+      MaterialParameter("specular_weight", &P::specular_weight, {.target = kSpecularWeight}),
+      MaterialParameter("specular_color", &P::specular_color, {.target = kSpecularColor}),
+      MaterialParameter("ior", &P::ior, {1, 100}),
+      MaterialParameter("transmission_weight", &P::transmission_weight,
+                        {.target = kTransmissionWeight}),
+      MaterialParameter("diffuse_transmission", &P::diffuse_transmission,
+                        {.target = kDiffuseTransmission}),
+      MaterialParameter("diffuse_weight", &P::diffuse_weight),
+      MaterialParameter("coat_weight", &P::coat_weight, {.target = kCoatWeight}),
+      MaterialParameter("coat_roughness", &P::coat_roughness, {.target = kCoatRoughness}),
+      MaterialParameter("coat_ior", &P::coat_ior, {1, 100}),
+      MaterialParameter("coat_darkening", &P::coat_darkening),
+      MaterialParameter("coat_absorption", &P::coat_absorption, {0, 100}),
+      MaterialParameter("coat_color", &E::coat_color, {.target = kCoatColor}),
+      MaterialParameter("sheen_color", &E::sheen_color, {.target = kSheenColor}),
+      MaterialParameter("sheen_roughness", &E::sheen_roughness, {.target = kSheenRoughness}),
+      MaterialParameter("anisotropy", &E::anisotropy, {-1, 1, kAnisotropy}),
+      MaterialParameter("coat_anisotropy", &E::coat_anisotropy, {-1, 1, kCoatAnisotropy}),
+      MaterialParameter("anisotropy_rotation", &E::anisotropy_rotation,
+                        {.least = -1, .target = kAnisotropyRotation, .shot_scale = 360}),
+      MaterialParameter("thin_walled", &P::thin_walled),
+      MaterialParameter("emission", &P::emission,
+                        {.most = 1e24f, .target = kEmission, .is_light = true}),
+      MaterialParameter("emits_both_sides", &P::emits_both_sides, {.is_light = true}),
+  };
+  size_t row = 0;
+  const auto number = [&](auto& parameter) {
+    parameter.row = row++;
+    if (parameter.rules.target == kOfFirstRow)
+      parameter.rules.target = TextureTarget(static_cast<size_t>(kOfFirstRow) + parameter.row);
+  };
+  std::apply([&](auto&... parameter) { (number(parameter), ...); }, table);
+  return table;
+}();
+
+inline constexpr size_t kParameterCount = std::tuple_size_v<decltype(kMaterialParameters)>;
+inline constexpr auto kLastTextureTarget =
+    TextureTarget(static_cast<size_t>(TextureTarget::kOfFirstRow) + kParameterCount - 1);
+
+// Calls `visit` with each row, or with each whose member is one of `Record`. The loop is unrolled,
+// so what `visit` asks of a row costs nothing as it runs.
+template <typename Record = void>
+[[gnu::always_inline]] constexpr void for_each_parameter(auto visit) {
+  const auto offer = [&]<typename Row>(const Row& parameter) __attribute__((always_inline)) {
+    if constexpr (std::is_void_v<Record> || std::is_same_v<Record, typename Row::Record>)
+      visit(parameter);
+  };
+  [&]<size_t... kRow>(std::index_sequence<kRow...>) __attribute__((always_inline)) {
+    (offer(std::get<kRow>(kMaterialParameters)), ...);
+  }
+  (std::make_index_sequence<kParameterCount>());
+}
+
+// Calls `visit` with the colour or the number that a target names in a record, if any.
+template <typename Record>
+[[gnu::flatten]] void visit_target(TextureTarget target, Record& record, auto visit) {
+  for_each_parameter<Record>([&]<typename Row>(const Row& parameter) {
+    if constexpr (!Row::kIsFlag) {
+      if (parameter.rules.target == target) visit(record.*parameter.member);
+    }
+  });
+}
+
+static_assert(
+    [] {
+      size_t listed = sizeof(AnisotropyModel);  // It says how to read a parameter, and is none.
+      for_each_parameter([&]<typename Row>(const Row& row) {
+        listed += sizeof(typename Row::Record{}.*row.member);
+      });
+      return listed == sizeof(SurfaceParameters) + sizeof(SurfaceExtras);
+    }(),
+    "every member of SurfaceParameters and SurfaceExtras needs a row");
+
+}  // namespace ferry
