@@ -187,17 +187,6 @@ ToyScene plan_yard() {
   return scene;
 }
 
-ToyScene bake_harbor() {
-  ToyScene scene{.name = "harbor"};
-  const HarborPlan plan({.size = 10 * kMegabyte});
-  const Generator generate = harbor_generator();
-  std::vector<ScenePart> parts;
-  for (const BakeTask& task : plan.tasks())
-    scene.tasks.push_back({task, {}, encode_part(parts.emplace_back(generate(task, scene.blobs)))});
-  add_index(scene, plan.join(parts));
-  return scene;
-}
-
 std::vector<Light> draw_lights(Random& random, BlobShelf& images) {
   EnvironmentLight sky;
   if (random.chance(0.4f))
@@ -237,8 +226,19 @@ const ToyScene& toy_source() {
 }
 
 const ToyScene& toy_harbor() {
-  static const ToyScene harbor = bake_harbor();
+  static const ToyScene harbor = bake_harbor({.size = 10 * kMegabyte});
   return harbor;
+}
+
+ToyScene bake_harbor(const HarborOptions& options) {
+  ToyScene scene{.name = "harbor"};
+  const HarborPlan plan(options);
+  const Generator generate = harbor_generator();
+  std::vector<ScenePart> parts;
+  for (const BakeTask& task : plan.tasks())
+    scene.tasks.push_back({task, {}, encode_part(parts.emplace_back(generate(task, scene.blobs)))});
+  add_index(scene, plan.join(parts));
+  return scene;
 }
 
 ToyScene bake_crates(std::string name, uint32_t count, uint64_t region_size) {

@@ -4,6 +4,7 @@
 
 #include "bake/bake_task.h"
 #include "base/sampling/random.h"
+#include "harbor/harbor.h"
 #include "scene/scene_index.h"
 #include "shading/shot/shot.h"
 
@@ -46,6 +47,7 @@ const ToyScene& toy_grove();
 const ToyScene& toy_source();
 // The smallest harbor, which is a hundred times their cost.
 const ToyScene& toy_harbor();
+ToyScene bake_harbor(const HarborOptions& options);
 
 // Plain crates and nothing else, for when only the number of regions matters.
 ToyScene bake_crates(std::string name, uint32_t count, uint64_t region_size);

@@ -5,7 +5,7 @@
 
 #include "shading/shot/shot_json.h"
 #include "simulator/client.h"
-#include "simulator/load/model_tracer.h"
+#include "simulator/load/subject.h"
 
 namespace ferry::simulator {
 namespace {
@@ -30,18 +30,6 @@ Scenario farm_for(const LoadScenario& load) {
           .replica_percent = load.replica_percent};
 }
 
-// A reply that carries one of the model's regions stands for a much longer one.
-size_t modelled_size(ByteView message) {
-  constexpr size_t kTrailerBytes = 9;
-  pb::Envelope envelope;
-  const bool is_region =
-      message.size() > kKilobyte && message.size() < 2 * kModelRegionBytes &&
-      message[message.size() - kTrailerBytes] == 0 &&
-      envelope.ParseFromArray(message.data(), static_cast<int>(message.size() - kTrailerBytes)) &&
-      !envelope.response().data().empty();
-  return is_region ? message.size() * kRegionScale : message.size();
-}
-
 std::vector<std::string> views_of(const std::string& round) {
   std::vector<std::string> views;
   std::istringstream names(round);
@@ -53,6 +41,7 @@ class LoadSimulation {
  public:
   LoadSimulation(const LoadScenario& load, bool verbose)
       : load_(load),
+        subject_(load.harbor_bytes > 0 ? traced_harbor(load.harbor_bytes) : modelled_harbor()),
         scenario_(farm_for(load)),
         timeline_(load.seed, verbose),
         farm_(timeline_, scenario_, sightings_),
@@ -62,8 +51,8 @@ class LoadSimulation {
       if (machine.role == Machine::Role::kWorker)
         machine.hardware.loop_costs = {2us, 1us * load.message_microseconds, 4us};
       machine.make_tracer = [this, &machine](const LoadedJob& job, WorkerNumber self) {
-        return std::make_shared<ModelTracer>(job, self, machine.running->process,
-                                             work_[job_number(job.id)][&machine]);
+        return subject_.make_tracer(job, self, machine.running->process,
+                                    work_[job_number(job.id)][&machine]);
       };
     }
   }
@@ -71,7 +60,7 @@ class LoadSimulation {
   std::vector<FrameReport> run() {
     pass(8s);
     push_scene();
-    farm_.network.modelled_size = modelled_size;
+    farm_.network.modelled_size = subject_.modelled_size;
     for (const std::string& round : load_.rounds) {
       pass(kPauseBetweenRounds);
       run_round(round, &round == &load_.rounds.back() ? load_.fault : LoadScenario::Fault::kNone);
@@ -99,7 +88,7 @@ class LoadSimulation {
   }
 
   void push_scene() {
-    const ToyScene& scene = model_scene();
+    const ToyScene& scene = *subject_.scene;
     pb::ApiRequest push;
     *push.mutable_push()->mutable_index() = blob_ref(scene.index->id(), scene.index->blob().size());
     push.mutable_push()->set_name(scene.name);
@@ -130,15 +119,25 @@ class LoadSimulation {
     pb::SubmitRequest& job = *request.mutable_submit();
     job.set_request_key(std::to_string(shot.seed));
     job.set_artist(artist);
-    job.set_scene(model_scene().name);
+    job.set_scene(subject_.scene->name);
     job.set_shot(shot_to_json(shot));
     return ask(request).job().job();
+  }
+
+  Shot shot_of(const std::string& view, uint32_t width, uint32_t height, uint32_t samples,
+               uint32_t seed) const {
+    Shot shot = subject_.shot(view);
+    shot.width = width;
+    shot.height = height;
+    shot.samples = samples;
+    shot.seed = seed;
+    return shot;
   }
 
   // Each frame is another artist's.
   uint32_t submit_final(const std::string& view, uint32_t samples) {
     const uint32_t seed = next_seed_++;
-    return submit(TrafficModel::named(view).shot(load_.width, load_.height, samples, seed),
+    return submit(shot_of(view, load_.width, load_.height, samples, seed),
                   fmt::format("artist{}", seed));
   }
 
@@ -151,8 +150,7 @@ class LoadSimulation {
     for (uint32_t i = 0; i < drafts.count; ++i) {
       pass(kPauseBetweenDrafts);
       const Time start = timeline_.now();
-      const Shot shot =
-          TrafficModel::named(view).shot(drafts.width, drafts.height, drafts.samples, next_seed_++);
+      const Shot shot = shot_of(view, drafts.width, drafts.height, drafts.samples, next_seed_++);
       await(submit(shot, "drafter"), start, reports_.emplace_back(FrameReport{"draft"}));
     }
   }
@@ -195,6 +193,8 @@ class LoadSimulation {
     report.hops_a_path =
         static_cast<double>(info.counters().hops()) / static_cast<double>(info.paths());
     report.share_traced_again = paths_started(job) / static_cast<double>(info.paths()) - 1;
+    report.paths = info.paths();
+    for (const auto& [machine, work] : work_[job]) report.cast_steps += work.cast_steps;
     report.counters = info.counters();
     request.mutable_explain()->set_job(job);
     report.retries = ask(request).explanation().retries();
@@ -266,6 +266,7 @@ class LoadSimulation {
   }
 
   const LoadScenario& load_;
+  const Subject subject_;
   const Scenario scenario_;
   std::map<uint32_t, std::map<const Machine*, TracedWork>> work_;  // By job.
   Sightings sightings_;

@@ -12,7 +12,7 @@ namespace ferry::simulator {
 
 // Frames of real size on a farm of real size, in simulated time. The roles are the real ones, and
 // their compute turns, messages and loops take CPU time. Only the tracing is a model, so a run
-// shows idleness, retries and queues, and says nothing of pixels, textures or disks.
+// shows idleness, retries and queues, and says nothing of pixels or disks.
 struct LoadScenario {
   enum class Fault { kNone, kLoseHottestMachine, kLoseLeader, kBreakLinks, kDamageScene };
 
@@ -24,6 +24,10 @@ struct LoadScenario {
   double replica_percent = 2;
   // At each end. It is more like 150 on virtual machines whose cores also run a tunnel.
   uint32_t message_microseconds = 40;
+
+  // If it is not zero, a harbor of this size is really traced, and the views are its shots. Hops,
+  // bytes and steps are then the real kernel's, but only small frames can be afforded.
+  uint64_t harbor_bytes = 0;
 
   uint32_t width = 3840;
   uint32_t height = 2160;
@@ -51,10 +55,12 @@ struct FrameReport {
   std::string view;
   double seconds = 0;  // From the submit until the job is done.
   double preview_seconds = 0;
+  uint64_t paths = 0;
   double hops_a_path = 0;
-  // These two are what the tracers did, whatever the roles report.
+  // These three are what the tracers did, whatever the roles report.
   double idle_share = 0;  // Of all the threads' time, in the frame's round.
   double share_traced_again = 0;
+  uint64_t cast_steps = 0;  // See CastMeter. A model takes none.
   uint64_t longest_queue_bytes = 0;
   pb::JobCounters counters;
   std::string failure;               // Empty unless the job failed.

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
 
 #include "simulator/load/load_simulation.h"
 
@@ -24,6 +25,8 @@ void add_options(CLI::App& app, LoadScenario& load) {
   app.add_option("--memory", load.memory, "A worker's")->transform(CLI::AsSizeValue(false));
   app.add_option("--replicas", load.replica_percent, "A worker's, in percent of the geometry");
   app.add_option("--message-cost", load.message_microseconds, "In microseconds, at each end");
+  app.add_option("--harbor", load.harbor_bytes, "Really trace a harbor of this size, and its shots")
+      ->transform(CLI::AsSizeValue(false));
   app.add_option("--width", load.width);
   app.add_option("--height", load.height);
   app.add_option("--spp", load.samples);
@@ -48,19 +51,47 @@ void print(const std::vector<FrameReport>& reports, bool with_counters) {
   }
 }
 
+void print_json(const std::vector<FrameReport>& reports) {
+  nlohmann::json frames;
+  for (const FrameReport& frame : reports) {
+    const pb::JobCounters& counters = frame.counters;
+    frames.push_back({{"view", frame.view},
+                      {"failure", frame.failure},
+                      {"seconds", frame.seconds},
+                      {"idle_share", frame.idle_share},
+                      {"share_traced_again", frame.share_traced_again},
+                      {"paths", frame.paths},
+                      {"cast_steps", frame.cast_steps},
+                      {"rays", counters.rays()},
+                      {"hops", counters.hops()},
+                      {"messages", counters.messages()},
+                      {"ray_bytes", counters.ray_bytes()},
+                      {"result_bytes", counters.result_bytes()},
+                      {"texture_bytes", counters.texture_bytes()}});
+  }
+  fmt::print("{}\n", frames.dump(2));
+}
+
 }  // namespace
 }  // namespace ferry::simulator
 
 int main(int argc, char** argv) try {
   ferry::simulator::LoadScenario load;
   bool counters = false;
+  bool json = false;
   bool verbose = false;
   CLI::App app("Times frames of real size on Ferry's real roles, with a model for the tracing.");
   ferry::simulator::add_options(app, load);
   app.add_flag("--counters", counters, "Print each job's counters");
+  app.add_flag("--json", json, "Print JSON, with the main counters");
   app.add_flag("--verbose", verbose, "Print what every node logs, and the frame's progress");
   CLI11_PARSE(app, argc, argv);
-  ferry::simulator::print(ferry::simulator::simulate_load(load, verbose), counters);
+  const auto reports = ferry::simulator::simulate_load(load, verbose);
+  if (json) {
+    ferry::simulator::print_json(reports);
+  } else {
+    ferry::simulator::print(reports, counters);
+  }
   return EXIT_SUCCESS;
 } catch (const std::exception& error) {
   fmt::print(stderr, "ferry_load_simulator: {}\n", error.what());

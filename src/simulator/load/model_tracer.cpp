@@ -3,8 +3,7 @@
 namespace ferry::simulator {
 namespace {
 
-// A turn wakes a thread whose caches are cold, and a ray that leaves is packed and unpacked.
-constexpr double kTurnMicroseconds = 60;
+// A ray that leaves is packed and unpacked.
 constexpr double kHopMicroseconds = 0.5;
 
 Pixel row_of(Pixel pixel) {

@@ -1,17 +1,11 @@
 #pragma once
 
+#include "simulator/load/traced_work.h"
 #include "simulator/load/traffic_model.h"
 #include "simulator/process.h"
 #include "worker/trace/tracer.h"
 
 namespace ferry::simulator {
-
-// What one worker's model tracers have done for one job. No role can see or change it.
-struct TracedWork {
-  uint64_t started_paths = 0;
-  uint64_t guest_rays = 0;
-  bool meets_impossible_rays = false;  // Set this to make every turn fail.
-};
 
 // Moves paths from region to region as their TrafficModel says, and charges the process for the
 // time that tracing would take. Rays, credit and results are real, but there is no light.

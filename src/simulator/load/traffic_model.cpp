@@ -27,8 +27,9 @@ uint32_t morton_code(uint32_t x, uint32_t y) {
 
 }  // namespace
 
-const ToyScene& model_scene() {
-  static const ToyScene scene = bake_crates("model", kCrates, kModelRegionBytes);
+std::shared_ptr<const ToyScene> model_scene() {
+  static const auto scene =
+      std::make_shared<const ToyScene>(bake_crates("model", kCrates, kModelRegionBytes));
   return scene;
 }
 
@@ -50,7 +51,7 @@ const TrafficModel& TrafficModel::of(const Shot& shot) {
 
 TrafficModel::TrafficModel(const Shape& shape)
     : shape_(shape),
-      regions_(static_cast<uint32_t>(model_scene().index->regions().size())),
+      regions_(static_cast<uint32_t>(model_scene()->index->regions().size())),
       moves_(kMoves) {
   std::vector<double> ends;
   double total = 0;
@@ -70,15 +71,12 @@ TrafficModel::TrafficModel(const Shape& shape)
   }
 }
 
-Shot TrafficModel::shot(uint32_t width, uint32_t height, uint32_t samples, uint32_t seed) const {
+Shot TrafficModel::shot() const {
   Shot shot;
   shot.camera.position = {static_cast<double>(this - all().data()), 5, 11};
   shot.lights = {{"sky", EnvironmentLight{}}};
-  shot.width = width;
-  shot.height = height;
-  shot.samples = samples;
   shot.bounces = 8;
-  shot.seed = seed;
+  shot.clamp = 10;  // As in the harbor's shots.
   return shot;
 }
 

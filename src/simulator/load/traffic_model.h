@@ -10,7 +10,7 @@ namespace ferry::simulator {
 // big, so visits are counted that much more rarely, and a copy takes that much longer to send.
 inline constexpr uint32_t kRegionScale = 512;
 inline constexpr uint64_t kModelRegionBytes = 4 * kKilobyte;
-const ToyScene& model_scene();
+std::shared_ptr<const ToyScene> model_scene();
 
 // Which regions the paths of one view visit, as a pure function of pixel and sample. The views are
 // named after the harbor's shots, and imitate their hops and their hottest regions.
@@ -38,7 +38,7 @@ class TrafficModel {
 
   explicit TrafficModel(const Shape& shape);
 
-  Shot shot(uint32_t width, uint32_t height, uint32_t samples, uint32_t seed) const;
+  Shot shot() const;
   double step_microseconds() const { return shape_.path_microseconds / kSteps; }
 
   uint32_t first_region(const Shot& shot, Pixel pixel) const;

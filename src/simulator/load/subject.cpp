@@ -1,0 +1,87 @@
+#include "simulator/load/subject.h"
+
+#include "protocol/control.pb.h"
+#include "shading/shot/shot_json.h"
+#include "simulator/load/model_tracer.h"
+#include "worker/trace/bundle_tracer.h"
+
+namespace ferry::simulator {
+namespace {
+
+// So small that rays cross as many of them as in a large harbor.
+constexpr uint64_t kTracedRegionBytes = 64 * kKilobyte;
+constexpr double kRayMicroseconds = 1;
+constexpr double kCastStepMicroseconds = 0.02;
+
+// A reply that carries one of the model's regions stands for a much longer one.
+size_t modelled_size(ByteView message) {
+  constexpr size_t kTrailerBytes = 9;
+  pb::Envelope envelope;
+  const bool is_region =
+      message.size() > kKilobyte && message.size() < 2 * kModelRegionBytes &&
+      message[message.size() - kTrailerBytes] == 0 &&
+      envelope.ParseFromArray(message.data(), static_cast<int>(message.size() - kTrailerBytes)) &&
+      !envelope.response().data().empty();
+  return is_region ? message.size() * kRegionScale : message.size();
+}
+
+// The real tracer, which charges its process for what it has counted.
+class ChargedTracer final : public Tracer {
+ public:
+  ChargedTracer(const LoadedJob& job, WorkerNumber self, Process& process, TracedWork& work)
+      : real_(job, self), process_(process), work_(work) {}
+
+  uint32_t job() const override { return real_.job(); }
+  bool serves(const LoadedJob& job) const override { return real_.serves(job); }
+  uint64_t memory() const override { return real_.memory(); }
+  CastMeter& meter() override { return real_.meter(); }
+
+  TraceOutput trace(std::span<const Bundle> bundles, const Routes& routes,
+                    const HeldTexels* held) override {
+    for (const Bundle& bundle : bundles) {
+      bundle.for_each_share([&](const Ticket&, ByteView records) {
+        if (records.empty()) work_.started_paths += bundle.starts().paths;
+      });
+    }
+    const uint64_t before = meter().steps();
+    TraceOutput output = real_.trace(bundles, routes, held);
+    const uint64_t steps = meter().steps() - before;
+    work_.cast_steps += steps;
+    process_.spend(Duration(static_cast<int64_t>(
+        kTurnMicroseconds + static_cast<double>(output.rays) * kRayMicroseconds +
+        static_cast<double>(steps) * kCastStepMicroseconds)));
+    return output;
+  }
+
+ private:
+  BundleTracer real_;
+  Process& process_;
+  TracedWork& work_;
+};
+
+template <typename Kind>
+std::shared_ptr<Tracer> make(const LoadedJob& job, WorkerNumber self, Process& process,
+                             TracedWork& work) {
+  return std::make_shared<Kind>(job, self, process, work);
+}
+
+}  // namespace
+
+Subject modelled_harbor() {
+  return {model_scene(), [](const std::string& view) { return TrafficModel::named(view).shot(); },
+          make<ModelTracer>, modelled_size};
+}
+
+Subject traced_harbor(uint64_t bytes) {
+  const auto scene = std::make_shared<const ToyScene>(
+      bake_harbor({.size = bytes, .region_size = kTracedRegionBytes}));
+  const auto shot = [scene](const std::string& view) {
+    for (const NamedShot& named : scene->index->shots()) {
+      if (named.name == view) return parse_shot(named.json, view);
+    }
+    throw BadInput("the harbor has no shot called '{}'", view);
+  };
+  return {scene, shot, make<ChargedTracer>};
+}
+
+}  // namespace ferry::simulator

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstdint>
+
+namespace ferry::simulator {
+
+// What one worker's tracers have done for one job. No role can see or change it.
+struct TracedWork {
+  uint64_t started_paths = 0;
+  uint64_t guest_rays = 0;
+  uint64_t cast_steps = 0;
+  bool meets_impossible_rays = false;  // Set this to make every turn of a model fail.
+};
+
+// A turn wakes a thread whose caches are cold.
+inline constexpr double kTurnMicroseconds = 60;
+
+}  // namespace ferry::simulator
