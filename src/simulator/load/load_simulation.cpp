@@ -131,6 +131,7 @@ class LoadSimulation {
     shot.height = height;
     shot.samples = samples;
     shot.seed = seed;
+    if (!load_.clamps) shot.clamp = 0;
     return shot;
   }
 

@@ -32,6 +32,7 @@ struct LoadScenario {
   uint32_t width = 3840;
   uint32_t height = 2160;
   uint32_t samples = 64;
+  bool clamps = false;  // Whether the shots keep their clamp.
   // The rounds follow one another. The views of a round, such as "aerial+market", run at once.
   std::vector<std::string> rounds = {"waterfront", "waterfront"};
 

@@ -30,6 +30,7 @@ void add_options(CLI::App& app, LoadScenario& load) {
   app.add_option("--width", load.width);
   app.add_option("--height", load.height);
   app.add_option("--spp", load.samples);
+  app.add_flag("--clamp,!--no-clamp", load.clamps, "Whether the shots keep their clamp");
   app.add_option("--fault", load.fault, "What strikes the last round")
       ->transform(CLI::CheckedTransformer(faults));
   app.add_option("--at", load.fault_at, "The share of its paths that have been started by then");
@@ -76,7 +77,7 @@ void print_json(const std::vector<FrameReport>& reports) {
 }  // namespace ferry::simulator
 
 int main(int argc, char** argv) try {
-  ferry::simulator::LoadScenario load;
+  ferry::simulator::LoadScenario load{.clamps = true};
   bool counters = false;
   bool json = false;
   bool verbose = false;
