@@ -1,6 +1,7 @@
 #include "live/session.h"
 
 #include "base/system/file.h"
+#include "live/shot_file/json_text.h"
 #include "live/shot_summary.h"
 #include "shading/lights/light_groups.h"
 
@@ -10,10 +11,12 @@ namespace {
 namespace fs = std::filesystem;
 using Json = nlohmann::json;
 
-constexpr size_t kMostUndos = 100;
 constexpr size_t kLongestFileName = 100;
 
 std::string first_text_of(const fs::path& file) {
+  if (const fs::path folder = fs::absolute(file).parent_path(); !fs::is_directory(folder))
+    throw BadInput("{} could never be saved: there is no folder {}", file.string(),
+                   folder.string());
   return fs::exists(file) ? std::string(text_of(read_file(file))) : "{}\n";
 }
 
@@ -88,7 +91,7 @@ Json Session::state() const {
       {"file_error", file_error_},
       {"notice", notice_},
       {"unsaved", is_unsaved_},
-      {"can_undo", !undone_to_.empty()},
+      {"can_undo", !history_.empty()},
       {"edit", edit_},
       {"shot", summary_},
       {"changes", copy_.changes()},
@@ -129,13 +132,19 @@ void Session::read_file_if_saved() try {
   const std::string& text = file_.text();
   const Shot shot = options_.read_shot(text).shot;
   WorkingCopy rebased = copy_;
-  const auto read = [&](const std::string& changed) { return options_.read_shot(changed).shot; };
-  if (!rebased.rebase(saved_, text, read)) {
-    notice_ = fmt::format("some of the page's changes do not fit the saved file; all are in {}",
-                          rescue_changes().string());
-    warnings_.push_back(notice_);
+  const bool has_kept_all = rebased.rebase(saved_, text, read_);
+  history_.note_edit(saved_, text);
+  if (!has_kept_all) {
+    warn_of(fmt::format("some of the page's changes do not fit the saved file; all are in {}",
+                        rescue_changes().string()));
+  } else if (is_unsaved_) {
+    WorkingCopy kept = copy_;
+    kept.rebase(saved_, text, read_, JsonMerge::Winner::kOurs);
+    if (parse_json_text(kept.text()) != parse_json_text(rebased.text())) {
+      history_.push(std::move(kept));
+      warn_of("the saved file overrules some of the page's changes; Undo brings them back");
+    }
   }
-  if (text != saved_.text()) undone_to_.clear();
   saved_ = WorkingCopy(text, shot);
   file_error_.clear();
   gesture_.clear();
@@ -147,7 +156,13 @@ void Session::read_file_if_saved() try {
   announce();
 }
 
+void Session::warn_of(std::string notice) {
+  warnings_.push_back(notice);
+  notice_ = std::move(notice);
+}
+
 fs::path Session::rescue_changes() const {
+  fs::create_directories(fs::absolute(options_.file).parent_path());  // It may have been removed.
   fs::path path = fs::path(options_.file).replace_extension(".unsaved.json");
   for (int number = 2; fs::exists(fs::symlink_status(path)); ++number)
     path = fs::path(options_.file).replace_extension(fmt::format(".unsaved-{}.json", number));
@@ -158,15 +173,17 @@ fs::path Session::rescue_changes() const {
 void Session::change(const Json& patch, const std::string& gesture) {
   const std::lock_guard lock(mutex_);
   WorkingCopy changed = copy_;
-  changed.change(patch);
+  const Json by_index = light_ids_.by_index(patch);
+  changed.change(by_index);
+  changed.take_back_to(saved_, by_index);
   adopt_undoably(std::move(changed), gesture);
 }
 
 void Session::undo() {
   const std::lock_guard lock(mutex_);
-  if (undone_to_.empty()) throw BadInput("there is nothing to undo");
-  adopt(undone_to_.back());
-  undone_to_.pop_back();
+  if (history_.empty()) throw BadInput("there is nothing to undo");
+  adopt(history_.last(read_));
+  history_.pop();
   gesture_.clear();
 }
 
@@ -264,8 +281,9 @@ void Session::adopt(WorkingCopy copy) {
   choose_layers(next.shot);
   if (next.shot.width != shot_.shot.width || next.shot.height != shot_.shot.height) region_.reset();
   shot_ = std::move(next);
+  light_ids_.follow(copy_.lights_in(copy), shot_.shot.lights.size());
   copy_ = std::move(copy);
-  summary_ = summarize_shot(shot_.shot, copy_);
+  summary_ = summarize_shot(shot_.shot, copy_, light_ids_);
   is_unsaved_ = text != saved_.text();
   render();
 }
@@ -273,8 +291,7 @@ void Session::adopt(WorkingCopy copy) {
 void Session::adopt_undoably(WorkingCopy copy, const std::string& gesture) {
   WorkingCopy before = copy_;
   adopt(std::move(copy));
-  if (gesture.empty() || gesture != gesture_) undone_to_.push_back(std::move(before));
-  if (undone_to_.size() > kMostUndos) undone_to_.pop_front();
+  if (gesture.empty() || gesture != gesture_) history_.push(std::move(before));
   gesture_ = gesture;
 }
 

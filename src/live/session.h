@@ -1,11 +1,10 @@
 #pragma once
 
-#include <deque>
-
 #include "live/preview/picker.h"
 #include "live/screen.h"
 #include "live/shot_file/file_watcher.h"
-#include "live/shot_file/working_copy.h"
+#include "live/shot_file/light_ids.h"
+#include "live/shot_file/undo_history.h"
 
 namespace ferry {
 
@@ -54,7 +53,7 @@ class Session {
   std::vector<std::string> poll_file();
 
   // Each of these throws BadInput if it cannot be done. Changes of the same `gesture`, such as the
-  // steps of one drag, are undone together.
+  // steps of one drag, are undone together. See LightIds for `lights_by_id` in a patch.
   void change(const nlohmann::json& patch, const std::string& gesture);
   void undo();
   void revert();
@@ -82,6 +81,7 @@ class Session {
   void adopt_undoably(WorkingCopy copy, const std::string& gesture);
   void render();
   void read_file_if_saved();
+  void warn_of(std::string notice);
   // Writes the working copy to a new file beside the shot's, and returns its path.
   std::filesystem::path rescue_changes() const;
   void take_news(const Edit& edit, const Previewer::News& news);
@@ -90,17 +90,21 @@ class Session {
 
   const Options options_;
   std::unique_ptr<const DisplayTable> display_;
+  const WorkingCopy::Read read_ = [this](const std::string& text) {
+    return options_.read_shot(text).shot;
+  };
   mutable std::mutex mutex_;
   std::atomic<uint64_t> version_ = 0;
   std::function<void()> on_change_ = [] {};
 
   FileWatcher file_;
   std::string file_error_;
-  std::string notice_;  // Of changes that a save in the editor has dropped.
+  std::string notice_;  // Of changes that a save in the editor has dropped or overruled.
   std::vector<std::string> warnings_;
   WorkingCopy saved_;  // The last valid text of the file.
   WorkingCopy copy_ = saved_;
-  std::deque<WorkingCopy> undone_to_;  // The last is what `undo` goes back to.
+  UndoHistory history_;
+  LightIds light_ids_;
   std::string gesture_;
   LoadedShot shot_;  // What `copy_` means.
   nlohmann::json summary_;

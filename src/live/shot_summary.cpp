@@ -12,12 +12,13 @@ constexpr size_t kMostGroups = 32;
 constexpr size_t kMostLightsOfAGroup = 24;
 
 // All its keys as Ferry reads them, and those of the file that reading folds into others.
-Json summarize_light(Light light, size_t index, const WorkingCopy& copy) {
+Json summarize_light(Light light, size_t index, const WorkingCopy& copy, const LightIds& ids) {
   if (auto* area = std::get_if<AreaLight>(&light.source)) {
     if (auto* mesh = std::get_if<MeshShape>(&area->shape)) *mesh = {};
   }
   Json summary = Json::parse(shot_to_json({.lights = {std::move(light)}}))["lights"][0];
   summary["index"] = index;
+  summary["id"] = ids.of(index);
   const Json stated = copy.stated_light(index);
   for (const char* key : {"look_at", "rotation"}) {
     if (stated.contains(key)) summary[key] = stated[key];
@@ -27,7 +28,7 @@ Json summarize_light(Light light, size_t index, const WorkingCopy& copy) {
 
 }  // namespace
 
-Json summarize_shot(const Shot& shot, const WorkingCopy& copy) {
+Json summarize_shot(const Shot& shot, const WorkingCopy& copy, const LightIds& ids) {
   std::map<std::string, Json> groups;
   const auto group_named = [&](std::string_view name) -> Json* {
     if (groups.size() == kMostGroups && !groups.contains(std::string(name))) return nullptr;
@@ -46,7 +47,7 @@ Json summarize_shot(const Shot& shot, const WorkingCopy& copy) {
     if (group == nullptr) continue;
     (*group)["count"] = (*group)["count"].get<size_t>() + 1;
     if ((*group)["lights"].size() < kMostLightsOfAGroup)
-      (*group)["lights"].push_back(summarize_light(shot.lights[index], index, copy));
+      (*group)["lights"].push_back(summarize_light(shot.lights[index], index, copy, ids));
   }
   for (const GroupSetting& setting : shot.groups) {
     if (Json* group = group_named(setting.name))

@@ -1,11 +1,12 @@
 #pragma once
 
+#include "live/shot_file/light_ids.h"
 #include "live/shot_file/working_copy.h"
 
 namespace ferry {
 
 // What the page needs of a shot in order to set its controls: the size, the camera, and each group
 // with its gain, its tint and its first few lights. It stays small however many lights there are.
-nlohmann::json summarize_shot(const Shot& shot, const WorkingCopy& copy);
+nlohmann::json summarize_shot(const Shot& shot, const WorkingCopy& copy, const LightIds& ids);
 
 }  // namespace ferry

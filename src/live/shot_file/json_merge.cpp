@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "live/shot_file/item_matching.h"
 #include "live/shot_file/shot_document.h"
 
 namespace ferry {
@@ -29,7 +30,8 @@ bool is_list_of_objects(const std::optional<Json>& value) {
 
 }  // namespace
 
-JsonMerge::JsonMerge(const Json& base, const Json& ours, const Json& theirs) {
+JsonMerge::JsonMerge(const Json& base, const Json& ours, const Json& theirs, Winner winner)
+    : winner_(winner) {
   const Value merged =
       merge(std::make_optional(base), std::make_optional(ours), std::make_optional(theirs));
   result_ = merged.value_or(theirs);
@@ -51,7 +53,7 @@ JsonMerge::Value JsonMerge::merge(const Value& base, const Value& ours, const Va
   if (is_list_of_objects(base) && is_list_of_objects(ours) && is_list_of_objects(theirs))
     return std::make_optional(merge_lists(*base, *ours, *theirs));
   if (has_parts(ours) || has_parts(theirs)) is_complete_ = false;
-  return theirs;
+  return winner_ == Winner::kOurs ? ours : theirs;
 }
 
 Json JsonMerge::merge_objects(const Value& base, const Json& ours, const Json& theirs) {
@@ -74,15 +76,17 @@ Json JsonMerge::merge_objects(const Value& base, const Json& ours, const Json& t
 Json JsonMerge::merge_lists(const Json& base, const Json& ours, const Json& theirs) {
   std::vector<Value> items;
   for (const Json& item : theirs) items.push_back(std::make_optional(item));
+  const ItemMatches our_places = match_items(base, ours);
+  const ItemMatches their_places = match_items(base, theirs);
   std::set<size_t> followed;
   for (size_t index = 0; index < base.size(); ++index) {
-    const std::optional<size_t> in_ours = follow_item(base, index, ours);
+    const std::optional<size_t> in_ours = our_places[index];
     if (in_ours) followed.insert(*in_ours);
     if (in_ours && *in_ours != *followed.rbegin()) is_complete_ = false;
     const Value old = std::make_optional(base[index]);
     const Value our = in_ours ? std::make_optional(ours[*in_ours]) : std::nullopt;
     if (our == old) continue;
-    if (const std::optional<size_t> in_theirs = follow_item(base, index, theirs)) {
+    if (const std::optional<size_t> in_theirs = their_places[index]) {
       items[*in_theirs] = merge(old, our, items[*in_theirs]);
     } else if (our) {
       is_complete_ = false;

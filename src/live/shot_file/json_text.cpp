@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <map>
 #include <vector>
 
 #include "base/error.h"
+#include "live/shot_file/item_matching.h"
 
 namespace ferry {
 namespace {
@@ -56,16 +58,35 @@ class Scanner {
     return entries;
   }
 
+  std::string_view between(size_t start, size_t end) const {
+    return text_.substr(start, end - start);
+  }
+  std::string_view value_of(const Entry& entry) const { return between(entry.value, entry.end); }
+
+  // Past the comments that follow on the same line, unless another entry does too.
+  size_t end_of_remarks(size_t at) const {
+    for (size_t end = at;;) {
+      const size_t next = text_.find_first_not_of(" \t", end);
+      if (text_[next] == '\r' || text_[next] == '\n') return end;
+      if (text_[next] != '/') return at;
+      end = end_of_comment(next);
+    }
+  }
+
   // Past any white space and comments.
   size_t skip_blanks(size_t at) const {
     while (true) {
       at = text_.find_first_not_of(kSpace, at);
       if (text_.at(at) != '/') return at;
-      at = text_[at + 1] == '/' ? text_.find_first_of("\r\n", at) : text_.find("*/", at + 2) + 2;
+      at = end_of_comment(at);
     }
   }
 
  private:
+  size_t end_of_comment(size_t at) const {
+    return text_[at + 1] == '/' ? text_.find_first_of("\r\n", at) : text_.find("*/", at + 2) + 2;
+  }
+
   size_t end_of_string(size_t at) const {
     for (++at; text_.at(at) != '"'; ++at) {
       if (text_[at] == '\\') ++at;
@@ -87,59 +108,158 @@ class Scanner {
   std::string_view text_;
 };
 
-// A new entry goes on a line of its own if the last one has one. It then follows any comment at the
-// end of that line, since the comment is about the old entry.
-void append_entry(std::string& text, const Entry& last, const std::string& entry) {
-  const size_t before = text.find_last_not_of(" \t", last.start - 1);
-  if (text[before] != '\n') {
-    text.insert(last.end, fmt::format(", {}", entry));
-    return;
-  }
-  size_t place = text.find_first_not_of(" \t", last.end);
-  place = text.compare(place, 2, "//") == 0 ? text.find_first_of("\r\n", place) : last.end;
-  const size_t line_break = before - (text[before - 1] == '\r' ? 1 : 0);
-  text.insert(place, text.substr(line_break, last.start - line_break) + entry);
-  text.insert(last.end, 1, ',');
-}
+bool is_blank(std::string_view text) { return text.find_first_not_of(kSpace) == text.npos; }
 
-// Takes the entry and one comma out. The comments around it stay.
-void erase_entry(std::string& text, const Json::json_pointer& path) {
-  const Scanner scanner(text);
-  const std::vector<Entry> entries = scanner.entries_of(scanner.find(path.parent_pointer()));
-  const auto entry = std::ranges::find(entries, path.back(), &Entry::key);
-  const bool is_last = entry + 1 == entries.end();
-  const size_t comma =
-      scanner.skip_blanks(is_last && entries.size() > 1 ? entry[-1].end : entry->end);
-  // The white space before it goes too, unless that may end a comment.
-  const size_t gap =
-      entry == entries.begin() ? entry->start : scanner.skip_blanks(entry[-1].end) + 1;
-  const size_t start = text.find_first_not_of(kSpace, gap) == entry->start ? gap : entry->start;
-  if (!is_last) text.erase(comma, 1);
-  text.erase(start, entry->end - start);
-  if (is_last && entries.size() > 1) text.erase(comma, 1);
-}
-
-void set_values_at(std::string& text, const Json::json_pointer& path, const Json& old,
-                   std::string_view model, const Json& wanted) {
-  if (old == wanted) return;
-  if (old.is_primitive() || old.type() != wanted.type())
-    return set_json_text(text, path, json_text_at(model, path));
-  const auto has = [](const Json& container, const std::string& key) {
-    return container.contains(Json::json_pointer() / key);
+// An object or a list, cut so that its entries can be changed, moved, added and taken out. Each
+// keeps the comments that stand before it, and those that end its line.
+class Layout {
+ public:
+  struct Piece {
+    std::string before;
+    std::string key;  // With its colon.
+    std::string value;
+    std::string before_comma;
+    std::string after;
   };
-  std::vector<std::string> unwanted;
-  for (const auto& entry : old.items()) {
-    if (!has(wanted, entry.key())) unwanted.insert(unwanted.begin(), entry.key());
-  }
-  for (const std::string& key : unwanted) erase_entry(text, path / key);
-  for (const auto& entry : wanted.items()) {
-    const Json::json_pointer part = path / entry.key();
-    if (has(old, entry.key())) {
-      set_values_at(text, part, old[Json::json_pointer() / entry.key()], model, entry.value());
-    } else {
-      set_json_text(text, part, json_text_at(model, part));
+
+  Layout(const Scanner& scanner, const Entry& container)
+      : entries(scanner.entries_of(container)), text_(scanner.value_of(container)) {
+    size_t at = container.value + 1;
+    for (const Entry& entry : entries) {
+      const bool has_comma = &entry != &entries.back();
+      const size_t comma = has_comma ? scanner.skip_blanks(entry.end) : entry.end;
+      const size_t rest = comma + (has_comma ? 1 : 0);
+      const size_t end = scanner.end_of_remarks(rest);
+      const auto copy = [&](size_t from, size_t to) {
+        return std::string(scanner.between(from, to));
+      };
+      pieces.push_back({copy(at, entry.start), copy(entry.start, entry.value),
+                        copy(entry.value, entry.end), copy(entry.end, comma), copy(rest, end)});
+      at = end;
     }
+    ending = scanner.between(at, container.end - 1);
+    if (pieces.empty()) return;
+    opening_ = space_before(pieces.front());
+    separator_ = space_before(pieces.back());
+    if (pieces.size() == 1 && separator_.empty()) separator_ = " ";
   }
+
+  Piece new_piece(const std::string& key, std::string_view value) const {
+    return {separator_, text_[0] == '{' ? Json(key).dump() + ": " : "", std::string(value)};
+  }
+
+  // The comments of an entry that is taken out stay, before whatever followed it.
+  void leave_comments_of(size_t index) {
+    const Piece& piece = pieces[index];
+    std::string comments;
+    for (const std::string& part : {piece.before, piece.before_comma, piece.after})
+      append(comments, part.substr(0, part.find_last_not_of(kSpace) + 1));
+    std::string& next = index + 1 < pieces.size() ? pieces[index + 1].before : ending;
+    if (comments.empty()) return;
+    append(comments, next.empty() ? " " : next);
+    next = std::move(comments);
+  }
+
+  std::string text_of(const std::vector<Piece>& wanted) const {
+    std::string text(1, text_.front());
+    std::string blanks;
+    for (const Piece& piece : wanted) {
+      const bool is_first = &piece == &wanted.front();
+      const bool was_first = piece.before == opening_;
+      append(blanks, is_first && is_blank(piece.before)               ? opening_
+                     : !is_first && was_first && piece.before.empty() ? separator_
+                                                                      : piece.before);
+      text += fmt::format("{}{}{}{}{}", blanks, piece.key, piece.value, piece.before_comma,
+                          &piece == &wanted.back() ? "" : ",");
+      blanks = piece.after;
+    }
+    append(blanks, ending);
+    return text + blanks + text_.back();
+  }
+
+  const std::vector<Entry> entries;
+  std::vector<Piece> pieces;  // One for each entry.
+  std::string ending;
+
+ private:
+  // The line break and the indent, if it starts a line.
+  static std::string space_before(const Piece& piece) {
+    const std::string space = piece.before.substr(piece.before.find_last_not_of(kSpace) + 1);
+    const size_t line_feed = space.rfind('\n');
+    if (line_feed == space.npos) return space;
+    return space.substr(line_feed - (line_feed > 0 && space[line_feed - 1] == '\r' ? 1 : 0));
+  }
+
+  // Joins two runs of white space and comments, so that no entry ends up inside a comment.
+  static void append(std::string& blanks, std::string_view more) {
+    const bool is_open = blanks.find("//", blanks.find_last_of("\r\n") + 1) != blanks.npos;
+    if (is_open && !more.starts_with('\r') && !more.starts_with('\n')) blanks += '\n';
+    blanks += more;
+  }
+
+  std::string_view text_;
+  std::string opening_;
+  std::string separator_ = " ";
+};
+
+// For each entry of the old container, which of the wanted one's it becomes.
+ItemMatches match_entries(const std::vector<Entry>& entries, const Json& old,
+                          const std::vector<Entry>& models, const Json& wanted) {
+  const auto is_object = [](const Json& item) { return item.is_object(); };
+  if (old.is_array() && std::ranges::all_of(old, is_object) &&
+      std::ranges::all_of(wanted, is_object))
+    return match_items(old, wanted);
+  std::map<std::string_view, size_t> places;
+  for (const Entry& model : models) places.emplace(model.key, places.size());
+  ItemMatches matches;
+  for (const Entry& entry : entries) {
+    const auto found = places.find(entry.key);
+    matches.push_back(found == places.end() ? std::nullopt : std::optional(found->second));
+  }
+  return matches;
+}
+
+// A value in a document's text, and what it means.
+struct Source {
+  Source part(const Entry& inner) const {
+    return {scanner, inner, json[Json::json_pointer() / inner.key]};
+  }
+
+  const Scanner& scanner;
+  Entry entry;
+  const Json& json;
+};
+
+std::string rewritten(const Source& old, const Source& model) {
+  if (old.json == model.json) return std::string(old.scanner.value_of(old.entry));
+  if (old.json.is_primitive() || old.json.type() != model.json.type())
+    return std::string(model.scanner.value_of(model.entry));
+
+  Layout layout(old.scanner, old.entry);
+  const std::vector<Entry> models = model.scanner.entries_of(model.entry);
+  const ItemMatches matches = match_entries(layout.entries, old.json, models, model.json);
+  // A list takes the model's order. An object keeps its own, and new keys go last.
+  std::map<size_t, Layout::Piece> by_place;
+  std::vector<bool> is_kept(models.size());
+  for (size_t index = 0; index < matches.size(); ++index) {
+    const std::optional<size_t> now = matches[index];
+    if (!now) {
+      layout.leave_comments_of(index);
+      continue;
+    }
+    is_kept[*now] = true;
+    Layout::Piece& piece = by_place[old.json.is_array() ? *now : index] = layout.pieces[index];
+    piece.value = rewritten(old.part(layout.entries[index]), model.part(models[*now]));
+  }
+  for (size_t index = 0; index < models.size(); ++index) {
+    if (is_kept[index]) continue;
+    by_place[old.json.is_array() ? index : matches.size() + index] =
+        layout.new_piece(models[index].key, model.scanner.value_of(models[index]));
+  }
+  std::vector<Layout::Piece> pieces;
+  pieces.reserve(by_place.size());
+  for (auto& placed : by_place) pieces.push_back(std::move(placed.second));
+  return layout.text_of(pieces);
 }
 
 }  // namespace
@@ -149,7 +269,12 @@ Json parse_json_text(std::string_view text) {
 }
 
 void set_json_values(std::string& text, std::string_view model) {
-  set_values_at(text, Json::json_pointer(), parse_json_text(text), model, parse_json_text(model));
+  const Scanner old(text);
+  const Scanner wanted(model);
+  const Entry whole = old.find(Json::json_pointer());
+  text.replace(whole.value, whole.end - whole.value,
+               rewritten({old, whole, parse_json_text(text)},
+                         {wanted, wanted.find(Json::json_pointer()), parse_json_text(model)}));
 }
 
 std::string_view json_text_at(std::string_view text, const Json::json_pointer& path) {
@@ -165,11 +290,13 @@ void set_json_text(std::string& text, const Json::json_pointer& path, std::strin
     text.replace(old->value, old->end - old->value, value);
     return;
   }
-  std::string entry(value);
-  if (text[container.value] == '{') entry = fmt::format("{}: {}", Json(path.back()).dump(), value);
-  if (!entries.empty()) return append_entry(text, entries.back(), entry);
-  if (path.parent_pointer().empty()) entry = fmt::format("\n  {}\n", entry);
-  text.insert(container.value + 1, entry);
+  Layout layout(scanner, container);
+  layout.pieces.push_back(layout.new_piece(path.back(), value));
+  if (entries.empty() && path.parent_pointer().empty()) {
+    layout.pieces[0].key.insert(0, "\n  ");
+    layout.ending.insert(0, "\n");
+  }
+  text.replace(container.value, container.end - container.value, layout.text_of(layout.pieces));
 }
 
 std::string to_json_text(const Json& value) {

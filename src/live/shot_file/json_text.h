@@ -18,7 +18,8 @@ std::string_view json_text_at(std::string_view text, const nlohmann::json::json_
 void set_json_text(std::string& text, const nlohmann::json::json_pointer& path,
                    std::string_view value);
 
-// Makes the text mean what `model` does, by changing only the values that differ.
+// Makes the text mean what `model` does, by changing only the values that differ. An item of a
+// list of objects keeps its comments wherever it moves (item_matching.h).
 void set_json_values(std::string& text, std::string_view model);
 
 // On one line, with a space after each comma and colon.

@@ -16,9 +16,4 @@ nlohmann::json::json_pointer at_first_key(const nlohmann::json& document,
 // Of the last item with that name, which is the one that counts.
 std::optional<size_t> index_of_name(const nlohmann::json& list, const nlohmann::json& name);
 
-// Where an item of a list is after an edit. That is the one most like it, or of several the
-// nearest, unless that is itself more like another item of the old list.
-std::optional<size_t> follow_item(const nlohmann::json& before, size_t index,
-                                  const nlohmann::json& after);
-
 }  // namespace ferry

@@ -2,8 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "base/error.h"
-#include "live/shot_file/json_merge.h"
 #include "live/shot_file/json_text.h"
 #include "live/shot_file/shot_document.h"
 #include "shading/shot/keyframes.h"
@@ -52,6 +53,17 @@ Json without_conflicts(Json values, const Json& before, const Json& after) {
     value = is_changed ? values.erase(value) : std::next(value);
   }
   return values;
+}
+
+// Gives the object the file's values for the keys that are null in `changes`, or for all if that
+// is.
+void take_back(Json& object, const Json& file, const Json& changes) {
+  if (changes.is_null()) object = file;
+  for (const auto& change : changes.items()) {
+    if (!change.value().is_null()) continue;
+    object.erase(change.key());
+    if (file.contains(change.key())) object[change.key()] = file[change.key()];
+  }
 }
 
 void set_values(std::string& text, const Json& document, const Path& object, const Json& values) {
@@ -109,12 +121,14 @@ void WorkingCopy::change(const Json& patch) {
   drop_empty_objects(changes_);
 }
 
-bool WorkingCopy::rebase(const WorkingCopy& saved, const std::string& text, const Read& read) {
+bool WorkingCopy::rebase(const WorkingCopy& saved, const std::string& text, const Read& read,
+                         JsonMerge::Winner winner) {
   const WorkingCopy edited(text, read(text));
-  drop_changes_that_conflict(still_of(saved.base_->document), still_of(edited.base_->document));
+  if (winner == JsonMerge::Winner::kTheirs)
+    drop_changes_that_conflict(still_of(saved.base_->document), still_of(edited.base_->document));
   if (base_->text == saved.base_->text) return carry_changes_to(text, read);
 
-  const JsonMerge merge(saved.base_->document, base_->document, edited.base_->document);
+  const JsonMerge merge(saved.base_->document, base_->document, edited.base_->document, winner);
   Json values = merge.result();
   // A part that either side has left to the scene is written out only if the merge has changed it.
   for (const char* part : kParts) {
@@ -137,10 +151,11 @@ bool WorkingCopy::rebase(const WorkingCopy& saved, const std::string& text, cons
 void WorkingCopy::drop_changes_that_conflict(const Json& before, const Json& after) {
   if (changes_.contains("camera"))
     changes_["camera"] = without_conflicts(changes_["camera"], before["camera"], after["camera"]);
-  const Json own_lights = still_of(base_->document["lights"]);
+  const ItemMatches earlier = match_items(still_of(base_->document["lights"]), before["lights"]);
+  const ItemMatches later = match_items(before["lights"], after["lights"]);
   for (const auto& light : changes_["lights"].items()) {
-    const auto then = follow_item(own_lights, std::stoul(light.key()), before["lights"]);
-    const auto now = then ? follow_item(before["lights"], *then, after["lights"]) : std::nullopt;
+    const std::optional<size_t> then = earlier.at(std::stoul(light.key()));
+    const std::optional<size_t> now = then ? later[*then] : std::nullopt;
     if (!then || !now) continue;
     light.value() =
         without_conflicts(light.value(), before["lights"][*then], after["lights"][*now]);
@@ -158,13 +173,12 @@ void WorkingCopy::drop_changes_that_conflict(const Json& before, const Json& aft
 bool WorkingCopy::carry_changes_to(const std::string& text, const Read& read) {
   const Shot shot = read(text);
   WorkingCopy next(text, shot);
-  const Json before = still_of(base_->document["lights"]);
-  const Json after = still_of(next.base_->document["lights"]);
+  const ItemMatches places = lights_in(next);
   bool has_kept_all = true;
 
   if (changes_.contains("camera")) next.changes_["camera"] = changes_["camera"];
   for (const auto& light : member(changes_, "lights").items()) {
-    if (const std::optional<size_t> now = follow_item(before, std::stoul(light.key()), after)) {
+    if (const std::optional<size_t> now = places.at(std::stoul(light.key()))) {
       next.changes_["lights"][std::to_string(*now)] = light.value();
     } else {
       has_kept_all = false;
@@ -204,6 +218,55 @@ void WorkingCopy::keep_changes_that_pass(const Read& read) {
   }
 }
 
+void WorkingCopy::take_back_to(const WorkingCopy& saved, const Json& patch) {
+  if (base_->text == saved.base_->text) return;
+  Base base = *base_;
+  const Json& file = saved.base_->document;
+  const auto item = [](const Json& document, const char* part, size_t index) {
+    return at_first_key(document, at_first_key(document, Path() / part) / index);
+  };
+  if (patch.contains("camera")) {
+    take_back(base.document[at_first_key(base.document, Path("/camera"))],
+              file[at_first_key(file, Path("/camera"))], patch["camera"]);
+  }
+  const ItemMatches places = patch.contains("lights") ? lights_in(saved) : ItemMatches();
+  for (const auto& light : member(patch, "lights").items()) {
+    const size_t index = std::stoul(light.key());
+    if (const std::optional<size_t> place = places.at(index)) {
+      take_back(base.document[item(base.document, "lights", index)],
+                file[item(file, "lights", *place)], light.value());
+    }
+  }
+  for (const auto& group : member(patch, "groups").items()) {
+    const auto index_in = [&](const Json& document) {
+      return index_of_name(document[at_first_key(document, Path("/groups"))], group.key());
+    };
+    const Json plain = {{"name", group.key()}};
+    const std::optional<size_t> stated = index_in(file);
+    const std::optional<size_t> own = index_in(base.document);
+    Json setting = own ? base.document[item(base.document, "groups", *own)] : plain;
+    take_back(setting, stated ? file[item(file, "groups", *stated)] : plain, group.value());
+    if (own) {
+      base.document[item(base.document, "groups", *own)] = setting;
+    } else if (setting != plain) {
+      base.document[at_first_key(base.document, Path("/groups"))].push_back(setting);
+    }
+  }
+  if (base.document == base_->document) return;
+
+  std::erase_if(base.inherited, [&](const auto& part) {
+    return base.document[part.first] != base_->document[part.first];
+  });
+  for (const auto& [part, text] : saved.base_->inherited) {
+    if (base.document[part] == file[part]) base.inherited[part] = text;
+  }
+  Json values = base.document;
+  for (const auto& part : base.inherited) values.erase(part.first);
+  base.text = saved.base_->text;
+  set_json_values(base.text, to_json_text(values));
+  base_ = std::make_shared<const Base>(std::move(base));
+}
+
 void WorkingCopy::take_layout_of(const WorkingCopy& other) {
   Base base = *base_;
   base.text = other.base_->text;
@@ -222,6 +285,16 @@ std::string WorkingCopy::text() const {
     set_values(text, document, Path("/lights") / light.key(), light.value());
   set_groups(text, document, member(changes_, "groups"));
   return text;
+}
+
+ItemMatches WorkingCopy::lights_in(const WorkingCopy& other) const {
+  if (base_ == other.base_) {
+    ItemMatches same(base_->document[at_first_key(base_->document, Path("/lights"))].size());
+    std::iota(same.begin(), same.end(), size_t{0});
+    return same;
+  }
+  return match_items(still_of(base_->document["lights"]),
+                     still_of(other.base_->document["lights"]));
 }
 
 Json WorkingCopy::stated_light(size_t index) const {

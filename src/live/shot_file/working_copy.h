@@ -4,6 +4,8 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
+#include "live/shot_file/item_matching.h"
+#include "live/shot_file/json_merge.h"
 #include "shading/shot/shot.h"
 
 namespace ferry {
@@ -30,8 +32,12 @@ class WorkingCopy {
   // file has changed the same value, and follows its light if that has moved in the list. So do the
   // values of an earlier file, if this copy has gone back to one.
   // Returns false if it had to drop any other: one whose light or group has gone, or one that
-  // makes a text for which `read` throws BadInput.
-  bool rebase(const WorkingCopy& saved, const std::string& text, const Read& read);
+  // makes a text for which `read` throws BadInput. If the winner is ours, no change gives way.
+  bool rebase(const WorkingCopy& saved, const std::string& text, const Read& read,
+              JsonMerge::Winner winner = JsonMerge::Winner::kTheirs);
+  // Gives each value that the patch takes back the one that `saved` has. That matters if this copy
+  // has gone back to an earlier file.
+  void take_back_to(const WorkingCopy& saved, const nlohmann::json& patch);
   // Keeps every value, and takes the comments and the layout from the other's file.
   void take_layout_of(const WorkingCopy& other);
 
@@ -40,6 +46,8 @@ class WorkingCopy {
   const nlohmann::json& changes() const { return changes_; }
   // A light as the file states it, with the changes made.
   nlohmann::json stated_light(size_t index) const;
+  // Where each of its lights is among the other's.
+  ItemMatches lights_in(const WorkingCopy& other) const;
 
  private:
   struct Base {

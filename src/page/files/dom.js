@@ -10,24 +10,39 @@ export function h(tag, properties, ...children) {
 }
 
 // Makes the parent's children as described. Elements that are already there are kept, and with them
-// the focus, a click that has begun, and what a canvas holds.
+// the focus, a click that has begun, and what a canvas holds. One with the property `key` is kept for
+// that key alone, wherever it moves; the others are kept by their order.
 export function show(parent, ...children) {
-  const wanted = children.flat(Infinity).filter((child) => child !== false);
-  let node = parent.firstChild;
-  for (const child of wanted) {
-    if (!node || node.localName !== child.tag) {
-      const fresh = child.tag ? document.createElement(child.tag) : new Text();
-      node ? node.replaceWith(fresh) : parent.append(fresh);
-      node = fresh;
-    }
+  const focused = document.activeElement;
+  const keyed = new Map();
+  const unkeyed = [];
+  for (const node of parent.childNodes) {
+    const key = propertiesOf.get(node)?.key;
+    if (key === undefined) unkeyed.push(node);
+    else keyed.set(key, node);
+  }
+  let used = 0;
+  const wanted = children.flat(Infinity).filter((child) => child !== false).map((child) => {
+    const key = child.properties?.key;
+    const old = key === undefined ? unkeyed[used++] : keyed.get(key);
+    keyed.delete(key);
+    if (old && old.localName === child.tag) return [old, child];
+    return [child.tag ? document.createElement(child.tag) : new Text(), child];
+  });
+  const kept = new Set(wanted.map(([node]) => node));
+  for (const node of [...parent.childNodes]) if (!kept.has(node)) node.remove();
+  let next = parent.firstChild;
+  for (const [node, child] of wanted) {
+    if (node === next) next = next.nextSibling;
+    else parent.insertBefore(node, next);
     if (child.tag) {
       update(node, child);
     } else if (node.data !== String(child)) {
       node.data = child;
     }
-    node = node.nextSibling;
   }
-  while (parent.childNodes.length > wanted.length) parent.lastChild.remove();
+  // An element loses the focus when it is moved.
+  if (focused !== document.activeElement && parent.contains(focused)) focused.focus({preventScroll: true});
 }
 
 function update(element, {properties, children}) {
@@ -35,7 +50,7 @@ function update(element, {properties, children}) {
   propertiesOf.set(element, properties);
   for (const name in {...before, ...properties}) {
     const value = properties[name] ?? null;
-    if (name === '.value' || value === before[name]) continue;
+    if (name === '.value' || name === 'key' || value === before[name]) continue;
     if (name.startsWith('on')) {
       element[name] = value;
     } else if (name === 'style') {

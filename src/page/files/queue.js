@@ -33,7 +33,7 @@ export function queueView(main, signal) {
 
   function row(job) {
     const link = {href: `#/jobs/${job.job}`};
-    return h('tr', {id: `job-${job.job}`},
+    return h('tr', {key: job.job, id: `job-${job.job}`},
         h('td', {class: 'number'}, h('a', link, job.job)),
         h('td', {class: 'picture'}, h('a', {...link, tabindex: -1, 'aria-hidden': 'true'}, h('canvas',
             {class: 'thumbnail', ...THUMBNAIL_SIZE, 'data-job': job.state === 'DONE' && thumbnailKey(job)}))),
@@ -53,7 +53,7 @@ export function queueView(main, signal) {
       endedShown.set(name, shown + MORE_JOBS);
       render();
     };
-    return h('section', {class: 'card'},
+    return h('section', {key: name, class: 'card'},
         h('h2', {}, name || 'No artist',
             open.length > 0 && h('span', {class: 'dim'}, `${open.length} unfinished`)),
         h('table', {}, h('tbody', {}, [...open, ...ended.slice(-shown).reverse()].map(row))),
@@ -73,6 +73,7 @@ export function queueView(main, signal) {
   poll(THUMBNAIL_PERIOD_MS, signal, () => fetchNextThumbnail(main, signal));
   poll(PERIOD_MS, signal, async () => {
     farm = await lookAtFarm(signal);
-    render();
+    // The rows stay where they are while a button is held down.
+    if (!main.querySelector('button:active')) render();
   });
 }

@@ -26,7 +26,7 @@ const allLights = () => session.state.shot.groups.flatMap((group) => group.light
 // The state that only this page has. All the rest is the session's.
 const view = {
   tool: 'camera',
-  lightIndex: null,
+  lightId: null,
   opened: new Map(),  // Whether a group's lights are listed, once the artist has said.
   compared: [],       // The ids of snapshots.
   wipe: 0.5,
@@ -34,7 +34,7 @@ const view = {
   pick: null,
   notice: null,
   get light() {
-    return allLights().find((light) => light.index === this.lightIndex);
+    return allLights().find((light) => light.id === this.lightId);
   },
 };
 
@@ -49,7 +49,7 @@ function describeStage() {
   const {shot: {resolution, camera}, region} = session.state;
   const isAiming = view.tool === 'aim' || view.tool === 'highlight';
   const markers = allLights().flatMap((light) => {
-    const isChosen = light.index === view.lightIndex;
+    const isChosen = light.id === view.lightId;
     const at = (isChosen || isAiming) && placeOf(light) && project(camera, resolution, placeOf(light));
     const isInView = at && at.x >= 0 && at.y >= 0 && at.x <= resolution[0] && at.y <= resolution[1];
     return isInView ? {...at, isChosen, label: labelOf(light)} : [];
@@ -103,7 +103,7 @@ function chooseNextLight(step) {
   const next = lights.at(place < 0 ? Math.min(step, 0) : (place + step) % lights.length);
   if (!next) return;
   view.opened.set(next.group || 'default', true);
-  update({lightIndex: next.index});
+  update({lightId: next.id});
 }
 
 function clear() {

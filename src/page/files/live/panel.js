@@ -72,11 +72,11 @@ function cameraControls({camera}, changes) {
 }
 
 function lightControls(light, changes) {
-  const subject = (keys) => ({lights: {[light.index]: keys}});
+  const subject = (keys) => ({lights_by_id: {[light.id]: keys}});
   const {exposure = 0, temperature, rotation = 0} = light;
   const toggle = (label, key) => h('button', {class: 'small', 'aria-pressed': String(light[key] ?? true),
     onclick: () => change(subject({[key]: !(light[key] ?? true)}))}, label);
-  return h('div', {class: 'light'},
+  return h('div', {key: `controls-${light.id}`, class: 'light'},
       row('Exposure', slider('Light exposure', subject, 'exposure',
           {min: -8, max: 8, step: 0.1, place: exposure, text: signed(exposure)})),
       row('Kelvin', slider('Temperature', subject, 'temperature',
@@ -108,14 +108,14 @@ function groupControls(group, {solo, changes}, view, redraw) {
     redraw();
   };
   const listed = (light) => [
-    h('button', {class: 'item', 'aria-pressed': String(light.index === view.lightIndex), onclick: () => {
-      view.lightIndex = light.index === view.lightIndex ? null : light.index;
+    h('button', {key: light.id, class: 'item', 'aria-pressed': String(light.id === view.lightId), onclick: () => {
+      view.lightId = light.id === view.lightId ? null : light.id;
       redraw();
     }}, labelOf(light), h('span', {class: 'dim'}, light.type)),
-    light.index === view.lightIndex && lightControls(light, changes),
+    light.id === view.lightId && lightControls(light, changes),
   ];
   const unlisted = group.count - group.lights.length;
-  return h('div', {class: `group ${solo.length > 0 && !solo.includes(group.name) ? 'silent' : ''}`},
+  return h('div', {key: group.name, class: `group ${solo.length > 0 && !solo.includes(group.name) ? 'silent' : ''}`},
       h('div', {class: 'row'},
           h('button', {class: 'name', 'aria-expanded': String(isOpen), disabled: group.count === 0,
             title: `${group.name}: ${group.count} of the shot’s lights`, onclick: toggleList}, group.name),

@@ -125,7 +125,7 @@ export class Pointer {
       if (!light) throw new Refusal('choose a light in the list first');
       const keys = (tool === 'aim' ? aim : placeHighlight)(light, pick, currentCamera());
       if (!keys) throw new Refusal(`${labelOf(light)} cannot be ${tool === 'aim' ? 'aimed' : 'moved'}`);
-      change({lights: {[light.index]: keys}});
+      change({lights_by_id: {[light.id]: keys}});
     });
   }
 

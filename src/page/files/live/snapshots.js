@@ -48,7 +48,7 @@ export class Snapshots {
   strip() {
     const [width, height] = session.state.shot.resolution;
     const size = {width: Math.round(2 * THUMBNAIL_HEIGHT * Math.min(width / height, 3)), height: 2 * THUMBNAIL_HEIGHT};
-    const thumbnail = ({id, frame, region}) => h('figure', {id: `snapshot-${id}`},
+    const thumbnail = ({id, frame, region}) => h('figure', {key: id, id: `snapshot-${id}`},
         h('button', {class: 'thumbnail', title: `Compare snapshot ${id}`, onclick: () => this.toggle(id),
           'aria-pressed': String(this.#view.compared.includes(id))}, h('canvas', size)),
         h('figcaption', {}, `${id} · ${(region ?? frame).spp} spp`),

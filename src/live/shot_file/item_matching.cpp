@@ -1,0 +1,117 @@
+#include "live/shot_file/item_matching.h"
+
+#include <algorithm>
+#include <map>
+#include <unordered_map>
+
+#include "live/shot_file/shot_document.h"
+
+namespace ferry {
+namespace {
+
+using Json = nlohmann::json;
+
+// A value that more of the unmatched items have says nothing about which is which.
+constexpr size_t kMostSharers = 16;
+
+// 1 and 1.0 are equal, so they must hash alike, which they do not in the library's own hash.
+size_t hash_of(const Json& value) {
+  if (value.is_number()) return std::hash<double>()(value.get<double>());
+  if (value.is_primitive()) return std::hash<Json>()(value);
+  size_t hash = 0;
+  for (const Json& part : value) hash = hash * 1'000'003 + hash_of(part);
+  return hash;
+}
+
+// How sure it is that one item is the other after an edit. Zero means that it is not.
+size_t likeness(const Json& one, const Json& other) {
+  if (member(one, "type") != member(other, "type") || member(one, "name") != member(other, "name"))
+    return 0;
+  size_t equal = 1;
+  for (const auto& value : one.items())
+    equal += member(other, value.key()) == value.value() ? 1 : 0;
+  return equal;
+}
+
+class Matcher {
+ public:
+  Matcher(const Json& before, const Json& after)
+      : before_(before), after_(after), matches_(before.size()), is_taken_(after.size()) {}
+
+  ItemMatches match() && {
+    match_equal_ends();
+    match_equal_items();
+    match_changed_items();
+    return std::move(matches_);
+  }
+
+ private:
+  void take(size_t old, size_t now) {
+    matches_[old] = now;
+    is_taken_[now] = true;
+  }
+
+  // So that of several equal items, each keeps its own side of an edit.
+  void match_equal_ends() {
+    size_t first = 0;
+    size_t old = before_.size();
+    size_t now = after_.size();
+    for (; first < std::min(old, now) && before_[first] == after_[first]; ++first)
+      take(first, first);
+    while (first < std::min(old, now) && before_[--old] == after_[--now]) take(old, now);
+  }
+
+  void match_equal_items() {
+    std::multimap<size_t, size_t> by_hash;
+    for (size_t now = 0; now < after_.size(); ++now) {
+      if (!is_taken_[now]) by_hash.emplace(hash_of(after_[now]), now);
+    }
+    for (size_t old = 0; old < before_.size(); ++old) {
+      if (matches_[old]) continue;
+      const auto found = by_hash.lower_bound(hash_of(before_[old]));
+      if (found == by_hash.end() || before_[old] != after_[found->second]) continue;
+      take(old, found->second);
+      by_hash.erase(found);
+    }
+  }
+
+  // The likeliest pairs go first, and of those the ones that have moved least.
+  void match_changed_items() {
+    std::unordered_map<size_t, std::vector<size_t>> sharers;
+    for (size_t now = 0; now < after_.size(); ++now) {
+      if (is_taken_[now]) continue;
+      for (const Json& value : after_[now]) sharers[hash_of(value)].push_back(now);
+    }
+    std::vector<std::tuple<ptrdiff_t, size_t, size_t, size_t>> pairs;
+    size_t place = 0;  // Where this item would be if it still followed the one before it.
+    for (size_t old = 0; old < before_.size(); place = matches_[old].value_or(place) + 1, ++old) {
+      if (matches_[old]) continue;
+      const auto consider = [&](size_t now) {
+        if (const auto like = static_cast<ptrdiff_t>(likeness(before_[old], after_[now])))
+          pairs.emplace_back(-like, std::max(now, place) - std::min(now, place), old, now);
+      };
+      if (place < after_.size()) consider(place);
+      for (const Json& value : before_[old]) {
+        const std::vector<size_t>& others = sharers[hash_of(value)];
+        if (others.size() <= kMostSharers) std::ranges::for_each(others, consider);
+      }
+    }
+    std::ranges::sort(pairs);
+    for (const auto& [unlikeness, distance, old, now] : pairs) {
+      if (!matches_[old] && !is_taken_[now]) take(old, now);
+    }
+  }
+
+  const Json& before_;
+  const Json& after_;
+  ItemMatches matches_;
+  std::vector<bool> is_taken_;
+};
+
+}  // namespace
+
+ItemMatches match_items(const Json& before, const Json& after) {
+  return Matcher(before, after).match();
+}
+
+}  // namespace ferry

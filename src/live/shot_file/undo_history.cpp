@@ -1,0 +1,29 @@
+#include "live/shot_file/undo_history.h"
+
+namespace ferry {
+
+void UndoHistory::push(WorkingCopy copy) {
+  steps_.push_back({std::move(copy)});
+  if (steps_.size() > kMostSteps) steps_.pop_front();
+}
+
+// Edits with no save by the page between them count as one.
+void UndoHistory::note_edit(const WorkingCopy& saved, const std::string& text) {
+  const std::string before = saved.text();
+  if (text == before) return;
+  const auto after = std::make_shared<const std::string>(text);
+  for (Step& step : steps_) {
+    if (step.later_edits.empty() || *step.later_edits.back().after != before)
+      step.later_edits.push_back({saved});
+    step.later_edits.back().after = after;
+  }
+}
+
+WorkingCopy UndoHistory::last(const WorkingCopy::Read& read) const {
+  WorkingCopy copy = steps_.back().copy;
+  for (const FileEdit& edit : steps_.back().later_edits)
+    copy.rebase(edit.before, *edit.after, read);
+  return copy;
+}
+
+}  // namespace ferry
