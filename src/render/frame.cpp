@@ -32,8 +32,7 @@ Frame::Frame(std::shared_ptr<const SceneIndex> index, Shot settings, const BlobL
           },
           LightControls(shot, objects.visibility_of_shot_lights()),
           [this](const EmissiveTriangle& row) { return !objects.is_hidden(row.object); },
-          {grid, scene->light_anchors(), shot.camera.position}),
-      fog(shot.fog, scene->origin(), scene->hull()) {
+          {grid, scene->light_anchors(), shot.camera.position}) {
   check_material_names(shot, scene->names().materials);
 }
 

@@ -4,17 +4,15 @@
 #include <memory>
 
 #include "base/sampling/sampler.h"
-#include "render/cast/object_rules.h"
 #include "render/film/film.h"
 #include "render/film/indirect_clamp.h"
+#include "render/media.h"
 #include "render/path/random_numbers.h"
 #include "render/path/ray_key.h"
-#include "scene/scene_index.h"
 #include "shading/camera/camera.h"
 #include "shading/color_conversion.h"
 #include "shading/lights/lights.h"
 #include "shading/material/material_overrides.h"
-#include "shading/media/fog.h"
 
 namespace ferry {
 
@@ -57,10 +55,9 @@ struct Frame {
   MaterialOverrides materials;
   ObjectRules objects;
   Lights lights;
-  Fog fog;
+  Media media{shot, *scene, materials, objects};
   bool has_fine_rays = grid.is_wide();
-  // Whether anything dims a ray between surfaces.
-  bool has_media = fog.is_there() || materials.absorbs();
+  bool has_media = media.dim();
   // If not, no path has any `counted_lights`.
   bool has_unshaded_lights = std::ranges::any_of(
       shot.lights, [](const Light& light) { return !light.casts_shadows || light.shadowed_by; });

@@ -1,13 +1,14 @@
 #pragma once
 
+#include "render/media.h"
 #include "render/path/path.h"
 
 // Credit tells a home when all of a path's rays have ended: see docs/protocol.md.
 namespace ferry {
 
-// Each bounce casts a shadow ray and a next ray, and in fog a second shadow ray.
+// Each bounce casts a shadow ray and a next ray, and in a medium that scatters a second shadow ray.
 inline uint32_t credit_at_depth(uint32_t depth, const Shot& shot) {
-  return 1 + (shot.fog.density > 0 ? 3 : 2) * (shot.bounces - min(depth, shot.bounces));
+  return 1 + (Media::scatter_in(shot) ? 3 : 2) * (shot.bounces - min(depth, shot.bounces));
 }
 
 // A path starts with one credit for every ray that it could cast, and one to take its first hit

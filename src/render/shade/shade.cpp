@@ -1,7 +1,7 @@
 #include "render/shade/shade.h"
 
 #include "base/system/activity.h"
-#include "render/shade/fog_scattering.h"
+#include "render/shade/medium_scattering.h"
 #include "render/shade/panes.h"
 #include "render/shade/tangents.h"
 #include "render/shade/vertices.h"
@@ -27,21 +27,14 @@ void in_batches(std::span<Landing* const> list, size_t size, auto use) {
 WideRgb weighted_emission(const Frame& frame, const Packet& packet, const Emissions& emission) {
   const Floats weight = select(packet.competes(), mis_weight(packet.pdf, emission.pdf), 1);
   return packet.throughput * frame.colors(emission.radiance) *
-         (weight * to_float(frame.shot.camera.exposure) * packet.through_fog);
+         (weight * to_float(frame.shot.camera.exposure) * packet.unscattered);
 }
 
 Emissions side_by_side(const PerLane<Emission>& each) {
   return {gather(each, &Emission::radiance), gather(each, &Emission::pdf)};
 }
 
-AreaLightSurface seen_light(const Frame& frame, const PathRay& path, const AreaLightHit& hit) {
-  AreaLightSurface light =
-      frame.lights.surface(path.receiver(), path.ray.direction, hit, path.kind());
-  if (frame.lights.is_among(hit.emitter, path.counted_lights)) light.emission = {};
-  return light;
-}
-
-// A camera ray that ends on a holdout gives its pixel nothing, not even alpha or the fog's glow.
+// A camera ray that ends on a holdout gives its pixel nothing, not even alpha or a medium's glow.
 // Returns whether any lane is left.
 bool drop_held_out(const ObjectRules& rules, const PerLane<NameKey>& objects, Packet& packet) {
   if (!rules.has_holdouts()) return true;
@@ -68,32 +61,6 @@ Words unlinked_from(const ObjectRules& rules, const PerLane<NameKey>& objects) {
 Words unblocked_by(const Frame& frame, const PerLane<NameKey>& objects) {
   if (!frame.has_unshaded_lights) return 0;
   return gather([&](int lane) { return frame.objects.unblocked(objects[lane]); });
-}
-
-AreaLightHit light_of(const Hit& hit) { return {hit.distance, static_cast<uint32_t>(hit.id)}; }
-
-// As the ray finds it from where it now starts, which may be within a sphere that it has entered.
-SurfacePoint point_on_light(const Frame& frame, const Ray& ray, const Hit& hit) {
-  const AreaLightHit light = light_of(hit);
-  return frame.lights.surface(receiver_at_start(ray), ray.direction, light).point;
-}
-
-// A ray that went on through a light which lies on a wall would start beyond that wall.
-bool goes_through(const Frame& frame, const PathRay& path, const Hit& hit, float next_distance) {
-  const AreaLightHit light = light_of(hit);
-  if (frame.lights.is_opaque(light.emitter)) return false;
-  const SurfacePoint point = point_on_light(frame, path.ray, hit);
-  const float gap = next_distance - hit.distance - frame.lights.margin_of(path.ray, light);
-  return gap * abs(dot(path.ray.direction, point.normal)) > 2 * point.clearance;
-}
-
-// Whether a ray that goes on through one light starts short of its twin, and so will meet that too.
-bool meets_next(const Frame& frame, const Ray& ray, const Hit& hit, const AreaLightHit& twin) {
-  const Ray next = point_on_light(frame, ray, hit).spawn(ray.direction, frame.has_fine_rays);
-  const SurfacePoint point =
-      frame.lights.surface(receiver_at_start(ray), ray.direction, twin).point;
-  const double height = dot(next.start() - point.position, to_double(point.normal));
-  return height * dot(ray.direction, point.normal) < 0;
 }
 
 float camera_time(const Frame& frame, RayKey key) {
@@ -167,45 +134,23 @@ void Shader::shade(std::span<Landing> landings) {
 template <typename Shade>
 void Shader::through_media(Packet& packet, Shade shade_landings) {
   texturing_.clear();
-  twins_.clear();
-  if (frame_.has_media) packet.cross_media(frame_);
+  meeting_.clear();
+  if (frame_.has_media) packet.cross(frame_.media);
   shade_landings();
   const Mask live = packet.live;  // Less those that were held out.
-  if (!frame_.fog.is_there()) return;
-  const FogScattering fog(frame_, packet, live);
-  const Mask lacking = fog.sample_lights(texturing_);
-  fog.sample_phase();
+  if (!frame_.media.scatter()) return;
+  const MediumScattering medium(frame_, packet, live);
+  const Mask lacking = medium.sample_lights(texturing_);
+  medium.sample_phase();
   for (const int lane : live) {
     Landing& landing = *packet.landings[lane];
     if (lacking[lane] || landing.lacks_page()) landing.reads = texturing_.reads_of(lane);
   }
 }
 
-// A ray that shares its light with light sampling meets a shot's light wherever a shadow ray would
-// reach it. Any other need not see through what lies just before the light.
-Hit Shader::first_met(const PathRay& path, const Hit& in_scene) const {
-  if (in_scene.site == Hit::kShotLight) return in_scene;  // It has been waiting for a page.
-  Hit hit = with_shot_lights(frame_, path.ray, in_scene, path.kind(), path.unlinked);
-  if (hit.site == Hit::kShotLight && goes_through(frame_, path, hit, in_scene.distance))
-    hit.shape = Hit::kClearLight;
-  if (hit.site != Hit::kShotLight || !in_scene.is_triangle() || hit.distance < in_scene.distance ||
-      path.kind() == RayKind::kSpread) {
-    return hit;
-  }
-  source_.release_geometry();
-  const HitTriangle triangle(source_.geometry_of(in_scene), in_scene);
-  const AreaLightHit light = light_of(hit);
-  return hides_shot_light(frame_, path.ray, triangle, light) ? in_scene : hit;
-}
-
 Shader::Kind Shader::classify(Landing& landing) const {
-  const Hit in_scene = landing.hit;
-  const Hit& hit = landing.hit = first_met(*landing.path, in_scene);
-  if (hit.site == Hit::kShotLight && hit.shape != Hit::kClearLight && in_scene.is_triangle() &&
-      !frame_.lights.is_opaque(light_of(hit).emitter)) {
-    landing.lying_light = light_of(hit);
-    landing.hit = in_scene;
-  }
+  meeting_.meet_shot_lights(landing);
+  const Hit& hit = landing.hit;
   if (frame_.camera.clips() && landing.path->bounce == 0) {
     const Interval span = visible_span(frame_, *landing.path);
     if (hit.distance > span.far - span.near) landing.hit = {};
@@ -260,91 +205,23 @@ void Shader::shade_shot_lights(Packet& packet) {
   if (!drop_held_out(frame_.objects, objects, packet)) return;
   PerLane<SurfacePoint> points;
   PerLane<Emission> emissions;
-  uint32_t lacking = 0;
   for (const int lane : packet.live) {
-    const PathRay& path = *packet.paths[lane];
-    const Hit& hit = packet.landings[lane]->hit;
-    AreaLightSurface light =
-        seen_light(frame_, path, {path.behind + hit.distance, static_cast<uint32_t>(hit.id)});
-    if (!frame_.lights.is_opaque(static_cast<uint32_t>(hit.id))) {
-      const bool had_faced = dot(light.point.normal, path.ray.direction) < 0;
-      light.point = point_on_light(frame_, path.ray, hit);
-      if (had_faced && dot(light.point.normal, path.ray.direction) > 0) light.emission = {};
-    }
+    const Landing& landing = *packet.landings[lane];
+    const AreaLightSurface light = meeting_.on_shot_light(landing, lane);
     points[lane] = light.point;
     emissions[lane] = light.emission;
     surfaces_.parameters[lane] = {.base_color = frame_.colors(light.reflectance)};
-    if (hit.shape == Hit::kClearLight) surfaces_.parameters[lane] = kNoGlass;
-    const float margin =
-        frame_.lights.margin_of(path.ray, {hit.distance, static_cast<uint32_t>(hit.id)}) *
-        abs(dot(path.ray.direction, light.point.normal));
-    LandingPlace place{.point = light.point, .margin = margin};
-    if (!find_twins(packet, lane, place)) lacking |= 1U << lane;
-    find_twin_lights(packet, lane, light_of(hit));
+    if (landing.hit.shape == Hit::kClearLight) surfaces_.parameters[lane] = kNoGlass;
   }
   surfaces_.normal = gather(points, &SurfacePoint::normal);
   surfaces_.bulge = 0;
   surfaces_.panes = surfaces_.bumped = surfaces_.smoothly_coated = false;
   surfaces_.solids = {};
   surfaces_.extras.reset();
-  scatter(packet, Mask::of_bits(lacking),
+  scatter(packet, meeting_.lacking(),
           {gather(points, &SurfacePoint::position), surfaces_.normal,
            gather(points, &SurfacePoint::clearance)},
           side_by_side(emissions), objects);
-}
-
-// Adds to `twins_`, and widens the clearance to take them in. Returns false if a page was lacking.
-bool Shader::find_twins(const Packet& packet, int lane, LandingPlace& place) {
-  bool has_pages = true;
-  for (auto [emission, origin, clearance] :
-       twin_emitters(frame_, *packet.paths[lane], packet.landings[lane]->hit, place)) {
-    place.point.clearance = max(place.point.clearance, clearance);
-    if (origin.texture != nullptr) {
-      const std::optional<Rgb> texel = texturing_.look_up(lane, origin);
-      has_pages = has_pages && texel;
-      emission.radiance *= texel.value_or(Rgb{});
-    }
-    if (!is_black(emission.radiance)) twins_.push_back({lane, emission});
-  }
-  return has_pages;
-}
-
-// Lights that lie in one place do not shade each other, so a ray that ends on one sees them all.
-void Shader::find_twin_lights(const Packet& packet, int lane, const AreaLightHit& first) {
-  const PathRay& path = *packet.paths[lane];
-  const Hit& hit = packet.landings[lane]->hit;
-  for (AreaLightHit twin : frame_.lights.twins_of(path.ray, first)) {
-    if (path.kind() != RayKind::kSpread && hides_shot_light(frame_, path.ray, first, twin))
-      continue;
-    if (hit.shape == Hit::kClearLight && meets_next(frame_, path.ray, hit, twin)) continue;
-    twin.distance += path.behind;
-    const Emission seen = seen_light(frame_, path, twin).emission;
-    if (!is_black(seen.radiance))
-      twins_.push_back({lane, seen, frame_.lights.group_of(twin.emitter)});
-  }
-}
-
-// Adds them to `twins_`. Returns the clearance with which no ray that goes on will meet them again.
-Floats Shader::take_lying_lights(const Packet& packet, const SurfacePoints& points) {
-  PerLane<float> clearances{};
-  for (const int lane : packet.live) {
-    const Landing& landing = *packet.landings[lane];
-    if (!landing.lying_light) continue;
-    const PathRay& path = *landing.path;
-    const auto [distance, emitter] = *landing.lying_light;
-    const AreaLightSurface light = seen_light(frame_, path, {path.behind + distance, emitter});
-    if (!is_black(light.emission.radiance))
-      twins_.push_back({lane, light.emission, frame_.lights.group_of(emitter)});
-    find_twin_lights(packet, lane, *landing.lying_light);
-    const SurfacePoint on_light =
-        frame_.lights.surface(receiver_at_start(path.ray), path.ray.direction, *landing.lying_light)
-            .point;
-    const double gap =
-        dot(on_light.position - in_lane(points.position, lane), to_double(on_light.normal));
-    clearances[lane] =
-        to_float(abs(gap) * (1 + 0x1p-10)) + on_light.clearance + points.clearance[lane];
-  }
-  return gather([&](int lane) { return clearances[lane]; });
 }
 
 // Fills in `surfaces_`, and returns the lanes that lacked a texture page.
@@ -411,27 +288,8 @@ void Shader::shade_triangles(Packet& packet, const PerLane<HitTriangle>& triangl
                                                      path.behind + hit.distance, hit.id);
   }
   SurfacePoints point = surfaces.point;
-  point.clearance = max(point.clearance, take_lying_lights(packet, point));
-  if (frame_.lights.has_rows()) lacking = find_twins(packet, triangles, point) || lacking;
-  scatter(packet, lacking, point, side_by_side(emissions), surfaces.objects);
-}
-
-// Finds the twins of a packet of triangles. Returns the lanes that lacked a page.
-Mask Shader::find_twins(const Packet& packet, const PerLane<HitTriangle>& triangles,
-                        SurfacePoints& points) {
-  uint32_t lacking = 0;
-  PerLane<float> clearances{};
-  for (const int lane : packet.live) {
-    const SurfaceParameters& parameters = surfaces_.parameters[lane];
-    LandingPlace place{
-        {in_lane(points.position, lane), in_lane(points.normal, lane), points.clearance[lane]},
-        &triangles[lane],
-        parameters.transmission_weight > 0 || !is_black(parameters.diffuse_transmission)};
-    if (!find_twins(packet, lane, place)) lacking |= 1U << lane;
-    clearances[lane] = place.point.clearance;
-  }
-  points.clearance = gather([&](int lane) { return clearances[lane]; });
-  return Mask::of_bits(lacking);
+  meeting_.on_triangles(packet, triangles, surfaces_.parameters, point);
+  scatter(packet, lacking || meeting_.lacking(), point, side_by_side(emissions), surfaces.objects);
 }
 
 // A path goes on through panes after its last bounce, since light sampling leaves it a share of the
@@ -463,24 +321,21 @@ void Shader::add_emission(const Packet& packet, int lane, Rgb light, LightGroup 
                              frame_.clamp.mark(path.key.sample, path.scatterings() >= 2)});
 }
 
-LightGroup Shader::group_of(const Hit& hit) const {
-  return hit.is_triangle() ? 0 : frame_.lights.group_of(static_cast<uint32_t>(hit.id));
-}
-
 void Shader::scatter(const Packet& packet, Mask lacking, const SurfacePoints& point,
                      const Emissions& emission, const PerLane<NameKey>& objects) {
   const Mask emits = packet.live && !is_black(emission.radiance);
   Mask glowing = emits;
-  for (const auto& twin : twins_) glowing = glowing || Mask::of_bits(1U << twin.lane);
+  for (const auto& twin : meeting_.twins()) glowing = glowing || Mask::of_bits(1U << twin.lane);
   const Mask bouncing = packet.live && !lacking && packet.depth < frame_.shot.bounces;
   const Mask last = packet.live && !lacking && !bouncing;
   const Floats glow = any(last) ? cross_last_panes(packet, last, glowing, point) : 1;
   if (const Mask emitting = emits && glow > 0; any(emitting)) {
     const WideRgb light = weighted_emission(frame_, packet, emission) * glow;
     for (const int lane : emitting)
-      add_emission(packet, lane, in_lane(light, lane), group_of(packet.landings[lane]->hit));
+      add_emission(packet, lane, in_lane(light, lane),
+                   meeting_.group_of(packet.landings[lane]->hit));
   }
-  for (const auto& [lane, seen, group] : twins_) {
+  for (const auto& [lane, seen, group] : meeting_.twins()) {
     const WideRgb light = weighted_emission(frame_, packet, {widen(seen.radiance), seen.pdf});
     if (glow[lane] > 0) add_emission(packet, lane, in_lane(light * glow, lane), group);
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "render/shade/shade.h"
+#include "render/shade/landing.h"
 
 namespace ferry {
 
@@ -15,12 +15,6 @@ struct LaneTexturing {
   Texturing& texturing;
   int lane;
 };
-
-// The share of a shadow ray's light that gets through the fog or the solid that it starts in. A
-// shadow ray that reaches its light leaves no solid that is among its blockers, so the whole
-// attenuation is known when the ray is made. Any other solid takes nothing from it.
-Rgb transmittance_along(const Frame& frame, Ray ray, float distance, const SolidStack& solids,
-                        LinkSet blockers);
 
 // What a shadow ray brings if nothing is in its way.
 inline Contribution light_of(const Frame& frame, const ShadowRay& shadow) {
@@ -43,9 +37,11 @@ inline Contribution light_of(const Frame& frame, const ShadowRay& shadow) {
     if (!texel) return false;
     shadow.light *= frame.colors.tint(*texel, light.radiance);
   }
-  if (frame.has_media && traits.casts_shadows)
-    shadow.light *=
-        transmittance_along(frame, shadow.ray, shadow.distance, solids, traits.blockers);
+  if (frame.has_media && traits.casts_shadows) {
+    const auto [unabsorbed, unscattered] =
+        frame.media.along(shadow.ray, shadow.distance, solids, traits.blockers);
+    shadow.light *= unabsorbed * unscattered;
+  }
 
   if (is_black(shadow.light)) return true;
   if (traits.casts_shadows) {

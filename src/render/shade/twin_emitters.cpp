@@ -82,9 +82,8 @@ Vec3d reach_of(const Frame& frame, const AreaLightHit& light) {
 
 double depth_behind(const Frame& frame, const Ray& ray, const SurfacePoint& point,
                     const AreaLightHit& light) {
-  const SurfacePoint on_light =
-      frame.lights.surface(receiver_at_start(ray), ray.direction, light).point;
-  const double height = dot(on_light.position - point.position, to_double(point.normal));
+  const double height =
+      dot(point_on_light(frame, ray, light).position - point.position, to_double(point.normal));
   return dot(ray.direction, point.normal) < 0 ? -height : height;
 }
 
@@ -117,8 +116,7 @@ bool hides_shot_light(const Frame& frame, const Ray& ray, const HitTriangle& tri
 
 bool hides_shot_light(const Frame& frame, const Ray& ray, const AreaLightHit& first,
                       const AreaLightHit& light) {
-  const LandingPlace place{
-      frame.lights.surface(receiver_at_start(ray), ray.direction, first).point};
+  const LandingPlace place{point_on_light(frame, ray, first)};
   return depth_behind(frame, ray, place.point, light) >
          rounding_between({place, frame.lights.anchor_of(light.emitter)},
                           max(reach_of(frame, first), reach_of(frame, light)));

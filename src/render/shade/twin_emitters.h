@@ -23,6 +23,11 @@ struct TwinEmitter {
   float clearance = 0;  // The least with which a ray that goes on will not meet it again.
 };
 
+// As the ray finds it from where it starts, which may be within a sphere that it has entered.
+inline SurfacePoint point_on_light(const Frame& frame, const Ray& ray, const AreaLightHit& light) {
+  return frame.lights.surface(receiver_at_start(ray), ray.direction, light).point;
+}
+
 // Whether one of the shot's lights lies behind a triangle, or another of them, by more than a
 // rounding.
 bool hides_shot_light(const Frame& frame, const Ray& ray, const HitTriangle& triangle,

@@ -188,7 +188,7 @@ Mask Vertices::sample_lights(Texturing& texturing) const {
       select(has_no_rival, 1, mis_weight(light.pdf, ShortFloat::rounded(bsdf.pdf)));
   const WideRgb arriving =
       packet_.throughput * bsdf.value * frame_.colors(light.radiance) *
-      (weight / light.pdf * to_float(frame_.shot.camera.exposure) * packet_.through_fog);
+      (weight / light.pdf * to_float(frame_.shot.camera.exposure) * packet_.unscattered);
   WideRay rays = spawn(light.direction);
   Words lift = 0;
   if (any(lifted)) {
@@ -232,7 +232,7 @@ void Vertices::sample_bsdfs(Mask glowing) const {
                        is_finite(carried) && u[3] < survival;
   const Mask crosses = sample.straight;
   const Mask charged =
-      Mask(frame_.fog.is_there()) || bsdf_.spreads() || (glowing && 0 < packet_.bounce);
+      Mask(frame_.media.scatter()) || bsdf_.spreads() || (glowing && 0 < packet_.bounce);
   for (const int lane : goes_on&& crosses) cross_pane(lane, throughput[lane], charged[lane]);
   const PerLane<PassSplit> passes =
       split_into_passes(sample.pdf > 0, sample.wi, [&] { return bsdf_.evaluate(sample.wi).value; });
@@ -256,7 +256,7 @@ Mask Vertices::panes() const { return !is_black(bsdf_.straight_through()); }
 
 void Vertices::cross_panes(Mask lanes, Floats weight) const {
   const WideRgb carried =
-      packet_.throughput * bsdf_.straight_through() * (packet_.through_fog * weight);
+      packet_.throughput * bsdf_.straight_through() * (packet_.unscattered * weight);
   const PerLane<Throughput> throughput = Throughput::each_of(carried);
   for (const int lane : lanes && !is_black(carried)) cross_pane(lane, throughput[lane], false);
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/math/basis.h"
-#include "render/cast/packet.h"
+#include "render/shade/packet.h"
 #include "shading/bsdf/bsdf.h"
 
 namespace ferry {

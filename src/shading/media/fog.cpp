@@ -27,7 +27,9 @@ double top_of(const FogSettings& settings, Vec3d up, Vec3d scene_origin,
 }  // namespace
 
 Fog::Fog(const FogSettings& settings, Vec3d scene_origin, std::span<const Vec3d> scene_hull)
-    : density_(settings.density),
+    : albedo_(settings.color),
+      phase_{settings.anisotropy},
+      density_(settings.density),
       falloff_(settings.falloff),
       up_(normalize(settings.up)),
       top_(top_of(settings, up_, scene_origin, scene_hull)) {}

@@ -7,6 +7,15 @@
 
 namespace ferry {
 
+// Henyey and Greenstein's phase function. It is its own density over the sphere. Both directions
+// point away from the camera.
+struct PhaseFunction {
+  float value(Vec3f before, Vec3f after) const;
+  Vec3f sample(Vec3f before, Vec2f u) const;
+
+  float anisotropy = 0;  // The mean cosine between the two.
+};
+
 // A shot's fog. It is uniform up to some height, and above that it ends or thins exponentially. All
 // that a ray needs of it has a closed form, so it belongs to no region and a ray carries nothing
 // for it. It dims all colours alike.
@@ -16,6 +25,8 @@ class Fog {
   Fog(const FogSettings& settings, Vec3d scene_origin, std::span<const Vec3d> scene_hull);
 
   bool is_there() const { return density_ > 0; }
+  Rgb albedo() const { return albedo_; }
+  PhaseFunction phase() const { return phase_; }
 
   // The share of light that gets through to `distance`, which may be infinite.
   float transmittance(const Ray& ray, float distance) const;
@@ -23,6 +34,8 @@ class Fog {
  private:
   friend class FogProfile;
 
+  Rgb albedo_;
+  PhaseFunction phase_;
   double density_;
   double falloff_;
   Vec3d up_;
@@ -61,14 +74,5 @@ class FogProfile {
 // The share of light that fog of this optical depth scatters or absorbs, and its inverse.
 double opacity_of(double depth);
 double depth_of(double opacity);
-
-// Henyey and Greenstein's phase function. It is its own density over the sphere. Both directions
-// point away from the camera.
-struct PhaseFunction {
-  float value(Vec3f before, Vec3f after) const;
-  Vec3f sample(Vec3f before, Vec2f u) const;
-
-  float anisotropy = 0;  // The mean cosine between the two.
-};
 
 }  // namespace ferry

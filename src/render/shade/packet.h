@@ -1,6 +1,6 @@
 #pragma once
 
-#include "render/shade/shade.h"
+#include "render/shade/landing.h"
 
 namespace ferry {
 
@@ -58,8 +58,14 @@ struct Packet {
                   min(1, sqrt(max_component(carried)) * factor));
   }
 
-  // Dims each ray by the fog, or the solid, that it has come through.
-  void cross_media(const Frame& frame);
+  // Dims each ray by the media that it has come through.
+  void cross(const Media& media) {
+    PerLane<Media::Passage> passages;
+    for (const int lane : live)
+      passages[lane] = media.along(paths[lane]->ray, distance[lane], paths[lane]->solids);
+    unscattered = gather(passages, &Media::Passage::unscattered);
+    throughput *= gather(passages, &Media::Passage::unabsorbed);
+  }
 
   Mask live;
   PerLane<Landing*> landings;
@@ -69,9 +75,9 @@ struct Packet {
   Words bounce;
   Words depth;
   WideRgb throughput;
-  // The share of the landing's own light that gets through the fog. It is no part of `throughput`,
+  // The share of the landing's own light that no medium scatters. It is no part of `throughput`,
   // because a next ray leaves the landing only that often.
-  Floats through_fog = 1;
+  Floats unscattered = 1;
   Floats pdf;
   Floats cone_spread;
   Floats cone_width;  // Where it has landed.

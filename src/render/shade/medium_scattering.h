@@ -1,19 +1,19 @@
 #pragma once
 
-#include "render/cast/packet.h"
+#include "render/shade/packet.h"
 
 namespace ferry {
 
-// What fog adds along the rays of a packet, between their origins and where they have landed.
+// What a medium adds along the rays of a packet, between their origins and where they have landed.
 //
-// Every ray is shaded at its landing, dimmed by the fog, and also lights one point in the fog on
-// its way. So neither a surface nor a halo depends on a path happening to stop there. Only the
-// path's next ray is a matter of chance: it leaves from the fog as often as the fog is opaque, and
-// otherwise from the surface. See journal/fog.md.
-class FogScattering {
+// Every ray is shaded at its landing, dimmed by the medium, and also lights one point in the medium
+// on its way. So neither a surface nor a halo depends on a path happening to stop there. Only the
+// path's next ray is a matter of chance: it leaves from the medium as often as the medium is
+// opaque, and otherwise from the surface. See journal/fog.md.
+class MediumScattering {
  public:
   // It acts on those of `lanes` that are in the air and may still scatter.
-  FogScattering(const Frame& frame, const Packet& packet, Mask lanes);
+  MediumScattering(const Frame& frame, const Packet& packet, Mask lanes);
 
   // Next-event estimation. Returns the lanes that lacked a texture page.
   Mask sample_lights(Texturing& texturing) const;
@@ -27,7 +27,7 @@ class FogScattering {
     float weight = 0;  // The share of the ray that scatters there, over the point's own density.
   };
 
-  FogProfile profile(int lane) const { return {frame_.fog, packet_.paths[lane]->ray}; }
+  FogProfile profile(int lane) const { return {frame_.media.air(), packet_.paths[lane]->ray}; }
   std::optional<Ray> ray_at(int lane, double distance) const;
   LightSegment segment(int lane) const;
   Point choose_point(int lane, const LightSegment& segment, const ChosenLight& light,
@@ -41,7 +41,7 @@ class FogScattering {
   const WideSampler sampler_;
   const PhaseFunction phase_;
   const LinkMask unlinked_;
-  const WideRgb scattered_;  // The paths' throughput, times the fog's colour.
+  const WideRgb scattered_;  // The paths' throughput, times the medium's colour.
   PerLane<double> opacity_{};
   Mask lanes_;
 };

@@ -1,4 +1,4 @@
-#include "render/shade/fog_scattering.h"
+#include "render/shade/medium_scattering.h"
 
 #include "render/shade/shadow_rays.h"
 #include "shading/lights/light_segment.h"
@@ -6,7 +6,7 @@
 namespace ferry {
 namespace {
 
-// How often a point is chosen by its distance from the light, and not by the fog's density.
+// How often a point is chosen by its distance from the light, and not by the medium's density.
 constexpr double kEquiangularShare = 0.75;
 // How often the direction to a sky is chosen by the phase function, and not by the sky.
 constexpr float kPhaseShare = 0.5f;
@@ -16,13 +16,13 @@ constexpr float kNoClaim = 0x1p-100f;
 
 }  // namespace
 
-FogScattering::FogScattering(const Frame& frame, const Packet& packet, Mask lanes)
+MediumScattering::MediumScattering(const Frame& frame, const Packet& packet, Mask lanes)
     : frame_(frame),
       packet_(packet),
       sampler_(packet.sampler(frame)),
-      phase_{frame.shot.fog.anisotropy},
-      unlinked_(frame.objects.unlinked(name_key(kNameOfFog))),
-      scattered_(packet.throughput * widen(frame.colors(frame.shot.fog.color))) {
+      phase_(frame.media.air().phase()),
+      unlinked_(frame.media.unlinked_from_air()),
+      scattered_(packet.throughput * widen(frame.colors(frame.media.air().albedo()))) {
   for (const int lane : lanes&& packet.depth < frame.shot.bounces) {
     if (packet.paths[lane]->solids.empty())
       opacity_[lane] = opacity_of(profile(lane).depth_at(packet.distance[lane]));
@@ -30,10 +30,10 @@ FogScattering::FogScattering(const Frame& frame, const Packet& packet, Mask lane
   lanes_ = gather([&](int lane) { return opacity_[lane] > 0x1p-40; });
 }
 
-Mask FogScattering::sample_lights(Texturing& texturing) const {
+Mask MediumScattering::sample_lights(Texturing& texturing) const {
   if (!any(lanes_)) return false;
-  const std::array<Floats, 4> u = sampler_.draw(packet_.numbers(kFogPlaceNumbers));
-  const std::array<Floats, 4> v = sampler_.draw(packet_.numbers(kFogLightNumbers));
+  const std::array<Floats, 4> u = sampler_.draw(packet_.numbers(kMediumPlaceNumbers));
+  const std::array<Floats, 4> v = sampler_.draw(packet_.numbers(kMediumLightNumbers));
   PerLane<LightSegment> segments;
   for (const int lane : lanes_) segments[lane] = segment(lane);
   const PerLane<ChosenLight> chosen =
@@ -71,9 +71,9 @@ Mask FogScattering::sample_lights(Texturing& texturing) const {
   return Mask::of_bits(lacking);
 }
 
-void FogScattering::sample_phase() const {
+void MediumScattering::sample_phase() const {
   if (!any(lanes_)) return;
-  const std::array<Floats, 4> u = sampler_.draw(packet_.numbers(kFogPhaseNumbers));
+  const std::array<Floats, 4> u = sampler_.draw(packet_.numbers(kMediumPhaseNumbers));
   const Floats survival = packet_.survival(scattered_, 1);
   const PerLane<Throughput> throughput = Throughput::each_of(scattered_ / survival);
   for (const int lane : lanes_) {
@@ -100,29 +100,29 @@ void FogScattering::sample_phase() const {
 }
 
 // Returns nothing if the point lies outside the space in which rays can be traced.
-std::optional<Ray> FogScattering::ray_at(int lane, double distance) const {
+std::optional<Ray> MediumScattering::ray_at(int lane, double distance) const {
   const Ray& ray = packet_.paths[lane]->ray;
   const Vec3d position = ray.start() + to_double(ray.direction) * distance;
   if (!(max_component(abs(position)) < kMaxCoordinate)) return std::nullopt;
   return ray_from(position, ray.direction, frame_.has_fine_rays);
 }
 
-LightSegment FogScattering::segment(int lane) const {
+LightSegment MediumScattering::segment(int lane) const {
   const Ray& ray = packet_.paths[lane]->ray;
-  const FogProfile fog = profile(lane);
+  const FogProfile medium = profile(lane);
   const double median_depth = depth_of(opacity_[lane] / 2);
   return {ray.about(frame_.lights.focus()).origin, ray.direction,
-          min(packet_.distance[lane], to_float(min(fog.end(), double{kMaxCoordinate}))),
-          to_float(median_depth / fog.distance_at(median_depth)), to_float(opacity_[lane])};
+          min(packet_.distance[lane], to_float(min(medium.end(), double{kMaxCoordinate}))),
+          to_float(median_depth / medium.distance_at(median_depth)), to_float(opacity_[lane])};
 }
 
 // Samples the point by one of two strategies, and weighs it by both (the balance heuristic).
-FogScattering::Point FogScattering::choose_point(int lane, const LightSegment& segment,
-                                                 const ChosenLight& light, float u) const {
+MediumScattering::Point MediumScattering::choose_point(int lane, const LightSegment& segment,
+                                                       const ChosenLight& light, float u) const {
   if (light.probability == 0) return {};
-  const FogProfile fog = profile(lane);
+  const FogProfile medium = profile(lane);
   const auto by_density = [&](double share) {
-    return fog.distance_at(depth_of(share * opacity_[lane]));
+    return medium.distance_at(depth_of(share * opacity_[lane]));
   };
   std::optional<EquiangularDistances> by_angle;
   if (light.outline) by_angle.emplace(segment, *light.outline);
@@ -133,7 +133,8 @@ FogScattering::Point FogScattering::choose_point(int lane, const LightSegment& s
     distance = u < kEquiangularShare
                    ? by_angle->sample(u / kEquiangularShare)
                    : by_density((u - kEquiangularShare) / (1 - kEquiangularShare));
-    const double scattering = fog.density_at(distance) * elementary::exp(-fog.depth_at(distance));
+    const double scattering =
+        medium.density_at(distance) * elementary::exp(-medium.depth_at(distance));
     if (scattering == 0) return {};
     weight =
         scattering / mix(scattering / opacity_[lane], by_angle->pdf(distance), kEquiangularShare);
@@ -144,10 +145,11 @@ FogScattering::Point FogScattering::choose_point(int lane, const LightSegment& s
   return from ? Point{*from, to_float(weight)} : Point{};
 }
 
-// A sky is wide, and fog may scatter in a narrow cone. So the lanes that chose a sky sample their
-// direction from either the sky or the phase function, and its pdf is that of the mixture.
-void FogScattering::mix_with_phase(const PerLane<ChosenLight>& chosen, const Receivers& receivers,
-                                   Mask by_phase, WideVec2 u, LightSamples& light) const {
+// A sky is wide, and a medium may scatter in a narrow cone. So the lanes that chose a sky sample
+// their direction from either the sky or the phase function, and its pdf is that of the mixture.
+void MediumScattering::mix_with_phase(const PerLane<ChosenLight>& chosen,
+                                      const Receivers& receivers, Mask by_phase, WideVec2 u,
+                                      LightSamples& light) const {
   const Mask skies = gather(chosen, &ChosenLight::is_sky);
   if (!any(skies)) return;
   PerLane<Vec3f> directions;
@@ -168,8 +170,8 @@ void FogScattering::mix_with_phase(const PerLane<ChosenLight>& chosen, const Rec
              light.pdf);
 }
 
-// Light that fog scatters straight to the camera has met no surface, so it counts as emission.
-PassSplit FogScattering::passes(int lane) const {
+// Light that a medium scatters straight to the camera has met no surface, so it counts as emission.
+PassSplit MediumScattering::passes(int lane) const {
   const PathRay& path = *packet_.paths[lane];
   if (path.bounce > 0 || !frame_.film.has_passes()) return path.passes;
   return PassSplit::emission();

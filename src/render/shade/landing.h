@@ -1,0 +1,42 @@
+#pragma once
+
+#include "render/path/scatter.h"
+#include "render/shade/texturing.h"
+
+namespace ferry {
+
+// A ray that has come to its end in the scene, on a triangle or in the sky. LightMeeting finds
+// out whether one of the shot's lights was in the way.
+struct Landing {
+  Landing(const PathRay& landed, const Hit& nearest) : path(&landed), hit(nearest) {}
+
+  const PathRay* path;
+  Hit hit;
+  std::optional<AreaLightHit> lying_light;  // One that is not opaque, and lies on that triangle.
+  // What came of it. If a texture page was lacking, `reads` has all the lookups that were tried
+  // instead: shade it again when their pages have come.
+  Scatter scatter;
+  std::vector<TexelRead> reads;
+
+  // Begins the path's next ray, in the place of any other. The caller says how it was scattered.
+  PathRay& scatter_on() {
+    PathRay& next = scatter.next.emplace();
+    next.key = path->key;
+    next.bounce = path->bounce + 1;
+    next.panes = path->panes;
+    next.charged_panes = path->charged_panes;
+    return next;
+  }
+
+  bool lacks_page() const { return !reads.empty(); }
+};
+
+// What shading needs from its tracer.
+class ShadingSource : public TexelSource {
+ public:
+  // It must stay valid until the next `release_geometry`, which comes every few hits.
+  virtual SiteGeometry geometry_of(const Hit& hit) = 0;
+  virtual void release_geometry() = 0;
+};
+
+}  // namespace ferry

@@ -1,0 +1,144 @@
+#include "render/shade/light_meeting.h"
+
+namespace ferry {
+namespace {
+
+AreaLightHit light_of(const Hit& hit) { return {hit.distance, static_cast<uint32_t>(hit.id)}; }
+
+// As the path sees it from where it last scattered.
+AreaLightSurface seen_light(const Frame& frame, const PathRay& path, AreaLightHit hit) {
+  hit.distance += path.behind;
+  AreaLightSurface light =
+      frame.lights.surface(path.receiver(), path.ray.direction, hit, path.kind());
+  if (frame.lights.is_among(hit.emitter, path.counted_lights)) light.emission = {};
+  return light;
+}
+
+// A ray that went on through a light which lies on a wall would start beyond that wall.
+bool goes_through(const Frame& frame, const Ray& ray, AreaLightHit light, float next_distance) {
+  if (frame.lights.is_opaque(light.emitter)) return false;
+  const SurfacePoint point = point_on_light(frame, ray, light);
+  const float gap = next_distance - light.distance - frame.lights.margin_of(ray, light);
+  return gap * abs(dot(ray.direction, point.normal)) > 2 * point.clearance;
+}
+
+// Whether a ray that goes on through one light starts short of its twin, and so will meet that too.
+bool meets_next(const Frame& frame, const Ray& ray, AreaLightHit light, AreaLightHit twin) {
+  const Ray next = point_on_light(frame, ray, light).spawn(ray.direction, frame.has_fine_rays);
+  const SurfacePoint point = point_on_light(frame, ray, twin);
+  const double height = dot(next.start() - point.position, to_double(point.normal));
+  return height * dot(ray.direction, point.normal) < 0;
+}
+
+}  // namespace
+
+void LightMeeting::meet_shot_lights(Landing& landing) const {
+  const Hit hit = first_met(*landing.path, landing.hit);
+  if (hit.site == Hit::kShotLight && hit.shape != Hit::kClearLight && landing.hit.is_triangle() &&
+      !frame_.lights.is_opaque(light_of(hit).emitter)) {
+    landing.lying_light = light_of(hit);
+  } else {
+    landing.hit = hit;
+  }
+}
+
+// A ray that shares its light with light sampling meets a shot's light wherever a shadow ray would
+// reach it. Any other need not see through what lies just before the light.
+Hit LightMeeting::first_met(const PathRay& path, const Hit& in_scene) const {
+  if (in_scene.site == Hit::kShotLight) return in_scene;  // It has been waiting for a page.
+  Hit hit = with_shot_lights(frame_, path.ray, in_scene, path.kind(), path.unlinked);
+  if (hit.site != Hit::kShotLight) return hit;
+  if (goes_through(frame_, path.ray, light_of(hit), in_scene.distance))
+    hit.shape = Hit::kClearLight;
+  if (!in_scene.is_triangle() || hit.distance < in_scene.distance ||
+      path.kind() == RayKind::kSpread)
+    return hit;
+  source_.release_geometry();
+  const HitTriangle triangle(source_.geometry_of(in_scene), in_scene);
+  return hides_shot_light(frame_, path.ray, triangle, light_of(hit)) ? in_scene : hit;
+}
+
+LightGroup LightMeeting::group_of(const Hit& hit) const {
+  return hit.is_triangle() ? 0 : frame_.lights.group_of(light_of(hit).emitter);
+}
+
+void LightMeeting::clear() {
+  twins_.clear();
+  lacking_ = 0;
+}
+
+AreaLightSurface LightMeeting::on_shot_light(const Landing& landing, int lane) {
+  const Ray& ray = landing.path->ray;
+  const AreaLightHit hit = light_of(landing.hit);
+  AreaLightSurface light = seen_light(frame_, *landing.path, hit);
+  if (!frame_.lights.is_opaque(hit.emitter)) {
+    const bool had_faced = dot(light.point.normal, ray.direction) < 0;
+    light.point = point_on_light(frame_, ray, hit);
+    if (had_faced && dot(light.point.normal, ray.direction) > 0) light.emission = {};
+  }
+  const float margin =
+      frame_.lights.margin_of(ray, hit) * abs(dot(ray.direction, light.point.normal));
+  add_twin_rows(landing, lane, {.point = light.point, .margin = margin});
+  add_twin_lights(landing, lane, hit);
+  return light;
+}
+
+void LightMeeting::on_triangles(const Packet& packet, const PerLane<HitTriangle>& triangles,
+                                const PerLane<SurfaceParameters>& surfaces, SurfacePoints& points) {
+  PerLane<float> clearances{};
+  for (const int lane : packet.live) {
+    const Landing& landing = *packet.landings[lane];
+    if (!landing.lying_light && !frame_.lights.has_rows()) continue;
+    SurfacePoint point{in_lane(points.position, lane), in_lane(points.normal, lane),
+                       points.clearance[lane]};
+    if (landing.lying_light) point.clearance = add_lying_light(landing, lane, point);
+    const bool transmits =
+        surfaces[lane].transmission_weight > 0 || !is_black(surfaces[lane].diffuse_transmission);
+    clearances[lane] = add_twin_rows(landing, lane, {point, &triangles[lane], transmits});
+  }
+  points.clearance = max(points.clearance, gather([&](int lane) { return clearances[lane]; }));
+}
+
+void LightMeeting::add_light(const PathRay& path, int lane, AreaLightHit light) {
+  const Emission seen = seen_light(frame_, path, light).emission;
+  if (!is_black(seen.radiance))
+    twins_.push_back({lane, seen, frame_.lights.group_of(light.emitter)});
+}
+
+// Lights that lie in one place do not shade each other, so a ray that ends on one sees them all.
+void LightMeeting::add_twin_lights(const Landing& landing, int lane, const AreaLightHit& first) {
+  const PathRay& path = *landing.path;
+  for (const AreaLightHit twin : frame_.lights.twins_of(path.ray, first)) {
+    if (path.kind() != RayKind::kSpread && hides_shot_light(frame_, path.ray, first, twin))
+      continue;
+    if (landing.hit.shape != Hit::kClearLight ||
+        !meets_next(frame_, path.ray, light_of(landing.hit), twin))
+      add_light(path, lane, twin);
+  }
+}
+
+// This and the next return the clearance that takes in what they have added.
+float LightMeeting::add_twin_rows(const Landing& landing, int lane, const LandingPlace& place) {
+  float widest = place.point.clearance;
+  for (auto [emission, origin, clearance] :
+       twin_emitters(frame_, *landing.path, landing.hit, place)) {
+    widest = max(widest, clearance);
+    if (origin.texture != nullptr) {
+      const std::optional<Rgb> texel = texturing_.look_up(lane, origin);
+      if (!texel) lacking_ |= 1U << lane;
+      emission.radiance *= texel.value_or(Rgb{});
+    }
+    if (!is_black(emission.radiance)) twins_.push_back({lane, emission});
+  }
+  return widest;
+}
+
+float LightMeeting::add_lying_light(const Landing& landing, int lane, const SurfacePoint& point) {
+  add_light(*landing.path, lane, *landing.lying_light);
+  add_twin_lights(landing, lane, *landing.lying_light);
+  const SurfacePoint on_light = point_on_light(frame_, landing.path->ray, *landing.lying_light);
+  const double gap = dot(on_light.position - point.position, to_double(on_light.normal));
+  return to_float(abs(gap) * (1 + 0x1p-10)) + on_light.clearance + point.clearance;
+}
+
+}  // namespace ferry
