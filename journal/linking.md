@@ -31,6 +31,20 @@ that it hits. Other rays pay one `or`.
 A ray that then hits a light must work out the same odds, so the path carries the mask: 16 bits, hence 16 lists. They travel only
 when they are not zero. The cost of a sample grows by one tree's root for each list that has the object.
 
+## Thousands of lists
+
+Sixteen were too few for a set in which each prop has its lamp. Objects that the same lists lack are now a class, a path carries the class's
+number in the same 16 bits, and a table has a bit for each class and list. The classes are refined list by list, in time for the objects that
+a list names. Each tree numbers only its own lights: numbering all of them in each would have taken 64 MB for 4,096 lamps.
+
+A sample weighs only the trees of the lists that have its object. Lists such as "all but my own fixture" would still cost thousands of roots
+a sample, so after the first 16, a list that has most classes puts its lights in the main tree, and a sample that it passes by is dropped.
+
+The lights that a path has counted were a mask too, narrowed by each glass object that it crossed. The closure of the classes under
+intersection can have 2^n members, so a ray lists the classes, less any that make no difference. It has room for six.
+
+Shots with up to 16 lists keep their bits, on 100 random scenes.
+
 ## Shadow links
 
 A path is stopped by every object, so it cannot see a light through the objects that do not shadow that light. If it kept its share under

@@ -1,5 +1,7 @@
 #include "protocol/memory_budget.h"
 
+#include "shading/lights/link_sets.h"
+
 #include "shading/shot/shot.h"
 
 namespace ferry {
@@ -51,7 +53,11 @@ uint64_t MemoryBudget::frame_bytes(const Shot& shot, uint64_t json_bytes, uint64
   const uint64_t grid =
       clamp(image_bytes * kSkyGridBytesPerImageByte, kLeastSkyGridBytes, kMostSkyGridBytes);
   const uint64_t grids = (skies - min<uint64_t>(skies, 1)) * grid;
-  return max(emitters * kEmitterBytes, json_bytes * kParsingFactor) + image_bytes * 3 + grids;
+  uint64_t links = 0;
+  for (const LinkSets::Key key : {&Light::illuminates, &Light::shadowed_by})
+    links += LinkTable::most_bytes(LinkSets(shot.lights, key).lists().size());
+  return max(emitters * kEmitterBytes, json_bytes * kParsingFactor) + image_bytes * 3 + grids +
+         links;
 }
 
 }  // namespace ferry

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "render/film/film_range.h"
-#include "render/path/credit.h"
 #include "render/shade/panes.h"
 #include "render/shade/shadow_rays.h"
 
@@ -24,10 +23,18 @@ concept RaySink = requires(Sink sink, Pixel pixel) {
 void advance(const Frame& frame, const Landing& landing, RaySink auto&& sink) {
   const Pixel pixel = landing.path->key.pixel;
   const Scatter& scatter = landing.scatter;
+  if (scatter.forks) {
+    PathRay direct = *landing.path;
+    PathRay indirect = direct;
+    direct.role = PathRay::Role::kDirect;
+    indirect.counted_lights = frame.objects.every_light();
+    sink.launch(direct);
+    return sink.launch(indirect);
+  }
   const bool gives_light = scatter.light.color != Rgb{};
-  const size_t held = path_credit(*landing.path, frame.shot);
+  const size_t held = frame.credit.of(*landing.path);
   const size_t passed_on =
-      scatter.shadows.size() + (scatter.next ? path_credit(*scatter.next, frame.shot) : 0);
+      scatter.shadows.size() + (scatter.next ? frame.credit.of(*scatter.next) : 0);
   // Light that went home without credit could arrive after its pixel was taken to be complete.
   if (passed_on + (gives_light || scatter.first_hit ? 1 : 0) > held)
     throw ImpossibleRay("a ray has too little credit for what it casts");

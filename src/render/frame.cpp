@@ -30,7 +30,7 @@ Frame::Frame(std::shared_ptr<const SceneIndex> index, Shot settings, const BlobL
           [&](const std::string& image) {
             return decode_image_blob(load_blob(blob_named(image)), image);
           },
-          LightControls(shot, objects.visibility_of_shot_lights()),
+          LightControls(shot, objects.visibility_of_shot_lights(), objects.receivers()),
           [this](const EmissiveTriangle& row) { return !objects.is_hidden(row.object); },
           {grid, scene->light_anchors(), shot.camera.position}) {
   check_material_names(shot, scene->names().materials);

@@ -6,7 +6,7 @@
 #include "base/sampling/sampler.h"
 #include "render/film/film.h"
 #include "render/film/indirect_clamp.h"
-#include "render/media.h"
+#include "render/path/credit.h"
 #include "render/path/random_numbers.h"
 #include "render/path/ray_key.h"
 #include "shading/camera/camera.h"
@@ -56,11 +56,14 @@ struct Frame {
   ObjectRules objects;
   Lights lights;
   Media media{shot, *scene, materials, objects};
+  Credit credit{shot};
   bool has_fine_rays = grid.is_wide();
   bool has_media = media.dim();
   // If not, no path has any `counted_lights`.
-  bool has_unshaded_lights = std::ranges::any_of(
-      shot.lights, [](const Light& light) { return !light.casts_shadows || light.shadowed_by; });
+  bool has_unshaded_lights =
+      objects.has_forks() || std::ranges::any_of(shot.lights, [](const Light& light) {
+        return !light.casts_shadows || light.shadowed_by;
+      });
 };
 
 // The blobs that a shot's lights name, each once. Throws BadInput if one still names a file.

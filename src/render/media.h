@@ -26,12 +26,12 @@ class Media {
 
   // The medium that is outside every solid, and the name by which lights are linked to it.
   const Fog& air() const { return fog_; }
-  LinkMask unlinked_from_air() const { return objects_.unlinked(name_key(kNameOfFog)); }
+  LinkClass unlinked_from_air() const { return objects_.unlinked(name_key(kNameOfFog)); }
 
   // For a ray that starts within `solids`, and leaves none of those that are among `blockers`. The
   // others take nothing from it. That holds for a shadow ray that reaches its light, so its whole
   // attenuation is known when it is made.
-  Passage along(const Ray& ray, float distance, SolidStack solids, LinkSet blockers = 0) const {
+  Passage along(const Ray& ray, float distance, SolidStack solids, LinkSet blockers) const {
     if (const Medium medium = objects_.medium_within(solids, blockers); medium != 0)
       return {.unabsorbed = materials_.transmittance(medium, distance)};
     if (!scatter() || !objects_.fog_blocks(blockers)) return {};

@@ -161,8 +161,10 @@ class RandomScene:
         assert OpenImageIO.ImageBuf(sky).write(str(self.folder / "sky.exr"))
         lights = [{"type": "environment", "radiance": 0.3}, *(self.light() for _ in range(self.random.integers(1, 6)))]
         settings = {"visible": False, "visible_to_camera": False, "holdout": True}
+        rays = ("diffuse", "translucency", "reflections", "refractions", "media")
+        switches = {"casts_shadows": False} | {f"visible_in_{ray}": False for ray in rays}
         fog = {"density": self.one_of(0.05, 0.5) / self.size, "color": self.color(), "anisotropy": self.one_of(-0.95, 0, 0.95)}
-        return {
+        shot = {
             "camera": self.view(),
             "lights": lights + lights[-1:] * self.one_of(0, 0, 1),
             "resolution": (37, 35),
@@ -185,3 +187,10 @@ class RandomScene:
             groups=[{"name": "default", "gain": self.one_of(0, 2), "tint": self.color()}],
             objects=[{"name": self.one_of(*self.names, "lights")} | self.some_of(0.5, **settings) for _ in range(2)],
         )
+        if self.chance(0.35):
+            unseen = [{"name": self.one_of(*self.names, "thing *")} | self.some_of(0.4, **switches) for _ in range(3)]
+            shot["objects"] = shot.get("objects", []) + unseen
+        if self.chance(0.15):
+            lamps = (light for light in iter(self.light, None) if light["type"] not in ("distant", "environment"))
+            shot["lights"] += [next(lamps) | {"illuminates": self.patterns(), "shadowed_by": self.patterns()} for _ in range(30)]
+        return shot

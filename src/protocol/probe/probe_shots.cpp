@@ -62,7 +62,15 @@ Shot linked(Shot shot, const std::string& sky, const std::string& ies_profile) {
   shot.groups = {{"key", 1.5f, {1, 0.8f, 0.6f}}, {"default", 0.7f}};
   shot.objects = {{.name = "pl*", .visible = false},
                   {.name = "l?a*", .visible_to_camera = false},
-                  {.name = "m*", .holdout = true}};
+                  {.name = "m*", .holdout = true},
+                  {.name = "s*",
+                   .casts_shadows = false,
+                   .visible_in_translucency = false,
+                   .visible_in_media = false},
+                  {.name = "floor",
+                   .visible_in_diffuse = true,
+                   .visible_in_reflections = false,
+                   .visible_in_refractions = false}};
   return shot;
 }
 

@@ -65,8 +65,11 @@ struct PathRecord {
     part.if_set(path.retrace.label.blockers);
     part.if_set(path.solids);
     part.if_set(path.unlinked);
-    part.when(path.counted_lights.shadowless);
-    part.if_set(path.counted_lights.blockers);
+    part.if_set(path.lobe);
+    part.when(path.counted_lights.were_sampled);
+    part.if_set(path.counted_lights.glass_count, path.counted_lights.first_glass);
+
+    part.if_set(path.counted_lights.more_glass);
   }
 
   Search search;
@@ -174,7 +177,8 @@ Cursor RayRecord::read(ByteReader& reader, PathRay& path, Hit& hit, CarriedInsta
   hit = renumbered(record.hit, -1);
   if (path.panes > min<uint32_t>(path.bounce, PathRay::kMostPanes))
     throw ImpossibleRay("a ray has crossed too many panes");
-  if (path.role >= PathRay::Role::kCount) throw BadInput("a ray is of no known kind");
+  if (path.role >= PathRay::Role::kCount || path.lobe >= Sight::kCount)
+    throw BadInput("a ray is of no known kind");
   Cursor cursor = record.search.cursor();
   if (record.search.has_instances) read_instances(reader, carried, cursor, hit);
   return cursor;

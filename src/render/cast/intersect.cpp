@@ -5,7 +5,7 @@
 namespace ferry {
 
 Hit with_shot_lights(const Frame& frame, const Ray& ray, const Hit& hit, RayKind kind,
-                     LinkMask unlinked) {
+                     LinkClass unlinked) {
   const std::optional<AreaLightHit> light =
       frame.lights.intersect(ray, hit.distance, kind, unlinked);
   if (!light) return hit;

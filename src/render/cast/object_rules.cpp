@@ -11,6 +11,10 @@ namespace {
 // Keeps a shot from holding up a worker for more than about a second.
 constexpr uint64_t kMostComparisons = 1 << 24;
 
+LinkClass glass_at(const CountedLights& counted, size_t place) {
+  return place == 0 ? counted.first_glass : counted.more_glass[place - 1];
+}
+
 }  // namespace
 
 // Changes the traits of the objects that each pattern matches, in the shot's order.
@@ -19,41 +23,102 @@ class ObjectRules::Builder {
   Builder(ObjectRules& rules, const NameList& objects) : rules_(rules), objects_(objects) {}
 
   void apply(const ObjectSetting& setting) {
-    change(setting.name, "objects", {&kNameOfShotLights, 1}, [&](Traits& traits) {
+    const auto change = [&](Traits& traits) {
       traits.is_hidden = !setting.visible.value_or(!traits.is_hidden);
-      traits.is_off_camera = !setting.visible_to_camera.value_or(!traits.is_off_camera);
       traits.is_holdout = setting.holdout.value_or(traits.is_holdout);
-    });
+      traits.casts_shadows = setting.casts_shadows.value_or(traits.casts_shadows);
+      for (uint8_t bit = 1; const auto key : kSightKeys) {
+        if (setting.*key)
+          traits.unseen_by = *(setting.*key) ? traits.unseen_by & ~bit : traits.unseen_by | bit;
+        bit <<= 1;
+      }
+    };
+    if (NamePattern(setting.name).matches_everything()) {
+      spend(rules_.by_name_.size());
+      return for_all(change);
+    }
+    const std::span also(&kNameOfShotLights, parts_sight_from_shadow(setting) ? 0 : 1);
+    for (Traits* traits : matches(setting.name, "objects", also)) change(*traits);
   }
 
-  // Sets a set's bit of `lacking` in each object that the set's list leaves out.
-  void apply(const LinkSets& sets, std::string_view key, LinkMask Traits::*lacking) {
-    for (LinkSet set = 1; const ObjectPatterns& list : sets.lists()) {
-      const LinkMask bit = mask_of(set++);
-      const auto include = [&](Traits& traits) { traits.*lacking &= ~bit; };
-      const auto exclude = [&](Traits& traits) { traits.*lacking |= bit; };
-      if (list.empty() || !list.front().starts_with('!')) change("*", key, {}, exclude);
-      for (const std::string_view text : list) {
-        if (text.starts_with('!')) {
-          change(text.substr(1), key, kNamesOfShotObjects, exclude);
-        } else {
-          change(text, key, kNamesOfShotObjects, include);
+  // Sorts the objects into classes, one list at a time. That takes time only for the objects that a
+  // list names, and for the classes.
+  LinkTable classify(const LinkSets& sets, std::string_view key, LinkClass Traits::*number) {
+    LinkTable table(sets.lists().size());
+    if (sets.lists().empty()) return table;
+    const LinkClass rest = table.copy(0);
+    for_all([&](Traits& traits) { traits.*number = rest; });
+    std::vector<size_t> sizes = {0, ~size_t{0} / 2};  // The rest can never all be named.
+    for (LinkSet set = 1; const ObjectPatterns* list : sets.lists()) {
+      const auto [has_the_rest, exceptions] = read(*list, key);
+      std::map<LinkClass, std::vector<Traits*>> by_class;
+      for (Traits* traits : exceptions) by_class[traits->*number].push_back(traits);
+      for (size_t objects = rest; !has_the_rest && objects < table.class_count(); ++objects)
+        table.flip(static_cast<LinkClass>(objects), set);
+      for (const auto& [before, members] : by_class) {
+        LinkClass own = before;
+        if (members.size() < sizes[before]) {
+          own = table.copy(before);
+          sizes[before] -= members.size();
+          sizes.push_back(members.size());
+          for (Traits* traits : members) traits->*number = own;
         }
+        table.flip(own, set);
       }
+      ++set;
     }
+    merge_into_class_zero(table, number);
+    return table;
+  }
+
+  void for_all(const auto& change) {
+    change(rules_.of_the_rest_);
+    for (auto& entry : rules_.by_name_) change(entry.second);
   }
 
  private:
-  // `also` are names that the pattern may match beside the scene's.
-  void change(std::string_view text, std::string_view key, std::span<const std::string_view> also,
-              const auto& change_traits) {
-    const NamePattern pattern(text);
-    if (pattern.matches_everything()) {
-      spend(rules_.by_name_.size());
-      change_traits(rules_.of_the_rest_);
-      for (auto& entry : rules_.by_name_) change_traits(entry.second);
-      return;
+  struct Members {
+    bool has_the_rest;
+    std::set<Traits*> exceptions;
+  };
+
+  Members read(const ObjectPatterns& list, std::string_view key) {
+    Members members{!list.empty() && list.front().starts_with('!')};
+    for (std::string_view text : list) {
+      const bool includes = !text.starts_with('!');
+      text.remove_prefix(includes ? 0 : 1);
+      if (NamePattern(text).matches_everything()) {
+        members = {includes};
+        continue;
+      }
+      for (Traits* traits : matches(text, key, kNamesOfShotObjects)) {
+        if (includes == members.has_the_rest) {
+          members.exceptions.erase(traits);
+        } else {
+          members.exceptions.insert(traits);
+        }
+      }
     }
+    return members;
+  }
+
+  // The classes all differ, so at most one of them is in every set.
+  void merge_into_class_zero(LinkTable& table, LinkClass Traits::*number) {
+    const auto last = static_cast<LinkClass>(table.class_count() - 1);
+    for (LinkClass same = last; same > 0; --same) {
+      if (!std::ranges::equal(table.lacking(same).words, table.lacking(0).words)) continue;
+      table.remove(same);
+      return for_all([&](Traits& traits) {
+        if (traits.*number == same) traits.*number = 0;
+        if (traits.*number == last) traits.*number = same;
+      });
+    }
+  }
+
+  // `also` are names that the pattern may match beside the scene's.
+  std::vector<Traits*> matches(std::string_view text, std::string_view key,
+                               std::span<const std::string_view> also) {
+    const NamePattern pattern(text);
     std::vector<NameKey> found = in_scene(pattern, text, key);
     for (const std::string_view name : also) {
       if (pattern.matches(name)) found.push_back(name_key(name));
@@ -64,8 +129,11 @@ class ObjectRules::Builder {
           "them",
           text, key);
     }
+    std::vector<Traits*> all;
+    all.reserve(found.size());
     for (const NameKey object : found)
-      change_traits(rules_.by_name_.try_emplace(object, rules_.of_the_rest_).first->second);
+      all.push_back(&rules_.by_name_.try_emplace(object, rules_.of_the_rest_).first->second);
+    return all;
   }
 
   std::vector<NameKey> in_scene(const NamePattern& pattern, std::string_view text,
@@ -109,60 +177,129 @@ ObjectRules::ObjectRules(const Shot& shot, const NameList& objects,
     : materials_(materials) {
   Builder builder(*this, objects);
   for (const ObjectSetting& setting : shot.objects) builder.apply(setting);
-  builder.apply(LinkSets(shot.lights, &Light::illuminates), "illuminates", &Traits::unlinked);
-  builder.apply(LinkSets(shot.lights, &Light::shadowed_by), "shadowed_by", &Traits::unblocked);
-
-  std::set<LinkMask> unblocked = {0};
-  const auto note = [&](const Traits& traits) {
-    unblocked.insert(traits.unblocked);
-    kinds_in_use_ |= traits.ignored_by();
+  for (const std::string_view name : kNamesOfShotObjects) {
+    if (!traits_of(name_key(name)).casts_shadows && !objects.all().contains(name))
+      by_name_.try_emplace(name_key(name), of_the_rest_).first->second.casts_shadows = true;
+  }
+  receivers_ = std::make_shared<LinkTable>(builder.classify(
+      LinkSets(shot.lights, &Light::illuminates), "illuminates", &Traits::unlinked));
+  blockers_ = builder.classify(LinkSets(shot.lights, &Light::shadowed_by), "shadowed_by",
+                               &Traits::unblocked);
+  has_forks_ = std::ranges::any_of(shot.objects, parts_sight_from_shadow);
+  if (has_forks_) {
+    shadowless_ = blockers_.copy(0);
+    for (LinkSet set = 0; set < blockers_.set_count(); ++set) blockers_.flip(shadowless_, set);
+  }
+  builder.for_all([&](Traits& traits) {
+    if (!traits.casts_shadows) traits.unblocked = shadowless_;
     has_holdouts_ |= traits.is_holdout;
-    has_light_links_ |= traits.unlinked != 0;
-  };
-  note(of_the_rest_);
-  for (const auto& entry : by_name_) note(entry.second);
-  unblocked_kinds_.assign(unblocked.begin(), unblocked.end());
-  const size_t solids = forgotten_medium() * unblocked.size();
+    tells_lobes_apart_ |=
+        traits.is_seen(Sight::kDiffuse) != traits.is_seen(Sight::kReflection) ||
+        traits.is_seen(Sight::kTranslucency) != traits.is_seen(Sight::kRefraction);
+  });
+
+  const size_t solids = forgotten_medium() * blockers_.class_count();
   if (materials.absorbs() && solids > std::numeric_limits<Solid>::max()) {
     throw BadInput(
         "the shot has too many materials with a \"transmission_color\" for so many lists of "
         "\"shadowed_by\"");
   }
   if (materials.absorbs()) stack_base_ = static_cast<uint32_t>(solids + 1);
-  const MaterialOverrides* sheets = materials.makes_sheets() ? &materials : nullptr;
-  for (uint32_t kind = 0; kind < filters_.size(); ++kind)
-    filters_[kind] = {this, sheets, 1U << kind};
+  make_filters();
 }
 
-bool ObjectRules::shot_lights_block(uint32_t blockers) const {
+// Only for the rays that may ignore something, since a filter slows a ray.
+void ObjectRules::make_filters() {
+  Traits some = of_the_rest_;  // It has whatever any object has.
+  for (const auto& [name, traits] : by_name_) {
+    some.is_hidden |= traits.is_hidden;
+    some.unseen_by |= traits.unseen_by;
+    some.casts_shadows &= traits.casts_shadows;
+  }
+  const MaterialOverrides* sheets = materials_.makes_sheets() ? &materials_ : nullptr;
+  const auto add = [&](bool is_needed, std::optional<Sight> sight,
+                       std::optional<LinkSet> blockers) {
+    return is_needed || some.is_hidden
+               ? &filters_.emplace_back(ObjectFilter{this, sheets, sight, blockers})
+               : nullptr;
+  };
+  for (size_t i = 0; i < kSightKeys.size(); ++i) {
+    const auto sight = static_cast<Sight>(i);
+    sight_filters_[0][i] = add(!some.is_seen(sight), sight, {});
+    sight_filters_[1][i] = add(!some.is_seen(sight) && !some.casts_shadows, sight, 0);
+  }
+  for (LinkSet set = 0; set < blockers_.set_count(); ++set)
+    shadow_filters_.push_back(add(set > 0 || !some.casts_shadows || sheets != nullptr, {}, set));
+  shadow_filters_.push_back(
+      add(!some.is_seen(Sight::kRefraction) || sheets != nullptr, Sight::kRefraction, {}));
+}
+
+bool ObjectRules::are_counted(LinkSet blockers, const CountedLights& counted) const {
+  for (size_t i = 0; i < counted.glass_count; ++i) {
+    if (!blockers_.lacking(glass_at(counted, i)).has(blockers)) return false;
+  }
+  return blockers != 0 || counted.glass_count > 0;
+}
+
+CountedLights ObjectRules::through(CountedLights counted, LinkClass glass) const {
+  if (!counted.were_sampled) return counted;
+  bool shades_more = false;
+  bool decides_alone = true;
+  for (size_t word = 0; word < blockers_.width(); ++word) {
+    uint64_t before = ~uint64_t{0};
+    for (size_t i = 0; i < counted.glass_count; ++i)
+      before &= blockers_.lacking(glass_at(counted, i)).words[word];
+    const uint64_t own = blockers_.lacking(glass).words[word];
+    shades_more |= (before & ~own) != 0;
+    decides_alone &= (own & ~before) == 0;
+  }
+  if (decides_alone) return {true, 1, glass};
+  if (!shades_more) return counted;
+  if (counted.glass_count > counted.more_glass.size()) {
+    throw UnfitRay(
+        "a ray goes through more than {} glass objects in a row, each left out of other lists of "
+        "\"shadowed_by\"; let more lights share a list",
+        counted.glass_count);
+  }
+  counted.more_glass[counted.glass_count++ - 1] = glass;
+  return counted;
+}
+
+bool ObjectRules::has_classes(LinkClass unlinked, const CountedLights& counted) const {
+  if (counted.glass_count > 1 + counted.more_glass.size()) return false;
+  for (size_t i = 0; i < counted.glass_count; ++i) {
+    if (glass_at(counted, i) >= blockers_.class_count()) return false;
+  }
+  return unlinked < receivers_->class_count();
+}
+
+bool ObjectRules::shot_lights_block(LinkSet blockers) const {
   static const NameKey kLights = name_key(kNameOfShotLights);
   return blocks(kLights, blockers);
 }
 
-bool ObjectRules::fog_blocks(uint32_t blockers) const {
+bool ObjectRules::fog_blocks(LinkSet blockers) const {
   static const NameKey kFog = name_key(kNameOfFog);
   return blockers == 0 || blocks(kFog, blockers);
 }
 
 AreaLightVisibility ObjectRules::visibility_of_shot_lights() const {
   const Traits& traits = traits_of(name_key(kNameOfShotLights));
-  return {traits.is_hidden, traits.is_off_camera};
+  return {traits.is_hidden, !traits.is_seen(Sight::kCamera)};
 }
 
 Solid ObjectRules::solid_of(Medium medium, NameKey object) const {
   if (medium == 0 || !materials_.absorbs()) return 0;
-  const auto kind = std::ranges::lower_bound(unblocked_kinds_, traits_of(object).unblocked);
-  return solid_of_kind(medium, kind - unblocked_kinds_.begin());
+  return solid_of_kind(medium, unblocked(object));
 }
 
 size_t ObjectRules::forgotten_medium() const { return materials_.medium_count() + 1; }
 
-bool ObjectRules::solid_blocks(Solid solid, uint32_t blockers) const {
-  const LinkMask unblocked = unblocked_kinds_[kind_of(solid)];
-  return (unblocked & mask_of(static_cast<LinkSet>(blockers))) == 0;
+bool ObjectRules::solid_blocks(Solid solid, LinkSet blockers) const {
+  return !blockers_.lacking(kind_of(solid)).has(blockers);
 }
 
-Medium ObjectRules::medium_within(SolidStack solids, uint32_t blockers) const {
+Medium ObjectRules::medium_within(SolidStack solids, LinkSet blockers) const {
   for (; !solids.empty(); solids = solids.without_innermost(stack_base_)) {
     const Solid solid = solids.innermost(stack_base_);
     if (!solid_blocks(solid, blockers)) continue;
@@ -209,13 +346,15 @@ SolidStack ObjectRules::leave(SolidStack solids, Medium medium) const {
   return medium_of(innermost) == medium ? outer : enter(leave(outer, medium), innermost);
 }
 
-bool ObjectRules::blocks(NameKey object, uint32_t blockers) const {
-  const auto set = static_cast<LinkSet>(min<uint32_t>(blockers, LinkSets::kMost));
-  return (traits_of(object).unblocked & mask_of(set)) == 0;
+bool ObjectRules::blocks(NameKey object, LinkSet blockers) const {
+  return !blockers_.lacking(unblocked(object)).has(blockers);
 }
 
 bool ObjectFilter::ignores(NameKey object) const {
-  return (rules->traits_of(object).ignored_by() & kind) != 0;
+  const ObjectRules::Traits& traits = rules->traits_of(object);
+  return traits.is_hidden ||
+         ((!sight || !traits.is_seen(*sight)) &&
+          (!blockers || rules->blockers_.lacking(traits.unblocked).has(*blockers)));
 }
 
 }  // namespace ferry

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <deque>
 #include <unordered_map>
 
+#include "render/path/sight.h"
 #include "render/path/solid_stack.h"
 #include "scene/scene_names.h"
 #include "shading/lights/light_controls.h"
@@ -19,41 +21,49 @@ struct ObjectFilter {
   const ObjectRules* rules;
   // Not null if the shot turns some materials into sheets of glass, which shadow rays must pass.
   const MaterialOverrides* sheets;
-  uint32_t kind;  // One bit.
+  // It ignores an object that is hidden from this sight, or that this set of blockers lacks. If it
+  // has the two, only an object of which both are true.
+  std::optional<Sight> sight;
+  std::optional<LinkSet> blockers;
 };
 
-// What a shot says of the scene's objects: which are hidden or held out, which lights light them,
-// and which lights they shade. See journal/linking.md.
+// What a shot says of the scene's objects: which are held out, or hidden from which rays, which
+// lights light them, and which lights they shade. See journal/linking.md.
 class ObjectRules {
  public:
+  // A set of blockers that lacks nothing, not even what casts no shadows. Its shadow rays stand for
+  // a refracted view of their light.
+  static constexpr LinkSet kEveryObject = std::numeric_limits<LinkSet>::max();
+
   // Throws BadInput if a pattern matches no object, or may match one that `objects` does not list.
   // `materials` must outlive this.
   ObjectRules(const Shot& shot, const NameList& objects, const MaterialOverrides& materials);
   ObjectRules(const ObjectRules&) = delete;
   ObjectRules& operator=(const ObjectRules&) = delete;
 
-  // Each is null if such a ray ignores no object.
-  const ObjectFilter* camera_filter() const { return filter(kCameraRay); }
-  const ObjectFilter* bounce_filter() const { return filter(kOtherRay); }
-  // A set that the shot lacks, which only a damaged ray can name, counts as the last possible one.
-  const ObjectFilter* shadow_filter(uint32_t blockers) const {
-    const uint32_t kind = min<uint32_t>(blockers, LinkSets::kMost);
-    return filters_[kind].sheets != nullptr ? &filters_[kind] : filter(kind);
+  // Each is null if such a ray ignores no object. A ray that may fork must land on whatever either
+  // it or a shadow ray would.
+  const ObjectFilter* sight_filter(Sight sight, bool may_fork = false) const {
+    return sight_filters_[may_fork ? 1 : 0][static_cast<size_t>(sight)];
+  }
+  // A set that the shot lacks, which only a damaged ray can name, counts as kEveryObject.
+  const ObjectFilter* shadow_filter(LinkSet blockers) const {
+    return shadow_filters_[min<size_t>(blockers, blockers_.set_count())];
   }
 
   // Whether the shapes of the shot's area lights are among a set of blockers, and whether its fog
   // is.
-  bool shot_lights_block(uint32_t blockers) const;
-  bool fog_blocks(uint32_t blockers) const;
+  bool shot_lights_block(LinkSet blockers) const;
+  bool fog_blocks(LinkSet blockers) const;
 
   AreaLightVisibility visibility_of_shot_lights() const;
 
   // Zero for the air, and for every solid of a shot in which nothing absorbs.
   Solid solid_of(Medium medium, NameKey object) const;
-  Medium medium_of(Solid solid) const { return (solid - 1) / unblocked_kinds_.size() + 1; }
+  Medium medium_of(Solid solid) const { return (solid - 1) / blockers_.class_count() + 1; }
   // The medium of the innermost solid that is among a set of blockers, or zero if none is.
   // Throws UnfitRay if that may be one which the stack has forgotten.
-  Medium medium_within(SolidStack solids, uint32_t blockers = 0) const;
+  Medium medium_within(SolidStack solids, LinkSet blockers = kEveryObject) const;
   // False only for a damaged ray.
   bool has_solids(SolidStack solids) const;
   // Where a ray is once it has gone through a solid's surface. It leaves the last solid of that
@@ -63,30 +73,47 @@ class ObjectRules {
 
   bool has_holdouts() const { return has_holdouts_; }
   bool is_holdout(NameKey object) const { return traits_of(object).is_holdout; }
-  bool has_light_links() const { return has_light_links_; }
-  // The sets of receivers that lack the object.
-  LinkMask unlinked(NameKey object) const { return traits_of(object).unlinked; }
-  // The sets of blockers that lack it.
-  LinkMask unblocked(NameKey object) const { return traits_of(object).unblocked; }
   bool is_hidden(NameKey object) const { return traits_of(object).is_hidden; }
+
+  // Whether some objects cast no shadows, or are hidden from some scattered rays.
+  bool has_forks() const { return has_forks_; }
+  // Whether a rough bounce has to decide which of its lobes it is.
+  bool tells_lobes_apart() const { return tells_lobes_apart_; }
+  bool sees(Sight sight, NameKey object) const { return traits_of(object).is_seen(sight); }
+  bool casts_shadows(NameKey object) const { return traits_of(object).casts_shadows; }
+  // A spread ray cannot honour such an object's settings, so its glow is left to light sampling.
+  bool is_only_sampled(NameKey object) const { return traits_of(object).forks(); }
+
+  bool has_light_links() const { return receivers_->set_count() > 1; }
+  std::shared_ptr<const LinkTable> receivers() const { return receivers_; }
+  // An object's class among the sets of receivers, and among those of blockers.
+  LinkClass unlinked(NameKey object) const { return traits_of(object).unlinked; }
+  LinkClass unblocked(NameKey object) const { return traits_of(object).unblocked; }
+
+  bool is_counted(const LightTraits& light, const CountedLights& counted) const {
+    return counted.were_sampled && (!light.casts_shadows || are_counted(light.blockers, counted));
+  }
+  // Those that are left once the path has gone through glass of this class. Throws UnfitRay if the
+  // ray has no room to say so.
+  CountedLights through(CountedLights counted, LinkClass glass) const;
+  // Only for a shot that has forks.
+  CountedLights every_light() const { return {true, 1, shadowless_}; }
+  // False only for a damaged ray.
+  bool has_classes(LinkClass unlinked, const CountedLights& counted) const;
 
  private:
   friend ObjectFilter;
 
-  // The kinds of ray. Shadow rays of the LinkSet n are kind n.
-  static constexpr uint32_t kOtherRay = 0;
-  static constexpr uint32_t kCameraRay = LinkSets::kMost + 1;
-
   struct Traits {
-    // A bit for each kind of ray.
-    uint32_t ignored_by() const {
-      return is_hidden ? ~0U : uint32_t{unblocked} << 1 | uint32_t{is_off_camera} << kCameraRay;
-    }
+    static constexpr uint8_t bit_of(Sight sight) { return 1 << static_cast<int>(sight); }
+    bool is_seen(Sight sight) const { return (unseen_by & bit_of(sight)) == 0; }
+    bool forks() const { return !casts_shadows || (unseen_by & ~bit_of(Sight::kCamera)) != 0; }
 
-    LinkMask unlinked = 0;
-    LinkMask unblocked = 0;  // The sets of blockers that lack it.
+    LinkClass unlinked = 0;
+    LinkClass unblocked = 0;
+    uint8_t unseen_by = 0;
+    bool casts_shadows = true;
     bool is_hidden = false;
-    bool is_off_camera = false;
     bool is_holdout = false;
   };
   class Builder;
@@ -95,30 +122,34 @@ class ObjectRules {
     const auto found = by_name_.find(object);
     return found == by_name_.end() ? of_the_rest_ : found->second;
   }
-  bool solid_blocks(Solid solid, uint32_t blockers) const;
+  bool solid_blocks(Solid solid, LinkSet blockers) const;
   SolidStack enter(SolidStack solids, Solid solid) const;
   SolidStack forget_outermost(SolidStack solids) const;
   size_t forgotten_medium() const;  // It follows the last that the shot has.
-  // A kind is a place in `unblocked_kinds_`.
-  size_t kind_of(Solid solid) const { return (solid - 1) % unblocked_kinds_.size(); }
+  // A kind is a class among the sets of blockers.
+  size_t kind_of(Solid solid) const { return (solid - 1) % blockers_.class_count(); }
   Solid solid_of_kind(size_t medium, size_t kind) const {
-    return static_cast<Solid>((medium - 1) * unblocked_kinds_.size() + kind + 1);
+    return static_cast<Solid>((medium - 1) * blockers_.class_count() + kind + 1);
   }
   SolidStack leave(SolidStack solids, Medium medium) const;
-  bool blocks(NameKey object, uint32_t blockers) const;
-  const ObjectFilter* filter(uint32_t kind) const {
-    return (kinds_in_use_ >> kind & 1) != 0 ? &filters_[kind] : nullptr;
-  }
+  bool blocks(NameKey object, LinkSet blockers) const;
+  bool are_counted(LinkSet blockers, const CountedLights& counted) const;
+  void make_filters();
 
   const MaterialOverrides& materials_;
-  std::vector<LinkMask> unblocked_kinds_;  // Zero, and each object's `unblocked`, sorted.
-  uint32_t stack_base_ = 2;                // See SolidStack.
+  std::shared_ptr<const LinkTable> receivers_;
+  LinkTable blockers_;
+  LinkClass shadowless_ = 0;  // The class that every set of blockers lacks, even set zero.
+  uint32_t stack_base_ = 2;   // See SolidStack.
   Traits of_the_rest_;
   std::unordered_map<NameKey, Traits> by_name_;
-  std::array<ObjectFilter, kCameraRay + 1> filters_;
-  uint32_t kinds_in_use_ = 0;
+  std::deque<ObjectFilter> filters_;
+  std::array<std::array<const ObjectFilter*, static_cast<size_t>(Sight::kCount)>, 2>
+      sight_filters_{};
+  std::vector<const ObjectFilter*> shadow_filters_;
   bool has_holdouts_ = false;
-  bool has_light_links_ = false;
+  bool has_forks_ = false;
+  bool tells_lobes_apart_ = false;
 };
 
 }  // namespace ferry

@@ -25,12 +25,10 @@ struct Cast {
                       Cursor cursor = {}) {
     Cast cast = of_path(path.ray, so_far, cursor);
     cast.salt = frame.salt_of(path.key.sample);
-    if (path.role == PathRay::Role::kRetrace) {
-      cast.filter = frame.objects.shadow_filter(path.retrace.label.blockers);
-    } else if (path.bounce == 0) {
-      cast.filter = frame.objects.camera_filter();
+    if (path.role == PathRay::Role::kPath) {
+      cast.filter = frame.objects.sight_filter(path.sight(), path.may_fork());
     } else {
-      cast.filter = frame.objects.bounce_filter();
+      cast.filter = frame.objects.shadow_filter(path.retrace.label.blockers);
     }
     return cast;
   }

@@ -4,6 +4,7 @@
 #include "render/cast/hit.h"
 #include "render/film/contribution.h"
 #include "render/path/ray_key.h"
+#include "render/path/sight.h"
 #include "render/path/solid_stack.h"
 #include "shading/lights/lights.h"
 
@@ -58,6 +59,9 @@ struct PathRay {
   enum class Role : uint8_t {
     kPath,     // It is its path: it gathers the light that it meets, and scatters.
     kRetrace,  // It takes a shadow ray's light through panes, and never scatters: see panes.h.
+    // It has forked from its path, to gather the light that the path shares with light sampling.
+    // It meets what shadow rays meet, and never scatters. See journal/object-visibility.md.
+    kDirect,
     kCount,
   };
 
@@ -80,12 +84,11 @@ struct PathRay {
   uint16_t panes = 0;            // How many it has gone straight through, in all.
   uint8_t charged_panes = 0;     // Those of them that each used one of its bounces.
   Role role = Role::kPath;
-  LinkMask unlinked = 0;  // The lights that pass by the object that it left.
+  Sight lobe = Sight::kDiffuse;  // What scattered it, if the shot hides objects from some lobes.
+  LinkClass unlinked = 0;        // That of the object that it left, among the sets of receivers.
   PassSplit passes;
   SolidStack solids;  // Those that it is inside.
-  // The lights that it must not find. They were sampled where it last scattered, and it has since
-  // gone only through glass that does not shade them.
-  UnshadedLights counted_lights;
+  CountedLights counted_lights;
   // How far behind its origin it last scattered, if it competes with light sampling.
   float behind = 0;
   Retrace retrace;
@@ -95,6 +98,10 @@ struct PathRay {
     if (bounce == 0) return RayKind::kCamera;
     return pdf.value() > 0 ? RayKind::kSpread : RayKind::kSpecular;
   }
+
+  Sight sight() const { return bounce == 0 ? Sight::kCamera : lobe; }
+  // It both sees for its path and competes with shadow rays, so it forks where the two disagree.
+  bool may_fork() const { return role == Role::kPath && counted_lights.are_shared(); }
 
   uint32_t scatterings() const { return bounce - panes; }
   // How many of the shot's `bounces` it has used.

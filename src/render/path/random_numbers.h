@@ -14,6 +14,7 @@ inline constexpr uint32_t kBsdfNumbers = 2;
 inline constexpr uint32_t kMediumPlaceNumbers = 1025;
 inline constexpr uint32_t kMediumLightNumbers = 1026;
 inline constexpr uint32_t kMediumPhaseNumbers = 2049;
+inline constexpr uint32_t kSightNumbers = 2050;
 // Those serve for 256 bounces. A path that goes on through panes takes a new set of groups.
 inline constexpr int kBitsOfNumbers = 12;
 

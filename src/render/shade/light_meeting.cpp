@@ -10,7 +10,8 @@ AreaLightSurface seen_light(const Frame& frame, const PathRay& path, AreaLightHi
   hit.distance += path.behind;
   AreaLightSurface light =
       frame.lights.surface(path.receiver(), path.ray.direction, hit, path.kind());
-  if (frame.lights.is_among(hit.emitter, path.counted_lights)) light.emission = {};
+  if (frame.objects.is_counted(frame.lights.traits_of(hit.emitter), path.counted_lights))
+    light.emission = {};
   return light;
 }
 

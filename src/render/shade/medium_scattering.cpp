@@ -23,7 +23,7 @@ MediumScattering::MediumScattering(const Frame& frame, const Packet& packet, Mas
       phase_(frame.media.air().phase()),
       unlinked_(frame.media.unlinked_from_air()),
       scattered_(packet.throughput * widen(frame.colors(frame.media.air().albedo()))) {
-  for (const int lane : lanes&& packet.depth < frame.shot.bounces) {
+  for (const int lane : lanes&& packet.may_scatter) {
     if (packet.paths[lane]->solids.empty())
       opacity_[lane] = opacity_of(profile(lane).depth_at(packet.distance[lane]));
   }
@@ -56,6 +56,8 @@ Mask MediumScattering::sample_lights(Texturing& texturing) const {
     const PathRay& path = *packet_.paths[lane];
     const Vec3f direction = in_lane(light.direction, lane);
     const Rgb radiance = in_lane(light.radiance, lane);
+    const NameKey glowing = origins[lane].object;
+    if (glowing != 0 && !frame_.objects.sees(Sight::kMedium, glowing)) continue;
     const double factor = frame_.shot.camera.exposure * weight[lane] *
                           phase_.value(path.ray.direction, direction) /
                           (light.pdf[lane] * chosen[lane].probability);
@@ -95,7 +97,8 @@ void MediumScattering::sample_phase() const {
     next.cone_spread = ShortFloat(path.cone_spread.value() + kSpreadPerRoughness);
     next.unlinked = unlinked_;
     next.passes = passes(lane);
-    if (frame_.has_unshaded_lights) next.counted_lights = UnshadedLights::all();
+    if (frame_.has_unshaded_lights) next.counted_lights = CountedLights::just_sampled();
+    if (frame_.objects.has_forks()) next.lobe = Sight::kMedium;
   }
 }
 

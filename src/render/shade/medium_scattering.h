@@ -40,7 +40,7 @@ class MediumScattering {
   const Packet& packet_;
   const WideSampler sampler_;
   const PhaseFunction phase_;
-  const LinkMask unlinked_;
+  const LinkClass unlinked_;
   const WideRgb scattered_;  // The paths' throughput, times the medium's colour.
   PerLane<double> opacity_{};
   Mask lanes_;

@@ -28,6 +28,10 @@ struct Packet {
     distance = gather([&](int lane) { return landings[lane]->hit.distance; });
     bounce = gather(paths, &PathRay::bounce);
     depth = gather([&](int lane) { return paths[lane]->depth(); });
+    may_scatter = depth < frame.shot.bounces;
+    if (frame.objects.has_forks())
+      may_scatter = may_scatter &&
+                    gather([&](int lane) { return paths[lane]->role == PathRay::Role::kPath; });
     throughput =
         Throughput::values([&](int lane) -> const Throughput& { return paths[lane]->throughput; });
     pdf = gather([&](int lane) { return paths[lane]->pdf.value(); });
@@ -62,7 +66,9 @@ struct Packet {
   void cross(const Media& media) {
     PerLane<Media::Passage> passages;
     for (const int lane : live)
-      passages[lane] = media.along(paths[lane]->ray, distance[lane], paths[lane]->solids);
+      passages[lane] =
+          media.along(paths[lane]->ray, distance[lane], paths[lane]->solids,
+                      paths[lane]->role == PathRay::Role::kDirect ? 0 : ObjectRules::kEveryObject);
     unscattered = gather(passages, &Media::Passage::unscattered);
     throughput *= gather(passages, &Media::Passage::unabsorbed);
   }
@@ -74,6 +80,7 @@ struct Packet {
   Floats distance;
   Words bounce;
   Words depth;
+  Mask may_scatter;
   WideRgb throughput;
   // The share of the landing's own light that no medium scatters. It is no part of `throughput`,
   // because a next ray leaves the landing only that often.

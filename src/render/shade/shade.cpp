@@ -34,10 +34,24 @@ Emissions side_by_side(const PerLane<Emission>& each) {
   return {gather(each, &Emission::radiance), gather(each, &Emission::pdf)};
 }
 
+// A path that competes with shadow rays cannot go on as one past an object that stops only it, or
+// only them. So it is not shaded there.
+void fork(const ObjectRules& rules, const PerLane<NameKey>& objects, Packet& packet) {
+  if (!rules.has_forks()) return;
+  for (const int lane : Mask(packet.live)) {
+    const PathRay& path = *packet.paths[lane];
+    if (!path.may_fork() ||
+        rules.sees(path.sight(), objects[lane]) == rules.casts_shadows(objects[lane]))
+      continue;
+    packet.result(lane).forks = true;
+    packet.live = packet.live && !Mask::of_bits(1U << lane);
+  }
+}
+
 // A camera ray that ends on a holdout gives its pixel nothing, not even alpha or a medium's glow.
 // Returns whether any lane is left.
 bool drop_held_out(const ObjectRules& rules, const PerLane<NameKey>& objects, Packet& packet) {
-  if (!rules.has_holdouts()) return true;
+  if (!rules.has_holdouts()) return any(packet.live);
   const Mask held = gather([&](int lane) { return rules.is_holdout(objects[lane]); });
   packet.live = packet.live && !(held && packet.bounce == 0);
   return any(packet.live);
@@ -98,7 +112,7 @@ void Shader::shade(std::span<Landing> landings) {
   for (std::vector<Landing*>& list : by_kind_) list.clear();
   for (Landing& landing : landings) {
     const PathRay& path = *landing.path;
-    if (path.role == PathRay::Role::kPath) {
+    if (path.role != PathRay::Role::kRetrace) {
       by_kind_[classify(landing)].push_back(&landing);
     } else if (landing.hit.is_triangle() && landing.hit.distance < path.retrace.distance) {
       by_kind_[kRetraced].push_back(&landing);
@@ -137,7 +151,7 @@ void Shader::through_media(Packet& packet, Shade shade_landings) {
   meeting_.clear();
   if (frame_.has_media) packet.cross(frame_.media);
   shade_landings();
-  const Mask live = packet.live;  // Less those that were held out.
+  const Mask live = packet.live;  // Less those that were held out, or have forked.
   if (!frame_.media.scatter()) return;
   const MediumScattering medium(frame_, packet, live);
   const Mask lacking = medium.sample_lights(texturing_);
@@ -190,7 +204,7 @@ void Shader::shade_sky(const Packet& packet) {
   const auto see = [&, this](const Emissions& seen, const LightTraits& traits) {
     const WideRgb light = weighted_emission(frame_, packet, seen);
     for (const int lane : shown && !is_black(light)) {
-      if (!traits.is_among(packet.paths[lane]->counted_lights))
+      if (!frame_.objects.is_counted(traits, packet.paths[lane]->counted_lights))
         add_emission(packet, lane, in_lane(light, lane), traits.group);
     }
   };
@@ -270,6 +284,7 @@ void Shader::dim_shadows(const Packet& packet, const PerLane<HitTriangle>& trian
 
 void Shader::shade_triangles(Packet& packet, const PerLane<HitTriangle>& triangles) {
   const Surfaces surfaces(triangles, packet.ray, frame_.grid, frame_.materials.sets_extras());
+  fork(frame_.objects, surfaces.objects, packet);
   if (!drop_held_out(frame_.objects, surfaces.objects, packet)) return;
   Mask lacking = apply_materials(packet, surfaces);
   if (frame_.shot.regularize) regularize(frame_, packet, surfaces_);
@@ -280,12 +295,9 @@ void Shader::shade_triangles(Packet& packet, const PerLane<HitTriangle>& triangl
   for (const int lane : packet.live&& glowing) {
     const SurfaceParameters& parameters = surfaces_.parameters[lane];
     if (!(facing[lane] > 0) && parameters.emits_both_sides == 0) continue;
-    emissions[lane].radiance = frame_.lights.baked_emission(parameters.emission);
-    if (!packet.competes()[lane]) continue;
-    const PathRay& path = *packet.paths[lane];
     const Hit& hit = packet.landings[lane]->hit;
-    emissions[lane].pdf = frame_.lights.triangle_pdf(path.receiver(), path.ray.direction,
-                                                     path.behind + hit.distance, hit.id);
+    emissions[lane] = seen_glow(frame_, *packet.paths[lane], hit.distance,
+                                {hit.id, surfaces.objects[lane], parameters.emission});
   }
   SurfacePoints point = surfaces.point;
   meeting_.on_triangles(packet, triangles, surfaces_.parameters, point);
@@ -326,7 +338,7 @@ void Shader::scatter(const Packet& packet, Mask lacking, const SurfacePoints& po
   const Mask emits = packet.live && !is_black(emission.radiance);
   Mask glowing = emits;
   for (const auto& twin : meeting_.twins()) glowing = glowing || Mask::of_bits(1U << twin.lane);
-  const Mask bouncing = packet.live && !lacking && packet.depth < frame_.shot.bounces;
+  const Mask bouncing = packet.live && !lacking && packet.may_scatter;
   const Mask last = packet.live && !lacking && !bouncing;
   const Floats glow = any(last) ? cross_last_panes(packet, last, glowing, point) : 1;
   if (const Mask emitting = emits && glow > 0; any(emitting)) {

@@ -96,12 +96,24 @@ float margin_at(const Frame& frame, Vec3d point, const Ray& from) {
                        margin_of_anchor(abs(position) + reach));
 }
 
-bool is_off_camera(const ObjectRules& rules, NameKey object) {
-  const ObjectFilter* filter = rules.camera_filter();
-  return rules.is_holdout(object) || (filter != nullptr && filter->ignores(object));
-}
-
 }  // namespace
+
+Emission seen_glow(const Frame& frame, const PathRay& path, float distance, const Glow& glow) {
+  const ObjectRules& rules = frame.objects;
+  if (!rules.sees(path.sight(), glow.object)) return {};
+  const bool is_spread = path.kind() == RayKind::kSpread;
+  if (rules.has_forks()) {
+    const bool is_left_to_others = frame.lights.has_row(glow.id)
+                                       ? rules.is_counted({}, path.counted_lights) ||
+                                             (is_spread && rules.is_only_sampled(glow.object))
+                                       : path.role == PathRay::Role::kDirect;
+    if (is_left_to_others) return {};
+  }
+  return {frame.lights.baked_emission(glow.emission),
+          is_spread ? frame.lights.triangle_pdf(path.receiver(), path.ray.direction,
+                                                path.behind + distance, glow.id)
+                    : 0};
+}
 
 bool hides_shot_light(const Frame& frame, const Ray& ray, const HitTriangle& triangle,
                       const AreaLightHit& light) {
@@ -132,18 +144,14 @@ std::vector<TwinEmitter> twin_emitters(const Frame& frame, const PathRay& path, 
         const AnchoredPlace near(place, frame.lights.anchor_of(row));
         if ((hit.is_triangle() && row.id == hit.id) || !lies_in(row, near, path, hit.distance))
           return;
-        if (path.bounce == 0 && is_off_camera(frame.objects, row.object)) return;
+        if (path.bounce == 0 && frame.objects.is_holdout(row.object)) return;
         // A ray that goes on through the surface would meet this row a second time. One that light
         // sampling has no share in can leave the row until then.
         const float clearance = place.transmits ? clearance_past(row, near.point, path) : 0;
         if (clearance > 0 && path.kind() != RayKind::kSpread) return;
         TwinEmitter& twin = twins.emplace_back();
         twin.clearance = clearance;
-        twin.emission.radiance = frame.lights.baked_emission(row.emission);
-        if (path.kind() == RayKind::kSpread) {
-          twin.emission.pdf = frame.lights.triangle_pdf(path.receiver(), path.ray.direction,
-                                                        path.behind + hit.distance, row.id);
-        }
+        twin.emission = seen_glow(frame, path, hit.distance, {row.id, row.object, row.emission});
         if (row.texture.texture == 0) return;
         twin.origin.texture = &row.texture;
         twin.origin.uv = interpolate(

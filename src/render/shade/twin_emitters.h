@@ -23,6 +23,16 @@ struct TwinEmitter {
   float clearance = 0;  // The least with which a ray that goes on will not meet it again.
 };
 
+// A triangle of the scene that emits.
+struct Glow {
+  TriangleId id;
+  NameKey object;
+  Rgb emission;
+};
+
+// What a path gets of it, from so far along its ray.
+Emission seen_glow(const Frame& frame, const PathRay& path, float distance, const Glow& glow);
+
 // As the ray finds it from where it starts, which may be within a sphere that it has entered.
 inline SurfacePoint point_on_light(const Frame& frame, const Ray& ray, const AreaLightHit& light) {
   return frame.lights.surface(receiver_at_start(ray), ray.direction, light).point;

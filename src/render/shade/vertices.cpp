@@ -62,6 +62,16 @@ void aim_again(ShadowRay& shadow, Vec3d near_side) {
   shadow.distance = to_float(length(to_light) * (1 - 0x1p-20));
 }
 
+WideRgb without(const WideRgb& whole, const WideRgb& part) {
+  const WideRgb rest = whole - part;
+  return {max(0, rest.r), max(0, rest.g), max(0, rest.b)};
+}
+
+Sight sight_of(bool is_diffuse, float height) {
+  if (is_diffuse) return height < 0 ? Sight::kTranslucency : Sight::kDiffuse;
+  return height < 0 ? Sight::kRefraction : Sight::kReflection;
+}
+
 }  // namespace
 
 // The ray cone has recorded the sum of the GGX alphas along the path, with one for a diffuse
@@ -154,6 +164,36 @@ PerLane<PassSplit> Vertices::split_into_passes(Mask spread, const WideVec3& wi,
   return splits;
 }
 
+// Takes out of `value` the lobes that each light does not light. Returns the lanes in which no ray
+// from the BSDF can find the light.
+Mask Vertices::keep_lit_lobes(const PerLane<LightOrigin>& origins, const WideVec3& wi,
+                              WideRgb& value) const {
+  const auto is_only_sampled = [&](int lane) { return origins[lane].traits.is_only_sampled(); };
+  if (!frame_.has_unshaded_lights && !any(gather(is_only_sampled))) return false;
+  const ObjectRules& rules = frame_.objects;
+  const auto shows = [&](int lane, Sight above, Sight below) {
+    return origins[lane].object == 0 ||
+           rules.sees(wi.z[lane] < 0 ? below : above, origins[lane].object);
+  };
+  const Mask counted =
+      gather([&](int lane) { return is_counted_through(lane, wi.z[lane], origins[lane].traits); });
+  const Mask glints = !counted && gather([&](int lane) {
+    return origins[lane].traits.visible_in_reflections &&
+           shows(lane, Sight::kReflection, Sight::kRefraction);
+  });
+  const Mask diffuses =
+      gather([&](int lane) { return shows(lane, Sight::kDiffuse, Sight::kTranslucency); });
+  if (any(!glints || !diffuses)) {
+    const WideRgb diffuse = bsdf_.evaluate_diffuse(wi);
+    value = select(glints, value, diffuse);
+    value = select(diffuses, value, without(value, diffuse));
+  }
+  return counted || gather([&](int lane) {
+           return is_only_sampled(lane) ||
+                  (origins[lane].object != 0 && rules.is_only_sampled(origins[lane].object));
+         });
+}
+
 Mask Vertices::sample_lights(Texturing& texturing) const {
   if (!any(bsdf_.spreads())) return false;
   const std::array<Floats, 4> u = draw(kLightNumbers);
@@ -171,17 +211,7 @@ Mask Vertices::sample_lights(Texturing& texturing) const {
   const Mask lit = light.pdf > 0 && (agree || lifted);
 
   BsdfValues bsdf = bsdf_.evaluate(wi);
-  const Mask only_sampled =
-      gather([&](int lane) { return origins[lane].traits.is_only_sampled(); });
-  if (any(only_sampled)) {
-    const Mask glints = gather([&](int lane) {
-      const LightTraits& traits = origins[lane].traits;
-      const bool is_counted = wi.z[lane] < 0 && parameters_[lane].transmission_weight > 0 &&
-                              traits.is_among(counted_through(lane));
-      return traits.visible_in_reflections && !is_counted;
-    });
-    bsdf.value = select(glints, bsdf.value, bsdf_.evaluate_diffuse(wi));
-  }
+  const Mask only_sampled = keep_lit_lobes(origins, wi, bsdf.value);
   // Rounded as the ray's record would round it, so that the two weights add up to one.
   const Mask has_no_rival = light.is_delta || lifted || only_sampled;
   const Floats weight =
@@ -210,6 +240,12 @@ Mask Vertices::sample_lights(Texturing& texturing) const {
     if (lifted[lane])
       shadow.step = {static_cast<uint16_t>(lift[lane]), bulge_[lane] * (1 - 0x1p-16f)};
     if (moved[lane]) aim_again(shadow, in_lane(near_side, lane).start());
+    // What solid glass sends inward is a view of the light, which its far side refracts again. Were
+    // that side to let this ray by, the light would be sampled at both.
+    if (frame_.has_unshaded_lights && heads_inside(lane, wi.z[lane])) {
+      origins[lane].traits.casts_shadows = true;
+      origins[lane].traits.blockers = ObjectRules::kEveryObject;
+    }
     const SolidStack solids = frame_.has_media ? solids_toward(lane, wi.z[lane]) : SolidStack{};
     if (!cast_shadow(frame_, shadow, solids, {origins[lane], in_lane(light.radiance, lane)},
                      {texturing, lane}, *packet_.landings[lane]))
@@ -218,11 +254,27 @@ Mask Vertices::sample_lights(Texturing& texturing) const {
   return Mask::of_bits(lacking);
 }
 
+// A rough sample stands for all the lobes that spread. If they do not see the same objects, it is
+// made to stand for the diffuse ones or for the others, by chance. Returns the lanes that are
+// diffuse.
+Mask Vertices::choose_diffuse(const BsdfSamples& sample, WideRgb& carried) const {
+  if (!frame_.objects.tells_lobes_apart()) return false;
+  const WideRgb whole = bsdf_.evaluate(sample.wi).value;
+  const WideRgb diffuse = bsdf_.evaluate_diffuse(sample.wi);
+  const WideRgb rest = without(whole, diffuse);
+  const Floats chance = max_component(diffuse) / (max_component(diffuse) + max_component(rest));
+  const Mask is_diffuse = sample.pdf > 0 && draw(kSightNumbers)[0] < chance;
+  const WideRgb weight = select(is_diffuse, diffuse / chance, rest / (1 - chance)) / sample.pdf;
+  carried = select(sample.pdf > 0 && !is_black(carried), packet_.throughput * weight, carried);
+  return is_diffuse;
+}
+
 void Vertices::sample_bsdfs(Mask glowing) const {
   const std::array<Floats, 4> u = draw(kBsdfNumbers);
   const BsdfSamples sample = bsdf_.sample({u[0], u[1]}, u[2]);
   const WideVec3 direction = normalize(basis_.to_world(sample.wi));
-  const WideRgb carried = packet_.throughput * sample.weight;
+  WideRgb carried = packet_.throughput * sample.weight;
+  const Mask is_diffuse = choose_diffuse(sample, carried);
   const Floats survival = packet_.survival(carried, ior_along(direction));
   const PerLane<Throughput> throughput = Throughput::each_of(carried / survival);
   const WideRay rays = spawn(direction);
@@ -244,8 +296,11 @@ void Vertices::sample_bsdfs(Mask glowing) const {
     next.cone_width = ShortFloat(packet_.cone_width[lane]);
     next.cone_spread = ShortFloat(cone_spread[lane]);
     next.receiver_normal = static_cast<uint16_t>(receiver_normal_[lane]);
-    next.unlinked = static_cast<LinkMask>(unlinked_[lane]);
+    next.unlinked = static_cast<LinkClass>(unlinked_[lane]);
     next.passes = passes[lane];
+    if (frame_.objects.has_forks()) next.lobe = sight_of(is_diffuse[lane], sample.wi.z[lane]);
+    if (frame_.objects.tells_lobes_apart() && frame_.film.has_passes() && next.bounce == 1)
+      next.passes = PassSplit::scattered(Rgb::gray(is_diffuse[lane] ? 1 : 0));
     if (frame_.has_media) next.solids = solids_toward(lane, sample.wi.z[lane]);
     if (frame_.has_unshaded_lights)
       next.counted_lights = counted_toward(lane, sample.wi.z[lane], sample.pdf[lane] > 0);
@@ -268,6 +323,9 @@ void Vertices::cross_pane(int lane, Throughput throughput, bool is_charged) cons
   const Ray ray = in_lane(spawn(packet_.ray.direction), lane);
   PathRay& next = packet_.result(lane).next.emplace(beyond_pane(path, ray, throughput));
   if (is_charged) ++next.charged_panes;
+  if (frame_.objects.has_forks() && path.role == PathRay::Role::kPath &&
+      path.kind() != RayKind::kSpread)
+    next.lobe = Sight::kRefraction;
   next.cone_width = ShortFloat(packet_.cone_width[lane]);
 }
 
@@ -278,23 +336,31 @@ SolidStack Vertices::solids_toward(int lane, float height) const {
   return frame_.objects.beyond(current, solids_[lane], side_[lane] > 0);
 }
 
-bool Vertices::is_solid_glass(int lane) const {
-  return parameters_[lane].transmission_weight > 0 && parameters_[lane].thin_walled == 0;
+// Whether a ray goes into solid glass, or stays in it.
+bool Vertices::heads_inside(int lane, float height) const {
+  return parameters_[lane].transmission_weight > 0 && parameters_[lane].thin_walled == 0 &&
+         height * side_[lane] < 0;
 }
 
 // Those of the path's counted lights that this object does not shade either.
-UnshadedLights Vertices::counted_through(int lane) const {
-  UnshadedLights lights = packet_.paths[lane]->counted_lights;
-  lights.blockers &= static_cast<LinkMask>(unblocked_[lane]);
-  return lights;
+CountedLights Vertices::counted_through(int lane) const {
+  return frame_.objects.through(packet_.paths[lane]->counted_lights,
+                                static_cast<LinkClass>(unblocked_[lane]));
+}
+
+// Whether a direction goes through glass, toward a light that is among those.
+bool Vertices::is_counted_through(int lane, float height, const LightTraits& light) const {
+  return height < 0 && bsdf_.spreads()[lane] && parameters_[lane].transmission_weight > 0 &&
+         frame_.objects.is_counted(light, counted_through(lane));
 }
 
 // A ray that rough glass spreads inward has yet to be refracted on its way out. The light that was
 // sampled here is no substitute for what it will find there.
-UnshadedLights Vertices::counted_toward(int lane, float height, bool is_spread) const {
-  const bool heads_inside = is_solid_glass(lane) && height * side_[lane] < 0;
-  if (is_spread && !heads_inside) return UnshadedLights::all();
-  return height < 0 ? counted_through(lane) : UnshadedLights{};
+CountedLights Vertices::counted_toward(int lane, float height, bool is_spread) const {
+  if (!is_spread || heads_inside(lane, height))
+    return height < 0 ? counted_through(lane) : CountedLights{};
+  return is_counted_through(lane, height, {}) ? frame_.objects.every_light()
+                                              : CountedLights::just_sampled();
 }
 
 WideVec3 Vertices::local_wo() const {

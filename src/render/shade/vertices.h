@@ -15,8 +15,8 @@ void regularize(const Frame& frame, const Packet& packet, TexturedSurfaces& surf
 // The scattering events of a packet's paths. The rays that they cast go to its landings.
 class Vertices {
  public:
-  // `unlinked` has the LinkMask of the lights that pass each object by, and `unblocked` that of the
-  // sets of blockers that lack it.
+  // `unlinked` and `unblocked` are each object's LinkClass among the sets of receivers and of
+  // blockers.
   Vertices(const Frame& frame, const Packet& packet, Mask lanes, const SurfacePoints& point,
            const TexturedSurfaces& surfaces, Words unlinked = 0, Words unblocked = 0);
 
@@ -35,9 +35,13 @@ class Vertices {
   std::optional<TiltedBase> tilted_base(const TexturedSurfaces& surfaces) const;
   void follow_bumps(const TexturedSurfaces& surfaces);
   SolidStack solids_toward(int lane, float height) const;
-  bool is_solid_glass(int lane) const;
-  UnshadedLights counted_through(int lane) const;
-  UnshadedLights counted_toward(int lane, float height, bool is_spread) const;
+  bool heads_inside(int lane, float height) const;
+  bool is_counted_through(int lane, float height, const LightTraits& light) const;
+  Mask keep_lit_lobes(const PerLane<LightOrigin>& origins, const WideVec3& wi,
+                      WideRgb& value) const;
+  Mask choose_diffuse(const BsdfSamples& sample, WideRgb& carried) const;
+  CountedLights counted_through(int lane) const;
+  CountedLights counted_toward(int lane, float height, bool is_spread) const;
   WideVec3 local_wo() const;
   std::array<Floats, 4> draw(uint32_t first_group) const;
   Floats ior_along(const WideVec3& direction) const;

@@ -44,13 +44,15 @@ Rgb scaled_light(Rgb stated, Rgb factor, ColorSpace gamut) {
   return to_rec709(at_least(wide, max_component(wide) * kLeastShare), gamut);
 }
 
-LightControls::LightControls(const Shot& shot, AreaLightVisibility areas)
+LightControls::LightControls(const Shot& shot, AreaLightVisibility areas,
+                             std::shared_ptr<const LinkTable> receivers)
     : areas_(areas),
       takes_acescg_(shot.color_space == ColorSpace::kAcescg && !shot.convert_colors),
       gamut_(shot.convert_colors ? shot.color_space : ColorSpace::kRec709),
       groups_(shot),
       receivers_(shot.lights, &Light::illuminates),
-      blockers_(shot.lights, &Light::shadowed_by) {
+      blockers_(shot.lights, &Light::shadowed_by),
+      receiver_table_(std::move(receivers)) {
   for (const GroupSetting& group : shot.groups) factors_[group.name] = group.tint * group.gain;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 
 #include "shading/lights/light_groups.h"
 #include "shading/lights/link_sets.h"
@@ -12,14 +13,6 @@ enum class RayKind : uint8_t {
   kCamera,
   kSpecular,  // From a mirror or smooth glass, where no light can be sampled.
   kSpread,    // From any other surface. It competes with light sampling.
-};
-
-// The lights whose shadow rays pass through something.
-struct UnshadedLights {
-  static constexpr UnshadedLights all() { return {true, std::numeric_limits<LinkMask>::max()}; }
-
-  bool shadowless = false;  // Those that cast no shadows.
-  LinkMask blockers = 0;    // Those that have one of these sets of blockers.
 };
 
 // All that the renderer keeps of a light beside its shape and its colour.
@@ -41,14 +34,10 @@ struct LightTraits {
     return !casts_shadows || !visible_in_reflections || blockers != 0 || is_only_mirrored;
   }
 
-  bool is_among(UnshadedLights lights) const {
-    return casts_shadows ? (lights.blockers & mask_of(blockers)) != 0 : lights.shadowless;
-  }
-
   // `unlinked` has the sets of receivers that lack the object which the ray left.
   bool shines_along(RayKind ray, LinkMask unlinked) const {
     if (ray == RayKind::kCamera) return visible_to_camera;
-    if ((unlinked & mask_of(receivers)) != 0) return false;
+    if (unlinked.has(receivers)) return false;
     return ray == RayKind::kSpecular ? visible_in_reflections : !is_only_sampled();
   }
 
@@ -79,13 +68,16 @@ struct AreaLightVisibility {
 class LightControls {
  public:
   LightControls() : LightControls(Shot{}) {}
-  explicit LightControls(const Shot& shot, AreaLightVisibility areas = {});
+  // `receivers` is that of the lists of `illuminates`, and is needed only if the shot has any.
+  explicit LightControls(
+      const Shot& shot, AreaLightVisibility areas = {},
+      std::shared_ptr<const LinkTable> receivers = std::make_shared<LinkTable>());
 
   // One of a light's colours, after its exposure, its temperature and its group's gain and tint.
   Rgb color(Rgb stated, const Light& light) const;
   LightTraits traits(const Light& light) const;
   bool hides_area_lights() const { return areas_.is_hidden; }
-  size_t receiver_set_count() const { return receivers_.lists().size(); }
+  const std::shared_ptr<const LinkTable>& receiver_table() const { return receiver_table_; }
   // Multiplies what baked surfaces emit, since they are in the default group.
   Rgb baked_factor() const { return factor_of(LightGroups::kDefault); }
   // Lights are clipped to it.
@@ -100,6 +92,7 @@ class LightControls {
   LightGroups groups_;
   LinkSets receivers_;
   LinkSets blockers_;
+  std::shared_ptr<const LinkTable> receiver_table_;
   std::map<std::string, Rgb, std::less<>> factors_;  // By the name of the group.
 };
 

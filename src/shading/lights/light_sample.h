@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/math/lanes.h"
+#include "base/name_id.h"
 #include "geometry/ray.h"
 #include "shading/lights/light_controls.h"
 #include "shading/material/texture_binding.h"
@@ -17,7 +18,7 @@ struct ReceiverOf {
   // The side that takes light, or zero for both. It is rounded to within kNormalError radians, so
   // a light that far under its horizon must still have a chance.
   Vec3<T> normal;
-  // The LinkMask of the lights that pass its object by.
+  // The LinkClass of its object among the sets of receivers.
   std::conditional_t<std::is_same_v<T, float>, uint32_t, Words> unlinked = 0;
   Vec3<T> excess{};  // Of the position, as in a ray.
 
@@ -78,6 +79,7 @@ struct LightOrigin {
   LightTraits traits;
   const TextureBinding* texture = nullptr;
   Vec2f uv;
+  NameKey object = 0;  // Of a row of the light table.
 };
 
 template <Real T>

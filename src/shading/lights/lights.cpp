@@ -1,6 +1,7 @@
 #include "shading/lights/lights.h"
 
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 
 #include "base/error.h"
 
@@ -22,9 +23,9 @@ EmitterBounds bounds_of(const EmissiveTriangle& row, Rgb emission) {
   return is_sound ? bounds : EmitterBounds{};
 }
 
-Mask is_linked(const Receivers& receivers, LinkSet set) {
-  return (receivers.unlinked & mask_of(set)) == 0;
-}
+// Each tree of a set that has an object is weighed for every sample there. So beyond these first
+// few, a set that has most objects joins the main tree, and its samples from the others are wasted.
+constexpr LinkSet kSetsThatHaveTrees = 16;
 
 // Null if the name is empty.
 template <typename Shape>
@@ -48,57 +49,97 @@ class Lights::Odds {
 
   // The trees are surveyed for `lit`, and their guesses are multiplied by `scale`.
   Odds(const Lights& lights, Mask lanes, const Receivers& receivers, const auto& lit, Doubles scale)
-      : survey_(lights.trees_[0].survey(lanes, lit)),
-        infinite_count_(lights.infinite_.size()),
-        last_(infinite_count_ + lights.trees_.size() - 1) {
-    const auto weigh = [&](size_t index, Doubles irradiance, LinkSet set) {
-      weights_[index] = sqrt(irradiance);
-      if (set != 0) weights_[index] = select(is_linked(receivers, set), weights_[index], 0);
-      total_ = total_ + weights_[index];
+      : survey_(lights.trees_[0].tree.survey(lanes, lit)),
+        is_certain_(lights.infinite_.empty() && lights.trees_.size() == 1) {
+    const auto weigh = [&](Doubles irradiance, LinkSet set) {
+      Doubles weight = sqrt(irradiance);
+      if (set != 0) weight = select(lights.is_linked(receivers, set), weight, 0);
+      total_ = total_ + weight;
+      return weight;
     };
-    for (size_t i = 0; i < infinite_count_; ++i) {
-      const auto& [light, traits] = lights.infinite_[i];
-      weigh(i, std::visit([&](const auto& one) { return one.irradiance_guess(receivers); }, light),
-            traits.receivers);
+    for (const auto& [light, traits] : lights.infinite_) {
+      const auto guess = [&](const auto& one) { return one.irradiance_guess(receivers); };
+      infinite_.push_back(weigh(std::visit(guess, light), traits.receivers));
     }
-    for (size_t tree = 1; tree < lights.trees_.size(); ++tree) {
-      const auto set = static_cast<LinkSet>(tree);
-      const Mask linked = lanes && is_linked(receivers, set);
-      weigh(index_of(set), lights.trees_[set].survey(linked, lit).irradiance * scale, set);
+    // A set that lacks a lane's object adds an exact zero, so the other lanes change no bit of it.
+    for (size_t word = 0; word < lights.sets_with_trees_.size(); ++word) {
+      uint64_t in_use = 0;
+      for (const int lane : lanes)
+        in_use |= ~lights.links_->lacking(receivers.unlinked[lane]).words[word];
+      for (const int bit : Bits(in_use & lights.sets_with_trees_[word])) {
+        const auto set = static_cast<LinkSet>(64 * word + bit);
+        const Mask linked = lanes && lights.is_linked(receivers, set);
+        linked_.push_back(
+            {set, weigh(lights.trees_[set].tree.survey(linked, lit).irradiance * scale, set)});
+      }
     }
-    weights_[last_] = last_ == 0 ? 1 : sqrt(survey_.irradiance * scale);
-    total_ = total_ + weights_[last_];
+    main_ = weigh(is_certain_ ? 1 : survey_.irradiance * scale, 0);
   }
 
   // Of the main tree.
   const LightTree::Survey& survey() const { return survey_; }
-  // Of the tree of a set of receivers. The trees follow the infinite lights, in reverse.
-  size_t index_of(LinkSet set) const { return last_ - set; }
-  LinkSet set_at(size_t index) const { return static_cast<LinkSet>(last_ - index); }
-  Doubles probability(size_t index) const {
-    return select(total_ > 0, weights_[index] / total_, 0);
+  Doubles of_infinite(size_t index) const { return share(infinite_[index]); }
+  Doubles of_tree(LinkSet tree) const {
+    if (tree == 0) return share(main_);
+    const auto found = std::ranges::find(linked_, tree, &Linked::set);
+    return found != linked_.end() ? share(found->weight) : 0;
   }
 
-  // Calls `drawn(index, lanes, u)` for each choice that some lanes draw, with a new uniform number
-  // that is made of what the draw did not use.
-  template <typename Drawn>
-  void draw(Mask lanes, Doubles u, Drawn drawn) const {
-    if (last_ == 0) return drawn(0, lanes, u);
+  // Calls `infinite(index, lanes)` or `tree(set, lanes, u)` for each choice that some lanes draw.
+  // That is a new uniform number, made of what the draw did not use.
+  void draw(Mask lanes, Doubles u, auto infinite, auto tree) const {
+    if (is_certain_) return tree(0, lanes, u);
     u = u * total_;
-    for (size_t i = 0; i <= last_; u = u - weights_[i++]) {
-      const Mask winners = i == last_ ? lanes : lanes && u < weights_[i];
-      if (any(winners)) drawn(i, winners, select(weights_[i] > 0, u / weights_[i], 0));
+    const auto offer = [&](Doubles weight, Mask winners, auto drawn) {
+      if (any(winners)) drawn(winners, select(weight > 0, u / weight, 0));
       lanes = lanes && !winners;
-    }
+      u = u - weight;
+    };
+    for (size_t i = 0; i < infinite_.size(); ++i)
+      offer(infinite_[i], lanes && u < infinite_[i], [&](Mask won, Doubles) { infinite(i, won); });
+    for (auto one = linked_.rbegin(); one != linked_.rend(); ++one)
+      offer(one->weight, lanes && u < one->weight,
+            [&](Mask won, Doubles v) { tree(one->set, won, v); });
+    offer(main_, lanes, [&](Mask won, Doubles v) { tree(0, won, v); });
   }
 
  private:
+  struct Linked {
+    LinkSet set;
+    Doubles weight;
+  };
+
+  Doubles share(Doubles weight) const { return select(total_ > 0, weight / total_, 0); }
+
   LightTree::Survey survey_;
-  size_t infinite_count_;
-  size_t last_;
-  std::array<Doubles, kMaxInfiniteLights + LinkSets::kMost + 1> weights_;
+  bool is_certain_;
+  boost::container::static_vector<Doubles, kMaxInfiniteLights> infinite_;
+  std::vector<Linked> linked_;
+  Doubles main_;
   Doubles total_ = 0;
 };
+
+Mask Lights::is_linked(const Receivers& receivers, LinkSet set) const {
+  return gather([&](int lane) { return !links_->lacking(receivers.unlinked[lane]).has(set); });
+}
+
+// The choices name emitters as this class does.
+LightTree::Choices Lights::choose_in(LinkSet tree, Mask lanes, const Odds& odds, const auto& lit,
+                                     Words unlinked, Doubles u) const {
+  const LightTree& own = trees_[tree].tree;
+  LightTree::Choices choices =
+      own.choose(lanes, lit, tree == 0 ? odds.survey() : own.survey(lanes, lit), u);
+  choices.probability = odds.of_tree(tree) * choices.probability;
+  if (trees_.size() == 1) return choices;
+  choices.emitter = gather([&](int lane) {
+    return choices.found[lane] ? trees_[tree].emitter_at(choices.emitter[lane]) : 0;
+  });
+  choices.found =
+      choices.found && gather([&](int lane) {
+        return !links_->lacking(unlinked[lane]).has(traits_of(choices.emitter[lane]).receivers);
+      });
+  return choices;
+}
 
 Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTriangle> table,
                Vec3d scene_origin, const ImageLoader& load_image, const LightControls& controls,
@@ -108,7 +149,8 @@ Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTrian
       row_anchors_(anchors.of_rows),
       focus_(anchors.grid.anchor_of(anchors.camera - scene_origin)),
       baked_factor_(controls.baked_factor()),
-      gamut_(controls.gamut()) {
+      gamut_(controls.gamut()),
+      links_(controls.receiver_table()) {
   // Returns the anchor of the next lamp, in the shot's coordinates.
   const auto add_anchor = [&](Vec3d position) {
     if (!anchors.grid.is_wide()) return scene_origin;
@@ -149,12 +191,10 @@ Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTrian
   });
   visible_infinite_count_ = unseen - infinite_.begin();
   for (const EmissiveTriangle& row : table_) most_slack_ = std::max(most_slack_, row.slack.value());
-  build_trees(controls.receiver_set_count(), keeps_row);
+  build_trees(keeps_row);
 }
 
-// Every tree numbers the emitters alike, and takes those of the other trees to be dark.
-void Lights::build_trees(size_t receiver_sets, const RowFilter& keeps_row) {
-  FERRY_ASSERT(receiver_sets <= LinkSets::kMost);
+void Lights::build_trees(const RowFilter& keeps_row) {
   // The function captures the lamps and not `this`, which may be moved.
   const auto shaping = [lamps = lamps_.data(), first = first_lamp(), focus = focus_,
                         anchors = std::span(lamp_anchors_)](uint32_t emitter, Vec3f point) {
@@ -165,21 +205,36 @@ void Lights::build_trees(size_t receiver_sets, const RowFilter& keeps_row) {
     bounds.box = about_zero(bounds.box, anchor - focus_);
     return bounds;
   };
-  for (size_t set = 0; set <= receiver_sets; ++set) {
-    const std::span<const EmissiveTriangle> rows = table_.first(set == 0 ? table_.size() : 0);
-    std::vector<EmitterBounds> emitters(first_row() + rows.size());
-    for (uint32_t i = 0; i < first_row(); ++i) {
-      if (traits_of(i).receivers != set || traits_of(i).is_only_mirrored) continue;
-      emitters[i] = i < first_lamp()
-                        ? about_focus(areas_.bounds(i), areas_.anchor(i))
-                        : about_focus(lamps_[i - first_lamp()].bounds(), lamp_anchor(i));
-    }
-    for (size_t i = 0; i < rows.size(); ++i) {
-      if (keeps_row && !keeps_row(rows[i])) continue;
-      emitters[first_row() + i] =
-          about_focus(bounds_of(rows[i], baked_emission(rows[i].emission)), anchor_of(rows[i]));
-    }
-    trees_.emplace_back(emitters, shaping);
+  trees_.resize(links_->set_count());
+  if (trees_.size() > 1) sets_with_trees_.resize(links_->width());
+  for (LinkSet set = 1; set < trees_.size(); ++set) {
+    size_t lacked = 0;
+    for (uint32_t objects = 0; objects < links_->class_count(); ++objects)
+      lacked += links_->lacking(objects).has(set) ? 1 : 0;
+    if (set <= kSetsThatHaveTrees || 2 * lacked > links_->class_count())
+      sets_with_trees_[set / 64] |= uint64_t{1} << set % 64;
+  }
+
+  std::vector<std::vector<EmitterBounds>> bounds(trees_.size());
+  bounds[0].resize(first_row() + table_.size());
+  for (uint32_t i = 0; i < first_row(); ++i) {
+    if (traits_of(i).is_only_mirrored) continue;
+    const LinkSet tree = tree_of(traits_of(i).receivers);
+    if (tree != 0) trees_[tree].emitters.push_back(i);
+    EmitterBounds& emitter = tree != 0 ? bounds[tree].emplace_back() : bounds[0][i];
+    emitter = i < first_lamp() ? about_focus(areas_.bounds(i), areas_.anchor(i))
+                               : about_focus(lamps_[i - first_lamp()].bounds(), lamp_anchor(i));
+  }
+  for (size_t i = 0; i < table_.size(); ++i) {
+    const EmissiveTriangle& row = table_[i];
+    if (keeps_row && !keeps_row(row)) continue;
+    bounds[0][first_row() + i] =
+        about_focus(bounds_of(row, baked_emission(row.emission)), anchor_of(row));
+  }
+  for (size_t i = 0; i < trees_.size(); ++i) {
+    trees_[i].tree = LightTree(bounds[i], [shaping, &own = trees_[i]](uint32_t place, Vec3f point) {
+      return shaping(own.emitter_at(place), point);
+    });
   }
 }
 
@@ -198,54 +253,47 @@ LightSamples Lights::sample(Mask lanes, const Receivers& receivers, WideVec2 u_p
     keep(drawn,
          std::visit([&](const auto& light) { return light.sample(receivers, own); },
                     infinite_[index].light),
-         odds.probability(index));
+         odds.of_infinite(index));
     for (const int lane : drawn) origins[lane].traits = infinite_[index].traits;
   };
-  const auto sample_tree = [&](size_t index, Mask drawn, Doubles u) {
-    const LightTree& tree = trees_[odds.set_at(index)];
-    const LightTree::Choices choices =
-        odds.set_at(index) == 0 ? tree.choose(drawn, focused, odds.survey(), u)
-                                : tree.choose(drawn, focused, tree.survey(drawn, focused), u);
+  const auto sample_tree = [&](LinkSet tree, Mask drawn, Doubles u) {
+    const LightTree::Choices choices = choose_in(tree, drawn, odds, focused, receivers.unlinked, u);
     keep(choices.found,
          sample_emitters(choices.found, choices.emitter, receivers, u_point, origins),
-         odds.probability(index) * choices.probability);
+         choices.probability);
     for (const int lane : choices.found) origins[lane].traits = traits_of(choices.emitter[lane]);
   };
-  odds.draw(lanes, to_double(u_choice.x) + to_double(u_choice.y) * 0x1p-24,
-            [&](size_t index, Mask drawn, Doubles u) {
-              if (index < infinite_.size()) return sample_infinite(index, drawn);
-              sample_tree(index, drawn, u);
-            });
+  odds.draw(lanes, to_double(u_choice.x) + to_double(u_choice.y) * 0x1p-24, sample_infinite,
+            sample_tree);
   return samples;
 }
 
 PerLane<ChosenLight> Lights::choose(Mask lanes, const PerLane<LightSegment>& segments,
-                                    LinkMask unlinked, WideVec2 u_choice) const {
+                                    LinkClass unlinked, WideVec2 u_choice) const {
   // This turns a tree's integral along a segment into a mean over where the fog scatters.
   const Floats scale =
       gather(segments, &LightSegment::density) / gather(segments, &LightSegment::opacity);
   const Odds odds(*this, lanes, {gather(segments, &LightSegment::origin), {}, unlinked}, segments,
                   to_double(clamp(scale, 0x1p-100f, 0x1p100f)));
   PerLane<ChosenLight> chosen;
-  const auto note = [&](size_t index, Mask drawn, Doubles u) {
-    const Doubles probability = odds.probability(index);
-    if (index < infinite_.size()) {
-      for (const int lane : drawn)
-        chosen[lane] = {probability[lane],
-                        static_cast<uint32_t>(index),
-                        {},
-                        !std::holds_alternative<Sun>(infinite_[index].light)};
-      return;
-    }
-    const LightTree& tree = trees_[odds.set_at(index)];
-    const LightTree::Choices choices = tree.choose(
-        drawn, segments, odds.set_at(index) == 0 ? odds.survey() : tree.survey(drawn, segments), u);
+  const auto note_infinite = [&](size_t index, Mask drawn) {
+    const Doubles probability = odds.of_infinite(index);
+    for (const int lane : drawn)
+      chosen[lane] = {probability[lane],
+                      static_cast<uint32_t>(index),
+                      {},
+                      !std::holds_alternative<Sun>(infinite_[index].light)};
+  };
+  const auto note_emitter = [&](LinkSet tree, Mask drawn, Doubles u) {
+    const LightTree::Choices choices = choose_in(tree, drawn, odds, segments, unlinked, u);
     for (const int lane : choices.found) {
-      chosen[lane] = {probability[lane] * choices.probability[lane], choices.emitter[lane],
-                      tree.outline_of(choices.emitter[lane])};
+      const uint32_t emitter = choices.emitter[lane];
+      const EmitterOutline outline = trees_[tree].tree.outline_of(trees_[tree].place_of(emitter));
+      chosen[lane] = {choices.probability[lane], emitter, outline};
     }
   };
-  odds.draw(lanes, to_double(u_choice.x) + to_double(u_choice.y) * 0x1p-24, note);
+  odds.draw(lanes, to_double(u_choice.x) + to_double(u_choice.y) * 0x1p-24, note_infinite,
+            note_emitter);
   return chosen;
 }
 
@@ -314,10 +362,11 @@ LightSamples Lights::sample_rows(Mask lanes, Words rows, const Receivers& receiv
       EmitterTriangle::sample(lanes, corners, near, u, two_sided, slack, margin_of_anchor(anchors));
   for (const int lane : points.pdf > 0) {
     const EmissiveTriangle& row = table_[rows[lane]];
+    origins[lane].object = row.object;
     if (row.texture.texture == 0) continue;
     const Ray ray{in_lane(near.position, lane), in_lane(points.direction, lane)};
-    origins[lane] = {
-        {}, &row.texture, interpolate(row.uvs, to_float(barycentric_weights(ray, row.corners)))};
+    origins[lane].texture = &row.texture;
+    origins[lane].uv = interpolate(row.uvs, to_float(barycentric_weights(ray, row.corners)));
   }
   return {points.direction, points.distance,
           gather([&](int lane) { return baked_emission(table_[rows[lane]].emission); }),
@@ -330,16 +379,17 @@ float Lights::pdf_with_choice(float pdf, uint32_t emitter, const Receiver& recei
   const Mask lane = Mask::first(1);
   const Receivers receivers = widen(receiver.about(focus_));
   const Odds odds(*this, lane, receivers);
-  const LinkSet set = traits_of(emitter).receivers;
-  const LightTree::Survey survey = set == 0 ? odds.survey() : trees_[set].survey(lane, receivers);
-  return joint_pdf(pdf, odds.probability(odds.index_of(set)) *
-                            trees_[set].probability(lane, receivers, survey, emitter))[0];
+  const LinkSet set = tree_of(traits_of(emitter).receivers);
+  const LightTree& tree = trees_[set].tree;
+  const LightTree::Survey survey = set == 0 ? odds.survey() : tree.survey(lane, receivers);
+  return joint_pdf(pdf, odds.of_tree(set) * tree.probability(lane, receivers, survey,
+                                                             trees_[set].place_of(emitter)))[0];
 }
 
 AreaLightSurface Lights::surface(const Receiver& from, Vec3f direction, const AreaLightHit& hit,
                                  RayKind kind) const {
   AreaLightSurface surface = areas_.surface(from, direction, hit);
-  if (!traits_of(hit.emitter).shines_along(kind, static_cast<LinkMask>(from.unlinked)))
+  if (!traits_of(hit.emitter).shines_along(kind, links_->lacking(from.unlinked)))
     surface.emission = {};
   if (traits_of(hit.emitter).is_only_mirrored) {
     const Rgb radiance = lamps_[areas_.lamp_of(hit.emitter)].radiance(-direction);
@@ -372,10 +422,10 @@ void Lights::look_at_sky(
   for (size_t i = 0; i < visible_infinite_count_; ++i) {
     Emissions found = std::visit([&](const auto& light) { return light.emission(from, direction); },
                                  infinite_[i].light);
-    found.pdf = select(spread, joint_pdf(found.pdf, odds.probability(i)), 0);
+    found.pdf = select(spread, joint_pdf(found.pdf, odds.of_infinite(i)), 0);
     const LightTraits& traits = infinite_[i].traits;
     const auto hide_from = [&](Mask lanes, RayKind kind) {
-      if (!traits.shines_along(kind, 0)) found.radiance = select(lanes, WideRgb{}, found.radiance);
+      if (!traits.shines_along(kind, {})) found.radiance = select(lanes, WideRgb{}, found.radiance);
     };
     hide_from(from_camera, RayKind::kCamera);
     hide_from(spread, RayKind::kSpread);
@@ -392,7 +442,8 @@ size_t Lights::resident_bytes() const {
   for (const auto& entry : skies_) bytes += allocated_bytes(entry.second->texels);
   for (const auto& entry : gobos_) bytes += entry.second->resident_bytes();
   for (const auto& entry : profiles_) bytes += entry.second->resident_bytes();
-  for (const LightTree& tree : trees_) bytes += tree.resident_bytes();
+  for (const Tree& one : trees_)
+    bytes += sizeof(one) + one.tree.resident_bytes() + allocated_bytes(one.emitters);
   for (const Infinite& one : infinite_) {
     if (const auto* map = std::get_if<EnvironmentMap>(&one.light)) bytes += map->resident_bytes();
   }

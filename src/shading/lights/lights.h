@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <memory>
@@ -60,7 +61,7 @@ class Lights {
 
   // For fog, which chooses its light first and then the point that is to receive it. The densities
   // of these samples and emissions leave the choice out. `emission` is only for skies.
-  PerLane<ChosenLight> choose(Mask lanes, const PerLane<LightSegment>& segments, LinkMask unlinked,
+  PerLane<ChosenLight> choose(Mask lanes, const PerLane<LightSegment>& segments, LinkClass unlinked,
                               WideVec2 u_choice) const;
   LightSamples sample(Mask lanes, const PerLane<ChosenLight>& chosen, const Receivers& receivers,
                       WideVec2 u_point, PerLane<LightOrigin>& origins) const;
@@ -70,8 +71,8 @@ class Lights {
   // The shot's area lights, as geometry. Rays have unit directions.
   std::optional<AreaLightHit> intersect(const Ray& ray, float limit = kInfinity,
                                         RayKind kind = RayKind::kSpread,
-                                        LinkMask unlinked = 0) const {
-    return areas_.intersect(ray, limit, kind, unlinked);
+                                        LinkClass unlinked = 0) const {
+    return areas_.intersect(ray, limit, kind, links_->lacking(unlinked));
   }
   std::vector<AreaLightHit> twins_of(const Ray& ray, const AreaLightHit& first) const {
     return areas_.twins_of(ray, first);
@@ -80,9 +81,7 @@ class Lights {
     return hit.distance - areas_.shadow_distance(ray, hit);
   }
   bool is_opaque(uint32_t area_light) const { return areas_.traits(area_light).opaque; }
-  bool is_among(uint32_t area_light, UnshadedLights lights) const {
-    return areas_.traits(area_light).is_among(lights);
-  }
+  LightTraits traits_of(uint32_t emitter) const;
   // About its anchor.
   Box box_of(uint32_t area_light) const { return areas_.bounds(area_light).box; }
   bool occludes(const Ray& ray, float distance) const { return areas_.occludes(ray, distance); }
@@ -94,16 +93,19 @@ class Lights {
   Rgb baked_emission(Rgb emission) const { return scaled_light(emission, baked_factor_, gamut_); }
   // For a ray that hit a baked triangle that emits. Zero if the table does not have it.
   float triangle_pdf(const Receiver& from, Vec3f direction, float distance, TriangleId id) const;
+  bool has_row(TriangleId id) const {
+    return std::ranges::binary_search(table_, id, {}, &EmissiveTriangle::id);
+  }
   bool has_rows() const { return !table_.empty(); }
   // Calls `visit` with at least each row that is sampled, and that comes within `reach` of the
   // point, beside what the row's own size and slack add to a shadow ray's margin.
   void visit_rows_near(Vec3d point, float reach, auto visit) const {
     if (table_.empty()) return;
     const float per_size = row_anchors_.empty() ? 0x1p-18f : 4 * kUnseenMargin;
-    trees_[0].visit_near(to_float(point - to_double(focus_)), reach + most_slack_, per_size,
-                         [&](uint32_t emitter) {
-                           if (emitter >= first_row()) visit(table_[emitter - first_row()]);
-                         });
+    trees_[0].tree.visit_near(to_float(point - to_double(focus_)), reach + most_slack_, per_size,
+                              [&](uint32_t emitter) {
+                                if (emitter >= first_row()) visit(table_[emitter - first_row()]);
+                              });
   }
 
   // For rays that left the scene: calls `see` with each environment, and each distant light that
@@ -124,15 +126,32 @@ class Lights {
     LightTraits traits;
   };
 
-  // The trees' emitters are numbered: those of `areas_`, then the lamps, then the table's rows.
+  // The main tree numbers the emitters as this class does. Any other has a list of its own.
+  struct Tree {
+    uint32_t emitter_at(uint32_t place) const { return emitters.empty() ? place : emitters[place]; }
+    uint32_t place_of(uint32_t emitter) const {
+      return emitters.empty() ? emitter
+                              : std::ranges::lower_bound(emitters, emitter) - emitters.begin();
+    }
+
+    LightTree tree;
+    std::vector<uint32_t> emitters;
+  };
+
+  LinkSet tree_of(LinkSet set) const { return LinkMask{sets_with_trees_}.has(set) ? set : 0; }
+  Mask is_linked(const Receivers& receivers, LinkSet set) const;
+  // `lit` is receivers or segments.
+  LightTree::Choices choose_in(LinkSet tree, Mask lanes, const Odds& odds, const auto& lit,
+                               Words unlinked, Doubles u) const;
+
+  // The emitters are numbered: those of `areas_`, then the lamps, then the table's rows.
   uint32_t first_lamp() const { return areas_.size(); }
   uint32_t first_row() const { return first_lamp() + static_cast<uint32_t>(lamps_.size()); }
 
   Vec3f lamp_anchor(uint32_t emitter) const {
     return lamp_anchors_.empty() ? Vec3f{} : lamp_anchors_[emitter - first_lamp()];
   }
-  void build_trees(size_t receiver_sets, const RowFilter& keeps_row);
-  LightTraits traits_of(uint32_t emitter) const;
+  void build_trees(const RowFilter& keeps_row);
   LightSamples sample_emitters(Mask lanes, Words emitters, const Receivers& receivers, WideVec2 u,
                                PerLane<LightOrigin>& origins) const;
   LightSamples sample_rows(Mask lanes, Words rows, const Receivers& receivers, WideVec2 u,
@@ -153,10 +172,12 @@ class Lights {
   float most_slack_ = 0;  // Of the table's rows.
   Rgb baked_factor_;
   ColorSpace gamut_;
+  std::shared_ptr<const LinkTable> links_;  // Of the sets of receivers.
   // A tree for each set of receivers, so that no sample goes to a light that passes its object by.
-  // The first has all the emitters that are not linked.
-  std::vector<LightTree> trees_;
-  std::vector<Infinite> infinite_;  // Those that a ray can see come first.
+  // The first has all the emitters that are not linked, and those of the sets that need no tree.
+  std::vector<Tree> trees_;
+  std::vector<uint64_t> sets_with_trees_;  // The words of a LinkMask, which leaves out the first.
+  std::vector<Infinite> infinite_;         // Those that a ray can see come first.
   size_t visible_infinite_count_ = 0;
 };
 

@@ -110,6 +110,12 @@ void describe(Is<ObjectSetting> auto& object, auto& field) {
   field("visible", object.visible, {});
   field("visible_to_camera", object.visible_to_camera, {});
   field("holdout", object.holdout, {});
+  field("casts_shadows", object.casts_shadows, {});
+  field("visible_in_diffuse", object.visible_in_diffuse, {});
+  field("visible_in_translucency", object.visible_in_translucency, {});
+  field("visible_in_reflections", object.visible_in_reflections, {});
+  field("visible_in_refractions", object.visible_in_refractions, {});
+  field("visible_in_media", object.visible_in_media, {});
 }
 
 }  // namespace ferry::shot_fields

@@ -119,6 +119,14 @@ struct ObjectSetting {
   std::optional<bool> visible;
   std::optional<bool> visible_to_camera;
   std::optional<bool> holdout;
+  // These do not apply to the shot's own lights, which have keys of their own.
+  std::optional<bool> casts_shadows;
+  std::optional<bool> visible_in_diffuse;
+  std::optional<bool> visible_in_translucency;
+  std::optional<bool> visible_in_reflections;
+  std::optional<bool> visible_in_refractions;
+  std::optional<bool> visible_in_media;
 };
+inline constexpr size_t kMaxObjectSettings = 1 << 18;
 
 }  // namespace ferry

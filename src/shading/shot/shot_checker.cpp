@@ -146,8 +146,8 @@ void check_groups(const Shot& shot, const Place& place) {
 void check_links(const LinkSets& sets, std::string_view key, const Place& place) {
   if (sets.lists().size() > LinkSets::kMost)
     place.fail("there may be at most {} different lists of \"{}\"", LinkSets::kMost, key);
-  for (const ObjectPatterns& list : sets.lists()) {
-    if (list.size() > kMaxObjectPatterns)
+  for (const ObjectPatterns* list : sets.lists()) {
+    if (list->size() > kMaxObjectPatterns)
       place.fail("a list of \"{}\" may have at most {} names", key, kMaxObjectPatterns);
   }
 }
@@ -170,8 +170,8 @@ void check_relations(const Shot& shot, const Place& place) {
   check_groups(shot, place / "groups");
   check_links(LinkSets(shot.lights, &Light::illuminates), "illuminates", place / "lights");
   check_links(LinkSets(shot.lights, &Light::shadowed_by), "shadowed_by", place / "lights");
-  if (shot.objects.size() > kMaxObjectPatterns)
-    (place / "objects").fail("there may be at most {}", kMaxObjectPatterns);
+  if (shot.objects.size() > kMaxObjectSettings)
+    (place / "objects").fail("there may be at most {}", kMaxObjectSettings);
   if (shot.materials.size() > kMaxMaterialOverrides) {
     (place / "materials").fail("there may be at most {}", kMaxMaterialOverrides);
   }

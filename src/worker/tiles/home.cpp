@@ -172,7 +172,7 @@ Home::Task* Home::open_task(const Candidates& candidates) {
   Task task{*piece,
             {job_number(piece->job), piece->age, cluster.number, cluster.session, number},
             {piece->rect(shot), piece->top, piece->first_sample, piece->samples(shot),
-             path_credit(0, shot), frame.film.channel_count(), frame.clamp},
+             frame.credit.from_camera(), frame.film.channel_count(), frame.clamp},
             context_.runtime.now()};
   const size_t bytes = task.attempt.sums_bytes();
   Holding& holding = holdings_[task.ticket.job];

@@ -29,6 +29,8 @@ void check(const Frame& frame, const PathRay& path) {
   if (path.depth() > frame.shot.bounces) throw ImpossibleRay("a ray has bounced too often");
   if (!frame.objects.has_solids(path.solids))
     throw ImpossibleRay("a ray is in no medium that the shot has");
+  if (!frame.objects.has_classes(path.unlinked, path.counted_lights))
+    throw ImpossibleRay("a ray has left no object that the shot has");
   check(frame, path.retrace.label);
 }
 

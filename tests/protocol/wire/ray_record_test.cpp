@@ -26,7 +26,8 @@ T with_random_fields(uint64_t seed) {
   T record = with_random_bits<T>(seed);
   if constexpr (std::is_same_v<T, PathRay>) {
     record.role = PathRay::Role::kRetrace;
-    record.counted_lights.shadowless = record.retrace.label.is_indirect = true;
+    record.lobe = Sight::kMedium;
+    record.counted_lights.were_sampled = record.retrace.label.is_indirect = true;
     record.panes = PathRay::kMostPanes;
     record.bounce = kMaxBounces + record.panes;
   } else {
@@ -86,7 +87,7 @@ void expect_round_trip(const ShadowRay& shadow, Site site, size_t bytes) {
 
 TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
   const auto full = with_random_fields<PathRay>(1);
-  expect_round_trip(full, {}, 0, 95);
+  expect_round_trip(full, {}, 0, 109);
   const PathRay path{.ray = {full.ray.origin, full.ray.direction},
                      .key = full.key,
                      .bounce = kMaxBounces,
@@ -111,7 +112,7 @@ TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
 
 TEST(RayRecord, KeepsEveryBitOfAShadowRay) {
   const auto full = with_random_fields<ShadowRay>(2);
-  expect_round_trip(full, 6, 76);
+  expect_round_trip(full, 6, 77);
   ShadowRay shadow{.ray = {full.ray.origin, full.ray.direction},
                    .key = full.key,
                    .distance = kInfinity,

@@ -110,6 +110,46 @@ class ShadowLinks(FloorTest):
         self.assert_exact(self.irradiance(self.floor(), point | {"shadowed_by": ["!lights"]}, card), expected)
 
 
+class ThousandsOfLists(MadeSceneTest):
+    def tiles(self, count, roofed=False):
+        """A row of them, one to a pixel. Each may have a roof of its own, above the camera."""
+        scene = Gltf().add(square(), lambert(ALBEDO), *(translate(2 * i + 1 - count, 0, 0) for i in range(count)))
+        names = [f"tile {i}" for i in range(count)]
+        if roofed:
+            scene.add(square(), lambert(0), *(translate(2 * i + 1 - count, 2, 0) for i in range(count)))
+        return named(scene, *names, *(f"roof {i}" for i in range(count if roofed else 0)))
+
+    def irradiance(self, scene, count, lights, spp):
+        view = camera((0, 1, 0), (0, 0, 0), (0, 0, -1), orthographic_height=2)
+        image = self.render(scene, camera=view, filter=SHARP, resolution=(count, 1), lights=lights, bounces=1, spp=spp)
+        return image["G"][0] * math.pi / ALBEDO
+
+    def lamp(self, count, i, **keys):
+        """So high that it gives each tile the same."""
+        return {"type": "point", "position": [2 * i + 1 - count, 1e6, 0], "intensity": 1e12 * (1 + i % 7)} | keys
+
+    def test_each_of_the_most_that_there_may_be_lights_only_its_own_object(self):
+        count = 4096
+        lights = [self.lamp(count, i, illuminates=[f"tile {i}"]) for i in range(count)]
+        numpy.testing.assert_allclose(self.irradiance(self.tiles(count), count, lights, 1), 1 + numpy.arange(count) % 7, 1e-3)
+        shot = self.write_shot(lights=[*lights, self.lamp(count, 0, illuminates=[])])
+        self.assert_fails(["render", self.tiles(count).write(self.folder), "--shot", shot, "-o", "no.exr"], "at most 4096 different lists")
+
+    def test_lists_that_have_most_objects_pass_the_others_by(self):
+        count = 60
+        lists = [[f"!tile {j}" for j in range(i // 2, i // 2 + 20)] for i in range(count)]
+        lights = [self.lamp(count, i, illuminates=lists[i]) for i in range(count)]
+        expected = [sum(1 + i % 7 for i in range(count) if f"!tile {j}" not in lists[i]) for j in range(count)]
+        numpy.testing.assert_allclose(self.irradiance(self.tiles(count), count, lights, 4096), expected, 0.02)
+
+    def test_each_light_has_blockers_of_its_own(self):
+        count = 1000
+        shading = [i if i % 3 else (i + 1) % count for i in range(count)]
+        lights = [self.lamp(count, i, illuminates=[f"tile {i}"], shadowed_by=[f"roof {shading[i]}", f"tile {i}"]) for i in range(count)]
+        expected = [0 if i % 3 else 1 + i % 7 for i in range(count)]
+        numpy.testing.assert_allclose(self.irradiance(self.tiles(count, roofed=True), count, lights, 1), expected, 1e-3)
+
+
 class Objects(MadeSceneTest):
     def card_over_floor(self, *objects, emission=0):
         """The colour and alpha of two pixels. The card covers the left one, and shades the right."""

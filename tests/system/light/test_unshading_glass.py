@@ -1,7 +1,7 @@
 """Solid glass between a floor and a light whose shadow rays pass through it."""
 
 from farm import FarmTest
-from made_scenes import MadeSceneTest, camera, cube, glass, lambert, metal, scale, square, translate
+from made_scenes import Gltf, MadeSceneTest, camera, cube, glass, lambert, metal, scale, square, translate
 from test_direct_light import FloorTest
 from test_panes import pane
 
@@ -47,11 +47,22 @@ class UnshadingGlass(FloorTest):
             self.assertAlmostEqual(self.lit(scene, BALL | control) / bare, 1, delta=0.1)
 
     def test_so_it_does_to_a_camera_that_looks_through_rough_glass(self):
-        scene = with_slab(self.floor(), roughness=0.3)
+        scene = with_slab(Gltf(), roughness=0.3)
         shot = {"camera": camera((0, 0.1, 0.01), (0, 4, 0), fov=50), "resolution": (16, 16), "spp": 64, "bounces": 5}
+        slanted = {"camera": camera((-4, 4, 0), (-2, 1, 0), fov=20)}
+        for view in ({"spp": 1024}, {"spp": 1024} | slanted):
+            plain = self.render(scene, lights=[BALL], **shot | view)["G"].mean()
+            for control in CONTROLS:
+                with self.subTest(view=len(view), **control):
+                    unshaded = self.render(scene, lights=[BALL | control], **shot | view)["G"].mean()
+                    self.assertAlmostEqual(unshaded / plain, 1, delta=0.08)
+
+    def test_a_light_within_rough_glass_still_shows(self):
+        scene = Gltf().add(cube(), glass(0.3), translate(0, 4, 0) @ scale(30, 3, 30))
+        shot = {"camera": camera((0, 0.1, 0.01), (0, 4, 0), fov=50), "resolution": (16, 16), "spp": 1024, "bounces": 1}
         plain, unshaded = (self.render(scene, lights=[light], **shot)["G"].mean() for light in (BALL, BALL | CONTROLS[0]))
-        with self.known_bug("rough-glass-shows-unshaded-light-twice"):
-            self.assertAlmostEqual(unshaded / plain, 1, delta=0.15)
+        self.assertGreater(plain, 1)
+        self.assertAlmostEqual(unshaded / plain, 1, delta=0.03)
 
     def test_so_it_does_if_the_shot_is_regularized(self):
         self.assert_counts_once([BALL, SUN, SPOT], regularize=True)
