@@ -25,6 +25,7 @@ struct Texture {
   static Texture constant(float value) { return {Rgb::gray(value)}; }
 
   float number() const { return factor.g; }
+  bool is_constant(float value) const { return !pattern && factor == Rgb::gray(value); }
   uint64_t hash() const;
   TextureBinding binding(TextureTarget target) const;
 };

@@ -44,7 +44,10 @@ std::map<UdimNumber, fs::path> list_tiles(const fs::path& path) {
 
 bool names_udim_set(const fs::path& path) { return split_name(path).has_value(); }
 
-bool has_udim_tiles(const fs::path& path) { return !list_tiles(path).empty(); }
+bool file_or_set_exists(const fs::path& path) {
+  std::error_code ignored;
+  return names_udim_set(path) ? !list_tiles(path).empty() : fs::exists(path, ignored);
+}
 
 std::map<UdimNumber, fs::path> find_udim_tiles(const fs::path& path) {
   std::map<UdimNumber, fs::path> tiles = list_tiles(path);

@@ -17,9 +17,9 @@ inline constexpr int kUdimColumns = 10;
 // Whether the file's own name has <UDIM>, <udim> or %(UDIM)d where a tile's number goes.
 bool names_udim_set(const std::filesystem::path& path);
 
-// These look for the files that such a name stands for. The second throws BadInput if there is
-// none.
-bool has_udim_tiles(const std::filesystem::path& path);
+// Whether there is such a file or, if it names a set, any tile of that.
+bool file_or_set_exists(const std::filesystem::path& path);
+// Looks for the files that the name of a set stands for. Throws BadInput if there is none.
 std::map<UdimNumber, std::filesystem::path> find_udim_tiles(const std::filesystem::path& path);
 
 // A point this near a tile's border is on it. That is half a texel of a tile 8,192 wide.

@@ -38,9 +38,11 @@ ImageSource palette_image() {
           make_palette, kEntries};
 }
 
-void paint_from_palette(Mesh& mesh, std::span<const float> colors, size_t channels) {
+void paint_from_palette(Mesh& mesh, std::span<const float> colors, size_t channels, size_t uv_set) {
   const std::vector<Vec3f> positions = std::exchange(mesh.positions, {});
   const std::vector<Vec3f> normals = std::exchange(mesh.normals, {});
+  const std::vector<Vec2f> uvs = std::exchange(mesh.uvs, {});
+  std::vector<Vec2f>& places = uv_set == 0 ? mesh.uvs : mesh.second_uvs;
   for (std::array<uint32_t, 3>& triangle : mesh.triangles) {
     Rgb sum;
     for (uint32_t& corner : triangle) {
@@ -48,9 +50,10 @@ void paint_from_palette(Mesh& mesh, std::span<const float> colors, size_t channe
       sum += {color[0], color[1], color[2]};
       mesh.positions.push_back(positions[corner]);
       if (!normals.empty()) mesh.normals.push_back(normals[corner]);
+      if (uv_set != 0) mesh.uvs.push_back(uvs.empty() ? Vec2f{} : uvs[corner]);
       corner = mesh.positions.size() - 1;
     }
-    mesh.uvs.resize(mesh.positions.size(), place_in_palette(sum / 3));
+    places.resize(mesh.positions.size(), place_in_palette(sum / 3));
   }
 }
 

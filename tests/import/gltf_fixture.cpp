@@ -59,6 +59,7 @@ void GltfFixture::import(const std::filesystem::path& path) {
   Warnings collected;
   imported = import_gltf(path, *sink, collected, options);
   warnings = collected.messages();
+  unsupported = collected.unsupported_counts();
 }
 
 void GltfFixture::expect_refusal(const std::string& mention) {

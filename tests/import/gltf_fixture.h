@@ -47,6 +47,7 @@ class GltfFixture : public ::testing::Test {
   std::unique_ptr<RecordingSink> sink;
   ImportedShot imported;
   std::vector<std::string> warnings;
+  std::string unsupported;
 
  private:
   size_t add_accessor(const std::string& type, int component_type, ByteView bytes,

@@ -198,6 +198,87 @@ TEST_F(GltfMaterial, WhatIsApproximatedOrIgnoredIsSaidOnce) {
                                              HasSubstr("iridescence")));
 }
 
+TEST_F(GltfMaterial, VertexColoursMultiplyATextureThroughTheSecondSet) {
+  constexpr const char* kTextured =
+      R"({"pbrMetallicRoughness": {"baseColorTexture": {"index": 0}}})";
+  primitive()["attributes"]["COLOR_0"] = add_accessor<float>("VEC3", {1, 0, 0, 1, 0, 0, 1, 0, 0});
+  import_material(kTextured);
+  ASSERT_EQ(material().bindings.size(), 2);
+  EXPECT_TRUE(material().bindings[1].uv_set == 1);
+  const TexelImage palette = sink->textures.at(material().bindings[1].texture).load();
+  const Vec2f uv = sink->meshes[0].mesh.second_uvs.at(2) * static_cast<float>(palette.width);
+  EXPECT_EQ(palette.at(static_cast<uint32_t>(uv.x), static_cast<uint32_t>(uv.y)).color,
+            (Rgb{1, 0, 0}));
+  EXPECT_EQ(unsupported, "");
+
+  primitive()["attributes"]["COLOR_0"] = add_accessor<float>("VEC3", std::vector<float>(9, 1));
+  import_material(kTextured);
+  EXPECT_EQ(material().bindings.size(), 1);
+  EXPECT_EQ(unsupported, "");
+
+  primitive()["attributes"]["COLOR_0"] =
+      add_accessor<float>("VEC4", {1, 1, 1, 0, 1, 1, 1, 1, 1, 1, 1, 1});
+  import_material(kTextured);
+  EXPECT_EQ(unsupported, "");
+  import_material(R"({"alphaMode": "BLEND"})");
+  EXPECT_EQ(unsupported, "primvars=1");
+}
+
+TEST_F(GltfMaterial, ASpecularColourAboveOneReflectsThatMuchMore) {
+  const SurfaceParameters& surface = import_material(
+      R"({"extensions": {"KHR_materials_specular": {"specularColorFactor": [2, 1, 0]}}})");
+  const Rgb face_on = surface.specular_color * square((surface.ior - 1) / (surface.ior + 1));
+  EXPECT_NEAR(face_on.r, 0.08, 1e-6);
+  EXPECT_NEAR(face_on.g, 0.04, 1e-6);
+  EXPECT_EQ(unsupported, "");
+}
+
+TEST_F(GltfMaterial, WhatWouldLookDifferentIsCountedByKind) {
+  const json sound = gltf;
+  for (const auto& [patch, expected] : std::vector<std::pair<const char*, const char*>>{
+           {R"({"/images/0": {"uri": "gone.png"}})", "missing-files=1"},
+           {R"({"/images/1": {"uri": "unused.png"}})", ""},
+           {R"({"/textures/0": {"extensions": {"EXT_texture_webp": {"source": 0}}}})",
+            "textures=1"},
+           {R"({"/textures/0/extensions": {"EXT_texture_webp": {"source": 0}}})", ""},
+           {R"({"/textures/0/sampler": 0, "/samplers": [{"magFilter": 9728}]})", "textures=1"},
+           {R"({"/materials/0/normalTexture": {"index": 0, "texCoord": 2}})", "primvars=1"},
+           {R"({"/materials/0/extensions/KHR_materials_unlit": {}})", "materials=1"},
+           {R"({"/materials/1": {"extensions": {"KHR_materials_unlit": {}}}})", ""},
+           {R"({"/materials/0/extensions/KHR_materials_iridescence": {},
+                "/extensionsUsed": ["KHR_materials_iridescence"]})",
+            ""},
+           {R"({"/materials/0/extensions/KHR_materials_iridescence": {},
+                "/extensionsRequired": ["KHR_materials_iridescence"]})",
+            "materials=1"},
+           {R"({"/materials/0/extensions/KHR_materials_pbrSpecularGlossiness": {}})",
+            "materials=1"},
+           {R"({"/materials/0/extensions/KHR_materials_pbrSpecularGlossiness":
+                {"specularFactor": [0.04, 0.04, 0.04]}})",
+            ""},
+           {R"({"/materials/0/extensions/KHR_materials_clearcoat":
+                {"clearcoatFactor": 1, "clearcoatNormalTexture": {"index": 0}}})",
+            "materials=1"},
+           {R"({"/materials/0/extensions/KHR_materials_clearcoat":
+                {"clearcoatNormalTexture": {"index": 0}}})",
+            ""},
+           {R"({"/extensionsRequired": ["EXT_lights_image_based"]})", "lights=1"},
+           {R"({"/nodes/0/extensions/KHR_lights_punctual/light": 0,
+                "/extensions/KHR_lights_punctual/lights": [{"type": "point", "range": 2}]})",
+            "lights=1"},
+           {R"({"/meshes/0/primitives/1": {"mode": 0}, "/meshes/0/primitives/2": {"mode": 3}})",
+            "geometry=2"}}) {
+    gltf = sound;
+    gltf["materials"][0] = R"({"pbrMetallicRoughness": {"baseColorTexture": {"index": 0}}})"_json;
+    primitive()["material"] = 0;
+    const json changes = json::parse(patch);
+    for (const auto& [path, value] : changes.items()) gltf[json::json_pointer(path)] = value;
+    import();
+    EXPECT_EQ(unsupported, expected) << patch;
+    EXPECT_EQ(sink->meshes.size(), 1) << patch;
+  }
+}
+
 class GltfShot : public GltfFixture {
  protected:
   // The node is at (1, 2, 3), and is turned from -z to -x.

@@ -47,9 +47,9 @@ TEST_F(PbrtBadInput, NamesTheLineAndTheProblem) {
       {mesh + R"("texture alpha" "a")", "texture \"a\" is not defined"},
       {R"(Texture "a" "float" "scale" "texture tex" "a" )" + mesh + R"("texture alpha" "a")",
        "made from itself"},
-      {R"(Texture "a" "float" "imagemap" "string filename" "gone.png" )" + mesh +
+      {R"(Texture "a" "float" "imagemap" "string filename" "scene.pbrt" )" + mesh +
            R"("texture alpha" "a")",
-       "gone.png"},
+       "is not a"},
       {R"(MakeNamedMaterial "a" "string type" "mix" "string materials" ["a" "a"] NamedMaterial "a" )" +
            mesh,
        "made from itself"},

@@ -34,6 +34,7 @@ class PbrtTest : public ::testing::Test {
     shot = imported.shot;
     has_camera = imported.has_camera;
     warnings = heard.messages();
+    unsupported = heard.unsupported_counts();
   }
   void load_world(const std::string& text) { load(fmt::format("WorldBegin {}", text)); }
 
@@ -61,6 +62,7 @@ class PbrtTest : public ::testing::Test {
   Shot shot;
   bool has_camera = false;
   std::vector<std::string> warnings;
+  std::string unsupported;
 };
 
 inline auto is_at(double x, double y, double z) {

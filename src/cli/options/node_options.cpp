@@ -52,7 +52,10 @@ void NodeOptions::add_to(CLI::App& command) {
       .add_option("--name", name,
                   "Unique among the farm's nodes of this role, and the same after a restart "
                   "(default: the host name)")
-      ->type_name("NAME");
+      ->type_name("NAME")
+      ->each([](const std::string& text) {
+        if (text.empty()) throw BadInput("--name: is empty; leave it out to use the host name");
+      });
   add_address_option(command, "--listen", listen,
                      "Where other nodes connect. Anywhere but on loopback, that needs --secrets");
   add_secrets_option(command, secrets);

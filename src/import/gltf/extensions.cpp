@@ -35,22 +35,36 @@ bool is_understood(std::string_view name) {
 }
 
 // By the registry's naming rule, VENDOR_scope_feature.
-bool changes_only_the_look(std::string_view name) {
-  const std::string_view scope = name.substr(name.find('_') + 1);
-  return scope.starts_with("materials_") || scope.starts_with("texture_") ||
-         scope.starts_with("lights_");
+bool has_scope(std::string_view name, std::string_view scope) {
+  return name.substr(name.find('_') + 1).starts_with(scope);
+}
+
+std::string required_but_ignored(const std::string& name) {
+  return fmt::format("the file requires {:.80}, which is ignored", name);
 }
 
 }  // namespace
 
 void check_extensions(const Document& document, Warnings& warnings) {
-  for (const Json& name : document["extensionsRequired"].elements()) {
-    if (!is_understood(name.text()) && !changes_only_the_look(name.text())) {
-      name.fail("the file requires {}, which Ferry can't read; export it without", name.text());
-    }
+  for (const Json& json : document["extensionsRequired"].elements()) {
+    const std::string& name = json.text();
+    if (is_understood(name) || has_scope(name, "materials_") || has_scope(name, "texture_"))
+      continue;
+    if (!has_scope(name, "lights_"))
+      json.fail("the file requires {}, which Ferry can't read; export it without", name);
+    warnings.unsupported(Unsupported::kLights, json.place(), required_but_ignored(name));
   }
   for (const Json& name : document["extensionsUsed"].elements()) {
     if (!is_understood(name.text())) warnings.warn(name.place(), name.text() + " is ignored");
+  }
+}
+
+void report_required_extensions(const Document& document, const Json& owner, Unsupported kind,
+                                Warnings& warnings) {
+  if (!owner["extensions"]) return;
+  for (const Json& json : document["extensionsRequired"].elements()) {
+    if (!is_understood(json.text()) && owner.extension(json.text()))
+      warnings.unsupported(kind, owner.place(), required_but_ignored(json.text()));
   }
 }
 

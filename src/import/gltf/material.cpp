@@ -16,7 +16,9 @@ enum Channel : uint8_t { kRed, kGreen, kBlue, kAlphaChannel };
 constexpr Rgb kWhite = Rgb::gray(1);
 constexpr float kMaxEmission = 1e24f;
 constexpr double kMaxIor = 100;  // The file's zero stands for infinity.
+constexpr float kMaxSpecularColor = 1e6f;
 constexpr float kDielectricReflectance = 0.04f;
+constexpr float kUnseenReflectance = 0.002f;
 
 // Makes a field (bake/field_mask.h), which is at least zero where alpha * factor reaches the
 // cutoff.
@@ -65,15 +67,19 @@ class MaterialReader {
       }
       read_normal_map();
       read_transmission();
+      fit_specular_color();
       read_diffuse_transmission();
       read_clearcoat();
       read_sheen();
     }
-    const bool uses_palette = has_vertex_colors && uv_sets_.empty();
-    if (uses_palette)
+    const bool uses_palette = has_vertex_colors && uv_sets_.size() < (is_unlit ? 1 : 2);
+    if (uses_palette) {
       bindings_.push_back(textures_.bind_palette(is_unlit ? kEmission : kBaseColor));
+      bindings_.back().uv_set = uv_sets_.size();
+    }
     Material material{json_["name"].text_or(""), surface_, std::move(bindings_), {}, extras_};
-    return {std::make_shared<const Material>(std::move(material)), uv_sets_, uses_palette};
+    return {std::make_shared<const Material>(std::move(material)), uv_sets_, has_vertex_colors,
+            uses_palette, !cut_out_};
   }
 
  private:
@@ -84,7 +90,8 @@ class MaterialReader {
     const uint64_t set = Textures::uv_set(info);
     const auto place = static_cast<size_t>(std::ranges::find(uv_sets_, set) - uv_sets_.begin());
     if (place == 2) {
-      warn(info, "a mesh has two UV sets, so textures that need a third are left out");
+      unsupported(Unsupported::kPrimvars,
+                  "a mesh has two UV sets, so textures that need a third are left out");
       return nullptr;
     }
     std::optional<TextureBinding> binding = textures_.bind(
@@ -102,9 +109,8 @@ class MaterialReader {
     return weight;
   }
 
-  // If `json` is there at all.
-  void warn(const Json& json, const std::string& text) {
-    if (json) warnings_.warn(json.place(), text);
+  void unsupported(Unsupported kind, const std::string& text) {
+    warnings_.unsupported(kind, json_.place(), text);
   }
 
   void read_alpha(float factor, const Json& texture) {
@@ -128,7 +134,8 @@ class MaterialReader {
   }
 
   void read_unlit(Rgb color, const Json& texture) {
-    warn(json_, "unlit materials are approximated as emitters, which light what is near them");
+    unsupported(Unsupported::kMaterials,
+                "unlit materials are approximated as emitters, which light what is near them");
     surface_.base_color = {};
     surface_.emission = color;
     surface_.emits_both_sides = 1;
@@ -185,15 +192,18 @@ class MaterialReader {
 
   // Whatever reflects more face on than a dielectric does is taken for that much metal.
   void read_specular_glossiness(const Json& glossy) {
-    warn(glossy, "specular-glossiness materials are approximated as metallic-roughness");
     const float glossiness = glossy["glossinessFactor"].factor_or(1);
     const Json texture = glossy["specularGlossinessTexture"];
+    const Rgb specular = glossy["specularFactor"].color_or(kWhite);
+    const float excess = max_component(specular) - kDielectricReflectance;
+    if (excess > kUnseenReflectance || (texture && !is_black(specular))) {
+      unsupported(Unsupported::kMaterials,
+                  "specular-glossiness materials are approximated as metallic-roughness");
+    }
     surface_.roughness = 1;
     if (bind(texture, kRoughness, kRed, roughness_of(glossiness)) != nullptr) return;
     surface_.roughness -= glossiness;
 
-    const Rgb specular = glossy["specularFactor"].color_or(kWhite);
-    const float excess = max_component(specular) - kDielectricReflectance;
     if (excess <= 0) {
       surface_.specular_weight = max_component(specular) / kDielectricReflectance;
     } else if (!glossy["diffuseTexture"]) {
@@ -209,12 +219,23 @@ class MaterialReader {
     const Json specular = json_.extension("KHR_materials_specular");
     surface_.specular_weight = read_weight(
         specular["specularFactor"], 1, specular["specularTexture"], kSpecularWeight, kAlphaChannel);
-    const Json color = specular["specularColorFactor"];
-    surface_.specular_color = color.color_or(kWhite);
-    if (color.color_or(kWhite, kInfinity) != surface_.specular_color) {
-      warn(color, "specular colours above one are clamped");
-    }
+    surface_.specular_color = specular["specularColorFactor"].color_or(kWhite, kMaxSpecularColor);
     bind(specular["specularColorTexture"], kSpecularColor);
+  }
+
+  // A specular colour above one, as Blender writes for a high specular level, reflects as a higher
+  // index does. Solid glass must keep its index.
+  void fit_specular_color() {
+    const float most = max_component(surface_.specular_color);
+    if (most <= 1) return;
+    if (surface_.transmission_weight > 0 && surface_.thin_walled == 0) {
+      unsupported(Unsupported::kMaterials, "a specular colour above one is clamped in solid glass");
+      surface_.specular_color = saturate(surface_.specular_color);
+      return;
+    }
+    const double root = min((surface_.ior - 1.0) / (surface_.ior + 1.0) * std::sqrt(most), 1.0);
+    surface_.ior = static_cast<float>(min((1 + root) / (1 - root), kMaxIor));
+    surface_.specular_color = surface_.specular_color / most;
   }
 
   void read_normal_map() {
@@ -235,17 +256,19 @@ class MaterialReader {
     const double thickness = volume["thicknessFactor"].number_or(0);
     surface_.thin_walled = thickness > 0 ? 0 : 1;
     if (thickness <= 0) {
-      warn(glass,
-           "glass with no thickness in KHR_materials_volume, as Blender exports it, is a thin "
-           "sheet: right for a window, but a closed shape looks like a bubble. To make it solid, "
-           "give it \"thin_walled\": false in a shot's \"materials\"");
+      warnings_.warn(
+          glass.place(),
+          "glass with no thickness in KHR_materials_volume, as Blender exports it, is a thin "
+          "sheet: right for a window, but a closed shape looks like a bubble. To make it solid, "
+          "give it \"thin_walled\": false in a shot's \"materials\"");
     }
     const double distance = volume["attenuationDistance"].number_or(0);
     const Rgb attenuation = volume["attenuationColor"].color_or(kWhite);
     if (thickness <= 0 || distance <= 0 || attenuation == kWhite) return;
-    warn(volume,
-         "absorption in a volume is approximated as a tint, for the stated thickness. A shot's "
-         "\"transmission_color\" makes it exact");
+    warnings_.warn(
+        volume.place(),
+        "absorption in a volume is approximated as a tint, for the stated thickness. A shot's "
+        "\"transmission_color\" makes it exact");
     const auto depth = static_cast<float>(min(thickness / distance, 1e6));
     for (int i = 0; i < 3; ++i) surface_.base_color[i] *= elementary::pow(attenuation[i], depth);
   }
@@ -254,8 +277,9 @@ class MaterialReader {
     const Json json = json_.extension("KHR_materials_diffuse_transmission");
     float share = json["diffuseTransmissionFactor"].factor_or(0);
     if (share == 0) return;
-    if (const Json texture = json["diffuseTransmissionTexture"]) {
-      warn(texture, "a diffuse transmission texture is approximated as a constant half");
+    if (json["diffuseTransmissionTexture"]) {
+      unsupported(Unsupported::kMaterials,
+                  "a diffuse transmission texture is approximated as a constant half");
       share /= 2;
     }
     surface_.diffuse_weight = 1 - share;
@@ -273,8 +297,9 @@ class MaterialReader {
                     kCoatRoughness, kGreen);
     surface_.coat_darkening = 0;  // glTF's coat traps no light.
     const Json own_map = coat["clearcoatNormalTexture"];
-    warn(own_map, "a clearcoat's own normal map is ignored");
     if (textures_.share_an_image(own_map, json_["normalTexture"])) return;
+    if (own_map && own_map["scale"].number_or(1) != 0)
+      unsupported(Unsupported::kMaterials, "a clearcoat's own normal map is ignored");
     for (TextureBinding& binding : bindings_) {
       if (binding.target == kNormal) binding.target = kBaseNormal;
     }

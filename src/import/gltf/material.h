@@ -7,7 +7,9 @@ namespace ferry::gltf {
 struct ImportedMaterial {
   std::shared_ptr<const Material> material;
   std::vector<uint64_t> uv_sets;  // The TEXCOORD sets that are its first and its second, if any.
-  bool uses_palette = false;      // Its mesh's UVs are to be made from vertex colours.
+  bool has_vertex_colors = false;
+  bool uses_palette = false;  // The next set is to be made from its mesh's vertex colours.
+  bool is_opaque = true;      // Whatever the alpha of those colours.
 };
 
 // An absent `json` gives glTF's default material.

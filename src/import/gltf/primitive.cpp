@@ -8,6 +8,8 @@
 namespace ferry::gltf {
 namespace {
 
+constexpr uint32_t kScanLength = 1 << 14;
+
 // Numbers the distinct vertices of `corners` from zero, and returns their old numbers.
 std::vector<uint32_t> renumber(const std::vector<uint32_t>& corners, Mesh& mesh) {
   std::vector<uint64_t> sorted(corners.size());
@@ -43,14 +45,28 @@ void displace(std::vector<Vector>& vectors, const std::optional<Accessor>& offse
   for (size_t i = 0; i < vectors.size(); ++i) vectors[i] = vectors[i] + values[i] * weight;
 }
 
+bool look_alike(float a, float b) { return std::abs(a - b) <= 0.005f; }
+
 }  // namespace
+
+bool has_vertex_colors(const PrimitiveSource& source) {
+  const Json reference = source.json()["attributes"]["COLOR_0"];
+  if (!reference) return false;
+  const Accessor colors = source.accessor(reference, {"VEC3", "VEC4"});
+  for (uint32_t first = 0; first < colors.count(); first += kScanLength) {
+    const std::vector<float> values =
+        colors.floats(consecutive_ids(first, min<uint32_t>(kScanLength, colors.count() - first)));
+    if (!std::ranges::all_of(values, [](float value) { return look_alike(value, 1); })) return true;
+  }
+  return false;
+}
 
 Primitive::Topology Primitive::topology_of(const Json& primitive) {
   switch (const uint64_t mode = primitive["mode"].integer_or(4)) {
     case 4: return Topology::kList;
     case 5: return Topology::kStrip;
     case 6: return Topology::kFan;
-    default: primitive["mode"].fail("Ferry renders triangles, not points or lines (mode {})", mode);
+    default: primitive["mode"].fail("{} is not a mode of triangles", mode);
   }
 }
 
@@ -80,15 +96,11 @@ Primitive::Primitive(const PrimitiveSource& source, const ImportedMaterial& mate
   normals_ = attribute(source, attributes["NORMAL"], {"VEC3"});
   uvs_ = uv_sets_of(attributes);
   for (size_t i = 0; i < material.uv_sets.size(); ++i) {
-    if (!uvs_[i])
-      warnings.warn(attributes.place(), "a textured mesh lacks its texture coordinates");
+    if (uvs_[i]) continue;
+    warnings.unsupported(Unsupported::kPrimvars, place(),
+                         "a textured mesh lacks its texture coordinates");
   }
-  if (const Json colors = attributes["COLOR_0"]) {
-    if (material.uses_palette) colors_ = attribute(source, colors, {"VEC3", "VEC4"});
-    warnings.warn(
-        colors.place(),
-        "vertex colours are approximated as one a triangle, and ignored on textured meshes");
-  }
+  if (material.has_vertex_colors) find_colors(source, material, warnings);
 
   for (size_t i = 0; i < min(json_["targets"].size(), pose.morph_weights.size()); ++i) {
     if (pose.morph_weights[i] == 0) continue;
@@ -108,6 +120,35 @@ std::optional<Accessor> Primitive::attribute(const PrimitiveSource& source, cons
     reference.fail("has {} elements for {} positions", accessor.count(), positions_.count());
   }
   return accessor;
+}
+
+void Primitive::find_colors(const PrimitiveSource& source, const ImportedMaterial& material,
+                            Warnings& warnings) {
+  const auto report = [&](const std::string& text) {
+    warnings.unsupported(Unsupported::kPrimvars, place(), text);
+  };
+  if (!material.uses_palette)
+    return report("vertex colours are ignored, since textures take both UV sets");
+  colors_ = attribute(source, json_["attributes"]["COLOR_0"], {"VEC3", "VEC4"});
+  palette_set_ = material.uv_sets.size();
+
+  const uint32_t channels = colors_->components();
+  for (uint32_t first = 0; first < triangle_count(); first += kScanLength) {
+    const std::vector<uint32_t> corners =
+        read_corners(first, min(kScanLength, triangle_count() - first));
+    Mesh mesh;
+    const std::vector<float> values = colors_->floats(renumber(corners, mesh));
+    for (const auto& triangle : mesh.triangles) {
+      for (const uint32_t corner : triangle) {
+        const float* color = &values[size_t{corner} * channels];
+        const float* other = &values[size_t{triangle[0]} * channels];
+        if (!std::equal(color, color + 3, other, look_alike))
+          return report("vertex colours that vary over a triangle are replaced by their mean");
+        if (channels == 4 && !material.is_opaque && !look_alike(color[3], 1))
+          return report("the alpha of vertex colours is ignored");
+      }
+    }
+  }
 }
 
 void Primitive::find_influences(const PrimitiveSource& source) {
@@ -160,7 +201,7 @@ Mesh Primitive::read(uint32_t first, uint32_t count) const {
     displace(mesh.second_uvs, target.uvs[1], target.weight, ids);
   }
   if (skin_) skin_->pose(mesh, ids, influences_);
-  if (colors_) paint_from_palette(mesh, colors_->floats(ids), colors_->components());
+  if (colors_) paint_from_palette(mesh, colors_->floats(ids), colors_->components(), palette_set_);
   return mesh;
 }
 

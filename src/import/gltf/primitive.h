@@ -45,6 +45,8 @@ class Primitive {
   uint32_t index_count() const { return indices_ ? indices_->count() : positions_.count(); }
   std::optional<Accessor> attribute(const PrimitiveSource& source, const Json& reference,
                                     std::initializer_list<std::string_view> types) const;
+  void find_colors(const PrimitiveSource& source, const ImportedMaterial& material,
+                   Warnings& warnings);
   void find_influences(const PrimitiveSource& source);
   std::vector<uint32_t> read_indices(uint32_t first, uint32_t count) const;
   std::vector<uint32_t> read_corners(uint32_t first, uint32_t count) const;
@@ -57,9 +59,13 @@ class Primitive {
   std::optional<Accessor> normals_;
   UvSets uvs_;
   std::optional<Accessor> colors_;
+  size_t palette_set_ = 0;  // The UV set that they become.
   std::vector<MorphTarget> morph_targets_;
   std::shared_ptr<const Skin> skin_;
   std::vector<Skin::Influences> influences_;
 };
+
+// Whether it has any but opaque white, which exporters often add to every mesh.
+bool has_vertex_colors(const PrimitiveSource& source);
 
 }  // namespace ferry::gltf

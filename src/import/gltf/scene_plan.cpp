@@ -2,12 +2,14 @@
 
 #include <map>
 
+#include "import/gltf/extensions.h"
 #include "import/gltf/unique_keys.h"
 
 namespace ferry::gltf {
 namespace {
 
 constexpr std::string_view kInstancing = "EXT_mesh_gpu_instancing";
+constexpr uint64_t kFirstTriangleMode = 4;
 constexpr size_t kMeshesOfAPart = 512;
 constexpr size_t kInstancesOfAPart = 4096;
 // Of an entry in one of the planner's tables.
@@ -116,18 +118,24 @@ class Planner {
   void add_primitives(const Json& mesh, const Pose& pose, AssetKey prototype,
                       const Transform& transform, const std::string& object) {
     for (const Json& json : mesh["primitives"].elements()) {
-      Primitive primitive(PrimitiveSource(document_, json), material_of(json), pose, warnings_);
+      if (json["mode"].integer_or(kFirstTriangleMode) < kFirstTriangleMode) {
+        warnings_.unsupported(Unsupported::kGeometry, json.place(),
+                              "Ferry renders triangles, so points or lines are left out");
+        continue;
+      }
+      const PrimitiveSource source(document_, json);
+      Primitive primitive(source, material_of(json, has_vertex_colors(source)), pose, warnings_);
       plan_.meshes.push_back({prototype, transform, std::move(primitive), object});
       if (plan_.meshes.size() == kMeshesOfAPart) take_(std::exchange(plan_, {}));
     }
   }
 
-  const ImportedMaterial& material_of(const Json& primitive) {
+  const ImportedMaterial& material_of(const Json& primitive, bool has_colors) {
     const Json all = document_["materials"];
     const size_t index = primitive["material"] ? primitive["material"].index_into(all) : all.size();
-    const bool has_colors = static_cast<bool>(primitive["attributes"]["COLOR_0"]);
     ImportedMaterial& material = materials_[{index, has_colors}];
     if (!material.material) {
+      report_required_extensions(document_, all.at(index), Unsupported::kMaterials, warnings_);
       material = import_material(all.at(index), has_colors, textures_, warnings_);
       sink_.count_table(
           kMaterialMemory + material.material->bindings.size() * sizeof(TextureBinding),

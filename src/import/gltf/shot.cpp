@@ -105,7 +105,8 @@ double light_scale(const Document& document, const Json& lights, Warnings& warni
 Light read_light(const Json& json, const Transform& to_world, double scale, Warnings& warnings) {
   const double intensity = clamp(json["intensity"].number_or(1) * scale, 0.0, kMaxIntensity);
   const Rgb color = json["color"].color_or(Rgb::gray(1)) * static_cast<float>(intensity);
-  if (json["range"]) warnings.warn(json["range"].place(), "a light's range is ignored");
+  if (json["range"] && json["type"].text() != "directional" && !is_black(color))
+    warnings.unsupported(Unsupported::kLights, json.place(), "a light's range is ignored");
 
   Light light{json["name"].text_or("")};
   const std::string& type = json["type"].text();

@@ -1,6 +1,7 @@
 #include "import/gltf/textures.h"
 
 #include "base/math/elementary.h"
+#include "import/gltf/extensions.h"
 #include "import/gltf/unique_keys.h"
 #include "import/padding.h"
 #include "import/vertex_colors.h"
@@ -81,10 +82,18 @@ std::optional<TextureBinding> Textures::bind(const Json& info, TextureTarget tar
                                              const std::optional<Recoding>& cut_out) {
   const Json texture = info["index"].element_of(document_["textures"]);
   if (!texture["source"]) {
-    warnings_.warn(texture.place(), "textures that have no PNG or JPEG image are left out");
+    warnings_.unsupported(Unsupported::kTextures, texture.place(),
+                          "textures that have no PNG or JPEG image are left out");
     return std::nullopt;
   }
   const size_t image = texture["source"].index_into(document_["images"]);
+  if (const Json uri = document_["images"].at(image)["uri"]; document_.uris().is_missing(uri)) {
+    warnings_.unsupported(
+        Unsupported::kMissingFiles, uri.place(),
+        fmt::format("{:.400} is missing, so its texture is left out", uri.text()));
+    return std::nullopt;
+  }
+  report_required_extensions(document_, info, Unsupported::kTextures, warnings_);
   const bool is_mask = target == TextureTarget::kAlpha;
   AssetKey key = hash_of(image_keys_[image], is_color(target), is_mask, recoding.id) | 1;
   if (cut_out) key = hash_of(key, cut_out->id) | 1;
@@ -100,7 +109,8 @@ std::optional<TextureBinding> Textures::bind(const Json& info, TextureTarget tar
     binding.wrap_u = wrap_of(sampler["wrapS"]);
     binding.wrap_v = wrap_of(sampler["wrapT"]);
     if (sampler["magFilter"].integer_or(0) == kNearest) {
-      warnings_.warn(sampler.place(), "nearest-texel filtering is approximated as bilinear");
+      warnings_.unsupported(Unsupported::kTextures, texture.place(),
+                            "nearest-texel filtering is approximated as bilinear");
     }
   }
   return binding;

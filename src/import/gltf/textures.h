@@ -27,8 +27,8 @@ class Textures {
   // Whether both textureInfos are there, and read one image.
   bool share_an_image(const Json& info, const Json& other) const;
 
-  // Nothing if the image is only in a format that an extension adds. If it is also the mask, under
-  // the recoding `cut_out`, it is padded.
+  // Nothing if the image is missing, or is only in a format that an extension adds. If it is also
+  // the mask, under the recoding `cut_out`, it is padded.
   std::optional<TextureBinding> bind(const Json& info, TextureTarget target, uint8_t channel,
                                      const Recoding& recoding,
                                      const std::optional<Recoding>& cut_out);

@@ -142,6 +142,11 @@ ByteSource UriResolver::resolve(const Json& uri) const {
   }
 }
 
+bool UriResolver::is_missing(const Json& uri) const {
+  if (file_name(uri).empty() || uri.text().find("://") != std::string::npos) return false;
+  return !file_or_set_exists(folder_ / percent_decoded(uri.text()));
+}
+
 std::map<UdimNumber, ByteSource> UriResolver::resolve_set(const Json& uri) const {
   try {
     std::map<UdimNumber, ByteSource> files;

@@ -17,6 +17,8 @@ class UriResolver {
   std::string text_without_data(uint64_t max_bytes) const;
 
   ByteSource resolve(const Json& uri) const;
+  // Whether it names a local file or UDIM set that is not there.
+  bool is_missing(const Json& uri) const;
   // Finds the tiles of a URI whose `file_name` names a UDIM set.
   std::map<UdimNumber, ByteSource> resolve_set(const Json& uri) const;
 

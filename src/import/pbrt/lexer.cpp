@@ -7,7 +7,8 @@ namespace {
 
 constexpr size_t kMaxTokenLength = 4096;
 
-bool is_blank(char c) { return c == ' ' || c == '\n' || c == '\t' || c == '\r'; }
+bool ends_line(char c) { return c == '\n' || c == '\r'; }
+bool is_blank(char c) { return c == ' ' || c == '\t' || ends_line(c); }
 bool ends_word(char c) { return is_blank(c) || c == '"' || c == '[' || c == ']' || c == '#'; }
 
 char unescape(char c) {
@@ -27,14 +28,16 @@ Lexer::Lexer(InputStream input)
 
 std::string_view Lexer::skip_blanks() {
   bool in_comment = false;
+  char previous = 0;
   while (true) {
     const std::string_view window = input_.peek(kMaxTokenLength);
     size_t count = 0;
     for (; count < window.size(); ++count) {
       const char c = window[count];
-      in_comment = c == '#' || (in_comment && c != '\n');
+      in_comment = c == '#' || (in_comment && !ends_line(c));
       if (!in_comment && !is_blank(c)) break;
-      line_ += c == '\n';
+      line_ += c == '\r' || (c == '\n' && previous != '\r');
+      previous = c;
     }
     input_.skip(count);
     if (count < window.size() || window.empty()) return input_.peek(kMaxTokenLength);
@@ -59,7 +62,7 @@ void Lexer::advance() {
 
 void Lexer::read_string(std::string_view window) {
   unescaped_.clear();
-  for (size_t i = 1; i < window.size() && window[i] != '\n'; ++i) {
+  for (size_t i = 1; i < window.size() && !ends_line(window[i]); ++i) {
     if (window[i] == '"') {
       kind_ = Kind::kString;
       text_ = unescaped_;

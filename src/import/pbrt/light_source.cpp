@@ -73,13 +73,14 @@ TexelImage load_environment(const std::filesystem::path& path, const SceneSink& 
 EnvironmentLight make_environment(Statement& statement, const Transform& to_world,
                                   const Context& context) {
   EnvironmentLight light{brightness(statement, "L", context)};
+  const Place& place = statement.place();
   const std::string file_name = statement.string("filename");
-  if (file_name.empty()) {
+  const auto found = file_name.empty() ? std::nullopt : context.find_image(file_name, place);
+  if (!found) {
     light.radiance *= normalization(statement, "illuminance", pi);
     return light;
   }
-  const Place& place = statement.place();
-  const std::filesystem::path path = context.resolve(file_name, place);
+  const std::filesystem::path& path = *found;
   const TexelImage image = place.blame([&] { return load_environment(path, context.sink); });
   if (image.width != image.height) {
     place.fail("{} is {} x {}, but pbrt-v4's environment maps are square (equal-area)",
@@ -111,10 +112,12 @@ Light make_light(Statement& statement, const Transform& to_world, const Context&
   } else {
     statement.place().fail("unknown light \"{}\"", printable(type));
   }
-  if (type == "goniometric" || type == "projection") {
-    statement.warn(context, " is approximated by a light without its image");
+  if (type == "projection" || (type == "goniometric" && statement.find("filename"))) {
+    statement.unsupported(context, Unsupported::kLights,
+                          " is approximated by a light without its image");
   } else {
-    statement.warn_of_unused(context);
+    statement.accept({"nsamples", "samples"});
+    statement.report_unused(context, Unsupported::kLights);
   }
   return light;
 }
@@ -129,12 +132,16 @@ Emitter make_emitter(Statement& statement, TextureLibrary& textures, const Conte
   }
   Emitter emitter{{}, statement.flag("twosided", false), statement.number("power", 0)};
   if (const std::string file_name = statement.string("filename"); !file_name.empty()) {
-    emitter.radiance = textures.image(file_name, statement.place(), TextureUse::kColor, true);
+    emitter.radiance =
+        textures.image(file_name, statement.place(), TextureUse::kColor, true).value_or(Texture{});
     emitter.radiance.wrap = Wrap::kClamp;
-    if (emitter.power > 0) statement.warn(context, ": \"power\" takes the image to be white");
+    if (emitter.power > 0)
+      statement.unsupported(context, Unsupported::kLights,
+                            ": \"power\" takes the image to be white");
   }
   emitter.radiance.factor = brightness(statement, "L", context);
-  statement.warn_of_unused(context);
+  statement.accept({"nsamples", "samples"});
+  statement.report_unused(context, Unsupported::kLights);
   return emitter;
 }
 

@@ -38,6 +38,14 @@ Rgb hair_albedo(Rgb absorption, Rgb, Rgb) {
   return {elementary::exp(exponent.r), elementary::exp(exponent.g), elementary::exp(exponent.b)};
 }
 
+// The named glasses are known only by their index for green.
+bool disperses(const Parameter& index, const Context& context) {
+  if (index.type != "spectrum") return false;
+  if (!index.strings.empty() && index.strings[0].starts_with("glass-")) return true;
+  const Rgb values = to_rgb(index, SpectrumUse::kIndex, context);
+  return values != Rgb::gray(values.g);
+}
+
 }  // namespace
 
 const Surface& MaterialLibrary::named(const std::string& name, const Place& place) {
@@ -56,10 +64,11 @@ Surface MaterialLibrary::build(Statement& statement) {
   surface.bump = textures_.get(statement, "displacement", TextureUse::kNumber, 0);
   if (const std::string file = statement.string("normalmap"); !file.empty()) {
     surface.normal =
-        textures_.image(file, statement.place(), TextureUse::kColor, false, kFlatNormal);
+        textures_.image(file, statement.place(), TextureUse::kColor, false, kFlatNormal)
+            .value_or(Texture{});
   }
   if (build_exactly(statement, surface)) {
-    statement.warn_of_unused(context_);
+    statement.report_unused(context_, Unsupported::kMaterials);
   } else {
     approximate(statement, surface);
   }
@@ -106,13 +115,13 @@ void MaterialLibrary::approximate(Statement& statement, Surface& surface) {
     return textures_.find(statement, name, TextureUse::kColor);
   };
   if (type == "interface" || type == "none" || type.empty()) {
-    statement.warn(context_, " only bounds a medium, so its shapes are invisible");
     surface.coverage = {};
     return;
   }
   std::optional<Texture> albedo = find("reflectance");
   if (type == "subsurface") {
-    statement.warn(context_, " is approximated by a diffuse surface with a gloss");
+    statement.unsupported(context_, Unsupported::kSubsurface,
+                          " is approximated by a diffuse surface with a gloss");
     if (const auto absorption = find("sigma_a"); absorption && !albedo) {
       albedo = combine("deep albedo", TextureUse::kColor, deep_albedo, *absorption,
                        color(statement, "sigma_s", 2.5f));
@@ -122,7 +131,8 @@ void MaterialLibrary::approximate(Statement& statement, Surface& surface) {
     std::tie(surface.roughness, surface.anisotropy) = facets(statement, "");
     surface.ior = ior(statement, "eta", 1.33f);
   } else if (type == "hair") {
-    statement.warn(context_, " is approximated by a diffuse surface with a gloss");
+    statement.unsupported(context_, Unsupported::kHair,
+                          " is approximated by a diffuse surface with a gloss");
     const Rgb melanin = Rgb{0.419f, 0.697f, 1.37f} * color(statement, "eumelanin", 1.3f).number() +
                         Rgb{0.187f, 0.4f, 1.05f} * color(statement, "pheomelanin", 0).number();
     if (!albedo) albedo = find("color");
@@ -131,7 +141,8 @@ void MaterialLibrary::approximate(Statement& statement, Surface& surface) {
     surface.specular_weight = kOne;
     surface.roughness = Texture::constant(0.5f);
   } else {
-    statement.warn(context_, " is approximated by a diffuse surface");
+    statement.unsupported(context_, Unsupported::kMaterials,
+                          " is approximated by a diffuse surface");
     surface.base_color = albedo ? *albedo : color(statement, "Kd", 0.5f);
   }
 }
@@ -142,11 +153,16 @@ Surface MaterialLibrary::mixture(Statement& statement) {
     statement.place().fail("a mix needs \"string materials\" with two names");
   }
   if (++depth_ > kMaxDepth) names->place.fail("the mix is made from itself, or nested too deeply");
-  const Surface& a = named(names->strings[0], names->place);
-  const Surface& b = named(names->strings[1], names->place);
+  const Texture amount = textures_.get(statement, "amount", TextureUse::kNumber, 0.5f);
+  // The one that has no share is not looked at.
+  const Surface& a = named(names->strings[amount.is_constant(1) ? 1 : 0], names->place);
+  const Surface& b = named(names->strings[amount.is_constant(0) ? 0 : 1], names->place);
   --depth_;
-  statement.warn(context_, " is approximated by mixing the two materials' parameters");
-  return blend(a, b, textures_.get(statement, "amount", TextureUse::kNumber, 0.5f));
+  if (&a != &b && !blends_exactly(a, b, amount)) {
+    statement.unsupported(context_, Unsupported::kMaterials,
+                          " is approximated by mixing the two materials' parameters");
+  }
+  return blend(a, b, amount);
 }
 
 void MaterialLibrary::add_conductor(Statement& statement, Surface& surface,
@@ -179,7 +195,8 @@ void MaterialLibrary::add_coat(Statement& statement, Surface& surface, const std
   statement.accept({"g", "maxdepth", "nsamples"});
   const Texture thickness = textures_.get(statement, "thickness", TextureUse::kNumber, 0.01f);
   if (!is_black(color(statement, "albedo", 0).factor) || thickness.pattern) {
-    statement.warn(context_, ": a coat that scatters or varies in thickness is made clear");
+    statement.unsupported(context_, Unsupported::kMaterials,
+                          ": a coat that scatters or varies in thickness is made clear");
     return;
   }
   surface.coat_absorption = max(0.0f, thickness.number());
@@ -223,10 +240,13 @@ float MaterialLibrary::ior(Statement& statement, const std::string& name, float 
   if (!eta) return fallback;
   const Parameter& parameter = *statement.find(name);
   if (eta->pattern) {
-    statement.warn(context_, ": an index of refraction that varies is made constant");
+    statement.unsupported(context_, Unsupported::kMaterials,
+                          ": an index of refraction that varies is made constant");
     return fallback;
   }
-  if (parameter.type == "spectrum") statement.warn(context_, ": dispersion is ignored");
+  // A sheet or a coat bends no ray for good, and so parts no colours.
+  if (statement.type() == "dielectric" && disperses(parameter, context_))
+    statement.unsupported(context_, Unsupported::kSpectral, ": dispersion is ignored");
   if (eta->number() < 0) parameter.place.fail("\"{}\" is negative", name);
   return eta->number() == 0 ? 1 : eta->number();
 }

@@ -63,7 +63,9 @@ SourceMesh split_patches(const Statement& shape, const ShapeArrays& arrays,
     mesh.triangles.push_back({4 * patch, 4 * patch + 1, 4 * patch + 3});
     mesh.triangles.push_back({4 * patch, 4 * patch + 3, 4 * patch + 2});
   }
-  if (any_twisted) shape.warn(context, ": a patch that is not flat becomes two triangles");
+  if (any_twisted)
+    shape.unsupported(context, Unsupported::kGeometry,
+                      ": a patch that is not flat becomes two triangles");
   return mesh;
 }
 
@@ -110,7 +112,7 @@ MeshRecipe read_mesh_shape(Statement& shape, ShapeArrays arrays, const Context& 
     shape.place().fail("Ferry cannot read the shape \"{}\"", printable(type));
   }
   check_arrays(shape, arrays);
-  shape.accept({"S", "faceIndices"});
+  shape.accept({"S", "faceIndices", "emissionfilename"});
   const auto mesh = std::make_shared<const SourceMesh>(
       type == "trianglemesh"   ? std::move(arrays.mesh)
       : type == "bilinearmesh" ? split_patches(shape, arrays, context)

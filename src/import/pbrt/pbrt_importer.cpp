@@ -30,8 +30,11 @@ struct MaterialName {
 enum Target { kShape, kLight, kMaterial, kTexture, kMedium, kTargets };
 
 struct GraphicsState {
-  Transform to_world;
-  bool moves_start = true;  // False while ActiveTransform selects only the end of the shutter.
+  CurrentTransform to_world;
+  ActiveTimes active;
+  const WideSpace* color_space = nullptr;
+  std::string inside_medium;
+  std::string outside_medium;
   bool reversed = false;
   AssetKey prototype = 0;
   std::variant<std::monostate, MaterialName, std::shared_ptr<Deferred<Surface>>> material;
@@ -101,12 +104,12 @@ class Interpreter {
   }
 
   bool follow_transform(const std::string& directive, const Place& place, Lexer& lexer) {
-    if (const auto result = read_transform_directive(directive, place, lexer, state_.to_world)) {
-      if (state_.moves_start) state_.to_world = *result;
-    } else if (directive == "CoordinateSystem") {
+    if (follow_transform_directive(directive, place, lexer, state_.active, state_.to_world))
+      return true;
+    if (directive == "CoordinateSystem") {
       const std::string name = lexer.take_string();
       if (coordinate_systems_.insert_or_assign(name, state_.to_world).second)
-        context_.count_entry(place, name.size() + sizeof(Transform));
+        context_.count_entry(place, name.size() + sizeof(CurrentTransform));
     } else if (directive == "CoordSysTransform") {
       const std::string name = lexer.take_string();
       if (!coordinate_systems_.contains(name)) {
@@ -118,8 +121,7 @@ class Interpreter {
       if (time != "StartTime" && time != "EndTime" && time != "All") {
         lexer.expected("StartTime, EndTime or All");
       }
-      if (time != "All") context_.warn(place, "motion is ignored: all is as the shutter opens");
-      state_.moves_start = time != "EndTime";
+      state_.active = {time != "EndTime", time != "StartTime"};
       lexer.advance();
     } else if (directive == "TransformTimes") {
       lexer.take_number();
@@ -152,7 +154,8 @@ class Interpreter {
       if (in_world_) place.fail("there is already a WorldBegin");
       in_world_ = true;
       state_.to_world = coordinate_systems_["world"] = {};
-      state_.moves_start = true;
+      state_.active = {};
+      if (camera_is_in_a_medium_) report_medium(options_.camera->place());
     } else if (directive == "Include") {
       include(lexer.take_string(), place);
     } else if (directive == "Import") {
@@ -183,6 +186,7 @@ class Interpreter {
   bool follow_world(const std::string& directive, const Place& place, Lexer& lexer) {
     const auto read = [&](Target target, ShapeArrays* arrays = nullptr) {
       Statement statement(directive, lexer.take_string(), place, lexer, arrays);
+      statement.set_color_space(state_.color_space);
       if (state_.defaults[target]) statement.inherit(*state_.defaults[target]);
       if (!in_world_) place.fail("{} must come after WorldBegin", directive);
       return statement;
@@ -191,10 +195,13 @@ class Interpreter {
       ShapeArrays arrays(context_.scratch);
       Statement shape = read(kShape, &arrays);
       if (builders_) builders_->world.add_shape(shape, std::move(arrays), setting_for(shape));
+      report_any_motion(place);
+      if (state_.inside_medium != state_.outside_medium) report_medium(place);
     } else if (directive == "ObjectInstance") {
       const std::string name = lexer.take_string();
       if (state_.prototype != 0) place.fail("an object cannot hold an instance of another");
-      if (builders_) builders_->world.add_instance(name, state_.to_world, place);
+      if (builders_) builders_->world.add_instance(name, state_.to_world.start, place);
+      report_any_motion(place);
     } else if (directive == "Material") {
       state_.material = std::make_shared<Deferred<Surface>>(Deferred<Surface>{read(kMaterial)});
     } else if (directive == "NamedMaterial") {
@@ -208,7 +215,8 @@ class Interpreter {
     } else if (directive == "LightSource") {
       Statement light = read(kLight);
       if (builders_)
-        builders_->world.add_light(make_light(light, state_.to_world, context_), place);
+        builders_->world.add_light(make_light(light, state_.to_world.start, context_), place);
+      report_any_motion(place);
     } else if (directive == "AreaLightSource") {
       state_.area_light = std::make_shared<Deferred<Emitter>>(Deferred<Emitter>{read(kLight)});
     } else if (directive == "Attribute") {
@@ -243,12 +251,13 @@ class Interpreter {
     if (target == kTargets) {
       statement.place().fail("unknown attribute target \"{}\"", printable(statement.type()));
     }
+    statement.set_color_space(state_.color_space);
     if (state_.defaults[target]) statement.inherit(*state_.defaults[target]);
     state_.defaults[target] = std::make_shared<Statement>(std::move(statement));
   }
 
   ShapeSetting setting_for(Statement& shape) {
-    ShapeSetting setting{shape.place(), state_.to_world, state_.reversed, state_.prototype};
+    ShapeSetting setting{shape.place(), state_.to_world.start, state_.reversed, state_.prototype};
     if (const auto* named = std::get_if<MaterialName>(&state_.material)) {
       setting.surface = builders_->materials.named(named->name, named->place);
     } else if (const auto* own =
@@ -263,7 +272,7 @@ class Interpreter {
     if (shape.type() == "plymesh") {
       if (const auto height =
               builders_->textures.find(shape, "displacement", TextureUse::kNumber)) {
-        setting.displacement = read_displacement(shape, *height, state_.to_world);
+        setting.displacement = read_displacement(shape, *height, state_.to_world.start);
       }
     }
     if (Deferred<Emitter>* light = state_.area_light.get()) {
@@ -282,9 +291,13 @@ class Interpreter {
     };
     if (directive == "Camera") {
       options_.camera = read();
-      const std::optional<Transform> to_world = state_.to_world.inverse();
+      const std::optional<Transform> to_world = state_.to_world.start.inverse();
       if (!to_world) place.fail("the camera's transform is singular");
-      options_.camera_to_world = coordinate_systems_["camera"] = *to_world;
+      options_.camera_to_world = *to_world;
+      coordinate_systems_["camera"] = {*to_world,
+                                       state_.to_world.end.inverse().value_or(*to_world)};
+      report_any_motion(place);
+      camera_is_in_a_medium_ = !state_.outside_medium.empty();
     } else if (directive == "Film") {
       options_.film = read();
     } else if (directive == "PixelFilter") {
@@ -298,17 +311,36 @@ class Interpreter {
     } else if (directive == "Option") {
       follow_global_option(place, lexer);
     } else if (directive == "ColorSpace") {
-      if (lexer.take_string() != "srgb") context_.warn(place, "all colours are read as sRGB");
+      state_.color_space = find_color_space(lexer.take_string(), place);
     } else if (directive == "MakeNamedMedium") {
       const Statement skipped(directive, lexer.take_string(), place, lexer);
-      context_.warn(place, "participating media are ignored");
     } else if (directive == "MediumInterface") {
-      lexer.take_string();
-      if (lexer.kind() == Lexer::Kind::kString) lexer.advance();
+      state_.inside_medium = state_.outside_medium = lexer.take_string();
+      if (lexer.kind() == Lexer::Kind::kString) state_.outside_medium = lexer.take_string();
     } else {
       return false;
     }
     return true;
+  }
+
+  static const WideSpace* find_color_space(const std::string& name, const Place& place) {
+    if (name == "srgb") return nullptr;
+    const auto found = std::ranges::find(kWideSpaces, name, &WideSpace::name);
+    if (found == kWideSpaces.end()) place.fail("unknown colour space \"{}\"", printable(name));
+    return &*found;
+  }
+
+  void report_any_motion(const Place& place) const {
+    if (!state_.to_world.moves()) return;
+    context_.unsupported(Unsupported::kMotion, place,
+                         "motion is ignored: all is as the shutter opens");
+  }
+
+  // pbrt itself ignores media under the integrators that have no volume scattering.
+  void report_medium(const Place& place) const {
+    const std::string& integrator = options_.integrator.type();
+    if (integrator == "path" || integrator == "simplepath") return;
+    context_.unsupported(Unsupported::kVolumes, place, "its participating medium is left out");
   }
 
   void follow_global_option(const Place& place, Lexer& lexer) {
@@ -318,6 +350,8 @@ class Interpreter {
     if (lexer.kind() == Lexer::Kind::kEnd) lexer.expected("a value");
     if (const auto seed = parse_number<int32_t>(lexer.text()); seed && name.ends_with("seed")) {
       options_.seed = *seed;
+    } else if (name.ends_with("forcediffuse") && lexer.text() == "true") {
+      context_.unsupported(Unsupported::kMaterials, place, "Option \"forcediffuse\" is ignored");
     } else {
       context_.warn(place, fmt::format("Option \"{}\" is ignored", printable(name)));
     }
@@ -332,9 +366,10 @@ class Interpreter {
   GraphicsState state_;
   std::vector<Block> blocks_;
   std::vector<fs::path> open_files_;
-  std::map<std::string, Transform> coordinate_systems_;
+  std::map<std::string, CurrentTransform> coordinate_systems_;
   uint64_t definition_count_ = 0;
   bool in_world_ = false;
+  bool camera_is_in_a_medium_ = false;
 };
 
 }  // namespace

@@ -29,11 +29,15 @@ void read_film(Statement& film, Shot& shot, const Context& context) {
   shot.height = film.integer("yresolution", 720, 1, kMaxResolution);
   shot.crop = read_crop(film, shot.width, shot.height);
   shot.camera.exposure = film.number("iso", 100) / 100;
-  if (film.string("sensor", "cie1931") != "cie1931") film.warn(context, ": \"sensor\" is ignored");
+  if (film.string("sensor", "cie1931") != "cie1931")
+    film.unsupported(context, Unsupported::kColorSpaces, ": \"sensor\" is ignored");
+  if (film.number("whitebalance", 0) != 0)
+    film.unsupported(context, Unsupported::kColorSpaces, ": \"whitebalance\" is ignored");
   if (film.type() == "gbuffer") shot.aovs = {true, true, true};
-  if (film.type() == "spectral") film.warn(context, " is read as \"rgb\"");
-  film.accept({"filename", "diagonal", "savefp16"});
-  film.warn_of_unused(context);
+  if (film.type() == "spectral")
+    film.unsupported(context, Unsupported::kSpectral, " is read as \"rgb\"");
+  film.accept({"filename", "diagonal", "savefp16", "nbuckets", "lambdamin", "lambdamax"});
+  film.report_unused(context, Unsupported::kOutputs);
 }
 
 PixelFilter read_filter(Statement& statement, const Context& context) {
@@ -55,7 +59,7 @@ PixelFilter read_filter(Statement& statement, const Context& context) {
     statement.warn(context, " is approximated by one of about the same width");
   }
   if (type == "gaussian") filter.radius = min(1.2 * filter.radius, three_sigmas);
-  statement.warn_of_unused(context);
+  statement.report_unused(context, std::nullopt);
   return filter;
 }
 
@@ -71,7 +75,7 @@ void read_sampler(Statement& sampler, Shot& shot, const Context& context) {
   shot.seed = static_cast<uint32_t>(static_cast<int64_t>(
       clamp(sampler.number("seed", static_cast<double>(shot.seed)), -0x1p32, 0x1p32)));
   sampler.accept({"randomization", "jitter"});
-  sampler.warn_of_unused(context);
+  sampler.report_unused(context, std::nullopt);
 }
 
 uint32_t read_bounces(Statement& integrator, const Context& context) {
@@ -82,9 +86,11 @@ uint32_t read_bounces(Statement& integrator, const Context& context) {
   const std::string& type = integrator.type();
   if (type.empty() || type.ends_with("path")) {
     integrator.accept({"lightsampler"});
-    integrator.warn_of_unused(context);
+    integrator.report_unused(context, std::nullopt);
+  } else if (type == "bdpt" || type == "mlt" || type == "sppm" || type == "randomwalk") {
+    integrator.warn(context, " is replaced by path tracing, which tends to the same picture");
   } else {
-    integrator.warn(context, " is replaced by path tracing");
+    integrator.unsupported(context, Unsupported::kOutputs, " is replaced by path tracing");
   }
   return min(depth, kMaxBounces);
 }
@@ -109,7 +115,8 @@ double screen_height(Statement& camera, double image_aspect, CameraSettings& set
   const double stretch = std::abs(width / (height * image_aspect));
   const double shift = std::abs(window[0] + window[1]) + std::abs(window[2] + window[3]);
   if (std::abs(stretch - 1) > 0.01 || shift > 0.001 * std::abs(height)) {
-    camera.warn(context, ": the screen window is centred, and its pixels are made square");
+    camera.unsupported(context, Unsupported::kCamera,
+                       ": the screen window is centred, and its pixels are made square");
   }
   return std::abs(height);
 }
@@ -128,11 +135,12 @@ void read_camera(Statement& statement, const Transform& to_world, Shot& shot,
   camera.exposure *= std::abs(statement.number("shutterclose", 1) - opens);
 
   if (std::abs(length(axes.x) / length(axes.y) - 1) > 0.01)
-    statement.warn(context,
-                   ": its transform stretches the picture, and its pixels are made square");
+    statement.unsupported(context, Unsupported::kCamera,
+                          ": its transform stretches the picture, and its pixels are made square");
   const auto skew = [](Vec3d a, Vec3d b) { return std::abs(dot(normalize(a), normalize(b))); };
   if (std::max({skew(axes.x, axes.y), skew(axes.y, axes.z), skew(axes.z, axes.x)}) > 0.01)
-    statement.warn(context, ": its transform shears the picture, which is ignored");
+    statement.unsupported(context, Unsupported::kCamera,
+                          ": its transform shears the picture, which is ignored");
   const std::string& type = statement.type();
   const double aspect = static_cast<double>(shot.width) / shot.height;
   const double height = screen_height(statement, aspect, camera, context) * length(axes.y);
@@ -151,11 +159,11 @@ void read_camera(Statement& statement, const Transform& to_world, Shot& shot,
     }
   } else if (type == "realistic" || type == "spherical") {
     camera.fov = type == "realistic" ? 30 : 120;
-    return statement.warn(context, " is replaced by a pinhole camera");
+    return statement.unsupported(context, Unsupported::kCamera, " is replaced by a pinhole camera");
   } else {
     statement.place().fail("unknown camera \"{}\"", printable(type));
   }
-  statement.warn_of_unused(context);
+  statement.report_unused(context, Unsupported::kCamera);
 }
 
 }  // namespace

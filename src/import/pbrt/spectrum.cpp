@@ -50,12 +50,29 @@ Rgb project(const Spectrum& spectrum, SpectrumUse use) {
   return from_xyz(xyz) / from_xyz(to_xyz([](double) { return 1.0; }));
 }
 
+Vec3d from_wide_space(Vec3d given, const Parameter& parameter, SpectrumUse use,
+                      const Context& context) {
+  constexpr double kUnseenShare = 0.01;
+  const auto& [red, green, blue] = parameter.space->to_rec709;
+  const Vec3d color{dot(red, given), dot(green, given), dot(blue, given)};
+  const double most = max_component(color);
+  const bool is_albedo = use == SpectrumUse::kReflectance && max_component(given) <= 1;
+  if (max_component(-color) > kUnseenShare * most || (is_albedo && most > 1 + kUnseenShare)) {
+    context.unsupported(Unsupported::kColorSpaces, parameter.place,
+                        fmt::format("a colour in {} that Rec. 709 does not have is clipped",
+                                    parameter.space->name));
+  }
+  return color;
+}
+
 Rgb convert(const Parameter& parameter, SpectrumUse use, const Context& context) {
   const std::vector<double>& v = parameter.numbers;
   const std::string& type = parameter.type;
   if (type == "float" && v.size() == 1) return Rgb::gray(static_cast<float>(v[0]));
   if ((type == "rgb" || type == "color") && v.size() == 3) {
-    return {static_cast<float>(v[0]), static_cast<float>(v[1]), static_cast<float>(v[2])};
+    const Vec3d given{v[0], v[1], v[2]};
+    const Vec3d c = parameter.space ? from_wide_space(given, parameter, use, context) : given;
+    return {static_cast<float>(c.x), static_cast<float>(c.y), static_cast<float>(c.z)};
   }
   if (type == "blackbody" && v.size() == 1) return project(blackbody(v[0]), SpectrumUse::kLight);
   if (type != "spectrum" || parameter.strings.size() > 1) {

@@ -124,18 +124,27 @@ bool read_array(Lexer& lexer, const Parameter& parameter, std::string_view shape
 }  // namespace
 
 std::filesystem::path Context::resolve(const std::string& name, const Place& place) const {
-  const auto exists = [](const std::filesystem::path& path) {
-    std::error_code ignored;
-    return names_udim_set(path) ? has_udim_tiles(path) : std::filesystem::exists(path, ignored);
-  };
   const std::filesystem::path beside_main = folder / name;
-  if (exists(beside_main)) return beside_main;
+  if (file_or_set_exists(beside_main)) return beside_main;
   const std::filesystem::path beside_user = std::filesystem::path(*place.file).parent_path() / name;
-  return exists(beside_user) ? beside_user : beside_main;
+  return file_or_set_exists(beside_user) ? beside_user : beside_main;
+}
+
+std::optional<std::filesystem::path> Context::find_image(const std::string& name,
+                                                         const Place& place) const {
+  std::filesystem::path path = resolve(name, place);
+  if (file_or_set_exists(path)) return path;
+  unsupported(Unsupported::kMissingFiles, place,
+              fmt::format("{} is missing, so a constant takes its place", path.string()));
+  return std::nullopt;
 }
 
 void Context::warn(const Place& place, const std::string& text) const {
   warnings.warn(place.text(), text);
+}
+
+void Context::unsupported(Unsupported kind, const Place& place, const std::string& text) const {
+  warnings.unsupported(kind, place.text(), text);
 }
 
 void Context::count_entry(const Place& place, uint64_t bytes) const {
@@ -165,6 +174,10 @@ uint64_t Statement::memory() const {
   return bytes;
 }
 
+void Statement::set_color_space(const WideSpace* space) {
+  for (Parameter& parameter : parameters_) parameter.space = space;
+}
+
 void Statement::inherit(const Statement& defaults) {
   for (const Parameter& parameter : defaults.parameters_) {
     if (std::ranges::find(parameters_, parameter.name, &Parameter::name) == parameters_.end()) {
@@ -172,6 +185,10 @@ void Statement::inherit(const Statement& defaults) {
       parameters_.emplace_back(parameter).used = true;
     }
   }
+}
+
+bool Statement::has_parameter(std::string_view name) const {
+  return std::ranges::find(parameters_, name, &Parameter::name) != parameters_.end();
 }
 
 const Parameter* Statement::find(std::string_view name) {
@@ -233,14 +250,27 @@ bool Statement::flag(std::string_view name, bool fallback) {
   return parameter->strings[0] == "true";
 }
 
-void Statement::warn(const Context& context, std::string_view text) const {
-  context.warn(place_, fmt::format("{} \"{}\"{}", directive_, printable(type_), text));
+std::string Statement::title() const {
+  return fmt::format("{} \"{}\"", directive_, printable(type_));
 }
 
-void Statement::warn_of_unused(const Context& context) const {
+void Statement::warn(const Context& context, std::string_view text) const {
+  context.warn(place_, title().append(text));
+}
+
+void Statement::unsupported(const Context& context, Unsupported kind, std::string_view text) const {
+  context.unsupported(kind, place_, title().append(text));
+}
+
+void Statement::report_unused(const Context& context, std::optional<Unsupported> kind) const {
   for (const Parameter& parameter : parameters_) {
-    if (!parameter.used)
-      warn(context, fmt::format(": \"{}\" is ignored", printable(parameter.name)));
+    if (parameter.used) continue;
+    const std::string text = fmt::format(": \"{}\" is ignored", printable(parameter.name));
+    if (kind) {
+      unsupported(context, *kind, text);
+    } else {
+      warn(context, text);
+    }
   }
 }
 

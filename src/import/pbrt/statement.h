@@ -3,6 +3,7 @@
 #include <initializer_list>
 
 #include "import/importer.h"
+#include "import/pbrt/color_spaces.h"
 #include "import/pbrt/lexer.h"
 #include "import/source_mesh.h"
 #include "import/udim_sink.h"
@@ -18,7 +19,11 @@ struct Context {
 
   // A file's name is relative to the main file or, failing that, to the file that has the name.
   std::filesystem::path resolve(const std::string& name, const Place& place) const;
+  // The same for an image or a UDIM set. If it is missing, that is reported, and there is none.
+  std::optional<std::filesystem::path> find_image(const std::string& name,
+                                                  const Place& place) const;
   void warn(const Place& place, const std::string& text) const;
+  void unsupported(Unsupported kind, const Place& place, const std::string& text) const;
   // Counts an entry of a map or a set against --memory, by the size of what it holds.
   void count_entry(const Place& place, uint64_t bytes) const;
 };
@@ -30,6 +35,7 @@ struct Parameter {
   Place place;
   std::vector<double> numbers;
   std::vector<std::string> strings;  // Truth values too.
+  const WideSpace* space = nullptr;  // Of an rgb value, unless that is sRGB.
   bool too_long = false;             // The values past the limit were dropped.
   bool used = false;
 };
@@ -60,9 +66,11 @@ class Statement {
     directive_ = std::move(directive);
     type_ = std::move(type);
   }
+  void set_color_space(const WideSpace* space);
   // Takes the parameters that this lacks. They are not reported if they go unused.
   void inherit(const Statement& defaults);
 
+  bool has_parameter(std::string_view name) const;
   // It counts as used from then on.
   const Parameter* find(std::string_view name);
   void accept(std::initializer_list<std::string_view> names);
@@ -77,9 +85,13 @@ class Statement {
 
   // The text follows the directive and the type: `Material "hair"` + " is approximated".
   void warn(const Context& context, std::string_view text) const;
-  void warn_of_unused(const Context& context) const;
+  void unsupported(const Context& context, Unsupported kind, std::string_view text) const;
+  // Each parameter that went unused is unsupported, or is worth only a warning if there is no kind.
+  void report_unused(const Context& context, std::optional<Unsupported> kind) const;
 
  private:
+  std::string title() const;
+
   std::string directive_;
   std::string type_;
   Place place_;

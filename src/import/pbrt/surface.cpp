@@ -61,15 +61,22 @@ Rgb edge_tint(Rgb eta, Rgb k, Rgb) {
   return saturate(conductor_reflectance(eta, k, kCosine) / schlick);
 }
 
+bool is_zero(const Texture* texture) { return texture->is_constant(0); }
+
+bool is_matte(const Surface& s) {
+  return std::ranges::all_of(
+      std::array{&s.metalness, &s.specular_weight, &s.transmission_weight, &s.coat_weight},
+      is_zero);
+}
+
 }  // namespace
 
+bool Surface::is_anisotropic() const { return !is_zero(&anisotropy) || !is_zero(&coat_anisotropy); }
+
 bool Surface::is_plain() const {
-  const auto is_zero = [](const Texture* t) { return !t->pattern && is_black(t->factor); };
   return !base_color.pattern && !normal.pattern && !bump.pattern && !emission.pattern &&
-         !coverage.pattern && coverage.number() >= 1 &&
-         std::ranges::all_of(std::array{&metalness, &specular_weight, &transmission_weight,
-                                        &diffuse_transmission, &coat_weight},
-                             is_zero);
+         !coverage.pattern && coverage.number() >= 1 && is_matte(*this) &&
+         is_zero(&diffuse_transmission);
 }
 
 std::shared_ptr<const Material> Surface::to_material(UdimSink& sink) const {
@@ -145,6 +152,13 @@ Surface blend(const Surface& a, const Surface& b, const Texture& amount) {
     result.thin_walled = glossy.thin_walled;
   }
   return result;
+}
+
+bool blends_exactly(const Surface& a, const Surface& b, const Texture& amount) {
+  return is_matte(a) && is_matte(b) && a.normal.hash() == b.normal.hash() &&
+         a.bump.hash() == b.bump.hash() && a.coverage.hash() == b.coverage.hash() &&
+         aligned({a.base_color, b.base_color, amount}) &&
+         aligned({a.diffuse_transmission, b.diffuse_transmission, amount});
 }
 
 void make_conductor(Surface& surface, const Texture& eta, const Texture& k) {

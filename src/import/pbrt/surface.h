@@ -32,12 +32,16 @@ struct Surface {
 
   // Whether all that it does is to reflect one colour diffusely.
   bool is_plain() const;
+  bool is_anisotropic() const;
   // Gives the sink the images that the material names.
   std::shared_ptr<const Material> to_material(UdimSink& sink) const;
 };
 
 // Input by input. What cannot be mixed comes from the one that has the greater share.
 Surface blend(const Surface& a, const Surface& b, const Texture& amount);
+
+// Whether `blend` gives what it would to choose one of the two at random, as pbrt does.
+bool blends_exactly(const Surface& a, const Surface& b, const Texture& amount);
 
 // A metal of that complex index of refraction.
 void make_conductor(Surface& surface, const Texture& eta, const Texture& k);

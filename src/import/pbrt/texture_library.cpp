@@ -102,17 +102,23 @@ Texture TextureLibrary::build(Statement& statement, TextureUse use) {
     const Texture texture = get(statement, "tex", use, 1);
     const Texture scale =
         get(statement, "scale", use == TextureUse::kColor ? TextureUse::kNumber : use, 1);
-    if (!aligned({texture, scale})) statement.warn(context_, kResampled);
+    if (!aligned({texture, scale}))
+      statement.unsupported(context_, Unsupported::kTextures, kResampled);
     result = multiply(use, texture, scale);
   } else if (type == "mix" || type == "directionmix") {
-    if (type != "mix") statement.warn(context_, " is approximated by an even mix");
+    if (type != "mix")
+      statement.unsupported(context_, Unsupported::kTextures, " is approximated by an even mix");
     statement.accept({"dir"});
-    const Texture a = get(statement, "tex1", use, 0);
-    const Texture b = get(statement, "tex2", use, 1);
-    result = mixture(statement, use, a, b, get(statement, "amount", TextureUse::kNumber, 0.5f));
+    // The one that has no share is not looked at.
+    statement.accept({"tex1", "tex2"});
+    const Texture amount = get(statement, "amount", TextureUse::kNumber, 0.5f);
+    const Texture a = amount.is_constant(1) ? Texture{} : get(statement, "tex1", use, 0);
+    const Texture b = amount.is_constant(0) ? Texture{} : get(statement, "tex2", use, 1);
+    result = mixture(statement, use, a, b, amount);
   } else if (type == "checkerboard") {
     if (statement.number("dimension", 2) != 2) {
-      statement.warn(context_, " in three dimensions is approximated by one in uv");
+      statement.unsupported(context_, Unsupported::kTextures,
+                            " in three dimensions is approximated by one in uv");
     }
     const Texture a = get(statement, "tex1", use, 1);
     const Texture b = get(statement, "tex2", use, 0);
@@ -120,27 +126,32 @@ Texture TextureLibrary::build(Statement& statement, TextureUse use) {
   } else if (type == "bilerp") {
     result = bilinear(statement, use);
   } else {
-    statement.warn(context_, " is approximated by a constant");
+    statement.unsupported(context_, type == "ptex" ? Unsupported::kPtex : Unsupported::kTextures,
+                          " is approximated by a constant");
     const bool is_noise = type == "fbm" || type == "windy";
     return get(statement, "outside", use, is_noise || type == "dots" ? 0 : 0.5f);
   }
-  statement.warn_of_unused(context_);
+  statement.report_unused(context_, Unsupported::kTextures);
   return result;
 }
 
 Texture TextureLibrary::mixture(Statement& statement, TextureUse use, const Texture& a,
                                 const Texture& b, const Texture& amount) const {
-  if (!aligned({a, b, amount})) statement.warn(context_, kResampled);
+  if (!aligned({a, b, amount})) statement.unsupported(context_, Unsupported::kTextures, kResampled);
   return blend(use, a, b, amount);
 }
 
 Texture TextureLibrary::image_map(Statement& statement, TextureUse use) {
   const std::string file_name = statement.string("filename");
   if (file_name.empty()) statement.place().fail("an imagemap needs a \"string filename\"");
-  statement.accept({"filter", "maxanisotropy"});
+  statement.accept({"maxanisotropy"});
+  if (statement.string("filter") == "point")
+    statement.unsupported(context_, Unsupported::kTextures,
+                          ": filter \"point\" is read as \"bilinear\"");
 
   const std::string encoding = statement.string("encoding", "sRGB");
-  Texture texture = image(file_name, statement.find("filename")->place, use, encoding == "sRGB");
+  Texture texture = image(file_name, statement.find("filename")->place, use, encoding == "sRGB")
+                        .value_or(Texture::constant(use == TextureUse::kCoverage ? 1 : 0.5f));
   if (encoding != "sRGB" && encoding != "linear") {
     const auto gamma = encoding.starts_with("gamma ")
                            ? parse_number<float>(std::string_view(encoding).substr(6))
@@ -154,9 +165,11 @@ Texture TextureLibrary::image_map(Statement& statement, TextureUse use) {
                        kFlipV.point(to_st.offset)};
   const std::string wrap = statement.string("wrap", "repeat");
   // A set's tiles are always clamped, and sets must be `aligned` whatever this says.
-  if (wrap != "repeat" && texture.pattern->tiles.empty()) texture.wrap = Wrap::kClamp;
+  if (wrap != "repeat" && texture.pattern && texture.pattern->tiles.empty())
+    texture.wrap = Wrap::kClamp;
   if (wrap != "repeat" && wrap != "clamp") {
-    statement.warn(context_, fmt::format(": wrap \"{}\" is read as \"clamp\"", printable(wrap)));
+    statement.unsupported(context_, Unsupported::kTextures,
+                          fmt::format(": wrap \"{}\" is read as \"clamp\"", printable(wrap)));
   }
   texture.factor *= static_cast<float>(statement.number("scale", 1));
   return statement.flag("invert", false) ? combine("invert", use, invert, texture) : texture;
@@ -176,7 +189,8 @@ Texture TextureLibrary::bilinear(Statement& statement, TextureUse use) {
 UvTransform TextureLibrary::mapping(Statement& statement) const {
   if (const std::string kind = statement.string("mapping", "uv"); kind != "uv") {
     statement.accept({"v1", "v2"});
-    statement.warn(context_, fmt::format(": mapping \"{}\" is read as \"uv\"", printable(kind)));
+    statement.unsupported(context_, Unsupported::kTextures,
+                          fmt::format(": mapping \"{}\" is read as \"uv\"", printable(kind)));
   }
   const auto number = [&](const char* name, float fallback) {
     return static_cast<float>(statement.number(name, fallback));
@@ -186,17 +200,19 @@ UvTransform TextureLibrary::mapping(Statement& statement) const {
           {number("udelta", 0), number("vdelta", 0)}};
 }
 
-Texture TextureLibrary::image(const std::string& file_name, const Place& place, TextureUse use,
-                              bool srgb, Rgba gap) {
-  const std::filesystem::path path = context_.resolve(file_name, place);
+std::optional<Texture> TextureLibrary::image(const std::string& file_name, const Place& place,
+                                             TextureUse use, bool srgb, Rgba gap) {
+  const std::optional<std::filesystem::path> found = context_.find_image(file_name, place);
+  if (!found) return std::nullopt;
+  const std::filesystem::path& path = *found;
   const AssetKey key = hash_of(file_key(path, place), use, srgb) | 1;
   if (!names_udim_set(path))
-    return {Rgb::gray(1), read_pattern(key, path, place, use, srgb), kFlipV};
+    return Texture{Rgb::gray(1), read_pattern(key, path, place, use, srgb), kFlipV};
 
   Pattern set{udim_gap(key, path, use == TextureUse::kCoverage ? Rgba{Rgb::gray(1)} : gap), 1, 1};
   for (const auto& [number, file] : place.blame([&] { return find_udim_tiles(path); }))
     set.tiles[number] = read_pattern(hash_of(key, number) | 1, file, place, use, srgb);
-  return {Rgb::gray(1), std::make_shared<Pattern>(std::move(set)), kFlipV};
+  return Texture{Rgb::gray(1), std::make_shared<Pattern>(std::move(set)), kFlipV};
 }
 
 // From the file's own name and not its folder's, so that it is the same wherever the scene is.

@@ -19,9 +19,10 @@ class TextureLibrary {
     return find(statement, name, use).value_or(Texture::constant(fallback));
   }
 
-  // `gap` is what a UDIM set shows where it has no tile, unless it is a cut-out.
-  Texture image(const std::string& file_name, const Place& place, TextureUse use, bool srgb,
-                Rgba gap = {});
+  // `gap` is what a UDIM set shows where it has no tile, unless it is a cut-out. If the file is
+  // missing, that is reported, and there is no texture.
+  std::optional<Texture> image(const std::string& file_name, const Place& place, TextureUse use,
+                               bool srgb, Rgba gap = {});
 
  private:
   Texture named(const std::string& name, const Place& place, TextureUse use);

@@ -48,28 +48,36 @@ Transform take_rotation(Lexer& lexer, const Place& place) {
 
 }  // namespace
 
-std::optional<Transform> read_transform_directive(std::string_view directive, const Place& place,
-                                                  Lexer& lexer, const Transform& current) {
-  Transform result;
+bool CurrentTransform::moves() const {
+  return start.translation != end.translation || start.linear.x != end.linear.x ||
+         start.linear.y != end.linear.y || start.linear.z != end.linear.z;
+}
+
+bool follow_transform_directive(std::string_view directive, const Place& place, Lexer& lexer,
+                                ActiveTimes active, CurrentTransform& current) {
+  Transform step;
   if (directive == "Translate") {
-    result = current * Transform::translate(take_vector(lexer));
+    step = Transform::translate(take_vector(lexer));
   } else if (directive == "Scale") {
-    result = current * Transform::scale(take_vector(lexer));
+    step = Transform::scale(take_vector(lexer));
   } else if (directive == "Rotate") {
-    result = current * take_rotation(lexer, place);
+    step = take_rotation(lexer, place);
   } else if (directive == "LookAt") {
-    result = current * take_look_at(lexer, place);
-  } else if (directive == "ConcatTransform") {
-    result = current * take_matrix(lexer, place);
-  } else if (directive == "Transform") {
-    result = take_matrix(lexer, place);
+    step = take_look_at(lexer, place);
+  } else if (directive == "ConcatTransform" || directive == "Transform") {
+    step = take_matrix(lexer, place);
   } else if (directive != "Identity") {
-    return std::nullopt;
+    return false;
   }
-  if (!is_finite(result.linear) || !is_finite(result.translation)) {
-    place.fail("the transform is out of range");
-  }
-  return result;
+  const auto apply = [&](Transform& transform) {
+    transform = directive == "Transform" || directive == "Identity" ? step : transform * step;
+    if (!is_finite(transform.linear) || !is_finite(transform.translation)) {
+      place.fail("the transform is out of range");
+    }
+  };
+  if (active.start) apply(current.start);
+  if (active.end) apply(current.end);
+  return true;
 }
 
 }  // namespace ferry::pbrt

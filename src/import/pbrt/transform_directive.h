@@ -5,9 +5,23 @@
 
 namespace ferry::pbrt {
 
-// Reads the numbers of Translate, Scale, Rotate, LookAt, Transform, ConcatTransform or Identity,
-// and returns what becomes of the current transform. Nothing for any other directive.
-std::optional<Transform> read_transform_directive(std::string_view directive, const Place& place,
-                                                  Lexer& lexer, const Transform& current);
+// pbrt's current transform, which has one value as the shutter opens and one as it closes.
+struct CurrentTransform {
+  Transform start;
+  Transform end;
+
+  bool moves() const;
+};
+
+// Which of those two the directives change, as ActiveTransform says.
+struct ActiveTimes {
+  bool start = true;
+  bool end = true;
+};
+
+// If the directive is one that changes the current transform, this reads its arguments, applies it
+// and returns true.
+bool follow_transform_directive(std::string_view directive, const Place& place, Lexer& lexer,
+                                ActiveTimes active, CurrentTransform& current);
 
 }  // namespace ferry::pbrt

@@ -41,18 +41,26 @@ bool keeps_circle(Vec3d x, Vec3d y) {
          std::abs(length_squared(x) - length_squared(y)) < tolerance;
 }
 
-double mean_triangle_area(const SourceMesh& source, const Transform& to_world) {
+struct TriangleAreas {
+  double mean = 0;
+  double greatest = 0;
+};
+
+TriangleAreas triangle_areas(const SourceMesh& source, const Transform& to_world) {
   double sum = 0;
+  double greatest = 0;
   for (size_t run = 0; run < source.run_count(); ++run) {
     const Mesh mesh = source.run(run);
     const auto edge = [&](uint32_t from, uint32_t to) {
       return to_world.vector(to_double(mesh.positions[to]) - to_double(mesh.positions[from]));
     };
     for (const auto& [a, b, c] : mesh.triangles) {
-      sum += length(cross(edge(a, b), edge(a, c))) / 2;
+      const double area = length(cross(edge(a, b), edge(a, c))) / 2;
+      sum += area;
+      greatest = max(greatest, area);
     }
   }
-  return sum / static_cast<double>(max<uint64_t>(1, source.triangles.size()));
+  return {sum / static_cast<double>(max<uint64_t>(1, source.triangles.size())), greatest};
 }
 
 bool may_join_shot(const ShapeSetting& setting) {
@@ -122,7 +130,8 @@ void WorldBuilder::add_shape(Statement& shape, ShapeArrays arrays, ShapeSetting 
       context_.warn(shape.place(), "area lights in objects shine here, though not in pbrt");
     }
     if (!surface.coverage.pattern && surface.coverage.number() <= 0) {
-      context_.warn(shape.place(), "an invisible area light is made visible");
+      context_.unsupported(Unsupported::kVisibility, shape.place(),
+                           "an invisible area light is made visible");
       surface.coverage = Texture::constant(1);
       surface.base_color = {};
     }
@@ -134,13 +143,21 @@ void WorldBuilder::add_shape(Statement& shape, ShapeArrays arrays, ShapeSetting 
   } else {
     MeshRecipe recipe = read_mesh_shape(shape, std::move(arrays), context_);
     if (setting.emitter && setting.emitter->power > 0) {
-      const double area = mean_triangle_area(*recipe.make(), setting.to_world);
+      const auto [area, greatest] = triangle_areas(*recipe.make(), setting.to_world);
+      if (greatest > 1.02 * area) {
+        shape.unsupported(context_, Unsupported::kLights,
+                          ": \"power\" is spread evenly, and not given to each unequal triangle");
+      }
       const int per_face = shape.type() == "bilinearmesh" ? 2 : 1;
       surface.emission.factor *= setting.emitter->scale_for(area * per_face);
     }
     if (!add_mesh_light(recipe, setting)) add_mesh(std::move(recipe), setting);
   }
-  shape.warn_of_unused(context_);
+  if (shape.has_parameter("S") && (surface.normal.pattern || surface.is_anisotropic())) {
+    shape.unsupported(context_, Unsupported::kPrimvars,
+                      ": the tangents \"S\" are replaced by those of its uv");
+  }
+  shape.report_unused(context_, Unsupported::kGeometry);
 }
 
 void WorldBuilder::add_quadric(const Quadric& quadric, const ShapeSetting& setting) {

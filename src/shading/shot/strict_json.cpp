@@ -1,6 +1,7 @@
 #include "shading/shot/strict_json.h"
 
 #include <algorithm>
+#include <cmath>
 #include <vector>
 
 #include "base/error.h"
@@ -24,7 +25,11 @@ class StrictBuilder final : public Json::json_sax_t {
   bool boolean(bool value) override { return add(value); }
   bool number_integer(int64_t value) override { return add(value); }
   bool number_unsigned(uint64_t value) override { return add(value); }
-  bool number_float(double value, const std::string& /*text*/) override { return add(value); }
+  // As in JSON Schema, 24.0 is a whole number.
+  bool number_float(double value, const std::string& /*text*/) override {
+    const bool is_whole = !std::signbit(value) && value <= 0x1p53 && value == std::floor(value);
+    return is_whole ? add(static_cast<uint64_t>(value)) : add(value);
+  }
   bool string(std::string& value) override { return add(std::move(value)); }
   bool binary(Json::binary_t& value) override { return add(std::move(value)); }
   bool start_object(size_t /*count*/) override { return open(Json::object()); }

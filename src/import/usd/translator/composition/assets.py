@@ -43,7 +43,7 @@ def locate_image(context, attribute):
             return {"name": name, "tiles": tiles}
     elif asset.resolvedPath:
         return {"name": stage.file_names.of(asset.resolvedPath, label), **locate(asset.resolvedPath)}
-    context.warn(attribute.GetPrim(), f"{asset.path} is missing, so a default takes its place")
+    context.unsupported(attribute.GetPrim(), "missing-files", f"{asset.path} is missing, so a default takes its place")
     return None
 
 
