@@ -9,6 +9,7 @@
 #include "protocol/terms.h"
 #include "protocol/wire/tile_pixels.h"
 #include "render/film/cryptomatte.h"
+#include "render/image/allowed_attribute.h"
 #include "render/image/exr.h"
 #include "shading/shot/shot_json.h"
 
@@ -87,6 +88,7 @@ ImageAssembler::ImageAssembler(FarmClient& farm, const pb::JobInfo& job, const O
       samples_(tiles_.count()) {
   FERRY_ASSERT(outputs.keeps_image || outputs.viewer == nullptr);
   if (shot_.aovs.cryptomatte && outputs.has_manifest) add_manifest(farm, job, image_);
+  add_allowed_attribute(job.allowed(), image_);
   if (outputs.keeps_image) image_.allocate();
   if (!outputs.final_exr.empty()) exr_.emplace(outputs.final_exr, image_, kTileSide);
 }

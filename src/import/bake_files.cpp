@@ -147,7 +147,8 @@ std::string SourceFiles::scene_name() const {
 
 void SourceFiles::pour(SceneSink& sink) {
   std::vector<ImportedShot> shots = import_all(files_, sink, warnings_, options_);
-  warnings_.require_allowed(options_.allowed, files_[0].string());
+  const std::string when = options_.frame ? fmt::format(" at frame {}", *options_.frame) : "";
+  warnings_.require_allowed(options_.allowed, files_[0].string() + when);
   if (shots_.empty()) shots_ = std::move(shots);
 }
 
@@ -161,7 +162,7 @@ std::vector<NamedShot> SourceFiles::draft_shots() const {
 }
 
 uint64_t SourceFiles::hash_of_shots() const {
-  uint64_t hash = 0;
+  uint64_t hash = hash_text(warnings_.unsupported_counts());
   for (const ImportedShot& imported : shots_) {
     hash = hash_of(hash, hash_text(shot_to_json(imported.shot)), imported.has_camera,
                    imported.emission_may_be_ornament, imported.is_dark_on_purpose);
@@ -174,6 +175,7 @@ bool SourceFiles::is_animated() const {
 }
 
 void SourceFiles::add_shots(SceneDescription& scene, Warnings& warnings) const {
+  scene.allowed = warnings_.unsupported_counts();
   for (size_t i = 0; i < files_.size(); ++i) {
     const Shot shot = complete_shot(shots_.at(i), scene, files_[i].string(), warnings);
     check_shot(shot, files_[i].string());

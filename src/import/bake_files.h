@@ -27,11 +27,12 @@ class SourceFiles {
   // Passes the scene to the sink. It may be called repeatedly, and the shots are those of the first
   // call. Throws BadInput if the files ask for what is unsupported, and not allowed.
   void pour(SceneSink& sink);
+  // Also records what the scene goes without.
   void add_shots(SceneDescription& scene) const { add_shots(scene, warnings_); }
   // Returns the shots as they would be in an empty scene, for checking a command's options before
   // the bake.
   std::vector<NamedShot> draft_shots() const;
-  // A hash of the shots as the files have them, once they have been poured.
+  // A hash of the shots as the files have them and of what was allowed, once they are poured.
   uint64_t hash_of_shots() const;
   // Whether another frame may give another scene. It is known once they have been poured.
   bool is_animated() const;

@@ -11,6 +11,7 @@
 #include "base/units.h"
 #include "render/film/cryptomatte.h"
 #include "render/film/tile_grid.h"
+#include "render/image/allowed_attribute.h"
 
 namespace ferry {
 namespace {
@@ -101,6 +102,7 @@ ReferenceResult Reference::render(const Frame& frame, const OnTile& on_tile) {
   const Shot& shot = frame.shot;
   ReferenceResult result{blank_image(shot, frame.scene->id())};
   if (frame.film.has_mattes()) add_cryptomatte_manifest(frame.scene->names().objects, result.image);
+  add_allowed_attribute(frame.scene->allowed(), result.image);
   if (!regions_) make_caches(frame);
 
   const auto start = std::chrono::steady_clock::now();

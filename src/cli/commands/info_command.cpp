@@ -99,22 +99,25 @@ Json describe(const ReadableScene& scene) {
                      {"bounces", shot.bounces},
                      {"lights", shot.lights.size()}});
   }
-  return {{"name", scene.name()},
-          {"id", index.id().hex()},
-          {"triangles", index.counts().triangles},
-          {"instances", index.counts().instances},
-          {"instanced_triangles", index.counts().instanced_triangles},
-          {"regions", index.regions().size()},
-          {"textures", count_textures(index)},
-          {"geometry_bytes", index.geometry_bytes()},
-          {"texture_bytes", index.texture_bytes()},
-          {"map_bytes", index.blob().size()},
-          {"total_bytes", index.geometry_bytes() + index.texture_bytes() + index.blob().size()},
-          {"bytes_per_triangle", bytes_per_triangle(index)},
-          {"emissive_triangles", index.counts().emissive_triangles},
-          {"table_lights", index.lights().size()},
-          {"bounds", bounds},
-          {"shots", shots}};
+  Json info = {
+      {"name", scene.name()},
+      {"id", index.id().hex()},
+      {"triangles", index.counts().triangles},
+      {"instances", index.counts().instances},
+      {"instanced_triangles", index.counts().instanced_triangles},
+      {"regions", index.regions().size()},
+      {"textures", count_textures(index)},
+      {"geometry_bytes", index.geometry_bytes()},
+      {"texture_bytes", index.texture_bytes()},
+      {"map_bytes", index.blob().size()},
+      {"total_bytes", index.geometry_bytes() + index.texture_bytes() + index.blob().size()},
+      {"bytes_per_triangle", bytes_per_triangle(index)},
+      {"emissive_triangles", index.counts().emissive_triangles},
+      {"table_lights", index.lights().size()},
+      {"bounds", bounds},
+      {"shots", shots}};
+  if (!index.allowed().empty()) info["allowed"] = index.allowed();
+  return info;
 }
 
 void print_for_people(const Json& info) {
@@ -129,6 +132,7 @@ void print_for_people(const Json& info) {
   };
   row("Scene", info.at("name"));
   row("Id", info.at("id"));
+  if (info.contains("allowed")) row("Allowed", info.at("allowed"));
   row("Size", size("total_bytes"));
   row("Triangles", count("triangles") + " unique");
   row("Instances",

@@ -19,7 +19,10 @@ void print_warnings(const Warnings& warnings) {
 
 LocalScene::LocalScene(const fs::path& path, const BakeOptions& options,
                        const ImportOptions& import, const std::vector<std::string>& muted_warnings)
-    : folder_(baked(path, options, import, muted_warnings)) {}
+    : folder_(baked(path, options, import, muted_warnings)) {
+  if (const std::string_view allowed = folder_.index()->allowed(); !temporary_ && !allowed.empty())
+    print_note("warning: {}: it was baked with --allow, and lacks {}\n", path.string(), allowed);
+}
 
 fs::path LocalScene::baked(const fs::path& path, const BakeOptions& options,
                            const ImportOptions& import,

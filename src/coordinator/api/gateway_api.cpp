@@ -96,6 +96,7 @@ pb::Response GatewayApi::tile_locations(const pb::LocateTiles& request) const {
   locations.set_job(job.id());
   locations.set_bare_shot(job.record().bare_shot());
   *locations.mutable_index() = job.scene().stored_index();
+  locations.set_allowed(job.scene().record().allowed());
   for (const uint32_t tile : request.tiles()) {
     if (tile >= recorded.size()) throw BadInput("the job has no tile {}", tile);
     if (recorded[tile] == 0) continue;

@@ -1,6 +1,7 @@
 #include "coordinator/gateway/image_api.h"
 
 #include "render/film/cryptomatte.h"
+#include "render/image/allowed_attribute.h"
 #include "render/image/exr.h"
 #include "render/proof.h"
 #include "scene/scene_index.h"
@@ -92,6 +93,7 @@ struct ImageApi::Band {
 
   std::string encode() {
     if (!index.empty()) add_cryptomatte_manifest(object_names_in(index), image);
+    add_allowed_attribute(allowed, image);
     return std::string(text_of(encode_exr(image)));
   }
 
@@ -116,6 +118,7 @@ struct ImageApi::Band {
   bool is_over = false;
   std::weak_ptr<Gathering> gathering;
   Bytes index;  // Loaded only if the band needs a Cryptomatte manifest.
+  std::string allowed;
   Image image;
   bool is_final = true;  // Whether every tile so far has all its samples.
 };
@@ -178,6 +181,7 @@ void ImageApi::start_band(const pb::BandRequest& request, const pb::TileLocation
 
   const auto band = std::make_shared<Band>(Band{request.job(), blob_id(job.index()), shot, rect,
                                                 tiles, end, bytes, reply, context_.runtime.now()});
+  band->allowed = job.allowed();
   bands_.push_back(band);
   const Reply answer(std::bind_front(&Band::answer, band));
   if (!has_manifest) return develop_band(band, first, answer);

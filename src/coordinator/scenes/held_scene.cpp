@@ -460,6 +460,7 @@ pb::SceneInfo HeldScene::info() const {
   info.set_lost_regions(static_cast<uint32_t>(lost_regions().size()) - copies_.count_unreported());
   info.set_regions_short_of_copies(copies_.count_short_of_copies());
   info.set_triangles(record_.triangles());
+  if (!record_.allowed().empty()) info.set_allowed(record_.allowed());
   info.set_geometry_bytes(record_.geometry_bytes());
   info.set_texture_bytes(record_.texture_bytes());
   info.set_index_bytes(record_.index().bytes());

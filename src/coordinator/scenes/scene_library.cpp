@@ -521,6 +521,7 @@ void SceneLibrary::add(const Push& push, const Placement& placement, const NewBy
   record.set_geometry_bytes(index.geometry_bytes());
   record.set_texture_bytes(index.texture_bytes());
   record.set_table_lights(index.lights().size());
+  record.set_allowed(std::string(index.allowed()));
   record.set_blobs(index.regions().size() + index.assets().size());
   record.set_new_bytes(new_bytes.all);
   check_room_for(record, new_bytes.on_one_disk, push.artist);

@@ -131,11 +131,14 @@ std::string state_name(pb::JobInfo::State state) {
 std::string report_scenes(const pb::FarmInfo& farm) {
   if (farm.scenes().empty()) return "No scenes.\n";
   Table table{{"SCENE", "ID", "TRIANGLES", "GEOMETRY", "TEXTURES", "STATE", "LAST USED", "JOBS"}};
+  const bool any_allowed = std::ranges::any_of(farm.scenes(), &pb::SceneInfo::has_allowed);
+  if (any_allowed) table[0].emplace_back("ALLOWED");
   for (const pb::SceneInfo& scene : farm.scenes()) {
     table.push_back({scene_name(scene), scene.id(), count(scene.triangles()),
                      format_size(scene.geometry_bytes()), format_size(scene.texture_bytes()),
                      scene_state(scene), scene.used_at() > 0 ? local_time(scene.used_at()) : "",
                      abridge(scene.jobs(), kMaxListedPins)});
+    if (any_allowed) table.back().push_back(scene.allowed());
   }
   std::sort(table.begin() + 1, table.end());
   return align(table);
@@ -162,6 +165,7 @@ std::string report_job(const pb::JobInfo& job) {
   const auto add_time = [&](const char* name, double at) {
     if (at > 0) table.push_back({name, "after " + format_duration(at - job.submitted_at())});
   };
+  if (job.has_allowed()) table.push_back({"Allowed", job.allowed()});
   if (job.starts_in_s() > 0) table.push_back({"Starts in", estimate(job.starts_in_s())});
   if (job.ends_in_s() > 0) table.push_back({"Ends in", estimate(job.ends_in_s())});
   add_time("First preview", job.previewed_at());

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "render/image/image.h"
+
+namespace ferry {
+
+// Records in an image's header what its scene was baked without, as `SceneIndex::allowed` has it.
+// The image of a scene that lacks nothing has no such attribute.
+inline void add_allowed_attribute(std::string_view allowed, Image& image) {
+  if (!allowed.empty()) image.attributes["ferry:allowed"] = std::string(allowed);
+}
+
+}  // namespace ferry
