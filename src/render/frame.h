@@ -3,15 +3,16 @@
 #include <algorithm>
 #include <memory>
 
-#include "render/cast/object_rules.h"
+#include "base/sampling/sampler.h"
 #include "render/film/film.h"
 #include "render/film/indirect_clamp.h"
-#include "scene/scene_index.h"
+#include "render/media.h"
+#include "render/path/random_numbers.h"
+#include "render/path/ray_key.h"
 #include "shading/camera/camera.h"
 #include "shading/color_conversion.h"
 #include "shading/lights/lights.h"
 #include "shading/material/material_overrides.h"
-#include "shading/media/fog.h"
 
 namespace ferry {
 
@@ -30,6 +31,14 @@ struct Frame {
     return {static_cast<uint16_t>(pixel.x - left), static_cast<uint16_t>(pixel.y - top)};
   }
 
+  Sampler sampler_of(RayKey key) const {
+    const auto [x, y] = sampler_pixel(key.pixel);
+    return {shot.seed, x, y, key.sample};
+  }
+
+  // When within the shutter, from zero to one, all the rays of a sample are cast.
+  float time_of(RayKey key) const { return sampler_of(key).draw(kShutterNumbers)[0]; }
+
   // A ray's own bits decide whether it passes a soft cut-out. With next to no pixel filter, all of
   // a pixel's samples cast the same rays, and these 15 bits then tell them apart.
   uint16_t salt_of(uint32_t sample) const {
@@ -46,15 +55,12 @@ struct Frame {
   MaterialOverrides materials;
   ObjectRules objects;
   Lights lights;
-  Fog fog;
+  Media media{shot, *scene, materials, objects};
   bool has_fine_rays = grid.is_wide();
-  // Whether anything dims a ray between surfaces.
-  bool has_media = fog.is_there() || materials.absorbs();
+  bool has_media = media.dim();
   // If not, no path has any `counted_lights`.
   bool has_unshaded_lights = std::ranges::any_of(
       shot.lights, [](const Light& light) { return !light.casts_shadows || light.shadowed_by; });
-  // If not, a ray that leaves a surface has no link, no passes and no medium.
-  bool needs_ray_extras = objects.has_light_links() || film.has_passes() || has_media;
 };
 
 // The blobs that a shot's lights name, each once. Throws BadInput if one still names a file.
