@@ -15,7 +15,7 @@ void drop_repeats(std::vector<uint64_t>& hashes) {
   hashes.erase(std::unique(hashes.begin(), hashes.end()), hashes.end());
 }
 
-// A run of places of the form "FILE: PART" names its file once.
+// A run of places of the form "FILE: PART" or "FILE:LINE" names its file once.
 std::string join_places(const auto& places) {
   std::vector<std::string_view> parts;
   std::string_view file;
@@ -24,8 +24,8 @@ std::string join_places(const auto& places) {
       parts.push_back(place.substr(file.size()));
       continue;
     }
-    const size_t end = place.find(": ");
-    file = place.substr(0, end == std::string_view::npos ? 0 : end + 2);
+    const size_t end = place.find_first_not_of(": ", place.find(':'));
+    file = place.substr(0, end == std::string_view::npos ? 0 : end);
     parts.push_back(place);
   }
   return fmt::to_string(fmt::join(parts, ", "));

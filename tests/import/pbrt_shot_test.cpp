@@ -171,8 +171,8 @@ TEST_F(PbrtShot, WhatIsApproximatedIsSaidOnce) {
           Material "hair" Shape "disk" "float typo" 1
           Shape "disk" "float typo" 1)");
   EXPECT_THAT(warnings, ElementsAre(HasSubstr("scene.pbrt:1: Integrator \"bdpt\""),
-                                    HasSubstr("scene.pbrt:4: Material \"hair\""),
-                                    HasSubstr("scene.pbrt:5: Shape \"disk\": \"typo\"")));
+                                    HasSubstr("scene.pbrt:3, 4: Material \"hair\""),
+                                    HasSubstr("scene.pbrt:4, 5: Shape \"disk\": \"typo\"")));
   EXPECT_EQ(unsupported, "hair=2,geometry=2");
 }
 

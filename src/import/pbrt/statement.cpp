@@ -135,7 +135,9 @@ std::optional<std::filesystem::path> Context::find_image(const std::string& name
   std::filesystem::path path = resolve(name, place);
   if (file_or_set_exists(path)) return path;
   unsupported(Unsupported::kMissingFiles, place,
-              fmt::format("{} is missing, so a constant takes its place", path.string()));
+              fmt::format("{} {}, so a constant takes its place", path.string(),
+                          names_udim_set(path) ? "has no file with a tile's number, such as 1001"
+                                               : "is missing"));
   return std::nullopt;
 }
 

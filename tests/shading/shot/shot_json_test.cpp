@@ -56,6 +56,11 @@ TEST(ShotJson, ReadsEveryKindOfValue) {
   EXPECT_EQ(std::get<RectangleShape>(std::get<AreaLight>(shot.lights[6].source).shape).edge_u.x, 2);
 }
 
+TEST(ShotJson, AWholeNumberMayHaveAPoint) {
+  const Shot shot = parse_shot(R"({"resolution": [24.0, 16.0], "spp": 1e2})", "shot.json");
+  EXPECT_EQ(std::tuple(shot.width, shot.height, shot.samples), std::tuple(24, 16, 100));
+}
+
 TEST(ShotJson, WrittenTextReadsBackAsTheSameShot) {
   const std::string text = shot_to_json(parse_shot(kEverything, "shot.json"));
   Shot other_defaults;

@@ -1,10 +1,12 @@
 """What Ferry cannot render as the file asks is refused, unless --allow names it, and then stays on record."""
 
+import base64
 import json
 import os
 import re
 
 import numpy
+
 from farm import FarmTest
 from harness import ROOT, FerryTest, read_exr
 from usd_stages import UsdTest, bound, material, prim, shader, square
@@ -42,7 +44,7 @@ end_header
 """
 KINDS = "missing-files,hair"
 COUNTS = "missing-files=1,hair=2"
-MENTIONS = ("missing-files (1)", "gone.png", "hair (2)", "flawed.pbrt:11, ", "flawed.pbrt:12: ", f"--allow {KINDS}\n")
+MENTIONS = ("missing-files (1)", "gone.png", "hair (2)", "flawed.pbrt:11, 12: ", f"--allow {KINDS}\n")
 
 
 def write_sources(test):
@@ -98,13 +100,13 @@ class OnOneMachine(FerryTest):
     def test_the_guide_lists_the_programs_kinds(self):
         said = self.ferry("info", "sound.pbrt", "--allow", "fur", expect=2).stderr
         guide = (ROOT / "docs/importing.md").read_text().split("| Kind |")[1].split("\n\n")[0]
-        self.assertEqual(re.findall(r"^\| `([a-z-]+)` \|", guide, re.M), said.split("kinds: ")[1].strip().split(", "))
+        self.assertEqual(re.findall(r"^\| `([a-z-]+)` \|", guide, re.MULTILINE), said.split("kinds: ")[1].strip().split(", "))
 
 
 class Stages(UsdTest):
     def test_a_missing_texture_and_a_missing_sky_are_both_named(self):
-        image = shader("i", "ND_image_color3", "asset inputs:file = @./gone.png@", "color3f outputs:out")
-        link = "color3f inputs:base_color.connect = </m/i.outputs:out>"
+        image = shader("i", "ND_image_color3", "asset file = @./gone.png@")
+        link = "color3f base_color <- i.out"
         stage = self.stage(
             material("m", "ND_standard_surface_surfaceshader", link, nodes=[image]),
             square("wall", 0, 0, bound("/m")),
@@ -161,8 +163,8 @@ class OnAFarm(FarmTest):
         self.ferry("preview", job, "-o", "preview.exr")
         self.ferry("submit", "flawed", "-o", "by_name.exr")
         self.ferry("render", "flawed", "-o", "fetched.exr")
-        with self.farm.open(f"{json.loads(self.farm.file.read_text())['url']}/v1/jobs/{job}/bands/0", timeout=60) as band:
-            self.write("band.exr", band.read())
+        with self.farm.open(f"{self.farm.record['url']}/v1/jobs/{job}/bands/0", timeout=60) as band:
+            self.write("band.exr", base64.b64decode(json.load(band)["exr"]))
         for name in ("first", "again", "preview", "by_name", "fetched", "band"):
             self.assertEqual(allowed_in(self, f"{name}.exr"), COUNTS, name)
         self.assertEqual(self.status(job)["allowed"], COUNTS)
