@@ -62,15 +62,7 @@ Shot linked(Shot shot, const std::string& sky, const std::string& ies_profile) {
   shot.groups = {{"key", 1.5f, {1, 0.8f, 0.6f}}, {"default", 0.7f}};
   shot.objects = {{.name = "pl*", .visible = false},
                   {.name = "l?a*", .visible_to_camera = false},
-                  {.name = "m*", .holdout = true},
-                  {.name = "s*",
-                   .casts_shadows = false,
-                   .visible_in_translucency = false,
-                   .visible_in_media = false},
-                  {.name = "floor",
-                   .visible_in_diffuse = true,
-                   .visible_in_reflections = false,
-                   .visible_in_refractions = false}};
+                  {.name = "m*", .holdout = true}};
   return shot;
 }
 
@@ -124,6 +116,22 @@ Shot unshaded(Shot shot) {
   return shot;
 }
 
+// Every kind of ray is scattered, and there is something that each does not see.
+Shot partly_seen(Shot shot) {
+  shot.fog = {.density = 0.1};
+  shot.materials = {{"*",
+                     {{"transmission_weight", 0.3f},
+                      {"diffuse_transmission", Rgb::gray(0.5f)},
+                      {"diffuse_weight", 0.5f}}}};
+  shot.objects = {{.name = "s*", .casts_shadows = false},
+                  {.name = "*l*", .visible_in_diffuse = false, .visible_in_refractions = false},
+                  {.name = "*r*",
+                   .visible_in_translucency = false,
+                   .visible_in_reflections = false,
+                   .visible_in_media = false}};
+  return shot;
+}
+
 // Every ray runs through an edge of the stone that is cut out.
 Shot along_edges(Shot shot) {
   shot.camera = {
@@ -172,6 +180,7 @@ std::vector<Shot> probe_shots(const std::string& sky, const std::string& ies_pro
           linked(coarse, sky, ies_profile),
           redressed(coarse),
           unshaded(coarse),
+          partly_seen(coarse),
           along_edges(lens),
           misty(pinhole)};
 }

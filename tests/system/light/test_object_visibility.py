@@ -18,15 +18,15 @@ def at_height(height):
 
 
 class NoShadows(FloorTest):
-    def roofed(self, material=lambert(0), shape=square(), where=at_height(0.6)):
-        return named(self.floor().add(shape, material, where), "floor", "roof")
+    def roofed(self, material, shape=square):
+        return named(self.floor().add(shape(), material, translate(0, 0.6, 0) @ scale(999, 0.02, 999)), "floor", "roof")
 
     def test_each_kind_of_light_shines_through(self):
         for light, expected in LIGHTS:
             for more in ({}, UNSEEN):
                 with self.subTest(light["type"], unseen=bool(more)):
                     objects = [{"name": "roof", "casts_shadows": False} | more]
-                    self.assert_converged(self.irradiance(self.roofed(), light, objects=objects, spp=256), expected)
+                    self.assert_converged(self.irradiance(self.roofed(lambert(0)), light, objects=objects, spp=256), expected)
 
     def test_so_does_a_surface_that_glows_and_through_another(self):
         scene = self.floor()
@@ -53,21 +53,20 @@ class NoShadows(FloorTest):
         numpy.testing.assert_allclose(found, bare, 1e-4)
 
     def test_light_counts_once_beyond_glass_and_none_is_absorbed(self):
-        slab = translate(0, 0.6, 0) @ scale(999, 0.02, 999)
         tinted = {"materials": [{"name": "glass", "transmission_color": 0.1, "transmission_depth": 0.01}]}
         clear = {"name": "glass", "extensions": {"KHR_materials_ior": {"ior": 1.02}}}
         for name, material, shape, shot in (
-            ("smooth", glass(0), cube(), {}),
-            ("rough", glass(0.3), cube(), {}),
-            ("absorbing", glass(0), cube(), tinted),
-            ("pane", pane(), square(), {}),
-            ("rough sheet", pane(roughness=0.3), square(), {}),
+            ("smooth", glass(0), cube, {}),
+            ("rough", glass(0.3), cube, {}),
+            ("absorbing", glass(0), cube, tinted),
+            ("pane", pane(), square, {}),
+            ("rough sheet", pane(roughness=0.3), square, {}),
         ):
             faint = material | clear | {"extensions": material["extensions"] | clear["extensions"]}
             for light, expected in LIGHTS[:3]:
                 with self.subTest(name, light=light["type"]):
                     objects = [{"name": "roof", "casts_shadows": False}]
-                    found = self.irradiance(self.roofed(faint, shape, slab), light, objects=objects, bounces=5, spp=256, **shot)
+                    found = self.irradiance(self.roofed(faint, shape), light, objects=objects, bounces=5, spp=256, **shot)
                     self.assertAlmostEqual(found.mean() / numpy.mean(expected), 1, delta=0.025)
 
     def test_an_object_that_no_bounce_sees_still_casts_its_whole_shadow(self):

@@ -114,7 +114,3 @@ class Visibility(MaterialTest):
         shown = group("shown", "visible", square("c", 2, 0, for_render))
         alpha = self.render(self.stage(group("hidden", "invisible", square("a", 0, 0, for_render), square("b", 1), shown)))["A"]
         self.assertEqual([cell(alpha, x, 0) for x in range(3)], [0, 1, 1])
-
-    def test_another_renderers_gets_a_warning(self):
-        self.render(self.stage(square("plain", 0, 0, "bool primvars:arnold:matte = 0"), square("matte", 1, 0, "bool primvars:arnold:matte = 1")))
-        self.assert_warned_once("/matte", "another renderer's visibility")

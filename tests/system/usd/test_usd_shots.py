@@ -220,11 +220,6 @@ class Lights(UsdTest):
         )
         self.assert_row(self.render(stage)["R"], [1])
 
-    def test_links_beyond_what_a_shot_can_hold_are_warned_of(self):
-        lamps = [prim("SphereLight", f"l{i}", f"rel collection:lightLink:excludes = </s{i}>") for i in range(17)]
-        self.render(self.stage(*lamps, *(square(f"s{i}", i) for i in range(17))))
-        self.assert_warned_once("/l16: ", "lightLink")
-
     def test_temperature_groups_and_old_names(self):
         body = 'float intensity = 7\nbool inputs:enableColorTemperature = 1\nstring inputs:lightGroup = "key"'
         [light] = self.shot(self.stage(*WALL, prim("DiskLight", "old", body, inputs(specular=0))))["lights"]

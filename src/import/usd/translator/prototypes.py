@@ -5,7 +5,7 @@ import hashlib
 from collections.abc import Iterable
 
 import numpy
-from pxr import Usd, UsdGeom, UsdLux, UsdSkel
+from pxr import Sdf, Usd, UsdGeom, UsdLux, UsdSkel
 
 from composition.identity import identity_of
 from composition.prim_types import loses_transform, may_draw, procedural_of, type_of
@@ -21,6 +21,8 @@ from geometry.shapes import SEGMENTS, SHAPES, read_shape
 from geometry.spheres import read_spheres
 from shading.looks import Looks
 from shot.lights import read_light, require_room_for_lights
+from shot.linking import Object
+from shot.visibility import Visibility, alike_instances
 from stream import StageError, blaming, digest
 
 DEEPEST_NESTING = 32  # As in ../prototypes.h. USD takes minutes to walk a few hundred levels.
@@ -38,6 +40,12 @@ class Space:
     lights: list = dataclasses.field(default_factory=list)  # Each is a light and its transform.
     primvars: frozenset = frozenset()  # The names of those on which its materials depend.
     instance: object = None  # The path of the native instance under which it was read.
+    root: object = None  # The path of the prim that it was read from.
+    # What has a visibility of its own within a prototype is an object of its own in each instance. Each such
+    # part is a Space, under what follows the instance's path in its name.
+    parts: dict = dataclasses.field(default_factory=dict)
+    visibility: dict = dataclasses.field(default_factory=dict)  # Of a part.
+    drawn: list = dataclasses.field(default_factory=list)  # The paths of what it draws, from the root on.
 
 
 @dataclasses.dataclass
@@ -57,6 +65,9 @@ class Copies:
     scope: object
     prototype: Space
     transforms: Iterable = ONE_COPY  # In batches, which may be made as they are asked for.
+    # Of a point instancer, what follows its path in the names of these instances, and then in those of their parts.
+    tag: str = ""
+    way_to_parts: str = ""
 
 
 class SceneWriter:
@@ -75,16 +86,15 @@ class SceneWriter:
         self._identities = {}
         self._particular = set()  # The roots of the prototypes that depend on more than their traits.
         self.world = Space(None)
-        self.objects = []  # The paths of the world's prims that draw something.
+        self.objects = {}  # By name.
 
     @property
     def material_overrides(self):
         return list(self._looks.overrides.values())
 
     def add_to_world(self, prim, scope):
-        drew = [self._write(item, self.world) for item in self._items_of(prim, scope)]
-        if any(drew):
-            self.objects.append(str(prim.GetPath()))
+        for item in self._items_of(prim, scope):
+            self._write(item, self.world)
 
     def _items_of(self, prim, scope):
         """Writes the materials and prototypes that a prim needs, and returns what it adds to its space."""
@@ -153,7 +163,7 @@ class SceneWriter:
         shared = instance.GetPrototype().GetPath()
         if shared not in self._identities:
             self._identities[shared] = identity_of(self._context.stage, instance)
-        scope = dataclasses.replace(scope, placements=(*scope.placements, scope.transform))
+        scope = dataclasses.replace(scope, placements=(*scope.placements, scope.transform), visibility=Visibility())
         return self._prototype(instance, self._identities[shared], scope, self._traversal.under)
 
     def _instances_of(self, prim, scope):
@@ -180,7 +190,9 @@ class SceneWriter:
                 text = f"its instances' primvars are rounded to {MOST_VARIATIONS} values for each prototype"
                 self._context.warn(prim, text)
             for group, prototype in zip(groups, prototypes):
-                yield Copies(prim, scope, prototype, instancer.transforms_of(group))
+                for tag, given, alike in alike_instances(self._context, prim, group):
+                    own = dataclasses.replace(scope, visibility=scope.visibility.given(given, prim.GetPath()))
+                    yield Copies(prim, own, prototype, instancer.transforms_of(alike), tag, _within(path, prim.GetPath()))
 
     def _point_prototype(self, instancer, path, scope):
         root = self._context.stage.find(path, needed_by=instancer)
@@ -200,8 +212,15 @@ class SceneWriter:
         stage = self._context.stage
         root = stage.load_whole(root)
         binds_collections = load_inherited_bindings(stage, root) | load_bindings(stage, root)
+        above = Visibility()
+        for ancestor in path.GetPrefixes()[:-1]:
+            if not instancer.HasPrefix(ancestor):
+                above = above.under(self._context, stage.usd.GetPrimAtPath(ancestor))
         scope = dataclasses.replace(
-            scope, binds_collections=scope.binds_collections or binds_collections, placements=()
+            scope,
+            binds_collections=scope.binds_collections or binds_collections,
+            placements=(),
+            visibility=Visibility(above.values, path),
         )
         return self._prototype(root, identity, scope, self._traversal.at)
 
@@ -244,7 +263,7 @@ class SceneWriter:
         key = digest(identity, scope.purpose, shaping, list(map(self._signature_of, items)), *sorted(scope.hidden_purposes))
         if key not in self._prototypes:
             instance = root.GetPath() if scope.placements else None
-            self._prototypes[key] = Space(key, instance=instance)
+            self._prototypes[key] = Space(key, instance=instance, root=root.GetPath())
             for item in items:
                 self._write(item, self._prototypes[key])
         self._prototypes[key].primvars |= {name for name, is_for_material in log if is_for_material}
@@ -268,13 +287,31 @@ class SceneWriter:
     def _write(self, item, space):
         """Returns whether the item draws anything."""
         with blaming(item.prim.GetPath()):
-            fields = {"place": str(item.prim.GetPath()), "into": space.key}
             if isinstance(item, Surface):
-                drew = self._write_surface(item, fields)
+                drew = self._write_surface(item, space)
             else:
-                drew = self._write_copies(item, space, fields)
-        space.has_geometry = space.has_geometry or drew
+                drew = self._write_copies(item, space)
         return drew
+
+    def _fields_for(self, item: Surface | Copies, space: Space, part: tuple | None = None) -> dict:
+        """Says where a record goes: into the object, the prototype or the part that it is of. It is of an item, or
+        of one entry of the `parts` of that item's prototype."""
+        path, values = item.prim.GetPath(), item.scope.visibility.values
+        tail, inner = (item.tag, item.prototype) if isinstance(item, Copies) else ("", None)
+        if part:
+            tail, inner = tail + item.way_to_parts + part[0], part[1]
+            values = {**values, **inner.visibility}
+        if space is self.world:
+            drawn = inner.drawn if item.prim.IsInstance() and inner else []
+            self.objects.setdefault(f"{path}{tail}", Object(path, values, drawn))
+            return {"place": f"{path}{tail}", "into": None}
+        if values:
+            name = _within(path if tail else item.scope.visibility.source, space.root) + tail
+            space = space.parts.setdefault(name, Space(digest(space.key, name), root=space.root, visibility=values))
+        space.has_geometry = True
+        if space.drawn[-1:] != [own := _within(path, space.root)]:
+            space.drawn.append(own)
+        return {"place": str(path), "into": space.key}
 
     def _geometries_of(self, surface):
         kind, source = type_of(surface.prim), (self._context, self._primvars, surface.prim)
@@ -285,7 +322,7 @@ class SceneWriter:
         read = read_mesh if kind == "Mesh" else read_curves
         return filter(None, [read(*source, surface.scope, surface.looks)])
 
-    def _write_surface(self, surface, fields):
+    def _write_surface(self, surface, space):
         drew = False
         for geometry in self._geometries_of(surface):
             points, transform = recentered(geometry.pop("points"), surface.scope.transform)
@@ -294,26 +331,33 @@ class SceneWriter:
                 points=points.astype(numpy.float32, copy=False),
                 transform=transform[:, :3],
                 materials=[look.key for look in surface.looks],
-                **fields,
+                **self._fields_for(surface, space),
                 **geometry,
             )
             drew = True
         return drew
 
-    def _write_copies(self, copies, space, fields):
+    def _write_copies(self, copies, space):
         prototype = copies.prototype
         drew = False
-        for batch in copies.transforms if prototype.has_geometry or prototype.lights else ():
+        parts = [None] * prototype.has_geometry + list(prototype.parts.items())
+        for batch in copies.transforms if parts or prototype.lights else ():
             transforms = compose(batch, copies.scope.transform)
-            if drew := prototype.has_geometry:
-                columns = transforms[..., :3]
-                self._stream.write("instances", prototype=prototype.key, transforms=columns, **fields)
+            for part in parts:
+                key, fields = (part[1] if part else prototype).key, self._fields_for(copies, space, part)
+                self._stream.write("instances", prototype=key, transforms=transforms[..., :3], **fields)
+                drew = True
             for light, transform in prototype.lights:
                 require_room_for_lights(self._context, len(space.lights) + len(transforms))
                 if light.links and prototype.instance:
                     light = light.for_instance(prototype.instance, copies.prim.GetPath())
                 space.lights += [(light, placed) for placed in compose(transform, transforms)]
         return drew
+
+
+def _within(path: Sdf.Path, root: Sdf.Path) -> str:
+    """What follows the root in a path, or else the whole path."""
+    return str(path).removeprefix(str(root)) if path.HasPrefix(root) else str(path)
 
 
 def _uv_sets_of(items):

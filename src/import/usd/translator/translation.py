@@ -11,6 +11,7 @@ from prototypes import SceneWriter
 from shot.camera import Framing
 from shot.lights import place_lights
 from shot.settings import RenderSettings
+from shot.visibility import object_settings
 from stream import blaming
 
 
@@ -41,6 +42,7 @@ def translate(request, stream):
     shot = (
         settings.shot_keys | framing.shot_keys() | {"lights": lights, "materials": writer.material_overrides}
     )
+    shot["objects"] = object_settings(context, {name: one.visibility for name, one in writer.objects.items()})
     stage.report_complaints("/")
     stage.check_packages()
     stage.variants.check_all_were_found()

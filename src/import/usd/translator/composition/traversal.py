@@ -7,17 +7,8 @@ from pxr import Gf, Sdf, UsdGeom, UsdShade, UsdSkel
 
 from composition.stage import ACTIVE_PRIMS, UnreadablePayload
 from composition.targets import load_bindings, load_rig
+from shot.visibility import Visibility
 from stream import blaming
-
-# Each with the value that leaves an object as it is.
-FOREIGN_VISIBILITY = {
-    "primvars:arnold:matte": False,
-    "primvars:arnold:visibility:camera": True,
-    "primvars:karma:object:holdoutmode": "None",
-    "primvars:karma:object:rendervisibility": "*",
-    "primvars:ri:attributes:Ri:Matte": 0,
-    "primvars:ri:attributes:visibility:camera": 1,
-}
 
 
 @dataclasses.dataclass(frozen=True)
@@ -28,6 +19,7 @@ class Scope:
     transform: numpy.ndarray = dataclasses.field(default_factory=lambda: numpy.identity(4))
     purpose: str = "default"
     hidden_purposes: frozenset = frozenset()  # By the VisibilityAPI.
+    visibility: Visibility = dataclasses.field(default_factory=Visibility)
     is_moving: bool = False
     binds_collections: bool = False
     skeletons: UsdSkel.Cache | None = None
@@ -113,8 +105,7 @@ class Traversal:
         changes = {"purpose": purpose_of(prim, outer)}
         if prim.HasAPI(UsdGeom.VisibilityAPI):
             changes["hidden_purposes"] = self._hidden_purposes(prim, outer.hidden_purposes)
-        if any(self._context.get(prim, name, usual) != usual for name, usual in FOREIGN_VISIBILITY.items()):
-            self._context.warn(prim, "another renderer's visibility and mattes are ignored; a shot's objects set them")
+        changes["visibility"] = outer.visibility.under(self._context, prim)
         if xformable := UsdGeom.Xformable(prim):
             local = normalized(xformable.GetLocalTransformation(self._context.time))
             if xformable.GetResetXformStack():

@@ -1,6 +1,9 @@
 """Turns the collections of lights into a shot's lists of objects."""
 
+import bisect
+import collections
 import copy
+import dataclasses
 import re
 
 from pxr import Sdf, Usd
@@ -8,8 +11,17 @@ from pxr import Sdf, Usd
 from composition.targets import load_targets
 
 MOST_NAMES = 8192  # In one list.
-MOST_LISTS = 16  # Of one kind.
+MOST_LISTS = 4096  # Of one kind.
 FOG = "fog"  # Its name as an object.
+
+
+@dataclasses.dataclass(frozen=True, slots=True)
+class Object:
+    """What a shot can name."""
+
+    path: Sdf.Path  # Of the prim that draws it.
+    visibility: dict  # Its values of other renderers' primvars.
+    drawn: list  # If that prim is a native instance, what follows its path in those of the prims that it draws.
 
 
 def _swapped(path, one, other):
@@ -26,16 +38,17 @@ class Link:
         load_targets(stage, collection.GetCollectionPath())
         self._query = collection.ComputeMembershipQuery()
         self.rules = self._query.GetAsPathExpansionRuleMap()
-        self._is_expression = not self._query.UsesPathExpansionRuleMap()
-        self.includes_everything = not self._is_expression and self.rules == {Sdf.Path("/"): "expandPrims"}
+        self.is_expression = not self._query.UsesPathExpansionRuleMap()
+        self.includes_everything = not self.is_expression and self.rules == {Sdf.Path("/"): "expandPrims"}
         # Links with equal keys have the same members.
-        if self._is_expression:
+        if self.is_expression:
             self.key = str(collection.ResolveCompleteMembershipExpression())
         else:
             self.key = frozenset(self.rules.items())
         # A stage knows nothing of a shot's fog. It casts every shadow, and is lit by what lights all but some things.
-        starts_from_all = re.match(r"~|//( |$)", self.key) if self._is_expression else self.rules.get(Sdf.Path("/")) == "expandPrims"
-        self.has_fog = name == "shadowLink" or bool(starts_from_all)
+        root_rule = self.rules.get(Sdf.Path("/"), "")
+        self.starts_from_all = bool(re.match(r"~|//( |$)", self.key)) if self.is_expression else root_rule.startswith("expand")
+        self.has_fog = name == "shadowLink" or self.starts_from_all
         self._swaps = ()
 
     def for_instance(self, first, instance):
@@ -52,19 +65,21 @@ class Link:
     def includes(self, stage, path):
         for pair in self._swaps:
             path = _swapped(path, *pair)
-        if self._is_expression:  # It can ask about the prim itself.
+        if self.is_expression:  # It can ask about the prim itself.
             stage.unload_if_short_of_memory(path)
             stage.find(path)
         return self._query.IsPathIncluded(path)
 
 
 class ObjectLists:
-    """The lists of one kind, among the paths `objects`. They have whole names, because a shot may not have
+    """The lists of one kind, among `objects`, which are by name. They have whole names, because a shot may not have
     a pattern that could match more objects than a scene lists."""
 
     def __init__(self, context, objects):
         self._context = context
         self._objects = objects
+        self._places = {name: place for place, name in enumerate(objects)}
+        self._by_path = sorted((f"{one.path}/", name) for name, one in objects.items())
         self._by_key = {}
         self._distinct = set()
 
@@ -75,27 +90,53 @@ class ObjectLists:
         return self._by_key[link.key]
 
     def _list(self, link):
-        objects, linked_in_part = set(self._objects), set()
-        for path, rule in link.rules.items():
-            if str(path) not in objects and (wholes := objects.intersection(map(str, path.GetPrefixes()))):
-                self._warn(link, "links apply to a whole instance or mesh, and not to its parts")
-                linked_in_part |= wholes if rule != "exclude" else set()
-        members, others = [], []
-        for name in self._objects:
-            is_member = name in linked_in_part or link.includes(self._context.stage, Sdf.Path(name))
-            (members if is_member else others).append(name)
-        (members if link.has_fog else others).append(FOG)
-        if not others:
+        usual = link.starts_from_all
+        inner_rules = collections.defaultdict(list)
+        for path in filter(Sdf.Path.IsPrimPath, link.rules):
+            for above in path.GetPrefixes()[:-1]:
+                inner_rules[above].append(path)
+        candidates = ((name, self._objects[name]) for name in self._candidates(link))
+        unusual = [name for name, one in candidates if self._includes(link, one, inner_rules.get(one.path, [])) != usual]
+        member_count = len(self._objects) - len(unusual) if usual else len(unusual)
+        if member_count == len(self._objects) and link.has_fog:
             return None
-        patterns = tuple(members if len({*members} - {FOG}) <= len({*others} - {FOG}) else (f"!{name}" for name in others))
+        lists_members = 2 * member_count <= len(self._objects)
+        names = unusual if lists_members != usual else sorted(self._objects.keys() - unusual, key=self._places.get)
+        names += [FOG] * (link.has_fog == lists_members)
+        patterns = tuple(names if lists_members else (f"!{name}" for name in names))
         if len(patterns) > MOST_NAMES:
-            return self._warn(link, f"a {link.name} that needs over {MOST_NAMES} names is ignored")
-        if len(self._distinct | {patterns}) > MOST_LISTS:
-            return self._warn(
-                link, f"every {link.name} after the first {MOST_LISTS} different ones is ignored"
-            )
+            return self._refuse(link, f"its {link.name} needs over {MOST_NAMES} names, and is ignored")
+        if patterns not in self._distinct and len(self._distinct) == MOST_LISTS:
+            return self._refuse(link, f"its {link.name} comes after {MOST_LISTS} different ones, and is ignored")
         self._distinct.add(patterns)
         return list(patterns)
 
-    def _warn(self, link, text):
-        self._context.stream.warn(link.light, text)
+    def _candidates(self, link: Link) -> list[str]:
+        """In order, the objects that a rule of the link is about: those at it, under it and above it."""
+        if link.is_expression:
+            return list(self._objects)
+        found = set()
+        for path in link.rules.keys() - {Sdf.Path("/")}:
+            # In these ranges, "0" is the character after the slash.
+            for first, end in [(f"{path}/", f"{path}0"), *((f"{above}/", f"{above}/\0") for above in path.GetPrefixes())]:
+                start, stop = (bisect.bisect_left(self._by_path, (text,)) for text in (first, end))
+                found.update(name for _, name in self._by_path[start:stop])
+        return sorted(found, key=self._places.get)
+
+    def _includes(self, link: Link, one: Object, inner_rules: list[Sdf.Path]) -> bool:
+        """An instance goes by the prims that it draws, unless the link says nothing of those."""
+        stage = self._context.stage
+        whole = link.includes(stage, one.path)
+        prims = [Sdf.Path(f"{one.path}{tail}") for tail in one.drawn] or [one.path]
+        verdicts = {link.includes(stage, path) for path in prims} if one.drawn else {whole}
+        if verdicts == {link.starts_from_all} and not inner_rules:
+            return whole
+        for path in inner_rules:
+            if any(path != prim and path.HasPrefix(prim) for prim in prims):
+                verdicts.add(link.rules[path] != "exclude")
+        if len(verdicts) > 1:
+            self._refuse(link, f"its {link.name} has only a part of an instance or a mesh, and is given the whole")
+        return any(verdicts)
+
+    def _refuse(self, link: Link, text: str) -> None:
+        self._context.stream.unsupported(link.light, "visibility", text)
