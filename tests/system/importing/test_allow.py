@@ -177,5 +177,21 @@ class OnAFarm(FarmTest):
         self.assertIsNone(allowed_in(self, "sound.exr"))
         self.assertNotIn("allowed", self.status(sound))
 
+    def test_many_submits_at_once_keep_their_own_records_while_the_coordinators_restart(self):
+        runs = []
+        for hairs in range(8):
+            name = f"s{hairs}"
+            self.write(f"{name}.pbrt", SOUND + 'Material "hair" Shape "disk"\n' * hairs)
+            allowed = self.start("submit", f"{name}.pbrt", "-o", f"{name}.exr", "--spp", 512, "--allow", "hair")
+            refused = self.start("submit", "flawed.pbrt", "-o", "refused.exr")
+            runs.append((name, hairs, allowed, refused))
+        self.give_coordinators()
+        for name, hairs, *processes in runs:
+            said = [process.communicate(timeout=self.timeout)[1] for process in processes]
+            self.assertEqual([process.returncode for process in processes], [0, 2], said)
+            self.assertEqual(allowed_in(self, f"{name}.exr"), f"hair={hairs}" if hairs else None)
+        self.assertEqual(len(self.status()["jobs"]), len(runs))
+        self.assertNotIn("refused.exr", self.files())
+
     def test_a_node_needs_a_name(self):
         self.assert_fails(["worker", "--name", ""], "--name: is empty")

@@ -85,7 +85,8 @@ class PreviewSurface(MaterialTest):
                 emitting("m3", texture("red.exr", "float4 scale = (2, 1, 1, 1)", "float4 bias = (1, 0, 0.5, 0)")),
                 emitting("m4", in_acescg),
                 emitting("m5", texture("lost.png", "float4 fallback = (0, 1, 0, 1)")),
-            )
+            ),
+            "--allow=missing-files",
         )
         self.assert_row(emission, [[0.216] * 3, [0.502] * 3, [0.251] * 3, (3, 0, 0.5), (1.705, 0, 0), GREEN])
         self.assert_warned_once("/m5/map: ", "lost.png")

@@ -16,7 +16,7 @@ SAMPLES = [
     ("open-chess-set/chess_set.usda", (), ["King_B"]),
     (
         "standard-shader-ball/standard_shader_ball_scene.usda",
-        ("--variant", "example_material=mtlx_glass"),
+        ("--variant", "example_material=mtlx_glass", "--allow", "missing-files"),
         ["sss_bars", "ground"],
     ),
     ("teapot/DrawModes.usd", (), []),
