@@ -44,8 +44,8 @@ uint64_t MemoryBudget::frame_bytes(const Shot& shot, uint64_t json_bytes, uint64
     const auto* spot = std::get_if<SpotLight>(&light.source);
     if (spot != nullptr && spot->has_shown_ball()) ++emitters;
     const auto* area = std::get_if<AreaLight>(&light.source);
-    const auto* mesh = area != nullptr ? std::get_if<MeshShape>(&area->shape) : nullptr;
-    emitters += mesh != nullptr ? mesh->triangles.size() : 1;
+    emitters += area != nullptr ? emitter_count(*area) : 1;
+    if (area != nullptr && !area->beam.is_even()) ++emitters;
   }
   // Skies share an image, but each has a grid of its own. The first is among the three copies.
   const uint64_t grid =

@@ -102,6 +102,38 @@ Shot misty(Shot shot) {
   return shot;
 }
 
+// Beams, an image on a rectangle, and lights that lobes take unequally.
+Shot beamed(Shot shot, const std::string& sky, const std::string& ies_profile) {
+  const AreaBeam narrow{.cone_angle = 35, .cone_softness = 0.5f, .focus = 3};
+  const AreaBeam profiled{.focus = 2,
+                          .focus_tint = kDim,
+                          .ies = ies_profile,
+                          .ies_normalized = false,
+                          .ies_up = {1, 0, 1},
+                          .axis = {0.3, -1, 0}};
+  shot.lights = {
+      {.source = AreaLight{.shape = RectangleShape{{0, 2, 1}, {5, 0, 0}, {0, 0, 4}, sky, true},
+                           .radiance = kWarm,
+                           .opaque = false},
+       .diffuse = 0.5f,
+       .specular = 2},
+      {.source = AreaLight{.shape = DiskShape{{-1, 3, 0}, {0, -1, 0}, 3},
+                           .radiance = kWarm,
+                           .opaque = false,
+                           .beam = narrow}},
+      {.source = AreaLight{.shape = SphereShape{{2, 4, 0}, 0.5}, .radiance = kWarm, .beam = profiled}},
+      {.source = SpotLight{.position = {0, 5, 0},
+                           .intensity = kWarm * 8,
+                           .outer_angle = 80,
+                           .fades_by_angle = true,
+                           .focus = 2,
+                           .focus_tint = kDim}},
+      {.source = DistantLight{{0, 1, 0.2}, kDim, 250}, .specular = 0.5f},
+  };
+  shot.fog = {.density = 0.02};
+  return shot;
+}
+
 // Everything is partly glass, and nothing shades the lights.
 Shot unshaded(Shot shot) {
   for (Light& light : shot.lights) light.casts_shadows = false;
@@ -158,7 +190,8 @@ std::vector<Shot> probe_shots(const std::string& sky, const std::string& ies_pro
           redressed(coarse),
           unshaded(coarse),
           along_edges(lens),
-          misty(pinhole)};
+          misty(pinhole),
+          beamed(coarse, sky, ies_profile)};
 }
 
 }  // namespace ferry

@@ -19,6 +19,10 @@ Vec3d center_of(const MeshShape& mesh) {
   return sum / static_cast<double>(max<size_t>(mesh.positions.size(), 1));
 }
 
+bool is_sampled_by(const BeamLobe& lobe, const auto& shape, Vec3f eye) {
+  return lobe.solid_angle() < shape.solid_angle(eye);
+}
+
 }  // namespace
 
 template <typename Use>
@@ -47,7 +51,7 @@ Walk AreaLights::visit_hits(const Ray& ray, const float& limit, Visit visit) con
 }
 
 AreaLights::AreaLights(std::span<const Light> lights, const LightControls& controls,
-                       Vec3d scene_origin, AnchorGrid grid) {
+                       Vec3d scene_origin, AnchorGrid grid, LightFiles& files, const LightImageLoader& load) {
   std::vector<std::pair<const AreaLight*, const Light*>> by_shape;
   for (const Light& light : lights) {
     const auto* area = std::get_if<AreaLight>(&light.source);
@@ -59,10 +63,15 @@ AreaLights::AreaLights(std::span<const Light> lights, const LightControls& contr
   for (const auto& [area, light] : by_shape) {
     const Vec3d center =
         std::visit([](const auto& shape) { return center_of(shape); }, area->shape);
-    const Finish finish{controls.color(area->radiance, *light), area->reflectance, area->two_sided,
+    Finish finish{controls.color(area->radiance, *light), area->reflectance, area->two_sided,
                         controls.traits(*light), grid.anchor_of(center - scene_origin)};
-    finishes_.push_back(finish);
     const Vec3d origin = scene_origin + to_double(finish.anchor);
+    finish.first_emitter = size();
+    if (AreaPattern::is_needed(*area)) {
+      finish.pattern = static_cast<uint32_t>(patterns_.size());
+      patterns_.emplace_back(*area, origin, files, load);
+    }
+    finishes_.push_back(finish);
     std::visit([&](const auto& shape) { add(shape, origin, margin_of_anchor(finish.anchor)); },
                area->shape);
     finish_of_.resize(spheres_.size() + disks_.size() + triangles_.size(),
@@ -75,7 +84,7 @@ AreaLights::AreaLights(std::span<const Light> lights, const LightControls& contr
   }
   bvh_ = build_bvh(boxes, {.leaf_items = 1});
   [](auto&... vectors) { (vectors.shrink_to_fit(), ...); }(spheres_, disks_, triangles_, finishes_,
-                                                           finish_of_, bvh_.nodes, bvh_.order);
+                                                           finish_of_, patterns_, bvh_.nodes, bvh_.order);
 }
 
 // A ball's radiance is a mere one. Lights puts that of the lamp in its place.
@@ -108,11 +117,17 @@ void AreaLights::add(const DiskShape& disk, Vec3d origin, float anchor_margin) {
 }
 
 void AreaLights::add(const RectangleShape& rectangle, Vec3d origin, float anchor_margin) {
+  const uint32_t cells = rectangle.image.empty() ? 1 : kImageCells;
   const auto corner = [&](double u, double v) {
-    return to_float(rectangle.center - origin + rectangle.edge_u * u + rectangle.edge_v * v);
+    return to_float(rectangle.center - origin + rectangle.edge_u * (u / cells - 0.5) +
+                    rectangle.edge_v * (v / cells - 0.5));
   };
-  triangles_.push_back({{corner(-0.5, -0.5), corner(0.5, -0.5), corner(0.5, 0.5)}, anchor_margin});
-  triangles_.push_back({{corner(0.5, 0.5), corner(-0.5, 0.5), corner(-0.5, -0.5)}, anchor_margin});
+  for (uint32_t v = 0; v < cells; ++v) {
+    for (uint32_t u = 0; u < cells; ++u) {
+      triangles_.push_back({{corner(u, v), corner(u + 1, v), corner(u + 1, v + 1)}, anchor_margin});
+      triangles_.push_back({{corner(u + 1, v + 1), corner(u, v + 1), corner(u, v)}, anchor_margin});
+    }
+  }
 }
 
 void AreaLights::add(const MeshShape& mesh, Vec3d origin, float anchor_margin) {
@@ -127,10 +142,66 @@ EmitterBounds AreaLights::bounds(uint32_t emitter) const {
   EmitterBounds bounds =
       with_shape(emitter, [&](auto& shape) { return shape.bounds(finish.two_sided); });
   bounds.intensity *= average(finish.radiance);
-  return bounds;
+  if (finish.pattern == kNone) return bounds;
+  return patterns_[finish.pattern].bounds(bounds, emitter - finish.first_emitter);
+}
+
+// An emitter that looks small is judged by its centre, and a large one by how much of the lobe it
+// fills. Either may miss some light, so a share of the mean is kept.
+float AreaLights::brightness_toward(uint32_t emitter, Vec3f point) const {
+  constexpr int kProbes = 5;
+  constexpr float kDoubtOfProbes = 1.0f / 16;
+  const AreaPattern& pattern = patterns_[finishes_[finish_of_[emitter]].pattern];
+  const BeamLobe& lobe = pattern.lobe();
+  return with_shape(emitter, [&](auto& shape) {
+    const Box box = shape.box();
+    if (!is_sampled_by(lobe, shape, point)) {
+      const auto brightness = [&](Vec3f inward) { return pattern.relative_brightness(inward); };
+      return judged_by_center((box.lower + box.upper) / 2.0f - point,
+                              length(box.upper - box.lower) / 2, brightness);
+    }
+    float sum = kDoubtOfProbes * kProbes;
+    for (int i = 0; i < kProbes; ++i) {
+      const Vec3f direction = lobe.sample({0.6f, static_cast<float>(i) / kProbes});
+      if (shape.intersect({point, direction})) sum += 1;
+    }
+    const float mean = sum / kProbes * max(pattern.relative_brightness(lobe.sample({})), 1.0f);
+    return max(to_float(mean * lobe.solid_angle() / shape.solid_angle(point)), 0x1p-60f);
+  });
 }
 
 LightSamples AreaLights::sample(Mask lanes, Words emitters, const Receivers& receivers,
+                                WideVec2 u) const {
+  const LightSamples plain = sample_shapes(lanes, emitters, receivers, u);
+  if (patterns_.empty()) return plain;
+  const Mask patterned = gather([&](int lane) { return lanes[lane] && has_pattern(emitters[lane]); });
+  const auto sample_lane = [&](int lane) {
+    return sample_pattern(emitters[lane], in_lane(receivers, lane).about(anchor(emitters[lane])),
+                          in_lane(u, lane),
+                          {in_lane(plain.direction, lane), plain.distance[lane], {}, plain.pdf[lane]});
+  };
+  return select(patterned, sample_each(patterned, sample_lane), plain);
+}
+
+std::optional<LightSample> AreaLights::sample_pattern(uint32_t emitter, const Receiver& receiver,
+                                                      Vec2f u, LightSample plain) const {
+  if (!(plain.pdf > 0)) return std::nullopt;
+  const Finish& finish = finishes_[finish_of_[emitter]];
+  const AreaPattern& pattern = patterns_[finish.pattern];
+  return with_shape(emitter, [&](auto& shape) -> std::optional<LightSample> {
+    LightSample sample = plain;
+    if (is_sampled_by(pattern.lobe(), shape, receiver.position)) {
+      const Ray ray{receiver.position, pattern.lobe().sample(u)};
+      const std::optional<float> distance = shape.intersect(ray);
+      if (!distance) return std::nullopt;
+      sample = {ray.direction, shape.shadow_distance(ray, *distance), {}, pattern.lobe().pdf(ray.direction)};
+    }
+    sample.radiance = pattern.radiance(finish.radiance, receiver.position, sample.direction);
+    return sample;
+  });
+}
+
+LightSamples AreaLights::sample_shapes(Mask lanes, Words emitters, const Receivers& receivers,
                                 WideVec2 u) const {
   const Mask round = lanes && emitters < first_triangle();
   if (!any(round)) return sample_triangles(lanes, emitters, receivers, u);
@@ -241,15 +312,19 @@ AreaLightSurface AreaLights::surface(const Receiver& from, Vec3f direction,
       surface.point.position += to_double(finish.anchor);
       surface.point.clearance += shape.anchor_margin * kFineness;
     }
-    if (finish.two_sided || dot(surface.point.normal, direction) < 0) {
-      surface.emission = {finish.radiance, shape.pdf(near, direction, hit.distance)};
-    }
+    if (!finish.two_sided && !(dot(surface.point.normal, direction) < 0)) return surface;
+    surface.emission = {finish.radiance, shape.pdf(near, direction, hit.distance)};
+    if (finish.pattern == kNone) return surface;
+    const AreaPattern& pattern = patterns_[finish.pattern];
+    surface.emission.radiance = pattern.radiance(finish.radiance, near.position, direction);
+    if (is_sampled_by(pattern.lobe(), shape, near.position))
+      surface.emission.pdf = pattern.lobe().pdf(direction);
     return surface;
   });
 }
 
 size_t AreaLights::resident_bytes() const {
-  return allocated_bytes(spheres_, disks_, triangles_, finishes_, finish_of_, bvh_.nodes,
+  return allocated_bytes(spheres_, disks_, triangles_, finishes_, finish_of_, patterns_, bvh_.nodes,
                          bvh_.order);
 }
 

@@ -5,6 +5,7 @@
 
 #include "geometry/anchor_grid.h"
 #include "geometry/bvh_builder.h"
+#include "shading/lights/area_pattern.h"
 #include "shading/lights/light_controls.h"
 #include "shading/lights/shapes.h"
 
@@ -22,16 +23,19 @@ struct AreaLightSurface {
 };
 
 // A shot's area lights, as emitters and as geometry. Each sphere, disk and triangle is one emitter,
-// and a rectangle is two triangles. A pdf here is that of a direction, given its emitter.
+// and a rectangle is two triangles, or two for each cell if it has an image. A pdf here is that of a direction, given its emitter.
 class AreaLights {
  public:
   // Takes the area lights from among `lights`, and as a sphere each spot's ball that shows.
   AreaLights(std::span<const Light> lights, const LightControls& controls, Vec3d scene_origin,
-             AnchorGrid grid = {});
+             AnchorGrid grid, LightFiles& files, const LightImageLoader& load);
 
   uint32_t size() const { return static_cast<uint32_t>(finish_of_.size()); }
   Vec3f anchor(uint32_t emitter) const { return finishes_[finish_of_[emitter]].anchor; }
   EmitterBounds bounds(uint32_t emitter) const;  // About its anchor.
+  // For an emitter whose bounds are shaped, as LightTree::Shaping. The point is about its anchor.
+  float brightness_toward(uint32_t emitter, Vec3f point) const;
+  bool has_pattern(uint32_t emitter) const { return finishes_[finish_of_[emitter]].pattern != kNone; }
   const LightTraits& traits(uint32_t emitter) const {
     return finishes_[finish_of_[emitter]].traits;
   }
@@ -52,6 +56,8 @@ class AreaLights {
   size_t resident_bytes() const;
 
  private:
+  static constexpr uint32_t kNone = ~0U;
+
   struct Finish {
     Rgb radiance;
     Rgb reflectance;
@@ -59,6 +65,8 @@ class AreaLights {
     LightTraits traits;
     Vec3f anchor;
     uint32_t lamp = 0;
+    uint32_t pattern = kNone;
+    uint32_t first_emitter = 0;
   };
 
   void add_balls(std::span<const Light> lights, const LightControls& controls, Vec3d scene_origin,
@@ -70,6 +78,10 @@ class AreaLights {
   void add(const MeshShape& mesh, Vec3d origin, float anchor_margin);
 
   uint32_t first_triangle() const { return static_cast<uint32_t>(spheres_.size() + disks_.size()); }
+  LightSamples sample_shapes(Mask lanes, Words emitters, const Receivers& receivers, WideVec2 u) const;
+  // `plain` is the sample of its shape, with a pdf of zero if there is none.
+  std::optional<LightSample> sample_pattern(uint32_t emitter, const Receiver& receiver, Vec2f u,
+                                            LightSample plain) const;
   std::optional<LightSample> sample_round(uint32_t emitter, const Receiver& receiver,
                                           Vec2f u) const;
   LightSamples sample_triangles(Mask lanes, Words emitters, const Receivers& receivers,
@@ -89,6 +101,7 @@ class AreaLights {
 
   std::vector<Finish> finishes_;  // One for each light.
   std::vector<uint32_t> finish_of_;
+  std::vector<AreaPattern> patterns_;
   Bvh bvh_;
 };
 

@@ -44,6 +44,17 @@ float EmitterDisk::pdf(const Receiver& receiver, Vec3f /*direction*/, float dist
   return view.is_clear() ? view.area_pdf(distance) : 0;
 }
 
+// The distances of its nearest and its farthest point stand for all.
+double EmitterDisk::solid_angle(Vec3f eye) const {
+  const FlatView<float> view = view_of(*this, eye);
+  if (!view.is_clear()) return 0;
+  const double height = std::abs(view.height);
+  const double aside = safe_sqrt(length_squared(to_double(eye) - center) - square(height));
+  const double squared = std::sqrt((square(height) + square(max(0.0, aside - radius))) *
+                                   (square(height) + square(aside + radius)));
+  return min(view.area * height / (squared * std::sqrt(squared)), 2 * std::numbers::pi);
+}
+
 EmitterBounds EmitterDisk::bounds(bool two_sided) const {
   return flat_bounds(box(), normal, area_of(*this), two_sided);
 }

@@ -29,7 +29,7 @@ Sun::Sun(const DistantLight& light)
     : toward_(to_float(normalize(-light.direction))),
       irradiance_(light.irradiance),
       versine_(light.angle < kLeastSunAngle ? 0 : versine_of_degrees(light.angle / 2)),
-      sine_(std::sqrt(versine_ * (2 - versine_))) {}
+      sine_(versine_ > 1 ? 1 : std::sqrt(versine_ * (2 - versine_))) {}
 
 Emissions Sun::within_disk() const { return {widen(radiance()), 1 / (2 * kPi * versine_)}; }
 

@@ -39,7 +39,7 @@ class Sun {
   Vec3f toward_;
   Rgb irradiance_;
   float versine_;  // Of its angular radius,
-  float sine_;     // as is this.
+  float sine_;     // as is this, up to a right angle.
 };
 
 using InfiniteLight = std::variant<UniformSky, EnvironmentMap, Sun>;

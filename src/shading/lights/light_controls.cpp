@@ -14,7 +14,11 @@ Rgb at_least(Rgb color, float least) {
 bool has_image(const Light& light) {
   const auto* spot = std::get_if<SpotLight>(&light.source);
   const auto* sky = std::get_if<EnvironmentLight>(&light.source);
-  return (spot != nullptr && !spot->gobo.empty()) || (sky != nullptr && !sky->image.empty());
+  const auto* area = std::get_if<AreaLight>(&light.source);
+  const auto is_colored = [](Rgb tint) { return tint != Rgb::gray(tint.r); };
+  if (area != nullptr) return image_of(*area) != nullptr || is_colored(area->beam.focus_tint);
+  if (spot != nullptr) return !spot->gobo.empty() || is_colored(spot->focus_tint);
+  return sky != nullptr && !sky->image.empty();
 }
 
 }  // namespace
@@ -73,7 +77,8 @@ LightTraits LightControls::traits(const Light& light) const {
           light.visible_to_camera && !is_off_camera,
           light.visible_in_reflections,
           light.casts_shadows,
-          area == nullptr || area->opaque};
+          area == nullptr || area->opaque,
+ false, light.diffuse, light.specular};
 }
 
 Rgb LightControls::factor_of(std::string_view group) const {

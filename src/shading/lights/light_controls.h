@@ -32,6 +32,15 @@ struct LightTraits {
   bool casts_shadows = true;
   bool opaque = true;
   bool is_only_mirrored = false;  // It is the ball of a lamp, and that lamp is sampled for it.
+  float diffuse = 1;
+  float specular = 1;
+
+  // The factor that all lobes have. Spread rays carry that much, and light sampling adds the rest.
+  float shared_factor() const { return min(diffuse, specular); }
+  float factor_along(RayKind ray) const {
+    if (ray == RayKind::kCamera) return 1;
+    return ray == RayKind::kSpecular ? specular : shared_factor();
+  }
 
   bool blocks_light() const { return casts_shadows && opaque; }
 

@@ -26,15 +26,8 @@ Mask is_linked(const Receivers& receivers, LinkSet set) {
   return (receivers.unlinked & mask_of(set)) == 0;
 }
 
-// Null if the name is empty.
-template <typename Shape>
-const Shape* load_once(std::map<std::string, std::unique_ptr<const Shape>>& loaded,
-                       const std::string& name, const Lights::ImageLoader& load_image) {
-  if (name.empty()) return nullptr;
-  std::unique_ptr<const Shape>& shape = loaded[name];
-  if (!shape) shape = std::make_unique<const Shape>(load_image(name), name);
-  return shape.get();
-}
+// A light is chosen by the most that any lobe takes of it.
+float most_factor(const LightTraits& traits) { return max(traits.diffuse, traits.specular); }
 
 }  // namespace
 
@@ -58,8 +51,8 @@ class Lights::Odds {
     };
     for (size_t i = 0; i < infinite_count_; ++i) {
       const auto& [light, traits] = lights.infinite_[i];
-      weigh(i, std::visit([&](const auto& one) { return one.irradiance_guess(receivers); }, light),
-            traits.receivers);
+      const auto guess = [&](const auto& one) { return one.irradiance_guess(receivers); };
+ weigh(i, std::visit(guess, light) * double{most_factor(traits)}, traits.receivers);
     }
     for (size_t tree = 1; tree < lights.trees_.size(); ++tree) {
       const auto set = static_cast<LinkSet>(tree);
@@ -103,7 +96,7 @@ class Lights::Odds {
 Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTriangle> table,
                Vec3d scene_origin, const ImageLoader& load_image, const LightControls& controls,
                const RowFilter& keeps_row, const LightAnchors& anchors)
-    : areas_(shot_lights, controls, scene_origin, anchors.grid),
+    : areas_(shot_lights, controls, scene_origin, anchors.grid, files_, load_image),
       table_(table),
       row_anchors_(anchors.of_rows),
       focus_(anchors.grid.anchor_of(anchors.camera - scene_origin)),
@@ -124,10 +117,8 @@ Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTrian
     if (const auto* point = std::get_if<PointLight>(&light.source)) {
       lamps_.emplace_back(controlled(*point, &PointLight::intensity), add_anchor(point->position));
     } else if (const auto* spot = std::get_if<SpotLight>(&light.source)) {
-      const BeamShape shape{load_once(gobos_, spot->gobo, load_image),
-                            load_once(profiles_, spot->ies, load_image)};
       lamps_.emplace_back(controlled(*spot, &SpotLight::intensity), add_anchor(spot->position),
-                          shape);
+Beam(*spot, files_, load_image));
     } else if (const auto* distant = std::get_if<DistantLight>(&light.source)) {
       infinite_.emplace_back(Sun(controlled(*distant, &DistantLight::irradiance)), traits);
     } else if (const auto* environment = std::get_if<EnvironmentLight>(&light.source)) {
@@ -155,12 +146,7 @@ Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTrian
 // Every tree numbers the emitters alike, and takes those of the other trees to be dark.
 void Lights::build_trees(size_t receiver_sets, const RowFilter& keeps_row) {
   FERRY_ASSERT(receiver_sets <= LinkSets::kMost);
-  // The function captures the lamps and not `this`, which may be moved.
-  const auto shaping = [lamps = lamps_.data(), first = first_lamp(), focus = focus_,
-                        anchors = std::span(lamp_anchors_)](uint32_t emitter, Vec3f point) {
-    if (!anchors.empty()) point -= anchors[emitter - first] - focus;
-    return lamps[emitter - first].brightness_toward(point);
-  };
+  const auto shaping = [this](uint32_t emitter, Vec3f point) { return brightness_toward(emitter, point); };
   const auto about_focus = [&](EmitterBounds bounds, Vec3f anchor) {
     bounds.box = about_zero(bounds.box, anchor - focus_);
     return bounds;
@@ -173,6 +159,7 @@ void Lights::build_trees(size_t receiver_sets, const RowFilter& keeps_row) {
       emitters[i] = i < first_lamp()
                         ? about_focus(areas_.bounds(i), areas_.anchor(i))
                         : about_focus(lamps_[i - first_lamp()].bounds(), lamp_anchor(i));
+      emitters[i].intensity *= most_factor(traits_of(i));
     }
     for (size_t i = 0; i < rows.size(); ++i) {
       if (keeps_row && !keeps_row(rows[i])) continue;
@@ -181,6 +168,14 @@ void Lights::build_trees(size_t receiver_sets, const RowFilter& keeps_row) {
     }
     trees_.emplace_back(emitters, shaping);
   }
+}
+
+// The point is about the focus.
+float Lights::brightness_toward(uint32_t emitter, Vec3f point) const {
+  if (emitter < first_lamp())
+    return areas_.brightness_toward(emitter, point - (areas_.anchor(emitter) - focus_));
+  if (!lamp_anchors_.empty()) point -= lamp_anchor(emitter) - focus_;
+  return lamps_[emitter - first_lamp()].brightness_toward(point);
 }
 
 LightSamples Lights::sample(Mask lanes, const Receivers& receivers, WideVec2 u_point,
@@ -241,8 +236,11 @@ PerLane<ChosenLight> Lights::choose(Mask lanes, const PerLane<LightSegment>& seg
     const LightTree::Choices choices = tree.choose(
         drawn, segments, odds.set_at(index) == 0 ? odds.survey() : tree.survey(drawn, segments), u);
     for (const int lane : choices.found) {
-      chosen[lane] = {probability[lane] * choices.probability[lane], choices.emitter[lane],
-                      tree.outline_of(choices.emitter[lane])};
+      const uint32_t emitter = choices.emitter[lane];
+      const EmitterOutline outline = tree.outline_of(emitter);
+      const bool has_pattern = emitter < first_lamp() && areas_.has_pattern(emitter);
+      chosen[lane] = {probability[lane] * choices.probability[lane], emitter,
+                      has_pattern ? apex_of(outline) : outline};
     }
   };
   odds.draw(lanes, to_double(u_choice.x) + to_double(u_choice.y) * 0x1p-24, note);
@@ -264,6 +262,7 @@ LightSamples Lights::sample(Mask lanes, const PerLane<ChosenLight>& chosen,
     samples = select(drawn, std::visit(sample_it, infinite_[i].light), samples);
     for (const int lane : drawn) origins[lane].traits = infinite_[i].traits;
   }
+  samples.radiance = samples.radiance * gather([&](int lane) { return origins[lane].traits.diffuse; });
   return samples;
 }
 
@@ -276,7 +275,7 @@ Emissions Lights::emission(Mask lanes, const PerLane<ChosenLight>& chosen,
     const Emissions found =
         std::visit([&](const auto& light) { return light.emission(receivers, direction); },
                    infinite_[i].light);
-    all = {select(drawn, found.radiance, all.radiance), select(drawn, found.pdf, all.pdf)};
+    all = {select(drawn, found.radiance * Floats(infinite_[i].traits.diffuse), all.radiance), select(drawn, found.pdf, all.pdf)};
   }
   return all;
 }
@@ -345,6 +344,7 @@ AreaLightSurface Lights::surface(const Receiver& from, Vec3f direction, const Ar
     const Rgb radiance = lamps_[areas_.lamp_of(hit.emitter)].radiance(-direction);
     surface.emission = {surface.emission.radiance * radiance, 0};
   }
+  surface.emission.radiance *= traits_of(hit.emitter).factor_along(kind);
   surface.emission.pdf = pdf_with_choice(surface.emission.pdf, hit.emitter, from);
   return surface;
 }
@@ -374,12 +374,14 @@ void Lights::look_at_sky(
                                  infinite_[i].light);
     found.pdf = select(spread, joint_pdf(found.pdf, odds.probability(i)), 0);
     const LightTraits& traits = infinite_[i].traits;
-    const auto hide_from = [&](Mask lanes, RayKind kind) {
+    const auto show_to = [&](Mask lanes, RayKind kind) {
       if (!traits.shines_along(kind, 0)) found.radiance = select(lanes, WideRgb{}, found.radiance);
+      if (const float factor = traits.factor_along(kind); factor != 1)
+ found.radiance = select(lanes, found.radiance * Floats(factor), found.radiance);
     };
-    hide_from(from_camera, RayKind::kCamera);
-    hide_from(spread, RayKind::kSpread);
-    hide_from(!from_camera && !spread, RayKind::kSpecular);
+    show_to(from_camera, RayKind::kCamera);
+    show_to(spread, RayKind::kSpread);
+    show_to(!from_camera && !spread, RayKind::kSpecular);
     if (traits.receivers != 0)
       found.radiance = select(is_linked(from, traits.receivers), found.radiance, WideRgb{});
     see(found, traits);
@@ -390,8 +392,7 @@ size_t Lights::resident_bytes() const {
   size_t bytes =
       areas_.resident_bytes() + allocated_bytes(lamps_, lamp_traits_, lamp_anchors_, infinite_);
   for (const auto& entry : skies_) bytes += allocated_bytes(entry.second->texels);
-  for (const auto& entry : gobos_) bytes += entry.second->resident_bytes();
-  for (const auto& entry : profiles_) bytes += entry.second->resident_bytes();
+  bytes += files_.resident_bytes();
   for (const LightTree& tree : trees_) bytes += tree.resident_bytes();
   for (const Infinite& one : infinite_) {
     if (const auto* map = std::get_if<EnvironmentMap>(&one.light)) bytes += map->resident_bytes();

@@ -32,8 +32,7 @@ struct LightAnchors {
 // its answers are pure functions of what it was built from. It is safe to share between threads.
 class Lights {
  public:
-  // Gives the image that a light names.
-  using ImageLoader = std::function<TexelImage(const std::string& image)>;
+  using ImageLoader = LightImageLoader;
 
   // Says whether a row of the table is to be sampled.
   using RowFilter = std::function<bool(const EmissiveTriangle&)>;
@@ -42,6 +41,7 @@ class Lights {
   Lights(std::span<const Light> shot_lights, std::span<const EmissiveTriangle> table,
          Vec3d scene_origin, const ImageLoader& load_image, const LightControls& controls = {},
          const RowFilter& keeps_row = {}, const LightAnchors& anchors = {});
+  Lights(Lights&&) = delete;  // Its trees point back to it.
 
   // The choice of a light is worked out in floats about this point, which is near the camera. Far
   // from it the odds are poorer, but still fair. Segments and outlines are about it too.
@@ -132,6 +132,7 @@ class Lights {
     return lamp_anchors_.empty() ? Vec3f{} : lamp_anchors_[emitter - first_lamp()];
   }
   void build_trees(size_t receiver_sets, const RowFilter& keeps_row);
+  float brightness_toward(uint32_t emitter, Vec3f point) const;
   LightTraits traits_of(uint32_t emitter) const;
   LightSamples sample_emitters(Mask lanes, Words emitters, const Receivers& receivers, WideVec2 u,
                                PerLane<LightOrigin>& origins) const;
@@ -139,10 +140,8 @@ class Lights {
                            PerLane<LightOrigin>& origins) const;
   float pdf_with_choice(float pdf, uint32_t emitter, const Receiver& receiver) const;
 
+  LightFiles files_;
   AreaLights areas_;
-  // By the name of the image. Lamps point to these, so a Lights may be moved but not copied.
-  std::map<std::string, std::unique_ptr<const Gobo>> gobos_;
-  std::map<std::string, std::unique_ptr<const IesProfile>> profiles_;
   std::map<std::string, std::shared_ptr<const TexelImage>> skies_;
   std::vector<Lamp> lamps_;
   std::vector<LightTraits> lamp_traits_;

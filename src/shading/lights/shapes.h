@@ -9,7 +9,8 @@
 // A shadow ray stops short of a shape by a margin that covers every rounding between here and the
 // hit test. A receiver within twice that margin of the surface, such as one that lies on it, gets
 // no sample and a pdf of zero, which leaves that light to BSDF rays. `shadow_distance` says where a
-// shadow ray would stop, for a ray that hits the shape at a given distance.
+// shadow ray would stop, for a ray that hits the shape at a given distance. `solid_angle` is
+// roughly how large a shape looks from outside.
 namespace ferry {
 
 template <Real T>
@@ -28,6 +29,7 @@ struct EmitterSphere {
 
   std::optional<ShapeSample> sample(const Receiver& receiver, Vec2f u, bool two_sided) const;
   float pdf(const Receiver& receiver, Vec3f direction, float distance) const;
+  double solid_angle(Vec3f eye) const;
   EmitterBounds bounds(bool two_sided) const;  // For a radiance of one.
 
   float shadow_distance(const Ray& ray, float distance) const;
@@ -45,6 +47,7 @@ struct EmitterDisk {
 
   std::optional<ShapeSample> sample(const Receiver& receiver, Vec2f u, bool two_sided) const;
   float pdf(const Receiver& receiver, Vec3f direction, float distance) const;
+  double solid_angle(Vec3f eye) const;
   EmitterBounds bounds(bool two_sided) const;
 
   float shadow_distance(const Ray& ray, float distance) const;
@@ -64,6 +67,7 @@ struct EmitterTriangle {
                                       const Receivers& receivers, WideVec2 u, Mask two_sided,
                                       Floats slack = 0, Floats anchor_margin = 0);
   float pdf(const Receiver& receiver, Vec3f direction, float distance, float slack = 0) const;
+  double solid_angle(Vec3f eye) const;
   EmitterBounds bounds(bool two_sided) const;
 
   float shadow_distance(const Ray& ray, float distance) const;

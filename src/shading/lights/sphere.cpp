@@ -73,6 +73,11 @@ float EmitterSphere::pdf(const Receiver& receiver, Vec3f direction, float /*dist
   return view.is_inside() ? facing_lobe_pdf(receiver, direction) : 0;
 }
 
+double EmitterSphere::solid_angle(Vec3f eye) const {
+  const SphereView view(*this, eye);
+  return view.is_outside() ? 2 * std::numbers::pi * view.cone_versine() : 0;
+}
+
 EmitterBounds EmitterSphere::bounds(bool /*two_sided*/) const {
   return {.box = box(), .intensity = std::numbers::pi * radius * radius};
 }

@@ -110,6 +110,11 @@ float EmitterTriangle::pdf(const Receiver& receiver, Vec3f /*direction*/, float 
   return view.is_near() ? SphericalTriangle(view).pdf() : view.area_pdf(distance);
 }
 
+double EmitterTriangle::solid_angle(Vec3f eye) const {
+  const TriangleView<float> view(corners, eye, 0, anchor_margin);
+  return view.is_clear() ? 1 / SphericalTriangle(view).pdf() : 0;
+}
+
 EmitterBounds EmitterTriangle::bounds(bool two_sided) const {
   const Vec3d normal = doubled_area_vector(corners);
   return flat_bounds(box(), to_float(normalize_or(normal, {0, 0, 1})), length(normal) / 2,

@@ -15,6 +15,18 @@ inline Names names_of(EnvironmentLight::Mapping) {
 inline constexpr std::string_view kLightTypes[] = {"point",  "spot", "distant",   "environment",
                                                    "sphere", "disk", "rectangle", "mesh"};
 
+// A shot may have a million lights, so most keys are written only where they change something.
+template <typename Value>
+void unless_usual(auto& field, std::string_view key, Value& value,
+                  const std::remove_const_t<Value>& usual, Rule rule = {}) {
+  if (!std::is_const_v<Value> || value != usual) field(key, value, rule);
+}
+
+void describe_focus(auto& beam, auto& field) {
+  unless_usual(field, "focus", beam.focus, 0, {0, 1e6});
+  unless_usual(field, "focus_tint", beam.focus_tint, {}, {0, 1e6});
+}
+
 void describe(Is<PointLight> auto& light, auto& field) {
   field("position", light.position, required());
   field("intensity", light.intensity, required(kBrightness));
@@ -27,8 +39,10 @@ void describe(Is<SpotLight> auto& light, auto& field) {
   field("inner_angle", light.inner_angle, {0, 180});
   field("outer_angle", light.outer_angle, {0, 180});
   constexpr bool kIsBeingRead = !std::is_const_v<std::remove_reference_t<decltype(light)>>;
-  if (kIsBeingRead || light.radius != 0) field("radius", light.radius, {0});
-  if (kIsBeingRead || light.shows_ball) field("shows_ball", light.shows_ball, {});
+  unless_usual(field, "radius", light.radius, 0, {0});
+  unless_usual(field, "shows_ball", light.shows_ball, false);
+  unless_usual(field, "fades_by_angle", light.fades_by_angle, false);
+  describe_focus(light, field);
   const bool is_plain = light.ies.empty() && light.gobo.empty() && light.up == SpotLight{}.up;
   if (!kIsBeingRead && is_plain) return;
   field("ies", light.ies, {});
@@ -40,7 +54,7 @@ void describe(Is<SpotLight> auto& light, auto& field) {
 void describe(Is<DistantLight> auto& light, auto& field) {
   field("direction", light.direction, {});
   field("irradiance", light.irradiance, required(kBrightness));
-  field("angle", light.angle, {0, 180});
+  field("angle", light.angle, {0, 360});
 }
 
 void describe(Is<EnvironmentLight> auto& light, auto& field) {
@@ -65,6 +79,8 @@ void describe(Is<RectangleShape> auto& rectangle, auto& field) {
   field("center", rectangle.center, required());
   field("edge_u", rectangle.edge_u, {});
   field("edge_v", rectangle.edge_v, {});
+  unless_usual(field, "image", rectangle.image, "");
+  unless_usual(field, "mirrored", rectangle.mirrored, false);
 }
 
 void describe(Is<MeshShape> auto& mesh, auto& field) {
@@ -77,8 +93,14 @@ void describe(Is<AreaLight> auto& light, auto& field) {
   field("radiance", light.radiance, required(kBrightness));
   field("reflectance", light.reflectance, kShare);
   field("two_sided", light.two_sided, {});
-  if (!std::is_const_v<std::remove_reference_t<decltype(light)>> || !light.opaque)
-    field("opaque", light.opaque, {});
+  unless_usual(field, "opaque", light.opaque, true);
+  unless_usual(field, "cone_angle", light.beam.cone_angle, 180, {0, 180});
+  unless_usual(field, "cone_softness", light.beam.cone_softness, 0, kShare);
+  describe_focus(light.beam, field);
+  unless_usual(field, "ies", light.beam.ies, "");
+  unless_usual(field, "ies_normalized", light.beam.ies_normalized, true);
+  unless_usual(field, "ies_up", light.beam.ies_up, {0, 1, 0});
+  unless_usual(field, "axis", light.beam.axis, {});
 }
 
 // All but its "type".
@@ -86,15 +108,13 @@ void describe(Is<Light> auto& light, auto& field) {
   field("name", light.name, {});
   field("group", light.group, {});
   std::visit([&](auto& source) { describe(source, field); }, light.source);
-  // A shot may have a million lights, so these keys are written only where they change something.
-  constexpr bool kIsBeingRead = !std::is_const_v<std::remove_reference_t<decltype(light)>>;
-  if (kIsBeingRead || light.exposure != 0) field("exposure", light.exposure, {-32, 32});
+  unless_usual(field, "exposure", light.exposure, 0, {-32, 32});
   field("temperature", light.temperature, {kColdestKelvin, kHottestKelvin});
-  if (kIsBeingRead || !light.visible_to_camera)
-    field("visible_to_camera", light.visible_to_camera, {});
-  if (kIsBeingRead || !light.casts_shadows) field("casts_shadows", light.casts_shadows, {});
-  if (kIsBeingRead || !light.visible_in_reflections)
-    field("visible_in_reflections", light.visible_in_reflections, {});
+  unless_usual(field, "diffuse", light.diffuse, 1, {0, 1e6});
+  unless_usual(field, "specular", light.specular, 1, {0, 1e6});
+  unless_usual(field, "visible_to_camera", light.visible_to_camera, true);
+  unless_usual(field, "casts_shadows", light.casts_shadows, true);
+  unless_usual(field, "visible_in_reflections", light.visible_in_reflections, true);
   field("illuminates", light.illuminates, {});
   field("shadowed_by", light.shadowed_by, {});
 }

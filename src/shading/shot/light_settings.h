@@ -30,13 +30,16 @@ struct SpotLight {
   Vec3d up{0, 1, 0};           // Toward the top of the gobo, and the profile's plane at 90 degrees.
   bool ies_normalized = true;  // If so, the profile's peak counts as one, and not as its candelas.
   bool shows_ball = false;     // In mirrors and through smooth glass. No other ray meets it.
+  bool fades_by_angle = false;  // As UsdLux's cone does, and not by the angle's cosine.
+  float focus = 0;              // The cosine from the axis, to this power, blends white
+  Rgb focus_tint;               // with this.
 
   bool has_shown_ball() const { return shows_ball && radius > 0; }
 };
 
 struct DistantLight {
   Vec3d direction{0, -1, 0};  // In which the light travels.
-  Rgb irradiance;
+  Rgb irradiance;  // On a surface that faces it.
   double angle = 0;  // Its angular diameter, in degrees.
 };
 
@@ -67,12 +70,35 @@ struct RectangleShape {
   Vec3d center;
   Vec3d edge_u{1, 0, 0};
   Vec3d edge_v{0, 0, 1};
+  // It multiplies the radiance. Its right is toward edge_u, unless it is mirrored, and its top is
+  // toward edge_v. It is named as an environment's image is.
+  std::string image;
+  bool mirrored = false;
 };
+
+// A rectangle with an image is cut into this many cells each way, which are sampled by brightness.
+inline constexpr uint32_t kImageCells = 8;
 
 // Emits toward the side from which a triangle's corners run counter-clockwise.
 struct MeshShape {
   std::vector<Vec3d> positions;
   std::vector<std::array<uint32_t, 3>> triangles;
+};
+
+// A factor on an area light's radiance, by the direction in which a ray leaves it.
+struct AreaBeam {
+  float cone_angle = 180;   // Degrees from the axis. It is dark beyond that,
+  float cone_softness = 0;  // and fades over this share of it.
+  float focus = 0;          // These four are as a spot's.
+  Rgb focus_tint;
+  std::string ies;
+  bool ies_normalized = true;
+  Vec3d ies_up{0, 1, 0};
+  Vec3d axis;  // Zero stands for where a disk or a rectangle faces, and for down on other shapes.
+
+  bool is_even() const {
+    return cone_angle == 180 && cone_softness == 0 && focus == 0 && ies.empty();
+  }
 };
 
 // By default it is hit, and casts shadows, like any geometry.
@@ -84,7 +110,20 @@ struct AreaLight {
   // sign or a shade that glows on both. It has no measured gain, and no journal entry.
   bool two_sided = false;
   bool opaque = true;  // If not, rays take its light and go on through it, and it reflects nothing.
+  AreaBeam beam;
 };
+
+// Null unless it is a rectangle that has one.
+inline const std::string* image_of(const AreaLight& light) {
+  const auto* rectangle = std::get_if<RectangleShape>(&light.shape);
+  return rectangle != nullptr && !rectangle->image.empty() ? &rectangle->image : nullptr;
+}
+
+// How many it counts as, against the limit of a shot.
+inline size_t emitter_count(const AreaLight& light) {
+  if (const auto* mesh = std::get_if<MeshShape>(&light.shape)) return mesh->triangles.size();
+  return image_of(light) != nullptr ? 2 * kImageCells * kImageCells : 1;
+}
 
 // Patterns of objects' names (scene/name_pattern.h). One that starts with '!' takes objects away,
 // and the last that matches decides. If the first takes away, the list starts from every object.
@@ -104,6 +143,8 @@ struct Light {
   // Use it to light one object apart from the rest. See journal/linking.md.
   std::optional<ObjectPatterns> illuminates;  // Every object, if it is not given.
   std::optional<ObjectPatterns> shadowed_by;
+  float diffuse = 1;   // Multiplies the light that diffuse lobes and fog scatter,
+  float specular = 1;  // and this that of all other lobes. The camera sees neither.
 };
 
 // Multiplies all the light of one group.

@@ -96,6 +96,7 @@ void check_relations(const MeshShape& mesh, const Place& place) {
 
 void check_relations(const AreaLight& light, const Place& place) {
   std::visit([&](const auto& shape) { check_relations(shape, place); }, light.shape);
+  if (light.beam.axis != Vec3d{}) check_direction(light.beam.axis, place / "axis");
   if (light.opaque) return;
   if (!is_black(light.reflectance)) (place / "reflectance").fail("needs a light that is opaque");
   if (light.two_sided && std::holds_alternative<SphereShape>(light.shape))
@@ -115,8 +116,7 @@ void check_counts(const std::vector<Light>& lights, const Place& place) {
   size_t infinite = 0;
   for (const Light& light : lights) {
     const auto* area = std::get_if<AreaLight>(&light.source);
-    const auto* mesh = area ? std::get_if<MeshShape>(&area->shape) : nullptr;
-    emitters += mesh ? max<size_t>(1, mesh->triangles.size()) : 1;
+    emitters += area ? max<size_t>(1, emitter_count(*area)) : 1;
     infinite += std::holds_alternative<DistantLight>(light.source) ||
                 std::holds_alternative<EnvironmentLight>(light.source);
   }

@@ -18,6 +18,10 @@ void for_each_image(auto& shot, auto visit) {
     } else if (auto* spot = std::get_if<SpotLight>(&light.source)) {
       visit_if_named(spot->ies, ShotFile::kIesProfile);
       visit_if_named(spot->gobo, ShotFile::kPicture);
+    } else if (auto* area = std::get_if<AreaLight>(&light.source)) {
+      visit_if_named(area->beam.ies, ShotFile::kIesProfile);
+      if (auto* rectangle = std::get_if<RectangleShape>(&area->shape))
+        visit_if_named(rectangle->image, ShotFile::kPicture);
     }
   }
 }

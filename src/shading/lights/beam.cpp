@@ -1,0 +1,128 @@
+#include "shading/lights/beam.h"
+
+#include "shading/lights/aim.h"
+#include "shading/lights/light_controls.h"
+#include "shading/lights/versine.h"
+
+namespace ferry {
+namespace {
+
+template <typename File>
+const File* load_once(std::map<std::string, std::unique_ptr<const File>>& loaded,
+                      const std::string& name, const LightImageLoader& load) {
+  if (name.empty()) return nullptr;
+  std::unique_ptr<const File>& file = loaded[name];
+  if (!file) file = std::make_unique<const File>(load(name), name);
+  return file.get();
+}
+
+double angle_of(float versine) { return elementary::acos(1.0 - versine); }
+
+Vec3d facing_of(const DiskShape& disk) { return disk.normal; }
+Vec3d facing_of(const RectangleShape& rectangle) {
+  return cross(normalize(rectangle.edge_u), normalize(rectangle.edge_v));
+}
+Vec3d facing_of(const auto& /*shape*/) { return SpotLight{}.direction; }
+
+Vec3d axis_of(const AreaLight& light) {
+  if (light.beam.axis != Vec3d{}) return light.beam.axis;
+  return std::visit([](const auto& shape) { return facing_of(shape); }, light.shape);
+}
+
+// The spot whose beam is the area light's.
+SpotLight as_spot(const AreaLight& light) {
+  const AreaBeam& beam = light.beam;
+  return {.direction = axis_of(light),
+          .inner_angle = beam.cone_angle * (1.0 - beam.cone_softness),
+          .outer_angle = beam.cone_angle,
+          .ies = beam.ies,
+          .up = beam.ies_up,
+          .ies_normalized = beam.ies_normalized,
+          .fades_by_angle = true,
+          .focus = beam.focus,
+          .focus_tint = beam.focus_tint};
+}
+
+}  // namespace
+
+const Gobo* LightFiles::picture(const std::string& name, const LightImageLoader& load) {
+  return load_once(pictures_, name, load);
+}
+
+const IesProfile* LightFiles::profile(const std::string& name, const LightImageLoader& load) {
+  return load_once(profiles_, name, load);
+}
+
+size_t LightFiles::resident_bytes() const {
+  size_t bytes = 0;
+  for (const auto& entry : pictures_) bytes += entry.second->resident_bytes();
+  for (const auto& entry : profiles_) bytes += entry.second->resident_bytes();
+  return bytes;
+}
+
+Beam::Beam(const SpotLight& light, LightFiles& files, const LightImageLoader& load)
+    : axis_(to_float(normalize(light.direction))),
+      up_(to_float(Aim(light.direction, light.up).up)),
+      inner_(versine_of_degrees(light.inner_angle)),
+      outer_(versine_of_degrees(light.outer_angle)),
+      focus_(light.focus),
+      focus_tint_(light.focus_tint),
+      fades_by_angle_(light.fades_by_angle),
+      is_normalized_(light.ies_normalized),
+      gobo_(files.picture(light.gobo, load)),
+      profile_(files.profile(light.ies, load)) {}
+
+Beam::Beam(const AreaLight& light, LightFiles& files, const LightImageLoader& load)
+    : Beam(as_spot(light), files, load) {}
+
+float Beam::cone_falloff(Vec3f outward) const {
+  const float off_axis = versine_between(axis_, outward);
+  if (off_axis <= inner_) return 1;
+  if (off_axis >= outer_) return 0;
+  const double t = fades_by_angle_ ? (angle_of(outer_) - angle_of(off_axis)) /
+                                         max(angle_of(outer_) - angle_of(inner_), 1e-30)
+                                   : (outer_ - off_axis) / (outer_ - inner_);
+  const auto share = static_cast<float>(t);
+  return share * share * (3 - 2 * share);
+}
+
+Rgb Beam::shaping(Vec3f outward) const {
+  Rgb factor = Rgb::gray(1);
+  if (!has_shaping()) return factor;
+  const Vec3f local{dot(outward, cross(axis_, up_)), dot(outward, up_), dot(outward, axis_)};
+  if (gobo_ != nullptr) {
+    const float outer_tangent = std::sqrt(outer_ * (2 - outer_)) / (1 - outer_);
+    factor = gobo_->color(Vec2f{local.x, local.y} * (1 / (local.z * outer_tangent)));
+  }
+  if (focus_ > 0) {
+    const double cosine = std::abs(1.0 - versine_between(axis_, outward));
+    const float kept = cosine > 0 ? to_float(elementary::pow(cosine, double{focus_})) : 0;
+    factor *= focus_tint_ * (1 - kept) + Rgb::gray(kept);
+  }
+  if (profile_ == nullptr) return factor;
+  return scaled_light(factor, Rgb::gray(profile_->candelas(local)));
+}
+
+double Beam::mean_shaping() const {
+  const double mean =
+      (gobo_ != nullptr ? gobo_->mean() : 1) * (profile_ != nullptr ? profile_->mean() : 1);
+  if (focus_ == 0) return mean;
+  const double kept = 1 / (1 + double{focus_} * min(outer_, 1.0f));
+  return mean * mix(double{average(focus_tint_)}, 1.0, kept);
+}
+
+Rgb Beam::normalized(Rgb color) const {
+  if (profile_ == nullptr || !is_normalized_) return color;
+  return scaled_light(color, Rgb::gray(1 / max(profile_->peak(), 1e-12f)));
+}
+
+double Beam::reach() const {
+  return profile_ != nullptr ? min(angle_of(outer_), profile_->reach()) : angle_of(outer_);
+}
+
+double Beam::half_way() const {
+  return min(max(angle_of((inner_ + outer_) / 2), angle_of(outer_) - std::numbers::pi / 2),
+             reach());
+}
+
+}  // namespace ferry
