@@ -137,24 +137,34 @@ Photometry read_photometry(Numbers numbers) {
   return photometry;
 }
 
+double unscaled_angle(double angle, double scale) {
+  if (scale == 0) return angle;
+  return clamp(scale > 0 ? angle / scale : 180 + (180 - angle) / scale, 0.0, 180.0);
+}
+
+TexelImage tabulate(const Photometry& photometry, double angle_scale) {
+  TexelImage image{photometry.horizontal.size() == 1 ? 1 : kColumns, kRows, TexelFormat::kFloat};
+  for (uint32_t row = 0; row < image.height; ++row) {
+    const double vertical = unscaled_angle(180.0 * row / (kRows - 1), angle_scale);
+    for (uint32_t column = 0; column < image.width; ++column) {
+      const double candelas = photometry.candelas_at(vertical, 360.0 * column / kColumns);
+      image.texels.push_back(std::bit_cast<uint32_t>(static_cast<float>(candelas)));
+    }
+  }
+  return image;
+}
+
 }  // namespace
 
-TexelImage decode_ies(const ByteSource& file, IesScale scale) {
+TexelImage decode_ies(const ByteSource& file, IesScale scale, double angle_scale) {
   if (file.size() > kMaxIesBytes)
     throw BadInput("{}: an IES file may be at most {}", file.name(), format_size(kMaxIesBytes));
   const Bytes bytes = file.read(0, file.size());
   const Photometry photometry = read_photometry(skip_header(text_of(bytes), file.name()));
 
-  TexelImage image{photometry.horizontal.size() == 1 ? 1 : kColumns, kRows, TexelFormat::kFloat};
-  for (uint32_t row = 0; row < image.height; ++row) {
-    for (uint32_t column = 0; column < image.width; ++column) {
-      const double candelas =
-          photometry.candelas_at(180.0 * row / (kRows - 1), 360.0 * column / kColumns);
-      image.texels.push_back(std::bit_cast<uint32_t>(static_cast<float>(candelas)));
-    }
-  }
+  TexelImage image = tabulate(photometry, angle_scale);
   if (scale == IesScale::kCandelas) return image;
-  const IesProfile profile(image, file.name());
+  const IesProfile profile(tabulate(photometry, 0), file.name());
   const double hemispheres = photometry.vertical.back() - photometry.vertical.front() > 95 ? 2 : 1;
   const double mean = profile.mean() * (1 - elementary::cos(profile.reach())) / hemispheres;
   if (mean == 0) return image;

@@ -15,7 +15,11 @@ inline constexpr uint64_t kMaxIesBytes = 16 << 20;
 //
 // With `kUnitMean` the candelas are divided by their mean, so that the profile shapes a light and
 // keeps its energy. As in USD, that mean is over a hemisphere if the file lists no more than one.
+//
+// A positive `angle_scale` then widens the profile about the vertical angle 0, and a negative one
+// about 180, as USD's angleScale does.
 enum class IesScale { kCandelas, kUnitMean };
-TexelImage decode_ies(const ByteSource& file, IesScale scale = IesScale::kCandelas);
+TexelImage decode_ies(const ByteSource& file, IesScale scale = IesScale::kCandelas,
+                      double angle_scale = 0);
 
 }  // namespace ferry

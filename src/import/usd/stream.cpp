@@ -6,6 +6,7 @@
 #include "import/invertible.h"
 #include "import/tessellation/refined_cage.h"
 #include "import/usd/geometry.h"
+#include "import/usd/light_shapes.h"
 #include "import/usd/prototypes.h"
 #include "shading/shot/shot_images.h"
 #include "shading/shot/shot_json.h"
@@ -84,6 +85,8 @@ class StreamReader {
                           .emission_may_be_ornament = true,
                           .is_dark_on_purpose = fields["is_dark_on_purpose"].boolean_or(false),
                           .is_animated = fields["is_animated"].boolean_or(false)};
+    blaming(record.place(), [&] { light_shapes_.give_to(imported.shot, fields["light_shapes"]); });
+    check_shot(imported.shot, record.place());
     std::map<std::string, Json> files;
     for (const Json& file : fields["files"].elements()) files.emplace(file["name"].text(), file);
     std::map<std::pair<std::string, ShotFile>, std::string> stored;
@@ -103,8 +106,10 @@ class StreamReader {
     const IesScale scale =
         file["has_unit_mean"].boolean_or(false) ? IesScale::kUnitMean : IesScale::kCandelas;
     return blaming(place, [&] {
-      return sink_.add_shot_image(kind == ShotFile::kIesProfile ? decode_ies(open_file(file), scale)
-                                                                : read_sky(file));
+      return sink_.add_shot_image(
+          kind == ShotFile::kIesProfile
+              ? decode_ies(open_file(file), scale, file["angle_scale"].number_or(0))
+              : read_sky(file));
     });
   }
 
@@ -119,9 +124,12 @@ class StreamReader {
     const uint64_t memory = min(memory_for(geometry, record.size()), work_memory_);
     if (promised_ + memory > work_memory_) tasks_.finish();
     promised_ += memory;
-    tasks_.run([this, geometry = std::move(geometry), transform = *transform, prototype, memory,
-                place = record.place()] {
+    std::optional<uint64_t> light_shape;
+    if (const Json number = record.fields()["light_shape"]) light_shape = number.integer();
+    tasks_.run([this, light_shape, geometry = std::move(geometry), transform = *transform,
+                prototype, memory, place = record.place()] {
       const MeshOutput output = [&](Mesh mesh) {
+        if (light_shape) light_shapes_.add(*light_shape, mesh, transform);
         sink_.add_mesh(std::move(mesh), transform, prototype, place);
       };
       blaming(place, [&] { tessellate(geometry, {memory, sink_.scratch()}, output); });
@@ -135,6 +143,7 @@ class StreamReader {
   Warnings& warnings_;
   Materials materials_;
   Prototypes prototypes_;
+  LightShapes light_shapes_;
   BoundedTasks tasks_;  // Last, so that its tasks end before what they use does.
 };
 

@@ -121,7 +121,8 @@ Shot beamed(Shot shot, const std::string& sky, const std::string& ies_profile) {
                            .radiance = kWarm,
                            .opaque = false,
                            .beam = narrow}},
-      {.source = AreaLight{.shape = SphereShape{{2, 4, 0}, 0.5}, .radiance = kWarm, .beam = profiled}},
+      {.source =
+           AreaLight{.shape = SphereShape{{2, 4, 0}, 0.5}, .radiance = kWarm, .beam = profiled}},
       {.source = SpotLight{.position = {0, 5, 0},
                            .intensity = kWarm * 8,
                            .outer_angle = 80,

@@ -51,7 +51,8 @@ Walk AreaLights::visit_hits(const Ray& ray, const float& limit, Visit visit) con
 }
 
 AreaLights::AreaLights(std::span<const Light> lights, const LightControls& controls,
-                       Vec3d scene_origin, AnchorGrid grid, LightFiles& files, const LightImageLoader& load) {
+                       Vec3d scene_origin, AnchorGrid grid, LightFiles& files,
+                       const LightImageLoader& load) {
   std::vector<std::pair<const AreaLight*, const Light*>> by_shape;
   for (const Light& light : lights) {
     const auto* area = std::get_if<AreaLight>(&light.source);
@@ -64,7 +65,7 @@ AreaLights::AreaLights(std::span<const Light> lights, const LightControls& contr
     const Vec3d center =
         std::visit([](const auto& shape) { return center_of(shape); }, area->shape);
     Finish finish{controls.color(area->radiance, *light), area->reflectance, area->two_sided,
-                        controls.traits(*light), grid.anchor_of(center - scene_origin)};
+                  controls.traits(*light), grid.anchor_of(center - scene_origin)};
     const Vec3d origin = scene_origin + to_double(finish.anchor);
     finish.first_emitter = size();
     if (AreaPattern::is_needed(*area)) {
@@ -83,8 +84,8 @@ AreaLights::AreaLights(std::span<const Light> lights, const LightControls& contr
     boxes[i] = about_zero(with_shape(i, [](auto& shape) { return shape.box(); }), anchor(i));
   }
   bvh_ = build_bvh(boxes, {.leaf_items = 1});
-  [](auto&... vectors) { (vectors.shrink_to_fit(), ...); }(spheres_, disks_, triangles_, finishes_,
-                                                           finish_of_, patterns_, bvh_.nodes, bvh_.order);
+  [](auto&... vectors) { (vectors.shrink_to_fit(), ...); }(
+      spheres_, disks_, triangles_, finishes_, finish_of_, patterns_, bvh_.nodes, bvh_.order);
 }
 
 // A ball's radiance is a mere one. Lights puts that of the lamp in its place.
@@ -174,11 +175,12 @@ LightSamples AreaLights::sample(Mask lanes, Words emitters, const Receivers& rec
                                 WideVec2 u) const {
   const LightSamples plain = sample_shapes(lanes, emitters, receivers, u);
   if (patterns_.empty()) return plain;
-  const Mask patterned = gather([&](int lane) { return lanes[lane] && has_pattern(emitters[lane]); });
+  const Mask patterned =
+      gather([&](int lane) { return lanes[lane] && has_pattern(emitters[lane]); });
   const auto sample_lane = [&](int lane) {
-    return sample_pattern(emitters[lane], in_lane(receivers, lane).about(anchor(emitters[lane])),
-                          in_lane(u, lane),
-                          {in_lane(plain.direction, lane), plain.distance[lane], {}, plain.pdf[lane]});
+    return sample_pattern(
+        emitters[lane], in_lane(receivers, lane).about(anchor(emitters[lane])), in_lane(u, lane),
+        {in_lane(plain.direction, lane), plain.distance[lane], {}, plain.pdf[lane]});
   };
   return select(patterned, sample_each(patterned, sample_lane), plain);
 }
@@ -194,7 +196,10 @@ std::optional<LightSample> AreaLights::sample_pattern(uint32_t emitter, const Re
       const Ray ray{receiver.position, pattern.lobe().sample(u)};
       const std::optional<float> distance = shape.intersect(ray);
       if (!distance) return std::nullopt;
-      sample = {ray.direction, shape.shadow_distance(ray, *distance), {}, pattern.lobe().pdf(ray.direction)};
+      sample = {ray.direction,
+                shape.shadow_distance(ray, *distance),
+                {},
+                pattern.lobe().pdf(ray.direction)};
     }
     sample.radiance = pattern.radiance(finish.radiance, receiver.position, sample.direction);
     return sample;
@@ -202,7 +207,7 @@ std::optional<LightSample> AreaLights::sample_pattern(uint32_t emitter, const Re
 }
 
 LightSamples AreaLights::sample_shapes(Mask lanes, Words emitters, const Receivers& receivers,
-                                WideVec2 u) const {
+                                       WideVec2 u) const {
   const Mask round = lanes && emitters < first_triangle();
   if (!any(round)) return sample_triangles(lanes, emitters, receivers, u);
   const LightSamples samples = sample_each(round, [&](int lane) {

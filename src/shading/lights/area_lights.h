@@ -23,7 +23,8 @@ struct AreaLightSurface {
 };
 
 // A shot's area lights, as emitters and as geometry. Each sphere, disk and triangle is one emitter,
-// and a rectangle is two triangles, or two for each cell if it has an image. A pdf here is that of a direction, given its emitter.
+// and a rectangle is two triangles, or two for each cell if it has an image. A pdf here is that of
+// a direction, given its emitter.
 class AreaLights {
  public:
   // Takes the area lights from among `lights`, and as a sphere each spot's ball that shows.
@@ -35,7 +36,9 @@ class AreaLights {
   EmitterBounds bounds(uint32_t emitter) const;  // About its anchor.
   // For an emitter whose bounds are shaped, as LightTree::Shaping. The point is about its anchor.
   float brightness_toward(uint32_t emitter, Vec3f point) const;
-  bool has_pattern(uint32_t emitter) const { return finishes_[finish_of_[emitter]].pattern != kNone; }
+  bool has_pattern(uint32_t emitter) const {
+    return finishes_[finish_of_[emitter]].pattern != kNone;
+  }
   const LightTraits& traits(uint32_t emitter) const {
     return finishes_[finish_of_[emitter]].traits;
   }
@@ -78,7 +81,8 @@ class AreaLights {
   void add(const MeshShape& mesh, Vec3d origin, float anchor_margin);
 
   uint32_t first_triangle() const { return static_cast<uint32_t>(spheres_.size() + disks_.size()); }
-  LightSamples sample_shapes(Mask lanes, Words emitters, const Receivers& receivers, WideVec2 u) const;
+  LightSamples sample_shapes(Mask lanes, Words emitters, const Receivers& receivers,
+                             WideVec2 u) const;
   // `plain` is the sample of its shape, with a pdf of zero if there is none.
   std::optional<LightSample> sample_pattern(uint32_t emitter, const Receiver& receiver, Vec2f u,
                                             LightSample plain) const;

@@ -65,8 +65,8 @@ class Beam {
   const IesProfile* profile_ = nullptr;
 };
 
-// A guess at a beam's `brightness(direction)` over its mean, along an offset from an emitter's centre.
-// That stands for all of it, so the larger the emitter looks, the less it is trusted.
+// A guess at a beam's `brightness(direction)` over its mean, along an offset from an emitter's
+// centre. That stands for all of it, so the larger the emitter looks, the less it is trusted.
 float judged_by_center(Vec3f offset, float radius, auto brightness) {
   constexpr float kLeastDoubt = 1.0f / 256;
   constexpr float kDoubtPerRadian = 4;

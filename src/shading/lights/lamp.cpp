@@ -37,7 +37,7 @@ Lamp::Lamp(const SpotLight& light, Vec3d scene_origin, const Beam& beam)
     : position_(to_float(light.position - scene_origin)),
       radius_(static_cast<float>(light.radius)),
       intensity_(beam.normalized(light.intensity)),
- beam_(beam) {}
+      beam_(beam) {}
 
 std::optional<LightSample> Lamp::sample(const Receiver& receiver, Vec2f u, Vec3f anchor) const {
   const Vec3f offset = position_ - receiver.about(anchor).position;

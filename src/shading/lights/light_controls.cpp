@@ -78,7 +78,9 @@ LightTraits LightControls::traits(const Light& light) const {
           light.visible_in_reflections,
           light.casts_shadows,
           area == nullptr || area->opaque,
- false, light.diffuse, light.specular};
+          false,
+          light.diffuse,
+          light.specular};
 }
 
 Rgb LightControls::factor_of(std::string_view group) const {

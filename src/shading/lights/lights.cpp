@@ -52,7 +52,7 @@ class Lights::Odds {
     for (size_t i = 0; i < infinite_count_; ++i) {
       const auto& [light, traits] = lights.infinite_[i];
       const auto guess = [&](const auto& one) { return one.irradiance_guess(receivers); };
- weigh(i, std::visit(guess, light) * double{most_factor(traits)}, traits.receivers);
+      weigh(i, std::visit(guess, light) * double{most_factor(traits)}, traits.receivers);
     }
     for (size_t tree = 1; tree < lights.trees_.size(); ++tree) {
       const auto set = static_cast<LinkSet>(tree);
@@ -118,7 +118,7 @@ Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTrian
       lamps_.emplace_back(controlled(*point, &PointLight::intensity), add_anchor(point->position));
     } else if (const auto* spot = std::get_if<SpotLight>(&light.source)) {
       lamps_.emplace_back(controlled(*spot, &SpotLight::intensity), add_anchor(spot->position),
-Beam(*spot, files_, load_image));
+                          Beam(*spot, files_, load_image));
     } else if (const auto* distant = std::get_if<DistantLight>(&light.source)) {
       infinite_.emplace_back(Sun(controlled(*distant, &DistantLight::irradiance)), traits);
     } else if (const auto* environment = std::get_if<EnvironmentLight>(&light.source)) {
@@ -146,7 +146,9 @@ Beam(*spot, files_, load_image));
 // Every tree numbers the emitters alike, and takes those of the other trees to be dark.
 void Lights::build_trees(size_t receiver_sets, const RowFilter& keeps_row) {
   FERRY_ASSERT(receiver_sets <= LinkSets::kMost);
-  const auto shaping = [this](uint32_t emitter, Vec3f point) { return brightness_toward(emitter, point); };
+  const auto shaping = [this](uint32_t emitter, Vec3f point) {
+    return brightness_toward(emitter, point);
+  };
   const auto about_focus = [&](EmitterBounds bounds, Vec3f anchor) {
     bounds.box = about_zero(bounds.box, anchor - focus_);
     return bounds;
@@ -262,7 +264,8 @@ LightSamples Lights::sample(Mask lanes, const PerLane<ChosenLight>& chosen,
     samples = select(drawn, std::visit(sample_it, infinite_[i].light), samples);
     for (const int lane : drawn) origins[lane].traits = infinite_[i].traits;
   }
-  samples.radiance = samples.radiance * gather([&](int lane) { return origins[lane].traits.diffuse; });
+  samples.radiance =
+      samples.radiance * gather([&](int lane) { return origins[lane].traits.diffuse; });
   return samples;
 }
 
@@ -275,7 +278,8 @@ Emissions Lights::emission(Mask lanes, const PerLane<ChosenLight>& chosen,
     const Emissions found =
         std::visit([&](const auto& light) { return light.emission(receivers, direction); },
                    infinite_[i].light);
-    all = {select(drawn, found.radiance * Floats(infinite_[i].traits.diffuse), all.radiance), select(drawn, found.pdf, all.pdf)};
+    all = {select(drawn, found.radiance * Floats(infinite_[i].traits.diffuse), all.radiance),
+           select(drawn, found.pdf, all.pdf)};
   }
   return all;
 }
@@ -377,7 +381,7 @@ void Lights::look_at_sky(
     const auto show_to = [&](Mask lanes, RayKind kind) {
       if (!traits.shines_along(kind, 0)) found.radiance = select(lanes, WideRgb{}, found.radiance);
       if (const float factor = traits.factor_along(kind); factor != 1)
- found.radiance = select(lanes, found.radiance * Floats(factor), found.radiance);
+        found.radiance = select(lanes, found.radiance * Floats(factor), found.radiance);
     };
     show_to(from_camera, RayKind::kCamera);
     show_to(spread, RayKind::kSpread);

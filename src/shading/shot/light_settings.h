@@ -39,8 +39,8 @@ struct SpotLight {
 
 struct DistantLight {
   Vec3d direction{0, -1, 0};  // In which the light travels.
-  Rgb irradiance;  // On a surface that faces it.
-  double angle = 0;  // Its angular diameter, in degrees.
+  Rgb irradiance;             // On a surface that faces it.
+  double angle = 0;           // Its angular diameter, in degrees.
 };
 
 struct EnvironmentLight {

@@ -170,7 +170,7 @@ TEST(AreaLights, NoRayLeaksFromAClosedShape) {
 TEST(AreaLights, TheHitIsTheNearestOfMany) {
   Uniform uniform;
   std::vector<LightSource> sources;
-  std::vector<Lights> alone;
+  std::vector<std::unique_ptr<const Lights>> alone;
   for (int i = 0; i < 300; ++i) {
     const Vec3d center = any_direction(uniform) * 5.0 + Vec3d{0, 0, i * 0.02};
     const Vec3d u = any_direction(uniform);
@@ -178,14 +178,15 @@ TEST(AreaLights, TheHitIsTheNearestOfMany) {
     if (i % 3 == 1) light.shape = DiskShape{center, u, 0.5};
     if (i % 3 == 2) light.shape = RectangleShape{center, u, any_direction(uniform)};
     sources.emplace_back(light);
-    alone.push_back(make_lights({light}));
+    alone.emplace_back(new Lights(make_lights({light})));
   }
   const Lights lights = make_lights(sources);
   for (int i = 0; i < 3000; ++i) {
     const Ray ray{{}, to_float(any_direction(uniform))};
     std::pair<float, int> nearest{kInfinity, 0};
     for (int k = 0; k < 300; ++k) {
-      if (const auto hit = alone[k].intersect(ray)) nearest = std::min(nearest, {hit->distance, k});
+      if (const auto hit = alone[k]->intersect(ray))
+        nearest = std::min(nearest, {hit->distance, k});
     }
     const auto hit = lights.intersect(ray);
     ASSERT_EQ(hit ? hit->distance : kInfinity, nearest.first);

@@ -119,11 +119,13 @@ TEST(AreaPatterns, ACeilingShedsItsClosedFormWithLittleNoiseHoweverNarrowItsBeam
 
 TEST(AreaPatterns, AnImageIsSampledWhereItIsBright) {
   // Sampled evenly, its one bright texel would make this over 15.
-  EXPECT_LT(estimate(make_lights({beamed(ceiling(1, "screen"), {})}, {}, screen()), kFloor).second, 4);
+  EXPECT_LT(estimate(make_lights({beamed(ceiling(1, "screen"), {})}, {}, screen()), kFloor).second,
+            4);
 }
 
 TEST(AreaPatterns, FogIsSampledWithinABeam) {
-  const Lights lights = make_lights({beamed(DiskShape{{0, 5, 0}, {0, -1, 0}, 1}, {.cone_angle = 5})});
+  const Lights lights =
+      make_lights({beamed(DiskShape{{0, 5, 0}, {0, -1, 0}, 1}, {.cone_angle = 5})});
   PerLane<LightSegment> segments;
   segments[0] = {{-50, 0, 0}, {1, 0, 0}, 100, 0.01f, 0.6f};
   const ChosenLight chosen = lights.choose(Mask::first(1), segments, 0, {0.5f, 0.5f})[0];

@@ -2,6 +2,7 @@
 
 import dataclasses
 import hashlib
+import itertools
 from collections.abc import Iterable
 
 import numpy
@@ -74,6 +75,7 @@ class SceneWriter:
         self._known = {}  # By those, and the values of the primvars that it read.
         self._identities = {}
         self._particular = set()  # The roots of the prototypes that depend on more than their traits.
+        self._light_shapes = itertools.count()
         self.world = Space(None)
         self.objects = []  # The paths of the world's prims that draw something.
 
@@ -137,7 +139,7 @@ class SceneWriter:
     def _spheres_of(self, prim, scope):
         look = self._looks.of(prim, scope, may_vary=False)
         spheres = read_spheres(self._context, self._primvars, prim, scope, look)
-        if (variations := spheres.variations()) is None:
+        if (variations := None if look.light else spheres.variations()) is None:
             if spheres.segments < SEGMENTS:
                 text = "so many points differ in uv, or in size under a displacement, that their spheres are coarser"
                 self._context.warn(prim, text)
@@ -270,15 +272,23 @@ class SceneWriter:
         with blaming(item.prim.GetPath()):
             fields = {"place": str(item.prim.GetPath()), "into": space.key}
             if isinstance(item, Surface):
-                drew = self._write_surface(item, fields)
+                drew = self._write_surface(item, fields | self._add_light_on(item, space))
             else:
                 drew = self._write_copies(item, space, fields)
         space.has_geometry = space.has_geometry or drew
         return drew
 
+    def _add_light_on(self, surface: Surface, space: Space) -> dict:
+        """Returns the field by which its triangles reach that light."""
+        if not (light := surface.looks[0].light):
+            return {}
+        light = dataclasses.replace(light, shape=next(self._light_shapes))
+        space.lights.append((light, numpy.identity(4)))
+        return {"light_shape": light.shape}
+
     def _geometries_of(self, surface):
         kind, source = type_of(surface.prim), (self._context, self._primvars, surface.prim)
-        if kind == "Points":
+        if kind in ("Sphere", "Points"):
             return read_spheres(*source, surface.scope, *surface.looks).meshes()
         if kind in SHAPES:
             return [read_shape(*source, surface.scope, *surface.looks)]

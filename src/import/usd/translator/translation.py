@@ -37,7 +37,7 @@ def translate(request, stream):
     with blaming("its render settings"):
         settings = settings.or_those_at(first_settings)
     framing.choose(settings)
-    lights, files = place_lights(context, writer.world.lights, writer.objects)
+    lights, files, light_shapes = place_lights(context, writer.world.lights, writer.objects)
     shot = (
         settings.shot_keys | framing.shot_keys() | {"lights": lights, "materials": writer.material_overrides}
     )
@@ -48,6 +48,7 @@ def translate(request, stream):
         "shot",
         shot=json.dumps(shot),
         files=files,
+        light_shapes=light_shapes,
         has_camera=framing.has_camera,
         is_dark_on_purpose=context.has_lighting or bool(writer.world.lights),
         is_animated=stage.is_animated,

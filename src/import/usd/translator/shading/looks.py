@@ -12,7 +12,7 @@ from shading.color_spaces import is_beyond_rec709, needs_ap1, to_ap1
 from shading.inputs import encode_inputs
 from shading.network import Network, Shader, source_of
 from shading.surfaces import SURFACES, displacement_of, plain_surface
-from shot.lights import emission_with, glow_of
+from shot.mesh_lights import as_light, is_mesh_light
 from stream import digest
 
 RENDER_CONTEXTS = ("mtlx", "")  # In order of preference.
@@ -27,12 +27,13 @@ class Look:
     # Up to two. Each is the name of a primvar, or else a `Primvar` that stands for vertex colours.
     uv_sets: tuple
     is_displaced: bool
+    light: object = None  # That of the shot which lies on the prim.
 
     @property
     def signature(self):
         """Vertex colours are not in the material, and an instance can change them too."""
         colors = [uvs.values.tobytes() for uvs in self.uv_sets if not isinstance(uvs, str)]
-        return self.key + "".join(hashlib.blake2b(part).hexdigest() for part in colors)
+        return self.key + "".join(hashlib.blake2b(part).hexdigest() for part in colors) + (digest(self.light.signature) if self.light else "")
 
 
 class Looks:
@@ -58,7 +59,7 @@ class Looks:
         """Unless the look `may_vary` over the prim, each primvar gives its mean."""
         material, _ = self.binding_of(subset or gprim)
         traits = (material and material.GetPath(), self._context.get(gprim, "doubleSided", False))
-        glow = glow_of(self._context, gprim)
+        is_light = is_mesh_light(gprim)
 
         def find(name):
             primvar = self._primvars.find(gprim, name, scope, subset)
@@ -71,16 +72,16 @@ class Looks:
 
         def key_for(names):
             found = [find(name) for name in names]
-            is_shared = glow is None and all(primvar is None or primvar.is_constant for primvar in found)
+            is_shared = not is_light and all(primvar is None or primvar.is_constant for primvar in found)
             return (traits, digest([primvar and primvar.values for primvar in found])) if is_shared else None
 
         if traits in self._primvars_read and (look := self._known.get(key_for(self._primvars_read[traits]))):
             return look
         reader = _PrimvarReader(self._context, gprim, find)
-        surface = self._read(material, reader)
-        if glow is not None:
-            surface["emission"] = emission_with(self._context, gprim, glow, surface.get("emission", values.ZERO))
-        look = self._write(material, surface, reader, emits_both_sides=traits[1])
+        surface, light = self._read(material, reader), None
+        if is_light:
+            surface, light = as_light(self._context, gprim, scope, surface)
+        look = dataclasses.replace(self._write(material, surface, reader, emits_both_sides=traits[1]), light=light)
         # Which primvars are read may depend on their values, so the list may grow.
         names = self._primvars_read[traits] = sorted({*self._primvars_read.get(traits, ()), *reader.names})
         if key := key_for(names):

@@ -3,8 +3,11 @@
 import functools
 import itertools
 import math
+from typing import Any
 
 import numpy
+
+from shot.light_inputs import Array
 
 CYLINDER_SEGMENTS = 16
 ELLIPSE_SEGMENTS = 32
@@ -18,7 +21,7 @@ def choose_placers(lights):
     """A placer for each pair of a light and its transform, and whether it only approximates a stretched shape.
     If those need too many triangles, the ones that are hardly stretched stay round. If the rest still do, they get
     coarse meshes, however many that takes. Each keeps its area."""
-    chosen = [(PLACERS[light.kind], False) for light, _ in lights]
+    chosen = [(PLACERS.get(light.kind, _surface), False) for light, _ in lights]
     stretches = {index: stretch for index, pair in enumerate(lights) if (stretch := _stretch_of(*pair)) > ROUNDNESS}
     for index in stretches:
         chosen[index] = ROUND[lights[index][0].kind], True
@@ -33,22 +36,21 @@ def choose_placers(lights):
 
 def _stretch_of(light, transform):
     """It is zero unless the light is a sphere or a disk that could be a mesh."""
-    if light.cone or light.kind not in FINE or not light.sizes["radius"] > 0:
+    if light.kind not in FINE or not light.sizes["radius"] > 0:
         return 0
     return _unevenness(transform[: 2 if light.kind == "DiskLight" else 3, :3])
 
 
-def place(light, transform, placer, warn):
+def place(light, transform, placer, refuse):
     """It is None if the light is scaled to nothing."""
     axes, position = transform[:3, :3].copy(), transform[3, :3]
-    if not axes[2].any() and light.kind not in ("SphereLight", "CylinderLight"):
+    if not axes[2].any() and light.kind not in ("SphereLight", "CylinderLight", "Mesh"):
         axes[2] = numpy.cross(axes[0], axes[1])  # Only its direction counts.
-    if light.cone and light.kind == "SphereLight" and _unevenness(axes) > ROUNDNESS:
-        warn("a stretched sphere with a cone or a profile becomes a round spot")
     is_shaped = {"DomeLight": not light.file or axes.any(axis=1).all(), "DistantLight": axes[2].any()}
     keys = placer(light, axes, position) if is_shaped.get(light.kind, axes.any()) else None
-    if keys is None and light.luminance.any():
-        warn("a light that has no area or no direction gives no light")
+    # Any other that has no area gives no light in UsdLux either.
+    if keys is None and light.luminance.any() and light.normalize and axes.any():
+        refuse("a normalized light that has no area or no direction gives no light")
     return keys
 
 
@@ -82,33 +84,54 @@ def _mesh(light, axes, position, points, triangles):
     points = position + sum(numpy.array(points)[:, axis, None] * axes[axis] for axis in range(3))
     triangles = numpy.array(triangles)[:, :: -1 if _mirrors(axes) else 1]
     area = _area_of(points[triangles])
-    return _area_light(light, area, 0, axes, position, type="mesh", positions=points, triangles=triangles)
+    axis = _facing(axes) if light.kind == "DiskLight" else -axes[2]
+    return _area_light(light, area, axes, axis, type="mesh", positions=points, triangles=triangles)
 
 
-def _area_light(light, area, seen_area, axes, position, **shape):
-    """`seen_area` is the part of the area that shows from along the axis."""
-    if light.cone or area == 0:
-        share = seen_area / area if area > 0 else 1 / 4 if light.kind == "SphereLight" else 0
-        intensity = light.luminance * (share if light.normalize else seen_area)
-        if light.luminance.any() and not intensity.any():
-            return None
-        if not light.cone:
-            return {"type": "point", "position": position, "intensity": intensity}
-        radius = math.sqrt(seen_area / math.pi)
-        cone = {
-            "direction": -axes[2],
-            "up": axes[1],
-            "inner_angle": light.cone[0],
-            "outer_angle": light.cone[1],
-        }
-        return {"type": "spot", "position": position, "intensity": intensity, "radius": radius, "shows_ball": True, **cone}
-    return {"radiance": light.luminance / area if light.normalize else light.luminance, "opaque": False, **shape}
+def _facing(axes: Array) -> Array:
+    """Of a flat light."""
+    normal = numpy.cross(axes[0], axes[1])
+    return normal if _mirrors(axes) else -normal
+
+
+def _area_light(light, area, axes, axis, **shape):
+    """`axis` is that of its beam, or None for where the shape faces."""
+    if area == 0:
+        return None
+    keys = {"radiance": light.luminance / area if light.normalize else light.luminance, "opaque": False, **shape}
+    if light.beam and axis is not None:
+        keys["axis"] = axis
+    return keys | light.beam | ({"ies_up": axes[1]} if light.profile else {})
+
+
+def _surface(light: Any, axes: Array, _: Array) -> dict[str, Any]:
+    """A mesh light. It is normalized when it gets its triangles."""
+    own = sum(light.own_axes[:, axis, None] * axes[axis] for axis in range(3))
+    axis = -own[2] if own[2].any() else _facing(own)
+    return _area_light(light, 1, own, axis, type="mesh", positions=[], triangles=[])
 
 
 def _sphere(light, axes, position):
+    """With a beam it is a spot, unless the camera must see it."""
     radius = light.sizes["radius"] * sum(math.hypot(*axis) for axis in axes) / 3
     seen = math.pi * radius**2
-    return _area_light(light, 4 * seen, seen, axes, position, type="sphere", center=position, radius=radius)
+    if seen > 0 and (not light.beam or light.keys["visible_to_camera"]):
+        return _area_light(light, 4 * seen, axes, -axes[2], type="sphere", center=position, radius=radius)
+    lamp = {"position": position, "intensity": light.luminance * (1 / 4 if light.normalize else seen)}
+    if not light.beam:
+        return {"type": "point", **lamp}
+    aim = {"direction": -axes[2], "up": axes[1], "radius": radius, "shows_ball": True}
+    return {"type": "spot", **lamp, **aim, **_beam_of_spot(light)}
+
+
+def _beam_of_spot(light: Any) -> dict[str, Any]:
+    keys = dict(light.beam)
+    outer, softness = keys.pop("cone_angle", 180), keys.pop("cone_softness", 0)
+    if not light.is_from_blender:
+        return keys | {"inner_angle": outer * (1 - softness), "outer_angle": outer, "fades_by_angle": softness > 0}
+    # It exports its blend as the softness, and that is a share of the cone's solid angle.
+    inner = 2 * math.degrees(math.asin(math.sqrt(1 - softness) * math.sin(math.radians(outer / 2))))
+    return keys | {"inner_angle": min(round(inner, 9), outer), "outer_angle": outer}
 
 
 def _ellipsoid(light, axes, position):
@@ -154,8 +177,7 @@ def _disk(light, axes, position):
     normal = numpy.cross(axes[0], axes[1])
     radius = light.sizes["radius"] * math.sqrt(math.hypot(*normal))
     area = math.pi * radius**2
-    normal = normal if _mirrors(axes) else -normal
-    return _area_light(light, area, area, axes, position, type="disk", center=position, normal=normal, radius=radius)
+    return _area_light(light, area, axes, None, type="disk", center=position, normal=_facing(axes), radius=radius)
 
 
 def _ellipse(light, axes, position):
@@ -177,12 +199,11 @@ def _coarse_ellipse(light, axes, position):
 def _rectangle(light, axes, position):
     across, up = axes[0] * light.sizes["width"], axes[1] * light.sizes["height"]
     normal = numpy.cross(across, up)
-    if (normal * axes[2]).sum() > 0:
-        across = -across
-    area = math.hypot(*normal)
-    return _area_light(
-        light, area, area, axes, position, type="rectangle", center=position, edge_u=across, edge_v=up
-    )
+    is_turned = bool((normal * axes[2]).sum() > 0)
+    shape = {"center": position, "edge_u": -across if is_turned else across, "edge_v": up}
+    if light.file:  # Its first texel is at +x and +y.
+        shape |= {"image": light.file["name"], "mirrored": not is_turned}
+    return _area_light(light, math.hypot(*normal), axes, None, type="rectangle", **shape)
 
 
 def _cylinder(light, axes, position):
@@ -194,10 +215,11 @@ def _cylinder(light, axes, position):
 
 
 def _distant(light, axes, _):
-    """With `normalize`, or with no size, its intensity is an illuminance."""
-    angle = min(max(light.sizes["angle"], 0), 180)
-    is_illuminance = light.normalize or angle == 0
-    size = 1 if is_illuminance else math.pi * round(math.sin(math.radians(angle / 2)), 14) ** 2
+    """With `normalize`, or with no size, its intensity is the illuminance on both sides of a card that faces it."""
+    angle = min(max(light.sizes["angle"], 0), 360)
+    front = round(math.sin(math.radians(min(angle, 180) / 2)), 14) ** 2
+    back = round(math.cos(math.radians(angle / 2)), 14) ** 2 if angle > 180 else 0
+    size = 1 / (1 + back) if light.normalize or angle == 0 else math.pi * front
     return {"type": "distant", "direction": -axes[2], "irradiance": light.luminance * size, "angle": angle}
 
 

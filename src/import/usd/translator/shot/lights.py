@@ -2,28 +2,22 @@
 
 import dataclasses
 import functools
+import math
+from typing import Any
 
 import numpy
-from pxr import UsdGeom, UsdLux, UsdShade
+from pxr import UsdGeom
 
 from composition.assets import locate_image
 from composition.blender import blender_export_of, meters_per_unit_as_placed
 from composition.prim_types import type_of
 from shading import values
-from shading.color_spaces import (
-    CLIPPED,
-    SRGB_CURVE,
-    clipped_light,
-    find_space,
-    image_space_name,
-    is_beyond_rec709,
-    space_of,
-    tinted_light,
-    to_rec709,
-)
-from shading.network import is_output, source_of
+from shading.color_spaces import CLIPPED, SRGB_CURVE, find_space, image_space_name, is_beyond_rec709, to_rec709
 from shading.textures import steps_of
+from shot.light_inputs import LightInputs
+from shot.light_refusals import refuse_what_is_lacking
 from shot.light_shapes import PLACERS, choose_placers, place
+from shot.light_visibility import visibility_of
 from shot.linking import Link, ObjectLists
 from stream import blaming, require_finite
 
@@ -32,8 +26,9 @@ BYTES_A_LIGHT = 2048  # As Python holds it, with its text.
 TRIANGLES_A_LIGHT = 8  # These take about as much.
 LEAST_ROOM = 64 << 20
 BLENDER_WITH_UNITS = (4, 4)
-# The lights that can have a cone or a profile, and the angle of a cone that would cut nothing off.
-SHAPED = {"SphereLight": 180, "DiskLight": 90, "RectLight": 90}
+FLAT = ("DiskLight", "RectLight")
+BLENDERS_LAMPS = ("SphereLight", *FLAT)
+LARGEST_FOCUS = 1e6
 # Each renderer has its own attribute for a light's group.
 GROUP_ATTRIBUTES = (
     "inputs:lightGroup",
@@ -55,181 +50,141 @@ class Light:
     luminance: numpy.ndarray
     normalize: bool
     sizes: dict  # Its radius, width, height, length or angle.
-    cone: tuple | None  # The angles at which it starts to fade, and is dark.
+    beam: dict  # The keys of an area light's cone, focus and profile. It is empty if it has none.
     keys: dict  # Those of the shot that do not depend on where it is.
     links: dict  # By the shot's key.
-    file: dict | None = None  # A dome's image, or an IES profile.
+    file: dict | None = None  # A dome's or a rectangle's image.
+    profile: dict | None = None
     sky_turn: numpy.ndarray | None = None
+    is_from_blender: bool = False
+    # Of a mesh light: the number of its triangles' shape, and its axes in the space that those are in.
+    shape: int | None = None
+    own_axes: numpy.ndarray | None = None
 
     @property
     def signature(self):
         """What an instance can change, by a connection or a colour space."""
-        return self.luminance, self.normalize, self.sizes, self.cone, self.keys | {"name": ""}, self.file and self.file["name"]
+        return self.luminance, self.normalize, self.sizes, self.beam, self.keys | {"name": ""}, self.file and self.file["name"]
 
     def for_instance(self, first, instance):
         links = {key: link.for_instance(first, instance) for key, link in self.links.items()}
         return dataclasses.replace(self, links=links)
 
 
-def _attribute(context, prim, name):
-    """The one that gives an input its value. Files from before 2021 have no prefix on a light's inputs."""
-    current, old = prim.GetAttribute(f"inputs:{name}"), prim.GetAttribute(name)
-    if current and current.HasAuthoredConnections():
-        source = source_of(context.stage, UsdShade.Input(current))
-        if source and not is_output(source):
-            return source
-        if source:
-            context.warn(prim, "a shader that is connected to a light's input is ignored")
-    is_old = old and old.HasAuthoredValue() and not (current and current.HasAuthoredValue())
-    return old if is_old else current
-
-
-def _input(context, prim, name, default=None):
-    return context.value(_attribute(context, prim, name), default)
-
-
-def _luminance(context, prim):
-    color = values.lanes(_input(context, prim, "color", (1, 1, 1)))
-    if (attribute := _attribute(context, prim, "color")) and (space := space_of(context, attribute)):
-        color = to_rec709(color, *space)
-    brightness = _input(context, prim, "intensity", 1) * 2 ** _input(context, prim, "exposure", 0)
-    if brightness < 0:
-        context.warn(prim, "a light of negative intensity gives no light")
-    return clipped_light(color * brightness, context.renders_in_acescg)[:3]
-
-
-def glow_of(context, gprim):
-    """The emission of a surface that is a light itself, or None."""
-    if not gprim.HasAPI(UsdLux.LightAPI):
-        return None
-    context.has_lighting = True
-    is_unlinked = Link(context.stage, gprim, "lightLink").includes_everything
-    if _input(context, gprim, "normalize") or not is_unlinked:
-        context.warn(gprim, "a mesh light is baked as an emissive surface, without normalize or links")
-    controls = {"shaping:cone:angle": 180, "diffuse": 1, "specular": 1, "shadow:enable": True}
-    has_group = any(context.get(gprim, name) for name in GROUP_ATTRIBUTES)
-    if has_group or any(_input(context, gprim, name, usual) != usual for name, usual in controls.items()):
-        context.warn(gprim, "a mesh light's cone, group, shadow:enable, diffuse and specular are ignored")
-    luminance = values.lanes(_luminance(context, gprim))
-    if _input(context, gprim, "enableColorTemperature"):
-        return tinted_light(luminance, values.lanes(UsdLux.BlackbodyTemperatureAsRgb(_input(context, gprim, "colorTemperature"))))
-    return luminance
-
-
-def emission_with(context, gprim, glow, own):
-    """Of a mesh light, whose material may have an emission of its `own`. One that has none tints nothing."""
-    is_tinted = context.get(gprim, "light:materialSyncMode") == "materialGlowTintsLight"
-    if not is_tinted or values.is_constant(own, 0):
-        return glow
-    if context.renders_in_acescg and not values.is_node(own):
-        return tinted_light(glow, own)
-    if is_beyond_rec709(glow):
-        context.warn(gprim, CLIPPED)
-    return values.multiply(own, numpy.maximum(glow, 0))
-
-
 def read_light(context, prim):
     """It is None if the light gives no light in Ferry."""
-
-    def get(name, default=None):
-        return _input(context, prim, name, default)
-
     kind = type_of(prim).removesuffix("_1")
     if kind not in PLACERS:
         if kind != "PortalLight":  # A portal only guides the sampling of a dome.
-            context.cannot_read(prim, f"a light of the type {kind or 'LightAPI'} cannot be rendered")
+            refusal = "renderer-nodes" if kind == "PluginLight" else "lights"
+            context.cannot_read(prim, f"a light of the type {kind or 'LightAPI'} cannot be rendered", refusal)
         return None
-    links = {key: Link(context.stage, prim, name) for key, name in LINKS.items()}
-    light = Light(
-        path=str(prim.GetPath()),
-        kind=kind,
-        luminance=_luminance(context, prim) * (get("diffuse") or get("specular")),
-        normalize=get("normalize"),
-        sizes={name: get(name) for name in ("radius", "width", "height", "length", "angle")},
-        cone=_cone_of(context, prim, kind),
-        keys=_keys_of(context, prim, kind),
-        links={key: link for key, link in links.items() if not link.includes_everything},
-    )
-    if get("specular") not in (0, get("diffuse")):
-        context.warn(prim, "a light's diffuse and specular factors can differ only if specular is 0")
-    if UsdLux.LightAPI(prim).GetFiltersRel().GetTargets() or get("shaping:focus"):
-        context.warn(prim, "light filters and focus are ignored")
-    if any(get("shadow:color", ())) or get("shadow:distance", -1) >= 0:
-        context.warn(prim, "the colour and the distance of a light's shadows are ignored")
-    if get("shaping:ies:angleScale"):
-        context.warn(prim, "the angleScale of a light's profile is ignored")
-    if kind in SHAPED and (profile := locate_image(context, _attribute(context, prim, "shaping:ies:file"))):
-        is_normalized = bool(get("shaping:ies:normalize"))
-        light.file = profile | ({"name": f"{profile['name']} normalized", "has_unit_mean": True} if is_normalized else {})
-        light.cone = light.cone or (180, 180)
-        light.keys |= {"ies": light.file["name"], "ies_normalized": False}
-    if kind not in SHAPED and (get("shaping:cone:angle", 180) < 180 or get("shaping:ies:file")):
-        context.warn(prim, f"a {kind}'s cone and profile are ignored")
-    if light.cone and kind != "SphereLight":
-        context.warn(prim, "a flat light with a cone or a profile becomes a round spot of the same area")
-    if kind == "DomeLight":
-        _read_sky(context, prim, light)
-    elif get("texture:file"):
-        context.warn(prim, "the texture of a rectangular light is ignored")
-    if context.get(prim, "treatAsPoint") and light.normalize:
-        light.sizes["radius"] = 0
+    get = LightInputs(context, prim)
+    light = read_any_light(get, kind, is_seen_by_default=kind == "DomeLight")
+    light.sizes = {name: get(name) for name in ("radius", "width", "height", "length", "angle")}
+    if light.luminance.any():
+        _read_what_its_type_has(get, light)
+    # Maya's points and spots have no radius and no `normalize`, and renderers take them as normalized.
+    if context.get(prim, "treatAsPoint") and (light.normalize or light.sizes["radius"] == 0):
+        light.sizes["radius"], light.normalize = 0, True
     blender = blender_export_of(prim)
+    light.is_from_blender = bool(blender)
     if kind == "DistantLight" and blender:
         # Blender exports a quarter of its sun's strength, and half of its angle.
         light.luminance *= 4
         light.sizes["angle"] *= 2
-    if kind in SHAPED and light.normalize and blender and blender.version >= BLENDER_WITH_UNITS:
+    if kind in BLENDERS_LAMPS and light.normalize and blender and blender.version >= BLENDER_WITH_UNITS:
         # It scales the scene to the file's unit, and leaves a lamp's power as it is for metres.
         light.luminance /= meters_per_unit_as_placed(prim, blender, context.time) ** 2
     return light
 
 
-def _keys_of(context, prim, kind):
-    keys = {
-        "name": str(prim.GetPath()),
-        "visible_to_camera": kind == "DomeLight",
-        "visible_in_reflections": _input(context, prim, "specular") != 0,
-        "casts_shadows": bool(_input(context, prim, "shadow:enable", True)),
-    }
-    kelvin = _input(context, prim, "colorTemperature")
+def read_any_light(get: LightInputs, kind: str, is_seen_by_default: bool) -> Light:
+    """What lights of all types have."""
+    context, prim = get.context, get.prim
+    links = {key: Link(context.stage, prim, name) for key, name in LINKS.items()}
+    visibility = visibility_of(get, is_seen_by_default)
+    light = Light(
+        path=str(prim.GetPath()),
+        kind=kind,
+        luminance=get.luminance() * visibility.scale,
+        normalize=get("normalize"),
+        sizes={},
+        beam={},
+        keys=_keys_of(get) | visibility.keys,
+        links={key: link for key, link in links.items() if not link.includes_everything},
+    )
+    if light.luminance.any():
+        refuse_what_is_lacking(get, visibility.casts_shadows)
+        _read_beam(get, light)
+    return light
+
+
+def _keys_of(get: LightInputs) -> dict[str, Any]:
+    keys: dict[str, Any] = {"name": str(get.prim.GetPath())}
+    kelvin = get("colorTemperature")
     # Blender enables the temperature of every light, and leaves it at the default if it is not in use.
-    if _input(context, prim, "enableColorTemperature") and not (kelvin == 6500 and blender_export_of(prim)):
+    if get("enableColorTemperature") and not (kelvin == 6500 and blender_export_of(get.prim)):
         keys["temperature"] = min(max(kelvin, 1000), 40000)
-    if group := next(filter(None, (context.get(prim, name) for name in GROUP_ATTRIBUTES)), None):
+    if group := next(filter(None, (get.context.get(get.prim, name) for name in GROUP_ATTRIBUTES)), None):
         keys["group"] = "".join(letter if letter.isascii() and letter.isalnum() else "_" for letter in group)
     return keys
 
 
-def _cone_of(context, prim, kind):
-    outer = _input(context, prim, "shaping:cone:angle", 180)
-    if outer >= SHAPED.get(kind, 0):
+def _read_beam(get: LightInputs, light: Light) -> None:
+    angle = min(max(get("shaping:cone:angle", 180), 1e-3), 180)
+    softness = min(max(get("shaping:cone:softness", 0), 0), 1)
+    if angle * (1 - softness) < (90 if light.kind in FLAT else 180):
+        light.beam |= {"cone_angle": float(angle), "cone_softness": float(softness)}
+    tint = numpy.maximum(get.color("shaping:focusTint", (0, 0, 0))[:3], 0)
+    if (focus := get("shaping:focus", 0)) > 0 and (tint != 1).any():
+        light.beam |= {"focus": min(focus, LARGEST_FOCUS), "focus_tint": tint}
+    if profile := locate_image(get.context, get.attribute("shaping:ies:file")):
+        if get("shaping:ies:normalize"):
+            profile |= {"name": f"{profile['name']} normalized", "has_unit_mean": True}
+        if scale := get("shaping:ies:angleScale"):
+            profile |= require_finite({"name": f"{profile['name']} scaled by {scale}", "angle_scale": scale})
+        light.profile = profile
+        light.beam |= {"ies": profile["name"], "ies_normalized": False}
+
+
+def _read_what_its_type_has(get: LightInputs, light: Light) -> None:
+    if light.kind in ("DomeLight", "DistantLight") and _shapes_what_is_far(get, light):
+        get.context.unsupported(get.prim, "lights", f"a {light.kind}'s cone, focus and profile are ignored")
+    if light.kind in ("DomeLight", "RectLight"):
+        light.file = _read_image(get, light)
+    if light.kind == "DomeLight":
+        pole = get.context.get(get.prim, "poleAxis", "Y")
+        is_z_up = (UsdGeom.GetStageUpAxis(get.prim.GetStage()) if pole == "scene" else pole) == "Z"
+        light.sky_turn = SKY_TURN @ Y_TO_Z if is_z_up else SKY_TURN
+        if light.file and get("texture:format") not in ("automatic", "latlong"):
+            get.context.unsupported(get.prim, "lights", "a dome's image is taken to be a latitude-longitude map")
+
+
+def _shapes_what_is_far(get: LightInputs, light: Light) -> bool:
+    """A cone that only the schema gives is no wish. A distant light may lie well within its beam."""
+    widest = min(light.sizes["angle"] / 2, 180) if light.kind == "DistantLight" else 180
+    is_cut = light.beam.get("cone_angle", 180) * (1 - light.beam.get("cone_softness", 0)) < widest
+    is_focused = math.cos(math.radians(min(widest, 90))) ** light.beam.get("focus", 0) < 0.99
+    return bool(light.profile or is_focused or (is_cut and get.attribute("shaping:cone:angle").HasAuthoredValue()))
+
+
+def _read_image(get: LightInputs, light: Light) -> dict[str, Any] | None:
+    context, prim = get.context, get.prim
+    attribute = get.attribute("texture:file")
+    if not (file := locate_image(context, attribute)):
         return None
-    outer = max(outer, 1e-3)
-    return outer * (1 - min(max(_input(context, prim, "shaping:cone:softness", 0), 0), 1)), outer
-
-
-def _read_sky(context, prim, light):
-    pole = context.get(prim, "poleAxis", "Y")
-    is_z_up = (UsdGeom.GetStageUpAxis(prim.GetStage()) if pole == "scene" else pole) == "Z"
-    light.sky_turn = SKY_TURN @ Y_TO_Z if is_z_up else SKY_TURN
-    attribute = _attribute(context, prim, "texture:file")
-    light.file = locate_image(context, attribute)
-    if not light.file:
-        return
-    if is_beyond_rec709(light.luminance):
-        context.warn(prim, CLIPPED)
-    if _input(context, prim, "texture:format") not in ("automatic", "latlong"):
-        context.warn(prim, "a dome's image is taken to be a latitude-longitude map")
-    if space := find_space(context, prim, image_space_name(attribute, light.file, is_color=True)):
-        curve, primaries = space
-        if context.renders_in_acescg and primaries != "rec709":
-            context.warn(prim, CLIPPED)
-        image = {"file": light.file, "srgb": curve == SRGB_CURVE, "primvar": "", "transform": [], "wraps": []}
-        texel = values.Node("image", image=image)
-        color = to_rec709(texel, 1 if image["srgb"] else curve, primaries)
-        light.file = light.file | {"name": f"{light.file['name']} {curve} {primaries}", "srgb": image["srgb"]}
-        if color is not texel:
-            light.file["steps"] = steps_of(color)
+    space = find_space(context, prim, image_space_name(attribute, file, is_color=True))
+    if is_beyond_rec709(light.luminance) or (space and context.renders_in_acescg and space[1] != "rec709"):
+        context.unsupported(prim, "color-spaces", CLIPPED)
+    if not space:
+        return file
+    curve, primaries = space
+    image = {"file": file, "srgb": curve == SRGB_CURVE, "primvar": "", "transform": [], "wraps": []}
+    texel = values.Node("image", image=image)
+    color = to_rec709(texel, 1 if image["srgb"] else curve, primaries)
+    file = file | {"name": f"{file['name']} {curve} {primaries}", "srgb": image["srgb"]}
+    return file if color is texel else file | {"steps": steps_of(color)}
 
 
 def require_room_for_lights(context, count):
@@ -239,16 +194,16 @@ def require_room_for_lights(context, count):
 
 
 def place_lights(context, lights, objects):
-    """Returns the shot's lights, and the files that they name."""
+    """Returns the shot's lights, the files that they name, and the shapes that mesh lights are to get."""
     lists = {key: ObjectLists(context, objects) for key in LINKS}
-    placed = []
+    placed, shapes = [], []
     room = 0
     for (light, transform), (placer, is_approximate) in zip(lights, choose_placers(lights)):
-        warn = functools.partial(context.stream.warn, light.path)
+        refuse = functools.partial(context.stream.unsupported, light.path, "lights")
         if is_approximate:
-            warn("the stage has so many stretched sphere and disk lights that some are made round or coarse")
+            refuse("the stage has so many stretched sphere and disk lights that some are made round or coarse")
         with blaming(light.path):
-            keys = place(light, transform, placer, warn)
+            keys = place(light, transform, placer, refuse)
             if keys is None:
                 continue
             room += 1 + len(keys.get("triangles", ())) // TRIANGLES_A_LIGHT
@@ -257,6 +212,9 @@ def place_lights(context, lights, objects):
             for key, link in light.links.items():
                 if (patterns := lists[key].patterns_for(link)) is not None:
                     keys[key] = patterns
+            if light.shape is not None:
+                use = {"shape": light.shape, "transform": transform[:, :3].ravel(), "normalize": bool(light.normalize)}
+                shapes.append(require_finite(use) | {"light": len(placed)})
         placed.append(keys)
-    files = {light.file["name"]: light.file for light, _ in lights if light.file}
-    return placed, list(files.values())
+    files = {file["name"]: file for light, _ in lights for file in (light.file, light.profile) if file}
+    return placed, list(files.values()), shapes

@@ -1,0 +1,59 @@
+"""What a light may ask for, and Ferry cannot give."""
+
+from pxr import UsdLux, UsdShade
+
+from shot.light_inputs import LightInputs
+
+# Controls of other renderers, each with the value at which it does nothing.
+FOREIGN_CONTROLS = {
+    "primvars:arnold:aspect_ratio": 1,
+    "primvars:arnold:indirect": 1,
+    "primvars:arnold:lens_radius": 0,
+    "primvars:arnold:roundness": 0,
+    "primvars:arnold:soft_edge": 0,
+    "primvars:arnold:spread": 1,
+    "karma:light:spread": 1,
+}
+# Houdini's barn doors.
+BARN_DOORS = ("barndoorleft", "barndoorright", "barndoortop", "barndoorbottom")
+
+
+def refuse_what_is_lacking(get: LightInputs, casts_shadows: bool) -> None:
+    """Of a light that shines."""
+    context, prim = get.context, get.prim
+    if _has_filters(get) or _has_arnolds_filters(get) or any(map(get, BARN_DOORS)):
+        context.unsupported(prim, "light-filters", "a light's filters are ignored")
+    is_tinted = any(get("shadow:color", ())) or any(get("primvars:arnold:shadow_color", ()))
+    if casts_shadows and (is_tinted or get("primvars:arnold:shadow_density", 1) != 1):
+        context.unsupported(prim, "lights", "a light's shadows are black, whatever colour it gives them")
+    if casts_shadows and get("shadow:distance", -1) >= 0:
+        context.unsupported(prim, "lights", "a light's shadows have no limit of distance")
+    for name, idle in FOREIGN_CONTROLS.items():
+        if get(name, idle) != idle:
+            context.unsupported(prim, "lights", f"a light's {name} is ignored")
+
+
+def _has_filters(get: LightInputs) -> bool:
+    """One that is inactive or hidden does nothing. One that is not found may be in a payload."""
+    relationships = (UsdLux.LightAPI(get.prim).GetFiltersRel(), get.prim.GetRelationship("filters"))
+    targets = (target for relationship in relationships if relationship for target in relationship.GetTargets())
+    filters = map(get.prim.GetStage().GetPrimAtPath, targets)
+    return any(not one or (one.IsActive() and get.context.get(one, "visibility") != "invisible") for one in filters)
+
+
+def _has_arnolds_filters(get: LightInputs) -> bool:
+    """Maya gives every light a decay, which does nothing until one of its ranges is turned on."""
+    path = get("primvars:arnold:shaders")
+    if not isinstance(path, str) or not (graph := get.prim.GetStage().GetPrimAtPath(path)):
+        return False
+    for output in UsdShade.ConnectableAPI(graph).GetOutputs():
+        for connection in output.GetAttr().GetConnections():
+            if not (node := graph.GetStage().GetPrimAtPath(connection.GetPrimPath())):
+                continue
+            if not output.GetBaseName().startswith("filters"):
+                get.context.warn(get.prim, "its UsdLux inputs are used, and not the shaders that it has for Arnold")
+            elif get.context.get(node, "info:id") != "arnold:light_decay" or any(
+                get.context.get(node, f"inputs:use_{end}_atten") for end in ("near", "far")
+            ):
+                return True
+    return False

@@ -1,0 +1,88 @@
+"""Who sees a light: by UsdLux's factors, and by the attributes of Arnold, RenderMan and Karma."""
+
+import dataclasses
+import re
+from typing import Any
+
+from pxr import UsdGeom
+
+from shot.light_inputs import LightInputs
+
+# The first that a light has decides. Arnold's own is a factor, and the others are switches.
+CAMERA_ATTRIBUTES = (
+    "primvars:arnold:camera",
+    "primvars:arnold:visibility:camera",
+    "primvars:ri:attributes:visibility:camera",
+    "ri:attributes:visibility:camera",
+    "karma:light:renderlightgeo",
+    "visibleInPrimaryRay",
+)
+# A prim above a light can hide it with these.
+INHERITED_PRIMVARS = ("arnold:visibility:camera", "ri:attributes:visibility:camera")
+LARGEST_FACTOR = 1e6
+
+
+@dataclasses.dataclass(frozen=True)
+class Visibility:
+    """Factors on a light's luminance."""
+
+    camera: float
+    diffuse: float
+    specular: float
+    casts_shadows: bool
+
+    @property
+    def scale(self) -> float:
+        """What the shot's light takes into its colour. The keys are relative to it."""
+        return self.camera or self.diffuse or self.specular
+
+    @property
+    def keys(self) -> dict[str, Any]:
+        factors = {"diffuse": self.diffuse, "specular": self.specular or self.diffuse}
+        return {
+            "visible_to_camera": self.camera > 0,
+            "visible_in_reflections": self.specular > 0,
+            "casts_shadows": self.casts_shadows,
+            **{key: min(factor / self.scale, LARGEST_FACTOR) for key, factor in factors.items() if factor != self.scale},
+        }
+
+
+def visibility_of(get: LightInputs, is_seen_by_default: bool) -> Visibility:
+    def factor(name: str, arnolds_ray: str, karmas_lobe: str) -> float:
+        is_on = get(f"primvars:arnold:visibility:{arnolds_ray}", True)
+        if not is_on or not _karma_includes(get("karma:light:contribs", "*"), karmas_lobe):
+            return 0
+        return max(get(name, 1) * get(f"primvars:arnold:{name}", 1), 0)
+
+    has_shadows = get("primvars:arnold:cast_shadows", True) and get("primvars:arnold:shadow_density", 1) > 0
+    return Visibility(
+        camera=_camera_factor(get, is_seen_by_default),
+        diffuse=factor("diffuse", "diffuse_reflect", "diffuse"),
+        specular=factor("specular", "specular_reflect", "reflect"),
+        casts_shadows=bool(get("shadow:enable", True) and has_shadows),
+    )
+
+
+def _camera_factor(get: LightInputs, is_seen_by_default: bool) -> float:
+    primvars = UsdGeom.PrimvarsAPI(get.prim)
+
+    def inherited(name: str, default: Any) -> Any:
+        return get.context.value(primvars.FindPrimvarWithInheritance(name), default)
+
+    if not all(inherited(name, True) for name in INHERITED_PRIMVARS):
+        return 0
+    if not _karma_includes(inherited("karma:object:rendervisibility", "*"), "primary"):
+        return 0
+    said = (value for name in CAMERA_ATTRIBUTES if (value := get(name)) is not None)
+    return max(float(next(said, is_seen_by_default)), 0)
+
+
+def _karma_includes(pattern: str, name: str) -> bool:
+    """A pattern has alternatives, such as `diffuse|sss`. Each may take names away, as `-coat&-reflect` does."""
+
+    def includes(terms: list[str]) -> bool:
+        taken = {term[1:] for term in terms if term[0] in "-!"}
+        given = {term.lstrip("+") for term in terms if term[0] not in "-!"} or {"*"}
+        return bool(terms and given & {"*", name} and not taken & {"*", name})
+
+    return any(includes(re.findall(r"[^&\s]+", alternative)) for alternative in pattern.split("|"))

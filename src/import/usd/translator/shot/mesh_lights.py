@@ -1,0 +1,94 @@
+"""A surface that is a light itself. It is baked as a glow, unless it has controls that only a shot's light has.
+It is then geometry with a light of the shot lying on it, which gets its triangles in ../../light_shapes.h."""
+
+import dataclasses
+import math
+from typing import Any
+
+import numpy
+from pxr import Usd, UsdLux
+
+from composition.prim_types import type_of
+from composition.traversal import Scope
+from context import Context
+from geometry.meshes import subsets_of
+from geometry.points import points_of
+from shading import values
+from shading.color_spaces import CLIPPED, is_beyond_rec709, tinted_light
+from shot.light_inputs import Array, LightInputs
+from shot.lights import Light, read_any_light
+
+Surface = dict[str, Any]
+# The keys of a light that a glow can stand for.
+OF_A_GLOW = {"visible_to_camera": True, "visible_in_reflections": True, "casts_shadows": True}
+IGNORED = "a mesh light with subsets, cut-outs or a glow that varies is baked as a glow with none of its controls"
+
+
+def is_mesh_light(gprim: Usd.Prim) -> bool:
+    return gprim.HasAPI(UsdLux.LightAPI)
+
+
+def as_light(context: Context, gprim: Usd.Prim, scope: Scope, surface: Surface) -> tuple[Surface, Light | None]:
+    """From its material's surface: the one to bake, and the light that lies on that, if any."""
+    context.has_lighting = True
+    get = LightInputs(context, gprim)
+    mode = context.get(gprim, "light:materialSyncMode")
+    light = read_any_light(get, "Mesh", is_seen_by_default=mode != "independent")
+    if mode == "noMaterialResponse":
+        shape = {name: surface[name] for name in ("alpha", "displacement") if name in surface}
+        surface = {"base_color": values.ZERO, "specular_weight": values.ZERO, **shape}
+    own = surface.get("emission", values.ZERO)
+    is_tinted = mode == "materialGlowTintsLight" and not values.is_constant(own, 0)
+    unlit = surface if mode == "independent" else surface | {"emission": values.ZERO}
+    if not light.luminance.any():
+        return unlit, None
+
+    controls = {key: value for key, value in light.keys.items() if key not in ("name", "temperature")}
+    is_plain = controls == OF_A_GLOW and not light.links and not light.beam and mode != "independent"
+    area = _area_of(context, gprim, scope) if light.normalize else 1
+    is_area_exact = not light.normalize or _has_exact_area(context, gprim, scope, surface)
+    if not (is_plain and is_area_exact):
+        if subsets_of(context, gprim):  # All of their materials must lead to the same light.
+            varies = mode != "independent"
+        else:
+            varies = (is_tinted and (values.is_node(own) or own.ndim > 1)) or values.is_node(surface.get("alpha"))
+        if not varies:
+            luminance = tinted_light(values.lanes(light.luminance), own)[:3] if is_tinted else light.luminance
+            keys = light.keys | {"two_sided": bool(context.get(gprim, "doubleSided"))}
+            return unlit, dataclasses.replace(light, luminance=luminance, keys=keys, own_axes=scope.transform[:3, :3])
+        context.unsupported(gprim, "lights", IGNORED)
+    glow = values.lanes(light.luminance / (area or 1))
+    if "temperature" in light.keys:
+        glow = tinted_light(glow, values.lanes(UsdLux.BlackbodyTemperatureAsRgb(get("colorTemperature"))))
+    return surface | {"emission": _tinted(context, gprim, glow, own) if is_tinted else glow}, None
+
+
+def _tinted(context: Context, gprim: Usd.Prim, glow: Array, own: Any) -> Any:
+    if context.renders_in_acescg and not values.is_node(own):
+        return tinted_light(glow, own)
+    if is_beyond_rec709(glow):
+        context.unsupported(gprim, "color-spaces", CLIPPED)
+    return values.multiply(own, numpy.maximum(glow, 0))
+
+
+def _has_exact_area(context: Context, gprim: Usd.Prim, scope: Scope, surface: Surface) -> bool:
+    """Whether `_area_of` has it. An instance may scale its prototype."""
+    if type_of(gprim) != "Mesh" or scope.prototypes or "displacement" in surface or context.get(gprim, "holeIndices"):
+        return False
+    is_one_face = len(context.get(gprim, "faceVertexCounts", ())) == 1
+    keeps_corners = is_one_face and context.get(gprim, "interpolateBoundary") == "edgeAndCorner"
+    return keeps_corners or context.get(gprim, "subdivisionScheme") in ("none", "bilinear")
+
+
+def _area_of(context: Context, gprim: Usd.Prim, scope: Scope) -> float:
+    """Of a mesh's polygons. It is zero for any other prim."""
+    if type_of(gprim) != "Mesh":
+        return 0
+    sizes = context.indices(gprim, "faceVertexCounts").astype(numpy.int64)
+    local = points_of(context, gprim, scope).astype(float)[context.indices(gprim, "faceVertexIndices")]
+    corners = sum(local[:, axis, None] * scope.transform[axis, :3] for axis in range(3))
+    faces = numpy.repeat(numpy.arange(len(sizes)), sizes)
+    spokes = corners - corners[(numpy.cumsum(sizes) - sizes)[faces]]
+    normals = numpy.zeros((len(sizes), 3))
+    numpy.add.at(normals, faces[:-1], numpy.cross(spokes[:-1], spokes[1:]))  # A face's first spoke is zero.
+    return math.fsum(numpy.sqrt((normals * normals).sum(axis=1))) / 2
