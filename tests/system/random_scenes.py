@@ -108,18 +108,23 @@ class RandomScene:
     def light(self):
         size, at, direction = self.size, moved(self.where, self.point()), self.random.normal(size=3)
         glow = {"radiance": 4 * numpy.array(self.color()), "reflectance": self.share(), "two_sided": self.chance(0.5)}
+        focus = {"focus": self.one_of(0.5, 300), "focus_tint": self.color()}
+        cone = {"cone_angle": self.one_of(0, 10, 120), "cone_softness": self.share(), "axis": direction}
+        glow |= self.some_of(0.25, ies="profile.ies", **cone, **focus)
         lamp = {"position": at, "intensity": 9 * size**2 * numpy.array(self.color())}
-        beam = self.some_of(0.4, radius=0.3 * size, ies="profile.ies", gobo="sky.exr")
+        beam = self.some_of(0.4, radius=0.3 * size, ies="profile.ies", gobo="sky.exr", fades_by_angle=True, **focus)
         corners = moved(self.where, [self.point() for _ in range(4)])
         light = self.one_of(
             {"type": "point"} | lamp,
             {"type": "spot", "direction": direction, "inner_angle": 10, "outer_angle": 80} | lamp | beam,
-            {"type": "distant", "direction": direction, "irradiance": 3, "angle": self.one_of(0, 0.53, 180)},
+            {"type": "distant", "direction": direction, "irradiance": 3, "angle": self.one_of(0, 0.53, 180, 300)},
             {"type": "environment", "rotation": 40, "mapping": self.one_of("equal_area", "latitude_longitude")}
             | self.some_of(0.6, image="sky.exr"),
             {"type": "sphere", "center": at, "radius": size * self.one_of(1e-3, 0.5, 1)} | glow,
             {"type": "disk", "center": at, "radius": size} | self.some_of(0.5, normal=direction) | glow,
-            {"type": "rectangle", "center": at, "edge_u": [2 * size, 0, 0], "edge_v": [0, 0, size]} | glow,
+            {"type": "rectangle", "center": at, "edge_u": [2 * size, 0, 0], "edge_v": [0, 0, size]}
+            | glow
+            | self.some_of(0.4, image="sky.exr", mirrored=True),
             {"type": "mesh", "positions": corners, "triangles": [[0, 1, 2], [2, 1, 3], [2, 1, 0]]} | glow,
         )
         return light | self.some_of(
@@ -130,6 +135,8 @@ class RandomScene:
             visible_to_camera=False,
             visible_in_reflections=False,
             casts_shadows=False,
+            diffuse=self.one_of(0, 2),
+            specular=self.one_of(0, 0.5),
             illuminates=self.patterns(),
             shadowed_by=self.patterns(),
         )

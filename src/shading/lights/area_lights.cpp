@@ -19,6 +19,13 @@ Vec3d center_of(const MeshShape& mesh) {
   return sum / static_cast<double>(max<size_t>(mesh.positions.size(), 1));
 }
 
+// What the light tree divides an emitter's intensity by, given the centre and extent of its box.
+double assumed_squared_distance(Vec3f center, Vec3f half_extent) {
+  const double radius = length(to_double(half_extent));
+  const double gap = length(to_double(max(Vec3f{}, abs(center) - half_extent)));
+  return max(radius * kLeastGapToBox, gap) * (length(to_double(center)) + radius);
+}
+
 bool is_sampled_by(const BeamLobe& lobe, const auto& shape, Vec3f eye) {
   return lobe.solid_angle() < shape.solid_angle(eye);
 }
@@ -156,10 +163,12 @@ float AreaLights::brightness_toward(uint32_t emitter, Vec3f point) const {
   const BeamLobe& lobe = pattern.lobe();
   return with_shape(emitter, [&](auto& shape) {
     const Box box = shape.box();
-    if (!is_sampled_by(lobe, shape, point)) {
-      const auto brightness = [&](Vec3f inward) { return pattern.relative_brightness(inward); };
-      return judged_by_center((box.lower + box.upper) / 2.0f - point,
-                              length(box.upper - box.lower) / 2, brightness);
+    const Vec3f offset = (box.lower + box.upper) / 2.0f - point;
+    const Vec3f half = (box.upper - box.lower) / 2.0f;
+    const double assumed = shape.bounds(false).intensity / assumed_squared_distance(offset, half);
+    if (!(lobe.solid_angle() < assumed)) {
+      return judged_by_center(offset, length(half),
+                              [&](Vec3f inward) { return pattern.relative_brightness(inward); });
     }
     float sum = kDoubtOfProbes * kProbes;
     for (int i = 0; i < kProbes; ++i) {
@@ -167,7 +176,7 @@ float AreaLights::brightness_toward(uint32_t emitter, Vec3f point) const {
       if (shape.intersect({point, direction})) sum += 1;
     }
     const float mean = sum / kProbes * max(pattern.relative_brightness(lobe.sample({})), 1.0f);
-    return max(to_float(mean * lobe.solid_angle() / shape.solid_angle(point)), 0x1p-60f);
+    return max(to_float(mean * lobe.solid_angle() / assumed), 0x1p-60f);
   });
 }
 

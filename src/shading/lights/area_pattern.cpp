@@ -18,7 +18,7 @@ bool shines_forward(const AreaLight& light) {
 
 AreaPattern::AreaPattern(const AreaLight& light, Vec3d origin, LightFiles& files,
                          const LightImageLoader& load)
-    : beam_(light, files, load),
+    : beam_(light, files.profile(light.beam.ies, load)),
       reach_(shines_forward(light) ? min(beam_.reach(), kRightAngle) : beam_.reach()),
       has_beam_(!light.beam.is_even()) {
   if (has_beam_ && to_float(reach_) <= to_float(kRightAngle))

@@ -35,7 +35,6 @@ SpotLight as_spot(const AreaLight& light) {
   return {.direction = axis_of(light),
           .inner_angle = beam.cone_angle * (1.0 - beam.cone_softness),
           .outer_angle = beam.cone_angle,
-          .ies = beam.ies,
           .up = beam.ies_up,
           .ies_normalized = beam.ies_normalized,
           .fades_by_angle = true,
@@ -60,20 +59,19 @@ size_t LightFiles::resident_bytes() const {
   return bytes;
 }
 
-Beam::Beam(const SpotLight& light, LightFiles& files, const LightImageLoader& load)
+Beam::Beam(const SpotLight& light, const Gobo* gobo, const IesProfile* profile)
     : axis_(to_float(normalize(light.direction))),
-      up_(to_float(Aim(light.direction, light.up).up)),
       inner_(versine_of_degrees(light.inner_angle)),
       outer_(versine_of_degrees(light.outer_angle)),
-      focus_(light.focus),
-      focus_tint_(light.focus_tint),
-      fades_by_angle_(light.fades_by_angle),
-      is_normalized_(light.ies_normalized),
-      gobo_(files.picture(light.gobo, load)),
-      profile_(files.profile(light.ies, load)) {}
+      fades_by_angle_(light.fades_by_angle) {
+  if (gobo == nullptr && profile == nullptr && light.focus == 0) return;
+  shape_ =
+      std::make_unique<const Shape>(Shape{to_float(Aim(light.direction, light.up).up), light.focus,
+                                          light.focus_tint, light.ies_normalized, gobo, profile});
+}
 
-Beam::Beam(const AreaLight& light, LightFiles& files, const LightImageLoader& load)
-    : Beam(as_spot(light), files, load) {}
+Beam::Beam(const AreaLight& light, const IesProfile* profile)
+    : Beam(as_spot(light), nullptr, profile) {}
 
 float Beam::cone_falloff(Vec3f outward) const {
   const float off_axis = versine_between(axis_, outward);
@@ -89,35 +87,38 @@ float Beam::cone_falloff(Vec3f outward) const {
 Rgb Beam::shaping(Vec3f outward) const {
   Rgb factor = Rgb::gray(1);
   if (!has_shaping()) return factor;
-  const Vec3f local{dot(outward, cross(axis_, up_)), dot(outward, up_), dot(outward, axis_)};
-  if (gobo_ != nullptr) {
+  const auto& [up, focus, focus_tint, is_normalized, gobo, profile] = *shape_;
+  const Vec3f local{dot(outward, cross(axis_, up)), dot(outward, up), dot(outward, axis_)};
+  if (gobo != nullptr) {
     const float outer_tangent = std::sqrt(outer_ * (2 - outer_)) / (1 - outer_);
-    factor = gobo_->color(Vec2f{local.x, local.y} * (1 / (local.z * outer_tangent)));
+    factor = gobo->color(Vec2f{local.x, local.y} * (1 / (local.z * outer_tangent)));
   }
-  if (focus_ > 0) {
+  if (focus > 0) {
     const double cosine = std::abs(1.0 - versine_between(axis_, outward));
-    const float kept = cosine > 0 ? to_float(elementary::pow(cosine, double{focus_})) : 0;
-    factor *= focus_tint_ * (1 - kept) + Rgb::gray(kept);
+    const float kept = cosine > 0 ? to_float(elementary::pow(cosine, double{focus})) : 0;
+    factor *= focus_tint * (1 - kept) + Rgb::gray(kept);
   }
-  if (profile_ == nullptr) return factor;
-  return scaled_light(factor, Rgb::gray(profile_->candelas(local)));
+  if (profile == nullptr) return factor;
+  return scaled_light(factor, Rgb::gray(profile->candelas(local)));
 }
 
 double Beam::mean_shaping() const {
+  if (!has_shaping()) return 1;
+  const auto& [up, focus, focus_tint, is_normalized, gobo, profile] = *shape_;
   const double mean =
-      (gobo_ != nullptr ? gobo_->mean() : 1) * (profile_ != nullptr ? profile_->mean() : 1);
-  if (focus_ == 0) return mean;
-  const double kept = 1 / (1 + double{focus_} * min(outer_, 1.0f));
-  return mean * mix(double{average(focus_tint_)}, 1.0, kept);
+      (gobo != nullptr ? gobo->mean() : 1) * (profile != nullptr ? profile->mean() : 1);
+  if (focus == 0) return mean;
+  const double kept = 1 / (1 + double{focus} * min(outer_, 1.0f));
+  return mean * mix(double{average(focus_tint)}, 1.0, kept);
 }
 
 Rgb Beam::normalized(Rgb color) const {
-  if (profile_ == nullptr || !is_normalized_) return color;
-  return scaled_light(color, Rgb::gray(1 / max(profile_->peak(), 1e-12f)));
+  if (profile() == nullptr || !shape_->is_normalized) return color;
+  return scaled_light(color, Rgb::gray(1 / max(profile()->peak(), 1e-12f)));
 }
 
 double Beam::reach() const {
-  return profile_ != nullptr ? min(angle_of(outer_), profile_->reach()) : angle_of(outer_);
+  return profile() != nullptr ? min(angle_of(outer_), profile()->reach()) : angle_of(outer_);
 }
 
 double Beam::half_way() const {

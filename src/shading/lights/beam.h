@@ -32,14 +32,15 @@ class LightFiles {
 class Beam {
  public:
   Beam() = default;  // It is even in all directions.
-  Beam(const SpotLight& light, LightFiles& files, const LightImageLoader& load);
-  Beam(const AreaLight& light, LightFiles& files, const LightImageLoader& load);
+  // The files may be null, and must outlive it.
+  Beam(const SpotLight& light, const Gobo* gobo, const IesProfile* profile);
+  Beam(const AreaLight& light, const IesProfile* profile);
 
   // The factor on a light is the product of these two.
   float cone_falloff(Vec3f outward) const;
   Rgb shaping(Vec3f outward) const;
 
-  bool has_shaping() const { return gobo_ != nullptr || profile_ != nullptr || focus_ > 0; }
+  bool has_shaping() const { return shape_ != nullptr; }
   double mean_shaping() const;
   // Makes a profile's peak count as one, if the light asks for that.
   Rgb normalized(Rgb color) const;
@@ -49,20 +50,29 @@ class Beam {
   double reach() const;
   double half_way() const;
   // The power of the cosine that bounds its focus in every channel.
-  float sharpness() const { return is_black(focus_tint_) ? focus_ : 0; }
+  float sharpness() const { return shape_ && is_black(shape_->focus_tint) ? shape_->focus : 0; }
+
+  size_t resident_bytes() const { return shape_ ? sizeof(Shape) : 0; }
 
  private:
+  // Most beams are a bare cone, and have none of this.
+  struct Shape {
+    Vec3f up;
+    float focus;
+    Rgb focus_tint;
+    bool is_normalized;
+    const Gobo* gobo;
+    const IesProfile* profile;
+  };
+
+  const IesProfile* profile() const { return shape_ ? shape_->profile : nullptr; }
+
   Vec3f axis_{0, 0, 1};
-  Vec3f up_{0, 1, 0};
   // The versines of the cone's angles. Two is the whole sphere.
   float inner_ = 2;
   float outer_ = 2;
-  float focus_ = 0;
-  Rgb focus_tint_;
   bool fades_by_angle_ = false;
-  bool is_normalized_ = false;
-  const Gobo* gobo_ = nullptr;
-  const IesProfile* profile_ = nullptr;
+  std::unique_ptr<const Shape> shape_;
 };
 
 // A guess at a beam's `brightness(direction)` over its mean, along an offset from an emitter's

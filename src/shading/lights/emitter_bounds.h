@@ -4,6 +4,9 @@
 
 namespace ferry {
 
+// A box counts as no nearer than this share of its radius.
+inline constexpr float kLeastGapToBox = 1.0f / 16;
+
 // Where an emitter is, which way it shines and how brightly: all that the light tree knows of it.
 struct EmitterBounds {
   Box box;

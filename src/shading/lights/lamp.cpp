@@ -33,11 +33,11 @@ Approach spread_over_ball(const Approach& center, float radius, Vec2f u) {
 Lamp::Lamp(const PointLight& light, Vec3d scene_origin)
     : position_(to_float(light.position - scene_origin)), intensity_(light.intensity) {}
 
-Lamp::Lamp(const SpotLight& light, Vec3d scene_origin, const Beam& beam)
-    : position_(to_float(light.position - scene_origin)),
+Lamp::Lamp(const SpotLight& light, Vec3d scene_origin, const Gobo* gobo, const IesProfile* profile)
+    : beam_(light, gobo, profile),
+      position_(to_float(light.position - scene_origin)),
       radius_(static_cast<float>(light.radius)),
-      intensity_(beam.normalized(light.intensity)),
-      beam_(beam) {}
+      intensity_(beam_.normalized(light.intensity)) {}
 
 std::optional<LightSample> Lamp::sample(const Receiver& receiver, Vec2f u, Vec3f anchor) const {
   const Vec3f offset = position_ - receiver.about(anchor).position;

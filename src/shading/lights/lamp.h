@@ -13,7 +13,8 @@ namespace ferry {
 class Lamp {
  public:
   Lamp(const PointLight& light, Vec3d scene_origin);
-  Lamp(const SpotLight& light, Vec3d scene_origin, const Beam& beam);
+  Lamp(const SpotLight& light, Vec3d scene_origin, const Gobo* gobo = nullptr,
+       const IesProfile* profile = nullptr);
 
   // The sample counts as a delta light's, since it has no rival. `anchor` is how far from the
   // receiver's zero the lamp's own is.
@@ -24,12 +25,13 @@ class Lamp {
   // For a lamp whose bounds are shaped: about how many times their intensity it sheds toward a
   // point. It is above zero.
   float brightness_toward(Vec3f point) const;
+  size_t resident_bytes() const { return beam_.resident_bytes(); }
 
  private:
+  Beam beam_;
   Vec3f position_;
   float radius_ = 0;
   Rgb intensity_;
-  Beam beam_;
 };
 
 }  // namespace ferry

@@ -11,8 +11,6 @@ namespace {
 constexpr float kCosineSlack = 0x1p-14f;
 // Keeps a divisor, or a chance, from being zero.
 constexpr float kTiny = 0x1p-100f;
-// A box counts as no nearer than this share of its radius.
-constexpr float kLeastGap = 1.0f / 16;
 // The cosine that light from just under the horizon counts as having.
 constexpr float kLeastCosine = 1.0f / 64;
 
@@ -63,7 +61,7 @@ struct ChildBoxes {
         radius(length(half_extent)),
         farthest(distance + radius) {
     const WideVec3 gap = max(WideVec3{}, abs(center) - half_extent);
-    nearest = max(radius * kLeastGap, sqrt(max(kTiny, length_squared(gap))));
+    nearest = max(radius * kLeastGapToBox, sqrt(max(kTiny, length_squared(gap))));
   }
 
   WideVec3 center;

@@ -118,7 +118,8 @@ Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTrian
       lamps_.emplace_back(controlled(*point, &PointLight::intensity), add_anchor(point->position));
     } else if (const auto* spot = std::get_if<SpotLight>(&light.source)) {
       lamps_.emplace_back(controlled(*spot, &SpotLight::intensity), add_anchor(spot->position),
-                          Beam(*spot, files_, load_image));
+                          files_.picture(spot->gobo, load_image),
+                          files_.profile(spot->ies, load_image));
     } else if (const auto* distant = std::get_if<DistantLight>(&light.source)) {
       infinite_.emplace_back(Sun(controlled(*distant, &DistantLight::irradiance)), traits);
     } else if (const auto* environment = std::get_if<EnvironmentLight>(&light.source)) {
@@ -397,6 +398,7 @@ size_t Lights::resident_bytes() const {
       areas_.resident_bytes() + allocated_bytes(lamps_, lamp_traits_, lamp_anchors_, infinite_);
   for (const auto& entry : skies_) bytes += allocated_bytes(entry.second->texels);
   bytes += files_.resident_bytes();
+  for (const Lamp& lamp : lamps_) bytes += lamp.resident_bytes();
   for (const LightTree& tree : trees_) bytes += tree.resident_bytes();
   for (const Infinite& one : infinite_) {
     if (const auto* map = std::get_if<EnvironmentMap>(&one.light)) bytes += map->resident_bytes();

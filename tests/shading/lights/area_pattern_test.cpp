@@ -131,7 +131,7 @@ TEST(AreaPatterns, FogIsSampledWithinABeam) {
   const ChosenLight chosen = lights.choose(Mask::first(1), segments, 0, {0.5f, 0.5f})[0];
   const EquiangularDistances distances(segments[0], chosen.outline.value());
   const double half_width = 1 + 5 * std::tan(5 * pi / 180);
-  for (const auto [u, side] : {std::pair{0.0, -1.0}, {1.0, 1.0}}) {
+  for (const auto& [u, side] : {std::pair{0.0, -1.0}, {1.0, 1.0}}) {
     EXPECT_GT((distances.sample(u) - 50) * side, half_width);
     EXPECT_LT((distances.sample(u) - 50) * side, 1.5 * half_width);
   }
