@@ -154,6 +154,26 @@ PerLane<PassSplit> Vertices::split_into_passes(Mask spread, const WideVec3& wi,
   return splits;
 }
 
+// A light's factors on diffuse and on other lobes. BSDF rays compete only for what both have, so
+// the rest has full weight. Returns the factor that the diffuse lobes then have within `value`.
+Floats Vertices::apply_lobe_factors(const PerLane<LightOrigin>& origins, const WideVec3& wi,
+                                    WideRgb& value, Floats& weight) const {
+  if (!frame_.lights.has_lobe_factors()) return 1;
+  const Floats diffuse = gather([&](int lane) { return origins[lane].traits.diffuse; });
+  const Floats specular = gather([&](int lane) { return origins[lane].traits.specular; });
+  const Floats left_to_rays = min(diffuse, specular) * (1 - weight);
+  const WideRgb of_diffuse = bsdf_.evaluate_diffuse(wi);
+  const WideRgb rest = value - of_diffuse;
+  const Mask scaled = !(diffuse == 1 && specular == 1);
+  value = select(
+      scaled,
+      of_diffuse * (diffuse - left_to_rays) +
+          WideRgb{max(0, rest.r), max(0, rest.g), max(0, rest.b)} * (specular - left_to_rays),
+      value);
+  weight = select(scaled, 1, weight);
+  return select(scaled, diffuse - left_to_rays, 1);
+}
+
 Mask Vertices::sample_lights(Texturing& texturing) const {
   if (!any(bsdf_.spreads())) return false;
   const std::array<Floats, 4> u = draw(kLightNumbers);
@@ -184,8 +204,8 @@ Mask Vertices::sample_lights(Texturing& texturing) const {
   }
   // Rounded as the ray's record would round it, so that the two weights add up to one.
   const Mask has_no_rival = light.is_delta || lifted || only_sampled;
-  const Floats weight =
-      select(has_no_rival, 1, mis_weight(light.pdf, ShortFloat::rounded(bsdf.pdf)));
+  Floats weight = select(has_no_rival, 1, mis_weight(light.pdf, ShortFloat::rounded(bsdf.pdf)));
+  const Floats on_diffuse = apply_lobe_factors(origins, wi, bsdf.value, weight);
   const WideRgb arriving =
       packet_.throughput * bsdf.value * frame_.colors(light.radiance) *
       (weight / light.pdf * to_float(frame_.shot.camera.exposure) * packet_.unscattered);
@@ -200,7 +220,8 @@ Mask Vertices::sample_lights(Texturing& texturing) const {
     rays.excess = select(lifted, above.excess, rays.excess);
   }
   const Mask moved = (wi.z < 0 || lifted || retreats) && light.distance < kInfinity;
-  const PerLane<PassSplit> passes = split_into_passes(lit, wi, [&] { return bsdf.value; });
+  const PerLane<PassSplit> passes =
+      split_into_passes(lit, wi, [&] { return bsdf.value / on_diffuse; });
   uint32_t lacking = 0;
   for (const int lane : lit && !is_black(arriving)) {
     ShadowRay shadow{.ray = in_lane(rays, lane),

@@ -110,6 +110,7 @@ Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTrian
   };
   for (const Light& light : shot_lights) {
     const LightTraits traits = controls.traits(light);
+    if (light.diffuse != 1 || light.specular != 1) has_lobe_factors_ = true;
     const auto controlled = [&](auto source, auto color) {
       source.*color = controls.color(source.*color, light);
       return source;
@@ -265,6 +266,7 @@ LightSamples Lights::sample(Mask lanes, const PerLane<ChosenLight>& chosen,
     samples = select(drawn, std::visit(sample_it, infinite_[i].light), samples);
     for (const int lane : drawn) origins[lane].traits = infinite_[i].traits;
   }
+  if (!has_lobe_factors_) return samples;
   samples.radiance =
       samples.radiance * gather([&](int lane) { return origins[lane].traits.diffuse; });
   return samples;

@@ -88,6 +88,8 @@ class Lights {
   bool occludes(const Ray& ray, float distance) const { return areas_.occludes(ray, distance); }
   AreaLightSurface surface(const Receiver& from, Vec3f direction, const AreaLightHit& hit,
                            RayKind kind = RayKind::kSpread) const;
+  // Whether any light has a `diffuse` or a `specular`.
+  bool has_lobe_factors() const { return has_lobe_factors_; }
   LightGroup group_of(uint32_t emitter) const { return traits_of(emitter).group; }
 
   // What a baked surface emits in this shot.
@@ -157,6 +159,7 @@ class Lights {
   std::vector<LightTree> trees_;
   std::vector<Infinite> infinite_;  // Those that a ray can see come first.
   size_t visible_infinite_count_ = 0;
+  bool has_lobe_factors_ = false;
 };
 
 }  // namespace ferry
