@@ -67,6 +67,7 @@ struct PathRecord {
     part.if_set(path.unlinked);
     part.when(path.counted_lights.shadowless);
     part.if_set(path.counted_lights.blockers);
+    part.if_set(path.specular_share);
   }
 
   Search search;

@@ -89,6 +89,9 @@ struct PathRay {
   // How far behind its origin it last scattered, if it competes with light sampling.
   float behind = 0;
   Retrace retrace;
+  // In 255ths: the share of its last scattering that was not diffuse, in the channel that had the
+  // least. It is zero unless some light has a `diffuse` or a `specular`.
+  uint8_t specular_share = 0;
 
   // What it is to a light.
   RayKind kind() const {

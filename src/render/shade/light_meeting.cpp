@@ -58,8 +58,8 @@ Hit LightMeeting::first_met(const PathRay& path, const Hit& in_scene) const {
   return hides_shot_light(frame_, path.ray, triangle, light_of(hit)) ? in_scene : hit;
 }
 
-LightGroup LightMeeting::group_of(const Hit& hit) const {
-  return hit.is_triangle() ? 0 : frame_.lights.group_of(light_of(hit).emitter);
+LightTraits LightMeeting::traits_of(const Hit& hit) const {
+  return hit.is_triangle() ? LightTraits{} : frame_.lights.traits_of(light_of(hit).emitter);
 }
 
 void LightMeeting::clear() {
@@ -102,7 +102,7 @@ void LightMeeting::on_triangles(const Packet& packet, const PerLane<HitTriangle>
 void LightMeeting::add_light(const PathRay& path, int lane, AreaLightHit light) {
   const Emission seen = seen_light(frame_, path, light).emission;
   if (!is_black(seen.radiance))
-    twins_.push_back({lane, seen, frame_.lights.group_of(light.emitter)});
+    twins_.push_back({lane, seen, frame_.lights.traits_of(light.emitter)});
 }
 
 // Lights that lie in one place do not shade each other, so a ray that ends on one sees them all.

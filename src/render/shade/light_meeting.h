@@ -14,7 +14,7 @@ class LightMeeting {
   struct Twin {
     int lane;
     Emission emission;
-    LightGroup group = 0;
+    LightTraits traits;
   };
 
   LightMeeting(const Frame& frame, ShadingSource& source, Texturing& texturing)
@@ -23,7 +23,7 @@ class LightMeeting {
   // The stage before shading. Gives the landing the light that comes before its hit, or lies on it.
   void meet_shot_lights(Landing& landing) const;
   // Of what a hit emits.
-  LightGroup group_of(const Hit& hit) const;
+  LightTraits traits_of(const Hit& hit) const;
 
   // Begins a packet. The next two add to its twins.
   void clear();

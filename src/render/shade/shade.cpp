@@ -191,7 +191,7 @@ void Shader::shade_sky(const Packet& packet) {
     const WideRgb light = weighted_emission(frame_, packet, seen);
     for (const int lane : shown && !is_black(light)) {
       if (!traits.is_among(packet.paths[lane]->counted_lights))
-        add_emission(packet, lane, in_lane(light, lane), traits.group);
+        add_emission(packet, lane, in_lane(light, lane), traits);
     }
   };
   frame_.lights.look_at_sky(packet.bounce == 0, packet.live && packet.competes(), from,
@@ -314,11 +314,18 @@ Floats Shader::cross_last_panes(const Packet& packet, Mask lanes, Mask glowing,
   return select(torn, select(stays, odds, Floats(0)), Floats(1));
 }
 
-void Shader::add_emission(const Packet& packet, int lane, Rgb light, LightGroup group) const {
+void Shader::add_emission(const Packet& packet, int lane, Rgb light,
+                          const LightTraits& traits) const {
   Landing& landing = *packet.landings[lane];
   const PathRay& path = *landing.path;
-  landing.scatter.add_light({light, group, path.bounce == 0 ? PassSplit::emission() : path.passes,
-                             frame_.clamp.mark(path.key.sample, path.scatterings() >= 2)});
+  const auto add = [&](float factor, PassSplit passes) {
+    landing.scatter.add_light({light * factor, traits.group, passes,
+                               frame_.clamp.mark(path.key.sample, path.scatterings() >= 2)});
+  };
+  add(traits.factor_along(path.kind()), path.bounce == 0 ? PassSplit::emission() : path.passes);
+  if (path.specular_share == 0) return;
+  add(traits.specular_surplus() * static_cast<float>(path.specular_share) / 255,
+      path.scatterings() == 1 ? PassSplit{} : path.passes);
 }
 
 void Shader::scatter(const Packet& packet, Mask lacking, const SurfacePoints& point,
@@ -333,11 +340,11 @@ void Shader::scatter(const Packet& packet, Mask lacking, const SurfacePoints& po
     const WideRgb light = weighted_emission(frame_, packet, emission) * glow;
     for (const int lane : emitting)
       add_emission(packet, lane, in_lane(light, lane),
-                   meeting_.group_of(packet.landings[lane]->hit));
+                   meeting_.traits_of(packet.landings[lane]->hit));
   }
-  for (const auto& [lane, seen, group] : meeting_.twins()) {
+  for (const auto& [lane, seen, traits] : meeting_.twins()) {
     const WideRgb light = weighted_emission(frame_, packet, {widen(seen.radiance), seen.pdf});
-    if (glow[lane] > 0) add_emission(packet, lane, in_lane(light * glow, lane), group);
+    if (glow[lane] > 0) add_emission(packet, lane, in_lane(light * glow, lane), traits);
   }
   if (const Mask first = packet.live && packet.bounce == 0; any(first)) {
     const WideRgb color = albedo(surfaces_.parameters);

@@ -35,7 +35,7 @@ class Shader {
                const Emissions& emission, const PerLane<NameKey>& objects);
   Floats cross_last_panes(const Packet& packet, Mask lanes, Mask glowing,
                           const SurfacePoints& point) const;
-  void add_emission(const Packet& packet, int lane, Rgb light, LightGroup group) const;
+  void add_emission(const Packet& packet, int lane, Rgb light, const LightTraits& traits) const;
 
   const Frame& frame_;
   ShadingSource& source_;

@@ -62,6 +62,14 @@ void aim_again(ShadowRay& shadow, Vec3d near_side) {
   shadow.distance = to_float(length(to_light) * (1 - 0x1p-20));
 }
 
+// As PathRay::specular_share, which is rounded down.
+Floats specular_share(const WideRgb& whole, const WideRgb& diffuse) {
+  const auto share = [](Floats part, Floats all) { return select(all > 0, part / all, 0); };
+  const Floats most =
+      max(share(diffuse.r, whole.r), max(share(diffuse.g, whole.g), share(diffuse.b, whole.b)));
+  return floor(clamp(1 - most, 0, 1) * 255);
+}
+
 }  // namespace
 
 // The ray cone has recorded the sum of the GGX alphas along the path, with one for a diffuse
@@ -154,8 +162,8 @@ PerLane<PassSplit> Vertices::split_into_passes(Mask spread, const WideVec3& wi,
   return splits;
 }
 
-// A light's factors on diffuse and on other lobes. BSDF rays compete only for what both have, so
-// the rest has full weight. Returns the factor that the diffuse lobes then have within `value`.
+// A light's factors on diffuse and on other lobes, less what BSDF rays will find of them. The
+// weight goes into `value`. Returns the factor that the diffuse lobes then have within that.
 Floats Vertices::apply_lobe_factors(const PerLane<LightOrigin>& origins, const WideVec3& wi,
                                     WideRgb& value, Floats& weight) const {
   if (!frame_.lights.has_lobe_factors()) return 1;
@@ -163,13 +171,12 @@ Floats Vertices::apply_lobe_factors(const PerLane<LightOrigin>& origins, const W
   const Floats specular = gather([&](int lane) { return origins[lane].traits.specular; });
   const Floats left_to_rays = min(diffuse, specular) * (1 - weight);
   const WideRgb of_diffuse = bsdf_.evaluate_diffuse(wi);
-  const WideRgb rest = value - of_diffuse;
+  const Floats surplus_left =
+      max(0, specular - diffuse) * (1 - weight) * specular_share(value, of_diffuse) / 255;
+  const WideRgb rest = (value - of_diffuse) * (specular - left_to_rays) - value * surplus_left;
+  const WideRgb of_rest{max(0, rest.r), max(0, rest.g), max(0, rest.b)};
   const Mask scaled = !(diffuse == 1 && specular == 1);
-  value = select(
-      scaled,
-      of_diffuse * (diffuse - left_to_rays) +
-          WideRgb{max(0, rest.r), max(0, rest.g), max(0, rest.b)} * (specular - left_to_rays),
-      value);
+  value = select(scaled, of_diffuse * (diffuse - left_to_rays) + of_rest, value);
   weight = select(scaled, 1, weight);
   return select(scaled, diffuse - left_to_rays, 1);
 }
@@ -257,8 +264,15 @@ void Vertices::sample_bsdfs(Mask glowing) const {
   for (const int lane : goes_on&& crosses) cross_pane(lane, throughput[lane], charged[lane]);
   const PerLane<PassSplit> passes =
       split_into_passes(sample.pdf > 0, sample.wi, [&] { return bsdf_.evaluate(sample.wi).value; });
+  Floats specular = 0;
+  if (frame_.lights.has_lobe_factors()) {
+    specular = select(
+        sample.pdf > 0,
+        specular_share(bsdf_.evaluate(sample.wi).value, bsdf_.evaluate_diffuse(sample.wi)), 0);
+  }
   for (const int lane : goes_on && !crosses) {
     PathRay& next = packet_.landings[lane]->scatter_on();
+    next.specular_share = static_cast<uint8_t>(specular[lane]);
     next.ray = in_lane(rays, lane);
     next.throughput = throughput[lane];
     next.pdf = ShortFloat(sample.pdf[lane]);

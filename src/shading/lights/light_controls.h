@@ -35,8 +35,10 @@ struct LightTraits {
   float diffuse = 1;
   float specular = 1;
 
-  // The factor that all lobes have. Spread rays carry that much, and light sampling adds the rest.
+  // A spread ray takes the factor that all lobes have, and the surplus for its specular share.
+  // Light sampling adds what that leaves.
   float shared_factor() const { return min(diffuse, specular); }
+  float specular_surplus() const { return specular - shared_factor(); }
   float factor_along(RayKind ray) const {
     if (ray == RayKind::kCamera) return 1;
     return ray == RayKind::kSpecular ? specular : shared_factor();

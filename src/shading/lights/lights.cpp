@@ -351,7 +351,6 @@ AreaLightSurface Lights::surface(const Receiver& from, Vec3f direction, const Ar
     const Rgb radiance = lamps_[areas_.lamp_of(hit.emitter)].radiance(-direction);
     surface.emission = {surface.emission.radiance * radiance, 0};
   }
-  surface.emission.radiance *= traits_of(hit.emitter).factor_along(kind);
   surface.emission.pdf = pdf_with_choice(surface.emission.pdf, hit.emitter, from);
   return surface;
 }
@@ -381,14 +380,12 @@ void Lights::look_at_sky(
                                  infinite_[i].light);
     found.pdf = select(spread, joint_pdf(found.pdf, odds.probability(i)), 0);
     const LightTraits& traits = infinite_[i].traits;
-    const auto show_to = [&](Mask lanes, RayKind kind) {
+    const auto hide_from = [&](Mask lanes, RayKind kind) {
       if (!traits.shines_along(kind, 0)) found.radiance = select(lanes, WideRgb{}, found.radiance);
-      if (const float factor = traits.factor_along(kind); factor != 1)
-        found.radiance = select(lanes, found.radiance * Floats(factor), found.radiance);
     };
-    show_to(from_camera, RayKind::kCamera);
-    show_to(spread, RayKind::kSpread);
-    show_to(!from_camera && !spread, RayKind::kSpecular);
+    hide_from(from_camera, RayKind::kCamera);
+    hide_from(spread, RayKind::kSpread);
+    hide_from(!from_camera && !spread, RayKind::kSpecular);
     if (traits.receivers != 0)
       found.radiance = select(is_linked(from, traits.receivers), found.radiance, WideRgb{});
     see(found, traits);

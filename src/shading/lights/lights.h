@@ -88,9 +88,9 @@ class Lights {
   bool occludes(const Ray& ray, float distance) const { return areas_.occludes(ray, distance); }
   AreaLightSurface surface(const Receiver& from, Vec3f direction, const AreaLightHit& hit,
                            RayKind kind = RayKind::kSpread) const;
-  // Whether any light has a `diffuse` or a `specular`.
+  // Whether any light has a `diffuse` or a `specular`. Only samples for fog have those applied.
   bool has_lobe_factors() const { return has_lobe_factors_; }
-  LightGroup group_of(uint32_t emitter) const { return traits_of(emitter).group; }
+  LightTraits traits_of(uint32_t emitter) const;
 
   // What a baked surface emits in this shot.
   Rgb baked_emission(Rgb emission) const { return scaled_light(emission, baked_factor_, gamut_); }
@@ -135,7 +135,6 @@ class Lights {
   }
   void build_trees(size_t receiver_sets, const RowFilter& keeps_row);
   float brightness_toward(uint32_t emitter, Vec3f point) const;
-  LightTraits traits_of(uint32_t emitter) const;
   LightSamples sample_emitters(Mask lanes, Words emitters, const Receivers& receivers, WideVec2 u,
                                PerLane<LightOrigin>& origins) const;
   LightSamples sample_rows(Mask lanes, Words rows, const Receivers& receivers, WideVec2 u,
