@@ -198,8 +198,8 @@ std::vector<Shot> probe_shots(const std::string& sky, const std::string& ies_pro
           redressed(coarse),
           unshaded(coarse),
           along_edges(lens),
-          misty(pinhole),
-          beamed(coarse, sky, ies_profile)};
+          beamed(coarse, sky, ies_profile),
+          misty(pinhole)};
 }
 
 }  // namespace ferry

@@ -45,6 +45,22 @@ class Radius(FloorTest):
         self.assertAlmostEqual(flux / (7 * 2 * math.pi * (1 - math.cos(math.radians(15)))), 1, delta=0.005)
 
 
+class AreaBeams(FloorTest):
+    def test_in_fog_a_small_disk_with_a_cone_is_a_spot_with_its_cosine(self):
+        place = [0, 1.5, 0]
+        disk = {"type": "disk", "center": place, "radius": 0.02, "radiance": 7 / (math.pi * 0.02**2), "opaque": False}
+        spot = SPOT | {"position": place, "inner_angle": 10, "outer_angle": 20, "fades_by_angle": True, "focus": 1}
+        view = {"camera": {"position": [0, 0.7, 4], "look_at": [0, 0.7, 0], "fov": 15}, "fog": {"density": 0.1}}
+
+        def seen(light):
+            return self.render(self.floor(), lights=[light], resolution=[16, 16], spp=256, bounces=1, **view)["G"].mean()
+
+        expected = seen(spot)
+        self.assertGreater(expected, 0)
+        self.assertAlmostEqual(seen(disk | {"cone_angle": 20, "cone_softness": 0.5}) / expected, 1, delta=0.02)
+        self.assertAlmostEqual(seen(spot | {"diffuse": 0.25}) / expected, 0.25, delta=1e-3)
+
+
 class Profiles(FloorTest):
     def test_a_round_profile_normalized_and_in_candelas(self):
         self.write("a.ies", ies([DOWNLIGHT], multiplier=3, tilt="INCLUDE\n1 2 0 90 1 0.5"))

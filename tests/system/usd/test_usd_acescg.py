@@ -113,7 +113,7 @@ class WideColors(MaterialTest):
     def test_the_image_of_a_sky_keeps_its_colour(self):
         self.image("a.exr", [[COLORS[1]]])
         dome = prim("DomeLight", "sky", f"asset inputs:texture:file = @a.exr@ {TAG}")
-        seen = self.render(self.stage(SETTINGS, dome, square("s", 5))).rgb
+        seen = self.render(self.stage(SETTINGS, dome, square("s", 5)), "--allow", "color-spaces").rgb
         with self.known_bug("lights-clipped-to-rec709"):
             self.assert_row(seen, COLORS[1:2])
         self.assert_warned_once("/sky", "clipped to the gamut of Rec. 709")

@@ -87,8 +87,3 @@ class Approximations(MaterialTest):
             varying = 'texCoord2f[] primvars:st = [(0, 0), (1, 1)] (interpolation = "vertex")'
             self.render(self.stage(look, wearing(kind, varying)))
             self.assert_warned_once("texture coordinates", "ignored")
-
-    def test_a_mesh_lights_controls_get_a_warning(self):
-        lamp = square("lamp", 0, 0, "bool inputs:shadow:enable = 0").replace("MaterialBindingAPI", "MeshLightAPI")
-        self.render(self.stage(lamp))
-        self.assert_warned_once("a mesh light's cone")

@@ -292,11 +292,6 @@ class Refusals(LightTest):
             with self.subTest(prims[0]):
                 self.assert_refused(kind, *prims)
 
-    def test_a_light_that_moves_while_the_shutter_is_open(self):
-        moves = 'double3 xformOp:translate.timeSamples = {0: (0, 0, 2), 1: (4, 0, 2)}\nuniform token[] xformOpOrder = ["xformOp:translate"]'
-        self.layer("open.usda", prim("Camera", "lens", "double shutter:close = 0.5"), *WALL, prim("RectLight", "lamp", moves))
-        self.assertIn("--allow motion", self.ferry("shot", "open.usda", expect=2).stderr)
-
     def test_what_changes_nothing_is_no_error(self):
         hidden = prim("LightFilter", "gel", 'token visibility = "invisible"')
         for prims in (

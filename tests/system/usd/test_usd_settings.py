@@ -35,6 +35,6 @@ class Settings(UsdTest):
     def test_what_is_not_followed_gets_a_warning(self):
         wishes = 'uniform token renderingColorSpace = "lin_rec2020_scene"'
         wishes += '\nuniform token aspectRatioConformPolicy = "adjustPixelAspectRatio"'
-        self.render(self.stage(square("s"), settings(wishes), prim("DistantLight", "sun", "float inputs:intensity = -1")))
+        self.render(self.stage(square("s"), settings(wishes), prim("DistantLight", "sun", "float inputs:intensity = -1")), "--allow", "lights")
         for mention in ("lin_rec2020_scene", "adjustPixelAspectRatio", "negative intensity"):
             self.assert_warned_once(mention)

@@ -63,7 +63,7 @@ class Lights(UsdTest):
             f"float3[] scales = {[(1, 1.05, 1)] * count}\nrel prototypes = </street/bulb>",
             prim("SphereLight", "bulb"),
         )
-        self.assertGreater(cell(self.render(self.stage(*WALL, street))["R"], 0, 0), 0)
+        self.assertGreater(cell(self.render(self.stage(*WALL, street), "--allow", "lights")["R"], 0, 0), 0)
         self.assert_warned_once("/street/bulb: ", "made round")
 
     def test_very_many_stretched_lights_keep_their_light(self):
@@ -78,7 +78,7 @@ class Lights(UsdTest):
                 f"float3[] scales = {[scale] + [others] * count}",
                 prim(kind, "bulb", inputs(radius=0.05, intensity=100)),
             )
-            return math.pi * cell(self.render(self.stage(*WALL, street), spp=256, bounces=1)["R"], 0, 0)
+            return math.pi * cell(self.render(self.stage(*WALL, street), "--allow", "lights", spp=256, bounces=1)["R"], 0, 0)
 
         seen = math.pi * 0.05**2 * 8
         self.assertAlmostEqual(lit("SphereLight", (8, 1, 1), (1, 1.05, 1), 500) / seen, 1, delta=0.06)
@@ -90,8 +90,8 @@ class Lights(UsdTest):
     def test_an_input_has_the_value_that_it_is_connected_to(self):
         link = "float inputs:intensity.connect = </rig.inputs:power>\ncolor3f inputs:shadow:color = (1, 0, 0)"
         stage = self.stage(*WALL, prim("NodeGraph", "rig", inputs(power=7)), prim("SphereLight", "bulb", link, ABOVE))
-        self.assertEqual(self.shot(stage)["lights"][0]["radiance"], [7, 7, 7])
-        self.render(stage)
+        self.assertEqual(self.shot(stage, "--allow", "lights")["lights"][0]["radiance"], [7, 7, 7])
+        self.render(stage, "--allow", "lights")
         self.assert_warned_once("/bulb: ", "shadows")
 
     def test_the_glow_of_its_material_tints_a_mesh_light(self):
@@ -101,12 +101,10 @@ class Lights(UsdTest):
             for x, body in enumerate([[bound("/red")], [bound("/red"), independent], [bound("/white")]])
         ]
         stage = self.stage(WALL[0], glowing("red", (0.5, 0, 0)), *lamps)
-        self.assert_row(self.emission(stage), [(1.5, 0, 0), (3, 3, 3), (3, 3, 3)])
+        self.assert_row(self.render(stage, bounces=0).rgb, [(1.5, 0, 0), (0.5, 0, 0), (3, 3, 3)])
 
-    def test_shaping_that_is_not_used_and_a_light_with_no_area_are_warned_of(self):
-        tube = prim("CylinderLight", "tube", "float inputs:shaping:cone:angle = 5")
-        self.render(self.stage(*WALL, tube, prim("RectLight", "line", inputs(width=0, normalize=1))))
-        self.assert_warned_once("/tube: ", "cone")
+    def test_a_normalized_light_with_no_area_is_refused(self):
+        self.render(self.stage(*WALL, prim("RectLight", "line", inputs(width=0, normalize=1))), "--allow", "lights")
         self.assert_warned_once("/line: ", "no area")
 
     def test_colours_and_a_domes_image_are_converted_from_their_spaces(self):

@@ -30,7 +30,7 @@ SAMPLES = [
     ("openusd-udims/usdUdimsScaleAndBias.usda", (), []),
     ("openusd-velocity-motion/scene.usda", ("--time", 2.5), []),
     ("ratboy-mohawk/mohawk.usda", (), []),
-    ("arnold-light-linking/data/test.usda", (), ["lambert1"]),
+    ("arnold-light-linking/data/test.usda", (), ["aiSkyDomeLight", "lambert1"]),
 ]
 WRITE_PEBBLES = """
 import numpy

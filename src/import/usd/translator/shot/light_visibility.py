@@ -50,7 +50,7 @@ class Visibility:
 def visibility_of(get: LightInputs, is_seen_by_default: bool) -> Visibility:
     def factor(name: str, arnolds_ray: str, karmas_lobe: str) -> float:
         is_on = get(f"primvars:arnold:visibility:{arnolds_ray}", True)
-        if not is_on or not _karma_includes(get("karma:light:contribs", "*"), karmas_lobe):
+        if not is_on or not karma_includes(get("karma:light:contribs", "*"), karmas_lobe):
             return 0
         return max(get(name, 1) * get(f"primvars:arnold:{name}", 1), 0)
 
@@ -71,13 +71,13 @@ def _camera_factor(get: LightInputs, is_seen_by_default: bool) -> float:
 
     if not all(inherited(name, True) for name in INHERITED_PRIMVARS):
         return 0
-    if not _karma_includes(inherited("karma:object:rendervisibility", "*"), "primary"):
+    if not karma_includes(inherited("karma:object:rendervisibility", "*"), "primary"):
         return 0
     said = (value for name in CAMERA_ATTRIBUTES if (value := get(name)) is not None)
     return max(float(next(said, is_seen_by_default)), 0)
 
 
-def _karma_includes(pattern: str, name: str) -> bool:
+def karma_includes(pattern: str, name: str) -> bool:
     """A pattern has alternatives, such as `diffuse|sss`. Each may take names away, as `-coat&-reflect` does."""
 
     def includes(terms: list[str]) -> bool:
