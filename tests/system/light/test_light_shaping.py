@@ -50,7 +50,7 @@ class AreaBeams(FloorTest):
         place = [0, 1.5, 0]
         disk = {"type": "disk", "center": place, "radius": 0.02, "radiance": 7 / (math.pi * 0.02**2), "opaque": False}
         spot = SPOT | {"position": place, "inner_angle": 10, "outer_angle": 20, "fades_by_angle": True, "focus": 1}
-        view = {"camera": {"position": [0, 0.7, 4], "look_at": [0, 0.7, 0], "fov": 15}, "fog": {"density": 0.1}}
+        view = {"camera": {"position": [0, 0.7, 4], "look_at": [0, 0.7, 0], "fov": 15}, "fog": {"density": 0.1, "height": 2}}
 
         def seen(light):
             return self.render(self.floor(), lights=[light], resolution=[16, 16], spp=256, bounces=1, **view)["G"].mean()

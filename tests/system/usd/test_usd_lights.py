@@ -1,5 +1,6 @@
 """UsdLux's inputs, against the formulas of its schema."""
 
+import functools
 import json
 import math
 import re
@@ -7,6 +8,7 @@ import subprocess
 from pathlib import Path
 
 import numpy
+
 from usd_stages import BLACK, BLUE, GREEN, PIXELS, RED, UsdTest, at, bound, cell, material, prim, square
 
 DOCS = Path(__file__).parents[3] / "docs/usd-lights.md"
@@ -90,10 +92,7 @@ class Beams(LightTest):
     def test_a_flat_light_with_a_cone_keeps_its_shape_and_its_cosine(self):
         for angle, softness, focus in ((89, 0, 0), (90, 1, 0), (50, 0.6, 0), (30, 0.3, 5), (180, 0, 9)):
             shaping = inputs(shaping__cone__angle=angle, shaping__cone__softness=softness, shaping__focus=focus)
-
-            def factor(off_axis):
-                return beam(off_axis, angle, softness, focus)
-
+            factor = functools.partial(beam, angle=angle, softness=softness, focus=focus)
             with self.subTest(angle=angle):
                 strip = prim("RectLight", "lamp", inputs(width=4, height=0.5), shaping, at(4, 2, 1.5), metadata=SHAPED)
                 self.assert_lit(strip, under_panel(4, 0.5, 1.5, factor))
@@ -122,7 +121,7 @@ class Beams(LightTest):
         for scale, unscaled in ((0, lambda a: a), (0.5, lambda a: 2 * a), (-1.1, lambda a: (a - 180) / 1.1 + 180)):
             profile = inputs(width=3, shaping__ies__file="@lamp.ies@", shaping__ies__angleScale=scale)
 
-            def factor(off_axis):
+            def factor(off_axis, unscaled=unscaled):
                 return numpy.interp(unscaled(numpy.degrees(off_axis)), [0, 60], [3, 0])
 
             with self.subTest(scale):

@@ -35,7 +35,7 @@ def as_light(context: Context, gprim: Usd.Prim, scope: Scope, surface: Surface) 
     mode = context.get(gprim, "light:materialSyncMode")
     light = read_any_light(get, "Mesh", is_seen_by_default=mode != "independent")
     if mode == "noMaterialResponse":
-        shape = {name: surface[name] for name in ("alpha", "displacement") if name in surface}
+        shape: Surface = {name: surface[name] for name in ("alpha", "displacement") if name in surface}
         surface = {"base_color": values.ZERO, "specular_weight": values.ZERO, **shape}
     own = surface.get("emission", values.ZERO)
     is_tinted = mode == "materialGlowTintsLight" and not values.is_constant(own, 0)
@@ -86,7 +86,7 @@ def _area_of(context: Context, gprim: Usd.Prim, scope: Scope) -> float:
         return 0
     sizes = context.indices(gprim, "faceVertexCounts").astype(numpy.int64)
     local = points_of(context, gprim, scope).astype(float)[context.indices(gprim, "faceVertexIndices")]
-    corners = sum(local[:, axis, None] * scope.transform[axis, :3] for axis in range(3))
+    corners = (local[:, :, None] * scope.transform[:3, :3]).sum(axis=1)
     faces = numpy.repeat(numpy.arange(len(sizes)), sizes)
     spokes = corners - corners[(numpy.cumsum(sizes) - sizes)[faces]]
     normals = numpy.zeros((len(sizes), 3))
