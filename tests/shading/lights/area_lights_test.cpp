@@ -40,17 +40,8 @@ TEST_P(EachAreaLight, SamplesFollowThePdf) {
 
 TEST_P(EachAreaLight, ARayAlongASampleFindsItsRadianceAndPdf) {
   const Lights lights = make_lights({GetParam().light, PointLight{{0, 9, 0}, kWhite}});
-  Uniform uniform;
-  int agreed = 0;
-  int drawn = 0;
-  while (drawn < 10'000) {
-    const auto sample = draw(lights, kFloor, uniform);
-    if (!sample || sample->is_delta) continue;
-    ++drawn;
-    const Emission found = look(lights, kFloor, sample->direction);
-    agreed += found.radiance == sample->radiance && std::abs(found.pdf / sample->pdf - 1) < 1e-5;
-  }
-  EXPECT_GE(agreed, drawn - 2);  // Rounding can take a direction over an edge.
+  EXPECT_LE(samples_that_rays_miss(lights, kFloor),
+            2);  // Rounding can take a direction over an edge.
 }
 
 TEST(AreaLights, ShedTheirClosedFormIrradiance) {

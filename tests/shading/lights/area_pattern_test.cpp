@@ -71,18 +71,8 @@ TEST_P(EachPattern, SamplesFollowThePdf) {
 TEST_P(EachPattern, ARayAlongASampleFindsItsRadianceAndPdf) {
   const Lights lights =
       make_lights({GetParam().light, PointLight{{0, 9, 0}, kWhite}}, {}, screen());
-  Uniform uniform;
-  int agreed = 0;
-  int drawn = 0;
-  while (drawn < 10'000) {
-    const auto sample = draw(lights, kFloor, uniform);
-    if (!sample || sample->is_delta) continue;
-    ++drawn;
-    const Emission found = look(lights, kFloor, sample->direction);
-    agreed += found.radiance == sample->radiance && std::abs(found.pdf / sample->pdf - 1) < 1e-5;
-    ASSERT_FALSE(lights.occludes({{}, sample->direction}, sample->distance));
-  }
-  EXPECT_GE(agreed, drawn - 2);  // Rounding can take a direction over an edge.
+  EXPECT_LE(samples_that_rays_miss(lights, kFloor),
+            2);  // Rounding can take a direction over an edge.
 }
 
 TEST_P(EachPattern, SamplingMissesNoLightThatRaysFind) {

@@ -71,6 +71,21 @@ inline ::testing::AssertionResult samples_match_pdf(const Lights& lights,
       [&](Vec3f direction) { return look(lights, receiver, direction).pdf; });
 }
 
+// Of samples of area lights, how many a ray does not find with the same radiance and pdf.
+inline int samples_that_rays_miss(const Lights& lights, const Receiver& receiver) {
+  Uniform uniform;
+  int missed = 0;
+  for (int drawn = 0; drawn < 10'000;) {
+    const auto sample = draw(lights, receiver, uniform);
+    if (!sample || sample->is_delta) continue;
+    ++drawn;
+    const Emission found = look(lights, receiver, sample->direction);
+    missed += !(found.radiance == sample->radiance && std::abs(found.pdf / sample->pdf - 1) < 1e-5);
+    EXPECT_FALSE(lights.occludes({receiver.position, sample->direction}, sample->distance));
+  }
+  return missed;
+}
+
 // In the red channel, by light sampling alone, with nothing in the way.
 inline double irradiance(const Lights& lights, const Receiver& receiver, int samples = 200'000) {
   Uniform uniform;
