@@ -67,8 +67,9 @@ struct PathRecord {
     part.if_set(path.unlinked);
     part.if_set(path.lobe);
     part.when(path.counted_lights.were_sampled);
-    part.if_set(path.counted_lights.glass_count, path.counted_lights.first_glass);
+    part.if_set(path.specular_share);
 
+    part.if_set(path.counted_lights.glass_count, path.counted_lights.first_glass);
     part.if_set(path.counted_lights.more_glass);
   }
 

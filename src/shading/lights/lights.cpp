@@ -27,15 +27,8 @@ EmitterBounds bounds_of(const EmissiveTriangle& row, Rgb emission) {
 // few, a set that has most objects joins the main tree, and its samples from the others are wasted.
 constexpr LinkSet kSetsThatHaveTrees = 16;
 
-// Null if the name is empty.
-template <typename Shape>
-const Shape* load_once(std::map<std::string, std::unique_ptr<const Shape>>& loaded,
-                       const std::string& name, const Lights::ImageLoader& load_image) {
-  if (name.empty()) return nullptr;
-  std::unique_ptr<const Shape>& shape = loaded[name];
-  if (!shape) shape = std::make_unique<const Shape>(load_image(name), name);
-  return shape.get();
-}
+// A light is chosen by the most that any lobe takes of it.
+float most_factor(const LightTraits& traits) { return max(traits.diffuse, traits.specular); }
 
 }  // namespace
 
@@ -59,7 +52,8 @@ class Lights::Odds {
     };
     for (const auto& [light, traits] : lights.infinite_) {
       const auto guess = [&](const auto& one) { return one.irradiance_guess(receivers); };
-      infinite_.push_back(weigh(std::visit(guess, light), traits.receivers));
+      infinite_.push_back(
+          weigh(std::visit(guess, light) * double{most_factor(traits)}, traits.receivers));
     }
     // A set that lacks a lane's object adds an exact zero, so the other lanes change no bit of it.
     for (size_t word = 0; word < lights.sets_with_trees_.size(); ++word) {
@@ -144,7 +138,7 @@ LightTree::Choices Lights::choose_in(LinkSet tree, Mask lanes, const Odds& odds,
 Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTriangle> table,
                Vec3d scene_origin, const ImageLoader& load_image, const LightControls& controls,
                const RowFilter& keeps_row, const LightAnchors& anchors)
-    : areas_(shot_lights, controls, scene_origin, anchors.grid),
+    : areas_(shot_lights, controls, scene_origin, anchors.grid, files_, load_image),
       table_(table),
       row_anchors_(anchors.of_rows),
       focus_(anchors.grid.anchor_of(anchors.camera - scene_origin)),
@@ -159,6 +153,7 @@ Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTrian
   };
   for (const Light& light : shot_lights) {
     const LightTraits traits = controls.traits(light);
+    if (light.diffuse != 1 || light.specular != 1) has_lobe_factors_ = true;
     const auto controlled = [&](auto source, auto color) {
       source.*color = controls.color(source.*color, light);
       return source;
@@ -166,10 +161,9 @@ Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTrian
     if (const auto* point = std::get_if<PointLight>(&light.source)) {
       lamps_.emplace_back(controlled(*point, &PointLight::intensity), add_anchor(point->position));
     } else if (const auto* spot = std::get_if<SpotLight>(&light.source)) {
-      const BeamShape shape{load_once(gobos_, spot->gobo, load_image),
-                            load_once(profiles_, spot->ies, load_image)};
       lamps_.emplace_back(controlled(*spot, &SpotLight::intensity), add_anchor(spot->position),
-                          shape);
+                          files_.picture(spot->gobo, load_image),
+                          files_.profile(spot->ies, load_image));
     } else if (const auto* distant = std::get_if<DistantLight>(&light.source)) {
       infinite_.emplace_back(Sun(controlled(*distant, &DistantLight::irradiance)), traits);
     } else if (const auto* environment = std::get_if<EnvironmentLight>(&light.source)) {
@@ -195,12 +189,6 @@ Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTrian
 }
 
 void Lights::build_trees(const RowFilter& keeps_row) {
-  // The function captures the lamps and not `this`, which may be moved.
-  const auto shaping = [lamps = lamps_.data(), first = first_lamp(), focus = focus_,
-                        anchors = std::span(lamp_anchors_)](uint32_t emitter, Vec3f point) {
-    if (!anchors.empty()) point -= anchors[emitter - first] - focus;
-    return lamps[emitter - first].brightness_toward(point);
-  };
   const auto about_focus = [&](EmitterBounds bounds, Vec3f anchor) {
     bounds.box = about_zero(bounds.box, anchor - focus_);
     return bounds;
@@ -224,6 +212,7 @@ void Lights::build_trees(const RowFilter& keeps_row) {
     EmitterBounds& emitter = tree != 0 ? bounds[tree].emplace_back() : bounds[0][i];
     emitter = i < first_lamp() ? about_focus(areas_.bounds(i), areas_.anchor(i))
                                : about_focus(lamps_[i - first_lamp()].bounds(), lamp_anchor(i));
+    emitter.intensity *= most_factor(traits_of(i));
   }
   for (size_t i = 0; i < table_.size(); ++i) {
     const EmissiveTriangle& row = table_[i];
@@ -232,10 +221,18 @@ void Lights::build_trees(const RowFilter& keeps_row) {
         about_focus(bounds_of(row, baked_emission(row.emission)), anchor_of(row));
   }
   for (size_t i = 0; i < trees_.size(); ++i) {
-    trees_[i].tree = LightTree(bounds[i], [shaping, &own = trees_[i]](uint32_t place, Vec3f point) {
-      return shaping(own.emitter_at(place), point);
+    trees_[i].tree = LightTree(bounds[i], [this, i](uint32_t place, Vec3f point) {
+      return brightness_toward(trees_[i].emitter_at(place), point);
     });
   }
+}
+
+// The point is about the focus.
+float Lights::brightness_toward(uint32_t emitter, Vec3f point) const {
+  if (emitter < first_lamp())
+    return areas_.brightness_toward(emitter, point - (areas_.anchor(emitter) - focus_));
+  if (!lamp_anchors_.empty()) point -= lamp_anchor(emitter) - focus_;
+  return lamps_[emitter - first_lamp()].brightness_toward(point);
 }
 
 LightSamples Lights::sample(Mask lanes, const Receivers& receivers, WideVec2 u_point,
@@ -289,7 +286,8 @@ PerLane<ChosenLight> Lights::choose(Mask lanes, const PerLane<LightSegment>& seg
     for (const int lane : choices.found) {
       const uint32_t emitter = choices.emitter[lane];
       const EmitterOutline outline = trees_[tree].tree.outline_of(trees_[tree].place_of(emitter));
-      chosen[lane] = {choices.probability[lane], emitter, outline};
+      const bool has_pattern = emitter < first_lamp() && areas_.has_pattern(emitter);
+      chosen[lane] = {choices.probability[lane], emitter, has_pattern ? apex_of(outline) : outline};
     }
   };
   odds.draw(lanes, to_double(u_choice.x) + to_double(u_choice.y) * 0x1p-24, note_infinite,
@@ -312,6 +310,9 @@ LightSamples Lights::sample(Mask lanes, const PerLane<ChosenLight>& chosen,
     samples = select(drawn, std::visit(sample_it, infinite_[i].light), samples);
     for (const int lane : drawn) origins[lane].traits = infinite_[i].traits;
   }
+  if (!has_lobe_factors_) return samples;
+  samples.radiance =
+      samples.radiance * gather([&](int lane) { return origins[lane].traits.diffuse; });
   return samples;
 }
 
@@ -324,7 +325,8 @@ Emissions Lights::emission(Mask lanes, const PerLane<ChosenLight>& chosen,
     const Emissions found =
         std::visit([&](const auto& light) { return light.emission(receivers, direction); },
                    infinite_[i].light);
-    all = {select(drawn, found.radiance, all.radiance), select(drawn, found.pdf, all.pdf)};
+    all = {select(drawn, found.radiance * Floats(infinite_[i].traits.diffuse), all.radiance),
+           select(drawn, found.pdf, all.pdf)};
   }
   return all;
 }
@@ -440,8 +442,8 @@ size_t Lights::resident_bytes() const {
   size_t bytes =
       areas_.resident_bytes() + allocated_bytes(lamps_, lamp_traits_, lamp_anchors_, infinite_);
   for (const auto& entry : skies_) bytes += allocated_bytes(entry.second->texels);
-  for (const auto& entry : gobos_) bytes += entry.second->resident_bytes();
-  for (const auto& entry : profiles_) bytes += entry.second->resident_bytes();
+  bytes += files_.resident_bytes();
+  for (const Lamp& lamp : lamps_) bytes += lamp.resident_bytes();
   for (const Tree& one : trees_)
     bytes += sizeof(one) + one.tree.resident_bytes() + allocated_bytes(one.emitters);
   for (const Infinite& one : infinite_) {
