@@ -34,7 +34,7 @@ def main():
         return json.loads(done.stdout) if done.returncode == 0 else None
 
     farm = ask("status")
-    last_job = max(job["job"] for job in farm["jobs"])
+    last_job = farm["jobs"][-1]["job"]
     explanation = ask("explain", options.like or last_job)
     domains = {worker["name"]: worker["domain"] for worker in farm["workers"]}
     hottest = domains[explanation["hot_regions"][0]["holders"][0]]
@@ -42,13 +42,13 @@ def main():
         return 1
 
     deadline = time.monotonic() + PATIENCE_S
-    while not ask("status", last_job + 1):
+    while (job := (ask("status") or farm)["jobs"][-1]["job"]) == last_job:
         if time.monotonic() > deadline:
             sys.exit("No frame was submitted.")
         time.sleep(POLL_INTERVAL_S)
     delay = options.share * explanation["timeline"]["ended"]
     time.sleep(delay)
-    print(f"{options.machine} fails {delay:.1f} s into job {last_job + 1}, at {time.time():.2f}.")
+    print(f"{options.machine} fails {delay:.1f} s into job {job}, at {time.time():.2f}.")
     return 0
 
 

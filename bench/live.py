@@ -238,7 +238,7 @@ def soak(bench, farm, artist):
         if minute > 0:
             artist.drag(60)
         state = artist.session.await_state(lambda state: state["progress"]["job"])
-        rows.append({"minute": minute, "edits": state["edit"], "jobs": state["progress"]["job"]})
+        rows.append({"minute": minute, "edits": state["edit"]})
         rows[-1] |= footprint(bench, farm)
     return rows
 

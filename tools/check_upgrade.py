@@ -72,6 +72,10 @@ class Trial:
     def submit(self, *arguments):
         return int(self.ferry(*arguments, "--detach").stdout)
 
+    def finish(self, *order: object) -> None:
+        self.finished.append(job := self.submit(*order))
+        self.ferry("wait", job, "-o", f"{job}.exr")
+
     def await_workers(self):
         def are_up():
             return all(worker["up"] for worker in self.status()["workers"])
@@ -99,10 +103,9 @@ class Trial:
             ("submit", "harbor", *SMALL, "--aovs", AOVS, "--crop", "10,10,150,80"),
             ("submit", "sail", *SMALL, "--aovs", AOVS, "--shot", "sky.json"),
             ("submit", "gone", *SMALL, "--aovs", "cryptomatte"),
-            ("refine", 2, "--spp", 40),
         ):
-            self.finished.append(job := self.submit(*order))
-            self.ferry("wait", job, "-o", f"{job}.exr")
+            self.finish(*order)
+        self.finish("refine", self.finished[1], "--spp", 40)
         self.ferry("remove", "gone")
         for scene, is_paused in (("sail", True), ("harbor", False)):
             job = self.submit("submit", scene, *ENDLESS)
@@ -156,7 +159,7 @@ class Trial:
             self.ferry("preview", job, "-o", "preview.exr")
 
     def check_the_running_job_goes_on(self):
-        job = max(self.unfinished)
+        job = list(self.unfinished)[-1]
         progress = self.status(job)["progress"]
         wait_until(lambda: self.status(job)["progress"] > progress, "progress", PATIENCE)
 

@@ -53,7 +53,7 @@ uint32_t previous_try(const pb::FarmInfo& farm, const pb::SubmitRequest& request
     const bool same_scene =
         by_name ? job.submitted_as() == request.scene_name() : job.scene() == request.scene();
     if (job.artist() == artist && same_scene && job.shot_name() == request.shot_name())
-      latest = std::max(latest, job.job());
+      latest = job.job();
   }
   return latest;
 }

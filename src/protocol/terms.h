@@ -23,9 +23,13 @@ using JobId = uint64_t;
 JobId new_job_id(const pb::JobRecord& job, uint64_t farm);
 JobId job_id(const pb::JobRecord& job);
 constexpr uint32_t job_number(JobId id) { return static_cast<uint32_t>(id >> 32); }
+// Its place in the order in which the farm's jobs were submitted.
+inline uint32_t place_of(const pb::JobRecord& job) {
+  return job.place() != 0 ? job.place() : job.number();
+}
 
 // Workers and the leader keep each worker's statistics for a job until it has finished and this
-// many newer jobs have been submitted. That limits the leader to about 65,536 such accounts.
+// many newer jobs have come. That limits the leader to about 65,536 such accounts.
 constexpr uint32_t jobs_with_accounts(size_t workers) {
   return static_cast<uint32_t>(65'536 / max<size_t>(workers, 1));
 }

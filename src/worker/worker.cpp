@@ -213,9 +213,8 @@ class Worker::Parts {
       link_.forget_job(job);
       stats_.forget(job_number(job));
     }
-    const uint32_t accounted = jobs_with_accounts(context_.cluster.live_workers.size());
-    const uint32_t end = list.next_job() - min(list.next_job(), accounted);
-    stats_.forget_before(end, {list.open().data(), static_cast<size_t>(list.open_size())});
+    stats_.keep_only(jobs_with_accounts(context_.cluster.live_workers.size()),
+                     {list.open().data(), static_cast<size_t>(list.open_size())});
   }
 
   void apply(const pb::Catalog& catalog) {
@@ -241,7 +240,6 @@ class Worker::Parts {
     heartbeat.set_blob_changes(blobs_.changes());
     *heartbeat.mutable_library_mark() = marks_.mark();
     records_.describe(heartbeat);
-    heartbeat.set_next_job(jobs_.next_job());
   }
 
   void report_all_jobs() {

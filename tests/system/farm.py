@@ -57,6 +57,10 @@ class FarmTest(FerryTest):
     def status(self, *job):
         return json.loads(self.ferry("status", *job, "--json").stdout)
 
+    def job_numbers(self) -> list[int]:
+        """Those of the farm's jobs, in the order in which they were submitted."""
+        return [job["job"] for job in self.status()["jobs"]]
+
     def detach(self, *arguments):
         stdout = self.ferry("submit", *arguments, "--detach").stdout
         self.assertRegex(stdout, r"\A\d+\n\Z")

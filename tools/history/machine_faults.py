@@ -96,7 +96,7 @@ def lose_one_disk(nemesis, node, stopped):
     """While the farm is within the context `stopped`. Then it looks for lost tiles."""
     studio, is_first_loss = nemesis.studio, nemesis.losses == 1
     with stopped:
-        jobs = sorted({*studio.open_jobs(), *sorted(studio.jobs.values())[-10:]})
+        jobs = sorted({*studio.open_jobs(), *list(studio.jobs.values())[-10:]})
         start = studio.record.now()
         replace_contents(node["data_dir"])
         # The tiles of a worker that is still booting would be lost too.

@@ -54,7 +54,7 @@ def lost_tiles(nemesis, _):
         replace_contents(pathlib.Path(worker["data_dir"], "tiles"))
         nodes.restart(worker)
     nemesis.await_service()
-    for job in sorted(studio.jobs.values())[-20:]:
+    for job in list(studio.jobs.values())[-20:]:
         studio.status(job)
         studio.preview(job, patience=2)
         studio.status(job)

@@ -369,9 +369,12 @@ pb::FarmInfo ApiHandler::describe_workers() const {
 pb::FarmInfo ApiHandler::describe_farm() const {
   pb::FarmInfo farm = describe_workers();
   for (const auto& entry : library_.scenes()) *farm.add_scenes() = library_.info(entry.second);
+  std::vector<const Job*> listed;
   for (const auto& [number, job] : board_.jobs()) {
-    if (!job.has_ended() || !job.record().transient()) *farm.add_jobs() = board_.info(job, false);
+    if (!job.has_ended() || !job.record().transient()) listed.push_back(&job);
   }
+  std::ranges::stable_sort(listed, {}, &Job::place);
+  for (const Job* job : listed) *farm.add_jobs() = board_.info(*job, false);
   *farm.mutable_room() = board_.room();
   farm.mutable_room()->set_record_bytes(context_.election.record_bytes());
   farm.mutable_room()->set_most_scenes(kMaxScenes);

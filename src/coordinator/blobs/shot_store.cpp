@@ -29,14 +29,14 @@ void ShotStore::add(const pb::JobRecord& job) {
   for (const auto& [id, bytes] : own_blobs(job)) {
     const auto [entry, is_new] = blobs_.try_emplace(id, Blob{bytes});
     if (is_new) bytes_ += bytes;
-    entry->second.jobs.insert(job.number());
+    entry->second.jobs.emplace(place_of(job), job.number());
   }
 }
 
 void ShotStore::remove(const pb::JobRecord& job) {
   for (const auto& entry : own_blobs(job)) {
     Blob& blob = blobs_.at(entry.first);
-    blob.jobs.erase(job.number());
+    blob.jobs.erase({place_of(job), job.number()});
     if (!blob.jobs.empty()) continue;
     bytes_ -= blob.bytes;
     blobs_.erase(entry.first);
@@ -53,7 +53,7 @@ uint64_t ShotStore::bytes_charged_to(const pb::JobRecord& job) const {
   uint64_t charged = 0;
   for (const auto& entry : own_blobs(job)) {
     const Blob& blob = blobs_.at(entry.first);
-    if (*blob.jobs.rbegin() == job.number()) charged += blob.bytes;
+    if (blob.jobs.rbegin()->second == job.number()) charged += blob.bytes;
   }
   return charged;
 }
@@ -71,7 +71,8 @@ void ShotStore::review(const std::function<bool(uint32_t job)>& is_unfinished) {
     ++context_.blob_steps;
     if (directory_.has_enough_copies(next->first)) continue;
     repair(blob_ref(next->first, next->second.bytes),
-           std::ranges::any_of(next->second.jobs, is_unfinished));
+           std::ranges::any_of(next->second.jobs, is_unfinished,
+                               &std::pair<uint32_t, uint32_t>::second));
   }
 }
 

@@ -36,7 +36,7 @@ class ShotStore {
  private:
   struct Blob {
     uint64_t bytes = 0;
-    std::set<uint32_t> jobs;
+    std::set<std::pair<uint32_t, uint32_t>> jobs;  // Their places and numbers.
   };
   struct Copy {
     WorkerNumber to;

@@ -1,7 +1,5 @@
 #include "coordinator/board/job_board.h"
 
-#include <charconv>
-
 #include "coordinator/film/counts_record.h"
 #include "coordinator/jobs/job_requests.h"
 
@@ -28,12 +26,13 @@ JobBoard::JobBoard(LeaderContext& context, const Membership& membership,
       on_new_job_(std::move(on_new_job)) {
   for (auto entry = entries.lower_bound(Job::kPrefix);
        entry != entries.end() && entry->first.starts_with(Job::kPrefix); ++entry) {
-    uint32_t number = 0;
-    const std::string_view digits = std::string_view(entry->first).substr(strlen(Job::kPrefix));
-    std::from_chars(digits.begin(), digits.end(), number);
-    context.farm.raise_next_job(number + 1);  // In case the farm's own record was lost.
+    const uint32_t number = Job::number_in_key(entry->first);
+    context.numbers.note(number);
     read_records(number, entry->second, entries);
   }
+  std::ranges::stable_sort(unloaded_, {}, [](const auto& job) { return place_of(job.first); });
+  // In case the farm's own record was lost.
+  if (!unloaded_.empty()) context.farm.raise_next_job(place_of(unloaded_.back().first) + 1);
 }
 
 // A job whose records are of no use is left in etcd for a while, for a later leader to try again.
@@ -113,7 +112,7 @@ Job& JobBoard::find(uint32_t number) {
         "those, or `ferry forget` them",
         number);
   }
-  if (number > 0 && number < context_.farm.next_job())
+  if (context_.numbers.was_given(number))
     throw NotFound("job {} has expired; `ferry status` says how long images are kept", number);
   throw NotFound("the farm has no job {}", number);
 }
@@ -150,7 +149,7 @@ bool JobBoard::awaits_shot(const BlobId& shot) const {
 
 void JobBoard::check_room(const pb::JobRecord& record) const {
   const uint32_t superseded = record.supersedes();
-  if (superseded >= context_.farm.next_job())
+  if (superseded != 0 && !context_.numbers.was_given(superseded))
     throw BadInput("the farm has no job {} to supersede", superseded);
   if (const auto old = jobs_.find(superseded);
       old != jobs_.end() && old->second.record().artist() != record.artist()) {
@@ -162,17 +161,20 @@ void JobBoard::check_room(const pb::JobRecord& record) const {
 
 uint32_t JobBoard::add(pb::JobRecord record, const std::shared_ptr<const Bytes>& shot) {
   check_room(record);
-  const uint32_t number = context_.farm.next_job();
+  HeldScene& scene = library_.find_by_id(record.scene());
+  Election::Writes writes;
+  const uint32_t number = context_.numbers.take(writes);
   record.set_number(number);
-  library_.find_by_id(record.scene()).pin(number);
+  record.set_place(context_.farm.next_job());
+  scene.pin(number);
   record.set_kernel(context_.farm.kernel());
   record.set_id(new_job_id(record, context_.farm.id()));
   record.set_submitted_at(context_.runtime.unix_seconds());
-  context_.farm.raise_next_job(number + 1);
+  context_.farm.raise_next_job(record.place() + 1);
   numbers_by_key_[record.request_key()] = number;
   shots_.add(record);
-  Election::Writes writes = {{FarmState::kKey, context_.farm.serialized()},
-                             {Job::record_key(number), record.SerializeAsString()}};
+  writes[FarmState::kKey] = context_.farm.serialized();
+  writes[Job::record_key(number)] = record.SerializeAsString();
   std::function<void()> retire = [] {};
   if (const auto old = jobs_.find(record.supersedes()); old != jobs_.end())
     retire = old->second.supersede(number, writes);

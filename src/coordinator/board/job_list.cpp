@@ -51,7 +51,6 @@ void JobList::review() {
 void JobList::add_to_plan(uint64_t since, pb::Plan& plan) const {
   if (revision_ <= since) return;
   pb::JobList& list = *plan.mutable_job_list();
-  list.set_next_job(context_.farm.next_job());
   list.set_may_lack_jobs(may_lack_jobs());
   list.mutable_open()->Add(open_.begin(), open_.end());
   if (since < changes_known_since_) {

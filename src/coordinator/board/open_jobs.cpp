@@ -106,19 +106,28 @@ void OpenJobs::close_some() {
   for (Job* job : at_rest) close(*job);
 }
 
-void OpenJobs::audit_some() {
-  // Count back over the jobs that are kept. By job numbers, transient jobs would push out all
-  // others.
+// Counts back over the jobs that are kept. By places, transient jobs would push out all others.
+uint32_t OpenJobs::find_first_accounted() const {
   const uint32_t accounted = jobs_with_accounts(membership_.known().size());
-  const uint32_t first_accounted =
-      all_.size() > accounted ? std::prev(all_.end(), accounted)->first : 0;
+  if (all_.size() <= accounted) return 0;
+  std::vector<uint32_t> places;
+  for (const auto& entry : all_) places.push_back(entry.second.place());
+  const auto first = places.end() - accounted;
+  std::ranges::nth_element(places, first);
+  return *first;
+}
+
+void OpenJobs::audit_some() {
   auto next = all_.lower_bound(cursor_);
   for (size_t seen = 0; seen < min(kJobsPerTick, all_.size()) && tiles_left_ > 0; ++seen) {
-    if (next == all_.begin()) next = all_.end();
+    if (next == all_.begin()) {
+      next = all_.end();
+      first_accounted_ = find_first_accounted();
+    }
     auto& [number, job] = *--next;
     cursor_ = number;
     if (job.is_open()) continue;
-    if (number < first_accounted) job.summarize_accounts();
+    if (job.place() < first_accounted_) job.summarize_accounts();
     audit(job);
     if (!job.needs_attention() || repairs_ >= kMostRepairWeight) continue;
     const auto retry = retry_at_.find(number);
@@ -130,10 +139,12 @@ void OpenJobs::audit_some() {
 }
 
 const Patches* OpenJobs::patches_for(const std::string& view) const {
-  const auto newest = std::find_if(open_.rbegin(), open_.rend(), [&](const auto& entry) {
-    return entry.second->was_ever_dealt() && entry.second->view() == view;
-  });
-  if (newest != open_.rend()) return &newest->second->film().patches();
+  const Job* newest = nullptr;
+  for (const auto& [number, job] : open_) {
+    if (!job->was_ever_dealt() || job->view() != view) continue;
+    if (newest == nullptr || job->place() > newest->place()) newest = job;
+  }
+  if (newest != nullptr) return &newest->film().patches();
   const auto found = std::ranges::find(views_, view, [](const auto& entry) { return entry.first; });
   return found == views_.end() ? nullptr : &found->second;
 }

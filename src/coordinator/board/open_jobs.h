@@ -39,6 +39,7 @@ class OpenJobs {
   void open(Job& job);
   void close(Job& job);
   void close_some();
+  uint32_t find_first_accounted() const;
   void audit_some();
   void audit(Job& job);
 
@@ -50,9 +51,10 @@ class OpenJobs {
   std::map<uint32_t, Stay> stays_;  // One for each open job.
   // When to retry each job whose repair timed out, unless its copies change before then.
   std::map<uint32_t, Instant> retry_at_;
-  uint32_t cursor_ = 0;     // The last job audited. The audit goes from new jobs to old.
-  uint64_t repairs_ = 0;    // The weight of the finished jobs that are open for repair.
-  int64_t tiles_left_ = 0;  // What is left of this tick's budget.
+  uint32_t first_accounted_ = 0;  // Jobs before this place keep only the sums of their accounts.
+  uint32_t cursor_ = 0;           // The last job audited. The audit goes from new jobs to old.
+  uint64_t repairs_ = 0;          // The weight of the finished jobs that are open for repair.
+  int64_t tiles_left_ = 0;        // What is left of this tick's budget.
   std::deque<std::pair<std::string, Patches>> views_;  // Closed jobs' patches, newest first.
 };
 

@@ -3,6 +3,7 @@
 #include "coordinator/common/blob_holds.h"
 #include "coordinator/common/farm_state.h"
 #include "coordinator/common/history.h"
+#include "coordinator/common/job_numbers.h"
 #include "coordinator/common/leader_memory.h"
 #include "coordinator/common/logbook.h"
 #include "coordinator/common/plan_clock.h"
@@ -24,6 +25,7 @@ struct LeaderContext {
 
   FarmState farm;
   History history{runtime, election};
+  JobNumbers numbers{runtime};
   // Whether a worker may yet bring back records that etcd has forgotten. Meanwhile nothing is
   // deleted for want of a record. Recall decides it.
   bool may_lack_records = false;

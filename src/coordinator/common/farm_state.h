@@ -25,8 +25,9 @@ class FarmState {
   }
   std::string serialized() const { return record_.SerializeAsString(); }
 
+  // The next job's place in the order of submission.
   uint32_t next_job() const { return record_.next_job(); }
-  void raise_next_job(uint32_t number) { record_.set_next_job(std::max(next_job(), number)); }
+  void raise_next_job(uint32_t place) { record_.set_next_job(std::max(next_job(), place)); }
 
   uint64_t scenes_version() const { return record_.scenes_version(); }
   void raise_scenes_version() { record_.set_scenes_version(scenes_version() + 1); }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <charconv>
 #include <deque>
 
 #include "coordinator/config/options.h"
@@ -138,6 +139,14 @@ class Election {
   std::vector<std::function<void()>> observers_;
   Lifetime lifetime_;
 };
+
+// Parses a decimal number in a key or a value. One that is malformed counts as zero.
+template <typename Number>
+Number number_in(std::string_view digits) {
+  Number number = 0;
+  std::from_chars(digits.begin(), digits.end(), number);
+  return number;
+}
 
 // Parses the records whose keys start with `prefix`. One that is malformed counts as missing.
 template <typename Record>

@@ -28,6 +28,9 @@ class Job {
   static std::string record_key(uint32_t number) {
     return fmt::format("{}{:010}", kPrefix, number);
   }
+  static uint32_t number_in_key(std::string_view key) {
+    return number_in<uint32_t>(key.substr(std::string_view(kPrefix).size()));
+  }
   static std::string counts_key(uint32_t number) { return fmt::format("counts/{:010}", number); }
 
   Job(LeaderContext& context, const Membership& membership, const BlobDirectory& directory,
@@ -104,6 +107,7 @@ class Job {
   void restate();
 
   JobId id() const { return id_; }
+  uint32_t place() const { return place_of(record_); }
   const pb::JobRecord& record() const { return record_; }
   const Shot& shot() const { return *shot_; }  // The bare shot, which has no lights.
   const HeldScene& scene() const { return scene_; }

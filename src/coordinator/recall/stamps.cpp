@@ -1,7 +1,5 @@
 #include "coordinator/recall/stamps.h"
 
-#include <charconv>
-
 #include "coordinator/jobs/job.h"
 #include "coordinator/scenes/name_table.h"
 #include "coordinator/scenes/scene_changes.h"
@@ -13,8 +11,7 @@ const std::string kPrefix = "stamps/";
 
 }  // namespace
 
-Stamps::Stamps(LeaderContext& context, const Election::Entries& entries)
-    : context_(context), first_new_job_(Job::record_key(context.farm.next_job())) {
+Stamps::Stamps(LeaderContext& context, const Election::Entries& entries) : context_(context) {
   for (auto next = entries.lower_bound(kPrefix);
        next != entries.end() && next->first.starts_with(kPrefix); ++next)
     keys_.insert(next->first.substr(kPrefix.size()));
@@ -24,12 +21,8 @@ Stamps::Stamps(LeaderContext& context, const Election::Entries& entries)
 }
 
 uint64_t Stamps::serial_of(const std::string& key, const Election::Entries& entries) {
-  uint64_t serial = 0;
-  if (const auto found = entries.find(kPrefix + key); found != entries.end()) {
-    const std::string_view digits = found->second;
-    std::from_chars(digits.begin(), digits.end(), serial);
-  }
-  return serial;
+  const auto found = entries.find(kPrefix + key);
+  return found == entries.end() ? 0 : number_in<uint64_t>(found->second);
 }
 
 void Stamps::add(const std::string& key, uint64_t serial, Election::Writes& writes) {
@@ -51,7 +44,8 @@ void Stamps::erase_all() {
 
 // A flood of new jobs would otherwise leave stamps without end.
 bool Stamps::may_have_a_forgotten_copy(const std::string& key) const {
-  if (key.starts_with(Job::kPrefix)) return key < first_new_job_;
+  if (key.starts_with(Job::kPrefix))
+    return !context_.numbers.was_drawn_in_this_term(Job::number_in_key(key));
   return key.starts_with(NameTable::kPrefix) || key.starts_with(HeldScene::kPrefix) ||
          key.starts_with(HeldScene::kStandingPrefix) || key.starts_with(Membership::kPrefix) ||
          key == SceneChanges::kKey;

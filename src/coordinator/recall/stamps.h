@@ -26,8 +26,7 @@ class Stamps {
   void stamp(uint64_t serial, Election::Writes& writes);
 
   LeaderContext& context_;
-  const std::string first_new_job_;  // Its key.
-  std::set<std::string> keys_;       // Those that have stamps.
+  std::set<std::string> keys_;  // Those that have stamps.
 };
 
 }  // namespace ferry

@@ -35,6 +35,7 @@ class Mender {
     for_each_forgotten(HeldScene::kStandingPrefix, &Mender::replace);
     for_each_forgotten(NameTable::kPrefix, &Mender::replace);
     for_each_forgotten(SceneChanges::kKey, &Mender::replace);
+    for_each_forgotten(JobNumbers::kPrefix, &Mender::replace);
     for_each_forgotten(Job::kPrefix, &Mender::mend_job);
     for (const auto& job : parse_records<pb::JobRecord>(entries_, Job::kPrefix))
       needed_scenes_.insert(HeldScene::kPrefix + job.scene());

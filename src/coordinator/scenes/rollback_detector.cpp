@@ -36,13 +36,12 @@ void RollbackDetector::hear(const pb::Heartbeat& heartbeat) {
       save();
     }
   }
-  // If etcd has lost a job, its number must not be reused, or it would name another artist's image.
-  const uint32_t next_job = std::max(heartbeat.next_job(), marked_job);
-  if (next_job > farm.next_job() && next_job - farm.next_job() < kMaxForgottenJobs) {
-    context_.runtime.warn("worker {} knows of job {}, which etcd does not",
+  // New jobs come after those that may yet be taken back.
+  if (marked_job > farm.next_job() && marked_job - farm.next_job() < kMaxForgottenJobs) {
+    context_.runtime.warn("worker {} knows of {} job(s) that etcd does not",
                           LogField("worker", heartbeat.worker().name()),
-                          LogField("job", next_job - 1));
-    farm.raise_next_job(next_job);
+                          marked_job - farm.next_job());
+    farm.raise_next_job(marked_job);
     save();
   }
 }

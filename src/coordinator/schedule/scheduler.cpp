@@ -101,6 +101,7 @@ void Scheduler::line_up(const std::map<uint32_t, Job*>& jobs) {
   charge(jobs);
   wanting_ = std::move(numbers);
   lined_up_at_ = now;
+  std::ranges::stable_sort(wanting, {}, &Job::place);
   places_ = fair_share_.line_up(claims_of(wanting));
   line_.clear();
   for (const Place& place : places_) {

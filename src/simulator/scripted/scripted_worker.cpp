@@ -203,7 +203,9 @@ pb::JobReport ScriptedWorker::report(JobId job) {
   const auto film = films_.find(job);
   const bool is_traced = film != films_.end() && film->second.is_traced;
   const uint32_t accounted = jobs_with_accounts(context_.cluster.live_workers.size());
-  if (is_traced || job_number(job) + accounted >= jobs_.next_job()) add_account(work, report);
+  const std::set<JobId>& all = jobs_.all();
+  if (is_traced || all.size() <= accounted || job >= *std::prev(all.end(), accounted))
+    add_account(work, report);
   if (!is_traced) return report;
   for (const auto& [tile, plan] : film->second.tiles) {
     if (plan.duty() != pb::TilePlan::FIRST) continue;

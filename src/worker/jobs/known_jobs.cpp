@@ -4,18 +4,12 @@
 
 namespace ferry {
 
-void KnownJobs::add_stored(JobId job) {
-  all_.insert(job);
-  next_job_ = max(next_job_, job_number(job) + 1);
-}
-
 void KnownJobs::add_planned(JobId job) {
   all_.insert(job);
   open_.insert(job);
 }
 
 KnownJobs::Changes KnownJobs::apply(const pb::JobList& list) {
-  next_job_ = max(next_job_, list.next_job());
   if (list.is_whole()) unlisted_ = all_;
   for (const JobId job : list.added()) unlisted_.erase(job);
   unlisted_.insert(list.removed().begin(), list.removed().end());
@@ -28,7 +22,7 @@ KnownJobs::Changes KnownJobs::apply(const pb::JobList& list) {
   for (const JobId job : changes.closed) open_.erase(job);
   for (const JobId job : unlisted_) {
     const bool may_come_back = list.may_lack_jobs() && std::ranges::count(list.removed(), job) == 0;
-    if (job_number(job) < list.next_job() && !may_come_back) changes.expired.push_back(job);
+    if (!may_come_back) changes.expired.push_back(job);
   }
   for (const JobId job : changes.expired) {
     unlisted_.erase(job);

@@ -16,21 +16,18 @@ class KnownJobs {
     std::vector<JobId> expired;  // The farm no longer keeps their images.
   };
 
-  void add_stored(JobId job);
+  void add_stored(JobId job) { all_.insert(job); }
   void add_planned(JobId job);
   Changes apply(const pb::JobList& list);
 
   const std::set<JobId>& all() const { return all_; }
   bool is_open(JobId job) const { return open_.contains(job); }
-  // A lower bound on the next job's number, from the leaders' lists and from this worker's disk.
-  uint32_t next_job() const { return next_job_; }
 
  private:
   std::set<JobId> all_;
   std::set<JobId> open_;
-  // Jobs that the leader does not list. Each expires once the leader's next number has passed it.
+  // Jobs that the leader does not list. Each expires once the list can be trusted.
   std::set<JobId> unlisted_;
-  uint32_t next_job_ = 0;
 };
 
 }  // namespace ferry

@@ -16,12 +16,18 @@ void add(const JobCounters& job, pb::ProcessMetrics& totals) {
 
 }  // namespace
 
+JobCounters& JobStats::counters(uint32_t job) {
+  const auto [entry, is_new] = counters_.try_emplace(job);
+  if (is_new) arrivals_.push_back(job);
+  return entry->second;
+}
+
 void JobStats::charge(std::span<const JobId> jobs, Instant now, const Runtime::Usage& usage,
                       const WaitSeconds& waits, uint64_t messages_sent) {
   std::vector<uint32_t> numbers;
   for (const JobId job : jobs) {
     numbers.push_back(job_number(job));
-    JobCounters& counters = counters_[job_number(job)];
+    JobCounters& counters = this->counters(job_number(job));
     counters.peak_bytes = usage.peak_bytes;
     counters.messages += (messages_sent - messages_charged_) / jobs.size();
   }
@@ -58,15 +64,16 @@ void JobStats::describe(uint32_t job, pb::JobReport& report) const {
   counters.set_peak_bytes(own.peak_bytes);
 }
 
-void JobStats::forget_before(uint32_t end, std::span<const uint32_t> kept) {
-  for (auto next = counters_.begin(); next != counters_.end() && next->first < end;) {
-    const uint32_t job = next++->first;
+void JobStats::keep_only(uint32_t newest, std::span<const uint32_t> kept) {
+  if (arrivals_.size() <= newest) return;
+  for (const uint32_t job : std::vector(arrivals_.begin(), arrivals_.end() - newest)) {
     if (!std::ranges::binary_search(kept, job)) forget(job);
   }
 }
 
 void JobStats::forget(uint32_t job) {
   if (const auto entry = counters_.extract(job)) add(entry.mapped(), forgotten_);
+  std::erase(arrivals_, job);
   profiles_.forget(job);
 }
 

@@ -36,7 +36,7 @@ class JobStats {
  public:
   explicit JobStats(uint32_t threads) : profiles_(threads) {}
 
-  JobCounters& counters(uint32_t job) { return counters_[job]; }
+  JobCounters& counters(uint32_t job);
   JobProfiles& profiles() { return profiles_; }
 
   // Divides the time and the messages since the last call among `jobs`. Nothing in a worker polls,
@@ -44,14 +44,15 @@ class JobStats {
   void charge(std::span<const JobId> jobs, Instant now, const Runtime::Usage& usage,
               const WaitSeconds& waits, uint64_t messages_sent);
   void describe(uint32_t job, pb::JobReport& report) const;
-  // Forgets the jobs below `end` that are not among the sorted `kept`. They stay in the totals.
-  void forget_before(uint32_t end, std::span<const uint32_t> kept);
+  // Forgets all but the `newest` few jobs and the sorted `kept`. They stay in the totals.
+  void keep_only(uint32_t newest, std::span<const uint32_t> kept);
   void forget(uint32_t job);
   // The counters summed over all jobs since the process started, which never fall.
   pb::ProcessMetrics totals() const;
 
  private:
   std::map<uint32_t, JobCounters> counters_;
+  std::vector<uint32_t> arrivals_;  // The jobs of `counters_`, the oldest first.
   pb::ProcessMetrics forgotten_;
   JobProfiles profiles_;
   uint64_t messages_charged_ = 0;

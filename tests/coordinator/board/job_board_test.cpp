@@ -25,6 +25,22 @@ TEST(JobBoard, AJobHoldsItsShotWhileItIsBeingRecorded) {
   EXPECT_TRUE(leader.context.holds.is_held(blob_id(record.shot())));
 }
 
+TEST(JobBoard, ListsJobsOfTheLastVersionBeforeNewOnes) {
+  LeaderParts leader;
+  pb::JobRecord record = record_of({.width = 8, .height = 8}, leader);
+  record.set_number(7);
+  JobBoard board(leader.context, leader.membership, leader.directory, leader.library,
+                 {{Job::record_key(7), record.SerializeAsString()}}, [] {});
+  ASSERT_TRUE(board.load_some());
+  record.set_request_key("another");
+  record.set_supersedes(7);
+  const uint32_t number = board.add(record);
+  leader.workers.run_for(200ms);
+  EXPECT_EQ(board.find(7).record().superseded_by(), number);
+  EXPECT_EQ(board.find(7).place(), 7);
+  EXPECT_EQ(board.find(number).place(), 8);
+}
+
 TEST(JobBoard, ARefinementsKeyHoldsForAnotherJobOfTheSameDraft) {
   LeaderParts leader;
   leader.context.farm.raise_next_job(1);

@@ -117,7 +117,7 @@ class Repeats(FarmTest):
         farm = self.status()
         jobs = [(job["job"], job["state"], job["priority"]) for job in farm["jobs"]]
         names = {name: scene["id"] for scene in farm["scenes"] for name in scene["names"]}
-        return sorted(jobs), names, [worker["draining"] for worker in farm["workers"]]
+        return jobs, names, [worker["draining"] for worker in farm["workers"]]
 
     def test_every_request_twice_at_once_and_again_under_a_new_leader(self):
         self.start_farm(3)
@@ -135,7 +135,9 @@ class Repeats(FarmTest):
         ferry("remove", "gone")
         ferry("remove", "--unused")
         ferry("submit", "sail", *DRAFT, "-o", "draft.exr")
-        ferry("refine", 1, "--spp", 5, "-o", "final.exr")
+        (draft,) = self.job_numbers()
+        ferry("refine", draft, "--spp", 5, "-o", "final.exr")
+        final = self.job_numbers()[1]
         held, dropped = (int(ferry("submit", "sail", *ENDLESS, "--detach")) for _ in range(2))
         ferry("cancel", dropped)
         for change in (("pause",), ("resume",), ("priority", 3), ("pause",), ("priority", 5)):
@@ -143,7 +145,7 @@ class Repeats(FarmTest):
         ferry("drain", "worker-1")
         ferry("drain", "worker-1", "--undo")
         before = self.settings()
-        states = [(1, "done", 0), (2, "done", 0), (3, "paused", 5), (4, "cancelled", 0)]
+        states = [(draft, "done", 0), (final, "done", 0), (held, "paused", 5), (dropped, "cancelled", 0)]
         self.assertEqual((before[0], list(before[1]), before[2]), (states, ["sail"], [False] * 3))
 
         posts = [request for request in echo.requests if request[0] == "POST"]
@@ -156,7 +158,7 @@ class Repeats(FarmTest):
         for request in reversed(posts):
             self.assertNotEqual(exchange(self.farm.leader()[1], *request)[0], 500)
         self.assertEqual(self.settings(), before)
-        self.ferry("wait", 2, "-o", "again.exr")
+        self.ferry("wait", final, "-o", "again.exr")
         reference = self.reference("baked", "--resolution", "64x32", "--spp", 5)
         for name in ("final.exr", "again.exr"):
             self.assert_same_image(name, reference)

@@ -219,7 +219,7 @@ class ClientUnderFaults(PipelineTest):
         job.pause()
         job.resume()
         late_pause = sent[1]
-        self.assertRaises(ferry.RefusedForNow, farm.call, "POST", "/v1/jobs/1", late_pause)
+        self.assertRaises(ferry.RefusedForNow, farm.call, "POST", f"/v1/jobs/{job.number}", late_pause)
         self.assertFalse(job.info()["paused_by_request"])
 
     def test_it_follows_a_standby_to_the_leader_and_gives_up_on_silence(self):
@@ -259,12 +259,14 @@ class Examples(PipelineTest):
         refusals = (line for line in task.stderr if "try again" in line)
         self.assertEqual(len(list(itertools.islice(refusals, 2))), 2)
         endless.cancel()
-        self.assertIn("Submitted job 2, frame 7.\n", task.stderr)
+        submitted = next(line for line in task.stderr if line.startswith("Submitted"))
+        job = self.job_numbers()[1]
+        self.assertEqual(submitted, f"Submitted job {job}, frame 7.\n")
         os.killpg(task.pid, signal.SIGKILL)
         task.wait()
 
         task = run_frame()
-        self.assertIn("Submitted job 2,", task.communicate()[1])
+        self.assertIn(f"Submitted job {job},", task.communicate()[1])
         self.assertEqual(task.returncode, 0)
         self.assertEqual([job["artist"] for job in farm.status()["jobs"][1:]], ["ann"])
         reference = self.reference(self.scene, "--shot", pan, "--frames", 7)

@@ -74,11 +74,12 @@ class Slow(MembersTest):
 
     def test_an_image_arrives_while_each_answer_takes_longer_than_a_clients_probe(self):
         self.ferry("submit", "harbor", *FRAME, "-o", "prompt.exr")
+        (job,) = self.job_numbers()
         links = self.interpose()
         self.farm.leader()
         for link in links:
             link.delay = 2.8
-        self.ferry("wait", 1, "-o", "slow.exr", "--patience", 45)
+        self.ferry("wait", job, "-o", "slow.exr", "--patience", 45)
         self.assert_same_image("slow.exr", "prompt.exr")
 
 
@@ -93,15 +94,15 @@ class Full(MembersTest):
 
 class Damaged(MembersTest):
     def damage_a_job(self, member):
-        self.jobs.add(self.detach("harbor", *FRAME, "--artist", "rosalind"))
+        self.jobs.add(job := self.detach("harbor", *FRAME, "--artist", "rosalind"))
         self.ferry("wait", *self.jobs)
         write_store_out(member)
         damage_in_place(folder(member) / "member/snap/db", b"rosalind", b"rosamund")
         # Its warden may stop it at any moment now.
-        if stored := ask(member, "kv/range", key=encode(b"/ferry/data/jobs/0000000001")):
+        if stored := ask(member, "kv/range", key=encode(b"/ferry/data/jobs/%010d" % job)):
             self.assertIn(b"rosamund", base64.b64decode(stored["kvs"][0]["value"]))
 
     def test_no_leader_takes_a_record_from_a_store_that_was_damaged_while_it_ran(self):
         self.damage_a_job(self.members[0])  # Which a coordinator asks first.
         self.assert_nothing_forgotten()
-        self.assertEqual(self.status(1)["artist"], "rosalind")
+        self.assertEqual(self.status(*self.jobs)["artist"], "rosalind")

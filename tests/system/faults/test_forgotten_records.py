@@ -269,7 +269,7 @@ class AbsentKeepers(RestoreTest):
         wait_until(lambda: all(worker["up"] for worker in self.status()["workers"]), "two workers")
         self.ferry("push", self.make_harbor("new", "12MB"), "--name", "harbor")
         later, names = self.detach("harbor", *SMALL), self.names()
-        self.assertGreater(later, forgotten)
+        self.assertNotEqual(later, forgotten)
 
         for keeper in keepers:
             self.farm.restart(keeper)

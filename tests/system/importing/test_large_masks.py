@@ -33,7 +33,7 @@ class LargeMasks(FarmTest, MadeSceneTest):
         numpy.testing.assert_allclose(found, self.expected[middle, middle], atol=5 * 0.5 / 1024**0.5)
         self.start_farm(2, memory="64MB")
         self.assert_farm_renders(self.arguments, "out.exr")
-        self.ferry("verify", 1, "--crops", 1)
+        self.ferry("verify", *self.job_numbers(), "--crops", 1)
 
 
 class Thresholds(FarmTest, MadeSceneTest):

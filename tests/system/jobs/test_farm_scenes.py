@@ -72,10 +72,11 @@ class Removal(FarmTest):
         self.assertTrue(needed & {file.name for file in (self.folder / "recut").rglob("*")})
         self.assert_farm_renders(("gone", *DRAFT), self.reference("recut", *DRAFT))
 
-        self.assertIn("job 1", self.ferry("remove", "gone").stderr)
+        (job,) = self.job_numbers()
+        self.assertIn(f"job {job}", self.ferry("remove", "gone").stderr)
         self.assert_fails(["submit", "gone", "--detach"], "a scene on the farm")
-        self.assertEqual([scene["jobs"] for scene in self.scenes() if scene["removed"]], [[1]])
-        self.ferry("wait", 1, "-o", "late.exr")
+        self.assertEqual([scene["jobs"] for scene in self.scenes() if scene["removed"]], [[job]])
+        self.ferry("wait", job, "-o", "late.exr")
         self.assert_same_image("late.exr", "reference.exr")
 
         # The next leader must work out for itself what is needed.
@@ -84,7 +85,7 @@ class Removal(FarmTest):
         wait_until(lambda: set(self.copies()) == needed, "the blobs to be collected")
         self.assertGreaterEqual(min(self.copies().values()), 2)
         self.assertEqual([scene["names"] for scene in self.scenes()], [["kept"]])
-        self.assertIn("expired", self.ferry("status", 1, expect=2).stderr)
+        self.assertIn("expired", self.ferry("status", job, expect=2).stderr)
 
         farm.kill(farm.processes("worker")[0])
         self.assert_farm_renders(("kept", *DRAFT), self.reference(kept, *DRAFT))

@@ -16,6 +16,7 @@ class Gateway(FarmTest):
         super().setUp()
         self.start_farm(2, secure=True)
         self.ferry("submit", self.make_harbor(), *FRAME, "-o", "first.exr")
+        (self.job,) = self.job_numbers()
         self.leader, self.leader_url = self.farm.leader()
         coordinators = zip(self.farm.processes("coordinator"), self.farm.record["coordinators"])
         ((self.standby, self.standby_url),) = (c for c in coordinators if c[1] != self.leader_url)
@@ -28,14 +29,14 @@ class Gateway(FarmTest):
             return refusal.code, json.load(refusal)
 
     def test_a_standby_gives_the_same_pixels_and_refusals_as_the_leader(self):
-        self.assertEqual(self.get(self.standby_url + "/v1/jobs/1")[0], 503)
+        self.assertEqual(self.get(f"{self.standby_url}/v1/jobs/{self.job}")[0], 503)
         for path, status in {
-            "1/tiles?tiles=5": 200,
-            "1/proofs?tiles=2&step=2": 200,
-            "1/bands/1": 200,
-            "1/pixels?tiles=3": 200,
-            "1/tiles?tiles=6": 400,
-            "2/tiles?tiles=0": 404,
+            f"{self.job}/tiles?tiles=5": 200,
+            f"{self.job}/proofs?tiles=2&step=2": 200,
+            f"{self.job}/bands/1": 200,
+            f"{self.job}/pixels?tiles=3": 200,
+            f"{self.job}/tiles?tiles=6": 400,
+            f"{self.job + 1}/tiles?tiles=0": 404,
         }.items():
             answer = self.get(f"{self.standby_url}/v1/jobs/{path}")
             self.assertEqual(answer[0], status)
@@ -69,7 +70,7 @@ class Gateway(FarmTest):
         self.assert_farm_renders(("baked", *FRAME), "first.exr")
 
     def test_a_gateway_follows_the_leader_through_an_election(self):
-        tiles = "/v1/jobs/1/tiles?tiles=0"
+        tiles = f"/v1/jobs/{self.job}/tiles?tiles=0"
         before = self.get(self.standby_url + tiles)
         self.farm.kill(self.leader)
         self.farm.leader()

@@ -155,9 +155,10 @@ class Limits(JobControlTest):
             self.assert_farm_renders(("harbor", *DRAFT, "--artist", artist), reference)
         self.assertIn("images and shots that must be kept", self.assert_refused(*DRAFT, "--artist", "dan"))
         self.ferry("submit", "harbor", *FRAME, expect=2)
-        self.assertGreater(self.status(1)["kept_seconds"], 0)
+        first = self.job_numbers()[0]
+        self.assertGreater(self.status(first)["kept_seconds"], 0)
         self.assertIn("kept for 1 h", self.ferry("status").stdout)
-        self.ferry("wait", 1, "-o", "out.exr")
+        self.ferry("wait", first, "-o", "out.exr")
         self.assert_same_image("out.exr", reference)
 
     def test_no_more_tiles_are_taken_than_the_workers_can_remember(self):

@@ -62,6 +62,7 @@ class Revocations(FarmTest):
         """It could not learn of a revocation."""
         self.start_farm(1, secure=True)
         self.ferry("submit", self.make_harbor(), "--resolution", "8x8", "--spp", 1)
+        (job,) = self.job_numbers()
         standby, url = self.farm.processes("coordinator")[0], self.farm.record["coordinators"][0]
         self.farm.kill(standby)
         self.farm.leader()
@@ -75,7 +76,7 @@ class Revocations(FarmTest):
 
         def refusal():
             try:
-                self.farm.open(f"{url}/v1/jobs/1/bands/0", timeout=60).close()
+                self.farm.open(f"{url}/v1/jobs/{job}/bands/0", timeout=60).close()
                 return ""
             except urllib.error.HTTPError as error:
                 return error.read().decode()

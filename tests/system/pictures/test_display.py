@@ -146,14 +146,15 @@ class OnAFarm(FarmTest, DisplayTest):
         self.ferry("submit", *self.scene, *EVERY_AOV, *CROP, "--spp", 2, *self.tev.option, "-o", "a.exr")
         self.assert_shown("a.exr", "a.exr")
         self.tev.watch()
-        self.ferry("refine", 1, "--spp", 4, *self.tev.option, "-o", "b.exr")
+        self.ferry("refine", *self.job_numbers(), "--spp", 4, *self.tev.option, "-o", "b.exr")
         self.assert_shown("b.exr", "b.exr")
         self.tev.watch()
-        self.ferry("wait", 2, *self.tev.option)
-        self.assert_shown("job 2", "b.exr")
+        job = self.job_numbers()[1]
+        self.ferry("wait", job, *self.tev.option)
+        self.assert_shown(f"job {job}", "b.exr")
 
-        self.ferry("wait", 2, "-o", "farm.png")
-        self.ferry("preview", 2, "-o", "preview.png")
+        self.ferry("wait", job, "-o", "farm.png")
+        self.ferry("preview", job, "-o", "preview.png")
         self.reference(*self.scene, *CROP, "--spp", 4, name="reference.png")
         self.assertEqual(len({path.read_bytes() for path in self.folder.glob("*.png")}), 1)
 

@@ -7,6 +7,7 @@ import threading
 import urllib.error
 
 from farm import ALL_AOVS, FarmTest
+from local_farm import wait_until
 
 FRAME = ("--resolution", "96x64", "--spp", 5, *ALL_AOVS)
 HARBOR = ("harbor", "--size", "10MB", "--region-size", "64KB")
@@ -50,11 +51,11 @@ class WatchedFarm(FarmTest):
 
     def watch(self, url, part, is_done):
         """Asks for one part of the first job until the job is done. Returns how often it came."""
-        answers = 0
+        answers, job = 0, wait_until(self.job_numbers, "the job", 300)[0]
         while True:
             is_last = is_done.wait(0.1)
             try:
-                with self.farm.open(f"{url}/v1/jobs/1/{part}", timeout=300) as answer:
+                with self.farm.open(f"{url}/v1/jobs/{job}/{part}", timeout=300) as answer:
                     answers += bool(json.load(answer))
             except urllib.error.HTTPError as refusal:
                 self.assertIn(refusal.code, (404, 429, 503))

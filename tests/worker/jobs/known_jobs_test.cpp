@@ -10,19 +10,19 @@ using ::testing::IsEmpty;
 
 JobId job(uint64_t number, uint32_t hash = 0) { return number << 32 | hash; }
 
-TEST(KnownJobs, KeepsAnUnlistedJobUntilItsNumberHasGoneToAnother) {
+TEST(KnownJobs, KeepsAnUnlistedJobForAsLongAsEtcdMayHaveForgottenIt) {
   KnownJobs jobs;
   for (const JobId stored : {job(1), job(2), job(5), job(6, 99)}) jobs.add_stored(stored);
   pb::JobList list;
   list.set_is_whole(true);
   list.add_added(job(2));
-  list.set_next_job(5);
+  list.add_removed(job(1));
+  list.set_may_lack_jobs(true);
   EXPECT_THAT(jobs.apply(list).expired, ElementsAre(job(1)));
 
   list.Clear();
   list.add_added(job(5));
   list.add_added(job(6));
-  list.set_next_job(7);
   EXPECT_THAT(jobs.apply(list).expired, ElementsAre(job(6, 99)));
   EXPECT_THAT(jobs.all(), ElementsAre(job(2), job(5)));
 }
@@ -33,7 +33,6 @@ TEST(KnownJobs, ClosesAJobThatIsNoLongerOpenAndKeepsItsStates) {
   jobs.add_planned(job(2));
   pb::JobList list;
   list.add_open(2);
-  list.set_next_job(3);
   const KnownJobs::Changes changes = jobs.apply(list);
   EXPECT_THAT(changes.closed, ElementsAre(job(1)));
   EXPECT_THAT(changes.expired, IsEmpty());
