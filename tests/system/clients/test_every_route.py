@@ -60,6 +60,7 @@ class Roles(FarmTest):
         self.start_farm(2, secure=True)
         self.ferry("push", self.write("sail.pbrt", SAIL % 0))
         self.ferry("submit", "sail", *DRAFT, "-o", "draft.exr")
+        (draft,) = self.job_numbers()
         job = self.detach("sail", *ENDLESS)
         self.ferry("pause", job)
         viewer, artist = self.token("eve", "viewer"), self.token("bob", "artist")
@@ -76,9 +77,9 @@ class Roles(FarmTest):
                 wanted = [401, 401, 403 if is_post else None, 403 if is_barred else None]
                 self.assertEqual([self.refusal(method, path, token) for token in tokens], wanted)
         # A removal takes only what is the caller's own.
-        for body in ({"name": "sail"}, {"jobs": [1]}):
+        for body in ({"name": "sail"}, {"jobs": [draft]}):
             self.refusal("POST", f"/v1/scenes/{values['scene']}/remove", artist, json.dumps(body))
-        self.assertEqual([self.status(n)["state"] for n in (1, job)], ["done", "paused"])
+        self.assertEqual([self.status(n)["state"] for n in (draft, job)], ["done", "paused"])
         self.assertEqual([scene["names"] for scene in self.status()["scenes"]], [["sail"]])
 
 

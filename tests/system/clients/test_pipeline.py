@@ -198,7 +198,7 @@ class ClientUnderFaults(PipelineTest):
             for task in tasks:
                 task.result()
         numbers = sorted(job.number for job in [frame, *jobs])
-        self.assertEqual([job["job"] for job in farm.status()["jobs"]], numbers)
+        self.assertEqual(sorted(job["job"] for job in farm.status()["jobs"]), numbers)
         self.assertEqual((seen[0] < 1, seen[-1]), (True, 1))
         self.assert_saves(frame, "waterfront", FRAME)
 

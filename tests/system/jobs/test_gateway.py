@@ -54,7 +54,7 @@ class Gateway(FarmTest):
         self.assertEqual(self.post("/v1/blobs/download", blob)[1]["data"], data)
 
     def test_no_range_makes_a_worker_doubt_a_good_copy(self):
-        index = self.status(1)["index"]
+        index = self.status(self.job)["index"]
         size = index["bytes"]
         for offset, length in ((size, 1), (size - 1, 2), (2**64 - 1, 2), (2**40, 0), (0, 2**31)):
             part = {"id": index["id"], "offset": str(offset), "bytes": length}
