@@ -7,8 +7,11 @@
 
 namespace ferry {
 
-// How long a worker may be down before its copies are made again elsewhere. Rays and tiles in
-// progress never wait for this: they move at once.
+// A worker's copies are made again elsewhere once it is down and has been silent for this long, in
+// which a process can be restarted. Rays and tiles in progress move at once.
+inline constexpr Duration kRestartTime = 1500ms;
+// Repairs wait this long if there is nothing to copy from, or for a worker that a new leader has
+// yet to hear, since the whole farm may be starting. They are also tried again after this long.
 inline constexpr Duration kRepairDelay = 10s;
 
 // For this long a worker that is down is taken to be booting, and the farm to have its room.

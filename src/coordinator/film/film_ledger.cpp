@@ -96,7 +96,7 @@ WorkerNumber FilmLedger::choose_keeper(uint32_t place, WorkerNumber other, bool 
   if (best.worker != kNoWorker) return best.worker;
   for (const Copy& copy : tiles_[index].copies) {
     if (wait_for_the_absent && copy.samples == recorded_[index] && is_apart(copy.worker) &&
-        membership_.is_briefly_down(copy.worker))
+        membership_.is_worth_awaiting(copy.worker))
       return copy.worker;
   }
   if (room != nullptr && best_count(tiles_[index]) >= max(recorded_[index], 1U))
@@ -136,6 +136,36 @@ bool FilmLedger::mend(bool wait_for_the_absent, RepairRoom* room) {
     changed |= std::pair(tile.first, tile.second) != before;
   }
   return changed;
+}
+
+// The ranking does not depend on who is up. So however late a plan comes, it never has the best
+// holder delete its copy, nor the best that is apart from that one. A stand-in comes last, since
+// its copies are in files of their own, which go whole.
+void FilmLedger::settle_keepers(std::vector<WorkerNumber>& stand_ins) {
+  for (uint32_t index = 0; index < tiles_.size(); ++index) {
+    Tile& tile = tiles_[index];
+    boost::container::small_vector<WorkerNumber, 4> ranked;
+    for (const Copy& copy : tile.copies) {
+      if (copy.samples == recorded_[index] && membership_.can_write(copy.worker))
+        ranked.push_back(copy.worker);
+    }
+    std::ranges::sort(ranked, {}, [&](WorkerNumber worker) {
+      return std::pair(!stand_ins.empty() && stand_ins[index] == worker, hash_of(index, worker));
+    });
+    const auto second = std::ranges::find_if(
+        ranked, [&](WorkerNumber worker) { return membership_.are_apart(ranked[0], worker); });
+    if (best_count(tile) != recorded_[index]) continue;
+    if (second == ranked.end()) {
+      if (ranked.empty() || !membership_.can_write(tile.second)) continue;
+      stand_ins.resize(tiles_.size(), kNoWorker);
+      stand_ins[index] = tile.first == ranked[0] ? tile.second : tile.first;
+      continue;
+    }
+    tile.first = ranked[0];
+    tile.second = *second;
+    // A drain may be counting on the spare copies.
+    tile.has_spares = ranked.size() > 2 && membership_.leaving().empty();
+  }
 }
 
 std::map<WorkerNumber, uint64_t> FilmLedger::awaited_states() const {
@@ -340,16 +370,18 @@ void FilmLedger::publish(const FilmLedger* refined, uint64_t revision, bool is_t
   counts.reserve(tiles_.size());
   for (const Tile& tile : tiles_) counts.push_back(best_count(tile));
   for (const uint32_t index : patches_.order()) {
-    const Tile& tile = tiles_[index];
+    Tile& tile = tiles_[index];
+    const bool has_spares = std::exchange(tile.has_spares, false);
     const Copy inherited = inheritance(refined, index);
     const bool inherits = inherited.samples > 0;
-    if (!is_traced && !inherits && is_at_rest(index)) continue;
+    if (!is_traced && !inherits && !has_spares && is_at_rest(index)) continue;
     const auto tell = [&](WorkerNumber worker, pb::TilePlan::Duty duty, WorkerNumber partner) {
       if (worker == kNoWorker) return;
       std::vector<Duty>& duties = all_duties[worker];
       if (!duties.empty() && duties.back().tile == index) return;
       duties.push_back({index, duty, partner, recorded_[index],
-                        inherits ? inherited : source_for(worker, index), inherits});
+                        inherits ? inherited : source_for(worker, index), inherits,
+                        has_spares && duty == pb::TilePlan::NONE && membership_.can_write(worker)});
     };
     tell(tile.first, pb::TilePlan::FIRST, tile.second);
     tell(tile.second, pb::TilePlan::SECOND, tile.first);
@@ -438,6 +470,7 @@ void FilmLedger::plan_for(WorkerNumber worker, uint64_t since, pb::JobPlan& plan
     tile.set_best(duty.best.samples);
     tile.set_source(duty.best.worker);
     tile.set_inherited(duty.inherited);
+    tile.set_is_spare(duty.is_spare);
   }
 }
 

@@ -32,6 +32,10 @@ class FilmLedger {
   // Replaces keepers that cannot serve, preferring workers that already have the tile. Returns true
   // if any keeper changed. With `room`, a state that there is no room to copy gets no new keeper.
   bool mend(bool wait_for_the_absent, RepairRoom* room = nullptr);
+  // For a job that has ended. Where a tile has its two copies, their holders become its keepers,
+  // which calls off any repair. The next `publish` has any further copies deleted.
+  // `stand_ins` is empty, or has for each tile the last worker that a repair was to copy it to.
+  void settle_keepers(std::vector<WorkerNumber>& stand_ins);
   // How many states each keeper has yet to fetch.
   std::map<WorkerNumber, uint64_t> awaited_states() const;
   // The keepers that some unfinished tile waits for. Where a state has yet to be copied, that is
@@ -88,6 +92,7 @@ class FilmLedger {
   struct Tile {
     WorkerNumber first = kNoWorker;
     WorkerNumber second = kNoWorker;
+    bool has_spares = false;                         // Until the next `publish`.
     boost::container::small_vector<Copy, 4> copies;  // Usually two keepers, with two states each.
   };
   struct Duty {
@@ -97,6 +102,7 @@ class FilmLedger {
     uint32_t recorded;
     Copy best;
     bool inherited;
+    bool is_spare;
 
     friend bool operator==(const Duty&, const Duty&) = default;
   };

@@ -87,13 +87,14 @@ TileReports::Findings TileReports::audit(std::span<const uint32_t> recorded,
     bool is_readable = false;
     bool has_two_copies = false;
     bool has_another_state = false;
+    uint16_t writable_copies = 0;
   };
   std::vector<Tile> tiles(recorded.size());
   for (size_t place = 0; place < latest_.size(); ++place) {
     const auto worker = static_cast<WorkerNumber>(place);
     const bool is_up = membership.is_up(worker);
     const bool counts = membership.is_staying(worker) ||
-                        (membership.leaving().empty() && membership.is_briefly_down(worker));
+                        (membership.leaving().empty() && membership.is_worth_awaiting(worker));
     unpack(packed(worker), [&](uint32_t index, uint32_t samples) {
       if (index >= tiles.size()) return;
       Tile& tile = tiles[index];
@@ -102,6 +103,7 @@ TileReports::Findings TileReports::audit(std::span<const uint32_t> recorded,
         return;
       }
       tile.is_readable |= is_up;
+      if (membership.can_write(worker)) ++tile.writable_copies;
       if (!counts) return;
       if (tile.counted == kNoWorker) tile.counted = worker;
       tile.has_two_copies |= membership.are_apart(tile.counted, worker);
@@ -116,6 +118,8 @@ TileReports::Findings TileReports::audit(std::span<const uint32_t> recorded,
       findings.has_lost_tiles = true;
     } else if (!is_saved || tile.has_another_state) {
       findings.needs_repair = true;
+    } else if (tile.writable_copies > 2 && membership.leaving().empty()) {
+      findings.has_spare_copies = true;
     }
   }
   return findings;

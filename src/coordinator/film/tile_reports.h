@@ -12,6 +12,7 @@ class TileReports {
   struct Findings {
     bool has_lost_tiles = false;
     // Whether some surviving tile has too few copies, or a state other than the recorded one.
+    bool has_spare_copies = false;  // Some tile has more than two.
     bool needs_repair = false;
   };
 

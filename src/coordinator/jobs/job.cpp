@@ -118,7 +118,7 @@ void Job::audit() {
 }
 
 bool Job::needs_attention() const {
-  return findings_.needs_repair ||
+  return findings_.needs_repair || findings_.has_spare_copies ||
          (findings_.has_lost_tiles && record_.ending() == pb::JobRecord::DONE);
 }
 
@@ -196,6 +196,7 @@ bool Job::review(const Job* refined) {
     const uint64_t revision =
         has_news && tracing_ ? context_.plan.stamp_urgent() : context_.plan.stamp();
     refined_ = refined != nullptr ? refined->id_ : 0;
+    if (has_ended() && !tracing_) film_->settle_keepers(stand_ins_);
     film_->publish(refined != nullptr ? refined->film_.get() : nullptr, revision, tracing_);
     lacks_final_states_ = film_->paths_left() > 0;
     if (has_ended()) repair_room_.promise_only(film_->awaited_states());

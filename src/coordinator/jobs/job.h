@@ -56,7 +56,8 @@ class Job {
   bool is_due_for_audit() const;
   // Counts the copies of a job that has ended.
   void audit();
-  // Whether the last audit found a tile that must be copied, or traced again.
+  // Whether the last audit found a tile that must be copied or traced again, or has copies to
+  // spare.
   bool needs_attention() const;
   // Whether it has ended, and an audit has just found every tile on a worker that is up.
   bool is_at_hand() const {
@@ -174,6 +175,7 @@ class Job {
   std::optional<pb::CountsRecord> intended_counts_;  // While they are being written.
   uint64_t audited_at_ = 0;  // Membership::copies_revision at the last audit.
   TileReports::Findings findings_;
+  std::vector<WorkerNumber> stand_ins_;  // See FilmLedger::settle_keepers.
   Instant ended_since_;
 
   bool tracing_ = false;

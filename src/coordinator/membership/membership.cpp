@@ -275,15 +275,19 @@ void Membership::list_traits() {
 
 void Membership::review_absences() {
   size_t briefly_down = 0;
+  size_t worth_awaiting = 0;
   unreported_below_ = 0;
   for (const Member& member : members_) {
-    const bool is_awaited = is_briefly_down(static_cast<WorkerNumber>(member.record.number()));
+    const auto worker = static_cast<WorkerNumber>(member.record.number());
+    const bool is_awaited = is_briefly_down(worker);
     if (is_awaited) ++briefly_down;
+    if (is_worth_awaiting(worker)) ++worth_awaiting;
     if (member.up || (is_awaited && member.reported == 0))
       unreported_below_ = max(unreported_below_, member.unreported_below);
   }
-  if (briefly_down < briefly_down_) ++copies_revision_;
+  if (briefly_down < briefly_down_ || worth_awaiting < worth_awaiting_) ++copies_revision_;
   briefly_down_ = briefly_down;
+  worth_awaiting_ = worth_awaiting;
 }
 
 void Membership::find_stragglers() {
@@ -351,6 +355,12 @@ bool Membership::is_briefly_down(WorkerNumber worker, Duration time) const {
          context_.runtime.now() - member.down_since < time;
 }
 
+bool Membership::is_worth_awaiting(WorkerNumber worker, bool had_the_copy) const {
+  if (!is_briefly_down(worker)) return false;
+  const Instant last_heard = members_[worker].last_heard;
+  return last_heard == Instant{} || (had_the_copy && last_review_ - last_heard < kRestartTime);
+}
+
 uint32_t Membership::copies_among(std::span<const WorkerNumber> workers) const {
   if (workers.empty()) return 0;
   const auto is_apart = [&](WorkerNumber other) { return are_apart(workers[0], other); };
@@ -376,7 +386,7 @@ uint64_t Membership::state_hash(WorkerNumber worker) const {
   uint64_t flags = 1;
   for (const bool flag :
        {traits.up, traits.writable, traits.leaving, traits.slow, has_domains_, copies_ == 1,
-        is_briefly_down(worker), members_[worker].record.forgotten()})
+        is_briefly_down(worker), is_worth_awaiting(worker), members_[worker].record.forgotten()})
     flags = 2 * flags + (flag ? 1 : 0);
   return hash_of(flags, traits.domain);
 }

@@ -75,13 +75,11 @@ class Membership {
   bool is_briefly_down(WorkerNumber worker, Duration time = kRepairDelay) const;
   // Whether the repair of a copy should wait for the worker. It should not if the worker lacked the
   // copy when it went, since one that keeps crashing is always briefly down.
-  bool is_worth_awaiting(WorkerNumber worker, bool had_the_copy) const {
-    return is_briefly_down(worker) && (had_the_copy || members_[worker].last_heard == Instant{});
-  }
+  bool is_worth_awaiting(WorkerNumber worker, bool had_the_copy = true) const;
   // Whether every worker that is up, or may be about to come up, has said what it has of this job.
   bool all_have_reported_on(uint32_t job) const { return job >= unreported_below_; }
   // Changes whenever a copy may have stopped counting: when `revision` changes, and when a worker
-  // has been down for more than kRepairDelay.
+  // is no longer worth awaiting, or briefly down.
   uint64_t copies_revision() const { return copies_revision_; }
   const std::vector<WorkerNumber>& up() const { return up_; }
   const std::vector<WorkerNumber>& writable() const { return writable_; }
@@ -176,6 +174,7 @@ class Membership {
   uint64_t revision_ = 1;
   uint64_t copies_revision_ = 1;
   size_t briefly_down_ = 0;
+  size_t worth_awaiting_ = 0;
   uint32_t unreported_below_ = ~0U;
   Instant last_review_;
 };

@@ -392,9 +392,14 @@ bool mend_holders(Holders& holders, uint32_t region, uint64_t region_bytes,
     return holders != before;
   }
 
+  const bool has_a_source = std::ranges::any_of(holders, is_at_hand);
+  const auto is_awaited = [&](WorkerNumber worker) {
+    return membership.is_worth_awaiting(worker, is_whole(worker)) ||
+           (!has_a_source && is_whole(worker) && membership.is_briefly_down(worker));
+  };
   const auto is_promising = [&](WorkerNumber worker) {
     return is_good(worker) || membership.can_write(worker) ||
-           (wait_for_the_absent && membership.is_worth_awaiting(worker, is_whole(worker)));
+           (wait_for_the_absent && is_awaited(worker));
   };
   const auto [copies, last] = count_copies(holders, membership, is_promising);
   const WorkerNumber kept = copies == 0 ? kNoWorker : holders[last];
@@ -404,8 +409,7 @@ bool mend_holders(Holders& holders, uint32_t region, uint64_t region_bytes,
   if (stand_in == kNoWorker) return holders != before;
   // A full disk would stop the accepted jobs. But they need at least one copy of the region.
   const uint64_t room = region_bytes + membership.reserve_of_jobs(stand_in);
-  if (membership.unpromised_disk(stand_in) < static_cast<double>(room) &&
-      std::ranges::any_of(holders, is_at_hand)) {
+  if (membership.unpromised_disk(stand_in) < static_cast<double>(room) && has_a_source) {
     membership.want_room(region_bytes * membership.writable().size());
     return holders != before;
   }

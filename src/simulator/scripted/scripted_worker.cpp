@@ -112,7 +112,8 @@ void ScriptedWorker::apply(const pb::JobPlan& plan) {
     const auto states = states_.find(plan.job());
     if (states == states_.end()) continue;
     const auto first = states->second.lower_bound({tile.tile(), 0});
-    const auto last = states->second.lower_bound({tile.tile(), tile.recorded()});
+    const auto last =
+        states->second.lower_bound({tile.tile(), tile.recorded() + (tile.is_spare() ? 1 : 0)});
     if (first != last) link_.touch_job(plan.job());
     states->second.erase(first, last);
   }

@@ -50,6 +50,8 @@ void BlobSync::apply(const pb::ScenePlan& plan) {
   scene.common = std::move(common);
   scene.repair = plan.repair();
   if (!std::ranges::equal(scene.planned, plan.regions())) {
+    // A repair is called off when the worker that it stood in for is back.
+    if (!std::ranges::includes(plan.regions(), scene.planned)) round_.clear();
     scene.planned.assign(plan.regions().begin(), plan.regions().end());
     scene.listed = false;
   }

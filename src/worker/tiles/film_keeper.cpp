@@ -55,6 +55,10 @@ void FilmKeeper::apply(const pb::JobPlan& plan) {
   }
   film.refines = plan.refines();
   film.samples = plan.tracing() ? plan.samples() : 0;
+  // Only now, so that the next report shows all that this plan will ever delete.
+  for (const pb::TilePlan& tile : plan.tiles()) {
+    if (tile.is_spare()) store_.drop_below({plan.job(), tile.tile(), tile.recorded() + 1});
+  }
   drop_old_states(plan.job());
   find_wanted(plan.job());
   fetch_wanted();

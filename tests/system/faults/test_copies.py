@@ -4,6 +4,7 @@ import collections
 import os
 import pathlib
 import shutil
+import time
 
 from farm import FarmTest
 from local_farm import wait_until
@@ -119,3 +120,16 @@ class LoneWorker(CopiesTest):
         self.assertEqual(self.status(job)["least_samples"], 4)
         self.ferry("wait", job, "-o", "after.exr")
         self.assert_same_image("after.exr", self.reference(scene, *DRAFT))
+
+
+class Churn(CopiesTest):
+    def test_losses_seven_seconds_apart_lose_no_region(self):
+        scene = self.make_harbor(size="10MB")
+        workers = self.start_farm(5).processes("worker")
+        self.ferry("push", scene, "--name", "harbor")
+        blobs = set(self.copies(workers))
+        for _ in range(3):
+            self.destroy(workers.pop())
+            time.sleep(7)
+        self.assertEqual(set(self.copies(workers)), blobs)
+        self.assert_farm_renders(("harbor", *DRAFT), self.reference(scene, *DRAFT))
