@@ -12,6 +12,7 @@ from test_etcd_members import encode, option
 SMALL = ("--shot", "waterfront", "--resolution", "64x36", "--spp", 2)
 LONG = ("--shot", "waterfront", "--resolution", "64x36", "--spp", 60000)
 NEXT_JOB_IS_1999 = b"\x18\xcf\x0f"  # A field of a FarmRecord.
+NEXT_JOB_IS_2000 = b"\x18\xd0\x0f"
 EVERYTHING = {"key": encode(b"/ferry/"), "range_end": encode(b"/ferry0")}
 
 
@@ -115,7 +116,7 @@ class Restored(RestoreTest):
         paused, names = self.detach("harbor", *LONG), self.names()
         self.ferry("pause", paused)
 
-        # As if a flood had come and gone, and left 1999 as the next job's number.
+        # As if a flood had come and gone, and left 1999 as the next job's place.
         workers = self.farm.processes("worker")
         nodes = self.farm.processes("coordinator") + workers
         for node in nodes:
@@ -128,7 +129,8 @@ class Restored(RestoreTest):
         for node in nodes:
             self.farm.restart(node)
         last = self.detach("harbor", *SMALL)
-        self.assertEqual(last, 1999)
+        [farm] = self.ask_etcd("range", key=farm["key"])["kvs"]
+        self.assertIn(NEXT_JOB_IS_2000, base64.b64decode(farm["value"]))
         key = b"jobs/%010d" % paused
         wait_until(lambda: any(key in copy.read_bytes() for copy in copies()), "the job's new copy")
 
