@@ -1,22 +1,15 @@
-# A shot is lost if both of its disks are
+# A shot is lost if both of its disks are, and its job waits for ever
 
-**Status:** not a bug. **Kind:** lost data. **Reproductions:** D8 of the ledger.
+**Status:** fixed. **Kind:** lost data.
 
-**How it showed.** With both copies of its shot deleted, an accepted job pauses until the same submit is made again.
+**How it showed.** With both disks of its 1 KB shot gone, a job stayed paused whatever the operator did, though the other workers had been tracing with that shot.
+A finished job said `done`, the doctor found nothing, and `ferry wait` never returned.
 
-**Found by.** The independent reviewers of 50a9a74, who listed it in their ledger of what Ferry's own records admit.
+**Cause.** etcd had the shot only without its lights, repairs copied only from disks, and nothing ever concluded that a blob would not come back. This was first
+closed as no bug, since a scene has only two copies as well. But a scene can be pushed again, and a shot that has been edited since cannot.
 
-**Cause.** Two disks were lost before a repair, which starts as soon as one is. The promise is for one, and any number of copies
-can be outnumbered.
+**Fix.** etcd has the shot, workers save what they have in memory, and what is gone for good fails and says so ([shots-in-etcd](../shots-in-etcd.md)).
 
-**Fix.** None. More copies of the shot would seldom save the job, since the scene's regions have two as well. The job is not
-dropped: it pauses, says why, and ends with the right bits when the shot is submitted again, as it does for a lost region. What
-was wrong is that such a job could be refined, which [refine-loses-its-shot](refine-loses-its-shot.md) mends.
+**Test.** `simulator.LostShots.*`, `coordinator.ShotStore.*` and `system.lost_shot`.
 
-**Test.** `test_lost_shot.LostShot.test_an_unfinished_job_says_what_it_lacks_and_ends_once_it_is_submitted_again`. It passes at
-50a9a74 too.
-
-**Cost.** None.
-
-**Attempts to break it.** An independent review agrees, by reading: it takes two lost disks, the promises already left that out, and
-the job pauses and is not dropped.
+**Cost.** A submit compresses its shot and writes it to etcd. That adds up to 80 MB to etcd and to the leader's memory, and to what a new leader reads.

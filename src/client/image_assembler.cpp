@@ -20,11 +20,6 @@ constexpr size_t kLeastBatch = 8;
 constexpr int kBandTries = 40;
 constexpr std::chrono::milliseconds kBandPause{250};
 
-const pb::JobInfo& fetchable(const pb::JobInfo& job) {
-  if (job.unfetchable().empty()) return job;
-  throw Failure("job {}'s image cannot be fetched: {}", job.job(), job.unfetchable());
-}
-
 pb::ApiRequest pixels_request(uint32_t job, std::span<const uint32_t> tiles) {
   pb::ApiRequest request;
   request.mutable_pixels()->set_job(job);

@@ -71,6 +71,11 @@ void check_not_abandoned(const pb::JobInfo& job) {
   if (job.state() == pb::JobInfo::FAILED) throw Failure("job {} failed{}", job.job(), reason);
 }
 
+const pb::JobInfo& fetchable(const pb::JobInfo& job) {
+  if (job.unfetchable().empty()) return job;
+  throw Failure("job {}'s image cannot be fetched: {}", job.job(), job.unfetchable());
+}
+
 FinishedJob await_job(FarmClient& farm, pb::JobInfo job, ImageAssembler* assembler,
                       const std::function<void(const pb::JobInfo&)>& on_news) {
   std::optional<FarmClient::Clock::time_point> done_at;
@@ -85,6 +90,7 @@ FinishedJob await_job(FarmClient& farm, pb::JobInfo job, ImageAssembler* assembl
       assembler->refresh_viewer(job);
       whole = assembler->least_samples() == samples;
     }
+    if (assembler == nullptr && job.state() == pb::JobInfo::DONE) fetchable(job);
     if (job.state() == pb::JobInfo::DONE && whole) return {std::move(job), *done_at};
     on_news(job);
   }

@@ -16,6 +16,8 @@ uint32_t previous_try(const pb::FarmInfo& farm, const pb::SubmitRequest& request
 
 // Throws Failure, with the reason, if it was cancelled or has failed.
 void check_not_abandoned(const pb::JobInfo& job);
+// Returns the job. Throws Failure if its image cannot be had however long one waits.
+const pb::JobInfo& fetchable(const pb::JobInfo& job);
 
 struct FinishedJob {
   pb::JobInfo info;

@@ -1,1 +1,1 @@
-ferry_layer(coordinator USES protocol page PUBLIC Boost::headers PRIVATE PkgConfig::prometheus)
+ferry_layer(coordinator USES protocol page PUBLIC Boost::headers PRIVATE PkgConfig::deflate PkgConfig::prometheus)

@@ -12,7 +12,6 @@ constexpr Duration kTimeToMissTheOldWorkers = 8s;
 constexpr size_t kPlansAtOnce = 32;
 constexpr uint64_t kMaxPlanBacklog = 16 * kMegabyte;
 constexpr Duration kPaddingPeriod = 10s;
-constexpr size_t kWorkersNamed = 8;
 
 // A farm keeps its kernel while a job of that kernel is unfinished, if this build can talk to that
 // kernel's workers. Otherwise it adopts this build's, and any job of another kernel pauses.
@@ -49,14 +48,10 @@ bool is_for_forgetting(const pb::ApiRequest& request) {
 
 std::string describe_wait(const std::vector<WorkerNumber>& workers, const Membership& membership) {
   if (workers.empty()) return {};
-  std::vector<std::string_view> names;
-  for (const WorkerNumber worker : std::span(workers).first(min(workers.size(), kWorkersNamed)))
-    names.push_back(membership[worker].record.name());
-  const size_t rest = workers.size() - names.size();
   return fmt::format(
-      "etcd has gone back in time, and only {}{} may have what it forgot; start those workers, or "
+      "etcd has gone back in time, and only {} may have what it forgot; start those workers, or "
       "`ferry forget` them",
-      fmt::join(names, ", "), rest > 0 ? fmt::format(" and {} more", rest) : "");
+      membership.names_of(workers));
 }
 
 }  // namespace

@@ -213,6 +213,22 @@ void check_domains(const pb::FarmInfo& farm, Findings& findings) {
   }
 }
 
+// Such jobs have ended, and stay until their room is wanted. So they are a problem only for the
+// time that they were promised, and are then a warning.
+void report_jobs(const pb::FarmInfo& farm, const char* subject, const char* what,
+                 const char* advice, bool (*matches)(const pb::JobInfo&), Findings& findings) {
+  std::vector<const pb::JobInfo*> jobs;
+  for (const pb::JobInfo& job : farm.jobs()) {
+    if (matches(job)) jobs.push_back(&job);
+  }
+  if (jobs.empty()) return;
+  const std::string text = fmt::format("{} {}, the last of job {}: {}", jobs.size(), what,
+                                       jobs.back()->job(), jobs.back()->reason());
+  if (std::ranges::any_of(jobs, [](const pb::JobInfo* job) { return job->kept_seconds() > 0; }))
+    return findings.problem(subject, text, advice);
+  findings.warning(subject, text, advice);
+}
+
 void check_copies(const pb::FarmInfo& farm, Findings& findings) {
   const size_t before = findings.all().size();
   for (const pb::SceneInfo& scene : farm.scenes()) {
@@ -233,21 +249,28 @@ void check_copies(const pb::FarmInfo& farm, Findings& findings) {
                        "They are copied by themselves, if a worker in another domain has room");
     }
   }
-  std::vector<uint32_t> spoilt;
-  for (const pb::JobInfo& job : farm.jobs()) {
-    if (job.state() == pb::JobInfo::DONE && !job.unfetchable().empty()) spoilt.push_back(job.job());
-  }
-  if (!spoilt.empty()) {
-    findings.warning("copies",
-                     fmt::format("{} finished image(s) cannot be fetched, the last of job {}",
-                                 spoilt.size(), spoilt.back()),
-                     "`ferry status JOB` says why");
-  }
+  report_jobs(
+      farm, "copies", "finished image(s) cannot be fetched", "Submit those frames again",
+      [](const pb::JobInfo& job) {
+        return job.state() == pb::JobInfo::DONE && !job.unfetchable().empty();
+      },
+      findings);
+  report_jobs(
+      farm, "copies", "finished image(s) cannot be fetched for now", "Give them what they lack",
+      [](const pb::JobInfo& job) {
+        return job.state() == pb::JobInfo::DONE && job.unfetchable().empty() &&
+               !job.reason().empty();
+      },
+      findings);
   if (findings.all().size() == before)
     findings.fine("copies", fmt::format("two of everything, in {} scene(s)", farm.scenes_size()));
 }
 
 void check_jobs(const pb::FarmInfo& farm, Findings& findings) {
+  report_jobs(
+      farm, "jobs", "frame(s) have failed", "Submit them again",
+      [](const pb::JobInfo& job) { return job.state() == pb::JobInfo::FAILED && !job.bad_input(); },
+      findings);
   for (const pb::JobInfo& job : farm.jobs()) {
     if (job.state() == pb::JobInfo::PAUSED && !job.paused_by_request()) {
       findings.problem("jobs", fmt::format("job {} is paused: {}", job.job(), job.reason()),

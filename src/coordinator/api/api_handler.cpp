@@ -16,6 +16,7 @@ constexpr Duration kUploadTime = 5min;
 struct ApiHandler::Submission {
   pb::JobRecord record;
   std::shared_ptr<const Bytes> shot;
+  RecordedShots::Packed packed;  // Null if etcd is not to have the shot.
 };
 
 ApiHandler::ApiHandler(LeaderContext& context, const Membership& membership,
@@ -146,22 +147,24 @@ void ApiHandler::submit(pb::SubmitRequest request, const Reply& reply) {
   const auto parsed = std::make_shared<Shot>();
   context_.runtime.offload(
       Runtime::Pool::kCompute,
-      [request, scene, parsed] {
+      [request, scene, shot, parsed] {
         Shot whole = parse_shot(request.shot(), "the shot");
         pb::JobRecord record = new_job_record(request, scene, whole);
         if (has_names(whole)) *parsed = std::move(whole);
-        return record;
+        const auto packed = ShotStore::is_for_etcd(record) ? RecordedShots::pack(*shot) : nullptr;
+        return Submission{std::move(record), shot, packed};
       },
-      lifetime_.guard(reply.catching([this, shot, parsed, index = scene.index(),
-                                      reply](const Result<pb::JobRecord>& record) {
-        if (!record.value) throw BadInput("{}", record.error);
-        if (record.value->frame_bytes() > frame_memory(membership_)) {
+      lifetime_.guard(reply.catching([this, parsed, index = scene.index(),
+                                      reply](const Result<Submission>& submission) {
+        if (!submission.value) throw BadInput("{}", submission.error);
+        const pb::JobRecord& record = submission.value->record;
+        if (record.frame_bytes() > frame_memory(membership_)) {
           throw BadInput(
               "the shot's lights and images need about {} on every worker, and the smallest has {} "
               "for them; use fewer lights or smaller images, or give the workers more memory",
-              format_size(record.value->frame_bytes()), format_size(frame_memory(membership_)));
+              format_size(record.frame_bytes()), format_size(frame_memory(membership_)));
         }
-        check_names({*record.value, shot}, parsed, index, reply);
+        check_names(*submission.value, parsed, index, reply);
       })));
 }
 
@@ -196,7 +199,8 @@ void ApiHandler::refine(const pb::SubmitRequest& request, const Reply& reply) {
   pb::JobRecord record = new_refinement_record(request, finished);
   for (const BlobId& id : job_blobs(record)) {
     if (directory_.has_enough_copies(id)) continue;
-    if (!directory_.is_complete() || !directory_.holders(id).empty())
+    if (!directory_.is_complete() || !directory_.holders(id).empty() ||
+        board_.shots().is_recorded(id))
       throw NotYetKnown("the shot of job {} is being copied", request.refines());
     throw RefusedForNow(
         "no worker that is up has blob {}, which job {} needs; bring one back, or submit the same "
@@ -275,7 +279,7 @@ void ApiHandler::store_shot(const Submission& submission, const Reply& reply) {
     if (!error.empty()) return reply.try_again(error);
     const pb::JobRecord* twin = board_.twin_of(submission.record);
     if (twin != nullptr) return show_job(twin->number(), reply);
-    show_job(board_.add(submission.record, submission.shot), reply);
+    show_job(board_.add(submission.record, submission.shot, submission.packed), reply);
   };
   directory_.store_common(submission.shot, submission.record.shot(), reply.catching(record_job));
 }

@@ -59,6 +59,14 @@ BlobDirectory::Workers BlobDirectory::holders(const BlobId& id) const {
   return up;
 }
 
+BlobDirectory::Workers BlobDirectory::possible_holders(const BlobId& id) const {
+  Workers workers;
+  for (const auto& [name, worker] : membership_.known()) {
+    if (!listings_.is_current(worker) || table_.has_copy(id, worker)) workers.push_back(worker);
+  }
+  return workers;
+}
+
 std::vector<Address> BlobDirectory::sources(const BlobId& id) const {
   const Workers workers = holders(id);
   const uint64_t start = context_.runtime.random() >> 1;

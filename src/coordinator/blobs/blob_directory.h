@@ -37,6 +37,8 @@ class BlobDirectory {
 
   // Returns the holders that are up.
   Workers holders(const BlobId& id) const;
+  // Returns the workers, up or down, that may have a copy for all that this leader knows.
+  Workers possible_holders(const BlobId& id) const;
   // Returns the addresses of a few holders, in a random order that spreads the load.
   std::vector<Address> sources(const BlobId& id) const;
   // Returns up to two holders that are not leaving, in different failure domains if possible.

@@ -35,6 +35,11 @@ class BlobListings {
   void catch_up(std::span<const WorkerNumber> workers, Offers offers, Done done);
   // Returns the live workers whose first listing has neither finished nor failed.
   std::vector<WorkerNumber> unlisted() const;
+  // Whether the table has all the changes that the worker has announced.
+  bool is_current(WorkerNumber worker) const {
+    return worker < listings_.size() &&
+           listings_[worker].changes >= membership_[worker].blob_changes;
+  }
 
  private:
   struct Wait {

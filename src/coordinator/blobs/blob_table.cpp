@@ -24,6 +24,14 @@ std::vector<WorkerNumber> BlobTable::holders(const BlobId& id) const {
   return workers;
 }
 
+bool BlobTable::has_copy(const BlobId& id, WorkerNumber worker) const {
+  const auto& shard = shards_[shard_of(id)];
+  const auto found = shard.find(id);
+  return found != shard.end() && std::ranges::any_of(found->second, [&](const Copy& copy) {
+           return copy.worker == worker && !is_forgotten(copy);
+         });
+}
+
 size_t BlobTable::scan(size_t shard, const Visit& visit) {
   const size_t blobs = shards_[shard].size();
   for (auto entry = shards_[shard].begin(); entry != shards_[shard].end();) {

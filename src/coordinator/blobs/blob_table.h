@@ -29,6 +29,8 @@ class BlobTable {
 
   // The workers whose copies are sound, in the order in which they got them.
   std::vector<WorkerNumber> holders(const BlobId& id) const;
+  // Whether the worker has a copy, even one that is in doubt.
+  bool has_copy(const BlobId& id, WorkerNumber worker) const;
   // Visits each blob of one shard, and returns how many there were.
   size_t scan(size_t shard, const Visit& visit);
 

@@ -9,6 +9,11 @@ constexpr Duration kRestBetweenRounds = 200ms;
 constexpr Duration kCopyTimeout = 30s;
 // After a copy, the leader must hear that the worker has the blob, or that its disk has failed.
 constexpr Duration kTimeToReport = 1s;
+// A blob that no worker has may yet be saved from one's memory, or be submitted again.
+constexpr Duration kTimeToTurnUp = 20s;
+constexpr uint64_t kLargeTransientShotBytes = 64 * kKilobyte;
+// Compressed. A shot of this size stays in etcd until its job expires.
+constexpr uint64_t kSmallShotBytes = 4 * kKilobyte;
 
 // Returns the sizes of a job's shot and images, except the images that belong to its scene.
 std::map<BlobId, uint64_t> own_blobs(const pb::JobRecord& job) {
@@ -25,12 +30,24 @@ constexpr uint64_t kMostBytesWithoutRoom = 64 * kKilobyte;
 
 }  // namespace
 
+bool ShotStore::is_for_etcd(const pb::JobRecord& job) {
+  return job.format() == kRecordFormat &&
+         (!job.transient() || job.shot().bytes() < kLargeTransientShotBytes);
+}
+
+bool ShotStore::Blob::is_needed(const IsUnfinished& is_unfinished) const {
+  return std::ranges::any_of(jobs, [&](const auto& job) { return is_unfinished(job.second); });
+}
+
 void ShotStore::add(const pb::JobRecord& job) {
   for (const auto& [id, bytes] : own_blobs(job)) {
     const auto [entry, is_new] = blobs_.try_emplace(id, Blob{bytes});
     if (is_new) bytes_ += bytes;
     entry->second.jobs.emplace(place_of(job), job.number());
   }
+  Blob& shot = blobs_.at(blob_id(as_stored(job.shot(), job.format())));
+  shot.is_shot = true;
+  if (is_for_etcd(job)) shot.next_recording = {};
 }
 
 void ShotStore::remove(const pb::JobRecord& job) {
@@ -40,7 +57,113 @@ void ShotStore::remove(const pb::JobRecord& job) {
     if (!blob.jobs.empty()) continue;
     bytes_ -= blob.bytes;
     blobs_.erase(entry.first);
+    losses_.erase(entry.first);
+    recorded_.erase(entry.first);
   }
+}
+
+// So that no artist can keep the others out, each place in the queue also has some room of its own.
+void ShotStore::record(const BlobId& shot, const RecordedShots::Packed& packed,
+                       const IsUnfinished& is_unfinished) {
+  if (recorded_.has(shot)) return;
+  const auto is_full_without = [&](uint64_t freed) {
+    return recorded_.bytes() - freed + packed->size() > kRoomInEtcd;
+  };
+  std::multimap<uint64_t, BlobId, std::greater<>> spare;
+  uint64_t spare_bytes = 0;
+  for (auto next = recorded_.all().begin(); is_full_without(0) && next != recorded_.all().end();
+       ++next) {
+    const uint64_t bytes = next->second->size();
+    const auto blob = blobs_.find(next->first);
+    if (bytes <= kSmallShotBytes || (blob != blobs_.end() && blob->second.is_needed(is_unfinished)))
+      continue;
+    spare.emplace(bytes, next->first);
+    spare_bytes += bytes;
+  }
+  const uint64_t room_of_a_place = kRoomInEtcd / 4 / context_.options.limits.unfinished_jobs;
+  if (is_full_without(spare_bytes) && packed->size() > max(kSmallShotBytes, room_of_a_place)) {
+    throw NoRoom(
+        fmt::format("compressed, the shot takes {}, and those of unfinished jobs {} of the {} "
+                    "that etcd has for them",
+                    format_size(packed->size()), format_size(recorded_.bytes() - spare_bytes),
+                    format_size(kRoomInEtcd)),
+        std::chrono::ceil<std::chrono::seconds>(kRepairDelay));
+  }
+  for (auto next = spare.begin(); next != spare.end() && is_full_without(0); ++next)
+    recorded_.erase(next->second);
+  recorded_.record(shot, packed);
+}
+
+// For a job that came without its shot's text: a refinement, one that was taken back from the
+// workers, or one that an earlier version took.
+void ShotStore::record_from_a_worker(const pb::BlobRef& shot, const IsUnfinished& is_unfinished) {
+  const BlobId id = blob_id(shot);
+  is_recording_ = true;
+  const auto keep = [this, id, is_unfinished](const Result<RecordedShots::Packed>& packed) {
+    is_recording_ = false;
+    if (!blobs_.contains(id)) return;
+    blobs_.at(id).next_recording = context_.runtime.now() + kRepairDelay;
+    try {
+      if (packed.value) record(id, *packed.value, is_unfinished);
+    } catch (const NoRoom& refusal) {
+      blobs_.at(id).next_recording = context_.runtime.now() + kBootingTime;
+      context_.runtime.warn("only workers have the shot {}: {}", id.hex(), refusal.what());
+    }
+  };
+  const auto pack = [this, keep](Result<Bytes> text) {
+    if (!text.value) return keep({});
+    context_.runtime.offload(
+        Runtime::Pool::kCompute,
+        [bytes = std::move(*text.value)] { return RecordedShots::pack(bytes); },
+        lifetime_.guard(keep));
+  };
+  download_blob(context_.endpoint, shot, directory_.sources(id), lifetime_.guard(pack));
+}
+
+// A leader may have died between the records of a shot and of its job.
+void ShotStore::erase_unowned_records() {
+  if (has_erased_unowned_ || context_.may_lack_records) return;
+  has_erased_unowned_ = true;
+  for (const auto& entry : std::map(recorded_.all())) {
+    if (!blobs_.contains(entry.first)) recorded_.erase(entry.first);
+  }
+}
+
+BlobLoss ShotStore::loss_of(const pb::JobRecord& job) const {
+  BlobLoss worst;
+  for (const auto& entry : own_blobs(job)) {
+    const auto loss = losses_.find(entry.first);
+    if (loss != losses_.end() && !worst.is_final) worst = loss->second;
+  }
+  return worst;
+}
+
+// Returns true if the blob is lost, or was until now.
+bool ShotStore::review_loss(const BlobId& id, const Blob& blob) {
+  if (recorded_.has(id) || !directory_.holders(id).empty()) return losses_.erase(id) > 0;
+  const Instant now = context_.runtime.now();
+  Loss& loss = losses_.try_emplace(id, Loss{{}, now, now}).first->second;
+  const BlobDirectory::Workers awaited = directory_.possible_holders(id);
+  // A worker that is only behind with its listing is no reason to start the wait again.
+  const auto is_down = [&](WorkerNumber worker) { return !membership_.is_up(worker); };
+  if (std::ranges::any_of(awaited, is_down) || context_.may_lack_records) loss.last_hope = now;
+  loss.is_final = (awaited.empty() && now - loss.last_hope >= kTimeToTurnUp) ||
+                  now - loss.since >= membership_.longest_wait();
+  const std::string what = fmt::format(
+      "{} (blob {})", blob.is_shot ? "its shot" : "an image that its shot names", id.hex());
+  if (loss.is_final) {
+    loss.why =
+        fmt::format("{} was lost with every disk that had it; submit the same shot again", what);
+  } else if (awaited.empty()) {
+    loss.why =
+        fmt::format("no worker that is up has {}, nor any other; submit the same shot again", what);
+  } else {
+    loss.why = fmt::format(
+        "no worker that is up has {}; it waits until {} are back or forgotten, or the "
+        "same shot is submitted again",
+        what, membership_.names_of(awaited));
+  }
+  return true;
 }
 
 uint64_t ShotStore::bytes_wanted_by(const pb::JobRecord& job) const {
@@ -58,8 +181,10 @@ uint64_t ShotStore::bytes_charged_to(const pb::JobRecord& job) const {
   return charged;
 }
 
-void ShotStore::review(const std::function<bool(uint32_t job)>& is_unfinished) {
+void ShotStore::review(const IsUnfinished& is_unfinished,
+                       const std::function<void(uint32_t job)>& on_loss) {
   if (context_.runtime.now() < next_round_ || !directory_.is_complete()) return;
+  erase_unowned_records();
   auto next = blobs_.upper_bound(reviewed_to_);
   for (size_t i = 0; i < kBlobsPerTick && being_copied_.size() < kMaxCopiesAtOnce; ++i, ++next) {
     if (next == blobs_.end()) {
@@ -67,12 +192,17 @@ void ShotStore::review(const std::function<bool(uint32_t job)>& is_unfinished) {
       next_round_ = context_.runtime.now() + kRestBetweenRounds;
       return;
     }
-    reviewed_to_ = next->first;
+    const auto& [id, blob] = *next;
+    reviewed_to_ = id;
     ++context_.blob_steps;
-    if (directory_.has_enough_copies(next->first)) continue;
-    repair(blob_ref(next->first, next->second.bytes),
-           std::ranges::any_of(next->second.jobs, is_unfinished,
-                               &std::pair<uint32_t, uint32_t>::second));
+    if (review_loss(id, blob)) {
+      for (const auto& job : blob.jobs) on_loss(job.second);
+    }
+    if (context_.runtime.now() >= blob.next_recording && !is_recording_ && !recorded_.has(id) &&
+        !losses_.contains(id) && blob.is_needed(is_unfinished))
+      record_from_a_worker(blob_ref(id, blob.bytes), is_unfinished);
+    if (!directory_.has_enough_copies(id))
+      repair(blob_ref(id, blob.bytes), blob.is_needed(is_unfinished));
   }
 }
 
@@ -98,18 +228,47 @@ void ShotStore::repair(const pb::BlobRef& blob, bool is_needed) {
   const BlobId id = blob_id(blob);
   if (being_copied_.contains(id)) return;
   const std::vector<Address> sources = directory_.sources(id);
-  if (sources.empty()) return;
+  // A shot from etcd passes through the leader's memory whole, so large ones go one at a time.
+  const bool may_restore =
+      recorded_.has(id) && (blob.bytes() <= kBlobChunkBytes || !is_restoring_large_);
+  if (sources.empty() && !may_restore) return;
   const BlobDirectory::Workers chosen = directory_.choose_holders(blob, directory_.witnesses(id));
   if (chosen.empty() || !may_copy(blob, chosen[0], is_needed)) return;
+  being_copied_[id] = {chosen[0], blob.bytes()};
+  const auto end = [&runtime = context_.runtime, forget = lifetime_.guard([this, id] {
+    being_copied_.erase(id);
+  })] { runtime.after(kTimeToReport, forget); };
+  if (sources.empty()) return restore(blob, chosen[0], end);
   pb::Request request;
   *request.mutable_copy_blob()->mutable_blob() = blob;
   request.mutable_copy_blob()->mutable_sources()->Add(sources.begin(), sources.end());
-  being_copied_[id] = {chosen[0], blob.bytes()};
-  const auto end = lifetime_.guard([this, id] { being_copied_.erase(id); });
   context_.endpoint.call(membership_[chosen[0]].record.address(), std::move(request), kCopyTimeout,
-                         [&runtime = context_.runtime, end](const pb::Response&) {
-                           runtime.after(kTimeToReport, end);
-                         });
+                         [end](const pb::Response&) { end(); });
+}
+
+void ShotStore::restore(const pb::BlobRef& shot, WorkerNumber worker, const Runtime::Task& then) {
+  const bool is_large = shot.bytes() > kBlobChunkBytes;
+  is_restoring_large_ |= is_large;
+  const Runtime::Task done = lifetime_.guard([this, is_large, then] {
+    if (is_large) is_restoring_large_ = false;
+    then();
+  });
+  const auto upload = [this, shot, worker, done](Result<Bytes> text) {
+    if (!text.value) {
+      context_.runtime.warn("{}", text.error);
+      recorded_.erase(blob_id(shot));
+      return done();
+    }
+    upload_blob(context_.endpoint, membership_[worker].record.address(), shot,
+                std::make_shared<const Bytes>(std::move(*text.value)),
+                [done](const std::string&) { done(); });
+  };
+  context_.runtime.offload(
+      Runtime::Pool::kCompute,
+      [shot, packed = recorded_.all().at(blob_id(shot))] {
+        return RecordedShots::unpack(*packed, shot);
+      },
+      lifetime_.guard(upload));
 }
 
 }  // namespace ferry

@@ -3,6 +3,8 @@
 #include <set>
 
 #include "coordinator/blobs/blob_directory.h"
+#include "coordinator/blobs/blob_loss.h"
+#include "coordinator/blobs/recorded_shots.h"
 
 namespace ferry {
 
@@ -10,13 +12,36 @@ namespace ferry {
 // is on the disks of two workers, and other workers have it only in memory while they trace its
 // job. The store counts their bytes, and has lost copies replaced. Jobs that share a blob share its
 // copies.
+//
+// A shot cannot be made again, so etcd has it too, for as long as it has the job. There are two
+// exceptions: a transient job's large shot, which its client still has, and a finished job's large
+// shot whose room an unfinished job needs.
 class ShotStore {
  public:
-  ShotStore(LeaderContext& context, const Membership& membership, const BlobDirectory& directory)
-      : context_(context), membership_(membership), directory_(directory) {}
+  using IsUnfinished = std::function<bool(uint32_t job)>;
+
+  // For compressed shots. It is small, since a new leader reads them all before it answers.
+  static constexpr uint64_t kRoomInEtcd = 64 * kMegabyte;
+
+  // Whether etcd is to have the job's shot.
+  static bool is_for_etcd(const pb::JobRecord& job);
+
+  ShotStore(LeaderContext& context, const Membership& membership, const BlobDirectory& directory,
+            const Election::Entries& entries = {})
+      : context_(context),
+        membership_(membership),
+        directory_(directory),
+        recorded_(context.election, entries) {}
 
   void add(const pb::JobRecord& job);
   void remove(const pb::JobRecord& job);
+
+  // Writes a shot to etcd, unless it is there. Throws NoRoom if those of unfinished jobs fill it.
+  void record(const BlobId& shot, const RecordedShots::Packed& packed,
+              const IsUnfinished& is_unfinished);
+  bool is_recorded(const BlobId& shot) const { return recorded_.has(shot); }
+  // As of the last review of each of the job's blobs.
+  BlobLoss loss_of(const pb::JobRecord& job) const;
 
   // This and the next two count the bytes of one copy.
   uint64_t bytes() const { return bytes_; }
@@ -25,8 +50,11 @@ class ShotStore {
   // A blob is charged to the newest job that has it, which is likely to be the last to expire.
   uint64_t bytes_charged_to(const pb::JobRecord& job) const;
 
-  // Call it once a tick. It checks the copies of the next few blobs.
-  void review(const std::function<bool(uint32_t job)>& is_unfinished);
+  // Call it once a tick. It checks the copies of the next few blobs. `on_loss` is called for the
+  // jobs of each that is lost, or has been found again.
+  void review(
+      const IsUnfinished& is_unfinished,
+      const std::function<void(uint32_t job)>& on_loss = [](uint32_t) {});
   // Has one more copy made of any blob, unless that is under way already. A large one waits for
   // room beyond that of the accepted jobs, unless it `is_needed` by one of them.
   void repair(const pb::BlobRef& blob, bool is_needed = false);
@@ -35,8 +63,17 @@ class ShotStore {
 
  private:
   struct Blob {
+    bool is_needed(const IsUnfinished& is_unfinished) const;
+
     uint64_t bytes = 0;
+    bool is_shot = false;
+    Instant next_recording = Instant::max();  // When to try, if etcd is to have it and does not.
     std::set<std::pair<uint32_t, uint32_t>> jobs;  // Their places and numbers.
+  };
+  // A blob that neither etcd nor any worker that is up has.
+  struct Loss : BlobLoss {
+    Instant since;
+    Instant last_hope;  // When some worker last might have had it.
   };
   struct Copy {
     WorkerNumber to;
@@ -44,11 +81,20 @@ class ShotStore {
   };
 
   bool may_copy(const pb::BlobRef& blob, WorkerNumber worker, bool is_needed) const;
+  void restore(const pb::BlobRef& shot, WorkerNumber worker, const Runtime::Task& then);
+  void record_from_a_worker(const pb::BlobRef& shot, const IsUnfinished& is_unfinished);
+  void erase_unowned_records();
+  bool review_loss(const BlobId& id, const Blob& blob);
 
   LeaderContext& context_;
   const Membership& membership_;
   const BlobDirectory& directory_;
+  RecordedShots recorded_;
+  bool has_erased_unowned_ = false;
+  bool is_recording_ = false;
+  bool is_restoring_large_ = false;
   std::map<BlobId, Blob> blobs_;
+  std::map<BlobId, Loss> losses_;
   uint64_t bytes_ = 0;
   BlobId reviewed_to_;
   Instant next_round_;

@@ -23,7 +23,8 @@ JobBoard::JobBoard(LeaderContext& context, const Membership& membership,
       membership_(membership),
       directory_(directory),
       library_(library),
-      on_new_job_(std::move(on_new_job)) {
+      on_new_job_(std::move(on_new_job)),
+      shots_(context, membership, directory, entries) {
   for (auto entry = entries.lower_bound(Job::kPrefix);
        entry != entries.end() && entry->first.starts_with(Job::kPrefix); ++entry) {
     const uint32_t number = Job::number_in_key(entry->first);
@@ -159,9 +160,12 @@ void JobBoard::check_room(const pb::JobRecord& record) const {
   retention_.check_room_for(record, being_recorded_);
 }
 
-uint32_t JobBoard::add(pb::JobRecord record, const std::shared_ptr<const Bytes>& shot) {
+uint32_t JobBoard::add(pb::JobRecord record, const std::shared_ptr<const Bytes>& shot,
+                       const RecordedShots::Packed& packed) {
   check_room(record);
   HeldScene& scene = library_.find_by_id(record.scene());
+  if (packed)
+    shots_.record(blob_id(record.shot()), packed, std::bind_front(&JobBoard::is_unfinished, this));
   Election::Writes writes;
   const uint32_t number = context_.numbers.take(writes);
   record.set_number(number);
@@ -198,12 +202,17 @@ pb::JobInfo JobBoard::info(const Job& job, bool in_detail) const {
   return info;
 }
 
+bool JobBoard::is_unfinished(uint32_t number) const {
+  const auto job = jobs_.find(number);
+  return job != jobs_.end() ? !job->second.has_ended() : being_recorded_.contains(number);
+}
+
 void JobBoard::review_storage() {
   expire();
   list_.review();
-  shots_.review([this](uint32_t number) {
-    const auto job = jobs_.find(number);
-    return job != jobs_.end() && !job->second.has_ended();
+  shots_.review(std::bind_front(&JobBoard::is_unfinished, this), [this](uint32_t number) {
+    if (const auto job = jobs_.find(number); job != jobs_.end())
+      job->second.set_loss(shots_.loss_of(job->second.record()));
   });
   open_.review();
 }

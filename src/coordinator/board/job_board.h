@@ -37,8 +37,9 @@ class JobBoard {
   void check_room(const pb::JobRecord& record) const;
   // Numbers the job and starts to write it to etcd, in one transaction with the cancellation of the
   // job that it supersedes. It is on the board once any later write has committed. `shot` is the
-  // text of its shot, if the caller has it.
-  uint32_t add(pb::JobRecord record, const std::shared_ptr<const Bytes>& shot = nullptr);
+  // text of its shot, if the caller has it, and `packed` is that as etcd is to have it.
+  uint32_t add(pb::JobRecord record, const std::shared_ptr<const Bytes>& shot = nullptr,
+               const RecordedShots::Packed& packed = nullptr);
   // Expires a job that has ended.
   void forget(uint32_t number);
 
@@ -61,6 +62,7 @@ class JobBoard {
   void read_records(uint32_t number, const std::string& text, const Election::Entries& entries);
   void put_on_board(const pb::JobRecord& record, const pb::CountsRecord& counts);
   void review_in_turn(bool traced, int64_t tiles, uint32_t& cursor);
+  bool is_unfinished(uint32_t number) const;
   void expire();
   void forget_one_set_aside();
   void erase_records(uint32_t number);
@@ -81,7 +83,7 @@ class JobBoard {
   uint32_t untraced_cursor_ = 0;
   std::map<std::string, uint32_t> numbers_by_key_;
   std::map<uint32_t, pb::JobRecord> being_recorded_;
-  ShotStore shots_{context_, membership_, directory_};
+  ShotStore shots_;
   Retention retention_{context_, membership_, jobs_, shots_};
   Instant last_expiry_;
   Scheduler scheduler_{context_, membership_, library_};

@@ -403,50 +403,25 @@ uint64_t Job::paths_awaited() const {
   return static_cast<uint64_t>(pixels * samples);
 }
 
-bool Job::is_paused() const {
-  return !has_ended() && (record_.paused() || !is_of_this_version() || scene_.is_missing_blobs() ||
-                          missing_blob_ || (scene_.is_whole() && membership_.writable().empty()));
-}
-
 bool Job::is_of_this_version() const {
   return record_.kernel() == context_.farm.kernel() && unreadable_.empty();
 }
 
-// A worker that is down may yet bring a lost tile back.
-std::string Job::why_unfetchable() const {
-  if (!unreadable_.empty() || is_of_this_version()) return unreadable_;
-  const auto is_up = [&](const auto& entry) { return membership_.is_up(entry.second); };
-  if (!has_lost_tiles() || !membership_.all_have_reported_on(record_.number()) ||
-      !std::ranges::all_of(membership_.known(), is_up))
-    return {};
-  return "it has lost tiles that only the version of Ferry that rendered it could trace again; "
-         "submit it again";
+// Workers that have the blob in memory may finish a job that is being traced.
+void Job::set_loss(BlobLoss loss) {
+  loss_ = std::move(loss);
+  if (loss_.is_final && !tracing_) end(pb::JobRecord::FAILED, loss_.why);
 }
 
-std::string Job::obstacle() const {
-  if (!unreadable_.empty()) return unreadable_;
-  if (!is_of_this_version()) {
-    if (!has_ended()) {
-      return "it was begun by another version of Ferry, and no image may mix two; cancel it and "
-             "submit it again, or go back to that version";
-    }
-    return "it has lost tiles that only the version of Ferry that rendered it could trace again; "
-           "it waits for the workers that are down, until they are back or forgotten";
-  }
-  if (record_.paused() && !has_ended()) {
-    if (scene_.is_readable() && scene_.is_missing_blobs()) {
-      return fmt::format("{}, but only after `ferry resume {}`, since it was paused by request",
-                         scene_.describe_loss(), record_.number());
-    }
-    return fmt::format("it was paused by request; `ferry resume {}` lets it go on",
-                       record_.number());
-  }
-  if (!scene_.is_whole())
-    return scene_.is_missing_blobs() ? scene_.describe_loss() : "waiting for the workers to report";
-  if (membership_.writable().empty()) return "no worker is up that can write to its disk";
-  if (missing_blob_) return describe_missing_blob();
-  if (stalls_.is_resting()) return stalls_.reason();
-  return {};
+// The workers that trace a job have its blobs in memory, but only until it stops.
+void Job::list_endangered_blobs(bool goes_on) {
+  std::vector<BlobId> ids = job_blobs(record_);
+  std::erase_if(ids, [&](const BlobId& id) {
+    if (!goes_on) return !needs_tracing() || directory_.has_enough_copies(id);
+    return !directory_.holders(id).empty() || !directory_.is_complete();
+  });
+  if (ids != endangered_) revision_ = context_.plan.stamp_urgent();
+  endangered_ = std::move(ids);
 }
 
 void Job::set_tracing(bool tracing, std::string waiting_for) {
@@ -455,23 +430,12 @@ void Job::set_tracing(bool tracing, std::string waiting_for) {
     intended_.set_started_at(context_.runtime.unix_seconds());
   // A loss that stops the job is noted before it stops.
   incidents_.review(tracing_ && !is_ending(), intended_);
+  if (tracing_) list_endangered_blobs(tracing);
   if (tracing != tracing_) {
     revision_ = context_.plan.stamp_urgent();
     stalls_.reset();
   }
   tracing_ = tracing;
-}
-
-std::string Job::reason() const {
-  if (record_.ending() == pb::JobRecord::FAILED) return record_.failure();
-  if (record_.superseded_by() != 0)
-    return fmt::format("superseded by job {}", record_.superseded_by());
-  if (is_paused()) return obstacle();
-  if (!needs_tracing()) return "";
-  if (!tracing_ || !waiting_for_.empty()) return waiting_for_;
-  const std::string stall = stalls_.reason();
-  const std::string shortage = scene_.shortage();
-  return stall + (stall.empty() || shortage.empty() ? "" : "; ") + shortage;
 }
 
 pb::JobInfo Job::info(bool in_detail) const {
@@ -537,13 +501,6 @@ pb::JobInfo Job::info(bool in_detail) const {
   return info;
 }
 
-std::string Job::describe_missing_blob() const {
-  return fmt::format(
-      "no worker that is up has blob {}, which the job needs; it resumes when a copy is back, or "
-      "the same shot is submitted again",
-      missing_blob_->hex());
-}
-
 pb::Explanation Job::explain() const {
   return accounts_.explain(intended_, shot_->window().area() * shot_->samples, scene_);
 }
@@ -556,6 +513,7 @@ void Job::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& whole) cons
   *plan.mutable_shot() = record_.shot();
   if (revision_ > since) plan.set_shot_text(shot_text_);
   if (tracing_) *plan.mutable_images() = record_.images();
+  for (const BlobId& id : endangered_) plan.add_endangered()->set_id(id.hex());
   plan.set_samples(shot_->samples);
   plan.set_refines(refined_);
   plan.set_tracing(tracing_);

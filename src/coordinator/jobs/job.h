@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/blobs/blob_directory.h"
+#include "coordinator/blobs/blob_loss.h"
 #include "coordinator/film/film_ledger.h"
 #include "coordinator/film/tile_reports.h"
 #include "coordinator/jobs/incident_log.h"
@@ -86,6 +87,8 @@ class Job {
   bool is_readable() const { return unreadable_.empty(); }
   // Returns why its whole image cannot be had however long one waits, or an empty string.
   std::string why_unfetchable() const;
+  // An unfinished job fails once the loss is final.
+  void set_loss(BlobLoss loss);
   // `waiting_for` is why a job that needs tracing is not being traced.
   void set_tracing(bool tracing, std::string waiting_for);
   void set_estimate(std::optional<Estimate> estimate) { estimate_ = estimate; }
@@ -151,6 +154,8 @@ class Job {
   bool is_paused() const;
   std::string reason() const;
   void notice_missing_blobs();
+  void list_endangered_blobs(bool goes_on);
+  bool may_bring_tiles_back(WorkerNumber worker) const;
   std::string describe_missing_blob() const;
 
   LeaderContext& context_;
@@ -190,6 +195,8 @@ class Job {
   // Workers that cannot find one of the job's own blobs, and since when.
   std::map<WorkerNumber, std::pair<BlobId, Instant>> stuck_;
   std::optional<BlobId> missing_blob_;
+  BlobLoss loss_;
+  std::vector<BlobId> endangered_;  // As in JobPlan.
 
   std::vector<WorkerNumber> dealt_to_;
   std::set<WorkerNumber> cramped_;  // As of the last dealing.

@@ -1,5 +1,7 @@
 #include "coordinator/membership/membership.h"
 
+#include <fmt/format.h>
+
 #include "coordinator/membership/hung_disks.h"
 
 namespace ferry {
@@ -14,6 +16,7 @@ constexpr uint32_t kRestartsOfACrashLoop = 3;
 constexpr uint64_t kDrawsBeforeSearching = 8;
 constexpr size_t kRememberedIncarnations = 8;
 constexpr size_t kMaxRecordBytes = 1024;
+constexpr size_t kWorkersNamed = 8;
 
 }  // namespace
 
@@ -353,6 +356,15 @@ bool Membership::is_briefly_down(WorkerNumber worker, Duration time) const {
   const Member& member = members_[worker];
   return !member.up && !member.record.draining() && !member.record.forgotten() &&
          context_.runtime.now() - member.down_since < time;
+}
+
+std::string Membership::names_of(std::span<const WorkerNumber> workers) const {
+  std::vector<std::string_view> names;
+  for (const WorkerNumber worker : workers.first(min(workers.size(), kWorkersNamed)))
+    names.push_back(members_[worker].record.name());
+  const size_t rest = workers.size() - names.size();
+  return fmt::format("{}{}", fmt::join(names, ", "),
+                     rest > 0 ? fmt::format(" and {} more", rest) : "");
 }
 
 bool Membership::is_worth_awaiting(WorkerNumber worker, bool had_the_copy) const {

@@ -73,6 +73,10 @@ class Membership {
   bool seems_to_run(WorkerNumber worker) const { return detector_.seems_to_run(members_[worker]); }
   // Whether the worker is expected back, and has been down for less than `time`.
   bool is_briefly_down(WorkerNumber worker, Duration time = kRepairDelay) const;
+  // For how long a job waits for something that only workers that are down may have.
+  Duration longest_wait() const { return std::max(context_.options.keep_unused, kBootingTime); }
+  // The first few of their names, and how many more there are.
+  std::string names_of(std::span<const WorkerNumber> workers) const;
   // Whether the repair of a copy should wait for the worker. It should not if the worker lacked the
   // copy when it went, since one that keeps crashing is always briefly down.
   bool is_worth_awaiting(WorkerNumber worker, bool had_the_copy = true) const;

@@ -31,6 +31,9 @@ JobLoader::JobLoader(const WorkerContext& context, BlobFetcher& fetcher,
       on_change_(std::move(on_change)) {}
 
 void JobLoader::apply(const pb::JobPlan& plan) {
+  if (const Job* job = find(plan.job())) {
+    for (const pb::BlobRef& blob : plan.endangered()) save(*job, blob_id(blob));
+  }
   if (!plan.tracing()) return forget_job(plan.job());
   if (find(plan.job()) != nullptr) return;
   // A malformed id is refused here, since a later review would have nobody to throw to.
@@ -39,8 +42,19 @@ void JobLoader::apply(const pb::JobPlan& plan) {
   job.plan.clear_tiles();
   job.plan.clear_shot_text();
   const ByteView text = bytes_of(plan.shot_text());
-  if (const BlobId id = BlobId::of(text); id.hex() == plan.shot().id())
+  if (const BlobId id = BlobId::of(text); id.hex() == plan.shot().id()) {
     job.blobs[id] = std::make_shared<const Bytes>(text.begin(), text.end());
+    fetcher_.note_loaded(id, job.blobs[id]);
+  }
+}
+
+// The leader hears of the new copy as of any other, and has those that are surplus deleted.
+void JobLoader::save(const Job& job, const BlobId& id) {
+  const auto blob = job.blobs.find(id);
+  if (blob == job.blobs.end() || context_.cluster.is_drained()) return;
+  fetcher_.store(blob_ref(id, blob->second->size()), {}, [this](const std::string& error) {
+    if (!error.empty()) context_.runtime.warn("cannot save a last copy: {}", error);
+  });
 }
 
 void JobLoader::forget_job(JobId job) {

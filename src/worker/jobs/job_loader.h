@@ -56,6 +56,7 @@ class JobLoader {
     bool is_bad_input = false;
   };
 
+  void save(const Job& job, const BlobId& id);
   void find_room();
   void load_jobs();
   // Returns true if the job already has all its blobs.

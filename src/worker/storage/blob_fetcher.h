@@ -34,6 +34,8 @@ class BlobFetcher {
   void also_serve(std::function<std::optional<ByteView>(const BlobId&)> find) {
     find_elsewhere_ = std::move(find);
   }
+  // Has a blob that came by another way count as loaded, for as long as the caller keeps it.
+  void note_loaded(const BlobId& id, const Blob& blob) { loaded_[id] = blob; }
   // Keeps a blob in an LRU cache in memory, for the next job.
   void cache(const Blob& blob);
   uint64_t cached_bytes() const { return cached_bytes_; }

@@ -47,6 +47,17 @@ TEST_F(FarmChecks, AStandbyOfAnotherVersionIsAProblem) {
   expect(Verdict::kProblem, "has the kernel 0000000000000abc");
 }
 
+TEST_F(FarmChecks, AnImageThatCannotBeFetchedIsAProblemForAsLongAsItWasPromised) {
+  pb::JobInfo& job = *farm().add_jobs();
+  job.set_state(pb::JobInfo::DONE);
+  job.set_unfetchable("its sky was lost");
+  job.set_reason(job.unfetchable());
+  job.set_kept_seconds(60);
+  expect(Verdict::kProblem, "its sky was lost");
+  job.set_kept_seconds(0);
+  expect(Verdict::kWarning, "its sky was lost");
+}
+
 TEST_F(FarmChecks, AStandbyThatReachesNoEtcdMemberIsAProblem) {
   for (pb::EtcdMemberInfo& member : *visits_[0].info->mutable_etcd()) member.set_up(false);
   expect(Verdict::kProblem, "reaches no etcd member");

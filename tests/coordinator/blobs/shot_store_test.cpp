@@ -53,6 +53,53 @@ TEST(ShotStore, AShotReturnsToTwoCopiesFromOneAndFromMany) {
   EXPECT_FALSE(farm.run_until([&] { return farm.count_copies(id) != 2; }));
 }
 
+TEST(ShotStore, TheLargestShotComesBackFromEtcdUnderAnotherLeader) {
+  StorageFarm farm(3);
+  const Bytes shot = noise(kMaxSubmittedShotBytes);
+  const BlobId id = BlobId::of(shot);
+  const BlobHold hold = farm.context.holds.hold({id});
+  farm.shots.record(id, RecordedShots::pack(shot), [](uint32_t) { return true; });
+  bool is_written = false;
+  farm.context.election.confirm([&] { is_written = true; });
+  ASSERT_TRUE(farm.run_until([&] { return is_written; }));
+
+  Election::Entries entries;
+  for (const auto& [key, value] : farm.world.etcd.entries()) {
+    if (key.starts_with("/ferry/data/")) entries[key.substr(strlen("/ferry/data/"))] = value;
+  }
+  ShotStore next(farm.context, farm.membership, farm.directory, entries);
+  next.add(job(1, shot));
+  EXPECT_TRUE(farm.run_until([&] {
+    next.review([](uint32_t) { return true; });
+    return farm.count_copies(id) == 2;
+  }));
+  next.remove(job(1, shot));
+  farm.run_for(5s);
+  EXPECT_EQ(farm.context.election.record_bytes() / kKilobyte, 0);
+}
+
+TEST(ShotStore, AFullEtcdRefusesOnlyLargeShotsAndOnlyForThoseOfUnfinishedJobs) {
+  StorageFarm farm(2);
+  const auto submit = [&](uint32_t number, uint64_t packed_bytes) {
+    const Bytes shot = noise(number);
+    farm.shots.record(BlobId::of(shot), std::make_shared<Bytes>(packed_bytes),
+                      [&](uint32_t other) { return farm.unfinished_jobs.contains(other); });
+    farm.shots.add(job(number, shot));
+    farm.unfinished_jobs.insert(number);
+    return BlobId::of(shot);
+  };
+  const BlobId small = submit(1, kKilobyte);
+  const BlobId large = submit(2, ShotStore::kRoomInEtcd - kKilobyte);
+  EXPECT_THROW(submit(3, kMegabyte), NoRoom);
+  EXPECT_TRUE(farm.shots.is_recorded(submit(4, 50 * kKilobyte)));
+  EXPECT_TRUE(farm.shots.is_recorded(large));
+
+  farm.unfinished_jobs.clear();
+  EXPECT_TRUE(farm.shots.is_recorded(submit(3, kMegabyte)));
+  EXPECT_FALSE(farm.shots.is_recorded(large));
+  EXPECT_TRUE(farm.shots.is_recorded(small));
+}
+
 TEST(ShotStore, OnlyASmallBlobIsRepairedInTheRoomOfAcceptedJobs) {
   StorageFarm farm(3);
   const Bytes shot = noise(100);

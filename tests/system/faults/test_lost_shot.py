@@ -1,10 +1,12 @@
 """A shot and its sky that lose their copies."""
 
+import shutil
 import signal
 
 import numpy as np
 from farm import FarmTest
 from harness import write_exr
+from local_farm import wait_until
 from made_scenes import Gltf, MadeSceneTest, ball, lambert
 
 
@@ -28,6 +30,40 @@ class LostShot(FarmTest, MadeSceneTest):
         self.addCleanup(self.farm.signal, worker, signal.SIGCONT)
         refusal = self.ferry("submit", *self.frame, "--spp", 2, "--detach", expect=75)
         self.assertIn("too few workers", refusal.stderr)
+
+    def lose_every_disk(self):
+        self.farm.down()
+        for worker in self.farm.processes("worker"):
+            shutil.rmtree(worker["data_dir"])
+        self.farm.up()
+        self.ferry("push", "baked")
+
+    def test_a_shot_of_many_pieces_outlasts_every_workers_disk(self):
+        places = np.random.default_rng(1).uniform(2, 9, (20000, 3)).tolist()
+        shot = self.write_shot(lights=[{"type": "point", "position": place} for place in places])
+        frame = ("baked", "--shot", shot, "--resolution", "8x8", "--spp", 1)
+        job = self.detach(*frame)
+        self.ferry("wait", job)
+        self.assertGreater(int(self.status()["room"]["record_bytes"]), 256 * 1024)
+        self.lose_every_disk()
+        self.ferry("wait", job, "-o", "out.exr")
+        self.assert_same_image("out.exr", self.reference(*frame))
+
+    def test_jobs_whose_sky_is_gone_for_good_say_so_everywhere(self):
+        finished = self.detach(*self.frame, "--spp", 1)
+        self.ferry("wait", finished)
+        unfinished = self.detach(*self.frame, "--spp", 60000, "--bounces", 50)
+        self.ferry("pause", unfinished)
+        self.lose_every_disk()
+        why = "an image that its shot names"
+        self.assert_fails(["wait", finished, "-o", "out.exr"], why, expect=1)
+        self.assert_fails(["wait", finished], "cannot be fetched", expect=1)
+        self.assertIn(why, self.status(finished)["reason"])
+        wait_until(lambda: self.status(unfinished)["state"] == "failed", "the failure")
+        self.assert_fails(["wait", unfinished], why, expect=1)
+        report = self.ferry("doctor", "farm", expect=1).stdout
+        for job in (finished, unfinished):
+            self.assertRegex(report, f"job {job}: .*{why}")
 
     def test_one_repeated_submit_brings_back_both(self):
         farm, frame, of_the_scene = self.farm, self.frame, self.blob_files()

@@ -1,0 +1,80 @@
+// Why a job waits, or cannot be delivered.
+
+#include "coordinator/jobs/job.h"
+
+namespace ferry {
+
+bool Job::is_paused() const {
+  return !has_ended() && (record_.paused() || !is_of_this_version() || scene_.is_missing_blobs() ||
+                          missing_blob_ || (scene_.is_whole() && membership_.writable().empty()));
+}
+
+bool Job::may_bring_tiles_back(WorkerNumber worker) const {
+  return membership_.is_briefly_down(worker, membership_.longest_wait()) &&
+         (membership_[worker].unreported_below > record_.number() || reports_.count_on(worker) > 0);
+}
+
+std::string Job::why_unfetchable() const {
+  const bool can_trace_again = is_of_this_version() && !(has_ended() && loss_.is_final);
+  if (!unreadable_.empty() || can_trace_again) return unreadable_;
+  const auto is_awaited = [&](const auto& entry) { return may_bring_tiles_back(entry.second); };
+  if (!has_lost_tiles() || !membership_.all_have_reported_on(record_.number()) ||
+      std::ranges::any_of(membership_.known(), is_awaited))
+    return {};
+  if (is_of_this_version()) return "it has lost tiles, and cannot trace them again: " + loss_.why;
+  return "it has lost tiles that only the version of Ferry that rendered it could trace again; "
+         "submit it again";
+}
+
+std::string Job::obstacle() const {
+  if (!unreadable_.empty()) return unreadable_;
+  if (!is_of_this_version()) {
+    if (!has_ended()) {
+      return "it was begun by another version of Ferry, and no image may mix two; cancel it and "
+             "submit it again, or go back to that version";
+    }
+    return "it has lost tiles that only the version of Ferry that rendered it could trace again; "
+           "it waits for the workers that are down, until they are back or forgotten";
+  }
+  if (record_.paused() && !has_ended()) {
+    if (scene_.is_readable() && scene_.is_missing_blobs()) {
+      return fmt::format("{}, but only after `ferry resume {}`, since it was paused by request",
+                         scene_.describe_loss(), record_.number());
+    }
+    return fmt::format("it was paused by request; `ferry resume {}` lets it go on",
+                       record_.number());
+  }
+  if (!scene_.is_whole())
+    return scene_.is_missing_blobs() ? scene_.describe_loss() : "waiting for the workers to report";
+  if (membership_.writable().empty()) return "no worker is up that can write to its disk";
+  if (missing_blob_) return describe_missing_blob();
+  if (stalls_.is_resting()) return stalls_.reason();
+  return {};
+}
+
+std::string Job::describe_missing_blob() const {
+  if (!loss_.why.empty()) return loss_.why;
+  return fmt::format(
+      "no worker that is up has blob {}, which the job needs; it resumes when a copy is back, or "
+      "the same shot is submitted again",
+      missing_blob_->hex());
+}
+
+std::string Job::reason() const {
+  if (record_.ending() == pb::JobRecord::FAILED) return record_.failure();
+  if (record_.superseded_by() != 0)
+    return fmt::format("superseded by job {}", record_.superseded_by());
+  if (is_paused()) return obstacle();
+  if (!is_open() && record_.ending() == pb::JobRecord::DONE && has_lost_tiles()) {
+    const std::string why = loss_.why.empty() ? obstacle() : loss_.why;
+    return "some tiles have lost both their copies, and must be traced again" +
+           (why.empty() ? "" : ": " + why);
+  }
+  if (!needs_tracing()) return "";
+  if (!tracing_ || !waiting_for_.empty()) return waiting_for_;
+  const std::string stall = stalls_.reason();
+  const std::string shortage = scene_.shortage();
+  return stall + (stall.empty() || shortage.empty() ? "" : "; ") + shortage;
+}
+
+}  // namespace ferry
