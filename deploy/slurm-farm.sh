@@ -28,14 +28,24 @@ mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 # With fewer than three nodes, some have several of a role.
 host_of() { echo "${hosts[$1 % ${#hosts[@]}]}"; }
 
-for i in 0 1 2; do
-  members+=${members:+,}etcd-$i=$(host_of $i):$((port + i)):$((port + 3 + i))
-  etcd_urls+=${etcd_urls:+,}https://$(host_of $i):$((port + 3 + i))
-done
-for i in 1 2; do
-  coordinators+=${coordinators:+,}$(host_of $i):$((port + 6 + i))
-  urls+=${urls:+,}https://$(host_of $i):$((port + 9 + i))
-done
+# A node's name may be any word. Slurm itself connects to its NodeAddr.
+address_of() {
+  local description
+  description=$(scontrol show node "$1") || return
+  if [[ $description =~ NodeAddr=([^[:space:]]+) ]]; then echo "${BASH_REMATCH[1]}"; else echo "$1"; fi
+}
+
+find_roles() {
+  for i in 0 1 2; do
+    addresses[i]=$(address_of "$(host_of $i)")
+    members+=${members:+,}etcd-$i=${addresses[i]}:$((port + i)):$((port + 3 + i))
+    etcd_urls+=${etcd_urls:+,}https://${addresses[i]}:$((port + 3 + i))
+  done
+  for i in 1 2; do
+    coordinators+=${coordinators:+,}${addresses[i]}:$((port + 6 + i))
+    urls+=${urls:+,}https://${addresses[i]}:$((port + 9 + i))
+  done
+}
 
 # supervise ROLE NAME OPTION...: each process dies with its parent, so a task leaves none behind.
 supervise() {
@@ -46,7 +56,9 @@ supervise() {
 
 # One on each node.
 run_task() {
-  local host=$SLURMD_NODENAME megabytes=$((mem - 32))
+  local host=$SLURMD_NODENAME megabytes=$((mem - 32)) address
+  address=$(address_of "$host")
+  find_roles
   mkdir -m 700 "$scratch"
   for i in 0 1 2; do
     [[ $(host_of $i) == "$host" ]] || continue
@@ -55,12 +67,12 @@ run_task() {
     supervise etcd "etcd-$i" "${member[@]}"
     megabytes=$((megabytes - control_megabytes))
     ((i > 0)) || continue
-    supervise coordinator "coordinator-$i" --advertise "$host" --etcd "$etcd_urls" \
+    supervise coordinator "coordinator-$i" --advertise "$address" --etcd "$etcd_urls" \
       --listen "0.0.0.0:$((port + 6 + i))" --http "0.0.0.0:$((port + 9 + i))" \
       --rotate-logs "$dir/logs"
     megabytes=$((megabytes - control_megabytes))
   done
-  supervise worker "$host" --advertise "$host" --domain "$host" --coordinators "$coordinators" \
+  supervise worker "$host" --advertise "$address" --domain "$host" --coordinators "$coordinators" \
     --listen "0.0.0.0:$((port + 12))" --data-dir "$scratch/worker" \
     --memory "${megabytes}MB" --threads "${SLURM_CPUS_PER_TASK:-$SLURM_CPUS_ON_NODE}"
   wait
@@ -111,9 +123,10 @@ run_job() {
   ((mem >= least)) || refuse "--mem: on ${#hosts[@]} node(s) a farm needs at least ${least}M"
   [[ ! -e $dir/secrets ]] || refuse "$dir has another farm; if that has ended, remove $dir/secrets"
   [[ ! -e $dir/farm.json ]] || refuse "$dir has another farm, whose file is $dir/farm.json"
+  find_roles
   mkdir -p "$dir/logs"
   rm -f "$dir/$end_mark"  # A requeued job keeps its number.
-  "$ferry" secrets "$dir/secrets" --hosts "$(host_of 0),$(host_of 1),$(host_of 2)" >/dev/null
+  "$ferry" secrets "$dir/secrets" --hosts "${addresses[0]},${addresses[1]},${addresses[2]}" >/dev/null
   "$ferry" token issue "$SLURM_JOB_USER" --role operator --secrets "$dir/secrets" --farm "$urls" \
     -o "$dir/secrets/farm.json" >/dev/null
   install "$0" "$dir/slurm-farm.sh"  # Slurm has this copy on one node only.

@@ -28,10 +28,14 @@ std::string pem_from(Write write) {
   return {text, size};
 }
 
+std::shared_ptr<EVP_PKEY> new_key() {
+  return owned(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free);
+}
+
 // The certificate is self-signed if there is no issuer.
 CertifiedKey issue(const std::string& title, int years, const Extensions& extensions,
-                   const CertifiedKey* issuer) {
-  const auto key = owned(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free);
+                   const CertifiedKey* issuer, const std::shared_ptr<EVP_PKEY>& key = new_key(),
+                   const char* field_of_title = "CN") {
   const auto issued = owned(X509_new(), X509_free);
   const auto signer = issuer != nullptr ? parse_certificate(issuer->certificate) : issued;
   const auto signing_key = issuer != nullptr ? parse_private_key(issuer->key) : key;
@@ -41,8 +45,9 @@ CertifiedKey issue(const std::string& title, int years, const Extensions& extens
   const std::string name = title + " " + to_hex(chance).substr(0, 8);
   checked(X509_set_version(issued.get(), X509_VERSION_3));
   checked(BN_to_ASN1_INTEGER(serial.get(), X509_get_serialNumber(issued.get())));
-  checked(X509_NAME_add_entry_by_txt(X509_get_subject_name(issued.get()), "CN", MBSTRING_ASC,
-                                     bytes_of(name).data(), static_cast<int>(name.size()), -1, 0));
+  checked(X509_NAME_add_entry_by_txt(X509_get_subject_name(issued.get()), field_of_title,
+                                     MBSTRING_ASC, bytes_of(name).data(),
+                                     static_cast<int>(name.size()), -1, 0));
   checked(X509_set_issuer_name(issued.get(), X509_get_subject_name(signer.get())));
   // It is valid from yesterday, since clocks differ.
   checked(X509_time_adj_ex(X509_getm_notBefore(issued.get()), -1, 0, nullptr));
@@ -93,6 +98,16 @@ CertifiedKey certify_hosts(const CertifiedKey& authority, const std::vector<std:
                 {NID_authority_key_identifier, "keyid"},
                 {NID_subject_alt_name, fmt::format("{}", fmt::join(names, ","))}},
                &authority);
+}
+
+std::string certify_nameless_client(const CertifiedKey& authority, const std::string& key) {
+  return issue("Ferry farm", 10,
+               {{NID_basic_constraints, "critical,CA:FALSE"},
+                {NID_key_usage, "critical,digitalSignature"},
+                {NID_ext_key_usage, "clientAuth"},
+                {NID_authority_key_identifier, "keyid"}},
+               &authority, parse_private_key(key), "O")
+      .certificate;
 }
 
 }  // namespace ferry

@@ -20,4 +20,7 @@ CertifiedKey create_ca();
 // address.
 CertifiedKey certify_hosts(const CertifiedKey& authority, const std::vector<std::string>& hosts);
 
+// Makes a certificate for that key, as a client only, which has no common name.
+std::string certify_nameless_client(const CertifiedKey& authority, const std::string& key);
+
 }  // namespace ferry

@@ -9,7 +9,6 @@ namespace {
 
 using nlohmann::json;
 
-constexpr size_t kMaxQuotedBytes = 200;
 constexpr Duration kSmallCallTime = 5s;
 constexpr Duration kRewritingTime = 2min;
 
@@ -63,7 +62,7 @@ void add_reads(json& branch, const Transaction& transaction, uint64_t revision) 
     range["revision"] = revision;
     add(branch, "request_range", std::move(range));
   }
-  const std::string key = transaction.condition ? transaction.condition->key : "-";
+  const std::string key = transaction.condition ? transaction.condition->key : kNoKey;
   add(branch, "request_range", {{"key", to_base64(key)}, {"revision", revision}});
 }
 
@@ -84,34 +83,22 @@ Answer decode(json reply) try {
   throw Failure("its answer makes no sense: {}", error.what());
 }
 
-void clear_alarms_of_fullness(WebClient& member) {
-  json listing = call(member, "maintenance/alarm", {{"action", "GET"}}, kSmallCallTime);
+void clear_alarms_of_fullness(Client& member) {
+  json listing = member.call("maintenance/alarm", {{"action", "GET"}}, kSmallCallTime);
   for (json& alarm : listing["alarms"]) {
     if (!alarm.is_object() || alarm["alarm"] != "NOSPACE") continue;
     alarm["action"] = "DEACTIVATE";
-    call(member, "maintenance/alarm", alarm, kSmallCallTime);
+    member.call("maintenance/alarm", alarm, kSmallCallTime);
   }
 }
 
 }  // namespace
 
-json call(WebClient& member, const std::string& verb, const json& request, Duration patience) {
-  const WebResponse response =
-      member.send({"POST", "/v3/" + verb, request.dump(), {{"Content-Type", "application/json"}}},
-                  {kConnectTimeout, patience});
-  if (response.status != 200) {
-    throw Failure("status {}: {}", response.status, response.body.substr(0, kMaxQuotedBytes));
-  }
-  json answer = json::parse(response.body, nullptr, false);
-  if (!answer.is_object()) throw Failure("its answer is not etcd's");
-  return answer;
+uint64_t read_revision(Client& member, Duration patience) {
+  return revision_of(member.call("kv/range", {{"key", to_base64(kNoKey)}}, patience));
 }
 
-uint64_t read_revision(WebClient& member, Duration patience) {
-  return revision_of(call(member, "kv/range", {{"key", to_base64("-")}}, patience));
-}
-
-Answer run(WebClient& member, const Transaction& transaction, Duration patience) {
+Answer run(Client& member, const Transaction& transaction, Duration patience) {
   json request;
   if (transaction.condition) request["compare"] = comparisons_of(*transaction.condition);
   for (const auto& [key, value] : transaction.writes) {
@@ -123,14 +110,14 @@ Answer run(WebClient& member, const Transaction& transaction, Duration patience)
   // If a transaction has no operation, a member evaluates its condition on its own copy, which may
   // be stale. So each branch has a read.
   add_reads(request["failure"], {}, 0);
-  return decode(call(member, "kv/txn", request, patience));
+  return decode(member.call("kv/txn", request, patience));
 }
 
-Answer read_back(WebClient& member, const Transaction& transaction, uint64_t revision,
+Answer read_back(Client& member, const Transaction& transaction, uint64_t revision,
                  Duration patience) {
   json request;
   add_reads(request["success"], transaction, revision);
-  Answer answer = decode(call(member, "kv/txn", request, patience));
+  Answer answer = decode(member.call("kv/txn", request, patience));
   answer.revision = revision;
   return answer;
 }
@@ -139,27 +126,27 @@ bool means_full(std::string_view error) {
   return error.find("database space exceeded") != std::string_view::npos;
 }
 
-void compact(WebClient& member, uint64_t revision, Duration patience) {
-  call(member, "kv/compaction", {{"revision", revision}, {"physical", true}}, patience);
+void compact(Client& member, uint64_t revision, Duration patience) {
+  member.call("kv/compaction", {{"revision", revision}, {"physical", true}}, patience);
 }
 
 // The quota counts a file's size, which only defragmenting reduces.
-void make_room(const std::vector<std::string>& urls, const std::optional<Tls>& tls) {
+void make_room(const std::vector<std::string>& urls, const Access& access) {
   const auto at_each = [&](const auto& step) {
     for (const std::string& url : urls) {
       try {
-        WebClient member(address_in(url, tls), tls);
+        Client member(url, access);
         step(member, read_revision(member, kSmallCallTime));
       } catch (const Failure&) {
         continue;
       }
     }
   };
-  at_each([](WebClient& member, uint64_t revision) { compact(member, revision, kRewritingTime); });
-  at_each([](WebClient& member, uint64_t) {
-    call(member, "maintenance/defragment", json::object(), kRewritingTime);
+  at_each([](Client& member, uint64_t revision) { compact(member, revision, kRewritingTime); });
+  at_each([](Client& member, uint64_t) {
+    member.call("maintenance/defragment", json::object(), kRewritingTime);
   });
-  at_each([](WebClient& member, uint64_t) { clear_alarms_of_fullness(member); });
+  at_each([](Client& member, uint64_t) { clear_alarms_of_fullness(member); });
 }
 
 }  // namespace ferry::etcd

@@ -1,16 +1,14 @@
 #pragma once
 
-#include <nlohmann/json_fwd.hpp>
-
-#include "net/web/client.h"
-#include "runtime/runtime.h"
+#include "store/etcd_client.h"
 #include "store/metadata.h"
 
-// Blocking calls to one etcd member (3.4 or later), through its JSON gateway. Each throws Failure
+// Blocking calls to one etcd member. Each throws Failure
 // if the member refuses, or is silent for longer than `patience`.
 namespace ferry::etcd {
 
-constexpr Duration kConnectTimeout = 1500ms;
+// A read of this finds nothing, and is allowed to a user who may read only Ferry's keys.
+constexpr const char* kNoKey = "/ferry/-";
 
 // What one member's store made of a transaction.
 struct Answer {
@@ -21,23 +19,21 @@ struct Answer {
   bool operator==(const Answer&) const = default;
 };
 
-nlohmann::json call(WebClient& member, const std::string& verb, const nlohmann::json& request,
-                    Duration patience);
 // The revision of a linearizable read.
-uint64_t read_revision(WebClient& member, Duration patience);
+uint64_t read_revision(Client& member, Duration patience);
 
-Answer run(WebClient& member, const Transaction& transaction, Duration patience);
+Answer run(Client& member, const Transaction& transaction, Duration patience);
 // Returns the answer that this member's store bears out, for a transaction that another member says
 // has succeeded at that revision. It writes nothing.
-Answer read_back(WebClient& member, const Transaction& transaction, uint64_t revision,
+Answer read_back(Client& member, const Transaction& transaction, uint64_t revision,
                  Duration patience);
 
 // Whether a Failure says that the cluster has passed its quota, and takes no more writes.
 bool means_full(std::string_view error);
 // Drops the history before that revision, in every member.
-void compact(WebClient& member, uint64_t revision, Duration patience);
+void compact(Client& member, uint64_t revision, Duration patience);
 // Drops all history, shrinks each member's file in turn, and clears the alarm. It passes over
 // members that do not answer.
-void make_room(const std::vector<std::string>& urls, const std::optional<Tls>& tls);
+void make_room(const std::vector<std::string>& urls, const Access& access);
 
 }  // namespace ferry::etcd

@@ -48,6 +48,7 @@ struct EtcdMetadata::Call {
       answer = ask(*connection);
     } catch (const Failure& failure) {
       error = failure.what();
+      is_refused = dynamic_cast<const etcd::Refusal*>(&failure) != nullptr;
     }
     took = std::chrono::duration_cast<Duration>(Clock::now() - start);
   }
@@ -56,14 +57,17 @@ struct EtcdMetadata::Call {
   Connection connection;  // Null if there is no such call.
   std::optional<etcd::Answer> answer;
   std::string error;
+  bool is_refused = false;
   Duration took{};
 };
 
 struct EtcdMetadata::Exchange {
   // Blocks until both members have answered or failed.
   void carry_out() {
-    const auto run = [this](WebClient& member) { return etcd::run(member, transaction, patience); };
-    const auto test = [this](WebClient& member) {
+    const auto run = [this](etcd::Client& member) {
+      return etcd::run(member, transaction, patience);
+    };
+    const auto test = [this](etcd::Client& member) {
       return etcd::run(member, {transaction.condition}, patience);
     };
     if (!witness.connection) {
@@ -85,7 +89,7 @@ struct EtcdMetadata::Exchange {
   }
 
   void read_back() {
-    witness.make([this](WebClient& member) {
+    witness.make([this](etcd::Client& member) {
       return etcd::read_back(member, transaction, first.answer->revision, patience);
     });
     is_contradicted = witness.answer && witness.answer != first.answer;
@@ -98,15 +102,14 @@ struct EtcdMetadata::Exchange {
   bool is_contradicted = false;
 };
 
-EtcdMetadata::EtcdMetadata(Runtime& runtime, std::vector<std::string> members,
-                           std::optional<Tls> tls)
+EtcdMetadata::EtcdMetadata(Runtime& runtime, std::vector<std::string> members, etcd::Access access)
     : runtime_(runtime),
       members_(std::move(members)),
-      tls_(std::move(tls)),
+      access_(std::move(access)),
       failed_at_(members_.size()) {
   FERRY_ASSERT(!members_.empty());
   for (const std::string& member : members_) {
-    address_in(member, tls_);
+    address_in(member, access_.tls);
     line_.push_back(line_.size());
   }
 }
@@ -131,8 +134,7 @@ EtcdMetadata::Connection EtcdMetadata::take_connection(size_t member) {
   std::erase_if(idle_,
                 [this](const Idle& idle) { return runtime_.now() - idle.since > kLongestRest; });
   const auto idle = std::ranges::find(idle_, member, &Idle::member);
-  if (idle == idle_.end())
-    return std::make_shared<WebClient>(address_in(members_[member], tls_), tls_);
+  if (idle == idle_.end()) return std::make_shared<etcd::Client>(members_[member], access_);
   Connection connection = std::move(idle->connection);
   idle_.erase(idle);
   return connection;
@@ -168,6 +170,7 @@ std::optional<TransactionOutcome> EtcdMetadata::conclude(Exchange& exchange) {
     if (call->answer) idle_.push_back({call->connection, call->member, runtime_.now()});
     if (!call->error.empty()) note_failure(call->member, call->error);
   }
+  if (!exchange.transaction.writes.empty()) refusal_to_write_ = first.is_refused ? first.error : "";
   const Call& slowest = first.took >= witness.took ? first : witness;
   Pace& pace = pace_of(exchange.transaction);
   if (!first.answer || (witness.connection && !witness.answer)) {
@@ -232,7 +235,8 @@ void EtcdMetadata::make_room() {
   next_room_making_ = Instant::max();
   runtime_.warn("etcd has reached its quota; dropping its history, and shrinking its files");
   runtime_.run_in(
-      Runtime::Pool::kDisk, [members = members_, tls = tls_] { etcd::make_room(members, tls); },
+      Runtime::Pool::kDisk,
+      [members = members_, access = access_] { etcd::make_room(members, access); },
       lifetime_.guard([this] { next_room_making_ = runtime_.now() + kPauseAfterMakingRoom; }));
 }
 

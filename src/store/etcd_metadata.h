@@ -19,12 +19,14 @@ namespace ferry {
 class EtcdMetadata final : public Metadata {
  public:
   // Each is "http://HOST:PORT", or "https://HOST:PORT" with TLS. Throws BadInput if not.
-  EtcdMetadata(Runtime& runtime, std::vector<std::string> members, std::optional<Tls> tls = {});
+  EtcdMetadata(Runtime& runtime, std::vector<std::string> members, etcd::Access access = {});
 
   void transact(Transaction transaction, Done done) override;
+  // Why etcd turned this user's last write away, or an empty string. A read cannot show that.
+  const std::string& refusal_to_write() const { return refusal_to_write_; }
 
  private:
-  using Connection = std::shared_ptr<WebClient>;
+  using Connection = std::shared_ptr<etcd::Client>;
   struct Idle {
     Connection connection;
     size_t member;
@@ -52,12 +54,13 @@ class EtcdMetadata final : public Metadata {
 
   Runtime& runtime_;
   std::vector<std::string> members_;
-  std::optional<Tls> tls_;
+  etcd::Access access_;
   std::vector<size_t> line_;  // The first is asked, and the second bears it out.
   std::vector<Instant> failed_at_;
   std::vector<Idle> idle_;
   std::array<Pace, 3> paces_;  // Of reads, of plain writes, and of all that has a condition.
   size_t failures_in_a_row_ = 0;
+  std::string refusal_to_write_;
 
   uint64_t next_compaction_ = 0;  // A revision, or zero.
   uint64_t bytes_since_compaction_ = 0;

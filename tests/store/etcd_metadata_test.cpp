@@ -123,7 +123,7 @@ TEST_F(EtcdMetadataTest, KeepsOnlyAFewMegabytesOfHistory) {
   for (int writes = 0; writes < 100 && error.find("compacted") == std::string::npos; ++writes) {
     insist(write);
     try {
-      WebClient member(address_in(urls[0], {}), {});
+      etcd::Client member(urls[0], {});
       etcd::read_back(member, {}, 2, 10s);
     } catch (const Failure& failure) {
       error = failure.what();

@@ -26,6 +26,8 @@ struct CoordinatorCommand {
   HostPort http{"127.0.0.1", 7480};
   uint16_t gateway_port = 0;
   std::vector<std::string> etcd;
+  std::string etcd_user;
+  std::string etcd_password_file;
   ReplicaAllowance replicas;
   // --rotate-logs bounds the logs in a folder. It is off because nodes log to standard error, which
   // their supervisor usually keeps. Turn it on where that goes to plain files, as `ferry farm up`
@@ -112,6 +114,16 @@ Reply::Answer with_health_of_secrets(Reply::Answer answer, const Bits256& key,
   };
 }
 
+etcd::Access etcd_access(const CoordinatorCommand& command, const std::optional<Tls>& tls) {
+  if (command.etcd_user.empty() != command.etcd_password_file.empty())
+    throw BadInput("--etcd-user and --etcd-password-file go together");
+  if (command.etcd_user.empty()) return {tls};
+  const auto user =
+      std::make_shared<etcd::User>(command.etcd_user, read_password(command.etcd_password_file));
+  if (!tls) return {std::nullopt, user};
+  return {command.node.secrets->tls_for_etcd_user(), user};
+}
+
 void run_coordinator(const CoordinatorCommand& command) {
   if (command.http.port == 0) throw BadInput("--http: clients need a fixed port, not 0");
   keep_chunks_in_the_heap();
@@ -129,7 +141,8 @@ void run_coordinator(const CoordinatorCommand& command) {
   const std::string url = url_of(advertised, tls);
 
   AsioRuntime runtime(node.name, kComputeThreads, node.log);
-  EtcdMetadata metadata(runtime, command.etcd, tls);
+  const etcd::Access access = etcd_access(command, tls);
+  EtcdMetadata metadata(runtime, command.etcd, access);
   TcpTransport transport(runtime, node.listen, node.advertised_host(node.listen), {.key = key});
   GatewayThread gateway(node, command.gateway_port);
   const uint64_t kernel = kernel_probe();
@@ -151,7 +164,7 @@ void run_coordinator(const CoordinatorCommand& command) {
   CoordinatorRegistry registry(options, runtime, metadata);
   std::optional<RevocationList> revocations;
   if (security) revocations.emplace(security->tokens, runtime, metadata);
-  MemberWatch watch(command.etcd, tls);
+  MemberWatch watch(command.etcd, access);
   const auto handle_on_loop = [&](pb::ApiRequest request, Reply::Answer answer) {
     runtime.post([&, request = std::move(request), answer = std::move(answer)]() mutable {
       coordinator.handle(std::move(request), [&, answer](pb::ApiResponse response) {
@@ -160,8 +173,11 @@ void run_coordinator(const CoordinatorCommand& command) {
           for (const std::string& known : registry.urls())
             response.mutable_farm()->add_coordinators(known);
         }
-        if (response.has_coordinator())
-          *response.mutable_coordinator()->mutable_etcd() = watch.report();
+        if (response.has_coordinator()) {
+          for (auto& member : *response.mutable_coordinator()->mutable_etcd() = watch.report()) {
+            if (member.up()) member.set_refusal(metadata.refusal_to_write());
+          }
+        }
         answer(std::move(response));
       });
     });
@@ -205,6 +221,14 @@ void add_coordinator_command(CLI::App& program) {
       ->type_name("URL,")
       ->delimiter(',')
       ->required();
+  command
+      .add_option("--etcd-user", options->etcd_user,
+                  "The user to log in as, if etcd has authentication enabled")
+      ->type_name("NAME");
+  command
+      .add_option("--etcd-password-file", options->etcd_password_file,
+                  "Its first line is that user's password")
+      ->type_name("FILE");
   add_replicas_option(command, [options](const std::string& text) {
     options->replicas = ReplicaAllowance::parse(text);
   });

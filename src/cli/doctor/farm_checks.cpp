@@ -45,7 +45,13 @@ void check_coordinators(const std::vector<Visit>& visits, const pb::CoordinatorI
     if (!visit.info)
       findings.warning("coordinators", visit.error, "Start it, or see why in its log");
   }
-  if (leader == nullptr) {
+  const auto is_refused = [](const Visit& visit) {
+    return visit.info && !std::ranges::all_of(visit.info->etcd(), &std::string::empty,
+                                              &pb::EtcdMemberInfo::refusal);
+  };
+  if (leader == nullptr && std::ranges::any_of(visits, is_refused)) {
+    findings.problem("coordinators", "none leads", "None can, while etcd refuses them");
+  } else if (leader == nullptr) {
     findings.problem("coordinators", answering == 0 ? "none answers" : "none leads",
                      answering == 0 ? "Check the farm's address, and start them"
                                     : "An election takes seconds, and two etcd members: try again");
@@ -66,13 +72,30 @@ std::string cluster_of(const pb::CoordinatorInfo& coordinator) {
   return {};
 }
 
+// Returns true if some member turns this coordinator away.
+bool check_refusals(const pb::CoordinatorInfo& coordinator, Findings& findings) {
+  std::map<std::string, std::vector<std::string>> urls;  // By the refusal.
+  for (const pb::EtcdMemberInfo& member : coordinator.etcd()) {
+    if (!member.refusal().empty()) urls[member.refusal()].push_back(member.url());
+  }
+  for (const auto& [refusal, members] : urls) {
+    findings.problem("etcd",
+                     fmt::format("{} is refused at {}: {}", coordinator.name(),
+                                 fmt::join(members, ", "), refusal),
+                     "Mend that, and restart what you changed. See \"With the studio's own etcd\" "
+                     "in docs/operations.md");
+  }
+  return !urls.empty();
+}
+
 // A coordinator may answer, and still be of no use once it has to lead.
 void check_fitness(const pb::CoordinatorInfo& coordinator, const pb::CoordinatorInfo& leader,
                    Findings& findings) {
   const auto problem = [&](const std::string& what, const char* advice) {
     findings.problem("coordinators", coordinator.name() + " " + what, advice);
   };
-  if (&coordinator != &leader && std::ranges::none_of(coordinator.etcd(), &pb::EtcdMemberInfo::up))
+  if (&coordinator != &leader && !check_refusals(coordinator, findings) &&
+      std::ranges::none_of(coordinator.etcd(), &pb::EtcdMemberInfo::up))
     problem("reaches no etcd member, so it could not lead", "Check its --etcd, and the firewalls");
   if (std::cmp_less(coordinator.etcd_size(), kEtcdMembers)) {
     problem(fmt::format("knows only {} etcd member(s)", coordinator.etcd_size()),
@@ -101,19 +124,21 @@ void check_fitness(const pb::CoordinatorInfo& coordinator, const pb::Coordinator
 
 void check_etcd(const pb::CoordinatorInfo& witness, Findings& findings) {
   const auto up = std::ranges::count_if(witness.etcd(), &pb::EtcdMemberInfo::up);
-  if (up == 0) {
+  const bool is_refused = check_refusals(witness, findings);
+  if (up == 0 && !is_refused) {
     return findings.problem(
         "etcd", fmt::format("no member serves {}, so there is no quorum", witness.name()),
         "Start the members again with their usual commands. Their logs say what each waits for");
   }
   for (const pb::EtcdMemberInfo& member : witness.etcd()) {
-    if (member.up()) continue;
+    if (member.up() || !member.refusal().empty()) continue;
     findings.problem(
         "etcd",
         fmt::format("the member at {} is down, and the farm can spare no other", member.url()),
         "Start it again with its usual command, never with --init");
   }
-  if (up == witness.etcd_size()) findings.fine("etcd", fmt::format("all {} members serve", up));
+  if (up == witness.etcd_size() && !is_refused)
+    findings.fine("etcd", fmt::format("all {} members serve", up));
 }
 
 template <typename Predicate>

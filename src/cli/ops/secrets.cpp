@@ -60,6 +60,8 @@ void Secrets::make(const std::vector<std::string>& hosts) const {
   }
   renew_key(key_file(), server.key);
   write_file_keeping_access(certificate_file(), bytes_of(server.certificate));
+  write_file_keeping_access(etcd_client_file(),
+                            bytes_of(certify_nameless_client(authority, server.key)));
 }
 
 FarmAddress Secrets::admit(const pb::Caller& bearer,
@@ -76,9 +78,19 @@ Bits256 Secrets::farm_key() const {
   throw BadInput("{}: is not a key that `ferry secrets` made", farm_key_file().string());
 }
 
-Tls Secrets::tls() const {
+Tls Secrets::tls() const { return tls_with(certificate_file()); }
+
+Tls Secrets::tls_for_etcd_user() const {
+  if (fs::exists(etcd_client_file())) return tls_with(etcd_client_file());
+  throw BadInput(
+      "{}: --etcd-user needs this file; run `ferry secrets` again, and copy it here with "
+      "server.pem and server.key",
+      etcd_client_file().string());
+}
+
+Tls Secrets::tls_with(const fs::path& certificate_path) const {
   const std::string authority = read_text(authority_file());
-  const std::string certificate = read_text(certificate_file());
+  const std::string certificate = read_text(certificate_path);
   const std::string key = read_secret(key_file());
   try {
     return Tls(authority, certificate, key);
@@ -103,6 +115,15 @@ void check_exposure(const std::string& option, const HostPort& listen,
       "{}: other machines could connect to {}, and that needs the farm's secrets. Make them once "
       "with `ferry secrets DIR --hosts HOST,...`, and give every node --secrets DIR",
       option, listen.text());
+}
+
+std::string read_password(const fs::path& path) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  std::string text = read_secret(path);
+  if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
+  text = text.substr(0, text.find_first_of("\r\n"));
+  if (text.empty()) throw BadInput("{}: its first line has no password", path.string());
+  return text;
 }
 
 void write_secret_file(const fs::path& path, std::string_view text) {

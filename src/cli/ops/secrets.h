@@ -24,6 +24,8 @@ class Secrets {
   Tls tls() const;
   // The same, for a server that others know by that name.
   Tls tls_for(const std::string& host) const;
+  // For a client of etcd's gateway, which refuses a certificate that could name a user.
+  Tls tls_for_etcd_user() const;
   TokenStore tokens() const { return TokenStore(folder_ / "tokens"); }
 
   const std::filesystem::path& folder() const { return folder_; }
@@ -32,6 +34,8 @@ class Secrets {
   std::filesystem::path key_file() const { return folder_ / "server.key"; }
 
  private:
+  Tls tls_with(const std::filesystem::path& certificate_path) const;
+  std::filesystem::path etcd_client_file() const { return folder_ / "etcd-client.pem"; }
   std::filesystem::path authority_key_file() const { return folder_ / "ca.key"; }
   std::filesystem::path farm_key_file() const { return folder_ / "farm.key"; }
 
@@ -41,6 +45,9 @@ class Secrets {
 // Throws BadInput if listening there would open a port to other machines without authentication.
 void check_exposure(const std::string& option, const HostPort& listen,
                     const std::optional<Secrets>& secrets);
+
+// Returns the file's first line. Throws BadInput if that is empty, or anybody may read it.
+std::string read_password(const std::filesystem::path& path);
 
 // Writes the file atomically, readable only by its owner.
 void write_secret_file(const std::filesystem::path& path, std::string_view text);

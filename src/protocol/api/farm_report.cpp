@@ -66,7 +66,10 @@ std::string worker_remark(const pb::WorkerInfo& worker) {
 std::string report_etcd(const pb::FarmInfo& farm) {
   std::string lines;
   for (const pb::EtcdMemberInfo& member : farm.etcd()) {
-    if (!member.up()) lines += fmt::format("The etcd member at {} is down.\n", member.url());
+    if (member.up()) continue;
+    lines += fmt::format(
+        "The etcd member at {} {}.\n", member.url(),
+        member.refusal().empty() ? "is down" : "refuses the leader: " + member.refusal());
   }
   return lines;
 }

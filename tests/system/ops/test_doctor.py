@@ -156,6 +156,23 @@ class Deployment(FerryTest):
             verdict = self.ferry("verify", copy, program="systemd-analyze")
             self.assertNotIn("ferry", verdict.stderr)
 
+    def test_a_slurm_task_is_reached_at_its_nodes_address_and_known_by_its_name(self):
+        scontrol = """#!/bin/sh
+            [ "$2" = hostnames ] && exec printf 'n1\\nn2\\nn3\\n'
+            printf 'NodeName=%s Arch=x86_64\\n   NodeAddr=192.0.2.%s NodeHostName=other\\n' $3 ${3#n}"""
+        self.write("bin/scontrol", scontrol).chmod(0o755)
+        # These two stand in for the roles, and only note their commands.
+        for name in ("setpriv", "ferry"):
+            self.write(f"bin/{name}", '#!/bin/sh\necho "$@"\n').chmod(0o755)
+        (self.folder / "farm/logs").mkdir(parents=True)
+        here = {"PATH": f"{self.folder}/bin:{os.environ['PATH']}", "FERRY_SCRATCH": str(self.folder)}
+        here |= {"SLURMD_NODENAME": "n2", "SLURM_CPUS_ON_NODE": "1", "FERRY": "ferry"}
+        self.ferry(ROOT / "deploy/slurm-farm.sh", "--task", "farm", program="bash", env=SLURM | here)
+        logs = {path.stem: path.read_text() for path in (self.folder / "farm/logs").iterdir()}
+        self.assertRegex(logs["etcd-1"], "--members etcd-0=192.0.2.1:.*=192.0.2.2:.*=192.0.2.3:")
+        self.assertIn("--advertise 192.0.2.2 --etcd https://192.0.2.1:", logs["coordinator-1"])
+        self.assertIn("--name n2 --advertise 192.0.2.2 --domain n2 --coordinators 192.0.2.2:", logs["worker-n2"])
+
     def test_the_slurm_script_leaves_a_local_farms_folder_alone(self):
         self.write("bin/scontrol", "#!/bin/sh\necho node\n").chmod(0o755)
         self.write("farm/farm.json", "{}")

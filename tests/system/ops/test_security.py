@@ -65,7 +65,7 @@ class Refusals(FerryTest):
         before = contents()
         self.ferry("secrets", "s", "--hosts", "c1,c2")
         changed = {name for name, content in contents().items() if content != before[name]}
-        self.assertEqual(changed, {"server.pem", "server.key"})
+        self.assertEqual(changed, {"server.pem", "server.key", "etcd-client.pem"})
         (self.folder / "s/farm.key").chmod(0o644)
         self.assert_fails(coordinator, "farm.key", "chmod")
 

@@ -16,10 +16,12 @@ constexpr int kPageLength = 32;
 
 json ask(const EtcdMember& member, const std::string& verb, const json& request,
          Duration patience = 3s) try {
-  WebClient connection(member.client, member.tls);
-  json answer = etcd::call(connection, verb, request, patience);
+  etcd::Client connection(member.client_url(), {member.tls, member.user});
+  json answer = connection.call(verb, request, patience);
   if (!answer["header"].is_object()) throw Failure("its answer is not etcd's");
   return answer;
+} catch (const etcd::Refusal&) {
+  throw;
 } catch (const Failure& failure) {
   throw Failure("{}: {}", member.name, failure.what());
 }
@@ -37,8 +39,11 @@ EtcdMember EtcdMember::parse(std::string_view text) {
   return {std::string(text.substr(0, equals)), peer, {peer.host, client_port}};
 }
 
-EtcdMember EtcdMember::at(const std::string& client_url, const std::optional<Tls>& tls) {
-  return {.name = client_url, .client = address_in(client_url, tls), .tls = tls};
+EtcdMember EtcdMember::at(const std::string& client_url, const etcd::Access& access) {
+  return {.name = client_url,
+          .client = address_in(client_url, access.tls),
+          .tls = access.tls,
+          .user = access.user};
 }
 
 std::string EtcdMember::text() const {
@@ -57,7 +62,10 @@ std::optional<uint64_t> EtcdMember::read_revision() const try {
 std::optional<std::string> EtcdMember::read_cluster() const {
   for (int tries = 0; tries < 2; ++tries) {
     try {
-      return ask(*this, "kv/range", {{"key", kNoBound}})["header"].value("cluster_id", "0");
+      return ask(*this, "kv/range", {{"key", to_base64(etcd::kNoKey)}})["header"].value(
+          "cluster_id", "0");
+    } catch (const etcd::Refusal&) {
+      throw;
     } catch (const Failure& failure) {
       if (std::string_view(failure.what()).find("leader changed") == std::string_view::npos) break;
     }

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "cli/ops/etcd/log_follower.h"
-#include "net/web/client.h"
+#include "store/etcd_client.h"
 
 namespace ferry {
 
@@ -26,7 +26,7 @@ struct EtcdMember {
   // Parses "NAME=HOST:PEERPORT:CLIENTPORT". Throws BadInput.
   static EtcdMember parse(std::string_view text);
   // Makes a member of which only the client URL is known.
-  static EtcdMember at(const std::string& client_url, const std::optional<Tls>& tls);
+  static EtcdMember at(const std::string& client_url, const etcd::Access& access);
   std::string text() const;
   std::string peer_url() const { return url_of(peer, tls); }
   std::string client_url() const { return url_of(client, tls); }
@@ -36,7 +36,7 @@ struct EtcdMember {
   // The revision of a linearizable read. A member that gives one is in its leader's term, and has
   // every write that was committed before the call.
   std::optional<uint64_t> read_revision() const;
-  // The id of its cluster, by such a read.
+  // The id of its cluster, by such a read. Throws etcd::Refusal.
   std::optional<std::string> read_cluster() const;
   std::optional<Page> page_at(uint64_t revision, const std::string& after) const;
   // Its term, and the last index that it knows to be committed.
@@ -58,6 +58,7 @@ struct EtcdMember {
   HostPort peer;
   HostPort client;
   std::optional<Tls> tls;  // Both ports then ask for a certificate.
+  std::shared_ptr<etcd::User> user;
 };
 
 }  // namespace ferry

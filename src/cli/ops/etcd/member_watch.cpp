@@ -9,8 +9,8 @@ constexpr std::chrono::seconds kGap{2};
 
 }  // namespace
 
-MemberWatch::MemberWatch(const std::vector<std::string>& urls, const std::optional<Tls>& tls) {
-  for (const std::string& url : urls) members_.push_back({EtcdMember::at(url, tls)});
+MemberWatch::MemberWatch(const std::vector<std::string>& urls, const etcd::Access& access) {
+  for (const std::string& url : urls) members_.push_back({EtcdMember::at(url, access)});
   for (Watched& watched : members_)
     threads_.emplace_back([this, &watched](const std::stop_token& stop) { watch(watched, stop); });
 }
@@ -24,8 +24,15 @@ void MemberWatch::watch(Watched& watched, const std::stop_token& stop) {
     if (stop.stop_requested()) return;
     waiters.swap(watched.waiters);
     lock.unlock();
-    const std::optional<std::string> cluster = watched.member.read_cluster();
+    std::optional<std::string> cluster;
+    std::string refusal;
+    try {
+      cluster = watched.member.read_cluster();
+    } catch (const etcd::Refusal& error) {
+      refusal = error.what();
+    }
     lock.lock();
+    watched.refusal = std::move(refusal);
     watched.cluster = cluster;
     if (cluster) continue;
     waiters.insert(waiters.end(), watched.waiters.begin(), watched.waiters.end());
@@ -56,6 +63,7 @@ google::protobuf::RepeatedPtrField<pb::EtcdMemberInfo> MemberWatch::report() con
     member.set_url(watched.member.name);
     const std::optional<std::string>& cluster = watched.cluster;
     member.set_up(cluster && (cluster->empty() || 2 * count_in(*cluster) > serving));
+    member.set_refusal(watched.refusal);
     member.set_cluster(cluster.value_or(""));
   }
   return members;

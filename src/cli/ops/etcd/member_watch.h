@@ -17,7 +17,7 @@ namespace ferry {
 class MemberWatch {
  public:
   // Each is "http://HOST:PORT".
-  MemberWatch(const std::vector<std::string>& urls, const std::optional<Tls>& tls);
+  MemberWatch(const std::vector<std::string>& urls, const etcd::Access& access);
 
   // Calls back, on any thread, once no member is reported as up that has not served since the call.
   void refresh(std::function<void()> done);
@@ -26,7 +26,8 @@ class MemberWatch {
  private:
   struct Watched {
     EtcdMember member;
-    std::optional<std::string> cluster = "";     // Its id, if it serves. Empty until it is asked.
+    std::optional<std::string> cluster = "";  // Its id, if it serves. Empty until it is asked.
+    std::string refusal;
     std::vector<std::shared_ptr<void>> waiters;  // The last copy of each calls back.
   };
 
