@@ -14,6 +14,8 @@ constexpr Duration kPauseAfterRefusal = 2s;
 WebResponse post(WebClient& member, const std::string& verb, const std::string& body,
                  const std::string& token, Duration patience) {
   WebRequest request{"POST", "/v3/" + verb, body, {{"Content-Type", "application/json"}}};
+  // Without this, the gateway makes a request that has no token under its own certificate's name.
+  request.headers["Accept"] = "application/json";
   if (!token.empty()) request.headers["Authorization"] = token;
   return member.send(request, {kConnectTimeout, patience});
 }

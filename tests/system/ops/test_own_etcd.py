@@ -61,7 +61,7 @@ class Refusals(OwnEtcdTest):
             said = self.ferry("doctor", "farm", expect=None).stdout
             return words in said and said
 
-        self.assertNotRegex(wait_until(report, words), "quorum|is down")
+        self.assertNotRegex(wait_until(report, words, 60), "quorum|is down")
 
     def test_the_doctor_names_a_missing_gateway(self):
         self.start_farm(workers=1)

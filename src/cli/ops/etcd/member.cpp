@@ -59,13 +59,14 @@ std::optional<uint64_t> EtcdMember::read_revision() const try {
 }
 
 // A sound member refuses the reads that were waiting when its cluster elected a leader.
-std::optional<std::string> EtcdMember::read_cluster() const {
+std::optional<std::string> EtcdMember::read_cluster(std::string* refusal) const {
   for (int tries = 0; tries < 2; ++tries) {
     try {
       return ask(*this, "kv/range", {{"key", to_base64(etcd::kNoKey)}})["header"].value(
           "cluster_id", "0");
-    } catch (const etcd::Refusal&) {
-      throw;
+    } catch (const etcd::Refusal& error) {
+      if (refusal != nullptr) *refusal = error.what();
+      break;
     } catch (const Failure& failure) {
       if (std::string_view(failure.what()).find("leader changed") == std::string_view::npos) break;
     }

@@ -36,8 +36,8 @@ struct EtcdMember {
   // The revision of a linearizable read. A member that gives one is in its leader's term, and has
   // every write that was committed before the call.
   std::optional<uint64_t> read_revision() const;
-  // The id of its cluster, by such a read. Throws etcd::Refusal.
-  std::optional<std::string> read_cluster() const;
+  // The id of its cluster, by such a read. If the member turns Ferry away, `refusal` gets why.
+  std::optional<std::string> read_cluster(std::string* refusal = nullptr) const;
   std::optional<Page> page_at(uint64_t revision, const std::string& after) const;
   // Its term, and the last index that it knows to be committed.
   std::optional<LogEnd> committed() const;

@@ -24,13 +24,8 @@ void MemberWatch::watch(Watched& watched, const std::stop_token& stop) {
     if (stop.stop_requested()) return;
     waiters.swap(watched.waiters);
     lock.unlock();
-    std::optional<std::string> cluster;
     std::string refusal;
-    try {
-      cluster = watched.member.read_cluster();
-    } catch (const etcd::Refusal& error) {
-      refusal = error.what();
-    }
+    const std::optional<std::string> cluster = watched.member.read_cluster(&refusal);
     lock.lock();
     watched.refusal = std::move(refusal);
     watched.cluster = cluster;

@@ -18,7 +18,7 @@ fs::path formed_mark(const FarmRecord& farm) { return fs::path(farm.dir) / "etcd
 EtcdMember member_of(const FarmRecord& farm, const FarmProcess& process) {
   const auto option = std::ranges::find(process.command, "--listen-client-urls");
   FERRY_ASSERT(process.command.end() - option > 1);
-  return EtcdMember::at(*std::next(option), farm.tls());
+  return EtcdMember::at(*std::next(option), {farm.tls()});
 }
 
 }  // namespace
