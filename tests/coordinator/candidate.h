@@ -98,6 +98,13 @@ class TestMembership {
     run_for(duration);
   }
 
+  // It is then down, and has been silent for less than kRestartTime.
+  void stop(WorkerNumber worker) {
+    heartbeat(worker).set_goodbye(true);
+    run_for(200ms);
+    silence(worker, 200ms);
+  }
+
   void run_for(Duration duration) {
     for (; duration > Duration{}; duration -= 200ms) {
       for (const auto& entry : heartbeats_) membership_.hear(entry.second);

@@ -64,9 +64,9 @@ TEST_F(LeaderWork, EveryFinishedImageGetsItsSecondCopyBackThroughAnElection) {
   farm.add_finished_jobs(kFinishedJobs, kFrame);
   start_a_frame();
   farm.power_off_worker(7);
-  farm.run_for(8s);
+  farm.run_for(kRestartTime - 500ms);
   EXPECT_EQ(farm.count_images_short_of_copies(), kFinishedJobs) << "it may yet come back";
-  farm.run_for(4s);
+  farm.run_until([&] { return farm.count_images_short_of_copies() < kFinishedJobs; }, 4s, 500ms);
   EXPECT_THAT(farm.count_images_short_of_copies(),
               AllOf(::testing::Gt(kFinishedJobs / 2), ::testing::Lt(kFinishedJobs)));
   farm.power_off_leader();

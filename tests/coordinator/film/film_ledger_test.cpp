@@ -89,7 +89,7 @@ TEST_F(FilmLedgerTest, AnAbsentKeeperIsAwaitedOnlyIfItHadTheState) {
   for (const WorkerNumber worker : {0, 2}) report(worker, {16});
   film.set_recorded(film.recordable());
   film.mend(true);
-  membership.silence(2);
+  membership.stop(2);
   film.mend(true);
   EXPECT_FALSE(keepers_of(0).contains(3));
   report(2, {});

@@ -41,11 +41,11 @@ TEST_F(HeldSceneTest, ARegionIsServedOnlyByAWorkerThatHasAllOfIt) {
 }
 
 TEST_F(HeldSceneTest, ADeadWorkersRaysMoveAtOnceAndItsCopiesOnlyAfterADelay) {
-  leader_.workers.silence(1);
+  leader_.workers.stop(1);
   leader_.run_for(200ms);
   EXPECT_THAT(servers(), Each(Ne(1)));
   EXPECT_THAT(plan_for(0).scenes(0).regions(), Each(Ne(1)));
-  leader_.run_for(kRepairDelay);
+  leader_.run_for(kRestartTime);
   EXPECT_THAT(plan_for(0).scenes(0).regions(), Contains(1));
 }
 

@@ -193,9 +193,9 @@ TEST(Placement, CountsWorkersThatShareADiskTogether) {
 TEST(Placement, WaitsAWhileForAHolderThenFindsAStandInApartFromTheOther) {
   TestMembership membership({"a", "b", "a", "c"});
   Holders holders = {0, 1};
-  membership.silence(1);
+  membership.stop(1);
   EXPECT_FALSE(mend_holders(holders, 0, kMegabyte, membership.get(), true, always));
-  membership.run_for(kRepairDelay);
+  membership.run_for(kRestartTime);
   EXPECT_TRUE(mend_holders(holders, 0, kMegabyte, membership.get(), true, always));
   EXPECT_THAT(holders, ElementsAre(0, 1, 3));
 }
@@ -203,7 +203,7 @@ TEST(Placement, WaitsAWhileForAHolderThenFindsAStandInApartFromTheOther) {
 TEST(Placement, DoesNotWaitForAHolderThatLackedTheRegionWhenItWent) {
   TestMembership membership({"a", "b", "a", "c"});
   Holders holders = {0, 1};
-  membership.silence(1);
+  membership.stop(1);
   EXPECT_TRUE(mend_holders(holders, 0, kMegabyte, membership.get(), true,
                            [](WorkerNumber worker) { return worker != 1; }));
   EXPECT_THAT(holders, ElementsAre(0, 1, 3));

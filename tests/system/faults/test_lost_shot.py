@@ -40,7 +40,8 @@ class LostShot(FarmTest, MadeSceneTest):
 
     def test_a_shot_of_many_pieces_outlasts_every_workers_disk(self):
         places = np.random.default_rng(1).uniform(2, 9, (20000, 3)).tolist()
-        shot = self.write_shot(lights=[{"type": "point", "position": place} for place in places])
+        lights = [{"type": "point", "position": at, "intensity": [0.01] * 3} for at in places]
+        shot = self.write_shot(lights=lights)
         frame = ("baked", "--shot", shot, "--resolution", "8x8", "--spp", 1)
         job = self.detach(*frame)
         self.ferry("wait", job)

@@ -97,7 +97,7 @@ class Removal(FarmTest):
         reference = self.reference(*frame)
         self.assert_farm_renders(frame, reference)
         self.ferry("remove", self.scenes()[0]["id"])
-        self.assertEqual([scene["jobs"] for scene in self.scenes() if scene["removed"]], [[1]])
+        self.assertEqual([scene["jobs"] for scene in self.scenes() if scene["removed"]], [self.job_numbers()])
         self.assert_farm_renders(frame, reference)
 
     def test_a_mask_that_nothing_uses_has_two_copies_and_holds_up_no_drain(self):

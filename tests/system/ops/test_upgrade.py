@@ -201,7 +201,8 @@ class LaterVersion(FarmTest):
         self.upgrade()
 
         self.assert_image_stays(job)
-        self.assertGreater(self.finish("sail", "--seed", 1), job)
+        later = self.finish("sail", "--seed", 1)
+        self.assertEqual(self.job_numbers(), [job, later])
         self.assert_image_stays(job)
 
     def test_nobody_waits_for_an_old_image_that_has_lost_tiles(self):
