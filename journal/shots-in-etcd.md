@@ -27,3 +27,6 @@ its memory before any repair could ask. So the plan that stops the job also name
 A job that has failed cannot be taken up again, so the leader waits for any worker that may have the blob: one that listed it, or whose listing this leader lacks. To wait for every worker that is down would
 let one dead name hold up the answer for ever, and to wait only for the holders would be wrong after an election. The wait ends with `ferry forget`, or after `--keep-unused`. A finished
 job keeps its state, since clients have seen it, and `unfetchable` is withdrawn if the tiles or the blob come back.
+
+The first version paused a job only once workers had looked for the blob in vain. The simulator then had a job fail straight from the queue, after 20 s in which its artist, who still had the sky, was told
+nothing. A job is paused as soon as the blob is lost, and has 45 s in which it can be submitted again.

@@ -19,7 +19,7 @@ class LostShots : public CalmFarm {
     return orders_.back();
   }
   // The last frame again, with samples enough to last.
-  uint32_t refine(uint32_t samples = 1 << 20) {
+  uint32_t refine(uint32_t samples = kMaxSamples) {
     pb::ApiRequest request;
     request.mutable_submit()->set_request_key("more");
     request.mutable_submit()->set_refines(orders_.back().job);
@@ -105,7 +105,7 @@ TEST_F(LostShots, JobsWaitForTheWorkersThatHadTheirSkyAndFailOnceThoseAreForgott
   EXPECT_THAT(listed(first.job).reason(), HasSubstr("back or forgotten"));
 
   for (const Machine* machine : old) forget(*machine);
-  run_for(30s);
+  run_for(1min);
   EXPECT_EQ(listed(unfinished).state(), pb::JobInfo::FAILED);
   EXPECT_THAT(listed(unfinished).reason(), HasSubstr(sky_of(first).hex()));
   EXPECT_THAT(listed(first.job).unfetchable(), HasSubstr(sky_of(first).hex()));
@@ -131,7 +131,7 @@ TEST_F(LostShots, AJobWhoseSkyIsOnNoDiskDoesNotWaitForAnyOtherWorker) {
     machine->disk.replace_with(files);
     if (machine != &bystander) farm_.start(*machine);
   }
-  run_for(40s);
+  run_for(1min);
   EXPECT_EQ(listed(unfinished).state(), pb::JobInfo::FAILED);
   EXPECT_EQ(listed(first.job).reason(), "") << "it still has its tiles";
 }

@@ -10,7 +10,7 @@ constexpr Duration kCopyTimeout = 30s;
 // After a copy, the leader must hear that the worker has the blob, or that its disk has failed.
 constexpr Duration kTimeToReport = 1s;
 // A blob that no worker has may yet be saved from one's memory, or be submitted again.
-constexpr Duration kTimeToTurnUp = 20s;
+constexpr Duration kTimeToTurnUp = 45s;
 constexpr uint64_t kLargeTransientShotBytes = 64 * kKilobyte;
 // Compressed. A shot of this size stays in etcd until its job expires.
 constexpr uint64_t kSmallShotBytes = 4 * kKilobyte;

@@ -152,6 +152,7 @@ class Job {
   void save(std::optional<std::vector<uint32_t>> counts);
   std::function<void()> add_record_to(Election::Writes& writes);
   bool is_paused() const;
+  bool lacks_a_blob() const { return missing_blob_ || (!tracing_ && !loss_.why.empty()); }
   std::string reason() const;
   void notice_missing_blobs();
   void list_endangered_blobs(bool goes_on);

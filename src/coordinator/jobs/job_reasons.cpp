@@ -6,7 +6,7 @@ namespace ferry {
 
 bool Job::is_paused() const {
   return !has_ended() && (record_.paused() || !is_of_this_version() || scene_.is_missing_blobs() ||
-                          missing_blob_ || (scene_.is_whole() && membership_.writable().empty()));
+                          lacks_a_blob() || (scene_.is_whole() && membership_.writable().empty()));
 }
 
 bool Job::may_bring_tiles_back(WorkerNumber worker) const {
@@ -44,10 +44,12 @@ std::string Job::obstacle() const {
     return fmt::format("it was paused by request; `ferry resume {}` lets it go on",
                        record_.number());
   }
+  if (scene_.is_missing_blobs() && lacks_a_blob())
+    return fmt::format("{}. Besides, {}", scene_.describe_loss(), describe_missing_blob());
   if (!scene_.is_whole())
     return scene_.is_missing_blobs() ? scene_.describe_loss() : "waiting for the workers to report";
   if (membership_.writable().empty()) return "no worker is up that can write to its disk";
-  if (missing_blob_) return describe_missing_blob();
+  if (lacks_a_blob()) return describe_missing_blob();
   if (stalls_.is_resting()) return stalls_.reason();
   return {};
 }
