@@ -350,8 +350,8 @@ class Ending(LiveTest):
         self.ferry("cancel", job)
         wait_until(lambda: "expired" in self.ferry("status", job, expect=None).stderr, "the job to expire")
         self.live.process.send_signal(signal.SIGCONT)
-        state = self.live.await_state(lambda state: state["progress"]["job"] > job or state["progress"]["is_over"])
-        self.assertGreater(state["progress"]["job"], job)
+        state = self.live.await_state(lambda state: state["progress"]["job"] not in (0, job) or state["progress"]["is_over"])
+        self.assertNotIn(state["progress"]["job"], (0, job))
 
     def test_its_job_is_cancelled_through_an_election(self):
         job, said = self.end_after(lambda: self.farm.kill(self.farm.leader()[0]))
