@@ -297,8 +297,11 @@ class Farm(LiveTest):
                 farm = self.status()
                 self.assertLessEqual(len(farm["jobs"]), 1)
                 self.assertLessEqual(farm["room"]["unfinished_jobs"], 1)
-        job = self.live.await_end(edit)["progress"]["job"]
-        self.assertTrue(100 < job < edit, f"{edit} edits made {job} jobs")
+        self.live.await_end(edit)
+        runs = {"key": encode(b"/ferry/data/numbers/"), "range_end": encode(b"/ferry/data/numbers0")}
+        found = wait_until(lambda: ask(self.farm.processes("etcd")[0], "kv/range", **runs), "the numbers")
+        jobs = sum(int(base64.b64decode(kv["value"])) for kv in found["kvs"])
+        self.assertTrue(100 < jobs < edit, f"{edit} edits made {jobs} jobs")
 
         wait_until(lambda: self.status()["room"]["jobs"] == 1, "all but the last job to expire", 30)
         farm = self.status()
