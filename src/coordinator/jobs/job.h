@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/blobs/blob_directory.h"
+#include "coordinator/blobs/blob_loss.h"
 #include "coordinator/film/film_ledger.h"
 #include "coordinator/film/tile_reports.h"
 #include "coordinator/jobs/incident_log.h"
@@ -28,6 +29,9 @@ class Job {
   static std::string record_key(uint32_t number) {
     return fmt::format("{}{:010}", kPrefix, number);
   }
+  static uint32_t number_in_key(std::string_view key) {
+    return number_in<uint32_t>(key.substr(std::string_view(kPrefix).size()));
+  }
   static std::string counts_key(uint32_t number) { return fmt::format("counts/{:010}", number); }
 
   Job(LeaderContext& context, const Membership& membership, const BlobDirectory& directory,
@@ -53,7 +57,8 @@ class Job {
   bool is_due_for_audit() const;
   // Counts the copies of a job that has ended.
   void audit();
-  // Whether the last audit found a tile that must be copied, or traced again.
+  // Whether the last audit found a tile that must be copied or traced again, or has copies to
+  // spare.
   bool needs_attention() const;
   // Whether it has ended, and an audit has just found every tile on a worker that is up.
   bool is_at_hand() const {
@@ -82,6 +87,8 @@ class Job {
   bool is_readable() const { return unreadable_.empty(); }
   // Returns why its whole image cannot be had however long one waits, or an empty string.
   std::string why_unfetchable() const;
+  // An unfinished job fails once the loss is final.
+  void set_loss(BlobLoss loss);
   // `waiting_for` is why a job that needs tracing is not being traced.
   void set_tracing(bool tracing, std::string waiting_for);
   void set_estimate(std::optional<Estimate> estimate) { estimate_ = estimate; }
@@ -104,6 +111,7 @@ class Job {
   void restate();
 
   JobId id() const { return id_; }
+  uint32_t place() const { return place_of(record_); }
   const pb::JobRecord& record() const { return record_; }
   const Shot& shot() const { return *shot_; }  // The bare shot, which has no lights.
   const HeldScene& scene() const { return scene_; }
@@ -144,8 +152,11 @@ class Job {
   void save(std::optional<std::vector<uint32_t>> counts);
   std::function<void()> add_record_to(Election::Writes& writes);
   bool is_paused() const;
+  bool lacks_a_blob() const { return missing_blob_ || (!tracing_ && !loss_.why.empty()); }
   std::string reason() const;
   void notice_missing_blobs();
+  void list_endangered_blobs(bool goes_on);
+  bool may_bring_tiles_back(WorkerNumber worker) const;
   std::string describe_missing_blob() const;
 
   LeaderContext& context_;
@@ -170,6 +181,7 @@ class Job {
   std::optional<pb::CountsRecord> intended_counts_;  // While they are being written.
   uint64_t audited_at_ = 0;  // Membership::copies_revision at the last audit.
   TileReports::Findings findings_;
+  std::vector<WorkerNumber> stand_ins_;  // See FilmLedger::settle_keepers.
   Instant ended_since_;
 
   bool tracing_ = false;
@@ -184,6 +196,8 @@ class Job {
   // Workers that cannot find one of the job's own blobs, and since when.
   std::map<WorkerNumber, std::pair<BlobId, Instant>> stuck_;
   std::optional<BlobId> missing_blob_;
+  BlobLoss loss_;
+  std::vector<BlobId> endangered_;  // As in JobPlan.
 
   std::vector<WorkerNumber> dealt_to_;
   std::set<WorkerNumber> cramped_;  // As of the last dealing.

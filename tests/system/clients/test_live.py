@@ -297,8 +297,11 @@ class Farm(LiveTest):
                 farm = self.status()
                 self.assertLessEqual(len(farm["jobs"]), 1)
                 self.assertLessEqual(farm["room"]["unfinished_jobs"], 1)
-        job = self.live.await_end(edit)["progress"]["job"]
-        self.assertTrue(100 < job < edit, f"{edit} edits made {job} jobs")
+        self.live.await_end(edit)
+        runs = {"key": encode(b"/ferry/data/numbers/"), "range_end": encode(b"/ferry/data/numbers0")}
+        found = wait_until(lambda: ask(self.farm.processes("etcd")[0], "kv/range", **runs), "the numbers")
+        jobs = sum(int(base64.b64decode(kv["value"])) for kv in found["kvs"])
+        self.assertTrue(100 < jobs < edit, f"{edit} edits made {jobs} jobs")
 
         wait_until(lambda: self.status()["room"]["jobs"] == 1, "all but the last job to expire", 30)
         farm = self.status()
@@ -350,8 +353,8 @@ class Ending(LiveTest):
         self.ferry("cancel", job)
         wait_until(lambda: "expired" in self.ferry("status", job, expect=None).stderr, "the job to expire")
         self.live.process.send_signal(signal.SIGCONT)
-        state = self.live.await_state(lambda state: state["progress"]["job"] > job or state["progress"]["is_over"])
-        self.assertGreater(state["progress"]["job"], job)
+        state = self.live.await_state(lambda state: state["progress"]["job"] not in (0, job) or state["progress"]["is_over"])
+        self.assertNotIn(state["progress"]["job"], (0, job))
 
     def test_its_job_is_cancelled_through_an_election(self):
         job, said = self.end_after(lambda: self.farm.kill(self.farm.leader()[0]))
