@@ -29,14 +29,15 @@ void frame(Shot& shot, const SceneDescription& scene) {
                                        : Vec3d{0.45, 0.4, shot.camera.mirrored ? -1.0 : 1.0});
   const Vec3d right = normalize(cross(zenith, back));
   const Vec3d up = cross(back, right);
-  const double per_pixel = elementary::tan(radians(kFov / 2)) / min(shot.width, shot.height);
+  const double width = shot.width * shot.camera.pixel_aspect;
+  const double per_pixel = elementary::tan(radians(kFov / 2)) / min<double>(width, shot.height);
 
   double distance = 1e-6;
   for (int corner = 0; corner < 8; ++corner) {
     Vec3d offset = to_double(bounds.extent()) / 2.0;
     for (int axis = 0; axis < 3; ++axis) offset[axis] *= corner >> axis & 1 ? -1 : 1;
     const double spread =
-        max(std::abs(dot(offset, right)) / shot.width, std::abs(dot(offset, up)) / shot.height);
+        max(std::abs(dot(offset, right)) / width, std::abs(dot(offset, up)) / shot.height);
     distance = max(distance, dot(offset, back) + kMargin * spread / per_pixel);
   }
   const Vec3d center = scene.origin + to_double(bounds.center());
@@ -47,7 +48,8 @@ void frame(Shot& shot, const SceneDescription& scene) {
                  .fov = kFov,
                  .fov_axis = CameraSettings::FovAxis::kShorter,
                  .focus_distance = distance,
-                 .exposure = shot.camera.exposure};
+                 .exposure = shot.camera.exposure,
+                 .pixel_aspect = shot.camera.pixel_aspect};
 }
 
 // Files give a camera only a direction. A point in the midst of what it sees keeps that in view
@@ -61,9 +63,10 @@ void move_look_at_into_scene(CameraSettings& camera, const SceneDescription& sce
                                          : (double{inside.near} + inside.far) / 2;
   // Any nearer, and rounding would turn the camera.
   if (distance > 0x1p-24 * length(camera.position)) {
-    const Vec3d turn = camera.motion.look_at - camera.motion.position;
-    camera.motion.look_at =
-        camera.motion.position + turn * (distance / length(camera.look_at - camera.position));
+    const double scale = distance / length(camera.look_at - camera.position);
+    camera.motion.for_each_change([&](CameraChange& change) {
+      change.look_at = change.position + (change.look_at - change.position) * scale;
+    });
     camera.look_at = camera.position + forward * distance;
   }
 }
@@ -71,8 +74,11 @@ void move_look_at_into_scene(CameraSettings& camera, const SceneDescription& sce
 // A far plane that hides nothing is forgotten, so that a shot can move the camera back.
 void forget_idle_far_plane(CameraSettings& camera, const SceneDescription& scene) {
   const Box bounds = world_bounds(scene.whole);
+  double travel = 0;
+  camera.motion.for_each_change(
+      [&](const CameraChange& change) { travel = max(travel, length(change.position)); });
   const double reach = length(scene.origin + to_double(bounds.center()) - camera.position) +
-                       length(to_double(bounds.extent())) / 2 + length(camera.motion.position);
+                       length(to_double(bounds.extent())) / 2 + travel;
   if (camera.far_clip > reach) camera.far_clip = 0;
 }
 
@@ -137,6 +143,7 @@ Shot complete_shot(ImportedShot imported, const SceneDescription& scene, const s
                       is_lit_by_emitters(imported, scene.whole);
   Shot shot = std::move(imported.shot);
   forget_absent_names(shot, scene.whole.names);
+  if (imported.is_animated) shot.source_shutter = shot.source_shutter.value_or(0);
   if (imported.has_camera) {
     move_look_at_into_scene(shot.camera, scene);
     forget_idle_far_plane(shot.camera, scene);

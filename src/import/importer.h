@@ -38,6 +38,8 @@ class Warnings {
 struct ImportOptions {
   // USD's time code. By default a stage is at its first, and a glTF file is not animated.
   std::optional<double> frame;
+  // For how many frames the shutter is open from `frame` on, whatever a stage's camera says.
+  std::optional<double> shutter;
   std::vector<std::string> variants;  // Each is "SET=VARIANT" or "/PRIM{SET=VARIANT}".
   std::string camera;                 // A prim's path.
   std::string animation;              // The name of the only one of a glTF file's that plays.

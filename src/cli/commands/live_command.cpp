@@ -34,7 +34,7 @@ SceneOutline find_scene(const LiveOptions& options) {
     const auto check = [&](std::span<const NamedShot> shots) { options.shot.file(shots); };
     return push_for_a_job(farm, options.farm,
                           {.path = options.scene,
-                           .import = options.import,
+                           .import = options.shot.import_options(options.import),
                            .check_shots = check,
                            .muted_warnings = options.shot.moot_warnings()});
   }

@@ -147,7 +147,8 @@ void render(const RenderOptions& options) {
   const std::vector<FrameNumber>& frames = options.frames.frames();
   for (auto frame = frames.begin(); frame != frames.end();) {
     const ReadableScene scene(options.scene, options.farm, {memory},
-                              at_frame(options.import, *frame), options.shot.moot_warnings());
+                              options.shot.import_options(options.import, *frame),
+                              options.shot.moot_warnings());
     // The room that an evicted region leaves in one arena is of no use to the threads of another.
     mallopt(M_ARENA_MAX, 1);
     SettledBytes::allow_huge_pages(memory);

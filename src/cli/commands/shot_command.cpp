@@ -5,7 +5,7 @@
 #include "cli/options/options.h"
 #include "cli/options/shot_options.h"
 #include "scene/name_pattern.h"
-#include "shading/shot/shot_json.h"
+#include "shading/shot/printed_shot.h"
 
 namespace ferry {
 namespace {
@@ -39,7 +39,7 @@ void print_shot(const ShotCommandOptions& options) {
     for (const std::string& name : scene.names.objects.all())
       shot.objects.push_back({NamePattern::escaped(name)});
   }
-  fmt::print("{}", shot_to_file_text(shot));
+  fmt::print("{}", printed_shot(shot, options.name));
 }
 
 }  // namespace

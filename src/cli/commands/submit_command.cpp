@@ -57,10 +57,12 @@ class FrameScenes {
   }
 
   SceneOutline push(FrameNumber frame) {
-    const auto check = [&](std::span<const NamedShot> shots) { options_.shot.choose(shots); };
+    const auto check = [&](std::span<const NamedShot> shots) {
+      options_.shot.choose(shots, frame);
+    };
     return push_for_a_job(farm_, options_.order.farm(),
                           {.path = options_.scene,
-                           .import = at_frame(options_.import, frame),
+                           .import = options_.shot.import_options(options_.import, frame),
                            .check_shots = check,
                            .muted_warnings = options_.shot.moot_warnings(),
                            .on_animated = [&] { is_animated_ = !options_.import.frame; }});

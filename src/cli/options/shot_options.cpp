@@ -13,6 +13,8 @@
 #include "cli/options/options.h"
 #include "import/default_shot.h"
 #include "scene/image_blob.h"
+#include "shading/shot/keyframes.h"
+#include "shading/shot/printed_shot.h"
 #include "shading/shot/shot_fields.h"
 #include "shading/shot/shot_images.h"
 #include "shading/shot/shot_json.h"
@@ -20,6 +22,8 @@
 
 namespace ferry {
 namespace {
+
+constexpr int kBeforeAnyKey = std::numeric_limits<int>::min();
 
 // `form`, such as "WxH", says how many there are.
 std::vector<uint32_t> parse_pixels(std::string_view text, std::string_view form, char separator,
@@ -51,10 +55,13 @@ Shot parse_scene_shot(const NamedShot& named) {
 Shot parse_shot_file(std::string_view text, const std::string& path,
                      std::span<const NamedShot> scene_shots, FrameNumber frame) {
   const Shot defaults = named_shot(scene_shots, scene_shots.front().name);
-  const int at = frame.value_or(std::numeric_limits<int>::min());
+  const int at = frame.value_or(kBeforeAnyKey);
   const std::string source = frame ? fmt::format("{}, at frame {}", path, *frame) : path;
   const auto find_base = [&](const std::string& name) { return named_shot(scene_shots, name); };
-  return parse_shot(text, source, defaults, at, find_base);
+  Shot shot = parse_shot(text, source, defaults, at, find_base);
+  if (!shot.source_shutter) return shot;
+  const std::optional<std::string> edits = following_the_scene(text, source, defaults, find_base);
+  return edits ? parse_shot(*edits, source, defaults, at, find_base) : shot;
 }
 
 bool names_a_file(const std::string& choice, std::span<const NamedShot> scene_shots) {
@@ -159,14 +166,32 @@ Shot ShotOptions::read(std::string_view text, std::span<const NamedShot> scene_s
   return shot;
 }
 
-std::vector<std::string> ShotOptions::moot_warnings() const {
+// What is deeper is not kept, since a file may have a million lights.
+nlohmann::json ShotOptions::outline(int depth) const {
   if (!shot_ || !std::filesystem::is_regular_file(*shot_)) return {};
-  // Only the first two levels are kept, since a file may have a million lights.
-  const auto is_shallow = [](int depth, auto /*event*/, const auto& /*value*/) {
-    return depth <= 2;
+  const auto is_shallow = [&](int at, auto /*event*/, const auto& /*value*/) {
+    return at <= depth;
   };
-  const auto file = nlohmann::json::parse(file_text(), is_shallow, /*allow_exceptions=*/false,
-                                          /*ignore_comments=*/true);
+  return nlohmann::json::parse(file_text(), is_shallow, /*allow_exceptions=*/false,
+                               /*ignore_comments=*/true);
+}
+
+ImportOptions ShotOptions::import_options(const ImportOptions& given, FrameNumber frame) const {
+  ImportOptions options = at_frame(given, frame);
+  const nlohmann::json file = outline(3);
+  if (!file.contains("shutter")) return options;
+  // --time holds the source still while the shot's own camera plays.
+  if (given.frame && frame && has_keys(file.value("camera", nlohmann::json()))) return options;
+  const shot_fields::Place place(*shot_);
+  const nlohmann::json shutter =
+      at_frame(file["shutter"], frame.value_or(kBeforeAnyKey), place / "shutter");
+  // Any other value is refused when the whole file is read.
+  if (shutter.is_number() && shutter >= 0 && shutter <= 1) options.shutter = shutter.get<double>();
+  return options;
+}
+
+std::vector<std::string> ShotOptions::moot_warnings() const {
+  const nlohmann::json file = outline(2);
   std::vector<std::string> moot;
   if (file.contains("camera") && file["camera"].contains("position"))
     moot.emplace_back(kNoCameraWarning);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <span>
 #include <string>
@@ -46,6 +47,8 @@ class ShotOptions {
   std::filesystem::path file(std::span<const NamedShot> scene_shots) const;
   Shot read(std::string_view text, std::span<const NamedShot> scene_shots) const;
 
+  // Returns how to read a source file for that frame of this shot: with the file's `shutter`.
+  ImportOptions import_options(const ImportOptions& given, FrameNumber frame = {}) const;
   // The warnings of a bake that do not concern this shot, since its file has its own camera or
   // lights.
   std::vector<std::string> moot_warnings() const;
@@ -58,6 +61,8 @@ class ShotOptions {
 
   ChosenShot find_shot(std::span<const NamedShot> scene_shots, FrameNumber frame) const;
   const Bytes& file_text() const;
+  // Has the file's values down to that depth, or is no object if there is no sound file.
+  nlohmann::json outline(int depth) const;
   void override_settings(Shot& shot) const;
 
   std::optional<std::string> shot_;

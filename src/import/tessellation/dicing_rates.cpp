@@ -8,11 +8,15 @@ namespace ferry {
 namespace {
 
 // These two are shares of the mesh's size. If the mesh fills a frame 2,048 pixels wide, a segment
-// strays from the surface by half a pixel, and curvature makes none shorter than two pixels.
+// strays from the surface by half a pixel, and that alone makes none shorter than two pixels.
 constexpr double kMostStray = 1.0 / 4096;
 constexpr double kShortestSegment = 1.0 / 1024;
-// The normal turns by about this much along a segment, in radians, so that small parts are round.
+// A line and its normal turn by about this much along a segment, in radians, so that a part is
+// round however small it is.
 constexpr double kMostTurn = radians(15.0);
+// The bends of a line that is shorter than this share of its distance from zero are rounding
+// errors.
+constexpr double kShortestBentLine = 0x1p-19;
 // For each image, where a displacement gives no length for its edges.
 constexpr double kMostDisplacedTriangles = 1 << 21;
 
@@ -81,6 +85,7 @@ double DicingRates::segments_for_curvature(const Line& line) const {
   const Vec2f uv_chord = line.back().uv - start.uv;
   double arc = 0;
   double turn = 0;
+  double bulge = 0;
   double stray = 0;
   for (size_t i = 1; i < line.size(); ++i) {
     arc += length(line[i].position - line[i - 1].position);
@@ -89,14 +94,17 @@ double DicingRates::segments_for_curvature(const Line& line) const {
     }
     const Vec3d offset = line[i].position - start.position;
     const double along = clamp(dot(offset, chord) / length_squared(chord), 0.0, 1.0);
-    stray = max(stray, length(offset - chord * along));
+    bulge = max(bulge, length(offset - chord * along));
     // A texture that slides along a straight line strays too.
     if (uv_chord == Vec2f{}) continue;
     const double slide = length_of(line[i].uv - start.uv - uv_chord * to_float(along));
     stray = max(stray, min(slide / length_of(uv_chord), 1.0) * length(chord));
   }
-  return min(max(std::sqrt(stray / (kMostStray * size_)), turn / kMostTurn),
-             arc / (kShortestSegment * size_));
+  const double for_the_mesh =
+      min(std::sqrt(max(stray, bulge) / (kMostStray * size_)), arc / (kShortestSegment * size_));
+  if (arc <= kShortestBentLine * length(start.position)) return for_the_mesh;
+  // An arc of a circle bulges by an eighth of its length for each radian that it turns.
+  return max(for_the_mesh, max(turn, 8 * bulge / arc) / kMostTurn);
 }
 
 }  // namespace ferry

@@ -53,6 +53,7 @@ std::string request_for(const std::filesystem::path& path, const ImportOptions& 
                             {"memory", memory},
                             {"threads", tbb::this_task_arena::max_concurrency()}};
   if (options.frame) request["frame"] = *options.frame;
+  if (options.shutter) request["shutter"] = *options.shutter;
   return request.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
 }
 

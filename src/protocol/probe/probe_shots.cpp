@@ -43,6 +43,9 @@ Shot linked(Shot shot, const std::string& sky, const std::string& ies_profile) {
   shot.overscan = {1, 2};
   shot.transparent_sky = shot.half_floats = true;
   for (bool Aovs::*flag : shot_fields::kAovFlags) shot.aovs.*flag = true;
+  shot.planar_depth = true;
+  shot.camera.shift = {0.02, -0.01};
+  shot.camera.pixel_aspect = 1.1;
   shot.camera.fov = 70;
   shot.camera.fov_axis = CameraSettings::FovAxis::kHorizontal;
   const AreaLight panel{RectangleShape{{0, 3, 1}, {3, 0, 0}, {0, 0, 2}}, kWarm};
@@ -95,7 +98,8 @@ Shot redressed(Shot shot) {
 }
 
 Shot misty(Shot shot) {
-  shot.camera.motion = {{0.2, 0, 0}, {0, 0.1, 0}, {0.1, 0, 0}, 3};
+  shot.camera.motion = {{{0.2, 0, 0}, {0, 0.1, 0}, {0.1, 0, 0}, 3, 0, 0.02, 1, {0.05, 0}},
+                        {{{{0, 0.1, 0}, {0.2, 0, 0}, {0, 0, 0.1}, -2, 0, 0.04, 2, {0, 0.1}}, 0.4}}};
   shot.fog = {0.1, Rgb::gray(0.9f), 0.5f, 0.5, 2, {0.1, 1, 0}};
   shot.materials = {
       {.name = "*", .transmission_color = Rgb{0.3f, 0.6f, 0.9f}, .transmission_depth = 0.8f}};
@@ -149,6 +153,7 @@ std::vector<Shot> probe_shots(const std::string& sky, const std::string& ies_pro
   plan.camera = {.position = {1, 9, 1}, .look_at = {}, .orthographic_height = 12};
   plan.camera.near_clip = 8;
   plan.camera.far_clip = 9.3;
+  plan.camera.motion = {{.orthographic_height = 1}, {{{.orthographic_height = -1}, 0.5}}};
   plan.fog = {.density = 0.02, .up = {0.2, 1, 0.1}};
   plan.filter = {PixelFilter::Shape::kBox, 0.05};
   return {lens,

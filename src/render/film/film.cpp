@@ -25,7 +25,8 @@ Image image_header(const Shot& shot, const BlobId& scene) {
               .window = shot.window(),
               .overscan = shot.overscan_in_use(),
               .color_space = shot.color_space,
-              .has_transparent_sky = shot.transparent_sky};
+              .has_transparent_sky = shot.transparent_sky,
+              .pixel_aspect = to_float(shot.camera.pixel_aspect)};
   const FilmLayout layout(shot);
   for (const FilmLayout::Channel& channel : layout.channels()) {
     image.channels.try_emplace(channel.name);

@@ -146,7 +146,7 @@ void add_color_space(const ColorSpaceFacts& space, Imf::Header& header) {
 
 Imf::Header header_of(const Image& image) {
   Imf::Header header(box_of({0, 0, image.width, image.height}),
-                     box_of(image.window, image.overscan));
+                     box_of(image.window, image.overscan), image.pixel_aspect);
   // Zip would be 30% smaller, but takes four times as long (journal/exr-output.md).
   header.compression() = Imf::RLE_COMPRESSION;
   add_color_space(image.converted_to.value_or(facts_of(image.color_space)), header);
@@ -172,7 +172,8 @@ Image image_of(const Imf::Header& header) {
   Image image{.width = frame.x1,
               .height = frame.y1,
               .window = rect_of(header.dataWindow()),
-              .overscan = overscan_of(header.dataWindow())};
+              .overscan = overscan_of(header.dataWindow()),
+              .pixel_aspect = header.pixelAspectRatio()};
   for (auto channel = header.channels().begin(); channel != header.channels().end(); ++channel) {
     if ((image.channels.size() + 1) * image.window.area() > kMaxValues) {
       throw BadInput("it holds more than {} values", kMaxValues);

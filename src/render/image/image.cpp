@@ -16,7 +16,7 @@ ChannelTriple color_channels(std::string_view layer) {
 Image Image::blank(const PixelRect& other_window) const {
   Image image{width,         height,       other_window,        overscan,
               color_space,   converted_to, has_transparent_sky, {},
-              half_channels, attributes};
+              half_channels, attributes,   pixel_aspect};
   for (const auto& [name, values] : channels) image.channels[name].resize(other_window.area());
   return image;
 }

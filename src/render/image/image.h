@@ -36,6 +36,7 @@ struct Image {
   std::map<std::string, std::vector<float>> channels;
   std::set<std::string> half_channels;  // Those that a file stores in 16 bits.
   std::map<std::string, std::variant<int, std::string>> attributes;
+  float pixel_aspect = 1;  // A pixel's width over its height.
 
   // Gives every channel room for the window. What is new is zero.
   void allocate() {

@@ -100,12 +100,23 @@ float shutter_time(const Frame& frame, const Sampler& sampler) {
   return frame.camera.moves() ? sampler.draw(kShutterNumbers)[0] : 0;
 }
 
+float shutter_time(const Frame& frame, const PathRay& path) {
+  const auto [x, y] = frame.sampler_pixel(path.pixel);
+  return shutter_time(frame, Sampler(frame.shot.seed, x, y, path.sample));
+}
+
 // Of a ray from the camera, which starts at the near plane.
 Interval visible_span(const Frame& frame, const PathRay& path) {
   if (!frame.camera.clips()) return {0, kInfinity};
-  const auto [x, y] = frame.sampler_pixel(path.pixel);
-  const float time = shutter_time(frame, Sampler(frame.shot.seed, x, y, path.sample));
-  return frame.camera.visible_span(path.ray.direction, time);
+  return frame.camera.visible_span(path.ray.direction, shutter_time(frame, path));
+}
+
+// Of what a ray from the camera has hit.
+float depth_of(const Frame& frame, const PathRay& path, float distance) {
+  const float along_ray = visible_span(frame, path).near + distance;
+  if (!frame.shot.planar_depth) return along_ray;
+  return to_float(along_ray *
+                  frame.camera.cosine_to_view(path.ray.direction, shutter_time(frame, path)));
 }
 
 }  // namespace
@@ -498,7 +509,7 @@ void Shader::scatter(const Packet& packet, Mask lacking, const SurfacePoints& po
       const Vec3d in_scene = in_lane(point.position, lane);
       const Vec3d position = frame_.scene->origin() +
                              (frame_.has_fine_rays ? in_scene : to_double(to_float(in_scene)));
-      const float depth = visible_span(frame_, *packet.paths[lane]).near + packet.distance[lane];
+      const float depth = depth_of(frame_, *packet.paths[lane], packet.distance[lane]);
       packet.result(lane).first_hit = {in_lane(color, lane), in_lane(normal, lane), depth,
                                        id_of(objects[lane]), to_float(position)};
     }

@@ -5,13 +5,17 @@
 namespace ferry {
 namespace {
 
-// The side of the frame, in pixels, that the field of view or the orthographic height spans.
+constexpr double kLeastFocus = 1e-12;
+
+// The side of the frame, in heights of a pixel, that the field of view or the orthographic height
+// spans.
 double span_of(const Shot& shot) {
   using enum CameraSettings::FovAxis;
   const CameraSettings& camera = shot.camera;
+  const double width = shot.width * camera.pixel_aspect;
   const bool horizontal =
-      camera.fov_axis == kHorizontal || (camera.fov_axis == kShorter && shot.width < shot.height);
-  return horizontal && camera.orthographic_height == 0 ? shot.width : shot.height;
+      camera.fov_axis == kHorizontal || (camera.fov_axis == kShorter && width < shot.height);
+  return horizontal && camera.orthographic_height == 0 ? width : shot.height;
 }
 
 }  // namespace
@@ -26,51 +30,63 @@ Camera::Camera(const Shot& shot, Vec3d scene_origin, bool has_fine_rays)
       orthographic_(shot.camera.orthographic_height > 0),
       moves_(shot.camera.motion != CameraMotion{}),
       has_fine_rays_(has_fine_rays),
-      still_(view_at(0)) {}
+      still_(view_at(0)),
+      footprint_(to_float(min(still_.pixel_size.x, still_.pixel_size.y))) {}
 
 // The shot has been checked only as the shutter opens. Later the camera may be at the point that it
 // looks at, or look along its `up`, and for that instant any direction will do.
 Camera::View Camera::view_at(double time) const {
-  const CameraMotion& motion = settings_.motion;
-  const Vec3d position = settings_.position + motion.position * time;
-  const Vec3d forward =
-      normalize_or(settings_.look_at + motion.look_at * time - position, {0, 0, -1});
-  const Vec3d up = normalize_or(settings_.up + motion.up * time, {0, 1, 0});
+  const CameraChange change = settings_.motion.at(time);
+  const Vec3d position = settings_.position + change.position;
+  const Vec3d forward = normalize_or(settings_.look_at + change.look_at - position, {0, 0, -1});
+  const Vec3d up = normalize_or(settings_.up + change.up, {0, 1, 0});
   const Vec3d right = normalize_or(cross(forward, up), {1, 0, 0});
-  const double fov = clamp(settings_.fov + motion.fov * time, kLeastFov, kMostFov);
-  const double extent =
-      orthographic_ ? settings_.orthographic_height : 2 * elementary::tan(radians(fov) / 2);
-  return {position - scene_origin_, forward, settings_.mirrored ? -right : right,
-          cross(right, forward), extent / span_};
+  const double fov = clamp(settings_.fov + change.fov, kLeastFov, kMostFov);
+  const double extent = orthographic_ ? settings_.orthographic_height + change.orthographic_height
+                                      : 2 * elementary::tan(radians(fov) / 2);
+  const double aspect = settings_.pixel_aspect;
+  return {.position = position - scene_origin_,
+          .forward = forward,
+          .right = settings_.mirrored ? -right : right,
+          .up = cross(right, forward),
+          .pixel_size = {extent / span_ * aspect, extent / span_},
+          .center = {center_x_ - (settings_.shift[0] + change.shift[0]) * span_ / aspect,
+                     center_y_ + (settings_.shift[1] + change.shift[1]) * span_},
+          .lens_radius = settings_.lens_radius + change.lens_radius,
+          .focus_distance = max(settings_.focus_distance + change.focus_distance, kLeastFocus)};
 }
 
 Ray Camera::ray(uint32_t pixel_x, uint32_t pixel_y, Vec2f u_filter, Vec2f u_lens,
                 float time) const {
   const Vec2f offset = filter_.offset(u_filter);
-  const double x = pixel_x + 0.5 + offset.x - center_x_;
-  const double y = pixel_y + 0.5 + offset.y - center_y_;
-  if (moves_) return ray_of(view_at(time), x, y, u_lens);
-  return ray_of(still_, x, y, u_lens);
+  const Vec2<double> in_pixels{pixel_x + 0.5 + offset.x, pixel_y + 0.5 + offset.y};
+  if (moves_) return ray_of(view_at(time), in_pixels, u_lens);
+  return ray_of(still_, in_pixels, u_lens);
+}
+
+double Camera::cosine_to_view(Vec3f direction, float time) const {
+  constexpr double kLeastCosine = 1e-9;
+  const Vec3d forward = moves_ ? view_at(time).forward : still_.forward;
+  return max(dot(to_double(direction), forward), kLeastCosine);
 }
 
 Interval Camera::visible_span(Vec3f direction, float time) const {
-  constexpr double kLeastCosine = 1e-9;
-  const Vec3d forward = moves_ ? view_at(time).forward : still_.forward;
-  const double cosine = max(dot(to_double(direction), forward), kLeastCosine);
+  const double cosine = cosine_to_view(direction, time);
   return {to_float(settings_.near_clip / cosine),
           settings_.far_clip > 0 ? to_float(settings_.far_clip / cosine) : kInfinity};
 }
 
-inline Ray Camera::ray_of(const View& view, double x, double y, Vec2f u_lens) const {
-  const Vec3d on_film = view.right * (x * view.pixel_size) - view.up * (y * view.pixel_size);
+inline Ray Camera::ray_of(const View& view, Vec2<double> in_pixels, Vec2f u_lens) const {
+  const Vec3d on_film = view.right * ((in_pixels.x - view.center.x) * view.pixel_size.x) -
+                        view.up * ((in_pixels.y - view.center.y) * view.pixel_size.y);
   Vec3d origin = orthographic_ ? view.position + on_film : view.position;
   Vec3d direction = orthographic_ ? view.forward : view.forward + on_film;
-  if (settings_.lens_radius > 0) {
+  if (view.lens_radius > 0) {
     const Vec2f on_disk = sample_disk(u_lens);
     const Vec3d on_lens =
-        (view.right * double{on_disk.x} + view.up * double{on_disk.y}) * settings_.lens_radius;
+        (view.right * double{on_disk.x} + view.up * double{on_disk.y}) * view.lens_radius;
     origin += on_lens;
-    direction = direction * settings_.focus_distance - on_lens;
+    direction = direction * view.focus_distance - on_lens;
   }
   return ray_from(origin, to_float(normalize(direction)), has_fine_rays_);
 }

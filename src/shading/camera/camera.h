@@ -23,9 +23,12 @@ class Camera {
   // How far from the lens a ray of that direction meets the near plane and the far one.
   Interval visible_span(Vec3f direction, float time = 0) const;
 
+  // How much nearer a point in that direction is along the view than along its ray.
+  double cosine_to_view(Vec3f direction, float time = 0) const;
+
   // A pixel's footprint is pixel_width() + pixel_spread() * distance across.
-  float pixel_width() const { return orthographic_ ? static_cast<float>(still_.pixel_size) : 0; }
-  float pixel_spread() const { return orthographic_ ? 0 : static_cast<float>(still_.pixel_size); }
+  float pixel_width() const { return orthographic_ ? footprint_ : 0; }
+  float pixel_spread() const { return orthographic_ ? 0 : footprint_; }
 
  private:
   // The camera at one time.
@@ -34,23 +37,26 @@ class Camera {
     Vec3d forward;
     Vec3d right;
     Vec3d up;
-    double pixel_size;  // On a plane one unit in front of the lens.
+    Vec2<double> pixel_size;  // On a plane one unit in front of the lens.
+    Vec2<double> center;      // Where the view's axis is, in pixels.
+    double lens_radius;
+    double focus_distance;
   };
 
   View view_at(double time) const;
-  // `x` and `y` are in pixels from the middle of the frame.
-  Ray ray_of(const View& view, double x, double y, Vec2f u_lens) const;
+  Ray ray_of(const View& view, Vec2<double> in_pixels, Vec2f u_lens) const;
 
   PixelFilterSampler filter_;
   CameraSettings settings_;
   Vec3d scene_origin_;
   double center_x_;  // Of the frame, in pixels.
   double center_y_;
-  double span_;  // How many pixels the field of view covers.
+  double span_;  // How many heights of a pixel the field of view covers.
   bool orthographic_;
   bool moves_;
   bool has_fine_rays_;
-  View still_;  // As the shutter opens.
+  View still_;       // As the shutter opens.
+  float footprint_;  // A pixel's shorter side, as the shutter opens.
 };
 
 }  // namespace ferry

@@ -5,6 +5,8 @@
 
 namespace ferry::shot_fields {
 
+inline constexpr double kMostShift = 1000;
+
 inline Names names_of(CameraSettings::FovAxis) {
   static constexpr std::string_view kNames[] = {"vertical", "horizontal", "shorter"};
   return kNames;
@@ -14,11 +16,25 @@ inline Names names_of(PixelFilter::Shape) {
   return kNames;
 }
 
+void describe_change(auto& change, auto& field) {
+  field("position", change.position, {});
+  field("look_at", change.look_at, {});
+  field("up", change.up, {});
+  field("fov", change.fov, {-180, 180});
+  unless_off(field, "orthographic_height", change.orthographic_height, {});
+  unless_off(field, "lens_radius", change.lens_radius, {});
+  unless_off(field, "focus_distance", change.focus_distance, {});
+  unless_off(field, "shift", change.shift, {-2 * kMostShift, 2 * kMostShift});
+}
+
+void describe(Is<CameraKey> auto& key, auto& field) {
+  field("time", key.time, required(kShare));
+  describe_change(key, field);
+}
+
 void describe(Is<CameraMotion> auto& motion, auto& field) {
-  field("position", motion.position, {});
-  field("look_at", motion.look_at, {});
-  field("up", motion.up, {});
-  field("fov", motion.fov, {-180, 180});
+  describe_change(motion, field);
+  unless_off(field, "via", motion.via, {});
 }
 
 void describe(Is<CameraSettings> auto& camera, auto& field) {
@@ -34,9 +50,9 @@ void describe(Is<CameraSettings> auto& camera, auto& field) {
   field("exposure", camera.exposure, {0});
   field("near_clip", camera.near_clip, {0});
   field("far_clip", camera.far_clip, {0});
-  if (!std::is_const_v<std::remove_reference_t<decltype(camera)>> ||
-      camera.motion != CameraMotion{})
-    field("motion", camera.motion, {});
+  unless_off(field, "shift", camera.shift, {-kMostShift, kMostShift});
+  unless_off(field, "pixel_aspect", camera.pixel_aspect, {0.001, 1000}, 1);
+  unless_off(field, "motion", camera.motion, {});
 }
 
 void describe(Is<PixelFilter> auto& filter, auto& field) {

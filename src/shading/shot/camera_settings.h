@@ -1,5 +1,8 @@
 #pragma once
 
+#include <array>
+#include <vector>
+
 #include "base/math/vector.h"
 
 // The part of a shot that says how it is seen.
@@ -7,13 +10,53 @@ namespace ferry {
 
 inline constexpr double kLeastFov = 1e-4;
 inline constexpr double kMostFov = 179.9;
+inline constexpr size_t kMaxCameraKeys = 31;  // Between the shutter's opening and its closing.
 
-// How much the camera's settings change while its shutter is open.
-struct CameraMotion {
+using FilmShift = std::array<double, 2>;
+
+// How far the camera's settings are from what they were as its shutter opened.
+struct CameraChange {
   Vec3d position;
   Vec3d look_at;
   Vec3d up;
   double fov = 0;
+  double orthographic_height = 0;
+  double lens_radius = 0;
+  double focus_distance = 0;
+  FilmShift shift{};
+
+  // Adds that share of another change.
+  void add(const CameraChange& other, double share) {
+    position += other.position * share;
+    look_at += other.look_at * share;
+    up += other.up * share;
+    fov += other.fov * share;
+    orthographic_height += other.orthographic_height * share;
+    lens_radius += other.lens_radius * share;
+    focus_distance += other.focus_distance * share;
+    for (size_t i = 0; i < shift.size(); ++i) shift[i] += other.shift[i] * share;
+  }
+
+  friend bool operator==(const CameraChange&, const CameraChange&) = default;
+};
+
+struct CameraKey : CameraChange {
+  double time = 0;  // The shutter opens at 0 and closes at 1.
+
+  friend bool operator==(const CameraKey&, const CameraKey&) = default;
+};
+
+// The change by the time that the shutter closes. The camera goes evenly from key to key.
+struct CameraMotion : CameraChange {
+  std::vector<CameraKey> via;  // In order of time.
+
+  CameraChange at(double time) const;
+
+  // Visits the change at each key, and that at the end.
+  void for_each_change(const auto& visit) {
+    for (CameraChange& key : via) visit(key);
+    visit(*this);
+  }
 
   friend bool operator==(const CameraMotion&, const CameraMotion&) = default;
 };
@@ -38,6 +81,9 @@ struct CameraSettings {
   // The camera sees only what is between two planes, this far along the view. Zero is for none.
   double near_clip = 0;
   double far_clip = 0;
+  // Moves the frame to the right and up on the film, in lengths of the side that `fov` spans.
+  FilmShift shift{};
+  double pixel_aspect = 1;  // A pixel's width over its height.
 };
 
 struct PixelFilter {

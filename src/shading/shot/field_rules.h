@@ -66,4 +66,14 @@ concept Is = std::is_same_v<std::remove_const_t<T>, Record>;
 
 // Each `describe` calls field(key, value, rule) for every key of a record, const or not.
 
+// For a key that a shot's exact text leaves out while it is `off`.
+template <typename Value>
+void unless_off(auto& field, std::string_view key, Value& value, Rule rule,
+                const std::remove_const_t<Value>& off = {}) {
+  if constexpr (requires { field.says_what_is_off(); }) {
+    if (!field.says_what_is_off() && value == off) return;
+  }
+  field(key, value, rule);
+}
+
 }  // namespace ferry::shot_fields

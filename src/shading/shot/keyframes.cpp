@@ -82,9 +82,12 @@ Json value_at(const Json& keys, double frame, const Place& place, Course course)
   return between(*value, *after->second, frame - start, 1.0 * after->first - start, course);
 }
 
+bool is_keyed(const Json& json) {
+  return json.is_object() && json.size() == 1 && json.contains("keys");
+}
+
 Json settle(const Json& json, double frame, const Place& place, Course course) {
-  if (json.is_object() && json.size() == 1 && json.contains("keys"))
-    return value_at(json["keys"], frame, place / "keys", course);
+  if (is_keyed(json)) return value_at(json["keys"], frame, place / "keys", course);
   if (!json.is_structured()) return json;
   Json settled(json.type());
   if (json.is_array()) {
@@ -101,6 +104,11 @@ Json settle(const Json& json, double frame, const Place& place, Course course) {
 
 Json at_frame(const Json& json, double frame, const Place& place) {
   return settle(json, frame, place, Course::kEven);
+}
+
+bool has_keys(const Json& json) {
+  return is_keyed(json) ||
+         (json.is_structured() && std::any_of(json.begin(), json.end(), has_keys));
 }
 
 }  // namespace ferry

@@ -12,4 +12,7 @@ namespace ferry {
 // BadInput.
 nlohmann::json at_frame(const nlohmann::json& json, double frame, const shot_fields::Place& place);
 
+// Whether any value within `json` is given by keys.
+bool has_keys(const nlohmann::json& json);
+
 }  // namespace ferry

@@ -88,6 +88,9 @@ struct Shot {
   // journal/colour-spaces.md.
   ColorSpace color_space = ColorSpace::kRec709;
   bool convert_colors = true;  // If not, the scene's and the shot's are in `color_space` already.
+  bool planar_depth = false;   // The layer `depth` is measured along the view, and not the ray.
+  // Only a scene from an animated file has it: for how many frames that file's camera was followed.
+  std::optional<double> source_shutter;
 
   Overscan overscan_in_use() const { return crop ? Overscan{} : overscan; }
   // The pixels to render. Inside Ferry they are counted from the top left of the overscan in use.

@@ -47,6 +47,16 @@ void check_relations(const CameraSettings& camera, const Place& place) {
   }
 }
 
+void check_relations(const CameraMotion& motion, const Place& place) {
+  const Place via = place / "via";
+  if (motion.via.size() > kMaxCameraKeys) via.fail("there may be at most {}", kMaxCameraKeys);
+  for (size_t i = 0; i < motion.via.size(); ++i) {
+    const double before = i == 0 ? 0 : motion.via[i - 1].time;
+    if (motion.via[i].time <= before || motion.via[i].time >= 1)
+      (via[i] / "time").fail("must be above {} and below 1", before);
+  }
+}
+
 void check_relations(const FogSettings& fog, const Place& place) {
   check_direction(fog.up, place / "up");
 }
@@ -220,8 +230,8 @@ class Checker {
     } else if constexpr (std::ranges::range<Value>) {
       for (size_t i = 0; i < value.size(); ++i) check(value[i], place[i], rule);
     } else if constexpr (Is<Value, CameraSettings> || Is<Value, CameraMotion> ||
-                         Is<Value, PixelFilter> || Is<Value, FogSettings> || Is<Value, Light> ||
-                         Is<Value, GroupSetting> || Is<Value, ObjectSetting> ||
+                         Is<Value, CameraKey> || Is<Value, PixelFilter> || Is<Value, FogSettings> ||
+                         Is<Value, Light> || Is<Value, GroupSetting> || Is<Value, ObjectSetting> ||
                          Is<Value, MaterialOverride>) {
       check_record(value, place);
     }

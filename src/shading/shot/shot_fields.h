@@ -46,11 +46,13 @@ void describe(Is<Shot> auto& shot, auto& field) {
   field("crop", shot.crop, {0, kMaxResolution});
   field("overscan", shot.overscan, {0, kMaxOverscan});
   field("aovs", shot.aovs, {});
+  unless_off(field, "planar_depth", shot.planar_depth, {});
   field("transparent_sky", shot.transparent_sky, {});
   field("half_floats", shot.half_floats, {});
   field("color_space", shot.color_space, {});
   field("convert_colors", shot.convert_colors, {});
   field("filter", shot.filter, {});
+  field("source_shutter", shot.source_shutter, {0});
   field("camera", shot.camera, {});
   if (!std::is_const_v<std::remove_reference_t<decltype(shot)>> || shot.fog.density != 0)
     field("fog", shot.fog, {});

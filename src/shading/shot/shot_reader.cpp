@@ -6,6 +6,7 @@
 #include "shading/lights/aim.h"
 #include "shading/lights/light_groups.h"
 #include "shading/shot/keyframes.h"
+#include "shading/shot/printed_shot.h"
 #include "shading/shot/shot_json.h"
 #include "shading/shot/strict_json.h"
 
@@ -128,6 +129,7 @@ void read(const Json& json, const Place& place, Aovs& aovs) {
   }
 }
 
+void read(const Json& json, const Place& place, CameraKey& key);
 void read(const Json& json, const Place& place, CameraMotion& motion);
 void read(const Json& json, const Place& place, CameraSettings& camera);
 void read(const Json& json, const Place& place, PixelFilter& filter);
@@ -188,7 +190,10 @@ void read_record(const Json& json, const Place& place, auto& record) {
   object.finish();
 }
 
+void read(const Json& json, const Place& place, CameraKey& key) { read_record(json, place, key); }
+
 void read(const Json& json, const Place& place, CameraMotion& motion) {
+  motion.via.clear();  // The scene's keys lead to the scene's end.
   read_record(json, place, motion);
 }
 
@@ -292,20 +297,36 @@ void read(const Json& json, const Place& place, Light& light) {
 
 // A value that a file with a shutter gives is no longer the one whose motion the scene knew.
 void forget_motion(const Json& camera, CameraMotion& motion) {
-  if (camera.contains("position")) motion.position = {};
-  if (camera.contains("look_at")) motion.look_at = {};
-  if (camera.contains("up")) motion.up = {};
-  if (camera.contains("fov")) motion.fov = 0;
+  auto forget = [&](std::string_view key, auto& value, Rule /*rule*/) {
+    if (camera.contains(key)) value = {};
+  };
+  motion.for_each_change(
+      [&](CameraChange& change) { shot_fields::describe_change(change, forget); });
 }
 
 // Adds to the camera's motion how far its keys will have taken it when the shutter closes.
 void follow_keys(const Json& keyed, double closing, const Place& place, CameraSettings& camera) {
   CameraSettings end = camera;
   read(at_frame(keyed, closing, place), place, end);
-  camera.motion.position += end.position - camera.position;
-  camera.motion.look_at += end.look_at - camera.look_at;
-  camera.motion.up += end.up - camera.up;
-  camera.motion.fov += end.fov - camera.fov;
+  const CameraChange change{
+      .position = end.position - camera.position,
+      .look_at = end.look_at - camera.look_at,
+      .up = end.up - camera.up,
+      .fov = end.fov - camera.fov,
+      .orthographic_height = end.orthographic_height - camera.orthographic_height,
+      .shift = {end.shift[0] - camera.shift[0], end.shift[1] - camera.shift[1]}};
+  camera.motion.add(change, 1);
+  for (CameraKey& key : camera.motion.via) key.add(change, key.time);
+}
+
+// A scene holds its file's camera over one shutter only.
+void check_shutter(double shutter, const Shot& scene, const Json& camera, const Place& place) {
+  if (shutter < 0 || shutter > 1) place.fail("must be from 0 to 1");
+  if (shutter == scene.source_shutter.value_or(shutter) || has_keys(camera)) return;
+  place.fail(
+      "is {}, but the scene's animated file was read with a shutter of {}; render from a USD "
+      "stage itself, or give the camera keys",
+      shutter, *scene.source_shutter);
 }
 
 }  // namespace
@@ -344,12 +365,13 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
   Shot shot = base ? find_base(*base) : defaults;
   std::string schema;  // For editors, which then check and complete the file.
   object("$schema", schema, {});
+  object.find(kPrintedKey);
   if (document.contains("shutter") && document.contains("camera"))
     forget_motion(document["camera"], shot.camera.motion);
   shot_fields::describe(shot, object);
   double shutter = 0;
   object("shutter", shutter, {});
-  if (shutter < 0 || shutter > 1) (place / "shutter").fail("must be from 0 to 1");
+  if (document.contains("shutter")) check_shutter(shutter, shot, keyed_camera, place / "shutter");
   if (frame && shutter > 0 && !keyed_camera.is_null())
     follow_keys(keyed_camera, *frame + shutter, place / "camera", shot.camera);
   object.finish();

@@ -14,6 +14,7 @@ class Writer {
  public:
   explicit Writer(bool says_what_is_off = false) : says_what_is_off_(says_what_is_off) {}
 
+  bool says_what_is_off() const { return says_what_is_off_; }
   std::string text() && { return std::move(text_); }
 
   void operator()(std::string_view key, const auto& value, shot_fields::Rule /*rule*/) {
@@ -41,11 +42,7 @@ class Writer {
   }
 
   void write(const CameraSettings& camera) {
-    write_object([&] {
-      shot_fields::describe(camera, *this);
-      if (says_what_is_off_ && camera.motion == CameraMotion{})
-        (*this)("motion", camera.motion, {});
-    });
+    write_object([&] { shot_fields::describe(camera, *this); });
   }
 
  private:
@@ -68,6 +65,10 @@ class Writer {
 
   void write(const CameraMotion& motion) {
     write_object([&] { shot_fields::describe(motion, *this); });
+  }
+
+  void write(const CameraKey& key) {
+    write_object([&] { shot_fields::describe(key, *this); });
   }
 
   void write(const PixelFilter& filter) {

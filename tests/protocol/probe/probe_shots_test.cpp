@@ -43,9 +43,9 @@ Light defaults_for(const Light& light) {
 }
 
 template <typename Value>
-concept Record = Is<Value, CameraSettings> || Is<Value, CameraMotion> || Is<Value, PixelFilter> ||
-    Is<Value, FogSettings> || Is<Value, Light> || Is<Value, GroupSetting> ||
-    Is<Value, ObjectSetting> || Is<Value, MaterialOverride>;
+concept Record = Is<Value, CameraSettings> || Is<Value, CameraMotion> || Is<Value, CameraKey> ||
+    Is<Value, PixelFilter> || Is<Value, FogSettings> || Is<Value, Light> ||
+    Is<Value, GroupSetting> || Is<Value, ObjectSetting> || Is<Value, MaterialOverride>;
 
 template <typename Value>
 Value default_of(auto defaults, std::string_view key) {
@@ -107,7 +107,8 @@ TEST(ProbeShots, EveryKeyOfAShotChangesTheProbeIfItIsLeftOut) {
   };
   std::set<std::string> kinds;
   std::set<std::string> unseen;
-  std::set<std::string> seen = {"lights.name"};  // It is only for people.
+  // The one is only for people, and the other only for reading a shot file.
+  std::set<std::string> seen = {"lights.name", "source_shutter"};
   for (const Shot& usual : shots) {
     check_shot(usual, "the probe");
     for (const Light& light : usual.lights) kinds.insert(kind_of(light));

@@ -7,6 +7,7 @@ import dataclasses
 class Request:
     file: str
     frame: float | None = None  # A time code. None stands for the stage's first.
+    shutter: float | None = None  # In time codes from the frame on. None stands for the camera's own.
     variants: list = ()  # Each is "SET=VARIANT" or "/PRIM{SET=VARIANT}".
     camera: str = ""  # A prim's path.
     leave_out_unreadable: bool = False
