@@ -10,6 +10,5 @@ class Request:
     shutter: float | None = None  # In time codes from the frame on. None stands for the camera's own.
     variants: list = ()  # Each is "SET=VARIANT" or "/PRIM{SET=VARIANT}".
     camera: str = ""  # A prim's path.
-    leave_out_unreadable: bool = False
     memory: int = 1 << 30  # Above this many resident bytes, payloads that have been read are unloaded.
     threads: int = 1
