@@ -14,7 +14,6 @@ class Context:
         self.stream = stream
         self.time = stage.time
         self.request = request
-        self.first_moving_prim = None
         self.renders_in_acescg = False
         self.has_lighting = False  # A light, though it may give nothing at this frame.
         self._searched_for_lights = set()  # Prototypes.
@@ -39,10 +38,6 @@ class Context:
         if values.size and values.min() < 0:
             raise ValueError(f"{name} has the negative number {values.min()}")
         return values.view(numpy.uint32)
-
-    def note_motion(self, prim):
-        self.stage.is_animated = True
-        self.first_moving_prim = self.first_moving_prim or prim.GetPath()
 
     def note_lights_under(self, prim):
         """Of a prim that is hidden now, and may show at another frame."""

@@ -8,14 +8,15 @@ import numpy
 from pxr import Usd, UsdGeom, UsdLux, UsdSkel
 
 from composition.identity import identity_of
-from composition.prim_types import loses_transform, may_draw, procedural_of, type_of
+from composition.prim_types import kind_of_refusal, loses_transform, may_draw, procedural_of, type_of
 from composition.targets import load_bindings, load_inherited_bindings
 from composition.traversal import compose, is_projective
 from geometry.curves import read_curves
 from geometry.instancers import MOST_VARIATIONS, PointInstancer
 from geometry.meshes import read_mesh, subsets_of
+from geometry.movers import Movers
 from geometry.origins import recentered
-from geometry.points import points_of, rig_of, rigid_pose
+from geometry.points import lacks_its_skeleton, points_of, rig_of, rigid_pose
 from geometry.primvars import Primvars, lacks
 from geometry.shapes import SEGMENTS, SHAPES, read_shape
 from geometry.spheres import read_spheres
@@ -63,17 +64,18 @@ class SceneWriter:
     """Ferry's prototypes hold their materials. So one of USD's becomes a prototype for each way in which its
     instances bind materials, or set primvars that those read."""
 
-    def __init__(self, context, traversal, binding_purpose):
+    def __init__(self, context, traversal, binding_purposes):
         self._context = context
         self._stream = context.stream
         self._traversal = traversal
         self._primvars = Primvars(context)
-        self._looks = Looks(context, self._primvars, binding_purpose)
+        self._looks = Looks(context, self._primvars, binding_purposes)
         self._prototypes = {}  # By key.
         self._last_read = {}  # By identity and inherited binding.
         self._known = {}  # By those, and the values of the primvars that it read.
         self._identities = {}
         self._particular = set()  # The roots of the prototypes that depend on more than their traits.
+        self.movers = Movers(context)
         self.world = Space(None)
         self.objects = []  # The paths of the world's prims that draw something.
 
@@ -97,8 +99,6 @@ class SceneWriter:
         if items and is_projective(scope.transform):
             self._context.cannot_read(prim, "a projective transform cannot be applied")
             return []
-        if items and scope.is_moving:
-            self._context.note_motion(prim)
         if items and scope.is_reset:
             self._particular.update(root for root, _ in scope.prototypes)
         return items
@@ -106,6 +106,8 @@ class SceneWriter:
     def _posed(self, prim, scope):
         """The scope of a prim that a skeleton moves as a whole."""
         if not (rig := rig_of(self._context, prim, scope)):
+            if lacks_its_skeleton(prim, scope):
+                self._context.unsupported(prim, "geometry", "its skeleton is missing or unsound, so it is not posed")
             return scope
         skeleton = rig[0].GetPath()
         self._particular.update(root for root, _ in scope.prototypes if not skeleton.HasPrefix(root))
@@ -117,7 +119,7 @@ class SceneWriter:
     def _own_items(self, prim, scope):
         context, kind = self._context, type_of(prim)
         if procedural := procedural_of(prim):
-            context.cannot_read(prim, f"what its {procedural} makes cannot be rendered")
+            context.cannot_read(prim, f"what its {procedural} makes cannot be rendered", "renderer-nodes")
         if kind in ("Mesh", "BasisCurves"):
             looks = [self._looks.of(prim, scope, subset) for subset in [None, *subsets_of(context, prim)]]
             yield Surface(prim, scope, looks)
@@ -130,7 +132,7 @@ class SceneWriter:
         elif loses_transform(prim):
             context.cannot_read(prim, f"the transform of a prim of the unknown type {kind} cannot be applied")
         elif may_draw(prim):
-            context.cannot_read(prim, f"a prim of the type {kind} cannot be rendered")
+            context.cannot_read(prim, f"a prim of the type {kind} cannot be rendered", kind_of_refusal(prim))
         elif prim.HasAPI(UsdLux.LightAPI) and (light := read_light(context, prim)):
             yield Copies(prim, scope, Space("", lights=[(light, numpy.identity(4))]))
 
@@ -140,7 +142,7 @@ class SceneWriter:
         if (variations := spheres.variations()) is None:
             if spheres.segments < SEGMENTS:
                 text = "so many points differ in uv, or in size under a displacement, that their spheres are coarser"
-                self._context.warn(prim, text)
+                self._context.unsupported(prim, "geometry", text)
             yield Surface(prim, scope, [look])
         for alike in variations or ():
             key = digest("sphere", look.key, *alike.traits)
@@ -178,7 +180,9 @@ class SceneWriter:
                 read = names.union(*(prototype.primvars for prototype in prototypes))
             if not is_exact:
                 text = f"its instances' primvars are rounded to {MOST_VARIATIONS} values for each prototype"
-                self._context.warn(prim, text)
+                self._context.unsupported(prim, "primvars", text)
+            if instancer.misfits & names:
+                self._context.cannot_read(prim, "a primvar that is read does not fit its instances", "primvars")
             for group, prototype in zip(groups, prototypes):
                 yield Copies(prim, scope, prototype, instancer.transforms_of(group))
 
@@ -269,10 +273,13 @@ class SceneWriter:
         """Returns whether the item draws anything."""
         with blaming(item.prim.GetPath()):
             fields = {"place": str(item.prim.GetPath()), "into": space.key}
+            lights = len(space.lights)
             if isinstance(item, Surface):
                 drew = self._write_surface(item, fields)
             else:
                 drew = self._write_copies(item, space, fields)
+            if drew or len(space.lights) > lights:
+                self.movers.note(item.prim, item.scope)
         space.has_geometry = space.has_geometry or drew
         return drew
 

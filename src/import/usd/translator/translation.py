@@ -10,7 +10,7 @@ from context import Context
 from prototypes import SceneWriter
 from shot.camera import Framing
 from shot.lights import place_lights
-from shot.settings import RenderSettings
+from shot.settings import RenderSettings, check_pass
 from stream import blaming
 
 
@@ -24,13 +24,16 @@ def translate(request, stream):
     framing = Framing(context, request.camera)
 
     traversal = Traversal(context, settings.purposes)
-    writer = SceneWriter(context, traversal, settings.binding_purpose)
+    writer = SceneWriter(context, traversal, settings.binding_purposes)
     first_settings = None
     for prim, scope in traversal.under(stage.usd.GetPseudoRoot(), Scope()):
         if prim.IsA(UsdGeom.Camera):
             framing.offer(prim)
         elif prim.IsA(UsdRender.Settings):
             first_settings = first_settings or prim.GetPath()
+        elif prim.IsA(UsdRender.Pass):
+            with blaming(prim.GetPath()):
+                check_pass(context, prim)
         writer.add_to_world(prim, scope)
         stage.report_complaints(prim.GetPath())
 
@@ -41,6 +44,10 @@ def translate(request, stream):
     shot = (
         settings.shot_keys | framing.shot_keys() | {"lights": lights, "materials": writer.material_overrides}
     )
+    opens, closes = framing.shutter()
+    writer.movers.refuse_those_that_move(opens, closes)
+    if stage.is_animated:
+        shot["source_shutter"] = closes - opens
     stage.report_complaints("/")
     stage.check_packages()
     stage.variants.check_all_were_found()
@@ -49,6 +56,6 @@ def translate(request, stream):
         shot=json.dumps(shot),
         files=files,
         has_camera=framing.has_camera,
-        is_dark_on_purpose=context.has_lighting or bool(writer.world.lights),
+        is_dark_on_purpose=context.has_lighting or bool(writer.world.lights) or "default" not in settings.purposes,
         is_animated=stage.is_animated,
     )

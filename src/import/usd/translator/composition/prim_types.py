@@ -1,12 +1,12 @@
 """Whether a prim of a type that Ferry does not read would draw something.
 
 The library has the schemas of no renderer and no studio, so a type that it does not know is judged by its
-name. Where that leaves a doubt, the prim may draw.
+name, and then by what it holds.
 """
 
 import re
 
-from pxr import Usd, UsdGeom
+from pxr import Sdf, Usd, UsdGeom
 
 from composition.stage import ACTIVE_PRIMS
 
@@ -27,8 +27,10 @@ IDLE_TYPES = re.compile(
     r"HoudiniFieldAsset|RealityKit(Custom)?(Component|Struct|Dict).*|Preliminary_ReferenceImage"
     r"|Pxr(Unified|VCM|Visualizer|Occlusion|DirectLighting|Default|Barn|Blocker|Cookie|Gobo|Ramp|Rod)"
 )
-# All that a prim needs in order to group others.
-OF_A_GROUP = re.compile(r"visibility|purpose|proxyPrim|extentsHint|(material|collection|userProperties):.*")
+RENDERERS = set("arnold houdini karma moonray octane pxr redshift ris vray".split())
+NAMES_GEOMETRY = re.compile(r".*\.(abc|ass|bgeo(\.\w+)?|fbx|obj|ply|rib|rs|usd[acz]?|vdb|vrmesh|xgen)", re.IGNORECASE)
+# The kind of refusal, by the first of these words that a type's name has.
+REFUSALS = {"nurbs": "nurbs", "alembic": "alembic", "volume": "volumes", "light": "lights", "procedural": "renderer-nodes"}
 RENDER_SCOPE = "/Render"  # By convention it holds settings alone.
 
 
@@ -42,17 +44,42 @@ def may_draw(prim):
     kind = type_of(prim)
     if not kind or prim.GetPrimTypeInfo().GetSchemaTypeName():
         return prim.IsA(UsdGeom.Gprim) or kind == "GenerativeProcedural"
-    words = [word.lower() for word in WORD.findall(kind)]
-    if _holds_imageables(prim) and not DRAWING_WORDS.intersection(words):
-        if all(map(OF_A_GROUP.fullmatch, prim.GetAuthoredPropertyNames())):
-            return False
+    words = _words_of(kind)
+    is_group = _holds_imageables(prim) and not DRAWING_WORDS.intersection(words)
+    if is_group and not _has_traits_of_geometry(prim) and not RENDERERS.intersection(words):
+        return False
     if any(map(prim.HasProperty, ("points", "positions", "material:binding"))):
         return True
     if IDLE_TYPES.fullmatch(kind) or IDLE_WORDS.intersection(words[-1:]):
         return False
     if DRAWING_WORDS.intersection(words) or prim.HasAttribute("extent"):
         return True
-    return not IDLE_WORDS.intersection(words) and not prim.GetPath().HasPrefix(RENDER_SCOPE)
+    if IDLE_WORDS.intersection(words) or prim.GetPath().HasPrefix(RENDER_SCOPE):
+        return False
+    return bool(RENDERERS.intersection(words)) or _has_traits_of_geometry(prim)
+
+
+def kind_of_refusal(prim: Usd.Prim) -> str:
+    words = _words_of(type_of(prim))
+    usual = "renderer-nodes" if RENDERERS.intersection(words) else "geometry"
+    return next((kind for word, kind in REFUSALS.items() if word in words), usual)
+
+
+def _words_of(kind: str) -> list[str]:
+    return [word.lower() for word in WORD.findall(kind)]
+
+
+def _has_traits_of_geometry(prim: Usd.Prim) -> bool:
+    """A place, a size, points, or a file from which it may come."""
+    for attribute in prim.GetAuthoredAttributes():
+        kind = attribute.GetTypeName()
+        if attribute.GetName() in ("xformOpOrder", "extent") or (kind.isArray and kind.role == "Point"):
+            return True
+        if kind.scalarType == Sdf.ValueTypeNames.Asset:
+            return True
+        if isinstance(text := attribute.Get(), str) and NAMES_GEOMETRY.fullmatch(text):
+            return True
+    return False
 
 
 def loses_transform(prim):

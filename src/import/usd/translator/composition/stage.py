@@ -7,8 +7,10 @@ from pxr import Pcp, Sdf, Usd, UsdShade, UsdSkel, UsdUtils
 
 from composition.clips import missing_clip
 from composition.file_names import FileNames
+from composition.lost_layers import LostLayers
 from composition.materialx_layers import MaterialXLayers
 from composition.memory import MemoryLimit
+from composition.old_rigs import apply_missing_skel_bindings
 from composition.packages import Packages
 from composition.variants import VariantChoices
 from stream import StageError, blaming
@@ -28,6 +30,7 @@ FATAL_ERRORS = {
     Pcp.ErrorType_UnresolvedPrimPath,
     Pcp.ErrorType_VariableExpressionError,
 }
+LOST_CLIP = re.compile("Unable to open clip layer")
 FAULT_OF_CLIPS = re.compile("clip layer|clip manifest|Invalid clips")
 SMALLEST_BATCH, LARGEST_BATCH = 16, 1024
 ACTIVE_PRIMS = Usd.TraverseInstanceProxies(Usd.PrimIsActive)
@@ -53,7 +56,8 @@ class Stage:
     """Payloads are loaded as they are needed, and those that have been read are unloaded when memory runs
     short. Nothing that the translator writes may depend on which are loaded.
 
-    Whatever is loaded has its variants chosen and its MaterialX files composed, and lacks no layer.
+    Whatever is loaded has its variants chosen and its MaterialX files composed, and what layers it lacks are
+    in `lost_layers`.
     """
 
     def __init__(self, request, stream):
@@ -66,6 +70,7 @@ class Stage:
         self._complete_prototypes = set()
         self._batch_size = SMALLEST_BATCH
         self._complainers = set()
+        self.lost_layers = LostLayers(stream)
         self.variants = VariantChoices(request.variants)
         self.packages = Packages()
         self.file_names = FileNames()
@@ -98,10 +103,12 @@ class Stage:
         if prim.IsLoaded() and shared in self._complete_prototypes:
             return prim
         if not prim.IsLoaded() or not all(inner.IsLoaded() for inner in Usd.PrimRange(prim, ACTIVE_PRIMS)):
-            return self._load([prim.GetPath(), *self._later_copies_of(prim)], Usd.LoadWithDescendants)
-        if shared:
+            prim = self._load([prim.GetPath(), *self._later_copies_of(prim)], Usd.LoadWithDescendants)
+        elif shared:
             self._complete_prototypes.add(shared)
-        return prim
+        path = prim.GetPath()
+        apply_missing_skel_bindings(Usd.PrimRange(prim, ACTIVE_PRIMS))
+        return self.usd.GetPrimAtPath(path)
 
     def find(self, path, needed_by=None):
         """The prim at a path, with the payloads above it loaded. It is invalid if there is none.
@@ -166,13 +173,16 @@ class Stage:
             self.is_animated = True
             with blaming(prim.GetPath()):
                 if file := missing_clip(prim, self.time.GetValue()):
-                    raise ValueError(f"{file}, which its value clips need, is missing")
+                    self.lost_layers.refuse(prim.GetPath(), "missing-files", f"{file}, which its value clips need, is missing")
         if not self.is_animated:
             self.is_animated = any(map(Usd.Attribute.ValueMightBeTimeVarying, prim.GetAuthoredAttributes()))
 
     def _take_complaints(self, place):
         """A value clip may be opened as a prim is composed, or not until it is read."""
         complaints = self._diagnostics.TakeUncoalescedDiagnostics()
+        for text in sorted(filter(LOST_CLIP.search, map(_text_of, complaints))):
+            self.lost_layers.refuse(place, "missing-files", text)
+        complaints = [complaint for complaint in complaints if not LOST_CLIP.search(_text_of(complaint))]
         if of_clips := [text for text in map(_text_of, complaints) if FAULT_OF_CLIPS.search(text)]:
             raise StageError(f"{place}: {min(of_clips)}")
         return complaints
@@ -221,9 +231,10 @@ class Stage:
             self._materialx.stand_in_for_files(self.usd)
             self._take_complaints(paths[0])
         for place, text, is_fatal in sorted(map(self._explain, self.usd.GetCompositionErrors())):
-            if is_fatal:
+            if not is_fatal:
+                self._stream.warn(place, text)
+            elif not self.lost_layers.note(self.usd.GetPrimAtPath(place), text):
                 raise StageError(f"{place}: {text}")
-            self._stream.warn(place, text)
 
     def _explain(self, error):
         text = re.sub(r":SDF_FORMAT_ARGS:[^@]*", "", " ".join(str(error).split()))

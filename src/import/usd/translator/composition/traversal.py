@@ -83,6 +83,8 @@ class Traversal:
                 scope = self._scope_of(prim, outer)
             if scope.fault and self.is_drawn(scope):
                 raise scope.fault
+            if self.is_drawn(scope):
+                self._stage.lost_layers.note_shown(path)
             has_children = not prim.IsInstance() and not prim.IsA(UsdGeom.PointInstancer)
             if self.is_drawn(scope) or prim.IsInstance():
                 yield prim, scope

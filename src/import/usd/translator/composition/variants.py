@@ -69,7 +69,7 @@ class VariantChoices:
             if wanted == variants.GetVariantSelection():
                 continue
             if prim.IsInstanceProxy():
-                stream.warn(prim.GetPath(), "--variant cannot change a prim that is inside an instance")
+                stream.unsupported(prim.GetPath(), "geometry", "--variant cannot change a prim that is inside an instance")
                 continue
             with Usd.EditContext(prim.GetStage(), prim.GetStage().GetSessionLayer()):
                 return variants.SetVariantSelection(wanted)

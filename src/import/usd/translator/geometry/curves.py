@@ -32,7 +32,7 @@ def read_curves(context, primvars, prim, scope, looks):
         rates = [rate for rate in (primvar.interpolation, *sizes) if sizes.get(rate) == len(values)]
         if rates:
             return {"rate": rates[0], "values": values}
-        context.warn(prim, "a primvar whose size does not fit its curves gives its mean")
+        context.unsupported(prim, "primvars", "a primvar whose size does not fit its curves gives its mean")
         return {"rate": "constant", "values": values.mean(axis=0)}
 
     [look] = looks

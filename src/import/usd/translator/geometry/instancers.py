@@ -31,11 +31,6 @@ class PointInstancer:
             )
         if not indices.size and len(context.get(prim, "positions", ())):
             context.cannot_read(prim, "it has positions, but no protoIndices at this time")
-        varying = (prim.GetAttribute(name) for name in (*POSES, "protoIndices", "invisibleIds"))
-        if any(attribute.ValueMightBeTimeVarying() for attribute in varying) or any(
-            prim.GetAttribute(name).HasAuthoredValue() for name in SPEEDS
-        ):
-            context.note_motion(prim)
         mask = instancer.ComputeMaskAtTime(context.time) if indices.size else ()
         if len(mask) not in (0, len(indices)):
             raise ValueError(f"it has {len(indices)} protoIndices, but {len(mask)} ids")
@@ -47,10 +42,13 @@ class PointInstancer:
                 raise ValueError(f"it has {len(indices)} protoIndices, but {count} {name}")
 
         self._primvars = {}
+        self.misfits = set()  # The names of the primvars that have neither one value nor one for each instance.
         for authored in UsdGeom.PrimvarsAPI(prim).GetPrimvarsWithAuthoredValues():
             primvar = primvars.read(authored)
             if primvar and (primvar.is_constant or primvar.count == len(indices)):
                 self._primvars[str(authored.GetPrimvarName())] = primvar.flattened().values
+            elif primvar:
+                self.misfits.add(str(authored.GetPrimvarName()))
 
     def members_of(self, prototype):
         """The numbers of the instances of the prototype that has this index."""

@@ -122,7 +122,8 @@ class Faces:
             primvar.count < needed.get(primvar.interpolation, self._point_count)
             or primvar.values.shape[1] != width
         ):
-            self._context.warn(self._prim, "a primvar whose size does not fit its interpolation is ignored")
+            text = "a primvar whose size does not fit its interpolation is ignored"
+            self._context.unsupported(self._prim, "primvars", text)
             return None
         values = primvar.values.astype(numpy.float32, copy=False)
         if primvar.interpolation not in needed:

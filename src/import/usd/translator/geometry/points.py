@@ -28,11 +28,8 @@ def points_of(context, prim, scope):
 def _unposed_points(context, prim):
     attribute = UsdGeom.PointBased(prim).GetPointsAttr()
     points = context.value(attribute, Vt.Vec3fArray())
-    has_velocities = prim.GetAttribute("velocities").HasAuthoredValue()
-    if has_velocities and len(points):
+    if prim.GetAttribute("velocities").HasAuthoredValue() and len(points):
         points = UsdGeom.PointBased(prim).ComputePointsAtTime(context.time, context.time) or points
-    if has_velocities or attribute.ValueMightBeTimeVarying():
-        context.note_motion(prim)
     return numpy.asarray(points, numpy.float32).reshape(-1, 3)
 
 
@@ -91,8 +88,19 @@ def rig_of(context, prim, scope):
     if animation and (
         animation.JointTransformsMightBeTimeVarying() or animation.BlendShapeWeightsMightBeTimeVarying()
     ):
-        context.note_motion(prim)
+        context.stage.is_animated = True
     return skeleton.GetPrim(), skinning, pose
+
+
+def lacks_its_skeleton(prim, scope) -> bool:
+    """Of a prim that has no rig: whether it has joints, and is bound to something that should pose them."""
+    if not scope.skeletons or not prim.IsA(UsdGeom.Gprim) or not prim.HasAttribute("primvars:skel:jointIndices"):
+        return False
+    for path in reversed(prim.GetPath().GetPrefixes()):
+        link = prim.GetStage().GetPrimAtPath(path).GetRelationship("skel:skeleton")
+        if link and link.HasAuthoredTargets():
+            return bool(link.GetTargets()) and prim.GetAttribute("primvars:skel:jointIndices").HasAuthoredValue()
+    return False
 
 
 def rigid_pose(context, prim, skeleton, skinning, pose):

@@ -112,7 +112,8 @@ class Primvars:
         if found is None or found.values.shape[1] < 2:
             return None
         if named is None and name != DEFAULT_UV:
-            self._context.warn(prim, f'it lacks the texture coordinates "{name}", so its first set takes their place')
+            text = f'it lacks the texture coordinates "{name}", so its first set takes their place'
+            self._context.unsupported(prim, "primvars", text)
         return dataclasses.replace(found, values=found.values[:, :2])
 
     def built_in(self, prim, name):

@@ -103,7 +103,8 @@ def read_shape(context, primvars, prim, scope, look):
     for field, name in zip(UV_FIELDS, look.uv_sets):
         own = primvars.own_texture_coordinates(prim, name, scope)
         if own and not own.is_constant and type_of(prim) not in ("Plane", "Cube"):
-            context.warn(prim, "a round shape has no set points, so texture coordinates that vary are ignored")
+            text = "a round shape has no set points, so texture coordinates that vary are ignored"
+            context.unsupported(prim, "primvars", text)
         elif fitted := faces.fit(own, 2):
             fields[field] = fitted
     return fields

@@ -101,7 +101,7 @@ def read_spheres(context, primvars, prim, scope, look):
         if primvar.count in (1, len(centres)):
             uvs[field] = numpy.broadcast_to(primvar.flattened().values, (len(centres), 2))
         else:
-            context.warn(prim, "texture coordinates that do not fit its spheres are ignored")
+            context.unsupported(prim, "primvars", "texture coordinates that do not fit its spheres are ignored")
     return Spheres(centres, numpy.broadcast_to(radii, len(centres)), uvs, look.is_displaced)
 
 

@@ -6,6 +6,7 @@ import hashlib
 
 from pxr import Sdf, UsdShade
 
+from composition.bindings import bound_material
 from geometry.primvars import Primvar
 from shading import values
 from shading.color_spaces import is_beyond_rec709, needs_ap1, to_ap1
@@ -36,10 +37,10 @@ class Look:
 
 
 class Looks:
-    def __init__(self, context, primvars, binding_purpose):
+    def __init__(self, context, primvars, binding_purposes):
         self._context = context
         self._primvars = primvars
-        self._binding_purpose = binding_purpose
+        self._binding_purposes = binding_purposes
         self._primvars_read = {}  # By each material.
         self._known = {}
         self._written = set()
@@ -49,7 +50,7 @@ class Looks:
     def binding_of(self, prim):
         """The material that is bound to a prim, or None, and what decides whether it overrules those of
         descendants: the binding's strength, and its name, which has its purpose."""
-        material, binding = UsdShade.MaterialBindingAPI(prim).ComputeBoundMaterial(self._binding_purpose)
+        material, binding = bound_material(prim, self._binding_purposes)
         if binding and not material and binding.GetTargets():
             self._context.warn(prim, f"it is bound to {binding.GetTargets()[-1]}, which is not a material")
         return material or None, bool(binding) and (binding.GetMetadata("bindMaterialAs"), binding.GetName())

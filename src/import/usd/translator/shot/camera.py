@@ -2,20 +2,16 @@
 
 import math
 
-import numpy
-from pxr import Sdf, Usd, UsdGeom
+from pxr import Gf, Sdf, Usd, UsdGeom
 
 from composition.traversal import normalized
+from shot.camera_motion import MOST_KEYS, View, follow
 from stream import StageError, blaming, require_finite
 
 DEFAULT_WIDTH = 1280
 FARTHEST = 1e12  # No scene reaches so far.
 LENS_UNIT = 0.1  # USD gives apertures and focal lengths in tenths of the stage's unit.
-
-
-def _pose_at(camera, time):
-    _, up, back, position = normalized(UsdGeom.Camera(camera).ComputeLocalToWorldTransform(time))[:, :3]
-    return {"position": position, "look_at": position - back / math.hypot(*back), "up": up}
+SIDES = ("horizontal", "vertical")
 
 
 def _comes_before(prim, other):
@@ -54,99 +50,115 @@ class Framing:
 
     def choose(self, settings):
         self._settings = settings
-        chosen = [Sdf.Path(self._asked_for)] if self._asked_for else settings.targets("camera")
-        self._path = chosen[0] if chosen else self._path
+        self._path = Sdf.Path(self._asked_for) if self._asked_for else settings.camera() or self._path
+
+    def shutter(self) -> tuple[float, float]:
+        """When it opens and closes, in time codes from the frame."""
+        if self._context.request.shutter is not None:
+            return 0, self._context.request.shutter
+        if not self.has_camera or self._settings.get("disableMotionBlur") or self._settings.get("instantaneousShutter"):
+            return 0, 0
+        with blaming(self._path):
+            opens, closes = (self._context.get(self._prim(), f"shutter:{name}") for name in ("open", "close"))
+            require_finite({"shutter": [opens, closes]})
+            return (opens, closes) if closes > opens else (0, 0)
 
     def shot_keys(self):
         resolution = self._settings.get("resolution")
+        pixel_aspect = self._settings.get("pixelAspectRatio", 1)
+        if not min(pixel_aspect, *resolution or (1,)) > 0:
+            raise StageError("its render settings: resolution and pixelAspectRatio must be positive")
         if not self.has_camera:
             is_z_up = UsdGeom.GetStageUpAxis(self._context.stage.usd) == "Z"
-            return {"camera": {"up": [0, 0, 1], "look_at": [0, 1, 0]} if is_z_up else {}} | (
+            camera = {"up": [0, 0, 1], "look_at": [0, 1, 0]} if is_z_up else {}
+            return {"camera": camera | {"pixel_aspect": pixel_aspect}} | (
                 self._window_keys(*resolution) if resolution else {}
             )
+        prim = self._prim()
+        with blaming(self._path):
+            across, high = _aperture_at(prim, self._context.time)
+            width, height = resolution or (DEFAULT_WIDTH, max(1, round(DEFAULT_WIDTH * high / across)))
+            policy = self._settings.get("aspectRatioConformPolicy", "expandAperture")
+            if policy == "adjustPixelAspectRatio":
+                pixel_aspect = across / high * height / width
+            camera = self._camera_keys(prim, policy, pixel_aspect * width / height)
+            return {"camera": camera | {"pixel_aspect": pixel_aspect}} | self._window_keys(width, height)
+
+    def _prim(self) -> Usd.Prim:
         prim = self._context.stage.find(self._path)
         if not prim or not prim.IsA(UsdGeom.Camera):
             raise StageError(f"{self._path}: there is no camera at this path")
-        with blaming(self._path):
-            aperture = [self._context.get(prim, f"{side}Aperture") for side in ("horizontal", "vertical")]
-            if not min(*aperture, self._context.get(prim, "focalLength")) > 0:
-                raise ValueError("its apertures and its focal length must be positive")
-            width, height = resolution or (
-                DEFAULT_WIDTH,
-                max(1, round(DEFAULT_WIDTH * aperture[1] / aperture[0])),
-            )
-            camera = require_finite(self._pose(prim) | self._lens(prim, aperture, width / height))
-            camera |= self._clipping(prim, camera)
-            self._warn_of_what_is_ignored(prim)
-            return {"camera": camera} | self._window_keys(width, height)
+        return prim
 
-    def _pose(self, prim):
-        now = self._context.time.GetValue()
-        opens, closes = self._shutter(prim)
-        start, end = _pose_at(prim, now + opens), _pose_at(prim, now + closes)
-        keys = {key: value.tolist() for key, value in start.items()}
-        if any((end[key] != start[key]).any() for key in start):
-            keys["motion"] = {key: (end[key] - start[key]).tolist() for key in start}
-        camera = UsdGeom.Camera(prim)
-        return keys | {
-            "mirrored": camera.ComputeLocalToWorldTransform(self._context.time).GetDeterminant3() < 0,
-            "exposure": camera.ComputeLinearExposureScale(self._context.time),
-        }
+    def _camera_keys(self, prim: Usd.Prim, policy: str, aspect: float) -> View:
+        context, camera = self._context, UsdGeom.Camera(prim)
+        is_orthographic = context.get(prim, "projection") == "orthographic"
+        near, far = self._clipping(prim)
+        behind = min(near, 0) if is_orthographic else 0  # Such a camera sees what is behind it.
 
-    def _shutter(self, prim):
-        """When it opens and closes, in time codes from the frame."""
-        opens, closes = (self._context.get(prim, f"shutter:{name}") for name in ("open", "close"))
-        is_off = self._settings.get("disableMotionBlur") or self._settings.get("instantaneousShutter")
-        return (opens, closes) if closes > opens and not is_off else (0, 0)
-
-    def _lens(self, prim, aperture, aspect):
-        def get(name):
-            return self._context.get(prim, name)
-
-        policy = self._settings.get("aspectRatioConformPolicy", "expandAperture")
-        is_wider = aspect > aperture[0] / aperture[1]
-        keeps_height = {
-            "adjustApertureWidth": True,
-            "adjustApertureHeight": False,
-            "cropAperture": not is_wider,
-        }.get(policy, is_wider)
-        if get("projection") == "orthographic":
-            return {
-                "orthographic_height": LENS_UNIT * (aperture[1] if keeps_height else aperture[0] / aspect)
-            }
-        extent = aperture[keeps_height]
+        aperture = _aperture_at(prim, context.time)
         # A frame of another shape keeps the axis, so a rounding in the aperture must not choose it.
-        if policy != "adjustApertureWidth" and keeps_height and math.isclose(aspect, aperture[0] / aperture[1], rel_tol=0.005):
-            keeps_height, extent = False, extent * aspect
-        lens = {
+        has_its_shape = policy != "adjustApertureWidth" and math.isclose(aspect, aperture[0] / aperture[1], rel_tol=0.005)
+        is_vertical = is_orthographic or (_keeps_height(aperture, policy, aspect) and not has_its_shape)
+
+        opens, closes = self.shutter()
+        start = context.time.GetValue() + opens
+
+        def view_at(share: float) -> View:
+            time = Usd.TimeCode(start + (closes - opens) * share)
+            extent = _conformed(_aperture_at(prim, time), policy, aspect)[is_vertical]
+            view = _pose_at(camera, time, behind) | self._lens_at(camera, time, extent, is_orthographic)
+            return require_finite(view)
+
+        keys = view_at(0) | {
+            "fov_axis": "vertical" if is_vertical else "horizontal",
+            "mirrored": camera.ComputeLocalToWorldTransform(context.time).GetDeterminant3() < 0,
+            "exposure": camera.ComputeLinearExposureScale(context.time),
+            "near_clip": max(near, 0),
+            "far_clip": far - behind if far - behind < FARTHEST else 0,
+        }
+        if closes > opens:
+            sampled = _sampled_times(prim, Gf.Interval(start, start + closes - opens))
+            motion, is_faithful = follow(view_at, ((time - start) / (closes - opens) for time in sampled))
+            if not is_faithful:
+                text = f"its course while the shutter is open is smoothed to {MOST_KEYS} keys"
+                context.unsupported(prim, "motion", text)
+            keys |= {"motion": motion} if motion else {}
+        return require_finite(keys)
+
+    def _lens_at(self, camera: UsdGeom.Camera, time: Usd.TimeCode, extent: float, is_orthographic: bool) -> View:
+        """`extent` is the side of the film that the field of view spans."""
+
+        def get(name: str) -> float:
+            return camera.GetPrim().GetAttribute(name).Get(time)
+
+        shift = [get(f"{side}ApertureOffset") / extent for side in SIDES]
+        if is_orthographic:
+            return {"orthographic_height": LENS_UNIT * extent, "shift": shift}
+        is_focused = get("focusDistance") > 0
+        blurs = is_focused and get("fStop") > 0 and not self._settings.get("disableDepthOfField")
+        return {
             # Rounded, since the last bit of an arc tangent depends on the CPU.
             "fov": round(math.degrees(2 * math.atan(extent / (2 * get("focalLength")))), 10),
-            "fov_axis": "vertical" if keeps_height else "horizontal",
+            "shift": shift,
+            "focus_distance": get("focusDistance") if is_focused else 1,
+            "lens_radius": LENS_UNIT * get("focalLength") / (2 * get("fStop")) if blurs else 0,
         }
-        if get("focusDistance") > 0:
-            lens["focus_distance"] = get("focusDistance")
-            if get("fStop") > 0 and not self._settings.get("disableDepthOfField"):
-                lens["lens_radius"] = LENS_UNIT * get("focalLength") / (2 * get("fStop"))
-        return lens
 
-    def _clipping(self, prim, camera):
+    def _clipping(self, prim):
         if len(self._context.get(prim, "clippingPlanes", ())):
-            self._context.cannot_read(prim, "a clipping plane other than the near and the far cannot be applied")
+            text = "a clipping plane other than the near and the far cannot be applied"
+            self._context.cannot_read(prim, text, "camera")
         near, far = self._context.get(prim, "clippingRange")
         if not far > max(near, 0):
             raise ValueError("its clippingRange is empty")
-        keys = {"near_clip": max(near, 0), "far_clip": far if far < FARTHEST else 0}
-        if near < 0 and "orthographic_height" in camera:  # It sees what is behind it.
-            back = (numpy.array(camera["look_at"]) - camera["position"]) * near
-            keys |= {key: back + camera[key] for key in ("position", "look_at")}
-            keys["far_clip"] = far - near if far - near < FARTHEST else 0
-        return require_finite(keys)
+        return near, far
 
     def _window_keys(self, width, height):
-        left, bottom, right, top = self._settings.get("dataWindowNDC", (0, 0, 1, 1))
-        x0, y0, x1, y1 = (
-            round(value) for value in (left * width, (1 - top) * height, right * width, (1 - bottom) * height)
-        )
+        """A pixel counts if its middle is in the window, or on its left or its bottom edge."""
+        window = self._settings.get("dataWindowNDC", (0, 0, 1, 1))
+        x0, bottom, x1, top = (math.ceil(end * size - 0.5) for end, size in zip(window, (width, height) * 2))
+        y0, y1 = height - top, height - bottom
         keys = {"resolution": [width, height]}
         if x0 < 0 or y0 < 0 or x1 > width or y1 > height:
             keys["overscan"] = [max(0, -x0, x1 - width), max(0, -y0, y1 - height)]
@@ -154,15 +166,33 @@ class Framing:
             keys["crop"] = [x0, y0, x1, y1]
         return keys
 
-    def _warn_of_what_is_ignored(self, prim):
-        context, settings = self._context, self._settings
-        if context.get(prim, "horizontalApertureOffset") or context.get(prim, "verticalApertureOffset"):
-            context.warn(prim, "the aperture's offset is ignored")
-        if settings.get("aspectRatioConformPolicy") == "adjustPixelAspectRatio":
-            settings.warn("pixels are square, so adjustPixelAspectRatio is taken for expandAperture")
-        if settings.get("pixelAspectRatio", 1) != 1:
-            settings.warn("pixelAspectRatio is ignored: pixels are square")
-        if any(self._shutter(prim)) and context.first_moving_prim:
-            context.stream.warn(
-                context.first_moving_prim, "it moves while the shutter is open, and is not blurred"
-            )
+
+def _pose_at(camera, time, behind):
+    _, up, back, position = normalized(camera.ComputeLocalToWorldTransform(time))[:, :3]
+    back = back / math.hypot(*back)
+    position = position - back * behind if behind else position
+    return {"position": position, "look_at": position - back, "up": up}
+
+
+def _aperture_at(camera: Usd.Prim, time: Usd.TimeCode) -> tuple[float, float]:
+    across, high = (camera.GetAttribute(f"{side}Aperture").Get(time) for side in SIDES)
+    if not min(across, high, camera.GetAttribute("focalLength").Get(time)) > 0:
+        raise ValueError("its apertures and its focal length must be positive")
+    return across, high
+
+
+def _keeps_height(aperture: tuple[float, float], policy: str, aspect: float) -> bool:
+    is_wider = aspect > aperture[0] / aperture[1]
+    return {"adjustApertureWidth": True, "adjustApertureHeight": False, "cropAperture": not is_wider}.get(policy, is_wider)
+
+
+def _conformed(aperture: tuple[float, float], policy: str, aspect: float) -> tuple[float, float]:
+    across, high = aperture
+    return (high * aspect, high) if _keeps_height(aperture, policy, aspect) else (across, across / aspect)
+
+
+def _sampled_times(camera: Usd.Prim, interval: Gf.Interval) -> list[float]:
+    """Those of its own attributes, and of the prims above it."""
+    prims = map(camera.GetStage().GetPrimAtPath, camera.GetPath().GetPrefixes())
+    attributes = [attribute for prim in prims for attribute in prim.GetAuthoredAttributes()]
+    return Usd.Attribute.GetUnionedTimeSamplesInInterval(attributes, interval)

@@ -4,54 +4,66 @@ from pxr import Sdf, Usd, UsdRender
 
 from composition.targets import load_targets
 from shading.color_spaces import SPACES
+from shot.render_vars import layer_of
 
-# Render variables are named by no standard. These are the usual names, in lower case.
-AOVS = {
-    **dict.fromkeys(("albedo", "basecolor", "diffuse_albedo"), "albedo"),
-    **dict.fromkeys(("n", "nworld", "normal", "hitn"), "normal"),
-    **dict.fromkeys(("z", "depth", "cameradepth"), "depth"),
-    **dict.fromkeys(("p", "pworld", "position", "hitp"), "position"),
-    **dict.fromkeys(("cryptoobject", "crypto_object", "cryptoprimitives"), "cryptomatte"),
-    **{name: name for name in ("diffuse", "specular", "emission")},
-}
-BEAUTY = {"a", "alpha", "beauty", "c", "ci", "color", "rgb", "rgba", "c.*", "c.*[lo]"}
+# All products share one image, so they must agree in these and in their camera.
+OF_THE_FRAME = (
+    "resolution",
+    "pixelAspectRatio",
+    "aspectRatioConformPolicy",
+    "dataWindowNDC",
+    "disableMotionBlur",
+    "instantaneousShutter",
+    "disableDepthOfField",
+)
 
 
 class RenderSettings:
-    """Those that the stage names, or else its first. Their first product overrules them."""
+    """Those that the stage names, or else its first. Their first flat product overrules them."""
 
     def __init__(self, context, path=None):
         self._context = context
-        self._prims = self._find(path)
-        self.purposes = {"default", *self.get("includedPurposes", ["render"])}
-        purposes = self.get("materialBindingPurposes") or ["full"]
-        self.binding_purpose = "" if purposes[0] == "allPurpose" else purposes[0]
-        self.shot_keys = {"aovs": self._aovs()}
+        self._settings = self._find(path)
+        products = self._flat_products()
+        self._prims = [prim for prim in (*products[:1], self._settings) if prim]
+        self.purposes = set(self.get("includedPurposes", ["default", "render"]))
+        purposes = self.get("materialBindingPurposes", ["full", ""])
+        self.binding_purposes = tuple("" if purpose == "allPurpose" else purpose for purpose in purposes)
+        aovs = self._aovs([product for product in products if self._shares_the_frame(product)])
+        self.shot_keys = {"aovs": aovs, "planar_depth": "depth" in aovs}
         space = self.get("renderingColorSpace", "")
         if SPACES.get(space.lower()) == (1, "ap1"):
             self.shot_keys["color_space"] = "acescg"
         elif space and SPACES.get(space.lower()) != (1, "rec709"):
-            self.warn(f'Ferry cannot render in the colour space "{space}", and uses linear Rec. 709')
+            text = f'Ferry cannot render in the colour space "{space}", and uses linear Rec. 709'
+            context.unsupported(self._settings, "color-spaces", text)
 
     def or_those_at(self, path):
         """For a stage whose settings may be in a payload, where they are met too late to choose what is drawn."""
         if self._prims or not path:
             return self
         late = RenderSettings(self._context, path)
-        if (late.purposes, late.binding_purpose) != (self.purposes, self.binding_purpose) or "color_space" in late.shot_keys:
-            late.warn("settings in a payload do not choose purposes or keep wide colours, unless renderSettingsPrimPath names them")
+        text = "settings in a payload {}, unless renderSettingsPrimPath names them"
+        if (late.purposes, late.binding_purposes) != (self.purposes, self.binding_purposes):
+            self._context.stream.unsupported(path, "visibility", text.format("do not choose purposes"))
+        if "color_space" in late.shot_keys:
+            self._context.stream.unsupported(path, "color-spaces", text.format("do not keep wide colours"))
         return late
 
     def get(self, name, default=None):
-        authored = (prim.GetAttribute(name) for prim in self._prims)
-        return self._context.value(next((a for a in authored if a and a.HasAuthoredValue()), None), default)
+        """The default is for a stage with no settings, and for an attribute with no fallback."""
+        return self._value_of(name, self._prims, default)
 
-    def targets(self, name):
-        found = (prim.GetRelationship(name) for prim in self._prims)
-        return next((targets for link in found if link and (targets := self._targets_of(link))), [])
+    def camera(self) -> Sdf.Path | None:
+        return self._camera_of(self._prims)
 
-    def warn(self, text):
-        self._context.warn(self._prims[0], text)
+    def _value_of(self, name: str, prims: list[Usd.Prim], default: object = None) -> object:
+        attributes = [attribute for prim in prims if (attribute := prim.GetAttribute(name))]
+        authored = [attribute for attribute in attributes if attribute.HasAuthoredValue()]
+        return self._context.value(next(iter(authored or attributes), None), default)
+
+    def _camera_of(self, prims: list[Usd.Prim]) -> Sdf.Path | None:
+        return next((path for prim in prims for path in self._targets_of(prim, "camera")), None)
 
     def _find(self, path):
         stage = self._context.stage
@@ -62,25 +74,54 @@ class RenderSettings:
             settings = next(
                 (prim for prim in Usd.PrimRange.Stage(stage.usd) if prim.IsA(UsdRender.Settings)), None
             )
-        if not settings:
-            return []
-        stage.load(settings)
-        products = self._targets_of(link) if (link := settings.GetRelationship("products")) else []
-        return [prim for prim in [*map(self._keep, products[:1]), settings] if prim]
+        return settings and stage.load(settings)
 
-    def _targets_of(self, link):
+    def _flat_products(self) -> list[Usd.Prim]:
+        products = []
+        for product in self._active_targets_of(self._settings, "products") if self._settings else ():
+            if "deep" in self._context.get(product, "productType", "").lower():
+                self._context.cannot_read(product, "Ferry writes no deep image", "deep-images")
+            else:
+                products.append(product)
+        return products
+
+    def _shares_the_frame(self, product: Usd.Prim) -> bool:
+        own = [product, self._settings]
+        differing = [name for name in OF_THE_FRAME if self._value_of(name, own) != self.get(name)]
+        if not self._context.request.camera and self._camera_of(own) != self.camera():
+            differing.insert(0, "camera")
+        if differing:
+            text = f"it needs a render of its own, with another {' and '.join(differing)} than the first product's"
+            self._context.cannot_read(product, text, "outputs")
+        return not differing
+
+    def _aovs(self, products: list[Usd.Prim]) -> list[str]:
+        variables = (each for product in products for each in self._active_targets_of(product, "orderedVars"))
+        layers = [layer_of(self._context, variable) for variable in dict.fromkeys(variables)]
+        return list(dict.fromkeys(filter(None, layers)))
+
+    def _active_targets_of(self, prim: Usd.Prim, name: str) -> list[Usd.Prim]:
+        targets = {path: self._keep(path) for path in self._targets_of(prim, name)}
+        for path in (path for path, target in targets.items() if not target):
+            self._context.stream.unsupported(path, "outputs", f"it is among the {name}, but does not exist")
+        return [target for target in targets.values() if target and target.IsActive()]
+
+    def _targets_of(self, prim, name):
+        if not (link := prim.GetRelationship(name)):
+            return []
         load_targets(self._context.stage, link.GetPath())
         return link.GetForwardedTargets()
 
     def _keep(self, path):
         return self._context.stage.find(path, needed_by=Sdf.Path.absoluteRootPath)
 
-    def _aovs(self):
-        aovs = []
-        for variable in filter(None, map(self._keep, self.targets("orderedVars"))):
-            names = [self._context.get(variable, "sourceName", "").lower(), variable.GetName().lower()]
-            if known := [AOVS[name] for name in names if name in AOVS]:
-                aovs += known[:1]
-            elif not BEAUTY.intersection(names):
-                self._context.warn(variable, "render variables that Ferry does not have are left out")
-        return list(dict.fromkeys(aovs))
+
+def check_pass(context, render_pass: Usd.Prim) -> None:
+    """Ferry renders the stage whole, which is the picture of a pass that takes nothing away."""
+    for name, has_all in (("renderVisibility", True), ("cameraVisibility", True), ("prune", False), ("matte", False)):
+        collection = Usd.CollectionAPI(render_pass, name)
+        has_root = bool(collection.GetIncludeRootAttr().Get())
+        exceptions = collection.GetExcludesRel() if has_all else collection.GetIncludesRel()
+        if has_root != has_all or exceptions.GetTargets() or collection.GetMembershipExpressionAttr().Get():
+            context.cannot_read(render_pass, f"Ferry runs no render pass, and this one has its own {name}", "outputs")
+            return

@@ -1,0 +1,54 @@
+"""Layers that are missing, or that are Alembic files. The stage is composed without them."""
+
+import re
+
+from pxr import Sdf, Usd, UsdGeom
+
+from stream import Stream
+
+# USD's words. It gives a reason only for a file that exists.
+UNOPENED = re.compile(r"Could not (?:open asset|load sublayer) @(?P<file>[^@]*)@(?P<rest>.*)")
+
+
+class LostLayers:
+    def __init__(self, stream: Stream) -> None:
+        self._stream = stream
+        self._refused: set[tuple[str, str]] = set()
+        self._unless_hidden: dict[Sdf.Path, dict[str, str]] = {}  # For each prim, the kind of each text.
+
+    def note(self, prim: Usd.Prim, error: str) -> bool:
+        """Returns whether an error of composition at a prim is about such a layer, and not a damaged one."""
+        if not prim or not (found := UNOPENED.match(error)):
+            return False
+        is_alembic = found["file"].lower().endswith(".abc")
+        if " -- " in found["rest"] and not is_alembic:
+            return False
+        kind = "alembic" if is_alembic else "missing-files"
+        state = "is an Alembic file, which Ferry cannot read" if is_alembic else "is missing"
+        text = f"the layer {found['file']} {state}, so what it holds is left out"
+        if _may_be_hidden(prim):
+            self._unless_hidden.setdefault(prim.GetPath(), {})[text] = kind
+        else:
+            self.refuse(prim.GetPath(), kind, text)
+        return True
+
+    def note_shown(self, path: Sdf.Path) -> None:
+        for text, kind in self._unless_hidden.pop(path, {}).items():
+            self.refuse(path, kind, text)
+
+    def refuse(self, place: Sdf.Path | str, kind: str, text: str) -> None:
+        """Once, however often its payload is loaded."""
+        if (str(place), text) not in self._refused:
+            self._refused.add((str(place), text))
+            self._stream.unsupported(place, kind, text)
+
+
+def _may_be_hidden(prim: Usd.Prim) -> bool:
+    """USD reports what a prototype lacks at only one of its instances, so that always counts."""
+    if prim.IsInstanceProxy() or prim.IsInstance():
+        return False
+    for path in prim.GetPath().GetPrefixes():
+        attributes = map(prim.GetStage().GetPrimAtPath(path).GetAttribute, ("visibility", "purpose"))
+        if any(each and each.Get() in (UsdGeom.Tokens.invisible, "proxy", "guide") for each in attributes):
+            return True
+    return False
