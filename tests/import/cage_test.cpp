@@ -114,6 +114,27 @@ TEST(Cage, ACubeBecomesTheKnownLimitSurface) {
   }
 }
 
+TEST(Cage, ASmallPartOfALargeMeshIsRound) {
+  const auto with_a_far_speck = [](Cage cage) {
+    const auto first = static_cast<uint32_t>(cage.points.size());
+    cage.points.insert(cage.points.end(), {{0, 4000, 0}, {0, 4000, 0}, {0, 4000, 0}});
+    cage.face_sizes.push_back(3);
+    cage.face_points.insert(cage.face_points.end(), {first, first + 1, first + 2});
+    cage.uvs = {};
+    return cage;
+  };
+  const Tessellated berry(with_a_far_speck(cube()));
+  EXPECT_NEAR(berry.volume() / Tessellated(cube()).volume(), 1, 0.025);
+
+  // Its normal does not turn, and only its outline does.
+  Cage leaf = cube();
+  leaf.boundary = Cage::Boundary::kEdgeOnly;
+  leaf.face_sizes.resize(1);
+  leaf.face_points.resize(4);
+  leaf.uvs = {};
+  EXPECT_NEAR(Tessellated(with_a_far_speck(leaf)).area() / Tessellated(leaf).area(), 1, 0.025);
+}
+
 TEST(Cage, CreasesAndCornersPullTheSurfaceToTheCage) {
   Cage cage = cube();
   cage.crease_points = {0, 1, 3, 2, 0, 4, 5, 7, 6, 4, 1, 5, 2, 6, 3, 7};

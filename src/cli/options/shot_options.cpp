@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/sampling/sampler.h"
 #include "base/system/file.h"
+#include "base/system/notes.h"
 #include "base/utf8.h"
 #include "cli/options/options.h"
 #include "import/default_shot.h"
@@ -145,6 +146,7 @@ ChosenShot ShotOptions::find_shot(std::span<const NamedShot> scene_shots, FrameN
 ChosenShot ShotOptions::choose(std::span<const NamedShot> scene_shots, FrameNumber frame) const {
   FERRY_ASSERT(!scene_shots.empty());
   ChosenShot chosen = find_shot(scene_shots, frame);
+  if (frame && chosen.is_from_file && chosen.shot.source_shutter) warn_if_frozen();
   override_settings(chosen.shot);
   check_shot(chosen.shot, "the shot options");
   chosen.files = images_.load(chosen.shot, std::filesystem::path(chosen.name).parent_path());
@@ -188,6 +190,19 @@ ImportOptions ShotOptions::import_options(const ImportOptions& given, FrameNumbe
   // Any other value is refused when the whole file is read.
   if (shutter.is_number() && shutter >= 0 && shutter <= 1) options.shutter = shutter.get<double>();
   return options;
+}
+
+void ShotOptions::warn_if_frozen() const {
+  if (has_looked_for_frozen_) return;
+  has_looked_for_frozen_ = true;
+  const nlohmann::json file = outline(3);
+  const nlohmann::json camera = file.value("camera", nlohmann::json());
+  const bool was_printed = camera.contains("mirrored") && camera.contains("fov_axis");
+  if (!was_printed || has_keys(camera) || file.contains(kPrintedKey)) return;
+  print_note(
+      "warning: {}: its camera and lights replace the scene's animated ones in every frame. To "
+      "follow those, delete them from it, or print it again with `ferry shot`\n",
+      *shot_);
 }
 
 std::vector<std::string> ShotOptions::moot_warnings() const {

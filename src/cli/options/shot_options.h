@@ -63,6 +63,8 @@ class ShotOptions {
   const Bytes& file_text() const;
   // Has the file's values down to that depth, or is no object if there is no sound file.
   nlohmann::json outline(int depth) const;
+  // Of a printed shot that has no checksums by which to follow an animated scene.
+  void warn_if_frozen() const;
   void override_settings(Shot& shot) const;
 
   std::optional<std::string> shot_;
@@ -73,6 +75,7 @@ class ShotOptions {
   std::optional<PixelRect> crop_;
   std::optional<Aovs> aovs_;
   mutable std::optional<Bytes> file_text_;
+  mutable bool has_looked_for_frozen_ = false;
   mutable SequenceFiles images_;
 };
 

@@ -144,6 +144,7 @@ class PrintedShots(CameraTest):
             prim("SphereLight", "early", at(0, 2, 0), blinks),
             prim("SphereLight", "late", at(0, -2, 0), wakes),
         ]
+        self.original = list(self.lamps)
         self.printed = self.shot(self.animated(), "--time", 1)
 
     def animated(self, focal=50):
@@ -158,11 +159,9 @@ class PrintedShots(CameraTest):
             self.ferry("diff", f"right.{frame}.exr", f"found.{frame}.exr")
 
     def test_what_is_not_edited_goes_on_following_the_stage(self):
-        self.original = list(self.lamps)
         self.assert_renders_as(self.animated())
 
     def test_an_edit_holds_and_the_rest_of_its_light_or_camera_moves(self):
-        self.original = list(self.lamps)
         self.printed["camera"]["fov"] = 90
         self.printed["lights"] = [light | {"radiance": 3} for light in self.printed["lights"] if light["name"] == "/key"]
         self.lamps = [self.lamps[0].replace("= 9", "= 3"), self.lamps[2]]
@@ -170,7 +169,9 @@ class PrintedShots(CameraTest):
 
     def test_without_its_checksums_it_holds_them_still(self):
         del self.printed["printed"]
-        self.ferry("render", "stage.usda", "--frames", "1,3", "--spp", 2, "-o", "#.exr", "--shot", self.write("held.json", json.dumps(self.printed)))
+        held = self.write("held.json", json.dumps(self.printed))
+        said = self.ferry("render", "stage.usda", "--frames", "1,3", "--spp", 2, "-o", "#.exr", "--shot", held).stderr
+        self.assertEqual(said.count("replace the scene's animated ones"), 1)
         numpy.testing.assert_array_equal(*(read_exr(self.folder / f"{frame}.exr")["A"] for frame in (1, 3)))
         damaged = self.write("held.json", json.dumps(self.printed | {"printed": {"lights": {"/key": 3}}}))
         self.assert_fails(["render", "stage.usda", "--shot", damaged, "-o", "out.exr"], "printed: must be")

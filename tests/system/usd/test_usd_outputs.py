@@ -101,7 +101,7 @@ class Outputs(CameraTest):
             for x, purpose in enumerate(("default", "render", "proxy"))
         ]
         for purposes, row in {'["proxy"]': [BLACK, BLACK, RED], '["default"]': [RED, BLACK, BLACK]}.items():
-            self.assert_row(self.albedo(self.stage(*squares, settings(f"uniform token[] includedPurposes = {purposes}"))), row)
+            self.assert_row(self.albedo(self.stage(*squares, settings(f"uniform token[] includedPurposes = {purposes}", size=(64, 32)))), row)
 
     def test_binding_purposes_are_tried_in_order(self):
         materials = [glowing(name, color) for name, color in {"full": RED, "preview": GREEN, "all": BLUE}.items()]
@@ -115,5 +115,5 @@ class Outputs(CameraTest):
             '[""]': [BLUE, BLUE, BLUE],
         }
         for purposes, row in rows.items():
-            stage = self.stage(*materials, *squares, settings(f"uniform token[] materialBindingPurposes = {purposes}"))
+            stage = self.stage(*materials, *squares, settings(f"uniform token[] materialBindingPurposes = {purposes}", size=(64, 32)))
             self.assert_row(self.emission(stage), row)

@@ -15,6 +15,7 @@ class LostLayers:
         self._stream = stream
         self._refused: set[tuple[str, str]] = set()
         self._unless_hidden: dict[Sdf.Path, dict[str, str]] = {}  # For each prim, the kind of each text.
+        self._needs: dict[Sdf.Path, set[Sdf.Path]] = {}  # Those of them that a prim points at.
 
     def note(self, prim: Usd.Prim, error: str) -> bool:
         """Returns whether an error of composition at a prim is about such a layer, and not a damaged one."""
@@ -32,9 +33,16 @@ class LostLayers:
             self.refuse(prim.GetPath(), kind, text)
         return True
 
-    def note_shown(self, path: Sdf.Path) -> None:
-        for text, kind in self._unless_hidden.pop(path, {}).items():
-            self.refuse(path, kind, text)
+    def note_need(self, path: Sdf.Path, needed_by: Sdf.Path) -> None:
+        if path in self._unless_hidden:
+            self._needs.setdefault(needed_by, set()).add(path)
+
+    def note_shown(self, shown: Sdf.Path) -> None:
+        """It shows what it lacks itself, and what it has from the bindings of the prims above it."""
+        needed = (path for above in shown.GetPrefixes() for path in sorted(self._needs.pop(above, ())))
+        for path in [shown, *needed] if self._unless_hidden else ():
+            for text, kind in self._unless_hidden.pop(path, {}).items():
+                self.refuse(path, kind, text)
 
     def refuse(self, place: Sdf.Path | str, kind: str, text: str) -> None:
         """Once, however often its payload is loaded."""

@@ -125,6 +125,7 @@ class Stage:
             prim = self.load(prim)
             if needed_by and not needed_by.HasPrefix(prefix):
                 self._needed.add(prefix)
+                self.lost_layers.note_need(prefix, needed_by)
         return prim
 
     def note_use_of_properties(self, prim):
