@@ -359,8 +359,8 @@ TEST(Cage, TheBitsAreTheSameWithAnyCompilerThreadsAndMemory) {
       return sum;
     });
   };
-  EXPECT_EQ(hash(1, 3 * kMegabyte), 1318131116935773424U);
-  EXPECT_EQ(hash(4, kGigabyte), 1318131116935773424U);
+  EXPECT_EQ(hash(1, 3 * kMegabyte), 10995751833884204849U);
+  EXPECT_EQ(hash(4, kGigabyte), 10995751833884204849U);
 }
 
 TEST(Cage, APointBetweenOnlyTwoFacesOrTwiceInOneLeavesTheSurfaceClosed) {

@@ -8,7 +8,7 @@ namespace ferry {
 namespace {
 
 // These two are shares of the mesh's size. If the mesh fills a frame 2,048 pixels wide, a segment
-// strays from the surface by half a pixel, and that alone makes none shorter than two pixels.
+// strays from the surface by half a pixel, and only a sharp turn makes one shorter than two pixels.
 constexpr double kMostStray = 1.0 / 4096;
 constexpr double kShortestSegment = 1.0 / 1024;
 // A line and its normal turn by about this much along a segment, in radians, so that a part is
@@ -84,13 +84,16 @@ double DicingRates::segments_for_curvature(const Line& line) const {
   const Vec3d chord = line.back().position - start.position;
   const Vec2f uv_chord = line.back().uv - start.uv;
   double arc = 0;
-  double turn = 0;
+  double turn = 0;  // As if all of the line turned like its sharpest part.
+  double whole_turn = 0;
   double bulge = 0;
   double stray = 0;
   for (size_t i = 1; i < line.size(); ++i) {
     arc += length(line[i].position - line[i - 1].position);
     if (line[i].normal != Vec3d{} && line[i - 1].normal != Vec3d{}) {
-      turn = max(turn, length(line[i].normal - line[i - 1].normal) * (line.size() - 1));
+      const double step = length(line[i].normal - line[i - 1].normal);
+      turn = max(turn, step * (line.size() - 1));
+      whole_turn += step;
     }
     const Vec3d offset = line[i].position - start.position;
     const double along = clamp(dot(offset, chord) / length_squared(chord), 0.0, 1.0);
@@ -101,10 +104,11 @@ double DicingRates::segments_for_curvature(const Line& line) const {
     stray = max(stray, min(slide / length_of(uv_chord), 1.0) * length(chord));
   }
   const double for_the_mesh =
-      min(std::sqrt(max(stray, bulge) / (kMostStray * size_)), arc / (kShortestSegment * size_));
+      min(max(std::sqrt(max(stray, bulge) / (kMostStray * size_)), turn / kMostTurn),
+          arc / (kShortestSegment * size_));
   if (arc <= kShortestBentLine * length(start.position)) return for_the_mesh;
   // An arc of a circle bulges by an eighth of its length for each radian that it turns.
-  return max(for_the_mesh, max(turn, 8 * bulge / arc) / kMostTurn);
+  return max(for_the_mesh, max(whole_turn, 8 * bulge / arc) / kMostTurn);
 }
 
 }  // namespace ferry

@@ -97,7 +97,7 @@ class WhatCannotBeRead(OmissionsTest):
         self.assert_row(self.albedo(self.stage(rig.replace(SKINS, ""))), [BLACK, RED])
         self.layer("rig.usda", rig.replace(SKINS, ""), prim("Xform", "asset", prim("", "rig", metadata="references = </rig>")))
         for root in ("rig", "asset"):
-            crowd = [prim("", f"a{x}", at(x, 0), metadata=f"payload = @rig.usda@</{root}>\n{INSTANCE}") for x in (0, 2)]
+            crowd = [prim("", f"a{x}", at(x, 0), metadata=f"payload = @rig.usda@</{root}>\ninstanceable = true") for x in (0, 2)]
             self.assert_row(self.albedo(self.stage(*crowd)), [BLACK, RED, BLACK, RED])
 
     def test_an_instancer_that_hides_by_too_few_ids_is_refused(self):

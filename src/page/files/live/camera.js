@@ -57,7 +57,7 @@ export function pan(camera, resolution, x, y) {
   const {right, up} = axesOf(camera);
   const distance = distanceOf(camera);
   const size = pixelSize(camera, resolution, distance);
-  const shift = add(scale(right, -x * size), scale(up, y * size));
+  const shift = add(scale(right, -x * size * (camera.pixel_aspect ?? 1)), scale(up, y * size));
   return {position: rounded(add(camera.position, shift), distance),
     look_at: rounded(add(camera.look_at, shift), distance)};
 }
