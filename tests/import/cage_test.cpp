@@ -124,7 +124,8 @@ TEST(Cage, ASmallPartOfALargeMeshIsRound) {
     return cage;
   };
   const Tessellated berry(with_a_far_speck(cube()));
-  EXPECT_NEAR(berry.volume() / Tessellated(cube()).volume(), 1, 0.025);
+  // Facets that turn by an angle lose half its square of a ball's volume.
+  EXPECT_NEAR(berry.volume() / Tessellated(cube()).volume(), 1, square(radians(15.0)) / 2);
 
   // Its normal does not turn, and only its outline does.
   Cage leaf = cube();

@@ -5,6 +5,7 @@ import math
 
 import numpy
 import OpenImageIO
+
 from farm import FarmTest
 from harness import read_exr
 from usd_stages import BINDS, UsdTest, at, bound, glowing, prim

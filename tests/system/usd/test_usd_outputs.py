@@ -6,6 +6,7 @@ import re
 import subprocess
 
 import numpy
+
 from harness import read_exr
 from test_usd_camera import CameraTest, camera, card, settings
 from usd_stages import BLACK, BLUE, GREEN, RED, colored, glowing, prim, square
