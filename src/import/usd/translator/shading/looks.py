@@ -4,7 +4,7 @@ import dataclasses
 import functools
 import hashlib
 
-from pxr import Sdf, UsdShade
+from pxr import Sdf
 
 from composition.bindings import bound_material
 from geometry.primvars import Primvar
