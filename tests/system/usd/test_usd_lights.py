@@ -277,8 +277,6 @@ class Refusals(LightTest):
         self.layer("open.usda", prim("Camera", "lens", "double shutter:close = 0.5"), *WALL, prim("RectLight", "lamp", moves))
         self.assertIn("--allow motion", self.ferry("shot", "open.usda", expect=2).stderr)
 
-
-
     def test_each_by_its_kind(self):
         self.image("sky.exr", [[RED]])
         filtered = "rel light:filters = </gel>"
