@@ -189,7 +189,7 @@ class Geometry(UsdTest):
         points = f"point3f[] points = {[(x, 2, 0) for x in range(1, 5)]}\nint[] curveVertexCounts = [4]"
         for widths, warnings in (([1, 1], 0), ([1, 1, 1, 1], 0), ([0.5, 1, 1.5], 1)):
             curve = prim("BasisCurves", "c", points, f'float[] widths = {widths} (interpolation = "uniform")')
-            self.assertAlmostEqual(self.covered_area(self.stage(curve)), 3, delta=0.1)
+            self.assertAlmostEqual(self.covered_area(self.stage(curve), *("--allow", "primvars") * warnings), 3, delta=0.1)
             self.assertEqual(len(self.warnings), warnings)
 
     def test_a_skeleton_poses_its_mesh_after_the_blend_shapes(self):
