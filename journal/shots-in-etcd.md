@@ -30,3 +30,8 @@ job keeps its state, since clients have seen it, and `unfetchable` is withdrawn 
 
 The first version paused a job only once workers had looked for the blob in vain. The simulator then had a job fail straight from the queue, after 20 s in which its artist, who still had the sky, was told
 nothing. A job is paused as soon as the blob is lost, and has 45 s in which it can be submitted again.
+
+## What it costs
+
+A shot of 60,000 lights has 9.7 MB, and 2.5 MB compressed. On a local farm of two workers, on a machine with more load than cores, `submit --detach` took 3.6 to 4.4 s (four runs), against 1.3 to 1.4 s at
+289be607 (three runs). Other writes to etcd wait behind its pieces. An election with all 64 MB in use has not been timed.
