@@ -68,6 +68,18 @@ class Refusals(OwnEtcdTest):
         self.replace_members_with_plain_etcd("--enable-grpc-gateway=false")
         self.await_diagnosis("no JSON gateway")
 
+    def test_a_member_that_waits_for_the_others_is_not_said_to_lack_a_gateway(self):
+        members = self.start_farm(workers=1).processes("etcd")
+        for member in members:
+            self.farm.kill(member)
+        shutil.rmtree(members[0]["data_dir"])
+        self.farm.restart(members[0])
+        self.addCleanup(self.farm.kill, members[0])
+        time.sleep(5)
+        report = self.ferry("doctor", "farm", expect=1).stdout
+        self.assertIn("no quorum", report)
+        self.assertNotIn("gateway", report)
+
     def etcdctl(self, *words):
         endpoints = ",".join(client for _, client in self.urls.values())
         command = ["etcdctl", "--endpoints", endpoints, "--cacert", self.secrets / "ca.pem"]

@@ -12,7 +12,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr const char* kPath = "/ferry/log-end";
-constexpr int kNotFound = 404;
+// To a coordinator, 404 would mean an etcd that runs without its gateway.
+constexpr int kUnavailable = 503;
 constexpr size_t kSeats = 256;
 
 }  // namespace
@@ -26,7 +27,7 @@ Lobby::Lobby(const MemberSettings& settings, Notice notice) {
       settings.listen_client,
       WebServer::Options{tls ? tls->server_context(Tls::Clients::kCertified) : nullptr, kSeats},
       [text](const RequestHead& head) {
-        return head.target == kPath ? WebResponse{.body = text} : WebResponse{kNotFound};
+        return head.target == kPath ? WebResponse{.body = text} : WebResponse{kUnavailable};
       });
 }
 
