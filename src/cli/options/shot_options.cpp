@@ -9,10 +9,13 @@
 #include "base/error.h"
 #include "base/sampling/sampler.h"
 #include "base/system/file.h"
+#include "base/system/notes.h"
 #include "base/utf8.h"
 #include "cli/options/options.h"
 #include "import/default_shot.h"
 #include "scene/image_blob.h"
+#include "shading/shot/keyframes.h"
+#include "shading/shot/printed_shot.h"
 #include "shading/shot/shot_fields.h"
 #include "shading/shot/shot_images.h"
 #include "shading/shot/shot_json.h"
@@ -20,6 +23,8 @@
 
 namespace ferry {
 namespace {
+
+constexpr int kBeforeAnyKey = std::numeric_limits<int>::min();
 
 // `form`, such as "WxH", says how many there are.
 std::vector<uint32_t> parse_pixels(std::string_view text, std::string_view form, char separator,
@@ -51,10 +56,13 @@ Shot parse_scene_shot(const NamedShot& named) {
 Shot parse_shot_file(std::string_view text, const std::string& path,
                      std::span<const NamedShot> scene_shots, FrameNumber frame) {
   const Shot defaults = named_shot(scene_shots, scene_shots.front().name);
-  const int at = frame.value_or(std::numeric_limits<int>::min());
+  const int at = frame.value_or(kBeforeAnyKey);
   const std::string source = frame ? fmt::format("{}, at frame {}", path, *frame) : path;
   const auto find_base = [&](const std::string& name) { return named_shot(scene_shots, name); };
-  return parse_shot(text, source, defaults, at, find_base);
+  Shot shot = parse_shot(text, source, defaults, at, find_base);
+  if (!shot.source_shutter) return shot;
+  const std::optional<std::string> edits = following_the_scene(text, source, defaults, find_base);
+  return edits ? parse_shot(*edits, source, defaults, at, find_base) : shot;
 }
 
 bool names_a_file(const std::string& choice, std::span<const NamedShot> scene_shots) {
@@ -138,6 +146,7 @@ ChosenShot ShotOptions::find_shot(std::span<const NamedShot> scene_shots, FrameN
 ChosenShot ShotOptions::choose(std::span<const NamedShot> scene_shots, FrameNumber frame) const {
   FERRY_ASSERT(!scene_shots.empty());
   ChosenShot chosen = find_shot(scene_shots, frame);
+  if (frame && chosen.is_from_file && chosen.shot.source_shutter) warn_if_frozen();
   override_settings(chosen.shot);
   check_shot(chosen.shot, "the shot options");
   chosen.files = images_.load(chosen.shot, std::filesystem::path(chosen.name).parent_path());
@@ -159,14 +168,45 @@ Shot ShotOptions::read(std::string_view text, std::span<const NamedShot> scene_s
   return shot;
 }
 
-std::vector<std::string> ShotOptions::moot_warnings() const {
+// What is deeper is not kept, since a file may have a million lights.
+nlohmann::json ShotOptions::outline(int depth) const {
   if (!shot_ || !std::filesystem::is_regular_file(*shot_)) return {};
-  // Only the first two levels are kept, since a file may have a million lights.
-  const auto is_shallow = [](int depth, auto /*event*/, const auto& /*value*/) {
-    return depth <= 2;
+  const auto is_shallow = [&](int at, auto /*event*/, const auto& /*value*/) {
+    return at <= depth;
   };
-  const auto file = nlohmann::json::parse(file_text(), is_shallow, /*allow_exceptions=*/false,
-                                          /*ignore_comments=*/true);
+  return nlohmann::json::parse(file_text(), is_shallow, /*allow_exceptions=*/false,
+                               /*ignore_comments=*/true);
+}
+
+ImportOptions ShotOptions::import_options(const ImportOptions& given, FrameNumber frame) const {
+  ImportOptions options = at_frame(given, frame);
+  const nlohmann::json file = outline(3);
+  if (!file.contains("shutter")) return options;
+  // --time holds the source still while the shot's own camera plays.
+  if (given.frame && frame && has_keys(file.value("camera", nlohmann::json()))) return options;
+  const shot_fields::Place place(*shot_);
+  const nlohmann::json shutter =
+      at_frame(file["shutter"], frame.value_or(kBeforeAnyKey), place / "shutter");
+  // Any other value is refused when the whole file is read.
+  if (shutter.is_number() && shutter >= 0 && shutter <= 1) options.shutter = shutter.get<double>();
+  return options;
+}
+
+void ShotOptions::warn_if_frozen() const {
+  if (has_looked_for_frozen_) return;
+  has_looked_for_frozen_ = true;
+  const nlohmann::json file = outline(3);
+  const nlohmann::json camera = file.value("camera", nlohmann::json());
+  const bool was_printed = camera.contains("mirrored") && camera.contains("fov_axis");
+  if (!was_printed || has_keys(camera) || file.contains(kPrintedKey)) return;
+  print_note(
+      "warning: {}: its camera and lights replace the scene's animated ones in every frame. To "
+      "follow those, delete them from it, or print it again with `ferry shot`\n",
+      *shot_);
+}
+
+std::vector<std::string> ShotOptions::moot_warnings() const {
+  const nlohmann::json file = outline(2);
   std::vector<std::string> moot;
   if (file.contains("camera") && file["camera"].contains("position"))
     moot.emplace_back(kNoCameraWarning);

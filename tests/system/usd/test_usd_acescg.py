@@ -6,7 +6,7 @@ import numpy
 from test_usd_materials import SKY, STANDARD, MaterialTest, texture
 from usd_stages import at, bound, cell, material, prim, shader, square
 
-SETTINGS = prim("RenderSettings", "settings", 'uniform token renderingColorSpace = "lin_ap1_scene"')
+SETTINGS = prim("RenderSettings", "settings", 'uniform token renderingColorSpace = "lin_ap1_scene"', "uniform int2 resolution = (64, 32)")
 COLORS = [(0.8, 0.1, 0.05), (0.05, 0.6, 0.1), (0.02, 0.3, 0.8), (0.4, 0.3, 0.2)]
 TAG = '(colorSpace = "lin_ap1_scene")'
 LAMPS = "SphereLight", "DiskLight", "RectLight", "CylinderLight", "DistantLight", "DomeLight", "spot", "mesh"
