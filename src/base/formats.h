@@ -14,7 +14,7 @@ inline constexpr std::string_view kMaskTag = "FerryMk3";
 inline constexpr std::string_view kImageTag = "FerryIm1";
 
 // What a client and a worker exchange in a bake. A change to these also raises kApiVersion.
-inline constexpr std::string_view kChunkTag = "FerrySc4";
+inline constexpr std::string_view kChunkTag = "FerrySc5";
 inline constexpr std::string_view kPartTag = "FerryPt4";
 
 // What the readers of a source keep, and tell each other.

@@ -138,6 +138,9 @@ class RandomScene:
         shares = "metalness roughness specular_weight transmission_weight coat_weight coat_roughness sheen_roughness"
         values = {key: self.share() for key in shares.split()}
         values |= {key: self.color() for key in ("base_color", "coat_color", "sheen_color")}
+        values |= {key: self.share() for key in ("diffuse_roughness", "metal_weight", "glass_specular_weight")}
+        values |= {key: self.color() for key in ("glass_specular_color", "metal_color", "glass_color")}
+        values |= dict.fromkeys(("classic_oren_nayar", "schlick_specular", "separate_colors"), True)
         values |= {"ior": self.one_of(1, 4), "anisotropy": self.one_of(-1, 0.5, 1), "anisotropy_rotation": 70}
         absorbing = self.one_of({}, {"transmission_color": self.color(), "transmission_depth": self.size})
         return {"name": self.one_of("*", *self.names)} | self.some_of(0.2, thin_walled=self.chance(0.5), **values) | absorbing

@@ -49,7 +49,16 @@ Material patchwork() {
                      .transmission_weight = 0.4f,
                      .coat_weight = 0.5f,
                      .coat_ior = 3,
-                     .coat_absorption = 0.2f}};
+                     .coat_absorption = 0.2f},
+                    {},
+                    {},
+                    {.diffuse_roughness = 0.9f,
+                     .metal_weight = 0.8f,
+                     .glass_specular_weight = 2,
+                     .glass_specular_color = {0.9f, 0.5f, 0.7f},
+                     .separate_colors = 1,
+                     .metal_color = {0.6f, 0.7f, 0.9f},
+                     .glass_color = {0.8f, 0.9f, 0.4f}}};
   for_each_parameter([&]<typename Row>(const Row& parameter) {
     if (!Row::kIsFlag && parameter.rules.target >= TextureTarget::kOfFirstRow)
       material.bindings.push_back(bind(kData, parameter.rules.target, parameter.row % 4));
@@ -121,6 +130,11 @@ std::vector<Material> probe_materials() {
         .anisotropy_model = AnisotropyModel::kGltf,
         .coat_color = kAmber}},
       patchwork(),
+      {"clay",
+       {.specular_weight = 0.8f, .specular_color = kTeal},
+       {},
+       {},
+       {.diffuse_roughness = 0.7f, .classic_oren_nayar = 1, .schlick_specular = 1}},
   };
 }
 

@@ -95,7 +95,16 @@ Shot redressed(Shot shot) {
                       {"sheen_roughness", 0.3f},
                       {"anisotropy", 0.6f},
                       {"coat_anisotropy", 0.4f},
-                      {"anisotropy_rotation", 30.0f}}},
+                      {"anisotropy_rotation", 30.0f},
+                      {"diffuse_roughness", 0.5f},
+                      {"classic_oren_nayar", true},
+                      {"schlick_specular", true},
+                      {"metal_weight", 0.9f},
+                      {"glass_specular_weight", 0.5f},
+                      {"glass_specular_color", kDim},
+                      {"separate_colors", true},
+                      {"metal_color", kDim},
+                      {"glass_color", kDim}}},
                     {.name = "*", .transmission_color = kDim},
                     {"frosted", {{"thin_walled", true}}}};
   return shot;

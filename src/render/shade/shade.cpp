@@ -340,7 +340,7 @@ void Shader::scatter(const Packet& packet, Mask lacking, const SurfacePoints& po
     if (glow[lane] > 0) add_emission(packet, lane, in_lane(light * glow, lane), group);
   }
   if (const Mask first = packet.live && packet.bounce == 0; any(first)) {
-    const WideRgb color = albedo(surfaces_.parameters);
+    const WideRgb color = albedo(surfaces_.parameters, surfaces_.extras);
     const WideVec3 normal =
         select(dot(point.normal, packet.ray.direction) <= 0, surfaces_.normal, -surfaces_.normal);
     for (const int lane : first) {

@@ -88,6 +88,18 @@ class MirrorTable {
   std::array<float, size_t{kAlphas} * kAlphas * kAzimuths * kCosines> values_;
 };
 
+// An albedo times the mean of a function of the cosine, over the reflected light that gets away.
+Floats mean_reflected(const VisibleFacets& facets, Floats albedo, auto fresnel) {
+  Floats reflected = 0;
+  Floats escaping = 0;
+  for_each_facet(facets, 34, 21, [&](const WideVec3& m, float share) {
+    const Floats weight = escaping_reflection(facets, m) * share;
+    reflected = reflected + weight * fresnel(saturate(dot(facets.wo(), m)));
+    escaping = escaping + weight;
+  });
+  return albedo * reflected / max(escaping, 1e-20f);
+}
+
 }  // namespace
 
 VisibleFacets anisotropic_facets(const WideVec3& wo, Floats roughness, Floats anisotropy,
@@ -110,20 +122,20 @@ Floats anisotropic_mirror_albedo(const VisibleFacets& facets) {
 
 // The table's albedo, times the mean Fresnel term of the light that gets away.
 Floats anisotropic_dielectric_albedo(const VisibleFacets& facets, Floats eta) {
-  Floats reflected = 0;
-  Floats escaping = 0;
-  for_each_facet(facets, 34, 21, [&](const WideVec3& m, float share) {
-    const Floats weight = escaping_reflection(facets, m) * share;
-    reflected = reflected + weight * fresnel_dielectric(saturate(dot(facets.wo(), m)), eta);
-    escaping = escaping + weight;
-  });
-  return anisotropic_mirror_albedo(facets) * reflected / max(escaping, 1e-20f);
+  return mean_reflected(facets, anisotropic_mirror_albedo(facets),
+                        [&](Floats cosine) { return fresnel_dielectric(cosine, eta); });
 }
 
-Floats anisotropic_glass_albedo(const VisibleFacets& facets, Floats eta) {
+Floats mean_schlick_weight(const VisibleFacets& facets) {
+  const Floats smooth = schlick_weight(facets.wo().z);
+  if (!any(!facets.smooth())) return smooth;
+  return select(facets.smooth(), smooth, mean_reflected(facets, 1, schlick_weight));
+}
+
+Floats anisotropic_glass_albedo(const VisibleFacets& facets, Floats eta, Floats specular_weight) {
   Floats sum = 0;
   for_each_facet(facets, 377, 233, [&](const WideVec3& m, float share) {
-    sum = sum + escaping_glass(facets, m, eta) * share;
+    sum = sum + escaping_glass(facets, m, eta, specular_weight) * share;
   });
   return clamp(sum, 0.01f, 1);
 }

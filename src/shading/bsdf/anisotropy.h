@@ -17,6 +17,9 @@ Floats anisotropic_mirror_albedo(const VisibleFacets& facets);
 // As DielectricAlbedo and `glass_albedo`. A table would need five axes, so these are integrated at
 // each hit.
 Floats anisotropic_dielectric_albedo(const VisibleFacets& facets, Floats eta);
-Floats anisotropic_glass_albedo(const VisibleFacets& facets, Floats eta);
+Floats anisotropic_glass_albedo(const VisibleFacets& facets, Floats eta, Floats specular_weight);
+
+// The mean of (1 - cosine)^5 over the facets whose reflection gets away, also at each hit.
+Floats mean_schlick_weight(const VisibleFacets& facets);
 
 }  // namespace ferry

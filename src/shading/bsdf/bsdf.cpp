@@ -101,12 +101,22 @@ Floats Bsdf::eta() const {
   return glass ? select(glass->importance() > 0 && !glass->sheet, glass->eta, 1) : 1;
 }
 
-WideRgb albedo(const PerLane<SurfaceParameters>& surfaces) {
+WideRgb albedo(const PerLane<SurfaceParameters>& surfaces,
+               const std::optional<PerLane<SurfaceExtras>>& extras) {
   using P = SurfaceParameters;
   const auto unit = [&](auto member) { return saturate(gather(surfaces, member)); };
   const Floats diffuse = (1 - unit(&P::metalness)) * (1 - unit(&P::transmission_weight));
   const Floats reflected = 1 - diffuse * (1 - unit(&P::diffuse_weight));
-  return saturate(unit(&P::base_color) * reflected + unit(&P::diffuse_transmission) * diffuse);
+  WideRgb color = unit(&P::base_color) * reflected;
+  if (extras) {
+    using E = SurfaceExtras;
+    const Floats metal = unit(&P::metalness);
+    const WideRgb parts = unit(&P::base_color) * (diffuse * unit(&P::diffuse_weight)) +
+                          saturate(gather(*extras, &E::metal_color)) * metal +
+                          saturate(gather(*extras, &E::glass_color)) * (1 - metal - diffuse);
+    color = select(gather(*extras, &E::separate_colors) == 0, color, parts);
+  }
+  return saturate(color + unit(&P::diffuse_transmission) * diffuse);
 }
 
 }  // namespace ferry

@@ -74,6 +74,7 @@ class Bsdf {
 };
 
 // The overall colour, for the albedo AOV.
-WideRgb albedo(const PerLane<SurfaceParameters>& surfaces);
+WideRgb albedo(const PerLane<SurfaceParameters>& surfaces,
+               const std::optional<PerLane<SurfaceExtras>>& extras = std::nullopt);
 
 }  // namespace ferry

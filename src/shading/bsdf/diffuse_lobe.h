@@ -5,6 +5,7 @@
 #include "base/math/basis.h"
 #include "shading/bsdf/directional_albedo.h"
 #include "shading/bsdf/lobe.h"
+#include "shading/bsdf/oren_nayar.h"
 
 namespace ferry {
 
@@ -26,7 +27,7 @@ class Interface {
   Floats mean_;
 };
 
-// Lambertian reflection and transmission. Reflected light leaves through the outermost interface,
+// Diffuse reflection and transmission. Reflected light leaves through the outermost interface,
 // which makes the lobe reciprocal under any one of them.
 struct DiffuseLobe {
   WideRgb bare;    // The albedo that leaves through `specular`, or directly if there is none.
@@ -34,6 +35,7 @@ struct DiffuseLobe {
   WideRgb transmitted;
   std::optional<Interface> specular;
   std::optional<Interface> coat;
+  std::optional<OrenNayar> rough;
   // In the `tilted` lanes, reflection follows the cosine to this normal and not to +z.
   Mask tilted = false;
   WideVec3 normal;
@@ -59,6 +61,7 @@ inline BsdfValues DiffuseLobe::evaluate(const WideVec3& wi) const {
   WideRgb albedo = bare;
   if (specular) albedo *= specular->exit_profile(wi.z);
   if (coat) albedo += coated * coat->exit_profile(coat_normal ? dot(wi, *coat_normal) : wi.z);
+  if (rough) albedo *= (*rough)(wi);
   const Floats through = transmission_chance();
   return {select(wi.z <= 0, transmitted, albedo) * lambert,
           select(wi.z <= 0, through, 1 - through) * lambert};

@@ -14,6 +14,12 @@ inline Floats fresnel_dielectric(Floats cosine, Floats eta) {
   return select(g_squared > 0, both / 2, 1);
 }
 
+// Scaled by a weight, except where the reflection is total.
+inline Floats fresnel_weighted(Floats cosine, Floats eta, Floats weight) {
+  const Floats clear = fresnel_dielectric(cosine, eta);
+  return select(clear < 1, min(clear * weight, 1), clear);
+}
+
 // Of a ray that has been refracted into the denser side.
 inline Floats refracted_cosine(Floats cosine, Floats eta) {
   return safe_sqrt(1 - (1 - square(cosine)) / square(eta));
@@ -21,6 +27,9 @@ inline Floats refracted_cosine(Floats cosine, Floats eta) {
 
 // Of both faces of a sheet, with all the bounces between them, given that of one face.
 inline Floats fresnel_sheet(Floats face) { return 2 * face / (1 + face); }
+
+// How far Schlick's curve has gone from its value face on toward one.
+inline Floats schlick_weight(Floats cosine) { return square(square(1 - cosine)) * (1 - cosine); }
 
 // A metal, by Kutz, Hasan and Edmondson's F82-tint model (2021): Schlick's curve from `face_on`,
 // pulled down near the edge so that at 82 degrees it is multiplied by `edge_tint`.
@@ -37,10 +46,9 @@ class MetalFresnel {
   }
 
  private:
-  static Floats fifth_power(Floats x) { return square(square(x)) * x; }
-  static Floats dip_shape(Floats cosine) { return cosine * fifth_power(1 - cosine) * (1 - cosine); }
+  static Floats dip_shape(Floats cosine) { return cosine * schlick_weight(cosine) * (1 - cosine); }
   WideRgb schlick(Floats cosine) const {
-    return mix(face_on_, WideRgb::gray(1), fifth_power(1 - cosine));
+    return mix(face_on_, WideRgb::gray(1), schlick_weight(cosine));
   }
 
   WideRgb face_on_;

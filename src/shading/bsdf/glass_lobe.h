@@ -15,7 +15,9 @@ struct GlassLobe {
   Mask sheet = false;
   Mask pane = false;
   Floats weight = 0;
-  WideRgb tint;  // Of transmitted light.
+  WideRgb tint;                // Of transmitted light.
+  Floats specular_weight = 1;  // Of the Fresnel term.
+  WideRgb specular_tint = WideRgb::gray(1);
 
   Floats importance() const { return weight; }
   Floats alpha() const { return facets.alpha(); }
@@ -31,7 +33,7 @@ struct GlassLobe {
 };
 
 inline Floats GlassLobe::reflectance(Floats cosine) const {
-  const Floats face = fresnel_dielectric(select(pane, facets.wo().z, cosine), eta);
+  const Floats face = fresnel_weighted(select(pane, facets.wo().z, cosine), eta, specular_weight);
   return select(sheet, fresnel_sheet(face), face);
 }
 
@@ -61,7 +63,7 @@ inline BsdfValues GlassLobe::evaluate(const WideVec3& wi) const {
   Floats pdf = select(through, 1 - reflected, reflected) * facets.reflection_pdf(half.m);
   if (any(through && !sheet)) pdf = select(through && !sheet, refraction_pdf(wi), pdf);
   pdf = select(through && pane, 0, pdf);
-  return {select(through, transmitted_radiance(), WideRgb::gray(weight)) *
+  return {select(through, transmitted_radiance(), specular_tint * weight) *
               (pdf * facets.unshadowed(wi)),
           pdf};
 }
@@ -74,7 +76,7 @@ inline LobeSamples GlassLobe::sample(WideVec2 u, Floats u_side) const {
       select(sheet, select(pane, -wo, other_side(mirrored)), normalize(refract(wo, m, eta)));
   const Mask reflects = u_side < reflectance(max(dot(wo, m), 0));
   return {select(reflects, mirrored.z, -through.z) > 0, select(reflects, mirrored, through),
-          select(reflects, WideRgb::gray(weight), transmitted_radiance()), pane && !reflects};
+          select(reflects, specular_tint * weight, transmitted_radiance()), pane && !reflects};
 }
 
 }  // namespace ferry

@@ -19,12 +19,23 @@ constexpr float kMostCoatAbsorption = 100;
 using P = SurfaceParameters;
 using Surfaces = PerLane<SurfaceParameters>;
 
+using E = SurfaceExtras;
 using Extras = PerLane<SurfaceExtras>;
 
 // A parameter that lies in [0, 1].
 template <typename Record, typename Member>
 auto unit(const PerLane<Record>& surfaces, Member Record::*member) {
   return saturate(gather(surfaces, member));
+}
+
+Mask is_set(const Extras* extras, uint32_t E::*flag) {
+  return extras != nullptr ? !(gather(*extras, flag) == 0) : Mask(false);
+}
+
+// The colour of the metal or of the glass.
+WideRgb own_color(const Extras* extras, Rgb E::*member, const WideRgb& base_color) {
+  const Mask separate = is_set(extras, &E::separate_colors);
+  return any(separate) ? select(separate, unit(*extras, member), base_color) : base_color;
 }
 
 // The point of view, and what makes a layer's facets anisotropic.
@@ -120,7 +131,7 @@ UnderCoat add_coat(Layers& layers, const Surfaces& surfaces, const View& view, F
   const Floats roughness = unit(surfaces, &P::coat_roughness);
   const Floats eta = layer_eta(gather(surfaces, &P::coat_ior));
   const Interface& top = layers.diffuse.coat.emplace(roughness, eta, 1.0f);
-  const VisibleFacets facets = view.facets(roughness, &SurfaceExtras::coat_anisotropy);
+  const VisibleFacets facets = view.facets(roughness, &E::coat_anisotropy);
   const Floats reflected = reflected_by(top, facets, eta, 1);
   layers.coat = ReflectionLobe{.facets = facets,
                                .dielectric = WideRgb::gray(weight),
@@ -164,14 +175,45 @@ WideRgb through_coat(const ReflectionLobe& lobe, Floats roughness, const WideRgb
   return among_facets * mix(series, WideRgb::gray(1), escape.at_first);
 }
 
+// What mirror facets reflect at their first bounce.
+Floats single_bounce(const VisibleFacets& facets, Floats roughness) {
+  const Floats single = select(facets.smooth(), 1, mirror_albedo(facets.wo().z, roughness));
+  if (!any(facets.anisotropic())) return single;
+  return select(facets.anisotropic(), anisotropic_mirror_albedo(facets), single);
+}
+
+// What reflects with a metal's Fresnel term.
+struct Metal {
+  Floats share;
+  WideRgb color;
+  WideRgb edge_tint;
+};
+
+// A specular layer that follows Schlick's curve is so much more metal, with light going on under
+// it. `opaque` is the share of the surface that it lies on.
+[[gnu::noinline]] void add_schlick(Layers& layers, Metal& metal, Floats roughness,
+                                   const WideRgb& color, Floats weight, Floats opaque) {
+  const VisibleFacets& facets = layers.specular->facets;
+  const WideRgb white = WideRgb::gray(1);
+  const WideRgb reflected = mix(color, white, mean_schlick_weight(facets)) *
+                            mix(color, white, single_bounce(facets, roughness));
+  const Mask lanes = weight > 0;
+  const WideRgb passed = select(lanes, white - saturate(reflected) * weight, white);
+  DiffuseLobe& diffuse = layers.diffuse;
+  for (WideRgb* albedo : {&diffuse.bare, &diffuse.coated, &diffuse.transmitted}) *albedo *= passed;
+
+  metal.share = metal.share + weight * opaque;
+  const Floats part = weight * opaque / max(metal.share, 1e-20f);
+  metal.color = select(lanes, mix(metal.color, color, part), metal.color);
+  metal.edge_tint = select(lanes, white, metal.edge_tint);
+}
+
 // Light that meets several facets is given back in the shape of the first bounce, tinted once more
 // (Turquin 2019).
-void add_metal(ReflectionLobe& lobe, Floats roughness, const WideRgb& color,
-               const WideRgb& edge_tint, Floats metalness, const UnderCoat& under) {
+void add_metal(ReflectionLobe& lobe, Floats roughness, const Metal& metal, const UnderCoat& under) {
+  const auto& [metalness, color, edge_tint] = metal;
   const Floats cosine = lobe.facets.wo().z;
-  Floats single = select(lobe.facets.smooth(), 1, mirror_albedo(cosine, roughness));
-  if (any(lobe.facets.anisotropic()))
-    single = select(lobe.facets.anisotropic(), anisotropic_mirror_albedo(lobe.facets), single);
+  const Floats single = single_bounce(lobe.facets, roughness);
   const Floats open = metalness * max(under.all - under.trapping, 0);
   lobe.metal = (WideRgb::gray(1) + color * (1 / single - 1)) * open;
   lobe.metal_fresnel = MetalFresnel(color, edge_tint);
@@ -190,7 +232,7 @@ void add_metal(ReflectionLobe& lobe, Floats roughness, const WideRgb& color,
 GlassLobe make_glass(const Surfaces& surfaces, const View& view, Mask from_outside, Mask panes,
                      Floats weight) {
   const WideVec3& wo = view.wo;
-  const WideRgb color = unit(surfaces, &P::base_color);
+  const WideRgb color = own_color(view.extras, &E::glass_color, unit(surfaces, &P::base_color));
   const Floats roughness = unit(surfaces, &P::roughness);
   const Mask solid = gather(surfaces, &P::thin_walled) == 0;
   const Floats stated_ior = gather(surfaces, &P::ior);
@@ -198,35 +240,41 @@ GlassLobe make_glass(const Surfaces& surfaces, const View& view, Mask from_outsi
   const Floats eta = select(solid, select(from_outside, ior, 1 / ior), layer_eta(stated_ior));
   const Mask matched = solid && abs(ior - 1) < kLeastIndexContrast;
   const VisibleFacets facets =
-      view.facets(select(matched, 0, roughness), &SurfaceExtras::anisotropy, solid && !matched);
+      view.facets(select(matched, 0, roughness), &E::anisotropy, solid && !matched);
 
   const Mask pane = !solid && (facets.smooth() || panes);
   const Mask rough = weight > 0 && !facets.smooth() && !pane;
   Floats single = 1;
   if (any(rough && solid))
     single = select(rough && solid, glass_albedo(wo.z, roughness, eta), single);
+  const Floats gloss =
+      view.extras != nullptr ? max(gather(*view.extras, &E::glass_specular_weight), 0) : 1;
   const Mask untabled =
-      rough && solid && (facets.anisotropic() || abs(ior - 1) < kLeastTabledContrast);
-  if (any(untabled)) single = select(untabled, anisotropic_glass_albedo(facets, eta), single);
+      rough && solid &&
+      (facets.anisotropic() || abs(ior - 1) < kLeastTabledContrast || !(gloss == 1));
+  if (any(untabled))
+    single = select(untabled, anisotropic_glass_albedo(facets, eta, gloss), single);
   if (any(rough && !solid))
     single = select(rough && !solid, mirror_albedo(wo.z, roughness), single);
   // Light crosses a solid's boundary twice.
   const WideRgb tint = select(solid, {sqrt(color.r), sqrt(color.g), sqrt(color.b)}, color);
-  return {facets, eta, !solid, pane, weight / single, tint};
+  GlassLobe lobe{facets, eta, !solid, pane, weight / single, tint, gloss};
+  if (view.extras != nullptr) {
+    lobe.specular_tint = select(from_outside || !solid,
+                                unit(*view.extras, &E::glass_specular_color), lobe.specular_tint);
+  }
+  return lobe;
 }
 
 // Puts the coat's colour on the layers under it, and the sheen over them all. The lobes keep their
 // chances, and a lane that has neither is multiplied by one.
 [[gnu::noinline]] void add_extras(Layers& layers, Mask lanes, const Extras& extras,
                                   const WideVec3& wo, Floats coating) {
-  WideRgb tint =
-      WideRgb::gray(1) + (unit(extras, &SurfaceExtras::coat_color) - WideRgb::gray(1)) * coating;
+  WideRgb tint = WideRgb::gray(1) + (unit(extras, &E::coat_color) - WideRgb::gray(1)) * coating;
   Floats passed = 1;
-  const WideRgb sheen = select(lanes, unit(extras, &SurfaceExtras::sheen_color), WideRgb{});
+  const WideRgb sheen = select(lanes, unit(extras, &E::sheen_color), WideRgb{});
   if (any(!is_black(sheen)))
-    passed =
-        1 -
-        layers.sheen.emplace(wo, sheen, unit(extras, &SurfaceExtras::sheen_roughness)).importance();
+    passed = 1 - layers.sheen.emplace(wo, sheen, unit(extras, &E::sheen_roughness)).importance();
 
   if (layers.coat) layers.coat->dielectric *= passed;
   if (layers.glass) {
@@ -266,18 +314,25 @@ GlassLobe make_glass(const Surfaces& surfaces, const View& view, Mask from_outsi
   if (any(gloss > 0 || metalness > 0)) {
     const Floats roughness = unit(surfaces, &P::roughness);
     const WideRgb tint = unit(surfaces, &P::specular_color);
-    specular = ReflectionLobe{.facets = view.facets(roughness, &SurfaceExtras::anisotropy)};
-    if (any(metalness > 0)) add_metal(*specular, roughness, color, tint, metalness, under);
-    if (any(gloss > 0))
+    specular = ReflectionLobe{.facets = view.facets(roughness, &E::anisotropy)};
+    Metal metal{metalness, own_color(extras, &E::metal_color, color), tint};
+    if (extras != nullptr) metal.share = metal.share * unit(*extras, &E::metal_weight);
+    const Floats schlick = select(is_set(extras, &E::schlick_specular), gloss, 0);
+    if (any(schlick > 0)) add_schlick(*this, metal, roughness, tint, schlick, opaque);
+    if (any(metal.share > 0)) add_metal(*specular, roughness, metal, under);
+    if (const Floats plain = gloss - schlick; any(plain > 0))
       opaque =
-          opaque * add_dielectric(*this, surfaces, roughness, tint * gloss, under.all * opaque);
+          opaque * add_dielectric(*this, surfaces, roughness, tint * plain, under.all * opaque);
   }
   const Floats clear = under.all * (1 - metalness) * transmission;
   if (any(clear > 0)) glass = make_glass(surfaces, view, from_outside, panes, clear);
   diffuse.bare *= opaque;
   diffuse.coated *= opaque;
   diffuse.transmitted *= opaque;
-  if (extras != nullptr) add_extras(*this, lanes, *extras, wo, coating);
+  if (extras == nullptr) return;
+  if (const Floats rough = select(lanes, unit(*extras, &E::diffuse_roughness), 0); any(rough > 0))
+    diffuse.rough.emplace(wo, rough, color, is_set(extras, &E::classic_oren_nayar));
+  add_extras(*this, lanes, *extras, wo, coating);
 }
 
 }  // namespace ferry

@@ -92,10 +92,11 @@ inline Floats escaping_reflection(const VisibleFacets& facets, const WideVec3& m
 }
 
 // The same for a facet of solid glass, with what it lets through.
-inline Floats escaping_glass(const VisibleFacets& facets, const WideVec3& m, Floats eta) {
+inline Floats escaping_glass(const VisibleFacets& facets, const WideVec3& m, Floats eta,
+                             Floats specular_weight = 1) {
   const WideVec3 wi = refract(facets.wo(), m, eta);
   return mix(select(wi.z < 0, facets.unshadowed(wi), 0), escaping_reflection(facets, m),
-             fresnel_dielectric(dot(facets.wo(), m), eta));
+             fresnel_weighted(dot(facets.wo(), m), eta, specular_weight));
 }
 
 }  // namespace ferry

@@ -78,6 +78,15 @@ inline constexpr auto kMaterialParameters = [] {
       MaterialParameter("emission", &P::emission,
                         {.most = 1e24f, .target = kEmission, .is_light = true}),
       MaterialParameter("emits_both_sides", &P::emits_both_sides, {.is_light = true}),
+      MaterialParameter("diffuse_roughness", &E::diffuse_roughness),
+      MaterialParameter("classic_oren_nayar", &E::classic_oren_nayar),
+      MaterialParameter("schlick_specular", &E::schlick_specular),
+      MaterialParameter("metal_weight", &E::metal_weight),
+      MaterialParameter("glass_specular_weight", &E::glass_specular_weight, {0, 100}),
+      MaterialParameter("glass_specular_color", &E::glass_specular_color),
+      MaterialParameter("separate_colors", &E::separate_colors),
+      MaterialParameter("metal_color", &E::metal_color),
+      MaterialParameter("glass_color", &E::glass_color),
   };
   size_t row = 0;
   const auto number = [&](auto& parameter) {

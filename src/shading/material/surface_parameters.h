@@ -60,6 +60,19 @@ struct SurfaceExtras {
 
   Rgb coat_color = Rgb::gray(1);  // Multiplies the base wherever the coat covers it.
 
+  float diffuse_roughness = 0;
+  uint32_t classic_oren_nayar = 0;  // A rough diffuse surface loses light, as that model does.
+
+  // The reflection over the diffuse base is Schlick's, from `specular_color` face on to white.
+  uint32_t schlick_specular = 0;
+  float metal_weight = 1;                   // Scales all that the metal reflects.
+  float glass_specular_weight = 1;          // Scales what glass reflects. The rest goes through.
+  Rgb glass_specular_color = Rgb::gray(1);  // Tints what it reflects from outside.
+
+  uint32_t separate_colors = 0;  // The next two take the place of `base_color` in their layers.
+  Rgb metal_color = Rgb::gray(1);
+  Rgb glass_color = Rgb::gray(1);
+
   friend bool operator==(const SurfaceExtras&, const SurfaceExtras&) = default;
   bool is_anisotropic() const { return anisotropy != 0 || coat_anisotropy != 0; }
 };

@@ -152,6 +152,95 @@ TEST(CoatColor, TintsTheBaseAndNotTheCoatsOwnReflection) {
   EXPECT_LT(length(found - (Vec3d{1, 0.75, 0.5} * 0.98 + Vec3d{1, 1, 1} * 0.02)), 0.003);
 }
 
+// Oren and Nayar's equation 30, in angles.
+TEST(DiffuseRoughness, TheClassicModelIsOrenAndNayars) {
+  const double variance = 0.25;
+  for (const double azimuth : {0.0, 1.0, 3.0}) {
+    const Vec3f wi = direction(0.4f, azimuth);
+    const double expected = 1 - 0.5 * variance / (variance + 0.33) +
+                            0.45 * variance / (variance + 0.09) * max(std::cos(azimuth), 0.0) *
+                                std::sin(std::acos(0.4)) * std::tan(std::acos(0.8));
+    const LoneBsdf clay({.base_color = kWhite},
+                        {.diffuse_roughness = 0.5f, .classic_oren_nayar = 1}, direction(0.8f, 0));
+    EXPECT_NEAR(clay.evaluate(wi).value.r * std::numbers::pi / wi.z, expected, 1e-5);
+  }
+}
+
+TEST(DiffuseRoughness, TheOtherIsReciprocalAndVanishesInAFurnace) {
+  for (const float roughness : {1e-6f, 0.3f, 1.0f}) {
+    const SurfaceExtras extras{.diffuse_roughness = roughness};
+    for (const float cosine : kCosines) {
+      const Vec3f a = direction(cosine, 0);
+      const Vec3f b = direction(0.5f, 0.5);
+      EXPECT_NEAR(measure_albedo(LoneBsdf({.base_color = kWhite}, extras, a)).reflected.x, 1, 0.01);
+      EXPECT_NEAR(LoneBsdf({}, extras, a).evaluate(b).value.r / b.z,
+                  LoneBsdf({}, extras, b).evaluate(a).value.r / a.z, 1e-5);
+    }
+  }
+}
+
+TEST(SchlickSpecular, FollowsItsCurveAndLeavesTheRestToTheBase) {
+  const Rgb face_on{0.6f, 0.2f, 0};
+  for (const float cosine : kCosines) {
+    const Vec3f wo = direction_at(cosine);
+    SurfaceParameters surface{
+        .base_color = {}, .roughness = 0, .specular_weight = 1, .specular_color = face_on};
+    const Vec3d mirrored = measure_albedo(LoneBsdf(surface, {.schlick_specular = 1}, wo)).reflected;
+    surface.base_color = kWhite;
+    for (int i = 0; i < 3; ++i) {
+      EXPECT_NEAR(mirrored[i], face_on[i] + (1 - face_on[i]) * std::pow(1 - cosine, 5), 1e-3);
+      for (const float roughness : {0.0f, 0.3f, 1.0f}) {
+        surface.roughness = roughness;
+        EXPECT_NEAR(measure_albedo(LoneBsdf(surface, {.schlick_specular = 1}, wo)).reflected[i], 1,
+                    0.015);
+      }
+    }
+  }
+}
+
+TEST(GlassSpecular, ScalesAndTintsTheReflectionAndLetsTheRestThrough) {
+  const SurfaceParameters glass{.base_color = kWhite, .roughness = 0, .transmission_weight = 1};
+  const SurfaceExtras extras{.glass_specular_weight = 2, .glass_specular_color = {1, 0.5f, 0}};
+  const Scattered sum = measure_albedo(LoneBsdf(glass, extras, direction_at(1)));
+  EXPECT_LT(length(sum.reflected - Vec3d{0.08, 0.04, 0}), 1e-3);
+  EXPECT_LT(length(sum.transmitted * 2.25 - Vec3d{0.92, 0.92, 0.92}), 1e-3);
+  const LoneBsdf trapped(glass, {.glass_specular_weight = 0, .glass_specular_color = {}},
+                         direction_at(0.3f), false);
+  EXPECT_NEAR(measure_albedo(trapped).reflected.z, 1, 1e-4);
+}
+
+TEST(GlassSpecular, RoughGlassStillVanishesInAFurnace) {
+  for (const float weight : {0.0f, 0.5f, 2.0f}) {
+    for (const float roughness : {0.2f, 0.5f, 1.0f}) {
+      for (const float cosine : kCosines) {
+        for (const bool outside : {true, false}) {
+          const Scattered sum = measure_albedo(
+              LoneBsdf({.base_color = kWhite, .roughness = roughness, .transmission_weight = 1},
+                       {.glass_specular_weight = weight}, direction_at(cosine), outside));
+          EXPECT_NEAR(sum.reflected.x + sum.transmitted.x * std::pow(1.5, outside ? 2 : -2), 1,
+                      0.03)
+              << weight << ", " << roughness << ", " << cosine << ", " << outside;
+        }
+      }
+    }
+  }
+}
+
+TEST(SeparateColors, EachLayerHasItsOwn) {
+  const SurfaceParameters surface{.base_color = {1, 0, 0},
+                                  .metalness = 0.5f,
+                                  .roughness = 0,
+                                  .ior = 1,
+                                  .transmission_weight = 0.5f};
+  const SurfaceExtras extras{.metal_weight = 0.8f,
+                             .separate_colors = 1,
+                             .metal_color = {0, 1, 0},
+                             .glass_color = {0, 0, 1}};
+  const Scattered sum = measure_albedo(LoneBsdf(surface, extras, direction_at(1)));
+  EXPECT_LT(length(sum.reflected - Vec3d{0.25, 0.4, 0}), 1e-3);
+  EXPECT_LT(length(sum.transmitted - Vec3d{0, 0, 0.25}), 1e-3);
+}
+
 TEST(RoughGlass, VanishesInAFurnaceEvenIfItsIndexIsNearOne) {
   for (const float ior : {1.003f, 1.01f, 1.03f}) {
     for (const float roughness : {0.1f, 0.3f, 1.0f}) {

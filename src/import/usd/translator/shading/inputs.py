@@ -6,34 +6,38 @@ from shading.nodes import DEFAULT_UV
 
 MOST_UV_SETS = 2
 USES = {
-    **dict.fromkeys(("base_color", "specular_color", "coat_color", "sheen_color"), textures.COLOR),
+    **dict.fromkeys(("base_color", "specular_color", "coat_color", "sheen_color", "diffuse_transmission"), textures.COLOR),
+    **dict.fromkeys(("metal_color", "glass_color", "glass_specular_color"), textures.COLOR),
     "emission": textures.EMISSION,
     **dict.fromkeys(("normal", "base_normal"), textures.NORMAL),
     "alpha": textures.MASK,
     "displacement": textures.HEIGHT,
 }  # Every other parameter is a number.
+# A computed texture runs from zero to one, so these are stored over the most that they may then be.
+MOST_OF_TEXTURES = {"ior": 8, "coat_ior": 8}
 
 
-def encode_inputs(surface, warn, is_for_acescg):
-    """Returns the inputs, and the names of the primvars that are the mesh's sets of uv."""
+def encode_inputs(surface, refuse, is_for_acescg):
+    """Returns the inputs, and the names of the primvars that are the mesh's sets of uv. It calls
+    `refuse(kind, text)` for each that it cannot give exactly."""
     inputs = {}
     uv_sets = []
     # Displacement can use only the first set.
     for name in sorted(surface, key=lambda name: name != "displacement"):
         try:
-            encoded = _encode(surface[name], USES.get(name, textures.NUMBER), warn, is_for_acescg)
+            encoded = _encode(surface[name], name, refuse, is_for_acescg)
             uv_sets = _assign_uv_sets(encoded, uv_sets)
         except textures.CannotEncode as reason:
-            warn(f"an input that needs {reason} is left out")
+            refuse("shading-networks", f"an input that needs {reason} is left out")
             continue
         inputs[name] = encoded
         if encoded.pop("is_clamped", False):
-            warn("among images with different mappings, a mix's weight is kept from 0 to 1, and a colour above -1")
+            refuse("shading-networks", "among images with different mappings, a mix's weight is kept from 0 to 1, and a colour above -1")
         for layer in encoded.get("layers", ()):
             if layer.get("is_resampled"):
-                warn("maths on images with different mappings is resampled over uv from 0 to 1, and repeats")
+                refuse("shading-networks", "maths on images with different mappings is resampled over uv from 0 to 1, and repeats")
             if _loses_its_edge(layer):
-                warn("an image that should be black, or one colour, beyond its edges is clamped")
+                refuse("textures", "an image that should be black, or one colour, beyond its edges is clamped")
     # The direction of anisotropy is that of u.
     is_isotropic = all(
         values.is_constant(surface.get(name, values.ZERO), 0) for name in ("anisotropy", "coat_anisotropy")
@@ -43,7 +47,7 @@ def encode_inputs(surface, warn, is_for_acescg):
 
 def is_encoded_exactly(value, name):
     try:
-        layers = textures.encode(value, USES[name]).get("layers", ())
+        layers = _encode(value, name, None, False).get("layers", ())
     except textures.CannotEncode:
         return False
     return not any(layer.get("is_resampled") or _loses_its_edge(layer) for layer in layers)
@@ -53,14 +57,18 @@ def _loses_its_edge(layer):
     return not layer.get("is_black_outside") and any("black" in image["wraps"] for image in layer["images"])
 
 
-def _encode(value, use, warn, is_for_acescg):
+def _encode(value, name, refuse, is_for_acescg):
+    use = USES.get(name, textures.NUMBER)
+    if name in MOST_OF_TEXTURES and values.is_node(value):
+        encoded = textures.encode(values.clamp(values.divide(value, MOST_OF_TEXTURES[name])), use)
+        return encoded | {"factor": [MOST_OF_TEXTURES[name]] * 3}
     if is_for_acescg and use == textures.EMISSION and not values.is_node(value):
         return {"factor": clipped_light(values.mean(value), is_for_acescg)[:3].tolist(), "is_wide": True}
     if is_for_acescg and use in (textures.COLOR, textures.EMISSION) and is_beyond_rec709(value):
         if use == textures.COLOR and values.is_node(value) and (encoded := textures.encode_in_ap1(value)):
             return encoded
         if values.is_node(value):
-            warn(CLIPPED)
+            refuse("color-spaces", CLIPPED)
     return textures.encode(value, use)
 
 

@@ -10,12 +10,12 @@ from geometry.primvars import Primvar
 from shading import values
 from shading.color_spaces import is_beyond_rec709, needs_ap1, to_ap1
 from shading.inputs import encode_inputs
-from shading.network import Network, Shader, source_of
-from shading.surfaces import SURFACES, displacement_of, plain_surface
+from shading.network import Network
+from shading.surfaces import plain_surface
+from shading.terminals import NODES, read_material
 from shot.lights import emission_with, glow_of
 from stream import digest
 
-RENDER_CONTEXTS = ("mtlx", "")  # In order of preference.
 DEFAULT_COLOR = 0.5
 
 
@@ -66,8 +66,10 @@ class Looks:
                 primvar = self._primvars.constant(material.GetPrim(), name)
             if may_vary or primvar is None or primvar.is_constant:
                 return primvar
-            self._context.warn(gprim, "on points and shapes, a primvar that varies gives its mean")
-            return Primvar("constant", primvar.flattened().values.mean(axis=0, keepdims=True))
+            rows = primvar.flattened().values
+            if (rows != rows[:1]).any():
+                self._context.unsupported(gprim, "primvars", "on points and shapes, a primvar that varies gives its mean")
+            return Primvar("constant", rows.mean(axis=0, keepdims=True))
 
         def key_for(names):
             found = [find(name) for name in names]
@@ -88,20 +90,8 @@ class Looks:
         return look
 
     def _read(self, material, reader):
-        network = Network(self._context, reader)
-        shaders = _shaders_of(material, network, "surface") if material else []
-        if known := [shader for shader in shaders if shader.category in SURFACES]:
-            surface = SURFACES[known[0].category](known[0])
-            for shader in _shaders_of(material, network, "displacement")[:1]:
-                height = displacement_of(shader)
-                if height is not None and not values.is_constant(height, 0):
-                    surface["displacement"] = height
-            if material.GetVolumeOutputs() and _shaders_of(material, network, "volume"):
-                self._context.warn(material.GetPrim(), "a material's volume is ignored")
+        if material and (surface := read_material(material, Network(self._context, reader, NODES))):
             return surface
-        if material:
-            text = "it has no UsdPreviewSurface, standard_surface or OpenPBR shader, so displayColor is used"
-            self._context.warn(material.GetPrim(), text)
         color, opacity = reader("displayColor"), reader("displayOpacity")
         return plain_surface(
             values.lanes(DEFAULT_COLOR) if color is None else color,
@@ -117,8 +107,8 @@ class Looks:
             name += f" ({digest(absorption)[:6]})"
         if absorption:
             self.overrides[name] = {"name": name, **absorption}
-        warn = functools.partial(self._context.stream.warn, place)
-        inputs, uv_sets = encode_inputs(surface, warn, self._context.renders_in_acescg)
+        refuse = functools.partial(self._context.stream.unsupported, place)
+        inputs, uv_sets = encode_inputs(surface, refuse, self._context.renders_in_acescg)
         varies = not uv_sets and not values.is_node(surface["base_color"]) and surface["base_color"].ndim > 1
         if varies:
             colors = surface["base_color"]
@@ -127,12 +117,12 @@ class Looks:
                 colors = to_ap1(colors)
                 inputs["base_color"]["is_wide"] = True
             elif self._context.renders_in_acescg and is_beyond_rec709(colors):
-                warn("colours at vertices that ACEScg does not have are clipped to the gamut of Rec. 709, with all the others")
+                refuse("color-spaces", "colours at vertices that ACEScg does not have are clipped to the gamut of Rec. 709, with all the others")
             red_green, blue = colors[:, :2], colors[:, [2, 2]]
             uv_sets = [dataclasses.replace(reader.varying, values=part) for part in (red_green, blue)]
         others = [value for parameter, value in surface.items() if parameter != "base_color"]
         if reader.varying and (not varies or any(map(_is_averaged, others))):
-            reader.warn_of_mean()
+            reader.refuse_mean()
 
         fields = {
             "name": name,
@@ -169,22 +159,18 @@ class _PrimvarReader:
         if primvar.is_constant:
             return values.lanes(primvar.values[0])
         primvar = primvar.flattened()
-        self.varying = self.varying or primvar
         rows = values.lanes(primvar.values)
+        if len(rows) and (rows == rows[0]).all():
+            return rows[0]
+        self.varying = self.varying or primvar
         if primvar.interpolation == self.varying.interpolation and primvar.count == self.varying.count:
             return rows
-        self.warn_of_mean()
+        self.refuse_mean()
         return values.mean(rows)
 
-    def warn_of_mean(self):
+    def refuse_mean(self):
         text = "a primvar that varies gives its mean, unless it is the base colour and there are no images"
-        self._context.warn(self._gprim, text)
-
-
-def _shaders_of(material, network, terminal):
-    outputs = (material.GetOutput(f"{context}:{terminal}".lstrip(":")) for context in RENDER_CONTEXTS)
-    sources = (source_of(network.context.stage, output) for output in outputs)
-    return [Shader(network, source.GetPrim()) for source in sources if source]
+        self._context.unsupported(self._gprim, "primvars", text)
 
 
 def _name_of(material):

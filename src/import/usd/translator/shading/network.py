@@ -1,5 +1,6 @@
 """Follows the connections of a material's shaders."""
 
+import os
 import re
 
 from pxr import UsdShade
@@ -8,7 +9,7 @@ from composition.blender import blender_export_of
 from composition.targets import load_targets
 from shading import values
 from shading.color_spaces import space_of, to_rec709
-from shading.nodes import NODES
+from shading.nodes import LANES
 from stream import blaming
 
 # What follows a node's category in the name of its definition, as in ND_multiply_color3FA.
@@ -17,7 +18,24 @@ TYPE_SUFFIX = re.compile(
     r"|surfaceshader|displacementshader)(FA|I|B|CF|VF|VV)?(?=_|$)"
 )
 RELAYS = {"constant": "value", "dot": "in"}  # The nodes that only pass on an input.
-DIRECTIONS = ("normal", "tangent")  # How the names of such inputs end.
+DIRECTIONS = ("normal", "tangent", "normalCamera")  # How the names of such inputs end.
+# The kind under which a shader that Ferry does not know is refused: the first whose pattern is in its id or its file.
+KINDS_OF_REFUSAL = {
+    "osl": r"(^|:)osl\b|\.os[lo]\b",
+    "ptex": r"ptex",
+    "hair": r"hair|(^|_)fur\b",
+    "subsurface": r"subsurface|sss",
+    "volumes": r"volume|_vdf$",
+    "shading-networks": r"^(\w*ND_|Usd)",
+    "renderer-nodes": "",
+}
+
+
+class Unreadable(Exception):
+    """Ferry does not know a shader, or cannot make it a part of its material."""
+
+    def __init__(self, shader: "Shader") -> None:
+        self.shader = shader
 
 
 def source_of(stage, port):
@@ -34,9 +52,11 @@ def is_output(attribute):
 
 
 class Network:
-    """The nodes of one material on one surface. `find_primvar(name)` gives a value, or None."""
+    """The nodes of one material on one surface. `find_primvar(name)` gives a value, or None, and `nodes`
+    is a table like that of nodes.py."""
 
-    def __init__(self, context, find_primvar):
+    def __init__(self, context, find_primvar, nodes):
+        self._nodes = nodes
         self.context = context
         self.find_primvar = find_primvar
         self._outputs = {}
@@ -52,12 +72,12 @@ class Network:
         return self._outputs[key]
 
     def _evaluate(self, shader, output):
-        if shader.category in NODES:
-            return NODES[shader.category](shader, output)
-        shader.warn(f"the node {shader.identifier or 'of this shader'} is not supported, and is bypassed")
+        if shader.category in self._nodes:
+            return self._nodes[shader.category](shader, output)
+        shader.unsupported(shader.kind_of_refusal, f"{shader.description} is bypassed")
         if shader.category == "heighttonormal":  # Its input is no normal.
             return None
-        passed_on = (shader.input(name) for name in ("in", "in1", "bg", "normal"))
+        passed_on = (shader.input(name) for name in ("in", "in1", "bg", "input", "input1", "normal"))
         return next((value for value in passed_on if value is not None), None)
 
 
@@ -76,8 +96,24 @@ class Shader:
     def is_from_blender(self):
         return blender_export_of(self.prim) is not None
 
+    @property
+    def description(self) -> str:
+        return f"the node {self.identifier or self._source_file() or 'that has no id'}"
+
+    @property
+    def kind_of_refusal(self) -> str:
+        name = self.identifier or " ".join([*self._shader.GetSourceTypes(), self._source_file()])
+        return next(kind for kind, pattern in KINDS_OF_REFUSAL.items() if re.search(pattern, name, re.IGNORECASE))
+
+    def _source_file(self) -> str:
+        assets = (self._shader.GetSourceAsset(kind) for kind in [*self._shader.GetSourceTypes(), ""])
+        return next((os.path.basename(asset.path) for asset in assets if asset), "")
+
     def warn(self, text):
         self.context.warn(self.prim, text)
+
+    def unsupported(self, kind: str, text: str) -> None:
+        self.context.unsupported(self.prim, kind, text)
 
     def source(self, name):
         return source_of(self.context.stage, self._shader.GetInput(name))
@@ -88,7 +124,7 @@ class Shader:
 
     def node_before(self, name):
         """The shader that is connected to an input, or None."""
-        return Shader(self.network, self.source(name).GetPrim()) if self.is_connected(name) else None
+        return Shader(self.network, self.source(name).GetPrim(), self.is_for_a_direction) if self.is_connected(name) else None
 
     def width(self, name, default):
         """How many numbers an input's type has."""
@@ -103,7 +139,7 @@ class Shader:
         node = Shader(self.network, source.GetPrim())
         if node.category in RELAYS:
             return node.source_of_setting(RELAYS[node.category])
-        self.warn(f"{name} cannot come from the node {node.identifier}, so it has its default")
+        self.unsupported("shading-networks", f"{name} cannot come from the node {node.identifier}, so it has its default")
         return None
 
     def setting(self, name, default=None):
@@ -115,6 +151,10 @@ class Shader:
         source = self.source(name)
         if source and is_output(source):
             value = self.network.evaluate(source, self.is_for_a_direction or name.endswith(DIRECTIONS))
+            # Arnold alone connects a colour to a number, and takes its mean.
+            is_whole = self.identifier.startswith("arnold:") and source.GetBaseName() not in LANES
+            if value is not None and is_whole and self.width(name, 1) == 1:
+                value = values.dot(value, 1 / 3)
         else:
             value = self._constant(source)
         if value is None and default is not None:
@@ -125,7 +165,7 @@ class Shader:
         """An input that Ferry cannot take from an image."""
         value = self.input(name, default)
         if values.is_node(value):
-            self.warn(f"{name} cannot be a texture, so it has its default")
+            self.unsupported("shading-networks", f"{name} cannot be a texture, so it has its default")
             return values.lanes(default)
         return values.mean(value)
 

@@ -4,20 +4,23 @@ NODES maps a node's category to a function of a `network.Shader` and an output's
 output's value (values.py).
 """
 
+import colorsys
 import math
 import re
+from typing import Any
 
 import numpy
 
 from composition.assets import locate_image
 from shading import values
 from shading.color_spaces import SRGB_CURVE, find_space, image_space_name, to_rec709
+from shading.parameters import Value
 from shading.values import add, apply, divide, lane, linear, mix, multiply, subtract
 
 DEFAULT_UV = "st"
 LANES = {name: index for names in ("rgba", "xyzw") for index, name in enumerate(names)}
 WRAPS = {"black": "black", "constant": "black", "clamp": "clamp", "mirror": "mirror"}
-LUMINANCE = (0.2126, 0.7152, 0.0722)
+LUMINANCE = (0.2722287, 0.6740818, 0.0536895)  # MaterialX's default, whatever the colour space.
 
 
 def texture_coordinates(primvar=DEFAULT_UV):
@@ -27,7 +30,7 @@ def texture_coordinates(primvar=DEFAULT_UV):
 def coordinates_input(shader, name):
     uv = shader.input(name)
     if uv is not None and not values.is_node(uv) and (uv[..., :2].any() or shader.is_connected(name)):
-        shader.warn(f'texture coordinates that are not read from a set of uv are replaced by "{DEFAULT_UV}"')
+        shader.unsupported("shading-networks", f'texture coordinates that are not read from a set of uv are replaced by "{DEFAULT_UV}"')
     return uv if values.is_node(uv) else texture_coordinates()
 
 
@@ -41,15 +44,15 @@ def rotated(value, degrees, axis=(0, 0, 1)):
     return linear(value, matrix)
 
 
-def look_up(shader, uv, wraps, space, fallback, is_color):
-    """The texel of the shader's file, or None if that is missing."""
-    attribute = shader.source_of_setting("file")
+def look_up(shader, uv, wraps, space, fallback, is_color, file_input="file"):
+    """The texel of the shader's file, or None if that is missing. `wraps` are the two modes as the shader names them."""
+    attribute = shader.source_of_setting(file_input)
     file = locate_image(shader.context, attribute)
     if not file:
         return None
     source, matrix, offset = values.as_linear(uv)
     if source.operation != "uv":
-        shader.warn("texture coordinates can only be moved, scaled and rotated; other changes are ignored")
+        shader.unsupported("shading-networks", "changes to texture coordinates other than moves, scales and turns are left out")
         source, matrix, offset = values.as_linear(texture_coordinates())
     if space in (None, "auto"):
         space = image_space_name(attribute, file, is_color) if space else "raw"
@@ -59,12 +62,12 @@ def look_up(shader, uv, wraps, space, fallback, is_color):
         "srgb": None if curve is None else curve == SRGB_CURVE,  # None leaves it to what the image drives.
         "primvar": source.details["primvar"],
         "transform": [*matrix[:2, 0], *matrix[:2, 1], *offset[:2]],
-        "wraps": [WRAPS.get(shader.setting(name), "repeat") for name in wraps],
+        "wraps": [WRAPS.get(mode, "repeat") for mode in wraps],
         "gap": fallback.tolist(),
     }
     if primaries != "rec709":
         image["primaries"] = primaries
-    if fallback[:3].any() and all(shader.setting(name) == "constant" for name in wraps):
+    if fallback[:3].any() and all(mode == "constant" for mode in wraps):
         image["border"] = fallback.tolist()
     return to_rec709(
         values.Node("image", image=image), 1 if curve in (None, SRGB_CURVE) else curve, primaries
@@ -75,7 +78,8 @@ def uv_texture(shader, output):
     fallback = shader.constant("fallback", (0, 0, 0, 1))
     space = shader.setting("sourceColorSpace", "auto")
     is_color = output not in LANES and not shader.is_for_a_direction
-    texel = look_up(shader, coordinates_input(shader, "st"), ("wrapS", "wrapT"), space, fallback, is_color)
+    wraps = [shader.setting(name) for name in ("wrapS", "wrapT")]
+    texel = look_up(shader, coordinates_input(shader, "st"), wraps, space, fallback, is_color)
     if texel is None and not shader.source("fallback"):
         return None
     value = (
@@ -84,19 +88,21 @@ def uv_texture(shader, output):
     return lane(value, LANES[output]) if output in LANES else value
 
 
-def image(shader, _):
-    uv = coordinates_input(shader, "texcoord")
+def image(shader, _, uv=None, kind=None, wraps=None, default=None):
+    """Each of the last four, if given, takes the place of what the shader says."""
+    uv, kind = uv or coordinates_input(shader, "texcoord"), kind or shader.types[0]
+    wraps = wraps or [shader.setting(name) for name in ("uaddressmode", "vaddressmode")]
     if shader.category == "tiledimage":
         uv = subtract(multiply(uv, shader.constant("uvtiling", 1)), shader.constant("uvoffset", 0))
         uv = multiply(uv, divide(shader.constant("realworldtilesize", 1), shader.constant("realworldimagesize", 1)))
     if shader.setting("layer") or shader.setting("filtertype") == "closest":
-        shader.warn("an image's layer, and the filter type closest, are ignored")
-    default = shader.constant("default", 0)
-    space = "auto" if shader.types[0].startswith("color") else None
-    texel = look_up(shader, uv, ("uaddressmode", "vaddressmode"), space, default, is_color=not shader.is_for_a_direction)
+        shader.unsupported("textures", "an image's layer, and the filter type closest, are left out")
+    default = shader.constant("default", 0) if default is None else default
+    space = "auto" if kind.startswith("color") else None
+    texel = look_up(shader, uv, wraps, space, default, is_color=not shader.is_for_a_direction)
     if texel is None:
         return shader.input("default")
-    return lane(texel, 0) if shader.types[0] == "float" else texel
+    return lane(texel, 0) if kind == "float" else texel
 
 
 def primvar(name_input, default_input):
@@ -125,18 +131,18 @@ def transform2d(shader, _):
     return add(rotated(scaled, shader.constant("rotation", 0)[0]), shader.constant("translation", 0))
 
 
-def place2d(shader, _):
+def placed(uv: Value, pivot: Value, scale: Value, degrees: float, offset: Value, is_reversed: bool) -> Value:
     """It moves the image, so the coordinates move the opposite way."""
-    pivot = shader.constant("pivot", 0)
-    steps = [
-        lambda uv: divide(uv, shader.constant("scale", 1)),
-        lambda uv: rotated(uv, -shader.constant("rotate", 0)[0]),
-        lambda uv: subtract(uv, shader.constant("offset", 0)),
-    ]
-    uv = subtract(coordinates_input(shader, "texcoord"), pivot)
-    for step in reversed(steps) if shader.setting("operationorder", 0) else steps:
+    steps = [lambda uv: divide(uv, scale), lambda uv: rotated(uv, -degrees), lambda uv: subtract(uv, offset)]
+    uv = subtract(uv, pivot)
+    for step in reversed(steps) if is_reversed else steps:
         uv = step(uv)
     return add(uv, pivot)
+
+
+def place2d(shader, _):
+    pivot, scale, rotate, offset = (shader.constant(name, name == "scale") for name in ("pivot", "scale", "rotate", "offset"))
+    return placed(coordinates_input(shader, "texcoord"), pivot, scale, rotate[0], offset, shader.setting("operationorder", 0))
 
 
 def is_reversed_by_blender(shader):
@@ -172,7 +178,7 @@ def normal_map(shader, _):
     """Normals stay in tangent space, which is where Ferry wants them."""
     under = shader.input("normal", (0, 0, 1))
     if shader.setting("space", "tangent") != "tangent":
-        shader.warn("a normal map that is not in tangent space is ignored")
+        shader.unsupported("textures", "a normal map that is not in tangent space is left out")
         return under
     x, y = shader.constant("scale", 1)[:2]
     own = multiply(subtract(multiply(shader.input("in", (0.5, 0.5, 1)), 2), 1), (x, y, 1))
@@ -189,7 +195,7 @@ def direction(vector):
 
     def read(shader, _):
         if not shader.is_for_a_direction:
-            shader.warn(f"a pattern that is computed from the {shader.category} takes it for {vector}")
+            shader.unsupported("shading-networks", f"a pattern that is computed from the {shader.category} takes it for {vector}")
         return values.lanes(vector)
 
     return read
@@ -267,14 +273,22 @@ def saturate(shader, output):
     return mix(luminance(shader, output), shader.input("in", 0), shader.input("amount", 1))
 
 
-def _warn_of_hue(shader, turns):
-    if turns % 1:
-        shader.warn("a change of hue is ignored")
+def with_hue(shader: Any, color: Value, turns: float) -> Value:
+    if not turns % 1:
+        return color
+    if values.is_node(color):
+        shader.unsupported("shading-networks", "a change of an image's hue is left out")
+        return color
+
+    def turned(row: Value) -> list[float]:
+        hue, saturation, value = colorsys.rgb_to_hsv(*row[:3].clip(0))
+        return [*colorsys.hsv_to_rgb((hue + turns) % 1, saturation, value), row[3]]
+
+    return numpy.apply_along_axis(turned, -1, color)
 
 
 def color_correct(shader, _):
-    _warn_of_hue(shader, shader.constant("hue", 0)[0])
-    color = shader.input("in", 1)
+    color = with_hue(shader, shader.input("in", 1), shader.constant("hue", 0)[0])
     color = mix(values.dot(color, LUMINANCE), color, shader.input("saturation", 1))
     color = multiply(mix(with_gamma(shader, color), 1, shader.input("lift", 0)), shader.input("gain", 1))
     color = mix(shader.input("contrastpivot", 0.5), color, shader.input("contrast", 1))
@@ -283,8 +297,7 @@ def color_correct(shader, _):
 
 def hsv_adjust(shader, _):
     hue, saturation, value, _ = shader.constant("amount", (0, 1, 1))
-    _warn_of_hue(shader, hue)
-    color = shader.input("in", 0)
+    color = with_hue(shader, shader.input("in", 0), hue)
     brightest = apply("max", lane(color, 0), apply("max", lane(color, 1), lane(color, 2)))
     return multiply(mix(brightest, color, saturation), value)
 
@@ -317,10 +330,14 @@ def unary(function):
 
 def blend(function):
     def over_background(shader, _):
+        weight = shader.input("mix", float(shader.category != "mix"))
+        # An input that has no weight is not looked at, so nothing that feeds it is refused.
+        if values.is_constant(weight, 0) and not weight[..., 3].any():
+            return shader.input("bg", 0)
+        if shader.category == "mix" and values.is_constant(weight, 1) and (weight[..., 3] == 1).all():
+            return shader.input("fg", 0)
         back = shader.input("bg", 0)
-        return mix(
-            back, function(shader.input("fg", 0), back), shader.input("mix", float(shader.category != "mix"))
-        )
+        return mix(back, function(shader.input("fg", 0), back), weight)
 
     return over_background
 
@@ -389,6 +406,7 @@ NODES = {
     "ifgreatereq": choice(lambda a, b: apply("at_least", a, b)),
     "ifequal": choice(lambda a, b: multiply(apply("at_least", a, b), apply("at_least", b, a)), default=0),
     "extract": lambda shader, _: lane(shader.input("in", 0), shader.setting("index", 0)),
+    "switch": lambda shader, _: shader.input(f"in{math.floor(shader.constant('which', 0)[0]) + 1}", 0),
     "swizzle": swizzle,
     **{f"separate{count}": separate for count in (2, 3, 4)},
     **{f"combine{count}": combine for count in (2, 3, 4)},

@@ -1,0 +1,320 @@
+"""Reduces a graph of MaterialX's closures, under a `surface` node, to Ferry's material.
+
+A closure is some of Ferry's layers, each with the share of the surface that it covers. Mixing two closures mixes
+the layers of each kind, which is exact if they differ only in colour or in weight.
+"""
+
+import dataclasses
+import re
+from collections.abc import Callable
+
+from shading import values
+from shading.network import Shader, Unreadable
+from shading.parameters import (
+    Surface,
+    Value,
+    are_equal,
+    as_in_open_pbr,
+    colored,
+    conductor,
+    edge_tint,
+    from_alphas,
+    square,
+)
+from shading.values import add, apply, divide, is_constant, is_node, mix, multiply, subtract
+
+TYPE_SUFFIX = re.compile(r"(_(bsdf|edf|vdf)[CF]?)+$", re.IGNORECASE)
+LINEAR = ("color", "weight", "edge", "reflection_tint")  # What a mix of two layers can blend exactly.
+DEEPEST = 32
+
+
+@dataclasses.dataclass(frozen=True)
+class Layer:
+    share: Value
+    traits: Surface
+
+
+# By kind: diffuse, translucent, specular, metal, glass, coat, sheen and emission. Two more are for Blender's
+# files: hole for its Transparent shader, and principled for the share whose opacity it exports.
+Closure = dict[str, Layer]
+
+
+def closure_surface(shader: Shader) -> Surface:
+    reader = _Reader(shader)
+    layers = reader.read(shader, "bsdf") | reader.read(shader, "edf")
+    surface = reader.flatten(layers)
+    if shader.is_from_blender:
+        # The exporter adds up the opacities of those shaders that have one, and takes the others' for zero.
+        solid = subtract(1, add(_share(layers, "hole"), _share(layers, "principled")))
+        surface["alpha"] = add(solid, shader.input("opacity", 0))
+    else:
+        surface["alpha"] = shader.input("opacity", 1)
+    if "glass" in layers and not is_constant(shader.constant("thin_walled", 0), 0):
+        surface["thin_walled"] = values.ONE
+        name = "glass_color" if "glass_color" in surface else "base_color"
+        surface |= colored(surface["base_color"], surface.get("metal_color", surface["base_color"]),
+                           apply("power", surface[name], 0.5), surface["metalness"], surface["transmission_weight"])  # fmt: skip
+    return surface
+
+
+def _share(closure: Closure, kind: str) -> Value:
+    return closure[kind].share if kind in closure else values.ZERO
+
+
+def _ratio(part: Value, whole: Value) -> Value:
+    return values.ONE if are_equal(part, whole) and not is_constant(part, 0) else divide(part, whole)
+
+
+def _scaled(closure: Closure, factor: Value) -> Closure:
+    layers = {kind: Layer(multiply(layer.share, factor), layer.traits) for kind, layer in closure.items()}
+    return {kind: layer for kind, layer in layers.items() if not is_constant(layer.share, 0)}
+
+
+class _Reader:
+    def __init__(self, surface: Shader) -> None:
+        self._surface = surface
+        self._read: dict[str, Closure] = {}
+        self._depth = 0
+
+    def read(self, shader: Shader, name: str) -> Closure:
+        node = shader.node_before(name)
+        if node is None:
+            return {}
+        path = str(node.prim.GetPath())
+        if path not in self._read:
+            read = CLOSURES.get(TYPE_SUFFIX.sub("", node.category))
+            if read is None or self._depth == DEEPEST:
+                raise Unreadable(node)
+            self._depth += 1
+            weight = node.input("weight", 1)
+            self._read[path] = {} if is_constant(weight, 0) else _scaled(read(self, node), weight)
+            self._depth -= 1
+        return self._read[path]
+
+    def refuse(self, text: str) -> None:
+        self._surface.unsupported("shading-networks", text)
+
+    def summed(self, a: Closure, b: Closure) -> Closure:
+        both = a | b
+        for kind in sorted(a.keys() & b.keys()):
+            share = add(a[kind].share, b[kind].share)
+            traits = {
+                name: self._blended(name, value, b[kind].traits[name], _ratio(b[kind].share, share))
+                for name, value in a[kind].traits.items()
+            }
+            both[kind] = Layer(share, traits)
+        return both
+
+    def _blended(self, name: str, a: Value, b: Value, weight: Value) -> Value:
+        if are_equal(a, b):
+            return a
+        if name not in LINEAR:
+            self.refuse(f"closures that differ in {name.replace('_', ' ')} are drawn as one, with the mean of the two")
+        return mix(a, b, weight)
+
+    def _shared(self, layers: Closure, kinds: tuple[str, ...], name: str) -> Surface:
+        """A parameter that Ferry has once for several layers."""
+        found = [layers[kind].traits[name] for kind in kinds if kind in layers and name in layers[kind].traits]
+        if not all(are_equal(found[0], value) for value in found):
+            self.refuse(f"closures that differ in {name} are drawn with that of one of them")
+        return {name: found[0]} if found else {}
+
+    def flatten(self, layers: Closure) -> Surface:
+        whole = subtract(1, _share(layers, "hole"))
+        dielectric = subtract(whole, _share(layers, "metal"))
+        opaque = subtract(dielectric, _share(layers, "glass"))
+
+        def trait(kind: str, name: str) -> Value:
+            return layers[kind].traits[name] if kind in layers else values.ZERO
+
+        def weighted(kind: str, name: str, area: Value) -> Value:
+            return multiply(trait(kind, name), _ratio(layers[kind].share, area)) if kind in layers else values.ZERO
+
+        metalness, transmission = _ratio(_share(layers, "metal"), whole), _ratio(_share(layers, "glass"), dielectric)
+        surface = colored(weighted("diffuse", "color", opaque), trait("metal", "color"), trait("glass", "color"), metalness, transmission)
+        surface |= {
+            "diffuse_transmission": weighted("translucent", "color", opaque),
+            "emission": weighted("emission", "color", whole),
+            "sheen_color": weighted("sheen", "color", whole),
+            "specular_weight": weighted("specular", "weight", opaque),
+        }
+        for name in ("roughness", "anisotropy", "ior"):
+            surface |= self._shared(layers, ("metal", "glass", "specular"), name)
+        for name in ("diffuse_roughness", "classic_oren_nayar", "sheen_roughness"):
+            surface |= self._shared(layers, ("diffuse", "sheen"), name)
+        surface |= self._shared(layers, ("diffuse", "metal", "glass", "specular"), "normal")
+        if "specular" in layers or "metal" in layers:
+            surface["specular_color"] = trait("specular", "color") if "specular" in layers else trait("metal", "edge")
+        if "glass" in layers:
+            surface["glass_specular_weight"] = trait("glass", "weight")
+            surface["glass_specular_color"] = trait("glass", "reflection_tint")
+        if "coat" in layers:
+            surface |= {f"coat_{name}": trait("coat", name) for name in ("roughness", "anisotropy", "ior")}
+            surface |= {"coat_weight": weighted("coat", "weight", whole), "coat_darkening": values.ZERO}
+            if not is_constant(trait("coat", "color"), 1):
+                self.refuse("the tint of a coat's own reflection is left out")
+            if not are_equal(trait("coat", "normal"), surface.get("normal", values.ZERO)) and "normal" in surface:
+                surface["base_normal"] = surface.pop("normal")
+                if is_node(trait("coat", "normal")):
+                    self._surface.unsupported("materials", "a coat's own normal map is left out")
+        return surface
+
+
+def _normal(node: Shader) -> Surface:
+    """A constant one is the mesh's own."""
+    normal = node.input("normal")
+    return {"normal": normal if is_node(normal) else values.ZERO}
+
+
+def _is_principled(node: Shader) -> bool:
+    """Whether a closure is a part of Blender's Principled shader, whose roughness alone goes through that node."""
+    before = node.node_before("roughness")
+    return node.is_from_blender and before is not None and before.category == "roughness_anisotropy"
+
+
+def _facets(node: Shader) -> Surface:
+    before = node.node_before("roughness")
+    if before is not None and before.category == "roughness_anisotropy":
+        roughness, anisotropy = as_in_open_pbr(before.input("roughness", 0), before.input("anisotropy", 0))
+    else:
+        along, across = (values.lane(node.input("roughness", 0.05), index) for index in (0, 1))
+        # Blender writes its roughness where the alpha belongs.
+        roughness, anisotropy = (along, values.ZERO) if node.is_from_blender else from_alphas(along, across)
+    if not is_constant(node.input("thinfilm_thickness", 0), 0):
+        node.unsupported("spectral", "a thin film is left out")
+    if not is_constant(anisotropy, 0) and node.constant("tangent", (1, 0, 0))[1] != 0:
+        node.unsupported("shading-networks", "a closure's own tangent is left out")
+    return {"roughness": roughness, "anisotropy": anisotropy} | _normal(node)
+
+
+def _diffuse(_: _Reader, node: Shader) -> Closure:
+    if node.is_from_blender and node.input("roughness") is None:
+        return {"hole": Layer(values.ONE, {})}
+    roughness = node.input("roughness", 0)
+    if not node.category.startswith("oren_nayar") and not is_constant(roughness, 0):
+        node.unsupported("materials", "Burley's rough diffuse reflection is drawn as Oren and Nayar's")
+    is_classic = not (is_constant(roughness, 0) or node.setting("energy_compensation", node.is_from_blender))
+    traits = {"color": node.input("color", 0.18), "diffuse_roughness": roughness, "classic_oren_nayar": values.lanes(is_classic)}
+    return {"diffuse": Layer(values.ONE, traits | _normal(node))}
+
+
+def _subsurface(_: _Reader, node: Shader) -> Closure:
+    node.unsupported("subsurface", "subsurface scattering is drawn as diffuse reflection of its colour")
+    traits = {"color": node.input("color", 0.18), "diffuse_roughness": values.ZERO, "classic_oren_nayar": values.ZERO}
+    return {"diffuse": Layer(values.ONE, traits | _normal(node))}
+
+
+def _translucent(_: _Reader, node: Shader) -> Closure:
+    return {"translucent": Layer(values.ONE, {"color": node.input("color", 1)})}
+
+
+def _dielectric(_: _Reader, node: Shader) -> Closure:
+    mode, tint = node.setting("scatter_mode", "R"), node.input("tint", 1)
+    traits = _facets(node) | {"ior": node.input("ior", 1.5)}
+    if mode == "R":
+        return {"specular": Layer(values.ONE, traits | {"color": tint, "weight": values.ONE})}
+    traits |= {"weight": values.lanes(mode == "RT"), "reflection_tint": tint}
+    return {"glass": Layer(values.ONE, traits | {"color": tint if _is_principled(node) else square(tint)})}
+
+
+def _conductor(_: _Reader, node: Shader) -> Closure:
+    before = node.node_before("ior")
+    if before is not None and before.category.startswith("artistic_ior"):
+        color = before.input("reflectivity", (0.944, 0.776, 0.373))
+        edge = values.ONE if node.is_from_blender else edge_tint(color, before.input("edge_color", (0.998, 0.981, 0.751)))
+    else:
+        color, edge = conductor(node.constant("ior", (0.183, 0.421, 1.373)), node.constant("extinction", (3.424, 2.346, 1.77)))
+    return {"metal": Layer(values.ONE, _facets(node) | {"color": color, "edge": edge})}
+
+
+def _schlick(_: _Reader, node: Shader) -> Closure:
+    is_plain = is_constant(node.input("color90", 1), 1) and is_constant(node.input("exponent", 5), 5)
+    if not is_plain or node.setting("scatter_mode", "R") != "R":
+        raise Unreadable(node)
+    return {"metal": Layer(values.ONE, _facets(node) | {"color": node.input("color0", 1), "edge": node.input("color82", 1)})}
+
+
+def _sheen(_: _Reader, node: Shader) -> Closure:
+    roughness = node.input("roughness", 0.3)
+    if node.setting("mode", "conty_kulla") == "conty_kulla":
+        roughness = apply("power", roughness, 0.5)
+    return {"sheen": Layer(values.ONE, {"color": node.input("color", 1), "sheen_roughness": roughness})}
+
+
+def _emission(_: _Reader, node: Shader) -> Closure:
+    return {"emission": Layer(values.ONE, {"color": node.input("color", 1)})}
+
+
+def _mix(reader: _Reader, node: Shader) -> Closure:
+    weight = node.input("mix", 0)
+    back = {} if is_constant(weight, 1) else reader.read(node, "bg")
+    front = {} if is_constant(weight, 0) else reader.read(node, "fg")
+    return reader.summed(_scaled(back, subtract(1, weight)), _scaled(front, weight))
+
+
+def _add(reader: _Reader, node: Shader) -> Closure:
+    first, second = reader.read(node, "in1"), reader.read(node, "in2")
+    both = reader.summed(first, second)
+    covered = [_share(both, kind) for kind in ("metal", "glass")]
+    if both.keys() & {"metal", "glass"} and first and second:
+        total = add(add(*covered), apply("max", _share(both, "specular"), add(_share(both, "diffuse"), _share(both, "translucent"))))
+        if (total.bounds[1] if is_node(total) else total)[..., :3].max() > 1 + 1e-6:
+            reader.refuse("closures that add up to more than a whole surface are scaled down to one")
+            return _scaled(both, divide(1, apply("max", total, 1)))
+    return both
+
+
+def _multiply(reader: _Reader, node: Shader) -> Closure:
+    factor = node.input("in2", 1)
+    closure = {} if is_constant(factor, 0) else reader.read(node, "in1")
+    if node.width("in2", 1) == 1:
+        return _scaled(closure, factor)
+    tinted = dict(closure)
+    for kind, layer in closure.items():
+        if kind == "glass":
+            own = {"color": square(factor), "reflection_tint": factor}
+        else:
+            own = {"color": factor} if "color" in layer.traits else {}
+        tinted[kind] = Layer(layer.share, layer.traits | {name: multiply(layer.traits[name], own[name]) for name in own})
+    return tinted
+
+
+def _layer(reader: _Reader, node: Shader) -> Closure:
+    top, base = reader.read(node, "top"), reader.read(node, "base")
+    above = node.node_before("top")
+    if above is not None and _is_principled(above):
+        base = base | {"principled": Layer(values.ONE, {})}
+    if not top or (top.keys() == {"sheen"} and "sheen" not in base):
+        return base | top
+    if top.keys() != {"specular"} or "coat" in base:
+        raise Unreadable(node)
+    traits = top["specular"].traits | {"weight": multiply(top["specular"].share, top["specular"].traits["weight"])}
+    if base.keys() & {"specular", "metal"}:
+        return base | {"coat": Layer(values.ONE, traits)}
+    if "principled" in base:  # Blender writes its specular level, of which a half is the plain Fresnel term.
+        traits["weight"] = multiply(traits["weight"], 2)
+    if "glass" in base:
+        reflection = {"weight": values.ONE if "principled" in base else traits["weight"], "reflection_tint": traits["color"]}
+        if not is_constant(base["glass"].traits["weight"], 0):
+            return base | {"coat": Layer(values.ONE, traits)}
+        if not are_equal(base["glass"].traits["roughness"], traits["roughness"]):
+            reader.refuse("glass and the reflection over it are drawn with one roughness")
+        base = base | {"glass": Layer(base["glass"].share, base["glass"].traits | reflection)}
+    return base | _scaled({"specular": Layer(values.ONE, traits)}, subtract(1, _share(base, "glass")))
+
+
+CLOSURES: dict[str, Callable[[_Reader, Shader], Closure]] = {
+    "oren_nayar_diffuse": _diffuse,
+    "burley_diffuse": _diffuse,
+    "subsurface": _subsurface,
+    "translucent": _translucent,
+    "dielectric": _dielectric,
+    "conductor": _conductor,
+    "generalized_schlick": _schlick,
+    "sheen": _sheen,
+    "uniform": _emission,
+    "mix": _mix,
+    "add": _add,
+    "multiply": _multiply,
+    "layer": _layer,
+}

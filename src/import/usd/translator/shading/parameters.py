@@ -1,0 +1,104 @@
+"""Puts what a shader says in the terms of Ferry's material, whose parameters docs/material.md describes."""
+
+from typing import Any
+
+import numpy
+
+from shading import values
+from shading.values import add, apply, divide, is_constant, multiply, subtract
+
+Value = Any  # See values.py.
+Surface = dict[str, Value]  # By the parameters' names.
+
+MOST_STANDARD_ANISOTROPY = 0.98  # As in MaterialX.
+MOST_FACE_ON = 0.99999
+COS_82 = 1 / 7
+
+
+def are_equal(a: Value, b: Value) -> bool:
+    if values.is_node(a) or values.is_node(b):
+        return values.is_same(a, b)
+    return bool(numpy.allclose(values.lanes(a)[..., :3], values.lanes(b)[..., :3], rtol=1e-6, atol=1e-9))
+
+
+def square(value: Value) -> Value:
+    return multiply(value, value)
+
+
+def colored(diffuse: Value, metal: Value, glass: Value, metalness: Value, transmission: Value) -> Surface:
+    """The three layers of the base. They share one colour, and so its lookups, if those that are there can."""
+    surface = {"metalness": metalness, "transmission_weight": transmission}
+    colors = {}
+    if not is_constant(metalness, 1) and not is_constant(transmission, 1):
+        colors["base_color"] = diffuse
+    if not is_constant(metalness, 0):
+        colors["metal_color"] = metal
+    if not is_constant(metalness, 1) and not is_constant(transmission, 0):
+        colors["glass_color"] = glass
+    first = next(iter(colors.values()))
+    if all(are_equal(first, color) for color in colors.values()):
+        return surface | {"base_color": first}
+    return surface | {"base_color": values.ZERO, "separate_colors": values.ONE} | colors
+
+
+def face_on(ior: Value) -> Value:
+    """What a dielectric reflects at normal incidence."""
+    return square(divide(subtract(ior, 1), add(ior, 1)))
+
+
+def scaled_ior(ior: Value, factor: Value) -> Value:
+    """The index that reflects so many times as much face on."""
+    if is_constant(factor, 1):
+        return ior
+    root = apply("power", values.clamp(multiply(face_on(ior), factor), 0, MOST_FACE_ON), 0.5)
+    return divide(add(1, root), subtract(1, root))
+
+
+def as_in_open_pbr(roughness: Value, anisotropy: Value) -> tuple[Value, Value]:
+    """MaterialX's `roughness_anisotropy` keeps the product of its two alphas, and OpenPBR the sum of their squares."""
+    if is_constant(anisotropy, 0):
+        return roughness, anisotropy
+    anisotropy = values.clamp(anisotropy, 0, MOST_STANDARD_ANISOTROPY)
+    ratio = subtract(1, anisotropy)
+    return multiply(roughness, apply("power", multiply(add(ratio, divide(1, ratio)), 0.5), 0.25)), anisotropy
+
+
+def from_alphas(along: Value, across: Value) -> tuple[Value, Value]:
+    """The roughness and the anisotropy of two GGX alphas."""
+    if are_equal(along, across):
+        return apply("power", along, 0.5), values.ZERO
+    roughness = apply("power", multiply(add(square(along), square(across)), 0.5), 0.25)
+    return roughness, divide(subtract(along, across), apply("max", along, across))
+
+
+def artistic_ior(reflectivity: Value, edge_color: Value) -> tuple[Value, Value]:
+    """A metal's index and extinction, from constant colours (Gulbrandsen 2014)."""
+    r = reflectivity.clip(0, 0.99)
+    n = values.mix((1 + r**0.5) / (1 - r**0.5), (1 - r) / (1 + r), edge_color.clip(0, 1))
+    return n, numpy.sqrt((((n + 1) ** 2 * r - (n - 1) ** 2) / (1 - r)).clip(0))
+
+
+def conductor(ior: Value, extinction: Value) -> tuple[Value, Value]:
+    """The colour face on, and the tint at 82 degrees, of a metal whose index is constant."""
+    eta = ior.clip(1e-6) + 1j * extinction
+    inner = numpy.sqrt(eta**2 - 1 + COS_82**2)
+    edge = sum(abs((outer - inner) / (outer + inner)) ** 2 for outer in (COS_82, eta**2 * COS_82)) / 2
+    color = abs((eta - 1) / (eta + 1)) ** 2
+    return color, (edge / (color + (1 - color) * (1 - COS_82) ** 5)).clip(0, 1)
+
+
+def edge_tint(reflectivity: Value, edge_color: Value) -> Value:
+    """The tint at 82 degrees that stands for Gulbrandsen's edge colour. With images it is that of a bright metal."""
+    if is_constant(edge_color, 1):
+        return values.ONE
+    reflectivity = values.lanes(0.8) if values.is_node(reflectivity) else values.mean(reflectivity)
+    if values.is_node(edge_color):
+        return values.mix(edge_tint(reflectivity, values.ZERO), 1, edge_color)
+    return conductor(*artistic_ior(reflectivity, edge_color))[1]
+
+
+def absorption(color: Value, depth: float) -> Surface:
+    """It goes to the shot, and is no parameter."""
+    if is_constant(color, 1):
+        return {}
+    return {"absorption": {"transmission_color": color[:3].clip(0, 1).tolist(), "transmission_depth": depth}}

@@ -1,0 +1,69 @@
+"""Chooses which of a material's shaders Ferry draws."""
+
+from pxr import UsdShade
+
+from shading import arnold, gltf, maya, nodes, values
+from shading.definitions import PREVIEW
+from shading.network import Network, Shader, Unreadable, source_of
+from shading.parameters import Surface
+from shading.surfaces import SURFACES, displacement_of
+
+# In order of preference. Those of other renderers come next, and the universal one last.
+RENDER_CONTEXTS = ("kma", "mtlx", "arnold")
+VIEWPORT_CONTEXT = "glslfx"
+NODES = nodes.NODES | gltf.NODES | maya.NODES | arnold.NODES
+
+
+def read_material(material: UsdShade.Material, network: Network) -> Surface | None:
+    """None if it has no surface that Ferry can read. A preview stands in for a real surface only by leave."""
+    unread: list[Unreadable] = []
+    surface, chosen = None, ""
+    shaders = _shaders_of(material, network, "surface")
+    for context in sorted(shaders, key=lambda context: shaders[context].category == PREVIEW):
+        try:
+            surface, chosen = _read_surface(shaders[context]), context
+        except Unreadable as problem:
+            unread.append(problem)
+            continue
+        if shaders[context].category != PREVIEW:
+            unread = []
+        break
+    for shader in (problem.shader for problem in unread):
+        stand_in = "displayColor" if surface is None else "the material's UsdPreviewSurface"
+        shader.unsupported(shader.kind_of_refusal, f"{shader.description} is drawn as {stand_in}")
+    for terminal, kind, text in (("volume", "volumes", "volume"), ("backsurface", "materials", "second surface, for the back,")):
+        if _shaders_of(material, network, terminal):
+            network.context.unsupported(material.GetPrim(), kind, f"a material's {text} is left out")
+    if surface is None:
+        return None
+    shaders = _shaders_of(material, network, "displacement")
+    for context in [name for name in (chosen, *RENDER_CONTEXTS[:2], "", *shaders) if name in shaders][:1]:
+        height = displacement_of(shaders[context])
+        if height is not None and not values.is_constant(height, 0):
+            surface["displacement"] = height
+    return surface
+
+
+def _read_surface(shader: Shader) -> Surface:
+    if shader.category not in SURFACES:
+        raise Unreadable(shader)
+    return SURFACES[shader.category](shader)
+
+
+def _shaders_of(material: UsdShade.Material, network: Network, terminal: str) -> dict[str, Shader]:
+    """By render context, in order of preference."""
+    outputs = {}
+    for output in material.GetOutputs():
+        context, _, name = output.GetBaseName().rpartition(":")
+        if name == terminal and context != VIEWPORT_CONTEXT:
+            outputs[context] = output
+    order = [*RENDER_CONTEXTS, *sorted(outputs.keys() - {*RENDER_CONTEXTS, ""}), ""]
+    shaders = {}
+    for context in filter(outputs.__contains__, order):
+        source = source_of(network.context.stage, outputs[context])
+        shader = Shader(network, source.GetPrim()) if source else None
+        if shader and shader.category.startswith("surfacematerial"):
+            shader = shader.node_before(f"{terminal}shader")
+        if shader:
+            shaders[context] = shader
+    return shaders
