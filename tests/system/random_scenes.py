@@ -138,7 +138,7 @@ class RandomScene:
         shares = "metalness roughness specular_weight transmission_weight coat_weight coat_roughness sheen_roughness"
         values = {key: self.share() for key in shares.split()}
         values |= {key: self.color() for key in ("base_color", "coat_color", "sheen_color")}
-        values |= {key: self.share() for key in ("diffuse_roughness", "metal_weight", "glass_specular_weight")}
+        values |= {key: self.share() for key in ("diffuse_roughness", "metal_weight", "glass_specular_weight", "fuzz_weight")}
         values |= {key: self.color() for key in ("glass_specular_color", "metal_color", "glass_color")}
         values |= dict.fromkeys(("classic_oren_nayar", "schlick_specular", "separate_colors"), True)
         values |= {"ior": self.one_of(1, 4), "anisotropy": self.one_of(-1, 0.5, 1), "anisotropy_rotation": 70}

@@ -58,7 +58,10 @@ Material patchwork() {
                      .glass_specular_color = {0.9f, 0.5f, 0.7f},
                      .separate_colors = 1,
                      .metal_color = {0.6f, 0.7f, 0.9f},
-                     .glass_color = {0.8f, 0.9f, 0.4f}}};
+                     .glass_color = {0.8f, 0.9f, 0.4f},
+                     .fuzz_weight = 0.8f,
+                     .fuzz_color = {0.9f, 0.3f, 0.6f},
+                     .fuzz_roughness = 0.9f}};
   for_each_parameter([&]<typename Row>(const Row& parameter) {
     if (!Row::kIsFlag && parameter.rules.target >= TextureTarget::kOfFirstRow)
       material.bindings.push_back(bind(kData, parameter.rules.target, parameter.row % 4));

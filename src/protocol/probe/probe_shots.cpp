@@ -103,7 +103,10 @@ Shot redressed(Shot shot) {
                       {"glass_specular_weight", 0.5f},
                       {"glass_specular_color", kDim},
                       {"separate_colors", true},
-                      {"metal_color", kDim},
+                      {"metal_color", Rgb{0.9f, 0.4f, 0.1f}},
+                      {"fuzz_weight", 0.5f},
+                      {"fuzz_color", kDim},
+                      {"fuzz_roughness", 0.7f},
                       {"glass_color", kDim}}},
                     {.name = "*", .transmission_color = kDim},
                     {"frosted", {{"thin_walled", true}}}};

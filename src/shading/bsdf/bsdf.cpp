@@ -22,6 +22,7 @@ void Bsdf::for_each_lobe(Visit visit) const {
   if (layers_.glass) visit(*layers_.glass, is_tilted);
   if (layers_.coat) visit(*layers_.coat, false);
   if (layers_.sheen) visit(*layers_.sheen, is_tilted);
+  if (layers_.fuzz) visit(*layers_.fuzz, is_tilted);
 }
 
 Bsdf::Bsdf(Mask lanes, const PerLane<SurfaceParameters>& surfaces, const WideVec3& wo,

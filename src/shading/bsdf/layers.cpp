@@ -266,15 +266,20 @@ GlassLobe make_glass(const Surfaces& surfaces, const View& view, Mask from_outsi
   return lobe;
 }
 
-// Puts the coat's colour on the layers under it, and the sheen over them all. The lobes keep their
-// chances, and a lane that has neither is multiplied by one.
+// Puts the coat's colour on the layers under it, and the sheen and fuzz over them all. The lobes
+// keep their chances, and a lane that has none is multiplied by one.
 [[gnu::noinline]] void add_extras(Layers& layers, Mask lanes, const Extras& extras,
                                   const WideVec3& wo, Floats coating) {
   WideRgb tint = WideRgb::gray(1) + (unit(extras, &E::coat_color) - WideRgb::gray(1)) * coating;
   Floats passed = 1;
-  const WideRgb sheen = select(lanes, unit(extras, &E::sheen_color), WideRgb{});
+  if (const Floats fuzz = select(lanes, unit(extras, &E::fuzz_weight), 0); any(fuzz > 0)) {
+    layers.fuzz.emplace(wo, unit(extras, &E::fuzz_color), fuzz, unit(extras, &E::fuzz_roughness));
+    passed = 1 - layers.fuzz->covered();
+  }
+  const WideRgb sheen = select(lanes, unit(extras, &E::sheen_color), WideRgb{}) * passed;
   if (any(!is_black(sheen)))
-    passed = 1 - layers.sheen.emplace(wo, sheen, unit(extras, &E::sheen_roughness)).importance();
+    passed =
+        passed - layers.sheen.emplace(wo, sheen, unit(extras, &E::sheen_roughness)).importance();
 
   if (layers.coat) layers.coat->dielectric *= passed;
   if (layers.glass) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "shading/bsdf/diffuse_lobe.h"
+#include "shading/bsdf/fuzz_lobe.h"
 #include "shading/bsdf/glass_lobe.h"
 #include "shading/bsdf/reflection_lobe.h"
 #include "shading/bsdf/sheen_lobe.h"
@@ -23,6 +24,7 @@ struct Layers {
   std::optional<GlassLobe> glass;
   std::optional<ReflectionLobe> coat;
   std::optional<SheenLobe> sheen;
+  std::optional<FuzzLobe> fuzz;
 };
 
 }  // namespace ferry

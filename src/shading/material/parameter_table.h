@@ -87,6 +87,9 @@ inline constexpr auto kMaterialParameters = [] {
       MaterialParameter("separate_colors", &E::separate_colors),
       MaterialParameter("metal_color", &E::metal_color),
       MaterialParameter("glass_color", &E::glass_color),
+      MaterialParameter("fuzz_weight", &E::fuzz_weight),
+      MaterialParameter("fuzz_color", &E::fuzz_color),
+      MaterialParameter("fuzz_roughness", &E::fuzz_roughness),
   };
   size_t row = 0;
   const auto number = [&](auto& parameter) {

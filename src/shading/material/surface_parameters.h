@@ -73,6 +73,10 @@ struct SurfaceExtras {
   Rgb metal_color = Rgb::gray(1);
   Rgb glass_color = Rgb::gray(1);
 
+  float fuzz_weight = 0;  // Of OpenPBR's fibres, which lie over the sheen too.
+  Rgb fuzz_color = Rgb::gray(1);
+  float fuzz_roughness = 0.5f;
+
   friend bool operator==(const SurfaceExtras&, const SurfaceExtras&) = default;
   bool is_anisotropic() const { return anisotropy != 0 || coat_anisotropy != 0; }
 };

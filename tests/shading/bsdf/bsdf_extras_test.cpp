@@ -145,6 +145,17 @@ TEST(Sheen, TakesFromTheLayersBelowWhatItReflects) {
   }
 }
 
+TEST(Fuzz, TakesFromTheLayersBelowWhatItReflects) {
+  for (const float roughness : {0.0f, 0.2f, 0.55f, 1.0f}) {
+    for (const float cosine : kCosines) {
+      const SurfaceExtras extras{
+          .sheen_color = kWhite, .fuzz_weight = 1, .fuzz_roughness = roughness};
+      const LoneBsdf cloth({.base_color = kWhite}, extras, direction_at(cosine));
+      EXPECT_NEAR(measure_albedo(cloth).reflected.x, 1, 0.015) << roughness << " " << cosine;
+    }
+  }
+}
+
 TEST(CoatColor, TintsTheBaseAndNotTheCoatsOwnReflection) {
   const SurfaceParameters surface{.base_color = kWhite, .coat_weight = 0.5f, .coat_darkening = 0};
   const Vec3d found =

@@ -122,7 +122,7 @@ class WideColors(MaterialTest):
         self.image("a.exr", [[COLORS[1]]])
         image = shader("x", "ND_image_color3", f"asset file = @a.exr@ {TAG}")
         look = material("m", "UsdPreviewSurface", "color3f emissiveColor <- x.out", nodes=[image])
-        seen = self.emission(self.stage(SETTINGS, look, square("s", 0, 0, bound("/m"))))
+        seen = self.emission(self.stage(SETTINGS, look, square("s", 0, 0, bound("/m"))), "--allow", "color-spaces")
         with self.known_bug("lights-clipped-to-rec709"):
             self.assert_row(seen, COLORS[1:2])
         self.assert_warned_once("/m", "clipped to the gamut of Rec. 709")

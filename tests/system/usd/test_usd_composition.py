@@ -298,7 +298,7 @@ class BrokenStages(UsdTest):
         stage.write_text(
             stage.read_text().replace("token projection", "double shutter:close = 0.5\ntoken projection")
         )
-        self.emission(stage, "--leave-out-unreadable")
+        self.emission(stage, "--leave-out-unreadable", "--allow", "subsurface")
         self.assert_warned_once("/fog, /smoke: ", "Volume", "left out")
         self.assert_warned_once("/car/body: ", "not blurred")
         self.assert_warned_once("/wax/surface: subsurface")

@@ -10,8 +10,8 @@ def image(name, kind, *inputs):
 
 
 class Layering(MaterialTest):
-    def normals(self, stage):
-        rendered = self.render(stage, aovs=["normal"], lights=[])
+    def normals(self, stage, *options):
+        rendered = self.render(stage, *options, aovs=["normal"], lights=[])
         return numpy.stack([rendered[f"normal.{axis}"] for axis in "XYZ"], -1)
 
     def test_a_metal_is_as_see_through_as_its_opacity_says(self):
@@ -26,7 +26,7 @@ class Layering(MaterialTest):
             material("m0", STANDARD, "float emission = 1", "float coat = 1", f"color3f coat_color = {RED}"),
             material("m1", OPEN_PBR, "float emission_luminance = 1", "float coat_weight = 0.5", f"color3f coat_color = {RED}"),
         )
-        self.assert_row(self.emission(self.row_of(*looks)), [RED, (1, 0.5, 0.5)])
+        self.assert_row(self.emission(self.row_of(*looks)), [(0.96, 0, 0), (1 - (0.6 / 2.6) ** 2 / 2, 0.5, 0.5)])
 
     def test_only_openpbrs_specular_weight_scales_a_metal(self):
         looks = (
@@ -49,12 +49,12 @@ class Layering(MaterialTest):
         self.assertEqual(self.warnings, [])
 
         stage = self.row_of(material("m0", OPEN_PBR, "color3f base_color <- decal.out", *metal, nodes=nodes), size=2, uv_size=2)
-        self.assert_row(self.render(stage, lights=SKY).rgb[..., 0], [0.8, 0])
-        self.assert_warned_once("specular weight of a metal is ignored")
+        self.assert_row(self.render(stage, lights=SKY).rgb[..., 0], [0.4, 0])
+        self.assertEqual(self.warnings, [])
 
         glow = "float emission = 1", "color3f emission_color <- set.out", "float coat <- half.out", f"color3f coat_color = {RED}"
-        self.assert_row(self.emission(self.row_of(material("m0", STANDARD, *glow, nodes=nodes))), [(0.8, 0, 0)])
-        self.assert_warned_once("tint that a coat gives an emission is ignored")
+        self.assert_row(self.emission(self.row_of(material("m0", STANDARD, *glow, nodes=nodes)), "--allow", "shading-networks"), [(0.8, 0, 0)])
+        self.assert_warned_once("tint that a coat gives an emission is left out")
 
     def test_a_normal_map_lies_over_the_one_before_it(self):
         self.image("broad.exr", [[(0.8, 0.5, 0.9)]])
@@ -65,10 +65,11 @@ class Layering(MaterialTest):
         normals = self.normals(self.row_of(material("m0", STANDARD, "float3 normal <- b.out", nodes=nodes)))
         self.assert_row(normals, [(0.8, 0, 0.6)], tolerance=0.02)  # Their angles add up.
 
-    def test_a_normal_map_in_object_space_gets_a_warning(self):
+    def test_a_normal_map_in_object_space_is_drawn_flat_by_leave(self):
         self.image("n.exr", [[(0.8, 0.5, 0.9)]])
         nodes = image("n", "vector3"), shader("a", "ND_normalmap", "float3 in <- n.out", 'string space = "object"')
-        self.assert_row(self.normals(self.row_of(material("m0", STANDARD, "float3 normal <- a.out", nodes=nodes))), [(0, 0, 1)])
+        stage = self.row_of(material("m0", STANDARD, "float3 normal <- a.out", nodes=nodes))
+        self.assert_row(self.normals(stage, "--allow", "textures"), [(0, 0, 1)])
         self.assert_warned_once("not in tangent space")
 
     def test_an_image_has_its_default_beyond_a_constant_edge(self):

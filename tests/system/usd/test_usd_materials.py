@@ -178,7 +178,11 @@ class MaterialX(MaterialTest):
             looks = [material(f"m{i}", surface, *common, *more, nodes=nodes) for i, more in enumerate(variations)]
             image = self.render(self.row_of(*looks), lights=sun).rgb
             rows.append(numpy.array([cell(image, x, 0) for x in range(4)]))
-        numpy.testing.assert_allclose(rows[1:], [rows[0]] * 2, rtol=1e-4)
+        numpy.testing.assert_allclose(rows[1], rows[0], rtol=1e-4)
+        # OpenPBR's coat matches its base's index, and so leaves that no highlight.
+        numpy.testing.assert_allclose(rows[2][:3], rows[0][:3], rtol=1e-4)
+        matte = material("m0", STANDARD, f"color3f base_color = {color}", "float specular = 0", "float coat = 1", "float coat_roughness = 0.3")
+        numpy.testing.assert_allclose(rows[2][3], cell(self.render(self.row_of(matte), lights=sun).rgb, 0, 0), rtol=1e-4)
         plastic, textured, metal, coated = rows[0]
         numpy.testing.assert_allclose(textured, plastic, rtol=1e-4)
         self.assertGreater(metal[0], 2 * plastic[0])
@@ -203,7 +207,7 @@ class MaterialX(MaterialTest):
             ("remap_color3FA", "color3f in <- x.out", "float inlow = 0.25", "float outhigh = 3", (0, 1, 2)),
             ("invert_color3", "color3f in <- x.out", (0.75, 0.5, 0.25)),
             ("extract_color3", "color3f in <- x.out", "int index = 2", [0.75] * 3),
-            ("luminance_color3", "color3f in <- x.out", [0.465] * 3),
+            ("luminance_color3", "color3f in <- x.out", [0.445] * 3),
             ("swizzle_color3_color3", "color3f in <- x.out", 'string channels = "b1r"', (0.75, 1, 0.25)),
             ("smoothstep_color3", "color3f in <- x.out", (0.156, 0.5, 0.844)),
             ("modulo_color3FA", "color3f in1 <- x.out", "float in2 = 0.375", (0.25, 0.125, 0)),
@@ -231,7 +235,7 @@ class MaterialX(MaterialTest):
                     )
                 ]
                 prims += [square(f"s{i}", i % 8, i // 8, bound(f"/m{i}"))]
-            emission = self.emission(self.stage(*prims))
+            emission = self.emission(self.stage(*prims), "--allow", "shading-networks")
             for y in range(3):
                 self.assert_row(emission, [case[-1] for case in cases[8 * y : 8 * y + 8]], y, tolerance=0.02)
             self.assert_warned_once("/m17/y: ", "ND_noise2d_color3")
@@ -271,7 +275,7 @@ class MaterialX(MaterialTest):
                 STANDARD,
                 [],
                 ["float sheen = 0.5", f"color3f sheen_color = {RED}"],
-                {"sheen_color": [0.5, 0, 0], "sheen_roughness": 0.3},
+                {"sheen_color": [0.5, 0, 0], "sheen_roughness": 0.3**0.5},
             ),
             (
                 STANDARD,
@@ -350,5 +354,6 @@ class MaterialX(MaterialTest):
         stage = self.row_of(
             with_both("m0", STANDARD), with_both("m1", "ND_lama_surface"), material("m2", "PxrSurface")
         )
-        self.assert_row(self.emission(stage), [GREEN, RED, BLACK])
-        self.assert_warned_once("/m2: ", "displayColor")
+        self.assert_row(self.emission(stage, "--allow", "shading-networks,renderer-nodes"), [GREEN, RED, BLACK])
+        self.assert_warned_once("/m1/other: ", "UsdPreviewSurface")
+        self.assert_warned_once("/m2/surface: ", "displayColor")

@@ -84,7 +84,7 @@ class Nodes(MaterialTest):
         self.assert_row(self.albedo(stage), [COLOR])
         self.assertEqual(self.warnings, [])
 
-    def test_what_is_left_out_gets_a_warning(self):
+    def test_what_is_left_out_by_leave_is_named(self):
         normal = shader("normal", "ND_normal_vector3")
         coat, glass = "float coat = 1", ("float transmission = 1", "float transmission_depth = 1")
         bumps = image("x", "vector3"), shader("y", "ND_normalmap", "float3 in <- x.out")
@@ -104,16 +104,15 @@ class Nodes(MaterialTest):
             "computed from the normal": (["color3f base_color <- normal.out"], [normal]),
             "scattering within glass": ([*glass, "color3f transmission_scatter = (1, 1, 1)"], []),
             "extra roughness": ([*glass, "float transmission_extra_roughness = 0.5"], []),
-            "a coat gives its base": ([coat, "float coat_affect_roughness = 1"], []),
-            "rotation of a coat": ([coat, "float coat_anisotropy = 1", "float coat_rotation = 0.2"], []),
+            "in its own direction": ([coat, "float specular_anisotropy = 1", "float coat_anisotropy = 1", "float coat_rotation = 0.2"], []),
             "own normal map": ([coat, "float3 coat_normal <- y.out"], bumps),
             "file cannot come from": (["color3f base_color <- x.out"], unknown_name),
             "not read from a set of uv": (["color3f base_color <- x.out"], [constant_uv]),
             "an image's layer": (["color3f base_color <- x.out"], [image("x", "color3", 'string layer = "a"')]),
-            "gives no height": ([], vector),
+            "by a vector": ([], vector),
         }
         looks = [material(f"m{i}", STANDARD, *inputs, nodes=nodes) for i, (inputs, nodes) in enumerate(cases.values())]
-        self.albedo(self.row_of(*looks))
+        self.albedo(self.row_of(*looks), "--allow", "shading-networks,volumes,materials,textures,geometry")
         for number, text in enumerate(cases):
             self.assert_warned_once(f"/m{number}", text)
 

@@ -13,11 +13,11 @@ MEGABYTE = 1 << 20
 DRAFT = ("--resolution", "96x64", "--spp", 2)
 # Each stage, its options, and the prims that it is warned of.
 SAMPLES = [
-    ("open-chess-set/chess_set.usda", (), ["King_B"]),
+    ("open-chess-set/chess_set.usda", ("--allow", "subsurface"), ["King_B"]),
     (
         "standard-shader-ball/standard_shader_ball_scene.usda",
         ("--variant", "example_material=mtlx_glass"),
-        ["sss_bars", "ground"],
+        ["ground"],
     ),
     ("teapot/DrawModes.usd", (), []),
     ("intent-vfx/scenes/simpleAssetScene.usd", (), []),
@@ -30,7 +30,7 @@ SAMPLES = [
     ("openusd-udims/usdUdimsScaleAndBias.usda", (), []),
     ("openusd-velocity-motion/scene.usda", ("--time", 2.5), []),
     ("ratboy-mohawk/mohawk.usda", (), []),
-    ("arnold-light-linking/data/test.usda", (), ["lambert1"]),
+    ("arnold-light-linking/data/test.usda", (), []),
 ]
 WRITE_PEBBLES = """
 import numpy

@@ -19,6 +19,8 @@ from shading.parameters import (
     conductor,
     edge_tint,
     from_alphas,
+    put_under_coat,
+    recolored,
     square,
 )
 from shading.values import add, apply, divide, is_constant, is_node, mix, multiply, subtract
@@ -34,7 +36,7 @@ class Layer:
     traits: Surface
 
 
-# By kind: diffuse, translucent, specular, metal, glass, coat, sheen and emission. Two more are for Blender's
+# By kind: diffuse, translucent, specular, metal, glass, coat, sheen, fuzz and emission. Two more are for Blender's
 # files: hole for its Transparent shader, and principled for the share whose opacity it exports.
 Closure = dict[str, Layer]
 
@@ -51,9 +53,7 @@ def closure_surface(shader: Shader) -> Surface:
         surface["alpha"] = shader.input("opacity", 1)
     if "glass" in layers and not is_constant(shader.constant("thin_walled", 0), 0):
         surface["thin_walled"] = values.ONE
-        name = "glass_color" if "glass_color" in surface else "base_color"
-        surface |= colored(surface["base_color"], surface.get("metal_color", surface["base_color"]),
-                           apply("power", surface[name], 0.5), surface["metalness"], surface["transmission_weight"])  # fmt: skip
+        surface |= recolored(surface, "glass_color", lambda color: apply("power", color, 0.5))
     return surface
 
 
@@ -140,8 +140,10 @@ class _Reader:
         }
         for name in ("roughness", "anisotropy", "ior"):
             surface |= self._shared(layers, ("metal", "glass", "specular"), name)
-        for name in ("diffuse_roughness", "classic_oren_nayar", "sheen_roughness"):
-            surface |= self._shared(layers, ("diffuse", "sheen"), name)
+        for name in ("diffuse_roughness", "classic_oren_nayar", "sheen_roughness", "fuzz_roughness"):
+            surface |= self._shared(layers, ("diffuse", "sheen", "fuzz"), name)
+        if "fuzz" in layers:
+            surface |= {"fuzz_weight": _ratio(layers["fuzz"].share, whole), "fuzz_color": trait("fuzz", "color")}
         surface |= self._shared(layers, ("diffuse", "metal", "glass", "specular"), "normal")
         if "specular" in layers or "metal" in layers:
             surface["specular_color"] = trait("specular", "color") if "specular" in layers else trait("metal", "edge")
@@ -153,10 +155,7 @@ class _Reader:
             surface |= {"coat_weight": weighted("coat", "weight", whole), "coat_darkening": values.ZERO}
             if not is_constant(trait("coat", "color"), 1):
                 self.refuse("the tint of a coat's own reflection is left out")
-            if not are_equal(trait("coat", "normal"), surface.get("normal", values.ZERO)) and "normal" in surface:
-                surface["base_normal"] = surface.pop("normal")
-                if is_node(trait("coat", "normal")):
-                    self._surface.unsupported("materials", "a coat's own normal map is left out")
+            put_under_coat(surface, trait("coat", "normal"), self._surface)
         return surface
 
 
@@ -235,10 +234,10 @@ def _schlick(_: _Reader, node: Shader) -> Closure:
 
 
 def _sheen(_: _Reader, node: Shader) -> Closure:
-    roughness = node.input("roughness", 0.3)
+    color, roughness = node.input("color", 1), node.input("roughness", 0.3)
     if node.setting("mode", "conty_kulla") == "conty_kulla":
-        roughness = apply("power", roughness, 0.5)
-    return {"sheen": Layer(values.ONE, {"color": node.input("color", 1), "sheen_roughness": roughness})}
+        return {"sheen": Layer(values.ONE, {"color": color, "sheen_roughness": apply("power", roughness, 0.5)})}
+    return {"fuzz": Layer(values.ONE, {"color": color, "fuzz_roughness": roughness})}
 
 
 def _emission(_: _Reader, node: Shader) -> Closure:
@@ -284,7 +283,7 @@ def _layer(reader: _Reader, node: Shader) -> Closure:
     above = node.node_before("top")
     if above is not None and _is_principled(above):
         base = base | {"principled": Layer(values.ONE, {})}
-    if not top or (top.keys() == {"sheen"} and "sheen" not in base):
+    if not top or top.keys() <= {"sheen", "fuzz"} - base.keys():
         return base | top
     if top.keys() != {"specular"} or "coat" in base:
         raise Unreadable(node)

@@ -6,7 +6,7 @@ from shading import values
 from shading.definitions import GLTF_DEFAULTS
 from shading.network import Shader
 from shading.nodes import coordinates_input, image, placed
-from shading.parameters import Surface, Value, absorption, are_equal, colored, from_alphas, square
+from shading.parameters import Surface, Value, absorption, colored, from_alphas, put_under_coat, square
 from shading.values import apply, is_constant, multiply
 
 OPAQUE, MASK = 0, 1  # The third alpha_mode blends.
@@ -37,10 +37,7 @@ def gltf_surface(shader: Shader) -> Surface:
         surface["anisotropy_rotation"] = values.subtract(turns, apply("floor", turns))
     if not is_constant(read("clearcoat"), 0):
         surface |= {"coat_weight": read("clearcoat"), "coat_roughness": read("clearcoat_roughness"), "coat_darkening": values.ZERO}
-        if not are_equal(read("clearcoat_normal"), surface["normal"]):
-            surface["base_normal"] = surface.pop("normal")
-            if values.is_node(read("clearcoat_normal")):
-                shader.unsupported("materials", "a coat's own normal map is left out")
+        put_under_coat(surface, read("clearcoat_normal"), shader)
     if (mode := shader.setting("alpha_mode", OPAQUE)) != OPAQUE:
         surface["alpha"] = apply("at_least", read("alpha"), read("alpha_cutoff")) if mode == MASK else read("alpha")
     return surface

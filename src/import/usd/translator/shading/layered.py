@@ -16,6 +16,8 @@ from shading.parameters import (
     colored,
     edge_tint,
     face_on,
+    put_under_coat,
+    recolored,
     scaled_ior,
     square,
 )
@@ -56,8 +58,7 @@ class LayeredSurface:
             self._add_coat()
         self._add_anisotropy()
         if self._has("fuzz_weight"):
-            self._surface["sheen_color"] = multiply(self._read("fuzz_weight"), self._read("fuzz_color"))
-            self._surface["sheen_roughness"] = self._read("fuzz_roughness")
+            self._add_fuzz()
         if self._has("emission_luminance"):
             self._add_emission()
         return self._surface
@@ -112,10 +113,7 @@ class LayeredSurface:
     def _add_coat(self) -> None:
         self._surface |= {f"coat_{name}": self._read(f"coat_{name}") for name in ("weight", "color", "roughness", "ior")}
         self._surface["coat_anisotropy"] = self._read("coat_roughness_anisotropy")
-        if not are_equal(normal := self._read("geometry_coat_normal"), self._surface["normal"]):
-            self._surface["base_normal"] = self._surface.pop("normal")
-            if is_node(normal):
-                self._shader.unsupported("materials", "a coat's own normal map is left out")
+        put_under_coat(self._surface, self._read("geometry_coat_normal"), self._shader)
 
     def _add_anisotropy(self) -> None:
         """The base and the coat share one tangent."""
@@ -129,6 +127,9 @@ class LayeredSurface:
             self._surface["anisotropy_rotation"] = turns[0]
             if not are_equal(turns[0], turns[-1]):
                 self._shader.unsupported("materials", "a coat that is brushed in its own direction takes its base's")
+
+    def _add_fuzz(self) -> None:
+        self._surface |= {name: self._read(name) for name in ("fuzz_weight", "fuzz_color", "fuzz_roughness")}
 
     def _add_emission(self) -> None:
         emission = self._surface["emission"] = multiply(self._read("emission_luminance"), self._read("emission_color"))
@@ -182,9 +183,7 @@ class OpenPbr(LayeredSurface):
         if self._has_metal and not self._shader.is_from_blender:
             surface["metal_weight"] = weight
             if not is_node(weight) and weight.max() > 1:
-                name = "metal_color" if "metal_color" in surface else "base_color"
-                surface |= colored(surface["base_color"], multiply(surface[name], weight.clip(1)),
-                                   surface.get("glass_color", surface["base_color"]), self._metalness, self._transmission)  # fmt: skip
+                surface |= recolored(surface, "metal_color", lambda color: multiply(color, weight.clip(1)))
         if not self._has_dielectric or (self._has_glass and self._shader.is_from_blender):
             return
         surface["specular_weight"] = values.ONE
@@ -203,7 +202,7 @@ class OpenPbr(LayeredSurface):
 
     def _add_coat(self) -> None:
         super()._add_coat()
-        self._surface["coat_darkening"] = self._read("coat_darkening")
+        self._surface["coat_darkening"] = self._shader.input("coat_darkening", not self._shader.is_from_blender)
         if "roughness" in self._surface and self._has("coat_roughness") and not self._shader.is_from_blender:
             base, coat = (apply("power", self._surface[name], 4) for name in ("roughness", "coat_roughness"))
             both = apply("power", apply("min", add(base, multiply(coat, 2)), 1), 0.25)
@@ -222,17 +221,21 @@ class StandardSurface(LayeredSurface):
                 surface |= zip(names, as_in_open_pbr(*(surface[name] for name in names)))
         if not is_constant(surface.get("diffuse_roughness", values.ZERO), 0):
             surface["classic_oren_nayar"] = values.ONE
-        if "sheen_color" in surface and not self._shader.is_from_blender:
-            # Its roughness is an alpha, and it lies on the diffuse layer alone.
-            surface["sheen_roughness"] = apply("power", surface["sheen_roughness"], 0.5)
-            diffuse = multiply(subtract(1, self._metalness), subtract(1, self._transmission))
-            self._refine("sheen_color", multiply(surface["sheen_color"], diffuse), "the lack of sheen on metal and glass")
         return surface
 
     def _color(self, name: str) -> Value:
         if not self._has_coat or not self._has("coat_darkening"):
             return self._read(name)
         return apply("power", self._read(name), add(1, multiply(values.clamp(self._coat), self._read("coat_darkening"))))
+
+    def _add_fuzz(self) -> None:
+        """Its sheen lies on the diffuse layer alone, and has an alpha for its roughness."""
+        if self._shader.is_from_blender:
+            return super()._add_fuzz()
+        sheen = self._surface["sheen_color"] = multiply(self._read("fuzz_weight"), self._read("fuzz_color"))
+        self._surface["sheen_roughness"] = apply("power", self._read("fuzz_roughness"), 0.5)
+        diffuse = multiply(subtract(1, self._metalness), subtract(1, self._transmission))
+        self._refine("sheen_color", multiply(sheen, diffuse), "the lack of sheen on metal and glass")
 
     def _opacity(self) -> Value:
         return values.dot(self._read("geometry_opacity"), LUMINANCE)

@@ -1,5 +1,6 @@
 """Puts what a shader says in the terms of Ferry's material, whose parameters docs/material.md describes."""
 
+from collections.abc import Callable
 from typing import Any
 
 import numpy
@@ -39,6 +40,21 @@ def colored(diffuse: Value, metal: Value, glass: Value, metalness: Value, transm
     if all(are_equal(first, color) for color in colors.values()):
         return surface | {"base_color": first}
     return surface | {"base_color": values.ZERO, "separate_colors": values.ONE} | colors
+
+
+def recolored(surface: Surface, name: str, change: Callable[[Value], Value]) -> Surface:
+    """What `colored` gave, with the colour of one layer changed."""
+    colors = {each: surface.get(each, surface["base_color"]) for each in ("base_color", "metal_color", "glass_color")}
+    diffuse, metal, glass = (colors | {name: change(colors[name])}).values()
+    return colored(diffuse, metal, glass, surface["metalness"], surface["transmission_weight"])
+
+
+def put_under_coat(surface: Surface, coat_normal: Value, shader: Any) -> None:
+    """A coat follows its base's normal map only if it is given that map too."""
+    if values.is_node(surface.get("normal")) and not are_equal(coat_normal, surface["normal"]):
+        surface["base_normal"] = surface.pop("normal")
+    if values.is_node(coat_normal) and not values.is_node(surface.get("normal")):
+        shader.unsupported("materials", "a coat's own normal map is left out")
 
 
 def face_on(ior: Value) -> Value:

@@ -31,7 +31,8 @@ def preview_surface(shader):
     if not is_constant(read("clearcoat"), 0):
         surface |= {"coat_weight": read("clearcoat"), "coat_roughness": read("clearcoatRoughness")}
         surface |= {"coat_ior": read("ior"), "coat_darkening": values.ZERO}
-    if not shader.is_connected("normal") and read("normal")[:2].any():
+    # Some exporters write a placeholder that is no unit vector.
+    if not shader.is_connected("normal") and read("normal")[:2].any() and abs(values.dot(read("normal"), read("normal"))[0] - 1) < 0.01:
         shader.unsupported("materials", "a constant normal that leans is drawn upright")
     metalness = transmission = values.ZERO
     if shader.setting("useSpecularWorkflow", 0):
@@ -74,6 +75,8 @@ def displacement_of(shader):
     """The height that a material's displacement shader gives, or None."""
     if shader.category == PREVIEW:
         return shader.input("displacement", 0)
+    if shader.category in SURFACES:
+        return None
     if shader.category != "displacement":
         shader.unsupported(shader.kind_of_refusal, f"{shader.description} is left out of the displacement")
         return None

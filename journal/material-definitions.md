@@ -1,0 +1,27 @@
+# Following the definitions of USD's surface shaders
+
+**Decision.** The translator does whatever is arithmetic on inputs, and the material gains a parameter only for what it could not say. **Date:** 2027-01-08. **Status:** in use.
+
+**Problem.** See [the bug](bugs/usd-material-not-the-files.md). MaterialX 1.39's graphs for the standard surface, OpenPBR, UsdPreviewSurface and `gltf_pbr` were read input by input, and
+[usd-materials.md](../docs/usd-materials.md) is the result. That reading found more than had been reported: a sheen's roughness was squared once too often, OpenPBR's base ignored the index of its coat,
+and a surface that was partly glass gave both parts the mean of their colours.
+
+**Where each is done.**
+
+| | Choice | Why |
+|---|---|---|
+| A coat's roughening, OpenPBR's specular weight, `coat_affect_color` | The translator | They only change other parameters. A textured weight becomes a textured index, which the table of parameters gave for nothing. In the kernel, a roughness that a coat changes would have had to reach `regularize` and the test for a pane. |
+| Rough diffuse, fuzz, Schlick's layer, the weight and tint of glass's reflection, separate colours | `SurfaceExtras` | No setting of the old parameters gives them. Their defaults change no bit. |
+| Closures | Reduced to the one material | Running a graph at each hit is a larger piece of work. What does not fit is refused. |
+| .mtlx syntax | A tokenizer of 40 lines | Patching the text for a strict parser needs a rule for each leniency. MaterialX's own wheel would be one more download for every user of USD. On the 128 files of MaterialX's libraries and the sample scenes, both find as many top-level elements. |
+
+**Against Cycles 4.5.** Eighteen spheres, each with another graph of Blender's shaders, exported with MaterialX and lit by a sun and a sky. The mean red of the middle of each:
+
+FIGURES
+
+The export is not what Blender renders: it writes a roughness for an alpha, a white diffuse closure for Transparent, and a wrong opacity for a mix with Emission. Those are undone for Blender's files only.
+
+**Cost.** Scenes that 289be607 baked give the same bits. COST
+
+**Wrong guess.** Glass with a specular weight was first given the plain table of what its facets lose. At a roughness of one, a weight of 2 was then 6 to 7% off in a furnace, either way. Such glass is integrated
+at each hit, as anisotropic glass is, and is within 3%.
