@@ -17,11 +17,24 @@ and a surface that was partly glass gave both parts the mean of their colours.
 
 **Against Cycles 4.5.** Eighteen spheres, each with another graph of Blender's shaders, exported with MaterialX and lit by a sun and a sky. The mean red of the middle of each:
 
-FIGURES
+| | Cycles | Ferry | | Cycles | Ferry |
+|---|---|---|---|---|---|
+| Emission | 2.000 | 2.000 | Diffuse mixed with Glossy | 0.711 | 0.710 |
+| Glass | 0.130 | 0.135 | Two Principled mixed | 0.573 | 0.576 |
+| Refraction | 0.005 | 0.005 | Transparent by a mask | 0.609 | 0.616 |
+| Rough Diffuse | 0.729 | 0.744 | Transparent and Principled | 0.619 | 0.622 |
+| Glossy | 0.080 | 0.081 | Diffuse and Translucent | 0.149 | 0.150 |
+| Metallic | 0.490 | 0.487 | Diffuse plus Emission | 0.825 | 0.826 |
+| Sheen (blue) | 0.026 | 0.027 | Diffuse mixed with Emission | 0.571 | 0.573 |
+| Principled glass | 0.416 | 0.410 | Principled mixed with Emission | 0.417 | 0.427 |
+| Principled with a coat | 0.735 | 0.752 | Principled with a normal map | 0.182 | 0.210 |
+
+The last was not followed up; its map was left in sRGB, which Cycles decodes. The images were of one colour: with noise, the two renderers differed at the spheres' poles. Sheen was 0.054 with Conty Estevez and
+Kulla's lobe, which is why fuzz has its own. The coat was 0.598 with OpenPBR's default darkening.
 
 The export is not what Blender renders: it writes a roughness for an alpha, a white diffuse closure for Transparent, and a wrong opacity for a mix with Emission. Those are undone for Blender's files only.
 
-**Cost.** Scenes that 289be607 baked give the same bits. COST
+**Cost.** Scenes that 289be607 baked give the same bits. The lobes and the texturing of ToyCar, which has extras, take 4.7% more instructions, and those of the chess set 1.5%.
 
 **Wrong guess.** Glass with a specular weight was first given the plain table of what its facets lose. At a roughness of one, a weight of 2 was then 6 to 7% off in a furnace, either way. Such glass is integrated
 at each hit, as anisotropic glass is, and is within 3%.
