@@ -19,8 +19,9 @@ constexpr uint64_t kMaxCount = uint64_t{1} << 40;
 uint64_t texels_of(const BakeTask& task) { return uint64_t{task.shape.width} * task.shape.height; }
 
 uint64_t room_of(const BakeTask& task) {
-  return room_to_collect(task.triangles, task.most_distinct) +
-         room_to_collect(task.instances, task.most_distinct);
+  uint64_t room = 0;
+  for (const uint64_t count : task.items.each) room += room_to_collect(count, task.most_distinct);
+  return room;
 }
 
 bool makes_sense(const BakeTask& task) {
@@ -29,11 +30,12 @@ bool makes_sense(const BakeTask& task) {
     return texels_of(task) > 0 && max(task.shape.width, task.shape.height) <= kMaxTextureSide &&
            task.shape.format <= TexelFormat::kFloat;
   }
-  if (max(max(task.triangles, task.instances), task.most_distinct) > kMaxCount ||
+  if (max(std::ranges::max(task.items.each), task.most_distinct) > kMaxCount ||
       room_of(task) >= kMaxBvhItems) {
     return false;
   }
-  if (task.kind == BakeTask::Kind::kPrototype) return task.triangles > 0 && task.instances == 0;
+  if (task.kind == BakeTask::Kind::kPrototype)
+    return task.items.total() > 0 && task.items.instances() == 0;
   return task.kind == BakeTask::Kind::kCell && task.region_size > 0 && !task.cell.bounds.empty() &&
          task.cell.overlaps <= Cell::kMaxOverlaps;
 }
@@ -67,22 +69,22 @@ ScenePart bake_items(const BakeTask& task, size_t chunks, const ChunkReader& rea
                      BlobSink& blobs) {
   ChunkDecoder decoder(task.most_records);
   Items items;
-  items.triangles.reserve(room_to_collect(task.triangles, task.most_distinct));
-  items.instances.reserve(room_to_collect(task.instances, task.most_distinct));
+  ItemKinds::for_each([&]<typename T>() {
+    items.of<T>().reserve(
+        room_to_collect(task.items.each[ItemKinds::kNumber<T>], task.most_distinct));
+  });
   const Box bounds = task.kind == BakeTask::Kind::kCell ? task.cell.bounds : Box::everything();
   const auto is_outside = [&](const auto& item) {
     return intersection(box_of(item), bounds).empty();
   };
   for (size_t index = 0; index < chunks; ++index) {
-    const Items more = decoder.decode(read(index));
-    require_match(std::ranges::none_of(more.triangles, is_outside) &&
-                  std::ranges::none_of(more.instances, is_outside));
-    collect<LooseTriangle>(items.triangles, more.triangles);
-    collect<Instance>(items.instances, more.instances);
+    decoder.decode(read(index)).for_each([&]<typename T>(const std::vector<T>& more) {
+      require_match(std::ranges::none_of(more, is_outside));
+      collect<T>(items.of<T>(), more);
+    });
   }
   const ItemDigest& seen = decoder.digest();
-  require_match(seen.sum == task.digest && seen.triangles == task.triangles &&
-                seen.instances == task.instances);
+  require_match(seen.sum == task.digest && seen.counts == task.items);
 
   BakeContext context{decoder.materials(), blobs, task.region_size};
   for (const auto& [key, prototype] : decoder.prototypes()) context.prototypes[key] = &prototype;
@@ -108,19 +110,19 @@ uint64_t BakeTask::memory() const {
   if (kind == Kind::kTexture) return kChunkMemory + TextureEncoder::memory(shape);
   // Its coverage and its tiles, or else those and its blob.
   if (is_mask()) return kChunkMemory + 2 * texels_of(*this) + texels_of(*this) / 16;
-  const uint64_t items = room_of(*this);
+  const uint64_t room = room_of(*this);
   const uint64_t beside = kChunkMemory + most_records * kRecordMemory;
-  if (kind == Kind::kPrototype) return beside + memory_to_bake_whole(items);
+  if (kind == Kind::kPrototype) return beside + memory_to_bake_whole(room);
   // Triangles that share nothing, in regions that are half full.
   constexpr uint64_t kMostItemBytes = 256;
-  const uint64_t regions = min(items, items * kMostItemBytes / region_size) + 1;
-  return beside + memory_to_bake(items, region_size) + 2 * regions * kRecordMemory;
+  const uint64_t regions = min(room, room * kMostItemBytes / region_size) + 1;
+  return beside + memory_to_bake(room, region_size) + 2 * regions * kRecordMemory;
 }
 
 uint64_t BakeTask::weight() const {
   if (kind == Kind::kGenerated) return generated_bytes;
   if (is_image()) return shape.blob_bytes();
-  return triangles * kTypicalTriangleBytes + instances * kTypicalInstanceBytes;
+  return items.primitives() * kTypicalTriangleBytes + items.instances() * kTypicalInstanceBytes;
 }
 
 ScenePart run_task(const BakeTask& task, size_t chunks, const ChunkReader& read, BlobSink& blobs,

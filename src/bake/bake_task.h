@@ -3,6 +3,7 @@
 #include <array>
 #include <functional>
 
+#include "bake/items.h"
 #include "bake/split.h"
 #include "base/units.h"
 #include "scene/blobs.h"
@@ -46,12 +47,11 @@ struct BakeTask {
 
   // These only say how much room it needs, and are no part of the key.
   uint32_t most_records = 0;  // Materials and prototypes.
-  uint64_t triangles = 0;
-  uint64_t instances = 0;
-  uint64_t most_distinct = 0;  // Of either, without their copies.
+  ItemCounts items;
+  uint64_t most_distinct = 0;  // Of any one kind, without their copies.
   uint64_t generated_bytes = 0;
 };
-static_assert(sizeof(BakeTask) == 136);
+static_assert(sizeof(BakeTask) == 120 + sizeof(ItemCounts));
 
 // An image's chunks are its texels, in order. Any other task's are as in source_chunk.h.
 inline constexpr size_t kMaxChunkBytes = 1 << 20;

@@ -21,22 +21,37 @@ constexpr uint64_t kLeastSpilledBytes = 20;
 constexpr uint64_t kLeastNormalBytes = 4;
 constexpr uint64_t kLeastUvBytes = 8;
 
-// A triangle whose space is not yet known, with what decides that.
-struct WaitingTriangle {
-  UnroundedTriangle triangle;
+// A primitive whose space is not yet known, with what decides that.
+template <typename T>
+struct Waiting {
+  T::Unrounded primitive;
   AssetKey prototype;
   Vec3d translation;
 };
+template <typename T>
+using WaitingPile = Pile<Waiting<T>>;
+template <typename T>
+using WaitingWriter = PileWriter<Waiting<T>>;
+using WaitingPiles = LoosePrimitives::Each<WaitingPile>;
+using WaitingWriters = LoosePrimitives::Each<WaitingWriter>;
+
+WaitingPiles piles_on(Scratch& scratch) {
+  return {std::in_place, [&]<typename>() -> Scratch& { return scratch; }};
+}
+
+WaitingWriters writers_to(WaitingPiles& piles) {
+  return {std::in_place, [&]<typename T>() -> WaitingPile<T>& { return piles.of<T>(); }};
+}
 
 }  // namespace
 
-// The scene waits on disk while it is surveyed. The world's triangles do so in double precision,
+// The scene waits on disk while it is surveyed. The world's primitives do so in double precision,
 // until the origin is known, unless they have files of their own, which are simply read again.
 struct Baker::State {
   // What one thread is adding to the world.
   struct Intake {
-    PileWriter<WaitingTriangle> triangles;
-    PileWriter<WaitingTriangle> outliers;
+    WaitingWriters world;
+    WaitingWriters outliers;
     PileWriter<UnplacedInstance> instances;
   };
   struct SpilledPrototype {
@@ -44,12 +59,13 @@ struct Baker::State {
     uint64_t meshes = 0;
   };
 
-  Pile<LooseTriangle>& pile_for_mesh_of(AssetKey prototype);
+  SpilledCell& cell_for_mesh_of(AssetKey prototype);
   // Leaves each file with the translation that its meshes came with.
   void read_deferred(std::span<MeshSource> files, const TakeMesh& take);
   void survey_deferred();
-  // These two give to their prototypes the triangles that turn out to have one.
-  void deal_to_prototypes(Pile<WaitingTriangle>& pile, Scan mode);
+  // These two give to their prototypes the primitives that turn out to have one.
+  template <typename T>
+  void deal_to_prototypes(WaitingPile<T>& pile, Scan mode);
   void anchor_deferred();
   void seal();
   void require_disk() const;
@@ -65,11 +81,11 @@ struct Baker::State {
   BakeBudget budget{options.memory, options.working_memory()};
   Scratch scratch{folder};
   Survey survey{options.table_memory(), folder};
-  Pile<WaitingTriangle> triangles{scratch};
-  Pile<WaitingTriangle> outliers{scratch};  // Of prototypes.
+  WaitingPiles world = piles_on(scratch);
+  WaitingPiles outliers = piles_on(scratch);  // Of prototypes.
   Pile<UnplacedInstance> instances{scratch};
   tbb::enumerable_thread_specific<Intake> intakes{[this] {
-    return Intake{PileWriter(triangles), PileWriter(outliers), PileWriter(instances)};
+    return Intake{writers_to(world), writers_to(outliers), PileWriter(instances)};
   }};
   tbb::mutex mutex;
   std::map<AssetKey, SpilledPrototype> prototypes;
@@ -85,33 +101,31 @@ Baker::Baker(const BakeOptions& options, BlobSink& blobs, std::filesystem::path 
 
 Baker::~Baker() = default;
 
-Pile<LooseTriangle>& Baker::State::pile_for_mesh_of(AssetKey prototype) {
+SpilledCell& Baker::State::cell_for_mesh_of(AssetKey prototype) {
   const std::lock_guard lock(mutex);
   auto& [cell, meshes] = prototypes[prototype];
   if (!cell) {
     cell = std::make_unique<SpilledCell>(scratch);
     cell->prototype = prototype;
   }
-  if (++meshes == kManyMeshes && buffered++ < kMostBuffered) cell->triangles.start_buffering();
-  return cell->triangles;
+  if (++meshes == kManyMeshes && buffered++ < kMostBuffered) cell->start_buffering();
+  return *cell;
 }
 
 void Baker::add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
                      const std::string& place) {
   const PlacedMesh placed(mesh, transform, state_->survey.materials, place);
   state_->survey.add_mesh(placed, prototype, place);
-  if (prototype == 0) {
-    PileWriter<WaitingTriangle>& writer = state_->intakes.local().triangles;
-    for (size_t index = 0; index < placed.size(); ++index)
-      writer.add({placed.triangle(index), 0, transform.translation});
-  } else if (is_outlying(transform.translation)) {
-    PileWriter<WaitingTriangle>& writer = state_->intakes.local().outliers;
-    for (size_t index = 0; index < placed.size(); ++index)
-      writer.add({placed.triangle(index), prototype, transform.translation});
-  } else {
-    Pile<LooseTriangle>& pile = state_->pile_for_mesh_of(prototype);
-    placed.settle({}, [&](std::span<const LooseTriangle> batch) { pile.append(batch); });
+  if (prototype != 0 && !is_outlying(transform.translation)) {
+    SpilledCell& cell = state_->cell_for_mesh_of(prototype);
+    return placed.settle({}, [&](auto batch) { cell.append(batch); });
   }
+  State::Intake& intake = state_->intakes.local();
+  WaitingWriters& writers = prototype == 0 ? intake.world : intake.outliers;
+  placed.for_each([&](const auto& primitive) {
+    writers.of<decltype(rounded(primitive, {}))>().add(
+        {primitive, prototype, transform.translation});
+  });
 }
 
 bool Baker::defer(const MeshSource& source) {
@@ -188,25 +202,26 @@ void Baker::State::require_disk() const {
                 format_size(free));
 }
 
-void Baker::State::deal_to_prototypes(Pile<WaitingTriangle>& pile, Scan mode) {
-  scan(pile, mode, budget, [&](std::span<const WaitingTriangle> batch) {
+template <typename T>
+void Baker::State::deal_to_prototypes(WaitingPile<T>& pile, Scan mode) {
+  scan(pile, mode, budget, [&](std::span<const Waiting<T>> batch) {
     struct Share {
       MeshSpace space;
       AnchoredTally tally;
-      std::vector<LooseTriangle> triangles;
+      std::vector<T> primitives;
     };
     std::map<AssetKey, Share> shares;
-    for (const auto& [triangle, prototype, translation] : batch) {
+    for (const auto& [primitive, prototype, translation] : batch) {
       const MeshSpace space = survey.space_of(prototype, translation);
       if (space.key == 0) continue;
       Share& share = shares.try_emplace(space.key, Share{space}).first->second;
-      share.tally.add(triangle.corners, emits(survey.materials[triangle.material]), space);
-      share.triangles.push_back(rounded(triangle, space.origin));
+      share.tally.add(outline_of(primitive), emits(survey.materials[primitive.material]), space);
+      share.primitives.push_back(rounded(primitive, space.origin));
+      if (is_collapsed(share.primitives.back())) share.primitives.pop_back();
     }
     for (auto& [key, share] : shares) {
       if (share.space.is_anchored) survey.add_anchored(share.space, share.tally, "a far place");
-      std::erase_if(share.triangles, is_collapsed);
-      pile_for_mesh_of(key).append(share.triangles);
+      cell_for_mesh_of(key).template append<T>(share.primitives);
     }
   });
 }
@@ -222,32 +237,31 @@ void Baker::State::anchor_deferred() {
     AnchoredTally tally;
     tally.add(placed, space);
     survey.add_anchored(space, tally, place);
-    Pile<LooseTriangle>& pile = pile_for_mesh_of(space.key);
-    placed.settle(space.origin, [&](std::span<const LooseTriangle> batch) { pile.append(batch); });
+    SpilledCell& cell = cell_for_mesh_of(space.key);
+    placed.settle(space.origin, [&](auto batch) { cell.append(batch); });
   });
   deferred.erase(far, deferred.end());
 }
 
 void Baker::State::seal() {
   for (Intake& intake : intakes) {
-    intake.triangles.flush();
-    intake.outliers.flush();
+    for (WaitingWriters* writers : {&intake.world, &intake.outliers})
+      writers->for_each([](auto& writer) { writer.flush(); });
     intake.instances.flush();
   }
   intakes.clear();
-  triangles.seal();
-  outliers.seal();
+  for (WaitingPiles* piles : {&world, &outliers}) piles->for_each([](auto& pile) { pile.seal(); });
   survey_deferred();
   survey.choose_spaces();
   require_disk();
-  deal_to_prototypes(outliers, Scan::kConsume);
+  outliers.for_each([&](auto& pile) { deal_to_prototypes(pile, Scan::kConsume); });
   if (survey.grid().is_wide()) {
-    deal_to_prototypes(triangles, Scan::kKeep);
+    world.for_each([&](auto& pile) { deal_to_prototypes(pile, Scan::kKeep); });
     anchor_deferred();
     instances.append(survey.anchor_instances());
   }
   instances.seal();
-  for (const auto& [key, prototype] : prototypes) prototype.cell->triangles.seal();
+  for (const auto& [key, prototype] : prototypes) prototype.cell->seal();
   survey.seal(options.region_size, budget);
 }
 
@@ -279,41 +293,41 @@ SpilledCells Baker::State::bake_prototypes(BakeContext& context, std::vector<Ass
 
 std::unique_ptr<SpilledCell> Baker::State::settle(Inventory& inventory) {
   auto root = std::make_unique<SpilledCell>(scratch);
-  root->triangles.start_buffering();
-  scan(triangles, Scan::kConsume, budget, [&](std::span<const WaitingTriangle> batch) {
-    std::vector<LooseTriangle> settled;
-    settled.reserve(batch.size());
-    for (const auto& [triangle, prototype, translation] : batch) {
-      if (!survey.space_of(0, translation).is_anchored)
-        settled.push_back(rounded(triangle, survey.origin()));
-    }
-    std::erase_if(settled, is_collapsed);
-    inventory.add(settled);
-    root->triangles.append(settled);
+  root->start_buffering();
+  const auto take = [&](auto batch) {
+    inventory.add(batch);
+    root->append(batch);
+  };
+  world.for_each([&]<typename T>(WaitingPile<T>& pile) {
+    scan(pile, Scan::kConsume, budget, [&](std::span<const Waiting<T>> batch) {
+      std::vector<T> settled;
+      settled.reserve(batch.size());
+      for (const auto& [primitive, prototype, translation] : batch) {
+        if (survey.space_of(0, translation).is_anchored) continue;
+        if (is_collapsed(settled.emplace_back(rounded(primitive, survey.origin()))))
+          settled.pop_back();
+      }
+      take(std::span<const T>(settled));
+    });
   });
   read_deferred(deferred, [&](const Mesh& mesh, const Transform& to_world, AssetKey,
                               const std::string& place) {
-    PlacedMesh(mesh, to_world, survey.materials, place).settle(survey.origin(), [&](auto batch) {
-      inventory.add(batch);
-      root->triangles.append(batch);
-    });
+    PlacedMesh(mesh, to_world, survey.materials, place).settle(survey.origin(), take);
   });
   deferred = std::vector<MeshSource>();
-  root->triangles.seal();
 
-  root->instances.start_buffering();
   scan(instances, Scan::kConsume, budget, [&](std::span<const UnplacedInstance> batch) {
-    PileWriter writer(root->instances);
+    PileWriter writer(root->piles.of<Instance>());
     for (const UnplacedInstance& unplaced : batch) {
       survey.settle(unplaced, [&](const Instance& instance) {
-        inventory.add(instance);
+        inventory.add(std::span(&instance, 1));
         writer.add(instance);
       });
       inventory.add(unplaced);
     }
     writer.flush();
   });
-  root->instances.seal();
+  root->seal();
   return root;
 }
 
@@ -327,7 +341,7 @@ SceneDescription Baker::finish() {
   Inventory inventory(survey, budget);
   for (const auto& [key, prototype] : state.prototypes) {
     if (!inventory.has_lights(key)) continue;
-    scan(prototype.cell->triangles, Scan::kKeep, budget,
+    scan(prototype.cell->piles.of<LooseTriangle>(), Scan::kKeep, budget,
          [&, key = key](std::span<const LooseTriangle> batch) { inventory.add(key, batch); });
   }
   BakeContext context{survey.materials, state.blobs, survey.region_size()};

@@ -12,6 +12,10 @@ namespace ferry {
 
 inline bool emits(const BakedMaterial& material) { return !is_black(material.parameters.emission); }
 
+// Any other primitive that emits is found only by the rays that happen to hit it.
+template <typename T>
+inline constexpr bool kCanBeTableLight = std::is_same_v<T, LooseTriangle>;
+
 // A triangle's row in the light table. There is none unless it emits, and none for a cut-out, whose
 // mask is not on every worker.
 std::optional<EmissiveTriangle> light_of(const LooseTriangle& triangle,

@@ -55,16 +55,9 @@ void Inventory::close_prototypes() {
   lights_.emplace(size, survey_.grid());
 }
 
-void Inventory::add(std::span<const LooseTriangle> triangles) {
-  triangles_ += triangles.size();
-  if (survey_.counts().emissive_triangles == 0) return;
-  emissive_triangles_ += std::ranges::count_if(
-      triangles, [&](const LooseTriangle& t) { return emits(survey_.materials[t.material]); });
-  lights_->add(triangles, survey_.materials, survey_.images);
-}
-
-void Inventory::add(const Instance& instance) {
-  lights_->add(survey_.find(instance.prototype)->baked.lights, instance);
+void Inventory::add(std::span<const Instance> instances) {
+  for (const Instance& instance : instances)
+    lights_->add(survey_.find(instance.prototype)->baked.lights, instance);
 }
 
 SceneDescription Inventory::finish() {

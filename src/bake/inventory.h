@@ -19,8 +19,15 @@ class Inventory {
   void close_prototypes();
 
   // In scene space, and not collapsed.
-  void add(std::span<const LooseTriangle> triangles);
-  void add(const Instance& instance);
+  template <LoosePrimitive T>
+  void add(std::span<const T> primitives) {
+    triangles_ += primitives.size();
+    if (survey_.counts().emissive_triangles == 0) return;
+    emissive_triangles_ += std::ranges::count_if(
+        primitives, [&](const T& one) { return emits(survey_.materials[one.material]); });
+    if constexpr (kCanBeTableLight<T>) lights_->add(primitives, survey_.materials, survey_.images);
+  }
+  void add(std::span<const Instance> instances);
   // As the source gave it. It is shown settled as well.
   void add(const UnplacedInstance& instance) { hull_->add(instance.prototype, instance.to_world); }
   // Counts triangles that another process read. None of them may emit.

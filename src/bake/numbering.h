@@ -1,9 +1,9 @@
 #pragma once
 
+#include <array>
 #include <cstring>
 
 #include "base/hash.h"
-#include "scene/region.h"
 
 namespace ferry {
 
@@ -47,12 +47,6 @@ class Numbering {
 
   std::vector<uint32_t> slots_;
   std::vector<T> records_;
-};
-
-// What corners must have in common to be welded.
-struct WholeVertex {
-  RegionVertex vertex;
-  Vec2f uv;
 };
 
 }  // namespace ferry

@@ -11,26 +11,28 @@
 namespace ferry {
 namespace {
 
-// Meshes as loose triangles, and what emits among them.
+// Meshes as loose primitives, and what emits among them.
 struct Loosened {
   explicit Loosened(std::span<const Mesh> meshes) {
     size_t total = 0;
     for (const Mesh& mesh : meshes) total += mesh.triangles.size();
-    items.triangles.reserve(total);
+    items.of<LooseTriangle>().reserve(total);
     for (const Mesh& mesh : meshes) add(mesh);
   }
 
   void add(const Mesh& mesh) {
     const Transform identity;
     const PlacedMesh placed(mesh, identity, materials, fmt::format("mesh {:x}", mesh.id));
-    for (size_t index = 0; index < placed.size(); ++index) {
-      const LooseTriangle triangle = rounded(placed.triangle(index), {});
-      if (is_collapsed(triangle)) continue;
-      items.triangles.push_back(triangle);
-      if (!emits(placed.material())) continue;
-      ++emissive_triangles;
-      if (const auto light = light_of(triangle, placed.material())) lights.push_back(*light);
-    }
+    placed.settle({}, [&]<typename T>(std::span<const T> batch) {
+      items.of<T>().insert(items.of<T>().end(), batch.begin(), batch.end());
+      if (!emits(placed.material())) return;
+      emissive_triangles += batch.size();
+      if constexpr (kCanBeTableLight<T>) {
+        for (const T& triangle : batch) {
+          if (const auto light = light_of(triangle, placed.material())) lights.push_back(*light);
+        }
+      }
+    });
   }
 
   MaterialTable materials;
@@ -109,7 +111,7 @@ BakedPrototype bake_cut_prototype(AssetKey key, std::span<const Mesh> meshes, ui
                                   BlobSink& blobs, ScenePart& whole) {
   Loosened loose(meshes);
   BakedPrototype prototype{.asset = {key},
-                           .triangles = loose.items.triangles.size(),
+                           .triangles = loose.items.size(),
                            .lights = std::move(loose.lights),
                            .emissive_triangles = loose.emissive_triangles,
                            .is_cut = true};
@@ -129,17 +131,17 @@ ScenePart bake_part(std::span<const Mesh> meshes, std::span<const Instance> inst
   for (const BakedPrototype& prototype : prototypes) {
     context.prototypes[prototype.asset.key] = &prototype;
   }
-  ScenePart part{.lights = std::move(loose.lights),
-                 .counts = {.triangles = loose.items.triangles.size(),
-                            .emissive_triangles = loose.emissive_triangles},
-                 .names = loose.materials.names()};
+  ScenePart part{
+      .lights = std::move(loose.lights),
+      .counts = {.triangles = loose.items.size(), .emissive_triangles = loose.emissive_triangles},
+      .names = loose.materials.names()};
   for (const Instance& instance : instances) {
     const auto prototype = context.prototypes.find(instance.prototype);
     FERRY_ASSERT(prototype != context.prototypes.end());
     add_instance(instance, *prototype->second, part);
   }
   part.trim_lights();
-  loose.items.instances.assign(instances.begin(), instances.end());
+  loose.items.of<Instance>().assign(instances.begin(), instances.end());
   part.regions = bake_cell(loose.items, {}, context);
   return part;
 }

@@ -23,14 +23,13 @@ bool has_too_many_prototypes(const Items& items, std::span<const ItemPiece> piec
   size_t instances = 0;
   uint64_t bytes = 0;
   uint64_t bytes_of_few = 0;
-  for (const ItemPiece& piece : pieces) {
-    if (piece.item < items.triangles.size()) continue;
-    const AssetKey key = items.instances[piece.item - items.triangles.size()].prototype;
-    const BakedPrototype& prototype = *context.prototypes.at(key);
-    if (prototype.is_cut) continue;
-    if (seen.insert(key).second) bytes += prototype.triangles * kTypicalTriangleBytes;
+  for_each_piece<Instance>(items, pieces, [&](const Instance& instance, const Box&) {
+    const BakedPrototype& prototype = *context.prototypes.at(instance.prototype);
+    if (prototype.is_cut) return;
+    if (seen.insert(instance.prototype).second)
+      bytes += prototype.triangles * kTypicalTriangleBytes;
     if (++instances <= kFewInstances) bytes_of_few = bytes;
-  }
+  });
   return bytes / kCompanionAllowance > context.region_size && bytes > 2 * bytes_of_few;
 }
 
@@ -87,7 +86,7 @@ std::vector<RegionSummary> bake_cell(const Items& items, const Cell& cell,
 
 uint64_t memory_to_bake(uint64_t items, uint64_t region_size) {
   // A cell's pieces and those of its two sides, or the pieces and their ranks.
-  constexpr uint64_t kPerItem = sizeof(LooseTriangle) + sizeof(ItemPiece) * 5 / 2;
+  constexpr uint64_t kPerItem = ItemKinds::kLargest + sizeof(ItemPiece) * 5 / 2;
   return items * kPerItem +
          min(items, most_region_items(region_size)) * RegionBuilder::kMemoryPerItem;
 }
@@ -99,14 +98,14 @@ std::string building_regions(uint64_t region_size) {
 BakedPrototype bake_whole(AssetKey key, const Items& items, const BakeContext& context) {
   RegionSummary region = RegionBuilder(items, pieces_of(items, {}), context).store();
   BakedPrototype prototype{.asset = {key, region.blob, region.bytes, AssetKind::kPrototype},
-                           .triangles = items.triangles.size(),
+                           .triangles = items.size(),
                            .assets = std::move(region.assets)};
   for (const Box& box : region.boxes) prototype.bounds.add(box);
   return prototype;
 }
 
 uint64_t memory_to_bake_whole(uint64_t triangles) {
-  return triangles * (sizeof(LooseTriangle) + sizeof(ItemPiece) + RegionBuilder::kMemoryPerItem);
+  return triangles * (ItemKinds::kLargest + sizeof(ItemPiece) + RegionBuilder::kMemoryPerItem);
 }
 
 }  // namespace ferry

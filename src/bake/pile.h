@@ -56,12 +56,12 @@ class Scratch {
 
 // Records on disk, in batches, in no particular order. First any threads append; then, after
 // `seal`, any threads read.
-template <PlainData T>
+template <typename T>
 class Pile {
  public:
   static constexpr size_t kBatchRecords = kBatchBytes / sizeof(T);
   static constexpr size_t kWords = sizeof(T) / sizeof(uint32_t);
-  static_assert(alignof(T) % sizeof(uint32_t) == 0 && kWords <= 64);
+  static_assert(PlainData<T> && alignof(T) % sizeof(uint32_t) == 0 && kWords <= 64);
 
   explicit Pile(Scratch& scratch) : scratch_(scratch) {}
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "bake/pile.h"
 #include "base/error.h"
 #include "base/math/packing.h"
 
@@ -38,7 +37,7 @@ void PlacedMesh::check(const std::string& place) const {
     throw BadInput("{}: the mesh has {} positions, but {} texture coordinates in its second set",
                    place, vertices, mesh_.second_uvs.size());
   }
-  for (size_t index = 0; index < size(); ++index) {
+  for (size_t index = 0; index < mesh_.triangles.size(); ++index) {
     const uint32_t last = std::ranges::max(mesh_.triangles[index]);
     if (last < vertices) continue;
     throw BadInput("{}: triangle {} has the vertex index {}, which is out of range: there are {}",
@@ -94,20 +93,6 @@ UnroundedTriangle PlacedMesh::triangle(size_t index) const {
       result.mesh = hash_bytes(bytes_of(std::span<const Vec2f>(result.second_uvs)), result.mesh);
   }
   return result;
-}
-
-void PlacedMesh::settle(Vec3d origin,
-                        const std::function<void(std::span<const LooseTriangle>)>& take) const {
-  constexpr size_t kBatch = Pile<LooseTriangle>::kBatchRecords;
-  std::vector<LooseTriangle> batch;
-  batch.reserve(min(size(), kBatch));
-  for (size_t index = 0; index < size(); ++index) {
-    batch.push_back(rounded(triangle(index), origin));
-    if (is_collapsed(batch.back())) batch.pop_back();
-    if (batch.size() < kBatch && index + 1 < size()) continue;
-    take(batch);
-    batch.clear();
-  }
 }
 
 }  // namespace ferry

@@ -3,10 +3,11 @@
 #include "bake/hull/hull.h"
 #include "bake/items.h"
 #include "bake/material_table.h"
+#include "bake/pile.h"
 
 namespace ferry {
 
-// A mesh under its transform, as loose triangles. It refers to its arguments, and copies nothing.
+// A mesh under its transform, as loose primitives. It refers to its arguments, and copies nothing.
 class PlacedMesh {
  public:
   // Checks the whole mesh, and throws BadInput that starts with `place`.
@@ -17,10 +18,29 @@ class PlacedMesh {
   const BakedMaterial& material() const { return material_.material; }
   Vec3d translation() const { return transform_.translation; }
   Hull hull() const { return hull_of(mesh_, transform_); }
+  // The outline of each primitive, for a survey.
   std::array<Vec3d, 3> corners(size_t index) const;
   UnroundedTriangle triangle(size_t index) const;
-  // Rounds the triangles about `origin`, and hands over in batches those that do not collapse.
-  void settle(Vec3d origin, const std::function<void(std::span<const LooseTriangle>)>& take) const;
+  // Gives each primitive before it is rounded, kind after kind.
+  void for_each(auto visit) const {
+    for (size_t index = 0; index < mesh_.triangles.size(); ++index) visit(triangle(index));
+  }
+  // Rounds the primitives about `origin`, and hands over those that do not collapse, in spans of
+  // one kind.
+  void settle(Vec3d origin, auto take) const {
+    LoosePrimitives::Each<ItemList> batches;
+    for_each([&](const auto& unrounded) {
+      using T = decltype(rounded(unrounded, origin));
+      std::vector<T>& batch = batches.of<T>();
+      if (batch.empty()) batch.reserve(min(size(), Pile<T>::kBatchRecords));
+      if (is_collapsed(batch.emplace_back(rounded(unrounded, origin)))) batch.pop_back();
+      if (batch.size() < Pile<T>::kBatchRecords) return;
+      take(std::span<const T>(batch));
+      batch.clear();
+    });
+    batches.for_each(
+        [&]<typename T>(const std::vector<T>& rest) { take(std::span<const T>(rest)); });
+  }
 
  private:
   void check(const std::string& place) const;

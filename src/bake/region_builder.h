@@ -3,10 +3,9 @@
 #include <unordered_map>
 
 #include "bake/items.h"
-#include "bake/material_table.h"
 #include "bake/part_baker.h"
+#include "bake/region_draft.h"
 #include "bake/split.h"
-#include "scene/region.h"
 
 namespace ferry {
 
@@ -18,8 +17,21 @@ struct BakeContext {
   std::unordered_map<AssetKey, const BakedPrototype*> prototypes;
 };
 
-// The pieces of the items that reach a cell, by rank. Instances are numbered on from the triangles.
+// The pieces of the items that reach a cell, by rank.
 std::vector<ItemPiece> pieces_of(const Items& items, const Cell& cell);
+
+// Calls `visit(item, box)` for each piece of an item of this kind, in their order.
+template <typename T>
+void for_each_piece(const Items& items, std::span<const ItemPiece> pieces, auto visit) {
+  const size_t first = ItemKinds::sum([&]<typename Other>() {
+    return ItemKinds::kNumber<Other> < ItemKinds::kNumber<T> ? items.of<Other>().size() : 0;
+  });
+  const std::span<const T> own = items.of<T>();
+  if (own.empty()) return;
+  for (const ItemPiece& piece : pieces) {
+    if (piece.item - first < own.size()) visit(own[piece.item - first], piece.box);
+  }
+}
 
 // Makes one region's blob. It welds first, so that the size is known before the cost of a BVH.
 class RegionBuilder {
@@ -34,22 +46,20 @@ class RegionBuilder {
   RegionSummary store() &&;
 
  private:
-  void add_triangles(std::span<const LooseTriangle> triangles, std::span<const ItemPiece> pieces);
-  void extend(std::span<const LooseTriangle> triangles, std::span<const ItemPiece> pieces);
-  void add_second_uvs(std::span<const LooseTriangle> triangles, std::span<const ItemPiece> pieces);
-  RegionSurface surface_of(uint64_t mesh, uint32_t material_number);
-  void order_triangles(std::span<const uint32_t> order);
+  // Those of whole prototypes, or of cut ones.
+  struct Instances {
+    std::vector<Instance> all;
+    std::vector<Box> boxes;
+  };
+
   std::vector<AssetKey> assets() const;
 
   const BakeContext& context_;
-  RegionContents contents_;
-  std::vector<Box> triangle_boxes_;
-  std::vector<Vec3f> excesses_;
-  std::vector<Vec3f> cut_excesses_;
-  std::vector<Box> instance_boxes_;
-  std::vector<Box> cut_instance_boxes_;
-  // By a material's number in the table: a surface that has it, for any mesh.
-  std::unordered_map<uint32_t, RegionSurface> materials_;
+  RegionDraft draft_;
+  std::array<std::vector<Box>, LoosePrimitives::kCount> boxes_;
+  Instances whole_;
+  Instances cut_;
+  bool has_excesses_ = false;
 };
 
 }  // namespace ferry

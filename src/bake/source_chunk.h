@@ -9,17 +9,26 @@ namespace ferry {
 
 inline constexpr size_t kMaxChunkItems = 8192;
 
+// Moving the origin, or padding a box, may take a coordinate a little further than a source may.
+inline bool is_near(Vec3f point) {
+  return is_finite(point) && max_component(abs(point)) <= 4 * kMaxCoordinate;
+}
+
 // A hash of some items that depends neither on their order nor on how materials are numbered.
 struct ItemDigest {
-  void add(const LooseTriangle& triangle, const BakedMaterial& material);
+  template <LoosePrimitive T>
+  void add(T primitive, const BakedMaterial& material) {
+    primitive.material = 0;
+    add_item(used_bytes_of(primitive), material.fingerprint, box_of(primitive));
+    ++counts.of<T>();
+  }
   void add(const Instance& instance, const BakedPrototype& prototype);
   void add(const ItemDigest& other);
-  uint64_t items() const { return triangles + instances; }
+  void add_item(ByteView record, const BlobId& salt, const Box& box);
 
   BlobId sum;
   Box bounds;
-  uint64_t triangles = 0;
-  uint64_t instances = 0;
+  ItemCounts counts;
 };
 
 // Of kMaxChunkItems at most.
@@ -40,7 +49,6 @@ class ChunkDecoder {
 
  private:
   std::vector<uint32_t> read_materials(SectionReader& reader);
-  std::vector<LooseTriangle> read_triangles(SectionReader& reader);
   std::vector<Instance> read_instances(SectionReader& reader);
   bool has_room() const { return materials_.all().size() + prototypes_.size() <= most_records_; }
 

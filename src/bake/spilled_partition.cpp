@@ -56,9 +56,9 @@ CellTree grow_tree(SpilledCell& spilled, uint64_t ample, uint64_t region_size, B
     const uint64_t count =
         clamp(2 * Split::kSampleSize * divide_up(items, ample), kLeastSample, kPassSample);
     RankSample sample(spilled.cell, items, count, items);
-    const auto offer = [&](auto batch) { sample.offer(batch); };
-    scan(spilled.triangles, Scan::kKeep, budget, offer);
-    scan(spilled.instances, Scan::kKeep, budget, offer);
+    spilled.piles.for_each([&](auto& pile) {
+      scan(pile, Scan::kKeep, budget, [&](auto batch) { sample.offer(batch); });
+    });
     CellTree tree(sample, ample, region_size, kLevelsPerPass);
     // Where most items are copies, the sample was too thin to tell.
     if (tree.leaves().size() > 1 || tree.leaves()[0].most_items >= items / 2) return tree;
@@ -67,10 +67,9 @@ CellTree grow_tree(SpilledCell& spilled, uint64_t ample, uint64_t region_size, B
 }
 
 template <typename T>
-void deal(Pile<T> SpilledCell::*pile, SpilledCell& parent, const CellTree& tree,
-          const SpilledCells& children, BakeBudget& budget) {
-  for (const auto& child : children) ((*child).*pile).start_buffering();
-  scan(parent.*pile, Scan::kConsume, budget, [&](std::span<const T> items) {
+void deal(Pile<T>& pile, const CellTree& tree, const SpilledCells& children, BakeBudget& budget) {
+  for (const auto& child : children) child->piles.of<T>().start_buffering();
+  scan(pile, Scan::kConsume, budget, [&](std::span<const T> items) {
     std::vector<std::vector<uint16_t>> hands(children.size());
     for (size_t index = 0; index < items.size(); ++index) {
       tree.route(items[index], [&](size_t child) { hands[child].push_back(index); });
@@ -80,10 +79,10 @@ void deal(Pile<T> SpilledCell::*pile, SpilledCell& parent, const CellTree& tree,
     for (size_t child = 0; child < hands.size(); ++child) {
       hand.clear();
       for (const uint16_t index : hands[child]) hand.push_back(items[index]);
-      ((*children[child]).*pile).append(hand);
+      children[child]->append<T>(hand);
     }
   });
-  for (const auto& child : children) ((*child).*pile).seal();
+  for (const auto& child : children) child->piles.of<T>().seal();
 }
 
 // Deals a cell's items into the cells a few levels below it, and returns them in k-d order.
@@ -101,8 +100,7 @@ SpilledCells divide(std::unique_ptr<SpilledCell> parent, uint64_t ample, uint64_
     children.back()->cell = leaf.cell;
     children.back()->prototype = parent->prototype;
   }
-  deal(&SpilledCell::triangles, *parent, tree, children, budget);
-  deal(&SpilledCell::instances, *parent, tree, children, budget);
+  parent->piles.for_each([&](auto& pile) { deal(pile, tree, children, budget); });
   return children;
 }
 
@@ -145,12 +143,12 @@ SpilledCells divide_until_loadable(SpilledCells cells, uint64_t region_size, Scr
 
 uint64_t SpilledCell::room() const {
   const uint64_t most = most_distinct.value_or(size());
-  return room_to_collect(triangles.size(), most) + room_to_collect(instances.size(), most);
+  return ItemKinds::sum([&]<typename T>() { return room_to_collect(piles.of<T>().size(), most); });
 }
 
 Items SpilledCell::take_items() {
   const uint64_t most = most_distinct.value_or(size());
-  return {take_all(triangles, most), take_all(instances, most)};
+  return {std::in_place, [&]<typename T>() { return take_all(piles.of<T>(), most); }};
 }
 
 std::vector<RegionSummary> bake_spilled(SpilledCells cells, const BakeContext& context,

@@ -9,9 +9,20 @@ namespace ferry {
 
 // The items that reach one cell, on disk.
 struct SpilledCell {
-  explicit SpilledCell(Scratch& scratch) : triangles(scratch), instances(scratch) {}
+  explicit SpilledCell(Scratch& scratch)
+      : piles(std::in_place, [&]<typename>() -> Scratch& { return scratch; }) {}
 
-  uint64_t size() const { return triangles.size() + instances.size(); }
+  template <typename T>
+  void append(std::span<const T> items) {
+    piles.of<T>().append(items);
+  }
+  void start_buffering() {
+    piles.for_each([](auto& pile) { pile.start_buffering(); });
+  }
+  void seal() {
+    piles.for_each([](auto& pile) { pile.seal(); });
+  }
+  uint64_t size() const { return piles.size(); }
   // How many `take_items` may hold at once.
   uint64_t room() const;
   Items take_items();
@@ -19,8 +30,7 @@ struct SpilledCell {
   Cell cell;
   AssetKey prototype = 0;                 // As in RegionSummary.
   std::optional<uint64_t> most_distinct;  // Known once it has proved too small to divide.
-  Pile<LooseTriangle> triangles;
-  Pile<Instance> instances;
+  ItemKinds::Each<Pile> piles;
 };
 
 using SpilledCells = std::vector<std::unique_ptr<SpilledCell>>;

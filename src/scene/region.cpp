@@ -40,7 +40,7 @@ void check_bindings(const Region& region, const SectionReader& reader) {
                                   region.maths.size() == region.bindings.size()),
                  "its materials and their extras differ in number");
   const TextureTarget last = is_extended ? TextureTarget::kLast : TextureTarget::kAlpha;
-  const int uv_sets = is_extended && !region.second_uvs.empty() ? 2 : 1;
+  const int uv_sets = is_extended ? 2 : 1;
   for (const TextureBinding& binding : region.bindings) {
     reader.require(binding.target <= last && binding.channel < 4 && binding.uv_set < uv_sets &&
                        binding.normal_frame <= NormalFrame::kOfUvWithVUp,
@@ -87,6 +87,13 @@ Bytes encode_region(const RegionContents& contents) {
   for_each_section(contents,
                    [&](const auto& section, auto...) { writer.add_optional(bytes_of(section)); });
   return std::move(writer).finish();
+}
+
+uint64_t bytes_of_records(const RegionContents& contents) {
+  uint64_t bytes = 0;
+  for_each_section(contents,
+                   [&](const auto& section, auto...) { bytes += bytes_of(section).size(); });
+  return bytes;
 }
 
 Region::Region(SettledBytes blob, const std::string& name) : blob_(std::move(blob)) {

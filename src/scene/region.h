@@ -83,6 +83,8 @@ using RegionContents = RegionArrays<OwnedArray, OwnedArray>;
 using RegionView = RegionArrays<ViewedArray, GrowingRecords>;
 
 Bytes encode_region(const RegionContents& contents);
+// The size of that blob, less its framing.
+uint64_t bytes_of_records(const RegionContents& contents);
 
 // A view of a region's blob, with no copy or decoding. The constructor checks every index in it, so
 // that no blob can lead a ray out of bounds, and throws BadInput with `name` otherwise.

@@ -19,8 +19,7 @@ void put_right(BakeTask& task, const Bytes& chunk) {
   ChunkDecoder decoder(task.most_records);
   decoder.decode(chunk);
   task.digest = decoder.digest().sum;
-  task.triangles = decoder.digest().triangles;
-  task.instances = decoder.digest().instances;
+  task.items = decoder.digest().counts;
 }
 
 void attempt(ByteView input) {

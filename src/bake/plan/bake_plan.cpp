@@ -37,9 +37,9 @@ class Sums {
  public:
   Sums(size_t tasks, const Survey& survey) : survey_(survey), sums_(tasks) {}
 
-  void add(size_t task, const LooseTriangle& triangle) {
+  void add(size_t task, const LoosePrimitive auto& primitive) {
     const std::lock_guard lock(sums_[task].mutex);
-    sums_[task].digest.add(triangle, survey_.materials[triangle.material]);
+    sums_[task].digest.add(primitive, survey_.materials[primitive.material]);
   }
   void add(size_t task, const Instance& instance) {
     const std::lock_guard lock(sums_[task].mutex);
@@ -49,7 +49,7 @@ class Sums {
   std::vector<PartialSum> all() const {
     std::vector<PartialSum> all;
     for (size_t task = 0; task < sums_.size(); ++task) {
-      if (sums_[task].digest.items() > 0) all.push_back({task, sums_[task].digest});
+      if (sums_[task].digest.counts.total() > 0) all.push_back({task, sums_[task].digest});
     }
     return all;
   }
@@ -149,7 +149,7 @@ SummaryStep BakePlan::step_over(Step step, std::span<const size_t> files,
   return summing;
 }
 
-SourceGeometry::Visitor BakePlan::settling(Step step, ItemVisitor visitor) {
+SourceGeometry::Visitor BakePlan::settling(Step step, auto take, Inventory* inventory) {
   const auto count = [this, step](uint64_t items) {
     constexpr uint64_t kStride = 1 << 14;
     const uint64_t before = seen_.fetch_add(items);
@@ -158,51 +158,44 @@ SourceGeometry::Visitor BakePlan::settling(Step step, ItemVisitor visitor) {
     const double share = static_cast<double>(total + 1) / readers_.count();
     source_.on_progress(step, min(1.0, static_cast<double>(before) / share));
   };
-  const auto take_mesh = [this, count, take = std::move(visitor.triangles)](
-                             const Mesh& mesh, const Transform& transform, AssetKey prototype,
-                             const std::string& place) {
+  const auto show = [take, inventory](AssetKey key, auto items) {
+    if (inventory != nullptr && key == 0) inventory->add(items);
+    take(key, items);
+  };
+  const auto take_mesh = [this, count, show](const Mesh& mesh, const Transform& transform,
+                                             AssetKey prototype, const std::string& place) {
     const MeshSpace space = survey_.space_of(prototype, transform.translation);
     if (space.key != 0 && survey_.find(space.key) == nullptr) return;
-    PlacedMesh(mesh, transform, survey_.materials, place)
-        .settle(space.origin,
-                [&](std::span<const LooseTriangle> batch) { take(space.key, batch); });
-    count(mesh.triangles.size());
+    const PlacedMesh placed(mesh, transform, survey_.materials, place);
+    placed.settle(space.origin, [&](auto batch) { show(space.key, batch); });
+    count(placed.size());
   };
-  const auto take_instance = [this, count, take = std::move(visitor.instance),
-                              note = std::move(visitor.unplaced)](const UnplacedInstance& given) {
-    survey_.settle(given, take);
-    note(given);
+  const auto take_instance = [this, count, show, inventory](const UnplacedInstance& given) {
+    survey_.settle(given, [&](const Instance& instance) { show(0, std::span(&instance, 1)); });
+    if (inventory != nullptr) inventory->add(given);
     count(1);
   };
   return {take_mesh, take_instance};
 }
 
 // Every step begins with this.
-void BakePlan::read_root(Step step, ItemVisitor visitor) {
+void BakePlan::read_root(const SourceGeometry::Visitor& visitor) {
   seen_ = 0;
-  geometry_.for_each({&SourceGeometry::kRoot, 1}, [&](size_t, const SourceGeometry::Read& read) {
-    read(settling(step, visitor));
-  });
+  geometry_.for_each({&SourceGeometry::kRoot, 1},
+                     [&](size_t, const SourceGeometry::Read& read) { read(visitor); });
 }
 
-template <typename Take>
-BakePlan::ItemVisitor BakePlan::dealing(Inventory* inventory, const Take& take) const {
-  const auto route = [take](const Space& space, const auto& item) {
-    if (!space.tree) return take(space.first_task, item);
-    space.tree->route(item, [&](size_t leaf) { take(space.first_task + leaf, item); });
+auto BakePlan::dealing(auto deal) const {
+  return [this, deal](AssetKey key, auto items) {
+    const Space& space = spaces_.at(key);
+    for (const auto& item : items) {
+      if (space.tree) {
+        space.tree->route(item, [&](size_t leaf) { deal(space.first_task + leaf, item); });
+      } else {
+        deal(space.first_task, item);
+      }
+    }
   };
-  return {[this, inventory, route](AssetKey key, std::span<const LooseTriangle> triangles) {
-            if (inventory != nullptr && key == 0) inventory->add(triangles);
-            const Space& space = spaces_.at(key);
-            for (const LooseTriangle& triangle : triangles) route(space, triangle);
-          },
-          [this, inventory, route](const Instance& instance) {
-            if (inventory != nullptr) inventory->add(instance);
-            route(spaces_.at(0), instance);
-          },
-          [inventory](const UnplacedInstance& instance) {
-            if (inventory != nullptr) inventory->add(instance);
-          }};
 }
 
 MeshSpace BakePlan::mesh_space_of(size_t file) const {
@@ -254,9 +247,7 @@ void BakePlan::survey_anchors() {
             },
             [](const UnplacedInstance&) {}};
   };
-  geometry_.for_each({&SourceGeometry::kRoot, 1}, [&](size_t, const SourceGeometry::Read& read) {
-    read(tallying(std::bind_front(&Survey::add_anchored, &survey_)));
-  });
+  read_root(tallying(std::bind_front(&Survey::add_anchored, &survey_)));
 
   std::vector<size_t> files;
   for (size_t file = 1; file < facts_.size(); ++file) {
@@ -307,14 +298,11 @@ void BakePlan::divide(uint64_t task_memory, Inventory& inventory) {
     if (!prototype.baked.is_cut) continue;
     samples.try_emplace(key, Cell{}, prototype.baked.triangles, Split::kSampleSize, ample);
   }
-  RankSample& world =
-      samples.try_emplace(0, Cell{}, in_world, Split::kSampleSize, ample).first->second;
-  read_root(Step::kSampling,
-            {[&](AssetKey key, std::span<const LooseTriangle> triangles) {
-               inventory.add(key, triangles);
-               if (samples.contains(key)) samples.at(key).offer(triangles);
-             },
-             [&](const Instance& instance) { world.offer(std::span(&instance, 1)); }});
+  samples.try_emplace(0, Cell{}, in_world, Split::kSampleSize, ample);
+  read_root(settling(Step::kSampling, [&]<typename T>(AssetKey key, std::span<const T> items) {
+    if constexpr (kCanBeTableLight<T>) inventory.add(key, items);
+    if (const auto sample = samples.find(key); sample != samples.end()) sample->second.offer(items);
+  }));
   sample_files(samples, inventory);
 
   for (auto& [key, sample] : samples) {
@@ -337,15 +325,15 @@ void BakePlan::sample_files(std::map<AssetKey, RankSample>& samples, Inventory& 
     Box bounds;
     uint64_t count = 0;
     std::vector<SampledItem> chosen;
-    read(settling(Step::kSampling, {[&, last = last_rank(file)](AssetKey, auto triangles) {
-                    const std::lock_guard lock(mutex);
-                    count += triangles.size();
-                    for (const LooseTriangle& triangle : triangles) {
-                      const SampledItem item{rank_of(triangle), box_of(triangle)};
-                      bounds.add(item.box);
-                      if (item.rank <= last) chosen.push_back(item);
-                    }
-                  }}));
+    read(settling(Step::kSampling, [&, last = last_rank(file)](AssetKey, auto items) {
+      const std::lock_guard lock(mutex);
+      count += items.size();
+      for (const auto& one : items) {
+        const SampledItem item{rank_of(one), box_of(one)};
+        bounds.add(item.box);
+        if (item.rank <= last) chosen.push_back(item);
+      }
+    }));
     drop_copies(chosen, &SampledItem::rank);
     SectionWriter writer(kSampleTag);
     writer.add_one(bounds);
@@ -383,11 +371,11 @@ void BakePlan::add_space(AssetKey key, std::optional<CellTree> tree) {
 void BakePlan::sum_up(Inventory& inventory) {
   std::vector<ItemDigest> digests(tasks_.size());
   Sums of_root(tasks_.size(), survey_);
-  read_root(Step::kSumming,
-            dealing(&inventory, [&](size_t task, const auto& item) { of_root.add(task, item); }));
+  const auto add = [&](size_t task, const auto& item) { of_root.add(task, item); };
+  read_root(settling(Step::kSumming, dealing(add), &inventory));
   for (const auto& [task, digest] : of_root.all()) {
     digests[task] = digest;
-    facts_[SourceGeometry::kRoot].items_by_task.emplace_back(task, digest.items());
+    facts_[SourceGeometry::kRoot].items_by_task.emplace_back(task, digest.counts.total());
   }
   sum_up_files(digests);
 
@@ -397,11 +385,10 @@ void BakePlan::sum_up(Inventory& inventory) {
     const ItemDigest& digest = digests[index];
     task.digest = digest.sum;
     task.cell.bounds = without_idle_planes(task.cell.bounds, digest.bounds);
-    task.triangles = digest.triangles;
-    task.instances = digest.instances;
+    task.items = digest.counts;
     task.most_records =
-        static_cast<uint32_t>(min<uint64_t>(task.triangles, survey_.most_materials()) +
-                              min<uint64_t>(task.instances, survey_.prototypes().size()));
+        static_cast<uint32_t>(min<uint64_t>(task.items.primitives(), survey_.most_materials()) +
+                              min<uint64_t>(task.items.instances(), survey_.prototypes().size()));
   }
 }
 
@@ -419,7 +406,7 @@ void BakePlan::sum_up_files(std::vector<ItemDigest>& digests) {
   const auto sum_alone = [&](size_t file, const SourceGeometry::Read& read) {
     const std::vector<size_t>& reached = branches.at(file).leaves;
     Sums sums(reached.size(), survey_);
-    read(settling(Step::kSumming, dealing(nullptr, [&](size_t task, const auto& item) {
+    read(settling(Step::kSumming, dealing([&](size_t task, const auto& item) {
                     const auto place = std::ranges::lower_bound(reached, task);
                     require_unchanged(place != reached.end() && *place == task);
                     sums.add(place - reached.begin(), item);
@@ -438,7 +425,7 @@ void BakePlan::sum_up_files(std::vector<ItemDigest>& digests) {
     for (const auto& [place, digest] : reader.next<PartialSum>()) {
       reader.require(place < reached.size(), "it names a cell that the file does not reach");
       digests[reached[place]].add(digest);
-      facts_[file].items_by_task.emplace_back(reached[place], digest.items());
+      facts_[file].items_by_task.emplace_back(reached[place], digest.counts.total());
     }
   }
 }
@@ -489,7 +476,7 @@ void BakePlan::send_geometry(uint32_t share, std::span<const size_t> wanted,
   Outboxes outboxes(expected, min(options_.working_memory() / 4, kMostWaitingBytes), survey_, take);
   const auto add = [&](size_t task, const auto& item) { outboxes.add(task, item); };
   geometry_.for_each(files, [&](size_t, const SourceGeometry::Read& read) {
-    read(settling(Step::kSending, dealing(nullptr, add)));
+    read(settling(Step::kSending, dealing(add)));
   });
   require_unchanged(outboxes.are_complete());
 }

@@ -65,12 +65,6 @@ class BakePlan final : public TaskPlan {
     Box bounds;  // Of its items, if its space is cut.
     std::vector<std::pair<size_t, uint64_t>> items_by_task;
   };
-  // These take items that are in their own space, and the key of that, which is zero for the world.
-  struct ItemVisitor {
-    std::function<void(AssetKey, std::span<const LooseTriangle>)> triangles;
-    std::function<void(const Instance&)> instance;
-    std::function<void(const UnplacedInstance&)> unplaced = [](const UnplacedInstance&) {};
-  };
   using Summarize = std::function<Bytes(size_t file, const SourceGeometry::Read&)>;
 
   // `context(file)` is a hash of all that the file's summary depends on, apart from the file.
@@ -81,11 +75,12 @@ class BakePlan final : public TaskPlan {
                                   const Summarize& make) {
     return summarize(readers_, step_over(step, files, context, make));
   }
-  SourceGeometry::Visitor settling(Step step, ItemVisitor visitor);
-  void read_root(Step step, ItemVisitor visitor);
-  // Gives a visitor that calls `take(task, item)` for each task that gets an item.
-  template <typename Take>
-  ItemVisitor dealing(Inventory* inventory, const Take& take) const;
+  // It calls `take(key, items)` with spans of one kind, which are in the space that has that key:
+  // zero for the world. It shows the inventory, if there is one, all that is in the world.
+  SourceGeometry::Visitor settling(Step step, auto take, Inventory* inventory = nullptr);
+  void read_root(const SourceGeometry::Visitor& visitor);
+  // Gives such a `take`, which calls `deal(task, item)` for each task that gets an item.
+  auto dealing(auto deal) const;
   MeshSpace mesh_space_of(size_t file) const;
   AssetKey space_of(size_t file) const { return mesh_space_of(file).key; }
   uint64_t hash_of_space(size_t file) const;

@@ -15,9 +15,19 @@ class Outboxes {
   Outboxes(std::span<const uint64_t> expected, uint64_t memory, const Survey& survey,
            TaskPlan::TakeChunk take);
 
-  // Safe from many threads. T is LooseTriangle or Instance.
+  // Safe from many threads.
   template <typename T>
-  void add(size_t task, const T& item);
+  void add(size_t task, const T& item) {
+    Outbox& outbox = outboxes_[task];
+    if (outbox.full == 0) return;
+    std::unique_lock lock(outbox.mutex);
+    if (--outbox.unseen < 0) return;
+    outbox.waiting.of<T>().push_back(item);
+    if (outbox.unseen > 0 && outbox.waiting.size() < outbox.full) return;
+    Items items = std::exchange(outbox.waiting, {});
+    lock.unlock();
+    hand_over(task, std::move(items));
+  }
   // Whether exactly the expected number has come for every task. All have then been handed over.
   bool are_complete() const;
 
@@ -28,6 +38,8 @@ class Outboxes {
     Items waiting;
     int64_t unseen = 0;
   };
+
+  void hand_over(size_t task, Items items);
 
   const Survey& survey_;
   const TaskPlan::TakeChunk take_;

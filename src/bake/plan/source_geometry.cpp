@@ -15,13 +15,12 @@ uint64_t bytes_held_by(const Mesh& mesh) {
   return kPerMesh + mesh.positions.capacity() * kPerVertex + allocated_bytes(mesh.triangles);
 }
 
-uint64_t hash_of_triangles(const PlacedMesh& mesh, AssetKey prototype) {
+uint64_t hash_of_primitives(const PlacedMesh& mesh, AssetKey prototype) {
   uint64_t sum = 0;
-  for (size_t index = 0; index < mesh.size(); ++index) {
-    const UnroundedTriangle triangle = mesh.triangle(index);
-    sum += hash_of(hash_bytes(shape_of(triangle)), hash_bytes(bytes_of<Vec2f>(triangle.second_uvs)),
-                   triangle.mesh, triangle.index, mesh.material().fingerprint.low, prototype);
-  }
+  mesh.for_each([&](const auto& primitive) {
+    sum += hash_of(hash_of_shape(primitive), primitive.mesh, primitive.index,
+                   mesh.material().fingerprint.low, prototype);
+  });
   return sum;
 }
 
@@ -121,7 +120,7 @@ SourceGeometry::SourceGeometry(MeshSource root, std::filesystem::path scratch,
       [&](const Mesh& mesh, const Transform& transform, AssetKey key, const std::string& place) {
         const PlacedMesh placed(mesh, transform, survey.materials, place);
         survey.add_mesh(placed, key, place);
-        hash_of_root_ += hash_of_triangles(placed, key);
+        hash_of_root_ += hash_of_primitives(placed, key);
       },
       [&](const UnplacedInstance& instance) {
         survey.add_instance(instance);
@@ -188,7 +187,7 @@ void SourceGeometry::read_root_again(uint64_t importer_memory, const Visitor& vi
   const Visitor hasher{
       [&](const Mesh& mesh, const Transform& transform, AssetKey key, const std::string& place) {
         MaterialTable alone;
-        hash += hash_of_triangles(PlacedMesh(mesh, transform, alone, place), key);
+        hash += hash_of_primitives(PlacedMesh(mesh, transform, alone, place), key);
         visitor.mesh(mesh, transform, key, place);
       },
       [&](const UnplacedInstance& instance) {

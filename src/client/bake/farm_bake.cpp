@@ -159,7 +159,8 @@ void FarmBake::check_room_for(std::span<const size_t> wanted) {
   pb::FindBakedRequest scene;
   for (const BakeTask& task : plan_->tasks()) {
     if (task.kind == BakeTask::Kind::kGenerated)
-      scene.set_geometry_bytes(scene.geometry_bytes() + task.triangles * kTypicalTriangleBytes);
+      scene.set_geometry_bytes(scene.geometry_bytes() +
+                               task.items.primitives() * kTypicalTriangleBytes);
   }
   for (const size_t index : wanted) {
     const BakeTask& task = plan_->tasks()[index];

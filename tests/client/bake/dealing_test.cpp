@@ -10,7 +10,7 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::Pair;
 
-const BakeTask kCell{.region_size = kMegabyte, .triangles = 1000, .most_distinct = 1000};
+const BakeTask kCell{.region_size = kMegabyte, .items = {{1000}}, .most_distinct = 1000};
 
 std::vector<pb::BakerInfo> bakers_of(std::initializer_list<uint64_t> memories) {
   std::vector<pb::BakerInfo> bakers;
