@@ -52,7 +52,7 @@ class Recorder final : private ShadingSource, private RegionGate {
          path;) {
       caster_.carried().clear();
       const Hit hit = follow(Cast::of_path(path->ray, {}), Traveller::kPath);
-      if (hit.is_triangle()) visits_.push_back({hit.site, Traveller::kPath});
+      if (hit.is_primitive()) visits_.push_back({hit.site, Traveller::kPath});
       Landing landing(*path, hit);
       shader_.shade({&landing, 1});
       for (const ShadowRay& shadow : landing.scatter.shadows)

@@ -7,14 +7,12 @@
 #include <mutex>
 #include <utility>
 
+#include "bake/batch.h"
 #include "base/math/math.h"
 #include "base/system/file.h"
 #include "base/units.h"
 
 namespace ferry {
-
-// Below the size from which the allocator goes to the system for each block.
-inline constexpr size_t kBatchBytes = 120 * kKilobyte;
 
 // Temporary bytes on disk. Its files have no names, so they vanish however the process ends. It is
 // safe to share between threads. Large writes leave out the fields that all their records share,
@@ -59,7 +57,7 @@ class Scratch {
 template <typename T>
 class Pile {
  public:
-  static constexpr size_t kBatchRecords = kBatchBytes / sizeof(T);
+  static constexpr size_t kBatchRecords = kRecordsInBatch<T>;
   static constexpr size_t kWords = sizeof(T) / sizeof(uint32_t);
   static_assert(PlainData<T> && alignof(T) % sizeof(uint32_t) == 0 && kWords <= 64);
 

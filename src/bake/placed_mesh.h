@@ -1,9 +1,9 @@
 #pragma once
 
+#include "bake/batch.h"
 #include "bake/hull/hull.h"
 #include "bake/items.h"
 #include "bake/material_table.h"
-#include "bake/pile.h"
 
 namespace ferry {
 
@@ -32,9 +32,9 @@ class PlacedMesh {
     for_each([&](const auto& unrounded) {
       using T = decltype(rounded(unrounded, origin));
       std::vector<T>& batch = batches.of<T>();
-      if (batch.empty()) batch.reserve(min(size(), Pile<T>::kBatchRecords));
+      if (batch.empty()) batch.reserve(min(size(), kRecordsInBatch<T>));
       if (is_collapsed(batch.emplace_back(rounded(unrounded, origin)))) batch.pop_back();
-      if (batch.size() < Pile<T>::kBatchRecords) return;
+      if (batch.size() < kRecordsInBatch<T>) return;
       take(std::span<const T>(batch));
       batch.clear();
     });

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <boost/mp11/algorithm.hpp>
+#include <span>
 #include <tuple>
-#include <variant>
 
 namespace ferry {
 
@@ -17,15 +17,27 @@ struct KindList {
   static constexpr size_t kNumber = boost::mp11::mp_find<KindList, Kind>::value;
   template <typename Last>
   using And = KindList<Kinds..., Last>;
-  template <template <typename> typename Of>
-  using OneOf = std::variant<Of<Kinds>...>;
 
   static void for_each(auto&& visit) { (visit.template operator()<Kinds>(), ...); }
   static auto sum(auto&& term) { return (term.template operator()<Kinds>() + ...); }
   // Visits the kind that has this number, which must be below kCount.
-  static auto with(size_t number, auto&& visit) {
-    return boost::mp11::mp_with_index<kCount>(number, [&](auto known) {
+  static decltype(auto) with(size_t number, auto&& visit) {
+    return boost::mp11::mp_with_index<kCount>(number, [&](auto known) -> decltype(auto) {
       return visit.template operator()<boost::mp11::mp_at<KindList, decltype(known)>>();
+    });
+  }
+
+  // Reorders things by their kinds' numbers, and visits each kind with the span of its own.
+  template <typename Thing>
+  static void by_kind(std::span<Thing> things, auto number_of, auto&& visit) {
+    for_each([&]<typename Kind>() {
+      auto end = things.end();
+      if constexpr (kNumber<Kind> + 1 < kCount) {
+        end = std::partition(things.begin(), end,
+                             [&](const Thing& thing) { return number_of(thing) == kNumber<Kind>; });
+      }
+      visit.template operator()<Kind>(std::span(things.begin(), end));
+      things = {end, things.end()};
     });
   }
 

@@ -49,7 +49,7 @@ void advance(const Frame& frame, const ShadowRay& shadow, const Hit& hit, RaySin
       rest.step = {};
       return sink.launch(rest);
     }
-    if (hit.site == Hit::kSheets) return sink.launch(retrace(shadow));
+    if (hit.kind == Hit::Kind::kSheets) return sink.launch(retrace(shadow));
     sink.add_light(shadow.key.pixel, admit(light_of(frame, shadow), frame.clamp));
   }
   sink.add_credit(shadow.key.pixel, 1);

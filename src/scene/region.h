@@ -25,7 +25,7 @@ struct RegionTriangle {
   uint32_t index;  // Within its mesh.
 };
 
-// A mesh that has triangles in the region.
+// A mesh that has primitives in the region.
 struct RegionSurface {
   uint64_t mesh;
   uint32_t material;
@@ -120,6 +120,10 @@ class Region : public RegionView {
   // Whether it was baked as thin-walled glass. Most regions can answer without reading a material.
   bool is_sheet(const RegionSurface& surface) const {
     return has_sheets_ && materials[surface.material].parameters.thin_walled != 0;
+  }
+  // If not, only a shot can let a ray through it.
+  bool is_see_through(const RegionSurface& surface) const {
+    return surface.cut_out != RegionSurface::kOpaque || is_sheet(surface);
   }
 
  private:

@@ -83,13 +83,14 @@ Bytes sound_tile_state() {
 Bytes sound_runs() {
   Bytes rays;
   RayRecord::write(rays, PathRay{}, Hit{}, Cursor{1, 2});
-  RayRecord::write(rays, PathRay{.bounce = 1}, Hit{.distance = 1, .site = 70'000}, Cursor{});
+  RayRecord::write(rays, PathRay{.bounce = 1},
+                   Hit{.distance = 1, .site = 70'000, .kind = Hit::Kind::kPrimitive}, Cursor{});
   RayRecord::write(rays, ShadowRay{.distance = 1}, Cursor{3});
   const CarriedInstance instance{.id = 4};
   const PendingInstances pending{.count = 2, .rest = {1, 5}};
-  RayRecord::write(rays, PathRay{.bounce = 2}, Hit{.distance = 1, .site = 6},
-                   Cursor{.site = 7, .clear = 2, .passed = 1, .own_instance = 8},
-                   {&instance, &pending});
+  RayRecord::write(
+      rays, PathRay{.bounce = 2}, Hit{.distance = 1, .site = 6, .kind = Hit::Kind::kPrimitive},
+      Cursor{.site = 7, .clear = 2, .passed = 1, .own_instance = 8}, {&instance, &pending});
   RayRecord::write(rays, ShadowRay{}, Cursor{9}, {nullptr, &pending});
   ResultMerger merger(Shot{});
   merger.add_light({1, 1}, {{1, 2, 3}});

@@ -3,10 +3,10 @@
 #include "base/formats.h"
 #include "base/system/file.h"
 #include "base/units.h"
-#include "render/cast/intersect.h"
 #include "scene/itinerary.h"
 #include "scene/region_cache.h"
 #include "support/hostile_scene.h"
+#include "support/site_intersect.h"
 
 // A checksum catches damage first. These are for a blob that is wrong under a right checksum.
 namespace ferry::testing {
@@ -42,7 +42,7 @@ TEST(DamagedBlob, OfARegionIsRefusedOrHarmless) {
     const ResidentRegion region(blob, {}, "the-blob");
     for (int number = 0; number < 100; ++number) {
       Hit hit;
-      intersect({0, nullptr, region}, TriangleRay(ray_through({}, random_direction(random))), hit);
+      intersect(0, region, TriangleRay(ray_through({}, random_direction(random))), hit);
     }
   });
 }

@@ -41,7 +41,7 @@ HarborPlan::HarborPlan(const HarborOptions& options) : harbor_(options) {
     tasks_.push_back({.region_size = options.region_size,
                       .recipe = {options.size, options.triangles, options.seed, part},
                       .kind = BakeTask::Kind::kGenerated,
-                      .triangles = harbor_.triangles() / count,
+                      .items = {{harbor_.triangles() / count}},
                       .generated_bytes = options.size / count});
   }
 }

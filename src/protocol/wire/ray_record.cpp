@@ -2,6 +2,7 @@
 
 #include "protocol/wire/sparse_record.h"
 #include "render/path/impossible_ray.h"
+#include "scene/primitives/kinds.h"
 
 namespace ferry {
 namespace {
@@ -9,13 +10,8 @@ namespace {
 using sparse::high;
 using sparse::low;
 
-// Sites and places travel one higher, so that "none" is zero and its high half is left out.
-static_assert(kNoSite + 1 == 0 && Hit::kNone + 1 == 0);
-
-Hit renumbered(Hit hit, int step) {
-  for (uint32_t* number : {&hit.site, &hit.triangle, &hit.instance}) *number += step;
-  return hit;
-}
+// A cursor's site travels one higher, so that "none" is zero and its high half is left out.
+static_assert(kNoSite + 1 == 0);
 
 // The first two parts of every ray, which are all that it takes to measure one.
 enum FirstParts : uint8_t { kIsShadow = 1, kHasInstances = 2 };
@@ -50,10 +46,10 @@ struct PathRecord {
     part.always(path.key);
     part.when(path.bounce > 0, low(path.bounce), path.ray.origin, path.ray.direction,
               path.throughput, path.pdf, path.cone_width, path.cone_spread, path.receiver_normal);
-    part.when(hit.site != 0, hit.id, hit.shape, hit.distance, low(hit.site), low(hit.triangle));
-    part.if_set(low(hit.instance));
+    part.when(has_hit, hit.id, hit.shape, hit.distance, low(hit.site), low(hit.primitive));
+    part.when(is_listed, low(hit.instance));
 
-    part.if_set(high(hit.site), high(hit.triangle), high(hit.instance));
+    part.if_set(high(hit.site), high(hit.primitive), high(hit.instance));
     part.if_set(high(search.site));
     part.if_set(path.ray.excess);
     part.if_set(path.passes);
@@ -67,11 +63,15 @@ struct PathRecord {
     part.if_set(path.unlinked);
     part.when(path.counted_lights.shadowless);
     part.if_set(path.counted_lights.blockers);
+    part.when(has_hit && (!hit.is_primitive() || hit.primitive_kind != 0), hit.kind,
+              hit.primitive_kind);
   }
 
   Search search;
   PathRay path;
-  Hit hit{.site = 0, .triangle = 0, .instance = 0};
+  Hit hit{.kind = Hit::Kind::kPrimitive};
+  bool has_hit = false;
+  bool is_listed = false;
 };
 
 struct ShadowRecord {
@@ -128,7 +128,10 @@ void write_instances(Bytes& out, const Cursor& cursor, RayRecord::Instances inst
 void read_instances(ByteReader& reader, CarriedInstances& carried, Cursor& cursor, Hit& hit) {
   InstancesRecord record;
   sparse::read(reader, record);
-  if (record.has_hit) hit.instance = carried.add(record.hit);
+  if (record.has_hit) {
+    hit.instance = carried.add(record.hit);
+    hit.placement = Hit::Placement::kCarried;
+  }
   cursor.own_instance = record.own_instance;
   PendingInstances& pending = record.pending;
   pending.count =
@@ -149,9 +152,10 @@ size_t measure_one(ByteView records) {
 
 void RayRecord::write(Bytes& out, const PathRay& path, const Hit& hit, Cursor cursor,
                       Instances instances) {
-  PathRecord record{Search::of(cursor, instances), path, renumbered(hit, 1)};
+  PathRecord record{Search::of(cursor, instances), path, hit, hit.kind != Hit::Kind::kNothing,
+                    hit.placement == Hit::Placement::kListed};
   // The number of a carried instance means nothing to another tracer.
-  if (instances.hit != nullptr) record.hit.instance = 0;
+  if (!record.is_listed) record.hit.instance = 0;
   sparse::write(out, record);
   if (record.search.has_instances) write_instances(out, cursor, instances);
 }
@@ -171,7 +175,10 @@ Cursor RayRecord::read(ByteReader& reader, PathRay& path, Hit& hit, CarriedInsta
   PathRecord record;
   sparse::read(reader, record);
   path = record.path;
-  hit = renumbered(record.hit, -1);
+  hit = record.has_hit ? record.hit : Hit{};
+  if (record.is_listed) hit.placement = Hit::Placement::kListed;
+  if (hit.kind > Hit::Kind::kSky || hit.primitive_kind >= Primitives::kCount)
+    throw BadInput("a ray's hit is of no known kind");
   if (path.panes > min<uint32_t>(path.bounce, PathRay::kMostPanes))
     throw ImpossibleRay("a ray has crossed too many panes");
   if (path.role >= PathRay::Role::kCount) throw BadInput("a ray is of no known kind");

@@ -74,8 +74,10 @@ class CarriedInstances {
   }
   // Returns null unless the hit is in a part. Throws Failure if its instance is not in the table.
   const CarriedInstance* instance_of(const Hit& hit, const SceneMap& map) const {
-    if (hit.site >= map.region_count() || !map.is_part(hit.site)) return nullptr;
-    if (hit.instance >= of_hits_.size()) throw ImpossibleRay("a ray's hit lacks its instance");
+    if (!hit.is_primitive() || hit.site >= map.region_count() || !map.is_part(hit.site))
+      return nullptr;
+    if (hit.placement != Hit::Placement::kCarried || hit.instance >= of_hits_.size())
+      throw ImpossibleRay("a ray's hit lacks its instance");
     return &of_hits_[hit.instance];
   }
 

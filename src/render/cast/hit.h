@@ -5,28 +5,42 @@
 
 namespace ferry {
 
-// The best hit so far: the least (distance, id, shape).
+// What a ray has met. A search finds the least (distance, id, shape) among the scene's primitives.
 struct Hit {
-  static constexpr Site kShotLight = kMaxSites;   // The id is then the light's emitter.
-  static constexpr Site kSheets = kMaxSites + 1;  // A shadow ray has met only sheets of glass.
-  static constexpr Site kSky = kMaxSites + 2;     // Shading has found that a path met nothing.
-  static constexpr uint32_t kNone = ~0U;
-  static constexpr uint32_t kClearLight =
-      0;  // The `shape` of a shot's light that the ray goes through.
+  enum class Kind : uint8_t {
+    kNothing,
+    kPrimitive,
+    // Shading finds these three, once the search is over.
+    kShotLight,
+    kClearLight,  // One of the shot's lights, which the ray goes through.
+    kSky,
+    // A shadow ray learns only one of these, or nothing.
+    kSheets,  // It has met sheets of glass, and nothing else.
+    kBlocked,
+  };
+  // How a primitive stands in the world.
+  enum class Placement : uint8_t {
+    kDirect,
+    kListed,   // By one of the site's instances of whole prototypes.
+    kCarried,  // The site is a part, and the instance is in the tracer's CarriedInstances.
+  };
+
+  bool is_primitive() const { return kind == Kind::kPrimitive; }
+  bool is_shot_light() const { return kind == Kind::kShotLight || kind == Kind::kClearLight; }
 
   TriangleId id = 0;
   float distance = kInfinity;
-  Site site = kNoSite;
-  // Indices into the site's region. If that region is a part of a cut prototype, it lists no
-  // instances, and `instance` is a number in the tracer's CarriedInstances.
-  uint32_t triangle = kNone;
-  uint32_t instance = kNone;
-  // Two triangles of one material can share an id, and `shape_of` tells them apart. It is left out
-  // of a hit that no other can still replace.
-  uint32_t shape = kNone;
-  uint32_t padding = 0;
-
-  bool is_triangle() const { return site < kMaxSites; }
+  Site site = 0;
+  uint32_t primitive =
+      0;  // Its place among those of its kind: the region's, or the shot's emitters.
+  uint32_t instance = 0;  // Its place in the list that `placement` names.
+  // Two primitives of one material can share an id, and this hash tells them apart. A hit that no
+  // other can still replace need not have it.
+  uint32_t shape = UINT32_MAX;
+  Kind kind = Kind::kNothing;
+  uint8_t primitive_kind = 0;  // Its number in Primitives.
+  Placement placement = Placement::kDirect;
+  uint8_t padding = 0;
 };
 
 }  // namespace ferry

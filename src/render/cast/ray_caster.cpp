@@ -2,10 +2,11 @@
 
 #include <utility>
 
+#include "render/cast/leaf_tests.h"
+
 namespace ferry {
 namespace {
 
-constexpr int kSlots = 64;
 // An itinerary this short is cheaper to go through again than to skip, and its cursor is smaller.
 constexpr size_t kSitesToReplay = 3;
 
@@ -21,9 +22,8 @@ RayCaster::RayCaster(const SceneMap& map, RegionCache::Reader& regions, RegionGa
     : map_(map),
       regions_(regions),
       gate_(gate),
-      slots_(new Slot[kSlots]),
-      walks_(new InstanceWalk[kSlots]),
-      candidates_(new Candidate[kSlots * kMaxLeafItems]) {}
+      slots_(new Slot[kRaysAtOnce]),
+      walks_(new InstanceWalk[kRaysAtOnce]) {}
 
 [[gnu::flatten]] void RayCaster::cast(std::span<Cast> casts, std::span<Cast> more,
                                       const MergedTree* merged) {
@@ -233,7 +233,7 @@ RayCaster::Slots RayCaster::enter_sites() {
 // Each fetch comes as long as it can before its use.
 void RayCaster::step_through_sites(Slots entered) {
   Slot* const slots = slots_.get();
-  for (const int place : Bits(stages_.at_leaf)) slots[place].search.fetch_vertices();
+  for (const int place : Bits(stages_.at_leaf)) slots[place].search.fetch_lanes();
   for (const int place : Bits(stages_.at_node)) slots[place].search.open_node();
   const Slots ended =
       bits_where(stages_.at_turning, [&](int place) { return slots[place].search.turn(); });
@@ -245,13 +245,12 @@ void RayCaster::step_through_sites(Slots entered) {
   stages_.in_part &= ~blocked;
   for (const int place : Bits(entered & ~stages_.in_part)) {
     Slot& slot = slots[place];
-    slot.search.start({slot.site, nullptr, *slot.region}, slot.ray, slot.cast->goal,
-                      slot.cast->filter, slot.hit, slot.cast->salt);
+    slot.search.start(slot.cast->query(), slot.site, *slot.region, slot.ray, slot.hit);
   }
   for (const int place : Bits(entered & stages_.in_part)) {
     Slot& slot = slots[place];
-    slot.search.start(walks_[place].crossing(), *slot.region, slot.ray, walks_[place].aim_at_part(),
-                      slot.cast->goal, slot.cast->filter, slot.hit, slot.cast->salt);
+    slot.search.start(slot.cast->query(), walks_[place].crossing(), *slot.region,
+                      walks_[place].aim_at_part(), slot.hit);
   }
   advance(entered | (stages_.searching() & ~ended & ~blocked));
 }
@@ -259,9 +258,8 @@ void RayCaster::step_through_sites(Slots entered) {
 // A search of a part goes back to its walk. One of the world starts a walk, if there is any to do.
 void RayCaster::end_searches(Slots ended) {
   for (const int place : Bits(ended & stages_.in_part)) {
-    Hit& hit = slots_[place].hit;
-    if (hit.instance == SiteSearch::kInCrossing)
-      hit.instance = carried_.add(walks_[place].crossing().instance);
+    if (slots_[place].search.has_found())
+      slots_[place].hit.instance = carried_.add(walks_[place].crossing().instance);
   }
   const Slots starting = bits_where(ended & ~stages_.in_part, [&](int place) {
     return !slots_[place].region->geometry().cut_instances.empty();
@@ -275,36 +273,15 @@ void RayCaster::end_searches(Slots ended) {
   pass_sites(ended & ~stages_.walking);
 }
 
-// Returns those whose search that ends. Each test passes a shorter list on to the next.
+// Returns those whose search that ends.
 RayCaster::Slots RayCaster::test_leaves() {
-  static_assert(kMaxLeafItems == 8);
   Slot* const slots = slots_.get();
-  std::array<uint32_t, kSlots * 8> lanes;
-  size_t lane_count = 0;
-  for (const int place : Bits(stages_.at_leaf)) {
-    const __m256i all = _mm256_set1_epi32(place * 8) | _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7);
-    lane_count += store_lanes(all, slots[place].search.test_edges(), &lanes[lane_count]);
-  }
-
-  std::array<Candidate*, kSlots * 8> left;
-  size_t in_box = 0;
-  for (size_t i = 0; i < lane_count; ++i) {
-    Candidate& candidate = candidates_[i];
-    candidate.place = lanes[i] / 8;
-    left[in_box] = &candidate;
-    in_box += slots[lanes[i] / 8].search.test_box(lanes[i] % 8, candidate) ? 1 : 0;
-  }
-  std::array<Candidate*, kSlots * 8> hits;
-  size_t in_reach = 0;
-  for (Candidate* candidate : std::span(left.data(), in_box)) {
-    hits[in_reach] = candidate;
-    in_reach += slots[candidate->place].search.test_plane(*candidate) ? 1 : 0;
-  }
-  Slots ended = 0;
-  for (const Candidate* candidate : std::span(hits.data(), in_reach)) {
-    ended |= Slots{slots[candidate->place].search.offer(*candidate)} << candidate->place;
-  }
-  return ended;
+  std::array<SiteSearch*, kRaysAtOnce> searches;
+  size_t count = 0;
+  for (const int place : Bits(stages_.at_leaf)) searches[count++] = &slots[place].search;
+  ferry::test_leaves(std::span(searches.data(), count));
+  return bits_where(stages_.at_leaf,
+                    [&](int place) { return slots[place].hit.kind == Hit::Kind::kBlocked; });
 }
 
 void RayCaster::advance(Slots moving) {

@@ -2,6 +2,7 @@
 
 #include "render/cast/cast_meter.h"
 #include "render/cast/instance_walk.h"
+#include "render/cast/intersect.h"
 #include "render/cast/site_search.h"
 #include "scene/itinerary.h"
 #include "scene/merged/merged_tree.h"
@@ -14,11 +15,11 @@ struct Cast {
   static Cast of_path(const Ray& ray, const Hit& so_far, Cursor cursor = {}) {
     return {ray, so_far, cursor, Goal::kClosestHit};
   }
-  // It is blocked if its hit becomes a triangle. Sheets of glass only mark it: see panes.h.
+  // Sheets of glass do not block it, and only mark its hit: see panes.h.
   static Cast of_shadow(const ShadowRay& shadow, Cursor cursor = {}) {
-    const Site met = shadow.met_sheets ? Hit::kSheets : kNoSite;
+    const Hit::Kind met = shadow.met_sheets ? Hit::Kind::kSheets : Hit::Kind::kNothing;
     const auto [ray, distance] = shadow.leg();
-    return {ray, {.distance = distance, .site = met}, cursor, Goal::kAnyHit};
+    return {ray, {.distance = distance, .kind = met}, cursor, Goal::kAnyHit};
   }
   // These two also pass through the objects that the frame's shot hides from such a ray.
   static Cast of_path(const Frame& frame, const PathRay& path, const Hit& so_far,
@@ -42,7 +43,8 @@ struct Cast {
   }
 
   // Whether nothing has been searched yet.
-  bool is_fresh() const { return cursor.site == kNoSite && hit.site == kNoSite; }
+  bool is_fresh() const { return cursor.site == kNoSite && hit.kind == Hit::Kind::kNothing; }
+  Query query() const { return {&ray, filter, salt, goal}; }
 
   Ray ray;
   Hit hit;
@@ -106,10 +108,6 @@ class RayCaster {
     SiteSearch search;
   };
 
-  struct Candidate : SiteSearch::Candidate {
-    uint32_t place;
-  };
-
   // Every slot that is in use is in one of these.
   struct Stages {
     Slots at_map_node = 0;
@@ -154,7 +152,6 @@ class RayCaster {
   Stages stages_;
   std::unique_ptr<Slot[]> slots_;
   std::unique_ptr<InstanceWalk[]> walks_;  // One for each slot.
-  std::unique_ptr<Candidate[]> candidates_;
   CarriedInstances carried_;
   CastMeter meter_;
 };

@@ -13,7 +13,7 @@ namespace ferry {
 class MergedCaster {
  public:
   // The poses of hits in cut prototypes go into `carried`. It adds to `visits` an estimate of how
-  // often rays tested the triangles of each region.
+  // often rays tested the primitives of each region.
   MergedCaster(RegionFinder& regions, CarriedInstances& carried, VisitCounter& visits,
                CastMeter& meter);
 
@@ -22,15 +22,13 @@ class MergedCaster {
   void cast(const MergedTree& tree, std::span<Cast* const> casts, std::vector<Cast*>& unfinished);
 
  private:
-  static constexpr size_t kSlots = 64;
-
   // The searches that are at one kind of link.
   struct Stage {
     void add_if(MergedSearch& search, bool condition) {
       searches[size] = &search;
       size += size_t{condition};
     }
-    std::span<MergedSearch* const> all() const { return {searches, size}; }
+    std::span<MergedSearch*> all() const { return {searches, size}; }
 
     MergedSearch** searches;
     size_t size = 0;
@@ -42,26 +40,24 @@ class MergedCaster {
   // A path ray's best hit, whose id is still to be worked out.
   struct Found {
     Cast* cast;
-    MergedTriangle triangle;
+    MergedPrimitive primitive;
     float distance;
     bool is_unfinished;
-    MergedTriangle::Location location;
+    Whereabouts where;
   };
 
   void queue(MergedSearch& search, MergedLink link, Stages& next) const;
-  void test_leaves(std::span<MergedSearch* const> searches);
   void sample_visit(size_t rays);
   void turn(MergedSearch& search);
   void finish(const MergedSearch& search, std::vector<Cast*>& unfinished);
   void name_hits(std::vector<Cast*>& unfinished);
 
-  RegionFinder& regions_;
+  MergedScene scene_;
   CarriedInstances& carried_;
   VisitCounter& visits_;
   CastMeter& meter_;
   uint32_t last_visited_ = kNoSite;  // By the ray in the first slot.
   const MergedTree* tree_ = nullptr;
-  const char* records_ = nullptr;
   std::unique_ptr<MergedSearch[]> slots_;
   std::vector<Found> found_;
 };

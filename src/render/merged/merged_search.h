@@ -6,36 +6,35 @@
 
 namespace ferry {
 
-// A triangle of a merged tree. Its id takes several reads of its region to work out, so that is
+// The tree that is being searched, and the regions that it was copied from.
+struct MergedScene {
+  template <typename Record>
+  const Record& at(MergedLink link) const {
+    return *reinterpret_cast<const Record*>(records + link.index() * MergedLink::kLineBytes);
+  }
+
+  const char* records;  // The start of its arena.
+  RegionFinder& regions;
+};
+
+// A primitive of a merged tree. Its id takes several reads of its region to work out, so that is
 // left until it is needed: for a tie, a cut-out or a filter, and for the final hit.
-struct MergedTriangle {
+struct MergedPrimitive {
   static constexpr MergedLink kInWorld = {0};
 
-  // Where it lies in memory, and its hit, which lacks the id, the shape, the distance and any pose.
-  struct Location {
-    const RegionTriangle& triangle() const { return geometry->triangles[hit.triangle]; }
-    NameKey object() const {
-      return geometry->object_of(geometry->surfaces[triangle().surface], instance_object);
-    }
-    TriangleId id() const {
-      return triangle_id(instance_id, geometry->surfaces[triangle().surface].mesh,
-                         triangle().index);
-    }
-    uint32_t shape() const { return shape_of(*geometry, triangle()); }
-
-    const ResidentRegion* resident;  // Null if its region is no longer in memory.
-    const Region* geometry;
-    uint64_t instance_id;
-    NameKey instance_object;
-    Hit hit;
-  };
-
+  uint32_t place() const { return leaf->first_primitive + lane; }
   // The region that holds it, or that lists the instance of a whole prototype that does.
-  uint32_t region(const MergedTree& tree) const {
+  uint32_t region(const MergedScene& scene) const {
     if (instance.kind() != MergedLink::kInstance) return leaf->region;
-    return tree.arena().at<MergedInstance>(instance).region;
+    return scene.at<MergedInstance>(instance).region;
   }
-  Location locate(const MergedTree& tree, RegionFinder& regions) const;
+  // It has no resident region if that is no longer in memory, and no number for a cut instance.
+  Whereabouts locate(const MergedScene& scene) const;
+  Hit hit(const Whereabouts& where, float distance, bool needs_shape) const {
+    return Primitives::with(leaf->kind, [&]<typename Kind>() {
+      return where.hit_on<Kind>(place(), distance, needs_shape);
+    });
+  }
 
   const MergedLeaf* leaf;
   uint32_t lane;
@@ -46,12 +45,6 @@ struct MergedTriangle {
 // tree what SiteSearch is to a site, and it finds the same hits.
 class alignas(64) MergedSearch {
  public:
-  // A triangle that passed the edge test.
-  struct Candidate {
-    CornerLanes corners;
-    Interval own_box;
-  };
-
   // Not `= default`, which would have the stack cleared.
   MergedSearch() {}  // NOLINT(modernize-use-equals-default)
 
@@ -71,32 +64,28 @@ class alignas(64) MergedSearch {
   void leave_instance();
   void note_unmerged();
 
-  // A bit for each of the leaf's triangles that passes.
-  uint32_t test_edges(const MergedLeaf& leaf) const {
-    return _bzhi_u32(pass_edges(ray_, leaf.corners[0], leaf.corners[1], leaf.corners[2]),
-                     leaf.count);
+  // These are for `test_leaves`.
+  size_t leaf_kind(const MergedScene& scene) const { return scene.at<MergedLeaf>(at_).kind; }
+  const TriangleRay& ray() const { return ray_; }
+  float limit() const { return limit_; }
+  template <typename Kind>
+  uint32_t screen(const MergedScene& scene) const {
+    const MergedLeaf& leaf = scene.at<MergedLeaf>(at_);
+    return _bzhi_u32(Kind::screen(ray_, leaf.lanes<Kind>()), leaf.count);
   }
-  // Fills the candidate in, and says whether it may still be the hit.
-  bool test_box(const CornerLanes& corners, Candidate& candidate) const {
-    const Interval own_box = cross_own_box(ray_, corners);
-    candidate = {corners, own_box};
-    return own_box.near <= min(own_box.far, limit_);
+  template <typename Kind>
+  Kind::Shape shape(uint32_t lane, const MergedScene& scene) const {
+    return Kind::shape(scene.at<MergedLeaf>(at_).lanes<Kind>(), lane);
   }
-  float distance_to(const Candidate& candidate) const {
-    return hit_distance(ray_, candidate.corners, candidate.own_box);
-  }
-  bool is_in_reach(float distance) const {
-    return (int{distance > 0} & int{distance <= limit_}) != 0;
-  }
-  void offer(const MergedLeaf& leaf, uint32_t lane, float distance, const MergedTree& tree,
-             RegionFinder& regions);
+  template <typename Kind>
+  void offer(uint32_t lane, float distance, const MergedScene& scene);
 
   // The methods below are for a search that has ended.
   Cast& cast() const { return *cast_; }
   // Whether it needed a region that is no longer in memory. Its result must then be ignored.
   bool has_failed() const { return has_failed_; }
   bool has_hit() const { return best_.leaf != nullptr; }
-  const MergedTriangle& best() const { return best_; }
+  const MergedPrimitive& best() const { return best_; }
   float distance() const { return distance_; }
   bool may_hit_unmerged_site() const { return site_entry_ <= min(distance_, kFarthest); }
   bool may_hit_unmerged_part() const { return part_entry_ <= min(distance_, kFarthest); }
@@ -104,11 +93,10 @@ class alignas(64) MergedSearch {
  private:
   static constexpr float kFarthest = std::numeric_limits<float>::max();
 
-  bool passes_close_look(const MergedTriangle& triangle, bool is_tied, const MergedTree& tree,
-                         RegionFinder& regions);
+  bool is_accepted(const MergedPrimitive& primitive, float distance, const MergedScene& scene);
   void stop();
   float& unmerged_entry() {
-    return instance_.bits == MergedTriangle::kInWorld.bits ? site_entry_ : part_entry_;
+    return instance_.bits == MergedPrimitive::kInWorld.bits ? site_entry_ : part_entry_;
   }
 
   TriangleRay ray_;  // In the space of the instance that it is in, if any.
@@ -123,7 +111,7 @@ class alignas(64) MergedSearch {
   Goal goal_;
   bool has_failed_;
   uint8_t filtered_lanes_;  // All of them if the cast has a filter, or else none.
-  MergedTriangle best_;
+  MergedPrimitive best_;
   Cast* cast_;
   BvhWalk walk_;
   TriangleRay world_ray_;  // While it is in an instance.
@@ -136,7 +124,7 @@ inline void MergedSearch::start(Cast& cast, MergedLink root) {
   at_ = root;
   site_entry_ = part_entry_ = kInfinity;
   inside_ = {0, kInfinity};
-  instance_ = MergedTriangle::kInWorld;
+  instance_ = MergedPrimitive::kInWorld;
   goal_ = cast.goal;
   has_failed_ = false;
   filtered_lanes_ = cast.filter != nullptr ? 0xff : 0;
@@ -163,7 +151,7 @@ inline void MergedSearch::enter_instance(const Instance& instance, MergedLink ro
 inline void MergedSearch::leave_instance() {
   ray_ = world_ray_;
   inside_ = {0, kInfinity};
-  instance_ = MergedTriangle::kInWorld;
+  instance_ = MergedPrimitive::kInWorld;
   limit_ = distance_;
 }
 
@@ -178,16 +166,15 @@ inline void MergedSearch::note_unmerged() {
   entry = min(entry, min(kFarthest, inside_.clamp(walk_.last_entry())));
 }
 
-inline void MergedSearch::offer(const MergedLeaf& leaf, uint32_t lane, float distance,
-                                const MergedTree& tree, RegionFinder& regions) {
+template <typename Kind>
+void MergedSearch::offer(uint32_t lane, float distance, const MergedScene& scene) {
   distance = inside_.clamp(distance);
-  const MergedTriangle triangle{&leaf, lane, instance_};
-  if (distance >= distance_ || ((leaf.see_through | filtered_lanes_) >> lane & 1) != 0)
+  const MergedPrimitive primitive{&scene.at<MergedLeaf>(at_), lane, instance_};
+  if (distance >= distance_ || ((primitive.leaf->see_through | filtered_lanes_) >> lane & 1) != 0)
       [[unlikely]] {
-    if (distance > distance_) return;
-    if (!passes_close_look(triangle, distance == distance_, tree, regions)) return;
+    if (distance > distance_ || !is_accepted(primitive, distance, scene)) return;
   }
-  best_ = triangle;
+  best_ = primitive;
   distance_ = distance;
   if (goal_ == Goal::kAnyHit) return stop();
   // The limit is never less than the distance, so it serves outside the instance as well.
@@ -200,21 +187,22 @@ inline void MergedSearch::stop() {
   walk_.push({MergedLink::kEnd});
 }
 
-inline MergedTriangle::Location MergedTriangle::locate(const MergedTree& tree,
-                                                       RegionFinder& regions) const {
-  Location location{.hit = {.site = region(tree), .triangle = leaf->first_triangle + lane}};
-  location.resident = regions.find(location.hit.site);
-  if (location.resident == nullptr) return location;
-  location.geometry = &location.resident->geometry();
-  if (instance.bits == kInWorld.bits) return location;
-  const MergedInstance& placed = tree.arena().at<MergedInstance>(instance);
-  location.instance_id = placed.instance.id;
-  location.instance_object = placed.instance.pose.object;
+inline Whereabouts MergedPrimitive::locate(const MergedScene& scene) const {
+  Whereabouts where{.site = region(scene)};
+  where.resident = scene.regions.find(where.site);
+  if (where.resident == nullptr) return where;
+  where.region = &where.resident->geometry();
+  if (instance.bits == kInWorld.bits) return where;
+  const MergedInstance& placed = scene.at<MergedInstance>(instance);
+  where.instance_id = placed.instance.id;
+  where.instance_object = placed.instance.pose.object;
+  where.placement = Hit::Placement::kCarried;
   if (instance.kind() == MergedLink::kInstance) {
-    location.geometry = &location.resident->prototype(placed.instance.prototype);
-    location.hit.instance = placed.place;
+    where.region = &where.resident->prototype(placed.instance.prototype);
+    where.instance = placed.place;
+    where.placement = Hit::Placement::kListed;
   }
-  return location;
+  return where;
 }
 
 }  // namespace ferry

@@ -5,14 +5,14 @@
 
 namespace ferry {
 
-// A ray that has come to its end in the scene, on a triangle or in the sky. LightMeeting finds
+// A ray that has come to its end in the scene, on a primitive or in the sky. LightMeeting finds
 // out whether one of the shot's lights was in the way.
 struct Landing {
   Landing(const PathRay& landed, const Hit& nearest) : path(&landed), hit(nearest) {}
 
   const PathRay* path;
   Hit hit;
-  std::optional<AreaLightHit> lying_light;  // One that is not opaque, and lies on that triangle.
+  std::optional<AreaLightHit> lying_light;  // One that is not opaque, and lies on that primitive.
   // What came of it. If a texture page was lacking, `reads` has all the lookups that were tried
   // instead: shade it again when their pages have come.
   Scatter scatter;

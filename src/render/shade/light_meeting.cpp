@@ -3,7 +3,7 @@
 namespace ferry {
 namespace {
 
-AreaLightHit light_of(const Hit& hit) { return {hit.distance, static_cast<uint32_t>(hit.id)}; }
+AreaLightHit light_of(const Hit& hit) { return {hit.distance, hit.primitive}; }
 
 // As the path sees it from where it last scattered.
 AreaLightSurface seen_light(const Frame& frame, const PathRay& path, AreaLightHit hit) {
@@ -34,7 +34,7 @@ bool meets_next(const Frame& frame, const Ray& ray, AreaLightHit light, AreaLigh
 
 void LightMeeting::meet_shot_lights(Landing& landing) const {
   const Hit hit = first_met(*landing.path, landing.hit);
-  if (hit.site == Hit::kShotLight && hit.shape != Hit::kClearLight && landing.hit.is_triangle() &&
+  if (hit.kind == Hit::Kind::kShotLight && landing.hit.is_primitive() &&
       !frame_.lights.is_opaque(light_of(hit).emitter)) {
     landing.lying_light = light_of(hit);
   } else {
@@ -45,21 +45,21 @@ void LightMeeting::meet_shot_lights(Landing& landing) const {
 // A ray that shares its light with light sampling meets a shot's light wherever a shadow ray would
 // reach it. Any other need not see through what lies just before the light.
 Hit LightMeeting::first_met(const PathRay& path, const Hit& in_scene) const {
-  if (in_scene.site == Hit::kShotLight) return in_scene;  // It has been waiting for a page.
+  if (in_scene.is_shot_light()) return in_scene;  // It has been waiting for a page.
   Hit hit = with_shot_lights(frame_, path.ray, in_scene, path.kind(), path.unlinked);
-  if (hit.site != Hit::kShotLight) return hit;
+  if (!hit.is_shot_light()) return hit;
   if (goes_through(frame_, path.ray, light_of(hit), in_scene.distance))
-    hit.shape = Hit::kClearLight;
-  if (!in_scene.is_triangle() || hit.distance < in_scene.distance ||
+    hit.kind = Hit::Kind::kClearLight;
+  if (!in_scene.is_primitive() || hit.distance < in_scene.distance ||
       path.kind() == RayKind::kSpread)
     return hit;
   source_.release_geometry();
-  const HitTriangle triangle(source_.geometry_of(in_scene), in_scene);
-  return hides_shot_light(frame_, path.ray, triangle, light_of(hit)) ? in_scene : hit;
+  const HitPrimitive primitive(source_.geometry_of(in_scene), in_scene);
+  return hides_shot_light(frame_, path.ray, primitive, light_of(hit)) ? in_scene : hit;
 }
 
 LightGroup LightMeeting::group_of(const Hit& hit) const {
-  return hit.is_triangle() ? 0 : frame_.lights.group_of(light_of(hit).emitter);
+  return hit.is_primitive() ? 0 : frame_.lights.group_of(light_of(hit).emitter);
 }
 
 void LightMeeting::clear() {
@@ -83,8 +83,9 @@ AreaLightSurface LightMeeting::on_shot_light(const Landing& landing, int lane) {
   return light;
 }
 
-void LightMeeting::on_triangles(const Packet& packet, const PerLane<HitTriangle>& triangles,
-                                const PerLane<SurfaceParameters>& surfaces, SurfacePoints& points) {
+void LightMeeting::on_primitives(const Packet& packet, const PerLane<HitPrimitive>& primitives,
+                                 const PerLane<SurfaceParameters>& surfaces,
+                                 SurfacePoints& points) {
   PerLane<float> clearances{};
   for (const int lane : packet.live) {
     const Landing& landing = *packet.landings[lane];
@@ -94,7 +95,7 @@ void LightMeeting::on_triangles(const Packet& packet, const PerLane<HitTriangle>
     if (landing.lying_light) point.clearance = add_lying_light(landing, lane, point);
     const bool transmits =
         surfaces[lane].transmission_weight > 0 || !is_black(surfaces[lane].diffuse_transmission);
-    clearances[lane] = add_twin_rows(landing, lane, {point, &triangles[lane], transmits});
+    clearances[lane] = add_twin_rows(landing, lane, {point, &primitives[lane], transmits});
   }
   points.clearance = max(points.clearance, gather([&](int lane) { return clearances[lane]; }));
 }
@@ -111,7 +112,7 @@ void LightMeeting::add_twin_lights(const Landing& landing, int lane, const AreaL
   for (const AreaLightHit twin : frame_.lights.twins_of(path.ray, first)) {
     if (path.kind() != RayKind::kSpread && hides_shot_light(frame_, path.ray, first, twin))
       continue;
-    if (landing.hit.shape != Hit::kClearLight ||
+    if (landing.hit.kind != Hit::Kind::kClearLight ||
         !meets_next(frame_, path.ray, light_of(landing.hit), twin))
       add_light(path, lane, twin);
   }

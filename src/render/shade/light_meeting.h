@@ -5,9 +5,9 @@
 
 namespace ferry {
 
-// Finds the emitters that a ray meets where it lands, apart from the triangle that it was cast to.
-// The shot's lights are geometry outside the scene, so one may come first, lie on that triangle, or
-// be gone through. And any emitter may have twins (twin_emitters.h).
+// Finds the emitters that a ray meets where it lands, apart from the primitive that it was cast to.
+// The shot's lights are geometry outside the scene, so one may come first, lie on that primitive,
+// or be gone through. And any emitter may have twins (twin_emitters.h).
 class LightMeeting {
  public:
   // An emitter that lies where a lane's ray has landed.
@@ -30,8 +30,8 @@ class LightMeeting {
   // What a ray sees of the shot's light on which it has landed.
   AreaLightSurface on_shot_light(const Landing& landing, int lane);
   // Widens the clearances, so that no ray that goes on meets a twin again.
-  void on_triangles(const Packet& packet, const PerLane<HitTriangle>& triangles,
-                    const PerLane<SurfaceParameters>& surfaces, SurfacePoints& points);
+  void on_primitives(const Packet& packet, const PerLane<HitPrimitive>& primitives,
+                     const PerLane<SurfaceParameters>& surfaces, SurfacePoints& points);
 
   std::span<const Twin> twins() const { return twins_; }
   Mask lacking() const { return Mask::of_bits(lacking_); }  // A twin's texture page.

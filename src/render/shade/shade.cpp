@@ -47,8 +47,7 @@ bool drop_held_out(const ObjectRules& rules, const PerLane<NameKey>& objects, Pa
 // Otherwise one would find a pane where the other found rough glass, and both would take the light.
 Mask competing_on_sheets(const Frame& frame, const Packet& packet, const Surfaces& surfaces) {
   return packet.competes() && gather([&](int lane) {
-           const auto& [region, triangle, pose, excess] = surfaces.hits[lane];
-           return is_sheet(*region, region->surfaces[triangle->surface],
+           return is_sheet(*surfaces.hits[lane].region, surfaces.hits[lane].surface(),
                            frame.objects.shadow_filter(0));
          });
 }
@@ -100,25 +99,21 @@ void Shader::shade(std::span<Landing> landings) {
     const PathRay& path = *landing.path;
     if (path.role == PathRay::Role::kPath) {
       by_kind_[classify(landing)].push_back(&landing);
-    } else if (landing.hit.is_triangle() && landing.hit.distance < path.retrace.distance) {
+    } else if (landing.hit.is_primitive() && landing.hit.distance < path.retrace.distance) {
       by_kind_[kRetraced].push_back(&landing);
     } else {
       landing.scatter.add_light(light_of_retraced(frame_, path));
     }
   }
   // Instances cost more, so they come together, but they need no packets of their own.
-  by_kind_[kTriangle].insert(by_kind_[kTriangle].end(), by_kind_[kInstanced].begin(),
-                             by_kind_[kInstanced].end());
+  by_kind_[kPrimitive].insert(by_kind_[kPrimitive].end(), by_kind_[kInstanced].begin(),
+                              by_kind_[kInstanced].end());
 
-  in_batches(by_kind_[kTriangle], kPacketsAtOnce * kLaneCount, [&, this](auto batch) {
-    with_triangles(batch, [this](Packet packet, const auto& triangles) {
-      through_media(packet, [&] { shade_triangles(packet, triangles); });
-    });
+  in_packets(by_kind_[kPrimitive], [this](Packet packet, const auto& primitives) {
+    through_media(packet, [&] { shade_primitives(packet, primitives); });
   });
-  in_batches(by_kind_[kRetraced], kPacketsAtOnce * kLaneCount, [&, this](auto batch) {
-    with_triangles(batch, [this](const Packet& packet, const auto& triangles) {
-      dim_shadows(packet, triangles);
-    });
+  in_packets(by_kind_[kRetraced], [this](const Packet& packet, const auto& primitives) {
+    dim_shadows(packet, primitives);
   });
   in_batches(by_kind_[kShotLight], kLaneCount, [&](auto batch) {
     Packet packet(frame_, batch);
@@ -155,23 +150,34 @@ Shader::Kind Shader::classify(Landing& landing) const {
     const Interval span = visible_span(frame_, *landing.path);
     if (hit.distance > span.far - span.near) landing.hit = {};
   }
-  if (hit.is_triangle()) return hit.instance == Hit::kNone ? kTriangle : kInstanced;
-  if (hit.site == Hit::kShotLight) return kShotLight;
+  if (hit.is_primitive()) return hit.placement == Hit::Placement::kDirect ? kPrimitive : kInstanced;
+  if (hit.is_shot_light()) return kShotLight;
   // If the landing has to wait for a page, this keeps its ray from being cast again.
-  landing.hit.site = Hit::kSky;
+  landing.hit.kind = Hit::Kind::kSky;
   return kSky;
 }
 
+// A packet has one kind of primitive.
 template <typename Shade>
-void Shader::with_triangles(std::span<Landing* const> batch, Shade shade_packet) {
+void Shader::in_packets(std::span<Landing*> landings, Shade shade_packet) {
+  Primitives::by_kind(
+      landings, [](const Landing* landing) { return landing->hit.primitive_kind; },
+      [&]<typename>(std::span<Landing*> own) {
+        in_batches(own, kPacketsAtOnce * kLaneCount,
+                   [&](auto batch) { with_primitives(batch, shade_packet); });
+      });
+}
+
+template <typename Shade>
+void Shader::with_primitives(std::span<Landing* const> batch, Shade shade_packet) {
   source_.release_geometry();
-  std::array<HitTriangle, kPacketsAtOnce * kLaneCount> triangles;
+  std::array<HitPrimitive, kPacketsAtOnce * kLaneCount> primitives;
   for (size_t i = 0; i < batch.size(); ++i)
-    triangles[i] = HitTriangle(source_.geometry_of(batch[i]->hit), batch[i]->hit);
-  prefetch_surfaces(std::span(triangles).first(batch.size()));
-  const HitTriangle* next = triangles.data();
+    primitives[i] = HitPrimitive(source_.geometry_of(batch[i]->hit), batch[i]->hit);
+  prefetch_surfaces(std::span(primitives).first(batch.size()));
+  const HitPrimitive* next = primitives.data();
   in_batches(batch, kLaneCount, [&](auto some) {
-    PerLane<HitTriangle> own;
+    PerLane<HitPrimitive> own;
     for (size_t lane = 0; lane < kLaneCount; ++lane)
       own[lane] = next[lane < some.size() ? lane : 0];
     next += kLaneCount;
@@ -211,7 +217,7 @@ void Shader::shade_shot_lights(Packet& packet) {
     points[lane] = light.point;
     emissions[lane] = light.emission;
     surfaces_.parameters[lane] = {.base_color = frame_.colors(light.reflectance)};
-    if (landing.hit.shape == Hit::kClearLight) surfaces_.parameters[lane] = kNoGlass;
+    if (landing.hit.kind == Hit::Kind::kClearLight) surfaces_.parameters[lane] = kNoGlass;
   }
   surfaces_.normal = gather(points, &SurfacePoint::normal);
   surfaces_.bulge = 0;
@@ -253,9 +259,9 @@ void Shader::finish_extras(const Packet& packet, const Surfaces& surfaces,
 
 // Nothing opaque is in the way of a retraced shadow ray. It can still land on something that is no
 // sheet, such as its own light, since each pane moves it a little. That dims nothing.
-void Shader::dim_shadows(const Packet& packet, const PerLane<HitTriangle>& triangles) {
+void Shader::dim_shadows(const Packet& packet, const PerLane<HitPrimitive>& primitives) {
   texturing_.clear();
-  const Surfaces surfaces(triangles, packet.ray, frame_.grid, frame_.materials.sets_extras());
+  const Surfaces surfaces(primitives, packet.ray, frame_.grid, frame_.materials.sets_extras());
   const Mask lacking = apply_materials(packet, surfaces);
   for (const int lane : packet.live) {
     SurfaceParameters& surface = surfaces_.parameters[lane];
@@ -268,8 +274,8 @@ void Shader::dim_shadows(const Packet& packet, const PerLane<HitTriangle>& trian
   for (const int lane : lacking) packet.landings[lane]->reads = texturing_.reads_of(lane);
 }
 
-void Shader::shade_triangles(Packet& packet, const PerLane<HitTriangle>& triangles) {
-  const Surfaces surfaces(triangles, packet.ray, frame_.grid, frame_.materials.sets_extras());
+void Shader::shade_primitives(Packet& packet, const PerLane<HitPrimitive>& primitives) {
+  const Surfaces surfaces(primitives, packet.ray, frame_.grid, frame_.materials.sets_extras());
   if (!drop_held_out(frame_.objects, surfaces.objects, packet)) return;
   Mask lacking = apply_materials(packet, surfaces);
   if (frame_.shot.regularize) regularize(frame_, packet, surfaces_);
@@ -288,7 +294,7 @@ void Shader::shade_triangles(Packet& packet, const PerLane<HitTriangle>& triangl
                                                      path.behind + hit.distance, hit.id);
   }
   SurfacePoints point = surfaces.point;
-  meeting_.on_triangles(packet, triangles, surfaces_.parameters, point);
+  meeting_.on_primitives(packet, primitives, surfaces_.parameters, point);
   scatter(packet, lacking || meeting_.lacking(), point, side_by_side(emissions), surfaces.objects);
 }
 

@@ -17,7 +17,7 @@ class Shader {
   void shade(std::span<Landing> landings);
 
  private:
-  enum Kind : uint8_t { kSky, kShotLight, kTriangle, kInstanced, kRetraced, kKindCount };
+  enum Kind : uint8_t { kSky, kShotLight, kPrimitive, kInstanced, kRetraced, kKindCount };
 
   Kind classify(Landing& landing) const;
   template <typename Shade>
@@ -25,12 +25,14 @@ class Shader {
   void shade_sky(const Packet& packet);
   void shade_shot_lights(Packet& packet);
   template <typename Shade>
-  void with_triangles(std::span<Landing* const> batch, Shade shade_packet);
+  void in_packets(std::span<Landing*> landings, Shade shade_packet);
+  template <typename Shade>
+  void with_primitives(std::span<Landing* const> batch, Shade shade_packet);
   Mask apply_materials(const Packet& packet, const Surfaces& surfaces);
   void finish_extras(const Packet& packet, const Surfaces& surfaces,
                      PerLane<SurfaceExtras>& extras);
-  void dim_shadows(const Packet& packet, const PerLane<HitTriangle>& triangles);
-  void shade_triangles(Packet& packet, const PerLane<HitTriangle>& triangles);
+  void dim_shadows(const Packet& packet, const PerLane<HitPrimitive>& primitives);
+  void shade_primitives(Packet& packet, const PerLane<HitPrimitive>& primitives);
   void scatter(const Packet& packet, Mask lacking, const SurfacePoints& point,
                const Emissions& emission, const PerLane<NameKey>& objects);
   Floats cross_last_panes(const Packet& packet, Mask lanes, Mask glowing,

@@ -9,17 +9,17 @@ struct Placements {
   WideVec3 position;
   WideVec3 excess;
 
-  Placements(const PerLane<HitTriangle>& triangles, AnchorGrid grid) {
+  Placements(const PerLane<HitPrimitive>& primitives, AnchorGrid grid) {
     static constexpr Pose kNone{};
     PerLane<const Pose*> poses;
     for (int lane = 0; lane < kLaneCount; ++lane) {
-      poses[lane] = triangles[lane].pose != nullptr ? triangles[lane].pose : &kNone;
+      poses[lane] = primitives[lane].pose != nullptr ? primitives[lane].pose : &kNone;
     }
     to_object = {gather([&](int lane) { return poses[lane]->to_object.x; }),
                  gather([&](int lane) { return poses[lane]->to_object.y; }),
                  gather([&](int lane) { return poses[lane]->to_object.z; })};
     position = gather(poses, &Pose::position);
-    if (grid.is_wide()) excess = gather(triangles, &HitTriangle::excess);
+    if (grid.is_wide()) excess = gather(primitives, &HitPrimitive::excess);
   }
 
   // As Pose::in_object_space does, in `lanes`.
@@ -36,16 +36,15 @@ struct Placements {
 };
 
 // Returns whether any lane needs its texture coordinates.
-bool find_materials(const PerLane<HitTriangle>& triangles, Surfaces& surfaces) {
+bool find_materials(const PerLane<HitPrimitive>& primitives, Surfaces& surfaces) {
   uint32_t bindings = 0;
   size_t extras = 0;
   for (int lane = 0; lane < kLaneCount; ++lane) {
-    const Region& region = *triangles[lane].region;
-    const RegionMaterial& material =
-        region.materials[region.surfaces[triangles[lane].triangle->surface].material];
+    const Region& region = *primitives[lane].region;
+    const RegionMaterial& material = region.materials[primitives[lane].surface().material];
     surfaces.materials[lane] = &material;
     extras |= region.extras.size();
-    const Pose* pose = triangles[lane].pose;
+    const Pose* pose = primitives[lane].pose;
     surfaces.objects[lane] = pose != nullptr && pose->object != 0 ? pose->object : material.object;
     surfaces.bindings[lane] =
         region.bindings.subspan(material.first_binding, material.binding_count);
@@ -53,91 +52,6 @@ bool find_materials(const PerLane<HitTriangle>& triangles, Surfaces& surfaces) {
   }
   surfaces.has_extras = surfaces.has_extras || extras != 0;
   return bindings != 0 || surfaces.has_extras;
-}
-
-// `toward` has the gradients of the second and third corners' weights.
-UvPoints find_uvs(const PerLane<HitTriangle>& triangles, std::span<const Vec2f> Region::*set,
-                  const WideVec3& weights, const std::array<WideVec3, 2>& toward) {
-  const auto at_corner = [&](int corner) {
-    return gather([&](int lane) {
-      static constexpr Vec2f kNone;
-      const std::span<const Vec2f> uvs = triangles[lane].region->*set;
-      return *(uvs.empty() ? &kNone : &uvs[triangles[lane].triangle->vertices[corner]]);
-    });
-  };
-  const std::array uvs = {at_corner(0), at_corner(1), at_corner(2)};
-  return {interpolate(uvs, weights),
-          toward[0] * (uvs[1].x - uvs[0].x) + toward[1] * (uvs[2].x - uvs[0].x),
-          toward[0] * (uvs[1].y - uvs[0].y) + toward[1] * (uvs[2].y - uvs[0].y)};
-}
-
-// The weighted mean of the point's depths under the three corners' tangent planes (Hanika 2021).
-Floats bulge_at(const WideVec3& weights, const CornersOf<Floats>& corners,
-                const std::array<WideVec3, 3>& normals) {
-  const auto bend = [&](int a, int b) {
-    return dot(corners[a] - corners[b], normals[a] - normals[b]);
-  };
-  return weights.x * (weights.y * bend(0, 1) + weights.z * bend(0, 2)) +
-         weights.y * weights.z * bend(1, 2);
-}
-
-// What the triangles' own space asks of a clearance.
-struct OwnClearance {
-  Floats whole;     // For a plain ray.
-  Floats for_size;  // The part of that which is due to their sizes.
-  Floats size;
-};
-
-// In the space of the regions' own vertices.
-[[gnu::flatten]] OwnClearance find_local(const PerLane<HitTriangle>& triangles, const WideRay& rays,
-                                         bool needs_uvs, Surfaces& surfaces) {
-  CornersOf<Floats> corners;
-  std::array<Words, 3> packed_normals;
-  for (int corner = 0; corner < 3; ++corner) {
-    PerLane<const RegionVertex*> vertices;
-    for (int lane = 0; lane < kLaneCount; ++lane) {
-      vertices[lane] =
-          &triangles[lane].region->vertices[triangles[lane].triangle->vertices[corner]];
-    }
-    corners[corner] = gather(vertices, &RegionVertex::position);
-    packed_normals[corner] = gather(vertices, &RegionVertex::normal);
-  }
-  const Vec3<Doubles> weights = barycentric_weights(rays, corners);
-  const Vec3<Doubles> edge1 = to_double(corners[1]) - to_double(corners[0]);
-  const Vec3<Doubles> edge2 = to_double(corners[2]) - to_double(corners[0]);
-  const Vec3<Doubles> area = cross(edge1, edge2);
-
-  SurfacePoints& point = surfaces.point;
-  point.position = to_double(corners[0]) + edge1 * weights.y + edge2 * weights.z;
-  point.normal = to_float(normalize_or(area, {0, 0, 1}));
-  // Doubles find the plane of a sliver less well than that of a plump triangle.
-  const Doubles size = max_component(max(abs(edge1), abs(edge2)));
-  const Doubles slenderness =
-      size * size / max(max_component(abs(area)), size * size * 0x1p-12 + 0x1p-1000);
-  const Doubles doubtful_size = size * slenderness * 0x1p-12;
-  point.clearance = clearance_at(point.position, point.normal, doubtful_size);
-  const OwnClearance own{point.clearance, to_float(doubtful_size) * kClearancePerSize,
-                         to_float(size)};
-
-  const auto normal_at = [&](int corner) {
-    return select(packed_normals[corner] == 0, point.normal,
-                  Octahedral<16>::decode(packed_normals[corner]));
-  };
-  const std::array normals = {normal_at(0), normal_at(1), normal_at(2)};
-  surfaces.smooth_normal = normalize_or(interpolate(normals, to_float(weights)), point.normal);
-  surfaces.bulge = bulge_at(to_float(weights), corners, normals);
-  surfaces.bulge =
-      select(dot(surfaces.smooth_normal, point.normal) < 0, -surfaces.bulge, surfaces.bulge);
-
-  if (!needs_uvs) return own;
-  const Doubles squared = length_squared(area);
-  const std::array toward = {
-      select(isnormal(squared), to_float(cross(edge2, area) / squared), WideVec3{}),
-      select(isnormal(squared), to_float(cross(area, edge1) / squared), WideVec3{})};
-  surfaces.uvs = find_uvs(triangles, &Region::uvs, to_float(weights), toward);
-  if (surfaces.has_extras) [[unlikely]]
-    surfaces.second_uvs = find_uvs(triangles, &Region::second_uvs, to_float(weights), toward);
-  return own;
 }
 
 // Returns how much longer a step along the normal is in the world than in object space.
@@ -212,40 +126,37 @@ void find_starts(SurfacePoints& point, const WideRay& rays, AnchorGrid grid,
 
 }  // namespace
 
-HitTriangle::HitTriangle(const SiteGeometry& geometry, const Hit& hit)
-    : region(&geometry.region.geometry()), pose(nullptr) {
-  FERRY_ASSERT(hit.site == geometry.site && hit.triangle != Hit::kNone);
+HitPrimitive::HitPrimitive(const SiteGeometry& geometry, const Hit& hit)
+    : region(&geometry.region.geometry()), pose(nullptr), kind(hit.primitive_kind) {
+  FERRY_ASSERT(hit.is_primitive() && hit.site == geometry.site);
   if (geometry.instance != nullptr) {
     pose = &geometry.instance->pose;
     excess = geometry.instance->excess;
-  } else if (hit.instance != Hit::kNone) {
+  } else if (hit.placement == Hit::Placement::kListed) {
     const StoredInstance& instance = region->instances[hit.instance];
     pose = &instance.pose;
     excess = region->excess_of(hit.instance);
     region = &geometry.region.prototype(instance.prototype);
   }
-  triangle = &region->triangles[hit.triangle];
-  prefetch(triangle);
+  Primitives::with(kind, [&]<typename Kind>() { record = &Kind::records(*region)[hit.primitive]; });
+  prefetch(record);
 }
 
-void prefetch_surfaces(std::span<const HitTriangle> hits) {
-  for (const auto& [region, triangle, pose, excess] : hits) {
-    prefetch(&region->surfaces[triangle->surface]);
-    for (const uint32_t vertex : triangle->vertices) {
-      prefetch(&region->vertices[vertex]);
-      prefetch(region->uvs.data() + (region->uvs.empty() ? 0 : vertex));
-    }
+void prefetch_surfaces(std::span<const HitPrimitive> hits) {
+  for (const HitPrimitive& hit : hits) {
+    prefetch(&hit.surface());
+    Primitives::with(hit.kind, [&]<typename Kind>() { prefetch_surface(Kind(), hit); });
   }
-  const auto material_of = [](const HitTriangle& hit) -> const RegionMaterial& {
-    return hit.region->materials[hit.region->surfaces[hit.triangle->surface].material];
+  const auto material_of = [](const HitPrimitive& hit) -> const RegionMaterial& {
+    return hit.region->materials[hit.surface().material];
   };
-  for (const HitTriangle& hit : hits) {
+  for (const HitPrimitive& hit : hits) {
     const RegionMaterial& material = material_of(hit);
     prefetch(&material);
     prefetch(&material.parameters.transmission_weight);
     prefetch(&material.parameters.emits_both_sides);
   }
-  for (const HitTriangle& hit : hits) {
+  for (const HitPrimitive& hit : hits) {
     const RegionMaterial& material = material_of(hit);
     const TextureBinding* first = hit.region->bindings.data() + material.first_binding;
     prefetch(first);
@@ -254,19 +165,24 @@ void prefetch_surfaces(std::span<const HitTriangle> hits) {
   }
 }
 
-Surfaces::Surfaces(const PerLane<HitTriangle>& triangles, const WideRay& rays, AnchorGrid grid,
+Surfaces::Surfaces(const PerLane<HitPrimitive>& primitives, const WideRay& rays, AnchorGrid grid,
                    bool needs_extras)
-    : hits(triangles), has_extras(needs_extras) {
-  const bool needs_uvs = find_materials(triangles, *this);
-  const Mask placed = gather([&](int lane) { return triangles[lane].pose != nullptr; });
+    : hits(primitives), has_extras(needs_extras) {
+  const bool needs_uvs = find_materials(primitives, *this);
+  const Mask placed = gather([&](int lane) { return primitives[lane].pose != nullptr; });
+  const auto find = [&](const WideRay& local_rays) {
+    return Primitives::with(hits[0].kind, [&]<typename Kind>() {
+      return find_local(Kind(), local_rays, needs_uvs, *this);
+    });
+  };
   OwnClearance own;
   if (any(placed)) {
-    const Placements placements(triangles, grid);
-    own = find_local(triangles, placements.in_object_space(placed, rays), needs_uvs, *this);
+    const Placements placements(primitives, grid);
+    own = find(placements.in_object_space(placed, rays));
     const Floats scale = place_in_world(placed, placements, *this);
     own = {own.whole * scale, own.for_size * scale, own.size * scale};
   } else {
-    own = find_local(triangles, rays, needs_uvs, *this);
+    own = find(rays);
   }
   find_starts(point, rays, grid, own);
   smooth_normal = select(dot(smooth_normal, point.normal) < 0, -smooth_normal, smooth_normal);

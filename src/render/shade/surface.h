@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/math/lanes.h"
+#include "render/cast/accept.h"
 #include "render/cast/intersect.h"
 
 namespace ferry {
@@ -15,20 +16,34 @@ inline Ray in_lane(const WideRay& rays, int lane) {
   return {in_lane(rays.origin, lane), in_lane(rays.direction, lane), in_lane(rays.excess, lane)};
 }
 
-// Where the triangle of a hit lies in memory.
-struct HitTriangle {
-  HitTriangle() = default;
+// Where the primitive of a hit lies in memory.
+struct HitPrimitive {
+  HitPrimitive() = default;
   // `hit` must have been found in this geometry.
-  HitTriangle(const SiteGeometry& geometry, const Hit& hit);
+  HitPrimitive(const SiteGeometry& geometry, const Hit& hit);
+
+  template <typename Kind>
+  bool is() const {
+    return kind == Primitives::kNumber<Kind>;
+  }
+  template <typename Kind>
+  const Kind::Record& as() const {
+    return *static_cast<const Kind::Record*>(record);
+  }
+  const RegionSurface& surface() const {
+    return region
+        ->surfaces[Primitives::with(kind, [&]<typename Kind>() { return as<Kind>().surface; })];
+  }
 
   const Region* region;
-  const RegionTriangle* triangle;
+  const void* record;
   const Pose* pose;  // Null unless it is in an instance.
   Vec3f excess;      // Of that instance.
+  uint32_t kind;     // Its number in Primitives.
 };
 
-// Prefetches everything that Surfaces will read of these triangles.
-void prefetch_surfaces(std::span<const HitTriangle> hits);
+// Prefetches everything that Surfaces will read of these.
+void prefetch_surfaces(std::span<const HitPrimitive> hits);
 
 // One set of texture coordinates at eight hits, and how they change over the surface.
 struct UvPoints {
@@ -37,18 +52,18 @@ struct UvPoints {
   WideVec3 v_gradient;
 };
 
-// Eight hit triangles, brought into the world. Each is worked out afresh from the ray and the
-// triangle, so it does not depend on which region found the hit.
+// Eight hits on primitives of one kind, brought into the world. Each is worked out afresh from the
+// ray and the primitive, so it does not depend on which region found the hit.
 struct Surfaces {
-  // The triangles must outlive it. `needs_extras` is for a shot that gives extras to any material.
-  Surfaces(const PerLane<HitTriangle>& triangles, const WideRay& rays, AnchorGrid grid = {},
+  // The primitives must outlive it. `needs_extras` is for a shot that gives extras to any material.
+  Surfaces(const PerLane<HitPrimitive>& primitives, const WideRay& rays, AnchorGrid grid = {},
            bool needs_extras = false);
 
   // These two give the defaults for a lane whose region is not extended.
   SurfaceExtras extras(int lane) const;
   TextureMath math(int lane, const TextureBinding& binding) const;
 
-  const PerLane<HitTriangle>& hits;
+  const PerLane<HitPrimitive>& hits;
   bool has_extras;  // If not, every lane has the defaults.
 
   SurfacePoints point;     // Its normal faces outside.
@@ -62,5 +77,18 @@ struct Surfaces {
   PerLane<NameKey> objects;
   PerLane<std::span<const TextureBinding>> bindings;
 };
+
+// What the primitives' own space asks of a clearance.
+struct OwnClearance {
+  Floats whole;     // For a plain ray.
+  Floats for_size;  // The part of that which is due to their sizes.
+  Floats size;
+};
+
+// Each kind of primitive has these two. The second works in the space of the regions' own numbers,
+// as the rays are. It fills in the point, the smooth normal, the bulge and, if asked, the
+// coordinates.
+void prefetch_surface(Triangles, const HitPrimitive& hit);
+OwnClearance find_local(Triangles, const WideRay& rays, bool needs_uvs, Surfaces& surfaces);
 
 }  // namespace ferry

@@ -15,10 +15,11 @@ struct AnchoredPlace : LandingPlace {
     point.position -= to_double(anchor);
   }
 
+  bool has_corners() const { return primitive != nullptr && primitive->is<Triangles>(); }
   ExactCorners corners() const {
-    ExactCorners p = exactly(triangle->region->corners(*triangle->triangle));
-    if (triangle->pose != nullptr) {
-      const Transform to_world = triangle->pose->to_world(triangle->excess);
+    ExactCorners p = exactly(primitive->region->corners(primitive->as<Triangles>()));
+    if (primitive->pose != nullptr) {
+      const Transform to_world = primitive->pose->to_world(primitive->excess);
       for (Vec3d& corner : p) corner = to_world.point(corner);
     }
     for (Vec3d& corner : p) corner -= to_double(anchor);
@@ -32,7 +33,7 @@ struct AnchoredPlace : LandingPlace {
 // bounds the emitter's coordinates. A shadow ray's margin is no measure of that: it grows with the
 // ray.
 double rounding_between(const AnchoredPlace& place, Vec3d reach) {
-  if (place.triangle != nullptr) reach = max(reach, reach_of(place.corners()));
+  if (place.has_corners()) reach = max(reach, reach_of(place.corners()));
   return max<double>(max_component(reach) * 0x1p-22, place.point.clearance);
 }
 
@@ -60,8 +61,8 @@ bool lies_in(const EmissiveTriangle& row, const AnchoredPlace& place, const Path
       row.slack.value();
   if (depth > margin || depth < -max<double>(margin, place.margin)) return false;
   if (is_hidden(row, place, start > 0 ? normal : -normal)) return false;
-  const Vec3d point = place.triangle != nullptr ? well_inside(place.corners(), place.point.position)
-                                                : place.point.position;
+  const Vec3d point = place.has_corners() ? well_inside(place.corners(), place.point.position)
+                                          : place.point.position;
   return covers(p, point, to_double(place.point.normal));
 }
 
@@ -103,13 +104,13 @@ bool is_off_camera(const ObjectRules& rules, NameKey object) {
 
 }  // namespace
 
-bool hides_shot_light(const Frame& frame, const Ray& ray, const HitTriangle& triangle,
+bool hides_shot_light(const Frame& frame, const Ray& ray, const HitPrimitive& primitive,
                       const AreaLightHit& light) {
-  PerLane<HitTriangle> triangles;
-  triangles.fill(triangle);
-  const SurfacePoints points = Surfaces(triangles, widen(ray), frame.grid).point;
+  PerLane<HitPrimitive> primitives;
+  primitives.fill(primitive);
+  const SurfacePoints points = Surfaces(primitives, widen(ray), frame.grid).point;
   const LandingPlace place{
-      {in_lane(points.position, 0), in_lane(points.normal, 0), points.clearance[0]}, &triangle};
+      {in_lane(points.position, 0), in_lane(points.normal, 0), points.clearance[0]}, &primitive};
   return depth_behind(frame, ray, place.point, light) >
          rounding_between({place, frame.lights.anchor_of(light.emitter)}, reach_of(frame, light));
 }
@@ -130,7 +131,7 @@ std::vector<TwinEmitter> twin_emitters(const Frame& frame, const PathRay& path, 
       place.point.position, 2 * margin + place.margin + place.point.clearance,
       [&](const EmissiveTriangle& row) {
         const AnchoredPlace near(place, frame.lights.anchor_of(row));
-        if ((hit.is_triangle() && row.id == hit.id) || !lies_in(row, near, path, hit.distance))
+        if ((hit.is_primitive() && row.id == hit.id) || !lies_in(row, near, path, hit.distance))
           return;
         if (path.bounce == 0 && is_off_camera(frame.objects, row.object)) return;
         // A ray that goes on through the surface would meet this row a second time. One that light

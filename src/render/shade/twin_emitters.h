@@ -10,7 +10,7 @@ namespace ferry {
 // Where a path has landed.
 struct LandingPlace {
   SurfacePoint point;
-  const HitTriangle* triangle = nullptr;  // Null on one of the shot's lights.
+  const HitPrimitive* primitive = nullptr;  // Null on one of the shot's lights.
   // The next ray may go through the surface.
   bool transmits = false;
   // One of the shot's lights takes the place of whatever lies up to this far in front of it.
@@ -28,9 +28,9 @@ inline SurfacePoint point_on_light(const Frame& frame, const Ray& ray, const Are
   return frame.lights.surface(receiver_at_start(ray), ray.direction, light).point;
 }
 
-// Whether one of the shot's lights lies behind a triangle, or another of them, by more than a
+// Whether one of the shot's lights lies behind a primitive, or another of them, by more than a
 // rounding.
-bool hides_shot_light(const Frame& frame, const Ray& ray, const HitTriangle& triangle,
+bool hides_shot_light(const Frame& frame, const Ray& ray, const HitPrimitive& primitive,
                       const AreaLightHit& light);
 bool hides_shot_light(const Frame& frame, const Ray& ray, const AreaLightHit& first,
                       const AreaLightHit& light);

@@ -1,7 +1,5 @@
 #include "scene/merged/expansion.h"
 
-#include "scene/leaf_triangles.h"
-
 namespace ferry {
 namespace {
 
@@ -14,12 +12,15 @@ size_t leaf_count(std::span<const BvhNode> nodes) {
 }
 
 uint64_t expanded_bytes(const Region& region) {
-  const size_t nodes = region.triangle_nodes.size() + region.instance_nodes.size() +
-                       region.cut_instance_nodes.size();
+  const size_t joints = Primitives::kCount > 1 ? 1 : 0;
+  const size_t nodes = joints + region.instance_nodes.size() + region.cut_instance_nodes.size();
   const size_t instances =
       leaf_count(region.instance_nodes) + leaf_count(region.cut_instance_nodes);
-  return nodes * sizeof(MergedNode) + leaf_count(region.triangle_nodes) * sizeof(MergedLeaf) +
-         instances * sizeof(MergedInstance);
+  return nodes * sizeof(MergedNode) + instances * sizeof(MergedInstance) +
+         Primitives::sum([&]<typename Kind>() {
+           return Kind::nodes(region).size() * sizeof(MergedNode) +
+                  leaf_count(Kind::nodes(region)) * sizeof(MergedLeafOf<Kind>);
+         });
 }
 
 }  // namespace
@@ -29,9 +30,21 @@ class Expansion::Copier {
   Copier(TreeArena& arena, Expansion& expansion, const Region& region, uint32_t number)
       : arena_(arena), expansion_(expansion), region_(region), number_(number) {}
 
-  Branch copy_triangles() {
-    return copy_tree(region_.triangle_nodes,
-                     [&](uint32_t first, uint32_t count) { return copy_leaf(first, count); });
+  // One more node joins the trees, if there are several.
+  Branch copy_primitives() {
+    MergedNode joint;
+    joint.clear();
+    int trees = 0;
+    Box box;
+    Primitives::for_each([&]<typename Kind>() {
+      if (Kind::nodes(region_).empty()) return;
+      joint.set_child(
+          trees, copy_tree(Kind::nodes(region_), std::bind_front(&Copier::copy_leaf<Kind>, this)));
+      box.add(joint.child(trees++).box);
+    });
+    if (trees <= 1) return joint.child(0);
+    joint.set_orders();
+    return {box, add(joint)};
   }
   Branch copy_instances() {
     return copy_tree(region_.instance_nodes,
@@ -76,26 +89,16 @@ class Expansion::Copier {
     return {boxes[0], root};
   }
 
-  // Padding grows with a box, so the padded box of all the corners contains each own box.
+  template <typename Kind>
   Branch copy_leaf(uint32_t first, uint32_t count) {
-    const MergedLink link = expansion_.block_.take<MergedLeaf>();
-    MergedLeaf& leaf = arena_.at<MergedLeaf>(link);
-    const LeafTriangles triangles{&region_.triangles[first], count, region_.vertices.data()};
-    for (int corner = 0; corner < 3; ++corner) leaf.corners[corner] = triangles.corners(corner);
-    leaf.region = number_;
-    leaf.first_triangle = first;
-    leaf.count = count;
-    leaf.see_through = bits_where((1U << count) - 1, [&](int lane) {
-      const RegionSurface& surface = region_.surfaces[triangles.first[lane].surface];
-      return surface.cut_out != RegionSurface::kOpaque || region_.is_sheet(surface);
+    const uint32_t see_through = bits_where((1U << count) - 1, [&](int lane) {
+      return region_.is_see_through(region_.surfaces[Kind::records(region_)[first + lane].surface]);
     });
-    Box box;
-    for (int axis = 0; axis < 3; ++axis) {
-      const auto& [a, b, c] = leaf.corners;
-      box.lower[axis] = least_lane(min8(min8(a.axis[axis], b.axis[axis]), c.axis[axis]));
-      box.upper[axis] = -least_lane(-max8(max8(a.axis[axis], b.axis[axis]), c.axis[axis]));
-    }
-    return {padded(box), link};
+    const MergedLink link = expansion_.block_.take<MergedLeafOf<Kind>>();
+    auto& leaf = arena_.at<MergedLeafOf<Kind>>(link);
+    leaf.start = {number_, first, count, see_through, Primitives::kNumber<Kind>};
+    leaf.lanes = Kind::lanes(region_, first, count);
+    return {Kind::box(leaf.lanes), link};
   }
 
   Branch copy_instance(uint32_t place) {
@@ -105,9 +108,10 @@ class Expansion::Copier {
     return {instance.bounds, add({instance, number_, place, prototype.link})};
   }
 
-  MergedLink add(const MergedInstance& instance) {
-    const MergedLink link = expansion_.block_.take<MergedInstance>();
-    arena_.at<MergedInstance>(link) = instance;
+  template <typename Record = MergedInstance>
+  MergedLink add(const Record& record) {
+    const MergedLink link = expansion_.block_.take<Record>();
+    arena_.at<Record>(link) = record;
     return link;
   }
 
@@ -127,7 +131,7 @@ std::shared_ptr<Expansion> Expansion::allocate(TreeArena& arena, const Region& r
 std::shared_ptr<const Expansion> Expansion::of_prototype(TreeArena& arena,
                                                          const Region& prototype) {
   const std::shared_ptr<Expansion> expansion = allocate(arena, prototype);
-  if (expansion) expansion->roots_[0] = Copier(arena, *expansion, prototype, 0).copy_triangles();
+  if (expansion) expansion->roots_[0] = Copier(arena, *expansion, prototype, 0).copy_primitives();
   return expansion;
 }
 
@@ -138,7 +142,7 @@ std::shared_ptr<const Expansion> Expansion::of_region(TreeArena& arena, const Sc
   if (!expansion) return nullptr;
   expansion->prototypes_ = std::move(prototypes);
   Copier copier(arena, *expansion, region, number);
-  expansion->roots_[0] = copier.copy_triangles();
+  expansion->roots_[0] = copier.copy_primitives();
   // A ray that is inside one instance never enters another.
   if (map.is_part(number)) return expansion;
   expansion->roots_[1] = copier.copy_instances();

@@ -22,7 +22,7 @@ class Expansion {
                                                     uint32_t number, const Region& region,
                                                     Prototypes prototypes);
 
-  // Of its triangles, its instances and its cut instances. The box of any that it lacks is empty.
+  // Of its primitives, its instances and its cut instances. The box of any that it lacks is empty.
   std::span<const Branch, 3> roots() const { return roots_; }
 
  private:

@@ -1,8 +1,6 @@
 #pragma once
 
-#include "geometry/bvh.h"
-#include "geometry/instance.h"
-#include "geometry/triangle.h"
+#include "scene/primitives/kinds.h"
 
 // The records of a merged tree. A blob is laid out to be small, and these are laid out to be fast:
 // a ray reads each with no decoding and no second trip to memory. They all lie in one TreeArena.
@@ -76,25 +74,31 @@ struct alignas(MergedLink::kLineBytes) MergedNode {
 };
 static_assert(sizeof(MergedNode) == 256);
 
-// One leaf of a region or prototype, with a triangle in each lane. Spare lanes repeat the last.
-struct alignas(MergedLink::kLineBytes) MergedLeaf {
+// One leaf of a region or prototype. It is the start of a MergedLeafOf its kind.
+struct MergedLeaf {
+  template <typename Kind>
+  const Kind::Lanes& lanes() const;
+
+  uint32_t region;  // It means nothing in a prototype that was not cut into regions.
+  uint32_t first_primitive;
+  uint32_t count;
+  uint32_t see_through;  // A bit for each lane whose surface is.
+  uint32_t kind;         // Its number in Primitives.
+};
+
+template <typename Kind>
+struct alignas(MergedLink::kLineBytes) MergedLeafOf {
   static constexpr MergedLink::Kind kKind = MergedLink::kLeaf;
 
-  CornerLanes triangle(uint32_t lane) const {
-    const auto corner = [&](const Point8& p) {
-      return _mm_setr_ps(p.axis[0][lane], p.axis[1][lane], p.axis[2][lane], 0);
-    };
-    return {corner(corners[0]), corner(corners[1]), corner(corners[2])};
-  }
-
-  std::array<Point8, 3> corners;
-  uint32_t region;  // It means nothing in a prototype that was not cut into regions.
-  uint32_t first_triangle;
-  uint32_t count;
-  uint32_t
-      see_through;  // A bit for each lane whose triangle has a cut-out, or is a sheet of glass.
+  MergedLeaf start;
+  Kind::Lanes lanes;
 };
-static_assert(sizeof(MergedLeaf) == 320);
+static_assert(sizeof(MergedLeafOf<Triangles>) == 320);
+
+template <typename Kind>
+const Kind::Lanes& MergedLeaf::lanes() const {
+  return reinterpret_cast<const MergedLeafOf<Kind>*>(this)->lanes;
+}
 
 // One of the instances that a region lists. A link to it says whether its prototype is cut.
 struct alignas(MergedLink::kLineBytes) MergedInstance {

@@ -14,15 +14,13 @@ constexpr float kWorthSplitting = 0.6f;
 // A top is stored in small blocks, so that it fits in the holes that evicted regions leave.
 constexpr size_t kNodesInBlock = 64;
 
-// Large triangles that share a leaf with small ones make most of its box empty.
+// Large primitives that share a leaf with small ones make most of its box empty.
 void split_leaf(const MergedLeaf& leaf, const Branch& whole, std::vector<Branch>& parts) {
   std::vector<Box> boxes;
   for (uint32_t lane = 0; lane < leaf.count; ++lane) {
-    const auto corner = [&](const Point8& p) {
-      return Vec3f{p.axis[0][lane], p.axis[1][lane], p.axis[2][lane]};
-    };
-    const auto& [a, b, c] = leaf.corners;
-    const Box box = intersection(whole.box, own_box({corner(a), corner(b), corner(c)}));
+    const Box box = intersection(whole.box, Primitives::with(leaf.kind, [&]<typename Kind>() {
+                                   return Kind::box(Kind::shape(leaf.lanes<Kind>(), lane));
+                                 }));
     if (!box.empty()) boxes.push_back(box);
   }
   if (boxes.empty()) return;

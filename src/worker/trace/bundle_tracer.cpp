@@ -9,16 +9,6 @@ namespace {
 // If this many rays already wait for regions on disk, the next ray's region is read at once.
 constexpr size_t kMostWaiting = 4096;
 
-// Checks a hit's numbers against its region, since the hit may have come from another worker.
-bool has_hit(const SiteGeometry& geometry, const Hit& hit) {
-  const Region& region = geometry.region.geometry();
-  if (geometry.instance != nullptr || hit.instance == Hit::kNone)
-    return hit.triangle < region.triangles.size();
-  return hit.instance < region.instances.size() &&
-         hit.triangle <
-             geometry.region.prototype(region.instances[hit.instance].prototype).triangles.size();
-}
-
 // These check a ray from another worker against the shot.
 void check(const Frame& frame, const LightLabel& label) {
   if (label.group >= frame.film.groups().names().size())
@@ -165,7 +155,7 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
     if (path.bounce == 0) path = start_path(*frame_, path.key);
     if (cursor.site != kNoSite) {
       resume(attempt, path, Cast::of_path(*frame_, path, hit, cursor), paths_);
-    } else if (hit.site != kNoSite) {
+    } else if (hit.kind != Hit::Kind::kNothing) {
       land(attempt, path, hit);
     } else {
       resume_unborn(attempt, path);
@@ -269,7 +259,7 @@ void BundleTracer::settle_shadows() {
     const Attempt attempt = cast_shadows_.attempts[i];
     ShadowRay& shadow = cast_shadows_.records[i];
     const Cast& cast = cast_shadows_.casts[i];
-    if (cast.hit.site == Hit::kSheets) shadow.met_sheets = true;
+    if (cast.hit.kind == Hit::Kind::kSheets) shadow.met_sheets = true;
     const Site next = caster_.next_site(cast);
     if (next == kNoSite) {
       advance(*frame_, shadow, cast.hit, Sink{*this, attempt});
@@ -299,9 +289,9 @@ void BundleTracer::forward(Attempt attempt, WorkerNumber to, const Record& recor
 
 void BundleTracer::land(Attempt attempt, const PathRay& path, const Hit& hit) {
   const Cast cast = Cast::of_path(path.ray, hit);
-  if (hit.is_triangle() && route_to(hit.site) != self_)
+  if (hit.is_primitive() && route_to(hit.site) != self_)
     return forward(attempt, route_to(hit.site), path, cast);
-  const bool waits = hit.is_triangle() && must_wait_for(hit.site);
+  const bool waits = hit.is_primitive() && must_wait_for(hit.site);
   (waits ? waiting_.group_to_join(hit.site).landed : landed_).add(attempt, path, cast);
 }
 
@@ -377,8 +367,7 @@ const ResidentRegion* BundleTracer::find(uint32_t region) {
 SiteGeometry BundleTracer::geometry_of(const Hit& hit) {
   const SiteGeometry geometry{hit.site, caster_.carried().instance_of(hit, map_),
                               resident(hit.site)};
-  if (!has_hit(geometry, hit))
-    throw ImpossibleRay("a ray's hit is not in the region that it names");
+  if (!geometry.has(hit)) throw ImpossibleRay("a ray's hit is not in the region that it names");
   return geometry;
 }
 

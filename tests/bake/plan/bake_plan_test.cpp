@@ -357,7 +357,7 @@ TEST(BakeTask, MustMakeSense) {
   expect_refused({.region_size = 0});
   expect_refused({.region_size = 1, .cell = {Box{}}});
   expect_refused({.region_size = 1, .kind = static_cast<BakeTask::Kind>(5)});
-  expect_refused({.region_size = 1, .triangles = ~uint64_t{0}, .most_distinct = ~uint64_t{0}});
+  expect_refused({.region_size = 1, .items = {{~uint64_t{0}}}, .most_distinct = ~uint64_t{0}});
   expect_refused({.kind = BakeTask::Kind::kPrototype});
   expect_refused({.kind = BakeTask::Kind::kTexture, .shape = {1, kMaxTextureSide + 1}});
   expect_refused({.kind = BakeTask::Kind::kMask, .shape = {1, 0}});

@@ -98,13 +98,16 @@ TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
   const Hit hit{.id = 0x0123456789abcdef,
                 .distance = 2.5f,
                 .site = 77,
-                .triangle = 0xfffe,
-                .shape = 0x76543210};
+                .primitive = 0xffff,
+                .shape = 0x76543210,
+                .kind = Hit::Kind::kPrimitive};
   expect_round_trip(path, {}, 0xfffe, 48);
   expect_round_trip(path, {}, 0xffff, 51);
   expect_round_trip(path, hit, kNoSite, 68);
-  expect_round_trip(path, {7, 1, 77, 0xffff, 3}, 5, 77);
-  expect_round_trip(path, {7, 1, Hit::kShotLight}, 5, 75);
+  expect_round_trip(
+      path, {7, 1, 77, 0x10000, 3, 9, Hit::Kind::kPrimitive, 0, Hit::Placement::kListed}, 5, 77);
+  for (const Hit::Kind kind : {Hit::Kind::kShotLight, Hit::Kind::kClearLight, Hit::Kind::kSky})
+    expect_round_trip(path, {.distance = 1, .primitive = 7, .kind = kind}, 5, 72);
   expect_round_trip({.key = {{3, 30'000}, 0xffff}}, {}, 0, 9);
   expect_round_trip({.key = {{3, 4}}}, hit, 0, 29);
 }
@@ -180,7 +183,8 @@ TEST(RayRecord, CarriesTheInstancesOfARayToAnotherTracer) {
   for (uint32_t i = 0; i < pending.count; ++i)
     pending.slots[i] = {with_random_bits<CarriedInstance>(6 + i), 70'000 + i, 1.25f};
   Bytes records;
-  RayRecord::write(records, {.bounce = 1}, {7, 1, 0, 9, 100'000},
+  RayRecord::write(records, {.bounce = 1},
+                   {7, 1, 0, 9, 100'000, 3, Hit::Kind::kPrimitive, 0, Hit::Placement::kCarried},
                    {.site = 5, .clear = kInfinity, .own_instance = 11}, {&instance, &pending});
   EXPECT_EQ(records.size(), 68 + 2 + 88 + 8 + 8 + 2 * 96 + 3 * sizeof(instance.excess));
 
@@ -221,6 +225,19 @@ TEST(RayRecord, CarriesTheExcessOfAFineRayAndOfItsInstances) {
     EXPECT_EQ(bits_of(read.ray), bits_of(shadow.ray));
     EXPECT_EQ(bits_of(carried.pending(cursor.instances).slots[0].instance.excess),
               bits_of(pending.slots[0].instance.excess));
+  }
+}
+
+TEST(RayRecord, RefusesAHitThatNoPathCanHave) {
+  for (const Hit hit : {Hit{.kind = Hit::Kind::kSheets}, Hit{.kind = Hit::Kind{200}},
+                        Hit{.kind = Hit::Kind::kPrimitive, .primitive_kind = 200}}) {
+    Bytes records;
+    RayRecord::write(records, PathRay{}, hit, {});
+    CarriedInstances carried;
+    ByteReader reader(records);
+    PathRay path;
+    Hit read;
+    EXPECT_THROW(RayRecord::read(reader, path, read, carried), BadInput);
   }
 }
 

@@ -6,6 +6,7 @@
 #include "brute_force.h"
 #include "render/local_tracer.h"
 #include "support/hostile_scene.h"
+#include "support/site_intersect.h"
 
 namespace ferry::testing {
 namespace {
@@ -23,8 +24,8 @@ class Traced {
   Hit closest(const Ray& ray) { return tracer_.closest_hit(ray); }
   bool is_occluded(const Ray& ray, float distance) { return tracer_.is_occluded(ray, distance); }
   SurfacePoint point(const Ray& ray, const Hit& hit) {
-    PerLane<HitTriangle> triangles;
-    triangles.fill(HitTriangle(tracer_.geometry_of(hit), hit));
+    PerLane<HitPrimitive> triangles;
+    triangles.fill(HitPrimitive(tracer_.geometry_of(hit), hit));
     const SurfacePoints all = Surfaces(triangles, {widen(ray.origin), widen(ray.direction)}).point;
     return {in_lane(all.position, 0), in_lane(all.normal, 0), all.clearance[0]};
   }
@@ -33,7 +34,7 @@ class Traced {
   Hit closest_of_all_sites(const Ray& ray) {
     Hit hit;
     for (Site next = region_count(); next-- > 0;)
-      intersect({next, nullptr, reader_.get(next)}, TriangleRay(ray), hit);
+      intersect(next, reader_.get(next), TriangleRay(ray), hit);
     return hit;
   }
   bool has_parts() const { return scene_.index()->map().is_part(region_count() - 1); }
@@ -131,7 +132,8 @@ TEST_P(Hits, ShadowRaysAreBlockedExactlyBeyondTheClosestHit) {
       const Ray ray = next_ray(number);
       const Hit hit = traced.closest(ray);
       ASSERT_FALSE(traced.is_occluded(ray, hit.distance)) << describe(ray);
-      ASSERT_EQ(traced.is_occluded(ray, std::nextafter(hit.distance, kInfinity)), hit.is_triangle())
+      ASSERT_EQ(traced.is_occluded(ray, std::nextafter(hit.distance, kInfinity)),
+                hit.is_primitive())
           << describe(ray);
     }
   }
@@ -151,7 +153,7 @@ TEST_P(Hits, NoRayLeaksFromAClosedMesh) {
       Ray ray =
           ray_through(transform.point(inside), mix(p[number % 3], p[(number + 1) % 3], along));
       if (number % 35 == 0) ray.direction = aimed_ray(Aim::kAlongAxis, p, 1, random_).direction;
-      leaks += traced.closest(ray).is_triangle() && traced.is_occluded(ray, kInfinity) ? 0 : 1;
+      leaks += traced.closest(ray).is_primitive() && traced.is_occluded(ray, kInfinity) ? 0 : 1;
     }
     EXPECT_EQ(leaks, 0) << "from mesh " << meshes;
   });
@@ -165,7 +167,7 @@ TEST_P(Hits, ASpawnedRayNeverMeetsItsOwnTriangle) {
   for (int number = 0; number < 200'000; ++number) {
     const Ray ray = next_ray(number);
     const Hit hit = traced.closest(ray);
-    if (!hit.is_triangle()) continue;
+    if (!hit.is_primitive()) continue;
     const SurfacePoint point = traced.point(ray, hit);
     const Vec3d normal = to_double(point.normal);
     Vec3d direction = random_direction(random_);
@@ -175,7 +177,7 @@ TEST_P(Hits, ASpawnedRayNeverMeetsItsOwnTriangle) {
     if (std::abs(dot(direction, normal)) < 0x1p-22) continue;
     const Hit next = traced.closest(point.spawn(to_float(direction)));
     ++spawned;
-    self_hits += next.is_triangle() && next.id == hit.id ? 1 : 0;
+    self_hits += next.is_primitive() && next.id == hit.id ? 1 : 0;
   }
   EXPECT_GT(spawned, 100'000);
   EXPECT_EQ(self_hits, 0) << "of " << spawned;

@@ -90,7 +90,8 @@ class RaysTogether : public ::testing::TestWithParam<Cut> {
       const Hit& hit = outcomes[i].hit;
       ASSERT_EQ(outcomes[i].cursor.site, kNoSite) << "ray " << i;
       if (casts_[i].goal == Goal::kAnyHit) {
-        ASSERT_EQ(hit.is_triangle(), closest_[i].distance < casts_[i].hit.distance) << "ray " << i;
+        ASSERT_EQ(hit.kind == Hit::Kind::kBlocked, closest_[i].distance < casts_[i].hit.distance)
+            << "ray " << i;
       } else {
         ASSERT_EQ(std::pair(hit.distance, hit.id), std::pair(closest_[i].distance, closest_[i].id))
             << "ray " << i;

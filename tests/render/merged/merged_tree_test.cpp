@@ -55,13 +55,13 @@ class Machine final : private RegionGate, private RegionFinder {
   std::pair<Corners, Vec3f> corners_and_position(const Hit& hit) {
     const SiteGeometry site{hit.site, caster_->carried().instance_of(hit, map_),
                             reader_.get(hit.site)};
-    const HitTriangle found(site, hit);
-    return {found.region->corners(*found.triangle),
+    const HitPrimitive found(site, hit);
+    return {found.region->corners(found.as<Triangles>()),
             found.pose != nullptr ? found.pose->position : Vec3f{}};
   }
   Vec2f last_uv(const Hit& hit) {
-    const HitTriangle found({hit.site, nullptr, reader_.get(hit.site)}, hit);
-    return found.region->corner_uvs(*found.triangle, 0).back();
+    const HitPrimitive found({hit.site, nullptr, reader_.get(hit.site)}, hit);
+    return found.region->corner_uvs(found.as<Triangles>(), 0).back();
   }
 
  private:
@@ -115,12 +115,13 @@ class MergedHits : public ::testing::TestWithParam<Setting> {
       const Hit& expected = closest_[i].hit;
       ASSERT_EQ(outcomes[i].cursor.site, kNoSite) << "ray " << i;
       if (casts_[i].goal == Goal::kAnyHit) {
-        ASSERT_EQ(hit.is_triangle(), expected.distance < casts_[i].hit.distance) << "ray " << i;
+        ASSERT_EQ(hit.kind == Hit::Kind::kBlocked, expected.distance < casts_[i].hit.distance)
+            << "ray " << i;
         continue;
       }
       ASSERT_EQ(std::pair(hit.distance, hit.id), std::pair(expected.distance, expected.id))
           << "ray " << i;
-      if (!hit.is_triangle()) continue;
+      if (!hit.is_primitive()) continue;
       ASSERT_TRUE(machine_.corners_and_position(hit) == plain_.corners_and_position(expected))
           << "ray " << i;
     }

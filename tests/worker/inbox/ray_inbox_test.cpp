@@ -10,7 +10,7 @@ Bytes rays(uint32_t first, uint32_t count) {
   Bytes records;
   for (Site number = first; number < first + count; ++number) {
     Hit hit;
-    if (number % 3 == 1) hit.site = 0;
+    if (number % 3 == 1) hit.kind = Hit::Kind::kPrimitive;
     number % 3 == 0 ? RayRecord::write(records, ShadowRay{}, {number})
                     : RayRecord::write(records, PathRay{}, hit, {number});
   }
