@@ -15,7 +15,7 @@ inline void intersect(Site site, const ResidentRegion& region, const TriangleRay
     if (search.is_at_node()) {
       search.open_node();
     } else if (search.is_at_leaf()) {
-      test_leaves(std::span<SiteSearch*>(all));
+      test_leaves(std::span<SiteSearch*>(all), [](const SiteSearch&) {});
     } else if (search.turn()) {
       return;
     }

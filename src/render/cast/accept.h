@@ -65,8 +65,8 @@ inline bool is_sheet(const Region& region, const RegionSurface& surface,
 }
 
 template <typename Kind>
-[[gnu::noinline]] bool is_cut_out(const Query& query, const TriangleRay& object_ray,
-                                  const Whereabouts& where, uint32_t primitive) {
+[[gnu::noinline, gnu::flatten]] bool is_cut_out(const Query& query, const TriangleRay& object_ray,
+                                                const Whereabouts& where, uint32_t primitive) {
   const Region& region = *where.region;
   const auto& record = Kind::records(region)[primitive];
   const TextureBinding& cut_out = region.bindings[region.surfaces[record.surface].cut_out];

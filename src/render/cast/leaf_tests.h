@@ -8,9 +8,10 @@ inline constexpr size_t kRaysAtOnce = 64;
 
 // Takes some searches, each of which is at a leaf of this kind, through the steps of the exact hit,
 // and offers each what it meets. Every step is done for all of them, without a branch, and passes a
-// shorter list on to the next. `context` is for the searches.
+// shorter list on to the next. It calls `end` for a search whose ray is blocked. `context` is for
+// the searches.
 template <typename Kind, typename Search>
-void test_leaves_of(std::span<Search*> searches, const auto&... context) {
+void test_leaves_of(std::span<Search*> searches, auto end, const auto&... context) {
   static_assert(kMaxLeafItems == 8);
   std::array<uint32_t, kRaysAtOnce * 8> entries;  // Each is a search's place and a lane.
   size_t count = 0;
@@ -45,16 +46,18 @@ void test_leaves_of(std::span<Search*> searches, const auto&... context) {
     const float distance = distances[in_reach] = distances[i];
     in_reach += size_t{distance > 0} & size_t{distance <= searches[entry / 8]->limit()};
   }
-  for (size_t i = 0; i < in_reach; ++i)
-    searches[entries[i] / 8]->template offer<Kind>(entries[i] % 8, distances[i], context...);
+  for (size_t i = 0; i < in_reach; ++i) {
+    Search& search = *searches[entries[i] / 8];
+    if (search.template offer<Kind>(entries[i] % 8, distances[i], context...)) end(search);
+  }
 }
 
 // The same for leaves of any kinds. It reorders the searches.
 template <typename Search>
-void test_leaves(std::span<Search*> searches, const auto&... context) {
+void test_leaves(std::span<Search*> searches, auto end, const auto&... context) {
   Primitives::by_kind(
       searches, [&](const Search* search) { return search->leaf_kind(context...); },
-      [&]<typename Kind>(std::span<Search*> own) { test_leaves_of<Kind>(own, context...); });
+      [&]<typename Kind>(std::span<Search*> own) { test_leaves_of<Kind>(own, end, context...); });
 }
 
 }  // namespace ferry

@@ -23,7 +23,9 @@ RayCaster::RayCaster(const SceneMap& map, RegionCache::Reader& regions, RegionGa
       regions_(regions),
       gate_(gate),
       slots_(new Slot[kRaysAtOnce]),
-      walks_(new InstanceWalk[kRaysAtOnce]) {}
+      walks_(new InstanceWalk[kRaysAtOnce]) {
+  for (const int place : Bits(~Slots{0})) slots_[place].search.own_bit = bit(place);
+}
 
 [[gnu::flatten]] void RayCaster::cast(std::span<Cast> casts, std::span<Cast> more,
                                       const MergedTree* merged) {
@@ -276,12 +278,13 @@ void RayCaster::end_searches(Slots ended) {
 // Returns those whose search that ends.
 RayCaster::Slots RayCaster::test_leaves() {
   Slot* const slots = slots_.get();
-  std::array<SiteSearch*, kRaysAtOnce> searches;
+  std::array<Search*, kRaysAtOnce> searches;
   size_t count = 0;
   for (const int place : Bits(stages_.at_leaf)) searches[count++] = &slots[place].search;
-  ferry::test_leaves(std::span(searches.data(), count));
-  return bits_where(stages_.at_leaf,
-                    [&](int place) { return slots[place].hit.kind == Hit::Kind::kBlocked; });
+  Slots ended = 0;
+  ferry::test_leaves(std::span(searches.data(), count),
+                     [&](const Search& search) { ended |= search.own_bit; });
+  return ended;
 }
 
 void RayCaster::advance(Slots moving) {

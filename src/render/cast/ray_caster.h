@@ -96,6 +96,10 @@ class RayCaster {
  private:
   using Slots = uint64_t;  // A bit for each.
 
+  struct Search : SiteSearch {
+    Slots own_bit;
+  };
+
   struct alignas(64) Slot {
     Cast* cast;
     Site cursor;  // Until the itinerary has caught up with it.
@@ -105,7 +109,7 @@ class RayCaster {
     Hit hit;
     TriangleRay ray;
     Itinerary itinerary;
-    SiteSearch search;
+    Search search;
   };
 
   // Every slot that is in use is in one of these.

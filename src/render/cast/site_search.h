@@ -44,7 +44,7 @@ class SiteSearch {
     });
   }
 
-  // These are for `test_leaves`. A hit of kBlocked ends the search.
+  // These are for `test_leaves`.
   size_t leaf_kind() const { return kind_; }
   const TriangleRay& ray() const { return *ray_; }
   float limit() const { return limit_; }
@@ -58,7 +58,7 @@ class SiteSearch {
     return Kind::shape(*where_.region, record<Kind>(lane));
   }
   template <typename Kind>
-  void offer(uint32_t lane, float distance);
+  bool offer(uint32_t lane, float distance);
 
   // Goes into an instance, or from one tree to the next. True if that ends the search.
   bool turn() { return !begin_next_kind() && (!has_instances_ || turn_among_instances()); }
@@ -148,24 +148,25 @@ inline bool SiteSearch::begin_next_kind() {
 }
 
 template <typename Kind>
-void SiteSearch::offer(uint32_t lane, float distance) {
+bool SiteSearch::offer(uint32_t lane, float distance) {
   distance = inside_.clamp(distance);
   const uint32_t primitive = at_.index() + lane;
   const Verdict verdict = accept<Kind>(query_, *ray_, where_, primitive, distance, *hit_);
   // Another primitive of the same leaf may have blocked the ray already.
   if (verdict == Verdict::kSheet && hit_->kind == Hit::Kind::kNothing)
     hit_->kind = Hit::Kind::kSheets;
-  if (verdict != Verdict::kHit) return;
+  if (verdict != Verdict::kHit) return false;
   if (query_.goal == Goal::kAnyHit) {
     hit_->distance = distance;
     hit_->kind = Hit::Kind::kBlocked;
-    return;
+    return true;
   }
   *hit_ = where_.hit_on<Kind>(primitive, distance, true);
   has_found_ = true;
   // The limit is never less than the distance, so it serves for the tree of instances as well.
   limit_ = inside_.unclamped_limit(distance);
   walk_.cut_at(limit_);
+  return false;
 }
 
 }  // namespace ferry

@@ -46,7 +46,7 @@ MergedCaster::MergedCaster(RegionFinder& regions, CarriedInstances& carried, Vis
         queue(*search, search->advance(), next);
       }
     }
-    test_leaves(now.at_leaf.all(), scene);
+    test_leaves(now.at_leaf.all(), std::mem_fn(&MergedSearch::stop), scene);
     for (MergedSearch* search : now.at_leaf.all()) queue(*search, search->advance(), next);
   }
   name_hits(unfinished);

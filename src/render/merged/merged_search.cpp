@@ -2,8 +2,8 @@
 
 namespace ferry {
 
-bool MergedSearch::is_accepted(const MergedPrimitive& primitive, float distance,
-                               const MergedScene& scene) {
+[[gnu::flatten]] bool MergedSearch::is_accepted(const MergedPrimitive& primitive, float distance,
+                                                const MergedScene& scene) {
   const bool has_rival = distance == distance_ && has_hit();
   const Whereabouts where = primitive.locate(scene);
   const Whereabouts rival = has_rival ? best_.locate(scene) : where;

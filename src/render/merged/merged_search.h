@@ -78,7 +78,8 @@ class alignas(64) MergedSearch {
     return Kind::shape(scene.at<MergedLeaf>(at_).lanes<Kind>(), lane);
   }
   template <typename Kind>
-  void offer(uint32_t lane, float distance, const MergedScene& scene);
+  bool offer(uint32_t lane, float distance, const MergedScene& scene);
+  void stop();
 
   // The methods below are for a search that has ended.
   Cast& cast() const { return *cast_; }
@@ -94,7 +95,6 @@ class alignas(64) MergedSearch {
   static constexpr float kFarthest = std::numeric_limits<float>::max();
 
   bool is_accepted(const MergedPrimitive& primitive, float distance, const MergedScene& scene);
-  void stop();
   float& unmerged_entry() {
     return instance_.bits == MergedPrimitive::kInWorld.bits ? site_entry_ : part_entry_;
   }
@@ -167,19 +167,20 @@ inline void MergedSearch::note_unmerged() {
 }
 
 template <typename Kind>
-void MergedSearch::offer(uint32_t lane, float distance, const MergedScene& scene) {
+bool MergedSearch::offer(uint32_t lane, float distance, const MergedScene& scene) {
   distance = inside_.clamp(distance);
   const MergedPrimitive primitive{&scene.at<MergedLeaf>(at_), lane, instance_};
   if (distance >= distance_ || ((primitive.leaf->see_through | filtered_lanes_) >> lane & 1) != 0)
       [[unlikely]] {
-    if (distance > distance_ || !is_accepted(primitive, distance, scene)) return;
+    if (distance > distance_ || !is_accepted(primitive, distance, scene)) return false;
   }
   best_ = primitive;
   distance_ = distance;
-  if (goal_ == Goal::kAnyHit) return stop();
+  if (goal_ == Goal::kAnyHit) return true;
   // The limit is never less than the distance, so it serves outside the instance as well.
   limit_ = inside_.unclamped_limit(distance);
   walk_.cut_at(limit_);
+  return false;
 }
 
 inline void MergedSearch::stop() {

@@ -145,7 +145,8 @@ HitPrimitive::HitPrimitive(const SiteGeometry& geometry, const Hit& hit)
 void prefetch_surfaces(std::span<const HitPrimitive> hits) {
   for (const HitPrimitive& hit : hits) {
     prefetch(&hit.surface());
-    Primitives::with(hit.kind, [&]<typename Kind>() { prefetch_surface(Kind(), hit); });
+    Primitives::with(hit.kind,
+                     [&]<typename Kind>() { Kind::fetch_surface(*hit.region, hit.as<Kind>()); });
   }
   const auto material_of = [](const HitPrimitive& hit) -> const RegionMaterial& {
     return hit.region->materials[hit.surface().material];

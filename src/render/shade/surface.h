@@ -85,10 +85,8 @@ struct OwnClearance {
   Floats size;
 };
 
-// Each kind of primitive has these two. The second works in the space of the regions' own numbers,
-// as the rays are. It fills in the point, the smooth normal, the bulge and, if asked, the
-// coordinates.
-void prefetch_surface(Triangles, const HitPrimitive& hit);
+// Each kind of primitive has one, which works in the space of the regions' own numbers, as the rays
+// are. It fills in the point, the smooth normal, the bulge and, if asked, the coordinates.
 OwnClearance find_local(Triangles, const WideRay& rays, bool needs_uvs, Surfaces& surfaces);
 
 }  // namespace ferry

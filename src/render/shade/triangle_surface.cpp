@@ -31,14 +31,6 @@ Floats bulge_at(const WideVec3& weights, const CornersOf<Floats>& corners,
 
 }  // namespace
 
-void prefetch_surface(Triangles, const HitPrimitive& hit) {
-  const Region& region = *hit.region;
-  for (const uint32_t vertex : hit.as<Triangles>().vertices) {
-    prefetch(&region.vertices[vertex]);
-    prefetch(region.uvs.data() + (region.uvs.empty() ? 0 : vertex));
-  }
-}
-
 [[gnu::flatten]] OwnClearance find_local(Triangles, const WideRay& rays, bool needs_uvs,
                                          Surfaces& surfaces) {
   const PerLane<HitPrimitive>& triangles = surfaces.hits;

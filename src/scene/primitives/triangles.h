@@ -29,6 +29,13 @@ class Triangles {
     for (uint32_t lane = 1; lane < kMaxLeafItems - 1; ++lane)
       prefetch(leaf.vertices + leaf.in_lane(lane).vertices[lane % 3]);
   }
+  // The same for what shading reads.
+  static void fetch_surface(const Region& region, const Record& triangle) {
+    for (const uint32_t vertex : triangle.vertices) {
+      prefetch(&region.vertices[vertex]);
+      prefetch(region.uvs.data() + (region.uvs.empty() ? 0 : vertex));
+    }
+  }
   static Shape shape(const Region& region, const Record& triangle) {
     // The fourth lane would hold the normal's bits, which as a float may be a slow denormal.
     const auto corner = [&](int which) {
