@@ -12,6 +12,8 @@ constexpr size_t kSitesToReplay = 3;
 
 constexpr uint64_t bit(int place) { return uint64_t{1} << place; }
 
+uintptr_t address_of(const auto& object) { return reinterpret_cast<uintptr_t>(&object); }
+
 void require_region(const SceneMap& map, Site site) {
   if (site >= map.region_count()) throw ImpossibleRay("a ray names a region that the scene lacks");
 }
@@ -23,9 +25,7 @@ RayCaster::RayCaster(const SceneMap& map, RegionCache::Reader& regions, RegionGa
       regions_(regions),
       gate_(gate),
       slots_(new Slot[kRaysAtOnce]),
-      walks_(new InstanceWalk[kRaysAtOnce]) {
-  for (const int place : Bits(~Slots{0})) slots_[place].search.own_bit = bit(place);
-}
+      walks_(new InstanceWalk[kRaysAtOnce]) {}
 
 [[gnu::flatten]] void RayCaster::cast(std::span<Cast> casts, std::span<Cast> more,
                                       const MergedTree* merged) {
@@ -275,15 +275,15 @@ void RayCaster::end_searches(Slots ended) {
   pass_sites(ended & ~stages_.walking);
 }
 
-// Returns those whose search that ends.
+// Returns those whose search that ends. A search is known by the slot that it lies in.
 RayCaster::Slots RayCaster::test_leaves() {
-  Slot* const slots = slots_.get();
-  std::array<Search*, kRaysAtOnce> searches;
+  std::array<SiteSearch*, kRaysAtOnce> searches;
   size_t count = 0;
-  for (const int place : Bits(stages_.at_leaf)) searches[count++] = &slots[place].search;
+  for (const int place : Bits(stages_.at_leaf)) searches[count++] = &slots_[place].search;
   Slots ended = 0;
-  ferry::test_leaves(std::span(searches.data(), count),
-                     [&](const Search& search) { ended |= search.own_bit; });
+  ferry::test_leaves(std::span(searches.data(), count), [&](const SiteSearch& search) {
+    ended |= bit(static_cast<int>((address_of(search) - address_of(slots_[0])) / sizeof(Slot)));
+  });
   return ended;
 }
 

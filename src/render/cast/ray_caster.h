@@ -96,10 +96,6 @@ class RayCaster {
  private:
   using Slots = uint64_t;  // A bit for each.
 
-  struct Search : SiteSearch {
-    Slots own_bit;
-  };
-
   struct alignas(64) Slot {
     Cast* cast;
     Site cursor;  // Until the itinerary has caught up with it.
@@ -109,8 +105,9 @@ class RayCaster {
     Hit hit;
     TriangleRay ray;
     Itinerary itinerary;
-    Search search;
+    SiteSearch search;
   };
+  static_assert(sizeof(Slot) / 64 % 2 == 1, "an even stride crowds the slots into few cache sets");
 
   // Every slot that is in use is in one of these.
   struct Stages {

@@ -81,18 +81,18 @@ class SiteSearch {
   Whereabouts where_;
 
   Query query_;
-  bool has_instances_;
-  bool has_found_;
   const TriangleRay* world_ray_;  // Only if it has instances.
   Hit* hit_;
 
   // Of the tree that is being walked.
   const TriangleRay* ray_;
   const BvhNode* nodes_;
-  uint8_t kind_;  // Among instances, the last.
   BvhLink at_;
   uint32_t leaf_limit_;  // Zero among instances, whose leaves are turnings.
   float limit_;          // The hit's distance, as that tree must see it.
+  uint8_t kind_;         // Among instances, the last.
+  bool has_instances_;
+  bool has_found_;
   BvhWalk walk_;
 };
 
