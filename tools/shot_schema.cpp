@@ -28,6 +28,7 @@ constexpr bool kIsA<Template<Args...>, Template> = true;
 
 // What a list of that name may hold at most, which the checker tests apart from its items.
 const std::map<std::string_view, size_t> kMostItems = {{"lights", kMaxEmitters},
+                                                       {"via", kMaxCameraKeys},
                                                        {"groups", kMaxGroupSettings},
                                                        {"objects", kMaxObjectPatterns},
                                                        {"materials", kMaxMaterialOverrides},
@@ -57,6 +58,7 @@ void describe_shorthands(const Record& record, ObjectSchema& field) {
   if constexpr (Is<Record, Shot>) {
     for (const char* key : {"base", "$schema"}) field(key, std::string(), {});
     field("shutter", 0.0, shot_fields::kShare);
+    field.json["properties"]["printed"]["type"] = "object";
   }
   if constexpr (Is<Record, AreaLight>)
     std::visit([&](const auto& shape) { describe_shorthands(shape, field); }, record.shape);

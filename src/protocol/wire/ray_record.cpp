@@ -63,6 +63,8 @@ struct PathRecord {
     part.if_set(path.unlinked);
     part.when(path.counted_lights.shadowless);
     part.if_set(path.counted_lights.blockers);
+    part.if_set(path.specular_share);
+
     part.when(has_hit && (!hit.is_primitive() || hit.primitive_kind != 0), hit.kind,
               hit.primitive_kind);
   }

@@ -47,6 +47,16 @@ void check_relations(const CameraSettings& camera, const Place& place) {
   }
 }
 
+void check_relations(const CameraMotion& motion, const Place& place) {
+  const Place via = place / "via";
+  if (motion.via.size() > kMaxCameraKeys) via.fail("there may be at most {}", kMaxCameraKeys);
+  for (size_t i = 0; i < motion.via.size(); ++i) {
+    const double before = i == 0 ? 0 : motion.via[i - 1].time;
+    if (motion.via[i].time <= before || motion.via[i].time >= 1)
+      (via[i] / "time").fail("must be above {} and below 1", before);
+  }
+}
+
 void check_relations(const FogSettings& fog, const Place& place) {
   check_direction(fog.up, place / "up");
 }
@@ -96,6 +106,7 @@ void check_relations(const MeshShape& mesh, const Place& place) {
 
 void check_relations(const AreaLight& light, const Place& place) {
   std::visit([&](const auto& shape) { check_relations(shape, place); }, light.shape);
+  if (light.beam.axis != Vec3d{}) check_direction(light.beam.axis, place / "axis");
   if (light.opaque) return;
   if (!is_black(light.reflectance)) (place / "reflectance").fail("needs a light that is opaque");
   if (light.two_sided && std::holds_alternative<SphereShape>(light.shape))
@@ -115,8 +126,7 @@ void check_counts(const std::vector<Light>& lights, const Place& place) {
   size_t infinite = 0;
   for (const Light& light : lights) {
     const auto* area = std::get_if<AreaLight>(&light.source);
-    const auto* mesh = area ? std::get_if<MeshShape>(&area->shape) : nullptr;
-    emitters += mesh ? max<size_t>(1, mesh->triangles.size()) : 1;
+    emitters += area ? max<size_t>(1, emitter_count(*area)) : 1;
     infinite += std::holds_alternative<DistantLight>(light.source) ||
                 std::holds_alternative<EnvironmentLight>(light.source);
   }
@@ -220,8 +230,8 @@ class Checker {
     } else if constexpr (std::ranges::range<Value>) {
       for (size_t i = 0; i < value.size(); ++i) check(value[i], place[i], rule);
     } else if constexpr (Is<Value, CameraSettings> || Is<Value, CameraMotion> ||
-                         Is<Value, PixelFilter> || Is<Value, FogSettings> || Is<Value, Light> ||
-                         Is<Value, GroupSetting> || Is<Value, ObjectSetting> ||
+                         Is<Value, CameraKey> || Is<Value, PixelFilter> || Is<Value, FogSettings> ||
+                         Is<Value, Light> || Is<Value, GroupSetting> || Is<Value, ObjectSetting> ||
                          Is<Value, MaterialOverride>) {
       check_record(value, place);
     }

@@ -86,7 +86,7 @@ void expect_round_trip(const ShadowRay& shadow, Site site, size_t bytes) {
 
 TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
   const auto full = with_random_fields<PathRay>(1);
-  expect_round_trip(full, {}, 0, 95);
+  expect_round_trip(full, {}, 0, 96);
   const PathRay path{.ray = {full.ray.origin, full.ray.direction},
                      .key = full.key,
                      .bounce = kMaxBounces,
@@ -107,7 +107,7 @@ TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
   expect_round_trip(
       path, {7, 1, 77, 0x10000, 3, 9, Hit::Kind::kPrimitive, 0, Hit::Placement::kListed}, 5, 77);
   for (const Hit::Kind kind : {Hit::Kind::kShotLight, Hit::Kind::kClearLight, Hit::Kind::kSky})
-    expect_round_trip(path, {.distance = 1, .primitive = 7, .kind = kind}, 5, 72);
+    expect_round_trip(path, {.distance = 1, .primitive = 7, .kind = kind}, 5, 73);
   expect_round_trip({.key = {{3, 30'000}, 0xffff}}, {}, 0, 9);
   expect_round_trip({.key = {{3, 4}}}, hit, 0, 29);
 }

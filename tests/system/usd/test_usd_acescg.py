@@ -6,7 +6,7 @@ import numpy
 from test_usd_materials import SKY, STANDARD, MaterialTest, texture
 from usd_stages import at, bound, cell, material, prim, shader, square
 
-SETTINGS = prim("RenderSettings", "settings", 'uniform token renderingColorSpace = "lin_ap1_scene"')
+SETTINGS = prim("RenderSettings", "settings", 'uniform token renderingColorSpace = "lin_ap1_scene"', "uniform int2 resolution = (64, 32)")
 COLORS = [(0.8, 0.1, 0.05), (0.05, 0.6, 0.1), (0.02, 0.3, 0.8), (0.4, 0.3, 0.2)]
 TAG = '(colorSpace = "lin_ap1_scene")'
 LAMPS = "SphereLight", "DiskLight", "RectLight", "CylinderLight", "DistantLight", "DomeLight", "spot", "mesh"
@@ -113,7 +113,7 @@ class WideColors(MaterialTest):
     def test_the_image_of_a_sky_keeps_its_colour(self):
         self.image("a.exr", [[COLORS[1]]])
         dome = prim("DomeLight", "sky", f"asset inputs:texture:file = @a.exr@ {TAG}")
-        seen = self.render(self.stage(SETTINGS, dome, square("s", 5))).rgb
+        seen = self.render(self.stage(SETTINGS, dome, square("s", 5)), "--allow", "color-spaces").rgb
         with self.known_bug("lights-clipped-to-rec709"):
             self.assert_row(seen, COLORS[1:2])
         self.assert_warned_once("/sky", "clipped to the gamut of Rec. 709")

@@ -21,7 +21,7 @@ SAMPLES = [
     ),
     ("teapot/DrawModes.usd", (), []),
     ("intent-vfx/scenes/simpleAssetScene.usd", (), []),
-    ("intent-vfx/scenes/teapotScene_still.usda", (), ["instancer_teapot"]),
+    ("intent-vfx/scenes/teapotScene_still.usda", ("--allow", "primvars"), ["instancer_teapot"]),
     ("subdivision-creases/Creases_SpinningPyramids.usda", ("--time", 20), []),
     ("primvar-interpolation/primvar_interpolation.usda", (), []),
     ("texture-transform/TextureTransformTest.usd", (), []),
@@ -30,7 +30,7 @@ SAMPLES = [
     ("openusd-udims/usdUdimsScaleAndBias.usda", (), []),
     ("openusd-velocity-motion/scene.usda", ("--time", 2.5), []),
     ("ratboy-mohawk/mohawk.usda", (), []),
-    ("arnold-light-linking/data/test.usda", (), ["lambert1"]),
+    ("arnold-light-linking/data/test.usda", (), ["aiSkyDomeLight", "lambert1"]),
 ]
 WRITE_PEBBLES = """
 import numpy
