@@ -3,6 +3,7 @@
 import math
 
 import numpy
+
 from made_scenes import Gltf, MadeSceneTest, camera, cube, glass, lambert, metal, scale, square, translate
 from test_direct_light import ALBEDO, FloorTest
 from test_linking import FROM_ABOVE, LIGHTS, named
