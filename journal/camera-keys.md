@@ -12,11 +12,12 @@ The choice was made by argument, and only the last was built.
 
 | Option | Why not |
 |---|---|
-| Quaternions between the stage's own samples | It is not what USD computes. An orbit under a turning parent still follows its chord, and a turn of 360 degrees between two samples is none. Shots with the earlier `motion` would need a second mechanism to keep their bits. |
+| Quaternions in the shot, at the stage's own samples | An orbit under a turning parent still follows its chord, and a turn of 360 degrees between two samples is none. Shots with the earlier `motion` would need a second mechanism to keep their bits. |
 | A fixed number of keys | A steady dolly pays for them in every job's record, and a sample between two of them is cut off. |
 | Keys where the straight line is furthest from USD's own value | A job's record holds 32 KB, so their number is limited. |
 
 The importer asks USD for the camera at its samples and at 129 even times, and adds the worst one until each value is within a thousandth of its own range.
+USD goes straight from one sampled matrix to the next, which brought a camera on an arm 40% nearer in the middle of a turn of 106 degrees, so such a matrix is turned by quaternions first.
 A steady move has no key, and its shot and bits are as they were. The view of a still camera is computed once, with its shift folded into the frame's middle.
 
 ## A shot file's shutter

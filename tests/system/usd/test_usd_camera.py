@@ -110,11 +110,16 @@ class Shutter(CameraTest):
         found = self.picture(stage, spp=4096)[SIDE // 2 - 2 : SIDE // 2 + 2].mean(axis=0)
         numpy.testing.assert_allclose(found, covered(lefts, rights), atol=0.004)
 
-    def test_an_orbit_keeps_its_centre_sharp(self):
-        arm = prim("Xform", "arm", moved("{1.75: -45, 2.25: 45}", "rotateY", "float"), camera(OPEN, at(0, 0, 4)))
+    def test_an_orbit_keeps_its_centre_sharp_whether_it_has_angles_or_matrices(self):
+        def turned(sine):
+            return ((0.6, 0, -sine, 0), (0, 1, 0, 0), (sine, 0, 0.6, 0), (0, 0, 0, 1))
+
         ball = prim("Sphere", "ball", "double radius = 1", bound("/glow"), metadata=BINDS)
         half = 64 / math.sqrt(15)
-        self.assert_middle_row(self.picture(self.scene(arm, ball, settings())), covered(32 - half + 0 * TIMES, 32 + half))
+        matrices = moved(f"{{1.75: {turned(-0.8)}, 2.25: {turned(0.8)}}}", "transform", "matrix4d")
+        for turn in (moved("{1.75: -45, 2.25: 45}", "rotateY", "float"), matrices):
+            arm = prim("Xform", "arm", turn, camera(OPEN, at(0, 0, 4)))
+            self.assert_middle_row(self.picture(self.scene(arm, ball, settings())), covered(32 - half + 0 * TIMES, 32 + half))
 
     def test_a_camera_that_rests_while_the_shutter_is_open_has_no_motion(self):
         resting = camera(OPEN, moved("{0: (9, 0, 0), 1: (0.1, 0.7, 0), 3: (0.1, 0.7, 0)}"))

@@ -88,6 +88,14 @@ class Outputs(CameraTest):
             with self.subTest(source):
                 self.assert_fails(["shot", self.asking_for(*source)], "/diffuse", f"--allow {kind}")
 
+    def test_a_light_groups_layer_has_its_light_and_an_empty_group_is_named(self):
+        variables = variable("sky", "C.*<L.'sky'>", "lpe"), variable("rim", "RGBA_rim")
+        dome = prim("DomeLight", "dome", 'string inputs:karma:light:lpetag = "sky"\nstring primvars:arnold:aov = "sky"')
+        stage = self.scene(camera(), card(), dome, settings("rel products = </p>"), product("p", ["sky", "rim"]), *variables)
+        self.assertEqual(self.render(stage)["light_sky.G"][0, 0], 1)
+        self.assert_warned_once("no light is in the group")
+        self.assert_warned_once("/rim: ")
+
     def test_a_pass_is_refused_if_it_would_change_the_picture(self):
         self.info(self.scene(card(), prim("RenderPass", "all", 'uniform token passType = "render"')))
         for wish in ("rel collection:matte:includes = </card>", "rel collection:cameraVisibility:excludes = </card>"):

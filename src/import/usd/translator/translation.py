@@ -41,6 +41,7 @@ def translate(request, stream):
         settings = settings.or_those_at(first_settings)
     framing.choose(settings)
     lights, files, light_shapes = place_lights(context, writer.world.lights, writer.objects)
+    settings.warn_of_empty_groups(lights)
     shot = (
         settings.shot_keys | framing.shot_keys() | {"lights": lights, "materials": writer.material_overrides}
     )

@@ -6,6 +6,7 @@ from pxr import Gf, Sdf, Usd, UsdGeom
 
 from composition.traversal import normalized
 from shot.camera_motion import MOST_KEYS, View, follow
+from shot.turns import to_world
 from stream import StageError, blaming, require_finite
 
 DEFAULT_WIDTH = 1280
@@ -103,12 +104,13 @@ class Framing:
 
         opens, closes = self.shutter()
         start = context.time.GetValue() + opens
+        shutter = Gf.Interval(start, start + (closes - opens))
 
         def view_at(share: float) -> View:
             time = Usd.TimeCode(start + (closes - opens) * share)
             extent = _conformed(_aperture_at(prim, time), policy, aspect)[is_vertical]
-            view = _pose_at(camera, time, behind) | self._lens_at(camera, time, extent, is_orthographic)
-            return require_finite(view)
+            pose = _pose_of(to_world(prim, time.GetValue(), shutter), behind)
+            return require_finite(pose | self._lens_at(camera, time, extent, is_orthographic))
 
         keys = view_at(0) | {
             "fov_axis": "vertical" if is_vertical else "horizontal",
@@ -118,7 +120,7 @@ class Framing:
             "far_clip": far - behind if far - behind < FARTHEST else 0,
         }
         if closes > opens:
-            sampled = _sampled_times(prim, Gf.Interval(start, start + closes - opens))
+            sampled = _sampled_times(prim, shutter)
             motion, is_faithful = follow(view_at, ((time - start) / (closes - opens) for time in sampled))
             if not is_faithful:
                 text = f"its course while the shutter is open is smoothed to {MOST_KEYS} keys"
@@ -167,8 +169,8 @@ class Framing:
         return keys
 
 
-def _pose_at(camera, time, behind):
-    _, up, back, position = normalized(camera.ComputeLocalToWorldTransform(time))[:, :3]
+def _pose_of(matrix: Gf.Matrix4d, behind: float) -> View:
+    _, up, back, position = normalized(matrix)[:, :3]
     back = back / math.hypot(*back)
     position = position - back * behind if behind else position
     return {"position": position, "look_at": position - back, "up": up}

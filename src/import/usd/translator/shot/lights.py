@@ -127,8 +127,12 @@ def _keys_of(get: LightInputs) -> dict[str, Any]:
     if get("enableColorTemperature") and not (kelvin == 6500 and blender_export_of(get.prim)):
         keys["temperature"] = min(max(kelvin, 1000), 40000)
     if group := next(filter(None, (get.context.get(get.prim, name) for name in GROUP_ATTRIBUTES)), None):
-        keys["group"] = "".join(letter if letter.isascii() and letter.isalnum() else "_" for letter in group)
+        keys["group"] = group_name(group)
     return keys
+
+
+def group_name(text: str) -> str:
+    return "".join(letter if letter.isascii() and letter.isalnum() else "_" for letter in text)
 
 
 def _read_beam(get: LightInputs, light: Light) -> None:

@@ -18,20 +18,21 @@ RAW_SOURCES = {
 ARNOLD_GROUP = "RGBA_"
 
 
-def layer_of(context: Context, variable: Usd.Prim) -> str | None:
-    """One of a shot's `aovs`. It is None for the beauty, and for what is refused."""
+def layer_of(context: Context, variable: Usd.Prim) -> tuple[str | None, str]:
+    """One of a shot's `aovs`, which is None for the beauty and for what is refused; and any light group."""
     source, kind = context.get(variable, "sourceName", ""), context.get(variable, "sourceType", "raw")
-    layer = None
+    layer, group = None, ""
     if kind == "lpe" or source.startswith("lpe:"):
         layer, group = layer_of_expression(source) or (None, "")
         # Ferry's default group has the glowing surfaces too.
         if not layer or group == "default":
             text = "its light path expression is none of Ferry's passes or light groups, so it is left out"
             context.unsupported(variable, "light-path-expressions", text)
-            return None
+            return None, ""
+    elif kind != "primvar" and source.startswith(ARNOLD_GROUP):
+        layer, group = "light_groups", source.removeprefix(ARNOLD_GROUP)
     elif kind != "primvar":
-        is_group = source.startswith(ARNOLD_GROUP)
-        layer = "light_groups" if is_group else RAW_SOURCES.get(source.lower().removeprefix("ray:"))
+        layer = RAW_SOURCES.get(source.lower().removeprefix("ray:"))
     if not layer:
         context.unsupported(variable, "outputs", f'Ferry has no layer for the {kind} source "{source}", so it is left out')
-    return None if layer == "beauty" else layer
+    return None if layer == "beauty" else layer, group

@@ -4,6 +4,7 @@ from pxr import Sdf, Usd, UsdRender
 
 from composition.targets import load_targets
 from shading.color_spaces import SPACES
+from shot.lights import group_name
 from shot.render_vars import layer_of
 
 # All products share one image, so they must agree in these and in their camera.
@@ -54,6 +55,13 @@ class RenderSettings:
         """The default is for a stage with no settings, and for an attribute with no fallback."""
         return self._value_of(name, self._prims, default)
 
+    def warn_of_empty_groups(self, lights: list[dict]) -> None:
+        """Their layers would be black."""
+        groups = {"default", *(light.get("group") for light in lights)}
+        for path, group in self._groups.items():
+            if group_name(group) not in groups:
+                self._context.stream.warn(path, f'no light is in the group "{group}", so the image has no layer for it')
+
     def camera(self) -> Sdf.Path | None:
         return self._camera_of(self._prims)
 
@@ -97,8 +105,9 @@ class RenderSettings:
 
     def _aovs(self, products: list[Usd.Prim]) -> list[str]:
         variables = (each for product in products for each in self._active_targets_of(product, "orderedVars"))
-        layers = [layer_of(self._context, variable) for variable in dict.fromkeys(variables)]
-        return list(dict.fromkeys(filter(None, layers)))
+        layers = {variable.GetPath(): layer_of(self._context, variable) for variable in dict.fromkeys(variables)}
+        self._groups = {path: group for path, (_, group) in layers.items() if group}
+        return list(dict.fromkeys(layer for layer, _ in layers.values() if layer))
 
     def _active_targets_of(self, prim: Usd.Prim, name: str) -> list[Usd.Prim]:
         targets = {path: self._keep(path) for path in self._targets_of(prim, name)}
