@@ -16,9 +16,9 @@ PLACES = ("points", "positions")
 SPEEDS = ("velocities", "accelerations", "angularVelocities")
 # What else gives a shape, an instancer or a light its form.
 FORMS = (
-    *"orientations orientationsf scales widths primvars:widths".split(),
-    *"size radius radiusTop radiusBottom height width length".split(),
-    *"inputs:radius inputs:width inputs:height inputs:length".split(),
+    *("orientations", "orientationsf", "scales", "widths", "primvars:widths"),
+    *("size", "radius", "radiusTop", "radiusBottom", "height", "width", "length"),
+    *("inputs:radius", "inputs:width", "inputs:height", "inputs:length"),
 )
 POSES = ("translations", "rotations", "scales")  # Of an animation's joints.
 SHAPING = frozenset((*PLACES, *SPEEDS, *FORMS))
