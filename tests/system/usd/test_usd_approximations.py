@@ -5,7 +5,7 @@ import math
 import numpy
 import OpenImageIO
 from test_usd_materials import QUARTERS, WHITE, MaterialTest, emitting, texture
-from usd_stages import BINDS, BLUE, GREEN, PIXELS, RED, at, bound, cell, material, prim, square
+from usd_stages import BINDS, BLUE, GREEN, PIXELS, RED, at, bound, cell, material, prim
 
 RAISED = material("m", "UsdPreviewSurface", "float displacement = 0.25")
 
