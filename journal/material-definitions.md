@@ -34,7 +34,7 @@ Kulla's lobe, which is why fuzz has its own. The coat was 0.598 with OpenPBR's d
 
 The export is not what Blender renders: it writes a roughness for an alpha, a white diffuse closure for Transparent, and a wrong opacity for a mix with Emission. Those are undone for Blender's files only.
 
-**Cost.** Scenes that 289be607 baked give the same bits. The lobes and the texturing of ToyCar, which has extras, take 4.7% more instructions, and those of the chess set 1.5%.
+**Cost.** Scenes that 289be607 baked give the same bits. The lobes and the texturing of ToyCar, which has extras, take 4.7% more instructions, and those of the chess set 1.5%. A whole render of either takes under 1% more.
 
 **Wrong guess.** Glass with a specular weight was first given the plain table of what its facets lose. At a roughness of one, a weight of 2 was then 6 to 7% off in a furnace, either way. Such glass is integrated
 at each hit, as anisotropic glass is, and is within 3%.

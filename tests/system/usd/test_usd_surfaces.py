@@ -1,11 +1,14 @@
 """Each input of each surface shader, against the value that its definition gives."""
 
 import math
+import random
+import runpy
 
 import numpy
 
+from harness import ROOT
 from test_usd_materials import OPEN_PBR, QUARTERS, SKY, STANDARD, WHITE, MaterialTest
-from usd_stages import BLACK, BLUE, GREEN, RED, cell, material, prim, shader
+from usd_stages import BLACK, BLUE, GREEN, RED, bound, cell, material, prim, shader, square
 
 PREVIEW, CLOSURES, GLTF = "UsdPreviewSurface", "ND_surface", "ND_gltf_pbr_surfaceshader"
 SMOOTH = "float specular_roughness = 0"
@@ -19,7 +22,10 @@ def sun(direction):
 
 def in_contexts(name, nodes=(), **surfaces):
     """Each surface is an id and inputs, under the name of its render context."""
-    links = [f"token outputs:{context}:surface.connect = <{context}.outputs:out>".replace(":universal:", ":") for context in surfaces]
+    links = [
+        f"token outputs:{context}:surface.connect = <{context}.outputs:out>".replace(":universal:", ":")
+        for context in surfaces
+    ]
     return prim("Material", name, *links, *(shader(context, *surface) for context, surface in surfaces.items()), *nodes)
 
 
@@ -52,7 +58,9 @@ class Contexts(SurfaceTest):
             in_contexts("m1", mtlx=glow(GREEN), arnold=glow(RED, "arnold:standard_surface"), ri=unknown),
             in_contexts("m2", arnold=glow(RED, "arnold:standard_surface"), universal=preview),
             in_contexts("m3", glslfx=unknown, universal=preview),
-            in_contexts("m4", mtlx=("ND_UsdPreviewSurface_surfaceshader",), arnold=("arnold:flat", f"color3f color = {GREEN}")),
+            in_contexts(
+                "m4", mtlx=("ND_UsdPreviewSurface_surfaceshader",), arnold=("arnold:flat", f"color3f color = {GREEN}")
+            ),
         )
         self.assert_row(self.emission(self.row_of(*looks)), [RED, GREEN, RED, BLUE, GREEN])
         self.assertEqual(self.warnings, [])
@@ -66,9 +74,19 @@ class Contexts(SurfaceTest):
             ("hair", (CLOSURES, "token bsdf <- fibre.out"), [hair]),
         ):
             with self.subTest(kind):
-                stage = self.row_of(in_contexts("m0", nodes, ri=surface, universal=(PREVIEW, f"color3f emissiveColor = {BLUE}")))
+                stage = self.row_of(
+                    in_contexts("m0", nodes, ri=surface, universal=(PREVIEW, f"color3f emissiveColor = {BLUE}"))
+                )
                 self.assert_refused(stage, kind, "/m0/", "UsdPreviewSurface")
                 self.assert_row(self.emission(stage, "--allow", kind), [BLUE])
+
+    def test_another_renderers_terminals_go_with_its_surface_and_a_loose_one_is_refused(self):
+        terminals = [f"token outputs:mdl:{name}.connect = <mdl.outputs:out>" for name in ("volume", "displacement")]
+        self.assert_row(
+            self.emission(self.row_of(in_contexts("m0", terminals, mtlx=glow(RED), mdl=("OmniPBR",)))), [RED]
+        )
+        loose = prim("Material", "m0", "token outputs:surface.connect = <gone.outputs:out>")
+        self.assert_refused(self.row_of(loose), "materials", "/m0")
 
     def test_an_input_is_refused_only_where_it_has_an_effect(self):
         glass, noise = "float transmission = 1", shader("noise", "ND_noise2d_color3")
@@ -88,7 +106,12 @@ class Inputs(SurfaceTest):
     def test_the_specular_weight_and_colour_act_on_plastic_and_on_glass(self):
         self.image("half.exr", [[(0.5,) * 3]])
         half = "float specular_weight <- half.out", shader("half", "ND_image_float", "asset file = @half.exr@")
-        glass = f"color3f transmission_color = {BLACK}", "float transmission = 1", "float transmission_weight = 1", SMOOTH
+        glass = (
+            f"color3f transmission_color = {BLACK}",
+            "float transmission = 1",
+            "float transmission_weight = 1",
+            SMOOTH,
+        )
         self.assert_seen([
             (OPEN_PBR, *NO_BASE, "float specular_weight = 2", 0.08),
             (OPEN_PBR, *NO_BASE, *half, 0.02),
@@ -119,18 +142,46 @@ class Inputs(SurfaceTest):
         """Face on to the sun, a white metal gives E / (4 pi alpha^2), and a coat of index one hides none of it."""
         metal = f"color3f base_color = {WHITE}", "float specular_roughness = 0.2", "float coat_roughness = 0.2"
         looks = (
-            material("m0", OPEN_PBR, *metal, "float base_metalness = 1", "float coat_weight = 1", "float coat_ior = 1", "float coat_darkening = 0"),
-            material("m1", STANDARD, *metal, "float metalness = 1", "float coat = 1", "float coat_IOR = 1", "float coat_affect_roughness = 0.5"),
+            material(
+                "m0",
+                OPEN_PBR,
+                *metal,
+                "float base_metalness = 1",
+                "float coat_weight = 1",
+                "float coat_ior = 1",
+                "float coat_darkening = 0",
+            ),
+            material(
+                "m1",
+                STANDARD,
+                *metal,
+                "float metalness = 1",
+                "float coat = 1",
+                "float coat_IOR = 1",
+                "float coat_affect_roughness = 0.5",
+            ),
         )
         image = self.render(self.row_of(*looks), lights=sun([0, 0, -1]))["R"]
-        numpy.testing.assert_allclose([cell(image, x, 0) for x in (0, 1)], [1 / (4 * 3 * 0.2**4), 1 / (4 * 0.28**4)], rtol=0.02)
+        numpy.testing.assert_allclose(
+            [cell(image, x, 0) for x in (0, 1)], [1 / (4 * 3 * 0.2**4), 1 / (4 * 0.28**4)], rtol=0.02
+        )
 
     def test_a_thin_leaf_is_lit_from_both_sides(self):
-        leaf = "bool thin_walled = 1", "bool geometry_thin_walled = 1", *MATTE, "color3f subsurface_color = (0.4, 0.8, 0.2)"
+        leaf = (
+            "bool thin_walled = 1",
+            "bool geometry_thin_walled = 1",
+            *MATTE,
+            "color3f subsurface_color = (0.4, 0.8, 0.2)",
+        )
         standard = STANDARD, *leaf, "float subsurface = 0.5"
         open_pbr = OPEN_PBR, *leaf, "float subsurface_weight = 1", "float subsurface_scatter_anisotropy = 0.5"
         self.assert_seen([(*standard, (0.2, 0.4, 0.1)), (*open_pbr, (0.3, 0.6, 0.15))], sun([0, 0, 1]))
         self.assert_seen([(*standard, 0.4), (*open_pbr, (0.1, 0.2, 0.05))], sun([0, 0, -1]))
+
+    def test_a_thin_surface_emits_from_its_back(self):
+        looks = [material(f"m{thin}", *glow(RED), f"bool thin_walled = {thin}") for thin in (0, 1)]
+        backs = [square(f"s{i}", i, 0, bound(f"/m{i}"), 'uniform token orientation = "leftHanded"') for i in (0, 1)]
+        self.assert_row(self.emission(self.stage(*looks, *backs)), [BLACK, RED])
 
     def test_diffuse_roughness_follows_each_models_own_formula(self):
         white = f"color3f base_color = {WHITE}", *MATTE
@@ -204,9 +255,14 @@ class Closures(SurfaceTest):
         ], tolerance=0.01)  # fmt: skip
 
     def test_layers_that_differ_in_roughness_are_refused(self):
-        nodes = [shader(name, "ND_conductor_bsdf", f"float2 roughness = ({alpha}, {alpha})") for name, alpha in (("a", 0.1), ("b", 0.5))]
+        nodes = [
+            shader(name, "ND_conductor_bsdf", f"float2 roughness = ({alpha}, {alpha})")
+            for name, alpha in (("a", 0.1), ("b", 0.5))
+        ]
         nodes.append(shader("top", "ND_mix_bsdf", "token bg <- a.out", "token fg <- b.out", "float mix = 0.5"))
-        self.assert_refused(self.row_of(material("m0", CLOSURES, "token bsdf <- top.out", nodes=nodes)), "shading-networks", "roughness")
+        self.assert_refused(
+            self.row_of(material("m0", CLOSURES, "token bsdf <- top.out", nodes=nodes)), "shading-networks", "roughness"
+        )
 
     def test_blenders_transparent_shader_is_a_hole(self):
         """Blender 4.5 writes a white diffuse closure for it, and an opacity of zero for the whole mix."""
@@ -220,13 +276,90 @@ class Closures(SurfaceTest):
         self.assert_row(self.render(stage, lights=sun([0, 0, -1]), spp=4096).rgb, [(0.75, 0, 0)], tolerance=0.025)
 
 
+class Mixtures(SurfaceTest):
+    """Whatever feeds their inputs, surfaces give a finite picture once all that they are refused for is allowed."""
+
+    FEEDS = (
+        shader("a", "ND_image_float", "asset file = @q.png@"),
+        shader("b", "ND_tiledimage_float", "asset file = @q.png@", "float2 uvtiling = (3, 3)"),
+        shader("c", "ND_geompropvalue_float", 'string geomprop = "paint"'),
+    )
+
+    def setUp(self):
+        super().setUp()
+        self.random = random.Random(1)
+        self.image("q.png", QUARTERS)
+
+    def some_of(self, names, share):
+        values = ("= 0", "= 1", "= 0.4", "= 2.5", "= -1", "<- a.out", "<- b.out", "<- c.out")
+        return [f"float {name} {self.random.choice(values)}" for name in names if self.random.random() < share]
+
+    def assert_finite(self, looks):
+        paint = 'float[] primvars:paint = [0, 0.3, 1, 0.6] (interpolation = "vertex")'
+        squares = [
+            square(f"s{i}", i % 16 / 2, i // 16 / 4, bound(f"/m{i}"), paint, size=0.25) for i in range(len(looks))
+        ]
+        image = self.render(self.stage(*looks, *squares), "--allow", "all", lights=SKY).rgb
+        self.assertTrue(numpy.isfinite(image).all())
+
+    def test_of_inputs(self):
+        inputs = runpy.run_path(ROOT / "src/import/usd/translator/shading/definitions.py")["INPUTS_OF_SURFACES"]
+        surfaces = [self.random.choice(sorted(inputs)) for _ in range(256)]
+        self.assert_finite([
+            material(f"m{i}", f"ND_{name}_surfaceshader", *self.some_of(inputs[name], 0.3), nodes=self.FEEDS)
+            for i, name in enumerate(surfaces)
+        ])  # fmt: skip
+
+    def test_of_closures(self):
+        leaves = (
+            "oren_nayar_diffuse",
+            "translucent",
+            "dielectric",
+            "conductor",
+            "generalized_schlick",
+            "sheen",
+            "subsurface",
+        )
+        branches = {
+            "mix_bsdf": ("bg", "fg"),
+            "add_bsdf": ("in1", "in2"),
+            "layer_bsdf": ("top", "base"),
+            "multiply_bsdfF": ("in1",),
+        }
+
+        def graph(name):
+            if len(name) > 3 or self.random.random() < 0.3:
+                inputs = self.some_of(("weight", "color", "tint", "roughness", "ior", "normal"), 0.3)
+                mode = f'string scatter_mode = "{self.random.choice(("R", "R", "T", "RT"))}"'
+                return [shader(name, f"ND_{self.random.choice(leaves)}_bsdf", mode, *inputs)]
+            node, ports = self.random.choice(sorted(branches.items()))
+            links = [f"token {port} <- {name}{i}.out" for i, port in enumerate(ports)]
+            links += self.some_of(["mix"] if len(ports) == 2 else ["in2"], 1)
+            return [
+                shader(name, f"ND_{node}", *links),
+                *(part for i in range(len(ports)) for part in graph(f"{name}{i}")),
+            ]
+
+        self.assert_finite([
+            material(f"m{i}", CLOSURES, "token bsdf <- n.out", *self.some_of(["thin_walled"], 0.3), nodes=[*self.FEEDS, *graph("n")])
+            for i in range(256)
+        ])  # fmt: skip
+
+
 class Textures(SurfaceTest):
     def shown(self, surface, source, *variants):
         """Each variant is a list of nodes, and has a square of two by two cells."""
         self.image("q.png", QUARTERS)
-        looks = [material(f"m{i}", surface, f"color3f base_color <- {source}", nodes=nodes) for i, nodes in enumerate(variants)]
+        looks = [
+            material(f"m{i}", surface, f"color3f base_color <- {source}", nodes=nodes)
+            for i, nodes in enumerate(variants)
+        ]
         stage = self.row_of(*looks, size=2)
-        stage.write_text(stage.read_text().replace("token outputs:out\n", "token outputs:out\ntoken outputs:outColor\ntoken outputs:outUV\n"))
+        stage.write_text(
+            stage.read_text().replace(
+                "token outputs:out\n", "token outputs:out\ntoken outputs:outColor\ntoken outputs:outUV\n"
+            )
+        )
         albedo = self.albedo(stage)
         self.assertEqual(self.warnings, [])
         return albedo
@@ -244,7 +377,14 @@ class Textures(SurfaceTest):
         albedo = self.shown(
             STANDARD,
             "file.outColor",
-            maya(file=["bool invert = 1", "float exposure = -1", "color3f colorGain = (1, 1, 0)", "color3f colorOffset = (0, 0, 0.25)"]),
+            maya(
+                file=[
+                    "bool invert = 1",
+                    "float exposure = -1",
+                    "color3f colorGain = (1, 1, 0)",
+                    "color3f colorOffset = (0, 0, 0.25)",
+                ]
+            ),
             maya(f"float rotateUV = {math.pi / 2}"),
             maya("float2 offset = (1, 0)", "bool mirrorU = 1"),
             maya(*decal),
@@ -256,7 +396,9 @@ class Textures(SurfaceTest):
             return [shader("image", "arnold:image", "asset filename = @q.png@", *inputs)]
 
         tinted = arnold("color3f multiply = (0.5, 0.25, 1)", "color3f offset = (0, 0, 0.5)")
-        albedo = self.shown("arnold:standard_surface", "image.out", tinted, arnold("bool sflip = 1"), arnold("bool swap_st = 1"))
+        albedo = self.shown(
+            "arnold:standard_surface", "image.out", tinted, arnold("bool sflip = 1"), arnold("bool swap_st = 1")
+        )
         self.assert_row(albedo, [(0.5, 0, 0.5), (0, 0.25, 0.5), GREEN, RED, RED, BLUE])
 
 
@@ -269,7 +411,9 @@ class Documents(SurfaceTest):
         for i, document in enumerate(documents):
             self.write(f"{i}.mtlx", document)
         references = (f"references = @{i}.mtlx@</MaterialX/Materials/m>" for i in range(len(documents)))
-        return self.row_of(*(prim("", f"m{i}", metadata=reference) for i, reference in enumerate(references)), size=size)
+        return self.row_of(
+            *(prim("", f"m{i}", metadata=reference) for i, reference in enumerate(references)), size=size
+        )
 
     def document(self, nodes="", color='value="0.6, 0.2, 0.1"', more=""):
         return f'<materialx version="1.38">{nodes}{self.SURFACE.format(color=color, more=more)}</materialx>'
@@ -291,7 +435,9 @@ class Documents(SurfaceTest):
             old,
         )
         self.assert_row(self.emission(self.stage_of(*documents)), [(0.6, 0.2, 0.1)] * len(documents))
-        self.assert_refused(self.stage_of(self.document(color='nodename="gone"')), "shading-networks", '"gone" is not in its file')
+        self.assert_refused(
+            self.stage_of(self.document(color='nodename="gone"')), "shading-networks", '"gone" is not in its file'
+        )
 
     def test_units_and_versions(self):
         self.image("q.png", QUARTERS)
@@ -304,5 +450,9 @@ class Documents(SurfaceTest):
             <image name="t" type="color3">{file}<input name="texcoord" type="vector2" nodename="p"/></image>"""
         stage = self.stage_of(*(self.document(nodes, 'nodename="t"') for nodes in (tiled, turned)), size=2)
         self.assert_row(self.emission(stage), [RED, RED, WHITE, BLUE])
-        half = self.document(more='version="1.0.0"').replace('name="emission"', 'name="base"').replace('value="1"', 'value="0.5"')
+        half = (
+            self.document(more='version="1.0.0"')
+            .replace('name="emission"', 'name="base"')
+            .replace('value="1"', 'value="0.5"')
+        )
         self.assert_row(self.albedo(self.stage_of(half)), [(0.5,) * 3])

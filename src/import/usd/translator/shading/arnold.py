@@ -32,7 +32,8 @@ def image(shader: Shader, output: str) -> Value:
     if shader.setting("filter") == "closest":
         shader.unsupported("textures", "the filter closest is drawn as linear")
     offset, scale, flip = (
-        [float(shader.setting(axis + name, default)) for axis in "st"] for name, default in (("offset", 0), ("scale", 1), ("flip", 0))
+        [float(shader.setting(axis + name, default)) for axis in "st"]
+        for name, default in (("offset", 0), ("scale", 1), ("flip", 0))
     )
     uv = multiply(add(texture_coordinates(shader.setting("uvset") or DEFAULT_UV), offset), scale)
     uv = add(multiply(uv, [1 - 2 * flips for flips in flip]), flip)
@@ -41,7 +42,9 @@ def image(shader: Shader, output: str) -> Value:
     missing = shader.constant("missing_texture_color", 0)
     wraps = [shader.setting(name) for name in ("swrap", "twrap")]
     is_color = output not in LANES and not shader.is_for_a_direction
-    texel = look_up(shader, uv, wraps, shader.setting("color_space") or "auto", missing, is_color, file_input="filename")
+    texel = look_up(
+        shader, uv, wraps, shader.setting("color_space") or "auto", missing, is_color, file_input="filename"
+    )
     if texel is None:
         return _component(missing, output) if shader.setting("ignore_missing_textures", False) else None
     if shader.setting("single_channel", False):
@@ -51,7 +54,11 @@ def image(shader: Shader, output: str) -> Value:
 
 
 def normal_map(shader: Shader, _: str) -> Value:
-    if not shader.setting("tangent_space", True) or shader.setting("order", "XYZ") != "XYZ" or shader.is_connected("normal"):
+    if (
+        not shader.setting("tangent_space", True)
+        or shader.setting("order", "XYZ") != "XYZ"
+        or shader.is_connected("normal")
+    ):
         shader.unsupported("renderer-nodes", "a normal map in another space or order, or over another, is left out")
         return None
     color = shader.input("input", (0.5, 0.5, 1))

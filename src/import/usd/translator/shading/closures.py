@@ -51,7 +51,9 @@ def closure_surface(shader: Shader) -> Surface:
         surface["alpha"] = add(solid, shader.input("opacity", 0))
     else:
         surface["alpha"] = shader.input("opacity", 1)
-    if "glass" in layers and not is_constant(shader.constant("thin_walled", 0), 0):
+    is_thin = not is_constant(shader.constant("thin_walled", 0), 0)
+    surface["emits_both_sides"] = values.lanes(is_thin and not is_constant(surface["emission"], 0))
+    if is_thin and "glass" in layers:
         surface["thin_walled"] = values.ONE
         surface |= recolored(surface, "glass_color", lambda color: apply("power", color, 0.5))
     return surface
@@ -131,7 +133,13 @@ class _Reader:
             return multiply(trait(kind, name), _ratio(layers[kind].share, area)) if kind in layers else values.ZERO
 
         metalness, transmission = _ratio(_share(layers, "metal"), whole), _ratio(_share(layers, "glass"), dielectric)
-        surface = colored(weighted("diffuse", "color", opaque), trait("metal", "color"), trait("glass", "color"), metalness, transmission)
+        surface = colored(
+            weighted("diffuse", "color", opaque),
+            trait("metal", "color"),
+            trait("glass", "color"),
+            metalness,
+            transmission,
+        )
         surface |= {
             "diffuse_transmission": weighted("translucent", "color", opaque),
             "emission": weighted("emission", "color", whole),
@@ -193,7 +201,11 @@ def _diffuse(_: _Reader, node: Shader) -> Closure:
     if not node.category.startswith("oren_nayar") and not is_constant(roughness, 0):
         node.unsupported("materials", "Burley's rough diffuse reflection is drawn as Oren and Nayar's")
     is_classic = not (is_constant(roughness, 0) or node.setting("energy_compensation", node.is_from_blender))
-    traits = {"color": node.input("color", 0.18), "diffuse_roughness": roughness, "classic_oren_nayar": values.lanes(is_classic)}
+    traits = {
+        "color": node.input("color", 0.18),
+        "diffuse_roughness": roughness,
+        "classic_oren_nayar": values.lanes(is_classic),
+    }
     return {"diffuse": Layer(values.ONE, traits | _normal(node))}
 
 
@@ -220,9 +232,13 @@ def _conductor(_: _Reader, node: Shader) -> Closure:
     before = node.node_before("ior")
     if before is not None and before.category.startswith("artistic_ior"):
         color = before.input("reflectivity", (0.944, 0.776, 0.373))
-        edge = values.ONE if node.is_from_blender else edge_tint(color, before.input("edge_color", (0.998, 0.981, 0.751)))
+        edge = (
+            values.ONE if node.is_from_blender else edge_tint(color, before.input("edge_color", (0.998, 0.981, 0.751)))
+        )
     else:
-        color, edge = conductor(node.constant("ior", (0.183, 0.421, 1.373)), node.constant("extinction", (3.424, 2.346, 1.77)))
+        color, edge = conductor(
+            node.constant("ior", (0.183, 0.421, 1.373)), node.constant("extinction", (3.424, 2.346, 1.77))
+        )
     return {"metal": Layer(values.ONE, _facets(node) | {"color": color, "edge": edge})}
 
 
@@ -230,7 +246,9 @@ def _schlick(_: _Reader, node: Shader) -> Closure:
     is_plain = is_constant(node.input("color90", 1), 1) and is_constant(node.input("exponent", 5), 5)
     if not is_plain or node.setting("scatter_mode", "R") != "R":
         raise Unreadable(node)
-    return {"metal": Layer(values.ONE, _facets(node) | {"color": node.input("color0", 1), "edge": node.input("color82", 1)})}
+    return {
+        "metal": Layer(values.ONE, _facets(node) | {"color": node.input("color0", 1), "edge": node.input("color82", 1)})
+    }
 
 
 def _sheen(_: _Reader, node: Shader) -> Closure:
@@ -256,7 +274,10 @@ def _add(reader: _Reader, node: Shader) -> Closure:
     both = reader.summed(first, second)
     covered = [_share(both, kind) for kind in ("metal", "glass")]
     if both.keys() & {"metal", "glass"} and first and second:
-        total = add(add(*covered), apply("max", _share(both, "specular"), add(_share(both, "diffuse"), _share(both, "translucent"))))
+        total = add(
+            add(*covered),
+            apply("max", _share(both, "specular"), add(_share(both, "diffuse"), _share(both, "translucent"))),
+        )
         if (total.bounds[1] if is_node(total) else total)[..., :3].max() > 1 + 1e-6:
             reader.refuse("closures that add up to more than a whole surface are scaled down to one")
             return _scaled(both, divide(1, apply("max", total, 1)))
@@ -274,7 +295,9 @@ def _multiply(reader: _Reader, node: Shader) -> Closure:
             own = {"color": square(factor), "reflection_tint": factor}
         else:
             own = {"color": factor} if "color" in layer.traits else {}
-        tinted[kind] = Layer(layer.share, layer.traits | {name: multiply(layer.traits[name], own[name]) for name in own})
+        tinted[kind] = Layer(
+            layer.share, layer.traits | {name: multiply(layer.traits[name], own[name]) for name in own}
+        )
     return tinted
 
 
@@ -293,7 +316,10 @@ def _layer(reader: _Reader, node: Shader) -> Closure:
     if "principled" in base:  # Blender writes its specular level, of which a half is the plain Fresnel term.
         traits["weight"] = multiply(traits["weight"], 2)
     if "glass" in base:
-        reflection = {"weight": values.ONE if "principled" in base else traits["weight"], "reflection_tint": traits["color"]}
+        reflection = {
+            "weight": values.ONE if "principled" in base else traits["weight"],
+            "reflection_tint": traits["color"],
+        }
         if not is_constant(base["glass"].traits["weight"], 0):
             return base | {"coat": Layer(values.ONE, traits)}
         if not are_equal(base["glass"].traits["roughness"], traits["roughness"]):

@@ -36,7 +36,11 @@ def gltf_surface(shader: Shader) -> Surface:
         turns = values.divide(read("anisotropy_rotation"), math.tau)
         surface["anisotropy_rotation"] = values.subtract(turns, apply("floor", turns))
     if not is_constant(read("clearcoat"), 0):
-        surface |= {"coat_weight": read("clearcoat"), "coat_roughness": read("clearcoat_roughness"), "coat_darkening": values.ZERO}
+        surface |= {
+            "coat_weight": read("clearcoat"),
+            "coat_roughness": read("clearcoat_roughness"),
+            "coat_darkening": values.ZERO,
+        }
         put_under_coat(surface, read("clearcoat_normal"), shader)
     if (mode := shader.setting("alpha_mode", OPAQUE)) != OPAQUE:
         surface["alpha"] = apply("at_least", read("alpha"), read("alpha_cutoff")) if mode == MASK else read("alpha")

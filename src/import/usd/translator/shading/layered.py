@@ -111,7 +111,9 @@ class LayeredSurface:
             self._surface["glass_specular_color"] = color
 
     def _add_coat(self) -> None:
-        self._surface |= {f"coat_{name}": self._read(f"coat_{name}") for name in ("weight", "color", "roughness", "ior")}
+        self._surface |= {
+            f"coat_{name}": self._read(f"coat_{name}") for name in ("weight", "color", "roughness", "ior")
+        }
         self._surface["coat_anisotropy"] = self._read("coat_roughness_anisotropy")
         put_under_coat(self._surface, self._read("geometry_coat_normal"), self._shader)
 
@@ -133,9 +135,12 @@ class LayeredSurface:
 
     def _add_emission(self) -> None:
         emission = self._surface["emission"] = multiply(self._read("emission_luminance"), self._read("emission_color"))
+        self._surface["emits_both_sides"] = values.lanes(self._is_thin and not is_constant(emission, 0))
         if self._has_coat:
             passed = multiply(self._read("coat_color"), subtract(1, face_on(self._read("coat_ior"))))
-            self._refine("emission", multiply(emission, mix(1, passed, self._coat)), "the tint that a coat gives an emission")
+            self._refine(
+                "emission", multiply(emission, mix(1, passed, self._coat)), "the tint that a coat gives an emission"
+            )
 
     def _refine(self, name: str, value: Value, what: str) -> None:
         """A correction must not cost an input its images, or the way in which they are laid."""
@@ -206,7 +211,11 @@ class OpenPbr(LayeredSurface):
         if "roughness" in self._surface and self._has("coat_roughness") and not self._shader.is_from_blender:
             base, coat = (apply("power", self._surface[name], 4) for name in ("roughness", "coat_roughness"))
             both = apply("power", apply("min", add(base, multiply(coat, 2)), 1), 0.25)
-            self._refine("roughness", mix(self._surface["roughness"], both, self._coat), "the roughness that a coat gives its base")
+            self._refine(
+                "roughness",
+                mix(self._surface["roughness"], both, self._coat),
+                "the roughness that a coat gives its base",
+            )
 
 
 class StandardSurface(LayeredSurface):
@@ -226,7 +235,9 @@ class StandardSurface(LayeredSurface):
     def _color(self, name: str) -> Value:
         if not self._has_coat or not self._has("coat_darkening"):
             return self._read(name)
-        return apply("power", self._read(name), add(1, multiply(values.clamp(self._coat), self._read("coat_darkening"))))
+        return apply(
+            "power", self._read(name), add(1, multiply(values.clamp(self._coat), self._read("coat_darkening")))
+        )
 
     def _add_fuzz(self) -> None:
         """Its sheen lies on the diffuse layer alone, and has an alpha for its roughness."""
@@ -258,4 +269,6 @@ class StandardSurface(LayeredSurface):
         self._surface["coat_darkening"] = values.ZERO
         if "roughness" in self._surface and self._has("coat_affect_roughness"):
             amount = multiply(multiply(self._read("coat_affect_roughness"), self._coat), self._read("coat_roughness"))
-            self._refine("roughness", mix(self._surface["roughness"], 1, amount), "the roughness that a coat gives its base")
+            self._refine(
+                "roughness", mix(self._surface["roughness"], 1, amount), "the roughness that a coat gives its base"
+            )

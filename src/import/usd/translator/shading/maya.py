@@ -23,11 +23,17 @@ def lambert_surface(shader: Shader) -> Surface:
 
 def shiny_surface(shader: Shader) -> Surface:
     """Phong's or Blinn's."""
-    surface = lambert_surface(shader) | {"schlick_specular": values.ONE, "specular_color": shader.input("specularColor", 0.5)}
+    surface = lambert_surface(shader) | {
+        "schlick_specular": values.ONE,
+        "specular_color": shader.input("specularColor", 0.5),
+    }
     if not is_constant(multiply(shader.input("reflectedColor", 0), shader.input("reflectivity", 0.5)), 0):
         shader.unsupported("materials", "a reflected colour is left out")
     if shader.category == "MayaND_blinn":
-        return surface | {"roughness": shader.input("eccentricity", 0.3), "specular_weight": shader.input("specularRollOff", 0.7)}
+        return surface | {
+            "roughness": shader.input("eccentricity", 0.3),
+            "specular_weight": shader.input("specularRollOff", 0.7),
+        }
     roughness = apply("power", add(multiply(shader.input("cosinePower", 20), 0.454), 3.357), -0.5)
     return surface | {"roughness": roughness, "specular_weight": values.ONE}
 
@@ -55,7 +61,8 @@ def placement(shader: Shader, _: str) -> Value:
         "noise": shader.constant("noiseUV", 0)[:2].any(),
         "wrapped coverage below one": any(part < 1 and not ends for part, ends in zip(coverage, _ends(shader))),
         "mirroring, under a rotation,": any(_mirrors(shader)) and is_turned,
-        "lack of wrapping, along one axis or with repeats,": any(_ends(shader)) and not (all(_ends(shader)) and has_one_tile),
+        "lack of wrapping, along one axis or with repeats,": any(_ends(shader))
+        and not (all(_ends(shader)) and has_one_tile),
     }
     for what in filter(problems.get, problems):
         shader.unsupported("shading-networks", f"a placement's {what} is left out")

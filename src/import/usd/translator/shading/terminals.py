@@ -31,12 +31,25 @@ def read_material(material: UsdShade.Material, network: Network) -> Surface | No
     for shader in (problem.shader for problem in unread):
         stand_in = "displayColor" if surface is None else "the material's UsdPreviewSurface"
         shader.unsupported(shader.kind_of_refusal, f"{shader.description} is drawn as {stand_in}")
-    for terminal, kind, text in (("volume", "volumes", "volume"), ("backsurface", "materials", "second surface, for the back,")):
-        if _shaders_of(material, network, terminal):
+    if not shaders and any(output.GetAttr().GetConnections() for output in material.GetSurfaceOutputs()):
+        text = "a surface that is connected to no shader's output is drawn as displayColor"
+        network.context.unsupported(material.GetPrim(), "materials", text)
+    # Another renderer's shader may give its other terminals too, which then go with it.
+    passed_over = [shader.prim for shader in shaders.values() if shader.category not in SURFACES]
+
+    def others(terminal: str) -> dict[str, Shader]:
+        found = _shaders_of(material, network, terminal)
+        return {context: shader for context, shader in found.items() if shader.prim not in passed_over}
+
+    for terminal, kind, text in (
+        ("volume", "volumes", "volume"),
+        ("backsurface", "materials", "second surface, for the back,"),
+    ):
+        if others(terminal):
             network.context.unsupported(material.GetPrim(), kind, f"a material's {text} is left out")
     if surface is None:
         return None
-    shaders = _shaders_of(material, network, "displacement")
+    shaders = others("displacement")
     for context in [name for name in (chosen, *RENDER_CONTEXTS[:2], "", *shaders) if name in shaders][:1]:
         height = displacement_of(shaders[context])
         if height is not None and not values.is_constant(height, 0):
