@@ -5,7 +5,6 @@
 #include <numeric>
 #include <vector>
 
-#include "bake/primitives/loose_sphere.h"
 #include "bake/primitives/loose_triangle.h"
 #include "base/error.h"
 #include "base/kinds.h"
@@ -15,7 +14,7 @@
 namespace ferry {
 
 // Each has an `index`, a `material` and a `mesh`. CONTRIBUTING.md shows how to add a kind.
-using LoosePrimitives = KindList<LooseTriangle, LooseSphere>;
+using LoosePrimitives = KindList<LooseTriangle>;
 using ItemKinds = LoosePrimitives::And<Instance>;
 
 template <typename T>

@@ -69,22 +69,9 @@ std::array<uint32_t, 3> PlacedMesh::vertices(size_t index) const {
 }
 
 std::array<Vec3d, 3> PlacedMesh::corners(size_t index) const {
-  if (index >= mesh_.triangles.size()) return outline_of(sphere(index));
   const auto at = [&](uint32_t v) { return transform_.point(to_double(mesh_.positions[v])); };
   const auto [a, b, c] = vertices(index);
   return {at(a), at(b), at(c)};
-}
-
-LooseSphere::Unrounded PlacedMesh::sphere(size_t index) const {
-  const auto [center, radius] = mesh_.spheres[index - mesh_.triangles.size()];
-  LooseSphere::Unrounded result{
-      transform_.point(to_double(center)), radius * length(transform_.linear.x),
-      static_cast<uint32_t>(mesh_.first_index + index), material_.number, mesh_.id};
-  if (mesh_.id == 0) {
-    result.index = kUnnumbered;
-    result.mesh = hash_of(hash_of_shape(result), material().fingerprint.low);
-  }
-  return result;
 }
 
 UnroundedTriangle PlacedMesh::triangle(size_t index) const {

@@ -14,7 +14,7 @@ class PlacedMesh {
   PlacedMesh(const Mesh& mesh, const Transform& transform, MaterialTable& materials,
              const std::string& place);
 
-  size_t size() const { return mesh_.triangles.size() + mesh_.spheres.size(); }
+  size_t size() const { return mesh_.triangles.size(); }
   const BakedMaterial& material() const { return material_.material; }
   Vec3d translation() const { return transform_.translation; }
   Hull hull() const { return hull_of(mesh_, transform_); }
@@ -24,7 +24,6 @@ class PlacedMesh {
   // Gives each primitive before it is rounded, kind after kind.
   void for_each(auto visit) const {
     for (size_t index = 0; index < mesh_.triangles.size(); ++index) visit(triangle(index));
-    for (size_t index = mesh_.triangles.size(); index < size(); ++index) visit(sphere(index));
   }
   // Rounds the primitives about `origin`, and hands over those that do not collapse, in spans of
   // one kind.
@@ -44,7 +43,6 @@ class PlacedMesh {
   }
 
  private:
-  LooseSphere::Unrounded sphere(size_t index) const;
   void check(const std::string& place) const;
   std::array<uint32_t, 3> vertices(size_t index) const;
   uint32_t normal(uint32_t vertex) const;

@@ -40,8 +40,6 @@ struct Mesh {
   std::vector<std::array<uint32_t, 3>> triangles;  // Counter-clockwise from outside.
   std::string object;  // What it is a part of. If empty, that is named after the material.
   std::vector<Vec2f> second_uvs;  // One for each position, or none.
-  std::vector<std::pair<Vec3f, float>>
-      spheres;  // Centres and radii. They are numbered after the triangles.
 };
 
 // Of all that an instance is, so that no edit renames another.

@@ -26,8 +26,6 @@ void for_each_section(auto& region, auto visit) {
   visit(region.extras, region.materials.size());
   visit(region.maths, region.bindings.size());
   visit(region.second_uvs);
-  visit(region.sphere_nodes);
-  visit(region.spheres);
 }
 
 void read_sections(SectionReader& reader, RegionView& region) {
@@ -81,10 +79,6 @@ void check(const Region& region, const SectionReader& reader) {
           region.excesses.size() == region.instances.size() + region.cut_instances.size(),
       "its instances and their excesses differ in number");
   check_bindings(region, reader);
-  reader.require(is_sound_bvh(region.sphere_nodes, region.spheres.size()),
-                 "a tree leads outside it");
-  for (const RegionSphere& sphere : region.spheres)
-    reader.require(sphere.surface < region.surfaces.size(), "a sphere's surface is not there");
 }
 
 }  // namespace

@@ -25,13 +25,6 @@ struct RegionTriangle {
   uint32_t index;  // Within its mesh.
 };
 
-struct RegionSphere {
-  Vec3f center;
-  float radius;
-  uint32_t surface;
-  uint32_t index;
-};
-
 // A mesh that has primitives in the region.
 struct RegionSurface {
   uint64_t mesh;
@@ -77,9 +70,6 @@ struct RegionArrays {
 
   // One for each instance, and then for each cut one. It is stored only if any is not zero.
   Array<Vec3f> excesses;
-
-  Array<BvhNode> sphere_nodes;
-  Array<RegionSphere> spheres;
 
   bool is_extended() const { return !extras.empty(); }
 };

@@ -28,10 +28,6 @@ void pour_run(const PlannedMesh& planned, uint32_t first, uint32_t count, SceneS
   if (!transform) return;
   Mesh mesh = planned.primitive.read(first, count);
   mesh.object = planned.object;
-  if (std::getenv("FERRY_SPHERES") != nullptr) {  // For the trial: one on every third triangle.
-    for (size_t i = 0; i < mesh.triangles.size(); i += 3)
-      mesh.spheres.emplace_back(mesh.positions[mesh.triangles[i][0]], 0.125f);
-  }
   sink.add_mesh(std::move(mesh), *transform, planned.prototype, planned.primitive.place());
 }
 

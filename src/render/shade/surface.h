@@ -88,6 +88,5 @@ struct OwnClearance {
 // Each kind of primitive has one, which works in the space of the regions' own numbers, as the rays
 // are. It fills in the point, the smooth normal, the bulge and, if asked, the coordinates.
 OwnClearance find_local(Triangles, const WideRay& rays, bool needs_uvs, Surfaces& surfaces);
-OwnClearance find_local(Spheres, const WideRay& rays, bool needs_uvs, Surfaces& surfaces);
 
 }  // namespace ferry
