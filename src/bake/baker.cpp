@@ -24,7 +24,7 @@ constexpr uint64_t kLeastUvBytes = 8;
 // A primitive whose space is not yet known, with what decides that.
 template <typename T>
 struct Waiting {
-  T::Unrounded primitive;
+  typename T::Unrounded primitive;
   AssetKey prototype;
   Vec3d translation;
 };

@@ -21,7 +21,7 @@ void test_leaves_of(std::span<Search*> searches, auto end, const auto&... contex
   }
 
   struct Candidate {
-    Kind::Shape shape;
+    typename Kind::Shape shape;
     Interval own_box;
   };
   std::array<Candidate, kRaysAtOnce * 8> candidates;

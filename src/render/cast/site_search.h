@@ -54,7 +54,7 @@ class SiteSearch {
     return _bzhi_u32(Kind::screen(*ray_, Kind::lanes(*where_.region, at_.index(), count)), count);
   }
   template <typename Kind>
-  Kind::Shape shape(uint32_t lane) const {
+  typename Kind::Shape shape(uint32_t lane) const {
     return Kind::shape(*where_.region, record<Kind>(lane));
   }
   template <typename Kind>
@@ -65,7 +65,7 @@ class SiteSearch {
 
  private:
   template <typename Kind>
-  const Kind::Record& record(uint32_t lane) const {
+  const typename Kind::Record& record(uint32_t lane) const {
     return Kind::records(*where_.region)[at_.index() + lane];
   }
   std::span<const BvhNode> nodes_of_kind() const {

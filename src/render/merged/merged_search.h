@@ -74,7 +74,7 @@ class alignas(64) MergedSearch {
     return _bzhi_u32(Kind::screen(ray_, leaf.lanes<Kind>()), leaf.count);
   }
   template <typename Kind>
-  Kind::Shape shape(uint32_t lane, const MergedScene& scene) const {
+  typename Kind::Shape shape(uint32_t lane, const MergedScene& scene) const {
     return Kind::shape(scene.at<MergedLeaf>(at_).lanes<Kind>(), lane);
   }
   template <typename Kind>

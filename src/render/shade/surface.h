@@ -27,8 +27,8 @@ struct HitPrimitive {
     return kind == Primitives::kNumber<Kind>;
   }
   template <typename Kind>
-  const Kind::Record& as() const {
-    return *static_cast<const Kind::Record*>(record);
+  const typename Kind::Record& as() const {
+    return *static_cast<const typename Kind::Record*>(record);
   }
   const RegionSurface& surface() const {
     return region

@@ -77,7 +77,7 @@ static_assert(sizeof(MergedNode) == 256);
 // One leaf of a region or prototype. It is the start of a MergedLeafOf its kind.
 struct MergedLeaf {
   template <typename Kind>
-  const Kind::Lanes& lanes() const;
+  const typename Kind::Lanes& lanes() const;
 
   uint32_t region;  // It means nothing in a prototype that was not cut into regions.
   uint32_t first_primitive;
@@ -91,12 +91,12 @@ struct alignas(MergedLink::kLineBytes) MergedLeafOf {
   static constexpr MergedLink::Kind kKind = MergedLink::kLeaf;
 
   MergedLeaf start;
-  Kind::Lanes lanes;
+  typename Kind::Lanes lanes;
 };
 static_assert(sizeof(MergedLeafOf<Triangles>) == 320);
 
 template <typename Kind>
-const Kind::Lanes& MergedLeaf::lanes() const {
+const typename Kind::Lanes& MergedLeaf::lanes() const {
   return reinterpret_cast<const MergedLeafOf<Kind>*>(this)->lanes;
 }
 

@@ -18,7 +18,7 @@ void read(SectionReader& reader, std::span<const Records>&... sections) {
 
 template <typename Now>
 void read(SectionReader& reader, GrowingRecords<Now>& section) {
-  using Then = Origin<Now>::Type;
+  using Then = typename Origin<Now>::Type;
   const std::span<const Then> records = reader.next<Then>();
   section = {records.data(), static_cast<uint32_t>(records.size()), sizeof(Then)};
 }
