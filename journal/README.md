@@ -12,7 +12,7 @@ Start with [forwarding-rays](forwarding-rays.md), [exact-hits](exact-hits.md), [
 
 Many figures come from one run on a busy machine, and each entry says how far to trust its own. A dash means that the choice was
 made by argument. [bench/README.md](../bench/README.md) defines the sizes (small, standard, wide, thousand, studio), and the
-[glossary](../docs/glossary.md) has the words, including those that only older entries use. An entry names files as they were at
+[glossary](../docs/glossary.md) has the words, but for [those of older entries](#words-in-older-entries). An entry names files as they were at
 the commits that it cites.
 
 ## Rays between workers
@@ -163,3 +163,14 @@ the commits that it cites.
 | [speed](speed.md) † | How does a farm of 32 compare with one process? | It comes close once its replicas are warm. | 1.16 to 1.33 times as long |
 | [real-machines](real-machines.md) † | Does it scale from 16 machines to 64? | Warm frames do, and first frames fall short. | 3.4 to 5.3 times as fast when warm |
 | [beside-cycles](beside-cycles.md) | How fast is the kernel beside Cycles? | Faster on the kitchen, with less noise. | 1.3 times Cycles 3.4 and 2.2 times 4.5, with every core busy |
+
+## Words in older entries
+
+| Then | Now |
+|---|---|
+| lend, borrow, loan | steal; a stolen piece |
+| race | speculation: giving out an overdue piece again |
+| deputy, and its duty | assignee, and its assigned replica |
+| shelf | a worker's cache of replicas |
+| bench | quarantine |
+| census | asking every worker to list its blobs, which the leader's directory has replaced |

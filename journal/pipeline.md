@@ -31,3 +31,8 @@ within a minute.
 language: three generators, and scripts that go stale at an upgrade. Here the logic is one function with unit tests, and
 each shell has under twenty lines. An option's choices are read from the type name that `--help` shows. Nothing asks the
 farm, so a Tab cannot hang on an election; the names of jobs and scenes are therefore not completed.
+
+## The OpenCue trial
+
+The example ran with OpenCue 1.37's PyOutline and PyCue, and with the frame runner of its host daemon, RQD. A stand-in for Cuebot, made from OpenCue's gRPC stubs, took the job and handed its frames to RQD.
+Three frames came out identical to `ferry render`'s, and a frame that was run again made no second job. The tests need no OpenCue: they run the task on a real Ferry farm, with the `CUE_` variables.

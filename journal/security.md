@@ -45,7 +45,7 @@ On a secure farm of 64 workers of 96 MB, on one busy machine, with a harbor of 1
 **Memory.** At the thousand size the largest worker had reached 88 MB of its 96, and an earlier run had seen one with 394 files open. So a worker with secrets
 takes 400 links' worth, 6 MB, out of its texture pages. The scenes' share was left alone because the leader computes it too, and admits scenes by it. The reserve is
 an estimate and not a limit: a worker still accepts 2,048 peers, since closing a link that is in use loses rays. With TLS, 1,000 real workers of 96 MB in cgroups then
-rendered three frames and none was killed, though one had 654 files open ([docs/performance.md](../docs/performance.md#a-thousand-small-workers)).
+rendered three frames and none was killed, though one had 654 files open ([speed-by-version.md](speed-by-version.md#a-thousand-small-workers)).
 
 **The checksum stays.** TLS makes the checksum on each message redundant, but only on a farm with secrets. Dropping it there would give the simulator, which damages messages,
 a different path from the one that studios run, to save a hash that is several times faster than the cipher.

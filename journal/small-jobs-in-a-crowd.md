@@ -79,7 +79,7 @@ size, with the program's file, passes the cap. With that setting the fullest wor
   the other views also had 5 to 30 times their usual hops, because their views share one room for replicas.
 - In those short runs, whose drafts take only 0.3 to 1 s alone, the drafts' p95 at 70% with a worker lost missed every time, by 1.08 to 3.3.
 - The full benchmark at 3d78302, one run a phase, met both limits at 150%. The drafts' p95 was 1.00 of its limit at 70%, and 1.21 with a worker lost. Before the
-  changes on this page it was 0.73 and 0.97, so **they are not shown to help it** ([docs/performance.md](../docs/performance.md#thirty-artists)).
+  changes on this page it was 0.73 and 0.97, so **they are not shown to help it** ([speed-by-version.md](speed-by-version.md#thirty-artists)).
 - On 400 workers the worst draft beside six finals fell from 5.6 s (da028ff) to 2.4 s (0d69c61), but each final rose from 14.0 to 17.4 s, on machines a tenth slower.
 - In 5 of 16 short runs a small job took over 10 s on the idle farm, which is the timeout of a call for a blob. Circular waits for a blob have since been ruled out
   (e4c4b88), but one draft at 70% still took 10.6 s, and its cause is not known.

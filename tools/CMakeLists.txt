@@ -28,7 +28,17 @@ add_custom_command(
           ${PROJECT_BINARY_DIR}/shot.schema.json
   DEPENDS ${PROJECT_SOURCE_DIR}/docs/shots.md shot_schema_writer)
 
+# The same for docs/reference.md, which `./run reference` copies.
+add_executable(reference_writer EXCLUDE_FROM_ALL reference.cpp)
+target_link_libraries(reference_writer PRIVATE ferry_cli)
+target_compile_options(reference_writer PRIVATE -O0)
+add_custom_command(
+  OUTPUT ${PROJECT_BINARY_DIR}/reference.md
+  COMMAND reference_writer ${PROJECT_BINARY_DIR}/reference.md
+  DEPENDS reference_writer)
+
 if(NOT FERRY_SANITIZER)
   add_custom_target(openapi ALL DEPENDS ${PROJECT_BINARY_DIR}/openapi.json)
   add_custom_target(schema ALL DEPENDS ${PROJECT_BINARY_DIR}/shot.schema.json)
+  add_custom_target(reference ALL DEPENDS ${PROJECT_BINARY_DIR}/reference.md)
 endif()

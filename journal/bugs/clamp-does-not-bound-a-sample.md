@@ -24,7 +24,7 @@ It, `test_a_clamp_judges_a_lamp_by_what_gets_through_a_dark_pane` and `test_a_cl
 A home keeps 48 bytes for each path of an open piece, 48 more for each further light group, and 96 more with passes. That comes out of the same
 budget as its pixels' sums, so a clamped shot with many groups has fewer paths in flight. In a foggy room at 16 bounces, on four workers of 48 MB with no replicas,
 results took twice the bytes and the frame 12% more CPU, or 31% with 17 groups and passes. That was one run, on a busy machine. No worker passed 34 MB.
-On an idle machine, a clamped frame of the harbor takes [44% longer on a farm](../../docs/performance.md#what-the-correctness-fixes-cost).
+On an idle machine, a clamped frame of the harbor takes [44% longer on a farm](../speed-by-version.md#what-the-correctness-fixes-cost).
 
 **Attempts to break it.** An independent review refined 24 random clamped scenes on four workers of 48 MB, which were killed and paused in mid-frame. They had crops, panes, fog,
 every layer, up to 14 light groups and up to 20,000 samples, and pieces were stolen and retried. Each had the bits of one machine, and no worker was seen over 36 MB. Without the clamp by sample the kernel probe is
