@@ -29,6 +29,8 @@ struct MemoryBudget {
   uint64_t parked_rays() const { return rays / 4; }
   uint64_t unparked_rays() const { return rays - parked_rays(); }
   uint64_t queued_rays() const { return rays / 2; }
+  // A home starts no paths while its samples that wait to be clamped may take this much of it.
+  uint64_t split_samples() const { return rays / 4; }
   // The limit for a holder's referral trees. They are seldom full, and come out of the slack.
   uint64_t referrals() const { return sending / 2; }
 

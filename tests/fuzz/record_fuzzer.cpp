@@ -45,7 +45,7 @@ constexpr uint32_t kClampedJob = 1;
 
 void read_runs(ByteView runs) {
   TileSums sums = small_tile();
-  SampleSums samples(IndirectClamp(Shot{.clamp = 1}), sums.rect(), 0, 2);
+  SplitSamples samples(IndirectClamp(Shot{.clamp = 1}), sums.rect().area(), 0, 2);
   for (ByteReader reader(runs); !reader.empty();) {
     const Run run = Run::read(reader);
     if (run.kind == RunKind::kRays) {

@@ -24,10 +24,16 @@ Pixel pixel_at(uint32_t place, uint32_t top, const PixelRect& rect) {
   return {static_cast<uint16_t>(x), static_cast<uint16_t>(y)};
 }
 
-void add_samples(ByteReader& reader, uint32_t top, const PixelRect& rect, SampleSums& samples) {
+size_t number_in(const PixelRect& rect, Pixel pixel) {
+  return size_t{pixel.y - rect.y0} * rect.width() + pixel.x - rect.x0;
+}
+
+void add_samples(ByteReader& reader, uint32_t top, const PixelRect& rect,
+                 std::span<const uint32_t> credit_due, SplitSamples& samples) {
   while (const uint32_t clamped_sample = reader.get_varint()) {
-    const Pixel pixel = pixel_at(reader.get<uint16_t>(), top, rect);
+    const size_t pixel = number_in(rect, pixel_at(reader.get<uint16_t>(), top, rect));
     if (!samples.has(clamped_sample - 1)) throw BadInput("a result is of another sample");
+    if (!credit_due.empty() && credit_due[pixel] == 0) throw BadInput("a final pixel got light");
     Sum* sums = samples.at(pixel, clamped_sample - 1);
     for (uint32_t i = 0; i < samples.channel_count(); ++i) reader.add_sum_to(sums[i]);
   }
@@ -85,7 +91,8 @@ void ResultMerger::add_to(Pixel pixel, auto add) {
 
 void ResultMerger::add_light(Pixel pixel, const Contribution& light) {
   if (light.color == Rgb{}) return;
-  if (light.clamped_sample != 0) return clamped_.push_back({place_of(pixel), light});
+  if (light.clamped_sample != 0)
+    return clamped_.push_back({sample_in_tile(pixel, light.clamped_sample - 1), pixel, light});
   add_to(pixel, [&](Sum* sums) { return layout_.add_light(light, sums); });
 }
 
@@ -95,9 +102,15 @@ void ResultMerger::add_first_hit(Pixel pixel, const FirstHit& hit) {
 }
 
 bool ResultMerger::take(Bytes& records) {
-  if (touched_.empty() && clamped_.empty()) return false;
+  merge_samples();
+  if (touched_.empty() && split_records_.empty()) return false;
   const bool has_mattes = !mattes_.empty();
   put_varints<1>(records, {static_cast<uint32_t>(touched_.size() << 1 | size_t{has_mattes})});
+  if (clamp_.channel_count() > 0) {
+    append(records, split_records_);
+    put_varints<1>(records, {0});
+    split_records_.clear();
+  }
   for (const size_t place : touched_) {
     const uint32_t code = min<uint32_t>(std::exchange(channels_[place], 0), kAllSums);
     const uint32_t channels = code == kAllSums ? layout_.channel_count() : code;
@@ -108,36 +121,46 @@ bool ResultMerger::take(Bytes& records) {
   }
   touched_.clear();
   if (has_mattes) put_mattes(records, std::exchange(mattes_, {}));
-  if (clamp_.channel_count() > 0) put_samples(records);
   return true;
 }
 
-// A sample's record is one more than its number, its pixel's place, and then all its sums. A zero
-// ends the list.
-void ResultMerger::put_samples(Bytes& records) {
+// A split sample's record is one more than its number, its pixel's place, and then all its sums. A
+// zero ends the list.
+void ResultMerger::merge_samples() {
   const ScopedActivity doing(Activity::kFilm);
+  if (clamped_.empty()) return split_.clear();
   std::ranges::sort(clamped_, {}, &ClampedLight::sample_in_tile);
+  std::ranges::sort(split_);
   std::array<Sum, FilmLayout::kMaxChannels> sums;
   for (auto next = clamped_.begin(); next != clamped_.end();) {
     const ClampedLight& first = *next;
     std::fill_n(sums.begin(), clamp_.channel_count(), 0);
-    for (; next != clamped_.end() && next->sample_in_tile() == first.sample_in_tile(); ++next)
+    for (; next != clamped_.end() && next->sample_in_tile == first.sample_in_tile; ++next)
       clamp_.add_light(next->light, sums.data());
-    put_varints<1>(records, {first.light.clamped_sample});
-    put(records, first.place);
-    for (uint32_t i = 0; i < clamp_.channel_count(); ++i) put_sum(records, sums[i]);
+    if (std::ranges::binary_search(split_, first.sample_in_tile)) {
+      put_varints<1>(split_records_, {first.light.clamped_sample});
+      put(split_records_, place_of(first.pixel));
+      for (uint32_t i = 0; i < clamp_.channel_count(); ++i) put_sum(split_records_, sums[i]);
+    } else {
+      add_to(first.pixel, [&](Sum* pixel) {
+        clamp_.add_sample(sums.data(), pixel);
+        return clamp_.sums_spanned();
+      });
+    }
   }
-  put_varints<1>(records, {0});
   clamped_.clear();
+  split_.clear();
 }
 
 uint64_t add_results(ByteView records, uint32_t top, TileSums& sums, std::span<uint32_t> credit_due,
-                     SampleSums* samples) {
+                     SplitSamples* samples) {
   const ScopedActivity doing(Activity::kFilm);
   const PixelRect& rect = sums.rect();
   uint64_t returned = 0;
   for (ByteReader reader(records); !reader.empty();) {
     const uint32_t contents = reader.get_varint();
+    if (samples != nullptr && samples->channel_count() > 0)
+      add_samples(reader, top, rect, credit_due, *samples);
     for (uint32_t pixels = contents >> 1; pixels > 0; --pixels) {
       const uint32_t head = reader.get<uint16_t>();
       const Pixel pixel = pixel_at(head, top, rect);
@@ -147,16 +170,15 @@ uint64_t add_results(ByteView records, uint32_t top, TileSums& sums, std::span<u
       const uint32_t credit = reader.get_varint();
       returned += credit;
       if (!credit_due.empty()) {
-        uint32_t& due = credit_due[(pixel.y - rect.y0) * rect.width() + pixel.x - rect.x0];
+        uint32_t& due = credit_due[number_in(rect, pixel)];
         if (credit > due || due == 0) throw BadInput("a pixel got more credit than went out");
         due -= credit;
+        if (due == 0 && samples != nullptr) samples->settle(number_in(rect, pixel), sums.at(pixel));
       }
       Sum* own = sums.at(pixel);
       for (uint32_t i = 0; i < channels; ++i) reader.add_sum_to(own[i]);
     }
     if ((contents & 1) != 0) reader.add_mattes(sums);
-    if (samples != nullptr && samples->channel_count() > 0)
-      add_samples(reader, top, rect, *samples);
   }
   return returned;
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/terms.h"
-#include "render/film/sample_sums.h"
+#include "render/film/split_samples.h"
 #include "render/path/credit.h"
 #include "store/byte_stream.h"
 
@@ -48,7 +48,8 @@ struct Run {
 };
 
 // Merges the results of some rays of one attempt by pixel, into the records of a kResults run.
-// The indirect light of a shot with a clamp is merged only by sample.
+// The indirect light of a shot with a clamp is first merged by sample. A whole sample is then
+// clamped here, and one that is split over turns goes home by itself.
 class ResultMerger {
  public:
   explicit ResultMerger(const Shot& shot);
@@ -56,24 +57,30 @@ class ResultMerger {
   void add_credit(Pixel pixel, uint32_t credit);
   void add_light(Pixel pixel, const Contribution& light);
   void add_first_hit(Pixel pixel, const FirstHit& hit);
+  // Says that some of the sample's indirect light may be found in another turn.
+  void note_split(RayKey key) { split_.push_back(sample_in_tile(key.pixel, key.sample)); }
 
   // Appends the records, and starts afresh. Returns false if there were none.
   bool take(Bytes& records);
-  size_t memory() const { return allocated_bytes(sums_, credits_, channels_, touched_, clamped_); }
+  size_t memory() const {
+    return allocated_bytes(sums_, credits_, channels_, touched_, clamped_, split_, split_records_);
+  }
 
  private:
   struct ClampedLight {
-    uint16_t place;
+    uint32_t sample_in_tile;
+    Pixel pixel;
     Contribution light;
-
-    uint64_t sample_in_tile() const { return uint64_t{place} << 32 | light.clamped_sample; }
   };
 
   // `add(sums)` adds to the pixel's sums, and returns how many channels it spans.
   void add_to(Pixel pixel, auto add);
   uint16_t place_of(Pixel pixel) const;
   uint16_t touch(Pixel pixel);
-  void put_samples(Bytes& records);
+  uint32_t sample_in_tile(Pixel pixel, uint32_t sample) const {
+    return uint32_t{place_of(pixel)} << 16 | sample;
+  }
+  void merge_samples();
 
   PixelRect window_;
   FilmLayout layout_;
@@ -83,13 +90,16 @@ class ResultMerger {
   std::vector<uint8_t> channels_;  // How many of each pixel's channels are in use.
   std::vector<uint16_t> touched_;
   std::vector<ClampedLight> clamped_;
+  std::vector<uint32_t> split_;
+  Bytes split_records_;
   Mattes mattes_;
 };
 
 // Adds the records of a kResults run to the sums of a tile's rows from `top` on, and returns their
 // total credit. Unless `credit_due` is empty, each pixel's credit is subtracted from it, and must
-// not exceed it. If the shot has a clamp, its indirect light goes to `samples`.
+// not exceed it. If the shot has a clamp, split samples wait in `samples` until their pixel has all
+// its credit.
 uint64_t add_results(ByteView records, uint32_t top, TileSums& sums,
-                     std::span<uint32_t> credit_due = {}, SampleSums* samples = nullptr);
+                     std::span<uint32_t> credit_due = {}, SplitSamples* samples = nullptr);
 
 }  // namespace ferry

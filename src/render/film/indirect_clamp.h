@@ -8,8 +8,8 @@ namespace ferry {
 // channel of its pixel, and a sample that is under the limit keeps every bit.
 //
 // A shadow ray never reports back to its path, so no ray can know what its sample has gathered.
-// Indirect light is therefore summed by sample (SampleSums), and limited once it has all arrived.
-// A sample has the sums of a pixel, without alpha and the layers of the first hit.
+// Indirect light is therefore summed by sample (SampleSums, SplitSamples), and limited once it has
+// all arrived. A sample has the sums of a pixel, without alpha and the layers of the first hit.
 class IndirectClamp {
  public:
   IndirectClamp() = default;
@@ -33,6 +33,8 @@ class IndirectClamp {
   void add_light(const Contribution& light, Sum* sample) const;
   // Adds a complete sample to its pixel. If it is over the limit, all its sums are scaled alike.
   void add_sample(const Sum* sample, Sum* pixel) const;
+  // How many of a pixel's sums, from the first, that spans.
+  uint32_t sums_spanned() const { return in_pixel(channel_count_ - 1) + 1; }
 
  private:
   uint32_t first_of(uint32_t group) const { return group == 0 ? 0 : sums_of_passes_ + 3 * group; }

@@ -25,18 +25,9 @@ class SampleSums {
     return 256 * kKilobyte / (clamp.channel_count() * sizeof(Sum));
   }
 
-  uint32_t channel_count() const { return clamp_.channel_count(); }
-  size_t bytes() const { return sums_.size() * sizeof(Sum); }
-  bool has(uint32_t sample) const { return sample - first_sample_ < samples_; }
-
   Sum* at(Pixel pixel, uint32_t sample) {
     const size_t place = size_t{pixel.y - rect_.y0} * rect_.width() + (pixel.x - rect_.x0);
-    return of_pixel(place).data() + size_t{sample - first_sample_} * channel_count();
-  }
-  // The pixels are numbered in rows.
-  std::span<Sum> of_pixel(size_t place) {
-    const size_t size = size_t{samples_} * channel_count();
-    return std::span(sums_).subspan(place * size, size);
+    return &sums_[(place * samples_ + sample - first_sample_) * clamp_.channel_count()];
   }
 
   // Clamps each sample, and adds it to the sums of the same rectangle.
@@ -44,7 +35,7 @@ class SampleSums {
     const Sum* sample = sums_.data();
     for (Sum* pixel = tile.sums().data(); sample != sums_.data() + sums_.size();
          pixel += tile.channel_count()) {
-      for (uint32_t i = 0; i < samples_; ++i, sample += channel_count())
+      for (uint32_t i = 0; i < samples_; ++i, sample += clamp_.channel_count())
         clamp_.add_sample(sample, pixel);
     }
   }

@@ -96,6 +96,10 @@ struct PathRay {
     return pdf.value() > 0 ? RayKind::kSpread : RayKind::kSpecular;
   }
 
+  // Whether other rays of its sample may have indirect light, besides those that come of this one.
+  bool may_share_indirect_light() const {
+    return role == Role::kRetrace ? retrace.label.is_indirect : bounce > 1;
+  }
   uint32_t scatterings() const { return bounce - panes; }
   // How many of the shot's `bounces` it has used.
   uint32_t depth() const { return scatterings() + charged_panes; }
@@ -130,6 +134,7 @@ struct ShadowRay {
     float distance;
   };
 
+  bool may_share_indirect_light() const { return label.is_indirect; }
   bool is_stepping() const { return step.lift != 0; }
   // What it has to search next.
   Leg leg() const {

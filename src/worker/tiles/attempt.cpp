@@ -9,7 +9,7 @@ Attempt::Attempt(const PixelRect& rect, uint32_t top, uint32_t first_sample, uin
       samples_(samples),
       credit_per_path_(credit_per_path),
       sums_(rect, channels),
-      sample_sums_(clamp, rect, first_sample, samples),
+      split_(clamp, rect.area(), first_sample, samples),
       credit_due_(rect.area(), samples * credit_per_path) {}
 
 PathRange Attempt::start(uint32_t most) {
@@ -32,11 +32,10 @@ void Attempt::skip_final_pixels() {
 
 void Attempt::add(ByteView records) {
   is_spoiled_ = true;
-  const uint64_t credit = add_results(records, top_, sums_, credit_due_, &sample_sums_);
+  const uint64_t credit = add_results(records, top_, sums_, credit_due_, &split_);
   if (credit > credit_out_) throw BadInput("more credit came home than went out");
   is_spoiled_ = false;
   credit_out_ -= credit;
-  if (is_complete()) sample_sums_.add_to(sums_);
 }
 
 uint32_t Attempt::restart() {
@@ -47,7 +46,7 @@ uint32_t Attempt::restart() {
     wasted += min(samples_, next_path_ - min(next_path_, pixel * samples_));
     credit_due_[pixel] = samples_ * credit_per_path_;
     std::ranges::fill(sums_.sums().subspan(size_t{pixel} * channels, channels), 0);
-    std::ranges::fill(sample_sums_.of_pixel(pixel), 0);
+    split_.forget(pixel);
   }
   const PixelRect& rect = sums_.rect();
   for (const Mattes::Cover& cover : std::exchange(sums_.mattes(), {}).ranked()) {

@@ -28,9 +28,11 @@ class Attempt {
   uint32_t paths() const { return static_cast<uint32_t>(credit_due_.size()) * samples_; }
   uint32_t credit_per_path() const { return credit_per_path_; }
   uint64_t credit_out() const { return credit_out_; }
-  // They lack a clamped shot's indirect light until the attempt is complete.
+  // A pixel's sums lack its split samples until it is final.
   const TileSums& sums() const { return sums_; }
-  size_t sums_bytes() const { return sums_.sums().size_bytes() + sample_sums_.bytes(); }
+  size_t sums_bytes() const { return sums_.sums().size_bytes() + split_.bytes_when_empty(); }
+  // What its split samples take, and what the paths that are out would take if they all were split.
+  size_t split_bytes() const { return split_.bytes_with(credit_out_ / credit_per_path_); }
 
  private:
   void skip_final_pixels();
@@ -40,7 +42,7 @@ class Attempt {
   const uint32_t samples_;
   const uint32_t credit_per_path_;
   TileSums sums_;
-  SampleSums sample_sums_;
+  SplitSamples split_;
   std::vector<uint32_t> credit_due_;  // By pixel, including the credit of unstarted paths.
   uint32_t next_path_ = 0;
   uint64_t credit_out_ = 0;

@@ -151,6 +151,9 @@ bool Home::has_room_for(uint32_t job, std::span<const uint32_t> lineup) {
 uint64_t Home::room_in_window(uint32_t job, size_t jobs) {
   const Holding& own = holdings_[job];
   if (own.deferred_bytes() * max<size_t>(jobs, 1) >= free_ray_memory()) return 0;
+  if (own.credit > 0 && own.split_bytes > 0 &&
+      room_in_pool(context_.budget.split_samples(), {own.split_bytes, split_bytes_}, jobs) == 0)
+    return 0;
   const uint64_t own_window = divide_up<uint64_t>(window_, 1U << own.window_halvings);
   return min(room_in_pool(window_, {own.credit, credit_out_}, jobs),
              own_window - min(own_window, own.credit));
@@ -198,6 +201,7 @@ bool Home::start_paths(Task& task, size_t jobs) {
   const uint64_t credit = uint64_t{paths.paths} * attempt.credit_per_path();
   holdings_[task.ticket.job].credit += credit;
   credit_out_ += credit;
+  recount_split_bytes(task);
   if (!attempt.has_paths_to_start()) startable_.erase(task.ticket.attempt);
   return true;
 }
@@ -228,7 +232,14 @@ bool Home::has_deferred_urgent_rays() const {
 
 uint64_t Home::free_ray_memory() const {
   const uint64_t pool = context_.budget.unparked_rays();
-  return pool - min(pool, inbox_.memory() + deferred_bytes());
+  return pool - min(pool, inbox_.memory() + deferred_bytes() + split_bytes_);
+}
+
+void Home::recount_split_bytes(Task& task, bool is_open) {
+  const uint64_t bytes = is_open ? task.attempt.split_bytes() : 0;
+  const uint64_t growth = bytes - std::exchange(task.split_bytes, bytes);  // It may wrap around.
+  holdings_[task.ticket.job].split_bytes += growth;
+  split_bytes_ += growth;
 }
 
 Home::Tasks::iterator Home::find(const Ticket& ticket) {
@@ -282,6 +293,7 @@ void Home::add_results_to(Tasks::iterator task, ByteView records) {
     return restart(task, &JobCounters::untraceable_paths, true);
   }
   release_credit(job, credit_before - attempt.credit_out());
+  recount_split_bytes(task->second);
   if (!attempt.is_complete()) return;
   if (piece.keeper == context_.cluster.number) {
     scheduler_.add(piece, attempt.sums());
@@ -434,6 +446,7 @@ void Home::restart(Tasks::iterator task, RetryCounter cause, bool backs_off) {
   Task& own = entry.mapped();
   release_credit(own.ticket.job, own.attempt.credit_out());
   const uint32_t paths = own.attempt.restart();
+  recount_split_bytes(own);
   JobCounters& counters = stats_.counters(own.ticket.job);
   counters.retried_paths += paths;
   counters.*cause += paths;
@@ -449,6 +462,7 @@ void Home::restart(Tasks::iterator task, RetryCounter cause, bool backs_off) {
 }
 
 void Home::close(Tasks::iterator task) {
+  recount_split_bytes(task->second, false);
   const Task& own = task->second;
   const size_t bytes = own.attempt.sums_bytes();
   release_credit(own.ticket.job, own.attempt.credit_out());

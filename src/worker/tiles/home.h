@@ -66,6 +66,7 @@ class Home {
     uint32_t timeouts = 0;
     uint32_t impossibilities = 0;
     uint32_t deferred_runs = 0;
+    uint64_t split_bytes = 0;                 // As last counted.
     uint32_t first_attempt = ticket.attempt;  // It names the task through its restarts.
   };
   using Tasks = std::map<uint32_t, Task>;  // By the number of the attempt.
@@ -73,6 +74,7 @@ class Home {
   struct Holding {
     uint64_t credit = 0;
     uint64_t sums_bytes = 0;
+    uint64_t split_bytes = 0;
     uint64_t tasks = 0;
     uint64_t last_served = 0;  // The value of `pieces_taken_` at the job's last piece.
     uint32_t window_halvings = 0;
@@ -116,6 +118,7 @@ class Home {
   void abandon(Tasks::iterator task, RetryCounter cause, Duration patience);
   void restart(Tasks::iterator task, RetryCounter cause, bool backs_off);
   void close(Tasks::iterator task);
+  void recount_split_bytes(Task& task, bool is_open = true);
   void release_credit(uint32_t job, uint64_t credit);
 
   const WorkerContext& context_;
@@ -133,6 +136,7 @@ class Home {
   std::map<uint32_t, Abandoned> abandoned_;  // The latest, by the number of the attempt.
   uint64_t pieces_taken_ = 0;
   uint64_t sums_bytes_ = 0;
+  uint64_t split_bytes_ = 0;
   uint64_t credit_out_ = 0;
   uint32_t next_attempt_ = 0;
   uint32_t first_unsuspected_ = 0;  // Attempts below this number were out when a loss was reported.

@@ -259,8 +259,7 @@ TileStateName TileScheduler::open(const NextUnit& next, WorkerNumber taker) {
   // A small worker cuts smaller pieces, so that a piece's rays fit in its memory.
   const PixelRect rect = film_tiles(shot.window()).rect(next.tile);
   const uint64_t paths =
-      std::min({kPathsInAPiece, context_.budget.rays / kTypicalRayBytes / kRaysInAPath,
-                SampleSums::most_paths(frame.clamp)});
+      min(kPathsInAPiece, context_.budget.rays / kTypicalRayBytes / kRaysInAPath);
   const auto rows = static_cast<uint32_t>(
       clamp<uint64_t>(paths / rect.width() / (end - next.first), 1, rect.height()));
   const size_t tiles = max<size_t>(keeper_.own_tiles(job).size(), next.position + 1);

@@ -157,11 +157,13 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
     if (RayRecord::is_shadow(reader)) {
       const Cursor cursor = RayRecord::read(reader, shadow, caster_.carried());
       check(*frame_, shadow.label);
+      outbox_.note_crossing(attempt, shadow);
       resume(attempt, shadow, Cast::of_shadow(*frame_, shadow, cursor), shadows_);
       continue;
     }
     const Cursor cursor = RayRecord::read(reader, path, hit, caster_.carried());
     check(*frame_, path);
+    outbox_.note_crossing(attempt, path);
     if (path.bounce == 0) path = start_path(*frame_, path.key);
     if (cursor.site != kNoSite) {
       resume(attempt, path, Cast::of_path(*frame_, path, hit, cursor), paths_);
@@ -313,6 +315,7 @@ void BundleTracer::shade_landed() {
   for (size_t i = 0; i < landed_.size(); ++i) {
     Landing& landing = landings_[i];
     if (landing.lacks_page()) {
+      outbox_.note_crossing(landed_.attempts[i], *landing.path);
       output_.parked.push_back({outbox_.ticket(landed_.attempts[i]), *landing.path, landing.hit,
                                 std::move(landing.reads)});
       if (const CarriedInstance* instance = caster_.carried().instance_of(landing.hit, map_))

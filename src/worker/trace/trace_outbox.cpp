@@ -28,6 +28,7 @@ void TraceOutbox::clear() {
   credits_.clear();
   lights_.clear();
   first_hits_.clear();
+  splits_.clear();
   leaving_.clear();
   departures_.clear();
 }
@@ -51,6 +52,8 @@ void TraceOutbox::write_results(const Account& account, RunBuffer& runs) {
     merger_.add_light(lights_[i].pixel, lights_[i].value);
   for (uint32_t i = account.last_first_hit; i != kNoEntry; i = first_hits_[i].previous)
     merger_.add_first_hit(first_hits_[i].pixel, first_hits_[i].value);
+  for (uint32_t i = account.last_split; i != kNoEntry; i = splits_[i].previous)
+    merger_.note_split({splits_[i].pixel, splits_[i].value});
   if (merger_.take(runs.records()))
     runs.end_run(account.ticket.home, account.ticket, RunKind::kResults);
 }

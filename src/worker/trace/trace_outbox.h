@@ -43,7 +43,7 @@ class TraceOutbox {
  public:
   using Attempt = uint32_t;  // An index that stands for a ticket until `take` or `clear`.
 
-  explicit TraceOutbox(const Shot& shot) : merger_(shot) {}
+  explicit TraceOutbox(const Shot& shot) : has_clamp_(shot.clamp != 0), merger_(shot) {}
 
   Attempt enter(const Ticket& ticket);
   const Ticket& ticket(Attempt attempt) const { return accounts_[attempt].ticket; }
@@ -65,19 +65,27 @@ class TraceOutbox {
   void add_first_hit(Attempt attempt, Pixel pixel, const FirstHit& hit) {
     link(first_hits_, accounts_[attempt].last_first_hit, pixel, hit);
   }
+  // For every ray that comes into the turn or leaves it unfinished; `forward` does it too. The rest
+  // of its sample's indirect light is then in another turn, if it can have any.
+  void note_crossing(Attempt attempt, const auto& ray) {
+    if (has_clamp_ && ray.may_share_indirect_light())
+      link(splits_, accounts_[attempt].last_split, ray.key.pixel, ray.key.sample);
+  }
   void report_lost(Attempt attempt) { accounts_[attempt].is_lost = true; }
-  // `ray` is the arguments of RayRecord::write. If `to` is kNoWorker, the attempt is reported lost.
-  template <typename... Ray>
-  void forward(Attempt attempt, WorkerNumber to, const Ray&... ray) {
+  // The rest are the arguments of RayRecord::write. If `to` is kNoWorker, the attempt is reported
+  // lost.
+  void forward(Attempt attempt, WorkerNumber to, const auto& ray, const auto&... search) {
+    note_crossing(attempt, ray);
     if (to == kNoWorker) return report_lost(attempt);
     const auto start = static_cast<uint32_t>(leaving_.size());
-    RayRecord::write(leaving_, ray...);
+    RayRecord::write(leaving_, ray, search...);
     departures_.push_back(
         {uint64_t{to} << 32 | attempt, start, static_cast<uint32_t>(leaving_.size()) - start});
   }
 
   size_t memory() const {
-    return allocated_bytes(accounts_, credits_, lights_, first_hits_, leaving_, departures_) +
+    return allocated_bytes(accounts_, credits_, lights_, first_hits_, splits_, leaving_,
+                           departures_) +
            merger_.memory();
   }
   size_t forwarded() const { return departures_.size(); }
@@ -93,6 +101,7 @@ class TraceOutbox {
     uint32_t last_credit = kNoEntry;
     uint32_t last_light = kNoEntry;
     uint32_t last_first_hit = kNoEntry;
+    uint32_t last_split = kNoEntry;
   };
   template <typename Value>
   struct Entry {
@@ -120,8 +129,10 @@ class TraceOutbox {
   std::vector<Entry<uint32_t>> credits_;
   std::vector<Entry<Contribution>> lights_;
   std::vector<Entry<FirstHit>> first_hits_;
+  std::vector<Entry<uint16_t>> splits_;  // Their values are samples.
   Bytes leaving_;
   std::vector<Departure> departures_;
+  const bool has_clamp_;
   ResultMerger merger_;
 };
 

@@ -80,20 +80,39 @@ TEST(ResultMerger, KeepsAClampedShotsIndirectLightApartBySample) {
     merger.add_light({0, 1}, {Rgb::gray(9), group});
     merger.add_light({0, 1}, {{1.5f, 0.75f, 0}, group, {}, 5});
     merger.add_light({0, 1}, {Rgb::gray(0.25f), group, {}, 6});
+    for (const uint16_t sample : {4, 5}) merger.note_split({{0, 1}, sample});
+    merger.add_credit({0, 1}, 1);
     merger.take(records);
   }
   TileSums sums(rect, layout.channel_count());
-  SampleSums samples(IndirectClamp(shot), rect, 4, 2);
-  add_results(records, 1, sums, {}, &samples);
-  samples.add_to(sums);
+  SplitSamples samples(IndirectClamp(shot), rect.area(), 4, 2);
+  std::vector<uint32_t> credit_due(rect.area(), 2);
+  add_results(records, 1, sums, credit_due, &samples);
+  EXPECT_EQ(samples.bytes_with(0), 0);
   std::vector<float> values(layout.channels().size());
   layout.develop(sums.at({0, 1}), 1, values);
   EXPECT_EQ((Rgb{values[0], values[1], values[2]}), (Rgb{20.5f, 19.5f, 18.5f}));
 
   for (const uint32_t first : {3, 5}) {
-    SampleSums others(IndirectClamp(shot), rect, first, 2);
+    SplitSamples others(IndirectClamp(shot), rect.area(), first, 2);
     EXPECT_THROW(add_results(records, 1, sums, {}, &others), BadInput);
   }
+}
+
+TEST(ResultMerger, ClampsAWholeSampleItselfInEveryGroup) {
+  const Shot shot{.lights = {{.group = "key"}}, .clamp = 2, .aovs = {.light_groups = true}};
+  const FilmLayout layout(shot);
+  ResultMerger merger(shot);
+  for (const LightGroup group : {0, 1}) merger.add_light({0, 0}, {{1.5f, 0.75f, 0}, group, {}, 5});
+  merger.note_split({{0, 0}, 5});
+  merger.note_split({{1, 0}, 4});
+  TileSums sums({0, 0, 1, 1}, layout.channel_count());
+  SplitSamples samples(IndirectClamp(shot), 1, 4, 2);
+  add_results(take(merger), 0, sums, {}, &samples);
+  EXPECT_EQ(samples.bytes_with(0), 0);
+  std::vector<float> values(layout.channels().size());
+  layout.develop(sums.at({0, 0}), 1, values);
+  EXPECT_EQ((Rgb{values[0], values[1], values[2]}), (Rgb{2, 1, 0}));
 }
 
 TEST(ResultMerger, DarkRaysCostNothingButTheirCredit) {

@@ -3,10 +3,11 @@
 import json
 import signal
 
+from selenium.webdriver import ActionChains, Keys
+
 from browser import Browser
 from live_session import Refusal
 from local_farm import wait_until
-from selenium.webdriver import ActionChains, Keys
 from test_live import SHOT, LiveTest
 from test_web_page import ENDLESS, PageTest
 

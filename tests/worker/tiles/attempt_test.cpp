@@ -62,6 +62,7 @@ TEST(Attempt, ClampsEachSampleOnceThoughItsPixelIsTracedAgain) {
     ResultMerger merger(shot);
     merger.add_credit({x, 0}, 1);
     merger.add_light({x, 0}, {.color = Rgb::gray(1.0F + x), .clamped_sample = 9});
+    merger.note_split({{x, 0}, 8});
     Bytes records;
     merger.take(records);
     return records;
