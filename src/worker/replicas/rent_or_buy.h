@@ -47,8 +47,12 @@ class RentOrBuy {
   std::vector<uint32_t> eviction_order() const;
   // Whether the region's visits have fallen far below the number that would buy it.
   bool is_cold(uint32_t region) const;
+  // Whether it has had next to no visits of late.
+  bool is_unvisited(uint32_t region) const { return visits_[region] < kFewVisits; }
 
  private:
+  static constexpr float kFewVisits = 4;
+
   float visits(uint32_t region) const;
   float worth(uint32_t region) const;
   std::optional<Purchase> displace_for(uint32_t region, std::span<const uint32_t> victims,

@@ -139,14 +139,24 @@ void Replicator::review() {
       for (const WorkerNumber server : *servers)
         served.push_back(server == context_.cluster.number);
       replica_cache_.set_served(served);
-      scene_->served_bytes = replica_cache_.served_bytes();
       changed_ = true;
     }
+    scene_->served_bytes = served_bytes_in_use();
     evict();
     policy_.review(room());
     buy();
   }
   publish();
+}
+
+// A served region that no ray visits stays on the disk, and leaves its room to the replicas.
+uint64_t Replicator::served_bytes_in_use() const {
+  uint64_t bytes = replica_cache_.served_bytes();
+  for (uint32_t region = 0; region < index_.regions().size(); ++region) {
+    if (replica_cache_.is_served(region) && policy_.is_unvisited(region))
+      bytes -= index_.regions()[region].bytes;
+  }
+  return bytes;
 }
 
 void Replicator::trim() {

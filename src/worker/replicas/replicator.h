@@ -51,6 +51,7 @@ class Replicator {
   void put_first(const LoadedJob& job);
   void review_soon();
   void review();
+  uint64_t served_bytes_in_use() const;
   void publish();
   void evict();
   void drop(uint32_t region);

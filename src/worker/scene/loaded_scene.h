@@ -48,7 +48,7 @@ struct LoadedScene {
 
   // Only the loop may use the members below. The scene's Replicator keeps them up to date.
   Replicas replicas;
-  uint64_t served_bytes = 0;   // The size of the regions served here, with their companions.
+  uint64_t served_bytes = 0;   // Of the served regions that are in use, and all companions.
   uint64_t replica_bytes = 0;  // ReplicaSize::copied, for all the replicas.
   RouteOverrides route_overrides;
   std::shared_ptr<const Routes> routes;  // Cached by `current_routes`. Null when out of date.
