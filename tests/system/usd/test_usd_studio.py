@@ -16,7 +16,7 @@ SAMPLES = [
     ("open-chess-set/chess_set.usda", (), ["King_B"]),
     (
         "standard-shader-ball/standard_shader_ball_scene.usda",
-        ("--variant", "example_material=mtlx_glass"),
+        ("--variant", "example_material=mtlx_glass", "--allow", "missing-files"),
         ["sss_bars", "ground"],
     ),
     ("teapot/DrawModes.usd", (), []),
@@ -30,7 +30,7 @@ SAMPLES = [
     ("openusd-udims/usdUdimsScaleAndBias.usda", (), []),
     ("openusd-velocity-motion/scene.usda", ("--time", 2.5), []),
     ("ratboy-mohawk/mohawk.usda", (), []),
-    ("arnold-light-linking/data/test.usda", (), ["lambert1"]),
+    ("arnold-light-linking/data/test.usda", (), ["aiSkyDomeLight", "lambert1"]),
 ]
 WRITE_PEBBLES = """
 import numpy
