@@ -20,7 +20,8 @@ constexpr int kProbes = 6;
 
 }  // namespace
 
-Acceptor::Acceptor(asio::io_context& loop, const HostPort& bind_to, std::optional<int> buffer_bytes)
+Acceptor::Acceptor(asio::io_context& loop, const HostPort& bind_to,
+                   std::optional<LinkSizes::End> sizes)
     : acceptor_(loop), pause_(loop) {
   try {
     const tcp::endpoint local =
@@ -32,11 +33,9 @@ Acceptor::Acceptor(asio::io_context& loop, const HostPort& bind_to, std::optiona
     ::fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
     set_option(acceptor_, IPPROTO_TCP, TCP_DEFER_ACCEPT, kSilenceSeconds);
     // Connections inherit these.
-    if (buffer_bytes) set_option(acceptor_, SOL_SOCKET, SO_RCVBUF, *buffer_bytes);
-    // A small window makes packets small. If they grew with the buffer, a new link would pass a
-    // test with a padded message, and then fail on a path that drops large packets.
-    if (buffer_bytes && *buffer_bytes < kLargestSegment)
-      set_option(acceptor_, IPPROTO_TCP, TCP_MAXSEG, *buffer_bytes / 2);
+    if (sizes) set_option(acceptor_, SOL_SOCKET, SO_RCVBUF, sizes->buffer_bytes);
+    if (sizes && sizes->packet_bytes)
+      set_option(acceptor_, IPPROTO_TCP, TCP_MAXSEG, *sizes->packet_bytes);
     set_option(acceptor_, SOL_SOCKET, SO_REUSEADDR, 1);
     set_option(acceptor_, SOL_SOCKET, SO_KEEPALIVE, 1);
     set_option(acceptor_, IPPROTO_TCP, TCP_NODELAY, 1);

@@ -4,6 +4,7 @@
 #include <asio/steady_timer.hpp>
 
 #include "net/host_port.h"
+#include "net/link_sizes.h"
 #include "runtime/runtime.h"
 
 namespace ferry {
@@ -18,8 +19,8 @@ class Acceptor {
     std::function<void(const std::string& why)> on_trouble = [](const std::string&) {};
   };
 
-  // Throws Failure. Port 0 takes any free port. Without `buffer_bytes`, the kernel chooses.
-  Acceptor(asio::io_context& loop, const HostPort& bind_to, std::optional<int> buffer_bytes);
+  // Throws Failure. Port 0 takes any free port. Without `sizes`, the kernel chooses.
+  Acceptor(asio::io_context& loop, const HostPort& bind_to, std::optional<LinkSizes::End> sizes);
 
   uint16_t port() const { return port_; }
   // It accepts only so many in each turn of the loop, so that a flood cannot starve other work.

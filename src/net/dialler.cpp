@@ -30,12 +30,11 @@ std::optional<size_t> write_some(tcp::socket& socket, ByteView bytes, int flags 
 
 }  // namespace
 
-Dialler::Dialler(AsioRuntime& runtime, NameCache& names, int buffer_bytes, size_t queued_bytes,
-                 const LinkTls* tls)
+Dialler::Dialler(AsioRuntime& runtime, NameCache& names, const LinkSizes& sizes, const LinkTls* tls)
     : runtime_(runtime),
       names_(names),
-      buffer_bytes_(buffer_bytes),
-      queues_(size_t{2} * buffer_bytes, queued_bytes),
+      sizes_(sizes.outgoing),
+      queues_(size_t{2} * sizes_.buffer_bytes, sizes.all_outgoing),
       tls_(tls) {
   lifetime_.every(runtime, kSweepPeriod, [this] {
     fail_stalled();
@@ -105,12 +104,9 @@ void Dialler::connect(Link& link, Endpoints endpoints) {
   const tcp::endpoint first = endpoints.front();
   endpoints.erase(endpoints.begin());
   link.socket = tcp::socket(runtime_.loop());
-  // A peer may delay its acknowledgement until it has two segments. With jumbo frames or on
-  // loopback, a small buffer would not hold that many, and would empty 25 times a second.
-  if (std::error_code error; buffer_bytes_ < kLargestSegment) {
-    std::ignore = link.socket.open(first.protocol(), error);
-    set_option(link.socket, IPPROTO_TCP, TCP_MAXSEG, buffer_bytes_ / 2);
-  }
+  std::error_code left_to_connect;
+  std::ignore = link.socket.open(first.protocol(), left_to_connect);
+  if (sizes_.packet_bytes) set_option(link.socket, IPPROTO_TCP, TCP_MAXSEG, *sizes_.packet_bytes);
   link.socket.async_connect(
       first, link.lifetime.guard([this, &link, rest = std::move(endpoints)](std::error_code error) {
         if (error) return connect(link, rest);
@@ -120,7 +116,7 @@ void Dialler::connect(Link& link, Endpoints endpoints) {
 
 void Dialler::greet(Link& link) {
   set_option(link.socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  set_option(link.socket, SOL_SOCKET, SO_SNDBUF, buffer_bytes_);
+  set_option(link.socket, SOL_SOCKET, SO_SNDBUF, sizes_.buffer_bytes);
   if (tls_ == nullptr) return begin(link);
   link.tls = tls_->dial(link.to);
   shake_hands(link, {});
@@ -185,7 +181,7 @@ void Dialler::write(Link& link) {
 // Takes as much from the link's messages as the kernel could hold, and returns it as it will be on
 // the wire. The result lasts until the next call.
 ByteView Dialler::take_frames(Link& link) {
-  const size_t most = size_t{2} * buffer_bytes_;
+  const size_t most = size_t{2} * sizes_.buffer_bytes;
   const std::string_view hello = link.has_said_hello ? "" : kHello;
   frames_.assign(hello.begin(), hello.end());
   link.has_said_hello = true;

@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "net/framing.h"
+#include "net/link_sizes.h"
 #include "net/link_tls.h"
 #include "net/name_cache.h"
 #include "net/send_queues.h"
@@ -19,10 +20,8 @@ class Dialler {
  public:
   static constexpr size_t kLinksKeptOpen = 100;
 
-  // `queued_bytes` is for the kernel's buffers of all links. `tls` is null on a farm without
-  // secrets.
-  Dialler(AsioRuntime& runtime, NameCache& names, int buffer_bytes, size_t queued_bytes,
-          const LinkTls* tls);
+  // `tls` is null on a farm without secrets.
+  Dialler(AsioRuntime& runtime, NameCache& names, const LinkSizes& sizes, const LinkTls* tls);
 
   void report_to(std::function<void(const Address&)> on_broken);
 
@@ -72,7 +71,7 @@ class Dialler {
 
   AsioRuntime& runtime_;
   NameCache& names_;
-  const int buffer_bytes_;
+  const LinkSizes::End sizes_;
   SendQueues queues_;
   const LinkTls* const tls_;
   std::function<void(const Address&)> on_broken_;

@@ -14,12 +14,12 @@ constexpr size_t kAcceptedInATurn = 64;
 
 Listener::Listener(AsioRuntime& runtime, const HostPort& bind_to, const Limits& limits)
     : runtime_(runtime),
-      acceptor_(runtime.loop(), bind_to, limits.buffers.first_bytes),
+      acceptor_(runtime.loop(), bind_to, limits.links.incoming),
       strangers_(kMostStrangers, 0),
       handshakes_(limits.handshakes, 0),
       peers_(limits.peers, limits.unfinished_bytes),
-      kernel_buffers_(limits.buffers),
-      buffer_(size_t{2} * limits.buffers.full_bytes) {}
+      kernel_buffers_(limits.links),
+      buffer_(size_t{2} * limits.links.grown_bytes) {}
 
 void Listener::start(const LinkTls* tls, std::function<void(ByteView)> on_message,
                      std::function<bool(ByteView)> is_sound) {

@@ -18,7 +18,7 @@ class Listener {
   static constexpr size_t kMostStrangers = 128;
 
   struct Limits {
-    ReceiveBuffers::Limits buffers;
+    LinkSizes links;
     size_t handshakes = 0;
     size_t peers = 0;
     uint64_t unfinished_bytes = 0;  // Of all the messages that are on their way in.

@@ -9,12 +9,13 @@ namespace ferry {
 ReceiveBuffers::Buffer::~Buffer() { all_.growth_ -= growth_; }
 
 void ReceiveBuffers::Buffer::note_read(asio::ip::tcp::socket& socket, size_t bytes) {
-  const Limits& limits = all_.limits_;
-  const size_t growth = size_t{2} * (limits.full_bytes - limits.first_bytes);
-  const bool has_much_to_carry = 4 * bytes >= static_cast<size_t>(limits.first_bytes);
-  if (growth_ == growth || !has_much_to_carry || all_.growth_ + growth > limits.all_growth) return;
-  set_option(socket, SOL_SOCKET, SO_RCVBUF, limits.full_bytes);
-  set_option(socket, IPPROTO_TCP, TCP_WINDOW_CLAMP, 2 * limits.full_bytes);
+  const LinkSizes& sizes = all_.sizes_;
+  const size_t growth = sizes.growth();
+  if (growth_ == growth || !sizes.has_much_to_carry(bytes) ||
+      all_.growth_ + growth > sizes.all_growth)
+    return;
+  set_option(socket, SOL_SOCKET, SO_RCVBUF, sizes.grown_bytes);
+  set_option(socket, IPPROTO_TCP, TCP_WINDOW_CLAMP, 2 * sizes.grown_bytes);
   growth_ = growth;
   all_.growth_ += growth;
 }

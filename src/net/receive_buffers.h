@@ -2,6 +2,8 @@
 
 #include <asio/ip/tcp.hpp>
 
+#include "net/link_sizes.h"
+
 namespace ferry {
 
 // Bounds what the kernel holds for all of a node's incoming links together, since that counts
@@ -9,13 +11,6 @@ namespace ferry {
 // carry, while there is room. No buffer shrinks, since its peer may use any room that was offered.
 class ReceiveBuffers {
  public:
-  // The kernel doubles each buffer, for its own records.
-  struct Limits {
-    int first_bytes = 0;
-    int full_bytes = 0;
-    size_t all_growth = 0;
-  };
-
   // One link's buffer. It must not outlive its ReceiveBuffers.
   class Buffer {
    public:
@@ -31,10 +26,10 @@ class ReceiveBuffers {
     size_t growth_ = 0;
   };
 
-  explicit ReceiveBuffers(const Limits& limits) : limits_(limits) {}
+  explicit ReceiveBuffers(const LinkSizes& sizes) : sizes_(sizes) {}
 
  private:
-  const Limits limits_;
+  const LinkSizes sizes_;
   size_t growth_ = 0;
 };
 

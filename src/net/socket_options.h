@@ -4,8 +4,6 @@
 
 namespace ferry {
 
-inline constexpr int kLargestSegment = 65535;
-
 // Errors are ignored, since a missing option makes a connection slower but never wrong.
 template <typename Socket, typename Value>
 void set_option(Socket& socket, int level, int option, const Value& value) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "net/host_port.h"
+#include "net/link_sizes.h"
 #include "net/link_tls.h"
 #include "net/transport.h"
 #include "runtime/asio_runtime.h"
@@ -20,6 +21,8 @@ struct LinkOptions {
   // With the farm's key, every link is TLS, and only nodes with the same key can make one.
   std::optional<Bits256> key;
   std::vector<Address> aliases;  // See LinkTls.
+  // Every worker has a link to a coordinator, whose sizes do not follow from `socket_bytes`.
+  bool is_coordinator = false;
 };
 
 // The Transport of a real process. A connection carries messages one way, from the node that
@@ -45,6 +48,7 @@ class TcpTransport final : public Transport {
   size_t backlog(const Address& to) const override;
 
  private:
+  const LinkSizes sizes_;
   std::unique_ptr<const LinkTls> tls_;  // Null without a key.
   std::unique_ptr<Listener> listener_;
   Address address_;

@@ -160,7 +160,7 @@ TEST_F(TcpTransportTest, GivesUpOnAPeerThatStopsReadingAndReachesItOnceItReads) 
 
 TEST_F(TcpTransportTest, KeepsItsLinkToAPeerThatReadsSlowlyThroughASmallWindow) {
   Node small(runtime, 0, {.socket_bytes = 8 * kMegabyte});
-  Acceptor acceptor(runtime.loop(), {"127.0.0.1", 0}, 4 * kKilobyte);
+  Acceptor acceptor(runtime.loop(), {"127.0.0.1", 0}, LinkSizes::End{4 << 10, 2 << 10});
   std::optional<asio::ip::tcp::socket> connection;
   acceptor.open({[&](asio::ip::tcp::socket socket, const std::string&) {
     connection.emplace(std::move(socket));

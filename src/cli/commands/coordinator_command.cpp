@@ -42,7 +42,7 @@ class GatewayThread {
   GatewayThread(const NodeOptions& node, uint16_t port)
       : runtime_(node.name, kGatewayComputeThreads, node.log),
         transport_(runtime_, {node.listen.host, port}, node.advertised_host(node.listen),
-                   {.key = node.farm_key()}),
+                   {.key = node.farm_key(), .is_coordinator = true}),
         loop_([this] { runtime_.run(); }) {}
   ~GatewayThread() {
     runtime_.stop();
@@ -130,7 +130,8 @@ void run_coordinator(const CoordinatorCommand& command) {
 
   AsioRuntime runtime(node.name, kComputeThreads, node.log);
   EtcdMetadata metadata(runtime, command.etcd, tls);
-  TcpTransport transport(runtime, node.listen, node.advertised_host(node.listen), {.key = key});
+  TcpTransport transport(runtime, node.listen, node.advertised_host(node.listen),
+                         {.key = key, .is_coordinator = true});
   GatewayThread gateway(node, command.gateway_port);
   const uint64_t kernel = kernel_probe();
   std::atomic<bool> leads = false;
