@@ -3,6 +3,7 @@
 #include <netinet/tcp.h>
 
 #include "net/socket_options.h"
+#include "net/tcp_tuning.h"
 
 namespace ferry {
 namespace {
@@ -21,7 +22,7 @@ constexpr int kProbes = 6;
 }  // namespace
 
 Acceptor::Acceptor(asio::io_context& loop, const HostPort& bind_to,
-                   std::optional<LinkSizes::End> sizes)
+                   std::optional<LinkSizes::End> link)
     : acceptor_(loop), pause_(loop) {
   try {
     const tcp::endpoint local =
@@ -33,9 +34,11 @@ Acceptor::Acceptor(asio::io_context& loop, const HostPort& bind_to,
     ::fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
     set_option(acceptor_, IPPROTO_TCP, TCP_DEFER_ACCEPT, kSilenceSeconds);
     // Connections inherit these.
-    if (sizes) set_option(acceptor_, SOL_SOCKET, SO_RCVBUF, sizes->buffer_bytes);
-    if (sizes && sizes->packet_bytes)
-      set_option(acceptor_, IPPROTO_TCP, TCP_MAXSEG, *sizes->packet_bytes);
+    if (link) {
+      recover_quickly(acceptor_.native_handle());
+      set_option(acceptor_, SOL_SOCKET, SO_RCVBUF, link->buffer_bytes);
+      if (link->packet_bytes) set_option(acceptor_, IPPROTO_TCP, TCP_MAXSEG, *link->packet_bytes);
+    }
     set_option(acceptor_, SOL_SOCKET, SO_REUSEADDR, 1);
     set_option(acceptor_, SOL_SOCKET, SO_KEEPALIVE, 1);
     set_option(acceptor_, IPPROTO_TCP, TCP_NODELAY, 1);

@@ -19,8 +19,9 @@ class Acceptor {
     std::function<void(const std::string& why)> on_trouble = [](const std::string&) {};
   };
 
-  // Throws Failure. Port 0 takes any free port. Without `sizes`, the kernel chooses.
-  Acceptor(asio::io_context& loop, const HostPort& bind_to, std::optional<LinkSizes::End> sizes);
+  // Throws Failure. Port 0 takes any free port. `link` is for links between nodes. The kernel
+  // sizes any other connection.
+  Acceptor(asio::io_context& loop, const HostPort& bind_to, std::optional<LinkSizes::End> link);
 
   uint16_t port() const { return port_; }
   // It accepts only so many in each turn of the loop, so that a flood cannot starve other work.

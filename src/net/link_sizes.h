@@ -16,7 +16,8 @@ struct LinkSizes {
   // One end of one link.
   struct End {
     int buffer_bytes = 0;
-    std::optional<int> packet_bytes;  // Without it, they are as large as the path allows.
+    // A limit for the link's life. A packet is also never over half of the largest window so far.
+    std::optional<int> packet_bytes;
   };
 
   // `socket_bytes` is for both directions.
@@ -25,9 +26,10 @@ struct LinkSizes {
 
   // What an incoming link that grows takes of `all_growth`.
   size_t growth() const { return size_t{2} * (grown_bytes - incoming.buffer_bytes); }
-  // Whether a link that has brought so much in one read should grow.
-  bool has_much_to_carry(size_t bytes) const {
-    return 4 * bytes >= static_cast<size_t>(incoming.buffer_bytes);
+  // Whether a link grows that has brought so much in one read, if the others have taken `taken`.
+  bool lets_grow(size_t bytes, size_t taken) const {
+    return 4 * bytes >= static_cast<size_t>(incoming.buffer_bytes) &&
+           taken + growth() <= all_growth;
   }
 
   uint64_t socket_bytes = 0;

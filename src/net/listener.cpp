@@ -69,8 +69,11 @@ void Listener::read(Place connection) {
   connection->socket.async_wait(
       tcp::socket::wait_read,
       connection->lifetime.guard([this, connection](std::error_code) { read(connection); }));
-  if (!connection->slot->is_in(peers_)) return;
-  connection->buffer.note_read(connection->socket, bytes.size());
+  const bool is_peer = connection->slot->is_in(peers_);
+  // A first record may be several windows long, so the buffer does not wait for it.
+  if (is_peer || (connection->tls && connection->tls->is_established()))
+    connection->buffer.note_read(connection->socket, bytes.size());
+  if (!is_peer) return;
   connection->slot->hold(connection->frames.held_bytes() +
                          (connection->tls ? connection->tls->held_bytes() : 0));
 }

@@ -11,9 +11,7 @@ ReceiveBuffers::Buffer::~Buffer() { all_.growth_ -= growth_; }
 void ReceiveBuffers::Buffer::note_read(asio::ip::tcp::socket& socket, size_t bytes) {
   const LinkSizes& sizes = all_.sizes_;
   const size_t growth = sizes.growth();
-  if (growth_ == growth || !sizes.has_much_to_carry(bytes) ||
-      all_.growth_ + growth > sizes.all_growth)
-    return;
+  if (growth_ == growth || !sizes.lets_grow(bytes, all_.growth_)) return;
   set_option(socket, SOL_SOCKET, SO_RCVBUF, sizes.grown_bytes);
   set_option(socket, IPPROTO_TCP, TCP_WINDOW_CLAMP, 2 * sizes.grown_bytes);
   growth_ = growth;

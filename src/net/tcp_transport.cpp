@@ -56,4 +56,6 @@ size_t TcpTransport::backlog() const { return dialler_->backlog(); }
 
 size_t TcpTransport::backlog(const Address& to) const { return dialler_->backlog(to); }
 
+LinkTroubles TcpTransport::troubles() const { return dialler_->troubles(); }
+
 }  // namespace ferry

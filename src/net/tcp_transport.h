@@ -46,6 +46,7 @@ class TcpTransport final : public Transport {
   void probe(const Address& to, std::function<void(bool)> done) override;
   size_t backlog() const override;
   size_t backlog(const Address& to) const override;
+  LinkTroubles troubles() const override;
 
  private:
   const LinkSizes sizes_;

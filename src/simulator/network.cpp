@@ -46,7 +46,7 @@ class SimulatedTransport::Link : public std::enable_shared_from_this<Link> {
                  Duration(size * 1'000'000 / network_.bytes_per_second);
     set_bytes(bytes_ + message.size());
     messages_.push_back({wire_free_ + timeline_.between(network_.latency / 2, 2 * network_.latency),
-                         std::move(message), size});
+                         std::move(message), size, timeline_.now()});
     if (messages_.size() == 1) carry_at(messages_.front().due);
   }
 
@@ -64,8 +64,10 @@ class SimulatedTransport::Link : public std::enable_shared_from_this<Link> {
   }
 
   void fail() {
-    if (sender_ != nullptr) return sender_->fail(to_);
-    messages_.clear();
+    if (sender_ == nullptr) return messages_.clear();
+    for (const Message& message : messages_) count_if_late(message);
+    ++(receiver_life_ ? sender_->troubles_.broken_links : sender_->troubles_.failed_dials);
+    sender_->fail(to_);
   }
 
  private:
@@ -73,7 +75,13 @@ class SimulatedTransport::Link : public std::enable_shared_from_this<Link> {
     Time due;
     Bytes bytes;
     size_t modelled_size = 0;
+    Time sent;
   };
+
+  void count_if_late(const Message& message) {
+    if (sender_ != nullptr && timeline_.now() - message.sent > LinkTroubles::kLate)
+      ++sender_->troubles_.late_messages;
+  }
 
   void set_bytes(size_t bytes) {
     if (sender_ == nullptr) return;
@@ -122,6 +130,7 @@ class SimulatedTransport::Link : public std::enable_shared_from_this<Link> {
   }
 
   void deliver(SimulatedTransport& receiver) {
+    count_if_late(messages_.front());
     Bytes message = std::move(messages_.front().bytes);
     const size_t size = messages_.front().modelled_size;
     messages_.pop_front();

@@ -56,6 +56,7 @@ class SimulatedTransport final : public Transport {
   void probe(const Address& to, std::function<void(bool)> done) override;
   size_t backlog() const override { return backlog_; }
   size_t backlog(const Address& to) const override;
+  LinkTroubles troubles() const override { return troubles_; }
 
  private:
   class Link;
@@ -71,6 +72,7 @@ class SimulatedTransport final : public Transport {
   std::map<Address, std::shared_ptr<Link>> links_;
   std::map<Address, Time> failed_at_;
   size_t backlog_ = 0;
+  LinkTroubles troubles_;
 };
 
 }  // namespace ferry::simulator

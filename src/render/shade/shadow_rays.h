@@ -1,6 +1,6 @@
 #pragma once
 
-#include "render/shade/shade.h"
+#include "render/shade/landing.h"
 
 namespace ferry {
 
@@ -16,41 +16,38 @@ struct LaneTexturing {
   int lane;
 };
 
-// The share of a shadow ray's light that gets through the fog or the solid that it starts in. A
-// shadow ray that reaches its light leaves no solid that is among its blockers, so the whole
-// attenuation is known when the ray is made. Any other solid takes nothing from it.
-Rgb transmittance_along(const Frame& frame, Ray ray, float distance, const SolidStack& solids,
-                        LinkSet blockers);
+// What a shadow ray brings if nothing is in its way.
+inline Contribution light_of(const Frame& frame, const ShadowRay& shadow) {
+  return {shadow.light, shadow.label.group, shadow.passes,
+          frame.clamp.mark(shadow.key.sample, shadow.label.is_indirect)};
+}
 
-// Completes a shadow ray that carries the light as if nothing lay between. It applies the light's
-// texture and controls, and what the ray travels through. The ray then goes into
-// `slot`, unless it is black or its light casts no shadows. Returns false if a page was lacking.
+// Completes a shadow ray that starts within `solids`, and carries the light as if nothing lay
+// between. It applies the light's texture and controls, and what the ray travels through. The
+// landing then casts it, unless it is black or its light casts no shadows. Returns false if a page
+// was lacking.
 [[gnu::always_inline]] inline bool cast_shadow(const Frame& frame, ShadowRay shadow,
-                                               SampledLight light, LaneTexturing textures,
-                                               Landing& landing, std::optional<ShadowRay>& slot) {
+                                               SolidStack solids, SampledLight light,
+                                               LaneTexturing textures, Landing& landing) {
   const LightTraits& traits = light.origin.traits;
-  Rgb& color = shadow.light.color;
-  shadow.light.group = traits.group;
-  shadow.extras.link = traits.blockers;
+  shadow.key = landing.path->key;
+  shadow.label = {traits.group, landing.path->scatterings() > 0, traits.blockers};
   if (light.origin.texture != nullptr) {
     const std::optional<Rgb> texel = textures.texturing.look_up(textures.lane, light.origin);
     if (!texel) return false;
-    color *= frame.colors.tint(*texel, light.radiance);
+    shadow.light *= frame.colors.tint(*texel, light.radiance);
   }
   if (frame.has_media && traits.casts_shadows) {
-    color *= transmittance_along(frame, shadow.ray, shadow.distance, shadow.extras.solids,
-                                 traits.blockers);
+    const auto [unabsorbed, unscattered] =
+        frame.media.along(shadow.ray, shadow.distance, solids, traits.blockers);
+    shadow.light *= unabsorbed * unscattered;
   }
-  shadow.extras.solids = {};
-  shadow.extras.salt = frame.salt_of(landing.path->sample);
-  shadow.extras.clamped_sample =
-      frame.clamp.mark(landing.path->sample, landing.path->scatterings() + 1);
 
-  if (is_black(color)) return true;
+  if (is_black(shadow.light)) return true;
   if (traits.casts_shadows) {
-    slot = shadow;
+    landing.scatter.shadows.push_back(shadow);
   } else {
-    landing.scatter.add_light(shadow.contribution());
+    landing.scatter.add_light(light_of(frame, shadow));
   }
   return true;
 }
