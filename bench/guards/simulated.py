@@ -30,7 +30,6 @@ def work(frame: Frame) -> Counts:
         "hops_a_path": frame["hops"] / paths,
         "bytes_a_hop": frame["ray_bytes"] / frame["hops"],
         "result_bytes_a_path": frame["result_bytes"] / paths,
-        "texture_kilobytes": frame["texture_bytes"] / 1024,
     }
 
 

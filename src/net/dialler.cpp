@@ -7,6 +7,7 @@
 
 #include "net/host_port.h"
 #include "net/socket_options.h"
+#include "net/tcp_tuning.h"
 
 namespace ferry {
 namespace {
@@ -18,6 +19,11 @@ using asio::ip::tcp;
 constexpr Duration kPatience = 4s;
 constexpr Duration kRedialPause = 100ms;
 constexpr Duration kSweepPeriod = 500ms;
+constexpr Duration kLateCountSpacing = 100ms;
+// The kernel cuts packets when it is given the bytes, to suit the peer's window at that time. So
+// while a new link's window is still opening, it is given little more than it can send at once.
+constexpr uint64_t kOpeningBytes = 64 * kKilobyte;
+constexpr int kUnsentWhileOpening = 1 << 10;
 
 // Returns how much the socket took, or nothing if the connection has failed.
 std::optional<size_t> write_some(tcp::socket& socket, ByteView bytes, int flags = 0) {
@@ -30,13 +36,13 @@ std::optional<size_t> write_some(tcp::socket& socket, ByteView bytes, int flags 
 
 }  // namespace
 
-Dialler::Dialler(AsioRuntime& runtime, NameCache& names, int buffer_bytes, size_t queued_bytes,
-                 const LinkTls* tls)
+Dialler::Dialler(AsioRuntime& runtime, NameCache& names, const LinkSizes& sizes, const LinkTls* tls)
     : runtime_(runtime),
       names_(names),
-      buffer_bytes_(buffer_bytes),
-      queues_(size_t{2} * buffer_bytes, queued_bytes),
-      tls_(tls) {
+      sizes_(sizes.outgoing),
+      queues_(size_t{2} * sizes_.buffer_bytes, sizes.all_outgoing),
+      tls_(tls),
+      first_late_(runtime, [this] { count_late_messages(); }) {
   lifetime_.every(runtime, kSweepPeriod, [this] {
     fail_stalled();
     close_unused();
@@ -54,6 +60,9 @@ void Dialler::send(const Address& to, Bytes message) {
   link.backlog += message.size();
   backlog_ += message.size();
   link.messages.push_back(std::move(message));
+  const Instant now = runtime_.now();
+  link.waiting.note_sent(now);
+  first_late_.ring_by(now + LinkTroubles::kLate);
   if (link.state != Link::State::kIdle) return;
   link.state = Link::State::kWriting;
   runtime_.after({}, link.lifetime.guard([this, &link] { write(link); }));
@@ -88,39 +97,40 @@ void Dialler::dial(Link& link) {
   HostPort address;
   try {
     address = HostPort::parse(link.to);
-  } catch (const BadInput&) {
-    return fail(link);
+  } catch (const BadInput& error) {
+    return give_up_dialling(link, error.what());
   }
   // A link that fails meanwhile leaves the lookup running, for the next link to use.
   names_.resolve(address, link.lifetime.guard([this, &link](Endpoints found) {
     link.stalled_sweeps = 0;
-    connect(link, std::move(found));
+    connect(link, std::move(found), asio::error::host_not_found);
   }),
-                 link.lifetime.guard([this, &link] { fail(link); }));
+                 link.lifetime.guard([this, &link] {
+                   give_up_dialling(link, "its name has another address now");
+                 }));
 }
 
 // Tries each endpoint in turn.
-void Dialler::connect(Link& link, Endpoints endpoints) {
-  if (endpoints.empty()) return fail(link);
+void Dialler::connect(Link& link, Endpoints endpoints, std::error_code last_error) {
+  if (endpoints.empty()) return give_up_dialling(link, last_error.message());
   const tcp::endpoint first = endpoints.front();
   endpoints.erase(endpoints.begin());
   link.socket = tcp::socket(runtime_.loop());
-  // A peer may delay its acknowledgement until it has two segments. With jumbo frames or on
-  // loopback, a small buffer would not hold that many, and would empty 25 times a second.
-  if (std::error_code error; buffer_bytes_ < kLargestSegment) {
-    std::ignore = link.socket.open(first.protocol(), error);
-    set_option(link.socket, IPPROTO_TCP, TCP_MAXSEG, buffer_bytes_ / 2);
-  }
+  std::error_code left_to_connect;
+  std::ignore = link.socket.open(first.protocol(), left_to_connect);
+  recover_quickly(link.socket.native_handle());
+  if (sizes_.packet_bytes) set_option(link.socket, IPPROTO_TCP, TCP_MAXSEG, *sizes_.packet_bytes);
   link.socket.async_connect(
       first, link.lifetime.guard([this, &link, rest = std::move(endpoints)](std::error_code error) {
-        if (error) return connect(link, rest);
+        if (error) return connect(link, rest, error);
         greet(link);
       }));
 }
 
 void Dialler::greet(Link& link) {
   set_option(link.socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  set_option(link.socket, SOL_SOCKET, SO_SNDBUF, buffer_bytes_);
+  set_option(link.socket, SOL_SOCKET, SO_SNDBUF, sizes_.buffer_bytes);
+  set_option(link.socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kUnsentWhileOpening);
   if (tls_ == nullptr) return begin(link);
   link.tls = tls_->dial(link.to);
   shake_hands(link, {});
@@ -131,7 +141,8 @@ void Dialler::shake_hands(Link& link, ByteView input) {
   if (!link.tls->receive(input, output, [](ByteView) { return false; })) return refuse(link);
   // The handshake fits in any socket's buffer. Its last part waits to share a packet with frames.
   const int flags = link.tls->is_established() ? MSG_MORE : 0;
-  if (write_some(link.socket, output, flags) != output.size()) return fail(link);
+  if (write_some(link.socket, output, flags) != output.size())
+    return give_up_dialling(link, "it hung up");
   if (link.tls->is_established()) return begin(link);
   link.socket.async_wait(
       tcp::socket::wait_read, link.lifetime.guard([this, &link](std::error_code) {
@@ -146,6 +157,7 @@ void Dialler::shake_hands(Link& link, ByteView input) {
 void Dialler::refuse(Link& link) {
   runtime_.warn("{} did not prove that it is that node of this farm; have both the same farm.key?",
                 LogField("peer", link.to));
+  ++troubles_.failed_dials;
   fail(link);
 }
 
@@ -153,7 +165,7 @@ void Dialler::begin(Link& link) {
   // The peer writes nothing more, so anything to read is the end of the connection.
   link.socket.async_read_some(
       asio::buffer(&unwanted_, 1),
-      link.lifetime.guard([this, &link](std::error_code, size_t) { fail(link); }));
+      link.lifetime.guard([this, &link](std::error_code, size_t) { note_closed(link); }));
   link.state = Link::State::kWriting;
   link.stalled_sweeps = 0;
   write(link);
@@ -165,8 +177,10 @@ void Dialler::write(Link& link) {
   const ByteView bytes = link.unsent.empty() ? take_frames(link) : ByteView(link.unsent);
   const size_t room = queues_.room(link.socket.native_handle(), bytes.size(), runtime_.now());
   const std::optional<size_t> count = write_some(link.socket, bytes.first(room));
-  if (!count) return fail(link);
+  if (!count) return note_closed(link);
   queues_.note_written(link.socket.native_handle(), *count);
+  if (link.written < kOpeningBytes && link.written + *count >= kOpeningBytes)
+    set_option(link.socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, 0);
   link.written += *count;
   const bool lacks_room = room < bytes.size();
   if (*count > 0 || link.unsent.empty()) keep_unsent(link, bytes.subspan(*count));
@@ -185,7 +199,7 @@ void Dialler::write(Link& link) {
 // Takes as much from the link's messages as the kernel could hold, and returns it as it will be on
 // the wire. The result lasts until the next call.
 ByteView Dialler::take_frames(Link& link) {
-  const size_t most = size_t{2} * buffer_bytes_;
+  const size_t most = size_t{2} * sizes_.buffer_bytes;
   const std::string_view hello = link.has_said_hello ? "" : kHello;
   frames_.assign(hello.begin(), hello.end());
   link.has_said_hello = true;
@@ -203,6 +217,7 @@ ByteView Dialler::take_frames(Link& link) {
     link.backlog -= message.size();
     backlog_ -= message.size();
     link.messages.pop_front();
+    link.waiting.note_framed(link.written + frames_.size());  // TLS will add a few bytes.
   }
   if (!link.tls) return frames_;
   records_.clear();
@@ -216,11 +231,58 @@ void Dialler::keep_unsent(Link& link, ByteView bytes) {
   link.unsent = Bytes(bytes.begin(), bytes.end());
 }
 
+void Dialler::give_up_dialling(Link& link, std::string_view why) {
+  runtime_.warn("cannot make a link to {}: {}", LogField("peer", link.to), why);
+  ++troubles_.failed_dials;
+  fail(link);
+}
+
+void Dialler::note_closed(Link& link) {
+  runtime_.warn("the link to {} is broken: it was closed at the other end",
+                LogField("peer", link.to));
+  ++troubles_.broken_links;
+  fail(link);
+}
+
+void Dialler::note_stalled(Link& link) {
+  if (link.state == Link::State::kDialling) return give_up_dialling(link, "it does not answer");
+  runtime_.warn("the link to {} is broken: nothing was acknowledged for {:.0f} s ({})",
+                LogField("peer", link.to), seconds(kPatience),
+                describe_connection(link.socket.native_handle()));
+  ++troubles_.broken_links;
+  fail(link);
+}
+
 void Dialler::fail(Link& link) {
   const Address to = link.to;
   disconnect(to);
   add_link(to, kRedialPause);
   if (on_broken_) on_broken_(to);
+}
+
+uint64_t Dialler::acknowledged_by_now(Link& link) {
+  const uint64_t queued = unacknowledged_bytes(link.socket.native_handle());
+  return link.written - std::min(link.written, queued);
+}
+
+// The sweeps forget nearly all messages in time, so this seldom has to ask the kernel.
+void Dialler::count_late_messages() {
+  const Instant now = runtime_.now();
+  const Instant long_ago = now - LinkTroubles::kLate;
+  for (auto& [to, link] : links_) {
+    if (link.waiting.oldest_uncounted().value_or(now) <= long_ago)
+      link.waiting.note_acknowledged(acknowledged_by_now(link));
+    if (const uint64_t late = link.waiting.take_sent_by(long_ago); late > 0) {
+      troubles_.late_messages += late;
+      runtime_.warn("{} message(s) to {} have waited for over a second ({})",
+                    LogField("messages", late), LogField("peer", to),
+                    link.state == Link::State::kDialling
+                        ? "the link is still being made"
+                        : describe_connection(link.socket.native_handle()));
+    }
+    if (const std::optional<Instant> sent = link.waiting.oldest_uncounted())
+      first_late_.ring_by(std::max(*sent + LinkTroubles::kLate, now + kLateCountSpacing));
+  }
 }
 
 // This finds a peer that is gone, and one that has stopped reading. TCP_USER_TIMEOUT cannot serve:
@@ -229,8 +291,8 @@ bool Dialler::has_got_nowhere(Link& link) {
   if (link.state == Link::State::kDialling) return true;
   if (link.acknowledged == link.written) return false;
   const uint64_t before = link.acknowledged;
-  const uint64_t queued = unacknowledged_bytes(link.socket.native_handle());
-  link.acknowledged = link.written - std::min(link.written, queued);
+  link.acknowledged = acknowledged_by_now(link);
+  link.waiting.note_acknowledged(link.acknowledged);
   return link.acknowledged == before;
 }
 
@@ -241,7 +303,7 @@ void Dialler::fail_stalled() {
     if (link.stalled_sweeps * kSweepPeriod > kPatience) stalled.push_back(to);
   }
   for (const Address& to : stalled) {
-    if (const auto found = links_.find(to); found != links_.end()) fail(found->second);
+    if (const auto found = links_.find(to); found != links_.end()) note_stalled(found->second);
   }
 }
 
