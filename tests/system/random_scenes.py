@@ -145,6 +145,9 @@ class RandomScene:
         shares = "metalness roughness specular_weight transmission_weight coat_weight coat_roughness sheen_roughness"
         values = {key: self.share() for key in shares.split()}
         values |= {key: self.color() for key in ("base_color", "coat_color", "sheen_color")}
+        values |= {key: self.share() for key in ("diffuse_roughness", "metal_weight", "glass_specular_weight", "fuzz_weight")}
+        values |= {key: self.color() for key in ("glass_specular_color", "metal_color", "glass_color")}
+        values |= dict.fromkeys(("classic_oren_nayar", "schlick_specular", "separate_colors"), True)
         values |= {"ior": self.one_of(1, 4), "anisotropy": self.one_of(-1, 0.5, 1), "anisotropy_rotation": 70}
         absorbing = self.one_of({}, {"transmission_color": self.color(), "transmission_depth": self.size})
         return {"name": self.one_of("*", *self.names)} | self.some_of(0.2, thin_walled=self.chance(0.5), **values) | absorbing
@@ -159,7 +162,10 @@ class RandomScene:
             lens_radius=0.05 * self.size,
             orthographic_height=4 * self.size,
             exposure=self.one_of(1e-3, 30),
-            motion={"position": [0.3 * self.size, 0, 0], "fov": 2},
+            motion={"position": [0.3 * self.size, 0, 0], "fov": 2}
+            | self.some_of(0.5, via=[{"time": 0.3, "up": [0.2, 0, 0], "lens_radius": 0.02 * self.size, "shift": [0.1, 0]}]),
+            shift=(0.2, -0.1),
+            pixel_aspect=self.one_of(0.9, 2),
         ) | {"focus_distance": 5 * self.size}
 
     def make_shot(self):
@@ -185,6 +191,7 @@ class RandomScene:
             overscan=(3, 1),
             transparent_sky=True,
             half_floats=True,
+            planar_depth=True,
             color_space="acescg",
             convert_colors=False,
             filter={"shape": self.one_of("box", "triangle"), "radius": self.one_of(0, 2)},
