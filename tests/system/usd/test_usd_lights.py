@@ -277,6 +277,12 @@ class Refusals(LightTest):
         self.layer("open.usda", prim("Camera", "lens", "double shutter:close = 0.5"), *WALL, prim("RectLight", "lamp", moves))
         self.assertIn("--allow motion", self.ferry("shot", "open.usda", expect=2).stderr)
 
+    def dome_coloured_by(self, node):
+        shader = prim("Shader", "color", f'uniform token info:id = "{node}"', "asset inputs:filename = @sky.exr@")
+        graph = prim("NodeGraph", "graph", "token outputs:color.connect = </graph/color.outputs:out>", shader)
+        own = 'string primvars:arnold:shaders = "/graph"'
+        return prim("DomeLight", "lamp", inputs(texture__file="@sky.exr@"), own), graph
+
     def test_each_by_its_kind(self):
         self.image("sky.exr", [[RED]])
         filtered = "rel light:filters = </gel>"
@@ -292,13 +298,16 @@ class Refusals(LightTest):
             ("lights", prim("DomeLight", "lamp", inputs(texture__file="@sky.exr@"), 'token inputs:texture:format = "angular"')),
             ("lights", prim("GeometryLight", "lamp")),
             ("renderer-nodes", prim("PluginLight", "lamp")),
+            ("renderer-nodes", *self.dome_coloured_by("arnold:physical_sky")),
         ):
             with self.subTest(prims[0]):
                 self.assert_refused(kind, *prims)
 
     def test_what_changes_nothing_is_no_error(self):
         hidden = prim("LightFilter", "gel", 'token visibility = "invisible"')
+        self.image("sky.exr", [[RED]])
         for prims in (
+            self.dome_coloured_by("arnold:image"),
             [prim("RectLight", "lamp", "rel light:filters = </gel>"), hidden],
             [prim("RectLight", "lamp", inputs(intensity=0, shadow__distance=3, texture__file="@none.exr@"))],
             [prim("RectLight", "lamp", inputs(shadow__enable=False, shadow__color=(1, 0, 0), shadow__falloff=2))],

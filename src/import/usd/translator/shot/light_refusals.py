@@ -1,6 +1,8 @@
 """What a light may ask for, and Ferry cannot give."""
 
-from pxr import UsdLux, UsdShade
+from collections.abc import Iterator
+
+from pxr import Usd, UsdLux, UsdShade
 
 from shot.light_inputs import LightInputs
 
@@ -21,8 +23,12 @@ BARN_DOORS = ("barndoorleft", "barndoorright", "barndoortop", "barndoorbottom")
 def refuse_what_is_lacking(get: LightInputs, casts_shadows: bool) -> None:
     """Of a light that shines."""
     context, prim = get.context, get.prim
-    if _has_filters(get) or _has_arnolds_filters(get) or any(map(get, BARN_DOORS)):
+    shaders = list(_arnolds_shaders(get))
+    has_arnolds_filters = any(is_filter and not _is_idle_decay(get, node) for is_filter, node in shaders)
+    if _has_filters(get) or has_arnolds_filters or any(map(get, BARN_DOORS)):
         context.unsupported(prim, "light-filters", "a light's filters are ignored")
+    if any(not is_filter and not _is_own_image(get, node) for is_filter, node in shaders):
+        context.unsupported(prim, "renderer-nodes", "a light's UsdLux inputs are used, and not its shaders for Arnold")
     is_tinted = any(get("shadow:color", ())) or any(get("primvars:arnold:shadow_color", ()))
     if casts_shadows and (is_tinted or get("primvars:arnold:shadow_density", 1) != 1):
         context.unsupported(prim, "lights", "a light's shadows are black, whatever colour it gives them")
@@ -41,19 +47,25 @@ def _has_filters(get: LightInputs) -> bool:
     return any(not one or (one.IsActive() and get.context.get(one, "visibility") != "invisible") for one in filters)
 
 
-def _has_arnolds_filters(get: LightInputs) -> bool:
-    """Maya gives every light a decay, which does nothing until one of its ranges is turned on."""
+def _arnolds_shaders(get: LightInputs) -> Iterator[tuple[bool, Usd.Prim]]:
+    """Whether each is a filter, and its node."""
     path = get("primvars:arnold:shaders")
     if not isinstance(path, str) or not (graph := get.prim.GetStage().GetPrimAtPath(path)):
-        return False
+        return
     for output in UsdShade.ConnectableAPI(graph).GetOutputs():
         for connection in output.GetAttr().GetConnections():
-            if not (node := graph.GetStage().GetPrimAtPath(connection.GetPrimPath())):
-                continue
-            if not output.GetBaseName().startswith("filters"):
-                get.context.warn(get.prim, "its UsdLux inputs are used, and not the shaders that it has for Arnold")
-            elif get.context.get(node, "info:id") != "arnold:light_decay" or any(
-                get.context.get(node, f"inputs:use_{end}_atten") for end in ("near", "far")
-            ):
-                return True
-    return False
+            if node := graph.GetStage().GetPrimAtPath(connection.GetPrimPath()):
+                yield output.GetBaseName().startswith("filters"), node
+
+
+def _is_idle_decay(get: LightInputs, node: Usd.Prim) -> bool:
+    """Maya gives every light a decay, which does nothing until one of its ranges is turned on."""
+    ranges = (get.context.get(node, f"inputs:use_{end}_atten") for end in ("near", "far"))
+    return bool(get.context.get(node, "info:id") == "arnold:light_decay") and not any(ranges)
+
+
+def _is_own_image(get: LightInputs, node: Usd.Prim) -> bool:
+    """Arnold's exporter states a light's image twice: as a shader, and as the UsdLux input."""
+    files = (get.context.get(node, "inputs:filename"), get("texture:file"))
+    paths = {getattr(file, "path", file) for file in files}
+    return bool(get.context.get(node, "info:id") == "arnold:image") and len(paths) == 1
