@@ -38,6 +38,15 @@ Millions of instructions under Valgrind, on one thread, for a forest of 238,000 
 It was meant to shorten `src/`, and did not. It added 106 lines beside the 358 of the converter: the optional and growing sections cost more
 than the second tags had.
 
+## Two side effects
+
+A triangle's id hashes its material, and the hash covers all of `SurfaceExtras`. So when that grew, new bakes of materials with extras drew other
+noise in their cut-outs, and 15 of the 36 random scenes changed. With the hash cut to the first 44 bytes none did. Old folders keep their ids and bits.
+
+A texture is stored with a region that is drawn by the regions' ids, so a new tag deals the textures afresh. The guard
+`traced.waterfront.texture_kilobytes` was recorded as 642 with the former tags, and counts 810. With three other digits in the tag, and no other change,
+it counted 752, 908 and 911. That spread is wider than the guard's margin of 10%. All four are above 642, so there may be a second cause.
+
 ## What is left
 
 Packed regions cannot be views of these. Their converter must copy, and docs/formats.md says what it then owes the accounts and the peers.
