@@ -1,12 +1,12 @@
 """Who sees a light: by UsdLux's factors, and by the attributes of Arnold, RenderMan and Karma."""
 
 import dataclasses
-import re
 from typing import Any
 
 from pxr import UsdGeom
 
 from shot.light_inputs import LightInputs
+from shot.visibility import karma_includes
 
 # The first that a light has decides. Arnold's own is a factor, and the others are switches.
 CAMERA_ATTRIBUTES = (
@@ -75,14 +75,3 @@ def _camera_factor(get: LightInputs, is_seen_by_default: bool) -> float:
         return 0
     said = (value for name in CAMERA_ATTRIBUTES if (value := get(name)) is not None)
     return max(float(next(said, is_seen_by_default)), 0)
-
-
-def karma_includes(pattern: str, name: str) -> bool:
-    """A pattern has alternatives, such as `diffuse|sss`. Each may take names away, as `-coat&-reflect` does."""
-
-    def includes(terms: list[str]) -> bool:
-        taken = {term[1:] for term in terms if term[0] in "-!"}
-        given = {term.lstrip("+") for term in terms if term[0] not in "-!"} or {"*"}
-        return bool(terms and given & {"*", name} and not taken & {"*", name})
-
-    return any(includes(re.findall(r"[^&\s]+", alternative)) for alternative in pattern.split("|"))
