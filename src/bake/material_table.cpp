@@ -43,10 +43,20 @@ void check(const Material& material, const std::string& place) {
   }
 }
 
+// Without the defaults at their end, so that adding a parameter changes no triangle's id.
+ByteView bytes_in_use(const SurfaceExtras& extras) {
+  static constexpr SurfaceExtras kDefaults;
+  const ByteView own = bytes_of(std::span(&extras, 1));
+  const ByteView usual = bytes_of(std::span(&kDefaults, 1));
+  size_t size = own.size();
+  while (size > offsetof(SurfaceExtras, diffuse_roughness) && own[size - 1] == usual[size - 1])
+    --size;
+  return own.first(size);
+}
+
 BlobId fingerprint_of(NameKey name, NameKey object, const Material& material) {
   uint64_t hash = hash_bytes(bytes_of(std::span(&material.parameters, 1)), hash_of(name, object));
-  if (material.extras != SurfaceExtras{})
-    hash = hash_bytes(bytes_of(std::span(&material.extras, 1)), hash);
+  if (material.extras != SurfaceExtras{}) hash = hash_bytes(bytes_in_use(material.extras), hash);
   if (!material.maths.empty()) hash = hash_bytes(bytes_of(material.maths), hash);
   return {hash, hash_bytes(bytes_of(material.bindings), hash)};
 }
