@@ -1,8 +1,12 @@
 """The base of the tests that need a farm."""
 
+import atexit
+import contextlib
+import functools
 import json
 import os
 import sys
+import tempfile
 
 from harness import FERRY, FerryTest
 from local_farm import LocalFarm, wait_until
@@ -88,3 +92,22 @@ class FarmTest(FerryTest):
         self.assert_same_image("farm.exr", reference)
         (self.folder / "farm.exr").unlink()
         return json.loads((self.folder / "stats.json").read_text())
+
+
+@functools.cache
+def shared_farm(replicas: str) -> LocalFarm:
+    """It ends with the process."""
+    stack = contextlib.ExitStack()
+    atexit.register(stack.close)
+    folder = stack.enter_context(tempfile.TemporaryDirectory(prefix="ferry-test-"))
+    farm = stack.enter_context(LocalFarm(FERRY, os.path.join(folder, "farm")))
+    return farm.up("--workers", 4, "--worker-threads", 1, "--worker-memory", "128MB", "--replicas", replicas)
+
+
+class SharedFarmTest(FarmTest):
+    """For tests that only render. CTest runs all of these in one process, so they share two farms."""
+
+    def use_farm(self, replicas: str) -> None:
+        """`replicas` is "on" or "off"."""
+        self.farm = shared_farm(replicas)
+        self.addCleanup(self.show_logs_if_failed, self.farm)

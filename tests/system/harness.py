@@ -6,9 +6,9 @@ FERRY names the program (default build/ferry), FERRY_CLANG the same built by cla
 build-clang/ferry), FERRY_SCENES the sample scenes (default ../shared/scenes), and FERRY_WHEELS the
 virtual environments of `./run wheels` (default build/wheels).
 
-CTest runs each class that defines a test as one test. At the top of such a class, `processors = N`
-and `timeout = SECONDS` replace the defaults below; CMake reads them from the text, so they must be
-plain numbers, and are not inherited.
+CTest runs each class that defines a test as one test, and every SharedFarmTest as system.shared_farm.
+At the top of a class, `processors = N` and `timeout = SECONDS` replace the defaults below; CMake reads them
+from the text, so they must be plain numbers, and are not inherited.
 """
 
 import contextlib
@@ -180,7 +180,8 @@ def main(script, *classes):
     """A run that passed with any test skipped counts as skipped."""
     sys.path += sorted({str(test.parent) for test in ROOT.glob("tests/system/*/test_*.py")})
     module = pathlib.Path(script).stem
-    result = unittest.main(module, argv=[script, *classes], exit=False, verbosity=2).result
+    names = [name if name.startswith("test_") else f"{module}.{name}" for name in classes] or [module]
+    result = unittest.main(None, argv=[script, *names], exit=False, verbosity=2).result
     if not result.wasSuccessful() or not (result.testsRun or result.skipped):
         return 1
     return SKIPPED_EXIT_CODE if result.skipped else 0

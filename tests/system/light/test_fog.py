@@ -5,7 +5,7 @@ import math
 import subprocess
 
 import numpy
-from farm import FarmTest
+from farm import SharedFarmTest
 from harness import read_exr
 from made_scenes import Gltf, MadeSceneTest, ball, camera, cube, lambert, moved, rotate, scale, square, translate
 from test_direct_light import unit
@@ -233,15 +233,13 @@ class MultipleScattering(FogTest):
         numpy.testing.assert_allclose(found, expected, 0.08)
 
 
-class FogOnAFarm(FarmTest, MadeSceneTest):
-    processors = 4
-
+class FogOnAFarm(SharedFarmTest, MadeSceneTest):
     def assert_same_on_farm(self, *frame):
         reference = self.reference(*frame)
-        self.start_farm(4, replicas="off")
+        self.use_farm("off")
         stats = self.assert_farm_renders(frame, reference)
         self.assertGreater(stats["hops"], stats["paths"] / 2)
-        self.farm.up("--replicas", "on")
+        self.use_farm("on")
         self.assert_farm_renders(frame, reference)
         return read_exr(self.folder / reference)
 

@@ -3,7 +3,7 @@
 import math
 
 import numpy
-from farm import FarmTest
+from farm import SharedFarmTest
 from harness import write_exr
 from made_scenes import MadeSceneTest, lambert, scale, square, translate
 from test_direct_light import LAMP, UP, FloorTest, floor_points, from_point, unit
@@ -123,9 +123,7 @@ class Gobos(FloorTest):
         self.assert_exact(self.irradiance(self.floor(), spot), expected, 0.005)
 
 
-class OnAFarm(FarmTest, MadeSceneTest):
-    processors = 4
-
+class OnAFarm(SharedFarmTest, MadeSceneTest):
     def test_the_files_travel_with_the_shot_and_give_the_same_bits(self):
         self.write("a.ies", ies([DOWNLIGHT, DOWNLIGHT // 2], (0, 90)))
         write_exr(self.folder / "g.exr", {name: numpy.random.default_rng(1).random((9, 9)) for name in "RGB"})
@@ -133,7 +131,7 @@ class OnAFarm(FarmTest, MadeSceneTest):
         lights = [spot | {"position": [0, 60, 90], "ies": "a.ies"}, spot | {"position": [50, 60, 90], "gobo": "g.exr"}]
         frame = (self.make_harbor(), "--shot", self.write_shot(lights=lights), "--resolution", "96x54", "--spp", 8)
         reference = self.reference(*frame)
-        self.start_farm(3, replicas="off")
+        self.use_farm("off")
         self.assertGreater(self.assert_farm_renders(frame, reference)["hops"], 0)
-        self.farm.up("--replicas", "on")
+        self.use_farm("on")
         self.assert_farm_renders(frame, reference)

@@ -3,7 +3,7 @@
 import math
 
 import numpy
-from farm import FarmTest
+from farm import SharedFarmTest
 from made_scenes import Gltf, MadeSceneTest, camera, cube, lambert, metal, rotate, scale, square
 from made_scenes import translate
 from test_direct_light import ALBEDO, LAMP, FloorTest, from_point, unit
@@ -166,9 +166,7 @@ class DarkFrames(MadeSceneTest):
         self.assertRegex(self.warning(lights=[sun | {"exposure": -8}]), r"`exposure` of 92\.")
 
 
-class OnAFarm(FarmTest, MadeSceneTest):
-    processors = 4
-
+class OnAFarm(SharedFarmTest, MadeSceneTest):
     def test_all_of_them_give_the_same_bits(self):
         key = {"type": "sphere", "center": [10, 12, 130], "radius": 4, "radiance": 9, "exposure": 2.5}
         lights = [
@@ -178,7 +176,7 @@ class OnAFarm(FarmTest, MadeSceneTest):
         ]
         shot = self.write_shot(lights=lights, clamp=0.3, regularize=True, aovs=["light_groups"])
         frame = (self.make_harbor(), "--shot", shot, "--resolution", "128x72", "--spp", 16)
-        self.start_farm(4, replicas="off")
+        self.use_farm("off")
         stats = self.assert_farm_renders(frame, self.reference(*frame))
         self.assertGreater(stats["hops"], stats["paths"])
         dark = self.ferry("submit", *frame[:2], self.write_shot(), *frame[3:], "-o", "dark.exr")

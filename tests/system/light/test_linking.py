@@ -4,7 +4,7 @@ import json
 import math
 
 import numpy
-from farm import ALL_AOVS, FarmTest
+from farm import ALL_AOVS, SharedFarmTest
 from made_scenes import Gltf, MadeSceneTest, ball, camera, cube, lambert, metal, rotate, scale
 from made_scenes import square, translate
 from test_direct_light import ALBEDO, LAMP, FloorTest, floor_points, from_point, unit
@@ -264,7 +264,7 @@ def crowd(with_ghosts):
     return named(scene, *names)
 
 
-class OnAFarm(FarmTest, MadeSceneTest):
+class OnAFarm(SharedFarmTest, MadeSceneTest):
     processors = 4
     VIEW = {"camera": camera((0, 6, 9), (0, 0, 0)), "resolution": (96, 64), "spp": 16}
 
@@ -296,8 +296,8 @@ class OnAFarm(FarmTest, MadeSceneTest):
         reference = self.reference("whole", *shot, "--no-merged-tree")
         self.assert_same_image(self.reference("cut", *shot, "--stats", "local.json", name="cut.exr"), reference)
         self.assertGreater(json.loads((self.folder / "local.json").read_text())["merged_rays"], 10_000)
-        self.start_farm(4, replicas="off")
+        self.use_farm("off")
         stats = self.assert_farm_renders(("cut", *shot), reference)
         self.assertGreater(stats["hops"], stats["paths"])
-        self.farm.up("--replicas", "on")
+        self.use_farm("on")
         self.assert_farm_renders(("cut", *shot), reference)

@@ -6,7 +6,7 @@ import math
 import subprocess
 
 import numpy
-from farm import FarmTest
+from farm import SharedFarmTest
 from made_scenes import Gltf, MadeSceneTest, ball, camera, lambert, rotate, scale, square, translate
 from test_direct_light import ALBEDO, LAMP, PANEL, UP, FloorTest, floor_points, from_panel, from_point, unit
 
@@ -167,9 +167,7 @@ class SecondUvSet(FloorTest):
         self.assert_converged(self.irradiance(scene, spp=1024), from_panel(PANEL, lambda u, v: 5 * (v > 0.5)))
 
 
-class ExtrasOnAFarm(FarmTest, MadeSceneTest):
-    processors = 4
-
+class ExtrasOnAFarm(SharedFarmTest, MadeSceneTest):
     def test_a_farm_bakes_and_renders_them_to_the_same_bits(self):
         scene = Gltf().add(square(32), lambert(0.5) | {"name": "floor"}, scale(4))
         noise = scene.texture(numpy.random.default_rng(1).integers(0, 255, (256, 256, 4)))
@@ -180,7 +178,7 @@ class ExtrasOnAFarm(FarmTest, MadeSceneTest):
         scene.add(ball(24), steel, translate(1, 1, 0), translate(0, 1, -2))
         source = scene.write(self.folder)
         self.ferry("bake", source, "-o", "cut", "--region-size", "8KB")
-        self.start_farm(4, replicas="off")
+        self.use_farm("off")
         for changes in ({}, {"regularize": True, "color_space": "acescg"}, {"materials": [{"name": "floor", "sheen_color": 1}]}):
             shot = self.write_shot(camera=camera((0, 2, 5), (0, 1, 0)), lights=[POINT, {"type": "environment"}], **changes)
             frame = ("--shot", shot, "--resolution", "96x64", "--spp", 16)

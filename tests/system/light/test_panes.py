@@ -3,7 +3,7 @@
 import math
 
 import numpy
-from farm import FarmTest
+from farm import SharedFarmTest
 from made_scenes import Gltf, MadeSceneTest, ball, camera, lambert, rotate, scale, square, translate
 from test_direct_light import ALBEDO, LAMP, PANEL, FloorTest, floor_points, from_panel, from_point, unit
 
@@ -123,9 +123,7 @@ class Panes(FloorTest):
         self.assertAlmostEqual(found.mean() / (1 + 40 * 0.5), 1, delta=0.03)
 
 
-class PanesOnAFarm(FarmTest, MadeSceneTest):
-    processors = 4
-
+class PanesOnAFarm(SharedFarmTest, MadeSceneTest):
     def test_the_bits_do_not_depend_on_regions_or_workers(self):
         scene = Gltf().add(square(24), lambert(ALBEDO), scale(4))
         picture = scene.texture(numpy.random.default_rng(1).integers(90, 255, (64, 64, 3)))
@@ -147,8 +145,8 @@ class PanesOnAFarm(FarmTest, MadeSceneTest):
         self.ferry("bake", source, "-o", "cut", "--region-size", "8KB")
         self.reference("cut", *frame, name="cut.exr")
         self.assert_same_image("cut.exr", reference)
-        self.start_farm(4, replicas="off")
+        self.use_farm("off")
         stats = self.assert_farm_renders(("cut", *frame), reference)
         self.assertGreater(stats["hops"], stats["paths"])
-        self.farm.up("--replicas", "on")
+        self.use_farm("on")
         self.assert_farm_renders(("cut", *frame), reference)

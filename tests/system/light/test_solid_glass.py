@@ -3,7 +3,7 @@
 import math
 
 import numpy
-from farm import FarmTest
+from farm import SharedFarmTest
 from made_scenes import Gltf, MadeSceneTest, ball, camera, cube, glass, lambert, scale, square, translate
 from test_direct_light import LAMP, FloorTest, unit
 from test_panes import SUN, pane, through_sheet
@@ -127,9 +127,7 @@ class Absorption(MadeSceneTest):
         numpy.testing.assert_allclose(found, [1, 0, 0], atol=1e-3)
 
 
-class SolidGlassOnAFarm(FarmTest, MadeSceneTest):
-    processors = 4
-
+class SolidGlassOnAFarm(SharedFarmTest, MadeSceneTest):
     def test_it_gives_the_same_bits_from_a_camera_that_moves(self):
         scene = Gltf().add(square(32), lambert(0.5), scale(4))
         scene.add(ball(32), named("tea", pane(roughness=0.2)), translate(0, 1, 0))
@@ -142,8 +140,8 @@ class SolidGlassOnAFarm(FarmTest, MadeSceneTest):
         )
         frame = ("cut", "--shot", shot, "--resolution", "96x64", "--spp", 32)
         reference = self.reference(*frame)
-        self.start_farm(4, replicas="off")
+        self.use_farm("off")
         stats = self.assert_farm_renders(frame, reference)
         self.assertGreater(stats["hops"], stats["paths"])
-        self.farm.up("--replicas", "on")
+        self.use_farm("on")
         self.assert_farm_renders(frame, reference)

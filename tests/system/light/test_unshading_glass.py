@@ -1,6 +1,6 @@
 """Solid glass between a floor and a light whose shadow rays pass through it."""
 
-from farm import FarmTest
+from farm import SharedFarmTest
 from made_scenes import Gltf, MadeSceneTest, camera, cube, glass, lambert, metal, scale, square, translate
 from test_direct_light import FloorTest
 from test_panes import pane
@@ -94,14 +94,12 @@ class UnshadingGlass(FloorTest):
             self.assertAlmostEqual(self.lit(scene, below | control) / self.lit(scene, below), 1, delta=0.01)
 
 
-class OnAFarm(FarmTest, MadeSceneTest):
-    processors = 4
-
+class OnAFarm(SharedFarmTest, MadeSceneTest):
     def test_it_gives_the_same_bits(self):
         lights = [SUN | {"shadowed_by": ["!boat *"]}, {"type": "environment", "casts_shadows": False}]
         materials = [{"name": "*", "transmission_weight": 0.7, "metalness": 0, "roughness": 0, "thin_walled": False}]
         shot = self.write_shot(lights=lights, materials=materials)
         frame = (self.make_harbor(), "--shot", shot, "--resolution", "128x72", "--spp", 8)
-        self.start_farm(4, replicas="off")
+        self.use_farm("off")
         stats = self.assert_farm_renders(frame, self.reference(*frame))
         self.assertGreater(stats["hops"], stats["paths"])

@@ -3,7 +3,7 @@
 import json
 
 import numpy
-from farm import FarmTest
+from farm import SharedFarmTest
 from harness import read_exr
 from made_scenes import Gltf, MadeSceneTest, ball, camera, cube, lambert, rotate, scale, square, translate
 
@@ -137,9 +137,7 @@ class Overrides(MadeSceneTest):
         self.assert_fails(["render", scene, "--shot", misspelt, "-o", "x.exr"], '"pain"')
 
 
-class OnAFarm(FarmTest, MadeSceneTest):
-    processors = 4
-
+class OnAFarm(SharedFarmTest, MadeSceneTest):
     def test_pixels_that_see_more_objects_than_they_remember(self):
         scene = still_life()
         places = numpy.random.default_rng(1).uniform((-3, 1, 1), (3, 3, 3), (6000, 3))
@@ -149,7 +147,7 @@ class OnAFarm(FarmTest, MadeSceneTest):
         self.ferry("bake", scene.write(self.folder), "-o", "swarm", "--region-size", "32KB")
         shot = VIEW | {"lights": LIGHTS, "materials": [{"name": "paint", "metalness": 1}]}
         frame = ("swarm", "--shot", self.write_shot(**shot), "--aovs", "light_groups,cryptomatte")
-        self.start_farm(4, replicas="off")
+        self.use_farm("off")
         stats = self.assert_farm_renders((*frame, "--spp", 75), self.reference(*frame, "--spp", 75))
         self.assertGreater(stats["hops"], stats["paths"] / 10)
 

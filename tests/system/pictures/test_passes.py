@@ -2,7 +2,7 @@
 
 import numpy
 import OpenImageIO
-from farm import FarmTest
+from farm import SharedFarmTest
 from harness import read_exr
 from made_scenes import Gltf, MadeSceneTest, camera, glass, lambert, metal, scale, square, translate
 from test_layers import LIGHTS, VIEW, layer, still_life
@@ -135,9 +135,7 @@ class Files(PictureTest):
         self.assertAlmostEqual(edge[3], 0.48 * 255, delta=17)
 
 
-class OnAFarm(FarmTest, MadeSceneTest):
-    processors = 4
-
+class OnAFarm(SharedFarmTest, MadeSceneTest):
     def test_all_of_them_give_the_same_bits_with_the_most_channels(self):
         lamp = {"type": "point", "intensity": [900, 500, 200]}
         lights = [lamp | {"position": [8 * i, 20, 60], "group": f"lamp{i}"} for i in range(16)]
@@ -154,7 +152,7 @@ class OnAFarm(FarmTest, MadeSceneTest):
         frame = (self.make_harbor(), "--shot", shot)
         reference = self.reference(*frame)
         for replicas in ("on", "off"):
-            self.start_farm(4, replicas=replicas)
+            self.use_farm(replicas)
             stats = self.assert_farm_renders(frame, reference)
         self.assertGreater(stats["hops"], stats["paths"])
 
