@@ -28,8 +28,7 @@ a bounce, in shots that use it.
 - To cast no shadows is a class that every set of blockers lacks, even that of lights with no list. So the code that keeps a light from
   counting twice beyond glass that does not shade it, and from being absorbed in it, serves here unchanged.
 - A glowing object with any of these keys is left to light sampling, since a direct ray passes through one that casts no shadows, and would miss it.
-- Known to be inexact: a shot's light that lies within an absorbing solid which casts no shadows is dimmed in the bounce's share, and not in
-  the shadow ray's.
+- A ray also forks within an absorbing solid that casts no shadows. Otherwise a light within that would be dimmed in the bounce's share alone.
 
 ## In USD
 

@@ -48,6 +48,12 @@ void fork(const ObjectRules& rules, const PerLane<NameKey>& objects, Packet& pac
   }
 }
 
+// Nor can it through a solid that absorbs only from it.
+bool forks_within(const ObjectRules& rules, const PathRay& path) {
+  return rules.has_forks() && path.may_fork() &&
+         rules.medium_within(path.solids) != rules.medium_within(path.solids, 0);
+}
+
 // A camera ray that ends on a holdout gives its pixel nothing, not even alpha or a medium's glow.
 // Returns whether any lane is left.
 bool drop_held_out(const ObjectRules& rules, const PerLane<NameKey>& objects, Packet& packet) {
@@ -119,7 +125,9 @@ void Shader::shade(std::span<Landing> landings) {
   for (std::vector<Landing*>& list : by_kind_) list.clear();
   for (Landing& landing : landings) {
     const PathRay& path = *landing.path;
-    if (path.role != PathRay::Role::kRetrace) {
+    if (forks_within(frame_.objects, path)) {
+      landing.scatter.forks = true;
+    } else if (path.role != PathRay::Role::kRetrace) {
       by_kind_[classify(landing)].push_back(&landing);
     } else if (landing.hit.is_primitive() && landing.hit.distance < path.retrace.distance) {
       by_kind_[kRetraced].push_back(&landing);

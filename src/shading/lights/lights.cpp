@@ -195,7 +195,7 @@ void Lights::build_trees(const RowFilter& keeps_row) {
   };
   trees_.resize(links_->set_count());
   if (trees_.size() > 1) sets_with_trees_.resize(links_->width());
-  for (LinkSet set = 1; set < trees_.size(); ++set) {
+  for (LinkSet set = 1; set < links_->set_count(); ++set) {
     size_t lacked = 0;
     for (uint32_t objects = 0; objects < links_->class_count(); ++objects)
       lacked += links_->lacking(objects).has(set) ? 1 : 0;

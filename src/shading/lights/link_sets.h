@@ -60,7 +60,7 @@ class LinkTable {
   // It starts with class zero alone.
   explicit LinkTable(size_t lists = 0) : set_count_(lists + 1), bits_(width()) {}
 
-  size_t set_count() const { return set_count_; }  // With set zero.
+  LinkSet set_count() const { return static_cast<LinkSet>(set_count_); }  // With set zero.
   size_t class_count() const { return bits_.size() / width(); }
   LinkMask lacking(uint32_t objects) const {
     return {std::span(bits_).subspan(objects * width(), width())};

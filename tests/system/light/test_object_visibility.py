@@ -70,6 +70,18 @@ class NoShadows(FloorTest):
                     found = self.irradiance(self.roofed(faint, shape), light, objects=objects, bounces=5, spp=256, **shot)
                     self.assertAlmostEqual(found.mean() / numpy.mean(expected), 1, delta=0.025)
 
+    def test_a_solid_absorbs_none_of_a_light_within_it(self):
+        """The floor and the lamp are both in a tank, whose liquid halves the camera's view of the floor."""
+        liquid = glass(0) | {"name": "liquid"}
+        liquid["extensions"] = liquid["extensions"] | {"KHR_materials_ior": {"ior": 1}}
+        scene = Gltf().add(square(), lambert(ALBEDO), scale(9)).add(cube(), liquid, scale(20, 4, 20))
+        lamp = {"type": "sphere", "center": [0, 2, 0], "radius": 1.5, "radiance": 1}
+        shot = {"camera": camera((1.6, 9, 0), (1.6, 0, 0), (0, 0, -1), orthographic_height=1e-3), "resolution": (8, 8)}
+        shot |= {"materials": [{"name": "liquid", "transmission_color": 0.5, "transmission_depth": 4}], "bounces": 2}
+        objects = [{"name": "tank", "casts_shadows": False}]
+        found = self.render(named(scene, "floor", "tank"), lights=[lamp], objects=objects, spp=256, **shot)["G"].mean()
+        self.assertAlmostEqual(found / (0.5 * ALBEDO * 1.5**2 * 2 / (4 + 1.6**2) ** 1.5), 1, delta=0.01)
+
     def test_an_object_that_no_bounce_sees_still_casts_its_whole_shadow(self):
         for light, expected in LIGHTS:
             with self.subTest(light["type"]):
