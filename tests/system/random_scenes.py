@@ -159,7 +159,10 @@ class RandomScene:
             lens_radius=0.05 * self.size,
             orthographic_height=4 * self.size,
             exposure=self.one_of(1e-3, 30),
-            motion={"position": [0.3 * self.size, 0, 0], "fov": 2},
+            motion={"position": [0.3 * self.size, 0, 0], "fov": 2}
+            | self.some_of(0.5, via=[{"time": 0.3, "up": [0.2, 0, 0], "lens_radius": 0.02 * self.size, "shift": [0.1, 0]}]),
+            shift=(0.2, -0.1),
+            pixel_aspect=self.one_of(0.9, 2),
         ) | {"focus_distance": 5 * self.size}
 
     def make_shot(self):
@@ -185,6 +188,7 @@ class RandomScene:
             overscan=(3, 1),
             transparent_sky=True,
             half_floats=True,
+            planar_depth=True,
             color_space="acescg",
             convert_colors=False,
             filter={"shape": self.one_of("box", "triangle"), "radius": self.one_of(0, 2)},

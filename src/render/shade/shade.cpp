@@ -73,6 +73,14 @@ Interval visible_span(const Frame& frame, const PathRay& path) {
   return frame.camera.visible_span(path.ray.direction, camera_time(frame, path.key));
 }
 
+// Of what a ray from the camera has hit.
+float depth_of(const Frame& frame, const PathRay& path, float distance) {
+  const float along_ray = visible_span(frame, path).near + distance;
+  if (!frame.shot.planar_depth) return along_ray;
+  return to_float(along_ray *
+                  frame.camera.cosine_to_view(path.ray.direction, camera_time(frame, path.key)));
+}
+
 }  // namespace
 
 PathRay start_path(const Frame& frame, RayKey key) {
@@ -354,7 +362,7 @@ void Shader::scatter(const Packet& packet, Mask lacking, const SurfacePoints& po
       const Vec3d in_scene = in_lane(point.position, lane);
       const Vec3d position = frame_.scene->origin() +
                              (frame_.has_fine_rays ? in_scene : to_double(to_float(in_scene)));
-      const float depth = visible_span(frame_, *packet.paths[lane]).near + packet.distance[lane];
+      const float depth = depth_of(frame_, *packet.paths[lane], packet.distance[lane]);
       packet.result(lane).first_hit = {in_lane(color, lane), in_lane(normal, lane), depth,
                                        id_of(objects[lane]), to_float(position)};
     }

@@ -58,7 +58,7 @@ class Approximations(MaterialTest):
             places = [(i + 0.5, 0.5, 0) if i < 8 else (i / 100, 20, 0) for i in range(count)]
             uvs = [((i % 64 + 0.5) / 64, 0.5) for i in range(count)]
             points = f"point3f[] points = {places}", f'texCoord2f[] primvars:st = {uvs} (interpolation = "vertex")'
-            seen = self.emission(self.stage(emitting("m", texture("a.exr")), wearing("Points", *points)))
+            seen = self.emission(self.stage(emitting("m", texture("a.exr")), wearing("Points", *points)), *("--allow", "geometry") * warnings)
             self.assert_row(seen, texels[0, :8])
             self.assertEqual(len(self.warnings), warnings, self.warnings)
 
@@ -85,5 +85,5 @@ class Approximations(MaterialTest):
                 self.assert_row(seen, [GREEN, GREEN], y)
             self.assertEqual(self.warnings, [])
             varying = 'texCoord2f[] primvars:st = [(0, 0), (1, 1)] (interpolation = "vertex")'
-            self.render(self.stage(look, wearing(kind, varying)))
+            self.render(self.stage(look, wearing(kind, varying)), "--allow", "primvars")
             self.assert_warned_once("texture coordinates", "ignored")

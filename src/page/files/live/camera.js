@@ -14,11 +14,17 @@ function axesOf(camera) {
   return {forward, right: scale(right, camera.mirrored ? -1 : 1), up: cross(right, forward)};
 }
 
-// The size of a pixel, at a distance in front of the lens.
-function pixelSize(camera, [width, height], distance) {
-  if (camera.orthographic_height > 0) return camera.orthographic_height / height;
-  const side = {horizontal: width, vertical: height, shorter: Math.min(width, height)};
-  return 2 * distance * Math.tan(camera.fov * Math.PI / 360) / side[camera.fov_axis];
+// The side of the frame that the field of view spans, in heights of a pixel.
+function spanOf(camera, [columns, height]) {
+  if (camera.orthographic_height > 0) return height;
+  const width = columns * (camera.pixel_aspect ?? 1);
+  return {horizontal: width, vertical: height, shorter: Math.min(width, height)}[camera.fov_axis];
+}
+
+// The height of a pixel, at a distance in front of the lens.
+function pixelSize(camera, resolution, distance) {
+  const extent = camera.orthographic_height || 2 * distance * Math.tan(camera.fov * Math.PI / 360);
+  return extent / spanOf(camera, resolution);
 }
 
 export const distanceOf = (camera) => length(subtract(camera.look_at, camera.position));
@@ -51,7 +57,7 @@ export function pan(camera, resolution, x, y) {
   const {right, up} = axesOf(camera);
   const distance = distanceOf(camera);
   const size = pixelSize(camera, resolution, distance);
-  const shift = add(scale(right, -x * size), scale(up, y * size));
+  const shift = add(scale(right, -x * size * (camera.pixel_aspect ?? 1)), scale(up, y * size));
   return {position: rounded(add(camera.position, shift), distance),
     look_at: rounded(add(camera.look_at, shift), distance)};
 }
@@ -82,6 +88,7 @@ export function project(camera, resolution, point) {
   const offset = subtract(point, camera.position);
   if (dot(offset, forward) <= 0) return null;
   const size = pixelSize(camera, resolution, dot(offset, forward));
-  return {x: resolution[0] / 2 + dot(offset, right) / size,
-    y: resolution[1] / 2 - dot(offset, up) / size};
+  const [across, upward] = (camera.shift ?? [0, 0]).map((share) => share * spanOf(camera, resolution));
+  return {x: resolution[0] / 2 + (dot(offset, right) / size - across) / (camera.pixel_aspect ?? 1),
+    y: resolution[1] / 2 - dot(offset, up) / size + upward};
 }
