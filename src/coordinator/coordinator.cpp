@@ -1,6 +1,7 @@
 #include "coordinator/coordinator.h"
 
 #include "coordinator/leader.h"
+#include "protocol/link_metrics.h"
 
 namespace ferry {
 
@@ -78,6 +79,7 @@ pb::ApiResponse Coordinator::describe_self() const {
   info.set_unix_seconds(runtime_.unix_seconds());
   info.set_term(election_->term());
   info.set_elections_won(elections_won_);
+  *info.mutable_links() = link_metrics(endpoint_->transport());
   for (const auto& [outcome, count] : answered_) {
     const auto* request = pb::ApiRequest::descriptor()->FindFieldByNumber(outcome.first);
     pb::CoordinatorInfo::Answers& answers = *info.add_answers();

@@ -268,7 +268,7 @@ class Worker::Parts {
 
   void charge_jobs() {
     stats_.charge(loader_.planned(), context_.runtime.now(), context_.runtime.usage(),
-                  rays_.waits(), router_.messages_sent());
+                  rays_.waits(), router_.messages_sent(), context_.endpoint.transport().troubles());
   }
 
   pb::JobReport report(JobId job) {

@@ -22,6 +22,8 @@ constexpr double kNotable = 0.1;
 constexpr double kRetryWeight = 5;
 // A worker is named as held up if its share of such time is this much above the farm's.
 constexpr double kStandingOut = 0.25;
+// A worker is the bottleneck if the farm was idle for this many times as long as it was.
+constexpr double kLessIdle = 3;
 
 double share(double part, double whole) { return whole > 0 ? part / whole : 0; }
 std::string percent(double fraction) { return fmt::format("{:.0f}%", 100 * fraction); }
@@ -70,12 +72,54 @@ std::string describe(const pb::Incident& incident) {
       incident.reason().empty() ? "" : " (" + incident.reason() + ")");
 }
 
-// An incident leaves workers idle and makes a tail, so after one the usual advice would mislead.
+// The time for which the farm had nothing in hand, for want of rays or of room for more of them.
+double idle_seconds(const pb::TimeSpent& time) {
+  const pb::TimeSpent::Waiting& waiting = time.waiting();
+  return waiting.for_rays() + waiting.for_pieces() + waiting.for_memory();
+}
+
+// Each trouble holds some pieces up for a second at least, and at worst the whole farm with them.
+// So a few of them cannot account for a long wait.
+bool is_network_to_blame(const pb::Explanation& explanation) {
+  const pb::Explanation::Troubles& troubles = explanation.troubles();
+  const auto count = static_cast<double>(troubles.broken_links() + troubles.late_messages());
+  return count > 0 &&
+         count >= kNotable * share(idle_seconds(explanation.time()), explanation.workers_size());
+}
+
+// An incident or a bad network leaves workers idle, fills their queues and makes a tail, so then
+// the usual advice would mislead.
 std::string advice(const pb::Explanation& explanation, std::string usual) {
-  if (explanation.incidents().empty()) return usual;
+  if (explanation.incidents().empty())
+    return is_network_to_blame(explanation) ? "The network is the likely cause." : std::move(usual);
   const bool has_losses = std::ranges::count(explanation.incidents(), pb::Incident::WORKERS_LOST,
                                              &pb::Incident::kind) > 0;
   return fmt::format("The {} is the likely cause.", has_losses ? "loss of workers" : "election");
+}
+
+// These are faults, and so are told however little they cost.
+void describe(const pb::Explanation::Troubles& troubles, std::vector<std::string>& sentences) {
+  std::vector<std::string> parts;
+  for (const auto& [count, one, many] : {
+           std::tuple{troubles.broken_links(), "link broke", "links broke"},
+           {troubles.failed_dials(), "link could not be made", "links could not be made"},
+           {troubles.late_messages(), "message waited over a second",
+            "messages waited over a second"},
+       }) {
+    if (count > 0) parts.push_back(fmt::format("{} {}", count, count == 1 ? one : many));
+  }
+  if (!parts.empty()) {
+    sentences.push_back(fmt::format(
+        "In the network, {}. It drops packets or is overloaded, or a node was lost or frozen. The "
+        "workers' logs name the peers.",
+        fmt::join(parts, ", and ")));
+  }
+  if (troubles.silent_pieces() == 0) return;
+  sentences.push_back(fmt::format(
+      "{} started again after a long silence, although no loss was reported. Rays were held up in "
+      "the network, or on a worker that was frozen or swamped.",
+      troubles.silent_pieces() == 1 ? "A piece of a tile"
+                                    : fmt::format("{} pieces of tiles", troubles.silent_pieces())));
 }
 
 void study_timeline(const pb::Explanation& explanation, Findings& found) {
@@ -101,10 +145,14 @@ void study_time(const pb::Explanation& explanation, Findings& found) {
   const pb::TimeSpent::Working& working = time.working();
   const double whole = total_seconds(time);
   const double moving = share(working.forwarding() + working.network(), whole);
-  found.note(moving,
-             "Moving rays between workers took {}. Replicas cut that, and more memory for each "
-             "worker makes room for more of them.",
-             percent(moving));
+  // Packets that are small, or sent again, are paid for in the sockets.
+  const bool is_in_sockets =
+      is_network_to_blame(explanation) && working.network() > working.forwarding();
+  found.note(
+      moving, "Moving rays between workers took {}. {}", percent(moving),
+      is_in_sockets
+          ? "Most of that was in the sockets, of a network that was in trouble."
+          : "Replicas cut that, and more memory for each worker makes room for more of them.");
   const double network = share(time.waiting().for_network(), whole);
   found.note(network, "Workers waited for the network for {}: a link is full, or a peer is stuck.",
              percent(network));
@@ -118,6 +166,10 @@ void study_time(const pb::Explanation& explanation, Findings& found) {
              "Loading geometry took {}. If a second frame does the same, the workers have too "
              "little memory for their share of the scene.",
              percent(loading));
+  const double keepers = share(time.waiting().for_keepers(), whole);
+  found.note(keepers, "Workers waited for {} until finished samples were on two disks. {}",
+             percent(keepers),
+             advice(explanation, "Faster disks, or fewer AOVs and light groups, would cut that."));
   const double film = share(working.film(), whole);
   found.note(film, "Keeping the image took {}. Fewer AOVs and light groups would cut that.",
              percent(film));
@@ -146,24 +198,40 @@ void study_retries(const pb::Explanation& explanation, Findings& found) {
       percent(explanation.returned_share()));
 }
 
+// A worker limits the farm only if it is far less idle than the rest. To do more than the mean is
+// not enough.
+bool is_the_bottleneck(const Worker& worker, const pb::Explanation& explanation) {
+  const pb::TimeSpent& all = explanation.time();
+  const double idle = share(idle_seconds(all), total_seconds(all));
+  const double over_mean =
+      share(cpu_of(worker) * explanation.workers_size(), total_seconds(all.working()));
+  return over_mean > 1 + 2 * kNotable &&
+         share(idle_seconds(worker.time()), total_seconds(worker.time())) < idle / kLessIdle;
+}
+
 void study_idleness(const pb::Explanation& explanation, Findings& found) {
   const pb::TimeSpent& time = explanation.time();
+  const pb::TimeSpent::Waiting& waiting = time.waiting();
   const Worker& busiest = explanation.workers(0);
-  const double over_mean =
-      share(cpu_of(busiest) * explanation.workers_size(), total_seconds(time.working()));
-  const double idle = share(time.waiting().for_rays(), total_seconds(time));
-  // The others wait for the busiest for this share of the time at most.
-  const double uneven = 1 - share(1, over_mean);
-  if (over_mean > 1 + 2 * kNotable && uneven >= idle / 2) {
-    found.note(
-        idle, "Workers were idle for {}, while {} did {:.1f} times the mean's work. {}",
-        percent(idle), busiest.name(), over_mean,
-        advice(
-            explanation,
-            "Replicas, or a bake with a smaller --region-size, would spread the hottest regions."));
+  const double idle = share(idle_seconds(time), total_seconds(time));
+  const auto note = [&](const std::string& how, const char* usual) {
+    found.note(idle, "Workers were idle for {}, {}. {}", percent(idle), how,
+               advice(explanation, usual));
+  };
+  if (is_the_bottleneck(busiest, explanation)) {
+    note(fmt::format(
+             "while {} did {:.1f} times the mean's work", busiest.name(),
+             share(cpu_of(busiest) * explanation.workers_size(), total_seconds(time.working()))),
+         "Replicas, or a bake with a smaller --region-size, would spread the hottest regions.");
+  } else if (waiting.for_rays() >= waiting.for_pieces() + waiting.for_memory()) {
+    note("mostly with no paths left to start", "The frame is small for so many.");
+  } else if (waiting.for_memory() > waiting.for_pieces()) {
+    note("mostly with as many paths under way as their memory allows",
+         "More memory for each worker would let it start others while those are away.");
   } else {
-    found.note(idle, "Workers were idle for {}, all much alike. {}", percent(idle),
-               advice(explanation, "The frame is small for so many."));
+    note("mostly because their homes could open no more pieces until rays came back",
+         "No worker was overloaded, and memory was not the limit. The rays' round trips were: a "
+         "network with less delay would shorten them.");
   }
 }
 
@@ -218,6 +286,9 @@ std::string report_time(const pb::Explanation& explanation) {
            {"Loading regions and the shot", working.loading()},
            {"Other work", working.other()},
            {"Waiting for rays", waiting.for_rays()},
+           {"Waiting with a full home", waiting.for_pieces()},
+           {"Waiting with full memory", waiting.for_memory()},
+           {"Waiting for tiles to be saved", waiting.for_keepers()},
            {"Waiting for the scene", waiting.for_scene()},
            {"Waiting for textures", waiting.for_pages()},
            {"Waiting for the network", waiting.for_network()},
@@ -287,6 +358,7 @@ std::vector<std::string> findings(const pb::Explanation& explanation) {
   std::vector<std::string> sentences;
   for (const pb::Incident& incident : explanation.incidents())
     sentences.push_back(describe(incident));
+  describe(explanation.troubles(), sentences);
   for (std::string& cost : found.costliest_first()) sentences.push_back(std::move(cost));
   return sentences;
 }

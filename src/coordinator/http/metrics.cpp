@@ -25,7 +25,7 @@ class Page {
         static_cast<double>(value));
   }
   template <typename Number>
-  void counter(const char* name, const Labels& labels, Number value, const char* help) {
+  void counter(const std::string& name, const Labels& labels, Number value, const char* help) {
     prometheus::BuildCounter().Name(name).Help(help).Register(registry_).Add(labels).Increment(
         static_cast<double>(value));
   }
@@ -48,6 +48,16 @@ class Page {
 
 std::string hex(uint64_t kernel) { return fmt::format("{:016x}", kernel); }
 
+void add_links(const std::string& node, const Page::Labels& labels, const pb::LinkMetrics& links,
+               Page& page) {
+  page.counter(node + "_broken_links_total", labels, links.broken_links(),
+               "Links that it had made, and that stalled or were closed by their peer.");
+  page.counter(node + "_failed_dials_total", labels, links.failed_dials(),
+               "Links that it could not make.");
+  page.counter(node + "_late_messages_total", labels, links.late_messages(),
+               "Its messages that had not reached their peer's machine after a second.");
+}
+
 void add_coordinator(const pb::CoordinatorInfo& self, Page& page) {
   page.gauge("ferry_coordinator_info", {{"name", self.name()}, {"kernel", hex(self.kernel())}}, 1,
              "Its name, and its program's kernel probe.");
@@ -55,6 +65,7 @@ void add_coordinator(const pb::CoordinatorInfo& self, Page& page) {
   page.gauge("ferry_leader_held_up", {}, !self.holdup().empty(),
              "Whether it leads, but turns commands away until some workers return.");
   page.counter("ferry_elections_won_total", {}, self.elections_won(), "Terms that it has led.");
+  add_links("ferry_coordinator", {}, self.links(), page);
   for (const pb::EtcdMemberInfo& member : self.etcd()) {
     page.gauge("ferry_etcd_member_up", {{"member", member.url()}}, member.up(),
                "Whether it serves this coordinator, which takes a quorum.");
@@ -98,6 +109,10 @@ void add_worker(const pb::WorkerInfo& worker, Page& page) {
                "Paths that it had to start again.");
   page.counter("ferry_worker_shed_paths_total", name, metrics.shed_paths(),
                "Those of them that a full worker shed.");
+  page.counter(
+      "ferry_worker_silent_pieces_total", name, metrics.silent_pieces(),
+      "Pieces of tiles that it started again after a long silence, with no loss reported.");
+  add_links("ferry_worker", name, metrics.links(), page);
 }
 
 void add_scene(const pb::SceneInfo& scene, Page& page) {

@@ -35,6 +35,11 @@ void add_retries(const pb::JobCounters& counters, uint64_t paths, pb::Explanatio
   retries.set_untraceable(fraction(counters.untraceable_paths(), started));
   retries.set_timed_out(fraction(counters.timed_out_paths(), started));
   explanation.set_returned_share(fraction(counters.returned_rays(), counters.hops()));
+  pb::Explanation::Troubles& troubles = *explanation.mutable_troubles();
+  troubles.set_broken_links(counters.broken_links());
+  troubles.set_failed_dials(counters.failed_dials());
+  troubles.set_late_messages(counters.late_messages());
+  troubles.set_silent_pieces(counters.silent_pieces());
 }
 
 void JobAccounts::hear(WorkerNumber worker, const pb::JobReport& report) {

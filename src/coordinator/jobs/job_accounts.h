@@ -52,7 +52,7 @@ class JobAccounts {
   std::unique_ptr<pb::JobInfo> summary_;
 };
 
-// Says which share of a job's `paths` were traced again, and for which causes.
+// Says which share of a job's `paths` were traced again, for which causes, and what went wrong.
 void add_retries(const pb::JobCounters& counters, uint64_t paths, pb::Explanation& explanation);
 
 }  // namespace ferry

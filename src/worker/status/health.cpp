@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/link_metrics.h"
+
 namespace ferry {
 namespace {
 
@@ -24,6 +26,7 @@ void Health::measure(const JobStats& stats) {
   const double busy_cores = (usage.cpu_seconds - metrics_.cpu_seconds()) / seconds(elapsed);
   measured_at_ += elapsed;
   metrics_ = stats.totals();
+  *metrics_.mutable_links() = link_metrics(context_.endpoint.transport());
   metrics_.set_resident_bytes(usage.resident_bytes);
   metrics_.set_cpu_seconds(usage.cpu_seconds);
   metrics_.set_busy_cores(busy_cores);

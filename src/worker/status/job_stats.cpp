@@ -12,6 +12,7 @@ void add(const JobCounters& job, pb::ProcessMetrics& totals) {
   totals.set_fetched_bytes(totals.fetched_bytes() + job.replica_bytes + job.texture_bytes);
   totals.set_retried_paths(totals.retried_paths() + job.retried_paths);
   totals.set_shed_paths(totals.shed_paths() + job.shed_paths);
+  totals.set_silent_pieces(totals.silent_pieces() + job.silent_pieces);
 }
 
 }  // namespace
@@ -23,14 +24,18 @@ JobCounters& JobStats::counters(uint32_t job) {
 }
 
 void JobStats::charge(std::span<const JobId> jobs, Instant now, const Runtime::Usage& usage,
-                      const WaitSeconds& waits, uint64_t messages_sent) {
+                      const WaitSeconds& waits, uint64_t messages_sent, const LinkTroubles& links) {
   std::vector<uint32_t> numbers;
   for (const JobId job : jobs) {
     numbers.push_back(job_number(job));
     JobCounters& counters = this->counters(job_number(job));
     counters.peak_bytes = usage.peak_bytes;
     counters.messages += (messages_sent - messages_charged_) / jobs.size();
+    counters.links.broken_links += links.broken_links - links_charged_.broken_links;
+    counters.links.failed_dials += links.failed_dials - links_charged_.failed_dials;
+    counters.links.late_messages += links.late_messages - links_charged_.late_messages;
   }
+  links_charged_ = links;
   messages_charged_ = messages_sent;
   profiles_.charge(numbers, now, usage, waits);
 }
@@ -62,6 +67,10 @@ void JobStats::describe(uint32_t job, pb::JobReport& report) const {
   counters.set_busy_microseconds(static_cast<uint64_t>(own.busy.count()));
   counters.set_finished_paths(own.finished_paths);
   counters.set_peak_bytes(own.peak_bytes);
+  counters.set_silent_pieces(own.silent_pieces);
+  counters.set_broken_links(own.links.broken_links);
+  counters.set_failed_dials(own.links.failed_dials);
+  counters.set_late_messages(own.links.late_messages);
 }
 
 void JobStats::keep_only(uint32_t newest, std::span<const uint32_t> kept) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "net/transport.h"
 #include "protocol/control.pb.h"
 #include "protocol/terms.h"
 #include "worker/status/job_profiles.h"
@@ -27,6 +28,8 @@ struct JobCounters {
   uint64_t speculated_paths = 0;
   uint64_t finished_paths = 0;
   uint64_t peak_bytes = 0;
+  uint64_t silent_pieces = 0;
+  LinkTroubles links;
   Duration busy{};
 };
 
@@ -40,9 +43,9 @@ class JobStats {
   JobProfiles& profiles() { return profiles_; }
 
   // Divides the time and the messages since the last call among `jobs`. Nothing in a worker polls,
-  // so all its CPU time is work on the jobs that it traces.
+  // so all its CPU time is work on the jobs that it traces. A link's trouble counts for them all.
   void charge(std::span<const JobId> jobs, Instant now, const Runtime::Usage& usage,
-              const WaitSeconds& waits, uint64_t messages_sent);
+              const WaitSeconds& waits, uint64_t messages_sent, const LinkTroubles& links);
   void describe(uint32_t job, pb::JobReport& report) const;
   // Forgets all but the `newest` few jobs and the sorted `kept`. They stay in the totals.
   void keep_only(uint32_t newest, std::span<const uint32_t> kept);
@@ -56,6 +59,7 @@ class JobStats {
   pb::ProcessMetrics forgotten_;
   JobProfiles profiles_;
   uint64_t messages_charged_ = 0;
+  LinkTroubles links_charged_;
 };
 
 }  // namespace ferry

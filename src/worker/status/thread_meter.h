@@ -5,9 +5,17 @@
 
 namespace ferry {
 
-// Why a compute thread has no work.
-enum class Wait : uint8_t { kForRays, kForScene, kForPages, kForNetwork };
-using WaitSeconds = std::array<double, 4>;
+// Why a compute thread has no work. explanation.proto describes each.
+enum class Wait : uint8_t {
+  kForRays,
+  kForScene,
+  kForPages,
+  kForNetwork,
+  kForPieces,
+  kForMemory,
+  kForKeepers
+};
+using WaitSeconds = std::array<double, 7>;
 
 // Measures the throughput and idle time of a worker's compute threads. It uses wall time, so it
 // reveals a machine that is throttled or shared, which CPU time would hide.

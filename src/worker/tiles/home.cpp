@@ -206,6 +206,21 @@ bool Home::start_paths(Task& task, size_t jobs) {
   return true;
 }
 
+Wait Home::cause_of_waiting() const {
+  const uint64_t threads = context_.options.threads;
+  if (is_crowded(kTasksPerThread * threads, tasks_.size())) return Wait::kForPieces;
+  if (is_crowded(window_, credit_out_))
+    return window_ < kWindowPerThread * threads ? Wait::kForMemory : Wait::kForPieces;
+  const auto has_shed = [](const auto& entry) { return entry.second.window_halvings > 0; };
+  if (is_crowded(context_.budget.units / 4, sums_bytes_) ||
+      is_crowded(context_.budget.split_samples(), split_bytes_) ||
+      (!startable_.empty() && std::ranges::any_of(holdings_, has_shed))) {
+    return Wait::kForMemory;
+  }
+  // Paths that are left to start wait for deferred rays, and so for a congested server.
+  return startable_.empty() ? scheduler_.cause_of_waiting() : Wait::kForRays;
+}
+
 uint64_t Home::paths_out() const {
   if (tasks_.empty()) return 0;
   return credit_out_ / tasks_.begin()->second.attempt.credit_per_path();
@@ -422,6 +437,7 @@ void Home::check_deadlines() {
               after_a_loss);
     } else if (silence >= last_resort) {
       ++task->second.timeouts;
+      ++stats_.counters(own.ticket.job).silent_pieces;
       context_.runtime.warn("tile {} of job {} heard nothing for {:.1f} s, and starts again",
                             LogField("tile", own.piece.tile), LogField("job", own.ticket.job),
                             seconds(silence));

@@ -3,6 +3,7 @@
 #include "worker/flow/deferred_rays.h"
 #include "worker/inbox/ray_inbox.h"
 #include "worker/status/job_stats.h"
+#include "worker/status/thread_meter.h"
 #include "worker/tiles/attempt.h"
 #include "worker/tiles/tile_scheduler.h"
 #include "worker/tiles/work_stealer.h"
@@ -42,6 +43,8 @@ class Home {
   // and `check_deadlines` then restarts the attempts that fall silent.
   void reset_backoff_after_a_loss();
 
+  // Which limit keeps it from starting more paths, or kForRays if it has none to start.
+  Wait cause_of_waiting() const;
   // Estimates the paths in flight, from the credit that is out.
   uint64_t paths_out() const;
   uint64_t deferred_bytes() const;

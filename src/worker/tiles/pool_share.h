@@ -20,4 +20,7 @@ constexpr uint64_t room_in_pool(uint64_t pool, PoolUse use, uint64_t jobs) {
   return min(max(common, reserved), below(pool, use.all));
 }
 
+// Whether a pool is so full that `room_in_pool` may refuse a job.
+constexpr bool is_crowded(uint64_t pool, uint64_t used) { return used >= pool - pool / 4; }
+
 }  // namespace ferry

@@ -113,6 +113,21 @@ float TileScheduler::share_left(JobId job) const {
   return static_cast<float>(paths_left(job)) / static_cast<float>(max<uint64_t>(all, 1));
 }
 
+Wait TileScheduler::cause_of_waiting() const {
+  if (next_units_.empty()) return Wait::kForRays;
+  if (!keeper_.has_room()) return Wait::kForKeepers;
+  uint64_t bytes = 0;
+  size_t committing = 0;
+  for (const auto& [from, unit] : units_) {
+    bytes += unit.bytes;
+    committing += unit.committing ? 1 : 0;
+  }
+  const bool are_many = is_crowded(kUnitsPerThread * context_.options.threads, units_.size());
+  if (!are_many && !is_crowded(context_.budget.units / 4, bytes)) return Wait::kForRays;
+  if (2 * committing > units_.size()) return Wait::kForKeepers;
+  return are_many ? Wait::kForPieces : Wait::kForMemory;
+}
+
 pb::Response TileScheduler::serve(const pb::Steal& request) {
   pb::Response response;
   const auto thief = static_cast<WorkerNumber>(request.thief());

@@ -2,6 +2,7 @@
 
 #include "worker/jobs/job_loader.h"
 #include "worker/status/job_stats.h"
+#include "worker/status/thread_meter.h"
 #include "worker/tiles/film_keeper.h"
 #include "worker/tiles/piece.h"
 
@@ -31,6 +32,8 @@ class TileScheduler {
   float share_left(JobId job) const;
   // The number of paths in those samples, as if every tile were full size.
   uint64_t paths_left(JobId job) const;
+  // Which limit keeps it from opening another unit, or kForRays if none does.
+  Wait cause_of_waiting() const;
   bool wants(const Piece& piece) const;
   void add(const Piece& piece, const TileSums& sums);
 

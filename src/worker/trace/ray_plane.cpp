@@ -113,7 +113,8 @@ void RayPlane::pump() {
     }
     if (!start_turn()) break;
   }
-  meter_.wait(context_.runtime.now(), cause_of_waiting());
+  if (meter_.turns() < context_.options.threads)
+    meter_.wait(context_.runtime.now(), cause_of_waiting());
   // Idle time is not worth spending on messages while rays are waiting for a congested worker.
   router_.set_activity(meter_.turns() == 0 && home_.deferred_bytes() == 0, is_in_a_hurry());
   router_.set_urgent_jobs(home_.urgent_jobs(),
@@ -131,7 +132,7 @@ Wait RayPlane::cause_of_waiting() const {
   // A few hits are nearly always parked. Pages are blamed only if enough are parked to block the
   // home.
   const bool are_many = !has_room_to_park() || pages_.waiting_hits() * 2 > home_.paths_out();
-  return are_many ? Wait::kForPages : Wait::kForRays;
+  return are_many ? Wait::kForPages : home_.cause_of_waiting();
 }
 
 bool RayPlane::has_room_to_park() const {

@@ -88,6 +88,51 @@ TEST(Findings, AnElectionAndSheddingAreNamedAndSharedCoresAreNot) {
       << found[1];
 }
 
+// As measured on 400 workers: the busiest did 1.6 times the mean's work, and was itself idle for a
+// third of the time.
+pb::Explanation frame_of_full_homes() {
+  return frame_on(400, [](int worker, pb::TimeSpent& time) {
+    time.mutable_waiting()->set_for_rays(1);
+    time.mutable_waiting()->set_for_pieces(worker == 0 ? 2.3 : 4.8);
+  });
+}
+
+TEST(Findings, FullHomesAreNotBlamedOnAWorkerThatWasIdleToo) {
+  const auto found = findings(frame_of_full_homes());
+  ASSERT_EQ(found.size(), 1);
+  EXPECT_TRUE(mentions(found[0], "58%, mostly because their homes could open no more")) << found[0];
+  EXPECT_TRUE(mentions(found[0], "round trips")) << found[0];
+}
+
+TEST(Findings, ABadNetworkIsNamedAndNeitherRegionsNorMemoryAre) {
+  pb::Explanation explanation = frame_of_full_homes();
+  explanation.mutable_timeline()->set_nearly_done(7);
+  explanation.mutable_time()->mutable_working()->set_network(700);
+  explanation.mutable_troubles()->set_broken_links(1);
+  explanation.mutable_troubles()->set_late_messages(9000);
+  explanation.mutable_troubles()->set_silent_pieces(1400);
+  const auto found = findings(explanation);
+  ASSERT_EQ(found.size(), 5);
+  EXPECT_TRUE(mentions(found[0], "1 link broke, and 9000 messages waited over")) << found[0];
+  EXPECT_TRUE(mentions(found[1], "1400 pieces of tiles started again")) << found[1];
+  for (const std::string& finding : found) {
+    EXPECT_TRUE(mentions(finding, "network")) << finding;
+    EXPECT_FALSE(mentions(finding, "memory") || mentions(finding, "region")) << finding;
+  }
+}
+
+TEST(Findings, OneLateMessageIsToldButDoesNotExplainMinutesOfWaiting) {
+  pb::Explanation explanation = frame_on(8, [](int, pb::TimeSpent&) {});
+  for (pb::Explanation::Worker& worker : *explanation.mutable_workers())
+    worker.mutable_time()->mutable_waiting()->set_for_memory(100);
+  explanation.mutable_time()->mutable_waiting()->set_for_memory(800);
+  explanation.mutable_troubles()->set_late_messages(1);
+  const auto found = findings(explanation);
+  ASSERT_EQ(found.size(), 2);
+  EXPECT_TRUE(mentions(found[0], "1 message waited")) << found[0];
+  EXPECT_TRUE(mentions(found[1], "More memory")) << found[1];
+}
+
 TEST(ExplanationReport, AThousandWorkersFitOnAPageThatNamesTheSlowest) {
   const std::string text =
       report_explanation({}, frame_on(1000, [](int worker, pb::TimeSpent& time) {

@@ -1,6 +1,7 @@
 """`ferry explain` against what the operating system and the client saw."""
 
 import json
+import re
 
 from farm import FarmTest
 from local_farm import wait_until
@@ -57,6 +58,21 @@ class Explain(FarmTest):
         traced = first["time"]["working"]["tracing"]
         wait_until(lambda: self.explain(job)["time"]["working"]["tracing"] > traced, "more reports")
         self.assertEqual(self.explain(job)["timeline"]["started"], first["timeline"]["started"])
+
+    def test_broken_links_are_counted_for_the_job_that_met_them(self):
+        job = self.detach("baked", "--resolution", "320x180", "--spp", 60000)
+        self.await_status(job, lambda status: status["least_samples"] > 0, "a preview")
+        self.assertEqual(self.explain(job)["troubles"]["broken_links"], 0)
+        self.farm.kill(self.farm.processes("worker")[1])
+        wait_until(lambda: self.explain(job)["troubles"]["broken_links"] > 0, "a broken link")
+        self.assertRegex(self.ferry("explain", job).stdout, r"In the network, \d+ links? broke")
+
+        def counted(node):
+            with self.farm.open(self.farm.leader()[1] + "/metrics") as page:
+                pattern = rf"^ferry_{node}_broken_links_total\S* [1-9]"
+                return re.search(pattern, page.read().decode(), re.MULTILINE)
+
+        wait_until(lambda: counted("worker") and counted("coordinator"), "the metrics")
 
     def test_a_lost_worker_and_an_election_are_named_and_outlast_the_leader(self):
         job = self.detach("baked", "--resolution", "320x180", "--spp", 60000)

@@ -126,6 +126,7 @@ TEST_F(HomeTest, RetriesInTheEndEvenIfNobodyReportsALoss) {
   const Started lost = leave_one_bundle_out();
   wait(1min);
   EXPECT_EQ(counters_.timed_out_paths, lost.range.paths);
+  EXPECT_EQ(counters_.silent_pieces, 1);
 }
 
 TEST_F(HomeTest, StartsNoMorePathsThanItsWindowUntilSomeComeBack) {
@@ -151,6 +152,21 @@ TEST_F(HomeTest, StartsPiecesOfTheFirstJobThoughALaterOneHasAllTheRoomForSums) {
   small.home.feed(1 << 30, std::array{2U});
   small.home.feed(1 << 30, std::array{1U, 2U});
   EXPECT_THAT(small.inbox.jobs(), ::testing::ElementsAre(1, 2));
+}
+
+TEST_F(HomeTest, NamesTheLimitThatKeepsItFromStartingPaths) {
+  leave_one_bundle_out();
+  EXPECT_EQ(worker_.home.cause_of_waiting(), Wait::kForRays);
+  Shot shot = row_of_tiles(4, 256);
+  shot.bounces = 255;
+  WorkerParts large(world_, 1, 4 * kGigabyte);
+  WorkerParts small(world_, 2, 48 * kMegabyte);
+  for (WorkerParts* worker : {&large, &small}) {
+    worker->trace(shot, {0, 1, 2, 3});
+    start_paths(*worker);
+  }
+  EXPECT_EQ(large.home.cause_of_waiting(), Wait::kForPieces);
+  EXPECT_EQ(small.home.cause_of_waiting(), Wait::kForMemory);
 }
 
 TEST_F(HomeTest, ShedsAnAttemptWhoseReturnedRaysDoNotFit) {
