@@ -298,7 +298,7 @@ class BrokenStages(UsdTest):
         stage.write_text(
             stage.read_text().replace("token projection", "double shutter:close = 0.5\ntoken projection")
         )
-        self.emission(stage, "--allow", "motion", "--leave-out-unreadable")
+        self.emission(stage, "--allow", "motion,subsurface", "--leave-out-unreadable")
         self.assert_warned_once("/fog, /smoke: ", "Volume", "left out")
         self.assert_warned_once("/car/body, /car/door: ", "standing still")
         self.assert_warned_once("/wax/surface: subsurface")
