@@ -7,9 +7,9 @@
 namespace ferry::simulator {
 namespace {
 
-constexpr Duration kPatience = 4s;
 constexpr Duration kRedialPause = 100ms;
 constexpr Duration kRetransmission = 200ms;
+constexpr Time kOnTheWire = Time::max();
 constexpr float kLossesThatBreak = 0.1f;
 constexpr float kLossesThatGarble = 0.02f;
 
@@ -42,6 +42,7 @@ class SimulatedTransport::Link : public std::enable_shared_from_this<Link> {
   void add(Bytes message) {
     const size_t size = network_.modelled_size ? network_.modelled_size(message) : message.size();
     sender_->process_.handle_message(size);
+    if (network_.make_wire) return add_to_wire(std::move(message), size);
     wire_free_ = std::max(wire_free_, timeline_.now()) +
                  Duration(size * 1'000'000 / network_.bytes_per_second);
     set_bytes(bytes_ + message.size());
@@ -52,6 +53,8 @@ class SimulatedTransport::Link : public std::enable_shared_from_this<Link> {
 
   // Called when the sender closes the link. Some of what the socket held is already on its way.
   void abandon() {
+    if (wire_) messages_.clear();
+    wire_.reset();
     size_t kept = 0;
     for (size_t bytes = 0; kept < messages_.size() && timeline_.random().chance(0.7f); ++kept) {
       bytes += messages_[kept].bytes.size();
@@ -78,6 +81,24 @@ class SimulatedTransport::Link : public std::enable_shared_from_this<Link> {
     Time sent;
   };
 
+  void add_to_wire(Bytes message, size_t size) {
+    if (!wire_) {
+      const auto on_stalled = [this] {
+        timeline_.after({}, [self = shared_from_this()] { self->fail(); });
+      };
+      wire_ = network_.make_wire(from_, to_, {[this] { note_arrival(); }, on_stalled});
+    }
+    set_bytes(bytes_ + message.size());
+    messages_.push_back({kOnTheWire, std::move(message), size, timeline_.now()});
+    wire_->send(size);
+  }
+
+  void note_arrival() {
+    const auto oldest = std::ranges::find(messages_, kOnTheWire, &Message::due);
+    oldest->due = timeline_.now();
+    if (oldest == messages_.begin()) carry_at(oldest->due);
+  }
+
   void count_if_late(const Message& message) {
     if (sender_ != nullptr && timeline_.now() - message.sent > LinkTroubles::kLate)
       ++sender_->troubles_.late_messages;
@@ -91,12 +112,13 @@ class SimulatedTransport::Link : public std::enable_shared_from_this<Link> {
   }
 
   void carry_at(Time time) {
+    if (time == kOnTheWire) return;
     timeline_.after(time - timeline_.now(), [self = shared_from_this()] { self->carry(); });
   }
 
   void stall() {
     if (!stalled_since_) stalled_since_ = timeline_.now();
-    if (timeline_.now() - *stalled_since_ >= kPatience) fail();
+    if (timeline_.now() - *stalled_since_ >= Wire::kPatience) fail();
     carry_at(timeline_.now() + kRetransmission);
   }
 
@@ -156,6 +178,7 @@ class SimulatedTransport::Link : public std::enable_shared_from_this<Link> {
   size_t bytes_ = 0;
   size_t unread_ = 0;  // By a receiver that is paused.
   Time wire_free_;
+  std::unique_ptr<Wire> wire_;
   std::optional<Time> stalled_since_;
 };
 

@@ -10,6 +10,21 @@ namespace ferry::simulator {
 
 class SimulatedTransport;
 
+// A model of what carries one connection's messages, in order. Its handlers may not destroy it.
+class Wire {
+ public:
+  // The sender gives up on a connection that has got nowhere for this long.
+  static constexpr Duration kPatience = 4s;
+
+  struct Handlers {
+    std::function<void()> on_arrival;  // Of the oldest message.
+    std::function<void()> on_stalled;
+  };
+
+  virtual ~Wire() = default;
+  virtual void send(size_t bytes) = 0;
+};
+
 // What lies between the nodes. Faults change it as they talk.
 struct Network {
   // An address is a host's name, or "HOST:PORT" for a second transport on that host.
@@ -37,6 +52,9 @@ struct Network {
   Hosts resetting;  // Their connections break when they are used, and lose all that they held.
   // If there is one, it gives the size for which a message is charged.
   std::function<size_t(ByteView message)> modelled_size;
+  // If there is one, its wires say when messages arrive, in place of the latency and the rate.
+  std::function<std::unique_ptr<Wire>(const Address& from, const Address& to, Wire::Handlers)>
+      make_wire;
   std::map<Address, SimulatedTransport*> listeners;
 };
 

@@ -241,13 +241,19 @@ ToyScene bake_harbor(const HarborOptions& options) {
   return scene;
 }
 
-ToyScene bake_crates(std::string name, uint32_t count, uint64_t region_size) {
+ToyScene bake_crates(std::string name, uint32_t count, uint64_t region_size, uint32_t textures,
+                     uint32_t texture_side) {
   ToyScene scene{std::move(name)};
   Random random(count);
   std::vector<Mesh> meshes = crates(count, 100 * kYardRadius, random);
   const auto plain = std::make_shared<const Material>();
   for (Mesh& mesh : meshes) mesh.material = plain;
   ScenePart whole = bake_part(meshes, {}, {}, region_size, scene.blobs);
+  for (uint32_t i = 0; i < textures; ++i) {
+    const TexelImage image = noise(random, texture_side, TexelFormat::kSrgb8);
+    whole.assets.push_back(bake_texture(kFirstTexture + i, image, scene.blobs));
+    whole.regions[whole.regions.size() * i / textures].assets.push_back(kFirstTexture + i);
+  }
   add_index(scene, {std::move(whole), {}, {{"default", shot_to_json({})}}});
   return scene;
 }

@@ -49,8 +49,10 @@ const ToyScene& toy_source();
 const ToyScene& toy_harbor();
 ToyScene bake_harbor(const HarborOptions& options);
 
-// Plain crates and nothing else, for when only the number of regions matters.
-ToyScene bake_crates(std::string name, uint32_t count, uint64_t region_size);
+// Plain crates, for when only the number of regions matters. Any textures are stored with regions
+// all over the scene, but no material uses them.
+ToyScene bake_crates(std::string name, uint32_t count, uint64_t region_size, uint32_t textures = 0,
+                     uint32_t texture_side = 0);
 
 // A shot of one row of tiles. They are only a few pixels tall, which makes them cheap. Any image
 // that it names is put on the shelf.

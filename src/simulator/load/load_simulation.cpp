@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <sstream>
 
+#include "protocol/memory_budget.h"
 #include "shading/shot/shot_json.h"
 #include "simulator/client.h"
 #include "simulator/load/subject.h"
@@ -16,6 +17,7 @@ constexpr Duration kPauseBetweenRounds = 2s;
 constexpr Duration kPauseBetweenDrafts = 1s;
 constexpr uint32_t kSamplesBesideDrafts = 256;
 constexpr Duration kLinkOutage = 100ms;
+constexpr Duration kPacketLatency = 500us;
 
 Scenario farm_for(const LoadScenario& load) {
   return {.seed = load.seed,
@@ -41,9 +43,11 @@ class LoadSimulation {
  public:
   LoadSimulation(const LoadScenario& load, bool verbose)
       : load_(load),
-        subject_(load.harbor_bytes > 0 ? traced_harbor(load.harbor_bytes) : modelled_harbor()),
+        subject_(load.harbor_bytes > 0 ? traced_harbor(load.harbor_bytes)
+                                       : modelled_harbor(load.has_textures)),
         scenario_(farm_for(load)),
         timeline_(load.seed, verbose),
+        packets_(timeline_, kPacketLatency, load.ports.value_or(PortCosts{})),
         farm_(timeline_, scenario_, sightings_),
         client_(timeline_, farm_, "artist", [](const Exchange&) {}) {
     for (Machine& machine : farm_.machines()) {
@@ -55,6 +59,7 @@ class LoadSimulation {
                                     work_[job_number(job.id)][&machine]);
       };
     }
+    if (load.ports) use_packets();
   }
 
   std::vector<FrameReport> run() {
@@ -70,6 +75,36 @@ class LoadSimulation {
   }
 
  private:
+  void use_packets() {
+    const LinkSizes worker =
+        LinkSizes::of_worker(MemoryBudget(load_.memory, load_.threads).sockets);
+    for (const Machine& machine : farm_.machines()) {
+      if (machine.role == Machine::Role::kWorker) {
+        packets_.add_node(machine.name, machine.domain, worker);
+        continue;
+      }
+      for (const Address& address : {machine.name, machine.name + ":gateway"})
+        packets_.add_node(address, machine.name, LinkSizes::of_coordinator());
+    }
+    farm_.network.make_wire = std::bind_front(&PacketNetwork::connect, &packets_);
+  }
+
+  // Of the workers that are left, since `before`.
+  LinkTroubles troubles(const LinkTroubles& before = {}) {
+    LinkTroubles all;
+    for (const Machine* machine : farm_.remaining(Machine::Role::kWorker)) {
+      const LinkTroubles own = machine->running->transport.troubles();
+      all.broken_links += own.broken_links;
+      all.failed_dials += own.failed_dials;
+      all.late_messages += own.late_messages;
+    }
+    const auto since = [&](uint64_t LinkTroubles::*count) {
+      return all.*count - min(all.*count, before.*count);
+    };
+    return {since(&LinkTroubles::broken_links), since(&LinkTroubles::failed_dials),
+            since(&LinkTroubles::late_messages)};
+  }
+
   void pass(Duration length) {
     bool is_over = false;
     timeline_.after(length, [&is_over] { is_over = true; });
@@ -159,6 +194,8 @@ class LoadSimulation {
   void run_round(const std::string& round, LoadScenario::Fault fault) {
     const Time start = timeline_.now();
     const double busy_before = busy_seconds();
+    const LinkTroubles troubles_before = troubles();
+    packets_.take_counts();
     const size_t first = reports_.size();
     std::vector<uint32_t> jobs;
     for (const std::string& view : views_of(round)) {
@@ -169,7 +206,10 @@ class LoadSimulation {
     watch(jobs.front(), fault, start);
     for (size_t i = 0; i < jobs.size(); ++i) await(jobs[i], start, reports_[first + i]);
     const double capacity = seconds(timeline_.now() - start) * load_.workers * load_.threads;
+    const PacketNetwork::Counts network = packets_.take_counts();
     for (size_t i = first; i < reports_.size(); ++i) {
+      reports_[i].network = network;
+      reports_[i].troubles = troubles(troubles_before);
       reports_[i].idle_share = 1 - (busy_seconds() - busy_before) / capacity;
       reports_[i].longest_queue_bytes = longest_queue_;
     }
@@ -272,6 +312,7 @@ class LoadSimulation {
   std::map<uint32_t, std::map<const Machine*, TracedWork>> work_;  // By job.
   Sightings sightings_;
   Timeline timeline_;
+  PacketNetwork packets_;
   Farm farm_;
   Client client_;
   std::vector<FrameReport> reports_;

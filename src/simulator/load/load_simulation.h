@@ -6,7 +6,7 @@
 #include "base/units.h"
 #include "protocol/control.pb.h"
 #include "protocol/explanation.pb.h"
-#include "simulator/timeline.h"
+#include "simulator/load/packet_network.h"
 
 namespace ferry::simulator {
 
@@ -24,6 +24,8 @@ struct LoadScenario {
   double replica_percent = 2;
   // At each end. It is more like 150 on virtual machines whose cores also run a tunnel.
   uint32_t message_microseconds = 40;
+  // Without this, the network has no packets or windows, and drops nothing.
+  std::optional<PortCosts> ports;
 
   // If it is not zero, a harbor of this size is really traced, and the views are its shots. Hops,
   // bytes and steps are then the real kernel's, but only small frames can be afforded.
@@ -32,7 +34,8 @@ struct LoadScenario {
   uint32_t width = 3840;
   uint32_t height = 2160;
   uint32_t samples = 64;
-  bool clamps = false;  // Whether the shots keep their clamp.
+  bool has_textures = false;  // Whether the model has. A real harbor always does.
+  bool clamps = false;        // Whether the shots keep their clamp.
   // The rounds follow one another. The views of a round, such as "aerial+market", run at once.
   std::vector<std::string> rounds = {"waterfront", "waterfront"};
 
@@ -63,6 +66,9 @@ struct FrameReport {
   double share_traced_again = 0;
   uint64_t cast_steps = 0;  // See CastMeter. A model takes none.
   uint64_t longest_queue_bytes = 0;
+  // These two are of the whole farm, in the frame's round.
+  PacketNetwork::Counts network;
+  LinkTroubles troubles;
   pb::JobCounters counters;
   std::string failure;               // Empty unless the job failed.
   pb::Explanation::Retries retries;  // As `ferry explain` is told of them.

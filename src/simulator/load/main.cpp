@@ -25,11 +25,17 @@ void add_options(CLI::App& app, LoadScenario& load) {
   app.add_option("--memory", load.memory, "A worker's")->transform(CLI::AsSizeValue(false));
   app.add_option("--replicas", load.replica_percent, "A worker's, in percent of the geometry");
   app.add_option("--message-cost", load.message_microseconds, "In microseconds, at each end");
+  PortCosts& ports = load.ports.value();
+  app.add_option("--mtu", ports.mtu)->check(CLI::Range(576, 65535));
+  app.add_option("--packet-cost", ports.packet_microseconds, "In microseconds, at each machine");
+  app.add_option("--kilobyte-cost", ports.kilobyte_microseconds, "The same");
+  app.add_option("--queue", ports.queued_packets, "The packets that may wait at a machine");
   app.add_option("--harbor", load.harbor_bytes, "Really trace a harbor of this size, and its shots")
       ->transform(CLI::AsSizeValue(false));
   app.add_option("--width", load.width);
   app.add_option("--height", load.height);
   app.add_option("--spp", load.samples);
+  app.add_flag("--textures,!--no-textures", load.has_textures, "Whether the model has textures");
   app.add_flag("--clamp,!--no-clamp", load.clamps, "Whether the shots keep their clamp");
   app.add_option("--fault", load.fault, "What strikes the last round")
       ->transform(CLI::CheckedTransformer(faults));
@@ -68,7 +74,14 @@ void print_json(const std::vector<FrameReport>& reports) {
                       {"messages", counters.messages()},
                       {"ray_bytes", counters.ray_bytes()},
                       {"result_bytes", counters.result_bytes()},
-                      {"texture_bytes", counters.texture_bytes()}});
+                      {"texture_bytes", counters.texture_bytes()},
+                      {"replica_bytes", counters.replica_bytes()},
+                      {"timed_out_paths", counters.timed_out_paths()},
+                      {"network_bytes", frame.network.bytes},
+                      {"packets", frame.network.packets},
+                      {"dropped_packets", frame.network.dropped_packets},
+                      {"broken_links", frame.troubles.broken_links},
+                      {"late_messages", frame.troubles.late_messages}});
   }
   fmt::print("{}\n", frames.dump(2));
 }
@@ -77,7 +90,10 @@ void print_json(const std::vector<FrameReport>& reports) {
 }  // namespace ferry::simulator
 
 int main(int argc, char** argv) try {
-  ferry::simulator::LoadScenario load{.clamps = true};
+  ferry::simulator::LoadScenario load{.workers_per_machine = 8,
+                                      .ports = ferry::simulator::PortCosts{},
+                                      .has_textures = true,
+                                      .clamps = true};
   bool counters = false;
   bool json = false;
   bool verbose = false;

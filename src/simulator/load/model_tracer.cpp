@@ -1,5 +1,7 @@
 #include "simulator/load/model_tracer.h"
 
+#include "simulator/load/model_textures.h"
+
 namespace ferry::simulator {
 namespace {
 
@@ -16,6 +18,7 @@ ModelTracer::ModelTracer(const LoadedJob& job, WorkerNumber self, Process& proce
                          TracedWork& work)
     : job_(job_number(job.id)),
       frame_(job.frame),
+      scene_(job.scene),
       model_(TrafficModel::of(frame_->shot)),
       self_(self),
       process_(process),
@@ -44,8 +47,11 @@ TraceOutput ModelTracer::trace(std::span<const Bundle> bundles, const Routes& ro
   process_.spend(Duration(static_cast<int64_t>(
       kTurnMicroseconds + static_cast<double>(steps_) * model_.step_microseconds() +
       static_cast<double>(hops) * kHopMicroseconds)));
-  return {
-      .runs = outbox_.take(), .visits = visits_.take(), .retries = retries_.take(), .rays = steps_};
+  return {.runs = outbox_.take(),
+          .parked = std::exchange(parked_, {}),
+          .visits = visits_.take(),
+          .retries = retries_.take(),
+          .rays = steps_};
 }
 
 void ModelTracer::start_paths(Attempt attempt, const PathRange& range) {
@@ -61,8 +67,7 @@ void ModelTracer::start_paths(Attempt attempt, const PathRange& range) {
       last_routes_.clear();
       const Stretch start{0, model_.first_region(frame_->shot, pixel)};
       for (uint32_t i = 0; i < range.samples; ++i)
-        last_routes_.push_back(follow(pixel, static_cast<uint16_t>(range.first_sample + i), start,
-                                      TrafficModel::kCellSide, true));
+        last_routes_.push_back(begin(pixel, static_cast<uint16_t>(range.first_sample + i), start));
     }
     uint32_t credit = 0;
     for (; path < min(end, (place + 1) * range.samples); ++path) {
@@ -76,14 +81,24 @@ void ModelTracer::start_paths(Attempt attempt, const PathRange& range) {
   }
 }
 
+ModelTracer::Stretch ModelTracer::begin(Pixel pixel, uint16_t sample, const Stretch& start) {
+  if (const auto textures = frame_->scene->assets(); !textures.empty()) {
+    const TexelRead read = model_texel_read(row_of(pixel), sample);
+    if (!scene_->pages.contains(textures[read.asset].asset.blob, read.quad.page.offset))
+      return {.region = start.region, .lacks_page = true};
+  }
+  return follow(pixel, sample, start, TrafficModel::kCellSide, true);
+}
+
 void ModelTracer::resume_paths(Attempt attempt, ByteView records) {
   PathRay path;
   Hit hit;
   CarriedInstances carried;
   for (ByteReader reader(records); !reader.empty(); ++work_.guest_rays) {
     const Cursor cursor = RayRecord::read(reader, path, hit, carried);
-    const Stretch end =
-        follow(path.key.pixel, path.key.sample, {path.bounce, cursor.site}, 1, false);
+    const bool was_parked = cursor.site == kNoSite;
+    const Stretch end = follow(path.key.pixel, path.key.sample,
+                               {path.bounce, was_parked ? hit.site : cursor.site}, 1, was_parked);
     steps_ += end.steps - path.bounce;
     const uint32_t credit = path_credit(path.bounce, frame_->shot) -
                             forward(attempt, path.key.pixel, path.key.sample, end);
@@ -112,8 +127,15 @@ uint32_t ModelTracer::forward(Attempt attempt, Pixel pixel, uint16_t sample, Str
   if (end.steps == TrafficModel::kSteps) return 0;
   PathRay path{.key = {pixel, sample}};
   path.bounce = end.steps;
-  outbox_.forward(attempt, routes_->workers[end.region], path, Hit{},
-                  Cursor{end.region, kInfinity});
+  if (end.lacks_page) {
+    parked_.push_back({outbox_.ticket(attempt),
+                       path,
+                       Hit{.site = end.region},
+                       {model_texel_read(row_of(pixel), sample)}});
+  } else {
+    outbox_.forward(attempt, routes_->workers[end.region], path, Hit{},
+                    Cursor{end.region, kInfinity});
+  }
   return path_credit(end.steps, frame_->shot);
 }
 

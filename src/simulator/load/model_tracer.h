@@ -30,17 +30,20 @@ class ModelTracer final : public Tracer {
   struct Stretch {
     uint32_t steps = 0;
     uint32_t region = 0;  // The one that it needs next, unless it has taken all its steps.
+    bool lacks_page = false;
   };
 
   void start_paths(Attempt attempt, const PathRange& range);
+  Stretch begin(Pixel pixel, uint16_t sample, const Stretch& start);
   void resume_paths(Attempt attempt, ByteView records);
   // Follows a path from `start` until it ends or leaves. Its visits count for so many `paths`.
   Stretch follow(Pixel pixel, uint16_t sample, Stretch start, uint32_t paths, bool is_new);
-  // Sends the path on, unless it has ended, and gives the credit that it takes along.
+  // Sends the path on or parks it, unless it has ended, and gives the credit that it takes along.
   uint32_t forward(Attempt attempt, Pixel pixel, uint16_t sample, Stretch end);
 
   const uint32_t job_;
   const std::shared_ptr<const Frame> frame_;
+  const std::shared_ptr<LoadedScene> scene_;
   const TrafficModel& model_;
   const WorkerNumber self_;
   Process& process_;
@@ -48,6 +51,7 @@ class ModelTracer final : public Tracer {
   VisitCounter visits_;
   VisitCounter retries_;
   TraceOutbox outbox_;
+  std::vector<ParkedHit> parked_;
   CastMeter meter_;
   // The routes of the last row of a cell that was started in this turn, by sample.
   std::optional<std::tuple<Pixel, uint32_t>> last_row_;

@@ -13,9 +13,14 @@ constexpr uint64_t kTracedRegionBytes = 64 * kKilobyte;
 constexpr double kRayMicroseconds = 1;
 constexpr double kCastStepMicroseconds = 0.02;
 
+// A model's rays and results have no light, direction or hit, which real ones spend bytes on.
+constexpr double kRealBatchOverModels = 1.5;
+
 // A reply that carries one of the model's regions stands for a much longer one.
 size_t modelled_size(ByteView message) {
   constexpr size_t kTrailerBytes = 9;
+  if (message[message.size() - kTrailerBytes] == 1)
+    return static_cast<size_t>(static_cast<double>(message.size()) * kRealBatchOverModels);
   pb::Envelope envelope;
   const bool is_region =
       message.size() > kKilobyte && message.size() < 2 * kModelRegionBytes &&
@@ -67,8 +72,9 @@ std::shared_ptr<Tracer> make(const LoadedJob& job, WorkerNumber self, Process& p
 
 }  // namespace
 
-Subject modelled_harbor() {
-  return {model_scene(), [](const std::string& view) { return TrafficModel::named(view).shot(); },
+Subject modelled_harbor(bool has_textures) {
+  return {has_textures ? textured_model_scene() : model_scene(),
+          [](const std::string& view) { return TrafficModel::named(view).shot(); },
           make<ModelTracer>, modelled_size};
 }
 

@@ -18,7 +18,7 @@ struct Subject {
 };
 
 // A harbor of any size, in which no ray is traced. See TrafficModel.
-Subject modelled_harbor();
+Subject modelled_harbor(bool has_textures);
 // A real one with its own shots and textures, which the real kernel traces. A turn's time is worked
 // out from its counts, so a run is the same on every machine.
 Subject traced_harbor(uint64_t bytes);

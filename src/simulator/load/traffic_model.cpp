@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/math/elementary.h"
+#include "simulator/load/model_textures.h"
 
 namespace ferry::simulator {
 namespace {
@@ -31,6 +32,11 @@ std::shared_ptr<const ToyScene> model_scene() {
   static const auto scene =
       std::make_shared<const ToyScene>(bake_crates("model", kCrates, kModelRegionBytes));
   return scene;
+}
+
+std::shared_ptr<const ToyScene> textured_model_scene() {
+  return std::make_shared<const ToyScene>(
+      bake_crates("model", kCrates, kModelRegionBytes, kModelTextures, kModelTextureSide));
 }
 
 std::span<const TrafficModel> TrafficModel::all() {

@@ -11,6 +11,8 @@ namespace ferry::simulator {
 inline constexpr uint32_t kRegionScale = 512;
 inline constexpr uint64_t kModelRegionBytes = 4 * kKilobyte;
 std::shared_ptr<const ToyScene> model_scene();
+// The same regions, and the textures of model_textures.h.
+std::shared_ptr<const ToyScene> textured_model_scene();
 
 // Which regions the paths of one view visit, as a pure function of pixel and sample. The views are
 // named after the harbor's shots, and imitate their hops and their hottest regions.
