@@ -32,6 +32,17 @@ struct LightTraits {
   bool casts_shadows = true;
   bool opaque = true;
   bool is_only_mirrored = false;  // It is the ball of a lamp, and that lamp is sampled for it.
+  float diffuse = 1;
+  float specular = 1;
+
+  // A spread ray takes the factor that all lobes have, and the surplus for its specular share.
+  // Light sampling adds what that leaves.
+  float shared_factor() const { return min(diffuse, specular); }
+  float specular_surplus() const { return specular - shared_factor(); }
+  float factor_along(RayKind ray) const {
+    if (ray == RayKind::kCamera) return 1;
+    return ray == RayKind::kSpecular ? specular : shared_factor();
+  }
 
   bool blocks_light() const { return casts_shadows && opaque; }
 
