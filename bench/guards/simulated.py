@@ -19,6 +19,7 @@ def flow(frame: Frame) -> Counts:
         "idle_percent": 100 * frame["idle_share"],
         "messages_a_1000_paths": 1000 * frame["messages"] / paths,
         "bytes_a_path": (frame["ray_bytes"] + frame["result_bytes"]) / paths,
+        "bytes_a_packet": frame["network_bytes"] / frame["packets"],
     }
 
 
@@ -54,19 +55,18 @@ def simulation(options: str, seeds: int, count: Callable[[Frame], Counts], **vie
     return trial
 
 
+# Textures double a model's cost, so only one has them.
 TRIALS = {
     "wide": simulation(
-        "--workers 48 --width 1280 --height 720", 1, flow, cold="waterfront", warm="waterfront"
+        "--workers 48 --width 1280 --height 720 --no-textures", 1, flow, cold="waterfront", warm="waterfront"
     ),
-    "indoors": simulation("--workers 16 --width 480 --height 270 --spp 32", 4, flow, market="market"),
+    "indoors": simulation("--workers 16 --width 480 --height 270 --spp 32 --no-textures", 4, flow, market="market"),
+    "tight": simulation("--workers 24 --memory 96MB --width 960 --height 540", 1, flow, cold="waterfront"),
     "traced": simulation(
         "--harbor 40MB --workers 16 --replicas 0 --width 256 --height 144 --spp 4",
         3,
         work,
         waterfront="waterfront",
         market="market",
-    ),
-    "tight": simulation(
-        "--workers 24 --memory 96MB --width 960 --height 540", 1, flow, cold="waterfront"
     ),
 }

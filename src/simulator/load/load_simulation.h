@@ -11,8 +11,8 @@
 namespace ferry::simulator {
 
 // Frames of real size on a farm of real size, in simulated time. The roles are the real ones, and
-// their compute turns, messages and loops take CPU time. Only the tracing is a model, so a run
-// shows idleness, retries and queues, and says nothing of pixels or disks.
+// their compute turns, messages and loops take CPU time. The tracing and TCP are models, so a
+// run shows idleness, retries and queues, and says nothing of pixels or disks.
 struct LoadScenario {
   enum class Fault { kNone, kLoseHottestMachine, kLoseLeader, kBreakLinks, kDamageScene };
 
