@@ -9,6 +9,8 @@ from typing import Any
 from trial import Counts, Trial, run
 
 Frame = dict[str, Any]
+# Faster than the simulator's own, which would be the limit of most frames and hide the roles' faults.
+NETWORK = ("--packet-cost", 10, "--kilobyte-cost", 2.2)
 
 
 def flow(frame: Frame) -> Counts:
@@ -44,7 +46,7 @@ def simulation(options: str, seeds: int, count: Callable[[Frame], Counts], **vie
         command = [build / "ferry_load_simulator", "--json", *options.split(), *views.values()]
         means: Counts = collections.defaultdict(float)
         for seed in range(1, seeds + 1):
-            frames = json.loads(run(*command, "--seed", seed, folder=folder))
+            frames = json.loads(run(*command, *NETWORK, "--seed", seed, folder=folder))
             if any(frame["failure"] for frame in frames):
                 return {}
             for name, frame in zip(views, frames, strict=True):

@@ -8,12 +8,12 @@
 
 namespace ferry::simulator {
 
-// What it costs a machine to get packets onto and off the network. The defaults are those of
-// virtual machines whose traffic passes through a tunnel (journal/load-simulator.md).
+// What it costs a machine to get packets onto and off the network. The defaults were fitted
+// to busy virtual machines whose traffic passes through a tunnel (journal/load-simulator.md).
 struct PortCosts {
   uint32_t mtu = 60'000;
-  double packet_microseconds = 10;  // With its share of the acknowledgements.
-  double kilobyte_microseconds = 2.2;
+  double packet_microseconds = 25;  // With its share of the acknowledgements.
+  double kilobyte_microseconds = 5.5;
   uint32_t queued_packets = 500;  // It drops any more.
 };
 
