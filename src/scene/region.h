@@ -25,7 +25,7 @@ struct RegionTriangle {
   uint32_t index;  // Within its mesh.
 };
 
-// A mesh that has triangles in the region.
+// A mesh that has primitives in the region.
 struct RegionSurface {
   uint64_t mesh;
   uint32_t material;
@@ -83,6 +83,8 @@ using RegionContents = RegionArrays<OwnedArray, OwnedArray>;
 using RegionView = RegionArrays<ViewedArray, GrowingRecords>;
 
 Bytes encode_region(const RegionContents& contents);
+// The size of that blob, less its framing.
+uint64_t bytes_of_records(const RegionContents& contents);
 
 // A view of a region's blob, with no copy or decoding. The constructor checks every index in it, so
 // that no blob can lead a ray out of bounds, and throws BadInput with `name` otherwise.
@@ -118,6 +120,10 @@ class Region : public RegionView {
   // Whether it was baked as thin-walled glass. Most regions can answer without reading a material.
   bool is_sheet(const RegionSurface& surface) const {
     return has_sheets_ && materials[surface.material].parameters.thin_walled != 0;
+  }
+  // If not, only a shot can let a ray through it.
+  bool is_see_through(const RegionSurface& surface) const {
+    return surface.cut_out != RegionSurface::kOpaque || is_sheet(surface);
   }
 
  private:

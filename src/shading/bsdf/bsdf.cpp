@@ -22,6 +22,7 @@ void Bsdf::for_each_lobe(Visit visit) const {
   if (layers_.glass) visit(*layers_.glass, is_tilted);
   if (layers_.coat) visit(*layers_.coat, false);
   if (layers_.sheen) visit(*layers_.sheen, is_tilted);
+  if (layers_.fuzz) visit(*layers_.fuzz, is_tilted);
 }
 
 Bsdf::Bsdf(Mask lanes, const PerLane<SurfaceParameters>& surfaces, const WideVec3& wo,
@@ -101,12 +102,22 @@ Floats Bsdf::eta() const {
   return glass ? select(glass->importance() > 0 && !glass->sheet, glass->eta, 1) : 1;
 }
 
-WideRgb albedo(const PerLane<SurfaceParameters>& surfaces) {
+WideRgb albedo(const PerLane<SurfaceParameters>& surfaces,
+               const std::optional<PerLane<SurfaceExtras>>& extras) {
   using P = SurfaceParameters;
   const auto unit = [&](auto member) { return saturate(gather(surfaces, member)); };
   const Floats diffuse = (1 - unit(&P::metalness)) * (1 - unit(&P::transmission_weight));
   const Floats reflected = 1 - diffuse * (1 - unit(&P::diffuse_weight));
-  return saturate(unit(&P::base_color) * reflected + unit(&P::diffuse_transmission) * diffuse);
+  WideRgb color = unit(&P::base_color) * reflected;
+  if (extras) {
+    using E = SurfaceExtras;
+    const Floats metal = unit(&P::metalness);
+    const WideRgb parts = unit(&P::base_color) * (diffuse * unit(&P::diffuse_weight)) +
+                          saturate(gather(*extras, &E::metal_color)) * metal +
+                          saturate(gather(*extras, &E::glass_color)) * (1 - metal - diffuse);
+    color = select(gather(*extras, &E::separate_colors) == 0, color, parts);
+  }
+  return saturate(color + unit(&P::diffuse_transmission) * diffuse);
 }
 
 }  // namespace ferry

@@ -6,7 +6,7 @@ import numpy
 from test_usd_materials import SKY, STANDARD, MaterialTest, texture
 from usd_stages import at, bound, cell, material, prim, shader, square
 
-SETTINGS = prim("RenderSettings", "settings", 'uniform token renderingColorSpace = "lin_ap1_scene"')
+SETTINGS = prim("RenderSettings", "settings", 'uniform token renderingColorSpace = "lin_ap1_scene"', "uniform int2 resolution = (64, 32)")
 COLORS = [(0.8, 0.1, 0.05), (0.05, 0.6, 0.1), (0.02, 0.3, 0.8), (0.4, 0.3, 0.2)]
 TAG = '(colorSpace = "lin_ap1_scene")'
 LAMPS = "SphereLight", "DiskLight", "RectLight", "CylinderLight", "DistantLight", "DomeLight", "spot", "mesh"
@@ -122,7 +122,7 @@ class WideColors(MaterialTest):
         self.image("a.exr", [[COLORS[1]]])
         image = shader("x", "ND_image_color3", f"asset file = @a.exr@ {TAG}")
         look = material("m", "UsdPreviewSurface", "color3f emissiveColor <- x.out", nodes=[image])
-        seen = self.emission(self.stage(SETTINGS, look, square("s", 0, 0, bound("/m"))))
+        seen = self.emission(self.stage(SETTINGS, look, square("s", 0, 0, bound("/m"))), "--allow", "color-spaces")
         with self.known_bug("lights-clipped-to-rec709"):
             self.assert_row(seen, COLORS[1:2])
         self.assert_warned_once("/m", "clipped to the gamut of Rec. 709")

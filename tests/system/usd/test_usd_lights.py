@@ -272,6 +272,11 @@ class MeshLights(LightTest):
 
 
 class Refusals(LightTest):
+    def test_a_light_that_moves_while_the_shutter_is_open(self):
+        moves = 'double3 xformOp:translate.timeSamples = {0: (0, 0, 2), 1: (4, 0, 2)}\nuniform token[] xformOpOrder = ["xformOp:translate"]'
+        self.layer("open.usda", prim("Camera", "lens", "double shutter:close = 0.5"), *WALL, prim("RectLight", "lamp", moves))
+        self.assertIn("--allow motion", self.ferry("shot", "open.usda", expect=2).stderr)
+
     def test_each_by_its_kind(self):
         self.image("sky.exr", [[RED]])
         filtered = "rel light:filters = </gel>"

@@ -39,14 +39,14 @@ class Variations(MaterialTest):
         self.image("q.png", QUARTERS)
         uvs = "texCoord2f", [(0.25, 0.25), (0.75, 0.25), (0.25, 0.75)]
 
-        def seen(name, **primvars):
+        def seen(name, *options, **primvars):
             uv = shader("uv", "UsdPrimvarReader_float2", f'string varname = "{name}"')
             look = emitting("m", uv, texture("q.png", "float2 st <- uv.result"))
-            return self.emission(self.stage(look, instancer(square("s", 0, 0, bound("/m")), **primvars)))
+            return self.emission(self.stage(look, instancer(square("s", 0, 0, bound("/m")), **primvars)), *options)
 
         self.assert_row(seen("swatch", swatch=uvs), [RED, GREEN, BLUE])
         self.assertEqual(self.warnings, [])
         own = seen("st")
         numpy.testing.assert_array_equal(seen("st", st=uvs), own)
-        numpy.testing.assert_array_equal(seen("swatch"), own)
+        numpy.testing.assert_array_equal(seen("swatch", "--allow", "primvars"), own)
         self.assert_warned_once('lacks the texture coordinates "swatch"')
