@@ -30,7 +30,7 @@ SAMPLES = [
     ("openusd-udims/usdUdimsScaleAndBias.usda", (), []),
     ("openusd-velocity-motion/scene.usda", ("--time", 2.5), []),
     ("ratboy-mohawk/mohawk.usda", (), []),
-    ("arnold-light-linking/data/test.usda", (), ["aiSkyDomeLight"]),
+    ("arnold-light-linking/data/test.usda", ("--allow", "renderer-nodes"), ["aiSkyDomeLight"]),
 ]
 WRITE_PEBBLES = """
 import numpy

@@ -59,6 +59,10 @@ class Primvars(UsdTest):
             "int primvars:ri:attributes:Ri:Matte = 1": {"holdout": True},
             f'{karma} = "*"': None,
             f'{karma} = "-primary"': off("visible_to_camera"),
+            f'{karma} = "* ^primary"': off("visible_to_camera"),
+            "int ri:attributes:visibility:camera = 0": off("visible_to_camera"),
+            "int ri:attributes:visibility:camera = 0\nint primvars:ri:attributes:visibility:camera = 1": None,
+            'int[] primvars:arnold:visibility:camera = [0, 0, 0, 0] (interpolation = "vertex")': off("visible_to_camera"),
             f'{karma} = "primary|shadow"': off(*INDIRECT),
             f'{karma} = "-reflect&-shadow"': off("visible_in_reflections", "casts_shadows"),
             f'{karma} = ""': off("visible"),
@@ -108,6 +112,47 @@ class Primvars(UsdTest):
             stage = self.stage(square("card", 0, 0, text))
             self.assert_fails(["render", stage, "-o", "no.exr"], "--allow visibility")
 
+    def test_so_are_a_renderers_own_links_and_mesh_lights_and_what_varies_over_a_mesh(self):
+        cases = {
+            "bool primvars:arnold:use_light_group = 1": "visibility",
+            'string primvars:ri:attributes:lighting:excludesubset = "key"': "visibility",
+            'int[] primvars:arnold:visibility:camera = [0, 1, 0, 0] (interpolation = "vertex")': "visibility",
+            "bool primvars:arnold:light = 1\nuchar primvars:arnold:visibility = 0": "lights",
+        }
+        for text, kind in cases.items():
+            with self.subTest(text):
+                self.assert_fails(["shot", self.stage(square("card", 0, 0, text))], f"--allow {kind}")
+        idle = 'bool primvars:arnold:use_light_group = 0\nstring primvars:ri:attributes:lighting:subset = ""'
+        self.assertEqual(self.shot(self.stage(square("card", 0, 0, idle)))["objects"], [])
+
+
+class Lights(UsdTest):
+    def seen(self, *prims):
+        return [light.get("visible_to_camera", True) for light in self.shot(self.stage(square("card"), *prims))["lights"]]
+
+    def test_a_dome_is_hidden_by_a_mask_or_by_an_array_of_one_value(self):
+        hiding = (
+            "uchar primvars:arnold:visibility = 254",
+            "float[] primvars:arnold:camera = [0]",
+            "int[] primvars:ri:attributes:visibility:camera = [0]",
+            'string[] primvars:karma:object:rendervisibility = ["-primary"]',
+        )
+        domes = (prim("DomeLight", f"d{i}", text) for i, text in enumerate((*hiding, "float[] primvars:arnold:camera = [1]")))
+        self.assertEqual(self.seen(*domes), [False] * 4 + [True])
+
+    def test_each_instance_hides_its_own_lamp(self):
+        lamp = prim("RectLight", "a", "bool inputs:karma:light:renderlightgeo = 1")
+        for first, second in ((OFF_CAMERA, ""), ("", OFF_CAMERA)):
+            copies = prim("", "one", first, metadata=INSTANCE), prim("", "two", second, metadata=INSTANCE)
+            self.assertEqual(self.seen(prim("Xform", "asset", lamp, specifier="class"), *copies), [not first, not second])
+        each = 'int[] primvars:arnold:visibility:camera = [1, 0, 0, 1] (interpolation = "vertex")'
+        self.assertEqual(self.seen(row(each, prim("Scope", "prototypes", lamp))), [True, True, False, False])
+
+    def test_a_hidden_instance_of_a_mesh_light_leaves_the_next_in_view(self):
+        lamp = square("a").replace("MaterialBindingAPI", "MeshLightAPI")
+        copies = prim("", "one", OFF_CAMERA, metadata=INSTANCE), prim("", "two", at(1, 0), metadata=INSTANCE)
+        self.assert_row(self.render(self.stage(prim("Xform", "asset", lamp, specifier="class"), *copies))["G"], [0, 1])
+
 
 class Links(UsdTest):
     def test_each_of_hundreds_of_props_has_its_own_light(self):
@@ -134,6 +179,9 @@ class Links(UsdTest):
         for link in (only("/one"), only("/one/a", "/one/b"), "rel collection:lightLink:excludes = </two>", expression("/one//"), expression("/one/*")):
             with self.subTest(link):
                 self.assert_row(self.render(stage(link))["G"], [1, 1, 0, 0])
+        for text in ("~/two/*", "// - /two/a - /two/b", "/*// - /two/*"):
+            with self.subTest(text):
+                self.assert_row(self.render(stage(expression(text)))["G"], [1, 1, 0, 0])
         self.assert_row(self.render(stage(only("/two/b"), NO_SHADOW))["G"], [0, 0, 0, 1])
         for link in (only("/one/a"), "rel collection:lightLink:excludes = </two/b>", expression("/one/a")):
             with self.subTest(link):

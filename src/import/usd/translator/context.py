@@ -1,5 +1,7 @@
 """What every part of the translator is given."""
 
+from typing import Any
+
 import numpy
 from pxr import Usd, UsdLux
 
@@ -28,6 +30,14 @@ class Context:
 
     def get(self, prim, name, default=None):
         return self.value(prim.GetAttribute(name), default)
+
+    def constant(self, prim: Usd.Prim, name: str, default: Any = None) -> Any:
+        """Of a primvar, whose one value may be written as an array."""
+        attribute = prim.GetAttribute(name)
+        value = self.value(attribute)
+        if value is not None and attribute.GetTypeName().isArray:
+            value = next(iter(value), None)
+        return default if value is None else value
 
     def array(self, prim, name, dtype):
         return numpy.asarray(self.get(prim, name, ()), dtype)

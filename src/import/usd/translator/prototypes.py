@@ -145,7 +145,7 @@ class SceneWriter:
             context.cannot_read(prim, f"the transform of a prim of the unknown type {kind} cannot be applied")
         elif may_draw(prim):
             context.cannot_read(prim, f"a prim of the type {kind} cannot be rendered", kind_of_refusal(prim))
-        elif prim.HasAPI(UsdLux.LightAPI) and (light := read_light(context, prim)):
+        elif prim.HasAPI(UsdLux.LightAPI) and (light := read_light(context, prim, scope.visibility)):
             yield Copies(prim, scope, Space("", lights=[(light, numpy.identity(4))]))
 
     def _spheres_of(self, prim, scope):
@@ -167,7 +167,8 @@ class SceneWriter:
         shared = instance.GetPrototype().GetPath()
         if shared not in self._identities:
             self._identities[shared] = identity_of(self._context.stage, instance)
-        scope = dataclasses.replace(scope, placements=(*scope.placements, scope.transform), visibility=Visibility())
+        placements = (*scope.placements, scope.transform)
+        scope = dataclasses.replace(scope, placements=placements, visibility=scope.visibility.for_prototype())
         return self._prototype(instance, self._identities[shared], scope, self._traversal.under)
 
     def _instances_of(self, prim, scope):
@@ -178,7 +179,7 @@ class SceneWriter:
                 self._context.note_lights_under(self._context.stage.usd.GetPrimAtPath(path))
                 continue
 
-            def prototype_for(member):
+            def prototype_for(member, scope=scope):
                 given = {name: (path, value) for name, value in instancer.primvars_of(member).items()}
                 inner = dataclasses.replace(scope, instance_primvars=scope.instance_primvars | given)
                 return self._point_prototype(prim.GetPath(), path, inner)
@@ -198,7 +199,8 @@ class SceneWriter:
             for group, prototype in zip(groups, prototypes):
                 for tag, given, alike in alike_instances(self._context, prim, group):
                     own = dataclasses.replace(scope, visibility=scope.visibility.given(given, prim.GetPath()))
-                    yield Copies(prim, own, prototype, instancer.transforms_of(alike), tag, _within(path, prim.GetPath()))
+                    shown = prototype_for(group[0], own) if given and prototype.lights else prototype
+                    yield Copies(prim, own, shown, instancer.transforms_of(alike), tag, _within(path, prim.GetPath()))
 
     def _point_prototype(self, instancer, path, scope):
         root = self._context.stage.find(path, needed_by=instancer)
@@ -226,7 +228,7 @@ class SceneWriter:
             scope,
             binds_collections=scope.binds_collections or binds_collections,
             placements=(),
-            visibility=Visibility(above.values, path),
+            visibility=scope.visibility.for_prototype().given(above.values, path),
         )
         return self._prototype(root, identity, scope, self._traversal.at)
 
@@ -240,7 +242,8 @@ class SceneWriter:
         paths = [path.MakeRelativePath(within) if path and path.HasPrefix(within) else path for path in paths]
         space = Usd.ColorSpaceAPI.ComputeColorSpaceName(root, None)
         purposes = scope.purpose, scope.hidden_purposes
-        return identity, purposes, rank, space, bool(scope.skeletons), *(path or None for path in paths)
+        visibility = frozenset(scope.visibility.outer.items()), frozenset(scope.visibility.values.items())
+        return identity, purposes, visibility, rank, space, bool(scope.skeletons), *(path or None for path in paths)
 
     def _prototype(self, root, identity, scope, walk):
         """Its key is made from all that is in it. Its traits and primvars only save reading it again."""

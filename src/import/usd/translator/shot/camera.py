@@ -13,6 +13,12 @@ DEFAULT_WIDTH = 1280
 FARTHEST = 1e12  # No scene reaches so far.
 LENS_UNIT = 0.1  # USD gives apertures and focal lengths in tenths of the stage's unit.
 SIDES = ("horizontal", "vertical")
+# Controls of other renderers, each with the values at which it does nothing.
+FOREIGN_LENSES = {
+    "primvars:arnold:camera": ("", "persp_camera", "ortho_camera"),
+    "primvars:arnold:radial_distortion": (0,),
+    "karma:camera:use_lensshader": (False,),
+}
 
 
 def _comes_before(prim, other):
@@ -95,6 +101,9 @@ class Framing:
         context, camera = self._context, UsdGeom.Camera(prim)
         is_orthographic = context.get(prim, "projection") == "orthographic"
         near, far = self._clipping(prim)
+        for name, idle in FOREIGN_LENSES.items():
+            if context.constant(prim, name, idle[0]) not in idle:
+                context.unsupported(prim, "camera", f"a camera's {name} is ignored")
         behind = min(near, 0) if is_orthographic else 0  # Such a camera sees what is behind it.
 
         aperture = _aperture_at(prim, context.time)

@@ -9,14 +9,16 @@ from context import Context
 from shading import values
 from shading.color_spaces import clipped_light, space_of, to_rec709
 from shading.network import is_output, source_of
+from shot.visibility import Visibility
 
 Array = numpy.typing.NDArray[Any]
 
 
 class LightInputs:
-    def __init__(self, context: Context, prim: Usd.Prim) -> None:
+    def __init__(self, context: Context, prim: Usd.Prim, visibility: Visibility) -> None:
         self.context = context
         self.prim = prim
+        self.visibility = visibility
 
     def attribute(self, name: str) -> Usd.Attribute:
         """The one that gives an input its value. Files from before 2021 have no prefix on a light's inputs."""
@@ -32,6 +34,8 @@ class LightInputs:
         return old if is_old else current
 
     def __call__(self, name: str, default: Any = None) -> Any:
+        if name.startswith("primvars:"):
+            return self.context.constant(self.prim, name, default)
         return self.context.value(self.attribute(name), default)
 
     def color(self, name: str, default: tuple[float, float, float]) -> Array:

@@ -1,6 +1,8 @@
 """What a light may ask for, and Ferry cannot give."""
 
-from pxr import UsdLux, UsdShade
+import os
+
+from pxr import Usd, UsdLux, UsdShade
 
 from shot.light_inputs import LightInputs
 
@@ -13,6 +15,9 @@ FOREIGN_CONTROLS = {
     "primvars:arnold:soft_edge": 0,
     "primvars:arnold:spread": 1,
     "karma:light:spread": 1,
+    "ri:light:colorMapGamma": (1, 1, 1),
+    "ri:light:colorMapSaturation": 1,
+    "ri:light:intensityNearDist": 0,
 }
 # Houdini's barn doors.
 BARN_DOORS = ("barndoorleft", "barndoorright", "barndoortop", "barndoorbottom")
@@ -21,7 +26,11 @@ BARN_DOORS = ("barndoorleft", "barndoorright", "barndoortop", "barndoorbottom")
 def refuse_what_is_lacking(get: LightInputs, casts_shadows: bool) -> None:
     """Of a light that shines."""
     context, prim = get.context, get.prim
-    if _has_filters(get) or _has_arnolds_filters(get) or any(map(get, BARN_DOORS)):
+    shaders = _arnolds_shaders(get)
+    filters = [node for name, node in shaders if name.startswith("filters")]
+    if any(node not in filters and not _is_its_own_image(get, node) for _, node in shaders):
+        context.unsupported(prim, "renderer-nodes", "a light's UsdLux inputs are used, and not its shaders for Arnold")
+    if _has_filters(get) or not all(_is_idle_decay(get, node) for node in filters) or any(map(get, BARN_DOORS)):
         context.unsupported(prim, "light-filters", "a light's filters are ignored")
     is_tinted = any(get("shadow:color", ())) or any(get("primvars:arnold:shadow_color", ()))
     if casts_shadows and (is_tinted or get("primvars:arnold:shadow_density", 1) != 1):
@@ -41,19 +50,27 @@ def _has_filters(get: LightInputs) -> bool:
     return any(not one or (one.IsActive() and get.context.get(one, "visibility") != "invisible") for one in filters)
 
 
-def _has_arnolds_filters(get: LightInputs) -> bool:
-    """Maya gives every light a decay, which does nothing until one of its ranges is turned on."""
+def _arnolds_shaders(get: LightInputs) -> list[tuple[str, Usd.Prim]]:
+    """Each with the name of the light's parameter that it gives."""
     path = get("primvars:arnold:shaders")
     if not isinstance(path, str) or not (graph := get.prim.GetStage().GetPrimAtPath(path)):
-        return False
-    for output in UsdShade.ConnectableAPI(graph).GetOutputs():
-        for connection in output.GetAttr().GetConnections():
-            if not (node := graph.GetStage().GetPrimAtPath(connection.GetPrimPath())):
-                continue
-            if not output.GetBaseName().startswith("filters"):
-                get.context.warn(get.prim, "its UsdLux inputs are used, and not the shaders that it has for Arnold")
-            elif get.context.get(node, "info:id") != "arnold:light_decay" or any(
-                get.context.get(node, f"inputs:use_{end}_atten") for end in ("near", "far")
-            ):
-                return True
-    return False
+        return []
+    return [
+        (output.GetBaseName(), node)
+        for output in UsdShade.ConnectableAPI(graph).GetOutputs()
+        for connection in output.GetAttr().GetConnections()
+        if (node := graph.GetStage().GetPrimAtPath(connection.GetPrimPath()))
+    ]
+
+
+def _is_idle_decay(get: LightInputs, node: Usd.Prim) -> bool:
+    """Maya gives every light a decay, which does nothing until one of its ranges is turned on."""
+    is_on = any(get.context.get(node, f"inputs:use_{end}_atten") for end in ("near", "far"))
+    return get.context.get(node, "info:id") == "arnold:light_decay" and not is_on
+
+
+def _is_its_own_image(get: LightInputs, node: Usd.Prim) -> bool:
+    """Maya writes a light's image twice: as its texture, and as a shader."""
+    files = get.context.get(node, "inputs:filename", ""), get("texture:file", "")
+    theirs, own = (os.path.basename(getattr(file, "path", file)) for file in files)
+    return get.context.get(node, "info:id") == "arnold:image" and theirs == own

@@ -3,8 +3,6 @@
 import dataclasses
 from typing import Any
 
-from pxr import UsdGeom
-
 from shot.light_inputs import LightInputs
 from shot.visibility import karma_includes
 
@@ -17,8 +15,6 @@ CAMERA_ATTRIBUTES = (
     "karma:light:renderlightgeo",
     "visibleInPrimaryRay",
 )
-# A prim above a light can hide it with these.
-INHERITED_PRIMVARS = ("arnold:visibility:camera", "ri:attributes:visibility:camera")
 LARGEST_FACTOR = 1e6
 
 
@@ -64,14 +60,7 @@ def visibility_of(get: LightInputs, is_seen_by_default: bool) -> Visibility:
 
 
 def _camera_factor(get: LightInputs, is_seen_by_default: bool) -> float:
-    primvars = UsdGeom.PrimvarsAPI(get.prim)
-
-    def inherited(name: str, default: Any) -> Any:
-        return get.context.value(primvars.FindPrimvarWithInheritance(name), default)
-
-    if not all(inherited(name, True) for name in INHERITED_PRIMVARS):
-        return 0
-    if not karma_includes(inherited("karma:object:rendervisibility", "*"), "primary"):
+    if get.visibility.hides_from_camera:
         return 0
     said = (value for name in CAMERA_ATTRIBUTES if (value := get(name)) is not None)
     return max(float(next(said, is_seen_by_default)), 0)

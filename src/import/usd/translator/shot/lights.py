@@ -71,7 +71,7 @@ class Light:
         return dataclasses.replace(self, links=links)
 
 
-def read_light(context, prim):
+def read_light(context, prim, visibility):
     """It is None if the light gives no light in Ferry."""
     kind = type_of(prim).removesuffix("_1")
     if kind not in PLACERS:
@@ -79,7 +79,7 @@ def read_light(context, prim):
             refusal = "renderer-nodes" if kind == "PluginLight" else "lights"
             context.cannot_read(prim, f"a light of the type {kind or 'LightAPI'} cannot be rendered", refusal)
         return None
-    get = LightInputs(context, prim)
+    get = LightInputs(context, prim, visibility)
     light = read_any_light(get, kind, is_seen_by_default=kind == "DomeLight")
     light.sizes = {name: get(name) for name in ("radius", "width", "height", "length", "angle")}
     if light.luminance.any():
@@ -126,7 +126,7 @@ def _keys_of(get: LightInputs) -> dict[str, Any]:
     # Blender enables the temperature of every light, and leaves it at the default if it is not in use.
     if get("enableColorTemperature") and not (kelvin == 6500 and blender_export_of(get.prim)):
         keys["temperature"] = min(max(kelvin, 1000), 40000)
-    if group := next(filter(None, (get.context.get(get.prim, name) for name in GROUP_ATTRIBUTES)), None):
+    if group := next(filter(None, (get.context.constant(get.prim, name) for name in GROUP_ATTRIBUTES)), None):
         keys["group"] = group_name(group)
     return keys
 

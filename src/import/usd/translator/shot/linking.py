@@ -42,7 +42,7 @@ class Link:
         self.includes_everything = not self.is_expression and self.rules == {Sdf.Path("/"): "expandPrims"}
         # Links with equal keys have the same members.
         if self.is_expression:
-            self.key = str(collection.ResolveCompleteMembershipExpression())
+            self.key = collection.ResolveCompleteMembershipExpression().GetText()
         else:
             self.key = frozenset(self.rules.items())
         # A stage knows nothing of a shot's fog. It casts every shadow, and is lit by what lights all but some things.
@@ -124,12 +124,12 @@ class ObjectLists:
         return sorted(found, key=self._places.get)
 
     def _includes(self, link: Link, one: Object, inner_rules: list[Sdf.Path]) -> bool:
-        """An instance goes by the prims that it draws, unless the link says nothing of those."""
+        """An instance goes by the prims that it draws, unless the link's rules say nothing of those."""
         stage = self._context.stage
         whole = link.includes(stage, one.path)
         prims = [Sdf.Path(f"{one.path}{tail}") for tail in one.drawn] or [one.path]
         verdicts = {link.includes(stage, path) for path in prims} if one.drawn else {whole}
-        if verdicts == {link.starts_from_all} and not inner_rules:
+        if verdicts == {link.starts_from_all} and not inner_rules and not link.is_expression:
             return whole
         for path in inner_rules:
             if any(path != prim and path.HasPrefix(prim) for prim in prims):

@@ -31,7 +31,7 @@ def is_mesh_light(gprim: Usd.Prim) -> bool:
 def as_light(context: Context, gprim: Usd.Prim, scope: Scope, surface: Surface) -> tuple[Surface, Light | None]:
     """From its material's surface: the one to bake, and the light that lies on that, if any."""
     context.has_lighting = True
-    get = LightInputs(context, gprim)
+    get = LightInputs(context, gprim, scope.visibility)
     mode = context.get(gprim, "light:materialSyncMode")
     light = read_any_light(get, "Mesh", is_seen_by_default=mode != "independent")
     if mode == "noMaterialResponse":

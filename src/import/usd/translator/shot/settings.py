@@ -17,6 +17,8 @@ OF_THE_FRAME = (
     "instantaneousShutter",
     "disableDepthOfField",
 )
+# Each names a graph of shaders, and has the kind under which that is refused.
+ARNOLD_SHADERS = {"atmosphere": "volumes", "background": "renderer-nodes", "shader_override": "renderer-nodes"}
 
 
 class RenderSettings:
@@ -25,6 +27,9 @@ class RenderSettings:
     def __init__(self, context, path=None):
         self._context = context
         self._settings = self._find(path)
+        for name, kind in ARNOLD_SHADERS.items():
+            if self._settings and context.get(self._settings, f"arnold:global:{name}"):
+                context.cannot_read(self._settings, f"Arnold's {name} cannot be rendered", kind)
         products = self._flat_products()
         self._prims = [prim for prim in (*products[:1], self._settings) if prim]
         self.purposes = set(self.get("includedPurposes", ["default", "render"]))

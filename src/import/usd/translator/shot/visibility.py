@@ -1,8 +1,9 @@
 """Turns the visibility and matte primvars of Arnold, RenderMan and Karma into a shot's `objects`."""
 
 import dataclasses
+import operator
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 import numpy
@@ -42,20 +43,22 @@ KARMA_RAYS = {
 }
 KARMA_HOLDOUT = "karma:object:holdoutmode"
 MATTES = ("arnold:matte", "ri:attributes:Ri:Matte")
-# Each with the value that cannot be rendered.
-UNSUPPORTED = {
-    "arnold:receive_shadows": (False, "it is to receive no shadows, but receives them"),
-    "arnold:self_shadows": (False, "it is to cast no shadows on itself, but casts them"),
-    "ri:attributes:trace:holdout": (True, "it is to catch shadows for compositing, but is drawn as any object"),
-    KARMA_HOLDOUT: ("Background", "it is to catch shadows for compositing, but is only held out"),
+# Each with the test of a value that cannot be rendered, and the kind of refusal.
+UNSUPPORTED: dict[str, tuple[Callable[[Any], bool], str, str]] = {
+    "arnold:receive_shadows": (operator.not_, "visibility", "it is to receive no shadows, but receives them"),
+    "arnold:self_shadows": (operator.not_, "visibility", "it is to cast no shadows on itself, but casts them"),
+    "ri:attributes:trace:holdout": (bool, "visibility", "it is to catch shadows for compositing, but is drawn as any object"),
+    KARMA_HOLDOUT: (lambda mode: mode == "Background", "visibility", "it is to catch shadows for compositing, but is only held out"),
+    "arnold:light": (bool, "lights", "it is to be a mesh light of Arnold's, but gives no light"),
+    **{
+        name: (bool, "visibility", f"its {name} is ignored, and only the lights' own links count")
+        for name in ("arnold:use_light_group", "arnold:use_shadow_group", "ri:attributes:lighting:subset", "ri:attributes:lighting:excludesubset")
+    },
 }
-NAMES = {
-    f"primvars:{name}": name
-    for name in (
-        *(f"{ARNOLD_MASK}:{ray}" for ray in ARNOLD_RAYS),
-        *(ARNOLD_MASK, KARMA_PATTERN, *RENDERMAN_SWITCHES, *MATTES, *UNSUPPORTED),
-    )
-}
+PRIMVARS = (*(f"{ARNOLD_MASK}:{ray}" for ray in ARNOLD_RAYS), ARNOLD_MASK, KARMA_PATTERN, *RENDERMAN_SWITCHES, *MATTES, *UNSUPPORTED)
+# RenderMan's were plain attributes before they were primvars, which overrule those.
+NAMES = {name: name for name in PRIMVARS if name.startswith("ri:")} | {f"primvars:{name}": name for name in PRIMVARS}
+VARYING = "varying"  # Among a prim's values, the name of a primvar that differs from face to face.
 
 Values = Mapping[str, Any]  # By the primvar's name. One that is blocked is None.
 
@@ -66,25 +69,40 @@ class Visibility:
 
     values: Values = dataclasses.field(default_factory=dict)
     source: Sdf.Path = None  # The innermost prim that has any.
+    outer: Values = dataclasses.field(default_factory=dict)  # In a prototype, what its instance has.
+
+    @property
+    def hides_from_camera(self) -> bool:
+        """For a light, which unlike a surface cannot leave it to its instance."""
+        keys = _keys_of(_unblocked({**self.outer, **self.values}))
+        return CAMERA in keys or "visible" in keys
 
     def under(self, context: Context, prim: Usd.Prim) -> "Visibility":
-        own = {name: values[0] for name, values in _arrays_of(context, prim).items() if len(values) == 1}
+        own = {}
+        for name, values in _arrays_of(context, prim).items():
+            if len(set(values)) == 1:
+                own[name] = values[0]
+            elif values and prim.IsA(UsdGeom.Gprim):
+                own[VARYING] = name
         return self.given(own, prim.GetPath())
 
+    def for_prototype(self) -> "Visibility":
+        return Visibility(outer={**self.outer, **self.values})
+
     def given(self, values: Values, source: Sdf.Path) -> "Visibility":
-        return Visibility({**self.values, **values}, source) if values else self
+        return Visibility({**self.values, **values}, source, self.outer) if values else self
 
 
 def _arrays_of(context: Context, prim: Usd.Prim) -> dict[str, list[Any]]:
     arrays = {}
-    for name in sorted(NAMES.keys() & prim.GetAuthoredPropertyNames()):
-        primvar = UsdGeom.Primvar(prim.GetAttribute(name))
-        if not primvar:
+    for name in sorted(NAMES.keys() & prim.GetAuthoredPropertyNames(), reverse=True):
+        if not (attribute := prim.GetAttribute(name)):
             continue
-        value = context.value(primvar)
-        if value is not None and primvar.GetTypeName().isArray:
-            arrays[NAMES[name]] = list(primvar.ComputeFlattened(context.time) or ())
-        elif value is not None or primvar.GetAttr().GetResolveInfo(context.time).ValueIsBlocked():
+        value = context.value(attribute)
+        if value is not None and attribute.GetTypeName().isArray:
+            primvar = UsdGeom.Primvar(attribute)
+            arrays[NAMES[name]] = list((primvar.ComputeFlattened(context.time) if primvar else value) or ())
+        elif value is not None or attribute.GetResolveInfo(context.time).ValueIsBlocked():
             arrays[NAMES[name]] = [value]
     return arrays
 
@@ -92,7 +110,7 @@ def _arrays_of(context: Context, prim: Usd.Prim) -> dict[str, list[Any]]:
 def alike_instances(context: Context, instancer: Usd.Prim, members: NDArray[Any]) -> Iterator[tuple[str, Values, NDArray[Any]]]:
     """Divides some of a point instancer's instances by the values that it gives to each. A group has what
     follows the instancer's path in its name, which is the number of the first instance that is like it."""
-    arrays = {name: values for name, values in _arrays_of(context, instancer).items() if len(values) > 1}
+    arrays = {name: values for name, values in _arrays_of(context, instancer).items() if len(set(values)) > 1}
     if not arrays:
         yield "", {}, members
         return
@@ -108,11 +126,15 @@ def karma_includes(pattern: str, name: str) -> bool:
     """A pattern has alternatives, such as `diffuse|sss`. Each may take names away, as `-coat&-reflect` does."""
 
     def includes(terms: list[str]) -> bool:
-        taken = {term[1:] for term in terms if term[0] in "-!"}
-        given = {term.lstrip("+") for term in terms if term[0] not in "-!"} or {"*"}
+        taken = {term[1:] for term in terms if term[0] in "-!^"}
+        given = {term.lstrip("+") for term in terms if term[0] not in "-!^"} or {"*"}
         return bool(terms and given & {"*", name} and not taken & {"*", name})
 
     return any(includes(re.findall(r"[^&\s]+", alternative)) for alternative in pattern.split("|"))
+
+
+def _unblocked(values: Values) -> Values:
+    return {name: value for name, value in values.items() if value is not None}
 
 
 def _keys_of(values: Values) -> dict[str, bool]:
@@ -131,11 +153,14 @@ def _keys_of(values: Values) -> dict[str, bool]:
 def object_settings(context: Context, objects: Mapping[str, Values]) -> list[dict[str, Any]]:
     settings: list[dict[str, Any]] = []
     for name, given in objects.items():
-        values = {primvar: value for primvar, value in given.items() if value is not None}
+        values = _unblocked(given)
         keys = _keys_of(values) if values else {}
-        for primvar, (wish, text) in UNSUPPORTED.items():
-            if values.get(primvar) == wish and "visible" not in keys:
-                context.stream.unsupported(name, "visibility", text)
+        for primvar, (is_wish, kind, text) in UNSUPPORTED.items():
+            # A mesh light of Arnold's shines even if no ray sees it.
+            if primvar in values and is_wish(values[primvar]) and ("visible" not in keys or kind == "lights"):
+                context.stream.unsupported(name, kind, text)
+        if VARYING in values:
+            context.stream.unsupported(name, "visibility", f"its {values[VARYING]} varies over it, and is ignored")
         if keys and len(settings) == MOST_OBJECTS:
             text = f"over {MOST_OBJECTS} objects have a visibility of their own, and the rest are drawn as any object"
             context.stream.unsupported(name, "visibility", text)
