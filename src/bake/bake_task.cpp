@@ -27,7 +27,7 @@ bool makes_sense(const BakeTask& task) {
   if (task.kind == BakeTask::Kind::kGenerated) return true;  // The generator checks its recipe.
   if (task.is_image()) {
     return texels_of(task) > 0 && max(task.shape.width, task.shape.height) <= kMaxTextureSide &&
-           task.shape.format <= TexelFormat::kFloat;
+           task.shape.format <= kLastTexelFormat;
   }
   if (max(max(task.triangles, task.instances), task.most_distinct) > kMaxCount ||
       room_of(task) >= kMaxBvhItems) {

@@ -1,5 +1,6 @@
 #include "base/texel_image.h"
 
+#include "base/math/acescg.h"
 #include "base/math/elementary.h"
 #include "base/math/packing.h"
 
@@ -58,6 +59,7 @@ float decode_linear(uint32_t code) { return kLinearValues[code & 0xff]; }
               decode_linear(texel >> 24)};
     case TexelFormat::kRgbe: return {SharedExponent<8>::decode(texel), 1};
     case TexelFormat::kFloat: return {Rgb::gray(std::bit_cast<float>(texel)), 1};
+    case TexelFormat::kWideRgbe: return {light_from_acescg(SharedExponent<8>::decode(texel)), 1};
   }
   return {};
 }
@@ -85,6 +87,8 @@ uint32_t encode_texel(TexelFormat format, Rgba value) {
              encode_linear(value.alpha) << 24;
     case TexelFormat::kRgbe: return static_cast<uint32_t>(SharedExponent<8>::encode(c));
     case TexelFormat::kFloat: return std::bit_cast<uint32_t>(c.r);
+    case TexelFormat::kWideRgbe:
+      return static_cast<uint32_t>(SharedExponent<8>::encode(acescg_from_rec709(c)));
   }
   return 0;
 }

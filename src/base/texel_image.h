@@ -13,7 +13,11 @@ enum class TexelFormat : uint32_t {
   kLinear8,  // Four linear channels.
   kRgbe,     // Non-negative colour of any brightness; alpha is one.
   kFloat,    // One value, such as a height, seen in red, green and blue; alpha is one.
+  // As kRgbe, but stored in ACEScg. Like all the others it is encoded from Rec. 709 and decoded to
+  // it, where it may have a negative channel.
+  kWideRgbe,
 };
+inline constexpr TexelFormat kLastTexelFormat = TexelFormat::kWideRgbe;
 
 struct Rgba {
   Rgb color;

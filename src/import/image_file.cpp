@@ -34,6 +34,7 @@ ImageHeader probe_image(const ByteSource& file) {
     throw BadInput("{}: is cut short: {} bytes cannot hold {} x {} texels", file.name(),
                    file.size(), header.width, header.height);
   }
+  if (header.space && !header.space->to_rec709()) header.space.reset();
   header.memory += texels * sizeof(uint32_t);
   return header;
 }
@@ -49,6 +50,23 @@ TexelImage decode_image(const ByteSource& file, ImageUse use) {
   if (TexelWriter mean = decode(ImageUse::kMean); mean.is_opaque()) return std::move(mean).finish();
   constexpr int kAlpha = 3;
   return decode(kAlpha).finish();
+}
+
+TexelImage decode_picture(const ByteSource& file, TexelFormat wide_format) {
+  const ImageHeader header = probe_image(file);
+  if (!header.space && !header.space_name.empty()) {
+    throw BadInput("{}: its colour space, {:?}, is not known; convert it to a linear one",
+                   file.name(), header.space_name.substr(0, 80));
+  }
+  if (!header.space) return decode_image(file, kColorImage);
+  SourceSpace space = *header.space;
+  const bool srgb = space.curve == kSrgbCurve && !header.holds_light;
+  if (srgb) space.curve = {};
+  TexelImage image = decode_image(file, {.srgb = srgb});
+  if (!space.has_primaries(kRec709Primaries))
+    return converted(std::move(image), space, wide_format);
+  if (space.curve == TransferCurve{}) return image;
+  return converted(std::move(image), space, TexelFormat::kRgbe);
 }
 
 ImageSource image_source(AssetKey key, const ByteSource& file, ImageUse use) {

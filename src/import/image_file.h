@@ -2,6 +2,7 @@
 
 #include "bake/source.h"
 #include "import/byte_source.h"
+#include "import/source_space.h"
 
 // PNG, JPEG, TGA, Radiance HDR, EXR, PFM and TIFF, told apart by their content. Decoding gives the
 // same bits on every CPU. An image that is missing, cut short, too large or not finite is a
@@ -34,9 +35,15 @@ inline constexpr ImageUse kColorImage{ImageUse::Kind::kColor, true};
 struct ImageHeader {
   uint32_t width = 0;
   uint32_t height = 0;
-  uint64_t memory = 0;        // About how much decoding needs at its peak, the result included.
-  uint64_t blank_texels = 0;  // Those for which the file has no data.
-  bool is_rgba = false;       // Whether it is a PNG or an EXR that stores colour and alpha.
+  uint64_t memory = 0;           // About how much decoding needs at its peak, the result included.
+  uint64_t blank_texels = 0;     // Those for which the file has no data.
+  bool is_rgba = false;          // Whether it is a PNG or an EXR that stores colour and alpha.
+  bool has_byte_colors = false;  // Whether it has red, green and blue, of eight bits each.
+  bool holds_light = false;  // Whether its samples are decoded as they are, whatever `srgb` says.
+  // The colour space that the file says it is in. If Ferry does not know that, it has only a name.
+  std::optional<SourceSpace> space;
+  std::string space_name;
+  std::string wraps;  // As OpenImageIO notes them, such as "clamp,periodic".
 };
 
 // Reads no texels.
@@ -44,6 +51,11 @@ ImageHeader probe_image(const ByteSource& file);
 
 // A gray image fills red, green and blue. Alpha is one where the file has none.
 TexelImage decode_image(const ByteSource& file, ImageUse use);
+
+// The colours of an image in the space that its header states, or else as `kColorImage` has them.
+// Those of wider primaries than Rec. 709's are in `wide_format`. Throws BadInput if that space is
+// not known.
+TexelImage decode_picture(const ByteSource& file, TexelFormat wide_format = TexelFormat::kWideRgbe);
 
 // Probes now, and decodes when loaded.
 ImageSource image_source(AssetKey key, const ByteSource& file, ImageUse use);

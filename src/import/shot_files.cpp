@@ -24,8 +24,7 @@ std::vector<std::string*> paths_in(Shot& shot) {
 
 Bytes load_shot_file(const std::filesystem::path& path, ShotFile kind) {
   const ByteSource file = ByteSource::of_file(path);
-  return encode_image_blob(kind == ShotFile::kIesProfile ? decode_ies(file)
-                                                         : decode_image(file, kColorImage));
+  return encode_image_blob(kind == ShotFile::kIesProfile ? decode_ies(file) : decode_picture(file));
 }
 
 std::vector<Bytes> load_shot_files(Shot& shot, const std::filesystem::path& base) {

@@ -45,7 +45,7 @@ Rgba bilinear(const TexelImage& image, Vec2f position, Wrap wrap) {
 template <typename ColorAt>
 TexelImage draw(uint32_t width, uint32_t height, TextureUse use, const ColorAt& color_at) {
   constexpr TexelFormat kFormats[] = {TexelFormat::kRgbe, TexelFormat::kFloat,
-                                      TexelFormat::kLinear8};
+                                      TexelFormat::kLinear8, TexelFormat::kWideRgbe};
   TexelImage image{width, height, kFormats[static_cast<int>(use)]};
   image.texels.reserve(size_t{width} * height);
   for (uint32_t y = 0; y < height; ++y) {

@@ -33,8 +33,9 @@ struct Texture {
 // In pbrt and USD v runs up an image, and in Ferry it runs down.
 inline constexpr UvTransform kFlipV{{1, 0}, {0, -1}, {0, 1}};
 
-// What a texture is for. It decides how its image is decoded and stored.
-enum class TextureUse { kColor, kNumber, kCoverage };
+// What a texture is for. It decides how its image is decoded and stored. A wide colour may be
+// beyond Rec. 709, and is only ever computed from others.
+enum class TextureUse { kColor, kNumber, kCoverage, kWideColor };
 
 using TexelFunction = std::function<Rgb(std::span<const Rgba>)>;
 

@@ -15,6 +15,18 @@ BlobId blob_named(const std::string& image) {
   throw BadInput("the shot names the file {}, which was not loaded with it", image);
 }
 
+// Only a shot that converts its colours to ACEScg has room for a wide image.
+TexelImage within_gamut(TexelImage image, const Shot& shot) {
+  const bool is_acescg = shot.color_space == ColorSpace::kAcescg;
+  if (image.format != TexelFormat::kWideRgbe || (is_acescg && shot.convert_colors)) return image;
+  if (!is_acescg) {
+    for (uint32_t& texel : image.texels)
+      texel = encode_texel(TexelFormat::kRgbe, decode_texel(image.format, texel));
+  }
+  image.format = TexelFormat::kRgbe;
+  return image;
+}
+
 }  // namespace
 
 Frame::Frame(std::shared_ptr<const SceneIndex> index, Shot settings, const BlobLoader& load_blob)
@@ -28,7 +40,7 @@ Frame::Frame(std::shared_ptr<const SceneIndex> index, Shot settings, const BlobL
       lights(
           shot.lights, scene->lights(), scene->origin(),
           [&](const std::string& image) {
-            return decode_image_blob(load_blob(blob_named(image)), image);
+            return within_gamut(decode_image_blob(load_blob(blob_named(image)), image), shot);
           },
           LightControls(shot, objects.visibility_of_shot_lights()),
           [this](const EmissiveTriangle& row) { return !objects.is_hidden(row.object); },

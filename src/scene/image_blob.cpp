@@ -24,7 +24,7 @@ TexelImage decode_image_blob(ByteView blob, const std::string& name) {
   TexelImage image{shape.width, shape.height, shape.format, reader.next_copy<uint32_t>()};
   reader.require(!image.texels.empty() &&
                      image.texels.size() == size_t{shape.width} * shape.height &&
-                     shape.format <= TexelFormat::kFloat,
+                     shape.format <= kLastTexelFormat,
                  "its size and its texels disagree");
   return image;
 }

@@ -83,7 +83,7 @@ Tables make_tables(ScenePart& whole) {
 bool is_sound_texture(const Asset& asset) {
   const TextureShape& shape = asset.shape;
   return min(shape.width, shape.height) > 0 && max(shape.width, shape.height) <= kMaxTextureSide &&
-         shape.format <= TexelFormat::kFloat && shape.blob_bytes() == asset.bytes;
+         shape.format <= kLastTexelFormat && shape.blob_bytes() == asset.bytes;
 }
 
 // The box of a turned instance can stand far out from all geometry.

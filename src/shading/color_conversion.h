@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "shading/lights/light_controls.h"
 #include "shading/material/parameter_table.h"
 #include "shading/shot/shot.h"
 
@@ -37,13 +38,19 @@ class ColorConversion {
     });
   }
 
+  // An emitter's radiance under a texel, which may be beyond the shot's gamut.
+  Rgb textured(Rgb radiance, Rgb texel) const {
+    return is_needed_ ? filtered_light(radiance, texel) : radiance * clipped(texel);
+  }
+
   // The factor that a texel is on an emitter's radiance, once that radiance has been converted.
   Rgb tint(Rgb texel, Rgb radiance) const {
-    if (!is_needed_) return texel;
-    return acescg_from_rec709(radiance * texel) / acescg_from_rec709(radiance);
+    if (!is_needed_) return clipped(texel);
+    return acescg_from_rec709(textured(radiance, texel)) / acescg_from_rec709(radiance);
   }
 
  private:
+  static Rgb clipped(Rgb c) { return {max(c.r, 0.0f), max(c.g, 0.0f), max(c.b, 0.0f)}; }
   // One that is beyond Rec. 709 has channels outside [0, 1] until it has been converted.
   static Rgb reflectance(Rgb color) { return saturate(acescg_from_rec709(color)); }
 

@@ -4,6 +4,8 @@
 #include <ImfHeader.h>
 #include <ImfIO.h>
 #include <ImfInputFile.h>
+#include <ImfIntAttribute.h>
+#include <ImfStandardAttributes.h>
 #include <ImfVersion.h>
 
 #include "base/error.h"
@@ -48,10 +50,11 @@ auto with_stream(const ByteSource& file, Action action) {
 std::vector<std::string> color_channels(const Imf::ChannelList& channels) {
   const auto has = [&](const char* name) { return channels.findChannel(name) != nullptr; };
   if (has("R") && has("G") && has("B")) return {"R", "G", "B"};
-  if (has("Y") && !has("RY")) return {"Y"};
+  if (has("X") && has("Y") && has("Z")) return {"X", "Y", "Z"};
+  if (has("Y") && !has("RY") && !has("X")) return {"Y"};
   auto second = channels.begin();
   if (second != channels.end() && ++second == channels.end()) return {channels.begin().name()};
-  throw Iex::InputExc("Ferry needs the channels R, G and B, or a single one.");
+  throw Iex::InputExc("Ferry needs the channels R, G and B, or X, Y and Z, or a single one.");
 }
 
 std::string read_name(ExrStream& stream) {
@@ -101,6 +104,33 @@ std::pair<uint32_t, uint32_t> size_of(const Imath::Box2i& window) {
   return {window.size().x + 1U, window.size().y + 1U};
 }
 
+std::string text_of(const Imf::Header& header, const char* name) {
+  const auto* attribute = header.findTypedAttribute<Imf::StringAttribute>(name);
+  return attribute != nullptr ? attribute->value() : "";
+}
+
+void read_color_space(const Imf::Header& from, ImageHeader& header) {
+  header.space = space_converted_to(text_of(from, "Software"));
+  if (header.space) return;
+  const auto* aces = from.findTypedAttribute<Imf::IntAttribute>("acesImageContainerFlag");
+  const std::string id =
+      aces != nullptr && aces->value() == 1 ? "lin_ap0_scene" : text_of(from, "colorInteropID");
+  if (id != "unknown") header.space_name = id;
+  header.space = find_source_space(header.space_name);
+  // Chromaticities say nothing of a curve, so they stand in only for an id that is linear.
+  const bool may_be_curved = !header.space_name.empty() && id.find("lin_") == std::string::npos;
+  if (header.space || may_be_curved || !Imf::hasChromaticities(from)) return;
+  const auto& [red, green, blue, white] = Imf::chromaticities(from);
+  header.space = {{red.x, red.y, green.x, green.y, blue.x, blue.y, white.x, white.y}};
+  header.space_name = "chromaticities that span no colours";
+}
+
+std::string wraps_of(const Imf::Header& header) {
+  const std::string s = text_of(header, "wrapS");
+  const std::string t = text_of(header, "wrapT");
+  return s.empty() && t.empty() ? text_of(header, "wrapmodes") : s + "," + t;
+}
+
 // Opening the whole file would allocate by the header's unchecked sizes, so this reads the header
 // alone.
 ImageHeader probe(const ByteSource& file) {
@@ -118,11 +148,15 @@ ImageHeader probe(const ByteSource& file) {
     const auto [width, height] = size_of(header.displayWindow());
     const auto [data_width, data_height] = size_of(header.dataWindow());
     if (max(data_width, data_height) > kMaxImageSide) return ImageHeader{data_width, data_height};
-    return ImageHeader{
+    ImageHeader found{
         width, height, decoding_memory(header, max(width, data_width), max(height, data_height)),
         uint64_t{width} * height - uint64_t{min(width, data_width)} * min(height, data_height),
         header.channels().findChannel("R") != nullptr &&
             header.channels().findChannel("A") != nullptr};
+    found.holds_light = true;
+    found.wraps = wraps_of(header);
+    read_color_space(header, found);
+    return found;
   });
 }
 

@@ -41,8 +41,10 @@ class JpegReader {
     jpeg_read_header(&state_, TRUE);
     // Beside the samples, a file of several scans needs all its coefficients at once.
     const uint64_t bytes_per_texel = jpeg_has_multiple_scans(&state_) != FALSE ? 12 : 4;
-    return {state_.image_width, state_.image_height,
-            bytes_per_texel * state_.image_width * state_.image_height};
+    return {.width = state_.image_width,
+            .height = state_.image_height,
+            .memory = bytes_per_texel * state_.image_width * state_.image_height,
+            .has_byte_colors = state_.num_components >= 3};
   }
 
   // Four to a texel.

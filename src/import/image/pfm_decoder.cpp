@@ -38,7 +38,10 @@ PfmLayout read_layout(const ByteSource& file) {
 
 ImageHeader probe(const ByteSource& file) {
   const PfmLayout layout = read_layout(file);
-  return {layout.width, layout.height, 2 * sizeof(Rgba) * layout.width};
+  return {.width = layout.width,
+          .height = layout.height,
+          .memory = 2 * sizeof(Rgba) * layout.width,
+          .holds_light = true};
 }
 
 void decode(const ByteSource& file, TexelWriter& writer) {

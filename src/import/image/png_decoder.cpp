@@ -11,7 +11,7 @@ constexpr uint64_t kBlockBytes = 16 * kKilobyte;
 constexpr uint64_t kLibpngBytes = 256 * kKilobyte;
 
 // One pass of libpng over a file, which gives four samples a texel, of 8 or 16 bits. The samples
-// are the file's own: chunks about gamma and colour are skipped. Errors are thrown as BadInput.
+// are the file's own, whatever its gamma. Errors are thrown as BadInput.
 class PngReader {
  public:
   explicit PngReader(const ByteSource& file) : file_(file) {
@@ -22,8 +22,10 @@ class PngReader {
     png_set_read_fn(png_, this, [](png_structp png, uint8_t* into, size_t count) {
       static_cast<PngReader*>(png_get_io_ptr(png))->read({into, count});
     });
-    // This skips every chunk but those with the header, palette, transparency and texels.
+    // This skips every chunk but those with the header, palette, transparency, curve and texels.
     png_set_keep_unknown_chunks(png_, PNG_HANDLE_CHUNK_NEVER, nullptr, -1);
+    png_set_keep_unknown_chunks(png_, PNG_HANDLE_CHUNK_AS_DEFAULT,
+                                reinterpret_cast<png_const_bytep>("gAMA\0sRGB"), 2);
   }
   ~PngReader() { png_destroy_read_struct(&png_, &info_, nullptr); }
   PngReader(const PngReader&) = delete;
@@ -36,6 +38,13 @@ class PngReader {
     // libpng keeps two rows of its own.
     header.memory = kLibpngBytes + (rows_held() + 2) * row_bytes;
     header.is_rgba = png_get_color_type(png_, info_) == PNG_COLOR_TYPE_RGB_ALPHA;
+    header.has_byte_colors =
+        !has_wide_samples() && (png_get_color_type(png_, info_) & PNG_COLOR_MASK_COLOR) != 0;
+    // libpng gives an sRGB chunk as a gamma of 1 / 2.2, which is also how most writers say sRGB.
+    if (double gamma = 0; png_get_gAMA(png_, info_, &gamma) != 0) {
+      const bool is_srgb = std::abs(1 / gamma - 2.2) < 0.03;
+      header.space = SourceSpace{.curve = is_srgb ? kSrgbCurve : TransferCurve{1 / gamma}};
+    }
     return header;
   }
 

@@ -3,8 +3,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <iomanip>
-#include <sstream>
 
 #include "base/error.h"
 #include "base/units.h"
@@ -174,25 +172,12 @@ Rgba Layout::texel(const Bytes& band, uint32_t x, uint32_t row) const {
   return value;
 }
 
-// maketx and oiiotool mark no file as linear, but they note their command line in it. Returns the
-// colour space that it last converted to, in lower case.
-std::string converted_to(const Tiff& tiff) {
-  std::istringstream words(tiff.field<const char*>(TIFFTAG_SOFTWARE, ""));
-  std::string space;
-  for (std::string word; words >> word;) {
-    if (word.starts_with("--colorconvert")) words >> std::quoted(word) >> std::quoted(space);
-    if (word.starts_with("--tocolorspace")) words >> std::quoted(space);
-  }
-  for (char& c : space) c = static_cast<char>(std::tolower(static_cast<unsigned char>(c)));
-  return space;
-}
-
 // Whether the samples stand for light as they are, and not under the curve that their use implies.
 // They keep the codes of an sRGB source even as floats, and then the Exif tags say so.
 bool holds_linear_light(const ByteSource& file, const Layout& layout) {
   constexpr uint16_t kExifSrgb = 1;
   const Tiff tiff(file);
-  const std::string space = converted_to(tiff);
+  const std::string space = converted_to(tiff.field<const char*>(TIFFTAG_SOFTWARE, ""));
   const auto says = [&](const char* word) { return space.find(word) != std::string::npos; };
   if (says("lin") || says("acescg") || says("aces2065")) return true;
   if (says("srgb") || !layout.is_float) return false;
@@ -219,17 +204,26 @@ void read_band(const Tiff& tiff, const Layout& layout, uint32_t top, Bytes& band
 }
 
 ImageHeader probe(const ByteSource& file) {
-  const Layout layout{Tiff(file)};
+  const Tiff tiff(file);
+  const Layout layout(tiff);
   // Beside a band is one chunk as it is stored.
-  return {layout.width, layout.height, layout.band_bytes() + 2 * layout.chunk_bytes() + kMegabyte};
+  ImageHeader header{layout.width, layout.height,
+                     layout.band_bytes() + 2 * layout.chunk_bytes() + kMegabyte};
+  header.has_byte_colors = layout.bits == 8 && layout.colors == 3;
+  header.holds_light = holds_linear_light(file, layout);
+  header.wraps = tiff.field<const char*>(TIFFTAG_PIXAR_WRAPMODES, "");
+  header.space = space_converted_to(tiff.field<const char*>(TIFFTAG_SOFTWARE, ""));
+  if (!header.space && layout.is_float && !header.holds_light)
+    header.space = SourceSpace{.curve = kSrgbCurve};
+  return header;
 }
 
 void decode(const ByteSource& file, TexelWriter& writer) {
-  const Tiff tiff(file, probe(file).memory);
+  const ImageHeader header = probe(file);
+  const Tiff tiff(file, header.memory);
   const Layout layout(tiff);
   if (layout.width != writer.width() || layout.height != writer.height())
     throw BadInput("{}: changed while it was read", file.name());
-  const bool is_linear = holds_linear_light(file, layout);
 
   Bytes band(layout.band_bytes());
   std::vector<Rgba> row(layout.width);
@@ -238,7 +232,7 @@ void decode(const ByteSource& file, TexelWriter& writer) {
     if (y % layout.chunk_height == 0) read_band(tiff, layout, y, band);
     for (uint32_t x = 0; x < layout.width; ++x)
       row[x] = layout.texel(band, x, y % layout.chunk_height);
-    if (is_linear) {
+    if (header.holds_light) {
       writer.write_floats(y, row);
       continue;
     }

@@ -63,11 +63,13 @@ double image_illuminance(const TexelImage& image) {
 
 TexelImage load_environment(const std::filesystem::path& path, const SceneSink& sink) {
   const ByteSource file = ByteSource::of_file(path);
-  if (const uint64_t needed = probe_image(file).memory; needed > sink.importer_memory()) {
+  const ImageHeader header = probe_image(file);
+  if (const uint64_t needed = header.memory; needed > sink.importer_memory()) {
     throw BadInput("{}: needs {} of memory, and --memory leaves {} for it", file.name(),
                    format_size(needed), format_size(sink.importer_memory()));
   }
-  return decode_image(file, kColorImage);
+  // pbrt heeds the colour space only of a file of floats.
+  return header.holds_light ? decode_picture(file) : decode_image(file, kColorImage);
 }
 
 EnvironmentLight make_environment(Statement& statement, const Transform& to_world,

@@ -2,6 +2,7 @@
 
 #include "base/math/colorimetry.h"
 #include "base/math/elementary.h"
+#include "import/source_space.h"
 
 namespace ferry::pbrt {
 namespace {
@@ -53,8 +54,7 @@ Rgb project(const Spectrum& spectrum, SpectrumUse use) {
 Vec3d from_wide_space(Vec3d given, const Parameter& parameter, SpectrumUse use,
                       const Context& context) {
   constexpr double kUnseenShare = 0.01;
-  const auto& [red, green, blue] = parameter.space->to_rec709;
-  const Vec3d color{dot(red, given), dot(green, given), dot(blue, given)};
+  const Vec3d color = *find_source_space(parameter.space->usual_name)->to_rec709() * given;
   const double most = max_component(color);
   const bool is_albedo = use == SpectrumUse::kReflectance && max_component(given) <= 1;
   if (max_component(-color) > kUnseenShare * most || (is_albedo && most > 1 + kUnseenShare)) {

@@ -36,8 +36,11 @@ std::shared_ptr<const Pattern> read_pattern(AssetKey key, const std::filesystem:
   // pbrt drops the alpha of any other file, and decodes this one as it does the colour.
   const bool reads_alpha = use == TextureUse::kNumber && header.is_rgba;
   const int channel = reads_alpha ? ImageUse::kAlphaOrMean : ImageUse::kMean;
+  // It heeds the colour space of a file of floats, and takes the curve of any other from the scene.
+  const bool heeds_header = use == TextureUse::kColor && header.holds_light;
   const auto load = [=] {
     TexelImage image = place.blame([&] {
+      if (heeds_header) return decode_picture(file, TexelFormat::kRgbe);
       return decode_image(file, {kKinds[static_cast<int>(use)], srgb, channel, reads_alpha});
     });
     return use == TextureUse::kCoverage ? spread_alpha(std::move(image)) : std::move(image);

@@ -19,6 +19,7 @@
 //   curves      likewise                                                         geometry.h
 //   instances   `transforms` of a `prototype`, for the prototype `into` or else  prototypes.h
 //               the world
+//   question    something that the translator waits to be told                   questions.h
 //   warning     a `text`
 //   unsupported a `text`, and `what`, which is the name of a kind in ../unsupported.h
 //   error       a `text`; the stream ends here

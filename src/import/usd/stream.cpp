@@ -8,6 +8,7 @@
 #include "import/usd/geometry.h"
 #include "import/usd/light_shapes.h"
 #include "import/usd/prototypes.h"
+#include "import/usd/questions.h"
 #include "shading/shot/shot_images.h"
 #include "shading/shot/shot_json.h"
 
@@ -150,11 +151,16 @@ class StreamReader {
 }  // namespace
 
 std::optional<ImportedShot> pour_stream(const ReadBytes& read_bytes, const std::string& file,
-                                        uint64_t memory, SceneSink& sink, Warnings& warnings) {
+                                        uint64_t memory, SceneSink& sink, Warnings& warnings,
+                                        const Reply& reply) {
   StreamReader reader(memory, sink, warnings);
   while (const std::optional<Record> record = Record::read(read_bytes, memory / 3, file)) {
     if (record->kind() == "shot") return reader.finish(*record);
-    reader.take(*record);
+    if (record->kind() == "question") {
+      reply(answer_to(record->fields()));
+    } else {
+      reader.take(*record);
+    }
   }
   return std::nullopt;
 }

@@ -69,11 +69,13 @@ TexelImage read_sky(const Json& file) {
   TexelImage image = decode_image(open_file(file), {.srgb = file["srgb"].boolean_or(true)});
   if (const Json steps = file["steps"]) {
     const TexelProgram program(steps, 1);
+    const TexelFormat format =
+        file["is_wide"].boolean_or(false) ? TexelFormat::kWideRgbe : TexelFormat::kRgbe;
     for (uint32_t& texel : image.texels) {
       const Rgba value = decode_texel(image.format, texel);
-      texel = encode_texel(TexelFormat::kRgbe, {program({&value, 1})});
+      texel = encode_texel(format, {program({&value, 1})});
     }
-    image.format = TexelFormat::kRgbe;
+    image.format = format;
   }
   return image;
 }
@@ -88,6 +90,7 @@ Layer Textures::read(const Json& json, TextureUse use) {
   if (const Json steps = json["steps"]) {
     const TexelProgram program(steps, sources.size());
     if (json["is_field"].boolean_or(false)) use = TextureUse::kNumber;
+    if (json["is_wide"].boolean_or(false)) use = TextureUse::kWideColor;
     texture = combine(fmt::format("{:x}", program.hash()), use, program, sources);
   }
 

@@ -74,14 +74,24 @@ ImportedShot import_usd(const std::filesystem::path& path, SceneSink& sink, Warn
   const uint64_t share = sink.importer_memory() / 2;  // For each of the two processes.
 
   std::pair<File, std::optional<File>> pipe = create_pipe();
+  // Its end for reading stays open here, so a write is safe even if the translator has died.
+  const std::pair<File, File> answers = create_pipe();
   // With -I, a studio's PYTHONPATH cannot bring in another version of the library.
   ChildProcess translator({python, "-I", fmt::format("/proc/self/fd/{}", kArchiveDescriptor),
                            request_for(path, options, share)},
-                          {{STDOUT_FILENO, &*pipe.second}, {kArchiveDescriptor, &archive}});
+                          {{STDIN_FILENO, &answers.first},
+                           {STDOUT_FILENO, &*pipe.second},
+                           {kArchiveDescriptor, &archive}});
   pipe.second.reset();
 
   const auto read_bytes = [&](std::span<uint8_t> into) { return read_fully(pipe.first, into); };
-  std::optional<ImportedShot> shot = usd::pour_stream(read_bytes, file, share, sink, warnings);
+  // An answer is shorter than PIPE_BUF, so it is written whole and at once.
+  const auto reply = [&](std::string_view line) {
+    if (write(answers.second.descriptor(), line.data(), line.size()) < 0)
+      throw Failure("{}: cannot write to the USD translator", file);
+  };
+  std::optional<ImportedShot> shot =
+      usd::pour_stream(read_bytes, file, share, sink, warnings, reply);
   const int status = translator.wait();
   if (!shot) explain_early_end(file, status);
   return std::move(*shot);

@@ -18,7 +18,8 @@ TexelImage noise(uint32_t width, uint32_t height, TexelFormat format) {
   Random random(width);
   TexelImage image{width, height, format};
   for (uint32_t i = 0; i < width * height; ++i) {
-    const Rgba value{{random.uniform(), random.uniform(), random.uniform()}, random.uniform()};
+    Rgba value{{random.uniform(), random.uniform(), random.uniform()}, random.uniform()};
+    if (format == TexelFormat::kWideRgbe) value.color = rec709_from_acescg(value.color);
     image.texels.push_back(encode_texel(format, value));
   }
   return image;
@@ -156,10 +157,10 @@ ProbeScene::ProbeScene()
     : materials(probe_materials()),
       textures{{kColours, noise(70, 40, TexelFormat::kSrgb8)},
                {kData, noise(16, 16, TexelFormat::kLinear8)},
-               {kGlow, noise(5, 3, TexelFormat::kRgbe)},
+               {kGlow, noise(5, 3, TexelFormat::kWideRgbe)},
                {kHeights, noise(9, 8, TexelFormat::kFloat)}},
       masks{{kHoles, holes()}},
-      sky(noise(8, 8, TexelFormat::kRgbe)),
+      sky(noise(8, 8, TexelFormat::kWideRgbe)),
       ies_profile(noise(4, 7, TexelFormat::kFloat)),
       shots(probe_shots(reference_to(sky), reference_to(ies_profile))) {}
 

@@ -126,7 +126,7 @@ float LightMeeting::add_twin_rows(const Landing& landing, int lane, const Landin
     if (origin.texture != nullptr) {
       const std::optional<Rgb> texel = texturing_.look_up(lane, origin);
       if (!texel) lacking_ |= 1U << lane;
-      emission.radiance *= texel.value_or(Rgb{});
+      emission.radiance = frame_.colors.textured(emission.radiance, texel.value_or(Rgb{}));
     }
     if (!is_black(emission.radiance)) twins_.push_back({lane, emission});
   }

@@ -43,10 +43,10 @@ Rgb AreaPattern::radiance(Rgb plain, Vec3f from, Vec3f direction) const {
     const Vec3d start = to_double(from) - center_;
     const Vec3d along = to_double(direction);
     const Vec3d point = start - along * (dot(start, normal_) / dot(along, normal_));
-    factor = scaled_light(
+    factor = filtered_light(
         factor, image_->color({to_float(dot(point, to_right_)), to_float(dot(point, to_top_))}));
   }
-  return scaled_light(beam_.normalized(plain), factor);
+  return filtered_light(beam_.normalized(plain), factor);
 }
 
 float AreaPattern::relative_brightness(Vec3f direction) const {

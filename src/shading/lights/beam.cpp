@@ -96,7 +96,7 @@ Rgb Beam::shaping(Vec3f outward) const {
   if (focus > 0) {
     const double cosine = std::abs(1.0 - versine_between(axis_, outward));
     const float kept = cosine > 0 ? to_float(elementary::pow(cosine, double{focus})) : 0;
-    factor *= focus_tint * (1 - kept) + Rgb::gray(kept);
+    factor = filtered_light(factor, focus_tint * (1 - kept) + Rgb::gray(kept));
   }
   if (profile == nullptr) return factor;
   return scaled_light(factor, Rgb::gray(profile->candelas(local)));

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "base/math/packing.h"
+#include "shading/lights/light_controls.h"
 
 namespace ferry {
 namespace {
@@ -86,8 +87,11 @@ Words EnvironmentMap::texels_at(Floats x, Floats y) const {
 }
 
 WideRgb EnvironmentMap::colors_of(Words texels) const {
-  if (image_->format == TexelFormat::kRgbe)
+  const auto stored = [&] {
     return SharedExponent<8>::decode(texels, texels >> 8, texels >> 16, texels >> 24);
+  };
+  if (image_->format == TexelFormat::kRgbe) return stored();
+  if (image_->format == TexelFormat::kWideRgbe) return light_from_acescg(stored());
   // A float image may hold anything.
   if (image_->format == TexelFormat::kFloat)
     return WideRgb::gray(clamp(float_of_bits(texels), 0, 0x1p100f));
@@ -104,13 +108,22 @@ WideRgb EnvironmentMap::colors_of(Words texels) const {
   const auto along = [&](int first) {
     return mix(colors_of(texels[first]), colors_of(texels[first + 1]), x - left);
   };
-  return mix(along(0), along(2), y - top) * widen(scale_);
+  const WideRgb color = mix(along(0), along(2), y - top);
+  if (has_plain_product()) return color * widen(scale_);
+  return gather([&](int lane) { return filtered_light(scale_, in_lane(color, lane)); });
+}
+
+bool EnvironmentMap::has_plain_product() const {
+  return (image_->format != TexelFormat::kWideRgbe && !is_beyond_rec709(scale_)) ||
+         scale_ == Rgb::gray(scale_.r);
 }
 
 std::vector<double> EnvironmentMap::mean_brightness(uint32_t row, uint32_t rows,
                                                     std::span<const Footprint> across) const {
   const Footprint down(row, rows, image_->height);
-  const Vec3<Doubles> scale = widen(Vec3d{scale_.r, scale_.g, scale_.b} / 3.0);
+  // Colours with negative channels could give a bright cell no weight.
+  const Rgb weights = has_plain_product() ? scale_ : Rgb::gray(average(scale_));
+  const Vec3<Doubles> scale = widen(Vec3d{weights.r, weights.g, weights.b} / 3.0);
   // Of each column of texels, from the one before the first to the one after the last.
   std::vector<Doubles> columns(divide_up<uint32_t>(image_->width + 2, kLaneCount));
   for (size_t i = 0; i < down.shares.size(); ++i) {

@@ -28,6 +28,8 @@ class EnvironmentMap {
   Words texels_at(Floats x, Floats y) const;
   WideRgb colors_of(Words texels) const;
   WideRgb filtered(WideVec2 point) const;
+  // Whether a texel times the scale, channel by channel, is sure to be within the gamut.
+  bool has_plain_product() const;
   // Of each cell in one row of the grid.
   std::vector<double> mean_brightness(uint32_t row, uint32_t rows,
                                       std::span<const Footprint> across) const;

@@ -28,7 +28,7 @@ double mean_of_cell(const TexelImage& image, uint32_t column, uint32_t row) {
 Gobo::Gobo(TexelImage image, const std::string& name) : image_(std::move(image)) {
   for (const uint32_t texel : image_.texels) {
     const Rgb color = decode_texel(image_.format, texel).color;
-    if (!is_finite(color) || min(min(color.r, color.g), color.b) < 0)
+    if (!is_finite(color) || (image_.format == TexelFormat::kFloat && color.r < 0))
       throw BadInput("{}: a gobo's texels must be finite and not negative", name);
     mean_ += double{color.r} + color.g + color.b;
   }

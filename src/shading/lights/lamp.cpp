@@ -49,7 +49,7 @@ std::optional<LightSample> Lamp::sample(const Receiver& receiver, Vec2f u, Vec3f
 
   const float falloff = beam_.cone_falloff(-approach.direction);
   if (falloff == 0) return std::nullopt;
-  const Rgb intensity = scaled_light(intensity_, beam_.shaping(-approach.direction));
+  const Rgb intensity = filtered_light(intensity_, beam_.shaping(-approach.direction));
   // Stopping short by a few roundings lets a lamp be put right on a wall.
   const float margin = shadow_margin(abs(position_), offset * 4, margin_of_anchor(anchor));
   return LightSample{.direction = approach.direction,
@@ -63,7 +63,7 @@ Rgb Lamp::radiance(Vec3f outward) const {
   const float falloff = beam_.cone_falloff(outward);
   if (falloff == 0) return {};
   const float spread = falloff / max(kPi * square(radius_), 1e-24f);
-  return scaled_light(scaled_light(intensity_, beam_.shaping(outward)), Rgb::gray(spread));
+  return scaled_light(filtered_light(intensity_, beam_.shaping(outward)), Rgb::gray(spread));
 }
 
 EmitterBounds Lamp::bounds() const {

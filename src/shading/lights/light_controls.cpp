@@ -6,19 +6,17 @@
 namespace ferry {
 namespace {
 
+constexpr float kFaintest = 1e-24f;
+
 Rgb at_least(Rgb color, float least) {
   return {max(color.r, least), max(color.g, least), max(color.b, least)};
 }
 
-// A texel multiplies a light in Rec. 709, and could take one that is beyond it out of any gamut.
-bool has_image(const Light& light) {
-  const auto* spot = std::get_if<SpotLight>(&light.source);
-  const auto* sky = std::get_if<EnvironmentLight>(&light.source);
-  const auto* area = std::get_if<AreaLight>(&light.source);
-  const auto is_colored = [](Rgb tint) { return tint != Rgb::gray(tint.r); };
-  if (area != nullptr) return image_of(*area) != nullptr || is_colored(area->beam.focus_tint);
-  if (spot != nullptr) return !spot->gobo.empty() || is_colored(spot->focus_tint);
-  return sky != nullptr && !sky->image.empty();
+// What is left of each channel of ACEScg without the light that clipping to Rec. 709 adds.
+Rgb share_without_clipping(Rgb stated) {
+  const Rgb clipped = at_least(stated, 0);
+  if (clipped == stated || max_component(clipped) < kFaintest) return Rgb::gray(1);
+  return at_least(acescg_from_rec709(stated), 0) / acescg_from_rec709(clipped);
 }
 
 }  // namespace
@@ -36,16 +34,18 @@ Rgb scaled_light(Rgb color, Rgb factor) {
 // The factor acts on the clipped colour, as it does on any other. Each channel of ACEScg then loses
 // the share that clipping had added to it. So a tint does not jump at the edge of Rec. 709.
 Rgb scaled_light(Rgb stated, Rgb factor, ColorSpace gamut) {
-  constexpr float kFaintest = 1e-24f;
-  constexpr float kLeastShare = 0x1p-18f;  // Rounding cannot take this below zero.
-  const Rgb clipped = at_least(stated, 0);
-  const Rgb scaled = scaled_light(clipped, factor);
-  if (gamut == ColorSpace::kRec709 || clipped == stated || max_component(clipped) < kFaintest)
+  const Rgb scaled = scaled_light(at_least(stated, 0), at_least(factor, 0));
+  if (gamut == ColorSpace::kRec709 || !(is_beyond_rec709(stated) || is_beyond_rec709(factor)))
     return scaled;
-  const Rgb kept = at_least(acescg_from_rec709(stated), 0) / acescg_from_rec709(clipped);
-  const Rgb wide = acescg_from_rec709(scaled) * kept;
-  if (max_component(wide) < kFaintest) return {};
-  return to_rec709(at_least(wide, max_component(wide) * kLeastShare), gamut);
+  const Rgb wide = acescg_from_rec709(scaled) *
+                   (share_without_clipping(stated) * share_without_clipping(factor));
+  return max_component(wide) < kFaintest ? Rgb{} : light_from_acescg(wide);
+}
+
+Rgb filtered_light(Rgb light, Rgb filter) {
+  const bool is_wide = is_beyond_rec709(light) || is_beyond_rec709(filter);
+  if (!is_wide || filter == Rgb::gray(filter.r)) return scaled_light(light, filter);
+  return scaled_light(light, filter, ColorSpace::kAcescg);
 }
 
 LightControls::LightControls(const Shot& shot, AreaLightVisibility areas)
@@ -65,7 +65,7 @@ Rgb LightControls::color(Rgb stated, const Light& light) const {
     const Rgb glow = color_of_temperature(*light.temperature);
     factor *= takes_acescg_ ? acescg_from_rec709(glow) : glow;
   }
-  return scaled_light(stated, factor, has_image(light) ? ColorSpace::kRec709 : gamut_);
+  return scaled_light(stated, factor, gamut_);
 }
 
 LightTraits LightControls::traits(const Light& light) const {

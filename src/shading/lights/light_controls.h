@@ -76,9 +76,14 @@ struct LightTraits {
 // no bit.
 Rgb scaled_light(Rgb color, Rgb factor);
 
-// The same for a colour as it is stated, which has a negative channel if it is beyond Rec. 709. The
+// The same for colours as they are stated, with a negative channel if they are beyond Rec. 709. The
 // result has none once it is in `gamut`, and its average is positive unless it is black.
 Rgb scaled_light(Rgb stated, Rgb factor, ColorSpace gamut);
+
+// A light times a texel or a tint, where both are within the shot's gamut already.
+Rgb filtered_light(Rgb light, Rgb filter);
+
+inline bool is_beyond_rec709(Rgb color) { return min(min(color.r, color.g), color.b) < 0; }
 
 // What a shot's `objects` say of the object that its area lights are.
 struct AreaLightVisibility {

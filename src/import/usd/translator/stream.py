@@ -4,6 +4,8 @@ import contextlib
 import hashlib
 import json
 import struct
+import sys
+from typing import Any
 
 import numpy
 from pxr import Tf
@@ -57,6 +59,7 @@ class Stream:
     def __init__(self, output):
         self._output = output
         self._warned = set()
+        self._answers = {}
 
     def write(self, kind, **fields):
         """Each numpy array among the fields, however deep, goes to the body as it is."""
@@ -73,6 +76,15 @@ class Stream:
         self._output.write(struct.pack("<QQ", len(header), size) + header)
         for array in arrays:
             self._output.write(array.reshape(-1).view(numpy.uint8))
+
+    def ask(self, **question: object) -> Any:
+        """One of those in ../questions.h. Each is asked once."""
+        key = json.dumps(question)
+        if key not in self._answers:
+            self.write("question", **question)
+            self._output.flush()
+            self._answers[key] = json.loads(sys.stdin.readline())
+        return self._answers[key]
 
     def unsupported(self, place: object, kind: str, text: str) -> None:
         """For every place where the picture would differ from what the stage asks for. The text says what is

@@ -1,62 +1,89 @@
-"""The colour spaces that MaterialX and USD name, and the way from each to linear Rec. 709."""
+"""The colour spaces that a stage names, and the way from each to linear Rec. 709. Ferry has the table of them."""
+
+from typing import Any
 
 import numpy
 from pxr import Sdf, Usd
 
-from composition.assets import holds_only_floats
+from context import Context
 from shading import values
 
+# A curve and primaries. The curve is SRGB_CURVE, a gamma, or a gamma and a bias. The primaries are one of
+# PRIMARIES, or else such a matrix.
+Space = tuple[Any, Any]
+
+# Those that Ferry renders in.
 PRIMARIES = {
     "rec709": numpy.identity(3),
     "ap1": [[1.70505, -0.62179, -0.08326], [-0.13026, 1.14080, -0.01055], [-0.02400, -0.12897, 1.15297]],
-    "p3": [[1.22494, -0.22494, 0], [-0.04206, 1.04206, 0], [-0.01964, -0.07864, 1.09827]],
 }
-SRGB_CURVE = "srgb"
-# By names in lower case: the curve, which is sRGB's or a gamma, and the primaries.
-SPACES = {
-    name: space
-    for names, space in [
-        ("raw data none identity linear lin_rec709 lin_srgb lin_rec709_scene", (1, "rec709")),
-        ("srgb srgb_texture srgb_tx srgb_rec709_scene", (SRGB_CURVE, "rec709")),
-        ("g22_rec709 gamma22 g22_rec709_scene", (2.2, "rec709")),
-        ("g18_rec709 gamma18 g18_rec709_scene", (1.8, "rec709")),
-        ("acescg lin_ap1 lin_ap1_scene", (1, "ap1")),
-        ("g22_ap1 g22_ap1_scene", (2.2, "ap1")),
-        ("lin_displayp3 lin_p3d65_scene", (1, "p3")),
-        ("srgb_displayp3 srgb_p3d65_scene", (SRGB_CURVE, "p3")),
-    ]
-    for name in names.split()
-} | {"aces - acescg": (1, "ap1"), "linear rec.709 (srgb)": (1, "rec709")}
+SRGB_CURVE, SRGB_SHAPE = "srgb", (2.4, 0.055)
+LINEAR, ACESCG = (1, "rec709"), (1, "ap1")
+UNNAMED = ("", "auto", "unknown")
+
+
+def space_in(answer: dict[str, Any] | None) -> Space | None:
+    """Of one that Ferry has described."""
+    if not answer:
+        return None
+    shape, primaries = (answer["gamma"], answer["bias"]), answer["primaries"]
+    curve = SRGB_CURVE if numpy.allclose(shape, SRGB_SHAPE) else shape if shape[1] and shape[0] != 1 else shape[0]
+    return curve, primaries if isinstance(primaries, str) else tuple(map(tuple, primaries))
+
+
+def named_space(context: Context, name: str) -> Space | None:
+    return space_in(context.stream.ask(name=name))
+
+
+def refuse_space(context: Context, prim: Usd.Prim, name: str) -> None:
+    context.unsupported(prim, "color-spaces", f'the colour space "{name}" is not known, and is ignored')
 
 
 def find_space(context, prim, name):
-    """(curve, primaries), or None if no space is named or Ferry does not know it."""
-    if name and name != "auto" and name.lower() not in SPACES:
-        context.warn(prim, f'the colour space "{name}" is not known, and is ignored')
-    return SPACES.get(name.lower())
+    """It is None if no space is named, or if neither Ferry nor the stage defines it."""
+    if name in UNNAMED:
+        return None
+    space = named_space(context, name) or _defined_space(context, prim, name)
+    if not space:
+        refuse_space(context, prim, name)
+    return space
+
+
+def _defined_space(context: Context, prim: Usd.Prim, name: str) -> Space | None:
+    while prim:
+        for definition in Usd.ColorSpaceDefinitionAPI.GetAll(prim):
+            if definition.GetNameAttr().Get() != name:
+                continue
+            points = (definition.GetRedChromaAttr(), definition.GetGreenChromaAttr(), definition.GetBlueChromaAttr(), definition.GetWhitePointAttr())
+            linear = context.stream.ask(primaries=[number for point in points for number in point.Get()])
+            return space_in(linear and linear | {"gamma": definition.GetGammaAttr().Get(), "bias": definition.GetLinearBiasAttr().Get()})
+        prim = prim.GetParent()
+    return None
+
+
+def inherited_space(prim: Usd.Prim) -> tuple[Usd.Prim | None, str]:
+    """The nearest prim that names a space, and that name. USD's own search drops the names of OpenColorIO."""
+    while prim:
+        if prim.HasAPI(Usd.ColorSpaceAPI) and (name := prim.GetAttribute("colorSpace:name").Get()):
+            return prim, name
+        prim = prim.GetParent()
+    return None, ""
 
 
 def space_of(context, attribute):
     """Of an attribute that holds colours. It may name one, or else a prim above it may."""
     if attribute.GetTypeName().role != Sdf.ValueRoleNames.Color:
         return None
-    space = find_space(context, attribute.GetPrim(), Usd.ColorSpaceAPI.ComputeColorSpaceName(attribute, None))
-    return None if space == (1, "rec709") else space
-
-
-def image_space_name(attribute, file, is_color):
-    """Only colours in floats inherit a prim's space. Integers are under a curve, whatever a prim says."""
-    if not attribute.HasColorSpace() and is_color and holds_only_floats(file):
-        return Usd.ColorSpaceAPI.ComputeColorSpaceName(attribute, None)
-    return attribute.GetColorSpace()
-
-
-CLIPPED = "a light or a glow that has an image, or a stack of images, is clipped to the gamut of Rec. 709"
+    prim = attribute.GetPrim()
+    space = find_space(context, prim, attribute.GetColorSpace() or inherited_space(prim)[1])
+    return None if space == LINEAR else space
 
 
 def is_beyond_rec709(color):
     """For one that depends on images, whether it may be."""
-    return color.has_wide_image if values.is_node(color) else bool(color[..., :3].min() < -1e-3 * color[..., :3].max())
+    if values.is_node(color):
+        return color.has_wide_image or bool(color.bounds[0][:3].min() < -1e-3)
+    return bool(color[..., :3].min() < -1e-3 * color[..., :3].max())
 
 
 def to_ap1(color):
@@ -79,6 +106,11 @@ def needs_ap1(reflectances):
     return not fit(reflectances) and fit(to_ap1(reflectances))
 
 
+def product_in_ap1(color: Any, tint: Any) -> Any:
+    """The tint is a constant."""
+    return to_rec709(values.multiply(to_ap1(color), numpy.maximum(to_ap1(tint), 0)), *ACESCG)
+
+
 def tinted_light(color, tint):
     """Of two constants. One that is beyond Rec. 709 is multiplied in ACEScg, where no light is negative."""
     if color[:3].min() >= 0 and tint[..., :3].min() >= 0:
@@ -94,13 +126,21 @@ def clipped_light(color, is_for_acescg):
     return numpy.maximum(color, 0)
 
 
+def _straight_part(gamma: float, bias: float) -> tuple[float, float]:
+    """Where a curve's tangent from zero meets it, and one over that tangent's slope."""
+    knee = bias / (gamma - 1)
+    return knee, knee / ((knee + bias) / (1 + bias)) ** gamma
+
+
 def to_rec709(color, curve, primaries):
-    if curve == SRGB_CURVE:
-        bent = values.apply("power", values.divide(values.add(color, 0.055), 1.055), (2.4, 2.4, 2.4, 1))
-        decoded = values.mix(values.divide(color, 12.92), bent, values.apply("at_least", color, 0.04045))
+    if curve == SRGB_CURVE or isinstance(curve, tuple):
+        gamma, bias = SRGB_SHAPE if curve == SRGB_CURVE else curve
+        knee, run = (0.04045, 12.92) if curve == SRGB_CURVE else _straight_part(gamma, bias)
+        bent = values.apply("power", values.divide(values.add(color, bias), 1 + bias), (gamma, gamma, gamma, 1))
+        decoded = values.mix(values.divide(color, run), bent, values.apply("at_least", color, knee))
         color = values.mix(color, decoded, (1, 1, 1, 0))
     elif curve != 1:
         color = values.apply("power", color, (curve, curve, curve, 1))
     matrix = numpy.identity(4)
-    matrix[:3, :3] = PRIMARIES[primaries]
+    matrix[:3, :3] = PRIMARIES.get(primaries, primaries)
     return values.linear(color, matrix)

@@ -6,12 +6,13 @@ has several layers only if its images are mapped in different ways.
 """
 
 import functools
+from typing import Any
 
 import numpy
 
 from composition.assets import may_hold_floats
 from shading import values
-from shading.color_spaces import PRIMARIES, to_ap1
+from shading.color_spaces import ACESCG, to_ap1, to_rec709
 
 COLOR, EMISSION, NUMBER, NORMAL, MASK, HEIGHT = "color", "emission", "number", "normal", "mask", "height"
 MOST_IMAGES = 64  # Of a layer, where each channel that is read alone counts as one. ../../textures.cpp has the same limit.
@@ -23,7 +24,8 @@ class CannotEncode(Exception):
     """Its message says what Ferry cannot do."""
 
 
-def encode(value, use):
+def encode(value, use, is_wide=False):
+    """A colour that `is_wide` keeps all that ACEScg has."""
     if use == NORMAL and values.is_node(value) and 0 < len(value.normal_maps) <= MOST_LAYERS:
         layers = [layer for one in value.normal_maps for layer in encode(one, use)["layers"]]
         return {"factor": [1, 1, 1], "layers": layers}
@@ -33,28 +35,43 @@ def encode(value, use):
         return {"factor": values.mean(value)[:3].tolist()}
     stack = _stack(value) if use in (COLOR, NUMBER) and len(value.mappings) > 1 else None
     if stack and len(stack) <= MOST_LAYERS:
-        layers = [_stacked_layer(blend, part, use) for blend, part in stack]
+        layers = [_stacked_layer(blend, part, use, is_wide) for blend, part in stack]
         is_clamped = any(_may_be_clamped(blend, part, use) for blend, part in stack)
         return {"factor": [1, 1, 1], "layers": layers} | ({"is_clamped": True} if is_clamped else {})
     if len(value.mappings) > 1:
         if any(is_set for _, is_set, *_ in value.mappings) or len({uv for uv, *_ in value.mappings}) > 1:
             raise CannotEncode("this maths on images with different mappings")
-        return {"factor": [1, 1, 1], "layers": [_computed_layer(value, use) | {"is_resampled": True}]}
-    return _plain_input(value, use) or {"factor": [1, 1, 1], "layers": [_computed_layer(value, use)]}
+        return {"factor": [1, 1, 1], "layers": [_computed_layer(value, use, is_wide) | {"is_resampled": True}]}
+    return _plain_input(value, use) or _computed_input(value, use, is_wide)
 
 
-def encode_in_ap1(color):
-    """A colour from images that may be beyond Rec. 709, or None if it takes several lookups. Its texels stay in
-    ACEScg, and each channel is looked up alone and brings its share of the three."""
-    encoded = encode(to_ap1(color), COLOR) if len(color.mappings) == 1 else {}
-    if len(encoded.get("layers", ())) != 1:
-        return None
-    shares = (numpy.array(PRIMARIES["ap1"]) * encoded["factor"]).T.tolist()
-    layers = [
-        encoded["layers"][0] | {"channel": channel, "is_gray": True, "blend": blend, "scale": share, "bias": [0, 0, 0]}
-        for channel, (blend, share) in enumerate(zip(("multiply", "add", "add"), shares))
-    ]
+def _computed_input(value: Any, use: str, is_wide: bool) -> dict[str, Any]:
+    layer = _computed_layer(value, use, is_wide)
+    layers = [layer]
+    if use in (COLOR, NUMBER) and all(image["wraps"] == ["black", "black"] and "tiles" not in image["file"] for image in layer["images"]):
+        layer["is_black_outside"] = True
+        color = _beyond_edges(_in_range(value, is_wide), {})[[0, 1, 2] if use == COLOR else [0, 0, 0]]
+        if color.any():
+            image = value
+            while image.operation != "image":
+                image = next(filter(values.is_node, image.inputs))
+            layers.append(_border_layer(image, use, color))
     return {"factor": [1, 1, 1], "layers": layers}
+
+
+def _beyond_edges(value: Any, known: dict[str, Any]) -> Any:
+    """What a value is where each of its images is black, or has the colour of its border."""
+    if not values.is_node(value):
+        return value
+    if value.key not in known:
+        inputs = [_beyond_edges(part, known) for part in value.inputs]
+        if value.operation == "image":
+            known[value.key] = numpy.array(value.details["image"].get("border", values.ZERO))
+        elif value.operation == "linear":
+            known[value.key] = values.linear(inputs[0], value.details["matrix"], value.details["offset"])
+        else:
+            known[value.key] = values.expand_mix(*inputs) if value.operation == "mix" else values.apply(value.operation, *inputs)
+    return known[value.key]
 
 
 def _stack(value):
@@ -107,7 +124,7 @@ def _may_be_clamped(blend, value, use):
     return use == COLOR and least.min() < -1 and values.as_linear(value)[0].operation != "image"
 
 
-def _stacked_layer(blend, value, use):
+def _stacked_layer(blend, value, use, is_wide):
     """Its `scale` and `bias` are applied to each lookup, and so may be negative."""
     use = NUMBER if blend == "weight" else use
     source, matrix, offset = values.as_linear(value)
@@ -115,17 +132,19 @@ def _stacked_layer(blend, value, use):
     scales = matrix[range(3), channels]
     is_gray = (channels == channels[0]).all()
     if numpy.count_nonzero(matrix[:3]) > numpy.count_nonzero(scales) or not (is_gray or _is_diagonal(matrix)):
-        return _signed_layer(value, use, values.ONE[:3], values.ZERO[:3]) | {"blend": blend}
+        return _signed_layer(value, use, values.ONE[:3], values.ZERO[:3], is_wide) | {"blend": blend}
     if source.operation != "image":
         part = values.lane(source, channels[0]) if is_gray else source
-        return _signed_layer(part, use, scales, offset[:3]) | {"blend": blend}
+        return _signed_layer(part, use, scales, offset[:3], is_wide and not is_gray) | {"blend": blend}
     channel = int(channels[0])
     layer = {"images": [_image_for(source, use, reads_alpha=channel == 3)], "channel": channel}
     return layer | {"is_gray": bool(is_gray), "blend": blend, "scale": scales.tolist(), "bias": offset[:3].tolist()}
 
 
-def _signed_layer(value, use, scale, bias):
+def _signed_layer(value, use, scale, bias, is_wide):
     """A colour is stored with no sign. So one that may be negative is raised first, by one at most."""
+    if is_wide and use == COLOR and values.is_node(value) and to_ap1(value).bounds[0][:3].min() > -1e-3:
+        return _Program(value, use).fields | {"scale": scale.tolist(), "bias": bias.tolist(), "is_wide": True}
     rise = (-value.bounds[0][:3]).clip(0, 1) if use == COLOR and values.is_node(value) else values.ZERO[:3]
     raised = values.linear(value, offset=[*rise, 0]) if rise.any() else value
     return _Program(raised, use).fields | {"scale": scale.tolist(), "bias": (bias - scale * rise).tolist()}
@@ -136,11 +155,16 @@ def _is_diagonal(matrix):
     return numpy.count_nonzero(matrix[:3]) == numpy.count_nonzero(numpy.diag(matrix)[:3])
 
 
-def _computed_layer(value, use):
+def _in_range(value: Any, is_wide: bool) -> Any:
+    return to_rec709(values.clamp(to_ap1(value)), *ACESCG) if is_wide else values.clamp(value)
+
+
+def _computed_layer(value, use, is_wide):
     if use == MASK and value.operation == "at_least" and not values.is_node(value.inputs[1]):
         # Ferry blends the texels of a field first, and cuts it at zero.
         return _Program(values.subtract(*value.inputs), use).fields | {"is_field": True}
-    return _Program(value if use in (EMISSION, HEIGHT) else values.clamp(value), use).fields
+    fields = _Program(value if use in (EMISSION, HEIGHT) else _in_range(value, is_wide), use).fields
+    return fields | {"is_wide": True} if is_wide else fields
 
 
 def _plain_input(value, use):

@@ -11,9 +11,7 @@ from pxr import UsdGeom
 from composition.assets import locate_image
 from composition.blender import blender_export_of, meters_per_unit_as_placed
 from composition.prim_types import type_of
-from shading import values
-from shading.color_spaces import CLIPPED, SRGB_CURVE, find_space, image_space_name, is_beyond_rec709, to_rec709
-from shading.textures import steps_of
+from shading.images import light_image
 from shot.light_inputs import LightInputs
 from shot.light_refusals import refuse_what_is_lacking
 from shot.light_shapes import PLACERS, choose_placers, place
@@ -152,7 +150,7 @@ def _read_what_its_type_has(get: LightInputs, light: Light) -> None:
     if light.kind in ("DomeLight", "DistantLight") and _shapes_what_is_far(get, light):
         get.context.unsupported(get.prim, "lights", f"a {light.kind}'s cone, focus and profile are ignored")
     if light.kind in ("DomeLight", "RectLight"):
-        light.file = _read_image(get, light)
+        light.file, light.luminance = light_image(get.context, get.attribute("texture:file"), light.luminance)
     if light.kind == "DomeLight":
         pole = get.context.get(get.prim, "poleAxis", "Y")
         is_z_up = (UsdGeom.GetStageUpAxis(get.prim.GetStage()) if pole == "scene" else pole) == "Z"
@@ -167,24 +165,6 @@ def _shapes_what_is_far(get: LightInputs, light: Light) -> bool:
     is_cut = light.beam.get("cone_angle", 180) * (1 - light.beam.get("cone_softness", 0)) < widest
     is_focused = math.cos(math.radians(min(widest, 90))) ** light.beam.get("focus", 0) < 0.99
     return bool(light.profile or is_focused or (is_cut and get.attribute("shaping:cone:angle").HasAuthoredValue()))
-
-
-def _read_image(get: LightInputs, light: Light) -> dict[str, Any] | None:
-    context, prim = get.context, get.prim
-    attribute = get.attribute("texture:file")
-    if not (file := locate_image(context, attribute)):
-        return None
-    space = find_space(context, prim, image_space_name(attribute, file, is_color=True))
-    if is_beyond_rec709(light.luminance) or (space and context.renders_in_acescg and space[1] != "rec709"):
-        context.unsupported(prim, "color-spaces", CLIPPED)
-    if not space:
-        return file
-    curve, primaries = space
-    image = {"file": file, "srgb": curve == SRGB_CURVE, "primvar": "", "transform": [], "wraps": []}
-    texel = values.Node("image", image=image)
-    color = to_rec709(texel, 1 if image["srgb"] else curve, primaries)
-    file = file | {"name": f"{file['name']} {curve} {primaries}", "srgb": image["srgb"]}
-    return file if color is texel else file | {"steps": steps_of(color)}
 
 
 def require_room_for_lights(context, count):

@@ -14,7 +14,7 @@ from context import Context
 from geometry.meshes import subsets_of
 from geometry.points import points_of
 from shading import values
-from shading.color_spaces import CLIPPED, is_beyond_rec709, tinted_light
+from shading.color_spaces import is_beyond_rec709, product_in_ap1, tinted_light
 from shot.light_inputs import Array, LightInputs
 from shot.lights import Light, read_any_light
 
@@ -60,14 +60,14 @@ def as_light(context: Context, gprim: Usd.Prim, scope: Scope, surface: Surface) 
     glow = values.lanes(light.luminance / (area or 1))
     if "temperature" in light.keys:
         glow = tinted_light(glow, values.lanes(UsdLux.BlackbodyTemperatureAsRgb(get("colorTemperature"))))
-    return surface | {"emission": _tinted(context, gprim, glow, own) if is_tinted else glow}, None
+    return surface | {"emission": _tinted(context, glow, own) if is_tinted else glow}, None
 
 
-def _tinted(context: Context, gprim: Usd.Prim, glow: Array, own: Any) -> Any:
+def _tinted(context: Context, glow: Array, own: Any) -> Any:
     if context.renders_in_acescg and not values.is_node(own):
         return tinted_light(glow, own)
-    if is_beyond_rec709(glow):
-        context.unsupported(gprim, "color-spaces", CLIPPED)
+    if context.renders_in_acescg and (is_beyond_rec709(glow) or own.has_wide_image):
+        return product_in_ap1(own, glow)
     return values.multiply(own, numpy.maximum(glow, 0))
 
 
