@@ -49,7 +49,8 @@ class WhatCannotBeRead(OmissionsTest):
     def test_it_is_an_error_unless_leaving_it_out_is_allowed(self):
         cases = [
             *(prim(kind, "lost") for kind in ("NurbsPatch", "Volume", "TetMesh", "GenerativeProcedural")),
-            *(prim(kind, "lost") for kind in ("ArnoldProcedural", "PxrEnvDayLight", "GeometryLight", "Gizmo")),
+            *(prim(kind, "lost") for kind in ("ArnoldProcedural", "PxrEnvDayLight", "GeometryLight", "RedshiftThing")),
+            *(prim("Gizmo", "lost", trait) for trait in (at(1, 0), "asset file = @a.b@", 'string cache = "a.bgeo.sc"')),
             prim("Xform", "lost", metadata='prepend apiSchemas = ["HoudiniHairProceduralAPI"]'),
             prim("Mesh", "lost", ONE_FACE),
             prim("Mesh", "lost", TRIANGLE),
@@ -67,6 +68,37 @@ class WhatCannotBeRead(OmissionsTest):
                 self.assert_refused(stage, "/lost: ", "--allow ")
                 self.assert_row(self.albedo(stage, "--leave-out-unreadable"), [RED, BLACK])
                 self.assert_warned_once("/lost: ", "left out")
+
+    def test_each_is_refused_as_its_own_kind(self):
+        self.write("tree.abc", "Ogawa")
+        kinds = {
+            prim("NurbsCurves", "lost"): "nurbs",
+            prim("Volume", "lost"): "volumes",
+            prim("HermiteCurves", "lost"): "geometry",
+            prim("ArnoldProcedural", "lost"): "renderer-nodes",
+            prim("Xform", "lost", metadata="references = @tree.abc@"): "alembic",
+            prim("Xform", "lost", metadata="payload = @gone.usd@"): "missing-files",
+            prim("SkelRoot", "lost", skinned("/gone").replace(colored(RED), colored(BLACK))): "geometry",
+        }
+        for text, kind in kinds.items():
+            with self.subTest(text):
+                stage = self.stage(square("s", 1, 0, colored(RED)), text)
+                self.assert_refused(stage, "/lost", f"--allow {kind}\n")
+                self.assert_row(self.albedo(stage, "--allow", kind), [BLACK, RED])
+
+    def test_a_hidden_prim_may_lack_a_layer_but_no_prim_may_have_a_damaged_one(self):
+        self.info(self.stage(square("s"), prim("Xform", "a", 'token visibility = "invisible"', metadata="references = @gone.usd@")))
+        self.write("damaged.usda", "no layer")
+        damaged = self.stage(prim("Xform", "a", metadata="references = @damaged.usda@"))
+        self.assert_refused(damaged, "damaged.usda", options=("--allow", "all"))
+
+    def test_a_rig_needs_no_applied_schema_even_in_an_instance_from_a_payload(self):
+        rig = prim("SkelRoot", "rig", skeleton("rel skel:animationSource = </rig/pose>"), pose("pose", 1), skinned("/rig"))
+        self.assert_row(self.albedo(self.stage(rig.replace(SKINS, ""))), [BLACK, RED])
+        self.layer("rig.usda", rig.replace(SKINS, ""), prim("Xform", "asset", prim("", "rig", metadata="references = </rig>")))
+        for root in ("rig", "asset"):
+            crowd = [prim("", f"a{x}", at(x, 0), metadata=f"payload = @rig.usda@</{root}>\ninstanceable = true") for x in (0, 2)]
+            self.assert_row(self.albedo(self.stage(*crowd)), [BLACK, RED, BLACK, RED])
 
     def test_an_instancer_that_hides_by_too_few_ids_is_refused(self):
         ids = "int64[] ids = [5]\nint64[] invisibleIds = [5]"
@@ -94,7 +126,7 @@ class WhatCannotBeRead(OmissionsTest):
     def test_what_draws_nothing_stops_nothing(self):
         kinds = (
             "HoudiniLayerInfo HoudiniFieldAsset ArnoldOptions ArnoldNodeGraph ArnoldDriverExr PxrPathTracer "
-            "PxrUnified PxrIntMultLightFilter OmniGraphNode PhysicsScene StudioShotInfo"
+            "PxrUnified PxrIntMultLightFilter OmniGraphNode PhysicsScene StudioShotInfo Gizmo"
         )
         stage = self.stage(
             square("s", 0, 0, colored(RED)),
@@ -103,6 +135,7 @@ class WhatCannotBeRead(OmissionsTest):
             prim("Mesh", "loose", TRIANGLE, "int[] faceVertexCounts = []\nint[] faceVertexIndices = []"),
             prim("NurbsPatch", "hidden", 'token visibility = "invisible"'),
             prim("NurbsCurves", "guide", 'uniform token purpose = "guide"'),
+            prim("StudioFrameRange", "range", 'custom double first = 1001\ncustom string cut = "v3"'),
             wire(1),
         )
         self.assert_row(self.albedo(stage), [RED, BLACK])
