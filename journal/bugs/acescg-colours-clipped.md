@@ -9,7 +9,7 @@
 **Cause.** A bake is in Rec. 709, where such a colour has channels outside 0 to 1. The importer and then the kernel clamped those before converting back.
 
 **Fix.** A colour is clamped only in the shot's own space. Texels cannot be negative, so in a stage that asks for ACEScg an image with wider primaries is kept
-in ACEScg, and each of its channels is looked up alone and brings its share. [The images of lights](lights-clipped-to-rec709.md) are still clipped.
+in ACEScg, and each of its channels is looked up alone and brings its share. [The images of lights](lights-clipped-to-rec709.md) were mended later, with a texel format that replaced those three lookups.
 
 **Test.** `test_a_surface_keeps_its_colour_under_a_white_sky` of `system.usd_acescg.WideColors`, which was seen to fail without the fix.
 

@@ -1,9 +1,9 @@
 # The saturated lights of an ACEScg stage are clipped to Rec. 709
 
-**Status:** open. **Kind:** wrong answer. **Reproductions:** its tests, and a tester's script.
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** its tests, and a tester's script.
 
-**How it showed.** Rendered in ACEScg, a dome of (0.05, 0.6, 0.1) came out as (0.23, 0.62, 0.11). So did other lights, emission and vertex colours. A sky's
-image, emission from an image, and a colour that is made of images with different mappings still do.
+**How it showed.** Rendered in ACEScg, a dome of (0.05, 0.6, 0.1) came out as (0.23, 0.62, 0.11). So did other lights, emission and vertex colours. So did a sky's
+image, emission from an image, and a colour that is made of images with different mappings.
 
 **Found by.** An independent tester of the importers and the renderer, on the real program.
 
@@ -14,13 +14,16 @@ light table and texels had none.
 shot, after its tints, so no light is negative in the space that is traced, and every weight of sampling is positive. A shot in Rec. 709 clips as the importer
 did. Vertex colours are kept in ACEScg, as the images of [surfaces](acescg-colours-clipped.md) are.
 
-**Still open.** Texels have no sign, and a sky or an emitter has only one lookup, so the three shares of a surface do not serve. Each would have to name the space of
-its image, in the shot and in the light table. That was not built. The colour that multiplies such an image, or a gobo, is clipped too, since the product could be
-negative in any space. So are all of a mesh's vertex colours if one is outside 0 to 1 in ACEScg. A stage whose colours name no space can be rendered exactly, with
-`"convert_colors": false`. Maths in a network, such as the tint of a coat on emission, is still done in Rec. 709.
+**Fix of images.** Texels have no sign, and a sky or an emitter has only one lookup, so the three shares of a surface did not serve. The first plan was to
+name the space of each image in the shot and in the light table, which changes two stored records. Instead a fifth texel format, `kWideRgbe`, is stored in
+ACEScg and decodes to Rec. 709 with a sign. It has four bytes like the others, MIP levels and padding work on it unchanged, and no tag changes. It also takes
+the place of a surface's three lookups. A texel multiplies a light by `filtered_light`, which cannot leave the gamut and does not jump at the edge of Rec. 709.
+That is exact if either is grey, so the importer multiplies a stage's coloured light into its image, in ACEScg. A shot in Rec. 709 clips a light's image as it
+loads it, and an emitter's texel as it shades.
 
-**Test.** `system.usd_acescg.WideColors`. Its tests of lights, tints, emission and vertex colours were seen to fail without the fix.
-`test_the_image_of_a_sky_keeps_its_colour` and `test_an_image_of_emission_keeps_its_colour` are expected to fail.
+**Limits.** Maths in a network, such as the tint of a coat on emission, is done in Rec. 709. A mesh's vertex colours are refused if one is outside 0 to 1 in ACEScg.
+
+**Test.** `system.usd_acescg.WideColors`. Its tests of lights, tints, emission, images and vertex colours fail without the fix.
 
 **Cost.** The probe changes. A shot in any space now accepts such a colour, and the schema cannot tell it from one that Ferry refuses. A stage must be baked
 again. If a shot in Rec. 709 is laid over a stage for ACEScg, wide emission and vertex colours then give it other noise and rounding, since the ids of triangles

@@ -67,8 +67,8 @@ ImportedShot import_stream(const std::filesystem::path& path, SceneSink& sink, W
     rest = rest.subspan(count);
     return count;
   };
-  std::optional<ImportedShot> shot =
-      usd::pour_stream(read_bytes, "input", sink.importer_memory(), sink, warnings, [](std::string_view) {});
+  std::optional<ImportedShot> shot = usd::pour_stream(read_bytes, "input", sink.importer_memory(),
+                                                      sink, warnings, [](std::string_view) {});
   if (!shot) throw Failure("the stream ends early");
   return *shot;
 }

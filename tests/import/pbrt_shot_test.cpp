@@ -56,8 +56,26 @@ TEST_F(PbrtShot, TheScreenWindowSetsTheView) {
   EXPECT_THAT(warnings, ElementsAre());
 }
 
-TEST_F(PbrtShot, ACameraThatIsStretchedIsWarnedOf) {
-  load(R"(Scale 2 1 1 Camera "perspective" WorldBegin)");
+TEST_F(PbrtShot, TheScreenWindowShiftsAndStretchesThePicture) {
+  const std::string film =
+      R"( Film "rgb" "integer xresolution" 9 "integer yresolution" 9 WorldBegin)";
+  load(R"(Camera "perspective" "float screenwindow" [0 4 -1.5 0.5])" + film);
+  EXPECT_EQ(std::tuple(shot.camera.pixel_aspect, shot.camera.fov), std::tuple(2, 90));
+  EXPECT_THAT(shot.camera.shift, ElementsAre(1, -0.25));
+  EXPECT_THAT(warnings, ElementsAre());
+  load(R"(Camera "orthographic" "float screenwindow" [1 0 4 0])" + film);
+  EXPECT_EQ(std::tuple(shot.camera.pixel_aspect, shot.camera.orthographic_height),
+            std::tuple(0.25, 4));
+  EXPECT_THAT(shot.camera.shift, ElementsAre(-0.125, -0.5));
+  load(R"(Camera "perspective" "float frameaspectratio" 0.5)" + film);
+  EXPECT_EQ(std::tuple(shot.camera.pixel_aspect, shot.camera.fov), std::tuple(0.5, 90));
+  load(R"(Scale 0.5 1 1 Camera "perspective")" + film);
+  EXPECT_EQ(std::tuple(shot.camera.pixel_aspect, shot.camera.fov), std::tuple(2, 90));
+  EXPECT_THAT(warnings, ElementsAre());
+}
+
+TEST_F(PbrtShot, ALensThatIsStretchedIsWarnedOf) {
+  load(R"(Scale 2 1 1 Camera "perspective" "float lensradius" 0.1 WorldBegin)");
   EXPECT_THAT(warnings, ElementsAre(::testing::HasSubstr("stretches")));
 }
 

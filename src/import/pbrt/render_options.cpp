@@ -95,10 +95,10 @@ uint32_t read_bounces(Statement& integrator, const Context& context) {
   return min(depth, kMaxBounces);
 }
 
-// The height of pbrt's screen window, whose shorter side is 2 unless the camera says otherwise.
-// A window that runs backward flips `settings`.
-double screen_height(Statement& camera, double image_aspect, CameraSettings& settings,
-                     const Context& context) {
+// Reads pbrt's screen window, whose shorter side is 2 unless the camera says otherwise. It may
+// flip, shift and stretch the picture. Returns the length of the side that the shot's view spans.
+double read_screen(Statement& camera, const Matrix3d& axes, double image_aspect,
+                   CameraSettings& settings) {
   const double aspect = camera.number("frameaspectratio", image_aspect);
   if (!(aspect > 0)) camera.place().fail("\"frameaspectratio\" must be above zero");
   const double half_width = max(aspect, 1.0);
@@ -108,17 +108,20 @@ double screen_height(Statement& camera, double image_aspect, CameraSettings& set
   if (window.empty()) window = usual;
 
   const double height = window[3] - window[2];
-  if (height == 0) camera.place().fail("\"screenwindow\" is empty");
   const double width = window[1] - window[0];
+  if (width == 0 || height == 0) camera.place().fail("\"screenwindow\" is empty");
   if (height < 0) settings.up = -settings.up;
   if ((width < 0) != (height < 0)) settings.mirrored = !settings.mirrored;
-  const double stretch = std::abs(width / (height * image_aspect));
-  const double shift = std::abs(window[0] + window[1]) + std::abs(window[2] + window[3]);
-  if (std::abs(stretch - 1) > 0.01 || shift > 0.001 * std::abs(height)) {
-    camera.unsupported(context, Unsupported::kCamera,
-                       ": the screen window is centred, and its pixels are made square");
-  }
-  return std::abs(height);
+  constexpr double kRounding = 1e-3;  // Exporters write a window with few digits.
+  const double across = std::abs(width) * length(axes.x);
+  const double up = std::abs(height) * length(axes.y);
+  if (const double stretch = across / (up * image_aspect); std::abs(stretch - 1) > kRounding)
+    settings.pixel_aspect = stretch;
+  const bool spans_height = camera.type() == "orthographic";
+  const double span = up * (spans_height ? 1 : min(image_aspect * settings.pixel_aspect, 1.0));
+  settings.shift = {(window[0] + window[1]) / (2 * width) * across / span,
+                    (window[2] + window[3]) / (2 * height) * up / span};
+  return span;
 }
 
 void read_camera(Statement& statement, const Transform& to_world, Shot& shot,
@@ -134,25 +137,25 @@ void read_camera(Statement& statement, const Transform& to_world, Shot& shot,
   const double opens = statement.number("shutteropen", 0);
   camera.exposure *= std::abs(statement.number("shutterclose", 1) - opens);
 
-  if (std::abs(length(axes.x) / length(axes.y) - 1) > 0.01)
+  if (camera.lens_radius > 0 && std::abs(length(axes.x) / length(axes.y) - 1) > 0.01)
     statement.unsupported(context, Unsupported::kCamera,
-                          ": its transform stretches the picture, and its pixels are made square");
+                          ": its transform stretches its lens, which is made round");
   const auto skew = [](Vec3d a, Vec3d b) { return std::abs(dot(normalize(a), normalize(b))); };
   if (std::max({skew(axes.x, axes.y), skew(axes.y, axes.z), skew(axes.z, axes.x)}) > 0.01)
     statement.unsupported(context, Unsupported::kCamera,
                           ": its transform shears the picture, which is ignored");
   const std::string& type = statement.type();
   const double aspect = static_cast<double>(shot.width) / shot.height;
-  const double height = screen_height(statement, aspect, camera, context) * length(axes.y);
+  const double span = read_screen(statement, axes, aspect, camera);
   if (type == "orthographic") {
-    camera.orthographic_height = height;
+    camera.orthographic_height = span;
   } else if (type == "perspective") {
     camera.fov = statement.number("fov", 90);
     camera.fov_axis = CameraSettings::FovAxis::kShorter;
     if (!(camera.fov > 0 && camera.fov < 180)) {
       statement.place().fail("\"fov\" is {}; it must be between 0 and 180", camera.fov);
     }
-    const double zoom = height * min(aspect, 1.0) / (2 * length(axes.z));
+    const double zoom = span / (2 * length(axes.z));
     if (std::abs(zoom - 1) > 1e-5) {
       const double tangent = zoom * elementary::tan(radians(camera.fov / 2));
       camera.fov = 2 * elementary::atan2(tangent, 1.0) / radians(1.0);

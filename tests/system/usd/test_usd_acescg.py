@@ -113,16 +113,90 @@ class WideColors(MaterialTest):
     def test_the_image_of_a_sky_keeps_its_colour(self):
         self.image("a.exr", [[COLORS[1]]])
         dome = prim("DomeLight", "sky", f"asset inputs:texture:file = @a.exr@ {TAG}")
-        seen = self.render(self.stage(SETTINGS, dome, square("s", 5)), "--allow", "color-spaces").rgb
-        with self.known_bug("lights-clipped-to-rec709"):
-            self.assert_row(seen, COLORS[1:2])
-        self.assert_warned_once("/sky", "clipped to the gamut of Rec. 709")
+        seen = self.render(self.stage(SETTINGS, dome, square("s", 5))).rgb
+        self.assert_row(seen, COLORS[1:2])
+        self.assertEqual(self.warnings, [])
 
     def test_an_image_of_emission_keeps_its_colour(self):
         self.image("a.exr", [[COLORS[1]]])
         image = shader("x", "ND_image_color3", f"asset file = @a.exr@ {TAG}")
         look = material("m", "UsdPreviewSurface", "color3f emissiveColor <- x.out", nodes=[image])
-        seen = self.emission(self.stage(SETTINGS, look, square("s", 0, 0, bound("/m"))), "--allow", "color-spaces")
-        with self.known_bug("lights-clipped-to-rec709"):
-            self.assert_row(seen, COLORS[1:2])
-        self.assert_warned_once("/m", "clipped to the gamut of Rec. 709")
+        seen = self.emission(self.stage(SETTINGS, look, square("s", 0, 0, bound("/m"))))
+        self.assert_row(seen, COLORS[1:2])
+        self.assertEqual(self.warnings, [])
+
+    def assert_hue(self, seen, color):
+        self.assertGreaterEqual(seen.min(), 0)
+        total = seen.sum(axis=(0, 1), dtype=float)
+        numpy.testing.assert_allclose(total / total.sum(), numpy.divide(color, sum(color)), atol=3e-3)
+
+    def test_a_lights_colour_multiplies_its_image_in_acescg(self):
+        file = f"asset inputs:texture:file = @a.exr@ {TAG}"
+        for kind in ("DomeLight", "RectLight"):
+            for texel, color in ((COLORS[1], (1, 1, 1)), ((0.5, 0.5, 0.5), (0, 1, 0)), (COLORS[2], COLORS[1])):
+                with self.subTest(kind=kind, texel=texel, color=color):
+                    self.image("a.exr", [[texel]])
+                    seen = self.render(self.stage(*lit_floor(kind, color, file)), bounces=1).rgb
+                    self.assert_hue(seen, numpy.multiply(texel, color))
+
+    def test_images_of_light_shine_as_constants_do_in_either_space_and_under_any_tint(self):
+        self.image("a.exr", [[(0, 1, 0.25)]])
+        image = shader("x", "ND_image_color3", f"asset file = @a.exr@ {TAG}")
+        settings, _, white, floor = lit_floor("DomeLight", (1, 1, 1))
+
+        def cube(source):
+            look = material("glow", "UsdPreviewSurface", f"color3f emissiveColor {source}", "color3f diffuseColor = (0, 0, 0)", "float ior = 1", nodes=[image])
+            return settings, white, floor, look, prim("Cube", "lamp", "double size = 0.5", at(0.5, 2.5, 1), bound("/glow"))
+
+        pairs = {"emission": (cube("<- x.out"), cube(f"= (0, 1, 0.25) {TAG}"))}
+        for kind in ("DomeLight", "RectLight"):
+            pairs[kind] = lit_floor(kind, (1, 1, 1), f"asset inputs:texture:file = @a.exr@ {TAG}"), lit_floor(kind, (0, 1, 0.25))
+        for kind, pair in pairs.items():
+            for shot in ({}, {"color_space": "rec709"}, {"groups": [{"name": "default", "tint": [1, 0.2, 0]}]}):
+                with self.subTest(kind=kind, shot=shot):
+                    textured, plain = (self.render(self.stage(*prims), spp=16, **shot).rgb for prims in pair)
+                    self.assertGreaterEqual(textured.min(), 0)
+                    expected = plain.mean(axis=(0, 1), dtype=float)
+                    numpy.testing.assert_allclose(textured.mean(axis=(0, 1), dtype=float), expected, atol=0.02 * expected.max())
+
+    def test_a_stack_of_images_keeps_its_colour(self):
+        self.image("a.exr", [[COLORS[1]]])
+        self.image("b.exr", [[COLORS[2]]])
+        self.image("mask.exr", [[(0.25, 0.25, 0.25)]])
+        nodes = [
+            shader("a", "ND_image_color3", f"asset file = @a.exr@ {TAG}"),
+            shader("b", "ND_tiledimage_color3", f"asset file = @b.exr@ {TAG}", "float2 uvtiling = (3, 3)"),
+            shader("mask", "ND_tiledimage_float", "asset file = @mask.exr@", "float2 uvtiling = (2, 2)"),
+            shader("mixed", "ND_mix_color3", "color3f bg <- a.out", "color3f fg <- b.out", "float mix <- mask.out"),
+            shader("masked", "ND_multiply_color3FA", "color3f in1 <- a.out", "float in2 <- mask.out"),
+            shader("painted", "ND_mix_color3", f"color3f bg = {COLORS[1]} {TAG}", f"color3f fg = {COLORS[2]} {TAG}", "float mix <- mask.out"),
+        ]
+        names = "mixed", "masked", "painted"
+        looks = [material(f"m{i}", STANDARD, "float specular = 0", f"color3f base_color <- {name}.out", nodes=nodes) for i, name in enumerate(names)]
+        stage = self.stage(SETTINGS, *looks, *(square(f"s{i}", i, 0, bound(f"/m{i}")) for i in range(3)))
+        mixed = numpy.dot((0.75, 0.25), COLORS[1:3])
+        self.assert_row(self.albedo(stage), [mixed, numpy.multiply(COLORS[1], 0.25), mixed], tolerance=0.004)
+
+    def test_ferrys_own_image_reads_back_as_a_dome_a_sky_and_a_gobo(self):
+        dome = prim("DomeLight", "sky", f"color3f inputs:color = {COLORS[1]} {TAG}")
+        self.render(self.stage(SETTINGS, dome, square("s", 0, 0, 'token visibility = "invisible"'), square("t", 50)))
+        (self.folder / "out.exr").rename(self.folder / "own.exr")
+        dome = prim("DomeLight", "sky", "asset inputs:texture:file = @own.exr@")
+        self.assert_row(self.render(self.stage(SETTINGS, dome, square("s", 5))).rgb, COLORS[1:2], tolerance=0.004)
+        stage = self.stage(*lit_floor("DomeLight", (1, 1, 1)))
+        sky = {"type": "environment", "image": "own.exr"}
+        spot = {"type": "spot", "position": [1, 1, 3], "direction": [0, 0, -1], "gobo": "own.exr"}
+        for light in (sky, spot):
+            for converts in (True, False):
+                with self.subTest(light=light, converts=converts):
+                    self.assert_hue(self.render(stage, lights=[light], convert_colors=converts).rgb, COLORS[1])
+            self.assert_hue(self.render(stage, lights=[light], color_space="rec709").rgb, (0, 0.6769, 0.0367))
+
+    def test_a_shots_wide_light_keeps_its_colour_under_a_grey_image(self):
+        self.image("grey.exr", [[(0.5, 0.5, 0.5)]])
+        stage = self.stage(*lit_floor("DomeLight", (1, 1, 1)))
+        green = [-0.29615, 0.67691, 0.03672]
+        sky = {"type": "environment", "image": "grey.exr", "radiance": green}
+        spot = {"type": "spot", "position": [1, 1, 3], "direction": [0, 0, -1], "gobo": "grey.exr", "intensity": green}
+        for light in (sky, spot):
+            self.assert_hue(self.render(stage, lights=[light]).rgb, COLORS[1])

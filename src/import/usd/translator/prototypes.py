@@ -21,6 +21,7 @@ from geometry.points import lacks_its_skeleton, points_of, rig_of, rigid_pose
 from geometry.primvars import Primvars, lacks
 from geometry.shapes import SEGMENTS, SHAPES, read_shape
 from geometry.spheres import read_spheres
+from shading.color_spaces import inherited_space
 from shading.looks import Looks
 from shot.lights import read_light, require_room_for_lights
 from stream import StageError, blaming, digest
@@ -219,7 +220,7 @@ class SceneWriter:
         paths = [prim and prim.GetPath() for prim in (material, *rig)]
         within = root.GetPath()
         paths = [path.MakeRelativePath(within) if path and path.HasPrefix(within) else path for path in paths]
-        space = Usd.ColorSpaceAPI.ComputeColorSpaceName(root, None)
+        space = inherited_space(root)[1]
         purposes = scope.purpose, scope.hidden_purposes
         return identity, purposes, rank, space, bool(scope.skeletons), *(path or None for path in paths)
 

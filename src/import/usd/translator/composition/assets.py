@@ -6,7 +6,7 @@ import re
 
 from pxr import Ar, Sdf
 
-UDIM_MARK = re.compile(r"<UDIM>|<udim>|%\(UDIM\)d")
+UDIM_MARK = re.compile(r"<UDIM>|<udim>|%\(UDIM\)d|<UVTILE>|<uvtile>")
 FIRST_TILE = 1001
 FLOAT_FORMATS = (b"v/1", b"PF", b"Pf", b"II", b"MM", b"#?")  # How EXR, PFM, TIFF and HDR files start.
 
@@ -25,9 +25,11 @@ def locate_image(context, attribute):
     """The file or the UDIM set that an attribute names. It is None if there is none, with a warning if
     there should be one."""
     asset = context.value(attribute)
-    if not isinstance(asset, Sdf.AssetPath) or not asset.path:
+    if not isinstance(asset, (str, Sdf.AssetPath)) or not getattr(asset, "path", asset):
         return None
     stage, layer = context.stage, _layer_with_value(attribute, context.time)
+    if isinstance(asset, str):
+        asset = Sdf.AssetPath(asset, _resolve(layer, asset))
     if Ar.IsPackageRelativePath(asset.path):
         package, _ = Ar.SplitPackageRelativePathOuter(asset.path)
         if found := _resolve(layer, package):
@@ -47,16 +49,12 @@ def locate_image(context, attribute):
     return None
 
 
-def holds_only_floats(file):
-    return may_hold_floats(file, tuple(start for start in FLOAT_FORMATS if start not in (b"II", b"MM")))
-
-
-def may_hold_floats(file, formats=FLOAT_FORMATS):
+def may_hold_floats(file):
     """Of what `locate_image` has found. Ferry reports a file that cannot be read."""
     for part in file.get("tiles", [file]):
         with contextlib.suppress(OSError), open(part["path"], "rb") as stream:
             stream.seek(part.get("offset", 0))
-            if stream.read(3).startswith(formats):
+            if stream.read(3).startswith(FLOAT_FORMATS):
                 return True
     return False
 
@@ -71,11 +69,17 @@ def _resolve(layer, path):
     return Ar.GetResolver().Resolve(Sdf.ComputeAssetPathRelativeToLayer(layer, path)).GetPathString()
 
 
+def _tile_path(pattern: str, number: int) -> str:
+    """MaterialX's <UVTILE> counts columns and rows from one."""
+    row, column = divmod(number - FIRST_TILE, 10)
+    return UDIM_MARK.sub(lambda mark: f"u{column + 1}_v{row + 1}" if mark[0].upper() == "<UVTILE>" else str(number), pattern)
+
+
 def _find_tiles(layer, pattern):
     """By their numbers. USD's own search ends at tile 1100."""
 
     def resolve(numbers):
-        paths = {number: _resolve(layer, UDIM_MARK.sub(str(number), pattern)) for number in sorted(numbers)}
+        paths = {number: _resolve(layer, _tile_path(pattern, number)) for number in sorted(numbers)}
         return {number: path for number, path in paths.items() if path}
 
     tiles = resolve(range(FIRST_TILE, FIRST_TILE + 100))
@@ -83,7 +87,8 @@ def _find_tiles(layer, pattern):
         return resolve(range(FIRST_TILE, 10000))
     names = "/".join(_names_beside(next(iter(tiles.values()))))
     numbers = {int(digits) for digits in re.findall(r"(?=([0-9]{4}))", names)}
-    return tiles | resolve(number for number in numbers if number >= FIRST_TILE + 100)
+    numbers |= {FIRST_TILE + int(u) - 1 + 10 * (int(v) - 1) for u, v in re.findall(r"u([0-9]{1,2})_v([0-9]{1,3})", names)}
+    return tiles | resolve(number for number in numbers if FIRST_TILE + 100 <= number < 10000)
 
 
 def _names_beside(path):

@@ -4,13 +4,14 @@ import contextlib
 import dataclasses
 
 import numpy
-from pxr import UsdGeom
+from pxr import Sdf, Usd, UsdGeom
 
 from shading.color_spaces import space_of, to_rec709
 from shading.nodes import DEFAULT_UV
 from shading.values import lanes
 
 UV_FIELDS = ("uvs", "second_uvs")  # Of a record.
+TEXT = "the text of "  # Before a name, it asks for a path or a string, and not for numbers.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -18,6 +19,7 @@ class Primvar:
     interpolation: str
     values: numpy.ndarray  # A row for each value.
     indices: numpy.ndarray | None = None
+    attribute: Usd.Attribute | None = None  # Of a text. Its one row then only tells it from others.
 
     @property
     def is_constant(self):
@@ -64,8 +66,20 @@ class Primvars:
             return Primvar("constant", found.flattened().values[:1])
         return found
 
+    def _read_text(self, primvar: UsdGeom.Primvar) -> Primvar | None:
+        value = self._context.value(primvar) if primvar else None
+        if value is not None and primvar.GetTypeName().isArray:
+            self._context.unsupported(primvar.GetAttr().GetPrim(), "primvars", "an array of paths or names is left out")
+        if not value or not isinstance(value, (str, Sdf.AssetPath)):
+            return None
+        layers = (spec.layer.identifier for spec in primvar.GetAttr().GetPropertyStack(self._context.time))
+        row = [str(value), primvar.GetAttr().GetColorSpace(), *layers]
+        return Primvar("constant", numpy.array([row]), attribute=primvar.GetAttr())
+
     def constant(self, prim, name):
         """A prim's own primvar, if it has just one value."""
+        if name.startswith(TEXT):
+            return self._read_text(UsdGeom.PrimvarsAPI(prim).GetPrimvar(name.removeprefix(TEXT)))
         found = self.read(UsdGeom.PrimvarsAPI(prim).GetPrimvar(name))
         return found if found and found.is_constant else None
 
@@ -74,6 +88,8 @@ class Primvars:
         self._log(name, is_for_material=True)
         if subset and (own := self.constant(subset, name)):
             return own
+        if name.startswith(TEXT):
+            return self._read_text(UsdGeom.PrimvarsAPI(prim).FindPrimvarWithInheritance(name.removeprefix(TEXT)))
         primvar = UsdGeom.PrimvarsAPI(prim).FindPrimvarWithInheritance(name)
         if name in scope.instance_primvars:
             prototype, value = scope.instance_primvars[name]

@@ -48,6 +48,14 @@ def wraps_of(context: Context, file: File, modes: list[str | None], is_direction
     return wraps
 
 
+def reads_beyond_edges(image: dict[str, Any], uvs: Any) -> bool:
+    """Along an axis that is black there. A shape that has no primvar of `uvs` has them from 0 to 1."""
+    rows = uvs.values if uvs else numpy.array([[0, 0], [0, 1], [1, 0], [1, 1]])
+    along_u, along_v, offset = numpy.reshape(image["transform"], (3, 2))
+    places = rows[:, :1] * along_u + rows[:, 1:] * along_v + offset
+    return bool((abs(places - 0.5) > 0.5 + 1e-4)[:, numpy.array(image["wraps"]) == "black"].any())
+
+
 def image_space(context: Context, attribute: Usd.Attribute, file: File, stated: str, is_color: bool) -> Space:
     """`stated` is the space that the shader names. A curve of None leaves it to what the image drives."""
     own = attribute.GetColorSpace()

@@ -1,7 +1,7 @@
 """Encodes all the inputs of a material, and gives its images their sets of texture coordinates."""
 
 from shading import textures, values
-from shading.color_spaces import CLIPPED, clipped_light, is_beyond_rec709
+from shading.color_spaces import clipped_light, is_beyond_rec709
 from shading.nodes import DEFAULT_UV
 
 MOST_UV_SETS = 2
@@ -18,14 +18,15 @@ MOST_OF_TEXTURES = {"ior": 8, "coat_ior": 8}
 
 
 def encode_inputs(surface, refuse, is_for_acescg):
-    """Returns the inputs, and the names of the primvars that are the mesh's sets of uv. It calls
-    `refuse(kind, text)` for each that it cannot give exactly."""
+    """Returns the inputs, the names of the primvars that are the mesh's sets of uv, and the images that are right
+    only within their edges. It calls `refuse(kind, text)` for each input that it cannot give exactly."""
     inputs = {}
     uv_sets = []
+    bounded = []
     # Displacement can use only the first set.
     for name in sorted(surface, key=lambda name: name != "displacement"):
         try:
-            encoded = _encode(surface[name], name, refuse, is_for_acescg)
+            encoded = _encode(surface[name], name, is_for_acescg)
             uv_sets = _assign_uv_sets(encoded, uv_sets)
         except textures.CannotEncode as reason:
             refuse("shading-networks", f"an input that needs {reason} is left out")
@@ -37,17 +38,17 @@ def encode_inputs(surface, refuse, is_for_acescg):
             if layer.get("is_resampled"):
                 refuse("shading-networks", "maths on images with different mappings is resampled over uv from 0 to 1, and repeats")
             if _loses_its_edge(layer):
-                refuse("textures", "an image that should be black, or one colour, beyond its edges is clamped")
+                bounded += [image for image in layer["images"] if "black" in image["wraps"] and "tiles" not in image["file"]]
     # The direction of anisotropy is that of u.
     is_isotropic = all(
         values.is_constant(surface.get(name, values.ZERO), 0) for name in ("anisotropy", "coat_anisotropy")
     )
-    return inputs, uv_sets or ([] if is_isotropic else [DEFAULT_UV])
+    return inputs, uv_sets or ([] if is_isotropic else [DEFAULT_UV]), bounded
 
 
 def is_encoded_exactly(value, name):
     try:
-        layers = _encode(value, name, None, False).get("layers", ())
+        layers = _encode(value, name, False).get("layers", ())
     except textures.CannotEncode:
         return False
     return not any(layer.get("is_resampled") or _loses_its_edge(layer) for layer in layers)
@@ -57,19 +58,15 @@ def _loses_its_edge(layer):
     return not layer.get("is_black_outside") and any("black" in image["wraps"] for image in layer["images"])
 
 
-def _encode(value, name, refuse, is_for_acescg):
+def _encode(value, name, is_for_acescg):
     use = USES.get(name, textures.NUMBER)
     if name in MOST_OF_TEXTURES and values.is_node(value):
         encoded = textures.encode(values.clamp(values.divide(value, MOST_OF_TEXTURES[name])), use)
         return encoded | {"factor": [MOST_OF_TEXTURES[name]] * 3}
     if is_for_acescg and use == textures.EMISSION and not values.is_node(value):
         return {"factor": clipped_light(values.mean(value), is_for_acescg)[:3].tolist(), "is_wide": True}
-    if is_for_acescg and use in (textures.COLOR, textures.EMISSION) and is_beyond_rec709(value):
-        if use == textures.COLOR and values.is_node(value) and (encoded := textures.encode_in_ap1(value)):
-            return encoded
-        if values.is_node(value):
-            refuse("color-spaces", CLIPPED)
-    return textures.encode(value, use)
+    is_wide = is_for_acescg and use in (textures.COLOR, textures.EMISSION) and is_beyond_rec709(value)
+    return textures.encode(value, use, is_wide)
 
 
 def _assign_uv_sets(encoded, known):

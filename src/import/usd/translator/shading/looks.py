@@ -4,12 +4,14 @@ import dataclasses
 import functools
 import hashlib
 
-from pxr import Sdf
+from pxr import Sdf, Usd
 
 from composition.bindings import bound_material
-from geometry.primvars import Primvar
+from composition.traversal import Scope
+from geometry.primvars import TEXT, Primvar
 from shading import values
 from shading.color_spaces import is_beyond_rec709, needs_ap1, to_ap1
+from shading.images import reads_beyond_edges
 from shading.inputs import encode_inputs
 from shading.network import Network
 from shading.surfaces import plain_surface
@@ -28,6 +30,7 @@ class Look:
     # Up to two. Each is the name of a primvar, or else a `Primvar` that stands for vertex colours.
     uv_sets: tuple
     is_displaced: bool
+    bounded_images: tuple = ()  # They should be black beyond their edges, and are clamped.
     light: object = None  # That of the shot which lies on the prim.
 
     @property
@@ -58,6 +61,13 @@ class Looks:
 
     def of(self, gprim, scope, subset=None, may_vary=True):
         """Unless the look `may_vary` over the prim, each primvar gives its mean."""
+        look = self._look_of(gprim, scope, subset, may_vary)
+        for image in look.bounded_images:
+            if reads_beyond_edges(image, self._primvars.own_texture_coordinates(gprim, image["primvar"], scope)):
+                self._context.unsupported(gprim, "textures", "an image that should be black, or one colour, beyond its edges is clamped")
+        return look
+
+    def _look_of(self, gprim: Usd.Prim, scope: Scope, subset: Usd.Prim | None, may_vary: bool) -> Look:
         material, _ = self.binding_of(subset or gprim)
         traits = (material and material.GetPath(), self._context.get(gprim, "doubleSided", False))
         is_light = is_mesh_light(gprim)
@@ -110,7 +120,7 @@ class Looks:
         if absorption:
             self.overrides[name] = {"name": name, **absorption}
         refuse = functools.partial(self._context.stream.unsupported, place)
-        inputs, uv_sets = encode_inputs(surface, refuse, self._context.renders_in_acescg)
+        inputs, uv_sets, bounded = encode_inputs(surface, refuse, self._context.renders_in_acescg)
         varies = not uv_sets and not values.is_node(surface["base_color"]) and surface["base_color"].ndim > 1
         if varies:
             colors = surface["base_color"]
@@ -136,7 +146,7 @@ class Looks:
         if key not in self._written:
             self._written.add(key)
             self._context.stream.write("material", key=key, place=place, **fields)
-        return Look(key, tuple(uv_sets), "displacement" in surface)
+        return Look(key, tuple(uv_sets), "displacement" in surface, bounded_images=tuple(bounded))
 
 
 def _is_averaged(value):
@@ -169,6 +179,12 @@ class _PrimvarReader:
             return rows
         self.refuse_mean()
         return values.mean(rows)
+
+    def text(self, name: str) -> Usd.Attribute | None:
+        """The primvar of that name, if it holds a path or a string."""
+        self.names.append(TEXT + name)
+        primvar = self._find(TEXT + name) if name else None
+        return primvar and primvar.attribute
 
     def refuse_mean(self):
         text = "a primvar that varies gives its mean, unless it is the base colour and there are no images"

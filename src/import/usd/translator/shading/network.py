@@ -18,6 +18,13 @@ TYPE_SUFFIX = re.compile(
     r"|surfaceshader|displacementshader)(FA|I|B|CF|VF|VV)?(?=_|$)"
 )
 RELAYS = {"constant": "value", "dot": "in"}  # The nodes that only pass on an input.
+# Those that can give the text of a primvar, with the inputs for its name and for its default.
+TEXT_READERS = {
+    "geompropvalueuniform": ("geomprop", "default"),
+    "geompropvalue": ("geomprop", "default"),
+    "UsdPrimvarReader": ("varname", "fallback"),
+    "arnold:user_data": ("attribute", "default"),
+}
 DIRECTIONS = ("normal", "tangent", "normalCamera")  # How the names of such inputs end.
 # The kind under which a shader that Ferry does not know is refused: the first whose pattern is in its id or its file.
 KINDS_OF_REFUSAL = {
@@ -139,6 +146,9 @@ class Shader:
         node = Shader(self.network, source.GetPrim())
         if node.category in RELAYS:
             return node.source_of_setting(RELAYS[node.category])
+        if node.category in TEXT_READERS:
+            primvar, default = TEXT_READERS[node.category]
+            return self.network.find_primvar.text(str(node.setting(primvar, ""))) or node.source_of_setting(default)
         self.unsupported("shading-networks", f"{name} cannot come from the node {node.identifier}, so it has its default")
         return None
 

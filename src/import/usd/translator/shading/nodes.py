@@ -13,13 +13,13 @@ import numpy
 
 from composition.assets import locate_image
 from shading import values
-from shading.color_spaces import SRGB_CURVE, find_space, image_space_name, to_rec709
+from shading.color_spaces import LINEAR
+from shading.images import USD_AUTO, decoded, image_space, wraps_of
 from shading.parameters import Value
 from shading.values import add, apply, divide, lane, linear, mix, multiply, subtract
 
 DEFAULT_UV = "st"
 LANES = {name: index for names in ("rgba", "xyzw") for index, name in enumerate(names)}
-WRAPS = {"black": "black", "constant": "black", "clamp": "clamp", "mirror": "mirror"}
 LUMINANCE = (0.2722287, 0.6740818, 0.0536895)  # MaterialX's default, whatever the colour space.
 
 
@@ -54,31 +54,25 @@ def look_up(shader, uv, wraps, space, fallback, is_color, file_input="file"):
     if source.operation != "uv":
         shader.unsupported("shading-networks", "changes to texture coordinates other than moves, scales and turns are left out")
         source, matrix, offset = values.as_linear(texture_coordinates())
-    if space in (None, "auto"):
-        space = image_space_name(attribute, file, is_color) if space else "raw"
-    curve, primaries = find_space(shader.context, shader.prim, space) or (None, "rec709")
     image = {
         "file": file,
-        "srgb": None if curve is None else curve == SRGB_CURVE,  # None leaves it to what the image drives.
         "primvar": source.details["primvar"],
         "transform": [*matrix[:2, 0], *matrix[:2, 1], *offset[:2]],
-        "wraps": [WRAPS.get(mode, "repeat") for mode in wraps],
+        "wraps": wraps_of(shader.context, file, wraps, shader.is_for_a_direction),
         "gap": fallback.tolist(),
     }
-    if primaries != "rec709":
-        image["primaries"] = primaries
     if fallback[:3].any() and all(mode == "constant" for mode in wraps):
         image["border"] = fallback.tolist()
-    return to_rec709(
-        values.Node("image", image=image), 1 if curve in (None, SRGB_CURVE) else curve, primaries
-    )
+    return decoded(image, image_space(shader.context, attribute, file, space, is_color) if space else LINEAR)
 
 
 def uv_texture(shader, output):
     fallback = shader.constant("fallback", (0, 0, 0, 1))
     space = shader.setting("sourceColorSpace", "auto")
+    if space == "auto" and not shader.is_for_a_direction:  # A normal map is never under a curve.
+        space = USD_AUTO
     is_color = output not in LANES and not shader.is_for_a_direction
-    wraps = [shader.setting(name) for name in ("wrapS", "wrapT")]
+    wraps = [shader.setting(name, "useMetadata") for name in ("wrapS", "wrapT")]
     texel = look_up(shader, coordinates_input(shader, "st"), wraps, space, fallback, is_color)
     if texel is None and not shader.source("fallback"):
         return None

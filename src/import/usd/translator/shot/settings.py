@@ -3,7 +3,7 @@
 from pxr import Sdf, Usd, UsdRender
 
 from composition.targets import load_targets
-from shading.color_spaces import SPACES
+from shading.color_spaces import ACESCG, LINEAR, named_space
 from shot.render_vars import layer_of
 
 # All products share one image, so they must agree in these and in their camera.
@@ -32,9 +32,9 @@ class RenderSettings:
         aovs = self._aovs([product for product in products if self._shares_the_frame(product)])
         self.shot_keys = {"aovs": aovs, "planar_depth": "depth" in aovs}
         space = self.get("renderingColorSpace", "")
-        if SPACES.get(space.lower()) == (1, "ap1"):
+        if space and named_space(context, space) == ACESCG:
             self.shot_keys["color_space"] = "acescg"
-        elif space and SPACES.get(space.lower()) != (1, "rec709"):
+        elif space and named_space(context, space) != LINEAR:
             text = f'Ferry cannot render in the colour space "{space}", and uses linear Rec. 709'
             context.unsupported(self._settings, "color-spaces", text)
 
