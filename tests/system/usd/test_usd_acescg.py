@@ -154,7 +154,8 @@ class WideColors(MaterialTest):
         for kind, pair in pairs.items():
             for shot in ({}, {"color_space": "rec709"}, {"groups": [{"name": "default", "tint": [1, 0.2, 0]}]}):
                 with self.subTest(kind=kind, shot=shot):
-                    textured, plain = (self.render(self.stage(*prims), spp=16, **shot).rgb for prims in pair)
+                    alone = {"lights": []} if kind == "emission" else {}
+                    textured, plain = (self.render(self.stage(*prims), spp=16, **shot, **alone).rgb for prims in pair)
                     self.assertGreaterEqual(textured.min(), 0)
                     expected = plain.mean(axis=(0, 1), dtype=float)
                     numpy.testing.assert_allclose(textured.mean(axis=(0, 1), dtype=float), expected, atol=0.02 * expected.max())
@@ -179,13 +180,13 @@ class WideColors(MaterialTest):
 
     def test_ferrys_own_image_reads_back_as_a_dome_a_sky_and_a_gobo(self):
         dome = prim("DomeLight", "sky", f"color3f inputs:color = {COLORS[1]} {TAG}")
-        self.render(self.stage(SETTINGS, dome, square("s", 0, 0, 'token visibility = "invisible"'), square("t", 50)))
+        self.render(self.stage(SETTINGS, dome, square("s", 50)))
         (self.folder / "out.exr").rename(self.folder / "own.exr")
         dome = prim("DomeLight", "sky", "asset inputs:texture:file = @own.exr@")
         self.assert_row(self.render(self.stage(SETTINGS, dome, square("s", 5))).rgb, COLORS[1:2], tolerance=0.004)
         stage = self.stage(*lit_floor("DomeLight", (1, 1, 1)))
         sky = {"type": "environment", "image": "own.exr"}
-        spot = {"type": "spot", "position": [1, 1, 3], "direction": [0, 0, -1], "gobo": "own.exr"}
+        spot = {"type": "spot", "position": [1, 1, 3], "direction": [0, 0, -1], "gobo": "own.exr", "intensity": 1}
         for light in (sky, spot):
             for converts in (True, False):
                 with self.subTest(light=light, converts=converts):

@@ -8,7 +8,7 @@ import zlib
 import numpy
 import OpenImageIO
 from test_usd_materials import MaterialTest, emitting, texture
-from usd_stages import BLACK, BLUE, GREEN, RED, bound, cell, material, prim, shader, square
+from usd_stages import BLACK, BLUE, GREEN, RED, at, bound, cell, material, prim, shader, square
 
 AIM = (0.6, 0.2, 0.1)
 IN_AP1, IN_AP0, IN_REC2020 = (0.44050, 0.22673, 0.12126), (0.35812, 0.22623, 0.11990), (0.44663, 0.22650, 0.11700)
@@ -56,8 +56,8 @@ class Names(ImageTest):
     def test_each_name_of_opencolorio_gives_what_opencolorio_gives(self):
         expected = json.loads(subprocess.run([self.wheel_python("colour"), "-c", ASK_OCIO], capture_output=True, check=True).stdout)
         self.assertGreater(len(expected), 80)
-        lights = [prim("DistantLight", f"l{i}", f'color3f inputs:color = (0.5, 0.4, 0.3) (colorSpace = "{name}")') for i, name in enumerate(["raw", *expected])]
-        raw, *found = (numpy.array(light["irradiance"]) for light in self.shot(self.stage(square("s"), *lights))["lights"])
+        lights = [prim("SphereLight", f"l{i}", f'color3f inputs:color = (0.5, 0.4, 0.3) (colorSpace = "{name}")') for i, name in enumerate(["raw", *expected])]
+        raw, *found = (numpy.array(light["radiance"]) for light in self.shot(self.stage(square("s"), *lights))["lights"])
         self.assertEqual(len(found), len(expected))
         for name, color in zip(expected, found):
             numpy.testing.assert_allclose(color / raw * (0.5, 0.4, 0.3), expected[name], atol=2e-5, err_msg=name)
@@ -166,7 +166,7 @@ class Wrapping(ImageTest):
 
     def test_the_default_is_the_mode_in_the_files_header(self):
         ramp = [[RED, RED, GREEN, GREEN, BLUE]]
-        files = [self.file(f"{mode}.{ending}", ramp, wrapmodes=f"{mode},{mode}") for mode, ending in (("clamp", "exr"), ("black", "exr"), ("periodic", "exr"))]
+        files = [self.file(f"{mode}.exr", ramp, wrapmodes=f"{mode},{mode}") for mode in ("clamp", "black", "periodic")]
         seen = self.albedo_of(*map(texture, files), texture(files[0], 'token wrapS = "repeat"'))
         self.assert_row(seen, [GREEN, BLUE, GREEN, BLACK, GREEN, GREEN, GREEN, GREEN], tolerance=0.1)
         subprocess.run(["maketx", "--format", "tiff", "periodic.exr", "--wrap", "clamp", "-o", "a.tx"], cwd=self.folder, check=True, capture_output=True)

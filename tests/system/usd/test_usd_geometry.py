@@ -121,7 +121,7 @@ class Geometry(UsdTest):
     def test_a_height_or_a_normal_is_its_own_channel_with_its_sign(self):
         def seen(file, texel, target, aov):
             self.image(file, [[texel]])
-            texture = shader("map", "UsdUVTexture", f"asset file = @{file}@")
+            texture = shader("map", "UsdUVTexture", f"asset file = @{file}@", 'token sourceColorSpace = "raw"')
             look = material("m", "UsdPreviewSurface", target, nodes=[texture])
             image = self.render(self.stage(look, square("s", 0, 0, bound("/m"))), aovs=[aov])
             return [cell(image[f"{aov}.{axis}"], 0, 0) for axis in "XYZ"]

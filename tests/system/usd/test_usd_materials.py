@@ -159,7 +159,7 @@ class PreviewSurface(MaterialTest):
 class MaterialX(MaterialTest):
     def test_the_three_surfaces_agree_on_plastic_metal_and_coats(self):
         self.image("rough.png", [[(0, 102, 0)]])
-        nodes = [texture("rough.png")]
+        nodes = [texture("rough.png", 'token sourceColorSpace = "raw"')]
         color = "(0.7, 0.3, 0.1)"
         names = {
             "UsdPreviewSurface": ("diffuseColor", "metallic", "roughness", "clearcoat", "clearcoatRoughness"),

@@ -88,7 +88,7 @@ class Nodes(MaterialTest):
         normal = shader("normal", "ND_normal_vector3")
         coat, glass = "float coat = 1", ("float transmission = 1", "float transmission_depth = 1")
         bumps = image("x", "vector3"), shader("y", "ND_normalmap", "float3 in <- x.out")
-        unknown_name = shader("name", "ND_geompropvalueuniform_filename"), shader("x", "ND_image_color3", "asset file <- name.out")
+        unknown_name = shader("name", "ND_switch_filename"), shader("x", "ND_image_color3", "asset file <- name.out")
         constant_uv = image("x", "color3", "float2 texcoord = (0.5, 0.5)")
         vector = "token outputs:mtlx:displacement.connect = <moved.outputs:out>", shader(
             "moved", "ND_displacement_displacementshader", "float3 displacement = (1, 0, 0)"

@@ -221,13 +221,14 @@ def _by_channels(image, wanted):
 
 def steps_of(color):
     """The program of a colour that is computed from one image, read whole."""
-    return _Program(color, EMISSION).fields["steps"]
+    return _Program(color, EMISSION, reads_whole=True).fields["steps"]
 
 
 class _Program:
     """Each step gives a value, from the steps before it whose numbers are its `inputs`."""
 
-    def __init__(self, value, use):
+    def __init__(self, value, use, reads_whole=False):
+        self._reads_whole = reads_whole
         self._use = use
         self._numbers = {}
         self._images = []
@@ -254,7 +255,7 @@ class _Program:
 
     def _needs_every_bit(self, image, wanted, is_shifted):
         """Read whole, an image has 8 bits a channel and no sign, and with its alpha it stops at one."""
-        if "channel" in image or not wanted:
+        if self._reads_whole or "channel" in image or not wanted:
             return False
         is_plain_color = self._use in (COLOR, EMISSION) and not is_shifted and 3 not in wanted
         return self._use == HEIGHT or (not is_plain_color and may_hold_floats(image["file"]))
