@@ -124,7 +124,7 @@ class RandomScene:
             {"type": "disk", "center": at, "radius": size} | self.some_of(0.5, normal=direction) | glow,
             {"type": "rectangle", "center": at, "edge_u": [2 * size, 0, 0], "edge_v": [0, 0, size]}
             | glow
-            | self.some_of(0.4, image="sky.exr", mirrored=True),
+            | self.some_of(0.4, image="wide.exr", mirrored=True),
             {"type": "mesh", "positions": corners, "triangles": [[0, 1, 2], [2, 1, 3], [2, 1, 0]]} | glow,
         )
         return light | self.some_of(
@@ -172,6 +172,9 @@ class RandomScene:
         (self.folder / "profile.ies").write_text(PROFILE)
         sky = (self.random.random((8, 8, 3)) ** 9 * 9).astype(numpy.float32)
         assert OpenImageIO.ImageBuf(sky).write(str(self.folder / "sky.exr"))
+        wide = OpenImageIO.ImageBuf(sky)
+        wide.specmod().attribute("colorInteropID", "lin_ap1_scene")
+        assert wide.write(str(self.folder / "wide.exr"))
         lights = [{"type": "environment", "radiance": 0.3}, *(self.light() for _ in range(self.random.integers(1, 6)))]
         settings = {"visible": False, "visible_to_camera": False, "holdout": True}
         fog = {"density": self.one_of(0.05, 0.5) / self.size, "color": self.color(), "anisotropy": self.one_of(-0.95, 0, 0.95)}
