@@ -42,7 +42,7 @@ Frame::Frame(std::shared_ptr<const SceneIndex> index, Shot settings, const BlobL
           [&](const std::string& image) {
             return within_gamut(decode_image_blob(load_blob(blob_named(image)), image), shot);
           },
-          LightControls(shot, objects.visibility_of_shot_lights()),
+          LightControls(shot, objects.visibility_of_shot_lights(), objects.receivers()),
           [this](const EmissiveTriangle& row) { return !objects.is_hidden(row.object); },
           {grid, scene->light_anchors(), shot.camera.position}) {
   check_material_names(shot, scene->names().materials);

@@ -11,6 +11,7 @@ from prototypes import SceneWriter
 from shot.camera import Framing
 from shot.lights import place_lights
 from shot.settings import RenderSettings, check_pass
+from shot.visibility import object_settings
 from stream import blaming
 
 
@@ -41,9 +42,11 @@ def translate(request, stream):
         settings = settings.or_those_at(first_settings)
     framing.choose(settings)
     lights, files, light_shapes = place_lights(context, writer.world.lights, writer.objects)
+    settings.warn_of_empty_groups(lights)
     shot = (
         settings.shot_keys | framing.shot_keys() | {"lights": lights, "materials": writer.material_overrides}
     )
+    shot["objects"] = object_settings(context, {name: one.visibility for name, one in writer.objects.items()})
     opens, closes = framing.shutter()
     writer.movers.refuse_those_that_move(opens, closes)
     if stage.is_animated:
