@@ -6,7 +6,7 @@ import itertools
 from collections.abc import Iterable
 
 import numpy
-from pxr import Sdf, Usd, UsdGeom, UsdLux, UsdSkel
+from pxr import Sdf, UsdGeom, UsdLux, UsdSkel
 
 from composition.identity import identity_of
 from composition.prim_types import kind_of_refusal, loses_transform, may_draw, procedural_of, type_of
