@@ -82,6 +82,8 @@ def _unnamed_space(context: Context, attribute: Usd.Attribute, header: dict[str,
         curve, primaries = space
         if curve == SRGB_CURVE and header["holds_light"]:
             curve = SRGB_SHAPE  # Ferry's decoder does not apply it to such a file.
+        elif space == LINEAR and header["holds_light"]:
+            curve = None
         elif stated != USD_AUTO and (space == (SRGB_CURVE, "rec709") or not is_color):
             curve = None
         return curve, primaries if is_color else "rec709"
@@ -93,7 +95,7 @@ def _unnamed_space(context: Context, attribute: Usd.Attribute, header: dict[str,
         space = find_space(context, attribute.GetPrim(), name)
         if space and (header["holds_light"] or space[0] != 1 or owner == attribute.GetPrim()):
             return space
-    if stated == USD_AUTO:
+    if stated == USD_AUTO and not header["holds_light"]:
         return (SRGB_CURVE, "rec709") if header["has_byte_colors"] else LINEAR
     return None, "rec709"
 
