@@ -6,7 +6,7 @@ import itertools
 from collections.abc import Iterable
 
 import numpy
-from pxr import Sdf, Usd, UsdGeom, UsdLux, UsdSkel
+from pxr import Sdf, UsdGeom, UsdLux, UsdSkel
 
 from composition.identity import identity_of
 from composition.prim_types import kind_of_refusal, loses_transform, may_draw, procedural_of, type_of
@@ -21,6 +21,7 @@ from geometry.points import lacks_its_skeleton, points_of, rig_of, rigid_pose
 from geometry.primvars import Primvars, lacks
 from geometry.shapes import SEGMENTS, SHAPES, read_shape
 from geometry.spheres import read_spheres
+from shading.color_spaces import inherited_space
 from shading.looks import Looks
 from shot.lights import read_light, require_room_for_lights
 from shot.linking import Object
@@ -240,7 +241,7 @@ class SceneWriter:
         paths = [prim and prim.GetPath() for prim in (material, *rig)]
         within = root.GetPath()
         paths = [path.MakeRelativePath(within) if path and path.HasPrefix(within) else path for path in paths]
-        space = Usd.ColorSpaceAPI.ComputeColorSpaceName(root, None)
+        space = inherited_space(root)[1]
         purposes = scope.purpose, scope.hidden_purposes
         visibility = frozenset(scope.visibility.outer.items()), frozenset(scope.visibility.values.items())
         return identity, purposes, visibility, rank, space, bool(scope.skeletons), *(path or None for path in paths)
