@@ -1,4 +1,4 @@
-"""The instructions that one thread spends on a ray, as Valgrind counts them.
+"""What one thread spends on a frame: texture pages, and instructions as Valgrind counts them.
 
 Valgrind shows every program the same processor, so the libraries choose the same code on all.
 """
@@ -34,7 +34,22 @@ def frame(*options: str) -> Trial:
     return trial
 
 
+def textures(build: pathlib.Path, folder: pathlib.Path) -> Counts:
+    """The pages that each shot needs. One thread with room for them all reads each only once."""
+    ferry = build / "ferry"
+    make_harbor(ferry, folder, "100MB")
+    counts = {}
+    for shot in ("waterfront", "street"):
+        frame = ["--shot", shot, "--resolution", "640x360", "--spp", 1, "-o", "frame.exr"]
+        render = ["render", "harbor", "--threads", 1, "--memory", "2GB", "--stats", "stats.json"]
+        run(ferry, *render, *frame, folder=folder)
+        stats = json.loads((folder / "stats.json").read_text())
+        counts[f"{shot}.kilobytes"] = stats["texture_bytes"] / 1024
+    return counts
+
+
 TRIALS = {
+    "kernel_textures": textures,
     "kernel_market": frame("--shot", "market"),
     # A worker that is short of memory has no merged tree, and a forwarded ray never uses one.
     "kernel_unmerged": frame("--shot", "waterfront", "--no-merged-tree"),

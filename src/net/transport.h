@@ -11,6 +11,15 @@ namespace ferry {
 
 using Address = std::string;  // "host:port"
 
+// What has gone wrong with a node's outgoing links since it started. Each is also logged.
+struct LinkTroubles {
+  static constexpr std::chrono::seconds kLate{1};
+
+  uint64_t broken_links = 0;  // They had been made, and then stalled or were closed by their peer.
+  uint64_t failed_dials = 0;
+  uint64_t late_messages = 0;  // They had not reached their peer's machine after `kLate`.
+};
+
 // Whole messages between nodes, used on the loop. A message arrives at most once, and may be lost,
 // or be overtaken by one sent after a broken connection. Nothing is ever sent again, and a node
 // never stops reading. Connections are made when they are first needed.
@@ -48,6 +57,8 @@ class Transport {
   // The bytes that were given to `send` and still take up this node's memory.
   virtual size_t backlog() const = 0;
   virtual size_t backlog(const Address& to) const = 0;
+
+  virtual LinkTroubles troubles() const = 0;
 };
 
 }  // namespace ferry

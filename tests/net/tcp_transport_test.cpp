@@ -158,9 +158,36 @@ TEST_F(TcpTransportTest, GivesUpOnAPeerThatStopsReadingAndReachesItOnceItReads) 
   EXPECT_TRUE(delivers(paused.address(), paused.listening()));
 }
 
+TEST_F(TcpTransportTest, CountsEachLateMessageOnceAndThenTheBrokenLink) {
+  Node paused(runtime);
+  sender.transport.send(paused.address(), noise(10));  // The peer's kernel takes this one.
+  for (int i = 0; i < 3; ++i) sender.transport.send(paused.address(), Bytes(kMegabyte));
+  const Instant start = runtime.now();
+  ASSERT_TRUE(run_until(runtime, [&] { return sender.transport.troubles().late_messages > 0; }));
+  EXPECT_GT(runtime.now() - start, 900ms);
+  EXPECT_EQ(sender.transport.troubles().broken_links, 0);
+  ASSERT_TRUE(breaks());
+  const LinkTroubles troubles = sender.transport.troubles();
+  EXPECT_EQ(troubles.late_messages, 3);
+  EXPECT_EQ(troubles.broken_links, 1);
+  EXPECT_EQ(troubles.failed_dials, 0);
+}
+
+TEST_F(TcpTransportTest, TellsALinkThatWasClosedFromOneThatCouldNotBeMade) {
+  auto receiver = std::make_unique<Node>(runtime);
+  const Address address = receiver->address();
+  ASSERT_TRUE(delivers(address, receiver->listening()));
+  receiver.reset();
+  ASSERT_TRUE(breaks());
+  sender.transport.send("no port", noise(10));
+  ASSERT_TRUE(breaks(2));
+  EXPECT_EQ(sender.transport.troubles().broken_links, 1);
+  EXPECT_EQ(sender.transport.troubles().failed_dials, 1);
+}
+
 TEST_F(TcpTransportTest, KeepsItsLinkToAPeerThatReadsSlowlyThroughASmallWindow) {
   Node small(runtime, 0, {.socket_bytes = 8 * kMegabyte});
-  Acceptor acceptor(runtime.loop(), {"127.0.0.1", 0}, 4 * kKilobyte);
+  Acceptor acceptor(runtime.loop(), {"127.0.0.1", 0}, LinkSizes::End{4 << 10, 2 << 10});
   std::optional<asio::ip::tcp::socket> connection;
   acceptor.open({[&](asio::ip::tcp::socket socket, const std::string&) {
     connection.emplace(std::move(socket));
