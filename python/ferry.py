@@ -210,22 +210,28 @@ class Farm:
 
 
 class Job:
-    """Each method but `refine` and `save` returns the job's JobInfo."""
+    """Each method but `refine` and `save` returns the job's JobInfo. If an upgrade has started the
+    job again, they act on the new job, and `number` becomes that one's."""
 
     def __init__(self, farm, number):
         self.farm = farm
         self.number = number
-        self._path = f"/v1/jobs/{number}"
 
-    def info(self):
-        return self.farm.call("GET", self._path)
+    @property
+    def _path(self) -> str:
+        return f"/v1/jobs/{self.number}"
+
+    def info(self, patience=None):
+        while (info := self.farm.call("GET", self._path, patience=patience)).get("restarted_as"):
+            self.number = info["restarted_as"]
+        return info
 
     def wait(self, on_progress=None, timeout=math.inf):
         """Waits through pauses and outages until it is done, giving each JobInfo to `on_progress`.
         Raises Error if it is cancelled or fails, and RefusedForNow after `timeout` seconds."""
         deadline = time.monotonic() + timeout
         while True:
-            info = self.farm.call("GET", self._path, patience=deadline - time.monotonic())
+            info = self.info(patience=deadline - time.monotonic())
             if on_progress:
                 on_progress(info)
             if info["state"] == "DONE":
@@ -261,7 +267,7 @@ class Job:
         `ocio`, `ocio_display`, `ocio_view` and `ocio_space` are the options of docs/colour.md.
 
         The farm keeps sums. It takes `ferry` to develop them into the very bits of a render."""
-        command = [self.farm.program, "preview" if so_far else "wait", str(self.number)]
+        command = [self.farm.program, "preview" if so_far else "wait", str(self.info()["job"] if so_far else self.number)]
         command += ["--farm", self.farm.file, "--output", os.fspath(path)]
         command += ["--denoise"] if denoise else []
         command += [f"--{name.replace('_', '-')}={value}" for name, value in ocio.items()]

@@ -28,9 +28,9 @@ Digest digest_of(ByteView bytes) {
   return digest_of(state);
 }
 
-BlobId id_at(const Digest& digest, size_t start) {
+BlobId id_of(const Digest& digest) {
   BlobId id;
-  for (size_t i = start; i < start + sizeof(id.high); ++i) {
+  for (size_t i = 0; i < sizeof(id.high); ++i) {
     id.high = id.high << 8 | digest[i];
     id.low = id.low << 8 | digest[i + sizeof(id.high)];
   }
@@ -43,7 +43,7 @@ uint64_t hash_bytes(ByteView bytes, uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
-BlobId BlobId::of(ByteView bytes) { return id_at(digest_of(bytes), 0); }
+BlobId BlobId::of(ByteView bytes) { return id_of(digest_of(bytes)); }
 
 std::optional<BlobId> BlobId::parse(std::string_view hex) {
   const auto parse_half = [](const char* digits, uint64_t& value) {
@@ -64,9 +64,6 @@ BlobHasher::BlobHasher() : state_(new SHA256_CTX, [](SHA256_CTX* state) { delete
 
 void BlobHasher::add(ByteView piece) { SHA256_Update(state_.get(), piece.data(), piece.size()); }
 
-BlobId BlobHasher::id() const { return id_at(digest_of(*state_), 0); }
-
-// An id is the first half of a digest. This is the second, so no bytes can be made to have it.
-BlobId BlobId::alias() const { return id_at(digest_of(bytes_of(hex())), sizeof(BlobId)); }
+BlobId BlobHasher::id() const { return id_of(digest_of(*state_)); }
 
 }  // namespace ferry

@@ -43,8 +43,6 @@ struct BlobId {
   static BlobId of(ByteView bytes);
   static std::optional<BlobId> parse(std::string_view hex);
   std::string hex() const;
-  // The name under which a farm keeps the blob that had this as its former id (former_ids.h).
-  BlobId alias() const;
 
   friend auto operator<=>(const BlobId&, const BlobId&) = default;
 };

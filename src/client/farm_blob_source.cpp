@@ -3,7 +3,6 @@
 #include <thread>
 
 #include "base/error.h"
-#include "base/former_ids.h"
 #include "client/side_by_side.h"
 #include "protocol/terms.h"
 #include "scene/texture.h"
@@ -66,7 +65,7 @@ Bytes FarmBlobSource::read(const BlobId& id) const {
       const std::span<uint8_t> rest = std::span(blob).subspan(offset);
       download(id, copy, offset, rest.first(min(rest.size(), kBlobChunkBytes)));
     });
-    if (is_sound_copy(id, blob)) return blob;
+    if (BlobId::of(blob) == id) return blob;
   }
   throw RefusedForNow("{}: the farm's copies fail their checksum", name_of(id));
 }

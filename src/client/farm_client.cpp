@@ -40,15 +40,6 @@ void set_version(auto& change, uint64_t version) {
   if (change.change_key() == 0) change.set_change_key(draw_change_key());
 }
 
-// A farm of version 1 states no version, and does not look at a request's. It names blobs by
-// another hash, and refuses every shot for a key that it does not know.
-bool is_misread_by_version_1(const pb::ApiRequest& request, pb::ApiResponse::Status status) {
-  if (request.has_submit())
-    return request.submit().refines() == 0 && status == pb::ApiResponse::BAD_INPUT;
-  return status == pb::ApiResponse::OK && (request.has_find_baked() || request.has_push() ||
-                                           request.has_upload() || request.has_download());
-}
-
 }  // namespace
 
 uint64_t draw_change_key() {
@@ -124,10 +115,6 @@ pb::ApiResponse FarmClient::exchange(WebClient& connection, const pb::ApiRequest
       web, {std::min<std::chrono::milliseconds>(timeout, kConnectTimeout), timeout});
   pb::ApiResponse answer =
       decode_response(route_of(request), {response.status, std::move(response.body)});
-  if (answer.api_version() == 0 && is_misread_by_version_1(request, answer.status())) {
-    return api_refusal(pb::ApiResponse::BAD_INPUT,
-                       "the farm runs an earlier version of Ferry; install the same version here");
-  }
   answer.clear_api_version();
   return answer;
 }

@@ -29,10 +29,10 @@ pb::ApiRequest pixels_request(uint32_t job, std::span<const uint32_t> tiles) {
 }
 
 // A gateway develops only a few bands at once, so it may refuse for a moment.
-pb::ApiResponse ask_for_first_band(FarmClient& farm, uint32_t job, uint32_t most_tiles) {
+pb::ApiResponse ask_for_first_band(FarmClient& farm, uint32_t job) {
   pb::ApiRequest request;
   request.mutable_band()->set_job(job);
-  request.mutable_band()->set_most_tiles(most_tiles);
+  request.mutable_band()->set_most_tiles(1);  // A whole band may be too wide.
   pb::ApiResponse response = farm.ask(request);
   for (int tries = 1; response.status() == pb::ApiResponse::REFUSED_FOR_NOW && tries < kBandTries;
        ++tries) {
@@ -42,20 +42,14 @@ pb::ApiResponse ask_for_first_band(FarmClient& farm, uint32_t job, uint32_t most
   return response;
 }
 
-// One tile is enough, and a whole band may be too wide. But an older farm gives only whole bands.
-void add_attributes_of_first_band(FarmClient& farm, uint32_t job, Image& image) {
-  pb::ApiResponse response = ask_for_first_band(farm, job, 1);
-  if (response.status() == pb::ApiResponse::BAD_INPUT) response = ask_for_first_band(farm, job, 0);
-  image.attributes.merge(exr_attributes(FarmClient::accepted(std::move(response)).exr()));
-}
-
 // A job keeps its scene's index, even if the scene is removed or is of another version.
 void try_adding_manifest(FarmClient& farm, const pb::JobInfo& job, Image& image) {
   try {
     add_cryptomatte_manifest(object_names_in(FarmBlobSource::read_one(farm, job.index())), image);
   } catch (const BadInput&) {
-    // A viewer may read no blob, and this client can check none of an earlier version's farm.
-    add_attributes_of_first_band(farm, job.job(), image);
+    // A viewer may read no blob.
+    image.attributes.merge(
+        exr_attributes(FarmClient::accepted(ask_for_first_band(farm, job.job())).exr()));
   }
 }
 

@@ -38,8 +38,14 @@ pb::JobInfo look_up_job(FarmClient& farm, uint32_t job) {
   return farm.call(request).job();
 }
 
+pb::JobInfo look_up_latest(FarmClient& farm, uint32_t job) {
+  pb::JobInfo info = look_up_job(farm, job);
+  while (info.restarted_as() != 0) info = look_up_job(farm, info.restarted_as());
+  return info;
+}
+
 pb::JobInfo change_job(FarmClient& farm, pb::JobChange change) {
-  change.set_version(look_up_job(farm, change.job()).version());
+  change.set_version(look_up_latest(farm, change.job()).version());
   pb::ApiRequest request;
   *request.mutable_change() = std::move(change);
   return farm.call(request).job();
@@ -59,6 +65,7 @@ uint32_t previous_try(const pb::FarmInfo& farm, const pb::SubmitRequest& request
 }
 
 void check_not_abandoned(const pb::JobInfo& job) {
+  if (job.restarted_as() != 0) throw JobRestarted("job {} was {}", job.job(), job.reason());
   const std::string reason = job.reason().empty() ? "" : ": " + job.reason();
   if (job.superseded_by() != 0 && job.progress() > 0) {
     throw Failure("job {0} was cancelled{1}; `ferry preview {0}` fetches the samples that it has",

@@ -1,11 +1,14 @@
 #pragma once
 
+#include "base/error.h"
 #include "client/image_assembler.h"
 
 namespace ferry {
 
 pb::FarmInfo look_up_farm(FarmClient& farm);
 pb::JobInfo look_up_job(FarmClient& farm, uint32_t job);
+// The job that renders this one's frame: itself, unless an upgrade has started it again.
+pb::JobInfo look_up_latest(FarmClient& farm, uint32_t job);
 
 // Makes the change once, against the job as it is now. Throws RefusedForNow if another comes first.
 pb::JobInfo change_job(FarmClient& farm, pb::JobChange change);
@@ -14,7 +17,12 @@ pb::JobInfo change_job(FarmClient& farm, pb::JobChange change);
 // same scene or on another that was pushed under that one's name.
 uint32_t previous_try(const pb::FarmInfo& farm, const pb::SubmitRequest& request);
 
-// Throws Failure, with the reason, if it was cancelled or has failed.
+// The job was started again as another, which must not be given the pixels that it had.
+struct JobRestarted : Failure {
+  using Failure::Failure;
+};
+
+// Throws Failure, with the reason, if it was cancelled or has failed. That may be JobRestarted.
 void check_not_abandoned(const pb::JobInfo& job);
 // Returns the job. Throws Failure if its image cannot be had however long one waits.
 const pb::JobInfo& fetchable(const pb::JobInfo& job);

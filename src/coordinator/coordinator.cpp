@@ -1,6 +1,7 @@
 #include "coordinator/coordinator.h"
 
 #include "coordinator/leader.h"
+#include "coordinator/released/records.h"
 
 namespace ferry {
 
@@ -45,6 +46,7 @@ Coordinator::Coordinator(CoordinatorOptions options, Runtime& runtime, Transport
 Coordinator::~Coordinator() = default;
 
 void Coordinator::lead(const Election::Entries& entries) {
+  released::refuse_unreleased_records(entries);
   const auto start_over = [this](Gathering gathering) {
     gathering_ = std::make_unique<Gathering>(std::move(gathering));
     term_of_gathering_ = election_->term() + 1;

@@ -14,7 +14,7 @@ constexpr uint64_t kMaxPlanBacklog = 16 * kMegabyte;
 constexpr Duration kPaddingPeriod = 10s;
 
 // A farm keeps its kernel while a job of that kernel is unfinished, if this build can talk to that
-// kernel's workers. Otherwise it adopts this build's, and any job of another kernel pauses.
+// kernel's workers. Otherwise it adopts this build's, and any job of another kernel starts again.
 FarmState load_farm(const CoordinatorOptions& options, Runtime& runtime,
                     const Election::Entries& entries) {
   pb::FarmRecord farm;
@@ -97,12 +97,11 @@ bool Leader::is_of_another_farm(const pb::Heartbeat& heartbeat) const {
   return heartbeat.farm() != 0 && heartbeat.farm() != context_.farm.id();
 }
 
-// A worker of an earlier version names no leadership, and so no rival for this term.
 bool Leader::is_outranked_by(const pb::Heartbeat& heartbeat) const {
   if (is_of_another_farm(heartbeat)) return false;
   if (heartbeat.term() != context_.election.term())
     return heartbeat.term() > context_.election.term();
-  return heartbeat.leadership() != 0 && heartbeat.leadership() != leadership_;
+  return heartbeat.leadership() != leadership_;
 }
 
 pb::Envelope Leader::bare_plan(const pb::WorkerRecord& worker) const {
@@ -166,7 +165,7 @@ bool Leader::is_successor(const pb::Heartbeat& heartbeat) const {
          heartbeat.kernel() != context_.farm.kernel() && membership_.up().empty();
 }
 
-// Nobody is left to finish the old kernel's jobs, so they pause, and the farm goes on without them.
+// Nobody is left to finish the old kernel's jobs, so they must start again under the new one.
 // Returns false while the old workers may still be on their way.
 bool Leader::adopt_own_kernel() {
   if (!settled_ || context_.runtime.now() - last_staffed_ < kTimeToMissTheOldWorkers) return false;
@@ -329,6 +328,7 @@ void Leader::review_storage() {
   recall_.review();
   copier_.review();
   renewal_.review();
+  board_.restart_some();
   board_.review_storage();
   blob_gc_.review();
   rescue_.review();

@@ -21,7 +21,6 @@ inline constexpr size_t kMaxWorkers = 8192;
 // never mistaken for ours.
 using JobId = uint64_t;
 JobId new_job_id(const pb::JobRecord& job, uint64_t farm);
-JobId job_id(const pb::JobRecord& job);
 constexpr uint32_t job_number(JobId id) { return static_cast<uint32_t>(id >> 32); }
 // Its place in the order in which the farm's jobs were submitted.
 inline uint32_t place_of(const pb::JobRecord& job) {
@@ -72,10 +71,5 @@ inline BlobId blob_id(const pb::BlobRef& blob) { return blob_id(blob.id()); }
 // Returns the ids of a job's shot, and of the images that the shot names.
 std::vector<BlobId> job_blobs(const pb::JobRecord& job);
 pb::BlobRef blob_ref(const BlobId& id, uint64_t bytes);
-// The name under which workers keep a blob that a record of this format names.
-pb::BlobRef as_stored(const pb::BlobRef& blob, uint32_t record_format);
-// Every name that workers may have for these blobs. They list one under its former id until they
-// have read it.
-std::vector<BlobId> with_aliases(std::vector<BlobId> ids, uint32_t record_format);
 
 }  // namespace ferry

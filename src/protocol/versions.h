@@ -14,8 +14,7 @@ inline constexpr uint32_t kProtocolVersion = 40;
 inline constexpr uint32_t kApiVersion = 2;
 inline constexpr const char* kApiVersionHeader = "ferry-api-version";
 
-// Raise it if the last version must not act on this one's records of jobs and scenes. Those of
-// format zero name their blobs by former ids (base/former_ids.h).
+// Raise it if the last version must not act on this one's records of jobs and scenes.
 inline constexpr uint32_t kRecordFormat = 1;
 
 }  // namespace ferry

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "base/former_ids.h"
 #include "base/math/math.h"
 #include "base/units.h"
 
@@ -39,12 +38,6 @@ BlobStore::BlobStore(Disk& disk) : disk_(disk) {
     }
   }
   charges_.restore(listed_);
-}
-
-std::string BlobStore::final_name(const BlobId& id) const {
-  const std::lock_guard lock(mutex_);
-  const auto former = former_ids_.find(id);
-  return file_name(former == former_ids_.end() ? id : former->second);
 }
 
 bool BlobStore::has(const BlobId& id) const {
@@ -84,7 +77,7 @@ uint64_t BlobStore::size_of(const BlobId& id) const {
 Bytes BlobStore::read(const BlobId& id) const {
   Bytes blob(size_of(id));
   read_part(id, 0, blob);
-  if (!is_sound_copy(id, blob)) reject_copy(id);
+  if (BlobId::of(blob) != id) reject_copy(id);
   const std::lock_guard lock(mutex_);
   unread_.erase(id);
   return blob;
@@ -93,7 +86,7 @@ Bytes BlobStore::read(const BlobId& id) const {
 void BlobStore::read_part(const BlobId& id, uint64_t offset, std::span<uint8_t> into) const {
   size_of(id);
   try {
-    disk_.read_at(final_name(id), offset, into);
+    disk_.read_at(file_name(id), offset, into);
   } catch (const Error& error) {
     doubt(id);
     throw Failure("{}", error.what());
@@ -121,7 +114,7 @@ Bytes BlobStore::read_range(const BlobId& id, uint64_t offset, uint64_t bytes) c
 
 void BlobStore::read_parts(std::span<Part> parts) const {
   std::vector<Disk::Piece> pieces;
-  for (const Part& part : parts) pieces.push_back({final_name(part.id), part.offset, part.into});
+  for (const Part& part : parts) pieces.push_back({file_name(part.id), part.offset, part.into});
   disk_.try_reading(pieces);
   for (size_t i = 0; i < parts.size(); ++i) {
     Part& part = parts[i];
@@ -141,8 +134,8 @@ bool BlobStore::is_as_made(const Part& part) const {
   lock.unlock();
   try {
     if (part.offset + part.into.size() > size)
-      return hash_file(final_name(part.id), size, {}).allow(part.id);
-    return part.error.empty() && hash_file(final_name(part.id), size, part).allow(part.id);
+      return hash_file(file_name(part.id), size, {}) == part.id;
+    return part.error.empty() && hash_file(file_name(part.id), size, part) == part.id;
   } catch (const Failure&) {
     return false;
   }
@@ -155,7 +148,7 @@ BlobId BlobStore::put(ByteView blob) {
 }
 
 void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, ByteView chunk,
-                            uint64_t reserve, Sender sender, const Payer& payer) {
+                            uint64_t reserve, const Payer& payer) {
   if (offset > size || chunk.size() > size - offset)
     throw BadInput("{} has no such chunk", name_of(id));
   const std::lock_guard one_writer(writer_of(id));
@@ -165,10 +158,8 @@ void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, By
   if (chunk.size() < size) {
     const std::lock_guard lock(mutex_);
     arriving_.insert(id);
-    if (sender == Sender::kAnyone) uploading_.insert(id);
   }
   const std::string partial = partial_name(id);
-  bool is_alias = false;
   try {
     // A write at a wild offset would fail, and so make the disk look broken.
     if (offset > 0 && !has_byte(disk_, partial, offset - 1))
@@ -177,19 +168,12 @@ void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, By
     if (reserve == 0) disk_.require_room(chunk.size() + kDiskFloor);
     disk_.write_at(partial, offset, chunk);
     if (offset + chunk.size() < size) return;
-    const bool takes_alias = end_upload(id) && sender == Sender::kWorker;
     disk_.verify(partial, offset, chunk);
-    const Names names =
-        offset == 0 ? Names{BlobId::of(chunk), former_id_of(chunk)} : hash_file(partial, size, {});
-    const bool whole = (takes_alias ? names.allow(id) : names.id == id) &&
-                       (offset == 0 || !has_byte(disk_, partial, size));
-    if (!whole) {
-      if (names.former_id == id) throw BadInput("{} is not named by its SHA-256", name_of(id));
-      throw BadInput("{} arrived damaged or incomplete", name_of(id));
-    }
-    is_alias = names.id != id;
-    unlist_alias_of(id);
-    disk_.commit(partial, final_name(id));
+    const bool whole = offset == 0
+                           ? BlobId::of(chunk) == id
+                           : hash_file(partial, size, {}) == id && !has_byte(disk_, partial, size);
+    if (!whole) throw BadInput("{} arrived damaged or incomplete", name_of(id));
+    disk_.commit(partial, file_name(id));
   } catch (const Failure&) {
     ++write_failures_;
     disk_.remove(partial);
@@ -205,66 +189,8 @@ void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, By
   if (const auto replaced = doubted_.extract(id)) bytes_ -= replaced.mapped();
   untried_.erase(id);
   listed_[id] = size;
-  if (is_alias) unread_.insert(id);  // The scrub gives its file the former name.
   bytes_ += size;
   note_change(id);
-}
-
-// Returns true if only workers have written to the blob's partial file.
-bool BlobStore::end_upload(const BlobId& id) {
-  const std::lock_guard lock(mutex_);
-  return uploading_.erase(id) == 0;
-}
-
-// Takes a sound file that is named by `former` or by its alias. It is left under the former, so
-// that the farm can still go back to the version that wrote it. Returns false if there is nothing
-// to do.
-bool BlobStore::list_under_alias(const BlobId& id, const BlobId& former, uint64_t size) {
-  const BlobId alias = former.alias();
-  if (id != former && id != alias) return false;
-  std::mutex& second_writer = writer_of(id == former ? alias : former);
-  std::unique_lock both_writers(second_writer, std::defer_lock);
-  const bool has_both = &second_writer == &writer_of(id) || both_writers.try_lock();
-  std::unique_lock lock(mutex_);
-  const bool is_name_taken = listed_.contains(former) || doubted_.contains(former);
-  if (id == alias && (is_name_taken || former_ids_.contains(alias))) return false;
-  if (!has_both) {
-    (listed_.contains(id) ? unread_ : untried_).insert(id);
-    return true;
-  }
-  lock.unlock();
-  if (id == alias) disk_.commit(file_name(alias), file_name(former));
-  lock.lock();
-  unlist_for_good(former);
-  const bool had_two_files = unlist_for_good(alias) && id == former;
-  former_ids_[alias] = former;
-  listed_[alias] = size;
-  bytes_ += size;
-  lock.unlock();
-  if (had_two_files) disk_.remove(file_name(alias));
-  return true;
-}
-
-// Returns false if the blob was neither listed nor in doubt.
-bool BlobStore::unlist_for_good(const BlobId& id) {
-  bool was_here = false;
-  for (auto* sizes : {&listed_, &doubted_}) {
-    const auto entry = sizes->extract(id);
-    if (entry) bytes_ -= entry.mapped();
-    was_here |= !entry.empty();
-  }
-  unread_.erase(id);
-  untried_.erase(id);
-  ++losses_;
-  note_change(id);
-  return was_here;
-}
-
-// A forged blob with this former id has the file that the true one is about to take.
-void BlobStore::unlist_alias_of(const BlobId& id) {
-  const BlobId alias = id.alias();
-  const std::lock_guard lock(mutex_);
-  if (former_ids_.erase(alias) > 0) unlist_for_good(alias);
 }
 
 void BlobStore::doubt(const BlobId& id) const {
@@ -343,9 +269,7 @@ bool BlobStore::scrub() {
   // deleted.
   bool intact = false;
   try {
-    const Names names = hash_file(final_name(id), size, {});
-    if (names.former_id && list_under_alias(id, *names.former_id, size)) return true;
-    intact = names.allow(id);
+    intact = hash_file(file_name(id), size, {}) == id;
   } catch (const Failure&) {
     doubt(id);
     lock.lock();
@@ -353,7 +277,7 @@ bool BlobStore::scrub() {
     throw;
   }
   if (!intact) {
-    disk_.remove(final_name(id));
+    disk_.remove(file_name(id));
     charges_.release(id);
   }
   lock.lock();
@@ -437,10 +361,10 @@ bool BlobStore::discard(const BlobId& id, uint64_t offer) {
   unread_.erase(id);
   note_change(id);
   lock.unlock();
-  disk_.remove(final_name(id));
+  disk_.remove(file_name(id));
   charges_.release(id);
   try {
-    if (!has_byte(disk_, final_name(id), 0)) return true;
+    if (!has_byte(disk_, file_name(id), 0)) return true;
   } catch (const Failure&) {
     // The disk is failing, so it may well have kept the file.
   }
@@ -460,7 +384,6 @@ void BlobStore::drop_stalled_uploads() {
     if (const std::lock_guard lock(mutex_); arriving_.contains(*id)) continue;
     disk_.remove(partial_name(*id));
     charges_.release(*id);
-    end_upload(*id);
   }
   charges_.remove_old_marks();
   const std::lock_guard lock(mutex_);
@@ -468,11 +391,10 @@ void BlobStore::drop_stalled_uploads() {
 }
 
 // Hashes the file, but uses the bytes of `in_place` for the range that they cover, since a second
-// read might give different ones.
-BlobStore::Names BlobStore::hash_file(const std::string& file, uint64_t size,
-                                      const Part& in_place) const {
+// read might give different ones. A file that is cut short has no hash.
+std::optional<BlobId> BlobStore::hash_file(const std::string& file, uint64_t size,
+                                           const Part& in_place) const {
   BlobHasher hasher;
-  FormerHasher former;
   Bytes piece;
   try {
     for (uint64_t offset = 0; offset < size; offset += piece.size()) {
@@ -482,12 +404,11 @@ BlobStore::Names BlobStore::hash_file(const std::string& file, uint64_t size,
       for (uint64_t place = max(offset, in_place.offset); place < end; ++place)
         piece[place - offset] = in_place.into[place - in_place.offset];
       hasher.add(piece);
-      former.add(piece);
     }
   } catch (const BadInput&) {
-    return {};
+    return std::nullopt;
   }
-  return {hasher.id(), former.id()};
+  return hasher.id();
 }
 
 }  // namespace ferry

@@ -32,9 +32,6 @@ class BlobStore final : public BlobSource, public BlobSink {
     uint64_t count = 0;  // The value of `changes()` when these were taken.
   };
 
-  // Only a worker may send a blob under an alias (base/former_ids.h).
-  enum class Sender { kAnyone, kWorker };
-
   explicit BlobStore(Disk& disk);
 
   bool has(const BlobId& id) const;
@@ -79,13 +76,13 @@ class BlobStore final : public BlobSource, public BlobSink {
   // chunk is refused unless it leaves `reserve` bytes of the disk free, and the payer within
   // their share.
   void write_chunk(const BlobId& id, uint64_t size, uint64_t offset, ByteView chunk,
-                   uint64_t reserve = 0, Sender sender = Sender::kAnyone, const Payer& payer = {});
+                   uint64_t reserve = 0, const Payer& payer = {});
 
   // Unlists a blob that looks damaged, until `scrub` has verified it. All the others are then
   // scrubbed too.
   void doubt(const BlobId& id) const;
-  // Verifies one blob that is in doubt, or unread since the start, and lists or deletes it. One
-  // that is named by its former id is listed under its alias. Returns false if there was none.
+  // Verifies one blob that is in doubt, or unread since the start, and lists or deletes it.
+  // Returns false if there was none.
   bool scrub();
   void scrub_again(const BlobId& id);
   void scrub_all_again();
@@ -104,22 +101,8 @@ class BlobStore final : public BlobSource, public BlobSink {
   void drop_stalled_uploads();
 
  private:
-  // What some bytes may be called. A file that is cut short has no names.
-  struct Names {
-    std::optional<BlobId> id;
-    std::optional<BlobId> former_id;
-
-    bool allow(const BlobId& name) const {
-      return id == name || (former_id && former_id->alias() == name);
-    }
-  };
-
-  Names hash_file(const std::string& file, uint64_t size, const Part& in_place) const;
-  std::string final_name(const BlobId& id) const;
-  bool end_upload(const BlobId& id);
-  bool list_under_alias(const BlobId& id, const BlobId& former, uint64_t size);
-  bool unlist_for_good(const BlobId& id);
-  void unlist_alias_of(const BlobId& id);
+  std::optional<BlobId> hash_file(const std::string& file, uint64_t size,
+                                  const Part& in_place) const;
   BlobId next_to_scrub();
   void note_unreadable(const BlobId& id, bool is_retry);
   void unlist(const BlobId& id) const;
@@ -145,8 +128,6 @@ class BlobStore final : public BlobSource, public BlobSink {
   uint64_t offer_ = 0;
   std::set<BlobId> offered_;
   std::set<BlobId> arriving_;
-  std::set<BlobId> uploading_;           // The partial files that have a chunk from a client.
-  std::map<BlobId, BlobId> former_ids_;  // By alias, for the files that are named by them.
   uint32_t scrubbed_since_retry_ = 0;
   mutable std::atomic<uint64_t> changes_ = 0;
   mutable std::atomic<uint64_t> losses_ = 0;

@@ -7,15 +7,7 @@ namespace ferry {
 namespace {
 
 constexpr size_t kChecksumBytes = sizeof(uint64_t);
-// No sum begins with this byte, which tells a state with a format from the first states, with none.
 constexpr uint8_t kFormatFollows = 0xff;
-constexpr uint8_t kFirstFormat = 1;
-
-uint8_t take_format(ByteReader& reader) {
-  if (ByteReader(reader.rest()).get<uint8_t>() != kFormatFollows) return kFirstFormat;
-  reader.take(sizeof(kFormatFollows));
-  return reader.get<uint8_t>();
-}
 
 }  // namespace
 
@@ -43,6 +35,7 @@ TileStateName name_of_tile_state(ByteView state) { return ByteReader(state).get<
 Bytes rename_tile_state(ByteView state, uint64_t job) {
   static_assert(offsetof(TileStateName, job) == 0);
   Bytes renamed;
+  renamed.reserve(state.size());
   put(renamed, job);
   append(renamed, state.first(state.size() - kChecksumBytes).subspan(sizeof(job)));
   put(renamed, hash_bytes(renamed));
@@ -52,7 +45,7 @@ Bytes rename_tile_state(ByteView state, uint64_t job) {
 void add_tile_state(ByteView state, TileSums& sums) {
   ByteReader reader(state);
   reader.take(sizeof(TileStateName));
-  if (take_format(reader) != FilmLayout::kFormat)
+  if (reader.get<uint8_t>() != kFormatFollows || reader.get<uint8_t>() != FilmLayout::kFormat)
     throw BadInput("a tile's state is from another version of Ferry");
   reader.add_tile(sums);
   if (reader.rest().size() != kChecksumBytes) throw BadInput("a tile's state has the wrong size");

@@ -68,8 +68,6 @@ class Worker::Parts {
         records_(runtime, disk),
         disk_health_(context_, disk, keeper_.store()),
         health_(context_, rays_.meter(), stats_) {
-    // An earlier version has changed the scenes since, and the copies could undo that.
-    if (marks_.found_an_old_form()) records_.erase_all();
     for (const JobId job : keeper_.store().jobs()) jobs_.add_stored(job);
     lifetime_.every(runtime, 250ms, [this] {
       home_.check_deadlines();

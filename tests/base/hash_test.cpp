@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "base/former_ids.h"
 #include "base/sampling/random.h"
 
 namespace ferry {
@@ -14,7 +13,6 @@ TEST(Hash, AgreesWithPublishedValues) {
   EXPECT_EQ(hash_of(0), 0xe220a8397b1dcdaf);
   EXPECT_EQ(hash_text(""), 0x2d06800538d394c2);
   EXPECT_EQ(BlobId::of({}).hex(), "e3b0c44298fc1c149afbf4c8996fb924");
-  EXPECT_EQ(former_id_of({}).hex(), "99aa06d3014798d86001c324468d497f");
 }
 
 TEST(Hash, DependsOnOrderAndCount) {

@@ -108,19 +108,13 @@ TEST(FarmClient, DoesNotRepeatAChangeThatMayHaveBeenMade) {
   EXPECT_EQ(leader.requests().back().tidy().version(), 2);
 }
 
-TEST(FarmClient, BlamesTheVersionOfAFarmThatStatesNoneForRefusingAShot) {
+TEST(FarmClient, GivesTheFarmsReasonForRefusingAShot) {
   const pb::ApiResponse refusal = api_refusal(pb::ApiResponse::BAD_INPUT, "unknown key far_clip");
   pb::ApiRequest request;
   request.mutable_submit();
   const auto answer_of = [&](const std::string& url) {
     return FarmClient({{{url}}}).ask(request).message();
   };
-  const WebServer earlier({"127.0.0.1", 0}, {}, [&](const RequestHead&) -> WebServer::Verdict {
-    return WebResponse{400, refusal.SerializeAsString()};
-  });
-  EXPECT_THAT(answer_of(url_of({"127.0.0.1", earlier.port()}, std::nullopt)),
-              HasSubstr("an earlier version"));
-
   FakeCoordinator present([&](const pb::ApiRequest&) { return refusal; });
   EXPECT_EQ(answer_of(present.url()), refusal.message());
   request.mutable_submit()->mutable_shot()->resize(2 * kMaxSubmittedShotBytes + 1, ' ');

@@ -47,11 +47,5 @@ TEST_F(Rivals, ALeaderResignsIfAWorkerFollowsAnotherInItsTerm) {
   EXPECT_NE(term(), 1);
 }
 
-TEST_F(Rivals, AWorkerOfAnEarlierVersionNamesNone) {
-  ASSERT_EQ(term(), 1);
-  hear_of_the_first_term_under(0);
-  EXPECT_EQ(term(), 1);
-}
-
 }  // namespace
 }  // namespace ferry::testing

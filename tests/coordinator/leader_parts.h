@@ -17,6 +17,12 @@ struct LeaderParts {
 
   static std::string scene_id() { return BlobId::of(bytes_of(std::string("index"))).hex(); }
 
+  static std::string name_record() {
+    pb::NameRecord record;
+    record.set_scene(scene_id());
+    return record.SerializeAsString();
+  }
+
   static Election::Entries entries() {
     pb::SceneRecord record;
     record.set_format(kRecordFormat);
@@ -29,7 +35,7 @@ struct LeaderParts {
     record.set_was_held(true);
     encode_placement({{0, 1}, {1, 2}, {2, 0}}, record);
     return {{HeldScene::kPrefix + scene_id(), record.SerializeAsString()},
-            {"names/yard", scene_id()}};
+            {"names/yard", name_record()}};
   }
 
   LeaderParts() {
@@ -55,6 +61,7 @@ struct LeaderParts {
     request.set_shot(shot_to_json({.width = kTileSide, .height = kTileSide, .samples = samples}));
     pb::JobRecord record = new_job_record(request, scene().record());
     record.set_number(static_cast<uint32_t>(jobs.size() + 1));
+    record.set_id(new_job_id(record, context.farm.id()));
     Job& job = owned_jobs.emplace_back(context, membership, directory, scene(), record,
                                        pb::CountsRecord());
     jobs[record.number()] = &job;

@@ -16,7 +16,7 @@ class ArtistChargesTest : public ::testing::Test {
   ArtistChargesTest() { disk_.set_capacity(60 * kMegabyte); }
 
   static void write(BlobStore& store, const std::string& artist, const Bytes& blob, uint64_t size) {
-    store.write_chunk(BlobId::of(blob), size, 0, blob, 0, BlobStore::Sender::kAnyone, {artist, 2});
+    store.write_chunk(BlobId::of(blob), size, 0, blob, 0, {artist, 2});
   }
   // Writes blobs of 4 MB until one is refused.
   std::vector<BlobId> flood(BlobStore& store, const std::string& artist) {

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "base/former_ids.h"
 #include "base/units.h"
 #include "failing_disk.h"
 #include "support/noise.h"
@@ -223,60 +222,6 @@ TEST_F(BlobStoreTest, ABlobThatCannotBeReadIsKeptAndDoesNotHoldUpTheScrub) {
   disk.unreadable.clear();
   while (restarted.scrub()) continue;
   EXPECT_EQ(listed(restarted), (std::vector{ids[0], ids[1]}));
-}
-
-TEST_F(BlobStoreTest, KeepsWhatAnEarlierVersionLeftButOnlyUnderItsAlias) {
-  const BlobId former = former_id_of(blob);
-  disk.write_at(file_of(former), 0, blob);
-  for (int start = 0; start < 2; ++start) {
-    BlobStore upgraded(disk);
-    EXPECT_THROW(upgraded.read(former), Failure);
-    while (upgraded.scrub()) continue;
-    EXPECT_EQ(listed(upgraded), std::vector{former.alias()});
-    EXPECT_EQ(upgraded.read(former.alias()), blob);
-    EXPECT_EQ(upgraded.bytes(), blob.size());
-    EXPECT_EQ(disk.list("blobs").at(0).name, former.hex());
-    if (start == 0) continue;
-    upgraded.offer_spare({}, 1, {}, 10);
-    EXPECT_TRUE(upgraded.discard(former.alias(), 1));
-  }
-  EXPECT_TRUE(disk.list("blobs").empty());
-}
-
-TEST_F(BlobStoreTest, TakesNothingUnderAFormerIdAndAnAliasOnlyFromAWorker) {
-  using enum BlobStore::Sender;
-  const BlobId former = former_id_of(blob);
-  const auto write = [&](const BlobId& name, BlobStore::Sender first, BlobStore::Sender second) {
-    store.write_chunk(name, blob.size(), 0, ByteView(blob).first(1000), 0, first);
-    store.write_chunk(name, blob.size(), 1000, ByteView(blob).subspan(1000), 0, second);
-  };
-  for (const BlobId& name : {former, former.alias()}) {
-    EXPECT_THROW(store.write_chunk(name, blob.size(), 0, blob), BadInput);
-    EXPECT_THROW(write(name, kAnyone, kAnyone), BadInput);
-    EXPECT_THROW(write(name, kAnyone, kWorker), BadInput);
-    EXPECT_THROW(write(name, kWorker, kAnyone), BadInput);
-  }
-  EXPECT_THROW(write(former, kWorker, kWorker), BadInput);
-  write(former.alias(), kWorker, kWorker);
-
-  BlobStore restarted(disk);
-  while (restarted.scrub()) continue;
-  EXPECT_EQ(restarted.read(former.alias()), blob);
-}
-
-TEST_F(BlobStoreTest, FilesACopyOfAnAliasWhereTheEarlierVersionWouldFindIt) {
-  const BlobId former = former_id_of(blob);
-  // The second time, the copy comes before the scrub has found that the worker has one.
-  for (int start = 0; start < 2; ++start) {
-    BlobStore upgraded(disk);
-    upgraded.write_chunk(former.alias(), blob.size(), 0, blob, 0, BlobStore::Sender::kWorker);
-    while (upgraded.scrub()) continue;
-    EXPECT_EQ(listed(upgraded), std::vector{former.alias()});
-    EXPECT_EQ(upgraded.read(former.alias()), blob);
-    EXPECT_EQ(upgraded.bytes(), blob.size());
-    ASSERT_EQ(disk.list("blobs").size(), 1);
-    EXPECT_EQ(disk.list("blobs")[0].name, former.hex());
-  }
 }
 
 TEST_F(BlobStoreTest, AFewFailedReadsInARowUnlistEveryBlobUntilItHasBeenRead) {

@@ -87,15 +87,13 @@ TEST(TileState, IsRefusedByATileOfAnotherShape) {
   }
 }
 
-TEST(TileStateFormat, AStateWithNoneIsOfTheFirstAndOneOfAnotherIsRefused) {
+TEST(TileStateFormat, AStateOfAnotherIsRefused) {
   TileSums sums({0, 0, 2, 2}, 4);
   std::ranges::fill(sums.sums(), -to_sum(3));
   Bytes state = encode_tile_state({1, 2, 3}, sums);
 
-  Bytes first = state;
-  first.erase(first.begin() + sizeof(TileStateName), first.begin() + sizeof(TileStateName) + 2);
   TileSums read(sums.rect(), 4);
-  add_tile_state(first, read);
+  add_tile_state(state, read);
   EXPECT_TRUE(std::ranges::equal(read.sums(), sums.sums()));
 
   ASSERT_EQ(state[sizeof(TileStateName) + 1]++, FilmLayout::kFormat);

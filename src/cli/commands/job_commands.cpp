@@ -25,8 +25,10 @@ void preview(const JobOptions& options, const std::string& output,
   finishing.check(output);
   FarmClient farm = options.farm.connect();
   const pb::JobInfo job = look_up_job(farm, options.job);
-  // A superseded job's image can still be fetched, to compare with the next try.
-  if (job.superseded_by() == 0 || job.progress() == 0) check_not_abandoned(job);
+  // A job that another has replaced keeps its samples, to compare with that one's.
+  const bool was_replaced = job.superseded_by() != 0 || job.restarted_as() != 0;
+  if (!was_replaced || job.progress() == 0) check_not_abandoned(job);
+  if (job.restarted_as() != 0) print_note("note: job {} was {}.\n", job.job(), job.reason());
   ImageAssembler assembler(farm, job, {});
   if (const std::optional<std::string> trouble = assembler.fetch(job, 1)) {
     throw RefusedForNow("job {} has no preview for now: {}", options.job, *trouble);
@@ -75,10 +77,11 @@ void explain(const JobOptions& options, bool json) {
 void cancel(const JobOptions& options) {
   pb::ApiRequest request;
   request.mutable_cancel()->set_job(options.job);
-  const pb::JobInfo::State state = options.farm.connect().call(request).job().state();
-  print_note(
-      "Job {} {}.\n", options.job,
-      state == pb::JobInfo::CANCELLED ? "is cancelled" : "had ended already: " + state_name(state));
+  const pb::JobInfo job = options.farm.connect().call(request).job();
+  print_note("Job {} {}.\n", job.job(),
+             job.state() == pb::JobInfo::CANCELLED
+                 ? "is cancelled"
+                 : "had ended already: " + state_name(job.state()));
 }
 
 void change(const JobOptions& options, pb::JobChange change, const std::string& outcome) {
@@ -86,7 +89,7 @@ void change(const JobOptions& options, pb::JobChange change, const std::string& 
   change.set_job(options.job);
   const pb::JobInfo job = change_job(farm, std::move(change));
   print_note(
-      "Job {} {}.\n", options.job,
+      "Job {} {}.\n", job.job(),
       job.state() >= pb::JobInfo::DONE ? "had ended already: " + state_name(job.state()) : outcome);
 }
 
@@ -100,9 +103,8 @@ void add_wait_command(CLI::App& program) {
   delivery->add_to(command);
   options->farm.add_to(command);
   command.footer(
-      "It waits through pauses and elections. A job that is cancelled or fails exits 1, or 2 if "
-      "its\n"
-      "shot or scene is at fault.");
+      "It waits through pauses and elections, and follows a job that an upgrade starts again.\n"
+      "A job that is cancelled or fails exits 1, or 2 if its shot or scene is at fault.");
   command.callback([options, delivery] {
     delivery->check_outputs();
     FarmClient farm = options->farm.connect(FarmOption::Waiting::kForEver);

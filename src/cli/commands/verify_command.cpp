@@ -154,8 +154,12 @@ void verify(const VerifyOptions& options) {
   const pb::JobInfo job = look_up_job(farm, options.job);
   check_not_abandoned(job);
   if (job.state() != pb::JobInfo::DONE) throw RefusedForNow("job {} is not done yet", job.job());
-  if (job.kernel() != kernel_probe())
-    throw BadInput("job {} was rendered by another version of Ferry", job.job());
+  if (job.kernel() != kernel_probe()) {
+    throw BadInput(
+        "job {} was rendered by another version of Ferry, whose pixels differ from this one's; "
+        "verify it with that version, or submit its shot again",
+        job.job());
+  }
 
   const Shot shot = parse_shot(job.bare_shot(), "the job's shot");
   const std::vector<Crop> crops = draw_crops(shot, options);

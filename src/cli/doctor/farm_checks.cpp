@@ -64,7 +64,7 @@ void check_coordinators(const std::vector<Visit>& visits, const pb::CoordinatorI
   }
 }
 
-// Empty if it reaches none, or is of an earlier version.
+// Empty if it reaches none.
 std::string cluster_of(const pb::CoordinatorInfo& coordinator) {
   for (const pb::EtcdMemberInfo& member : coordinator.etcd()) {
     if (member.up() && !member.cluster().empty()) return member.cluster();
@@ -110,9 +110,7 @@ void check_fitness(const pb::CoordinatorInfo& coordinator, const pb::Coordinator
   if (!coordinator.holdup().empty())
     problem("turns every command away: " + coordinator.holdup(),
             "Forget only those that have left for good");
-  // An earlier version gives no fingerprint.
-  if (!coordinator.key_fingerprint().empty() && !leader.key_fingerprint().empty() &&
-      coordinator.key_fingerprint() != leader.key_fingerprint()) {
+  if (coordinator.key_fingerprint() != leader.key_fingerprint()) {
     problem("has another farm.key than the leader",
             "Give every node the same one, and restart those that had another");
   }

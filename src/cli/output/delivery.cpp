@@ -97,6 +97,18 @@ Delivery Delivery::of(FrameNumber frame) const {
 
 void Delivery::await(FarmClient& farm, const FarmOption& option, uint32_t number,
                      std::optional<Clock::time_point> submitted) const {
+  for (;;) {
+    try {
+      return deliver(farm, option, number, submitted);
+    } catch (const JobRestarted& news) {
+      print_note("note: {}.\n", news.what());
+      number = look_up_job(farm, number).restarted_as();
+    }
+  }
+}
+
+void Delivery::deliver(FarmClient& farm, const FarmOption& option, uint32_t number,
+                       std::optional<Clock::time_point> submitted) const {
   const std::string to_fetch =
       option.suggest(fmt::format("wait {} -o {}", number, output_.empty() ? "FILE.exr" : output_));
   const OnInterruption note =

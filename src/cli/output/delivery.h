@@ -26,6 +26,9 @@ class Delivery {
              std::optional<FarmClient::Clock::time_point> submitted) const;
 
  private:
+  void deliver(FarmClient& farm, const FarmOption& option, uint32_t number,
+               std::optional<FarmClient::Clock::time_point> submitted) const;
+
   std::string output_;
   std::string stats_;
   DisplayOption display_;

@@ -35,7 +35,7 @@ void ApiHandler::handle(const pb::ApiRequest& request, const Reply& reply) {
   const std::optional<uint32_t> number = job_to_own(request);
   if (!number) return reply.catching([&] { dispatch(request, reply); })();
   context_.election.confirm(reply.catching([this, request, reply, number = *number] {
-    const std::string& artist = board_.find(number).record().artist();
+    const std::string& artist = board_.find(board_.latest(number)).record().artist();
     if (artist == request.caller().name()) return dispatch(request, reply);
     reply.fail(
         pb::ApiResponse::FORBIDDEN,
@@ -83,13 +83,19 @@ void ApiHandler::dispatch_confirmed(pb::ApiRequest request, const Reply& reply) 
     case pb::ApiRequest::kSubmit:
       request.mutable_submit()->set_scene(scene_meant(request, request.submit().scene()));
       return submit(std::move(*request.mutable_submit()), reply);
-    case pb::ApiRequest::kWatch: return watcher_.watch(request.watch(), reply);
-    case pb::ApiRequest::kCancel:
-      board_.find(request.cancel().job()).end(pb::JobRecord::CANCELLED, "");
-      return show_job(request.cancel().job(), reply);
-    case pb::ApiRequest::kChange:
-      board_.find(request.change().job()).change(request.change());
-      return show_job(request.change().job(), reply);
+    case pb::ApiRequest::kWatch:
+      if (is_only_a_pointer(request.watch().job())) return show_job(request.watch().job(), reply);
+      return watcher_.watch(request.watch(), reply);
+    case pb::ApiRequest::kCancel: {
+      const uint32_t number = board_.latest(request.cancel().job());
+      board_.find(number).end(pb::JobRecord::CANCELLED, "");
+      return show_job(number, reply);
+    }
+    case pb::ApiRequest::kChange: {
+      const uint32_t number = board_.latest(request.change().job());
+      board_.find(number).change(request.change());
+      return show_job(number, reply);
+    }
     case pb::ApiRequest::kChangeWorker: return drainer_.change(request.change_worker(), reply);
     case pb::ApiRequest::kExplain: {
       pb::ApiResponse response;
@@ -119,6 +125,7 @@ void ApiHandler::submit(pb::SubmitRequest request, const Reply& reply) {
       throw BadInput("the name '{}' has a control character", as_plain_text(name));
   }
   if (!is_printable(request.scene_name())) throw BadInput("a scene's name must be printable");
+  request.set_supersedes(board_.latest(request.supersedes()));
   if (request.refines() != 0) return refine(request, reply);
   if (const std::optional<std::string> id = library_.id_named(request.scene())) {
     request.set_scene_name(request.scene());
@@ -193,9 +200,15 @@ void ApiHandler::refine(const pb::SubmitRequest& request, const Reply& reply) {
     return show_job(twin->number(), reply);
   membership_.require_writers();
   const Job& finished = board_.find(request.refines());
-  if (!finished.is_of_this_version())
-    throw BadInput("job {} was rendered by another version of Ferry; submit its shot again",
-                   request.refines());
+  if (const uint32_t successor = finished.record().restarted_as(); successor != 0)
+    throw BadInput("job {} was {}; refine that one", request.refines(),
+                   Job::describe_restart(successor));
+  if (!finished.is_of_this_version()) {
+    throw BadInput(
+        "job {} was rendered by another version of Ferry, whose pixels differ, and no image may "
+        "mix two; submit its shot again, with all the samples",
+        request.refines());
+  }
   pb::JobRecord record = new_refinement_record(request, finished);
   for (const BlobId& id : job_blobs(record)) {
     if (directory_.has_enough_copies(id)) continue;
@@ -328,9 +341,22 @@ void ApiHandler::remove(HeldScene& scene, const pb::RemoveRequest& removal,
   if (may_remove) library_.remove(scene, removal.name(), removal.change_key(), !artist.empty());
 }
 
+// Whether the job has expired, and the job as which it was started again has not.
+bool ApiHandler::is_only_a_pointer(uint32_t number) const {
+  return !board_.jobs().contains(number) && board_.latest(number) != number;
+}
+
 pb::ApiResponse ApiHandler::describe_job(uint32_t number) {
-  const Job& job = board_.find(number);
   pb::ApiResponse response;
+  if (is_only_a_pointer(number)) {
+    pb::JobInfo& info = *response.mutable_job();
+    info.set_job(number);
+    info.set_state(pb::JobInfo::CANCELLED);
+    info.set_restarted_as(board_.latest(number));
+    info.set_reason(Job::describe_restart(info.restarted_as()));
+    return response;
+  }
+  const Job& job = board_.find(number);
   *response.mutable_job() = board_.info(job, true);
   response.mutable_job()->set_copies(membership_.independent_copies());
   response.mutable_job()->set_etag(JobWatcher::etag_of(job));
@@ -377,7 +403,7 @@ pb::FarmInfo ApiHandler::describe_farm() const {
   for (const auto& [number, job] : board_.jobs()) {
     if (!job.has_ended() || !job.record().transient()) listed.push_back(&job);
   }
-  std::ranges::stable_sort(listed, {}, &Job::place);
+  std::ranges::stable_sort(listed, {}, [](const Job* job) { return listing_order(job->record()); });
   for (const Job* job : listed) *farm.add_jobs() = board_.info(*job, false);
   *farm.mutable_room() = board_.room();
   farm.mutable_room()->set_record_bytes(context_.election.record_bytes());

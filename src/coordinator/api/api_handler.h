@@ -39,6 +39,7 @@ class ApiHandler {
   Reply holding_blobs(const pb::JobRecord& record, const Reply& reply);
   void remove(const pb::ApiRequest& request, const Reply& reply);
   void remove(HeldScene& scene, const pb::RemoveRequest& removal, const std::string& artist);
+  bool is_only_a_pointer(uint32_t number) const;
   pb::ApiResponse describe_job(uint32_t number);
   void show_job(uint32_t number, const Reply& reply);
   pb::FarmInfo describe_workers() const;

@@ -95,7 +95,7 @@ pb::Response GatewayApi::tile_locations(const pb::LocateTiles& request) const {
   pb::TileLocations& locations = *response.mutable_gateway()->mutable_tiles();
   locations.set_job(job.id());
   locations.set_bare_shot(job.record().bare_shot());
-  *locations.mutable_index() = job.scene().stored_index();
+  *locations.mutable_index() = job.scene().record().index();
   locations.set_allowed(job.scene().record().allowed());
   for (const uint32_t tile : request.tiles()) {
     if (tile >= recorded.size()) throw BadInput("the job has no tile {}", tile);

@@ -17,12 +17,9 @@ constexpr uint64_t kSmallShotBytes = 4 * kKilobyte;
 
 // Returns the sizes of a job's shot and images, except the images that belong to its scene.
 std::map<BlobId, uint64_t> own_blobs(const pb::JobRecord& job) {
-  const auto id_of = [&](const pb::BlobRef& blob) {
-    return blob_id(as_stored(blob, job.format()));
-  };
-  std::map<BlobId, uint64_t> sizes = {{id_of(job.shot()), job.shot().bytes()}};
+  std::map<BlobId, uint64_t> sizes = {{blob_id(job.shot()), job.shot().bytes()}};
   for (int i = static_cast<int>(job.scene_images()); i < job.images_size(); ++i)
-    sizes[id_of(job.images(i))] = job.images(i).bytes();
+    sizes[blob_id(job.images(i))] = job.images(i).bytes();
   return sizes;
 }
 // A shot cannot be made again, so one of the usual size is copied even into the room of jobs.
@@ -45,7 +42,7 @@ void ShotStore::add(const pb::JobRecord& job) {
     if (is_new) bytes_ += bytes;
     entry->second.jobs.emplace(place_of(job), job.number());
   }
-  Blob& shot = blobs_.at(blob_id(as_stored(job.shot(), job.format())));
+  Blob& shot = blobs_.at(blob_id(job.shot()));
   shot.is_shot = true;
   if (is_for_etcd(job)) shot.next_recording = {};
 }

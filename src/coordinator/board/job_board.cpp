@@ -10,6 +10,7 @@ constexpr Duration kExpiryPeriod = 500ms;
 // Loading a job's record takes about as long as reviewing this many tiles.
 constexpr int64_t kTilesToLoadAJob = 64;
 constexpr size_t kMaxExpiredAtOnce = 128;
+constexpr size_t kMaxRestartedAtOnce = 8;
 // The most tiles reviewed in one tick: those of four traced 4K frames, and of two others.
 constexpr int64_t kTracedTilesPerTick = 32'000;
 constexpr int64_t kUntracedTilesPerTick = 16'000;
@@ -31,7 +32,7 @@ JobBoard::JobBoard(LeaderContext& context, const Membership& membership,
     context.numbers.note(number);
     read_records(number, entry->second, entries);
   }
-  std::ranges::stable_sort(unloaded_, {}, [](const auto& job) { return place_of(job.first); });
+  std::ranges::stable_sort(unloaded_, {}, [](const auto& job) { return listing_order(job.first); });
   // In case the farm's own record was lost.
   if (!unloaded_.empty()) context.farm.raise_next_job(place_of(unloaded_.back().first) + 1);
 }
@@ -54,9 +55,9 @@ void JobBoard::read_records(uint32_t number, const std::string& text,
     unloaded_.emplace_back(std::move(record), std::move(counts));
   } catch (const BadInput& error) {
     context_.runtime.warn("job {} is set aside: {}", LogField("job", number), error.what());
-    set_aside_[number] = {error.what(), is_parsed ? job_id(record) : 0};
+    set_aside_[number] = {error.what(), is_parsed ? record.id() : 0};
     // The workers keep the tiles of any job that is listed.
-    if (is_parsed) list_.add(job_id(record));
+    if (is_parsed) list_.add(record.id());
   }
 }
 
@@ -73,7 +74,7 @@ bool JobBoard::load_some() {
   for (int64_t tiles = 0; !unloaded_.empty() && tiles < kTracedTilesPerTick;
        unloaded_.pop_front()) {
     const auto& [record, counts] = unloaded_.front();
-    numbers_by_key_[record.request_key()] = record.number();
+    note_names(record);
     shots_.add(record);
     put_on_board(record, counts);
     Job& job = jobs_.at(record.number());
@@ -81,6 +82,12 @@ bool JobBoard::load_some() {
     tiles += kTilesToLoadAJob + (job.is_open() ? job.record().tiles() : 0);
   }
   return unloaded_.empty();
+}
+
+// Call it in the jobs' listing order, so that a restart takes over from the job before it.
+void JobBoard::note_names(const pb::JobRecord& record) {
+  numbers_by_key_[record.request_key()] = record.number();
+  for (const uint32_t earlier : record.restarts()) restarted_[earlier] = record.number();
 }
 
 void JobBoard::put_on_board(const pb::JobRecord& record, const pb::CountsRecord& counts) {
@@ -107,6 +114,8 @@ Job& JobBoard::find(uint32_t number) {
   }
   if (const auto aside = set_aside_.find(number); aside != set_aside_.end())
     throw Failure("job {} cannot be read: {}; submit it again", number, aside->second.why);
+  if (restarted_.contains(number))
+    throw NotFound("job {} was {}", number, Job::describe_restart(latest(number)));
   if (number > 0 && context_.may_lack_records) {
     throw NotYetKnown(
         "etcd has gone back in time, and job {} may come back with a worker that is down; start "
@@ -116,6 +125,14 @@ Job& JobBoard::find(uint32_t number) {
   if (context_.numbers.was_given(number))
     throw NotFound("job {} has expired; `ferry status` says how long images are kept", number);
   throw NotFound("the farm has no job {}", number);
+}
+
+uint32_t JobBoard::latest(uint32_t number) const {
+  const auto found = restarted_.find(number);
+  if (found == restarted_.end()) return number;
+  if (being_recorded_.contains(found->second))
+    throw NotYetKnown("job {} is being started again", number);
+  return found->second;
 }
 
 const pb::JobRecord* JobBoard::twin_of(pb::JobRecord asked) const {
@@ -162,26 +179,42 @@ void JobBoard::check_room(const pb::JobRecord& record) const {
 
 uint32_t JobBoard::add(pb::JobRecord record, const std::shared_ptr<const Bytes>& shot,
                        const RecordedShots::Packed& packed) {
+  record.set_supersedes(latest(record.supersedes()));
   check_room(record);
-  HeldScene& scene = library_.find_by_id(record.scene());
+  library_.find_by_id(record.scene());  // It throws if the scene has been removed.
   if (packed)
     shots_.record(blob_id(record.shot()), packed, std::bind_front(&JobBoard::is_unfinished, this));
+  return enter(std::move(record), shot);
+}
+
+// Until a worker of the new kernel has joined, the farm can go back and lose no samples.
+void JobBoard::restart_some() {
+  if (membership_.up().empty() || !being_recorded_.empty()) return;
+  for (const auto& [number, job] : open_.jobs()) {
+    if (job->needs_restart()) enter(new_restart_record(*job), nullptr);
+    if (being_recorded_.size() == kMaxRestartedAtOnce) return;
+  }
+}
+
+uint32_t JobBoard::enter(pb::JobRecord record, const std::shared_ptr<const Bytes>& shot) {
   Election::Writes writes;
   const uint32_t number = context_.numbers.take(writes);
   record.set_number(number);
-  record.set_place(context_.farm.next_job());
-  scene.pin(number);
+  if (record.restarts().empty()) record.set_place(context_.farm.next_job());
+  library_.scenes().at(record.scene()).pin(number);
   record.set_kernel(context_.farm.kernel());
   record.set_id(new_job_id(record, context_.farm.id()));
   record.set_submitted_at(context_.runtime.unix_seconds());
   context_.farm.raise_next_job(record.place() + 1);
-  numbers_by_key_[record.request_key()] = number;
+  note_names(record);
   shots_.add(record);
   writes[FarmState::kKey] = context_.farm.serialized();
   writes[Job::record_key(number)] = record.SerializeAsString();
   std::function<void()> retire = [] {};
   if (const auto old = jobs_.find(record.supersedes()); old != jobs_.end())
     retire = old->second.supersede(number, writes);
+  if (!record.restarts().empty())
+    retire = jobs_.at(*record.restarts().rbegin()).restart_as(number, writes);
   // Whatever holds the blobs now, such as the job that is refined, may go before the write commits.
   const BlobHold hold = context_.holds.hold_shot(job_blobs(record), record.transient());
   being_recorded_[number] = std::move(record);
@@ -237,7 +270,8 @@ void JobBoard::review_in_turn(bool traced, int64_t tiles, uint32_t& cursor) {
     }
     Job* refined = nullptr;
     if (const auto found = jobs_.find(job.record().refines());
-        found != jobs_.end() && job.needs_tracing()) {
+        found != jobs_.end() && job.needs_tracing() &&
+        found->second.record().kernel() == job.record().kernel()) {
       refined = &found->second;
       open_.use(*refined);
     }
@@ -276,7 +310,11 @@ void JobBoard::forget(uint32_t number) {
   FERRY_ASSERT(jobs_.at(number).has_ended());
   const pb::JobRecord& record = jobs_.at(number).record();
   library_.scenes().at(record.scene()).unpin(number);
-  // A job that was taken back from the workers may share its key with a later one.
+  for (const uint32_t earlier : record.restarts()) {
+    const auto found = restarted_.find(earlier);
+    if (found != restarted_.end() && found->second == number) restarted_.erase(found);
+  }
+  // A job that was restarted, or taken back from the workers, may share its key with a later one.
   const auto keyed = numbers_by_key_.find(record.request_key());
   if (keyed != numbers_by_key_.end() && keyed->second == number) numbers_by_key_.erase(keyed);
   shots_.remove(record);

@@ -24,6 +24,9 @@ class JobBoard {
   // Opens the job and returns it. Throws NotFound, or NotYetKnown until workers have reported on
   // it, or Failure if its record is malformed.
   Job& find(uint32_t number);
+  // The job that renders this one's frame: itself, unless it was started again. That is known for
+  // as long as the later job is kept. Throws NotYetKnown while the restart is being recorded.
+  uint32_t latest(uint32_t number) const;
   // Finds the job that has the request key of `asked`, among those that are recorded or being
   // recorded, or returns null. Throws BadInput if that job is another frame than `asked`.
   const pb::JobRecord* twin_of(pb::JobRecord asked) const;
@@ -47,6 +50,10 @@ class JobBoard {
   ShotStore& shots() { return shots_; }
   pb::RoomInfo room() const { return retention_.info(); }
 
+  // Starts a few of another kernel's unfinished jobs again. Each new job is
+  // recorded in one transaction with the end of the old, and has its place in the queue, however
+  // full.
+  void restart_some();
   void review();
   // Expires jobs, closes those that are at rest, and repairs the copies of their images and shots.
   void review_storage();
@@ -60,6 +67,8 @@ class JobBoard {
   };
 
   void read_records(uint32_t number, const std::string& text, const Election::Entries& entries);
+  uint32_t enter(pb::JobRecord record, const std::shared_ptr<const Bytes>& shot);
+  void note_names(const pb::JobRecord& record);
   void put_on_board(const pb::JobRecord& record, const pb::CountsRecord& counts);
   void review_in_turn(bool traced, int64_t tiles, uint32_t& cursor);
   bool is_unfinished(uint32_t number) const;
@@ -82,6 +91,7 @@ class JobBoard {
   uint32_t traced_cursor_ = 0;
   uint32_t untraced_cursor_ = 0;
   std::map<std::string, uint32_t> numbers_by_key_;
+  std::map<uint32_t, uint32_t> restarted_;  // The latest number for each earlier one.
   std::map<uint32_t, pb::JobRecord> being_recorded_;
   ShotStore shots_;
   Retention retention_{context_, membership_, jobs_, shots_};

@@ -8,6 +8,7 @@ namespace ferry {
 namespace {
 
 // A transient, cancelled or failed job is kept just long enough for its client to see how it ended.
+// But nobody chose to give up the samples of one that was restarted.
 constexpr Duration kKeptBriefly = 5min;
 // There are two copies of a tile, and two states of each while it is traced.
 constexpr uint64_t kDiskBytesPerImageByte = 4;
@@ -45,7 +46,7 @@ Duration Retention::kept_for(const Job& job) const {
   if (record.ending_order() <= context_.farm.kept_long_enough()) return {};
   if (record.transient() && job.next_try() != 0) return {};
   Duration promised = context_.options.limits.keep_images;
-  if (record.transient() || record.ending() != pb::JobRecord::DONE)
+  if (record.transient() || (record.ending() != pb::JobRecord::DONE && record.restarted_as() == 0))
     promised = std::min(promised, kKeptBriefly);
   return std::max(Duration{}, job.ended_since() + promised - context_.runtime.now());
 }

@@ -41,7 +41,9 @@ void Logbook::note_job(const pb::JobRecord& before, const pb::JobRecord& after) 
     runtime_.info("job {} of {} is done, after {:.1f} s", job, artist, duration);
   } else if (after.ending() == pb::JobRecord::CANCELLED) {
     jobs_.set_cancelled(jobs_.cancelled() + 1);
-    runtime_.info("job {} of {} is cancelled", job, artist);
+    const uint32_t successor = after.restarted_as();
+    runtime_.info("job {} of {} is cancelled{}", job, artist,
+                  successor == 0 ? "" : fmt::format(", and starts again as job {}", successor));
   } else {
     jobs_.set_failed(jobs_.failed() + 1);
     runtime_.warn("job {} of {} has failed: {}", job, artist, after.failure());

@@ -45,7 +45,7 @@ struct Mark {
     std::istringstream words(text);
     words >> std::hex >> term >> sequence >> workers >> address >> std::ws;
     uint16_t seconds = 0;
-    if (words.get() == '+') words >> seconds;  // Older versions ask for no grace.
+    words.ignore() >> seconds;  // After a plus sign.
     grace = 1s * seconds;
   }
 

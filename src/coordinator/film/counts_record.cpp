@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 
-#include <utility>
 #include "base/error.h"
 
 namespace ferry {
@@ -35,10 +34,6 @@ std::vector<uint32_t> decode_counts(const pb::CountsRecord& record, uint32_t til
   const auto require = [](bool condition) {
     if (!condition) throw BadInput("its counts are malformed");
   };
-  if (!record.samples().empty()) {
-    require(std::cmp_equal(record.samples_size(), tiles));
-    return {record.samples().begin(), record.samples().end()};
-  }
   std::vector<uint32_t> counts(tiles, uniform_count);
   if (record.values().empty()) return counts;
   const auto width = static_cast<uint32_t>(std::bit_width(record.values_size() - 1U));

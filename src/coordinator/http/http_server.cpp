@@ -64,18 +64,8 @@ WebResponse answer_to(const Route& route, const Page* page, Encoding encoding,
   return refusal(encoding, Status::FAILED, error.what());
 }
 
-// A request that states no version is served, for the sake of curl and of scripts. But the `ferry`
-// of version 1 stated none either. It is the one client that asks for protobuf with no header
-// beyond these.
+// A request that states no version is served, for the sake of curl and of scripts.
 std::string api_version_of(const RequestHead& head) {
-  static const std::set<std::string> kHeadersOfVersion1 = {
-      "accept", "authorization", "content-length", "content-type", "host"};
-  const auto is_of_version_1 = [](const auto& header) {
-    return kHeadersOfVersion1.contains(header.first);
-  };
-  if (head.header("accept") == kProtobufMediaType &&
-      std::ranges::all_of(head.headers, is_of_version_1))
-    return "1";
   const std::string stated = head.header(kApiVersionHeader);
   return stated.empty() ? std::to_string(kApiVersion) : stated;
 }

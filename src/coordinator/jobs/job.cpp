@@ -30,7 +30,7 @@ Shot stand_in_shot(const pb::JobRecord& record) {
 
 Shot recorded_shot(const pb::JobRecord& record) {
   if (record.format() > kRecordFormat) throw BadInput("its record is of a later format");
-  if (max(record.film_format(), 1U) != FilmLayout::kFormat)
+  if (record.film_format() != FilmLayout::kFormat)
     throw BadInput("its tiles are of another format");
   Shot shot = parse_recorded_shot(record.bare_shot(), "its shot");
   if (record.tiles() != 0 && film_tiles(shot.window()).count() != record.tiles())
@@ -46,17 +46,16 @@ Job::Job(LeaderContext& context, const Membership& membership, const BlobDirecto
       membership_(membership),
       directory_(directory),
       scene_(scene),
-      id_(job_id(record)),
-      blobs_(context.holds.hold_shot(with_aliases(job_blobs(record), record.format()),
-                                     record.transient())),
+      id_(record.id()),
+      blobs_(context.holds.hold_shot(job_blobs(record), record.transient())),
       record_(record),
       intended_(record),
       counts_(counts),
       ended_since_(context.runtime.now()) {
   context.farm.note_ending(record.ending_order());
   if (!has_ended()) revision_ = context.plan.stamp_urgent();
-  if (has_ended() && record.samples() > 0) return;
-  // Fill in the record's summary, which a new record and one from an older version of Ferry lack.
+  if (has_ended()) return;
+  // Fill in the record's summary, which a new record lacks.
   open();
   record_.set_samples(shot_->samples);
   record_.set_pixels(shot_->window().area());
@@ -362,6 +361,18 @@ std::function<void()> Job::supersede(uint32_t successor, Election::Writes& write
   return add_record_to(writes);
 }
 
+std::function<void()> Job::restart_as(uint32_t successor, Election::Writes& writes) {
+  intend_ending(pb::JobRecord::CANCELLED);
+  intended_.set_restarted_as(successor);
+  return add_record_to(writes);
+}
+
+// Only its index shows whether a scene can be read.
+bool Job::needs_restart() const {
+  return !is_ending() && record_.kernel() != context_.farm.kernel() && is_readable() &&
+         scene_.knows_its_blobs() && scene_.is_readable();
+}
+
 // Even a change that alters nothing raises the version, so that delayed older changes are refused.
 void Job::change(const pb::JobChange& change) {
   if (is_ending()) return;
@@ -481,13 +492,14 @@ pb::JobInfo Job::info(bool in_detail) const {
   info.set_superseded_by(record_.superseded_by());
   info.set_previous_try(record_.supersedes());
   info.set_next_try(next_try_);
+  info.set_restarted_as(record_.restarted_as());
+  if (!record_.restarts().empty()) info.set_restarts(*record_.restarts().rbegin());
   if (!in_detail) return info;
 
   info.set_bare_shot(record_.bare_shot());
-  *info.mutable_index() = scene_.stored_index();
-  *info.mutable_shot() = as_stored(record_.shot(), record_.format());
-  for (const pb::BlobRef& image : record_.images())
-    *info.add_images() = as_stored(image, record_.format());
+  *info.mutable_index() = scene_.record().index();
+  *info.mutable_shot() = record_.shot();
+  *info.mutable_images() = record_.images();
   info.set_kernel(record_.kernel());
   for (const std::string& layer : layers_of(*shot_)) info.add_layers(layer);
   info.mutable_counts()->Add(film_->recorded().begin(), film_->recorded().end());

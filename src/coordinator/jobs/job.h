@@ -32,6 +32,7 @@ class Job {
   static uint32_t number_in_key(std::string_view key) {
     return number_in<uint32_t>(key.substr(std::string_view(kPrefix).size()));
   }
+  static std::string describe_restart(uint32_t successor);
   static std::string counts_key(uint32_t number) { return fmt::format("counts/{:010}", number); }
 
   Job(LeaderContext& context, const Membership& membership, const BlobDirectory& directory,
@@ -102,6 +103,10 @@ class Job {
   void end(pb::JobRecord::Ending ending, const std::string& failure, bool is_bad_input = false);
   // Adds this job's cancellation to `writes`. Call the returned function once they have committed.
   std::function<void()> supersede(uint32_t successor, Election::Writes& writes);
+  // The same, for a job that is started again as `successor`.
+  std::function<void()> restart_as(uint32_t successor, Election::Writes& writes);
+  // Whether it is unfinished and of another kernel, and this version could render its frame.
+  bool needs_restart() const;
   // The job that was submitted to supersede this one, even after it had ended, or zero.
   uint32_t next_try() const { return next_try_; }
   void set_next_try(uint32_t number) { next_try_ = number; }
@@ -113,6 +118,8 @@ class Job {
   JobId id() const { return id_; }
   uint32_t place() const { return place_of(record_); }
   const pb::JobRecord& record() const { return record_; }
+  // With the changes that have yet to commit.
+  const pb::JobRecord& intended() const { return intended_; }
   const Shot& shot() const { return *shot_; }  // The bare shot, which has no lights.
   const HeldScene& scene() const { return scene_; }
   const FilmLedger& film() const { return *film_; }

@@ -30,8 +30,10 @@ std::string Job::obstacle() const {
   if (!unreadable_.empty()) return unreadable_;
   if (!is_of_this_version()) {
     if (!has_ended()) {
-      return "it was begun by another version of Ferry, and no image may mix two; cancel it and "
-             "submit it again, or go back to that version";
+      return "it was begun by another version of Ferry, and no image may mix two; " +
+             (scene_.is_readable()
+                  ? "it starts again as a new job once a worker of this version has its scene"
+                  : scene_.describe_loss() + ", and submit the job again");
     }
     return "it has lost tiles that only the version of Ferry that rendered it could trace again; "
            "it waits for the workers that are down, until they are back or forgotten";
@@ -62,7 +64,14 @@ std::string Job::describe_missing_blob() const {
       missing_blob_->hex());
 }
 
+std::string Job::describe_restart(uint32_t successor) {
+  return fmt::format(
+      "started again as job {}, since another version of Ferry began it, and no image may mix two",
+      successor);
+}
+
 std::string Job::reason() const {
+  if (record_.restarted_as() != 0) return describe_restart(record_.restarted_as());
   if (record_.ending() == pb::JobRecord::FAILED) return record_.failure();
   if (record_.superseded_by() != 0)
     return fmt::format("superseded by job {}", record_.superseded_by());

@@ -22,12 +22,17 @@ uint64_t film_bytes(const Shot& shot) {
          (FilmLayout(shot).channel_count() * kUsualSumBytes + covers * kCoverBytes);
 }
 
-// The first version of Ferry cannot lead a farm that has recorded a key which it does not know.
-std::string recorded_json(Shot bare) {
-  constexpr std::string_view kClipping = R"(, "near_clip": 0, "far_clip": 0)";
-  bare.camera.near_clip = bare.camera.far_clip = 0;
-  std::string json = shot_to_json(bare);
-  return json.erase(json.find(kClipping), kClipping.size());
+void copy_frame(const pb::JobRecord& old, const Shot& bare, pb::JobRecord& record) {
+  record.set_scene(old.scene());
+  record.set_scene_name(old.scene_name());
+  *record.mutable_shot() = old.shot();
+  *record.mutable_images() = old.images();
+  record.set_scene_images(old.scene_images());
+  record.set_shot_name(old.shot_name());
+  record.set_bare_shot(shot_to_json(bare));
+  record.set_frame_bytes(old.frame_bytes());
+  record.set_film_bytes(film_bytes(bare));
+  record.set_tiles(old.tiles());
 }
 
 }  // namespace
@@ -103,7 +108,7 @@ pb::JobRecord new_job_record(const pb::SubmitRequest& request, const pb::SceneRe
   record.set_scene_images(static_cast<uint32_t>(own - record.mutable_images()->begin()));
   record.set_frame_bytes(
       MemoryBudget::frame_bytes(shot, request.shot().size(), scene.table_lights(), image_bytes));
-  record.set_bare_shot(recorded_json(bare_shot(shot)));
+  record.set_bare_shot(shot_to_json(bare_shot(shot)));
   if (record.ByteSizeLong() > kMaxRecordBytes) {
     throw BadInput(
         "the shot names {} images, and with its settings that is more than a farm records",
@@ -128,16 +133,26 @@ pb::JobRecord new_refinement_record(const pb::SubmitRequest& request, const Job&
 
   pb::JobRecord record = outline_of(request);
   record.set_inherited_samples(finished.shot().samples);
-  record.set_scene(old.scene());
-  record.set_scene_name(old.scene_name());
-  *record.mutable_shot() = old.shot();
-  *record.mutable_images() = old.images();
-  record.set_scene_images(old.scene_images());
-  record.set_shot_name(old.shot_name());
-  record.set_bare_shot(recorded_json(shot));
-  record.set_frame_bytes(old.frame_bytes());
-  record.set_film_bytes(film_bytes(shot));
-  record.set_tiles(old.tiles());
+  copy_frame(old, shot, record);
+  return record;
+}
+
+pb::JobRecord new_restart_record(const Job& unfinished) {
+  const pb::JobRecord& old = unfinished.intended();
+  pb::SubmitRequest request;
+  request.set_request_key(old.request_key());
+  request.set_artist(old.artist());
+  request.set_priority(old.priority());
+  request.set_transient(old.transient());
+  request.set_refines(old.refines());
+  request.set_samples(old.samples());
+  pb::JobRecord record = outline_of(request);
+  copy_frame(old, unfinished.shot(), record);
+  record.set_place(place_of(old));
+  record.set_paused(old.paused());
+  record.set_version(old.version());
+  *record.mutable_restarts() = old.restarts();
+  record.add_restarts(old.number());
   return record;
 }
 

@@ -14,5 +14,12 @@ pb::JobRecord new_job_record(const pb::SubmitRequest& request, const pb::SceneRe
 pb::JobRecord new_job_record(const pb::SubmitRequest& request, const pb::SceneRecord& scene,
                              const Shot& shot);
 pb::JobRecord new_refinement_record(const pb::SubmitRequest& request, const Job& finished);
+// The same order as that of an unfinished job, with nothing of it done.
+pb::JobRecord new_restart_record(const Job& unfinished);
+
+// A job that was started again shares its place with the new one, and comes before it.
+inline std::pair<uint32_t, int> listing_order(const pb::JobRecord& job) {
+  return {place_of(job), job.restarts_size()};
+}
 
 }  // namespace ferry

@@ -101,7 +101,7 @@ class Mender {
     if (!copy.has_value())
       return write_for(copy, {{copy.key(), std::nullopt}, {counts_key, std::nullopt}});
     if (job.number() == 0) return;
-    const bool is_another = known.number() != 0 && job_id(known) != job_id(job);
+    const bool is_another = known.number() != 0 && known.id() != job.id();
     if (is_another || known.ending() != pb::JobRecord::NONE) return;
     Election::Writes writes;
     if (known.progress() > job.progress()) {

@@ -63,7 +63,7 @@ HeldScene::HeldScene(LeaderContext& context, const Membership& membership, pb::S
 void HeldScene::hold_unread_blobs() {
   std::vector<BlobId> named = {blob_id(record_.index())};
   for (const pb::BlobRef& image : record_.images()) named.push_back(blob_id(image));
-  blobs_ = context_.holds.hold(with_aliases(std::move(named), record_.format()));
+  blobs_ = context_.holds.hold(std::move(named));
   unread_blobs_ = context_.holds.hold_everything();
 }
 
@@ -305,8 +305,8 @@ void HeldScene::hold_blobs(const SceneIndex& index) {
   unread_blobs_.reset();
 }
 
-// A scene from an earlier version has no filter until its index is read. It goes on holding every
-// blob, unless none of it was ever confirmed as saved.
+// A scene has no filter until some leader has read its index. It goes on holding every blob, unless
+// none of it was ever confirmed as saved.
 void HeldScene::hold_by_filter() {
   if (knows_its_blobs() || is_held_by_filter_) return;
   is_held_by_filter_ = true;
@@ -501,7 +501,6 @@ pb::ScenePlan HeldScene::plan_for(WorkerNumber worker) const {
   *plan.mutable_index() = record_.index();
   *plan.mutable_images() = record_.images();
   plan.set_is_too_large(is_too_large_for(worker));
-  plan.set_has_former_ids(record_.format() == 0);
   plan.set_repair(is_repaired());
   const std::span<const uint32_t> regions = copies_.regions_of(worker);
   if (is_readable_) plan.mutable_regions()->Add(regions.begin(), regions.end());

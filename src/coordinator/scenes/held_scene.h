@@ -94,7 +94,6 @@ class HeldScene {
   uint64_t first_revision() const { return first_revision_; }
 
   const pb::SceneRecord& record() const { return record_; }
-  pb::BlobRef stored_index() const { return as_stored(record_.index(), record_.format()); }
   const Placement& placement() const { return copies_.placement(); }
   const Holders& holders(uint32_t region) const { return copies_.placement()[region]; }
   // Returns the region's holders that are up and have all its blobs.

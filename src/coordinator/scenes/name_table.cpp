@@ -23,12 +23,7 @@ NameTable::NameTable(const Election::Entries& entries) {
   for (const auto& [key, value] : entries) {
     if (!key.starts_with(kPrefix)) continue;
     pb::NameRecord record;
-    if (BlobId::parse(value)) {
-      record.set_scene(value);
-    } else if (!record.ParseFromString(value)) {
-      continue;
-    }
-    remember(key.substr(strlen(kPrefix)), record);
+    if (record.ParseFromString(value)) remember(key.substr(strlen(kPrefix)), record);
   }
 }
 

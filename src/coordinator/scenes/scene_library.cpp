@@ -57,7 +57,7 @@ SceneLibrary::SceneLibrary(LeaderContext& context, const Membership& membership,
       scene.set_standing(standing, made_already);
     if (scene.record().removed()) names_.erase_all_of(id, context.history);
   }
-  // An earlier version of Ferry may have dropped a scene, and left its filter.
+  // A filter outlasts a scene whose removal was taken back from the workers.
   for (const auto& [key, text] : entries) {
     if (!key.starts_with(HeldScene::kFilterPrefix)) continue;
     if (const auto scene = scenes_.find(key.substr(key.find('/') + 1)); scene != scenes_.end()) {

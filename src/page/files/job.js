@@ -17,9 +17,10 @@ const FILM_PERIOD_MS = 150;
 const FARM_PERIOD_MS = 20000;
 const MOST_STOPS = 8;
 
-// A try that was superseded keeps the samples that it had.
+// A job that was superseded or restarted keeps the samples that it had.
 const hasImage = (job) =>
-  job.superseded_by > 0 || (job.state !== 'CANCELLED' && job.state !== 'FAILED');
+  job.superseded_by > 0 || job.restarted_as > 0 ||
+  (job.state !== 'CANCELLED' && job.state !== 'FAILED');
 
 // Whether one's tiles can stand in for the other's.
 function isSameShape(job, other) {
@@ -250,6 +251,8 @@ class JobView {
           rays > 0 && ['Hops for each ray', (job.counters.hops / rays).toFixed(2)],
           job.previous_try > 0 && ['Previous try', linkTo(job.previous_try)],
           job.next_try > 0 && ['Next try', linkTo(job.next_try)],
+          job.restarts > 0 && ['Restart of', linkTo(job.restarts)],
+          job.restarted_as > 0 && ['Started again as', linkTo(job.restarted_as)],
           job.kept_seconds > 0 && ['Kept for', duration(job.kept_seconds)],
         ]),
         h('a', {class: 'link', href: `#/regions/${job.scene}`}, 'The scene’s regions'));
@@ -263,8 +266,13 @@ export function jobView(main, signal, number) {
   poll(FARM_PERIOD_MS, signal, () => lookAtFarm(signal));
   poll(JOB_PERIOD_MS, signal, async () => {
     let job = await ask(`/v1/jobs/${number}`, signal);
+    follows ??= job.next_try === 0 && job.restarted_as === 0;
+    // One that has expired has nothing to show but its successor.
+    if (job.restarted_as > 0 && (follows || !job.scene)) {
+      location.replace(`#/jobs/${job.restarted_as}`);
+      return;
+    }
     view ??= new JobView(main, signal, job);
-    follows ??= job.next_try === 0;
     view.takeNews(job);
     while (follows && job.next_try > 0) {
       job = await ask(`/v1/jobs/${job.next_try}`, signal);

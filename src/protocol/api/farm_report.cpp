@@ -156,6 +156,7 @@ std::string report_farm(const pb::FarmInfo& farm) {
 }
 
 std::string report_job(const pb::JobInfo& job) {
+  if (job.scene().empty()) return fmt::format("Job {} was {}.\n", job.job(), job.reason());
   Table table{
       {"Job", std::to_string(job.job())},
       {"State", state_name(job.state()) + (job.reason().empty() ? "" : ": " + job.reason())},
@@ -168,6 +169,7 @@ std::string report_job(const pb::JobInfo& job) {
   const auto add_time = [&](const char* name, double at) {
     if (at > 0) table.push_back({name, "after " + format_duration(at - job.submitted_at())});
   };
+  if (job.restarts() != 0) table.push_back({"Restarts", fmt::format("job {}", job.restarts())});
   if (job.has_allowed()) table.push_back({"Allowed", job.allowed()});
   if (job.starts_in_s() > 0) table.push_back({"Starts in", estimate(job.starts_in_s())});
   if (job.ends_in_s() > 0) table.push_back({"Ends in", estimate(job.ends_in_s())});

@@ -215,7 +215,7 @@ HttpRequest encode_request(const Request& request) {
   for (int i = 0; i < fields.field_count(); ++i) {
     const std::string& name = fields.field(i)->name();
     if (route.path.find('{' + name + '}') != std::string_view::npos) continue;
-    // A zero is left out, so that an older farm need not know a field that is not used.
+    // A zero is left out, since it means the same as no value.
     if (!fields.field(i)->is_repeated() &&
         !message.GetReflection()->HasField(message, fields.field(i)))
       continue;

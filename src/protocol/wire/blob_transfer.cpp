@@ -1,6 +1,5 @@
 #include "protocol/wire/blob_transfer.h"
 
-#include "base/former_ids.h"
 #include "store/byte_stream.h"
 
 namespace ferry {
@@ -109,7 +108,7 @@ void download_into(Endpoint& endpoint, const pb::BlobRef& blob, BlobRoute route,
     on_chunk();
     if (bytes.size() < blob.bytes()) return resume("");
     runtime.offload(
-        Runtime::Pool::kCompute, [&bytes, blob] { return is_sound_copy(blob_id(blob), bytes); },
+        Runtime::Pool::kCompute, [&bytes, blob] { return BlobId::of(bytes) == blob_id(blob); },
         [&bytes, id = blob.id(), resume](const Result<bool>& is_sound) {
           if (is_sound.value.value_or(false)) return resume("");
           bytes.clear();

@@ -219,6 +219,7 @@ void ScriptedFarm::add_finished_jobs(uint32_t count, Frame frame) {
   for (uint32_t i = 0; i < count; ++i) {
     pb::JobRecord record = new_job_record(order(frame), scene);
     record.set_number(farm.next_job());
+    record.set_id(new_job_id(record, farm.id()));
     farm.set_next_job(record.number() + 1);
     record.set_ending(pb::JobRecord::DONE);
     record.set_ending_order(record.number());
@@ -231,7 +232,7 @@ void ScriptedFarm::add_finished_jobs(uint32_t count, Frame frame) {
         {.writes = {{kDataPrefix + Job::record_key(record.number()), record.SerializeAsString()},
                     {kDataPrefix + FarmState::kKey, farm.SerializeAsString()}}},
         "script");
-    script_.finished.insert(job_id(record));
+    script_.finished.insert(record.id());
     for (const uint32_t place : {i, i + 2})
       workers_[place % workers_.size()]->blobs().add(blob_id(record.shot()));
     finished_tiles_ = record.tiles();

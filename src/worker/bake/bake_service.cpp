@@ -132,7 +132,7 @@ class Output final : public BlobSink {
 
  private:
   void write(const BlobId& id, uint64_t size, uint64_t offset, ByteView bytes) {
-    blobs_.write_chunk(id, size, offset, bytes, reserve_, BlobStore::Sender::kAnyone, payer_);
+    blobs_.write_chunk(id, size, offset, bytes, reserve_, payer_);
   }
 
   BlobStore& blobs_;

@@ -110,8 +110,7 @@ void BlobFetcher::store(const pb::BlobRef& blob, const Sources& sources, const T
     context_.runtime.try_in(
         Runtime::Pool::kDisk,
         [&blobs = context_.blobs, blob, offset, chunk = std::move(chunk)] {
-          blobs.write_chunk(blob_id(blob), blob.bytes(), offset, bytes_of(chunk), 0,
-                            BlobStore::Sender::kWorker);
+          blobs.write_chunk(blob_id(blob), blob.bytes(), offset, bytes_of(chunk));
         },
         resume);
   };

@@ -46,7 +46,7 @@ pb::Response carry_out(BlobStore& blobs, const pb::Request& request) {
     const pb::BlobChunk& chunk = request.write_blob();
     try {
       blobs.write_chunk(blob_id(chunk.blob()), chunk.blob().bytes(), chunk.offset(),
-                        bytes_of(chunk.data()), request.reserve(), BlobStore::Sender::kAnyone,
+                        bytes_of(chunk.data()), request.reserve(),
                         {request.payer().artist(), request.payer().times_spare(),
                          request.payer().bytes_beside()});
     } catch (const OverShare& refusal) {

@@ -40,12 +40,6 @@ BlobSync::BlobSync(const WorkerContext& context, BlobFetcher& fetcher, FindIndex
 void BlobSync::apply(const pb::ScenePlan& plan) {
   std::vector<Blob> common{{blob_id(plan.index()), plan.index().bytes()}};
   for (const pb::BlobRef& image : plan.images()) common.push_back({blob_id(image), image.bytes()});
-  if (plan.has_former_ids()) {
-    for (Blob& blob : common) {
-      context_.blobs.doubt(blob.id);  // The scrub then comes to it first, and lists its alias.
-      blob.id = blob.id.alias();
-    }
-  }
   Scene& scene = scenes_[plan.index().id()];
   scene.common = std::move(common);
   scene.repair = plan.repair();

@@ -9,9 +9,6 @@ namespace {
 constexpr const char* kDraft = "library/draft";
 constexpr const char* kFile = "library/mark";
 
-// Earlier versions of Ferry write and read only these, which have a checksum of their own.
-constexpr size_t kFirstBytes = 3 * sizeof(uint64_t);
-
 Bytes encode(const pb::LibraryMark& mark) {
   Bytes bytes;
   put(bytes, uint64_t{mark.farm()});
@@ -27,14 +24,10 @@ Bytes encode(const pb::LibraryMark& mark) {
 
 MarkKeeper::MarkKeeper(Runtime& runtime, Disk& disk) : runtime_(runtime), disk_(disk) {
   Bytes bytes = encode({});
-  bool is_short = false;
   try {
-    disk.read_at(kFile, 0, std::span(bytes).first(kFirstBytes));
-    disk.read_at(kFile, kFirstBytes, std::span(bytes).subspan(kFirstBytes));
-  } catch (const BadInput&) {
-    is_short = true;
+    disk.read_at(kFile, 0, bytes);
   } catch (const Error&) {
-    // The checksums tell how much of it was read.
+    return;
   }
   ByteReader reader(bytes);
   mark_.set_farm(reader.get<uint64_t>());
@@ -42,11 +35,7 @@ MarkKeeper::MarkKeeper(Runtime& runtime, Disk& disk) : runtime_(runtime), disk_(
   reader.take(sizeof(uint64_t));
   mark_.set_next_job(static_cast<uint32_t>(reader.get<uint64_t>()));
   mark_.set_serial(reader.get<uint64_t>());
-  if (encode(mark_) == bytes) return;
-  mark_.clear_next_job();
-  mark_.clear_serial();
-  if (!std::equal(bytes.begin(), bytes.begin() + kFirstBytes, encode(mark_).begin())) mark_.Clear();
-  found_an_old_form_ = is_short && mark_.farm() != 0;
+  if (encode(mark_) != bytes) mark_.Clear();
 }
 
 void MarkKeeper::keep(const pb::LibraryMark& mark) {

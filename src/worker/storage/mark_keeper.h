@@ -14,8 +14,6 @@ class MarkKeeper {
   MarkKeeper(Runtime& runtime, Disk& disk);
 
   const pb::LibraryMark& mark() const { return mark_; }
-  // Whether the mark that it found was written by a version of Ferry that kept no RecordCopies.
-  bool found_an_old_form() const { return found_an_old_form_; }
   void keep(const pb::LibraryMark& mark);
 
  private:
@@ -24,7 +22,6 @@ class MarkKeeper {
   Runtime& runtime_;
   Disk& disk_;
   pb::LibraryMark mark_;
-  bool found_an_old_form_ = false;
   bool is_writing_ = false;
   bool is_written_ = true;
 };

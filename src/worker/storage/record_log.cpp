@@ -60,11 +60,6 @@ RecordLog::RecordLog(Runtime& runtime, Disk& disk, uint64_t max_bytes)
   }
 }
 
-void RecordLog::erase_all() {
-  for (const File& file : std::exchange(files_, {})) disk_.remove(file.name());
-  bytes_ = 0;
-}
-
 void RecordLog::add(File file) {
   bytes_ += in_blocks(file.bytes);
   files_.push_back(file);

@@ -19,8 +19,6 @@ class RecordLog {
   // Blocks, to list the files.
   RecordLog(Runtime& runtime, Disk& disk, uint64_t max_bytes = kMaxBytes);
 
-  // Blocks. Call it before anything is kept.
-  void erase_all();
   void keep(const pb::RecordCopies& copies, Endpoint::Respond respond);
   // A file that is damaged is left out, since other workers have its copies.
   void read(uint64_t from, const Endpoint::Respond& respond) const;

@@ -19,6 +19,8 @@ Scrubber::Scrubber(const WorkerContext& context)
 }
 
 void Scrubber::step() {
+  if (context_.cluster.number == kNoWorker)
+    return context_.runtime.after(kLeastPatrolGap, [this] { step(); });
   if (context_.runtime.now() >= next_patrol_) patrol();
   context_.runtime.offload(
       Runtime::Pool::kDisk, [&blobs = context_.blobs] { return blobs.scrub(); },

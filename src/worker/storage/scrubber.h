@@ -7,6 +7,9 @@ namespace ferry {
 // Verifies a worker's blobs in the background, so that a damaged copy is replaced while another
 // still exists. Blobs that are in doubt, or unread since a restart, are read as fast as the disk
 // allows. The rest are read in an endless slow cycle, which slows further while a job is traced.
+//
+// It begins once a leader has admitted the worker, since what looks like damage to a worker of the
+// wrong version may be sound.
 class Scrubber {
  public:
   explicit Scrubber(const WorkerContext& context);

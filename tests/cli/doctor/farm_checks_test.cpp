@@ -63,8 +63,8 @@ TEST_F(FarmChecks, AStandbyThatReachesNoEtcdMemberIsAProblem) {
   expect(Verdict::kProblem, "reaches no etcd member");
 }
 
-TEST_F(FarmChecks, ACoordinatorThatGivesNoFingerprintIsNotSaidToHaveAnotherKey) {
-  visits_[1].info->set_key_fingerprint("one");
+TEST_F(FarmChecks, ACoordinatorWithAnotherKeyIsAProblem) {
+  for (Visit& visit : visits_) visit.info->set_key_fingerprint("one");
   EXPECT_EQ(check_farm(visits_).worst(), Verdict::kFine);
   visits_[0].info->set_key_fingerprint("another");
   expect(Verdict::kProblem, "has another farm.key");

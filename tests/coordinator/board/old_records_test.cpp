@@ -1,7 +1,5 @@
 #include <gmock/gmock.h>
 
-#include <regex>
-
 #include "coordinator/board/job_board.h"
 #include "coordinator/leader_parts.h"
 #include "render/film/film_layout.h"
@@ -21,6 +19,7 @@ class OldRecords : public ::testing::Test {
     request.set_shot(shot_to_json({.width = 3 * kTileSide, .height = 2 * kTileSide, .samples = 4}));
     pb::JobRecord record = new_job_record(request, leader_.scene().record());
     record.set_number(number);
+    record.set_id(new_job_id(record, 1));
     record.set_samples(4);
     record.set_least_samples(4);
     record.set_ending(pb::JobRecord::DONE);
@@ -117,52 +116,12 @@ TEST_F(OldRecords, AJobThatIsSetAsideExpiresWithTheStrays) {
   EXPECT_THAT([&] { board.find(2); }, ThrowsMessage<NotFound>(HasSubstr("has expired")));
 }
 
-// Its leaders exit at any other key, so a farm could not go back to it.
-TEST_F(OldRecords, ANewRecordsShotHasOnlyKeysThatTheFirstVersionKnows) {
-  Shot shot;
-  shot.camera.near_clip = 1;
-  shot.camera.far_clip = 2;
-  pb::SubmitRequest request;
-  request.set_shot(shot_to_json(shot));
-  const std::string recorded = new_job_record(request, leader_.scene().record()).bare_shot();
-  std::set<std::string> keys;
-  const std::regex key("\"(\\w+)\":");
-  for (std::sregex_iterator i(recorded.begin(), recorded.end(), key), end; i != end; ++i)
-    keys.insert(i->str(1));
-  std::istringstream known(
-      "resolution spp bounces seed clamp regularize crop overscan aovs transparent_sky half_floats "
-      "color_space convert_colors filter shape radius camera position look_at up mirrored fov "
-      "fov_axis lens_radius focus_distance orthographic_height exposure lights groups objects "
-      "materials");
-  for (std::string one; known >> one;) keys.erase(one);
-  EXPECT_THAT(keys, ::testing::IsEmpty());
-}
-
-TEST_F(OldRecords, AJobOfFormatZeroHasItsBlobsHeldUnderTheirAliases) {
-  pb::SceneRecord scene = leader_.scene().record();
-  scene.clear_format();
-  entries_[HeldScene::kPrefix + scene.index().id()] = scene.SerializeAsString();
-  pb::JobRecord record = finished_job(1);
-  record.clear_format();
-  store(record);
-  elect();
-
-  EXPECT_THAT(library_->find("yard").info().unreadable(), HasSubstr("push it again"));
-  EXPECT_EQ(blob_id(info(1).index()), blob_id(scene.index()).alias());
-  EXPECT_EQ(blob_id(info(1).shot()), blob_id(record.shot()).alias());
-  for (const pb::BlobRef& blob : {info(1).index(), info(1).shot()})
-    EXPECT_TRUE(leader_.context.holds.is_needed(blob_id(blob)));
-}
-
-TEST_F(OldRecords, AJobsIdDependsOnItsFarmAndItsSamplesUnlessItIsOfFormatZero) {
+TEST_F(OldRecords, AJobsIdDependsOnItsFarmAndItsSamples) {
   pb::JobRecord record = finished_job(1);
   const JobId id = new_job_id(record, 1);
   EXPECT_NE(new_job_id(record, 2), id);
   replace(record, "\"spp\": 4", "\"spp\": 8");
   EXPECT_NE(new_job_id(record, 1), id);
-
-  const uint64_t hash = hash_of(hash_text(record.scene()), hash_text(record.shot().id()), 0);
-  EXPECT_EQ(job_id(record), uint64_t{1} << 32 | hash >> 32);
 }
 
 }  // namespace

@@ -90,6 +90,7 @@ TEST_F(RetentionTest, ADrainWaitsForACancelledJobsLostTileUntilThatJobHasHadItsT
   record.set_started_at(1);
   record.set_least_samples(1);
   Job& job = add(record);
+  job.open();
   for (WorkerNumber worker = 0; worker < kWorkers; ++worker)
     workers_.get()[worker].unreported_below = 0;
   workers_.get().set_draining(0, true);

@@ -152,14 +152,6 @@ TEST(HttpServer, RefusesAClientOfAnotherVersionAndServesOneThatStatesNone) {
   EXPECT_THAT(stating(kApiVersion + 1)->body, HasSubstr("install the farm's version"));
   EXPECT_EQ(http.Get("/v1/farm")->status, 200);
   EXPECT_EQ(http.Get("/v1/farm", {{"Accept", kProtobufMediaType}})->status, 200);
-
-  // The `ferry` of version 1 sent this and no more.
-  WebClient first(address_in(server.url(), std::nullopt), std::nullopt);
-  const std::chrono::seconds patience(60);
-  EXPECT_THAT(
-      first.send({"GET", "/v1/farm", "", {{"Accept", kProtobufMediaType}}}, {patience, patience})
-          .body,
-      HasSubstr("speaks version 1"));
   EXPECT_EQ(server.requests().size(), 3);
 }
 

@@ -66,7 +66,7 @@ TEST(SceneLibrary, RemovesASceneWithAnyNumberOfNames) {
   LeaderParts leader;
   Election::Entries entries = LeaderParts::entries();
   for (int shot = 0; shot < 300; ++shot)
-    entries[fmt::format("names/sh{}", shot)] = LeaderParts::scene_id();
+    entries[fmt::format("names/sh{}", shot)] = LeaderParts::name_record();
   SceneLibrary library(leader.context, leader.membership, leader.directory, entries);
   library.remove(library.find("sh299"), "");
   leader.workers.run_for(1s);
@@ -88,7 +88,7 @@ TEST(SceneLibrary, AnIdIsNeverTakenForAName) {
   LeaderParts leader;
   const std::string id = BlobId::of(bytes_of(std::string("gone"))).hex();
   Election::Entries entries = LeaderParts::entries();
-  entries["names/" + id] = LeaderParts::scene_id();
+  entries["names/" + id] = LeaderParts::name_record();
   SceneLibrary library(leader.context, leader.membership, leader.directory, entries);
   EXPECT_THROW(library.find_by_id(id), NotFound);
   EXPECT_THROW(check_scene_name(id), BadInput);

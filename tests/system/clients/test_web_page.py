@@ -9,9 +9,10 @@ import urllib.parse
 import numpy
 from browser import Browser, read_png
 from farm import FarmTest
-from harness import read_exr
+from harness import ROOT, read_exr
 from local_farm import wait_until
 from selenium.webdriver import ActionChains, Keys
+from stored_farm import restore
 
 ENDLESS = ("--shot", "waterfront", "--resolution", "320x180", "--spp", 60000)
 SMALL = ("--shot", "waterfront", "--resolution", "96x64", "--spp", 4)
@@ -354,3 +355,21 @@ class Leaders(PageTest):
         self.browser.await_text("#refusal", "only they or an operator may change it")
         self.browser.press("Pause", f"#job-{own}")
         self.browser.await_text(f"#job-{own} .badge", "paused")
+
+
+class Upgraded(PageTest):
+    def test_a_job_that_was_started_again_points_to_the_new_one(self):
+        restore(self.start_farm(3), ROOT / "tests/released/289be607-farm/farm.tar.xz")
+        self.farm.up()
+        old = next(job["job"] for job in self.status()["jobs"] if job["artist"] == "bob")
+        new = self.await_status(old, lambda s: s["restarted_as"], "its restart")["restarted_as"]
+        browser = self.enterContext(Browser(self.folder))
+        browser.open(self.farm.leader()[1], f"jobs/{old}")
+        browser.await_text(".reason", f"again as job {new}")
+        browser.find(f"aside a[href='#/jobs/{new}']").click()
+        browser.await_text("h1", f"Job {new}")
+
+        self.ferry("remove", "cards", "--images")
+        browser.find(f"aside a[href='#/jobs/{old}']").click()
+        wait_until(lambda: browser.driver.current_url.endswith(f"#/jobs/{new}"), "the new job")
+        self.assertEqual(browser.faults(), [])

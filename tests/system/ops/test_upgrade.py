@@ -4,11 +4,16 @@ import json
 import pathlib
 import re
 import shutil
+import sys
 
 from farm import FarmTest
-from harness import FERRY, FerryTest
+from harness import FERRY, ROOT, FerryTest
 from local_farm import wait_until
+from stored_farm import records_of, stop_nodes
 from test_etcd_members import ask, encode
+
+sys.path.append(str(ROOT / "python"))
+import ferry
 
 
 class Upgrade(FarmTest):
@@ -168,25 +173,73 @@ class LaterVersion(FarmTest):
         self.upgrade((note, note[:-1] + bytes([note[-1] ^ 1])))
         self.assertIn("Workers baked", self.ferry("push", source).stderr)
 
-    def test_an_unfinished_job_pauses_until_the_farm_goes_back(self):
+    def test_an_unfinished_job_starts_again_at_each_change_of_kernel(self):
         self.start_farm(workers=2)
         source = self.triangle("sail")
         self.ferry("push", source)
         finished = self.finish("sail")
-        unfinished = self.detach("sail", "--resolution", "640x360", "--spp", 60000)
-        self.upgrade(OTHER_PROBE)
+        jobs = [self.detach("sail", "--resolution", "640x360", "--spp", 60000)]
+        for replacements in ([OTHER_PROBE], []):
+            self.await_progress(jobs[-1], 1e-9)
+            self.upgrade(*replacements)
+            jobs.append(self.await_status(jobs[-1], lambda s: s["restarted_as"], "its restart")["restarted_as"])
+            self.assert_image_stays(finished)
+            self.assert_farm_renders(["sail"], self.reference(source))
+            wait_until(lambda: self.rays_traced_for(jobs[-1]) > 0, "its rays")
+            self.assertEqual(self.rays_traced_for(jobs[-2]), 0)
+        self.assertIn(f"Job {jobs[-1]} is cancelled", self.ferry("cancel", jobs[0]).stderr)
 
-        status = self.status(unfinished)
+    def test_a_job_whose_scene_cannot_be_read_pauses_until_the_farm_goes_back(self):
+        self.start_farm(workers=2)
+        self.ferry("push", self.triangle("sail"))
+        job = self.detach("sail", "--resolution", "640x360", "--spp", 60000)
+        self.upgrade(other_format(b"FerryIx"))
+        status = self.await_status(job, lambda s: "push it again" in s["reason"], "its reason")
         self.assertEqual(status["state"], "paused")
-        self.assertIn("begun by another version", status["reason"])
-        self.assert_image_stays(finished)
-        self.assert_farm_renders(["sail"], self.reference(source))
-        # Its progress may still rise, as what the old workers had synced gets its second copy.
-        self.assertEqual(self.rays_traced_for(unfinished), 0)
+        self.assertEqual(self.rays_traced_for(job), 0)
 
         self.upgrade()
-        self.await_status(unfinished, lambda s: s["state"] == "running", "the job to go on")
-        wait_until(lambda: self.rays_traced_for(unfinished) > 0, "its rays")
+        self.await_status(job, lambda s: s["state"] == "running", "the job to go on")
+        wait_until(lambda: self.rays_traced_for(job) > 0, "its rays")
+
+    def test_a_full_queue_is_restarted_once_and_in_order_though_leaders_die_meanwhile(self):
+        farm = self.start_farm(workers=3)
+        self.ferry("push", self.triangle("sail"))
+        client = ferry.Farm(farm.file)
+
+        def submit(place):
+            order = {"key": str(place), "artist": f"artist-{place}"}
+            return client.submit("sail", None, {"spp": 60000, "resolution": [256, 256]}, **order).number
+
+        old = []
+        with self.assertRaisesRegex(ferry.RefusedForNow, "unfinished jobs"):
+            while True:
+                old.append(submit(len(old)))
+        stop_nodes(farm)
+        later = another_version(self, OTHER_PROBE)
+        for process in farm.processes("coordinator") + farm.processes("worker"):
+            farm.restart(process, later)
+
+        def restarts():
+            return sum(key.startswith(b"/ferry/data/jobs/") for key in records_of(farm)) - len(old)
+
+        wait_until(restarts, "the first restart")
+        seen = []
+        while (count := restarts()) < len(old):
+            seen.append(count)
+            for coordinator in farm.processes("coordinator"):
+                farm.kill(coordinator)
+                farm.restart(coordinator, later)
+            wait_until(lambda: restarts() >= min(count + 40, len(old)), "more restarts")
+        self.assertTrue(seen, "no leader died half-way")
+
+        jobs = client.status()["jobs"]
+        new = [job["job"] for job in jobs[1::2]]
+        self.assertEqual([(job["job"], job["restarted_as"]) for job in jobs[::2]], list(zip(old, new, strict=True)))
+        self.assertEqual([(job["restarts"], job["restarted_as"]) for job in jobs[1::2]], [(job, 0) for job in old])
+        self.assertEqual([submit(place) for place in range(len(old))], new)
+        heir = client.submit("sail", artist="artist-0", supersedes=old[0])
+        self.assertEqual(client.job(old[0]).info()["superseded_by"], heir.number)
 
     def test_malformed_records_of_the_farm_and_of_a_worker_cost_no_job(self):
         farm = self.start_farm(workers=2)

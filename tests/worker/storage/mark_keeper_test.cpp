@@ -25,38 +25,16 @@ TEST(MarkKeeper, TheLastMarkOutlastsAPowerLossAndADamagedOneIsNone) {
   disk.lose_power();
   EXPECT_EQ(MarkKeeper(process, disk).mark().SerializeAsString(), mark.SerializeAsString());
 
-  // The first three words have a checksum of their own, and so outlast damage to the rest.
   const Bytes sound = *disk.files().at("library/mark").content;
   for (size_t place = 0; place < sound.size(); ++place) {
     Bytes damaged = sound;
     damaged[place] ^= 1;
     disk.write_at("library/mark", 0, damaged);
     const pb::LibraryMark found = MarkKeeper(process, disk).mark();
-    EXPECT_EQ(found.scenes_version(), place < 3 * sizeof(uint64_t) ? 0 : 3);
+    EXPECT_EQ(found.scenes_version(), 0);
     EXPECT_EQ(found.next_job(), 0);
     EXPECT_EQ(found.serial(), 0);
   }
-}
-
-TEST(MarkKeeper, ReadsTheShorterMarkOfEarlierVersions) {
-  World world;
-  simulator::Ledger ledger(world.timeline);
-  simulator::SimulatedDisk disk(world.timeline, ledger, 0);
-  simulator::Process process(world.timeline, world.hardware, 0, [](const std::string&) {});
-  MarkKeeper keeper(process, disk);
-  pb::LibraryMark mark;
-  mark.set_scenes_version(3);
-  mark.set_next_job(7);
-  keeper.keep(mark);
-  world.run_for(1s);
-  EXPECT_EQ(MarkKeeper(process, disk).mark().next_job(), 7);
-
-  Bytes shorter(3 * sizeof(uint64_t));
-  disk.read_at("library/mark", 0, shorter);
-  disk.remove("library/mark");
-  disk.write_at("library/mark", 0, shorter);
-  EXPECT_EQ(MarkKeeper(process, disk).mark().scenes_version(), 3);
-  EXPECT_EQ(MarkKeeper(process, disk).mark().next_job(), 0);
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ class Lobby {
   struct Notice {
     LogEnd end;
     bool on_probation = false;  // Its etcd has been started from a disk that may have lost writes.
-    uint64_t cluster = 0;       // The id in its log. An earlier version gives none.
+    uint64_t cluster = 0;       // The id in its log, if it has one.
     std::string token;          // Of the cluster that it is ready to found, if any.
   };
 
