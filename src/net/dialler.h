@@ -5,9 +5,11 @@
 #include <unordered_map>
 
 #include "net/framing.h"
+#include "net/link_sizes.h"
 #include "net/link_tls.h"
 #include "net/name_cache.h"
 #include "net/send_queues.h"
+#include "net/waiting_messages.h"
 #include "runtime/asio_runtime.h"
 
 namespace ferry {
@@ -19,10 +21,8 @@ class Dialler {
  public:
   static constexpr size_t kLinksKeptOpen = 100;
 
-  // `queued_bytes` is for the kernel's buffers of all links. `tls` is null on a farm without
-  // secrets.
-  Dialler(AsioRuntime& runtime, NameCache& names, int buffer_bytes, size_t queued_bytes,
-          const LinkTls* tls);
+  // `tls` is null on a farm without secrets.
+  Dialler(AsioRuntime& runtime, NameCache& names, const LinkSizes& sizes, const LinkTls* tls);
 
   void report_to(std::function<void(const Address&)> on_broken);
 
@@ -31,6 +31,7 @@ class Dialler {
 
   size_t backlog() const { return backlog_; }
   size_t backlog(const Address& to) const;
+  const LinkTroubles& troubles() const { return troubles_; }
 
  private:
   struct Link {
@@ -44,6 +45,7 @@ class Dialler {
     std::unique_ptr<TlsSession> tls;
     bool has_said_hello = false;
     std::deque<Bytes> messages;
+    WaitingMessages waiting;
     size_t framed = 0;  // The bytes of the first message that have been taken for writing.
     Bytes unsent;       // What the socket must take next, as it will be on the wire.
     size_t backlog = 0;
@@ -57,7 +59,7 @@ class Dialler {
 
   Link& add_link(const Address& to, Duration pause);
   void dial(Link& link);
-  void connect(Link& link, Endpoints endpoints);
+  void connect(Link& link, Endpoints endpoints, std::error_code last_error);
   void greet(Link& link);
   void shake_hands(Link& link, ByteView input);
   void refuse(Link& link);
@@ -65,19 +67,26 @@ class Dialler {
   void write(Link& link);
   ByteView take_frames(Link& link);
   void keep_unsent(Link& link, ByteView bytes);
+  void give_up_dialling(Link& link, std::string_view why);
+  void note_closed(Link& link);
+  void note_stalled(Link& link);
   void fail(Link& link);
+  static uint64_t acknowledged_by_now(Link& link);
+  void count_late_messages();
   static bool has_got_nowhere(Link& link);
   void fail_stalled();
   void close_unused();
 
   AsioRuntime& runtime_;
   NameCache& names_;
-  const int buffer_bytes_;
+  const LinkSizes::End sizes_;
   SendQueues queues_;
   const LinkTls* const tls_;
   std::function<void(const Address&)> on_broken_;
   std::unordered_map<Address, Link> links_;
   size_t backlog_ = 0;
+  LinkTroubles troubles_;
+  Alarm first_late_;
   Bytes frames_;  // These two are scratch space for one write.
   Bytes records_;
   uint8_t unwanted_ = 0;

@@ -19,6 +19,8 @@ void check(const Frame& frame, const PathRay& path) {
   if (path.depth() > frame.shot.bounces) throw ImpossibleRay("a ray has bounced too often");
   if (!frame.objects.has_solids(path.solids))
     throw ImpossibleRay("a ray is in no medium that the shot has");
+  if (!frame.objects.has_classes(path.unlinked, path.counted_lights))
+    throw ImpossibleRay("a ray has left no object that the shot has");
   check(frame, path.retrace.label);
 }
 
@@ -147,11 +149,13 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
     if (RayRecord::is_shadow(reader)) {
       const Cursor cursor = RayRecord::read(reader, shadow, caster_.carried());
       check(*frame_, shadow.label);
+      outbox_.note_crossing(attempt, shadow);
       resume(attempt, shadow, Cast::of_shadow(*frame_, shadow, cursor), shadows_);
       continue;
     }
     const Cursor cursor = RayRecord::read(reader, path, hit, caster_.carried());
     check(*frame_, path);
+    outbox_.note_crossing(attempt, path);
     if (path.bounce == 0) path = start_path(*frame_, path.key);
     if (cursor.site != kNoSite) {
       resume(attempt, path, Cast::of_path(*frame_, path, hit, cursor), paths_);
@@ -303,6 +307,7 @@ void BundleTracer::shade_landed() {
   for (size_t i = 0; i < landed_.size(); ++i) {
     Landing& landing = landings_[i];
     if (landing.lacks_page()) {
+      outbox_.note_crossing(landed_.attempts[i], *landing.path);
       output_.parked.push_back({outbox_.ticket(landed_.attempts[i]), *landing.path, landing.hit,
                                 std::move(landing.reads)});
       if (const CarriedInstance* instance = caster_.carried().instance_of(landing.hit, map_))

@@ -11,6 +11,7 @@ from prototypes import SceneWriter
 from shot.camera import Framing
 from shot.lights import place_lights
 from shot.settings import RenderSettings, check_pass
+from shot.visibility import object_settings
 from stream import blaming
 
 
@@ -45,6 +46,7 @@ def translate(request, stream):
     shot = (
         settings.shot_keys | framing.shot_keys() | {"lights": lights, "materials": writer.material_overrides}
     )
+    shot["objects"] = object_settings(context, {name: one.visibility for name, one in writer.objects.items()})
     opens, closes = framing.shutter()
     writer.movers.refuse_those_that_move(opens, closes)
     if stage.is_animated:
