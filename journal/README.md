@@ -27,6 +27,9 @@ the commits that it cites.
 | [long-itineraries](long-itineraries.md) † | How does a ray find its place after a hop? | Its cursor says how far it has got, and the receiver skips the map before that. | A farm 1.6 times as fast on overlapping instances |
 | [rays-by-region](rays-by-region.md) | What if a ray's region is on disk? | Rays wait, and one read serves them all. | Up to nine tenths fewer reads |
 | [texture-pages](texture-pages.md) | Fetch a texture page, or send the hit to it? | Fetch the page, and park the hit meanwhile. | 0.07 hops a path on `street`, against 1.27 |
+| [typed-rays](typed-rays.md) | How does a ray gain a field? | Each field has one meaning, and only the codec packs them, from one list. | Room for 63 parts, and an unused one costs no byte |
+| [packets-and-windows](packets-and-windows.md) | Why did links crawl on 400 workers? | They kept packets of 2 KB, and BBR throttled them. Packets grow again, and links use Reno. | A p99 delay of 0.7 s on one machine, down from 13.5 |
+| [clamp-by-turn](clamp-by-turn.md) | Why did a clamp leave workers idle? | Open pieces kept every sample. A sample is clamped where it is traced, unless it is split. | A simulated cold frame idles 9%, down from 26% |
 
 ## Balance
 
@@ -37,6 +40,7 @@ the commits that it cites.
 | [balance](balance.md) † | How is every worker kept busy? | By work stealing, with speculation on overdue pieces. | The busiest worker does 1.05 times the mean on `waterfront`, down from 1.62 |
 | [market](market.md) | Can `market` be made faster on 400 workers? | Hardly. Replicas for each row of workers lost on real machines, and three controllers were deleted. | 61.7 s, against an aim of 45 |
 | [balancing-controllers](balancing-controllers.md) | Which balancing mechanisms pay? | Each was switched off in turn, and three were deleted. | Without assigned replicas `market` beside small jobs takes 13.9 s, not 7.8 |
+| [tunings](tunings.md) | Which figures steer batching, stealing, replicas and the order of jobs? | They are constants in the source, and this entry has them side by side. | - |
 
 ## Sharing the farm
 
@@ -61,6 +65,9 @@ the commits that it cites.
 | [etcd-members](etcd-members.md) | May an etcd member with a doubtful disk vote? | `ferry etcd` holds it back until its vote is harmless. | Without the wait, a write was lost in 8 runs of 8 |
 | [etcd-disks](etcd-disks.md) † | What does etcd do with an old or empty disk? | It exits, or it votes and can lose an acknowledged write. | One of five cases lost a write |
 | [fault-costs](fault-costs.md) † | What did each fault cost on 32 workers? | Every fault stayed within its limit. | A killed worker retried 2.6% of the paths |
+| [job-numbers](job-numbers.md) | How does a restored farm avoid giving a number twice? | Each leader draws random runs of nine-digit numbers. | One chance in 900,000 for each run |
+| [last-copies](last-copies.md) | How soon is a lost copy made again? | At once, and the repair is undone if the worker returns. | 1.5 s, down from 10 |
+| [upgrades](upgrades.md) | What does an upgrade do to an unfinished job? | It starts again as a new job, to which the old one points. | - |
 
 ## Storage and memory
 
@@ -69,10 +76,12 @@ the commits that it cites.
 | [blob-directory](blob-directory.md) | How does the leader know where blobs are? | It follows each worker's changes, a page at a time. | It replaced a census that took 1.1 s of the leader's loop at 1,000 workers |
 | [spreading-blobs](spreading-blobs.md) | How does one blob reach every worker? | Along a binary tree, in the order of asking. | A frame under a new sky in 0.87 s, down from 2.34 |
 | [collecting-blobs](collecting-blobs.md) † | When may a blob be deleted? | The worker offers it, the leader chooses, and any later use withdraws the offer. | 1,000 simulator seeds passed, 712 with a change of leader |
-| [shots-on-disk](shots-on-disk.md) | Who keeps a job's shot? | Two workers, and it counts against the same limit as the image. | A 32 MB sky had taken 13 GB of a farm of 400 |
+| [shots-on-disk](shots-on-disk.md) † | Who keeps a job's shot? | Two workers, and it counts against the same limit as the image. | A 32 MB sky had taken 13 GB of a farm of 400 |
 | [short-of-memory](short-of-memory.md) | What if a worker's regions do not fit? | It evicts little at a time, and reads only for its largest groups of rays. | A quarter short costs 2.5 times the CPU time |
 | [index-memory](index-memory.md) | Why did two of 1,000 workers pass their cap? | Most likely through an uncounted second copy of the index. | A peak of 78 MB, down from 115 |
 | [sockets-disk-and-allocator](sockets-disk-and-allocator.md) | What else counts against a memory cap? | Socket buffers, the page cache and the allocator, so each is bounded. | A direct read of 1 MB takes 161 to 304 µs, against 847 to 911 |
+| [shots-in-etcd](shots-in-etcd.md) | How does a job outlast every disk that had its shot? | etcd has the shot too, compressed. | 64 MB for all shots |
+| [stored-formats](stored-formats.md) | How does a released scene open in every later version? | Each blob has one format with optional sections, and released ones are read in place. | Nothing is rewritten, and ids stay |
 
 ## Finding hits
 
@@ -86,6 +95,7 @@ the commits that it cites.
 | [many-rays-at-once](many-rays-at-once.md) † | How are waits for memory hidden? | 64 rays are in flight, and each step is prefetched. | 1.07 to 1.58 times as fast |
 | [huge-pages](huge-pages.md) | Can regions use huge pages under a cap? | Yes, until the cache first evicts. | 1.05 times as fast on the kitchen |
 | [kernel-speed](kernel-speed.md) | What else makes the kernel faster? | Removing stalls on narrow stores. Most other ideas lost. | 1.07 to 1.10 times as fast |
+| [primitives](primitives.md) | How is a kind of primitive added? | Traversal and the bake are written for a list of kinds, with one `accept()`. | Under 1% more instructions, and 1.3% with a second kind |
 
 ## Shading and lights
 
@@ -98,11 +108,15 @@ the commits that it cites.
 | [light-shaping](light-shaping.md) | How are IES profiles and gobos sampled? | The last node of the light tree weighs each spot by its true beam. | Noise of 0.04 under 169 downlights, down from 0.16 |
 | [linking](linking.md) | How are lights linked to objects, and objects hidden, with no bake? | By one filter in the hit test, and a light tree for each list of objects. | Under 1% more instructions in a shot that links nothing |
 | [textures](textures.md) | How are textures stored and filtered? | In pages of 32 x 32 texels, at a level that the ray chooses. | One sample a pixel reads 2 to 13% of the harbor's textures |
-| [fireflies](fireflies.md) | How are fireflies removed? | By a clamp on each contribution, and by regularization. | The waterfront loses 4.4% of its light |
+| [fireflies](fireflies.md) † | How are fireflies removed? | By a clamp, and by regularization. | The waterfront loses 4.4% of its light |
 | [thin-glass](thin-glass.md) | How does light pass a pane, in any order of regions? | A shadow ray notes the pane, and is then retraced in order. | n + 1 more rays through n panes, and no noise |
 | [fog](fog.md) | How are fog, absorption and camera motion rendered with no bake? | Fog is a closed form, and every ray lights one point in it. | Within 0.4% of Mitsuba 3's mean |
 | [shadow-terminator](shadow-terminator.md) | How is a coarse mesh's shadow edge smoothed? | Only a shadow ray that the flat triangle would refuse is lifted. | 0.4% more instructions |
 | [layers](layers.md) | How do light groups, Cryptomatte and refinement stay exact? | Each is summed in integers, in rounds that all homes share. | A pixel keeps the 16 objects that it sees most |
+| [material-table](material-table.md) | How does a parameter reach textures, overrides and the schema? | From one row of one table. | It had been named in 12 to 18 files |
+| [area-beams](area-beams.md) | How are cones, profiles and images on area lights sampled? | By the shape or by the beam, whichever looks smaller. | A deviation of under 0.4 of the mean, down from 2.6 |
+| [object-visibility](object-visibility.md) | How does an object cast no shadows, with no bias? | A path forks where it meets one. | - |
+| [camera-keys](camera-keys.md) | How does a camera follow its course within the shutter? | By keys where a straight line is furthest from it. | 31 keys at most |
 
 ## Importing and baking
 
@@ -121,6 +135,9 @@ the commits that it cites.
 | [tessellation](tessellation.md) | How fine are subdivision surfaces and displacement? | As their own curvature needs, one face at a time, with no camera. | 38 M triangles in 67 MB |
 | [usd](usd.md) | How is a USD stage read, if it is larger than memory? | By a Python translator on Pixar's library, one payload at a time. | 2.4 GB in 201 MB |
 | [animated-geometry](animated-geometry.md) | How does geometry move from frame to frame? | Each frame is a scene, pushed as an edit of the one before. | The workers bake 1 to 2% of a scene for each later frame |
+| [refusing-wrong-pictures](refusing-wrong-pictures.md) | What if Ferry cannot render what a file asks for? | It exits 2, unless `--allow` names each kind. | 24 kinds |
+| [material-definitions](material-definitions.md) | How do USD's surface shaders keep their definitions? | The translator does the arithmetic, and the material gains only what it could not say. | Under 1% more instructions in a render |
+| [printed-shots](printed-shots.md) | How does a printed shot follow an animated file? | It has a checksum of each value, and those that still match follow the scene. | - |
 
 ## Clients and operations
 
@@ -153,6 +170,7 @@ the commits that it cites.
 | [spin-models](spin-models.md) | Is every order of events safe? | Small Spin models are searched exhaustively. | 3.0 M states in the largest |
 | [fuzzing](fuzzing.md) | Can hostile bytes crash a node? | Fuzzers cover the inputs and the wire, under sanitizers. | 11 findings in the first runs |
 | [newcomer-check](newcomer-check.md) | Can a newcomer find the way from the README to the code? | Yes, but the two journeys had gaps, and some headers promised too much. | Ten behaviours were each found in 2 to 7 files |
+| [guards](guards.md) | How does CI notice a loss of speed? | It counts what speed depends on, and times nothing. | 37 counts |
 
 ## Measurements
 
@@ -163,6 +181,8 @@ the commits that it cites.
 | [speed](speed.md) † | How does a farm of 32 compare with one process? | It comes close once its replicas are warm. | 1.16 to 1.33 times as long |
 | [real-machines](real-machines.md) † | Does it scale from 16 machines to 64? | Warm frames do, and first frames fall short. | 3.4 to 5.3 times as fast when warm |
 | [beside-cycles](beside-cycles.md) | How fast is the kernel beside Cycles? | Faster on the kitchen, with less noise. | 1.3 times Cycles 3.4 and 2.2 times 4.5, with every core busy |
+| [speed-by-version](speed-by-version.md) | How fast was each build on real machines? | It gained until the correctness fixes, which lost it all again. | 24.7 s, then 12, then about 30 |
+| [before-the-release](before-the-release.md) | What changed between the builds before the first release? | Every stored format, the protocol and the pixels. | - |
 
 ## Words in older entries
 

@@ -3,6 +3,8 @@
 **Decision.** A shot may ask for `clamp` and `regularize`. The clamp limits a sample's indirect light, and regularization raises
 roughness to 0.4. The harbor's shots ask for both, with a clamp of 10, or 3 in the street. **Date:** 2027-01-05. **Status:** in use.
 
+**Since this was written,** a farm [clamps most samples where they are traced](clamp-by-turn.md), to the same bits.
+
 ## The problem
 
 The waterfront and the street were speckled at 256 samples, and the waterfront still at 1,024: a hundredth of its pixels had 94% of the

@@ -5,6 +5,8 @@ the free space of every disk that is up, full ones too.
 **Date:** 2027-01-05. **Status:** in use since 60a49dd.
 [docs/operations.md](../docs/operations.md#what-is-stored-and-what-bounds-it) lists all that is stored.
 
+**Since this was written,** [etcd has each shot too](shots-in-etcd.md).
+
 ## The problem
 
 An independent check of 1b1c61a gave three workers small disks and submitted tiny frames with 15,000 lights each. With 1 GB disks,

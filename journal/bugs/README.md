@@ -1,16 +1,13 @@
 # The bugs
 
 Each file is one bug: how it showed, its cause, its fix, the test that shows it, what the fix cost, and the attempts to break the fix.
-Each says who found it. A reproduction such as `worker/swapped-texture` names a
+Most say who found it. A reproduction such as `worker/swapped-texture` names a
 reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger. Neither is in this repository, but each bug's test is.
 
 ## Open
 
-- [The saturated lights of an ACEScg stage are clipped to Rec. 709](lights-clipped-to-rec709.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [Scenes that take turns on tiny workers waste enough work to miss the simulator's bound on time](rival-scenes-waste-work.md)
-- [Rough solid glass shows twice a light that it does not shade](rough-glass-shows-unshaded-light-twice.md)
-- [The copies of tiles that a repair leaves behind stay until their job expires](third-copies-of-tiles-stay.md)
 - [Many jobs on a tight farm of tiny workers shed half their work, and show no progress for minutes](tight-farm-sheds-its-work.md)
 
 ## Fixed: lost data
@@ -29,6 +26,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A member whose store was damaged while it ran gave wrong records](etcd-store-damaged-while-running.md)
 - [`farm up --dir` cut a user's logs](farm-up-cuts-user-logs.md): `client/farm-up-cuts-user-logs`
 - [A file that had failed its check came back after a power loss, and counted as a copy](garbled-file-comes-back.md)
+- [Losses a few seconds apart destroy a scene](last-copies-wait-for-repair.md)
 - [The last resort made three etcd clusters](last-resort-splits-etcd.md): `operator/last-resort-splits-etcd`
 - [`ferry live` lost the page's changes if it could not print a warning](live-dies-with-its-terminal.md)
 - [`ferry live` dropped the page's changes at an editor's save](live-drops-page-changes.md): `client/live-drops-page-changes`
@@ -36,10 +34,12 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Saving after going back to a snapshot deleted newer comments](live-restore-drops-comments.md): `client/live-restore-drops-comments`
 - [After an undo past a Save, `ferry live` dropped values of the page or of the editor](live-undo-and-editor.md)
 - [A push deleted the scene's older version at once, if that had lain idle](older-version-leaves-at-once.md)
+- [The pages knew lights and jobs by their place in a list](pages-match-by-position.md)
 - [On nearly full disks the sky of an accepted job was not repaired](queued-sky-is-not-repaired.md)
 - [An acknowledged refinement lost its shot](refine-loses-its-shot.md): `coordinator/refine-loses-its-shot`
 - [The removal of one name deleted the images of another](removal-takes-another-names-images.md)
 - [A repeated push or removal undid a later push](retry-undoes-later-push.md): `coordinator/repeated-removal-undoes-push`, `client/retry-undoes-later-push`
+- [A shot is lost if both of its disks are, and its job waits for ever](shot-lost-with-two-disks.md)
 - [The sky of an accepted job waited for a disk that was too full, though another could take it](sky-waits-for-the-fullest-disk.md)
 - [The Slurm script deleted the farm.json of a local farm](slurm-deletes-local-farm-file.md)
 - [A blip of the shared folder made the Slurm script delete a running farm](slurm-sweeper-wipes-farm.md)
@@ -106,6 +106,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Displacement read the wrong channel, and float images lost their sign](height-and-normal-channels.md): `import/height-and-normal-channels`
 - [A glTF camera under a hidden node was passed over](hidden-gltf-camera.md)
 - [Absorption ended at the first tinted thing in the water](ice-stops-absorption.md): `render/ice-stops-absorption`
+- [The colour space, wrap or path of an image was misread](image-spaces-misread.md)
 - [An image did not inherit its prim's colour space](images-ignore-their-colour-space.md)
 - [`--camera`, `--variant` and `--time` were ignored for a baked scene](import-options-ignored.md): `client/import-options-ignored`
 - [An instanced lamp that was modelled away from its origin shaded itself](instanced-lamp-shades-itself.md): `render/instanced-lamp-shades-itself`
@@ -114,11 +115,13 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Instances of a mesh with vertex colours all got the first one's tint](instances-share-first-tint.md)
 - [Instances that differed were given the first one's prototype](instances-share-wrong-prototype.md): `import/instances-share-wrong-prototype`
 - [A request key gave the image of another scene or shot](key-of-another-frame.md): `coordinator/one-key-two-frames`, `client/key-ignores-scene`, `promises/key-of-another-scene`
+- [Every copy of a lamp had the visibility of its first instance](lamps-take-first-instances-visibility.md)
 - [A large seed with keys gave several frames the same noise](large-seed-stands-still.md)
 - [A clear light that was a rounding behind a pane was counted twice](light-behind-a-pane-counted-twice.md)
 - [A USD light's connections, and the glow of a mesh light's material, were ignored](light-inputs-ignored.md)
 - [Smooth-shaded boxes let daylight into a sealed room](light-leaks-into-sealed-room.md): `render/light-leaks-into-sealed-room`
 - [USD lights were changed or dropped in silence](lights-changed-in-silence.md): `import/lights-changed-in-silence`
+- [The saturated lights of an ACEScg stage are clipped to Rec. 709](lights-clipped-to-rec709.md)
 - [A light that was linked to a part of an instance shone on nothing](links-in-instances.md)
 - [In a map's coordinates, the position that `ferry live` showed was metres off](live-copies-rounded-position.md)
 - [`ferry live` stopped watching a sky that was not there yet](live-forgets-late-sky.md)
@@ -128,6 +131,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Some MaterialX nodes gave other values than MaterialX's own library](materialx-nodes-differ.md)
 - [A TGA file that starts at its right was mirrored](mirrored-tga.md)
 - [A missing value clip made its mesh vanish](missing-value-clip.md): `import/missing-value-clip`
+- [What moved while the shutter was open was drawn standing still](moving-prims-drawn-still.md): it is refused, since objects do not blur
 - [Hiding one object could hide another](names-collide.md): `render/names-collide`
 - [A normal map under a texture transform was lit from the wrong side](normal-map-turns-with-its-uv.md)
 - [A farm that knew that etcd had gone back in time rendered a name's older scene](old-records-while-keepers-are-down.md)
@@ -144,17 +148,23 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The Python client reset the rest of the fog](python-fog-not-merged.md): `client/python-fog-not-merged`, `promises/python-fog-not-merged`
 - [A reader took the end of an earlier push for the end of its own](reader-believes-earlier-push.md)
 - [Readers of two versions of a file took each other's scene, or waited for ever](readers-of-two-versions.md): `client/readers-ignore-main-file`, `client/readers-deadlock`
+- [Controls that only another renderer reads were ignored](renderers-controls-ignored.md)
+- [After a restore, a job's number goes to another artist's job](restore-reuses-job-number.md)
+- [Rough solid glass shows twice a light that it does not shade](rough-glass-shows-unshaded-light-twice.md)
 - [The roughest coat over metal was up to 1.36 times too bright](roughest-coat-over-metal.md)
 - [A metallic UsdPreviewSurface with an opacity below one became an opaque white mirror](see-through-metal-turns-opaque.md)
 - [A sequence read all its images again when one that had keys changed](sequence-rereads-images.md)
 - [A save of the shot file in mid-sequence changed the later frames](sequence-rereads-shot.md)
+- [Links after the sixteenth were dropped, and a link to a part was widened to its instance](seventeenth-link-lights-everything.md)
 - [A rigged shape, and a reset transform in an instance, were misplaced](shapes-ignore-skeletons.md): `import/shapes-ignore-skeletons`
 - [Curves with too few points were dropped or shortened](short-curves-vanish.md): `import/short-curves-vanish`
 - [A shot file that was keyed as a whole lost its lights](shot-keyed-whole.md)
 - [A lamp shone through a near shade, and very bright light was cut](silent-limits.md): `render/silent-limits`
+- [Small parts of a large subdivision mesh were not round](small-parts-not-round.md)
 - [A window with a roughness map let in up to twice the light](smudged-window-doubles-light.md): `render/smudged-window-doubles-light`
 - [A soft cut-out was denser along the edges of its triangles](soft-cut-out-tested-twice.md)
 - [With no pixel filter, a soft cut-out was speckled at any number of samples](soft-cut-outs-never-converge.md)
+- [An older rig kept its bind pose, and a studio's own prim was refused](sound-stages-misread.md)
 - [A minute mesh within 1,024 of its prototype's zero was rounded away](speck-near-prototypes-zero.md)
 - [The queue showed another job's thumbnail](stale-thumbnail.md): `operator/stale-thumbnail`
 - [An anisotropic standard surface was much smoother than MaterialX's](standard-surface-anisotropy-too-smooth.md)
@@ -182,18 +192,23 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A light that a rough sheet of glass does not shade counted twice beyond it](unshaded-light-counts-twice-beyond-a-rough-sheet.md)
 - [A light that solid glass does not shade counted twice beyond that glass](unshaded-light-counts-twice-beyond-glass.md)
 - [A light that water did not shade left its bed black](unshadowed-water-turns-black.md): `render/unshadowed-water-turns-black`
+- [Parts of a stage's camera and render settings were ignored](usd-camera-and-settings-ignored.md)
 - [USD geometry that Ferry could not draw was left out](usd-geometry-left-out.md): `import/unknown-prims-vanish`, `import/known-geometry-left-out`
 - [A normalized IES profile was divided by its peak, where USD keeps the light's energy](usd-ies-normalize.md)
 - [A USD light that nothing showed cast a black shadow](usd-lights-cast-shadows.md)
 - [A USD light that excluded a few props lost its halo, or shone through the fog undimmed](usd-link-drops-fog.md)
+- [A USD material was not the one that its file means](usd-material-not-the-files.md)
 - [The last column of a USD matrix was dropped](usd-matrix-loses-its-w.md)
 - [Several more inputs of a USD stage were changed with no warning](usd-more-silent-changes.md)
 - [A stage's first camera, or its render settings, were passed over in silence](usd-settings-passed-over.md)
 - [Several small things in a source were changed with no warning](usd-silent-approximations.md)
 - [A USD spot light made no highlight on car paint, glass, water or chrome](usd-spot-has-no-reflection.md)
+- [A stage's lights did not do what UsdLux says](usdlux-inputs-ignored.md)
 - [One artist's `submit --variant` changed what a pushed name meant for everybody](variant-moves-name.md)
 - [A vast floor was shaded in the wrong place](vast-floor-moves-its-hits.md)
 - [USD's vertex colours turned grey at a distance and in bounce light](vertex-colours-turn-grey.md)
+- [The visibility and matte primvars of other renderers were ignored](visibility-primvars-ignored.md)
+- [What an importer could not render ended in exit 0](wrong-pictures-exit-0.md)
 
 ## Fixed: security
 
@@ -321,6 +336,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A worker was called drained while others lacked its blobs](drained-too-soon.md): `coordinator/drained-too-soon-after-restart`, `known/drained-too-soon`
 - [A drained worker went back to draining again and again](drained-worker-flips.md)
 - [A drained worker that was left running stopped all collection](drained-worker-stops-collection.md): `known/drained-worker-stops-collection`
+- [`ferry explain` blames regions and memory for a bad network](explain-names-the-wrong-limit.md)
 - [A studio's type that falls back to a USD shape was refused](fallback-shape-refused.md)
 - [`info` and `render` did not take a scene that a farm holds](farm-scene-not-readable.md)
 - [The history checker called every worker absent, now and then](flaky-audit.md)
@@ -345,6 +361,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Keys that the guide allows stopped a sequence after its first frame](keys-refused-in-mid-sequence.md)
 - [Small workers refused a scene whose cut-outs kept every texel](large-masks-refused.md)
 - [A large order on one simulated worker of 1.2 MB can miss the simulator's bound on time](large-orders-miss-the-time-bound.md)
+- [Links kept packets of 2 KB and small windows](links-keep-small-packets.md)
 - [`ferry live` never got its picture after five minutes asleep or cut off](live-gives-up-after-sleep.md)
 - [`ferry live` left its job running if it ended during an election](live-leaves-its-job.md)
 - [An output with a very long name could not be written](long-output-name.md)
@@ -358,6 +375,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Requests, tile states and job records carried no version](nothing-carried-a-version.md)
 - [One very large frame took small workers past their cap](one-frame-passes-the-limit-of-tiles.md)
 - [One minute mesh made a prototype of every other](one-speck-anchors-every-mesh.md)
+- [A farm on a studio's own etcd, or on Slurm's named nodes, never starts](own-etcd-never-leads.md)
 - [A deep stack of panes took a worker over its memory cap](panes-swell-a-turn.md)
 - [A job that was paused by request did not say that its regions were lost](paused-job-hides-a-loss.md)
 - [pbrt's portal was ignored with no warning](pbrt-portal-ignored-in-silence.md)
@@ -378,6 +396,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A copy of an image that was cut short on a disk had a sound submit refused for good](short-copy-refuses-submit.md)
 - [Some of the simulator's faults had been switched off, and some of its checks excused](simulator-checks-narrowed.md)
 - [A worker that was only slow to load a job got none of its work afterwards](slow-loader-stays-sidelined.md)
+- [A shot with 24.0, and a pbrt file with old Mac line ends, were refused](sound-text-refused.md)
 - [A worker that woke from a pause said that its disk still hung](stale-disk-wait-after-a-pause.md)
 - [A push that fitted was refused for the room that its own source had just given back](stale-room-refuses-a-push.md)
 - [A pbrt camera's stretch was dropped in silence](stretched-pbrt-camera.md)
@@ -385,6 +404,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`--supersede` cancelled the job of another shot file](supersede-cancels-other-shot.md): `client/supersede-cancels-other-shot`
 - [A full queue refused `--supersede`](supersede-refused-by-full-queue.md): `promises/supersede-refused-by-full-queue`
 - [Taking back records undid a drain, if a worker's number had been given out again](take-back-undoes-drain.md)
+- [The copies of tiles that a repair leaves behind stay until their job expires](third-copies-of-tiles-stay.md)
 - [A removal between its push and its job made `ferry submit FILE` exit 2](tidy-defeats-submit.md)
 - [Reads of tiles were bounded by their number, and not their bytes](tile-reads-too-big.md): `worker/tile-reads-too-big`
 - [Frames filled the disk of a worker that had less room than the others](tiles-fill-the-small-disk.md)
@@ -403,5 +423,4 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 - [Blender's USD export without MaterialX has no glass](blender-glass-without-materialx.md)
 - [A farm that is down to one worker finishes jobs on one copy](lone-worker-keeps-one-copy.md)
-- [A shot is lost if both of its disks are](shot-lost-with-two-disks.md)
 - [An emitter that is not sampled can be hidden by a surface that lies in it](unsampled-emitter-in-a-surface.md)
