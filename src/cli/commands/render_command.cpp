@@ -105,7 +105,7 @@ void write_stats(const ReferenceResult& result, double wall_seconds, const std::
 void render_frame(const RenderOptions& options, const ReadableScene& scene, Reference& reference,
                   FrameNumber number, Clock::time_point start) {
   const SceneOutline outline = SceneOutline::of(*scene.index());
-  ChosenShot chosen = options.shot.choose(outline.shots, number);
+  ChosenShot chosen = options.shot.choose(outline.shots, number, options.import.allowed);
   options.finishing.request_layers(chosen.shot);
   outline.check(chosen.shot, chosen.name);
   const Frame frame(scene.index(), chosen.shot,

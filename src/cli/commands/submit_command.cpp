@@ -58,7 +58,7 @@ class FrameScenes {
 
   SceneOutline push(FrameNumber frame) {
     const auto check = [&](std::span<const NamedShot> shots) {
-      options_.shot.choose(shots, frame);
+      options_.shot.choose(shots, frame, options_.import.allowed);
     };
     return push_for_a_job(farm_, options_.order.farm(),
                           {.path = options_.scene,
@@ -78,7 +78,7 @@ class FrameScenes {
 // It names the scene by its id, as a name could come to mean another scene between two tries.
 uint32_t place(FarmClient& farm, const SceneOutline& scene, FrameNumber frame,
                const SubmitOptions& options) {
-  ChosenShot chosen = options.shot.choose(scene.shots, frame);
+  ChosenShot chosen = options.shot.choose(scene.shots, frame, options.import.allowed);
   options.order.finishing().request_layers(chosen.shot);
   scene.check(chosen.shot, chosen.name);
   pb::SubmitRequest request = options.order.request(frame);

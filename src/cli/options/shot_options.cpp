@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <limits>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "base/error.h"
 #include "base/sampling/sampler.h"
@@ -13,6 +14,7 @@
 #include "base/utf8.h"
 #include "cli/options/options.h"
 #include "import/default_shot.h"
+#include "import/warnings.h"
 #include "scene/image_blob.h"
 #include "shading/shot/keyframes.h"
 #include "shading/shot/printed_shot.h"
@@ -143,10 +145,14 @@ ChosenShot ShotOptions::find_shot(std::span<const NamedShot> scene_shots, FrameN
   return {choice, parse_shot_file(text_of(file_text()), choice, scene_shots, frame), {}, true};
 }
 
-ChosenShot ShotOptions::choose(std::span<const NamedShot> scene_shots, FrameNumber frame) const {
+ChosenShot ShotOptions::choose(std::span<const NamedShot> scene_shots, FrameNumber frame,
+                               const UnsupportedKinds& allowed) const {
   FERRY_ASSERT(!scene_shots.empty());
   ChosenShot chosen = find_shot(scene_shots, frame);
-  if (frame && chosen.is_from_file && chosen.shot.source_shutter) warn_if_frozen();
+  if (chosen.is_from_file && chosen.shot.source_shutter) {
+    check_shutter(*chosen.shot.source_shutter, frame, allowed);
+    if (frame) warn_if_frozen();
+  }
   override_settings(chosen.shot);
   check_shot(chosen.shot, "the shot options");
   chosen.files = images_.load(chosen.shot, std::filesystem::path(chosen.name).parent_path());
@@ -178,18 +184,43 @@ nlohmann::json ShotOptions::outline(int depth) const {
                                /*ignore_comments=*/true);
 }
 
-ImportOptions ShotOptions::import_options(const ImportOptions& given, FrameNumber frame) const {
-  ImportOptions options = at_frame(given, frame);
+bool ShotOptions::has_keyed_camera() const {
+  return has_keys(outline(3).value("camera", nlohmann::json()));
+}
+
+std::optional<double> ShotOptions::shutter_at(FrameNumber frame) const {
   const nlohmann::json file = outline(3);
-  if (!file.contains("shutter")) return options;
-  // --time holds the source still while the shot's own camera plays.
-  if (given.frame && frame && has_keys(file.value("camera", nlohmann::json()))) return options;
+  if (!file.contains("shutter")) return {};
   const shot_fields::Place place(*shot_);
   const nlohmann::json shutter =
       at_frame(file["shutter"], frame.value_or(kBeforeAnyKey), place / "shutter");
   // Any other value is refused when the whole file is read.
-  if (shutter.is_number() && shutter >= 0 && shutter <= 1) options.shutter = shutter.get<double>();
+  if (shutter.is_number() && shutter >= 0 && shutter <= 1) return shutter.get<double>();
+  return {};
+}
+
+ImportOptions ShotOptions::import_options(const ImportOptions& given, FrameNumber frame) const {
+  ImportOptions options = at_frame(given, frame);
+  const std::optional<double> shutter = shutter_at(frame);
+  // --time holds the source still while the shot's own camera plays.
+  if (shutter && !(given.frame && frame && has_keyed_camera())) options.shutter = shutter;
   return options;
+}
+
+void ShotOptions::check_shutter(double of_the_source, FrameNumber frame,
+                                const UnsupportedKinds& allowed) const {
+  const double shutter = shutter_at(frame).value_or(of_the_source);
+  if (shutter == of_the_source || has_keyed_camera()) return;
+  Warnings warnings;
+  warnings.unsupported(
+      Unsupported::kMotion, *shot_ + ": shutter",
+      fmt::format(
+          "is {}, but the scene's animated file was read with a shutter of {}, which stays; "
+          "render from a USD stage itself, or give the camera keys",
+          shutter, of_the_source));
+  warnings.require_allowed(allowed, *shot_);
+  if (!std::exchange(has_warned_of_shutter_, true))
+    print_note("warning: {}\n", warnings.messages().front());
 }
 
 void ShotOptions::warn_if_frozen() const {

@@ -41,7 +41,8 @@ class ShotOptions {
 
   // A still is at the shot's first keys. The file and its images are read once, so a save in
   // mid-sequence changes no frame. Throws BadInput.
-  ChosenShot choose(std::span<const NamedShot> scene_shots, FrameNumber frame = {}) const;
+  ChosenShot choose(std::span<const NamedShot> scene_shots, FrameNumber frame = {},
+                    const UnsupportedKinds& allowed = {}) const;
   // These two are for a caller that reads the file itself, so --shot must have been given. The shot
   // still names its images by their paths. They throw BadInput.
   std::filesystem::path file(std::span<const NamedShot> scene_shots) const;
@@ -63,6 +64,12 @@ class ShotOptions {
   const Bytes& file_text() const;
   // Has the file's values down to that depth, or is no object if there is no sound file.
   nlohmann::json outline(int depth) const;
+  bool has_keyed_camera() const;
+  // The file's own `shutter`, if it has one that is in range.
+  std::optional<double> shutter_at(FrameNumber frame) const;
+  // A scene holds its source's motion over one shutter only, so another is refused as motion.
+  void check_shutter(double of_the_source, FrameNumber frame,
+                     const UnsupportedKinds& allowed) const;
   // Of a printed shot that has no checksums by which to follow an animated scene.
   void warn_if_frozen() const;
   void override_settings(Shot& shot) const;
@@ -76,6 +83,7 @@ class ShotOptions {
   std::optional<Aovs> aovs_;
   mutable std::optional<Bytes> file_text_;
   mutable bool has_looked_for_frozen_ = false;
+  mutable bool has_warned_of_shutter_ = false;
   mutable SequenceFiles images_;
 };
 

@@ -319,16 +319,6 @@ void follow_keys(const Json& keyed, double closing, const Place& place, CameraSe
   for (CameraKey& key : camera.motion.via) key.add(change, key.time);
 }
 
-// A scene holds its file's camera over one shutter only.
-void check_shutter(double shutter, const Shot& scene, const Json& camera, const Place& place) {
-  if (shutter < 0 || shutter > 1) place.fail("must be from 0 to 1");
-  if (shutter == scene.source_shutter.value_or(shutter) || has_keys(camera)) return;
-  place.fail(
-      "is {}, but the scene's animated file was read with a shutter of {}; render from a USD "
-      "stage itself, or give the camera keys",
-      shutter, *scene.source_shutter);
-}
-
 }  // namespace
 
 Shot parse_shot(std::string_view json, const std::string& source, const Shot& defaults,
@@ -371,7 +361,7 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
   shot_fields::describe(shot, object);
   double shutter = 0;
   object("shutter", shutter, {});
-  if (document.contains("shutter")) check_shutter(shutter, shot, keyed_camera, place / "shutter");
+  if (shutter < 0 || shutter > 1) (place / "shutter").fail("must be from 0 to 1");
   if (frame && shutter > 0 && !keyed_camera.is_null())
     follow_keys(keyed_camera, *frame + shutter, place / "camera", shot.camera);
   object.finish();

@@ -137,6 +137,8 @@ class Shutter(CameraTest):
         self.ferry("bake", self.scene(camera(moved(SLIDE)), card(), settings()), "-o", "baked")
         shot = self.write("shot.json", '{"shutter": 0.5}')
         self.assert_fails(["render", "baked", "--shot", shot, "-o", "out.exr"], "shutter: is 0.5", "a shutter of 0")
+        self.assert_fails(["render", "baked", "--shot", shot, "-o", "no.exr"], "--allow motion")
+        self.assert_box(self.picture("baked", "--allow", "motion", shutter=0.5), 28, 28, 36, 36)
         self.picture("baked", shutter=0.5, camera={"fov": {"keys": {"1": 40, "2": 50}}})
 
 
