@@ -14,12 +14,12 @@ constexpr size_t kAcceptedInATurn = 64;
 
 Listener::Listener(AsioRuntime& runtime, const HostPort& bind_to, const Limits& limits)
     : runtime_(runtime),
-      acceptor_(runtime.loop(), bind_to, limits.buffers.first_bytes),
+      acceptor_(runtime.loop(), bind_to, limits.links.incoming),
       strangers_(kMostStrangers, 0),
       handshakes_(limits.handshakes, 0),
       peers_(limits.peers, limits.unfinished_bytes),
-      kernel_buffers_(limits.buffers),
-      buffer_(size_t{2} * limits.buffers.full_bytes) {}
+      kernel_buffers_(limits.links),
+      buffer_(size_t{2} * limits.links.grown_bytes) {}
 
 void Listener::start(const LinkTls* tls, std::function<void(ByteView)> on_message,
                      std::function<bool(ByteView)> is_sound) {
@@ -69,8 +69,11 @@ void Listener::read(Place connection) {
   connection->socket.async_wait(
       tcp::socket::wait_read,
       connection->lifetime.guard([this, connection](std::error_code) { read(connection); }));
-  if (!connection->slot->is_in(peers_)) return;
-  connection->buffer.note_read(connection->socket, bytes.size());
+  const bool is_peer = connection->slot->is_in(peers_);
+  // A first record may be several windows long, so the buffer does not wait for it.
+  if (is_peer || (connection->tls && connection->tls->is_established()))
+    connection->buffer.note_read(connection->socket, bytes.size());
+  if (!is_peer) return;
   connection->slot->hold(connection->frames.held_bytes() +
                          (connection->tls ? connection->tls->held_bytes() : 0));
 }

@@ -14,6 +14,8 @@
 #include "net/framing.h"
 #include "net/send_queues.h"
 #include "net/tcp_transport.h"
+#include "protocol/memory_budget.h"
+#include "protocol/terms.h"
 #include "support/real_loop.h"
 
 namespace ferry::testing {
@@ -36,21 +38,45 @@ uint64_t queued_in_the_kernel(unsigned long queue) {
   return all;
 }
 
-// How many of a node's incoming links have each size of buffer.
-std::map<int, size_t> count_receive_buffers(const TcpTransport& node) {
-  std::map<int, size_t> counts;
+// The sockets of this process that have the node's port: the one that listens, and incoming links.
+std::vector<int> sockets_of(const TcpTransport& node) {
+  std::vector<int> sockets;
   for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
     const int descriptor = std::stoi(entry.path().filename());
     asio::ip::tcp::endpoint local;
     auto address_bytes = static_cast<socklen_t>(local.capacity());
-    int bytes = 0;
-    socklen_t option_bytes = sizeof(bytes);
     if (getsockname(descriptor, local.data(), &address_bytes) == 0 &&
-        local.port() == HostPort::parse(node.address()).port &&
-        getsockopt(descriptor, SOL_SOCKET, SO_RCVBUF, &bytes, &option_bytes) == 0)
-      ++counts[bytes];
+        local.port() == HostPort::parse(node.address()).port)
+      sockets.push_back(descriptor);
   }
+  return sockets;
+}
+
+template <typename Value>
+Value option_of(int socket, int level, int option) {
+  Value value{};
+  socklen_t size = sizeof(value);
+  EXPECT_EQ(getsockopt(socket, level, option, &value, &size), 0);
+  return value;
+}
+
+// How many of a node's incoming links have each size of buffer.
+std::map<int, size_t> count_receive_buffers(const TcpTransport& node) {
+  std::map<int, size_t> counts;
+  for (const int socket : sockets_of(node)) ++counts[option_of<int>(socket, SOL_SOCKET, SO_RCVBUF)];
   return counts;
+}
+
+// About the largest that the node has been sent.
+uint32_t packet_bytes_at(const TcpTransport& node) {
+  uint32_t most = 0;
+  for (const int socket : sockets_of(node))
+    most = std::max(most, option_of<tcp_info>(socket, IPPROTO_TCP, TCP_INFO).tcpi_rcv_mss);
+  return most;
+}
+
+LinkOptions worker_of(uint64_t megabytes) {
+  return {MemoryBudget(megabytes * kMegabyte, 1).sockets};
 }
 
 class SocketBuffers : public ::testing::Test {
@@ -144,27 +170,91 @@ TEST_F(SocketBuffers, BusyLinksGetFullBuffersOnlyWhileThereIsRoomAndAllCarryEver
   }
 }
 
-TEST_F(SocketBuffers, ALinksFirstPacketsAreAsLargeAsAnyThatFollow) {
-  TcpTransport receiver(runtime_, {"127.0.0.1", 0}, "127.0.0.1");
-  size_t received = 0;
-  receiver.listen({[&](ByteView) { ++received; }, {}});
-  asio::ip::tcp::socket peer(runtime_.loop());
-  peer.connect({asio::ip::address_v4::loopback(), HostPort::parse(receiver.address()).port});
-  const auto segment_bytes = [&] {
-    int bytes = 0;
-    socklen_t size = sizeof(bytes);
-    getsockopt(peer.native_handle(), IPPROTO_TCP, TCP_MAXSEG, &bytes, &size);
-    return bytes;
-  };
-  const int first = segment_bytes();
-  peer.send(asio::buffer(kHello));
-  const Bytes empty_messages(8 * kKilobyte);
-  for (size_t sent = 1; sent <= 8; ++sent) {
-    peer.send(asio::buffer(empty_messages));
-    ASSERT_TRUE(run_until(
-        runtime_, [&] { return received * sizeof(FrameLength) == sent * empty_messages.size(); }));
+// Otherwise a path that drops jumbo frames would pass a ping, and stall whatever follows.
+TEST_F(SocketBuffers, APaddedMessageOnANewLinkFillsAsMuchOfAJumboFrameAsAnyThatFollows) {
+  constexpr uint32_t kJumboSegment = 8960;
+  const std::array nodes = {worker_of(96), worker_of(128), worker_of(512), worker_of(3500),
+                            LinkOptions{.is_coordinator = true}};
+  for (const LinkOptions& from : nodes) {
+    for (const LinkOptions& to : nodes) {
+      TcpTransport sender(runtime_, {"127.0.0.1", 0}, "127.0.0.1", from);
+      TcpTransport receiver(runtime_, {"127.0.0.1", 0}, "127.0.0.1", to);
+      bool has_arrived = false;
+      receiver.listen({[&](ByteView) { has_arrived = true; }, {}});
+      const auto packet_bytes_after = [&](size_t bytes) {
+        has_arrived = false;
+        sender.send(receiver.address(), Bytes(bytes));
+        EXPECT_TRUE(run_until(runtime_, [&] { return has_arrived; }));
+        return std::min(packet_bytes_at(receiver), kJumboSegment);
+      };
+      const uint32_t first = packet_bytes_after(kPaddingBytes);
+      EXPECT_EQ(packet_bytes_after(kMegabyte), first)
+          << from.socket_bytes << " to " << to.socket_bytes;
+    }
   }
-  EXPECT_EQ(segment_bytes(), first);
+}
+
+TEST_F(SocketBuffers, ABusyLinkHasLargePacketsBetweenWorkersOfAnySize) {
+  for (const auto& [megabytes, least] :
+       {std::pair(96, 8'000U), std::pair(512, 30'000U), std::pair(3500, 48'000U)}) {
+    TcpTransport sender(runtime_, {"127.0.0.1", 0}, "127.0.0.1", worker_of(megabytes));
+    TcpTransport receiver(runtime_, {"127.0.0.1", 0}, "127.0.0.1", worker_of(megabytes));
+    bool has_arrived = false;
+    receiver.listen({[&](ByteView) { has_arrived = true; }, {}});
+    sender.send(receiver.address(), Bytes(kMegabyte));
+    ASSERT_TRUE(run_until(runtime_, [&] { return has_arrived; }));
+    EXPECT_GE(packet_bytes_at(receiver), least) << megabytes;
+  }
+}
+
+TEST_F(SocketBuffers, ACoordinatorsThousandthBusyLinkHasAsLargeABufferAsItsFirst) {
+  TcpTransport coordinator(runtime_, {"127.0.0.1", 0}, "127.0.0.1", {.is_coordinator = true});
+  size_t received = 0;
+  coordinator.listen({[&](ByteView) { ++received; }, {}});
+  const FrameLength length = 8 * kKilobyte;
+  Bytes greeting(kHello.size() + sizeof(length) + length);
+  std::memcpy(std::ranges::copy(kHello, greeting.data()).out, &length, sizeof(length));
+  std::deque<asio::ip::tcp::socket> workers;
+  while (workers.size() < 1000) {
+    auto& worker = workers.emplace_back(runtime_.loop());
+    worker.connect({asio::ip::address_v4::loopback(), HostPort::parse(coordinator.address()).port});
+    ASSERT_EQ(worker.send(asio::buffer(greeting)), greeting.size());
+    ASSERT_TRUE(run_until(runtime_, [&] { return received == workers.size(); }));
+  }
+  const std::map<int, size_t> sizes = count_receive_buffers(coordinator);
+  EXPECT_EQ(sizes.size(), 1);
+  EXPECT_GE(sizes.begin()->first, 2 * LinkSizes::kUnscaledWindow);
+}
+
+TEST_F(SocketBuffers, AThousandFullLinksFitTheShareOfAWorkerOfAnySize) {
+  constexpr uint64_t kLinks = 1024;
+  for (uint64_t megabytes = 96; megabytes < 100'000; megabytes += megabytes / 8) {
+    const LinkSizes sizes = LinkSizes::of_worker(worker_of(megabytes).socket_bytes);
+    const uint64_t held = kLinks * 2 * sizes.incoming.buffer_bytes + sizes.all_growth;
+    EXPECT_LE(held, sizes.socket_bytes / 2 + kLinks * 8 * kKilobyte) << megabytes;
+  }
+}
+
+TEST_F(SocketBuffers, LinksDoNotTakeTheSystemsCongestionControl) {
+  TcpTransport sender = node(runtime_);
+  TcpTransport receiver = node(runtime_);
+  bool has_arrived = false;
+  receiver.listen({[&](ByteView) { has_arrived = true; }, {}});
+  sender.send(receiver.address(), Bytes(1));
+  ASSERT_TRUE(run_until(runtime_, [&] { return has_arrived; }));
+  size_t ends = 0;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int socket = std::stoi(entry.path().filename());
+    asio::ip::tcp::endpoint peer;
+    auto address_bytes = static_cast<socklen_t>(peer.capacity());
+    if (getpeername(socket, peer.data(), &address_bytes) != 0 ||
+        peer.port() != HostPort::parse(receiver.address()).port)
+      continue;
+    ++ends;
+    EXPECT_STREQ((option_of<std::array<char, 16>>(socket, IPPROTO_TCP, TCP_CONGESTION).data()),
+                 "reno");
+  }
+  EXPECT_EQ(ends, 1);
 }
 
 }  // namespace

@@ -102,6 +102,11 @@ struct PathRay {
     return pdf.value() > 0 ? RayKind::kSpread : RayKind::kSpecular;
   }
 
+  // Whether other rays of its sample may have indirect light, besides those that come of this one.
+  bool may_share_indirect_light() const {
+    return role == Role::kRetrace ? retrace.label.is_indirect : bounce > 1;
+  }
+
   Sight sight() const { return bounce == 0 ? Sight::kCamera : lobe; }
   // It both sees for its path and competes with shadow rays, so it forks where the two disagree.
   bool may_fork() const { return role == Role::kPath && counted_lights.are_shared(); }
@@ -140,6 +145,7 @@ struct ShadowRay {
     float distance;
   };
 
+  bool may_share_indirect_light() const { return label.is_indirect; }
   bool is_stepping() const { return step.lift != 0; }
   // What it has to search next.
   Leg leg() const {
