@@ -73,6 +73,8 @@ class Outputs(CameraTest):
             ("RGBA_key", "raw"): ["light_groups"],
             ("C.*[LO]", "lpe"): [],
             ("lpe:C[DS]*[LO]", "lpe"): [],
+            ("color lpe:C[DS]*[<L.>O]", "raw"): [],
+            ("normal Nn", "raw"): ["normal"],
             ("C<.D>.*", "lpe"): ["diffuse"],
             ("C <[RT]D> .* [LOB]", "lpe"): ["diffuse"],
             ("C[SG].+", "lpe"): ["specular"],

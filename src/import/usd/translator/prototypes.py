@@ -14,7 +14,7 @@ from composition.targets import load_bindings, load_inherited_bindings
 from composition.traversal import compose, is_projective
 from geometry.curves import read_curves
 from geometry.instancers import MOST_VARIATIONS, PointInstancer
-from geometry.meshes import read_mesh, subsets_of
+from geometry.meshes import read_mesh, shown_subsets
 from geometry.movers import Movers
 from geometry.origins import recentered
 from geometry.points import lacks_its_skeleton, points_of, rig_of, rigid_pose
@@ -134,7 +134,7 @@ class SceneWriter:
         if procedural := procedural_of(prim):
             context.cannot_read(prim, f"what its {procedural} makes cannot be rendered", "renderer-nodes")
         if kind in ("Mesh", "BasisCurves"):
-            looks = [self._looks.of(prim, scope, subset) for subset in [None, *subsets_of(context, prim)]]
+            looks = [self._looks.of(prim, scope, subset) for subset in shown_subsets(context, prim)]
             yield Surface(prim, scope, looks)
         elif kind in SHAPES:
             yield Surface(prim, scope, [self._looks.of(prim, scope, may_vary=False)])

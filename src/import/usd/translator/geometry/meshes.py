@@ -1,10 +1,11 @@
 """A mesh, as the fields of its record. Ferry subdivides and triangulates it."""
 
 import numpy
-from pxr import Sdf, UsdGeom
+from pxr import Sdf, Usd, UsdGeom
 
 from composition.stage import ACTIVE_PRIMS
 from composition.targets import load_bindings
+from context import Context
 from geometry.points import is_complete, points_of, pose_normals, rig_of
 from geometry.primvars import UV_FIELDS, Primvar
 
@@ -20,6 +21,16 @@ def subsets_of(context, prim):
             load_bindings(context.stage, subset)
             subsets.append(subset)
     return subsets
+
+
+def shown_subsets(context: Context, prim: Usd.Prim) -> list[Usd.Prim | None]:
+    """What binds the material of each part: None for the mesh itself, and then its subsets. A part with no
+    faces has another's, so that nothing is refused for a material that is not drawn."""
+    owners = [None, *subsets_of(context, prim)]
+    if len(owners) == 1:
+        return owners
+    used = numpy.unique(_parts_of(context, prim, len(context.get(prim, "faceVertexCounts", ())))).tolist() or [0]
+    return [owners[part if part in used else used[0]] for part in range(len(owners))]
 
 
 def read_mesh(context, primvars, prim, scope, looks):

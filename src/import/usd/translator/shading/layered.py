@@ -225,6 +225,8 @@ class StandardSurface(LayeredSurface):
 
     def parameters(self) -> Surface:
         surface = super().parameters()
+        if not all(is_constant(self._shader.input(f"indirect_{lobe}", 1), 1) for lobe in ("diffuse", "specular")):
+            self._shader.unsupported("materials", "Arnold's factors on indirect light are left out")
         for layer in ("", "coat_"):
             if (names := (f"{layer}roughness", f"{layer}anisotropy"))[1] in surface:
                 surface |= zip(names, as_in_open_pbr(*(surface[name] for name in names)))

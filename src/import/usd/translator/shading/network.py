@@ -3,7 +3,7 @@
 import os
 import re
 
-from pxr import UsdShade
+from pxr import Sdf, Usd, UsdShade
 
 from composition.blender import blender_export_of
 from composition.targets import load_targets
@@ -45,13 +45,41 @@ class Unreadable(Exception):
         self.shader = shader
 
 
-def source_of(stage, port):
+class UndeclaredOutput:
+    """Stands for the attribute of an output that only its node's definition declares."""
+
+    def __init__(self, prim: Usd.Prim, path: Sdf.Path) -> None:
+        self.GetPrim, self.GetPath, self.GetPrimPath = lambda: prim, lambda: path, prim.GetPath
+        self.GetName, self.GetBaseName = lambda: path.name, lambda: path.name.rpartition(":")[2]
+
+
+def source_of(context, port):
     """The attribute that gives an input or an output its value, through any node graphs, or None."""
     if not port:
         return None
-    load_targets(stage, port.GetAttr().GetPath())
-    sources = UsdShade.Utils.GetValueProducingAttributes(port)
-    return sources[0] if sources else None
+    attribute = port.GetAttr()
+    if not attribute.HasAuthoredConnections():
+        return attribute if attribute.HasAuthoredValue() and not is_output(attribute) else None
+    load_targets(context.stage, attribute.GetPath())
+    source = next(iter(UsdShade.Utils.GetValueProducingAttributes(port)), None)
+    if (source and is_output(source)) or not (lost := _lost_output(attribute)):
+        return source
+    node = context.stage.usd.GetPrimAtPath(lost.GetPrimPath())
+    if node and node.IsA(UsdShade.Shader):
+        return UndeclaredOutput(node, lost)
+    text = f"its {attribute.GetName()} is connected to an output that does not exist, which is left out"
+    context.unsupported(attribute.GetPrim(), "materials", text)
+    return source
+
+
+def _lost_output(attribute: Usd.Attribute) -> Sdf.Path | None:
+    """The output at the end of an attribute's connections, if the stage has none there. USD passes over it."""
+    seen = set()
+    while (path := next(iter(attribute.GetConnections()), None)) and path not in seen:
+        seen.add(path)
+        if not (attribute := attribute.GetStage().GetAttributeAtPath(path)):
+            return path if path.name.startswith("outputs:") else None
+    return None
 
 
 def is_output(attribute):
@@ -123,7 +151,7 @@ class Shader:
         self.context.unsupported(self.prim, kind, text)
 
     def source(self, name):
-        return source_of(self.context.stage, self._shader.GetInput(name))
+        return source_of(self.context, self._shader.GetInput(name))
 
     def is_connected(self, name):
         source = self.source(name)

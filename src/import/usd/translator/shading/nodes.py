@@ -318,6 +318,14 @@ def binary(function, default):
     return lambda shader, _: function(shader.input("in1", 0), shader.input("in2", default))
 
 
+def product(shader: Any, _: str) -> Value:
+    """What is multiplied by a plain zero is not looked at, so nothing that feeds it is refused."""
+    for name in ("in1", "in2"):
+        if not shader.is_connected(name) and not (factor := shader.input(name, name == "in2")).any():
+            return factor
+    return multiply(shader.input("in1", 0), shader.input("in2", 1))
+
+
 def unary(function):
     return lambda shader, _: function(shader.input("in", 0))
 
@@ -368,7 +376,7 @@ NODES = {
     "convert": convert,
     "add": binary(add, 0),
     "subtract": binary(subtract, 0),
-    "multiply": binary(multiply, 1),
+    "multiply": product,
     "divide": binary(divide, 1),
     "modulo": binary(modulo, 1),
     "power": binary(lambda a, b: apply("power", a, b), 1),

@@ -80,7 +80,9 @@ def displacement_of(shader):
     if shader.category != "displacement":
         shader.unsupported(shader.kind_of_refusal, f"{shader.description} is left out of the displacement")
         return None
-    height = multiply(shader.input("displacement", 0), shader.input("scale", 1))
+    if is_constant(scale := shader.input("scale", 1), 0):
+        return None
+    height = multiply(shader.input("displacement", 0), scale)
     if shader.width("displacement", 1) == 1 or is_constant(height, 0):
         return height
     shader.unsupported("geometry", "displacement by a vector is left out")

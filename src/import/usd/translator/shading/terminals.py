@@ -11,6 +11,7 @@ from shading.surfaces import SURFACES, displacement_of
 # In order of preference. Those of other renderers come next, and the universal one last.
 RENDER_CONTEXTS = ("kma", "mtlx", "arnold")
 VIEWPORT_CONTEXT = "glslfx"
+OLD_TERMINALS = {"bxdf": "surface"}  # RenderMan's.
 NODES = nodes.NODES | gltf.NODES | maya.NODES | arnold.NODES
 
 
@@ -68,12 +69,12 @@ def _shaders_of(material: UsdShade.Material, network: Network, terminal: str) ->
     outputs = {}
     for output in material.GetOutputs():
         context, _, name = output.GetBaseName().rpartition(":")
-        if name == terminal and context != VIEWPORT_CONTEXT:
+        if OLD_TERMINALS.get(name, name) == terminal and context != VIEWPORT_CONTEXT:
             outputs[context] = output
     order = [*RENDER_CONTEXTS, *sorted(outputs.keys() - {*RENDER_CONTEXTS, ""}), ""]
     shaders = {}
     for context in filter(outputs.__contains__, order):
-        source = source_of(network.context.stage, outputs[context])
+        source = source_of(network.context, outputs[context])
         shader = Shader(network, source.GetPrim()) if source else None
         if shader and shader.category.startswith("surfacematerial"):
             shader = shader.node_before(f"{terminal}shader")

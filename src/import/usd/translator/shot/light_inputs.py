@@ -24,7 +24,7 @@ class LightInputs:
         """The one that gives an input its value. Files from before 2021 have no prefix on a light's inputs."""
         current, old = self.prim.GetAttribute(f"inputs:{name}"), self.prim.GetAttribute(name)
         if current and current.HasAuthoredConnections():
-            source = source_of(self.context.stage, UsdShade.Input(current))
+            source = source_of(self.context, UsdShade.Input(current))
             if source and not is_output(source):
                 return source
             if source:

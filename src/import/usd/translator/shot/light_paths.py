@@ -44,7 +44,7 @@ def layer_of_expression(expression: str) -> tuple[str, str] | None:
 
 
 def _steps_after_the_camera(expression: str) -> list[Step] | None:
-    text = "".join(expression.split())
+    text = "".join(expression.split()).replace("[<L.>O]", "[LO]")
     if text.startswith("lpe:"):  # RenderMan's, whose S is glossy scattering as well.
         text = re.sub(r"'[^']*'|\[[A-Z]*S[A-Z]*\]", _with_glossy, text.removeprefix("lpe:"))
     if not re.fullmatch(rf"C(?:{STEP.pattern})+", text):

@@ -1,5 +1,7 @@
 """The layer that a render variable asks for. Its prim's name means nothing."""
 
+import re
+
 from pxr import Usd
 
 from context import Context
@@ -21,6 +23,7 @@ ARNOLD_GROUP = "RGBA_"
 def layer_of(context: Context, variable: Usd.Prim) -> tuple[str | None, str]:
     """One of a shot's `aovs`, which is None for the beauty and for what is refused; and any light group."""
     source, kind = context.get(variable, "sourceName", ""), context.get(variable, "sourceType", "raw")
+    source = re.sub(r"^(color|float|normal|point|vector) +", "", source)  # RenderMan's may start with a type.
     layer, group = None, ""
     if kind == "lpe" or source.startswith("lpe:"):
         layer, group = layer_of_expression(source) or (None, "")
