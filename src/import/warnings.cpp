@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/utf8.h"
 
 namespace ferry {
 
@@ -16,12 +17,12 @@ void Warnings::warn(const std::string& place, const std::string& text) {
     return;
   }
   texts_.push_back(text);
-  messages_.push_back(place + ": " + text);
+  messages_.push_back(as_plain_text(place + ": " + text));
 }
 
 void Warnings::unsupported(Unsupported kind, const std::string& place, const std::string& text) {
   const std::lock_guard lock(mutex_);
-  unsupported_[static_cast<size_t>(kind)].add(place, text);
+  unsupported_[static_cast<size_t>(kind)].add(as_plain_text(place), as_plain_text(text));
 }
 
 void Warnings::require_allowed(const UnsupportedKinds& allowed, const std::string& file) const {

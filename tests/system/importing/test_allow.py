@@ -104,6 +104,10 @@ class OnOneMachine(FerryTest):
 
 
 class Stages(UsdTest):
+    def test_a_files_text_adds_no_line_to_the_message_and_steers_no_terminal(self):
+        settings = prim("RenderSettings", "settings", r'uniform token renderingColorSpace = "a\nb\x1b[31m"')
+        self.assert_fails(["info", self.stage(square("wall"), settings)], '"a?b?[31m"')
+
     def test_a_missing_texture_and_a_missing_sky_are_both_named(self):
         image = shader("i", "ND_image_color3", "asset file = @./gone.png@")
         link = "color3f base_color <- i.out"

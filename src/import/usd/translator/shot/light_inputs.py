@@ -19,10 +19,16 @@ class LightInputs:
         self.context = context
         self.prim = prim
         self.visibility = visibility
+        # A light is asked for some fifty attributes, and has few of them.
+        self.authored = frozenset(prim.GetAuthoredPropertyNames())
+        self._names = self.authored.union(prim.GetPrimDefinition().GetPropertyNames())
 
     def attribute(self, name: str) -> Usd.Attribute:
         """The one that gives an input its value. Files from before 2021 have no prefix on a light's inputs."""
-        current, old = self.prim.GetAttribute(f"inputs:{name}"), self.prim.GetAttribute(name)
+        current = self.prim.GetAttribute(f"inputs:{name}")
+        if name not in self.authored and f"inputs:{name}" not in self.authored:
+            return current
+        old = self.prim.GetAttribute(name)
         if current and current.HasAuthoredConnections():
             source = source_of(self.context, UsdShade.Input(current))
             if source and not is_output(source):
@@ -34,6 +40,8 @@ class LightInputs:
         return old if is_old else current
 
     def __call__(self, name: str, default: Any = None) -> Any:
+        if name not in self._names and f"inputs:{name}" not in self._names:
+            return default
         if name.startswith("primvars:"):
             return self.context.constant(self.prim, name, default)
         return self.context.value(self.attribute(name), default)

@@ -100,7 +100,8 @@ def read_light(context, prim, visibility):
 def read_any_light(get: LightInputs, kind: str, is_seen_by_default: bool) -> Light:
     """What lights of all types have."""
     context, prim = get.context, get.prim
-    links = {key: Link(context.stage, prim, name) for key, name in LINKS.items()}
+    has_links = any(name.startswith("collection:") for name in get.authored)
+    links = {key: Link(context.stage, prim, name) for key, name in LINKS.items() if has_links}
     visibility = visibility_of(get, is_seen_by_default)
     light = Light(
         path=str(prim.GetPath()),

@@ -1,6 +1,7 @@
 """Turns the visibility and matte primvars of Arnold, RenderMan and Karma into a shot's `objects`."""
 
 import dataclasses
+import functools
 import operator
 import re
 from collections.abc import Callable, Iterator, Mapping
@@ -122,6 +123,7 @@ def alike_instances(context: Context, instancer: Usd.Prim, members: NDArray[Any]
         yield f"[{first}]", {name: values[first] for name, values in arrays.items()}, members[like[members] == first]
 
 
+@functools.cache
 def karma_includes(pattern: str, name: str) -> bool:
     """A pattern has alternatives, such as `diffuse|sss`. Each may take names away, as `-coat&-reflect` does."""
 
@@ -139,6 +141,8 @@ def _unblocked(values: Values) -> Values:
 
 def _keys_of(values: Values) -> dict[str, bool]:
     """An object is hidden from whatever any of the renderers hides it from."""
+    if not values:
+        return {}
     mask = int(values.get(ARNOLD_MASK, 255))
     off = {key for bit, (ray, key) in enumerate(ARNOLD_RAYS.items()) if not values.get(f"{ARNOLD_MASK}:{ray}", mask >> bit & 1)}
     off.update(key for name, keys in RENDERMAN_SWITCHES.items() if not values.get(name, True) for key in keys)
@@ -154,7 +158,7 @@ def object_settings(context: Context, objects: Mapping[str, Values]) -> list[dic
     settings: list[dict[str, Any]] = []
     for name, given in objects.items():
         values = _unblocked(given)
-        keys = _keys_of(values) if values else {}
+        keys = _keys_of(values)
         for primvar, (is_wish, kind, text) in UNSUPPORTED.items():
             # A mesh light of Arnold's shines even if no ray sees it.
             if primvar in values and is_wish(values[primvar]) and ("visible" not in keys or kind == "lights"):
