@@ -129,18 +129,22 @@ void ShotStore::erase_unowned_records() {
   }
 }
 
+bool ShotStore::is_at_hand(const BlobId& id) const {
+  return recorded_.has(id) || !directory_.holders(id).empty();
+}
+
 BlobLoss ShotStore::loss_of(const pb::JobRecord& job) const {
   BlobLoss worst;
   for (const auto& entry : own_blobs(job)) {
     const auto loss = losses_.find(entry.first);
-    if (loss != losses_.end() && !worst.is_final) worst = loss->second;
+    if (loss != losses_.end() && !worst.is_final && !is_at_hand(entry.first)) worst = loss->second;
   }
   return worst;
 }
 
 // Returns true if the blob is lost, or was until now.
 bool ShotStore::review_loss(const BlobId& id, const Blob& blob) {
-  if (recorded_.has(id) || !directory_.holders(id).empty()) return losses_.erase(id) > 0;
+  if (is_at_hand(id)) return losses_.erase(id) > 0;
   const Instant now = context_.runtime.now();
   Loss& loss = losses_.try_emplace(id, Loss{{}, now, now}).first->second;
   const BlobDirectory::Workers awaited = directory_.possible_holders(id);

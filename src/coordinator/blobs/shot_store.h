@@ -40,7 +40,7 @@ class ShotStore {
   void record(const BlobId& shot, const RecordedShots::Packed& packed,
               const IsUnfinished& is_unfinished);
   bool is_recorded(const BlobId& shot) const { return recorded_.has(shot); }
-  // As of the last review of each of the job's blobs.
+  // As of the last review of each of the job's blobs, but without those that have come back since.
   BlobLoss loss_of(const pb::JobRecord& job) const;
 
   // This and the next two count the bytes of one copy.
@@ -84,6 +84,7 @@ class ShotStore {
   void restore(const pb::BlobRef& shot, WorkerNumber worker, const Runtime::Task& then);
   void record_from_a_worker(const pb::BlobRef& shot, const IsUnfinished& is_unfinished);
   void erase_unowned_records();
+  bool is_at_hand(const BlobId& id) const;
   bool review_loss(const BlobId& id, const Blob& blob);
 
   LeaderContext& context_;

@@ -100,6 +100,22 @@ TEST(ShotStore, AFullEtcdRefusesOnlyLargeShotsAndOnlyForThoseOfUnfinishedJobs) {
   EXPECT_TRUE(farm.shots.is_recorded(small));
 }
 
+TEST(ShotStore, AJobThatBringsBackTwoLostImagesIsNeverToldOfALoss) {
+  StorageFarm farm(2);
+  const Bytes shot = noise(10);
+  const std::vector<Bytes> images = {noise(20), noise(30)};
+  const pb::JobRecord old = job(1, shot, images);
+  const BlobHold hold = farm.context.holds.hold(job_blobs(old));
+  farm.shots.add(old);
+  ASSERT_TRUE(farm.run_until([&] { return farm.shots.loss_of(old).is_final; }));
+
+  for (const Bytes& blob : {shot, images[0], images[1]}) farm[0].blobs.put(blob);
+  const pb::JobRecord again = job(2, shot, images);
+  farm.shots.add(again);
+  ASSERT_TRUE(farm.run_until([&] { return !farm.directory.holders(BlobId::of(shot)).empty(); }));
+  EXPECT_EQ(farm.shots.loss_of(again).why, "");
+}
+
 TEST(ShotStore, OnlyASmallBlobIsRepairedInTheRoomOfAcceptedJobs) {
   StorageFarm farm(3);
   const Bytes shot = noise(100);
