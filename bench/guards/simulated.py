@@ -9,6 +9,8 @@ from typing import Any
 from trial import Counts, Trial, run
 
 Frame = dict[str, Any]
+# Faster than the simulator's own, which would be the limit of most frames and hide the roles' faults.
+NETWORK = ("--packet-cost", 10, "--kilobyte-cost", 2.2)
 
 
 def flow(frame: Frame) -> Counts:
@@ -19,6 +21,7 @@ def flow(frame: Frame) -> Counts:
         "idle_percent": 100 * frame["idle_share"],
         "messages_a_1000_paths": 1000 * frame["messages"] / paths,
         "bytes_a_path": (frame["ray_bytes"] + frame["result_bytes"]) / paths,
+        "bytes_a_packet": frame["network_bytes"] / frame["packets"],
     }
 
 
@@ -43,7 +46,7 @@ def simulation(options: str, seeds: int, count: Callable[[Frame], Counts], **vie
         command = [build / "ferry_load_simulator", "--json", *options.split(), *views.values()]
         means: Counts = collections.defaultdict(float)
         for seed in range(1, seeds + 1):
-            frames = json.loads(run(*command, "--seed", seed, folder=folder))
+            frames = json.loads(run(*command, *NETWORK, "--seed", seed, folder=folder))
             if any(frame["failure"] for frame in frames):
                 return {}
             for name, frame in zip(views, frames, strict=True):
@@ -54,19 +57,18 @@ def simulation(options: str, seeds: int, count: Callable[[Frame], Counts], **vie
     return trial
 
 
+# Textures double a model's cost, so only one has them.
 TRIALS = {
     "wide": simulation(
-        "--workers 48 --width 1280 --height 720", 1, flow, cold="waterfront", warm="waterfront"
+        "--workers 48 --width 1280 --height 720 --no-textures", 1, flow, cold="waterfront", warm="waterfront"
     ),
-    "indoors": simulation("--workers 16 --width 480 --height 270 --spp 32", 4, flow, market="market"),
+    "indoors": simulation("--workers 16 --width 480 --height 270 --spp 32 --no-textures", 4, flow, market="market"),
+    "tight": simulation("--workers 24 --memory 96MB --width 960 --height 540", 1, flow, cold="waterfront"),
     "traced": simulation(
         "--harbor 40MB --workers 16 --replicas 0 --width 256 --height 144 --spp 4",
         3,
         work,
         waterfront="waterfront",
         market="market",
-    ),
-    "tight": simulation(
-        "--workers 24 --memory 96MB --width 960 --height 540", 1, flow, cold="waterfront"
     ),
 }

@@ -1,6 +1,6 @@
 """What a light may ask for, and Ferry cannot give."""
 
-from collections.abc import Iterator
+import os
 
 from pxr import Usd, UsdLux, UsdShade
 
@@ -15,6 +15,9 @@ FOREIGN_CONTROLS = {
     "primvars:arnold:soft_edge": 0,
     "primvars:arnold:spread": 1,
     "karma:light:spread": 1,
+    "ri:light:colorMapGamma": (1, 1, 1),
+    "ri:light:colorMapSaturation": 1,
+    "ri:light:intensityNearDist": 0,
 }
 # Houdini's barn doors.
 BARN_DOORS = ("barndoorleft", "barndoorright", "barndoortop", "barndoorbottom")
@@ -23,12 +26,12 @@ BARN_DOORS = ("barndoorleft", "barndoorright", "barndoortop", "barndoorbottom")
 def refuse_what_is_lacking(get: LightInputs, casts_shadows: bool) -> None:
     """Of a light that shines."""
     context, prim = get.context, get.prim
-    shaders = list(_arnolds_shaders(get))
-    has_arnolds_filters = any(is_filter and not _is_idle_decay(get, node) for is_filter, node in shaders)
-    if _has_filters(get) or has_arnolds_filters or any(map(get, BARN_DOORS)):
-        context.unsupported(prim, "light-filters", "a light's filters are ignored")
-    if any(not is_filter and not _is_own_image(get, node) for is_filter, node in shaders):
+    shaders = _arnolds_shaders(get)
+    filters = [node for name, node in shaders if name.startswith("filters")]
+    if any(node not in filters and not _is_its_own_image(get, node) for _, node in shaders):
         context.unsupported(prim, "renderer-nodes", "a light's UsdLux inputs are used, and not its shaders for Arnold")
+    if _has_filters(get) or not all(_is_idle_decay(get, node) for node in filters) or any(map(get, BARN_DOORS)):
+        context.unsupported(prim, "light-filters", "a light's filters are ignored")
     is_tinted = any(get("shadow:color", ())) or any(get("primvars:arnold:shadow_color", ()))
     if casts_shadows and (is_tinted or get("primvars:arnold:shadow_density", 1) != 1):
         context.unsupported(prim, "lights", "a light's shadows are black, whatever colour it gives them")
@@ -47,25 +50,27 @@ def _has_filters(get: LightInputs) -> bool:
     return any(not one or (one.IsActive() and get.context.get(one, "visibility") != "invisible") for one in filters)
 
 
-def _arnolds_shaders(get: LightInputs) -> Iterator[tuple[bool, Usd.Prim]]:
-    """Whether each is a filter, and its node."""
+def _arnolds_shaders(get: LightInputs) -> list[tuple[str, Usd.Prim]]:
+    """Each with the name of the light's parameter that it gives."""
     path = get("primvars:arnold:shaders")
     if not isinstance(path, str) or not (graph := get.prim.GetStage().GetPrimAtPath(path)):
-        return
-    for output in UsdShade.ConnectableAPI(graph).GetOutputs():
-        for connection in output.GetAttr().GetConnections():
-            if node := graph.GetStage().GetPrimAtPath(connection.GetPrimPath()):
-                yield output.GetBaseName().startswith("filters"), node
+        return []
+    return [
+        (output.GetBaseName(), node)
+        for output in UsdShade.ConnectableAPI(graph).GetOutputs()
+        for connection in output.GetAttr().GetConnections()
+        if (node := graph.GetStage().GetPrimAtPath(connection.GetPrimPath()))
+    ]
 
 
 def _is_idle_decay(get: LightInputs, node: Usd.Prim) -> bool:
     """Maya gives every light a decay, which does nothing until one of its ranges is turned on."""
-    ranges = (get.context.get(node, f"inputs:use_{end}_atten") for end in ("near", "far"))
-    return bool(get.context.get(node, "info:id") == "arnold:light_decay") and not any(ranges)
+    is_on = any(get.context.get(node, f"inputs:use_{end}_atten") for end in ("near", "far"))
+    return get.context.get(node, "info:id") == "arnold:light_decay" and not is_on
 
 
-def _is_own_image(get: LightInputs, node: Usd.Prim) -> bool:
-    """Arnold's exporter states a light's image twice: as a shader, and as the UsdLux input."""
-    files = (get.context.get(node, "inputs:filename"), get("texture:file"))
-    paths = {getattr(file, "path", file) for file in files}
-    return bool(get.context.get(node, "info:id") == "arnold:image") and len(paths) == 1
+def _is_its_own_image(get: LightInputs, node: Usd.Prim) -> bool:
+    """Maya writes a light's image twice: as its texture, and as a shader."""
+    files = get.context.get(node, "inputs:filename", ""), get("texture:file", "")
+    theirs, own = (os.path.basename(getattr(file, "path", file)) for file in files)
+    return get.context.get(node, "info:id") == "arnold:image" and theirs == own

@@ -3,7 +3,7 @@
 from pxr import Sdf, Usd, UsdRender
 
 from composition.targets import load_targets
-from shading.color_spaces import SPACES
+from shading.color_spaces import ACESCG, LINEAR, named_space
 from shot.lights import group_name
 from shot.render_vars import layer_of
 
@@ -17,6 +17,8 @@ OF_THE_FRAME = (
     "instantaneousShutter",
     "disableDepthOfField",
 )
+# Each names a graph of shaders, and has the kind under which that is refused.
+ARNOLD_SHADERS = {"atmosphere": "volumes", "background": "renderer-nodes", "shader_override": "renderer-nodes"}
 
 
 class RenderSettings:
@@ -25,6 +27,9 @@ class RenderSettings:
     def __init__(self, context, path=None):
         self._context = context
         self._settings = self._find(path)
+        for name, kind in ARNOLD_SHADERS.items():
+            if self._settings and context.get(self._settings, f"arnold:global:{name}"):
+                context.cannot_read(self._settings, f"Arnold's {name} cannot be rendered", kind)
         products = self._flat_products()
         self._prims = [prim for prim in (*products[:1], self._settings) if prim]
         self.purposes = set(self.get("includedPurposes", ["default", "render"]))
@@ -33,9 +38,9 @@ class RenderSettings:
         aovs = self._aovs([product for product in products if self._shares_the_frame(product)])
         self.shot_keys = {"aovs": aovs, "planar_depth": "depth" in aovs}
         space = self.get("renderingColorSpace", "")
-        if SPACES.get(space.lower()) == (1, "ap1"):
+        if space and named_space(context, space) == ACESCG:
             self.shot_keys["color_space"] = "acescg"
-        elif space and SPACES.get(space.lower()) != (1, "rec709"):
+        elif space and named_space(context, space) != LINEAR:
             text = f'Ferry cannot render in the colour space "{space}", and uses linear Rec. 709'
             context.unsupported(self._settings, "color-spaces", text)
 
