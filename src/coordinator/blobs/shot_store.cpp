@@ -47,6 +47,7 @@ void ShotStore::add(const pb::JobRecord& job) {
   }
   Blob& shot = blobs_.at(blob_id(as_stored(job.shot(), job.format())));
   shot.is_shot = true;
+  shot.artist = job.artist();
   if (is_for_etcd(job)) shot.next_recording = {};
 }
 
@@ -62,7 +63,34 @@ void ShotStore::remove(const pb::JobRecord& job) {
   }
 }
 
-// So that no artist can keep the others out, each place in the queue also has some room of its own.
+// Each place in the queue has some room of its own, which a shot is never refused.
+bool ShotStore::needs_shared_room(const RecordedShots::Packed& packed) const {
+  const uint64_t room_of_a_place = kRoomInEtcd / 4 / context_.options.limits.unfinished_jobs;
+  return packed->size() > max(kSmallShotBytes, room_of_a_place);
+}
+
+// As with the farm's other limits (admission.h), an artist must have less than is left.
+void ShotStore::check_share(const pb::JobRecord& job, const RecordedShots::Packed& packed,
+                            const IsUnfinished& is_unfinished) const {
+  if (recorded_.has(blob_id(job.shot())) || !needs_shared_room(packed)) return;
+  const auto stays = [&](uint32_t other) {
+    return other != job.supersedes() && is_unfinished(other);
+  };
+  uint64_t all = 0;
+  uint64_t own = 0;
+  for (const auto& [id, other] : recorded_.all()) {
+    const auto blob = blobs_.find(id);
+    if (blob == blobs_.end() || !blob->second.is_needed(stays)) continue;
+    all += other->size();
+    if (blob->second.artist == job.artist()) own += other->size();
+  }
+  if (own == 0 || all + own < kRoomInEtcd) return;
+  throw NoRoom(fmt::format("compressed, the shots of {}'s unfinished jobs take {}, and the rest of "
+                           "the {} that etcd has for them is kept for other artists",
+                           job.artist(), format_size(own), format_size(kRoomInEtcd)),
+               std::chrono::ceil<std::chrono::seconds>(kRepairDelay));
+}
+
 void ShotStore::record(const BlobId& shot, const RecordedShots::Packed& packed,
                        const IsUnfinished& is_unfinished) {
   if (recorded_.has(shot)) return;
@@ -80,8 +108,7 @@ void ShotStore::record(const BlobId& shot, const RecordedShots::Packed& packed,
     spare.emplace(bytes, next->first);
     spare_bytes += bytes;
   }
-  const uint64_t room_of_a_place = kRoomInEtcd / 4 / context_.options.limits.unfinished_jobs;
-  if (is_full_without(spare_bytes) && packed->size() > max(kSmallShotBytes, room_of_a_place)) {
+  if (is_full_without(spare_bytes) && needs_shared_room(packed)) {
     throw NoRoom(
         fmt::format("compressed, the shot takes {}, and those of unfinished jobs {} of the {} "
                     "that etcd has for them",

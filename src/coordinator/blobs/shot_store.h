@@ -36,6 +36,9 @@ class ShotStore {
   void add(const pb::JobRecord& job);
   void remove(const pb::JobRecord& job);
 
+  // Throws NoRoom if the job's artist has had their share of the room in etcd.
+  void check_share(const pb::JobRecord& job, const RecordedShots::Packed& packed,
+                   const IsUnfinished& is_unfinished) const;
   // Writes a shot to etcd, unless it is there. Throws NoRoom if those of unfinished jobs fill it.
   void record(const BlobId& shot, const RecordedShots::Packed& packed,
               const IsUnfinished& is_unfinished);
@@ -67,6 +70,7 @@ class ShotStore {
 
     uint64_t bytes = 0;
     bool is_shot = false;
+    std::string artist;                       // Of a shot's latest job.
     Instant next_recording = Instant::max();  // When to try, if etcd is to have it and does not.
     std::set<std::pair<uint32_t, uint32_t>> jobs;  // Their places and numbers.
   };
@@ -80,6 +84,7 @@ class ShotStore {
     uint64_t bytes;
   };
 
+  bool needs_shared_room(const RecordedShots::Packed& packed) const;
   bool may_copy(const pb::BlobRef& blob, WorkerNumber worker, bool is_needed) const;
   void restore(const pb::BlobRef& shot, WorkerNumber worker, const Runtime::Task& then);
   void record_from_a_worker(const pb::BlobRef& shot, const IsUnfinished& is_unfinished);

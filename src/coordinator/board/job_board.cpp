@@ -164,8 +164,11 @@ uint32_t JobBoard::add(pb::JobRecord record, const std::shared_ptr<const Bytes>&
                        const RecordedShots::Packed& packed) {
   check_room(record);
   HeldScene& scene = library_.find_by_id(record.scene());
-  if (packed)
-    shots_.record(blob_id(record.shot()), packed, std::bind_front(&JobBoard::is_unfinished, this));
+  if (packed) {
+    const auto unfinished = std::bind_front(&JobBoard::is_unfinished, this);
+    shots_.check_share(record, packed, unfinished);
+    shots_.record(blob_id(record.shot()), packed, unfinished);
+  }
   Election::Writes writes;
   const uint32_t number = context_.numbers.take(writes);
   record.set_number(number);

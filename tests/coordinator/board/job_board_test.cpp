@@ -41,6 +41,26 @@ TEST(JobBoard, ListsJobsOfTheLastVersionBeforeNewOnes) {
   EXPECT_EQ(board.find(number).place(), 8);
 }
 
+TEST(JobBoard, OneArtistsShotsTakeOnlyHalfOfTheRoomInEtcd) {
+  LeaderParts leader;
+  leader.context.farm.raise_next_job(1);
+  JobBoard board(leader.context, leader.membership, leader.directory, leader.library, {}, [] {});
+  uint32_t shots = 0;
+  const auto submit = [&](const std::string& artist, uint64_t bytes, uint32_t supersedes = 0) {
+    pb::JobRecord record = record_of({.width = ++shots, .height = 8}, leader);
+    record.set_request_key(std::to_string(shots));
+    record.set_artist(artist);
+    record.set_supersedes(supersedes);
+    return board.add(record, nullptr, std::make_shared<Bytes>(bytes));
+  };
+  const uint32_t first = submit("ann", ShotStore::kRoomInEtcd / 4);
+  submit("ann", ShotStore::kRoomInEtcd / 4);
+  EXPECT_THROW(submit("ann", kMegabyte), NoRoom);
+  EXPECT_NO_THROW(submit("ann", kKilobyte));
+  EXPECT_NO_THROW(submit("bob", kMegabyte));
+  EXPECT_NO_THROW(submit("ann", kMegabyte, first));
+}
+
 TEST(JobBoard, ARefinementsKeyHoldsForAnotherJobOfTheSameDraft) {
   LeaderParts leader;
   leader.context.farm.raise_next_job(1);
