@@ -34,4 +34,5 @@ nothing. A job is paused as soon as the blob is lost, and has 45 s in which it c
 ## What it costs
 
 A shot of 60,000 lights has 9.7 MB, and 2.5 MB compressed. On a local farm of two workers, on a machine with more load than cores, `submit --detach` took 3.6 to 4.4 s (four runs), against 1.3 to 1.4 s at
-289be607 (three runs). Other writes to etcd wait behind its pieces. An election with all 64 MB in use has not been timed.
+289be607 (three runs). Other writes to etcd wait behind its pieces. With 63 MB in use, on such a machine, a client had its answer
+3.2 to 5.1 s after the leader was killed (three runs). The leader peaked at 270 MB, and each etcd member at 650 to 740 MB.
