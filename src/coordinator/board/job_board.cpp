@@ -182,8 +182,11 @@ uint32_t JobBoard::add(pb::JobRecord record, const std::shared_ptr<const Bytes>&
   record.set_supersedes(latest(record.supersedes()));
   check_room(record);
   library_.find_by_id(record.scene());  // It throws if the scene has been removed.
-  if (packed)
-    shots_.record(blob_id(record.shot()), packed, std::bind_front(&JobBoard::is_unfinished, this));
+  if (packed) {
+    const auto unfinished = std::bind_front(&JobBoard::is_unfinished, this);
+    shots_.check_share(record, packed, unfinished);
+    shots_.record(blob_id(record.shot()), packed, unfinished);
+  }
   return enter(std::move(record), shot);
 }
 
