@@ -121,7 +121,7 @@ void read_color_space(const Imf::Header& from, ImageHeader& header) {
   const bool may_be_curved = !header.space_name.empty() && id.find("lin_") == std::string::npos;
   if (header.space || may_be_curved || !Imf::hasChromaticities(from)) return;
   const auto& [red, green, blue, white] = Imf::chromaticities(from);
-  header.space = {{red.x, red.y, green.x, green.y, blue.x, blue.y, white.x, white.y}};
+  header.space = SourceSpace{{red.x, red.y, green.x, green.y, blue.x, blue.y, white.x, white.y}};
   header.space_name = "chromaticities that span no colours";
 }
 
