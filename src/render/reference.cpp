@@ -5,6 +5,8 @@
 #include <tbb/task_arena.h>
 
 #include <chrono>
+#include <deque>
+#include <mutex>
 
 #include "base/system/activity.h"
 #include "base/system/resources.h"
@@ -17,7 +19,8 @@ namespace ferry {
 namespace {
 
 constexpr uint64_t kPathsPerTile = 16384;
-constexpr uint64_t kPathsPerTileOfACrop = 256;
+// A thread waits for each region and page of its paths in turn, so few paths make a short chain.
+constexpr uint32_t kPathsPerRun = 32;
 // The allowance for code that has not run yet, and for the threads' stacks, tiles and heaps.
 constexpr uint64_t kUncountedMemory = 12 * kMegabyte;
 constexpr uint64_t kWaveMemory = kMegabyte;  // Each thread has one wave of rays.
@@ -25,6 +28,24 @@ constexpr uint64_t kWaveMemory = kMegabyte;  // Each thread has one wave of rays
 struct Budgets {
   uint64_t regions;
   uint64_t pages;
+};
+
+// Threads trace runs of its samples side by side.
+struct TileOfACrop {
+  size_t image;
+  PixelRect rect;
+  uint32_t runs_left;
+  std::optional<TileSums> earlier_runs;
+  std::mutex mutex;
+
+  // Takes the sums of a run. If it is the last, they become those of the whole tile.
+  bool is_finished_by(TileSums& run) {
+    const std::lock_guard lock(mutex);
+    if (earlier_runs) run.add(*earlier_runs);
+    earlier_runs.reset();
+    if (--runs_left > 0) earlier_runs = run;
+    return runs_left == 0;
+  }
 };
 
 // A thread still holds one region while it reads the next, so two may be in memory whatever the
@@ -141,26 +162,33 @@ std::vector<Image> Reference::render_crops(const Frame& frame, std::span<const P
                                            const std::function<void(double)>& on_progress) {
   const Shot& shot = frame.shot;
   const Image header = image_header(shot, frame.scene->id());
+  // What a matte forgets depends on the order of its samples, so those stay together.
+  const uint32_t run = frame.film.has_mattes() ? shot.samples : min(shot.samples, kPathsPerRun);
+  const uint32_t runs_in_a_tile = divide_up(shot.samples, run);
   std::vector<Image> images;
-  std::vector<std::pair<size_t, PixelRect>> tiles;  // Each with the number of its image.
+  std::deque<TileOfACrop> tiles;
   for (const PixelRect& crop : crops) {
-    const TileGrid grid(crop, tile_side(shot.samples, kPathsPerTileOfACrop));
+    const TileGrid grid(crop, tile_side(shot.samples, kPathsPerRun));
     for (uint32_t tile = 0; tile < grid.count(); ++tile)
-      tiles.emplace_back(images.size(), grid.rect(tile));
+      tiles.emplace_back(images.size(), grid.rect(tile), runs_in_a_tile);
     images.push_back(header.blank(crop));
   }
   if (!regions_) make_caches(frame);
 
-  std::atomic<size_t> next_tile = 0;
-  std::atomic<size_t> tiles_done = 0;
+  const size_t runs = tiles.size() * runs_in_a_tile;
+  std::atomic<size_t> next_run = 0;
+  std::atomic<size_t> runs_done = 0;
   tbb::parallel_for(
-      size_t{0}, tiles.size(),
+      size_t{0}, runs,
       [&](size_t) {
-        const auto& [image, rect] = tiles[next_tile++];
-        TileSums tile(rect, frame.film.channel_count());
-        LocalTracer(frame, blobs_, *regions_, *pages_).add_samples(0, shot.samples, tile);
-        develop(frame.film, tile, shot.samples, images[image]);
-        on_progress(static_cast<double>(++tiles_done) / static_cast<double>(tiles.size()));
+        const size_t number = next_run++;
+        TileOfACrop& tile = tiles[number / runs_in_a_tile];
+        const uint32_t first = number % runs_in_a_tile * run;
+        TileSums sums(tile.rect, frame.film.channel_count());
+        LocalTracer(frame, blobs_, *regions_, *pages_)
+            .add_samples(first, min(first + run, shot.samples), sums);
+        if (tile.is_finished_by(sums)) develop(frame.film, sums, shot.samples, images[tile.image]);
+        on_progress(static_cast<double>(++runs_done) / static_cast<double>(runs));
       },
       tbb::simple_partitioner());
   return images;

@@ -193,9 +193,11 @@ std::shared_ptr<const Companion> RegionCache::get_companion(uint32_t asset, cons
                                                             PageCache* pages) {
   const Asset& record = scene_.assets()[asset].asset;
   const bool is_paged = pages != nullptr && record.is_paged_mask();
-  const std::lock_guard lock(companions_mutex_);
-  std::weak_ptr<const Companion>& shared = (is_paged ? paged_masks_ : companions_)[asset];
-  std::shared_ptr<const Companion> companion = shared.lock();
+  std::unique_lock lock(companions_mutex_);
+  SharedCompanion& shared = (is_paged ? paged_masks_ : companions_)[asset];
+  lock.unlock();
+  const std::lock_guard one_loader(shared.loading);
+  std::shared_ptr<const Companion> companion = shared.companion.lock();
   if (companion) return companion;
   if (is_paged) {
     companion = std::make_shared<Companion>(record, blobs_, *pages);
@@ -203,7 +205,7 @@ std::shared_ptr<const Companion> RegionCache::get_companion(uint32_t asset, cons
     companion = std::make_shared<Companion>(record, read_sized(record.blob, record.bytes, read),
                                             blobs_.name_of(record.blob), settling());
   }
-  shared = companion;
+  shared.companion = companion;
   return companion;
 }
 

@@ -124,6 +124,11 @@ class RegionCache {
     uint64_t last_use = 0;
   };
 
+  struct SharedCompanion {
+    std::mutex loading;
+    std::weak_ptr<const Companion> companion;
+  };
+
   // Null if it is not in memory.
   std::shared_ptr<const ResidentRegion> find(uint32_t region);
   std::shared_ptr<const ResidentRegion> get(uint32_t region);
@@ -155,8 +160,8 @@ class RegionCache {
   uint64_t tree_bytes_ = 0;
 
   std::mutex companions_mutex_;
-  std::unordered_map<uint32_t, std::weak_ptr<const Companion>> companions_;
-  std::unordered_map<uint32_t, std::weak_ptr<const Companion>> paged_masks_;
+  std::unordered_map<uint32_t, SharedCompanion> companions_;  // Entries are never removed.
+  std::unordered_map<uint32_t, SharedCompanion> paged_masks_;
 };
 
 }  // namespace ferry

@@ -13,6 +13,7 @@
 #include "cli/output/progress_bar.h"
 #include "client/farm_blob_source.h"
 #include "client/jobs.h"
+#include "client/side_by_side.h"
 #include "protocol/probe/kernel_probe.h"
 #include "protocol/terms.h"
 #include "render/image/exr.h"
@@ -30,6 +31,7 @@ constexpr uint64_t kPathsInACrop = 1024;
 // The threads mostly wait for the farm. Each holds on to the regions that its paths are in.
 constexpr uint64_t kMostThreads = 64;
 constexpr uint64_t kMemoryForAThread = 64 * kMegabyte;
+constexpr size_t kTilesInFlight = 8;
 
 struct VerifyOptions {
   uint32_t job = 0;
@@ -102,11 +104,11 @@ std::vector<Image> crops_to_check(FarmClient& farm, const pb::JobInfo& job, cons
     throw BadInput("{}: was converted by --ocio-space, so it no longer has the farm's bits", path);
   if (file && file->remove_layer(kDenoisedLayer))
     fmt::print("The layer `{}` is an estimate, and is not checked.\n", kDenoisedLayer);
-  std::vector<Image> images;
-  for (const Crop& crop : crops) {
-    images.push_back(file ? cropped(*file, crop.rect)
-                          : cropped(fetch_tile(farm, job, shot, crop.tile), crop.rect));
-  }
+  std::vector<Image> images(crops.size());
+  side_by_side(crops.size(), kTilesInFlight, [&](size_t i) {
+    const auto [tile, rect] = crops[i];
+    images[i] = file ? cropped(*file, rect) : cropped(fetch_tile(farm, job, shot, tile), rect);
+  });
   return images;
 }
 

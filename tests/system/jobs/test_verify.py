@@ -55,6 +55,10 @@ class Verify(FarmTest):
         self.ferry(*command, "-o", "farm.exr", "--stats", "stats.json")
         return json.loads((self.folder / "stats.json").read_text())["job"]
 
+    def test_a_pixel_whose_samples_are_shared_among_threads_is_equal(self):
+        job = self.finish("submit", "harbor", "--resolution", "16x8", "--spp", 100)
+        self.assertIn("equal bit for bit", self.ferry("verify", job).stdout)
+
     def test_every_kind_of_job_is_equal(self):
         write_exr(self.folder / "sky.exr", dict(zip("RGB", numpy.random.default_rng(1).random((3, 16, 32)))))
         shot = json.loads(self.ferry("shot", "harbor").stdout)
