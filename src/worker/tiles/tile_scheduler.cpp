@@ -12,6 +12,9 @@ constexpr uint64_t kPathsInAPiece = 4096;
 constexpr uint64_t kRaysInAPath = 16;
 constexpr size_t kUnitsPerThread = 64;
 constexpr int kMaxPiecesInASteal = 64;
+// The shelf has the part of the units' memory that open units, the home and the disk leave.
+constexpr uint64_t kShelfShare = 6;
+constexpr uint64_t kLeastShelfBytes = 128 * kKilobyte;
 
 // A stolen piece is overdue after this many times the usual time for a piece, as measured on stolen
 // pieces, on the taker's own and on the keeper's own. Each speculation doubles the wait.
@@ -32,9 +35,7 @@ TileScheduler::TileScheduler(const WorkerContext& context, JobStats& stats, cons
       stolen_time_(kFirstStolenTime) {}
 
 void TileScheduler::review() {
-  std::erase_if(units_, [&](const auto& entry) {
-    return !entry.second.committing && loader_.ready_by_id(entry.first.job) == nullptr;
-  });
+  shelve_units_of_stopped_jobs();
   next_units_.clear();
   for (const JobId job : loader_.planned()) {
     if (const LoadedJob* loaded = loader_.ready(job_number(job))) plan_units(*loaded);
@@ -56,7 +57,29 @@ void TileScheduler::review() {
   commit_traced();
 }
 
+void TileScheduler::shelve_units_of_stopped_jobs() {
+  for (auto next = units_.begin(); next != units_.end();) {
+    const auto entry = next++;
+    if (entry->second.committing || loader_.ready_by_id(entry->first.job) != nullptr) continue;
+    std::vector<Slot>& slots = entry->second.slots;
+    for (Slot& slot : slots) slot = {.is_done = slot.is_done};
+    if (std::ranges::any_of(slots, &Slot::is_done)) shelf_.emplace_back(std::move(*entry));
+    units_.erase(entry);
+  }
+  const auto bytes_of_sums = [](const auto& entry) {
+    return entry.second.sums->sums().size_bytes();
+  };
+  uint64_t bytes = 0;
+  for (const auto& entry : shelf_) bytes += bytes_of_sums(entry);
+  for (; bytes > max(context_.budget.units / kShelfShare, kLeastShelfBytes); shelf_.pop_front())
+    bytes -= bytes_of_sums(shelf_.front());
+}
+
 void TileScheduler::plan_units(const LoadedJob& job) {
+  const auto is_its_own = [&](const auto& entry) { return entry.first.job == job.id; };
+  std::ranges::copy_if(shelf_, std::inserter(units_, units_.end()), is_its_own);
+  std::erase_if(shelf_, is_its_own);
+
   const Shot& shot = job.frame->shot;
   const std::span<const uint32_t> tiles = keeper_.own_tiles(job.id);
   std::set<TileStateName> in_line;
@@ -222,7 +245,8 @@ std::optional<Piece> TileScheduler::give(Taker taker, Rank bound) {
     const NextUnit next = next_units_.extract(unit_to_open(taker.number, choice->rank)).value();
     choice->unit = open(next, taker.number);
     // A tile that has lost a state is traced again, and may reach a unit that is still committing.
-    if (units_.at(choice->unit).slots.front().times_given > 0) return give(taker, bound);
+    const Slot& first = units_.at(choice->unit).slots.front();
+    if (first.times_given > 0 || first.is_done) return give(taker, bound);
   }
 
   Unit& unit = units_.at(choice->unit);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "worker/jobs/job_loader.h"
 #include "worker/status/job_stats.h"
 #include "worker/status/thread_meter.h"
@@ -13,6 +15,9 @@ namespace ferry {
 //
 // Only the first result for a piece is added to its unit. So a stolen piece that is overdue can
 // simply be given out again. This speculative execution covers both a slow thief and a lost piece.
+//
+// When a job stops, as at the end of its scene's turn, the units that have some finished pieces are
+// put on a small shelf, and go on from there if it starts again.
 class TileScheduler {
  public:
   // `wake` is called when there may be a piece to take.
@@ -91,6 +96,7 @@ class TileScheduler {
   };
 
   Taker own_home() const { return {context_.cluster.number, own_piece_time_}; }
+  void shelve_units_of_stopped_jobs();
   void plan_units(const LoadedJob& job);
   // Chooses a piece of `bound.job` from a pass before `bound.pass`.
   std::optional<Choice> choose(Taker taker, Rank bound) const;
@@ -108,6 +114,7 @@ class TileScheduler {
   std::function<void()> wake_;
   std::set<NextUnit> next_units_;        // One for each unfinished tile.
   std::map<TileStateName, Unit> units_;  // Keyed by the state to which each unit is added.
+  std::deque<std::pair<TileStateName, Unit>> shelf_;  // The oldest first.
   Instant last_review_;
   Duration own_piece_time_{};
   Duration stolen_time_;  // How long stolen pieces have lately been out.

@@ -65,6 +65,21 @@ TEST_F(TileSchedulerTest, ATileAdvancesOnlyInOrderAndOnlyByWholeUnits) {
   EXPECT_EQ(keeper_.keeper.progress(kJob, 0), 16);
 }
 
+TEST_F(TileSchedulerTest, AJobThatIsStoppedAgainAndAgainTracesNoFinishedPieceTwice) {
+  uint64_t paths = 0;
+  for (int turn = 0; turn < 100 && keeper_.keeper.progress(kJob, 0) < 64; ++turn) {
+    keeper_.trace(row_of_tiles(1, 64), {0});
+    const Piece piece = scheduler_.take(kJob).value();
+    scheduler_.take(kJob);  // This one is still out when the job stops.
+    paths += piece.paths(keeper_.shot);
+    finish(piece);
+    keeper_.loader.forget_job(kJob);
+    scheduler_.review();
+  }
+  EXPECT_EQ(keeper_.keeper.progress(kJob, 0), 64);
+  EXPECT_EQ(paths, 32 * 32 * 64);
+}
+
 TEST_F(TileSchedulerTest, LaterJobsCannotTakeAllTheRoomForUnitsFromTheFirst) {
   constexpr JobId kLater = 2 * kJob;
   WorkerParts small(world_, 1, 8 * kMegabyte);
