@@ -5,7 +5,6 @@
 #include <set>
 
 #include "base/units.h"
-#include "support/known_bug.h"
 
 namespace ferry::simulator {
 namespace {
@@ -23,15 +22,6 @@ void expect_promises_kept(Variation variation, uint64_t seeds,
   }
   for (const Sighting sighting : expected)
     EXPECT_GT(seen[sighting], 0U) << kSightingNames[static_cast<size_t>(sighting)];
-}
-
-// The run may break the check whose message has `excuse` in it, by the open `bug`, but no other.
-void expect_only_known_bug(const Variation& variation, std::string_view bug,
-                           std::string_view excuse) {
-  const std::string violation = simulate(variation.scenario()).violation;
-  const bool shows = violation.find(excuse) != std::string::npos;
-  testing::known_bug(bug, !shows, violation);
-  EXPECT_TRUE(shows || violation.empty()) << variation.replay_command() << ": " << violation;
 }
 
 using enum Sighting;
@@ -148,13 +138,11 @@ TEST(Simulation, FinishesLargeOrdersInTimeOnOneSmallWorker) {
 }
 
 TEST(Simulation, WastesTooLittleOnRivalScenesToBeLate) {
-  expect_only_known_bug({.seed = 96000242, .rivals = true}, "rival-scenes-waste-work",
-                        " s of work, artist");
+  expect_promises_kept({.seed = 96000242, .rivals = true}, 1, {});
 }
 
 TEST(Simulation, ShowsProgressWithManyJobsOnATightFarm) {
-  expect_only_known_bug({.seed = 94001297, .tight = true}, "tight-farm-sheds-its-work",
-                        "after 120 s, artist");
+  expect_promises_kept({.seed = 94001297, .tight = true}, 1, {});
 }
 
 TEST(Simulation, DrainsNoFailingDiskThatHasTheLastCopyOfACancelledJobsTile) {

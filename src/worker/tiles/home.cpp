@@ -16,10 +16,6 @@ constexpr uint64_t kWindowPerThread = 1 << 20;
 // Most credit never becomes a ray, and a home starts no paths while many rays are deferred. So a
 // home with little memory may have this many times more credit out than it could store as rays.
 constexpr uint64_t kOvercommitment = 8;
-// Six halvings undo the overcommitment even for rays that carry instances, which are six times as
-// big.
-constexpr uint32_t kMaxWindowHalvings = 6;
-constexpr Duration kHalvingMemory = 5s;
 
 // A job is urgent once it has fewer paths than this left here, which is about a second's work.
 constexpr uint64_t kLastPathsPerThread = 1 << 17;
@@ -43,6 +39,8 @@ constexpr uint32_t kMostImpossibilities = 10;
 // For this long after a worker's death, the statistics blame retries on that death.
 constexpr Duration kAftermath = 5s;
 
+uint64_t storable_credit(const MemoryBudget& budget) { return budget.rays / 2 / kTypicalRayBytes; }
+
 }  // namespace
 
 Home::Home(const WorkerContext& context, JobStats& stats, JobLoader& loader,
@@ -55,8 +53,9 @@ Home::Home(const WorkerContext& context, JobStats& stats, JobLoader& loader,
       wake_(std::move(wake)),
       scheduler_(scheduler),
       stealer_(stealer),
-      window_(min(kWindowPerThread * context.options.threads,
-                  kOvercommitment * context.budget.rays / 2 / kTypicalRayBytes)) {}
+      window_(storable_credit(context.budget),
+              min(kWindowPerThread * context.options.threads,
+                  kOvercommitment * storable_credit(context.budget))) {}
 
 void Home::review() {
   for (auto next = tasks_.begin(); next != tasks_.end();) {
@@ -95,7 +94,7 @@ void Home::feed(size_t paths, std::span<const uint32_t> lineup) {
        next != startable_.end() && inbox_.unstarted_paths() < paths;) {
     start_all_that_fit(tasks_.at(*next++));
   }
-  while (inbox_.unstarted_paths() < paths && credit_out_ < window_) {
+  while (inbox_.unstarted_paths() < paths && credit_out_ < window_.size()) {
     Task* opened = open_task(candidates);
     if (opened == nullptr) return;
     start_all_that_fit(*opened);
@@ -154,9 +153,7 @@ uint64_t Home::room_in_window(uint32_t job, size_t jobs) {
   if (own.credit > 0 && own.split_bytes > 0 &&
       room_in_pool(context_.budget.split_samples(), {own.split_bytes, split_bytes_}, jobs) == 0)
     return 0;
-  const uint64_t own_window = divide_up<uint64_t>(window_, 1U << own.window_halvings);
-  return min(room_in_pool(window_, {own.credit, credit_out_}, jobs),
-             own_window - min(own_window, own.credit));
+  return room_in_pool(window_.size(), {own.credit, credit_out_}, jobs);
 }
 
 Home::Task* Home::open_task(const Candidates& candidates) {
@@ -209,12 +206,10 @@ bool Home::start_paths(Task& task, size_t jobs) {
 Wait Home::cause_of_waiting() const {
   const uint64_t threads = context_.options.threads;
   if (is_crowded(kTasksPerThread * threads, tasks_.size())) return Wait::kForPieces;
-  if (is_crowded(window_, credit_out_))
-    return window_ < kWindowPerThread * threads ? Wait::kForMemory : Wait::kForPieces;
-  const auto has_shed = [](const auto& entry) { return entry.second.window_halvings > 0; };
+  if (is_crowded(window_.size(), credit_out_))
+    return window_.size() < kWindowPerThread * threads ? Wait::kForMemory : Wait::kForPieces;
   if (is_crowded(context_.budget.units / 4, sums_bytes_) ||
-      is_crowded(context_.budget.split_samples(), split_bytes_) ||
-      (!startable_.empty() && std::ranges::any_of(holdings_, has_shed))) {
+      is_crowded(context_.budget.split_samples(), split_bytes_)) {
     return Wait::kForMemory;
   }
   // Paths that are left to start wait for deferred rays, and so for a congested server.
@@ -308,6 +303,7 @@ void Home::add_results_to(Tasks::iterator task, ByteView records) {
     return restart(task, &JobCounters::untraceable_paths, true);
   }
   release_credit(job, credit_before - attempt.credit_out());
+  window_.note_return(credit_before - attempt.credit_out());
   recount_split_bytes(task->second);
   if (!attempt.is_complete()) return;
   if (piece.keeper == context_.cluster.number) {
@@ -317,7 +313,6 @@ void Home::add_results_to(Tasks::iterator task, ByteView records) {
   }
   stats_.counters(job).finished_paths += attempt.paths();
   close(task);
-  relax_window(holdings_[job]);
   relax_patience(holdings_[job]);
 }
 
@@ -338,16 +333,7 @@ void Home::retry_or_fail(Tasks::iterator task, std::string_view refusal) {
   context_.runtime.after({}, [this, piece, reason] { loader_.fail(piece.job, reason); });
 }
 
-// Only a finished piece shows that the smaller window has worked. On a slow farm, time alone would
-// restore the window before any ray had come home, and the job would be shed again and again.
-void Home::relax_window(Holding& holding) const {
-  const Instant now = context_.runtime.now();
-  if (holding.window_halvings == 0 || now - holding.last_shed < kHalvingMemory) return;
-  --holding.window_halvings;
-  holding.last_shed = now;
-}
-
-// This too waits for a finished piece, so that the patience cannot run out on every attempt.
+// This waits for a finished piece, so that the patience cannot run out on every attempt.
 void Home::relax_patience(Holding& holding) const {
   const Instant now = context_.runtime.now();
   if (now - holding.patience_changed < kPatienceMemory * holding.least_patience) return;
@@ -355,17 +341,13 @@ void Home::relax_patience(Holding& holding) const {
   holding.patience_changed = now;
 }
 
-// Only an overcommitted home can lack the room to defer rays. It then sheds the attempt, and halves
-// the job's window for some seconds, so that shedding does not repeat.
+// Only an overcommitted home can lack the room to defer rays, and must then shed the attempt. All
+// jobs share that memory, so it is the window of them all that shrinks as it fills.
 void Home::defer(Tasks::iterator task, const Run& run) {
   Holding& holding = holdings_[run.ticket.job];
-  if (run.records.size() > free_ray_memory()) {
-    const bool last_halving_has_worked = holding.credit / 2 < window_ >> holding.window_halvings;
-    if (last_halving_has_worked && holding.window_halvings < kMaxWindowHalvings)
-      ++holding.window_halvings;
-    holding.last_shed = context_.runtime.now();
-    return restart(task, &JobCounters::shed_paths, true);
-  }
+  if (2 * (deferred_bytes() + run.records.size()) > free_ray_memory())
+    window_.note_crowding(credit_out_);
+  if (run.records.size() > free_ray_memory()) return restart(task, &JobCounters::shed_paths, true);
   holding.deferred[run.ticket.pass()].add({run.ticket, RunKind::kRays, run.records});
   ++task->second.deferred_runs;
   next_release_.start(context_.runtime, kReleasePeriod, [this] { release_deferred(); });

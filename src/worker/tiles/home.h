@@ -5,6 +5,7 @@
 #include "worker/status/job_stats.h"
 #include "worker/status/thread_meter.h"
 #include "worker/tiles/attempt.h"
+#include "worker/tiles/credit_window.h"
 #include "worker/tiles/tile_scheduler.h"
 #include "worker/tiles/work_stealer.h"
 
@@ -13,7 +14,7 @@ namespace ferry {
 // Traces pieces, which come from this worker's TileScheduler or are stolen. A home starts a piece's
 // paths, sums the light that comes back, and hands the piece over when all its credit is back.
 //
-// A fixed window of credit, set by the worker's memory, limits the rays that a home has in flight.
+// A CreditWindow limits the rays that a home has in flight.
 // The home stores any of its rays that another worker has no room for, so congestion normally only
 // delays them. If the home has no room either, it drops their attempt's unfinished pixels, and
 // traces those later.
@@ -79,9 +80,7 @@ class Home {
     uint64_t sums_bytes = 0;
     uint64_t split_bytes = 0;
     uint64_t tasks = 0;
-    uint64_t last_served = 0;  // The value of `pieces_taken_` at the job's last piece.
-    uint32_t window_halvings = 0;
-    Instant last_shed;          // When `window_halvings` last changed, or rays were shed.
+    uint64_t last_served = 0;   // The value of `pieces_taken_` at the job's last piece.
     Duration least_patience{};  // Twice the longest patience that has proved too short.
     Instant patience_changed;
     std::map<uint32_t, DeferredRays> deferred;  // By pass.
@@ -113,7 +112,6 @@ class Home {
   void note_lateness(const Ticket& ticket);
   void add_results_to(Tasks::iterator task, ByteView records);
   void retry_or_fail(Tasks::iterator task, std::string_view refusal);
-  void relax_window(Holding& holding) const;
   void relax_patience(Holding& holding) const;
   void defer(Tasks::iterator task, const Run& run);
   void release_deferred();
@@ -131,7 +129,7 @@ class Home {
   std::function<void()> wake_;
   TileScheduler& scheduler_;
   WorkStealer& stealer_;
-  const uint64_t window_;
+  CreditWindow window_;
 
   Tasks tasks_;
   std::set<uint32_t> startable_;             // The tasks that have paths to start.

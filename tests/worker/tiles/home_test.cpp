@@ -177,6 +177,16 @@ TEST_F(HomeTest, ShedsAnAttemptWhoseReturnedRaysDoNotFit) {
   EXPECT_EQ(counters_.shed_paths, out.range.paths);
 }
 
+TEST_F(HomeTest, ASmallHomeBeginsWithNoMoreCreditOutThanItCouldStore) {
+  WorkerParts small(world_, 1, 48 * kMegabyte);
+  Shot shot = row_of_tiles(4, 256);
+  shot.bounces = 30;
+  small.trace(shot, {0, 1, 2, 3});
+  const uint64_t paths = count_paths(start_paths(small));
+  EXPECT_GT(paths, 0);
+  EXPECT_LT(paths * path_credit(0, shot) * kTypicalRayBytes, small.context.budget.unparked_rays());
+}
+
 TEST_F(HomeTest, LetsGoOfEverythingWhenTheJobEnds) {
   worker_.trace(row_of_tiles(2, 4), {0, 1});
   worker_.home.feed(1 << 30, kLineup);
