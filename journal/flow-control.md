@@ -2,7 +2,7 @@
 
 **Decision.** No worker throws rays away because it is busy. A ray that cannot go on is returned to its home, which has room for it,
 and is routed afresh a little later. Each sender has a window for each peer, which only the peer's echo opens. A home's window of
-credit is fixed by its memory.
+credit follows its memory ([how](bugs/tight-farm-sheds-its-work.md)).
 **Date:** 2027-01-05. **Status:** in use. It replaces busy notices, an AIMD window, slack and shedding at servers.
 
 ## The problem

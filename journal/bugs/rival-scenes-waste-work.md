@@ -1,6 +1,6 @@
 # Scenes that take turns on tiny workers waste enough work to miss the simulator's bound on time
 
-**Status:** open. **Kind:** broken promise. **Reproductions:** `ferry_simulator --rivals`, with `--seed 96000242`, with `--seed 5007`, and with
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** `ferry_simulator --rivals`, with `--seed 96000242`, with `--seed 5007`, and with
 `--seed 95160182 --janitor --faults failing-disk,old-disk,one-way-cut,outcast`.
 
 **How it showed.** The orders were not done within [the rivals' bound](large-orders-miss-the-time-bound.md). Nothing stalled. In a trial build
@@ -28,13 +28,29 @@ wastes 1%.
 The homes' longer patience is not the cause: none of the three runs retried a path for silence. Forty-eight seeds with no faults took
 4,379 s in all before that change and 4,289 s after it. With faults they took 6,711 s and 6,935 s, the median ratio was 1.00, and only 5007 failed.
 
-**Fix.** None yet. With turns twice as long, 96000242 needed 415 s and 95160182 needed 222 s, but 5007 still needed 812 s, and other scenes would wait
-twice as long. With the 4 s raised to a minute, 96000242 wasted 10% but needed 521 s. Neither was kept. What is left to try is to open
-no new units near the end of a turn, and to let the open ones finish.
+**Fix.** A keeper puts the open units of a job that stops on a shelf, with their finished pieces, and takes them down when the job starts again. A stop then loses only
+the paths in flight, whether it is for a turn, a better job or a pause. The shelf has a sixth of the units' memory, or 128 KB, and the oldest go first.
 
-**Test.** `simulator.Simulation.WastesTooLittleOnRivalScenesToBeLate`, which is marked as expected to fail. Any change that moves the
-simulator's random numbers may hide the bug from that seed.
+Other changes had moved the simulator's random numbers, so the three seeds were already in time, and only their waste can be compared. The last column also has
+[the new window](tight-farm-sheds-its-work.md), but for the last row.
 
-**Cost.** None.
+| `--rivals` | Rays beyond the reference's, and time, before | After |
+|---|---|---|
+| 5007 | 9.4%, 311 s | 2.8%, 305 s |
+| 95160182, as above | 5.9%, 260 s | 1.7%, 259 s |
+| 96000242 | 8.0%, 657 s | 7.7%, 623 s |
+| Seeds 1 to 16, no faults | 7.8%, 1,671 s | 2.7%, 1,603 s |
+RIVALS
 
-**Attempts to break it.** There is no fix to break.
+What is left in 96000242 is speculation, on a tenth of its paths. That is work of a worker that had nothing else to do, and was left alone.
+
+| Tried and not kept | Result |
+|---|---|
+| Turns twice as long | 96000242 needed 415 s and 95160182 222 s, but 5007 still 812 s, and other scenes would wait twice as long |
+| A stolen piece's usual time may be a minute | 96000242 wasted 10% in place of 29%, but needed 521 s in place of 489 |
+| It may be as long as the keeper's own pieces took | 96000242 speculated on 9.0% in place of 9.9%, and needed 630 s |
+| Open no units near the end of a turn | Not built. It needs a new state in the plan, and the next scene would wait for the slowest unit |
+
+**Test.** `worker.TileSchedulerTest.AJobThatIsStoppedAgainAndAgainTracesNoFinishedPieceTwice`, and `simulator.Simulation.WastesTooLittleOnRivalScenesToBeLate`.
+
+**Cost.** The shelf's memory, which no other part was using. Units of a job that is cancelled stay there until newer ones push them out.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/math/math.h"
+#include "worker/tiles/pool_share.h"
 
 namespace ferry {
 
@@ -15,9 +15,21 @@ namespace ferry {
 class CreditWindow {
  public:
   CreditWindow(uint64_t storable, uint64_t most)
-      : most_(most), size_(min(storable, most)), left_in_round_(size_) {}
+      : most_(most), storable_(min(storable, most)), size_(storable_), left_in_round_(size_) {}
 
   uint64_t size() const { return size_; }
+  uint64_t most() const { return most_; }
+
+  // How much more credit one of `jobs` jobs may take. After a cut, a job that is blocked may hold
+  // more than the whole window. So each of the others can have its share all the same. A job
+  // that `is_spared`, as a draft should be from a congested final, has its share of what can be
+  // stored at least.
+  uint64_t room(PoolUse use, uint64_t jobs, bool is_spared) const {
+    const uint64_t shared = is_spared && jobs > 1 ? max(size_, storable_) : size_;
+    const uint64_t share = divide_up(shared, max<uint64_t>(jobs, 1));
+    return min(room_in_pool(most_, use, jobs),
+               max(room_in_pool(size_, use, jobs), share - min(share, use.own)));
+  }
 
   void note_crowding(uint64_t credit_out) {
     if (is_cut_) return;
@@ -41,6 +53,7 @@ class CreditWindow {
   static constexpr uint64_t kMostOverLeast = 64;
 
   uint64_t most_;
+  uint64_t storable_;
   uint64_t size_;
   uint64_t left_in_round_;
   bool is_cut_ = false;  // In this round.

@@ -94,7 +94,7 @@ void Home::feed(size_t paths, std::span<const uint32_t> lineup) {
        next != startable_.end() && inbox_.unstarted_paths() < paths;) {
     start_all_that_fit(tasks_.at(*next++));
   }
-  while (inbox_.unstarted_paths() < paths && credit_out_ < window_.size()) {
+  while (inbox_.unstarted_paths() < paths && credit_out_ < window_.most()) {
     Task* opened = open_task(candidates);
     if (opened == nullptr) return;
     start_all_that_fit(*opened);
@@ -153,7 +153,9 @@ uint64_t Home::room_in_window(uint32_t job, size_t jobs) {
   if (own.credit > 0 && own.split_bytes > 0 &&
       room_in_pool(context_.budget.split_samples(), {own.split_bytes, split_bytes_}, jobs) == 0)
     return 0;
-  return room_in_pool(window_.size(), {own.credit, credit_out_}, jobs);
+  const std::vector<uint32_t>& lineup = context_.cluster.lineup;
+  const bool is_spared = !lineup.empty() && lineup.front() == job && own.deferred_bytes() == 0;
+  return window_.room({own.credit, credit_out_}, jobs, is_spared);
 }
 
 Home::Task* Home::open_task(const Candidates& candidates) {
