@@ -10,7 +10,8 @@ AreaLightSurface seen_light(const Frame& frame, const PathRay& path, AreaLightHi
   hit.distance += path.behind;
   AreaLightSurface light =
       frame.lights.surface(path.receiver(), path.ray.direction, hit, path.kind());
-  if (frame.lights.is_among(hit.emitter, path.counted_lights)) light.emission = {};
+  if (frame.objects.is_counted(frame.lights.traits_of(hit.emitter), path.counted_lights))
+    light.emission = {};
   return light;
 }
 
@@ -127,7 +128,7 @@ float LightMeeting::add_twin_rows(const Landing& landing, int lane, const Landin
     if (origin.texture != nullptr) {
       const std::optional<Rgb> texel = texturing_.look_up(lane, origin);
       if (!texel) lacking_ |= 1U << lane;
-      emission.radiance *= texel.value_or(Rgb{});
+      emission.radiance = frame_.colors.textured(emission.radiance, texel.value_or(Rgb{}));
     }
     if (!is_black(emission.radiance)) twins_.push_back({lane, emission});
   }

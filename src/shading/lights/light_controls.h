@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 
 #include "shading/lights/light_groups.h"
 #include "shading/lights/link_sets.h"
@@ -12,14 +13,6 @@ enum class RayKind : uint8_t {
   kCamera,
   kSpecular,  // From a mirror or smooth glass, where no light can be sampled.
   kSpread,    // From any other surface. It competes with light sampling.
-};
-
-// The lights whose shadow rays pass through something.
-struct UnshadedLights {
-  static constexpr UnshadedLights all() { return {true, std::numeric_limits<LinkMask>::max()}; }
-
-  bool shadowless = false;  // Those that cast no shadows.
-  LinkMask blockers = 0;    // Those that have one of these sets of blockers.
 };
 
 // All that the renderer keeps of a light beside its shape and its colour.
@@ -52,14 +45,10 @@ struct LightTraits {
     return !casts_shadows || !visible_in_reflections || blockers != 0 || is_only_mirrored;
   }
 
-  bool is_among(UnshadedLights lights) const {
-    return casts_shadows ? (lights.blockers & mask_of(blockers)) != 0 : lights.shadowless;
-  }
-
   // `unlinked` has the sets of receivers that lack the object which the ray left.
   bool shines_along(RayKind ray, LinkMask unlinked) const {
     if (ray == RayKind::kCamera) return visible_to_camera;
-    if ((unlinked & mask_of(receivers)) != 0) return false;
+    if (unlinked.has(receivers)) return false;
     return ray == RayKind::kSpecular ? visible_in_reflections : !is_only_sampled();
   }
 
@@ -76,9 +65,14 @@ struct LightTraits {
 // no bit.
 Rgb scaled_light(Rgb color, Rgb factor);
 
-// The same for a colour as it is stated, which has a negative channel if it is beyond Rec. 709. The
+// The same for colours as they are stated, with a negative channel if they are beyond Rec. 709. The
 // result has none once it is in `gamut`, and its average is positive unless it is black.
 Rgb scaled_light(Rgb stated, Rgb factor, ColorSpace gamut);
+
+// A light times a texel or a tint, where both are within the shot's gamut already.
+Rgb filtered_light(Rgb light, Rgb filter);
+
+inline bool is_beyond_rec709(Rgb color) { return min(min(color.r, color.g), color.b) < 0; }
 
 // What a shot's `objects` say of the object that its area lights are.
 struct AreaLightVisibility {
@@ -90,13 +84,16 @@ struct AreaLightVisibility {
 class LightControls {
  public:
   LightControls() : LightControls(Shot{}) {}
-  explicit LightControls(const Shot& shot, AreaLightVisibility areas = {});
+  // `receivers` is that of the lists of `illuminates`, and is needed only if the shot has any.
+  explicit LightControls(
+      const Shot& shot, AreaLightVisibility areas = {},
+      std::shared_ptr<const LinkTable> receivers = std::make_shared<LinkTable>());
 
   // One of a light's colours, after its exposure, its temperature and its group's gain and tint.
   Rgb color(Rgb stated, const Light& light) const;
   LightTraits traits(const Light& light) const;
   bool hides_area_lights() const { return areas_.is_hidden; }
-  size_t receiver_set_count() const { return receivers_.lists().size(); }
+  const std::shared_ptr<const LinkTable>& receiver_table() const { return receiver_table_; }
   // Multiplies what baked surfaces emit, since they are in the default group.
   Rgb baked_factor() const { return factor_of(LightGroups::kDefault); }
   // Lights are clipped to it.
@@ -111,6 +108,7 @@ class LightControls {
   LightGroups groups_;
   LinkSets receivers_;
   LinkSets blockers_;
+  std::shared_ptr<const LinkTable> receiver_table_;
   std::map<std::string, Rgb, std::less<>> factors_;  // By the name of the group.
 };
 

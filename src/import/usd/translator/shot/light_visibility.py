@@ -1,12 +1,10 @@
 """Who sees a light: by UsdLux's factors, and by the attributes of Arnold, RenderMan and Karma."""
 
 import dataclasses
-import re
 from typing import Any
 
-from pxr import UsdGeom
-
 from shot.light_inputs import LightInputs
+from shot.visibility import karma_includes
 
 # The first that a light has decides. Arnold's own is a factor, and the others are switches.
 CAMERA_ATTRIBUTES = (
@@ -17,8 +15,6 @@ CAMERA_ATTRIBUTES = (
     "karma:light:renderlightgeo",
     "visibleInPrimaryRay",
 )
-# A prim above a light can hide it with these.
-INHERITED_PRIMVARS = ("arnold:visibility:camera", "ri:attributes:visibility:camera")
 LARGEST_FACTOR = 1e6
 
 
@@ -64,25 +60,7 @@ def visibility_of(get: LightInputs, is_seen_by_default: bool) -> Visibility:
 
 
 def _camera_factor(get: LightInputs, is_seen_by_default: bool) -> float:
-    primvars = UsdGeom.PrimvarsAPI(get.prim)
-
-    def inherited(name: str, default: Any) -> Any:
-        return get.context.value(primvars.FindPrimvarWithInheritance(name), default)
-
-    if not all(inherited(name, True) for name in INHERITED_PRIMVARS):
-        return 0
-    if not karma_includes(inherited("karma:object:rendervisibility", "*"), "primary"):
+    if get.visibility.hides_from_camera:
         return 0
     said = (value for name in CAMERA_ATTRIBUTES if (value := get(name)) is not None)
     return max(float(next(said, is_seen_by_default)), 0)
-
-
-def karma_includes(pattern: str, name: str) -> bool:
-    """A pattern has alternatives, such as `diffuse|sss`. Each may take names away, as `-coat&-reflect` does."""
-
-    def includes(terms: list[str]) -> bool:
-        taken = {term[1:] for term in terms if term[0] in "-!"}
-        given = {term.lstrip("+") for term in terms if term[0] not in "-!"} or {"*"}
-        return bool(terms and given & {"*", name} and not taken & {"*", name})
-
-    return any(includes(re.findall(r"[^&\s]+", alternative)) for alternative in pattern.split("|"))
