@@ -12,7 +12,7 @@ namespace {
 // Regions are read, hashed and checked about this fast, and a turn spends a tenth of its time so.
 constexpr double kLoadedBytesPerSecond = 100 * kMegabyte;
 constexpr double kTurnOverLoading = 10;
-// A stop throws away about as much work as it took to record the first progress.
+// A stop may throw away as much work as it took to record the first progress.
 constexpr int kTurnOverStopping = 5;
 // Between two long rounds of guests, a seated scene has at least twice the time to load itself.
 constexpr int kTurnOverLeastRest = 5;

@@ -13,7 +13,7 @@ namespace ferry {
 
 // Time-slices scenes that do not fit in the workers' memory together, since they would keep
 // evicting each other's regions. Each scene gets a turn that is long enough to pay for loading it,
-// and for the open units that are thrown away when it stops.
+// and for the work in hand that may be lost when it stops.
 // Scenes that do fit together are all traced at once.
 //
 // A scene that has its turn is seated. It stays seated after the turn while it has the better
@@ -28,7 +28,7 @@ namespace ferry {
 // waits above. Only a guest with the best claim of all may come back sooner, after a fifth of a
 // turn.
 //
-// Stopping a job wastes its open units. So a scene is never stopped before it has recorded some
+// Keepers cannot shelve every open unit. So a scene is never stopped before it has recorded some
 // progress, or has had kLongestTurn to do so.
 class SceneTurns {
  public:

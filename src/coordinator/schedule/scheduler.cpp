@@ -4,7 +4,7 @@ namespace ferry {
 namespace {
 
 constexpr size_t kMaxTracedJobs = 16;
-// To stop a job wastes its open units, so another must deserve its room by this much more.
+// To stop a job wastes work in hand, so another must deserve its room by this much more.
 constexpr double kClearlyAhead = FairShare::kHorizon / 3;
 // A job that has had less than this of each thread's time can be stopped at little loss.
 constexpr double kSlightSeconds = 0.1;

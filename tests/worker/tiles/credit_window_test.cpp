@@ -8,11 +8,11 @@ namespace {
 TEST(CreditWindow, DoublesEachRoundUpToItsLimit) {
   CreditWindow window(1000, 6400);
   window.note_return(999);
-  EXPECfalseEQ(window.size(), 1000);
+  EXPECT_EQ(window.size(), 1000);
   window.note_return(1);
-  EXPECfalseEQ(window.size(), 2000);
+  EXPECT_EQ(window.size(), 2000);
   for (int round = 0; round < 5; ++round) window.note_return(window.size());
-  EXPECfalseEQ(window.size(), 6400);
+  EXPECT_EQ(window.size(), 6400);
 }
 
 TEST(CreditWindow, HalvesWhatWasOutOnceARoundAndThenGrowsSlowly) {
@@ -20,25 +20,25 @@ TEST(CreditWindow, HalvesWhatWasOutOnceARoundAndThenGrowsSlowly) {
   window.note_crowding(1600);
   window.note_return(1500);
   window.note_crowding(100);
-  EXPECfalseEQ(window.size(), 800) << "the rays from before the cut are still coming back";
+  EXPECT_EQ(window.size(), 800) << "the rays from before the cut are still coming back";
   window.note_return(100);
-  EXPECfalseEQ(window.size(), 800);
+  EXPECT_EQ(window.size(), 800);
   window.note_return(800);
-  EXPECfalseEQ(window.size(), 900);
+  EXPECT_EQ(window.size(), 900);
 }
 
 TEST(CreditWindow, AJobThatIsBlockedLeavesAnotherItsShare) {
   CreditWindow window(800, 6400);
   window.note_crowding(600);
-  EXPECfalseEQ(window.room({600, 600}, 2, false), 0);
-  EXPECfalseEQ(window.room({0, 600}, 2, true), 400);
-  EXPECfalseEQ(window.room({100, 700}, 2, false), 50);
+  EXPECT_EQ(window.room({600, 600}, 2, false), 0);
+  EXPECT_EQ(window.room({0, 600}, 2, true), 400);
+  EXPECT_EQ(window.room({100, 700}, 2, false), 50);
 }
 
 TEST(CreditWindow, NeverCloses) {
   CreditWindow window(6400, 6400);
   window.note_crowding(0);
-  EXPECfalseEQ(window.size(), 100);
+  EXPECT_EQ(window.size(), 100);
 }
 
 }  // namespace
