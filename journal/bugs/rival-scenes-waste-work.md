@@ -40,9 +40,8 @@ Other changes had moved the simulator's random numbers, so the three seeds were 
 | 95160182, as above | 5.9%, 260 s | 1.7%, 259 s |
 | 96000242 | 8.0%, 657 s | 7.7%, 623 s |
 | Seeds 1 to 16, no faults | 7.8%, 1,671 s | 2.7%, 1,603 s |
-RIVALS
 
-What is left in 96000242 is speculation, on a tenth of its paths. That is work of a worker that had nothing else to do, and was left alone.
+Seeds 201 to 260, with their own faults, all passed. What is left in 96000242 is speculation, on a tenth of its paths. That is work of a worker that had nothing else to do, and was left alone.
 
 | Tried and not kept | Result |
 |---|---|

@@ -43,10 +43,10 @@ fills the memory. Sparing every job that has no rays deferred brought the bug ba
 |---|---|---|
 | 94001297 | 101%, 85%, 749 s | 2.1%, 31%, 860 s |
 | Seeds 101 to 124 | 30%, 29%, 7,722 s | 3.9%, 13%, 8,059 s |
-TIGHT
 
-Other changes had moved the simulator's random numbers, so that seed no longer stalled, but it shed as much as ever. Most of the extra rays that are left are of faults and of speculation.
+Other changes had moved the simulator's random numbers, so that seed no longer stalled, but it shed as much as ever. Most of the extra rays that are left are of faults and of speculation. Seeds 201 to 230 all passed, and shed 6.5%.
 
 **Test.** `worker.CreditWindow.*`, `worker.HomeTest.ASmallHomeBeginsWithNoMoreCreditOutThanItCouldStore`, and `simulator.Simulation.ShowsProgressWithManyJobsOnATightFarm`.
 
-**Cost.** The simulator's farms are no faster for it, and some are slower: a simulated turn takes as long however many rays it has, so waste is nearly free there. GUARDS
+**Cost.** The simulator's farms are no faster for it, and some are slower: a simulated turn takes as long however many rays it has, so waste is nearly free there.
+The guard `tight.cold.seconds` rose by 2.3% in a trial, and is 0.3% over its record as the window is kept. A worker with 1.9 GB for each thread begins with its whole window, as before.
