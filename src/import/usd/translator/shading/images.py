@@ -80,11 +80,10 @@ def image_space(context: Context, attribute: Usd.Attribute, file: File, stated: 
 def _unnamed_space(context: Context, attribute: Usd.Attribute, header: dict[str, Any], stated: str, is_color: bool) -> Space:
     if space := space_in(header["space"]):
         curve, primaries = space
+        is_plain_light = space == LINEAR and header["holds_light"]
         if curve == SRGB_CURVE and header["holds_light"]:
             curve = SRGB_SHAPE  # Ferry's decoder does not apply it to such a file.
-        elif space == LINEAR and header["holds_light"]:
-            curve = None
-        elif stated != USD_AUTO and (space == (SRGB_CURVE, "rec709") or not is_color):
+        elif is_plain_light or (stated != USD_AUTO and (space == (SRGB_CURVE, "rec709") or not is_color)):
             curve = None
         return curve, primaries if is_color else "rec709"
     if is_color and header["space_name"]:
