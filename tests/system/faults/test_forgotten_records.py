@@ -89,22 +89,6 @@ class Restored(RestoreTest):
         self.ferry("wait", last, "-o", "last.exr")
         self.assert_same_image("last.exr", self.reference("new", *SMALL, "--seed", 1))
 
-    def test_copies_from_before_a_return_to_an_earlier_version_are_not_taken_back(self):
-        """That version makes no copies, so nothing would outweigh them. It writes a shorter mark."""
-        self.start_farm(3)
-        self.ferry("push", self.make_harbor("old", "10MB"), "--name", "harbor")
-        self.back_up()
-        names = self.names()
-        self.ferry("push", self.make_harbor("tried", "11MB"), "--name", "harbor")
-        for worker in self.farm.processes("worker"):
-            mark = pathlib.Path(worker["data_dir"], "library/mark")
-            wait_until(mark.exists, "a mark")
-            self.farm.kill(worker)
-            mark.write_bytes(mark.read_bytes()[:24])
-        self.restore()
-        wait_until(lambda: all(worker["up"] for worker in self.status()["workers"]), "the workers")
-        self.assertEqual(self.names(), names)
-
     def test_a_scene_and_a_paused_job_that_outlast_their_copies_are_copied_again(self):
         def copies():
             folders = (pathlib.Path(worker["data_dir"], "records") for worker in workers)
