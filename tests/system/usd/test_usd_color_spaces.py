@@ -7,20 +7,9 @@ import zlib
 
 import numpy
 import OpenImageIO
+
 from test_usd_materials import MaterialTest, emitting, texture
-from usd_stages import (
-    BLACK,
-    BLUE,
-    GREEN,
-    RED,
-    at,
-    bound,
-    cell,
-    material,
-    prim,
-    shader,
-    square,
-)
+from usd_stages import BLACK, BLUE, GREEN, RED, at, bound, cell, material, prim, shader, square
 
 AIM = (0.6, 0.2, 0.1)
 IN_AP1, IN_AP0, IN_REC2020 = (0.44050, 0.22673, 0.12126), (0.35812, 0.22623, 0.11990), (0.44663, 0.22650, 0.11700)
