@@ -15,8 +15,8 @@ for a worker that is out because its disk hangs on one call. Workers that are sl
 that is up, and the usual repairs go on from there. Tiles are traced again. Taking out the other end would not help if each end had some last copies,
 and peers could not copy from a worker that only the leader reaches.
 
-**Test.** `simulator.Simulation.GetsTheLastCopyFromTheEndOfABrokenLinkThatItTookOut` and both of `simulator.LastCopies`, which were all seen to fail
-without the fix. The simulator's artists no longer push again what an outcast has, unless no coordinator can read it.
+**Test.** `simulator.LastCopies`, three of which fail without the fix; the fourth is the broken link the other way round. The seed was a test too, until a change
+to the roles moved its random numbers and it no longer took any worker out. The two tests of a broken link script what it did. The simulator's artists no longer push again what an outcast has, unless no coordinator can read it.
 
 **Cost.** While it rescues, the leader carries one chunk of up to 1 MB at a time. A worker that the leader cannot call is down like any other,
 and its copies wait for it.

@@ -168,10 +168,6 @@ TEST(Simulation, GetsRoundAWorkerThatStaysCutOff) {
   expect_promises_kept({.faults = "outcast"}, 30, {kQuarantine});
 }
 
-TEST(Simulation, GetsTheLastCopyFromTheEndOfABrokenLinkThatItTookOut) {
-  expect_promises_kept({.seed = 93005007, .flood = true}, 1, {kQuarantine});
-}
-
 TEST(Simulation, ReturnsRaysThatASlowWorkerCannotTake) {
   expect_promises_kept(
       {.workers = 12, .faults = "slow-worker,pause-worker", .memory = kMegabyte / 2}, 24,

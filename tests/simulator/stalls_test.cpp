@@ -279,7 +279,7 @@ TEST_F(Stalls, ALinkThatDropsLargePacketsCountsAsCut) {
   EXPECT_GT(sightings_[Sighting::kQuarantine], 0U);
 }
 
-// The first worker is taken out of service in the middle of a job, and the others lose their disks.
+// Before a job is done, one worker is taken out of service, and the others lose their disks.
 class LastCopies : public Stalls {
  protected:
   void SetUp() override {
@@ -290,15 +290,33 @@ class LastCopies : public Stalls {
     static const ToyScene crates = bake_crates("crates", 4000, 8 * kMegabyte);
     ASSERT_GT(crates.index->regions()[0].bytes, kBlobChunkBytes);
     artist_ = &order(crates);
-    ASSERT_TRUE(run_until([&] { return job_.state() == pb::JobInfo::RUNNING; }, 25s));
-    farm_.crash(worker(1), Farm::Crash::kKill);
-    worker(1).disk.replace_with({});
+    ASSERT_TRUE(run_until([&] { return job_.job() != 0; }, 25s));
+    ASSERT_LT(job_.state(), pb::JobInfo::DONE);
+  }
+
+  void lose_disk_of(Machine& machine) {
+    farm_.crash(machine, Farm::Crash::kKill);
+    machine.disk.replace_with({});
+  }
+
+  // The leader takes one end out, and which must not matter.
+  void expect_to_finish_across_a_broken_link(Machine& holder, Machine& emptied) {
+    lose_disk_of(emptied);
+    const Network::Hosts one = {holder.name};
+    const Network::Hosts other = {emptied.name};
+    farm_.network.cuts = {{0, {one, other}}, {1, {other, one}}};
+    farm_.start(emptied);
+    run_for(20s);
+    farm_.start(farm_.add(Machine::Role::kWorker));
+    EXPECT_TRUE(finishes(*artist_, 120s));
+    EXPECT_GT(sightings_[Sighting::kQuarantine], 0U);
   }
 
   Artist* artist_ = nullptr;
 };
 
 TEST_F(LastCopies, AreTakenFromAWorkerThatOnlyTheLeaderCanReach) {
+  lose_disk_of(worker(1));
   for (int more = 0; more < 2; ++more) farm_.add(Machine::Role::kWorker);
   const Network::Hosts self = {worker(0).name};
   const Network::Hosts others = {worker(1).name, worker(2).name, worker(3).name};
@@ -308,7 +326,16 @@ TEST_F(LastCopies, AreTakenFromAWorkerThatOnlyTheLeaderCanReach) {
   EXPECT_GT(sightings_[Sighting::kQuarantine], 0U);
 }
 
+TEST_F(LastCopies, AreTakenFromOneEndOfABrokenLink) {
+  expect_to_finish_across_a_broken_link(worker(0), worker(1));
+}
+
+TEST_F(LastCopies, AreTakenFromTheOtherEndOfABrokenLink) {
+  expect_to_finish_across_a_broken_link(worker(1), worker(0));
+}
+
 TEST_F(LastCopies, AreTakenByANewLeaderFromAWorkerWhoseDiskHangsOnOneRead) {
+  lose_disk_of(worker(1));
   DiskLatency& latency = worker(0).disk.latency;
   latency.hang(DiskLatency::Hang::kOneRead);
   restart_coordinators(
