@@ -32,6 +32,9 @@ struct Budgets {
 
 // Threads trace runs of its samples side by side.
 struct TileOfACrop {
+  TileOfACrop(size_t its_image, const PixelRect& its_rect, uint32_t runs)
+      : image(its_image), rect(its_rect), runs_left(runs) {}
+
   size_t image;
   PixelRect rect;
   uint32_t runs_left;
