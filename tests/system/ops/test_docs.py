@@ -37,7 +37,7 @@ class Manual(FerryTest):
         self.assertTrue(made.read_text() == (ROOT / "docs/reference.md").read_text(), "it is stale: ./run reference")
 
     def test_the_reference_has_every_option_that_the_help_has(self):
-        sections = re.findall(r"^## `ferry (.*?)`\n(.*?)(?=^## )", (ROOT / "docs/reference.md").read_text(), re.M | re.S)
+        sections = re.findall(r"^## `ferry (.*?)`\n(.*?)(?=^## )", (ROOT / "docs/reference.md").read_text(), re.MULTILINE | re.DOTALL)
         commands = re.findall(r"^  ([a-z]+)  ", self.ferry("--help").stdout, re.MULTILINE)
         self.assertEqual({command.split()[0] for command, _ in sections}, set(commands))
         for command, text in sections:
