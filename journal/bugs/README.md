@@ -128,6 +128,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`ferry live` kept an old sky](live-keeps-old-sky.md): `client/live-keeps-old-sky`
 - [A click in `ferry live` missed the surface if the camera moved](live-pick-off-surface.md)
 - [A solo showed all the lights of a shot with over 16 groups](live-solo-shows-all.md): `client/live-solo-shows-all`
+- [A connection that USD could not follow was dropped in silence](lost-connections-ignored.md)
 - [Some MaterialX nodes gave other values than MaterialX's own library](materialx-nodes-differ.md)
 - [A TGA file that starts at its right was mirrored](mirrored-tga.md)
 - [A missing value clip made its mesh vanish](missing-value-clip.md): `import/missing-value-clip`
