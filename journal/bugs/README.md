@@ -7,8 +7,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 ## Open
 
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
-- [Scenes that take turns on tiny workers waste enough work to miss the simulator's bound on time](rival-scenes-waste-work.md)
-- [Many jobs on a tight farm of tiny workers shed half their work, and show no progress for minutes](tight-farm-sheds-its-work.md)
 
 ## Fixed: lost data
 
@@ -38,6 +36,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [On nearly full disks the sky of an accepted job was not repaired](queued-sky-is-not-repaired.md)
 - [An acknowledged refinement lost its shot](refine-loses-its-shot.md): `coordinator/refine-loses-its-shot`
 - [The removal of one name deleted the images of another](removal-takes-another-names-images.md)
+- [A shot that is submitted again fails for the images that it has just brought back](resubmitted-shot-fails.md)
 - [A repeated push or removal undid a later push](retry-undoes-later-push.md): `coordinator/repeated-removal-undoes-push`, `client/retry-undoes-later-push`
 - [A shot is lost if both of its disks are, and its job waits for ever](shot-lost-with-two-disks.md)
 - [The sky of an accepted job waited for a disk that was too full, though another could take it](sky-waits-for-the-fullest-disk.md)
@@ -374,6 +373,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [In mid-upgrade, a sound source was refused as damaged, and nothing named the versions](new-client-blames-sound-source.md)
 - [A stranger's noise was taken for lost rays](noise-is-taken-for-a-loss.md)
 - [Requests, tile states and job records carried no version](nothing-carried-a-version.md)
+- [One artist's large shots take all of their room in etcd](one-artist-fills-etcd-with-shots.md)
 - [One very large frame took small workers past their cap](one-frame-passes-the-limit-of-tiles.md)
 - [One minute mesh made a prototype of every other](one-speck-anchors-every-mesh.md)
 - [A farm on a studio's own etcd, or on Slurm's named nodes, never starts](own-etcd-never-leads.md)
@@ -389,6 +389,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A push of a known scene succeeded with blobs on one disk](repeated-push-one-copy.md): `client/repeated-push-one-copy`
 - [A retry could not find its job once the scene was removed](retry-after-removal.md): `promises/retry-after-removal`
 - [Regions were still called lost minutes after a forgotten worker had brought them back](returned-regions-still-called-lost.md)
+- [Scenes that take turns on tiny workers waste enough work to miss the simulator's bound on time](rival-scenes-waste-work.md)
 - [`./run sanitize all` failed for reasons of the tests' own](sanitize-all-never-finished.md)
 - [Two tests held a sanitized build to a worker's memory cap](sanitized-build-held-to-the-cap.md): `known/sanitize-all-fails`
 - [A scene's id depended on its stage's folder](scene-id-depends-on-folder.md): `import/scene-id-depends-on-folder`
@@ -407,6 +408,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Taking back records undid a drain, if a worker's number had been given out again](take-back-undoes-drain.md)
 - [The copies of tiles that a repair leaves behind stay until their job expires](third-copies-of-tiles-stay.md)
 - [A removal between its push and its job made `ferry submit FILE` exit 2](tidy-defeats-submit.md)
+- [Many jobs on a tight farm of tiny workers shed half their work, and show no progress for minutes](tight-farm-sheds-its-work.md)
 - [Reads of tiles were bounded by their number, and not their bytes](tile-reads-too-big.md): `worker/tile-reads-too-big`
 - [Frames filled the disk of a worker that had less room than the others](tiles-fill-the-small-disk.md)
 - [A thousand workers' trial writes kept a shared disk so slow that the leader lost etcd](trial-writes-starve-etcd.md)
