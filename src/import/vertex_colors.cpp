@@ -31,7 +31,43 @@ Vec2f place_in_palette(Rgb color) {
   return {middle(entry % kSide), middle(entry / kSide)};
 }
 
+// A row of texels in which one channel runs from 0 to 1, so that a lookup gives back one
+// coordinate. The other does not count. A footprint thus has no area there, and no coarser level is
+// ever read.
+ColorRamp ramp(uint32_t channel, uint8_t uv_set, Vec2f coordinate) {
+  constexpr uint32_t kLength = 256;
+  const auto load = [shift = 8 * channel] {
+    TexelImage image{kLength, 1, TexelFormat::kLinear8};
+    for (uint32_t x = 0; x < kLength; ++x) image.texels.push_back(~((kLength - 1 - x) << shift));
+    return image;
+  };
+  const ImageSource source{hash_of(hash_text("ramp of a channel"), channel) | 1,
+                           "a ramp for vertex colours", sizeof(uint32_t) * kLength, load, kLength};
+  constexpr float kTexel = 1.0f / kLength;
+  const Vec2f along = coordinate * (1 - kTexel);
+  const Texture texture{Rgb::gray(1),
+                        std::make_shared<Pattern>(Pattern{source, kLength, 1}),
+                        {{along.x, 0}, {along.y, 0}, {kTexel / 2, 0.5f}},
+                        Wrap::kClamp};
+  ColorRamp result{texture.pattern, texture.binding({})};
+  result.binding.uv_set = uv_set;
+  return result;
+}
+
 }  // namespace
+
+std::array<ColorRamp, 3> color_ramps() {
+  return {ramp(0, 0, {1, 0}), ramp(1, 0, {0, 1}), ramp(2, 1, {1, 0})};
+}
+
+void paint_from_ramps(Mesh& mesh, std::span<const float> colors, size_t channels) {
+  mesh.uvs.clear();
+  mesh.second_uvs.clear();
+  for (size_t first = 0; first < colors.size(); first += channels) {
+    mesh.uvs.push_back({colors[first], colors[first + 1]});
+    mesh.second_uvs.push_back({colors[first + 2], colors[first + 2]});
+  }
+}
 
 ImageSource palette_image() {
   return {hash_text("palette"), "the palette of vertex colours", 2 * sizeof(uint32_t) * kEntries,

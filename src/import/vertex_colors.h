@@ -3,11 +3,23 @@
 #include <span>
 
 #include "bake/source.h"
+#include "import/texture.h"
 
-// Baked vertices have no colour. But a mesh that has a set of UVs to spare can use it: each of its
-// triangles points at one texel of a palette of all colours, 64 levels a channel.
+// Baked vertices have no colour, but a mesh can put it in the sets of UVs that it has to spare.
 namespace ferry {
 
+struct ColorRamp {
+  std::shared_ptr<const Pattern> pattern;
+  TextureBinding binding;  // It has no target yet.
+};
+
+// For a mesh that has both to spare. Their product has the red and green of its first set, and the
+// blue of its second set's u.
+std::array<ColorRamp, 3> color_ramps();
+// Fills both sets for those. `colors` is as below.
+void paint_from_ramps(Mesh& mesh, std::span<const float> colors, size_t channels);
+
+// For a mesh that has one. Each triangle points at one texel of all colours, 64 levels a channel.
 ImageSource palette_image();
 
 // Gives each triangle the mean colour of its corners, and corners of its own. `colors` has

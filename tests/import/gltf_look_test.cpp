@@ -155,16 +155,20 @@ TEST_F(GltfMaterial, VertexColoursPaintAMeshThatHasNoTextures) {
   primitive()["attributes"]["COLOR_0"] =
       add_accessor<float>("VEC4", {1, 0.6f, 0, 1, 1, 0, 0, 1, 1, 0, 0.09f, 1});
   import();
-  const TexelImage palette = sink->textures.at(binding(kBaseColor).texture).load();
-  const Vec2f uv = sink->meshes[0].mesh.uvs.at(2) * static_cast<float>(palette.width);
+  EXPECT_THAT(sink->meshes[0].mesh.uvs, ElementsAre(Vec2f{1, 0.6f}, Vec2f{1, 0}, Vec2f{1, 0}));
+  EXPECT_EQ(sink->meshes[0].mesh.second_uvs.at(2).x, 0.09f);
+  EXPECT_EQ(material().bindings.size(), 3);
+  EXPECT_THAT(warnings, ElementsAre());
+
+  import_material(R"({"pbrMetallicRoughness": {"baseColorTexture": {"index": 0}}})");
+  EXPECT_EQ(sink->meshes[0].mesh.uvs.at(1), (Vec2f{1, 0}));
+  const TexelImage palette = sink->textures.at(material().bindings.at(1).texture).load();
+  const Vec2f uv = sink->meshes[0].mesh.second_uvs.at(2) * static_cast<float>(palette.width);
   const Rgb color = palette.at(static_cast<uint32_t>(uv.x), static_cast<uint32_t>(uv.y)).color;
   EXPECT_EQ(color.r, 1);
   EXPECT_NEAR(color.g, 0.2, 0.008);
   EXPECT_NEAR(color.b, 0.03, 0.003);
   EXPECT_THAT(warnings, ElementsAre(HasSubstr("vertex colours")));
-
-  import_material(R"({"pbrMetallicRoughness": {"baseColorTexture": {"index": 0}}})");
-  EXPECT_EQ(sink->meshes[0].mesh.uvs.at(1), (Vec2f{1, 0}));
 }
 
 TEST_F(GltfMaterial, SheenHasItsColourAndItsRoughnessFromAlpha) {

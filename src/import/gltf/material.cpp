@@ -72,17 +72,24 @@ class MaterialReader {
       read_clearcoat();
       read_sheen();
     }
-    const bool uses_palette = has_vertex_colors && uv_sets_.size() < (is_unlit ? 1 : 2);
-    if (uses_palette) {
-      bindings_.push_back(textures_.bind_palette(is_unlit ? kEmission : kBaseColor));
-      bindings_.back().uv_set = uv_sets_.size();
-    }
+    const Paint paint = has_vertex_colors ? bind_vertex_colors(is_unlit) : Paint::kNone;
     Material material{json_["name"].text_or(""), surface_, std::move(bindings_), {}, extras_};
     return {std::make_shared<const Material>(std::move(material)), uv_sets_, has_vertex_colors,
-            uses_palette, !cut_out_};
+            paint, !cut_out_};
   }
 
  private:
+  Paint bind_vertex_colors(bool is_unlit) {
+    if (uv_sets_.empty() && !is_unlit) {
+      std::ranges::copy(textures_.bind_ramps(kBaseColor), std::back_inserter(bindings_));
+      return Paint::kRamps;
+    }
+    if (uv_sets_.size() >= (is_unlit ? 1 : 2)) return Paint::kNone;
+    bindings_.push_back(textures_.bind_palette(is_unlit ? kEmission : kBaseColor));
+    bindings_.back().uv_set = uv_sets_.size();
+    return Paint::kPalette;
+  }
+
   // Returns the new binding, if one was made.
   TextureBinding* bind(const Json& info, TextureTarget target, Channel channel = kRed,
                        const Textures::Recoding& recoding = {}) {

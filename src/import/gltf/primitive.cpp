@@ -127,10 +127,10 @@ void Primitive::find_colors(const PrimitiveSource& source, const ImportedMateria
   const auto report = [&](const std::string& text) {
     warnings.unsupported(Unsupported::kPrimvars, place(), text);
   };
-  if (!material.uses_palette)
+  if (material.paint == Paint::kNone)
     return report("vertex colours are ignored, since textures take both UV sets");
   colors_ = attribute(source, json_["attributes"]["COLOR_0"], {"VEC3", "VEC4"});
-  palette_set_ = material.uv_sets.size();
+  if (material.paint == Paint::kPalette) palette_set_ = material.uv_sets.size();
 
   const uint32_t channels = colors_->components();
   for (uint32_t first = 0; first < triangle_count(); first += kScanLength) {
@@ -142,7 +142,7 @@ void Primitive::find_colors(const PrimitiveSource& source, const ImportedMateria
       for (const uint32_t corner : triangle) {
         const float* color = &values[size_t{corner} * channels];
         const float* other = &values[size_t{triangle[0]} * channels];
-        if (!std::equal(color, color + 3, other, look_alike))
+        if (palette_set_ && !std::equal(color, color + 3, other, look_alike))
           return report("vertex colours that vary over a triangle are replaced by their mean");
         if (channels == 4 && !material.is_opaque && !look_alike(color[3], 1))
           return report("the alpha of vertex colours is ignored");
@@ -201,7 +201,11 @@ Mesh Primitive::read(uint32_t first, uint32_t count) const {
     displace(mesh.second_uvs, target.uvs[1], target.weight, ids);
   }
   if (skin_) skin_->pose(mesh, ids, influences_);
-  if (colors_) paint_from_palette(mesh, colors_->floats(ids), colors_->components(), palette_set_);
+  if (palette_set_) {
+    paint_from_palette(mesh, colors_->floats(ids), colors_->components(), *palette_set_);
+  } else if (colors_) {
+    paint_from_ramps(mesh, colors_->floats(ids), colors_->components());
+  }
   return mesh;
 }
 

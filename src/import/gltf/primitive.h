@@ -59,7 +59,7 @@ class Primitive {
   std::optional<Accessor> normals_;
   UvSets uvs_;
   std::optional<Accessor> colors_;
-  size_t palette_set_ = 0;  // The UV set that they become.
+  std::optional<size_t> palette_set_;  // The UV set that they become, unless they take both.
   std::vector<MorphTarget> morph_targets_;
   std::shared_ptr<const Skin> skin_;
   std::vector<Skin::Influences> influences_;

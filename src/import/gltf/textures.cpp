@@ -154,4 +154,13 @@ TextureBinding Textures::bind_palette(TextureTarget target) {
   return {.texture = palette.key, .target = target};
 }
 
+std::vector<TextureBinding> Textures::bind_ramps(TextureTarget target) {
+  std::vector<TextureBinding> bindings;
+  for (const ColorRamp& ramp : color_ramps()) {
+    sink_.add_texture(ramp.pattern->source);
+    bindings.emplace_back(ramp.binding).target = target;
+  }
+  return bindings;
+}
+
 }  // namespace ferry::gltf

@@ -35,6 +35,8 @@ class Textures {
 
   // Binds the palette texture that stands in for vertex colours.
   TextureBinding bind_palette(TextureTarget target);
+  // Or else the ramps, which take both UV sets.
+  std::vector<TextureBinding> bind_ramps(TextureTarget target);
 
  private:
   void add_image(AssetKey key, const Json& image, TextureTarget target, const Recoding& recoding,

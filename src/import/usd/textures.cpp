@@ -2,6 +2,7 @@
 
 #include "import/image_file.h"
 #include "import/usd/texel_program.h"
+#include "import/vertex_colors.h"
 
 namespace ferry::usd {
 namespace {
@@ -24,29 +25,6 @@ UvTransform transform_of(const Json& json) {
   return {kFlipV.vector(column(0)), kFlipV.vector(column(1)), kFlipV.point(column(2))};
 }
 
-// A row of texels in which one channel runs from 0 to 1, so that a lookup gives back one
-// coordinate. The other does not count. A footprint thus has no area there, and no coarser level is
-// ever read.
-Layer ramp(uint32_t channel, uint8_t uv_set, Vec2f coordinate) {
-  constexpr uint32_t kSide = 256;
-  const auto load = [shift = 8 * channel] {
-    TexelImage image{kSide, 1, TexelFormat::kLinear8};
-    for (uint32_t x = 0; x < kSide; ++x) image.texels.push_back(~((kSide - 1 - x) << shift));
-    return image;
-  };
-  const ImageSource source{hash_of(hash_text("ramp of a channel"), channel) | 1,
-                           "a ramp for vertex colours", sizeof(uint32_t) * kSide, load, kSide};
-  constexpr float kTexel = 1.0f / kSide;
-  const Vec2f along = coordinate * (1 - kTexel);
-  const Texture texture{Rgb::gray(1),
-                        std::make_shared<Pattern>(Pattern{source, kSide, 1}),
-                        {{along.x, 0}, {along.y, 0}, {kTexel / 2, 0.5f}},
-                        Wrap::kClamp};
-  Layer layer{texture.pattern, texture.binding({})};
-  layer.binding.uv_set = uv_set;
-  return layer;
-}
-
 }  // namespace
 
 Rgb rgb_of(const Json& numbers) {
@@ -55,7 +33,9 @@ Rgb rgb_of(const Json& numbers) {
 }
 
 std::array<Layer, 3> vertex_color_layers() {
-  return {ramp(0, 0, {1, 0}), ramp(1, 0, {0, 1}), ramp(2, 1, {1, 0})};
+  const auto layer = [](const ColorRamp& ramp) { return Layer{ramp.pattern, ramp.binding}; };
+  const auto [red, green, blue] = color_ramps();
+  return {layer(red), layer(green), layer(blue)};
 }
 
 ByteSource open_file(const Json& file) {

@@ -33,8 +33,7 @@ class Textures {
   std::map<AssetKey, std::shared_ptr<const Pattern>> patterns_;
 };
 
-// Vertices have no colour. But they have two sets of uv, and with these three layers a surface has
-// the red and green of its first set, and the blue of its second set's u.
+// Those of `color_ramps`.
 std::array<Layer, 3> vertex_color_layers();
 
 Rgb rgb_of(const Json& numbers);
