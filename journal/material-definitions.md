@@ -29,7 +29,11 @@ and a surface that was partly glass gave both parts the mean of their colours.
 | Principled glass | 0.416 | 0.410 | Principled mixed with Emission | 0.417 | 0.427 |
 | Principled with a coat | 0.735 | 0.752 | Principled with a normal map | 0.182 | 0.210 |
 
-The last was not followed up; its map was left in sRGB, which Cycles decodes. The images were of one colour: with noise, the two renderers differed at the spheres' poles. Sheen was 0.054 with Conty Estevez and
+The last had its map left in sRGB, which both renderers decode, so that its normals leaned far. Ten more cards and spheres were then compared, with maps of one colour in either space and strengths from 0.5 to 2.
+Eight were within 4% of Cycles. Ferry was brighter by 5% at a strength of 2, and by 8% for a normal that leaned by some 50 degrees, with Cycles' bump correction on, and by 11% with it off. So the map is read as Blender means it, and the renderers
+shade a steep normal differently. Beware that Blender's exporter does not overwrite the textures of an earlier export.
+
+The images were of one colour: with noise, the two renderers differed at the spheres' poles. Sheen was 0.054 with Conty Estevez and
 Kulla's lobe, which is why fuzz has its own. The coat was 0.598 with OpenPBR's default darkening.
 
 The export is not what Blender renders: it writes a roughness for an alpha, a white diffuse closure for Transparent, and a wrong opacity for a mix with Emission. Those are undone for Blender's files only.

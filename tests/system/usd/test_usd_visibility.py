@@ -179,7 +179,7 @@ class Links(UsdTest):
         for link in (only("/one"), only("/one/a", "/one/b"), "rel collection:lightLink:excludes = </two>", expression("/one//"), expression("/one/*")):
             with self.subTest(link):
                 self.assert_row(self.render(stage(link))["G"], [1, 1, 0, 0])
-        for text in ("~/two/*", "// - /two/a - /two/b", "/*// - /two/*"):
+        for text in ("~/two/*", "~(/two/a /two/b)", "~/two/* & /one//", "/o*//", "// - /two/a - /two/b", "/*// - /two/*"):
             with self.subTest(text):
                 self.assert_row(self.render(stage(expression(text)))["G"], [1, 1, 0, 0])
         self.assert_row(self.render(stage(only("/two/b"), NO_SHADOW))["G"], [0, 0, 0, 1])

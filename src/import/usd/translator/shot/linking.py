@@ -28,6 +28,14 @@ def _swapped(path, one, other):
     return path.ReplacePrefix(one, other) if path.HasPrefix(one) else path.ReplacePrefix(other, one)
 
 
+def _subjects_of(expression: Sdf.PathExpression) -> set[Sdf.Path] | None:
+    """The prims that an expression is about, with all that is under them. None stands for the whole stage."""
+    text, prefixes = expression.GetText(), set()
+    expression.Walk(lambda *_: None, lambda _: None, lambda pattern: prefixes.add(pattern.GetPrefix().GetPrimPath()))
+    is_plain = "~" not in text or re.fullmatch(r"~[^\s~]+|~\([^~()]*\)", text)
+    return prefixes if is_plain and all(path.IsPrimPath() and path.IsAbsolutePath() for path in prefixes) else None
+
+
 class Link:
     """One collection of one light. It outlives the payload that the light is in."""
 
@@ -42,9 +50,10 @@ class Link:
         self.includes_everything = not self.is_expression and self.rules == {Sdf.Path("/"): "expandPrims"}
         # Links with equal keys have the same members.
         if self.is_expression:
-            self.key = collection.ResolveCompleteMembershipExpression().GetText()
+            expression = collection.ResolveCompleteMembershipExpression()
+            self.key, self.subjects = expression.GetText(), _subjects_of(expression)
         else:
-            self.key = frozenset(self.rules.items())
+            self.key, self.subjects = frozenset(self.rules.items()), self.rules.keys() - {Sdf.Path("/")}
         # A stage knows nothing of a shot's fog. It casts every shadow, and is lit by what lights all but some things.
         root_rule = self.rules.get(Sdf.Path("/"), "")
         self.starts_from_all = bool(re.match(r"~|//( |$)", self.key)) if self.is_expression else root_rule.startswith("expand")
@@ -60,6 +69,8 @@ class Link:
         link._swaps = ((first, instance), *self._swaps)
         link.key = (self.key, first, instance)
         link.rules = {_swapped(path, first, instance): rule for path, rule in self.rules.items()}
+        if self.subjects is not None:
+            link.subjects = {first, instance, *(_swapped(path, first, instance) for path in self.subjects)}
         return link
 
     def includes(self, stage, path):
@@ -113,10 +124,10 @@ class ObjectLists:
 
     def _candidates(self, link: Link) -> list[str]:
         """In order, the objects that a rule of the link is about: those at it, under it and above it."""
-        if link.is_expression:
+        if link.subjects is None:
             return list(self._objects)
         found = set()
-        for path in link.rules.keys() - {Sdf.Path("/")}:
+        for path in link.subjects:
             # In these ranges, "0" is the character after the slash.
             for first, end in [(f"{path}/", f"{path}0"), *((f"{above}/", f"{above}/\0") for above in path.GetPrefixes())]:
                 start, stop = (bisect.bisect_left(self._by_path, (text,)) for text in (first, end))
