@@ -5,7 +5,6 @@
 #include <filesystem>
 #include <limits>
 #include <nlohmann/json.hpp>
-#include <utility>
 
 #include "base/error.h"
 #include "base/sampling/sampler.h"
@@ -219,8 +218,9 @@ void ShotOptions::check_shutter(double of_the_source, FrameNumber frame,
           "render from a USD stage itself, or give the camera keys",
           shutter, of_the_source));
   warnings.require_allowed(allowed, *shot_);
-  if (!std::exchange(has_warned_of_shutter_, true))
-    print_note("warning: {}\n", warnings.messages().front());
+  if (has_warned_of_shutter_) return;
+  has_warned_of_shutter_ = true;
+  print_note("warning: {}\n", warnings.messages().front());
 }
 
 void ShotOptions::warn_if_frozen() const {

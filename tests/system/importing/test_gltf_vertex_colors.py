@@ -4,6 +4,7 @@ import base64
 import json
 
 import numpy
+
 from harness import FerryTest, read_exr
 
 SIDE = 16
