@@ -13,7 +13,7 @@ inline constexpr std::string_view kRegionTag = "FerryRg4";
 inline constexpr std::string_view kMaskTag = "FerryMk3";
 inline constexpr std::string_view kImageTag = "FerryIm1";
 
-// What a client and a worker exchange in a bake. A change to these also raises kApiVersion.
+// What a client and a worker exchange in a bake. Only a client with the same can push a source.
 inline constexpr std::string_view kChunkTag = "FerrySc5";
 inline constexpr std::string_view kPartTag = "FerryPt4";
 
