@@ -124,6 +124,8 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A light that was linked to a part of an instance shone on nothing](links-in-instances.md)
 - [In a map's coordinates, the position that `ferry live` showed was metres off](live-copies-rounded-position.md)
 - [`ferry live` stopped watching a sky that was not there yet](live-forgets-late-sky.md)
+- [`ferry live` gave a deleted light's changes to a new one](live-takes-new-light-for-deleted.md)
+- [The pages were behind nine-digit numbers, allowed kinds and area lights' cones](pages-behind-new-features.md)
 - [`ferry live` kept an old sky](live-keeps-old-sky.md): `client/live-keeps-old-sky`
 - [A click in `ferry live` missed the surface if the camera moved](live-pick-off-surface.md)
 - [A solo showed all the lights of a shot with over 16 groups](live-solo-shows-all.md): `client/live-solo-shows-all`

@@ -42,6 +42,15 @@ TEST(ItemMatching, KnowsALightWithNoValueOfItsOwnByItsPlace) {
   EXPECT_EQ(match_items({lamp(0), lamp(1)}, {sun, lamp(1)}), (ItemMatches{std::nullopt, 1}));
 }
 
+TEST(ItemMatching, DoesNotTakeANewLightForOneThatWasDeletedElsewhere) {
+  EXPECT_EQ(match_items({lamp(0), lamp(1), lamp(2)}, {lamp(1), lamp(2), lamp(9)}),
+            (ItemMatches{std::nullopt, 0, 1}));
+  Json dimmed = lamp(0);
+  dimmed["radiance"] = 1;
+  EXPECT_EQ(match_items({lamp(0), lamp(1), lamp(2)}, {lamp(1), lamp(9), lamp(2), dimmed}),
+            (ItemMatches{3, 0, 2}));
+}
+
 TEST(ItemMatching, CommentsStayWithTheirLights) {
   std::string text = R"({"lights": [
   {"name": "new", "radiance": 1},

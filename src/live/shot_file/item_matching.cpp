@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "live/shot_file/shot_document.h"
 
@@ -21,6 +22,10 @@ size_t hash_of(const Json& value) {
   size_t hash = 0;
   for (const Json& part : value) hash = hash * 1'000'003 + hash_of(part);
   return hash;
+}
+
+size_t hash_of(const std::string& key, const Json& value) {
+  return std::hash<std::string>()(key) ^ hash_of(value);
 }
 
 // How sure it is that one item is the other after an edit. Zero means that it is not.
@@ -75,13 +80,28 @@ class Matcher {
     }
   }
 
+  // The unmatched new items that have each value. One that a matched item has too, as its type or
+  // its group often is, tells no item from another.
+  std::unordered_map<size_t, std::vector<size_t>> sharers_of_values() const {
+    std::unordered_map<size_t, std::vector<size_t>> sharers;
+    std::unordered_set<size_t> common;
+    for (size_t now = 0; now < after_.size(); ++now) {
+      for (const auto& value : after_[now].items()) {
+        const size_t hash = hash_of(value.key(), value.value());
+        if (is_taken_[now]) {
+          common.insert(hash);
+        } else {
+          sharers[hash].push_back(now);
+        }
+      }
+    }
+    for (const size_t hash : common) sharers.erase(hash);
+    return sharers;
+  }
+
   // The likeliest pairs go first, and of those the ones that have moved least.
   void match_changed_items() {
-    std::unordered_map<size_t, std::vector<size_t>> sharers;
-    for (size_t now = 0; now < after_.size(); ++now) {
-      if (is_taken_[now]) continue;
-      for (const Json& value : after_[now]) sharers[hash_of(value)].push_back(now);
-    }
+    auto sharers = sharers_of_values();
     std::vector<std::tuple<ptrdiff_t, size_t, size_t, size_t>> pairs;
     size_t place = 0;  // Where this item would be if it still followed the one before it.
     for (size_t old = 0; old < before_.size(); place = matches_[old].value_or(place) + 1, ++old) {
@@ -91,8 +111,8 @@ class Matcher {
           pairs.emplace_back(-like, std::max(now, place) - std::min(now, place), old, now);
       };
       if (place < after_.size()) consider(place);
-      for (const Json& value : before_[old]) {
-        const std::vector<size_t>& others = sharers[hash_of(value)];
+      for (const auto& value : before_[old].items()) {
+        const std::vector<size_t>& others = sharers[hash_of(value.key(), value.value())];
         if (others.size() <= kMostSharers) std::ranges::for_each(others, consider);
       }
     }

@@ -245,6 +245,7 @@ class JobView {
           ['Artist', job.artist],
           ['Frame', `${this.#grid.width} × ${this.#grid.height}`],
           ['Every tile has', `${job.least_samples} of ${job.samples} spp`],
+          job.allowed && ['Allowed', job.allowed],
           ['Submitted', time(job.submitted_at)],
           job.previewed_at > 0 && ['First preview', duration(job.previewed_at - job.submitted_at)],
           rays > 0 && ['Rays', count(rays)],

@@ -8,7 +8,9 @@ const DIRECTION_KEYS = {spot: 'direction', distant: 'direction', disk: 'normal'}
 
 export const placeOf = (light) => light.center ?? light.position;
 export const labelOf = (light) => light.name || `${light.type} ${light.index}`;
-export const canAim = (light) => light.type in DIRECTION_KEYS || light.type === 'rectangle';
+const isShapedSphere = (light) =>
+  light.type === 'sphere' && ['cone_angle', 'cone_softness', 'focus', 'ies'].some((key) => light[key]);
+export const canAim = (light) => light.type in DIRECTION_KEYS || light.type === 'rectangle' || isShapedSphere(light);
 export const canMove = (light) => canAim(light) || placeOf(light) !== undefined;
 
 // It keeps to the keys that the file uses, since `look_at` would hide a `direction` beside it.
@@ -17,10 +19,13 @@ function turn(light, from, to) {
   if (light.type === 'distant' && light.look_at) {
     return {position: scale(direction, -1), look_at: [0, 0, 0]};
   }
+  if (light.type === 'sphere') return {axis: direction};
+  // A beam with no axis of its own goes where the light faces.
+  const beam = light.axis && {axis: [0, 0, 0]};
   if (light.look_at || light.type === 'rectangle') {
-    return {look_at: rounded(to, length(subtract(to, from)))};
+    return {look_at: rounded(to, length(subtract(to, from))), ...beam};
   }
-  return {[DIRECTION_KEYS[light.type]]: direction};
+  return {[DIRECTION_KEYS[light.type]]: direction, ...beam};
 }
 
 // A distant light is nowhere, so it is turned to face the surface squarely.

@@ -1,0 +1,15 @@
+# `ferry live` gave a deleted light's changes to a new one
+
+**Status:** fixed. **Kind:** wrong answer.
+
+**How it showed.** Change the exposure of an unnamed point light in the page. In the editor, delete it from the top of the list, add an unrelated
+point light at the end, and save. The new light got the exposure, with no notice.
+
+**Found by.** Trying edits of the list of lights while the page held changes.
+
+**Cause.** `match_items` knew a changed light by any value that few of the *unmatched* lights had. With one light left on each side, even its type was such a value.
+
+**Fix.** A value that an already matched light has too says nothing, and a value counts only under its own key. The deleted light's changes go to the
+`.unsaved.json` file, with a notice. A light of the same type and name that takes the very place of another is still taken for an edit of it.
+
+**Test.** `live.ItemMatching.DoesNotTakeANewLightForOneThatWasDeletedElsewhere`.
