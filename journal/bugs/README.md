@@ -127,6 +127,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`ferry live` gave a deleted light's changes to a new one](live-takes-new-light-for-deleted.md)
 - [The pages were behind nine-digit numbers, allowed kinds and area lights' cones](pages-behind-new-features.md)
 - [`ferry live` kept an old sky](live-keeps-old-sky.md): `client/live-keeps-old-sky`
+- [A click on a holdout in `ferry live` found "the sky"](live-pick-misses-holdout.md)
 - [A click in `ferry live` missed the surface if the camera moved](live-pick-off-surface.md)
 - [A solo showed all the lights of a shot with over 16 groups](live-solo-shows-all.md): `client/live-solo-shows-all`
 - [A connection that USD could not follow was dropped in silence](lost-connections-ignored.md)

@@ -20,6 +20,8 @@ Shot probe_of(const Shot& shot, uint32_t x, uint32_t y) {
              .crop = PixelRect{x, y, x + 1, y + 1},
              .aovs = {.normal = true, .depth = true, .cryptomatte = true}};
   probe.objects = shot.objects;
+  // A holdout has nothing in any layer, but is a surface to aim at.
+  for (auto& object : probe.objects) object.holdout.reset();
   probe.camera.lens_radius = 0;
   probe.camera.motion = {};
   check_shot(probe, "the pixel to pick");

@@ -3,7 +3,6 @@
 import json
 
 import numpy
-
 from browser import Browser
 from harness import read_exr
 from test_live import SHOT, LiveTest
@@ -60,6 +59,12 @@ class Live(LiveTest):
                 self.assertEqual(json.loads(self.file.read_text())["lights"], [beam | shape | keys])
                 image = self.reference("baked", "--shot", self.file, "--crop", "259,179,262,182")
                 self.assertGreater(read_exr(self.folder / image).luminance.min(), 0)
+
+    def test_a_click_finds_a_holdout_and_passes_through_what_the_camera_does_not_see(self):
+        self.set_up()
+        for keys, found in (({"holdout": True}, "wall"), ({"visible_to_camera": False}, "floor")):
+            self.show(objects=[{"name": "wall"} | keys])
+            self.assertEqual((self.live.ask("pick", x=200, y=135) or {}).get("object"), found)
 
 
 class Farm(PageTest):
