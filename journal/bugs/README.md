@@ -103,6 +103,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [With `--resolution`, a USD camera's framing hung on the last digit of its aperture](framing-hangs-on-rounding.md)
 - [A glowing pane lost the light beyond it at the last bounce](glowing-pane-loses-light.md)
 - [Displacement read the wrong channel, and float images lost their sign](height-and-normal-channels.md): `import/height-and-normal-channels`
+- [glTF's vertex colours were one to a triangle](gltf-vertex-colours-flat.md)
 - [A glTF camera under a hidden node was passed over](hidden-gltf-camera.md)
 - [Absorption ended at the first tinted thing in the water](ice-stops-absorption.md): `render/ice-stops-absorption`
 - [The colour space, wrap or path of an image was misread](image-spaces-misread.md)
