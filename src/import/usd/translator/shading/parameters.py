@@ -17,7 +17,7 @@ COS_82 = 1 / 7
 
 
 def are_equal(a: Value, b: Value) -> bool:
-    if values.is_node(a) or values.is_node(b):
+    if a is b or values.is_node(a) or values.is_node(b):
         return values.is_same(a, b)
     return bool(numpy.allclose(values.lanes(a)[..., :3], values.lanes(b)[..., :3], rtol=1e-6, atol=1e-9))
 
