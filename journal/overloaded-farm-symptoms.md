@@ -1,7 +1,7 @@
 # Slow acknowledgements, and a job that stands still after a freeze
 
-**Decision.** Nothing was changed. Neither symptom came back at its full size, and each has a cause that was seen at a smaller one.
-**Date:** 2027-01-08. **Status:** recorded.
+**Decision.** A submit asks another worker if a holder of its shot is slow. The order of jobs after a pause stays as it is. Neither symptom came back at its full size.
+**Date:** 2027-01-08. **Status:** in use.
 
 **The problem.** On an overloaded machine, with thirty artists and 12 workers on three cores, one submit in twenty took 7 s to be acknowledged. And a job that had paused for two frozen workers stood
 still for 50 s more after they woke. No script of either was kept.
@@ -20,7 +20,4 @@ Each artist submitted a frame of up to 320 x 180 x 16, waited for it, and rested
 **The job** was not stuck. It said that it was queued behind 30 others. Every artist's frame had piled up during the pause, their artists had had less of the farm's time, and only 16 jobs are traced at once.
 That is [fair share](fair-share.md) at work, and with larger frames it would last 50 s. The homes' back-off was suspected, wrongly: a pause ends their attempts.
 
-**A submit** was slow only in the run with freezes. By the code, it is answered once its shot is on two workers, which its hash chooses. If one is frozen, it waits until that one is called down: 3 s, or
-[more on a farm that is short of CPU time](busy-or-dead.md). With two workers of twelve frozen that is three submits in ten, for those seconds. No single submit was traced to confirm it.
-
-**What is left to try.** Shots are now [in etcd too](shots-in-etcd.md), so a submit could be answered without waiting for the workers, or could ask a third worker after half a second (`BlobDirectory::store_common`).
+**A submit** was slow only in the run with freezes. [It waited for a frozen holder of its shot](bugs/submit-waits-for-a-frozen-worker.md).

@@ -4,8 +4,23 @@ namespace ferry {
 namespace {
 
 constexpr size_t kSourcesGiven = 3;
+// An artist waits for the upload of a shot, and a frozen worker is not called down for seconds.
+constexpr Duration kPatienceForAChunk = 500ms;
+constexpr int kMostHedges = 2;
 
 }  // namespace
+
+struct BlobDirectory::Storing {
+  std::shared_ptr<const Bytes> blob;
+  pb::BlobRef name;
+  TransferDone done;
+  uint32_t copies = 0;
+  Workers asked;
+  Workers synced;
+  size_t answers = 0;
+  bool is_over = false;
+  std::string failure;
+};
 
 BlobDirectory::BlobDirectory(LeaderContext& context, const Membership& membership)
     : context_(context), membership_(membership), listings_(context, membership, table_) {
@@ -228,7 +243,8 @@ bool BlobDirectory::fits_in_reserve(WorkerNumber worker, uint64_t bytes) const {
 }
 
 // Rendezvous hashing, among the workers with room if there are any, or else with it in reserve.
-BlobDirectory::Workers BlobDirectory::choose_holders(const pb::BlobRef& blob, Workers have) const {
+BlobDirectory::Workers BlobDirectory::choose_holders(const pb::BlobRef& blob, Workers have,
+                                                     const Workers& passed_over) const {
   const BlobId id = blob_id(blob);
   Workers chosen;
   while (membership_.copies_among(have) < membership_.copies()) {
@@ -236,6 +252,7 @@ BlobDirectory::Workers BlobDirectory::choose_holders(const pb::BlobRef& blob, Wo
     std::tuple<bool, bool, uint64_t> best_rank;
     for (const WorkerNumber worker : membership_.writable()) {
       if (!have.empty() && !membership_.are_apart(have[0], worker)) continue;
+      if (std::ranges::count(passed_over, worker) > 0) continue;
       const std::tuple rank(fits_on(worker, id, blob.bytes()),
                             fits_in_reserve(worker, blob.bytes()), hash_of(id.low, worker));
       if (best != kNoWorker && rank < best_rank) continue;
@@ -273,23 +290,56 @@ void BlobDirectory::store_common(const std::shared_ptr<const Bytes>& blob, const
                                  const TransferDone& done) {
   const Workers workers = choose_holders(name);
   if (workers.size() < membership_.copies()) return done("too few workers can write");
-  const auto failure = std::make_shared<std::string>();
-  const auto count_one = countdown(workers.size(), [this, workers, failure, done] {
-    if (!failure->empty()) return done(*failure);
-    catch_up(workers, [done](bool /*all_answered*/) { done(""); });
-  });
+  const auto storing = std::make_shared<Storing>(Storing{blob, name, done, membership_.copies()});
+  upload(storing, workers);
+  hedge_later(storing, kMostHedges);
+}
+
+void BlobDirectory::upload(const std::shared_ptr<Storing>& storing, const Workers& workers) {
+  storing->asked.insert(storing->asked.end(), workers.begin(), workers.end());
   for (const WorkerNumber worker : workers) {
     const pb::WorkerRecord& record = membership_[worker].record;
-    const auto hear = [this, worker, session = record.session(), failure,
-                       count_one](const std::string& error) {
-      if (!error.empty() || membership_[worker].record.session() != session) {
-        *failure = fmt::format("worker {}: {}", membership_[worker].record.name(),
-                               error.empty() ? "restarted" : error);
-      }
-      count_one();
+    const auto hear = [this, storing, worker,
+                       session = record.session()](const std::string& error) {
+      const bool has_restarted = membership_[worker].record.session() != session;
+      hear_of_upload(storing, worker, error.empty() && has_restarted ? "restarted" : error);
     };
-    upload_blob(context_.endpoint, record.address(), name, blob, lifetime_.guard(hear));
+    upload_blob(context_.endpoint, record.address(), storing->name, storing->blob,
+                lifetime_.guard(hear));
   }
+}
+
+void BlobDirectory::hear_of_upload(const std::shared_ptr<Storing>& storing, WorkerNumber worker,
+                                   const std::string& error) {
+  if (storing->is_over) return;
+  ++storing->answers;
+  if (error.empty()) {
+    storing->synced.push_back(worker);
+  } else {
+    storing->failure = fmt::format("worker {}: {}", membership_[worker].record.name(), error);
+  }
+  if (membership_.copies_among(storing->synced) >= storing->copies) {
+    storing->is_over = true;
+    catch_up(storing->synced, [storing](bool /*all_answered*/) { storing->done(""); });
+  } else if (storing->answers == storing->asked.size()) {
+    storing->is_over = true;
+    storing->done(storing->failure.empty() ? "too few workers can write" : storing->failure);
+  }
+}
+
+void BlobDirectory::hedge_later(const std::shared_ptr<Storing>& storing, int times) {
+  const auto chunks = static_cast<int64_t>(divide_up(storing->name.bytes(), kBlobChunkBytes));
+  const auto hedge = [this, unfinished = std::weak_ptr(storing), times] {
+    const std::shared_ptr<Storing> slow = unfinished.lock();
+    if (!slow || slow->is_over) return;
+    Workers others = choose_holders(slow->name, slow->synced, slow->asked);
+    std::erase_if(others, [&](WorkerNumber worker) {
+      return !fits_on(worker, blob_id(slow->name), slow->name.bytes());
+    });
+    upload(slow, others);
+    if (times > 1) hedge_later(slow, times - 1);
+  };
+  context_.runtime.after(chunks * kPatienceForAChunk, lifetime_.guard(hedge));
 }
 
 }  // namespace ferry

@@ -73,18 +73,27 @@ class BlobDirectory {
   // Chooses holders for a blob that belongs to no region: an index, a shot or a shot's image. They
   // are the workers that must get it, besides those that `have` it, for it to have enough copies.
   // The choice is stable while they can write and have room. It is short if the farm has too few.
-  Workers choose_holders(const pb::BlobRef& blob, Workers have = {}) const;
+  Workers choose_holders(const pb::BlobRef& blob, Workers have = {},
+                         const Workers& passed_over = {}) const;
   // Throws NoRoom if those holders would refuse it.
   void require_room_for(const pb::BlobRef& blob) const;
   bool has_room_for(const pb::BlobRef& blob) const;
   bool fits_on(WorkerNumber worker, const BlobId& id, uint64_t bytes) const;
   // Whether the worker could still write after it took so much, whatever is set aside there.
   bool fits_in_reserve(WorkerNumber worker, uint64_t bytes) const;
-  // Uploads such a blob. Succeeds once its holders have synced it, and the directory knows that.
+  // Uploads such a blob. Succeeds once enough workers have synced it, and the directory knows that.
+  // If a holder is slow, another is asked as well, and the copy that is left over is surplus.
   void store_common(const std::shared_ptr<const Bytes>& blob, const pb::BlobRef& name,
                     const TransferDone& done);
 
  private:
+  struct Storing;
+
+  void upload(const std::shared_ptr<Storing>& storing, const Workers& workers);
+  void hear_of_upload(const std::shared_ptr<Storing>& storing, WorkerNumber worker,
+                      const std::string& error);
+  void hedge_later(const std::shared_ptr<Storing>& storing, int times);
+
   // Does one step of a long task. Returns the number of blobs handled, or nothing when it is done.
   using Step = std::function<std::optional<size_t>()>;
 
