@@ -22,3 +22,6 @@ and no worker was left in trouble.
 
 A later run of the fuzzer found one more such refusal, of a ray that claims to have crossed too many panes. It is now treated alike
 (`ARayThatArrivesWithTooManyPanesDoesNotFailItsJob`, seen to fail without that).
+
+**It came back with [typed rays](../typed-rays.md),** before any release. A role, a lobe or a kind of hit that does not exist was bad input, and so final. `fuzz.rays` found it. They are
+now impossible rays, which `protocol.RayRecord.RefusesAHitThatNoPathCanHave` holds.

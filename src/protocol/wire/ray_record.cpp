@@ -182,11 +182,11 @@ Cursor RayRecord::read(ByteReader& reader, PathRay& path, Hit& hit, CarriedInsta
   hit = record.has_hit ? record.hit : Hit{};
   if (record.is_listed) hit.placement = Hit::Placement::kListed;
   if (hit.kind > Hit::Kind::kSky || hit.primitive_kind >= Primitives::kCount)
-    throw BadInput("a ray's hit is of no known kind");
+    throw ImpossibleRay("a ray's hit is of no known kind");
   if (path.panes > min<uint32_t>(path.bounce, PathRay::kMostPanes))
     throw ImpossibleRay("a ray has crossed too many panes");
   if (path.role >= PathRay::Role::kCount || path.lobe >= Sight::kCount)
-    throw BadInput("a ray is of no known kind");
+    throw ImpossibleRay("a ray is of no known kind");
   Cursor cursor = record.search.cursor();
   if (record.search.has_instances) read_instances(reader, carried, cursor, hit);
   return cursor;

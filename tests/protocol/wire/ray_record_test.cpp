@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "render/path/impossible_ray.h"
 #include "scene/scene_index.h"
 #include "support/noise.h"
 
@@ -238,7 +239,7 @@ TEST(RayRecord, RefusesAHitThatNoPathCanHave) {
     ByteReader reader(records);
     PathRay path;
     Hit read;
-    EXPECT_THROW(RayRecord::read(reader, path, read, carried), BadInput);
+    EXPECT_THROW(RayRecord::read(reader, path, read, carried), ImpossibleRay);
   }
 }
 
