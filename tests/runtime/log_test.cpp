@@ -1,5 +1,6 @@
 #include "runtime/log.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <unistd.h>
 
