@@ -406,6 +406,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A push that fitted was refused for the room that its own source had just given back](stale-room-refuses-a-push.md)
 - [A pbrt camera's stretch was dropped in silence](stretched-pbrt-camera.md)
 - [`ferry submit FILE` refused a camera that stood at zero or above it](submit-refuses-sound-shot.md)
+- [A submit waited for a frozen worker](submit-waits-for-a-frozen-worker.md)
 - [`--supersede` cancelled the job of another shot file](supersede-cancels-other-shot.md): `client/supersede-cancels-other-shot`
 - [A full queue refused `--supersede`](supersede-refused-by-full-queue.md): `promises/supersede-refused-by-full-queue`
 - [Taking back records undid a drain, if a worker's number had been given out again](take-back-undoes-drain.md)
