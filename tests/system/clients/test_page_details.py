@@ -3,6 +3,7 @@
 import json
 
 import numpy
+
 from browser import Browser
 from harness import read_exr
 from test_live import SHOT, LiveTest
