@@ -68,6 +68,7 @@ def measure(bench: Bench) -> Figures:
         "cold": Frame("waterfront", *size),
         "new lights": Frame("waterfront", *size, relit=True),
         "market": Frame("market", *size),
+        "market, new lights": Frame("market", *size, relit=True),
     }
     lines, right = {}, True
     if not options.scene:
