@@ -7,6 +7,7 @@ import zlib
 
 import numpy
 import OpenImageIO
+
 from test_usd_materials import MaterialTest, emitting, texture
 from usd_stages import BLACK, BLUE, GREEN, RED, at, bound, cell, material, prim, shader, square
 
