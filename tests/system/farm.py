@@ -5,6 +5,7 @@ import contextlib
 import functools
 import json
 import os
+import shutil
 import sys
 import tempfile
 
@@ -99,7 +100,9 @@ def shared_farm(replicas: str) -> LocalFarm:
     """It ends with the process."""
     stack = contextlib.ExitStack()
     atexit.register(stack.close)
-    folder = stack.enter_context(tempfile.TemporaryDirectory(prefix="ferry-test-"))
+    # A TemporaryDirectory would remove itself at the exit, before the farm in it had been stopped.
+    folder = tempfile.mkdtemp(prefix="ferry-test-")
+    stack.callback(shutil.rmtree, folder)
     farm = stack.enter_context(LocalFarm(FERRY, os.path.join(folder, "farm")))
     return farm.up("--workers", 4, "--worker-threads", 1, "--worker-memory", "128MB", "--replicas", replicas)
 
