@@ -31,6 +31,9 @@ The load simulator with a clamp in its shots, before and after this change alone
 stall had been helping: where a few regions are hot, fewer open pieces mean shorter queues at their holders. The window is too wide for such a view, and
 that is still to be mended. On a real farm of 192 MB workers, a prototype of this change left `market` where it was: 9.6 to 13.2 s against 9.8 to 11.9.
 
+On a real farm of 16 workers, with the other changes of those commits, `waterfront` with new lights went from 7.3–8.6 s to 5.7–5.8 s at 192 MB, with 63% fewer messages,
+and from 5.1–5.5 s to 4.5–4.7 s at 1 GB. [speed-by-turns.md](speed-by-turns.md) has every run.
+
 **The bound.** The prototype limited the store only by not opening pieces, so open ones could overshoot. Now the split samples count against the memory for
 rays, and a job that has used its share of `MemoryBudget::split_samples` starts no more paths until some are back. 150 seeds of the fault simulator passed.
 
@@ -38,6 +41,8 @@ rays, and a job that has used its share of `MemoryBudget::split_samples` starts 
 
 A worker kept room for every region that it serves, though `market` visits a seventh of them. On a real farm of 192 MB workers, giving that room to replicas
 took the prototype's `market` from 9.8–11.9 s to 4.1–5.8 s, and from about 3 hops a path to 1.3. The other three views did not change.
+That was on 12 workers. **On 16, the finished code gains less:** a second frame of `market` went from 12.4–13.4 s to 9.1–9.4 s, and from 2.0 hops a path to 1.5. That includes
+the clamp's change and the adaptive window; this change was not timed alone.
 
 It matters only where the served regions fill the memory, so not at the wide or studio sizes. No figure of the load simulator moved. The cost is that such a
 region is read from the disk again when a later view visits it.
