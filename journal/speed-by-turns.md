@@ -26,7 +26,7 @@ and no worker was killed. Every run is listed, in seconds.
 | With new lights | 5.48, 5.06, 5.20 | 4.67, 4.51, 4.55 | -13% |
 | `market`, first frame | 13.10, 12.76, 12.28 | 11.42, 11.19, 10.84 | -12% |
 
-A second session had a home's adaptive window too, and a second frame of `market`. Its machine was faster, so compare columns, and not tables. It pushed once (11.2 and 11.1 s), and restarted the farm for each later run.
+A second series had a home's adaptive window too, and a second frame of `market`. Its machine was faster, so compare columns, and not tables. It pushed once (11.2 and 11.1 s), and restarted the farm for each later run.
 
 | Workers of 192 MB | 289be607 | aa857ad1 | Medians |
 |---|---|---|---|
@@ -41,7 +41,7 @@ and the old code took 3 hops a path there, not 2. That probably explains it, but
 
 ## One process
 
-**Turns could not settle 2%.** In the first session the host was busy, and one build's runs differed by up to 20%. CPU seconds, on 32 threads:
+**Turns could not settle 2%.** In the first series the host was busy, and one build's runs differed by up to 20%. CPU seconds, on 32 threads:
 
 | | 289be607 | 6fdabb44 |
 |---|---|---|
@@ -54,7 +54,7 @@ and the old code took 3 hops a path there, not 2. That probably explains it, but
 | Kitchen | 220.1, 201.7, 185.5 | 207.4, 186.9, 193.8 |
 | ToyCar | 92.6, 93.3, 93.3 | 94.9, 94.1, 95.0 |
 
-So the second session ran both builds **at the same time,** on 8 threads each, six times, at 640 x 360 and 8 bounces. A drift then meets both.
+So the second series ran both builds **at the same time,** on 8 threads each, six times, at 640 x 360 and 8 bounces. A drift then meets both.
 
 | | Samples | CPU seconds of 289be607 | aa857ad1 took more by, in each pair | Median | Instructions |
 |---|---|---|---|---|---|
