@@ -9,15 +9,11 @@
 // every kind. The answer is the same in whichever region the two meet.
 namespace ferry {
 
-enum class Goal : uint8_t {
-  kClosestHit,  // The least (distance, id, shape), if it is no more than the hit so far.
-  kAnyHit,      // Any strictly before the distance so far.
-};
-
 // What a ray is looking for.
 struct Query {
   const Ray* ray;              // In the world.
   const ObjectFilter* filter;  // Null if every object counts.
+  const RayTraits* traits;
   uint16_t salt;
   Goal goal;
 };

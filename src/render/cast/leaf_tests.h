@@ -57,7 +57,15 @@ template <typename Search>
 void test_leaves(std::span<Search*> searches, auto end, const auto&... context) {
   Primitives::by_kind(
       searches, [&](const Search* search) { return search->leaf_kind(context...); },
-      [&]<typename Kind>(std::span<Search*> own) { test_leaves_of<Kind>(own, end, context...); });
+      [&]<typename Kind>(std::span<Search*> own) {
+        if constexpr (kSearchesItself<Kind>) {
+          for (Search* search : own) {
+            if (search->template search_leaf<Kind>(context...)) end(*search);
+          }
+        } else {
+          test_leaves_of<Kind>(own, end, context...);
+        }
+      });
 }
 
 }  // namespace ferry

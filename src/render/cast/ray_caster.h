@@ -4,6 +4,7 @@
 #include "render/cast/instance_walk.h"
 #include "render/cast/intersect.h"
 #include "render/cast/site_search.h"
+#include "render/cast/traits.h"
 #include "scene/itinerary.h"
 #include "scene/merged/merged_tree.h"
 #include "scene/region_cache.h"
@@ -26,6 +27,7 @@ struct Cast {
                       Cursor cursor = {}) {
     Cast cast = of_path(path.ray, so_far, cursor);
     cast.salt = frame.salt_of(path.key.sample);
+    if (frame.has_ray_traits) cast.traits = traits_of(frame, path);
     if (path.role == PathRay::Role::kPath) {
       cast.filter = frame.objects.sight_filter(path.sight(), path.may_fork());
     } else {
@@ -36,13 +38,14 @@ struct Cast {
   static Cast of_shadow(const Frame& frame, const ShadowRay& shadow, Cursor cursor = {}) {
     Cast cast = of_shadow(shadow, cursor);
     cast.salt = frame.salt_of(shadow.key.sample);
+    if (frame.has_ray_traits) cast.traits = traits_of(frame, shadow);
     cast.filter = frame.objects.shadow_filter(shadow.label.blockers);
     return cast;
   }
 
   // Whether nothing has been searched yet.
   bool is_fresh() const { return cursor.site == kNoSite && hit.kind == Hit::Kind::kNothing; }
-  Query query() const { return {&ray, filter, salt, goal}; }
+  Query query() const { return {&ray, filter, &traits, salt, goal}; }
 
   Ray ray;
   Hit hit;
@@ -55,6 +58,7 @@ struct Cast {
   bool skips_merged = false;
   uint16_t salt = 0;
   const ObjectFilter* filter = nullptr;  // Null if every object counts.
+  RayTraits traits{};
 };
 
 // Gives a RayCaster its regions. It is asked once for each visit.

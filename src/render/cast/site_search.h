@@ -59,6 +59,14 @@ class SiteSearch {
   }
   template <typename Kind>
   bool offer(uint32_t lane, float distance);
+  template <typename Kind>
+  bool search_leaf() {
+    const LeafRay ray{*ray_, limit_, *query_.traits, where_.instance_id, query_.goal};
+    return Kind::search_leaf(
+        *where_.region, at_.index(), at_.count(), ray, [&](uint32_t primitive, float distance) {
+          return distance > 0 && offer<Kind>(primitive - at_.index(), distance);
+        });
+  }
 
   // Goes into an instance, or from one tree to the next. True if that ends the search.
   bool turn() { return !begin_next_kind() && (!has_instances_ || turn_among_instances()); }

@@ -79,6 +79,18 @@ class alignas(64) MergedSearch {
   }
   template <typename Kind>
   bool offer(uint32_t lane, float distance, const MergedScene& scene);
+  template <typename Kind>
+  bool search_leaf(const MergedScene& scene) {
+    const MergedLeaf& leaf = scene.at<MergedLeaf>(at_);
+    const Whereabouts where = MergedPrimitive{&leaf, 0, instance_}.locate(scene);
+    if (where.resident == nullptr) return has_failed_ = true;
+    const LeafRay ray{ray_, limit_, cast_->traits, where.instance_id, goal_};
+    return Kind::search_leaf(*where.region, leaf.first_primitive, leaf.count, ray,
+                             [&](uint32_t primitive, float distance) {
+                               return distance > 0 && offer<Kind>(primitive - leaf.first_primitive,
+                                                                  distance, scene);
+                             });
+  }
   void stop();
 
   // The methods below are for a search that has ended.
@@ -170,8 +182,8 @@ template <typename Kind>
 bool MergedSearch::offer(uint32_t lane, float distance, const MergedScene& scene) {
   distance = inside_.clamp(distance);
   const MergedPrimitive primitive{&scene.at<MergedLeaf>(at_), lane, instance_};
-  if (distance >= distance_ || ((primitive.leaf->see_through | filtered_lanes_) >> lane & 1) != 0)
-      [[unlikely]] {
+  if (kSearchesItself<Kind> || distance >= distance_ ||
+      ((primitive.leaf->see_through | filtered_lanes_) >> lane & 1) != 0) [[unlikely]] {
     if (distance > distance_ || !is_accepted(primitive, distance, scene)) return false;
   }
   best_ = primitive;

@@ -92,13 +92,18 @@ class Expansion::Copier {
   template <typename Kind>
   Branch copy_leaf(uint32_t first, uint32_t count) {
     const uint32_t see_through = bits_where((1U << count) - 1, [&](int lane) {
-      return region_.is_see_through(region_.surfaces[Kind::records(region_)[first + lane].surface]);
+      return kSearchesItself<Kind> ||
+             region_.is_see_through(region_.surfaces[Kind::records(region_)[first + lane].surface]);
     });
     const MergedLink link = expansion_.block_.take<MergedLeafOf<Kind>>();
     auto& leaf = arena_.at<MergedLeafOf<Kind>>(link);
     leaf.start = {number_, first, count, see_through, Primitives::kNumber<Kind>};
-    leaf.lanes = Kind::lanes(region_, first, count);
-    return {Kind::box(leaf.lanes), link};
+    if constexpr (kSearchesItself<Kind>) {
+      return {{Vec3f{1, 1, 1} * -kInfinity, Vec3f{1, 1, 1} * kInfinity}, link};
+    } else {
+      leaf.lanes = Kind::lanes(region_, first, count);
+      return {Kind::box(leaf.lanes), link};
+    }
   }
 
   Branch copy_instance(uint32_t place) {

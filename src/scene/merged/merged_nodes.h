@@ -91,7 +91,13 @@ struct alignas(MergedLink::kLineBytes) MergedLeafOf {
   static constexpr MergedLink::Kind kKind = MergedLink::kLeaf;
 
   MergedLeaf start;
-  typename Kind::Lanes lanes;
+};
+template <>
+struct alignas(MergedLink::kLineBytes) MergedLeafOf<Triangles> {
+  static constexpr MergedLink::Kind kKind = MergedLink::kLeaf;
+
+  MergedLeaf start;
+  Triangles::Lanes lanes;
 };
 static_assert(sizeof(MergedLeafOf<Triangles>) == 320);
 

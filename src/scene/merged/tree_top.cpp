@@ -16,11 +16,11 @@ constexpr size_t kNodesInBlock = 64;
 
 // Large primitives that share a leaf with small ones make most of its box empty.
 void split_leaf(const MergedLeaf& leaf, const Branch& whole, std::vector<Branch>& parts) {
+  if (leaf.kind != Primitives::kNumber<Triangles>) return parts.push_back(whole);
   std::vector<Box> boxes;
   for (uint32_t lane = 0; lane < leaf.count; ++lane) {
-    const Box box = intersection(whole.box, Primitives::with(leaf.kind, [&]<typename Kind>() {
-                                   return Kind::box(Kind::shape(leaf.lanes<Kind>(), lane));
-                                 }));
+    const Box box =
+        intersection(whole.box, Triangles::box(Triangles::shape(leaf.lanes<Triangles>(), lane)));
     if (!box.empty()) boxes.push_back(box);
   }
   if (boxes.empty()) return;

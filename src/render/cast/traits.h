@@ -1,0 +1,26 @@
+#pragma once
+
+#include "render/frame.h"
+#include "render/path/path.h"
+#include "scene/primitives/leaf_ray.h"
+
+// These are called only in a frame that `has_ray_traits`.
+namespace ferry {
+
+inline RayTraits traits_of(const Frame& frame, RayKey key, const Ray& ray) {
+  const auto [x, y] = frame.sampler_pixel(key.pixel);
+  const auto [a, b, c] =
+      std::bit_cast<std::array<uint64_t, 3>>(std::array{ray.origin, ray.direction});
+  const uint64_t sample = uint64_t{key.sample} << 32 | uint32_t{y} << 16 | x;
+  return {.seed = hash_of(frame.shot.seed, sample, a, b, c), .time = frame.time_of(key)};
+}
+
+inline RayTraits traits_of(const Frame& frame, const PathRay& path) {
+  return traits_of(frame, path.key, path.ray);
+}
+
+inline RayTraits traits_of(const Frame& frame, const ShadowRay& shadow) {
+  return traits_of(frame, shadow.key, shadow.leg().ray);
+}
+
+}  // namespace ferry
