@@ -191,7 +191,7 @@ class Builder {
 
 BinaryTree BinaryTree::build(std::span<const Box> boxes, uint32_t leaf_items, Heuristic heuristic) {
   FERRY_ASSERT(!boxes.empty() && boxes.size() < kMaxBvhItems);
-  FERRY_ASSERT(leaf_items >= 1 && leaf_items <= kMaxLeafItems);
+  FERRY_ASSERT(leaf_items >= 1);
   return heuristic == Heuristic::kUneven ? Builder<Heuristic::kUneven>(boxes, leaf_items).run()
                                          : Builder<Heuristic::kPlain>(boxes, leaf_items).run();
 }
