@@ -8,7 +8,7 @@
 
 #include "base/units.h"
 #include "import/tessellation/cage.h"
-#include "import/tessellation/curves.h"
+#include "import/curves/curves.h"
 #include "support/temporary_folder.h"
 
 namespace ferry::testing {

@@ -1,7 +1,7 @@
 #include "import/pbrt/curve_shape.h"
 
 #include "import/recenter.h"
-#include "import/tessellation/curves.h"
+#include "import/curves/curves.h"
 
 namespace ferry::pbrt {
 namespace {

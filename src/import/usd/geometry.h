@@ -1,6 +1,6 @@
 #pragma once
 
-#include "import/tessellation/curves.h"
+#include "import/curves/curves.h"
 #include "import/usd/materials.h"
 
 // These read the records of meshes and of curves. Their indices are checked later, by `tessellate`.

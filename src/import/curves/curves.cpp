@@ -1,4 +1,4 @@
-#include "import/tessellation/curves.h"
+#include "import/curves/curves.h"
 
 #include <algorithm>
 #include <atomic>
@@ -7,7 +7,7 @@
 #include "base/error.h"
 #include "base/math/basis.h"
 #include "base/math/elementary.h"
-#include "import/tessellation/strand.h"
+#include "import/curves/strand.h"
 
 namespace ferry {
 namespace {

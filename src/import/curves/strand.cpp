@@ -1,4 +1,4 @@
-#include "import/tessellation/strand.h"
+#include "import/curves/strand.h"
 
 namespace ferry {
 namespace {

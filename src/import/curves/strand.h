@@ -1,6 +1,6 @@
 #pragma once
 
-#include "import/tessellation/curves.h"
+#include "import/curves/curves.h"
 
 namespace ferry {
 

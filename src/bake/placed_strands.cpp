@@ -1,0 +1,103 @@
+#include "bake/placed_strands.h"
+
+#include "bake/placed_mesh.h"
+#include "base/math/packing.h"
+
+namespace ferry {
+
+PlacedStrands::PlacedStrands(const Strands& strands, const Transform& transform,
+                             const MaterialTable::Entry& material, const std::string& place)
+    : source_(strands), spans_(max(strands.keys, 2U) - 1) {
+  if (strands.empty()) return;
+  if (const char* flaw = strands.flaw()) throw BadInput("{}: {}", place, flaw);
+  if (material.material.needs_uvs(0)) uvs_[0] = strands.uvs;
+  if (material.material.needs_uvs(1)) uvs_[1] = strands.second_uvs;
+  common_ = {
+      {.style = {strands.form, static_cast<uint8_t>(strands.keys - 1), strands.v_runs_across}},
+      transform.translation};
+  const uint64_t seed = hash_bytes(bytes_of(std::span<const UnroundedSegment>(&common_, 1)),
+                                   hash_of(material.material.fingerprint.low, strands.are_closed));
+  common_.about_base.material = material.number;
+
+  points_.resize(strands.points.size());
+  across_.resize(strands.across.size());
+  strands_.reserve(strands.counts.size());
+  owners_.reserve(strands.segment_count());
+  strands.for_each([&](size_t first, uint32_t count) {
+    owners_.insert(owners_.end(), count - 1, static_cast<uint32_t>(strands_.size()));
+    for (size_t key = 0; key < points_.size(); key += strands.point_count())
+      place_points({key + first, count}, transform.linear, place);
+    strands_.push_back({first, count, name_of({first, count}, seed)});
+  });
+}
+
+size_t PlacedStrands::point_at(const Strand& strand, int64_t number) {
+  if (number < 0) return strand.first + strand.count - 2;
+  return strand.first + (number < strand.count ? number : 1);
+}
+
+void PlacedStrands::place_points(const Strand& strand, const Matrix3d& linear,
+                                 const std::string& place) {
+  const int64_t beyond = source_.are_closed ? 1 : 0;
+  const auto position_at = [&](int64_t number) {
+    number = clamp(number, -beyond, strand.count - 1 + beyond);
+    return to_double(source_.points[point_at(strand, number)].position);
+  };
+  for (int64_t number = 0; number < strand.count; ++number) {
+    const size_t at = strand.first + number;
+    double scale = 0;
+    if (source_.form == CurveForm::kRibbon) {
+      const Vec3d across = linear * normalize_or(to_double(source_.across[at]), {1, 0, 0});
+      scale = length(across);
+      across_[at] = Octahedral<16>::encode(to_float(normalize_or(across, {1, 0, 0})));
+    } else {
+      const Vec3d along = normalize_or(position_at(number + 1) - position_at(number - 1), {1, 0, 0});
+      const double volume = abs(dot(linear.x, cross(linear.y, linear.z)));
+      if (volume != 0) scale = sqrt(volume / length(linear * along));
+    }
+    const Vec3d offset = linear * position_at(number);
+    const double radius = source_.points[at].radius * scale;
+    if (!is_in_range(abs(common_.base + offset) + Vec3d{radius, radius, radius}) ||
+        !is_in_range(offset))
+      throw BadInput("{}: a curve reaches beyond {:g}", place, kMaxCoordinate);
+    points_[at] = {to_float(offset), to_float(radius)};
+  }
+}
+
+uint64_t PlacedStrands::name_of(const Strand& strand, uint64_t seed) const {
+  const auto add = [&]<typename T>(std::span<const T> all) {
+    for (size_t key = 0; key < all.size(); key += source_.point_count())
+      seed = hash_bytes(bytes_of(all.subspan(key + strand.first, strand.count)), seed);
+  };
+  add(std::span(points_));
+  add(std::span(across_));
+  for (const std::span<const Vec2f> set : uvs_) add(set);
+  return seed;
+}
+
+UnroundedSegment PlacedStrands::segment(size_t index) const {
+  const auto span = static_cast<uint32_t>(index % spans_);
+  const uint32_t owner = owners_[index / spans_];
+  const Strand& strand = strands_[owner];
+  const size_t start = index / spans_ + owner;
+  const auto number = static_cast<uint32_t>(start - strand.first);
+
+  UnroundedSegment result = common_;
+  LooseSegment& loose = result.about_base;
+  loose.has_before = source_.are_closed || number > 0 ? 1 : 0;
+  loose.has_after = source_.are_closed || number + 2 < strand.count ? 1 : 0;
+  loose.index = number << 8 | span;
+  loose.mesh = strand.name;
+  for (const uint32_t key : {0, 1}) {
+    const size_t shift = min(span + key, source_.keys - 1) * (owners_.size() + strands_.size());
+    for (int which = 1 - loose.has_before; which < 3 + loose.has_after; ++which)
+      loose.points[key][which] = points_[shift + point_at(strand, int64_t{number} + which - 1)];
+    if (!across_.empty()) loose.across[key] = {across_[shift + start], across_[shift + start + 1]};
+  }
+  for (const int set : {0, 1}) {
+    if (!uvs_[set].empty()) loose.uvs[set] = {uvs_[set][start], uvs_[set][start + 1]};
+  }
+  return result;
+}
+
+}  // namespace ferry

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <string>
+
+#include "bake/material_table.h"
+#include "bake/primitives/loose_segment.h"
+
+namespace ferry {
+
+// A mesh's strands under its transform. They stay round, and keep the area of their cross-sections
+// under a transform that would flatten them.
+class PlacedStrands {
+ public:
+  // Throws BadInput that starts with `place`. The strands must outlive it.
+  PlacedStrands(const Strands& strands, const Transform& transform,
+                const MaterialTable::Entry& material, const std::string& place);
+
+  // Each segment counts once for each span of time.
+  size_t size() const { return owners_.size() * spans_; }
+  UnroundedSegment segment(size_t index) const;
+
+ private:
+  struct Strand {
+    size_t first;
+    uint32_t count;
+    uint64_t name;
+  };
+
+  // The point so far along, which for a closed strand may be one beyond either end.
+  static size_t point_at(const Strand& strand, int64_t number);
+  void place_points(const Strand& strand, const Matrix3d& linear, const std::string& place);
+  uint64_t name_of(const Strand& strand, uint64_t seed) const;
+
+  const Strands& source_;
+  const uint32_t spans_;
+  UnroundedSegment common_;
+  std::array<std::span<const Vec2f>, 2> uvs_;  // Those that the material reads.
+  std::vector<CurvePoint> points_;             // About the transform's translation.
+  std::vector<uint32_t> across_;
+  std::vector<Strand> strands_;
+  std::vector<uint32_t> owners_;  // The strand of each segment.
+};
+
+}  // namespace ferry
