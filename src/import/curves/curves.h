@@ -17,26 +17,34 @@ struct Curves {
     std::vector<T> values;  // May be empty.
   };
 
+  // How they lie at one time.
+  struct Key {
+    std::vector<Vec3f> points;
+    Values<float> widths;   // Without them, the width is one.
+    Values<Vec3f> normals;  // With them the curves are ribbons.
+  };
+
   Basis basis = Basis::kBezier;
   Ends ends = Ends::kOpen;
-  std::vector<Vec3f> points;
-  std::vector<uint32_t>
-      counts;  // Of each curve's points. One with too few for a span is not drawn.
-
-  Values<float> widths;   // Without them, the width is one.
-  Values<Vec3f> normals;  // With them the curves are ribbons, and without them tubes.
-  Values<Vec2f> uvs;      // Without them, u runs along each curve and v across it.
+  // Of each curve's points. One with too few for a span is not drawn.
+  std::vector<uint32_t> counts;
+  // One or more, spread evenly over the shutter. A later one that has no widths or normals has
+  // those of the first.
+  std::vector<Key> keys;
+  Values<Vec2f> uvs;  // Without them, u runs along each curve and v across it.
   Values<Vec2f> second_uvs;
+  bool are_flat = false;  // Without normals they face each ray, where they would be round.
+  bool are_lights = false;
 
   std::shared_ptr<const Material> material;
   std::optional<Displacement> displacement;
   std::string object;
 };
 
-// Turns curves into triangles, on the threads of the calling TBB arena, each of which holds only
-// one run. A span has more segments the more it bends, and a tube more sides the thicker it is for
-// its length. Displaced curves become one cage, and only they use the workspace. Throws BadInput if
-// a count is wrong, or that cage does not fit.
+// Cuts curves into straight segments, and gives them out as Strands, on the threads of the calling
+// TBB arena. Only triangles can be displaced, or be sampled as lights, so such curves become those.
+// Displaced ones are one cage, and only they use the workspace. Throws BadInput if a count is wrong,
+// a number is not finite, or that cage does not fit.
 void tessellate(const Curves& curves, Workspace workspace, const MeshOutput& output);
 
 }  // namespace ferry

@@ -1,4 +1,4 @@
-#include "import/curves/strand.h"
+#include "import/curves/spline.h"
 
 namespace ferry {
 namespace {
@@ -24,19 +24,19 @@ bool is_pinned(const Curves& curves) {
 
 }  // namespace
 
-Strand Strand::next() const {
-  Strand next = *this;
+Spline Spline::next() const {
+  Spline next = *this;
   ++next.index_;
   next.first_point_ += size();
   next.first_span_end_ += span_ends();
   return next;
 }
 
-size_t Strand::values_before(Curves::Rate rate) const {
+size_t Spline::values_before(Curves::Rate rate) const {
   return std::array<size_t, 4>{0, index_, first_span_end_, first_point_}[static_cast<int>(rate)];
 }
 
-int64_t Strand::spans() const {
+int64_t Spline::spans() const {
   const int64_t points = size();
   const int64_t stride = curves_->basis == kBezier ? 3 : 1;
   if (is_closed()) return points < 3 ? 0 : points / stride;
@@ -45,7 +45,7 @@ int64_t Strand::spans() const {
 }
 
 // A pinned curve has a phantom point beyond each end, which mirrors the point before that end.
-std::pair<int64_t, std::array<double, 4>> Strand::weights(int64_t span, double t) const {
+std::pair<int64_t, std::array<double, 4>> Spline::weights(int64_t span, double t) const {
   const auto [a, b, c, d] = basis_at(curves_->basis, t);
   if (!is_pinned(*curves_)) return {curves_->basis == kBezier ? 3 * span : span, {a, b, c, d}};
   std::array weights = {a, b, c, d};

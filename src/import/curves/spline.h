@@ -5,12 +5,12 @@
 namespace ferry {
 
 // One of some curves, as a function of a span's number and a parameter from 0 to 1 within that.
-class Strand {
+class Spline {
  public:
   // Starts at the first curve.
-  explicit Strand(const Curves& curves) : curves_(&curves) {}
+  explicit Spline(const Curves& curves) : curves_(&curves) {}
 
-  Strand next() const;
+  Spline next() const;
   // How many values of that rate the curves before this one have.
   size_t values_before(Curves::Rate rate) const;
 
@@ -20,8 +20,8 @@ class Strand {
     return is_periodic() && (curves_->basis != Curves::Basis::kBezier || size() % 3 != 1);
   }
 
-  Vec3d position(int64_t span, double t) const {
-    return blend<Vec3d>(span, t, [&](size_t i) { return to_double(curves_->points[i]); });
+  Vec3d position(const Curves::Key& key, int64_t span, double t) const {
+    return blend<Vec3d>(span, t, [&](size_t i) { return to_double(key.points[i]); });
   }
 
   template <typename T>
