@@ -22,7 +22,8 @@ PlacedMesh::PlacedMesh(const Mesh& mesh, const Transform& transform, MaterialTab
       mirrors_(transform.mirrors()),
       keeps_uvs_(!mesh.uvs.empty() && material().needs_uvs(0)),
       keeps_second_uvs_(!mesh.second_uvs.empty() && material().needs_uvs(1)),
-      normal_transform_(cofactors(transform.linear)) {
+      normal_transform_(cofactors(transform.linear)),
+      strands_(mesh.strands, transform, material_, place) {
   check(place);
 }
 
@@ -69,6 +70,8 @@ std::array<uint32_t, 3> PlacedMesh::vertices(size_t index) const {
 }
 
 std::array<Vec3d, 3> PlacedMesh::corners(size_t index) const {
+  if (index >= mesh_.triangles.size())
+    return outline_of(strands_.segment(index - mesh_.triangles.size()));
   const auto at = [&](uint32_t v) { return transform_.point(to_double(mesh_.positions[v])); };
   const auto [a, b, c] = vertices(index);
   return {at(a), at(b), at(c)};

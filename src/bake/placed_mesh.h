@@ -4,6 +4,7 @@
 #include "bake/hull/hull.h"
 #include "bake/items.h"
 #include "bake/material_table.h"
+#include "bake/placed_strands.h"
 
 namespace ferry {
 
@@ -14,7 +15,7 @@ class PlacedMesh {
   PlacedMesh(const Mesh& mesh, const Transform& transform, MaterialTable& materials,
              const std::string& place);
 
-  size_t size() const { return mesh_.triangles.size(); }
+  size_t size() const { return mesh_.triangles.size() + strands_.size(); }
   const BakedMaterial& material() const { return material_.material; }
   Vec3d translation() const { return transform_.translation; }
   Hull hull() const { return hull_of(mesh_, transform_); }
@@ -24,6 +25,7 @@ class PlacedMesh {
   // Gives each primitive before it is rounded, kind after kind.
   void for_each(auto visit) const {
     for (size_t index = 0; index < mesh_.triangles.size(); ++index) visit(triangle(index));
+    for (size_t index = 0; index < strands_.size(); ++index) visit(strands_.segment(index));
   }
   // Rounds the primitives about `origin`, and hands over those that do not collapse, in spans of
   // one kind.
@@ -54,6 +56,7 @@ class PlacedMesh {
   bool keeps_uvs_;
   bool keeps_second_uvs_;
   Matrix3d normal_transform_;
+  PlacedStrands strands_;
 };
 
 // The inverse transpose times the determinant, which a singular matrix has too.

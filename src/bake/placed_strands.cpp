@@ -16,18 +16,19 @@ PlacedStrands::PlacedStrands(const Strands& strands, const Transform& transform,
       {.style = {strands.form, static_cast<uint8_t>(strands.keys - 1), strands.v_runs_across}},
       transform.translation};
   const uint64_t seed = hash_bytes(bytes_of(std::span<const UnroundedSegment>(&common_, 1)),
-                                   hash_of(material.material.fingerprint.low, strands.are_closed));
-  common_.about_base.material = material.number;
+                                   hash_of(material.material.fingerprint.low, strands.are_loops));
+  common_.material = material.number;
 
   points_.resize(strands.points.size());
   across_.resize(strands.across.size());
   strands_.reserve(strands.counts.size());
   owners_.reserve(strands.segment_count());
   strands.for_each([&](size_t first, uint32_t count) {
+    const bool is_closed = strands.is_closed(first, count);
     owners_.insert(owners_.end(), count - 1, static_cast<uint32_t>(strands_.size()));
     for (size_t key = 0; key < points_.size(); key += strands.point_count())
-      place_points({key + first, count}, transform.linear, place);
-    strands_.push_back({first, count, name_of({first, count}, seed)});
+      place_points({key + first, count, is_closed}, transform.linear, place);
+    strands_.push_back({first, count, is_closed, name_of({first, count}, seed)});
   });
 }
 
@@ -38,7 +39,7 @@ size_t PlacedStrands::point_at(const Strand& strand, int64_t number) {
 
 void PlacedStrands::place_points(const Strand& strand, const Matrix3d& linear,
                                  const std::string& place) {
-  const int64_t beyond = source_.are_closed ? 1 : 0;
+  const int64_t beyond = strand.is_closed ? 1 : 0;
   const auto position_at = [&](int64_t number) {
     number = clamp(number, -beyond, strand.count - 1 + beyond);
     return to_double(source_.points[point_at(strand, number)].position);
@@ -82,10 +83,9 @@ UnroundedSegment PlacedStrands::segment(size_t index) const {
   const size_t start = index / spans_ + owner;
   const auto number = static_cast<uint32_t>(start - strand.first);
 
-  UnroundedSegment result = common_;
-  LooseSegment& loose = result.about_base;
-  loose.has_before = source_.are_closed || number > 0 ? 1 : 0;
-  loose.has_after = source_.are_closed || number + 2 < strand.count ? 1 : 0;
+  UnroundedSegment loose = common_;
+  loose.has_before = strand.is_closed || number > 0 ? 1 : 0;
+  loose.has_after = strand.is_closed || number + 2 < strand.count ? 1 : 0;
   loose.index = number << 8 | span;
   loose.mesh = strand.name;
   for (const uint32_t key : {0, 1}) {
@@ -97,7 +97,7 @@ UnroundedSegment PlacedStrands::segment(size_t index) const {
   for (const int set : {0, 1}) {
     if (!uvs_[set].empty()) loose.uvs[set] = {uvs_[set][start], uvs_[set][start + 1]};
   }
-  return result;
+  return loose;
 }
 
 }  // namespace ferry

@@ -23,6 +23,7 @@ class PlacedStrands {
   struct Strand {
     size_t first;
     uint32_t count;
+    bool is_closed;
     uint64_t name;
   };
 

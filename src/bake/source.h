@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "bake/strands.h"
 #include "base/hash.h"
 #include "base/math/transform.h"
 #include "base/system/stamp.h"
@@ -40,6 +41,7 @@ struct Mesh {
   std::vector<std::array<uint32_t, 3>> triangles;  // Counter-clockwise from outside.
   std::string object;  // What it is a part of. If empty, that is named after the material.
   std::vector<Vec2f> second_uvs;  // One for each position, or none.
+  Strands strands;  // They are always named by their content.
 };
 
 // Of all that an instance is, so that no edit renames another.

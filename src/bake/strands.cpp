@@ -14,7 +14,7 @@ uint64_t Strands::bytes() const {
 
 uint64_t Strands::hash() const {
   const auto with = [&](const auto&... arrays) {
-    return hash_of(form, are_closed, v_runs_across, keys, hash_bytes(bytes_of(arrays))...);
+    return hash_of(form, are_loops, v_runs_across, keys, hash_bytes(bytes_of(arrays))...);
   };
   return with(counts, points, across, uvs, second_uvs);
 }
@@ -49,7 +49,7 @@ Strands Strands::only(std::span<const std::pair<size_t, uint32_t>> chosen) const
     }
     return some;
   };
-  Strands result{form, are_closed, v_runs_across, keys, {}, part(points), part(across), part(uvs), part(second_uvs)};
+  Strands result{form, are_loops, v_runs_across, keys, {}, part(points), part(across), part(uvs), part(second_uvs)};
   for (const auto& strand : chosen) result.counts.push_back(strand.second);
   return result;
 }

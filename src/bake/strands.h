@@ -16,6 +16,9 @@ struct Strands {
   bool empty() const { return counts.empty(); }
   size_t point_count() const { return points.size() / keys; }
   size_t segment_count() const { return point_count() - counts.size(); }
+  bool is_closed(size_t first, uint32_t count) const {
+    return are_loops && points[first].position == points[first + count - 1].position;
+  }
   uint64_t bytes() const;
   uint64_t hash() const;
   // Calls `visit(first point, count)` for each.
@@ -32,7 +35,7 @@ struct Strands {
   Strands only(std::span<const std::pair<size_t, uint32_t>> chosen) const;
 
   CurveForm form = CurveForm::kRound;
-  bool are_closed = false;     // Each ends at its first point, and has no corner there.
+  bool are_loops = false;     // One that ends at its first point goes on round there.
   bool v_runs_across = false;  // From zero to one, in the place of the v of `uvs`.
   uint32_t keys = 1;           // They are spread evenly over the shutter.
   std::vector<uint32_t> counts;    // Of each strand's points: two or more.

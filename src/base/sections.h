@@ -14,6 +14,12 @@ namespace ferry {
 inline constexpr size_t kTagBytes = 8;
 inline constexpr size_t kSectionAlignment = 16;
 
+// A struct of sections is a template on one of these two.
+template <typename T>
+using OwnedArray = std::vector<T>;
+template <typename T>
+using ViewedArray = std::span<const T>;
+
 // A view of records of a type that gains members at its end from one version to the next. Members
 // that a stored record lacks have their defaults.
 template <PlainData T>

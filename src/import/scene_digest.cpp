@@ -31,6 +31,7 @@ void SceneDigest::add_mesh(Mesh mesh, const Transform& transform, AssetKey proto
               hash_text(mesh.object), hash_records(mesh.positions), hash_records(mesh.normals),
               hash_records(mesh.uvs), hash_records(mesh.triangles));
   sum_ += mesh.second_uvs.empty() ? hash : hash_of(hash, hash_records(mesh.second_uvs));
+  if (!mesh.strands.empty()) sum_ += hash_of(hash, mesh.strands.hash());
   if (mode_ == Mode::kPassEverything)
     behind_.add_mesh(std::move(mesh), transform, prototype, place);
 }

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "import/curves/sweep.h"
 
 namespace ferry {
 namespace {
@@ -101,6 +102,20 @@ class Dealer {
     flush();
   }
 
+  // Returns those that cross a border.
+  Strands deal_strands() && {
+    const Strands& strands = mesh_.strands;
+    std::map<std::vector<int>, std::vector<std::pair<size_t, uint32_t>>> by_place;
+    strands.for_each([&](size_t first, uint32_t count) {
+      by_place[place_of_strand(first, count)].emplace_back(first, count);
+    });
+    for (const auto& [place, chosen] : by_place) {
+      if (!place.empty()) waiting_[place].strands = strands.only(chosen);
+    }
+    flush();
+    return strands.only(by_place[{}]);
+  }
+
  private:
   Corner corner(uint32_t vertex, uint8_t edges = 0) const {
     const auto at = [&]<typename T>(const std::vector<T>& all) {
@@ -109,6 +124,27 @@ class Dealer {
     };
     return {
         mesh_.positions[vertex], at(mesh_.normals), {at(mesh_.uvs), at(mesh_.second_uvs)}, edges};
+  }
+
+  // It is empty if the strand crosses a border.
+  std::vector<int> place_of_strand(size_t first, uint32_t count) const {
+    const Strands& strands = mesh_.strands;
+    Polygon corners;
+    for (size_t point = first; point < first + count; ++point) {
+      const auto at = [&](const std::vector<Vec2f>& set) { return set.empty() ? Vec2f{} : set[point]; };
+      const Vec2f uv = at(strands.uvs);
+      for (const float v : {0.0f, 1.0f})
+        corners.push_back({.uvs = {Vec2f{uv.x, strands.v_runs_across ? v : uv.y}, at(strands.second_uvs)}});
+    }
+    std::vector<int> place;
+    for (const Axis& axis : axes_) {
+      const int tile = place.emplace_back(axis.tile_of(corners));
+      for (const Corner& each : corners) {
+        if ((tile >= 0 && axis.side(each, tile) < 0) || (tile < axis.tiles && axis.side(each, tile + 1) > 0))
+          return {};
+      }
+    }
+    return place;
   }
 
   uint64_t hash_of_edge(uint32_t from, uint32_t to) const {
@@ -215,7 +251,7 @@ bool is_sound(const Mesh& mesh) {
   const size_t vertices = mesh.positions.size();
   const auto fits = [&](const auto& array) { return array.empty() || array.size() == vertices; };
   const auto is_usable = [](Vec2f uv) { return is_finite(Vec3f{uv.x, uv.y, 0}); };
-  return fits(mesh.normals) && fits(mesh.uvs) && fits(mesh.second_uvs) &&
+  return mesh.strands.flaw() == nullptr && fits(mesh.normals) && fits(mesh.uvs) && fits(mesh.second_uvs) &&
          std::ranges::all_of(mesh.uvs, is_usable) &&
          std::ranges::all_of(mesh.second_uvs, is_usable) &&
          std::ranges::all_of(
@@ -270,6 +306,9 @@ void UdimSink::add_mesh(Mesh mesh, const Transform& transform, AssetKey prototyp
   if (std::ranges::none_of(sets, std::identity()) || !is_sound(mesh))
     return pass_on(std::move(mesh));
   FERRY_ASSERT(mesh.id == 0);
+  // Only triangles can be cut at a border.
+  sweep({.material = mesh.material, .object = mesh.object, .strands = Dealer(mesh, sets, pass_on).deal_strands()},
+        false, [&](const Mesh& triangles) { Dealer(triangles, sets, pass_on).deal(); });
   Dealer(mesh, std::move(sets), pass_on).deal();
 }
 

@@ -7,6 +7,7 @@
 #include "geometry/bvh.h"
 #include "geometry/instance.h"
 #include "geometry/triangle.h"
+#include "scene/primitives/curve_arrays.h"
 #include "shading/material/surface_parameters.h"
 #include "shading/material/texture_binding.h"
 
@@ -71,13 +72,10 @@ struct RegionArrays {
   // One for each instance, and then for each cut one. It is stored only if any is not zero.
   Array<Vec3f> excesses;
 
+  CurveArrays<Array> curves;
+
   bool is_extended() const { return !extras.empty(); }
 };
-
-template <typename T>
-using OwnedArray = std::vector<T>;
-template <typename T>
-using ViewedArray = std::span<const T>;
 
 using RegionContents = RegionArrays<OwnedArray, OwnedArray>;
 using RegionView = RegionArrays<ViewedArray, GrowingRecords>;

@@ -30,8 +30,10 @@ class ColorConversion {
         if (parameter.rules.is_light) return;
         for (Record& one : records) {
           Rgb& color = one.*parameter.member;
-          // An extra's default must stay exact: a lane has extras whenever a neighbour does.
-          if (std::is_same_v<Record, SurfaceParameters> || color != Record{}.*parameter.member)
+          // An extra's default must stay exact: a lane has extras whenever a neighbour does. Those
+          // that are not grey are of hair, which has extras of its own.
+          const Rgb usual = Record{}.*parameter.member;
+          if (std::is_same_v<Record, SurfaceParameters> || color != Rgb::gray(usual.r))
             color = reflectance(color);
         }
       }

@@ -25,6 +25,20 @@ void keep_corners(std::vector<size_t>& indices, const std::function<LatticePoint
   indices = std::move(kept);
 }
 
+// The corners of a cube of the greatest radius about each of the outermost points.
+Hull hull_of(const Strands& strands) {
+  if (strands.empty()) return {};
+  const double radius = std::ranges::max(strands.points, {}, &CurvePoint::radius).radius;
+  const auto point_at = [&](size_t index) { return to_double(strands.points[index].position); };
+  Hull hull;
+  for (const Vec3d point : ferry::hull_of(strands.points.size(), point_at)) {
+    const auto side = [&](int bit) { return bit != 0 ? radius : -radius; };
+    for (int corner = 0; corner < 8; ++corner)
+      hull.push_back(point + Vec3d{side(corner & 1), side(corner & 2), side(corner & 4)});
+  }
+  return hull;
+}
+
 }  // namespace
 
 Hull hull_of(size_t count, const std::function<Vec3d(size_t)>& point_at) {
@@ -74,7 +88,10 @@ Hull hull_of(const Mesh& mesh, const Transform& transform) {
   for (uint32_t vertex = 0; vertex < is_used.size(); ++vertex) {
     if (is_used[vertex]) used.push_back(vertex);
   }
-  return hull_of(used.size(), [&](size_t index) { return place(used[index]); });
+  const Hull of_strands = hull_of(mesh.strands);
+  return hull_of(used.size() + of_strands.size(), [&](size_t index) {
+    return index < used.size() ? place(used[index]) : transform.point(of_strands[index - used.size()]);
+  });
 }
 
 }  // namespace ferry

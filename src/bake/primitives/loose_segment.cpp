@@ -27,18 +27,18 @@ Box box_of(const std::array<CurvePoint, 4>& ends) {
 // The margin is for the rounding of its points.
 std::array<Vec3d, 3> outline_of(const UnroundedSegment& segment) {
   Bounds bounds;
-  for (const auto& [position, radius] : ends_of(segment.about_base)) {
+  for (const auto& [position, radius] : ends_of(segment)) {
     for (const double reach : {-radius, radius})
       bounds.add(segment.base + to_double(position) + Vec3d{reach, reach, reach});
   }
   const Vec3d middle = (bounds.lower + bounds.upper) / 2;
-  if (is_collapsed(segment.about_base)) return {middle, middle, middle};
+  if (is_collapsed(segment)) return {middle, middle, middle};
   const Vec3d margin = Vec3d{1, 1, 1} * (max_component(bounds.upper - bounds.lower) / 128);
   return {bounds.lower - margin, middle, bounds.upper + margin};
 }
 
 LooseSegment rounded(const UnroundedSegment& segment, Vec3d origin) {
-  LooseSegment loose = segment.about_base;
+  LooseSegment loose = segment;
   const std::array<Vec3d, 3> outline = outline_of(segment);
   const auto corner = [&](int which) { return to_float(outline[which] - origin); };
   const bool vanishes = corner(0) == corner(1) || corner(1) == corner(2);

@@ -41,14 +41,11 @@ struct LooseSegment {
   uint64_t mesh;  // A hash of its whole curve.
 };
 
-struct UnroundedSegment {
-  LooseSegment about_base;
-  Vec3d base;
+struct UnroundedSegment : LooseSegment {
+  Vec3d base;  // Its points are measured from here.
 };
 
-inline uint64_t hash_of_shape(const UnroundedSegment& segment) {
-  return hash_of(segment.about_base.mesh, segment.about_base.index);
-}
+inline uint64_t hash_of_shape(const UnroundedSegment& segment) { return segment.mesh; }
 std::array<Vec3d, 3> outline_of(const UnroundedSegment& segment);
 inline ByteView used_bytes_of(const LooseSegment& segment) {
   return bytes_of(std::span(&segment, 1));

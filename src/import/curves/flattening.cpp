@@ -22,6 +22,7 @@ class Flattener {
       : curves_(curves), spline_(first), keys_(curves.keys.size()) {
     strands_.form = curves.are_flat ? CurveForm::kFlat : CurveForm::kRound;
     if (!curves.keys[0].normals.values.empty()) strands_.form = CurveForm::kRibbon;
+    strands_.are_loops = curves.ends == Curves::Ends::kPeriodic;
     strands_.v_runs_across = curves.uvs.values.empty();
     strands_.keys = static_cast<uint32_t>(curves.keys.size());
   }

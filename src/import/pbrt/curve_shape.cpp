@@ -1,7 +1,6 @@
 #include "import/pbrt/curve_shape.h"
 
 #include "import/recenter.h"
-#include "import/curves/curves.h"
 
 namespace ferry::pbrt {
 namespace {
@@ -22,7 +21,8 @@ std::vector<Vec3f> raise_degree(const std::vector<Vec3f>& points, bool is_bezier
   return cubic;
 }
 
-// Returns it with the origin of its points.
+}  // namespace
+
 std::pair<Curves, Vec3d> read_curve(Statement& shape, const SourceMesh& arrays) {
   const Place& place = shape.place();
   const std::string basis = shape.string("basis", "bezier");
@@ -40,37 +40,37 @@ std::pair<Curves, Vec3d> read_curve(Statement& shape, const SourceMesh& arrays) 
   const uint64_t spans = is_bezier ? (count - 1) / degree : count - degree;
 
   Curves curve{.basis = is_bezier || degree == 2 ? Curves::Basis::kBezier : Curves::Basis::kBspline,
-               .points = arrays.positions.read_all()};
-  const Vec3d origin = recenter(curve.points);
-  if (degree == 2) curve.points = raise_degree(curve.points, is_bezier);
-  curve.counts = {static_cast<uint32_t>(curve.points.size())};
+               .keys = {{arrays.positions.read_all()}},
+               .are_flat = type == "flat"};
+  Curves::Key& key = curve.keys[0];
+  const Vec3d origin = recenter(key.points);
+  if (degree == 2) key.points = raise_degree(key.points, is_bezier);
+  curve.counts = {static_cast<uint32_t>(key.points.size())};
   const double width = shape.number("width", 1);
   const double root = shape.number("width0", width);
   const double tip = shape.number("width1", width);
-  curve.widths.rate = Curves::Rate::kVarying;
+  key.widths.rate = Curves::Rate::kVarying;
   for (uint64_t i = 0; i <= spans; ++i) {
-    curve.widths.values.push_back(to_float(mix(root, tip, 1.0 * i / spans)));
+    key.widths.values.push_back(to_float(mix(root, tip, 1.0 * i / spans)));
   }
   if (type == "ribbon") {
     if (arrays.normals.size() != spans + 1) place.fail("this ribbon needs {} normals", spans + 1);
-    curve.normals = {Curves::Rate::kVarying, arrays.normals.read_all()};
+    key.normals = {Curves::Rate::kVarying, arrays.normals.read_all()};
   }
   shape.accept({"splitdepth"});
   return {std::move(curve), origin};
 }
 
-}  // namespace
-
-MeshRecipe read_curve_shape(Statement& shape, const ShapeArrays& arrays, const Context& context) {
-  const auto make = [read = read_curve(shape, arrays.mesh), &context] {
-    const auto& [curve, origin] = read;
+MeshRecipe triangles_of(Curves curve, Vec3d origin, const Place& place, const Context& context) {
+  curve.are_lights = true;
+  const auto make = [curve = std::move(curve), origin, &context] {
     auto whole = std::make_shared<SourceMesh>(context.scratch);
     whole->origin = origin;
     // The runs of one curve come in order, from one thread.
     tessellate(curve, {}, [&](const Mesh& run) { whole->append(run); });
     return whole;
   };
-  return {shape.place().text(), make, [make] { return make()->triangles.size(); }};
+  return {place.text(), make, [make] { return make()->triangles.size(); }};
 }
 
 }  // namespace ferry::pbrt

@@ -2,6 +2,7 @@
 
 #include "base/math/elementary.h"
 #include "import/pbrt/coated_base.h"
+#include "import/pbrt/hair_material.h"
 
 namespace ferry::pbrt {
 namespace {
@@ -30,12 +31,6 @@ Rgb deep_albedo(Rgb absorption, Rgb scattering, Rgb) {
     albedo[i] = (1 - s) * (1 - 0.139f * s) / (1 + 1.17f * s);
   }
   return albedo;
-}
-
-// The colour of a head of hair, from the absorption in one fibre (after Chiang et al. 2016).
-Rgb hair_albedo(Rgb absorption, Rgb, Rgb) {
-  const Rgb exponent = root(absorption) * -5.9f;
-  return {elementary::exp(exponent.r), elementary::exp(exponent.g), elementary::exp(exponent.b)};
 }
 
 // The named glasses are known only by their index for green.
@@ -97,6 +92,9 @@ bool MaterialLibrary::build_exactly(Statement& statement, Surface& surface) {
     surface.thin_walled = type == "thindielectric";
     if (!surface.thin_walled)
       std::tie(surface.roughness, surface.anisotropy) = facets(statement, "");
+  } else if (type == "hair") {
+    surface.hair = read_hair(statement, textures_);
+    surface.ior = ior(statement, "eta", 1.55f);
   } else if (type == "diffusetransmission") {
     const Texture scale = Texture::constant(static_cast<float>(statement.number("scale", 1)));
     surface.base_color =
@@ -130,16 +128,6 @@ void MaterialLibrary::approximate(Statement& statement, Surface& surface) {
     surface.specular_weight = kOne;
     std::tie(surface.roughness, surface.anisotropy) = facets(statement, "");
     surface.ior = ior(statement, "eta", 1.33f);
-  } else if (type == "hair") {
-    statement.unsupported(context_, Unsupported::kHair,
-                          " is approximated by a diffuse surface with a gloss");
-    const Rgb melanin = Rgb{0.419f, 0.697f, 1.37f} * color(statement, "eumelanin", 1.3f).number() +
-                        Rgb{0.187f, 0.4f, 1.05f} * color(statement, "pheomelanin", 0).number();
-    if (!albedo) albedo = find("color");
-    surface.base_color = albedo.value_or(combine("hair albedo", TextureUse::kColor, hair_albedo,
-                                                 find("sigma_a").value_or(Texture{melanin})));
-    surface.specular_weight = kOne;
-    surface.roughness = Texture::constant(0.5f);
   } else {
     statement.unsupported(context_, Unsupported::kMaterials,
                           " is approximated by a diffuse surface");

@@ -107,7 +107,10 @@ MeshRecipe ply_recipe(Statement& shape, const Context& context) {
 MeshRecipe read_mesh_shape(Statement& shape, ShapeArrays arrays, const Context& context) {
   const std::string& type = shape.type();
   if (type == "plymesh") return ply_recipe(shape, context);
-  if (type == "curve") return read_curve_shape(shape, arrays, context);
+  if (type == "curve") {
+    auto [curve, origin] = read_curve(shape, arrays.mesh);
+    return triangles_of(std::move(curve), origin, shape.place(), context);
+  }
   if (type != "trianglemesh" && type != "bilinearmesh" && type != "loopsubdiv") {
     shape.place().fail("Ferry cannot read the shape \"{}\"", printable(type));
   }

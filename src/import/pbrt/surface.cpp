@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "shading/material/parameter_table.h"
+
 namespace ferry::pbrt {
 namespace {
 
@@ -64,7 +66,7 @@ Rgb edge_tint(Rgb eta, Rgb k, Rgb) {
 bool is_zero(const Texture* texture) { return texture->is_constant(0); }
 
 bool is_matte(const Surface& s) {
-  return std::ranges::all_of(
+  return s.hair.empty() && std::ranges::all_of(
       std::array{&s.metalness, &s.specular_weight, &s.transmission_weight, &s.coat_weight},
       is_zero);
 }
@@ -104,6 +106,19 @@ std::shared_ptr<const Material> Surface::to_material(UdimSink& sink) const {
   bind(anisotropy, kAnisotropy);
   material.extras.coat_anisotropy = coat_anisotropy.number();
   bind(coat_anisotropy, kCoatAnisotropy);
+  if (!hair.empty()) {
+    material.extras.hair = 1;
+    for_each_parameter<SurfaceExtras>([&]<typename Row>(const Row& parameter) {
+      const auto input = hair.find(parameter.name);
+      if (input == hair.end()) return;
+      if constexpr (Row::kIsColor) {
+        material.extras.*parameter.member = input->second.factor;
+      } else if constexpr (!Row::kIsFlag) {
+        material.extras.*parameter.member = input->second.number();
+      }
+      bind(input->second, parameter.rules.target);
+    });
+  }
   parameters.ior = ior;
   parameters.coat_ior = coat_ior;
   parameters.coat_absorption = coat_absorption;

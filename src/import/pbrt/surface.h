@@ -5,6 +5,8 @@
 
 namespace ferry::pbrt {
 
+using NamedInputs = std::map<std::string_view, Texture>;  // By the names of SurfaceExtras.
+
 // Ferry's material, while its inputs are still Textures that can be mixed.
 struct Surface {
   std::string name;
@@ -23,6 +25,7 @@ struct Surface {
   float coat_ior = 1.5f;
   float coat_absorption = 0;
   bool thin_walled = false;
+  NamedInputs hair;  // Empty unless it is hair.
 
   Texture normal;
   Texture bump;

@@ -2,6 +2,7 @@
 
 #include <tbb/task_arena.h>
 
+#include "import/pbrt/curve_shape.h"
 #include "import/ply.h"
 #include "import/scene_digest.h"
 #include "shading/shot/shot_json.h"
@@ -140,6 +141,8 @@ void WorldBuilder::add_shape(Statement& shape, ShapeArrays arrays, ShapeSetting 
   if (const std::optional<Quadric> quadric = Quadric::read(shape)) {
     if (setting.emitter) surface.emission.factor *= setting.emitter->scale_for(quadric->area());
     add_quadric(*quadric, setting);
+  } else if (shape.type() == "curve" && !setting.emitter && !setting.displacement) {
+    add_curve(shape, arrays.mesh, setting);
   } else {
     MeshRecipe recipe = read_mesh_shape(shape, std::move(arrays), context_);
     if (setting.emitter && setting.emitter->power > 0) {
@@ -158,6 +161,16 @@ void WorldBuilder::add_shape(Statement& shape, ShapeArrays arrays, ShapeSetting 
                       ": the tangents \"S\" are replaced by those of its uv");
   }
   shape.report_unused(context_, Unsupported::kGeometry);
+}
+
+void WorldBuilder::add_curve(Statement& shape, const SourceMesh& arrays, const ShapeSetting& setting) {
+  std::pair<Curves, Vec3d> curve = read_curve(shape, arrays);
+  curve.first.material = setting.surface.to_material(context_.sink);
+  std::vector<Mesh> meshes;
+  setting.place.blame([&] { tessellate(curve.first, {}, [&](Mesh mesh) { meshes.push_back(std::move(mesh)); }); });
+  for (Mesh& mesh : meshes) {
+    context_.sink.add_mesh(std::move(mesh), placing(curve.second, setting.to_world), setting.prototype, setting.place.text());
+  }
 }
 
 void WorldBuilder::add_quadric(const Quadric& quadric, const ShapeSetting& setting) {

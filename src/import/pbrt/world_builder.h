@@ -42,6 +42,7 @@ class WorldBuilder {
   std::vector<Light> finish();
 
  private:
+  void add_curve(Statement& shape, const SourceMesh& arrays, const ShapeSetting& setting);
   void add_quadric(const Quadric& quadric, const ShapeSetting& setting);
   uint32_t choose_segments(const Quadric& quadric, const ShapeSetting& setting);
   bool add_sphere_instance(double radius, ShapeSetting setting);

@@ -74,6 +74,13 @@ Curves read_curves(const Record& record, const Materials& materials) {
   using enum Curves::Basis;
   using enum Curves::Ends;
   const CagePart& part = materials.find(fields["materials"].at(0));
+  std::vector<Curves::Key> keys;
+  const auto add_key = [&](const Json& key) {
+    keys.push_back({record.array<Vec3f>(key["points"]), curve_values<float>(record, key["widths"]),
+                    curve_values<Vec3f>(record, key["normals"])});
+  };
+  add_key(fields);
+  for (const Json& key : fields["later_keys"].elements()) add_key(key);
   return {
       .basis = choose<Curves::Basis>(fields["basis"], {{"linear", kLinear},
                                                        {"bezier", kBezier},
@@ -81,12 +88,12 @@ Curves read_curves(const Record& record, const Materials& materials) {
                                                        {"catmullRom", kCatmullRom}}),
       .ends = choose<Curves::Ends>(
           fields["ends"], {{"nonperiodic", kOpen}, {"periodic", kPeriodic}, {"pinned", kPinned}}),
-      .points = record.array<Vec3f>(fields["points"]),
       .counts = record.array<uint32_t>(fields["counts"]),
-      .widths = curve_values<float>(record, fields["widths"]),
-      .normals = curve_values<Vec3f>(record, fields["normals"]),
+      .keys = std::move(keys),
       .uvs = curve_values<Vec2f>(record, fields["uvs"]),
       .second_uvs = curve_values<Vec2f>(record, fields["second_uvs"]),
+      .are_flat = fields["are_flat"].boolean_or(false),
+      .are_lights = !is_black(part.material->parameters.emission) || fields["light_shape"],
       .material = part.material,
       .displacement = part.displacement,
       .object = object_of(fields)};

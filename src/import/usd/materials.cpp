@@ -63,16 +63,30 @@ void Materials::add(const Record& record) {
   bind(inputs["normal"], kNormal, TextureUse::kCoverage, material);
   bind(inputs["base_normal"], kBaseNormal, TextureUse::kCoverage, material);
   bind_cut_out(inputs["alpha"], material);
-  if (fields["has_vertex_colors"].boolean_or(false)) {
-    const bool is_wide = inputs["base_color"]["is_wide"].boolean_or(false);
-    for (const Layer& layer : is_wide ? wide_vertex_color_layers() : vertex_color_layers())
-      bind(layer, kBaseColor, material);
-  }
+  if (fields["has_vertex_colors"].boolean_or(false)) bind_vertex_colors(fields, material);
 
   if (std::ranges::all_of(material.maths, [](const TextureMath& m) { return m == TextureMath{}; }))
     material.maths.clear();
   materials_[fields["key"].text()] = {std::make_shared<const Material>(std::move(material)),
                                       read_displacement(inputs["displacement"])};
+}
+
+// They are the base colour, unless the record names a colour, or up to three numbers.
+void Materials::bind_vertex_colors(const Json& fields, Material& material) {
+  std::vector<std::string> names;
+  for (const Json& name : fields["varying"].elements()) names.push_back(name.text());
+  if (names.empty()) names = {"base_color"};
+  if (names.size() > 3) fields["varying"].fail("has more than three names");
+  for_each_parameter([&]<typename Row>(const Row& parameter) {
+    const size_t place = std::ranges::find(names, parameter.name) - names.begin();
+    if (place == names.size()) return;
+    const bool is_wide = fields["inputs"][parameter.name]["is_wide"].boolean_or(false);
+    std::array layers = is_wide ? wide_vertex_color_layers() : vertex_color_layers();
+    if (!Row::kIsColor) layers[place].binding.channel = static_cast<uint8_t>(place);
+    for (size_t channel = 0; channel < layers.size(); ++channel) {
+      if (Row::kIsColor || channel == place) bind(layers[channel], parameter.rules.target, material);
+    }
+  });
 }
 
 const CagePart& Materials::find(const Json& key) const {

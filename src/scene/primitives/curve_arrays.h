@@ -63,9 +63,7 @@ struct CurveArrays {
   Array<BvhNode> top_nodes;  // Their items are the trees.
 };
 
-template <typename T>
-using CurveSpan = std::span<const T>;
-using CurveView = CurveArrays<CurveSpan>;
+using CurveView = CurveArrays<ViewedArray>;
 
 // One segment during one span of time. It is known by the number of its first point.
 class StoredSegment {

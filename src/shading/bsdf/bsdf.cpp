@@ -23,6 +23,7 @@ void Bsdf::for_each_lobe(Visit visit) const {
   if (layers_.coat) visit(*layers_.coat, false);
   if (layers_.sheen) visit(*layers_.sheen, is_tilted);
   if (layers_.fuzz) visit(*layers_.fuzz, is_tilted);
+  if (hair_) visit(*hair_, false);
 }
 
 Bsdf::Bsdf(Mask lanes, const PerLane<SurfaceParameters>& surfaces, const WideVec3& wo,
@@ -40,6 +41,14 @@ Bsdf::Bsdf(Mask lanes, const PerLane<SurfaceParameters>& surfaces, const WideVec
     spreads_ = spreads_ || spreading(lobe);
   });
   total_importance_ = max(total_importance_, kLeastTotal);
+}
+
+void Bsdf::add_hair(Mask lanes, const WideVec3& wo, Floats offset,
+                    const PerLane<SurfaceParameters>& surfaces, const PerLane<SurfaceExtras>& extras) {
+  hair_.emplace(lanes, wo, offset, surfaces, extras);
+  total_importance_ = select(lanes, 1, total_importance_);
+  spreads_ = spreads_ || lanes;
+  spreads_through_ = spreads_through_ || lanes;
 }
 
 [[gnu::flatten]] BsdfValues Bsdf::evaluate(const WideVec3& wi) const {
@@ -117,7 +126,9 @@ WideRgb albedo(const PerLane<SurfaceParameters>& surfaces,
                           saturate(gather(*extras, &E::glass_color)) * (1 - metal - diffuse);
     color = select(gather(*extras, &E::separate_colors) == 0, color, parts);
   }
-  return saturate(color + unit(&P::diffuse_transmission) * diffuse);
+  color = saturate(color + unit(&P::diffuse_transmission) * diffuse);
+  const Mask hair = extras ? is_hair(*extras) : false;
+  return any(hair) ? select(hair, hair_albedo(*extras), color) : color;
 }
 
 }  // namespace ferry

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "shading/bsdf/hair_lobe.h"
 #include "shading/bsdf/layers.h"
 #include "shading/material/surface_parameters.h"
 
@@ -37,6 +38,10 @@ class Bsdf {
     layers_.diffuse.normal = in_base(normal);
   }
 
+  // Makes fibres of some lanes that were left out. The arguments are those of HairLobe.
+  void add_hair(Mask lanes, const WideVec3& wo, Floats offset,
+                const PerLane<SurfaceParameters>& surfaces, const PerLane<SurfaceExtras>& extras);
+
   // Leaves out delta lobes.
   BsdfValues evaluate(const WideVec3& wi) const;
   // The part of that value which the diffuse lobe reflects or transmits.
@@ -68,6 +73,7 @@ class Bsdf {
 
   std::optional<TiltedBase> base_;
   Layers layers_;
+  std::optional<HairLobe> hair_;
   Floats total_importance_;
   Mask spreads_;
   Mask spreads_through_;

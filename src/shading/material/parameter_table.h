@@ -90,6 +90,23 @@ inline constexpr auto kMaterialParameters = [] {
       MaterialParameter("fuzz_weight", &E::fuzz_weight),
       MaterialParameter("fuzz_color", &E::fuzz_color),
       MaterialParameter("fuzz_roughness", &E::fuzz_roughness),
+      MaterialParameter("hair", &E::hair),
+      MaterialParameter("hair_color", &E::hair_color),
+      MaterialParameter("hair_transmittance", &E::hair_transmittance),
+      MaterialParameter("hair_melanin", &E::hair_melanin),
+      MaterialParameter("hair_redness", &E::hair_redness),
+      MaterialParameter("hair_eumelanin_color", &E::hair_eumelanin_color),
+      MaterialParameter("hair_pheomelanin_color", &E::hair_pheomelanin_color),
+      MaterialParameter("hair_roughness", &E::hair_roughness),
+      MaterialParameter("hair_radial_roughness", &E::hair_radial_roughness),
+      MaterialParameter("hair_tt_scale", &E::hair_tt_scale, {0, 100}),
+      MaterialParameter("hair_trt_scale", &E::hair_trt_scale, {0, 100}),
+      MaterialParameter("hair_tt_radial_scale", &E::hair_tt_radial_scale, {0, 100}),
+      MaterialParameter("hair_trt_radial_scale", &E::hair_trt_radial_scale, {0, 100}),
+      MaterialParameter("hair_tilt", &E::hair_tilt, {.least = -0.25f, .most = 0.25f, .shot_scale = 360}),
+      MaterialParameter("hair_r_tint", &E::hair_r_tint),
+      MaterialParameter("hair_tt_tint", &E::hair_tt_tint),
+      MaterialParameter("hair_trt_tint", &E::hair_trt_tint),
   };
   size_t row = 0;
   const auto number = [&](auto& parameter) {

@@ -77,6 +77,26 @@ struct SurfaceExtras {
   Rgb fuzz_color = Rgb::gray(1);
   float fuzz_roughness = 0.5f;
 
+  uint32_t hair = 0;  // A fibre, whose index is `ior`, takes the place of all the layers.
+  // What it absorbs is the sum of what these three say.
+  Rgb hair_color = Rgb::gray(1);          // Of a thick coat of it.
+  Rgb hair_transmittance = Rgb::gray(1);  // Along one radius.
+  float hair_melanin = 0;
+  float hair_redness = 0.5f;  // The share of that which is pheomelanin.
+  Rgb hair_eumelanin_color{0.657704f, 0.498077f, 0.254107f};
+  Rgb hair_pheomelanin_color{0.829444f, 0.67032f, 0.349938f};
+  float hair_roughness = 0.3f;  // Along it.
+  float hair_radial_roughness = 0.3f;
+  // How much wider than its reflection the light spreads that has crossed it once, and more often.
+  float hair_tt_scale = 0.5f;
+  float hair_trt_scale = 2;
+  float hair_tt_radial_scale = 1;
+  float hair_trt_radial_scale = 1;
+  float hair_tilt = 2.0f / 360;  // Of its scales, in turns. It throws the reflection to the root.
+  Rgb hair_r_tint = Rgb::gray(1);
+  Rgb hair_tt_tint = Rgb::gray(1);
+  Rgb hair_trt_tint = Rgb::gray(1);
+
   friend bool operator==(const SurfaceExtras&, const SurfaceExtras&) = default;
   bool is_anisotropic() const { return anisotropy != 0 || coat_anisotropy != 0; }
 };

@@ -8,7 +8,7 @@ import dataclasses
 import re
 from collections.abc import Callable
 
-from shading import values
+from shading import hair, values
 from shading.network import Shader, Unreadable
 from shading.parameters import (
     Surface,
@@ -36,8 +36,8 @@ class Layer:
     traits: Surface
 
 
-# By kind: diffuse, translucent, specular, metal, glass, coat, sheen, fuzz and emission. Two more are for Blender's
-# files: hole for its Transparent shader, and principled for the share whose opacity it exports.
+# By kind: diffuse, translucent, specular, metal, glass, coat, sheen, fuzz, hair and emission. Two more are for
+# Blender's files: hole for its Transparent shader, and principled for the share whose opacity it exports.
 Closure = dict[str, Layer]
 
 
@@ -164,6 +164,11 @@ class _Reader:
             if not is_constant(trait("coat", "color"), 1):
                 self.refuse("the tint of a coat's own reflection is left out")
             put_under_coat(surface, trait("coat", "normal"), self._surface)
+        if "hair" in layers:
+            if is_mixed := layers.keys() - {"hair", "emission", "hole"}:
+                self._surface.unsupported("hair", "hair that is mixed with other closures is drawn alone")
+            own = {name: value for name, value in layers["hair"].traits.items() if name != "color"}
+            surface |= hair.tinted(own, trait("hair", "color") if is_mixed else weighted("hair", "color", whole))
         return surface
 
 
@@ -258,6 +263,10 @@ def _sheen(_: _Reader, node: Shader) -> Closure:
     return {"fuzz": Layer(values.ONE, {"color": color, "fuzz_roughness": roughness})}
 
 
+def _hair(_: _Reader, node: Shader) -> Closure:
+    return {"hair": Layer(values.ONE, hair.hair_parameters(node) | {"color": values.ONE})}
+
+
 def _emission(_: _Reader, node: Shader) -> Closure:
     return {"emission": Layer(values.ONE, {"color": node.input("color", 1)})}
 
@@ -337,6 +346,7 @@ CLOSURES: dict[str, Callable[[_Reader, Shader], Closure]] = {
     "conductor": _conductor,
     "generalized_schlick": _schlick,
     "sheen": _sheen,
+    "chiang_hair": _hair,
     "uniform": _emission,
     "mix": _mix,
     "add": _add,

@@ -1,6 +1,6 @@
 """Encodes all the inputs of a material, and gives its images their sets of texture coordinates."""
 
-from shading import textures, values
+from shading import hair, textures, values
 from shading.color_spaces import clipped_light, is_beyond_rec709
 from shading.nodes import DEFAULT_UV
 
@@ -8,6 +8,7 @@ MOST_UV_SETS = 2
 USES = {
     **dict.fromkeys(("base_color", "specular_color", "coat_color", "sheen_color", "diffuse_transmission"), textures.COLOR),
     **dict.fromkeys(("fuzz_color", "metal_color", "glass_color", "glass_specular_color"), textures.COLOR),
+    **dict.fromkeys(hair.COLORS, textures.COLOR),
     "emission": textures.EMISSION,
     **dict.fromkeys(("normal", "base_normal"), textures.NORMAL),
     "alpha": textures.MASK,

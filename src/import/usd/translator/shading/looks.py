@@ -9,7 +9,7 @@ from pxr import Sdf, Usd
 from composition.bindings import bound_material
 from composition.traversal import Scope
 from geometry.primvars import TEXT, Primvar
-from shading import values
+from shading import hair, values
 from shading.color_spaces import is_beyond_rec709, needs_ap1, to_ap1
 from shading.images import reads_beyond_edges
 from shading.inputs import encode_inputs
@@ -121,18 +121,22 @@ class Looks:
             self.overrides[name] = {"name": name, **absorption}
         refuse = functools.partial(self._context.stream.unsupported, place)
         inputs, uv_sets, bounded = encode_inputs(surface, refuse, self._context.renders_in_acescg)
-        varies = not uv_sets and not values.is_node(surface["base_color"]) and surface["base_color"].ndim > 1
+        carried = hair.varying_parameters(surface) if "hair" in surface else ["base_color"]
+        carried = [each for each in carried if not values.is_node(surface[each]) and surface[each].ndim > 1]
+        varies = not uv_sets and bool(carried)
         if varies:
-            colors = surface["base_color"]
-            inputs["base_color"] = {"factor": [1, 1, 1]}
-            if self._context.renders_in_acescg and needs_ap1(colors):
+            colors = surface[carried[0]]
+            inputs |= {each: {"factor": [1, 1, 1]} for each in carried}
+            if carried[0] in hair.FRACTIONS:
+                colors = values.combine(*(surface[each] for each in carried))
+            elif self._context.renders_in_acescg and needs_ap1(colors):
                 colors = to_ap1(colors)
-                inputs["base_color"]["is_wide"] = True
+                inputs[carried[0]]["is_wide"] = True
             elif self._context.renders_in_acescg and is_beyond_rec709(colors):
                 refuse("color-spaces", "colours at vertices that ACEScg does not have are clipped to the gamut of Rec. 709, with all the others")
             red_green, blue = colors[:, :2], colors[:, [2, 2]]
             uv_sets = [dataclasses.replace(reader.varying, values=part) for part in (red_green, blue)]
-        others = [value for parameter, value in surface.items() if parameter != "base_color"]
+        others = [value for parameter, value in surface.items() if parameter not in carried]
         if reader.varying and (not varies or any(map(_is_averaged, others))):
             reader.refuse_mean()
 
@@ -141,6 +145,7 @@ class Looks:
             "inputs": inputs,
             "emits_both_sides": emits_both_sides,
             "has_vertex_colors": varies,
+            **({"varying": carried} if "hair" in surface else {}),
         }
         key = digest(_without_paths(fields))
         if key not in self._written:

@@ -2,7 +2,7 @@
 
 from pxr import UsdShade
 
-from shading import arnold, gltf, maya, nodes, values
+from shading import arnold, gltf, hair, maya, nodes, values
 from shading.definitions import PREVIEW
 from shading.network import Network, Shader, Unreadable, source_of
 from shading.parameters import Surface
@@ -12,7 +12,7 @@ from shading.surfaces import SURFACES, displacement_of
 RENDER_CONTEXTS = ("kma", "mtlx", "arnold")
 VIEWPORT_CONTEXT = "glslfx"
 OLD_TERMINALS = {"bxdf": "surface"}  # RenderMan's.
-NODES = nodes.NODES | gltf.NODES | maya.NODES | arnold.NODES
+NODES = nodes.NODES | gltf.NODES | maya.NODES | arnold.NODES | hair.NODES
 
 
 def read_material(material: UsdShade.Material, network: Network) -> Surface | None:
