@@ -65,11 +65,12 @@ struct SurfacePointOf {
   // turns back starts so far back along the ray that came, where nothing can be between. See
   // journal/bugs/bounce-steps-through-sharp-fold.md.
   T retreat = 0;
+  bool is_thin = false;  // Floats may be too coarse for it, so every ray that leaves it is fine.
 
   // A ray that cannot meet this surface again at its start.
   RayOf<T> spawn(Vec3<T> direction, bool fine = false) const {
     const T offset = select(dot(direction, normal) < 0, -clearance, clearance);
-    return ray_from(position + to_double(normal) * to_double(offset), direction, fine);
+    return ray_from(position + to_double(normal) * to_double(offset), direction, fine || is_thin);
   }
 };
 using SurfacePoint = SurfacePointOf<float>;

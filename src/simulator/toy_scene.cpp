@@ -60,6 +60,19 @@ Vec3f draw_spot(Random& random, float reach) {
           random.uniform(-reach, reach)};
 }
 
+// Thick clear hairs that sway.
+Mesh tuft(uint32_t count, float reach) {
+  Random random(count);
+  Strands strands{.keys = 2, .counts = std::vector<uint32_t>(count, 3)};
+  for (uint32_t i = 0; i < 3 * count; ++i) {
+    const Vec3f step = draw_spot(random, 0.6f) + Vec3f{0, 0.6f, 0};
+    strands.points.push_back({i % 3 == 0 ? draw_spot(random, reach) : strands.points.back().position + step, 0.15f});
+  }
+  for (uint32_t i = 0; i < 3 * count; ++i)
+    strands.points.push_back({strands.points[i].position + draw_spot(random, 0.2f), 0.15f});
+  return {.material = std::make_shared<Material>(Material{.extras = {.hair = 1}}), .strands = std::move(strands)};
+}
+
 std::vector<Mesh> crates(uint32_t count, float reach, Random& random) {
   std::vector<Mesh> meshes;
   for (uint32_t id = 1; id <= count; ++id) {
@@ -126,6 +139,7 @@ ToyScene bake_yard(std::string name, uint32_t crate_count, uint32_t mural_side) 
   std::vector<Mesh> meshes = crates(crate_count, kYardRadius, random);
   meshes.push_back(crate(crate_count + 1, {0, -0.5f, 0}, {12, 0.5f, 12}, random));
   meshes.push_back(crate(crate_count + 2, {0, 2, -10}, {12, 2, 0.5f}, random));
+  meshes.push_back(tuft(10, 2));
 
   const BakedPrototype small = bake_prototype(kSmallPrototype, crates(2, 1, random), scene.blobs);
   ScenePart whole = bake_part(meshes, scatter(kSmallPrototype, small.bounds, random), {&small, 1},
@@ -148,6 +162,8 @@ void pour_yard(SceneSink& sink) {
     sink.add_mesh(std::move(mesh), {}, 0, "a crate");
   }
   sink.add_mesh(crate(1, {0, -0.5f, 0}, {12, 0.5f, 12}, random), {}, 0, "the ground");
+  sink.add_mesh(tuft(6, 2), {}, 0, "a tuft");
+  sink.add_mesh(tuft(2, 1), {}, kCutPrototype, "a tuft");
   for (const auto& [key, count] : {std::pair(kSmallPrototype, 2), std::pair(kCutPrototype, 7)}) {
     for (Mesh& mesh : crates(count, 1, random)) sink.add_mesh(std::move(mesh), {}, key, "a stack");
     const Transform place = Transform::translate(to_double(draw_spot(random, kYardRadius)));

@@ -1,4 +1,5 @@
 #include "base/error.h"
+#include "import/curves/sweep.h"
 #include "import/pbrt_fixture.h"
 #include "import/tessellation_fixture.h"
 
@@ -9,9 +10,10 @@ using Basis = Curves::Basis;
 using Ends = Curves::Ends;
 using Rate = Curves::Rate;
 
+// It is a light, so that it has triangles to measure.
 Curves curve(Basis basis, Ends ends, std::vector<Vec3f> points, float width) {
   const auto count = static_cast<uint32_t>(points.size());
-  return {basis, ends, std::move(points), {count}, {Rate::kConstant, {width}}};
+  return {.basis = basis, .ends = ends, .counts = {count}, .keys = {{std::move(points), {Rate::kConstant, {width}}}}, .are_lights = true};
 }
 
 const std::vector<Vec3f> kAlongX = {{0, 0, 0}, {1, 0, 0}, {2, 0, 0}, {3, 0, 0}};
@@ -55,7 +57,7 @@ TEST(Curves, APeriodicCurveClosesWithoutACrack) {
   for (const auto& [basis, reach] :
        {std::pair{Basis::kBspline, 11.0 / 12}, {Basis::kCatmullRom, 1.25}, {Basis::kLinear, 1.0}}) {
     Curves loop = curve(basis, Ends::kPeriodic, kSquare, 0.002f);
-    loop.points[0].z = 0.5f;
+    loop.keys[0].points[0].z = 0.5f;
     const Tessellated tube(loop);
     EXPECT_EQ(tube.open_edges(), 0);
     EXPECT_NEAR(tube.reach({0, -1, 0}), reach, 0.012);
@@ -70,23 +72,56 @@ TEST(Curves, ATubeKeepsItsWidthAroundSharpCorners) {
 
 TEST(Curves, RibbonsFaceTheirNormalsAndTakeValuesAtEveryRate) {
   Curves ribbons = curve(Basis::kBezier, Ends::kOpen, kAlongX, 0);
-  ribbons.points.insert(ribbons.points.begin(), 2, {});
+  ribbons.keys[0].points.insert(ribbons.keys[0].points.begin(), 2, {});
   ribbons.counts = {2, 4};
-  ribbons.normals = {Rate::kUniform, {{0, 1, 0}, {1, 0, 2}}};
+  ribbons.keys[0].normals = {Rate::kUniform, {{0, 1, 0}, {1, 0, 2}}};
   const std::pair<Curves::Values<float>, double> kCases[] = {
       {{Rate::kUniform, {9, 2}}, 6},
       {{Rate::kVarying, {9, 2, 0}}, 3},
       {{Rate::kVertex, {9, 9, 0, 1, 2, 3}}, 4.5}};
   for (const auto& [widths, area] : kCases) {
-    ribbons.widths = widths;
+    ribbons.keys[0].widths = widths;
     const Tessellated ribbon(ribbons);
     EXPECT_NEAR(ribbon.area(), area, 1e-5);
     ribbon.for_each_triangle(
         [](Vec3d a, Vec3d b, Vec3d c) { EXPECT_GE(cross(b - a, c - a).z, 0); });
     ribbon.for_each_vertex([](Vec3d, Vec3d normal, Vec2f) { EXPECT_THAT(normal, is_at(0, 0, 1)); });
   }
-  ribbons.widths.values.pop_back();
+  ribbons.keys[0].widths.values.pop_back();
   EXPECT_THROW(Tessellated{ribbons}, BadInput);
+}
+
+Strands strands_of(Curves curves) {
+  curves.are_lights = false;
+  const Tessellated result(curves);
+  EXPECT_EQ(result.triangles(), 0);
+  return result.runs.at(0).strands;
+}
+
+TEST(Curves, AllKeysAreCutWhereTheMostBentOneNeeds) {
+  Curves hair = curve(Basis::kBezier, Ends::kOpen, kAlongX, 0.01f);
+  EXPECT_EQ(strands_of(hair).counts[0], 2);
+  hair.keys.push_back({kSquare});
+  const Strands moving = strands_of(hair);
+  EXPECT_EQ(moving.counts[0], 13);
+  EXPECT_THAT(to_double(moving.points.at(6).position), is_at(1.5, 0, 0));
+  EXPECT_THAT(to_double(moving.points.at(13 + 6).position), is_at(-0.5, 0, 0));
+  EXPECT_EQ(moving.points.back().radius, 0.005f);
+}
+
+TEST(Curves, AStraightCurveIsCutWhereItsWidthSwells) {
+  Curves spindle = curve(Basis::kBezier, Ends::kOpen, kAlongX, 0);
+  spindle.keys[0].widths = {Rate::kVertex, {0, 1, 1, 0}};
+  spindle.keys[0].normals = {Rate::kConstant, {{0, 0, 1}}};
+  EXPECT_NEAR(Tessellated(spindle).area(), 1.5, 0.04);
+}
+
+TEST(Curves, RepeatedPointsCountOnceAndOneThatIsNotFiniteIsRefused) {
+  Curves wires = curve(Basis::kLinear, Ends::kOpen, {{}, {}, {}, {}, {1, 0, 0}, {1, 0, 0}}, 0.1f);
+  wires.counts = {2, 4};
+  EXPECT_EQ(strands_of(wires).counts, std::vector<uint32_t>{2});
+  wires.keys[0].points[4].y = kInfinity;
+  EXPECT_THROW(strands_of(wires), BadInput);
 }
 
 class PbrtTessellation : public PbrtTest {
@@ -95,7 +130,10 @@ class PbrtTessellation : public PbrtTest {
     load_world(world);
     EXPECT_THAT(warnings, ::testing::IsEmpty());
     all.runs.clear();
-    for (const auto& placed : sink->meshes) all.runs.push_back(placed.mesh);
+    for (const auto& placed : sink->meshes) {
+ all.runs.push_back(placed.mesh);
+ sweep(placed.mesh, false, all.output());
+}
   }
 
   Tessellated all;

@@ -75,7 +75,7 @@ bool is_huge(double radius, const ShapeSetting& setting) {
 
 bool needs_uvs(const Material& material) {
   return std::ranges::any_of(material.bindings, &TextureBinding::texture) ||
-         material.extras.is_anisotropic();
+         material.extras.is_anisotropic() || material.extras.hair != 0;
 }
 
 // A mesh with all that the graphics state says of it.

@@ -111,6 +111,10 @@ Shot redressed(Shot shot) {
                       {"fuzz_color", kDim},
                       {"fuzz_roughness", 0.7f},
                       {"glass_color", kDim}}},
+{"plastic", {{"hair", true}, {"hair_color", kDim}, {"hair_transmittance", kDim}, {"hair_melanin", 0.2f}, {"hair_redness", 0.7f},
+{"hair_eumelanin_color", kDim}, {"hair_pheomelanin_color", Rgb{0.9f, 0.8f, 0.7f}}, {"hair_roughness", 0.6f}, {"hair_radial_roughness", 0.7f},
+{"hair_tt_scale", 0.9f}, {"hair_trt_scale", 1.2f}, {"hair_tt_radial_scale", 1.5f}, {"hair_trt_radial_scale", 0.8f}, {"hair_tilt", 9.0f},
+{"hair_r_tint", kDim}, {"hair_tt_tint", kDim}, {"hair_trt_tint", kDim}}},
                     {.name = "*", .transmission_color = kDim},
                     {"frosted", {{"thin_walled", true}}}};
   return shot;

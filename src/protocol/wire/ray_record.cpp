@@ -69,6 +69,7 @@ struct PathRecord {
               hit.primitive_kind);
     part.if_set(path.counted_lights.glass_count, path.counted_lights.first_glass);
     part.if_set(path.counted_lights.more_glass);
+    part.when(path.leaves_fibre);
   }
 
   Search search;
@@ -92,6 +93,7 @@ struct ShadowRecord {
     part.when(shadow.met_sheets);
     part.if_set(shadow.step.lift, shadow.step.length);
     part.if_set(shadow.label.blockers);
+    part.when(shadow.leaves_fibre);
   }
 
   Search search;

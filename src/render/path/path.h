@@ -95,6 +95,7 @@ struct PathRay {
   // In 255ths: the share of its last scattering that was not diffuse, in the channel that had the
   // least. It is zero unless some light has a `diffuse` or a `specular`.
   uint8_t specular_share = 0;
+  bool leaves_fibre = false;  // As in RayTraits.
 
   // What it is to a light.
   RayKind kind() const {
@@ -160,6 +161,7 @@ struct ShadowRay {
   Rgb light;  // Added to the pixel unless something lies before `distance`.
   LightLabel label;
   bool met_sheets = false;  // In the regions that it has searched so far: see panes.h.
+  bool leaves_fibre = false;
   Step step;
 };
 

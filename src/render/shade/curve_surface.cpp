@@ -37,7 +37,7 @@ OwnClearance find_local(CurveSegments, const WideRay& rays, bool needs_uvs, Surf
   point.clearance = clearance_at(point.position, point.normal, to_double(size));
   surfaces.smooth_normal = gather(found, &CurveSurface::smooth_normal);
   surfaces.fibres = {gather(found, &CurveSurface::tangent),
-                     gather(found, &CurveSurface::round_normal), radius};
+                     gather(found, &CurveSurface::round_normal)};
   if (needs_uvs) surfaces.uvs = find_uvs(surfaces.hits, found, 0);
   if (surfaces.has_extras) surfaces.second_uvs = find_uvs(surfaces.hits, found, 1);
   return {point.clearance, size * kClearancePerSize, radius};

@@ -9,7 +9,8 @@ PathRay retrace(const ShadowRay& shadow) {
           .throughput = Throughput(shadow.light),
           .role = PathRay::Role::kRetrace,
           .passes = shadow.passes,
-          .retrace = {shadow.distance, shadow.label}};
+          .retrace = {shadow.distance, shadow.label},
+ .leaves_fibre = shadow.leaves_fibre};
 }
 
 Contribution light_of_retraced(const Frame& frame, const PathRay& path) {
@@ -26,6 +27,7 @@ PathRay beyond_pane(const PathRay& path, const Ray& ray, Throughput throughput) 
   PathRay next = path;
   next.ray = ray;
   next.throughput = throughput;
+  next.leaves_fibre = false;
   ++next.bounce;
   ++next.panes;
   if (path.role == PathRay::Role::kRetrace) next.retrace.distance -= step;

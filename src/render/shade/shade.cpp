@@ -285,6 +285,7 @@ void Shader::finish_extras(const Packet& packet, const Surfaces& surfaces,
   }
   frame_.colors.convert_reflectances(extras);
   surfaces_.tangent = find_tangents(surfaces.uvs, surfaces_.normal, extras);
+  find_fibres(surfaces, surfaces_);
 }
 
 // Nothing opaque is in the way of a retraced shadow ray. It can still land on something that is no

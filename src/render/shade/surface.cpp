@@ -87,6 +87,11 @@ bool find_materials(const PerLane<HitPrimitive>& primitives, Surfaces& surfaces)
   };
   place(surfaces.uvs);
   if (surfaces.second_uvs) place(*surfaces.second_uvs);
+  if (surfaces.fibres) {
+    auto& [tangent, round_normal] = *surfaces.fibres;
+    tangent = select(lanes, to_float(normalize(to_double(m).inverse() * to_double(tangent))), tangent);
+    round_normal = select(lanes, normalize_or(m.transposed_times(round_normal), normal), round_normal);
+  }
   return select(lanes, 1 / to_float(length(stretched)), 1);
 }
 
@@ -117,6 +122,7 @@ void find_starts(SurfacePoints& point, const WideRay& rays, AnchorGrid grid,
   point.clearance = point.clearance + clearance_for_ties(point.normal, distance * facing, own.size);
   if (grid.is_wide())
     point.clearance = min(point.clearance, narrowed_clearance(for_fine_ray, distance, grid, own));
+  if (point.is_thin) point.clearance = min(point.clearance, max(own.size / 16, for_fine_ray));
   const Floats reach = grid.is_wide() ? Floats(0) : to_float(max_component(abs(point.position)));
   const Floats least = max(point.clearance, max(reach, distance) * 0x1p-22f);
   const Floats cosine = max(facing - 0x1p-21f, 0x1p-60f);
@@ -185,6 +191,7 @@ Surfaces::Surfaces(const PerLane<HitPrimitive>& primitives, const WideRay& rays,
   } else {
     own = find(rays);
   }
+  point.is_thin = fibres.has_value();
   find_starts(point, rays, grid, own);
   smooth_normal = select(dot(smooth_normal, point.normal) < 0, -smooth_normal, smooth_normal);
 }

@@ -52,6 +52,12 @@ struct UvPoints {
   WideVec3 v_gradient;
 };
 
+// As in CurveSurface.
+struct Fibres {
+  WideVec3 tangent;
+  WideVec3 round_normal;
+};
+
 // Eight hits on primitives of one kind, brought into the world. Each is worked out afresh from the
 // ray and the primitive, so it does not depend on which region found the hit.
 struct Surfaces {
@@ -73,6 +79,7 @@ struct Surfaces {
   Floats bulge;
   UvPoints uvs;                        // Worked out only if some lane has textures or extras.
   std::optional<UvPoints> second_uvs;  // Only with `has_extras`.
+  std::optional<Fibres> fibres;  // Only on curves.
   PerLane<const RegionMaterial*> materials;
   PerLane<NameKey> objects;
   PerLane<std::span<const TextureBinding>> bindings;
@@ -88,5 +95,6 @@ struct OwnClearance {
 // Each kind of primitive has one, which works in the space of the regions' own numbers, as the rays
 // are. It fills in the point, the smooth normal, the bulge and, if asked, the coordinates.
 OwnClearance find_local(Triangles, const WideRay& rays, bool needs_uvs, Surfaces& surfaces);
+OwnClearance find_local(CurveSegments, const WideRay& rays, bool needs_uvs, Surfaces& surfaces);
 
 }  // namespace ferry

@@ -1,5 +1,7 @@
 #include "render/shade/tangents.h"
 
+#include "shading/bsdf/hair_lobe.h"
+
 namespace ferry {
 
 WideVec3 find_tangents(const UvPoints& uvs, const WideVec3& normal,
@@ -25,6 +27,26 @@ void follow_tangents(const TexturedSurfaces& surfaces, BasisOf<Floats>& basis) {
   const WideVec3 tangent = normalize_or(cross(bitangent, basis.normal), basis.tangent);
   basis.tangent = select(lanes, tangent, basis.tangent);
   basis.bitangent = select(lanes, cross(basis.normal, tangent), basis.bitangent);
+}
+
+void find_fibres(const Surfaces& surfaces, TexturedSurfaces& textured) {
+  const Mask lanes = is_hair(*textured.extras);
+  if (!any(lanes)) return;
+  const Fibres fibres = surfaces.fibres.value_or(Fibres{textured.tangent, textured.normal});
+  textured.tangent = select(lanes, fibres.tangent, textured.tangent);
+  textured.round_normal = fibres.round_normal;
+  for (const int lane : lanes) {
+    textured.parameters[lane].transmission_weight = 0;
+    textured.solids[lane] = 0;
+  }
+}
+
+void follow_fibres(Mask lanes, const WideVec3& tangent, const WideVec3& wo, BasisOf<Floats>& basis) {
+  const BasisOf<Floats> round = BasisOf<Floats>::around(tangent);
+  const WideVec3 facing = round.to_world(
+      normalize_or(WideVec3{dot(wo, round.tangent), dot(wo, round.bitangent), 0}, {1, 0, 0}));
+  basis = {select(lanes, tangent, basis.tangent), select(lanes, cross(facing, tangent), basis.bitangent),
+           select(lanes, facing, basis.normal)};
 }
 
 }  // namespace ferry

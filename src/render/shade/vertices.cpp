@@ -41,9 +41,10 @@ WideVec3 top_normal(const TexturedSurfaces& surfaces) {
 
 // About a shading normal on the viewer's `side`.
 BasisOf<Floats> shading_basis(const TexturedSurfaces& surfaces, const WideVec3& normal,
-                              const WideVec3& geometric, Floats side, const WideVec3& wo) {
+                              const WideVec3& geometric, Floats side, const WideVec3& wo, Mask hair = false) {
   auto basis = BasisOf<Floats>::around(keep_reflection_above(normal * side, geometric * side, wo));
   if (surfaces.extras) follow_tangents(surfaces, basis);
+  if (any(hair)) follow_fibres(hair, surfaces.tangent, wo, basis);
   return basis;
 }
 
@@ -101,6 +102,8 @@ void regularize(const Frame& frame, const Packet& packet, TexturedSurfaces& surf
   if (!surfaces.extras) return;
   for (const int lane : packet.live&& least > 0) {
     SurfaceExtras& extras = (*surfaces.extras)[lane];
+    extras.hair_roughness = max(extras.hair_roughness, least[lane]);
+    extras.hair_radial_roughness = max(extras.hair_radial_roughness, least[lane]);
     if (extras.anisotropy_model == AnisotropyModel::kGltf) continue;
     limit_anisotropy(extras.anisotropy, surfaces.parameters[lane].roughness, least[lane]);
     limit_anisotropy(extras.coat_anisotropy, surfaces.parameters[lane].coat_roughness, least[lane]);
@@ -114,17 +117,23 @@ Vertices::Vertices(const Frame& frame, const Packet& packet, Mask lanes, const S
       point_(point),
       parameters_(surfaces.parameters),
       solids_(surfaces.solids),
+      hair_(surfaces.extras ? lanes && is_hair(*surfaces.extras) : false),
       side_(select(dot(packet.ray.direction, point.normal) <= 0, Floats(1), Floats(-1))),
       bulge_(surfaces.bulge * side_),
       basis_(shading_basis(surfaces, top_normal(surfaces), point.normal, side_,
-                           -packet.ray.direction)),
-      bsdf_(lanes, surfaces.parameters, local_wo(), side_ > 0, surfaces.panes,
+                           -packet.ray.direction, hair_)),
+      bsdf_(lanes && !hair_, surfaces.parameters, local_wo(), side_ > 0, surfaces.panes,
             surfaces.extras ? &*surfaces.extras : nullptr, tilted_base(surfaces)),
-      receiver_normal_(select(bsdf_.spreads_through(), 0, Octahedral<8>::encode(basis_.normal))),
+      receiver_normal_(select(bsdf_.spreads_through() || hair_, 0, Octahedral<8>::encode(basis_.normal))),
       unlinked_(unlinked),
       unblocked_(unblocked),
       sampler_(packet.sampler(frame)) {
   if (any(surfaces.bumped)) follow_bumps(surfaces);
+  if (any(hair_)) {
+    const WideVec3 outward = basis_.to_local(surfaces.round_normal);
+    bsdf_.add_hair(hair_, local_wo(), normalize_or(WideVec3{0, outward.y, outward.z}, {}).y,
+                   surfaces.parameters, *surfaces.extras);
+  }
 }
 
 std::optional<TiltedBase> Vertices::tilted_base(const TexturedSurfaces& surfaces) const {
@@ -264,7 +273,7 @@ Mask Vertices::sample_lights(Texturing& texturing) const {
     ShadowRay shadow{.ray = in_lane(rays, lane),
                      .passes = passes[lane],
                      .distance = light.distance[lane],
-                     .light = in_lane(arriving, lane)};
+                     .light = in_lane(arriving, lane), .leaves_fibre = hair_[lane]};
     if (lifted[lane])
       shadow.step = {static_cast<uint16_t>(lift[lane]), bulge_[lane] * (1 - 0x1p-16f)};
     if (moved[lane]) aim_again(shadow, in_lane(near_side, lane).start());
@@ -325,6 +334,7 @@ void Vertices::sample_bsdfs(Mask glowing) const {
   for (const int lane : goes_on && !crosses) {
     PathRay& next = packet_.landings[lane]->scatter_on();
     next.specular_share = static_cast<uint8_t>(specular[lane]);
+    next.leaves_fibre = hair_[lane];
     next.ray = in_lane(rays, lane);
     next.throughput = throughput[lane];
     next.pdf = ShortFloat(sample.pdf[lane]);
@@ -415,7 +425,7 @@ Floats Vertices::ior_along(const WideVec3& direction) const {
 
 // Light must not leak through a surface that the shading normal takes for a reflection.
 Mask Vertices::normals_agree(const WideVec3& world, const WideVec3& local) const {
-  return dot(world, point_.normal) * side_ * local.z > 0;
+  return hair_ || dot(world, point_.normal) * side_ * local.z > 0;
 }
 
 }  // namespace ferry

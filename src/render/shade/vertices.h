@@ -55,6 +55,7 @@ class Vertices {
   const SurfacePoints& point_;
   const PerLane<SurfaceParameters>& parameters_;
   const PerLane<Solid>& solids_;
+  const Mask hair_;
   const Floats side_;            // One if the path came from outside, else minus one.
   const Floats bulge_;           // Toward the side that the path came from.
   const BasisOf<Floats> basis_;  // Of the topmost layer.

@@ -1,4 +1,4 @@
-"""BasisCurves, as the fields of their record. Ferry makes tubes or ribbons of them."""
+"""BasisCurves, as the fields of their record."""
 
 import numpy
 
@@ -44,6 +44,7 @@ def read_curves(context, primvars, prim, scope, looks):
         "counts": counts,
         "basis": basis,
         "ends": ends,
+        "are_flat": any(context.get(prim, name) == "ribbon" for name in ("primvars:arnold:mode", "arnold:mode")),
         "widths": fields_of(primvars.built_in(prim, "widths")),
         "normals": fields_of(primvars.built_in(prim, "normals")),
         **{field: fields_of(uvs) for field, uvs in zip(UV_FIELDS, uv_sets)},

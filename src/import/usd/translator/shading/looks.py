@@ -4,7 +4,7 @@ import dataclasses
 import functools
 import hashlib
 
-from pxr import Sdf, Usd
+from pxr import Sdf, Usd, UsdGeom
 
 from composition.bindings import bound_material
 from composition.traversal import Scope
@@ -14,6 +14,7 @@ from shading.color_spaces import is_beyond_rec709, needs_ap1, to_ap1
 from shading.images import reads_beyond_edges
 from shading.inputs import encode_inputs
 from shading.network import Network
+from shading.nodes import DEFAULT_UV
 from shading.surfaces import plain_surface
 from shading.terminals import NODES, read_material
 from shot.mesh_lights import as_light, is_mesh_light
@@ -69,7 +70,7 @@ class Looks:
 
     def _look_of(self, gprim: Usd.Prim, scope: Scope, subset: Usd.Prim | None, may_vary: bool) -> Look:
         material, _ = self.binding_of(subset or gprim)
-        traits = (material and material.GetPath(), self._context.get(gprim, "doubleSided", False))
+        traits = (material and material.GetPath(), self._context.get(gprim, "doubleSided", False), gprim.IsA(UsdGeom.Curves))
         is_light = is_mesh_light(gprim)
 
         def find(name):
@@ -95,6 +96,8 @@ class Looks:
         if is_light:
             surface, light = as_light(self._context, gprim, scope, surface)
         look = dataclasses.replace(self._write(material, surface, reader, emits_both_sides=traits[1]), light=light)
+        if "hair" in surface and not look.uv_sets and not traits[2]:  # Its fibres run the way that u grows.
+            look = dataclasses.replace(look, uv_sets=(DEFAULT_UV,))
         # Which primvars are read may depend on their values, so the list may grow.
         names = self._primvars_read[traits] = sorted({*self._primvars_read.get(traits, ()), *reader.names})
         if key := key_for(names):
