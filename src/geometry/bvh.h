@@ -61,6 +61,20 @@ struct CrossedChildren {
   BvhLink link(int lane) const { return std::bit_cast<std::array<BvhLink, 8>>(links)[lane]; }
 };
 
+// For a ray that is in the box of each child from `near` to `far`.
+inline CrossedChildren children_between(const BvhNode& node, Float8 near, Float8 far) {
+  const __m256i offset = widen_bytes(node.offset.data());
+  const __m256i count = widen_bytes(node.count.data());
+  const __m256i first = _mm256_blendv_epi8(_mm256_set1_epi32(static_cast<int>(node.first_item)),
+                                           _mm256_set1_epi32(static_cast<int>(node.first_node)),
+                                           _mm256_cmpeq_epi32(count, _mm256_setzero_si256()));
+  const __m256i link =
+      _mm256_or_si256(_mm256_slli_epi32(_mm256_add_epi32(first, offset), 4), count);
+  const __m256i absent = _mm256_cmpeq_epi32(offset, _mm256_set1_epi32(BvhNode::kNoChild));
+  return {near, link,
+          _mm256_or_si256(_mm256_castps_si256(_mm256_cmp_ps(near, far, _CMP_NLE_UQ)), absent)};
+}
+
 // SlabRay::cross for eight boxes, keeping those that the ray is in anywhere from `from` to `limit`.
 inline CrossedChildren cross_children(const BvhNode& node, const SlabRay& ray, float limit,
                                       float from = 0) {
@@ -77,17 +91,7 @@ inline CrossedChildren cross_children(const BvhNode& node, const SlabRay& ray, f
     near = max8(distance_to(ray.near_side[axis]) * broadcast(ray.near_scale[axis]), near);
     far = min8(distance_to(size_t{ray.near_side[axis]} ^ 1) * broadcast(ray.far_scale[axis]), far);
   }
-
-  const __m256i offset = widen_bytes(node.offset.data());
-  const __m256i count = widen_bytes(node.count.data());
-  const __m256i first = _mm256_blendv_epi8(_mm256_set1_epi32(static_cast<int>(node.first_item)),
-                                           _mm256_set1_epi32(static_cast<int>(node.first_node)),
-                                           _mm256_cmpeq_epi32(count, _mm256_setzero_si256()));
-  const __m256i link =
-      _mm256_or_si256(_mm256_slli_epi32(_mm256_add_epi32(first, offset), 4), count);
-  const __m256i absent = _mm256_cmpeq_epi32(offset, _mm256_set1_epi32(BvhNode::kNoChild));
-  return {near, link,
-          _mm256_or_si256(_mm256_castps_si256(_mm256_cmp_ps(near, far, _CMP_NLE_UQ)), absent)};
+  return children_between(node, near, far);
 }
 
 enum class Walk { kContinue, kStop };

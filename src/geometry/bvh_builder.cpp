@@ -79,4 +79,33 @@ Bvh build_bvh(std::span<const Box> boxes, const BvhOptions& options) {
   return bvh;
 }
 
+BvhNode node_around(const ChildBoxes& children) {
+  Box all;
+  for (const Box& box : children) all.add(box);
+  BvhNode node = empty_node(all);
+  for (int lane = 0; lane < BvhNode::kWidth; ++lane) {
+    if (!children[lane].empty()) set_child_box(node, lane, children[lane]);
+  }
+  return node;
+}
+
+Bvh build_bvh(std::span<const Box> swept, std::span<const Box> halfway, const BvhOptions& options) {
+  Bvh bvh;
+  if (swept.empty()) return bvh;
+  BinaryTree tree = BinaryTree::build(halfway, options.leaf_items, options.heuristic);
+  for (size_t index = tree.nodes.size(); index-- > 0;) {
+    BinaryTree::Node& node = tree.nodes[index];
+    node.box = {};
+    if (node.is_leaf()) {
+      for (uint32_t i = 0; i < node.item_count; ++i)
+        node.box.add(swept[tree.order[node.first_item + i]]);
+    } else {
+      for (const uint32_t child : {node.left, node.left + 1}) node.box.add(tree.nodes[child].box);
+    }
+  }
+  add_wide_nodes(tree, bvh);
+  bvh.cover = make_cover(tree, swept, options.cover_boxes);
+  return bvh;
+}
+
 }  // namespace ferry

@@ -28,4 +28,12 @@ struct Bvh {
 // so that equal geometry gives equal blobs on any machine. Boxes must be finite and not empty.
 Bvh build_bvh(std::span<const Box> boxes, const BvhOptions& options);
 
+// A node that has these boxes, and no links yet. A lane with no child has an empty box.
+using ChildBoxes = std::array<Box, BvhNode::kWidth>;
+BvhNode node_around(const ChildBoxes& children);
+
+// For items that move, and stay in `swept`. They are grouped by `halfway`, their boxes in the
+// middle of the shutter, since the swept boxes of fast things overlap too much to tell them apart.
+Bvh build_bvh(std::span<const Box> swept, std::span<const Box> halfway, const BvhOptions& options);
+
 }  // namespace ferry
