@@ -1,7 +1,7 @@
 """Ferry beside Cycles 4.5 on a ball of moving fur: the CPU time that each needs for equal noise.
 
-Both get the same hairs, which fill the frame under a sun and a sky. Each renders once with one sample and twice,
-with two seeds, with many. Cycles' time for tracing alone is the difference, and Ferry's is in its own figures.
+Both get the same hairs, which fill the frame under a sun and a sky. Each renders twice, with two seeds, and
+only its tracing is timed.
 """
 
 import argparse
@@ -23,8 +23,8 @@ def make(python: pathlib.Path, options: argparse.Namespace, **job: object) -> st
 
 def with_cycles(options: argparse.Namespace, melanin: float, outputs: list[pathlib.Path], shape: str) -> float:
     said = make(options.bpy / "bin/python", options, melanin=melanin, shape=shape, spp=options.spp, outputs=outputs)
-    few, *many = (float(line.split()[1]) for line in said.splitlines() if line.startswith("cpu_s "))
-    return (sum(many) / len(many) - few) / (options.spp - 1)
+    seconds = sum(float(line.split()[1]) for line in said.splitlines() if line.startswith("cpu_s "))
+    return seconds / len(outputs) / options.spp
 
 
 def with_ferry(options: argparse.Namespace, melanin: float, outputs: list[pathlib.Path]) -> float:

@@ -126,7 +126,7 @@ def render_in_cycles(job: Job) -> None:
     fibre.inputs["Melanin"].default_value, fibre.inputs["Melanin Redness"].default_value = job["melanin"], 0.5
 
     render, cycles = scene.render, scene.cycles
-    render.engine, render.use_persistent_data = "CYCLES", True
+    render.engine = "CYCLES"
     render.resolution_x = render.resolution_y = job["side"]
     render.threads_mode, render.threads = "FIXED", job["threads"]
     render.use_motion_blur, render.motion_blur_shutter = bool(job["motion"]), 1
@@ -136,13 +136,13 @@ def render_in_cycles(job: Job) -> None:
     cycles.max_bounces, cycles.glossy_bounces, cycles.transmission_bounces, cycles.diffuse_bounces = 32, 32, 32, 8
     cycles.sample_clamp_indirect = cycles.blur_glossy = 0
     cycles.pixel_filter_type = "BOX"
-    cycles.samples = 1
-    bpy.ops.render.render()  # It builds the tree.
-    for seed, output in enumerate(["", *job["outputs"]]):
-        cycles.samples, cycles.seed, render.filepath = job["spp"] if output else 1, seed, output
-        start = time.process_time()
-        bpy.ops.render.render(write_still=bool(output))
-        print("\ncpu_s", time.process_time() - start, flush=True)
+    marks: list[float] = []
+    bpy.app.handlers.render_stats.append(lambda text, *_: "| Sample " in text and marks.append(time.process_time()))
+    for seed, output in enumerate(job["outputs"]):
+        cycles.samples, cycles.seed, render.filepath = job["spp"], seed, output
+        marks.clear()
+        bpy.ops.render.render(write_still=True)
+        print("\ncpu_s", marks[-1] - marks[0], flush=True)
 
 
 if __name__ == "__main__":

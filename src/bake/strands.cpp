@@ -22,7 +22,7 @@ uint64_t Strands::hash() const {
 const char* Strands::flaw() const {
   if (std::ranges::any_of(counts, [](uint32_t n) { return n < 2 || n > kMostPoints; }))
     return "a curve has too few points, or too many";
-  if (keys == 0 || keys > kMostKeys) return "the curves have too few keys, or too many";
+  if (keys == 0 || keys > kMaxMotionKeys) return "the curves have too few keys, or too many";
   const size_t count = std::accumulate(counts.begin(), counts.end(), size_t{0});
   if (points.size() != count * keys ||
       across.size() != (form == CurveForm::kRibbon ? points.size() : 0))

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "geometry/curves/segment.h"
+#include "geometry/motion.h"
 
 namespace ferry {
 
@@ -11,7 +12,6 @@ namespace ferry {
 // import/curves/curves.h makes them from smooth ones.
 struct Strands {
   static constexpr uint32_t kMostPoints = 1 << 24;  // Of one strand.
-  static constexpr uint32_t kMostKeys = 255;
 
   bool empty() const { return counts.empty(); }
   size_t point_count() const { return points.size() / keys; }

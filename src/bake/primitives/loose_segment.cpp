@@ -116,7 +116,7 @@ void read_chunk(SectionReader& reader, std::vector<LooseSegment>& segments) {
                  "it has too many curves");
   check_curves(curves, UINT32_MAX, reader);
   for (const CurveRun& run : curves.runs) {
-    reader.require(run.first_key + run.key_count <= min<int>(run.spans + 1, Strands::kMostKeys),
+    reader.require(run.first_key + run.key_count <= min<int>(run.spans + 1, kMaxMotionKeys),
                    "a curve has too many keys");
   }
   for (const auto& [position, radius] : curves.points)

@@ -24,7 +24,7 @@ void check(const Curves& curves, const Spline& end) {
   const auto check_values = [&](std::string_view what, const auto& given) {
     if (!given.values.empty()) check_count(what, given.rate, given.values, end);
   };
-  if (curves.keys.empty() || curves.keys.size() > Strands::kMostKeys)
+  if (curves.keys.empty() || curves.keys.size() > kMaxMotionKeys)
     throw BadInput("the curves have {} keys", curves.keys.size());
   for (const Curves::Key& key : curves.keys) {
     check_count("points", Curves::Rate::kVertex, key.points, end);

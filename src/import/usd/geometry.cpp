@@ -1,5 +1,7 @@
 #include "import/usd/geometry.h"
 
+#include "import/curves/spline.h"
+
 namespace ferry::usd {
 namespace {
 
@@ -17,6 +19,27 @@ Curves::Values<T> curve_values(const Record& record, const Json& json) {
                                               {"varying", kVarying},
                                               {"vertex", kVertex}}),
           record.array<T>(json["values"])};
+}
+
+// The points have a block for each key. Widths and normals have as many, or only one.
+void read_keys(const Record& record, Curves& curves) {
+  const Json fields = record.fields();
+  const uint64_t count = fields["key_count"] ? fields["key_count"].integer() : 1;
+  if (count < 1 || count > kMaxMotionKeys) fields["key_count"].fail("is out of range");
+  curves.keys.resize(count);
+  Spline end(curves);
+  for (size_t i = 0; i < curves.counts.size(); ++i) end = end.next();
+  const auto block = [&]<typename T>(const Curves::Values<T>& all, size_t key) {
+    const size_t size = all.rate == Curves::Rate::kConstant ? 1 : end.values_before(all.rate);
+    if (all.values.size() != size * count) return key == 0 ? all : Curves::Values<T>{};
+    const std::span own = std::span(all.values).subspan(key * size, size);
+    return Curves::Values<T>{all.rate, {own.begin(), own.end()}};
+  };
+  const Curves::Values<Vec3f> points{Curves::Rate::kVertex, record.array<Vec3f>(fields["points"])};
+  const auto widths = curve_values<float>(record, fields["widths"]);
+  const auto normals = curve_values<Vec3f>(record, fields["normals"]);
+  for (size_t key = 0; key < count; ++key)
+    curves.keys[key] = {block(points, key).values, block(widths, key), block(normals, key)};
 }
 
 void read_subdivision_rules(const Record& record, Cage& cage) {
@@ -74,14 +97,7 @@ Curves read_curves(const Record& record, const Materials& materials) {
   using enum Curves::Basis;
   using enum Curves::Ends;
   const CagePart& part = materials.find(fields["materials"].at(0));
-  std::vector<Curves::Key> keys;
-  const auto add_key = [&](const Json& key) {
-    keys.push_back({record.array<Vec3f>(key["points"]), curve_values<float>(record, key["widths"]),
-                    curve_values<Vec3f>(record, key["normals"])});
-  };
-  add_key(fields);
-  for (const Json& key : fields["later_keys"].elements()) add_key(key);
-  return {
+  Curves curves{
       .basis = choose<Curves::Basis>(fields["basis"], {{"linear", kLinear},
                                                        {"bezier", kBezier},
                                                        {"bspline", kBspline},
@@ -89,7 +105,6 @@ Curves read_curves(const Record& record, const Materials& materials) {
       .ends = choose<Curves::Ends>(
           fields["ends"], {{"nonperiodic", kOpen}, {"periodic", kPeriodic}, {"pinned", kPinned}}),
       .counts = record.array<uint32_t>(fields["counts"]),
-      .keys = std::move(keys),
       .uvs = curve_values<Vec2f>(record, fields["uvs"]),
       .second_uvs = curve_values<Vec2f>(record, fields["second_uvs"]),
       .are_flat = fields["are_flat"].boolean_or(false),
@@ -97,6 +112,8 @@ Curves read_curves(const Record& record, const Materials& materials) {
       .material = part.material,
       .displacement = part.displacement,
       .object = object_of(fields)};
+  read_keys(record, curves);
+  return curves;
 }
 
 }  // namespace ferry::usd

@@ -27,7 +27,7 @@ struct Cast {
                       Cursor cursor = {}) {
     Cast cast = of_path(path.ray, so_far, cursor);
     cast.salt = frame.salt_of(path.key.sample);
-    if (frame.has_ray_traits) cast.traits = traits_of(frame, path);
+    cast.traits = traits_of(frame, path);
     if (path.role == PathRay::Role::kPath) {
       cast.filter = frame.objects.sight_filter(path.sight(), path.may_fork());
     } else {
@@ -38,7 +38,7 @@ struct Cast {
   static Cast of_shadow(const Frame& frame, const ShadowRay& shadow, Cursor cursor = {}) {
     Cast cast = of_shadow(shadow, cursor);
     cast.salt = frame.salt_of(shadow.key.sample);
-    if (frame.has_ray_traits) cast.traits = traits_of(frame, shadow);
+    cast.traits = traits_of(frame, shadow);
     cast.filter = frame.objects.shadow_filter(shadow.label.blockers);
     return cast;
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "render/cast/traits.h"
 #include "render/shade/packet.h"
 #include "render/shade/twin_emitters.h"
 

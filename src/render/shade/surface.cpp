@@ -132,8 +132,8 @@ void find_starts(SurfacePoints& point, const WideRay& rays, AnchorGrid grid,
 
 }  // namespace
 
-HitPrimitive::HitPrimitive(const SiteGeometry& geometry, const Hit& hit)
-    : region(&geometry.region.geometry()), pose(nullptr), kind(hit.primitive_kind) {
+HitPrimitive::HitPrimitive(const SiteGeometry& geometry, const Hit& hit, const RayTraits& of_ray)
+    : region(&geometry.region.geometry()), pose(nullptr), number(hit.primitive), kind(hit.primitive_kind), traits(of_ray) {
   FERRY_ASSERT(hit.is_primitive() && hit.site == geometry.site);
   if (geometry.instance != nullptr) {
     pose = &geometry.instance->pose;
@@ -144,8 +144,7 @@ HitPrimitive::HitPrimitive(const SiteGeometry& geometry, const Hit& hit)
     excess = region->excess_of(hit.instance);
     region = &geometry.region.prototype(instance.prototype);
   }
-  Primitives::with(kind, [&]<typename Kind>() { record = &Kind::records(*region)[hit.primitive]; });
-  prefetch(record);
+  Primitives::with(kind, [&]<typename Kind>() { Kind::fetch_leaf(*region, number); });
 }
 
 void prefetch_surfaces(std::span<const HitPrimitive> hits) {

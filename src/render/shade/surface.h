@@ -20,15 +20,15 @@ inline Ray in_lane(const WideRay& rays, int lane) {
 struct HitPrimitive {
   HitPrimitive() = default;
   // `hit` must have been found in this geometry.
-  HitPrimitive(const SiteGeometry& geometry, const Hit& hit);
+  HitPrimitive(const SiteGeometry& geometry, const Hit& hit, const RayTraits& of_ray = {});
 
   template <typename Kind>
   bool is() const {
     return kind == Primitives::kNumber<Kind>;
   }
   template <typename Kind>
-  const typename Kind::Record& as() const {
-    return *static_cast<const typename Kind::Record*>(record);
+  [[gnu::always_inline]] decltype(auto) as() const {
+    return Kind::records(*region)[number];
   }
   const RegionSurface& surface() const {
     return region
@@ -36,10 +36,11 @@ struct HitPrimitive {
   }
 
   const Region* region;
-  const void* record;
   const Pose* pose;  // Null unless it is in an instance.
   Vec3f excess;      // Of that instance.
+  uint32_t number;   // As in Hit::primitive.
   uint32_t kind;     // Its number in Primitives.
+  RayTraits traits;  // Of the ray that hit it.
 };
 
 // Prefetches everything that Surfaces will read of these.

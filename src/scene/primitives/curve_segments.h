@@ -1,6 +1,7 @@
 #pragma once
 
 #include "geometry/curves/curve_surface.h"
+#include "geometry/motion.h"
 #include "scene/primitives/leaf_ray.h"
 #include "scene/region.h"
 
@@ -30,9 +31,7 @@ class CurveSegments {
     return primitive < region.curves.points.size() &&
            StoredSegment(region.curves, primitive).exists();
   }
-  static void fetch_leaf(const Region& region, uint32_t first) {
-    prefetch(&region.curves.trees[first]);
-  }
+  static void fetch_leaf(const Region& region, uint32_t) { prefetch(region.curves.trees.data()); }
   static void fetch_surface(const Region& region, const Record& record) {
     prefetch(&region.curves.points[record.point]);
   }
@@ -41,8 +40,9 @@ class CurveSegments {
                           auto offer) {
     const CurveView& curves = region.curves;
     for (const TimedCurveTree& timed : curves.trees.subspan(first, count)) {
-      const auto [span, time] = moment(timed.spans, ray.traits.time);
-      if (span != timed.span) continue;
+      const KeyPair keys = KeyPair::at(ray.traits.time, timed.spans + 1);
+      if (keys.from != timed.span) continue;
+      const float time = keys.weight;
       CurveSearch search(timed.tree, curves.nodes.data(), curves.segments.data(),
                          curves.points.data(), ray.ray.ray, time);
       for (uint32_t point; (point = search.next(ray.limit)) != CurveSearch::kNone;) {
@@ -57,7 +57,7 @@ class CurveSegments {
 
   static CurveSurface surface(const StoredSegment& segment, const Ray& ray,
                               const RayTraits& traits) {
-    return {segment.at(moment(segment.run().spans, traits.time).second), ray, traits.leaves_fibre};
+    return {segment.at(KeyPair::at(traits.time, segment.run().spans + 1).weight), ray, traits.leaves_fibre};
   }
   static Vec2f uv(const StoredSegment& segment, const CurveSurface& surface, uint8_t uv_set) {
     const Vec2f first = segment.uv(uv_set, 0);
@@ -74,12 +74,6 @@ class CurveSegments {
   static uint32_t hash(const Region& region, const Record& record) {
     return static_cast<uint32_t>(
         hash_bytes(bytes_of(region.curves.points.subspan(record.point, 2))));
-  }
-
- private:
-  static std::pair<uint32_t, float> moment(uint32_t spans, float time) {
-    const uint32_t span = min(whole_part(time * to_float(spans)), max(spans, 1U) - 1);
-    return {span, time * to_float(spans) - to_float(span)};
   }
 };
 
