@@ -1,5 +1,7 @@
 #include "import/curves/flattening.h"
 
+#include <utility>
+
 #include "import/curves/bend.h"
 
 namespace ferry {

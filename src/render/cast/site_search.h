@@ -34,13 +34,12 @@ class SiteSearch {
   // The second fetch reads what the first brings.
   void fetch_leaf() const {
     Primitives::with(kind_, [&]<typename Kind>() {
-      prefetch_all<kMaxLeafItems * sizeof(typename Kind::Record)>(&record<Kind>(0));
+      Kind::fetch_leaf(*where_.region, at_.index());
     });
   }
   void fetch_lanes() const {
     Primitives::with(kind_, [&]<typename Kind>() {
-      Kind::fetch_lanes(*where_.region, at_.index(), at_.count());
-      prefetch(&where_.region->surfaces[record<Kind>(0).surface]);
+      if constexpr (!kSearchesItself<Kind>) Kind::fetch_lanes(*where_.region, at_.index(), at_.count());
     });
   }
 
