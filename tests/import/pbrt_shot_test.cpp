@@ -185,13 +185,13 @@ TEST_F(PbrtShot, OtherAreaLightsAreBaked) {
 TEST_F(PbrtShot, WhatIsApproximatedIsSaidOnce) {
   load(R"(Integrator "bdpt"
           WorldBegin
-          Material "hair" Shape "disk"
-          Material "hair" Shape "disk" "float typo" 1
+          Material "measured" Shape "disk"
+          Material "measured" Shape "disk" "float typo" 1
           Shape "disk" "float typo" 1)");
   EXPECT_THAT(warnings, ElementsAre(HasSubstr("scene.pbrt:1: Integrator \"bdpt\""),
-                                    HasSubstr("scene.pbrt:3, 4: Material \"hair\""),
+                                    HasSubstr("scene.pbrt:3, 4: Material \"measured\""),
                                     HasSubstr("scene.pbrt:4, 5: Shape \"disk\": \"typo\"")));
-  EXPECT_EQ(unsupported, "hair=2,geometry=2");
+  EXPECT_EQ(unsupported, "geometry=2,materials=2");
 }
 
 }  // namespace

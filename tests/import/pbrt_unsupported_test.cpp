@@ -10,7 +10,7 @@ using PbrtUnsupported = PbrtTest;
 const std::string kFog = R"(MakeNamedMedium "fog" "string type" "homogeneous" )";
 const std::string kMoves = "ActiveTransform EndTime Translate 1 0 0 ActiveTransform All ";
 const std::string kTwoMaterials = R"(MakeNamedMaterial "a" "string type" "diffuse"
-    MakeNamedMaterial "b" "string type" "hair" MakeNamedMaterial "c" "string type" "conductor"
+    MakeNamedMaterial "b" "string type" "measured" MakeNamedMaterial "c" "string type" "conductor"
     MakeNamedMaterial "d" "string type" "diffuse" "rgb reflectance" [1 0 0] )";
 
 std::string textured(const std::string& texture) {
@@ -35,7 +35,6 @@ TEST_F(PbrtUnsupported, WhatChangesAShapeOrALightIsCountedByKind) {
            {textured(image + R"("string mapping" "spherical")"), "textures=1"},
            {R"(Material "dielectric" "spectrum eta" "glass-F11")", "spectral=1"},
            {R"(Material "dielectric" "spectrum eta" [300 1.6 800 1.4])", "spectral=1"},
-           {R"(Material "hair")", "hair=1"},
            {R"(Material "subsurface")", "subsurface=1"},
            {R"(Material "measured")", "materials=1"},
            {R"(Material "diffuse" "rgb Kd" [1 0 0])", "materials=1"},
@@ -79,7 +78,7 @@ TEST_F(PbrtUnsupported, WhatHasNoEffectIsNoError) {
   for (const std::string& text : std::vector<std::string>{
            kFog + "WorldBegin", R"(WorldBegin Material "interface")",
            R"(Integrator "path" )" + kFog + R"(WorldBegin MediumInterface "fog" "")",
-           R"(WorldBegin Material "hair" Material "diffuse")",
+           R"(WorldBegin Material "measured" Material "diffuse")",
            R"(WorldBegin Texture "t" "float" "imagemap" "string filename" "gone.png")",
            "WorldBegin ActiveTransform StartTime Scale 2 2 2 ActiveTransform EndTime Scale 2 2 2",
            "WorldBegin AttributeBegin " + kMoves + "AttributeEnd",

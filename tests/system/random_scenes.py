@@ -102,8 +102,11 @@ class RandomScene:
             node["name"] = name
         self.names.append(name)
 
+    def some_things(self):
+        return "thing *"
+
     def patterns(self):
-        return [self.one_of("", "!", "!") + self.one_of(*self.names, "thing *", "lights", "fog") for _ in range(2)]
+        return [self.one_of("", "!", "!") + self.one_of(*self.names, self.some_things(), "lights", "fog") for _ in range(2)]
 
     def light(self):
         size, at, direction = self.size, moved(self.where, self.point()), self.random.normal(size=3)
@@ -205,7 +208,7 @@ class RandomScene:
             objects=[{"name": self.one_of(*self.names, "lights")} | self.some_of(0.5, **settings) for _ in range(2)],
         )
         if self.chance(0.35):
-            unseen = [{"name": self.one_of(*self.names, "thing *")} | self.some_of(0.4, **switches) for _ in range(3)]
+            unseen = [{"name": self.one_of(*self.names, self.some_things())} | self.some_of(0.4, **switches) for _ in range(3)]
             shot["objects"] = shot.get("objects", []) + unseen
         if self.chance(0.15):
             lamps = (light for light in iter(self.light, None) if light["type"] not in ("distant", "environment"))

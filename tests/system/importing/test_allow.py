@@ -24,8 +24,8 @@ FLAWED = (
     + """Texture "paint" "spectrum" "imagemap" "string filename" "gone.png"
 Material "diffuse" "texture reflectance" "paint" Shape "disk" "float radius" 9
 Translate 0 0 -1
-Material "hair" Shape "disk"
-Material "hair" Shape "disk" "float radius" 2
+Material "measured" Shape "disk"
+Material "measured" Shape "disk" "float radius" 2
 """
 )
 PLY = """ply
@@ -42,9 +42,9 @@ end_header
 0 1 -3
 3 0 1 2
 """
-KINDS = "missing-files,hair"
-COUNTS = "missing-files=1,hair=2"
-MENTIONS = ("missing-files (1)", "gone.png", "hair (2)", "flawed.pbrt:11, 12: ", f"--allow {KINDS}\n")
+KINDS = "missing-files,materials"
+COUNTS = "missing-files=1,materials=2"
+MENTIONS = ("missing-files (1)", "gone.png", "materials (2)", "flawed.pbrt:11, 12: ", f"--allow {KINDS}\n")
 
 
 def write_sources(test):
@@ -73,7 +73,7 @@ class OnOneMachine(FerryTest):
         ):
             with self.subTest(command):
                 self.assert_fails([command, "flawed.pbrt", *options], *MENTIONS)
-                self.assert_fails([command, "flawed.pbrt", *options, "--allow", "hair,osl"], f"--allow {KINDS}\n")
+                self.assert_fails([command, "flawed.pbrt", *options, "--allow", "materials,osl"], f"--allow {KINDS}\n")
 
     def test_what_was_met_stays_with_the_scene_and_its_images(self):
         self.ferry("bake", "flawed.pbrt", "-o", "baked", "--allow", "all")
@@ -91,10 +91,10 @@ class OnOneMachine(FerryTest):
         self.assertIsNone(allowed_in(self, "a.exr"))
 
     def test_the_variable_and_each_option_add_up(self):
-        self.ferry("info", "--allow", "hair", "flawed.pbrt", "--allow", "missing-files")
-        self.ferry("info", "flawed.pbrt", env=os.environ | {"FERRY_ALLOW": "hair, missing-files"})
-        self.ferry("info", "flawed.pbrt", "--allow", "hair", env=os.environ | {"FERRY_ALLOW": "missing-files"})
-        self.assert_fails(["info", "flawed.pbrt"], "hair (2)", env=os.environ | {"FERRY_ALLOW": "missing-files"})
+        self.ferry("info", "--allow", "materials", "flawed.pbrt", "--allow", "missing-files")
+        self.ferry("info", "flawed.pbrt", env=os.environ | {"FERRY_ALLOW": "materials, missing-files"})
+        self.ferry("info", "flawed.pbrt", "--allow", "materials", env=os.environ | {"FERRY_ALLOW": "missing-files"})
+        self.assert_fails(["info", "flawed.pbrt"], "materials (2)", env=os.environ | {"FERRY_ALLOW": "missing-files"})
         self.assert_fails(["info", "sound.pbrt"], "FERRY_ALLOW: 'fur'", env=os.environ | {"FERRY_ALLOW": "fur"})
 
     def test_the_guide_lists_the_programs_kinds(self):
@@ -183,17 +183,17 @@ class OnAFarm(FarmTest):
 
     def test_many_submits_at_once_keep_their_own_records_while_the_coordinators_restart(self):
         runs = []
-        for hairs in range(8):
-            name = f"s{hairs}"
-            self.write(f"{name}.pbrt", SOUND + 'Material "hair" Shape "disk"\n' * hairs)
-            allowed = self.start("submit", f"{name}.pbrt", "-o", f"{name}.exr", "--spp", 512, "--allow", "hair")
+        for flaws in range(8):
+            name = f"s{flaws}"
+            self.write(f"{name}.pbrt", SOUND + 'Material "measured" Shape "disk"\n' * flaws)
+            allowed = self.start("submit", f"{name}.pbrt", "-o", f"{name}.exr", "--spp", 512, "--allow", "materials")
             refused = self.start("submit", "flawed.pbrt", "-o", "refused.exr")
-            runs.append((name, hairs, allowed, refused))
+            runs.append((name, flaws, allowed, refused))
         self.give_coordinators()
-        for name, hairs, *processes in runs:
+        for name, flaws, *processes in runs:
             said = [process.communicate(timeout=self.timeout)[1] for process in processes]
             self.assertEqual([process.returncode for process in processes], [0, 2], said)
-            self.assertEqual(allowed_in(self, f"{name}.exr"), f"hair={hairs}" if hairs else None)
+            self.assertEqual(allowed_in(self, f"{name}.exr"), f"materials={flaws}" if flaws else None)
         self.assertEqual(len(self.status()["jobs"]), len(runs))
         self.assertNotIn("refused.exr", self.files())
 

@@ -1,6 +1,7 @@
 """Random scenes and shots give the same bits however they are rendered.
 
-FERRY_RANDOM_SEEDS=FIRST-END chooses other seeds than the usual ones. Every other seed also makes a wide scene.
+FERRY_RANDOM_SEEDS=FIRST-END chooses other seeds than the usual ones. Every other seed also makes a wide scene, and
+every third a USD stage.
 """
 
 import os
@@ -10,17 +11,21 @@ from farm import FarmTest
 from harness import read_exr
 from made_scenes import MadeSceneTest
 from random_scenes import RandomScene
+from random_stages import RandomStage
 
 SEEDS = range(*map(int, os.environ.get("FERRY_RANDOM_SEEDS", "0-24").split("-")))
-CASES = [(seed, False) for seed in SEEDS] + [(seed, True) for seed in SEEDS[::2]]
+CASES = [(RandomScene, seed, False) for seed in SEEDS] + [(RandomScene, seed, True) for seed in SEEDS[::2]]
+CASES += [(RandomStage, seed, seed % 12 == 0) for seed in SEEDS[::3]]
 
 
 class RandomSceneTest(FarmTest, MadeSceneTest):
     def for_each_scene(self, check):
         """`check` gets the shot's options. The scene is in `reference.exr`, and baked in small regions in `cut`."""
-        for seed, wide in CASES:
-            with self.subTest(seed=seed, wide=wide):
-                scene = RandomScene(seed, self.folder, wide)
+        for kind, seed, wide in CASES:
+            with self.subTest(kind.__name__, seed=seed, wide=wide):
+                if kind is RandomStage:
+                    self.wheel_python("usd")
+                scene = kind(seed, self.folder, wide)
                 shot = ("--shot", self.write_shot(**scene.shot))
                 self.ferry("render", scene.source, *shot, "--threads", 1, "--no-merged-tree", "-o", "reference.exr")
                 self.ferry("bake", scene.source, "-o", "cut", "--region-size", f"{4 << seed % 3}KB", "--threads", 2)

@@ -66,7 +66,7 @@ class Contexts(SurfaceTest):
         self.assertEqual(self.warnings, [])
 
     def test_a_surface_that_cannot_be_read_is_refused_and_by_leave_its_preview_is_drawn(self):
-        hair = shader("fibre", "ND_chiang_hair_bsdf")
+        hair = shader("fibre", "ND_marschner_hair_bsdf")
         for kind, surface, nodes in (
             ("renderer-nodes", ("PxrSurface",), []),
             ("osl", ("arnold:osl",), []),

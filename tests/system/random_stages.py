@@ -1,0 +1,51 @@
+"""Random scenes as USD stages, for what glTF cannot say. Their shots are those of random_scenes.py."""
+
+import numpy
+import random_grooms
+from made_scenes import translate
+from random_scenes import RandomScene
+from usd_stages import BINDS, bound, material, prim, square
+
+# Each takes the stage and the path of a material that it must define. It returns that material, and a prim.
+MAKERS = [
+    random_grooms.groom,
+]
+
+
+def placed(matrix):
+    rows = tuple(map(tuple, matrix.T.tolist()))
+    return f'matrix4d xformOp:transform = {rows}\nuniform token[] xformOpOrder = ["xformOp:transform"]'
+
+
+class RandomStage(RandomScene):
+    """Its shutter is open from time 0 to 1."""
+
+    def __init__(self, seed, folder, wide=False):
+        self.prims = [prim("Camera", "camera", "double shutter:open = 0", "double shutter:close = 1")]
+        super().__init__(seed, folder, wide)
+        if wide:
+            self.prims.append(prim("Sphere", "home", f"double radius = {self.size}"))
+        self.source = folder / "random.usda"
+        self.source.write_text("#usda 1.0\n" + "\n".join(self.prims))
+
+    def add_objects(self):
+        floor = square("floor", -6, -6, bound("/floor"), size=12)
+        self.prims += [material("floor", "UsdPreviewSurface"), prim("Xform", "back", placed(self.where @ translate(0, 0, -2)), floor)]
+        for number in range(self.random.integers(3, 9)):
+            name = f"/thing_{number}"
+            look, shape = self.one_of(*MAKERS)(self, f"{name}/look")
+            self.prims.append(prim("Xform", name[1:], placed(self.where @ self.place()), bound(f"{name}/look"), look, shape, metadata=BINDS))
+            for copy in range(self.one_of(0, 0, 3)):
+                sharing = f"instanceable = true\nreferences = <{name}>"
+                self.prims.append(prim("Xform", f"{name[1:]}_{copy}", placed(self.where @ self.place()), metadata=sharing))
+            self.names.append(f"{name}*")
+
+    def some_things(self):
+        return "/thing_*"
+
+    def samples(self, declaration, values, reach):
+        """An attribute of points, which may stand still."""
+        keys = self.one_of(1, 2, 3, 5)
+        steps = self.random.normal(0, reach, (keys, *values.shape)).cumsum(0)
+        rows = (list(map(tuple, (values + step).tolist())) for step in steps)
+        return f"{declaration}.timeSamples = {dict(zip(numpy.linspace(0, 1, keys).tolist(), rows))}"
