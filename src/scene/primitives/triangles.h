@@ -15,6 +15,7 @@ class Triangles {
 
   static std::span<const BvhNode> nodes(const Region& region) { return region.triangle_nodes; }
   static std::span<const Record> records(const Region& region) { return region.triangles; }
+  static void fetch_leaf(const Region& region, uint32_t first) { prefetch_all<kMaxLeafItems * sizeof(Record)>(&region.triangles[first]); }
   static bool holds(const Region& region, uint32_t primitive) { return primitive < region.triangles.size(); }
 
   [[gnu::always_inline]] static Lanes lanes(const Region& region, uint32_t first, uint32_t count) {

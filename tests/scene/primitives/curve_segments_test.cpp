@@ -59,7 +59,7 @@ Found nearest_of_all(const Region& region, const Ray& ray, float time) {
     const float own_time = time * static_cast<float>(segment.run().spans) - to_float(segment.span());
     if (own_time < 0 || own_time >= 1) continue;
     if (const std::optional<CurveHit> hit = meet(segment.at(own_time), ray, false))
-      nearest = min(nearest, {to_float(hit->distance), CurveSegments::records(region)[ref.point()].index});
+      nearest = std::min(nearest, {to_float(hit->distance), CurveSegments::records(region)[ref.point()].index});
   }
   return nearest;
 }
@@ -68,7 +68,7 @@ void search(const Region& region, const Ray& ray, float time, Found& nearest) {
   const TriangleRay aimed(ray);
   const RayTraits traits{.time = time};
   const auto offer = [&](uint32_t primitive, float distance) {
-    nearest = min(nearest, {distance, CurveSegments::records(region)[primitive].index});
+    nearest = std::min(nearest, {distance, CurveSegments::records(region)[primitive].index});
     return false;
   };
   walk_bvh(CurveSegments::nodes(region), aimed.slab, nearest.first, [&](uint32_t first, uint32_t count) {

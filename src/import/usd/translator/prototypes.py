@@ -12,6 +12,7 @@ from composition.identity import identity_of
 from composition.prim_types import kind_of_refusal, loses_transform, may_draw, procedural_of, type_of
 from composition.targets import load_bindings, load_inherited_bindings
 from composition.traversal import compose, is_projective
+from geometry.curve_records import in_records
 from geometry.curves import read_curves
 from geometry.instancers import MOST_VARIATIONS, PointInstancer
 from geometry.meshes import read_mesh, shown_subsets
@@ -347,8 +348,7 @@ class SceneWriter:
         drew = False
         for geometry in self._geometries_of(surface):
             points, transform = recentered(geometry.pop("points"), surface.scope.transform)
-            self._stream.write(
-                "curves" if type_of(surface.prim) == "BasisCurves" else "mesh",
+            whole = dict(
                 points=points.astype(numpy.float32, copy=False),
                 transform=transform[:, :3],
                 materials=[look.key for look in surface.looks],
@@ -356,6 +356,11 @@ class SceneWriter:
                 **fields,
                 **geometry,
             )
+            if type_of(surface.prim) == "BasisCurves":
+                for record in in_records(whole):
+                    self._stream.write("curves", **record)
+            else:
+                self._stream.write("mesh", **whole)
             drew = True
         return drew
 

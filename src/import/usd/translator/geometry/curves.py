@@ -2,6 +2,7 @@
 
 import numpy
 
+from geometry.curve_records import span_ends
 from geometry.points import is_complete, points_of
 from geometry.primvars import UV_FIELDS
 
@@ -20,7 +21,7 @@ def read_curves(context, primvars, prim, scope, looks):
     sizes = {
         "constant": 1,
         "vertex": len(points),
-        "varying": _span_ends(counts, basis, ends),
+        "varying": span_ends(counts, basis, ends).sum(),
         "uniform": len(counts),
     }
 
@@ -60,14 +61,3 @@ def _leaves_points_out(counts, basis, ends):
     else:
         is_whole = (counts >= 4) | (basis == "linear" or ends == "pinned")
     return ~is_whole & (counts > 1)
-
-
-def _span_ends(counts, basis, ends):
-    """How many values a varying primvar has."""
-    points = counts.astype(numpy.int64)
-    stride = 3 if basis == "bezier" else 1
-    if ends == "periodic":
-        return numpy.where(points < 3, 0, points // stride).sum()
-    if basis == "linear" or (ends == "pinned" and basis != "bezier"):
-        return numpy.maximum(points, 1).sum()
-    return numpy.where(points < 4, 1, (points - 4) // stride + 2).sum()
