@@ -88,11 +88,24 @@ CurveSearch::CurveSearch(const CurveTree& tree, const CurveNode* nodes, const Se
   return size + CurveNode::kWidth - std::popcount(mask_of(missed));
 }
 
-[[gnu::always_inline]] inline uint32_t CurveSearch::screen(BvhLink leaf, float far) {
+// Spare lanes get the region's first two points.
+[[gnu::always_inline]] inline CurveSearch::LeafRefs CurveSearch::fetch(BvhLink leaf) const {
+  const __m256i lanes = _mm256_cmpgt_epi32(_mm256_set1_epi32(static_cast<int>(leaf.count())),
+                                           _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7));
+  const auto refs = std::bit_cast<LeafRefs>(
+      _mm256_maskload_epi32(reinterpret_cast<const int*>(segments_ + leaf.index()), lanes));
+  for (const SegmentRef segment : refs) {
+    prefetch(points_ + segment.point());
+    prefetch(points_ + segment.point() + segment.stride() + 1);
+  }
+  return refs;
+}
+
+[[gnu::always_inline]] inline uint32_t CurveSearch::screen(const LeafRefs& leaf, float far) const {
   PerLane<Floats> rows;
 #pragma GCC unroll 8
   for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
-    const SegmentRef segment = segments_[leaf.index() + min(lane, leaf.count() - 1)];
+    const SegmentRef segment = leaf[lane];
     const CurvePoint* ends = points_ + segment.point();
     const Floats early(_mm256_loadu_ps(&ends->position.x));
     const Floats late(_mm256_loadu_ps(&ends[segment.stride()].position.x));
@@ -116,28 +129,40 @@ CurveSearch::CurveSearch(const CurveTree& tree, const CurveNode* nodes, const Se
   const Floats dz = fused_dot(axis, direction_);
   const Floats depth = fused(along, dz, fused_dot(start, direction_));
   const Floats reach = fused(abs(dz), min(radius / sqrt(squared), 1), radius);
-  return _bzhi_u32((passes && depth + reach >= 0 && depth - reach <= far).bits(), leaf.count());
+  return (passes && depth + reach >= 0 && depth - reach <= far).bits();
+}
+
+[[gnu::always_inline]] inline void CurveSearch::step(float far) {
+  PerLane<BvhLink> inner;
+  PerLane<BvhLink> leaves;
+  const auto taken = static_cast<uint32_t>(min(size_, kAtOnce));
+  size_t size = size_ - taken;
+  const __m256i links = load_words(&links_[size].bits);
+  const uint32_t in_reach = _bzhi_u32(
+      ~(Words(bits_of(far) | kLaneBits) < Words(load_words(&keys_[size]))).bits(), taken);
+  const uint32_t are_inner = ((Words(links) & 15) == 0).bits();
+  const int inner_count = store_lanes(links, in_reach & are_inner, inner.data());
+  const int leaf_count = store_lanes(links, in_reach & ~are_inner, leaves.data());
+
+  std::array<LeafRefs, kAtOnce> refs;
+  for (int i = 0; i < leaf_count; ++i) refs[i] = fetch(leaves[i]);
+  for (int i = 0; i < inner_count; ++i) size = open(nodes_[inner[i].index()], far, size);
+  size_ = size;
+  for (int i = 0; i < leaf_count; ++i) {
+    candidate_count_ += store_lanes(std::bit_cast<__m256i>(refs[i]),
+                                    _bzhi_u32(screen(refs[i], far), leaves[i].count()),
+                                    &candidates_[candidate_count_]);
+  }
 }
 
 [[gnu::flatten]] uint32_t CurveSearch::next(float limit) {
   // A distance just beyond the limit may be rounded to it.
   const float far = to_float(max(0.0, limit * (1 + 0x1p-22) * scale_ - skipped_));
-  size_t size = size_;
-  while (candidates_ == 0) {
-    if (size == 0) return kNone;
-    const BvhLink link = links_[--size];
-    if (keys_[size] > (bits_of(far) | kLaneBits)) continue;
-    if (link.is_leaf()) {
-      leaf_ = link;
-      candidates_ = screen(link, far);
-    } else {
-      size = open(nodes_[link.index()], far, size);
-    }
+  while (candidate_count_ == 0) {
+    if (size_ == 0) return kNone;
+    step(far);
   }
-  size_ = size;
-  const int lane = std::countr_zero(candidates_);
-  candidates_ &= candidates_ - 1;
-  return segments_[leaf_.index() + lane].point();
+  return candidates_[--candidate_count_].point();
 }
 
 bool is_sound_curve_tree(std::span<const CurveNode> nodes, size_t segment_count) {

@@ -71,10 +71,16 @@ class CurveSearch {
   uint32_t next(float limit);
 
  private:
-  static constexpr size_t kStackSize = (kMaxBvhDepth + 1) * CurveNode::kWidth;
+  // Boxes overlap so much that the nearest few must nearly always all be searched. They are taken
+  // together, so that the CPU can overlap their waits.
+  static constexpr size_t kAtOnce = 4;
+  static constexpr size_t kStackSize = (kMaxBvhDepth + 1) * kAtOnce * CurveNode::kWidth;
+  using LeafRefs = std::array<SegmentRef, kMaxLeafItems>;
 
   size_t open(const CurveNode& node, float far, size_t size);
-  uint32_t screen(BvhLink leaf, float far);
+  LeafRefs fetch(BvhLink leaf) const;
+  uint32_t screen(const LeafRefs& leaf, float far) const;
+  void step(float far);
 
   const CurveNode* nodes_;
   const SegmentRef* segments_;
@@ -91,8 +97,8 @@ class CurveSearch {
   uint32_t time_weights_;
   float slack_;
 
-  BvhLink leaf_;
-  uint32_t candidates_ = 0;  // A bit for each of that leaf's segments that is yet to be given.
+  size_t candidate_count_ = 0;
+  std::array<SegmentRef, kAtOnce * kMaxLeafItems> candidates_;
   size_t size_ = 0;
   std::array<BvhLink, kStackSize> links_;
   std::array<uint32_t, kStackSize> keys_;  // As in BvhWalk.
