@@ -9,7 +9,7 @@
 namespace ferry {
 
 // Takes all that comes of a ray: new rays to cast, light and first hits for the film, and the
-// credit that no new ray has taken.
+// parts of credit that no new ray has taken.
 template <typename Sink>
 concept RaySink = requires(Sink sink, Pixel pixel) {
   sink.launch(PathRay{});
@@ -18,6 +18,11 @@ concept RaySink = requires(Sink sink, Pixel pixel) {
   sink.add_first_hit(pixel, FirstHit{});
   sink.add_credit(pixel, uint32_t{});
 };
+
+inline ShadowRay with_small_credit(ShadowRay shadow) {
+  shadow.label.has_small_credit = true;
+  return shadow;
+}
 
 // For a landing that has been shaded, and lacked no page.
 void advance(const Frame& frame, const Landing& landing, RaySink auto&& sink) {
@@ -32,22 +37,30 @@ void advance(const Frame& frame, const Landing& landing, RaySink auto&& sink) {
     return sink.launch(indirect);
   }
   const bool gives_light = scatter.light.color != Rgb{};
-  const size_t held = frame.credit.of(*landing.path);
-  const size_t passed_on =
-      scatter.shadows.size() + (scatter.next ? frame.credit.of(*scatter.next) : 0);
+  const uint32_t held = frame.credit.parts_of(*landing.path);
+  const uint32_t passed_on = scatter.next ? frame.credit.parts_of(*scatter.next) : 0;
   // Light that went home without credit could arrive after its pixel was taken to be complete.
-  if (passed_on + (gives_light || scatter.first_hit ? 1 : 0) > held)
+  const size_t reserved = passed_on + (gives_light || scatter.first_hit ? 1 : 0);
+  if (reserved + scatter.shadows.size() > held)
     throw ImpossibleRay("a ray has too little credit for what it casts");
-  sink.add_credit(pixel, static_cast<uint32_t>(held - passed_on));
+  const bool is_short = reserved + scatter.shadows.size() * kWholeCredit > held;
+  const size_t to_shadows = scatter.shadows.size() * (is_short ? 1 : kWholeCredit);
+  sink.add_credit(pixel, static_cast<uint32_t>(held - passed_on - to_shadows));
   if (gives_light) sink.add_light(pixel, admit(scatter.light, frame.clamp));
   for (const Contribution& light : scatter.more_light)
     sink.add_light(pixel, admit(light, frame.clamp));
   if (scatter.first_hit) sink.add_first_hit(pixel, *scatter.first_hit);
-  for (const ShadowRay& shadow : scatter.shadows) sink.launch(shadow);
+  for (const ShadowRay& shadow : scatter.shadows) {
+    if (is_short) {
+      sink.launch(with_small_credit(shadow));
+    } else {
+      sink.launch(shadow);
+    }
+  }
   if (scatter.next) sink.launch(*scatter.next);
 }
 
-// For a shadow ray that has searched its whole leg, and met `hit`. Its one credit goes to whatever
+// For a shadow ray that has searched its whole leg, and met `hit`. Its credit goes to whatever
 // ray takes its place.
 void advance(const Frame& frame, const ShadowRay& shadow, const Hit& hit, RaySink auto&& sink) {
   if (arrives(frame, shadow, hit)) {
@@ -59,7 +72,7 @@ void advance(const Frame& frame, const ShadowRay& shadow, const Hit& hit, RaySin
     if (hit.kind == Hit::Kind::kSheets) return sink.launch(retrace(shadow));
     sink.add_light(shadow.key.pixel, admit(light_of(frame, shadow), frame.clamp));
   }
-  sink.add_credit(shadow.key.pixel, 1);
+  sink.add_credit(shadow.key.pixel, Credit::parts_of(shadow.label));
 }
 
 }  // namespace ferry

@@ -17,6 +17,8 @@ Shot probe_of(const Shot& shot, uint32_t x, uint32_t y) {
              .height = shot.height,
              .samples = 1,
              .bounces = 0,
+             .hair_bounces = 0,
+             .volume_bounces = 0,
              .crop = PixelRect{x, y, x + 1, y + 1},
              .aovs = {.normal = true, .depth = true, .cryptomatte = true}};
   probe.objects = shot.objects;

@@ -28,6 +28,18 @@ size_t number_in(const PixelRect& rect, Pixel pixel) {
   return size_t{pixel.y - rect.y0} * rect.width() + pixel.x - rect.x0;
 }
 
+// Credit is nearly always whole, and is then its count. Any other is a zero, and then its parts.
+void put_credit(Bytes& records, uint32_t parts) {
+  if (parts > 0 && parts % kWholeCredit == 0)
+    return put_varints<1>(records, {parts / kWholeCredit});
+  put_varints<2>(records, {0, parts});
+}
+
+uint64_t get_credit(ByteReader& reader) {
+  const uint64_t whole = reader.get_varint();
+  return whole > 0 ? whole * kWholeCredit : reader.get_varint();
+}
+
 void add_samples(ByteReader& reader, uint32_t top, const PixelRect& rect,
                  std::span<const uint32_t> credit_due, SplitSamples& samples) {
   while (const uint32_t clamped_sample = reader.get_varint()) {
@@ -115,7 +127,7 @@ bool ResultMerger::take(Bytes& records) {
     const uint32_t code = min<uint32_t>(std::exchange(channels_[place], 0), kAllSums);
     const uint32_t channels = code == kAllSums ? layout_.channel_count() : code;
     put(records, static_cast<uint16_t>(place | code << kPlaceBits));
-    put_varints<1>(records, {std::exchange(credits_[place], 0)});
+    put_credit(records, std::exchange(credits_[place], 0));
     Sum* sums = &sums_[place * layout_.channel_count()];
     for (size_t i = 0; i < channels; ++i) put_sum(records, std::exchange(sums[i], 0));
   }
@@ -167,12 +179,12 @@ uint64_t add_results(ByteView records, uint32_t top, TileSums& sums, std::span<u
       const uint32_t code = head >> kPlaceBits;
       const uint32_t channels = code == kAllSums ? sums.channel_count() : code;
       if (channels > sums.channel_count()) throw BadInput("a result has too many sums");
-      const uint32_t credit = reader.get_varint();
+      const uint64_t credit = get_credit(reader);
       returned += credit;
       if (!credit_due.empty()) {
         uint32_t& due = credit_due[number_in(rect, pixel)];
         if (credit > due || due == 0) throw BadInput("a pixel got more credit than went out");
-        due -= credit;
+        due -= static_cast<uint32_t>(credit);
         if (due == 0 && samples != nullptr) samples->settle(number_in(rect, pixel), sums.at(pixel));
       }
       Sum* own = sums.at(pixel);

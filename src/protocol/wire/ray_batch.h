@@ -7,7 +7,7 @@
 
 // The messages that carry rays and results. A batch (worker/flow/batch_router.h) has runs of any
 // jobs and kinds. A run is a header and the records of one attempt. Readers throw BadInput on
-// malformed bytes.
+// malformed bytes. Credit is counted in parts here.
 namespace ferry {
 
 // Names an attempt, and says which home its light must go to. A lesser ticket is older work.

@@ -69,6 +69,10 @@ struct PathRecord {
               hit.primitive_kind);
     part.if_set(path.counted_lights.glass_count, path.counted_lights.first_glass);
     part.if_set(path.counted_lights.more_glass);
+    part.if_set(path.fibres);
+    part.if_set(path.collisions);
+    part.if_set(path.walks);
+    part.when(path.retrace.label.has_small_credit);
   }
 
   Search search;
@@ -92,6 +96,7 @@ struct ShadowRecord {
     part.when(shadow.met_sheets);
     part.if_set(shadow.step.lift, shadow.step.length);
     part.if_set(shadow.label.blockers);
+    part.when(shadow.label.has_small_credit);
   }
 
   Search search;
@@ -183,8 +188,8 @@ Cursor RayRecord::read(ByteReader& reader, PathRay& path, Hit& hit, CarriedInsta
   if (record.is_listed) hit.placement = Hit::Placement::kListed;
   if (hit.kind > Hit::Kind::kSky || hit.primitive_kind >= Primitives::kCount)
     throw ImpossibleRay("a ray's hit is of no known kind");
-  if (path.panes > min<uint32_t>(path.bounce, PathRay::kMostPanes))
-    throw ImpossibleRay("a ray has crossed too many panes");
+  if (path.panes + path.minor_vertices() > min<uint32_t>(path.bounce, PathRay::kMostPanes))
+    throw ImpossibleRay("a ray has crossed too many panes or minor vertices");
   if (path.role >= PathRay::Role::kCount || path.lobe >= Sight::kCount)
     throw ImpossibleRay("a ray is of no known kind");
   Cursor cursor = record.search.cursor();

@@ -6,6 +6,7 @@
 #include "render/path/ray_key.h"
 #include "render/path/sight.h"
 #include "render/path/solid_stack.h"
+#include "render/path/vertex_kind.h"
 #include "shading/lights/lights.h"
 
 // This file has the whole state of a path between two stages. These records are what travels
@@ -20,6 +21,17 @@ class Throughput {
  public:
   Throughput() = default;
   explicit Throughput(Rgb color) : Throughput(each_of(widen(color))[0]) {}
+
+  // Rounds up or down by a random `u`, so that each channel is right on average.
+  static WideRgb rounded_by_chance(const WideRgb& color, Floats u) {
+    const Floats step =
+        float_of_bits(bits_of(max(max_component(color), 0x1p-100f)) >> 23 << 23) * 0x1p-12f;
+    const auto round = [&](Floats channel) {
+      const Floats steps = channel / step;
+      return (floor(steps) + select(u < steps - floor(steps), Floats(1), Floats(0))) * step;
+    };
+    return {round(color.r), round(color.g), round(color.b)};
+  }
 
   static PerLane<Throughput> each_of(const WideRgb& color) {
     const auto [r, g, b, exponent] = SharedExponent<13>::fields(color);
@@ -50,8 +62,9 @@ class Throughput {
 // What a shadow ray has to know of its light, beside the colour.
 struct LightLabel {
   LightGroup group = 0;
-  bool is_indirect = false;  // It will have scattered twice or more on its way to the camera.
-  LinkSet blockers = 0;      // The objects that can block it.
+  bool is_indirect = false;       // It will have scattered twice or more on its way to the camera.
+  LinkSet blockers = 0;           // The objects that can block it.
+  bool has_small_credit = false;  // See Credit.
 };
 
 // A ray that is cast for its nearest hit, and shaded there.
@@ -70,6 +83,7 @@ struct PathRay {
     LightLabel label;
   };
 
+  // Panes and minor vertices together.
   static constexpr uint32_t kMostPanes = 0xffff - kMaxBounces;
 
   Ray ray;  // Its direction has unit length.
@@ -95,6 +109,10 @@ struct PathRay {
   // In 255ths: the share of its last scattering that was not diffuse, in the channel that had the
   // least. It is zero unless some light has a `diffuse` or a `specular`.
   uint8_t specular_share = 0;
+  // How many minor vertices of each kind it has had. `bounce` counts them too.
+  uint8_t walks = 0;
+  uint16_t fibres = 0;
+  uint16_t collisions = 0;
 
   // What it is to a light.
   RayKind kind() const {
@@ -111,9 +129,17 @@ struct PathRay {
   // It both sees for its path and competes with shadow rays, so it forks where the two disagree.
   bool may_fork() const { return role == Role::kPath && counted_lights.are_shared(); }
 
-  uint32_t scatterings() const { return bounce - panes; }
+  uint32_t scatterings() const { return bounce - panes - walks; }
   // How many of the shot's `bounces` it has used.
-  uint32_t depth() const { return scatterings() + charged_panes; }
+  uint32_t depth() const { return scatterings() - fibres - collisions + charged_panes; }
+  // What `depth_limit` limits.
+  uint32_t depth(VertexKind kind) const {
+    if (kind == VertexKind::kFibre) return fibres;
+    return kind == VertexKind::kCollision ? collisions : depth();
+  }
+  uint32_t minor_vertices() const { return fibres + collisions + walks; }
+  // Whether `bounce` could count another pane or minor vertex.
+  bool has_room_to_count() const { return panes + minor_vertices() < kMostPanes; }
 
   // The point where it last scattered, as light sampling saw it.
   Receiver receiver() const {

@@ -15,7 +15,11 @@ inline constexpr uint32_t kMediumPlaceNumbers = 1025;
 inline constexpr uint32_t kMediumLightNumbers = 1026;
 inline constexpr uint32_t kMediumPhaseNumbers = 2049;
 inline constexpr uint32_t kSightNumbers = 2050;
-// Those serve for 256 bounces. A path that goes on through panes takes a new set of groups.
+inline constexpr uint32_t kFibreNumbers = 2561;
+inline constexpr uint32_t kCollisionNumbers = 2562;
+inline constexpr uint32_t kWalkNumbers = 3073;
+inline constexpr uint32_t kRoundingNumbers = 3074;
+// Those serve for 256 vertices and panes. A longer path takes a new set of groups for each 256.
 inline constexpr int kBitsOfNumbers = 12;
 
 }  // namespace ferry

@@ -19,12 +19,15 @@ struct Landing {
   std::vector<TexelRead> reads;
 
   // Begins the path's next ray, in the place of any other. The caller says how it was scattered.
-  PathRay& scatter_on() {
+  PathRay& scatter_on(VertexKind kind = VertexKind::kSurface) {
     PathRay& next = scatter.next.emplace();
     next.key = path->key;
     next.bounce = path->bounce + 1;
     next.panes = path->panes;
     next.charged_panes = path->charged_panes;
+    next.walks = path->walks + (kind == VertexKind::kWalk ? 1 : 0);
+    next.fibres = path->fibres + (kind == VertexKind::kFibre ? 1 : 0);
+    next.collisions = path->collisions + (kind == VertexKind::kCollision ? 1 : 0);
     return next;
   }
 

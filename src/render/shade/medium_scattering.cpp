@@ -23,7 +23,7 @@ MediumScattering::MediumScattering(const Frame& frame, const Packet& packet, Mas
       phase_(frame.media.air().phase()),
       unlinked_(frame.media.unlinked_from_air()),
       scattered_(packet.throughput * widen(frame.colors(frame.media.air().albedo()))) {
-  for (const int lane : lanes&& packet.may_scatter) {
+  for (const int lane : lanes&& packet.has_bounces_left) {
     if (packet.paths[lane]->solids.empty())
       opacity_[lane] = opacity_of(profile(lane).depth_at(packet.distance[lane]));
   }

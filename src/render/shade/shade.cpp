@@ -1,16 +1,13 @@
 #include "render/shade/shade.h"
 
 #include "base/system/activity.h"
-#include "render/shade/medium_scattering.h"
 #include "render/shade/panes.h"
+#include "render/shade/shade_packets.h"
 #include "render/shade/tangents.h"
 #include "render/shade/vertices.h"
 
 namespace ferry {
 namespace {
-
-// Whose surfaces are fetched from memory together.
-constexpr size_t kPacketsAtOnce = 4;
 
 // A pane that lets all light through.
 constexpr SurfaceParameters kNoGlass{.base_color = Rgb::gray(1),
@@ -18,11 +15,6 @@ constexpr SurfaceParameters kNoGlass{.base_color = Rgb::gray(1),
                                      .ior = 1,
                                      .transmission_weight = 1,
                                      .thin_walled = 1};
-
-void in_batches(std::span<Landing* const> list, size_t size, auto use) {
-  for (size_t first = 0; first < list.size(); first += size)
-    use(list.subspan(first, min(list.size() - first, size)));
-}
 
 WideRgb weighted_emission(const Frame& frame, const Packet& packet, const Emissions& emission) {
   const Floats weight = select(packet.competes(), mis_weight(packet.pdf, emission.pdf), 1);
@@ -122,58 +114,41 @@ PathRay start_path(const Frame& frame, RayKey key) {
 
 void Shader::shade(std::span<Landing> landings) {
   const ScopedActivity doing(Activity::kShading);
-  for (std::vector<Landing*>& list : by_kind_) list.clear();
+  for (std::vector<Landing*>& list : by_stage_) list.clear();
   for (Landing& landing : landings) {
     const PathRay& path = *landing.path;
     if (forks_within(frame_.objects, path)) {
       landing.scatter.forks = true;
     } else if (path.role != PathRay::Role::kRetrace) {
-      by_kind_[classify(landing)].push_back(&landing);
+      by_stage_[classify(landing)].push_back(&landing);
     } else if (landing.hit.is_primitive() && landing.hit.distance < path.retrace.distance) {
-      by_kind_[kRetraced].push_back(&landing);
+      by_stage_[kRetraced].push_back(&landing);
     } else {
       landing.scatter.add_light(light_of_retraced(frame_, path));
     }
   }
   // Instances cost more, so they come together, but they need no packets of their own.
-  by_kind_[kPrimitive].insert(by_kind_[kPrimitive].end(), by_kind_[kInstanced].begin(),
-                              by_kind_[kInstanced].end());
+  by_stage_[kPrimitive].insert(by_stage_[kPrimitive].end(), by_stage_[kInstanced].begin(),
+                               by_stage_[kInstanced].end());
 
-  in_packets(by_kind_[kPrimitive], [this](Packet packet, const auto& primitives) {
-    through_media(packet, [&] { shade_primitives(packet, primitives); });
-  });
-  in_packets(by_kind_[kRetraced], [this](const Packet& packet, const auto& primitives) {
-    dim_shadows(packet, primitives);
-  });
-  in_batches(by_kind_[kShotLight], kLaneCount, [&](auto batch) {
+  in_packets(by_stage_[kPrimitive], VertexKind::kSurface,
+             [this](Packet packet, const auto& primitives) {
+               through_media(packet, [&] { shade_primitives(packet, primitives); });
+             });
+  in_packets(
+      by_stage_[kRetraced], VertexKind::kSurface,
+      [this](const Packet& packet, const auto& primitives) { dim_shadows(packet, primitives); });
+  in_batches(by_stage_[kShotLight], kLaneCount, [&](auto batch) {
     Packet packet(frame_, batch);
     through_media(packet, [&] { shade_shot_lights(packet); });
   });
-  in_batches(by_kind_[kSky], kLaneCount, [&](auto batch) {
+  in_batches(by_stage_[kSky], kLaneCount, [&](auto batch) {
     Packet packet(frame_, batch);
     through_media(packet, [&] { shade_sky(packet); });
   });
 }
 
-// Shades a packet's landings, and whatever its rays met on their way there.
-template <typename Shade>
-void Shader::through_media(Packet& packet, Shade shade_landings) {
-  texturing_.clear();
-  meeting_.clear();
-  if (frame_.has_media) packet.cross(frame_.media);
-  shade_landings();
-  const Mask live = packet.live;  // Less those that were held out, or have forked.
-  if (!frame_.media.scatter()) return;
-  const MediumScattering medium(frame_, packet, live);
-  const Mask lacking = medium.sample_lights(texturing_);
-  medium.sample_phase();
-  for (const int lane : live) {
-    Landing& landing = *packet.landings[lane];
-    if (lacking[lane] || landing.lacks_page()) landing.reads = texturing_.reads_of(lane);
-  }
-}
-
-Shader::Kind Shader::classify(Landing& landing) const {
+Shader::Stage Shader::classify(Landing& landing) const {
   meeting_.meet_shot_lights(landing);
   const Hit& hit = landing.hit;
   if (frame_.camera.clips() && landing.path->bounce == 0) {
@@ -185,34 +160,6 @@ Shader::Kind Shader::classify(Landing& landing) const {
   // If the landing has to wait for a page, this keeps its ray from being cast again.
   landing.hit.kind = Hit::Kind::kSky;
   return kSky;
-}
-
-// A packet has one kind of primitive.
-template <typename Shade>
-void Shader::in_packets(std::span<Landing*> landings, Shade shade_packet) {
-  Primitives::by_kind(
-      landings, [](const Landing* landing) { return landing->hit.primitive_kind; },
-      [&]<typename>(std::span<Landing*> own) {
-        in_batches(own, kPacketsAtOnce * kLaneCount,
-                   [&](auto batch) { with_primitives(batch, shade_packet); });
-      });
-}
-
-template <typename Shade>
-void Shader::with_primitives(std::span<Landing* const> batch, Shade shade_packet) {
-  source_.release_geometry();
-  std::array<HitPrimitive, kPacketsAtOnce * kLaneCount> primitives;
-  for (size_t i = 0; i < batch.size(); ++i)
-    primitives[i] = HitPrimitive(source_.geometry_of(batch[i]->hit), batch[i]->hit);
-  prefetch_surfaces(std::span(primitives).first(batch.size()));
-  const HitPrimitive* next = primitives.data();
-  in_batches(batch, kLaneCount, [&](auto some) {
-    PerLane<HitPrimitive> own;
-    for (size_t lane = 0; lane < kLaneCount; ++lane)
-      own[lane] = next[lane < some.size() ? lane : 0];
-    next += kLaneCount;
-    shade_packet(Packet(frame_, some), own);
-  });
 }
 
 void Shader::shade_sky(const Packet& packet) {
@@ -362,6 +309,16 @@ void Shader::add_emission(const Packet& packet, int lane, Rgb light,
       path.scatterings() == 1 ? PassSplit{} : path.passes);
 }
 
+// For a landing of a ray from the camera.
+void Shader::add_first_hit(Landing& landing, Vec3d in_scene, Rgb albedo, Vec3f normal,
+                           NameKey object) const {
+  const Vec3d position =
+      frame_.scene->origin() + (frame_.has_fine_rays ? in_scene : to_double(to_float(in_scene)));
+  landing.scatter.first_hit = {albedo, normal,
+                               depth_of(frame_, *landing.path, landing.hit.distance), id_of(object),
+                               to_float(position)};
+}
+
 void Shader::scatter(const Packet& packet, Mask lacking, const SurfacePoints& point,
                      const Emissions& emission, const PerLane<NameKey>& objects) {
   const Mask emits = packet.live && !is_black(emission.radiance);
@@ -385,12 +342,8 @@ void Shader::scatter(const Packet& packet, Mask lacking, const SurfacePoints& po
     const WideVec3 normal =
         select(dot(point.normal, packet.ray.direction) <= 0, surfaces_.normal, -surfaces_.normal);
     for (const int lane : first) {
-      const Vec3d in_scene = in_lane(point.position, lane);
-      const Vec3d position = frame_.scene->origin() +
-                             (frame_.has_fine_rays ? in_scene : to_double(to_float(in_scene)));
-      const float depth = depth_of(frame_, *packet.paths[lane], packet.distance[lane]);
-      packet.result(lane).first_hit = {in_lane(color, lane), in_lane(normal, lane), depth,
-                                       id_of(objects[lane]), to_float(position)};
+      add_first_hit(*packet.landings[lane], in_lane(point.position, lane), in_lane(color, lane),
+                    in_lane(normal, lane), objects[lane]);
     }
   }
 

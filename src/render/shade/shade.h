@@ -17,17 +17,26 @@ class Shader {
   void shade(std::span<Landing> landings);
 
  private:
-  enum Kind : uint8_t { kSky, kShotLight, kPrimitive, kInstanced, kRetraced, kKindCount };
+  // `classify` sends each landing to one stage. The stage of a minor vertex is a member that is
+  // defined in a file of its own, and makes its packets with that VertexKind (shade_packets.h).
+  enum Stage : uint8_t {
+    kSky,
+    kShotLight,
+    kPrimitive,
+    kInstanced,
+    kRetraced,
+    kStageCount,
+  };
 
-  Kind classify(Landing& landing) const;
+  Stage classify(Landing& landing) const;
   template <typename Shade>
   void through_media(Packet& packet, Shade shade_landings);
   void shade_sky(const Packet& packet);
   void shade_shot_lights(Packet& packet);
   template <typename Shade>
-  void in_packets(std::span<Landing*> landings, Shade shade_packet);
+  void in_packets(std::span<Landing*> landings, VertexKind kind, Shade shade_packet);
   template <typename Shade>
-  void with_primitives(std::span<Landing* const> batch, Shade shade_packet);
+  void with_primitives(std::span<Landing* const> batch, VertexKind kind, Shade shade_packet);
   Mask apply_materials(const Packet& packet, const Surfaces& surfaces);
   void finish_extras(const Packet& packet, const Surfaces& surfaces,
                      PerLane<SurfaceExtras>& extras);
@@ -38,13 +47,15 @@ class Shader {
   Floats cross_last_panes(const Packet& packet, Mask lanes, Mask glowing,
                           const SurfacePoints& point) const;
   void add_emission(const Packet& packet, int lane, Rgb light, const LightTraits& traits) const;
+  void add_first_hit(Landing& landing, Vec3d in_scene, Rgb albedo, Vec3f normal,
+                     NameKey object) const;
 
   const Frame& frame_;
   ShadingSource& source_;
   Texturing texturing_;
   LightMeeting meeting_{frame_, source_, texturing_};
   TexturedSurfaces surfaces_;
-  std::array<std::vector<Landing*>, kKindCount> by_kind_;
+  std::array<std::vector<Landing*>, kStageCount> by_stage_;
 };
 
 }  // namespace ferry

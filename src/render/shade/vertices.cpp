@@ -304,9 +304,9 @@ void Vertices::sample_bsdfs(Mask glowing) const {
   WideRgb carried = packet_.throughput * sample.weight;
   const Mask is_diffuse = choose_diffuse(sample, carried);
   const Floats survival = packet_.survival(carried, ior_along(direction));
-  const PerLane<Throughput> throughput = Throughput::each_of(carried / survival);
+  const PerLane<Throughput> throughput = packet_.rounded(frame_, carried / survival);
   const WideRay rays = spawn(direction);
-  const Floats cone_spread = packet_.cone_spread + sample.roughness * kSpreadPerRoughness;
+  const Floats cone_spread = packet_.spread_after(sample.roughness);
 
   const Mask goes_on = normals_agree(direction, sample.wi) && !is_black(carried) &&
                        is_finite(carried) && u[3] < survival;
@@ -323,7 +323,7 @@ void Vertices::sample_bsdfs(Mask glowing) const {
         specular_share(bsdf_.evaluate(sample.wi).value, bsdf_.evaluate_diffuse(sample.wi)), 0);
   }
   for (const int lane : goes_on && !crosses) {
-    PathRay& next = packet_.landings[lane]->scatter_on();
+    PathRay& next = packet_.scatter_on(lane);
     next.specular_share = static_cast<uint8_t>(specular[lane]);
     next.ray = in_lane(rays, lane);
     next.throughput = throughput[lane];
@@ -354,7 +354,7 @@ void Vertices::cross_panes(Mask lanes, Floats weight) const {
 // Light sampling saw through the pane, so a path that competed with it goes on doing so.
 void Vertices::cross_pane(int lane, Throughput throughput, bool is_charged) const {
   const PathRay& path = *packet_.paths[lane];
-  if (path.panes == PathRay::kMostPanes) return;
+  if (!path.has_room_to_count()) return;
   const Ray ray = in_lane(spawn(packet_.ray.direction), lane);
   PathRay& next = packet_.result(lane).next.emplace(beyond_pane(path, ray, throughput));
   if (is_charged) ++next.charged_panes;

@@ -29,8 +29,8 @@ std::map<int, const Json*> read_keys(const Json& keys, const Place& place) {
 enum class Course { kEven, kWhole, kStep };
 
 Course course_of(std::string_view name) {
-  constexpr std::string_view kWholeNumbers[] = {"resolution", "spp",  "bounces",
-                                                "seed",       "crop", "overscan"};
+  constexpr std::string_view kWholeNumbers[] = {"resolution",     "spp",  "bounces", "hair_bounces",
+                                                "volume_bounces", "seed", "crop",    "overscan"};
   if (name == "triangles") return Course::kStep;
   return std::ranges::count(kWholeNumbers, name) > 0 ? Course::kWhole : Course::kEven;
 }

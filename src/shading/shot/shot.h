@@ -42,6 +42,10 @@ using Overscan = std::array<uint32_t, 2>;
 inline constexpr uint32_t kMaxResolution = 32768;
 inline constexpr uint32_t kMaxOverscan = 4096;
 inline constexpr uint32_t kMaxBounces = 255;
+inline constexpr uint32_t kMaxHairBounces = 1024;
+inline constexpr uint32_t kMaxVolumeBounces = 4096;
+inline constexpr uint32_t kUsualHairBounces = 32;
+inline constexpr uint32_t kUsualVolumeBounces = 256;
 inline constexpr size_t kMaxEmitters = 1'000'000;  // Each triangle of a mesh light is one.
 inline constexpr size_t kMaxInfiniteLights = 32;   // Distant lights and environments together.
 inline constexpr size_t kMaxGroupSettings = 1024;
@@ -57,6 +61,9 @@ struct Shot {
   uint32_t height = 720;
   uint32_t samples = 64;
   uint32_t bounces = 8;  // As pbrt's maxdepth: 0 shows what emits, 1 adds direct light.
+  // Unless a shot gives these, each is its usual number, or `bounces` if that is more.
+  std::optional<uint32_t> hair_bounces;
+  std::optional<uint32_t> volume_bounces;
   uint64_t seed = 0;
   // These two remove fireflies, and are off because they bias the image. With both, the whole
   // waterfront had no specks, against 9,054 in a million pixels, and lost 4.6% of its light. A

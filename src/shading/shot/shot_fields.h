@@ -40,6 +40,8 @@ void describe(Is<Shot> auto& shot, auto& field) {
   }
   field("spp", shot.samples, {1, kMaxSamples});
   field("bounces", shot.bounces, {0, kMaxBounces});
+  field("hair_bounces", shot.hair_bounces, {0, kMaxHairBounces});
+  field("volume_bounces", shot.volume_bounces, {0, kMaxVolumeBounces});
   field("seed", shot.seed, {0, 0x1p64});
   field("clamp", shot.clamp, kBrightness);
   field("regularize", shot.regularize, {});

@@ -77,7 +77,7 @@ void ModelTracer::start_paths(Attempt attempt, const PathRange& range) {
           whole_credit -
           forward(attempt, pixel, static_cast<uint16_t>(range.first_sample + i), last_routes_[i]);
     }
-    if (credit > 0) outbox_.add_credit(attempt, pixel, credit);
+    if (credit > 0) outbox_.add_credit(attempt, pixel, credit * kWholeCredit);
   }
 }
 
@@ -102,7 +102,7 @@ void ModelTracer::resume_paths(Attempt attempt, ByteView records) {
     steps_ += end.steps - path.bounce;
     const uint32_t credit = path_credit(path.bounce, frame_->shot) -
                             forward(attempt, path.key.pixel, path.key.sample, end);
-    if (credit > 0) outbox_.add_credit(attempt, path.key.pixel, credit);
+    if (credit > 0) outbox_.add_credit(attempt, path.key.pixel, credit * kWholeCredit);
   }
 }
 

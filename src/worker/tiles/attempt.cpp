@@ -10,7 +10,9 @@ Attempt::Attempt(const PixelRect& rect, uint32_t top, uint32_t first_sample, uin
       credit_per_path_(credit_per_path),
       sums_(rect, channels),
       split_(clamp, rect.area(), first_sample, samples),
-      credit_due_(rect.area(), samples * credit_per_path) {}
+      credit_due_(rect.area(), samples * credit_per_path * kWholeCredit) {
+  FERRY_ASSERT(uint64_t{samples} * credit_per_path * kWholeCredit <= UINT32_MAX);
+}
 
 PathRange Attempt::start(uint32_t most) {
   FERRY_ASSERT(has_paths_to_start() && most > 0);
@@ -20,7 +22,7 @@ PathRange Attempt::start(uint32_t most) {
     next_path_ = min(limit, (next_path_ / samples_ + 1) * samples_);
   } while (next_path_ < limit && credit_due_[next_path_ / samples_] > 0);
   const PathRange range{sums_.rect(), first_sample_, samples_, first, next_path_ - first};
-  credit_out_ += uint64_t{range.paths} * credit_per_path_;
+  parts_out_ += uint64_t{range.paths} * credit_per_path_ * kWholeCredit;
   skip_final_pixels();
   return range;
 }
@@ -33,9 +35,10 @@ void Attempt::skip_final_pixels() {
 void Attempt::add(ByteView records) {
   is_spoiled_ = true;
   const uint64_t credit = add_results(records, top_, sums_, credit_due_, &split_);
-  if (credit > credit_out_) throw BadInput("more credit came home than went out");
+  if (credit > parts_out_) throw BadInput("more credit came home than went out");
   is_spoiled_ = false;
-  credit_out_ -= credit;
+  parts_out_ -= credit;
+  if (credit % kWholeCredit != 0) has_long_paths_ = true;
 }
 
 uint32_t Attempt::restart() {
@@ -44,7 +47,7 @@ uint32_t Attempt::restart() {
   for (uint32_t pixel = 0; pixel < credit_due_.size(); ++pixel) {
     if (credit_due_[pixel] == 0 && !is_spoiled_) continue;
     wasted += min(samples_, next_path_ - min(next_path_, pixel * samples_));
-    credit_due_[pixel] = samples_ * credit_per_path_;
+    credit_due_[pixel] = samples_ * credit_per_path_ * kWholeCredit;
     std::ranges::fill(sums_.sums().subspan(size_t{pixel} * channels, channels), 0);
     split_.forget(pixel);
   }
@@ -54,7 +57,7 @@ uint32_t Attempt::restart() {
       sums_.mattes().add(cover);
   }
   is_spoiled_ = false;
-  credit_out_ = 0;
+  parts_out_ = 0;
   next_path_ = 0;
   skip_final_pixels();
   return wasted;

@@ -24,15 +24,19 @@ class Attempt {
   // Clears the pixels that are not final, and returns how many of their paths had been started.
   uint32_t restart();
 
-  bool is_complete() const { return !has_paths_to_start() && credit_out_ == 0 && !is_spoiled_; }
+  bool is_complete() const { return !has_paths_to_start() && parts_out_ == 0 && !is_spoiled_; }
   uint32_t paths() const { return static_cast<uint32_t>(credit_due_.size()) * samples_; }
   uint32_t credit_per_path() const { return credit_per_path_; }
-  uint64_t credit_out() const { return credit_out_; }
+  // In whole credits, as is `credit_per_path`.
+  uint64_t credit_out() const { return divide_up<uint64_t>(parts_out_, kWholeCredit); }
+  // Whether some credit has come home in parts, so that there may be many rays for each that is
+  // out.
+  bool has_long_paths() const { return has_long_paths_; }
   // A pixel's sums lack its split samples until it is final.
   const TileSums& sums() const { return sums_; }
   size_t sums_bytes() const { return sums_.sums().size_bytes() + split_.bytes_when_empty(); }
   // What its split samples take, and what the paths that are out would take if they all were split.
-  size_t split_bytes() const { return split_.bytes_with(credit_out_ / credit_per_path_); }
+  size_t split_bytes() const { return split_.bytes_with(credit_out() / credit_per_path_); }
 
  private:
   void skip_final_pixels();
@@ -43,9 +47,10 @@ class Attempt {
   const uint32_t credit_per_path_;
   TileSums sums_;
   SplitSamples split_;
-  std::vector<uint32_t> credit_due_;  // By pixel, including the credit of unstarted paths.
+  std::vector<uint32_t> credit_due_;  // In parts, by pixel, including that of unstarted paths.
   uint32_t next_path_ = 0;
-  uint64_t credit_out_ = 0;
+  uint64_t parts_out_ = 0;
+  bool has_long_paths_ = false;
   bool is_spoiled_ = false;
 };
 

@@ -31,11 +31,13 @@ class CreditWindow {
                max(room_in_pool(size_, use, jobs), share - min(share, use.own)));
   }
 
-  void note_crowding(uint64_t credit_out) {
+  // Long paths may have thousands of rays for each credit, so they can cut it to a single path.
+  void note_crowding(uint64_t credit_out, bool by_long_paths = false) {
     if (is_cut_) return;
     is_cut_ = true;
     has_been_cut_ = true;
-    size_ = max(min(size_, credit_out) / 2, divide_up<uint64_t>(most_, kMostOverLeast));
+    const uint64_t least = by_long_paths ? 1 : divide_up<uint64_t>(most_, kMostOverLeast);
+    size_ = max(min(size_, credit_out) / 2, min(size_, least));
     left_in_round_ = credit_out;
   }
 

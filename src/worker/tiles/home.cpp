@@ -348,7 +348,7 @@ void Home::relax_patience(Holding& holding) const {
 void Home::defer(Tasks::iterator task, const Run& run) {
   Holding& holding = holdings_[run.ticket.job];
   if (2 * (deferred_bytes() + run.records.size()) > free_ray_memory())
-    window_.note_crowding(credit_out_);
+    window_.note_crowding(credit_out_, task->second.attempt.has_long_paths());
   if (run.records.size() > free_ray_memory()) return restart(task, &JobCounters::shed_paths, true);
   holding.deferred[run.ticket.pass()].add({run.ticket, RunKind::kRays, run.records});
   ++task->second.deferred_runs;

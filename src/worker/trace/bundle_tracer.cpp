@@ -8,6 +8,9 @@ namespace {
 
 // If this many rays already wait for regions on disk, the next ray's region is read at once.
 constexpr size_t kMostWaiting = 4096;
+// Once a turn's outbox holds this much, its long paths go back to the inbox. So neither its memory
+// nor its time grows with their depth, and backpressure reaches them as it does any ray.
+constexpr size_t kFullOutbox = 32768;
 
 // These check a ray from another worker against the shot.
 void check(const Frame& frame, const LightLabel& label) {
@@ -16,7 +19,10 @@ void check(const Frame& frame, const LightLabel& label) {
 }
 
 void check(const Frame& frame, const PathRay& path) {
-  if (path.depth() > frame.shot.bounces) throw ImpossibleRay("a ray has bounced too often");
+  for (const VertexKind kind : {VertexKind::kSurface, VertexKind::kFibre, VertexKind::kCollision}) {
+    if (path.depth(kind) > depth_limit(frame.shot, kind))
+      throw ImpossibleRay("a ray has bounced too often");
+  }
   if (!frame.objects.has_solids(path.solids))
     throw ImpossibleRay("a ray is in no medium that the shot has");
   if (!frame.objects.has_classes(path.unlinked, path.counted_lights))
@@ -189,6 +195,8 @@ void BundleTracer::resume_unborn(Attempt attempt, const PathRay& path) {
 }
 
 void BundleTracer::launch(Attempt attempt, const PathRay& path, const Cursor& cursor) {
+  if (path.minor_vertices() > 0 && outbox_.size() >= kFullOutbox)
+    return outbox_.forward(attempt, self_, path, Hit{}, Cursor{});
   ++output_.rays;
   paths_.add(attempt, path, Cast::of_path(*frame_, path, {}, cursor));
 }

@@ -89,6 +89,8 @@ class TraceOutbox {
            merger_.memory();
   }
   size_t forwarded() const { return departures_.size(); }
+  // How many lights, credits and rays it holds.
+  size_t size() const { return lights_.size() + credits_.size() + departures_.size(); }
   RunBuffer take();
   void clear();
 

@@ -16,7 +16,7 @@ Attempt row() { return {{0, 0, 6, 1}, 0, 8, kSamples, kCredit, FilmLayout(kShot)
 Bytes results(uint16_t x, uint32_t paths) {
   ResultMerger merger(kShot);
   for (uint32_t i = 0; i < paths; ++i) {
-    merger.add_credit({x, 0}, kCredit);
+    merger.add_credit({x, 0}, kCredit * kWholeCredit);
     merger.add_light({x, 0}, {Rgb::gray(1.0F + x)});
     merger.add_first_hit({x, 0}, {.object = 7});
   }
@@ -60,7 +60,7 @@ TEST(Attempt, ClampsEachSampleOnceThoughItsPixelIsTracedAgain) {
   const Shot shot{.clamp = 3};
   const auto one_ray_of = [&](uint16_t x) {
     ResultMerger merger(shot);
-    merger.add_credit({x, 0}, 1);
+    merger.add_credit({x, 0}, kWholeCredit);
     merger.add_light({x, 0}, {.color = Rgb::gray(1.0F + x), .clamped_sample = 9});
     merger.note_split({{x, 0}, 8});
     Bytes records;

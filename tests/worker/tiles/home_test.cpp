@@ -35,7 +35,7 @@ class HomeTest : public ::testing::Test {
         const uint32_t pixel = path / range.samples;
         merger.add_credit({static_cast<uint16_t>(range.tile.x0 + pixel % range.tile.width()),
                            static_cast<uint16_t>(range.tile.y0 + pixel / range.tile.width())},
-                          path_credit(0, worker.shot));
+                          path_credit(0, worker.shot) * kWholeCredit);
       }
       Bytes records;
       merger.take(records);
