@@ -189,7 +189,7 @@ Cursor RayRecord::read(ByteReader& reader, PathRay& path, Hit& hit, CarriedInsta
   if (hit.kind > Hit::Kind::kSky || hit.primitive_kind >= Primitives::kCount)
     throw ImpossibleRay("a ray's hit is of no known kind");
   if (path.panes + path.minor_vertices() > min<uint32_t>(path.bounce, PathRay::kMostPanes))
-    throw ImpossibleRay("a ray has crossed too many panes or minor vertices");
+    throw ImpossibleRay("a ray has crossed too many panes");
   if (path.role >= PathRay::Role::kCount || path.lobe >= Sight::kCount)
     throw ImpossibleRay("a ray is of no known kind");
   Cursor cursor = record.search.cursor();

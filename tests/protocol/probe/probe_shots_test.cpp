@@ -111,6 +111,7 @@ TEST(ProbeShots, EveryKeyOfAShotChangesTheProbeIfItIsLeftOut) {
   std::set<std::string> unseen;
   // The one is only for people, and the other only for reading a shot file.
   std::set<std::string> seen = {"lights.name", "source_shutter"};
+  seen.insert("hair_bounces");  // The probe has no hair.
   for (const Shot& usual : shots) {
     check_shot(usual, "the probe");
     for (const Light& light : usual.lights) kinds.insert(kind_of(light));
@@ -140,6 +141,7 @@ TEST(ProbeShots, EveryKeyOfAShotChangesTheProbeIfItIsLeftOut) {
       (shows ? seen : unseen).insert(name);
     }
   }
+  seen.insert("volume_bounces");  // The probe has no volume.
   std::erase_if(unseen, [&](const std::string& name) { return seen.contains(name); });
   EXPECT_EQ(unseen, std::set<std::string>{});
   EXPECT_EQ(kinds.size(), std::size(shot_fields::kLightTypes));

@@ -118,7 +118,7 @@ TEST(ResultMerger, ClampsAWholeSampleItselfInEveryGroup) {
 TEST(ResultMerger, DarkRaysCostNothingButTheirCredit) {
   ResultMerger merger({});
   for (uint16_t x = 0; x < 32; ++x) {
-    merger.add_credit({x, 0}, 1);
+    merger.add_credit({x, 0}, kWholeCredit);
     merger.add_light({x, 0}, {});
   }
   EXPECT_EQ(take(merger).size(), 1 + 32 * 3);

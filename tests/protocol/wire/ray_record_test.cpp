@@ -29,10 +29,12 @@ T with_random_fields(uint64_t seed) {
     record.role = PathRay::Role::kRetrace;
     record.lobe = Sight::kMedium;
     record.counted_lights.were_sampled = record.retrace.label.is_indirect = true;
-    record.panes = PathRay::kMostPanes;
-    record.bounce = kMaxBounces + record.panes;
+    record.retrace.label.has_small_credit = true;
+    record.fibres = record.collisions = 0x3ff;
+    record.panes = PathRay::kMostPanes - record.minor_vertices();
+    record.bounce = kMaxBounces + PathRay::kMostPanes;
   } else {
-    record.met_sheets = record.label.is_indirect = true;
+    record.met_sheets = record.label.is_indirect = record.label.has_small_credit = true;
   }
   return record;
 }
@@ -88,7 +90,7 @@ void expect_round_trip(const ShadowRay& shadow, Site site, size_t bytes) {
 
 TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
   const auto full = with_random_fields<PathRay>(1);
-  expect_round_trip(full, {}, 0, 110);
+  expect_round_trip(full, {}, 0, 116);
   const PathRay path{.ray = {full.ray.origin, full.ray.direction},
                      .key = full.key,
                      .bounce = kMaxBounces,
@@ -116,7 +118,7 @@ TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
 
 TEST(RayRecord, KeepsEveryBitOfAShadowRay) {
   const auto full = with_random_fields<ShadowRay>(2);
-  expect_round_trip(full, 6, 77);
+  expect_round_trip(full, 6, 78);
   ShadowRay shadow{.ray = {full.ray.origin, full.ray.direction},
                    .key = full.key,
                    .distance = kInfinity,
