@@ -73,6 +73,7 @@ Shot linked(Shot shot, const std::string& sky, const std::string& ies_profile) {
 Shot redressed(Shot shot) {
   shot.color_space = ColorSpace::kAcescg;
   shot.convert_colors = false;
+  shot.hair_bounces = 1;
   shot.camera.fov_axis = CameraSettings::FovAxis::kShorter;
   shot.lights.front().temperature = 9000;
   // One hides the other, though it is nearer to it than the camera's shadow rays could tell.

@@ -9,7 +9,7 @@ SHUTTER = 'over "camera" {\ndouble shutter:open = 0\ndouble shutter:close = 1\n}
 FLAT = 'token primvars:arnold:mode = "ribbon"'
 RIBBON = "normal3f[] normals = [(0, 0, 1)]"
 SKY = [{"type": "environment"}]
-SUN = [{"type": "distant", "direction": [0.3, -0.2, 1], "angle": 20}, {"type": "distant", "direction": [0, 0.1, -1]}]
+SUN = [{"type": "distant", "irradiance": 3, "direction": [0.3, -0.2, 1], "angle": 20}, {"type": "distant", "irradiance": 3, "direction": [0, 0.1, -1]}]
 
 
 def rows(array):
@@ -81,7 +81,7 @@ class Curves(UsdTest):
         wire = prim("Xform", "wire", curves([[(0, 0, 0), (1, 0, 0)]], 0.5), specifier="class")
         stretch = "double3 xformOp:scale = (3, 2, 0.1)", at(1, 2).replace('"]', '", "xformOp:scale"]')
         copy = prim("Xform", "copy", *stretch, metadata="instanceable = true\nreferences = </wire>")
-        self.assertAlmostEqual(self.coverage(copy).sum() / PIXELS**2, 3, delta=0.01)
+        self.assertAlmostEqual(self.coverage(wire, copy).sum() / PIXELS**2, 3, delta=0.01)
 
     def test_a_glass_rod_absorbs_along_its_diameter(self):
         glass = {"name": "*", "transmission_weight": 1, "roughness": 0, "ior": 1, "base_color": 1}
