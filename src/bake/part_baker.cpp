@@ -54,9 +54,11 @@ void add_instance(const Instance& instance, const BakedPrototype& prototype, Sce
 
 }  // namespace
 
-uint64_t default_region_size(uint64_t geometry_bytes) {
+uint64_t default_region_size(uint64_t geometry_bytes, uint64_t curve_segments) {
+  constexpr uint64_t kSegmentBytes = 40;
+  const uint64_t share = max(geometry_bytes / 16'000, curve_segments * kSegmentBytes / 64);
   // A power of two, so that a scene that grows a little is still cut in the same places.
-  return std::bit_ceil(clamp(geometry_bytes / 16'000, 256 * kKilobyte, 4 * kMegabyte));
+  return std::bit_ceil(clamp(share, 256 * kKilobyte, 4 * kMegabyte));
 }
 
 Asset bake_texture(AssetKey key, const TextureShape& shape, uint64_t fingerprint,

@@ -10,7 +10,9 @@
 namespace ferry {
 
 // A sixteen-thousandth of the geometry, rounded up to a power of two, within 256 KB to 4 MB.
-uint64_t default_region_size(uint64_t geometry_bytes);
+// A hair's segment is ten times as long as hairs are apart, so small regions would nearly all share
+// it. So it is also at least a 64th of the curves. See journal/curves.md.
+uint64_t default_region_size(uint64_t geometry_bytes, uint64_t curve_segments = 0);
 
 Asset bake_texture(AssetKey key, const TexelImage& image, BlobSink& blobs);
 // The coverage is the image's alpha. An image of floats has none, and is a field (field_mask.h).

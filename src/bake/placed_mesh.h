@@ -16,6 +16,7 @@ class PlacedMesh {
              const std::string& place);
 
   size_t size() const { return mesh_.triangles.size() + strands_.size(); }
+  size_t curve_segments() const { return strands_.size(); }
   const BakedMaterial& material() const { return material_.material; }
   Vec3d translation() const { return transform_.translation; }
   Hull hull() const { return hull_of(mesh_, transform_); }

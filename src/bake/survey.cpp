@@ -103,6 +103,7 @@ void Survey::Intake::add(const std::array<Vec3d, 3>& triangle) {
 void Survey::Intake::add(const Intake& other) {
   bounds.add(other.bounds);
   counts += other.counts;
+  curve_segments += other.curve_segments;
   spoiled += other.spoiled;
   well_kept += other.well_kept;
   spoiled_bounds.add(other.spoiled_bounds);
@@ -183,6 +184,7 @@ void Survey::count_table(uint64_t bytes, const std::string& place) {
 void Survey::add_mesh(const PlacedMesh& mesh, AssetKey key, const std::string& place) {
   require_room(place);
   const Hull hull = mesh.hull();
+  intakes_.local().curve_segments += mesh.curve_segments();
   MeshDetail detail;
   const auto note_place = [&] {
     const Vec3d at = mesh.translation();
@@ -332,6 +334,7 @@ void Survey::choose_spaces() {
   }
   placings_.clear();
   counts_ = all.counts;
+  curve_segments_ = all.curve_segments;
   origin_ = choose_origin(all);
   choose_grids(all);
   spread_ = {};
@@ -392,7 +395,7 @@ void Survey::seal(uint64_t region_size, BakeBudget& budget) {
   for (const auto& [key, prototype] : prototypes_) {
     if (prototype.anchor) counts_ += prototype.counts();
   }
-  region_size_ = region_size != 0 ? region_size : default_region_size(geometry_bytes());
+  region_size_ = region_size != 0 ? region_size : default_region_size(geometry_bytes(), curve_segments_);
   const uint64_t largest_whole = largest_whole_prototype();
   // The world's anchors hold what would have been its regions, and must divide as finely.
   const uint64_t largest_whole_anchor = prototypes_.size() > kMostCutPrototypes

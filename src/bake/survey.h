@@ -125,6 +125,7 @@ class Survey {
 
     Bounds bounds;
     SceneCounts counts;
+    uint64_t curve_segments = 0;  // Those of prototypes too.
     // If the origin were zero, floats would spoil the shapes of some triangles, and keep some well.
     uint64_t spoiled = 0;
     uint64_t well_kept = 0;
@@ -165,6 +166,7 @@ class Survey {
   AnchorGrid prototype_grid_;
   uint64_t region_size_ = 0;
   SceneCounts counts_;
+  uint64_t curve_segments_ = 0;
   uint64_t most_materials_ = 0;
 };
 

@@ -18,7 +18,7 @@ inline constexpr std::string_view kChunkTag = "FerrySc6";
 inline constexpr std::string_view kPartTag = "FerryPt4";
 
 // What the readers of a source keep, and tell each other.
-inline constexpr std::string_view kSurveyTag = "FerrySv5";
+inline constexpr std::string_view kSurveyTag = "FerrySv6";
 inline constexpr std::string_view kTallyTag = "FerryTa2";
 inline constexpr std::string_view kBundleTag = "FerryBu2";
 inline constexpr std::string_view kSampleTag = "FerrySa1";

@@ -1,0 +1,8 @@
+"""Moving brown fur."""
+
+import functools
+
+from parts import fur
+
+build = functools.partial(fur.build, melanin=0.7)
+amend = functools.partial(fur.amend, melanin=0.7)
