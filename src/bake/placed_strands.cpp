@@ -52,7 +52,8 @@ void PlacedStrands::place_points(const Strand& strand, const Matrix3d& linear,
       scale = length(across);
       across_[at] = Octahedral<16>::encode(to_float(normalize_or(across, {1, 0, 0})));
     } else {
-      const Vec3d along = normalize_or(position_at(number + 1) - position_at(number - 1), {1, 0, 0});
+      const Vec3d along =
+          normalize_or(position_at(number + 1) - position_at(number - 1), {1, 0, 0});
       const double volume = abs(dot(linear.x, cross(linear.y, linear.z)));
       if (volume != 0) scale = sqrt(volume / length(linear * along));
     }

@@ -41,7 +41,7 @@ struct Mesh {
   std::vector<std::array<uint32_t, 3>> triangles;  // Counter-clockwise from outside.
   std::string object;  // What it is a part of. If empty, that is named after the material.
   std::vector<Vec2f> second_uvs;  // One for each position, or none.
-  Strands strands;  // They are always named by their content.
+  Strands strands;                // They are always named by their content.
 };
 
 // Of all that an instance is, so that no edit renames another.

@@ -49,7 +49,8 @@ Strands Strands::only(std::span<const std::pair<size_t, uint32_t>> chosen) const
     }
     return some;
   };
-  Strands result{form, are_loops, v_runs_across, keys, {}, part(points), part(across), part(uvs), part(second_uvs)};
+  Strands result{form,         are_loops, v_runs_across,   keys, {}, part(points),
+                 part(across), part(uvs), part(second_uvs)};
   for (const auto& strand : chosen) result.counts.push_back(strand.second);
   return result;
 }

@@ -35,9 +35,9 @@ struct Strands {
   Strands only(std::span<const std::pair<size_t, uint32_t>> chosen) const;
 
   CurveForm form = CurveForm::kRound;
-  bool are_loops = false;     // One that ends at its first point goes on round there.
-  bool v_runs_across = false;  // From zero to one, in the place of the v of `uvs`.
-  uint32_t keys = 1;           // They are spread evenly over the shutter.
+  bool are_loops = false;          // One that ends at its first point goes on round there.
+  bool v_runs_across = false;      // From zero to one, in the place of the v of `uvs`.
+  uint32_t keys = 1;               // They are spread evenly over the shutter.
   std::vector<uint32_t> counts;    // Of each strand's points: two or more.
   std::vector<CurvePoint> points;  // Strand after strand, and then again for each further key.
   std::vector<Vec3f> across;       // Of ribbons: a direction for each of `points`.

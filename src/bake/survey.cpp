@@ -395,7 +395,8 @@ void Survey::seal(uint64_t region_size, BakeBudget& budget) {
   for (const auto& [key, prototype] : prototypes_) {
     if (prototype.anchor) counts_ += prototype.counts();
   }
-  region_size_ = region_size != 0 ? region_size : default_region_size(geometry_bytes(), curve_segments_);
+  region_size_ =
+      region_size != 0 ? region_size : default_region_size(geometry_bytes(), curve_segments_);
   const uint64_t largest_whole = largest_whole_prototype();
   // The world's anchors hold what would have been its regions, and must divide as finely.
   const uint64_t largest_whole_anchor = prototypes_.size() > kMostCutPrototypes

@@ -131,16 +131,20 @@ class Dealer {
     const Strands& strands = mesh_.strands;
     Polygon corners;
     for (size_t point = first; point < first + count; ++point) {
-      const auto at = [&](const std::vector<Vec2f>& set) { return set.empty() ? Vec2f{} : set[point]; };
+      const auto at = [&](const std::vector<Vec2f>& set) {
+        return set.empty() ? Vec2f{} : set[point];
+      };
       const Vec2f uv = at(strands.uvs);
       for (const float v : {0.0f, 1.0f})
-        corners.push_back({.uvs = {Vec2f{uv.x, strands.v_runs_across ? v : uv.y}, at(strands.second_uvs)}});
+        corners.push_back(
+            {.uvs = {Vec2f{uv.x, strands.v_runs_across ? v : uv.y}, at(strands.second_uvs)}});
     }
     std::vector<int> place;
     for (const Axis& axis : axes_) {
       const int tile = place.emplace_back(axis.tile_of(corners));
       for (const Corner& each : corners) {
-        if ((tile >= 0 && axis.side(each, tile) < 0) || (tile < axis.tiles && axis.side(each, tile + 1) > 0))
+        if ((tile >= 0 && axis.side(each, tile) < 0) ||
+            (tile < axis.tiles && axis.side(each, tile + 1) > 0))
           return {};
       }
     }
@@ -251,8 +255,8 @@ bool is_sound(const Mesh& mesh) {
   const size_t vertices = mesh.positions.size();
   const auto fits = [&](const auto& array) { return array.empty() || array.size() == vertices; };
   const auto is_usable = [](Vec2f uv) { return is_finite(Vec3f{uv.x, uv.y, 0}); };
-  return mesh.strands.flaw() == nullptr && fits(mesh.normals) && fits(mesh.uvs) && fits(mesh.second_uvs) &&
-         std::ranges::all_of(mesh.uvs, is_usable) &&
+  return mesh.strands.flaw() == nullptr && fits(mesh.normals) && fits(mesh.uvs) &&
+         fits(mesh.second_uvs) && std::ranges::all_of(mesh.uvs, is_usable) &&
          std::ranges::all_of(mesh.second_uvs, is_usable) &&
          std::ranges::all_of(
              mesh.triangles,
@@ -307,7 +311,9 @@ void UdimSink::add_mesh(Mesh mesh, const Transform& transform, AssetKey prototyp
     return pass_on(std::move(mesh));
   FERRY_ASSERT(mesh.id == 0);
   // Only triangles can be cut at a border.
-  sweep({.material = mesh.material, .object = mesh.object, .strands = Dealer(mesh, sets, pass_on).deal_strands()},
+  sweep({.material = mesh.material,
+         .object = mesh.object,
+         .strands = Dealer(mesh, sets, pass_on).deal_strands()},
         false, [&](const Mesh& triangles) { Dealer(triangles, sets, pass_on).deal(); });
   Dealer(mesh, std::move(sets), pass_on).deal();
 }

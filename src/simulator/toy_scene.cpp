@@ -66,11 +66,13 @@ Mesh tuft(uint32_t count, float reach) {
   Strands strands{.keys = 2, .counts = std::vector<uint32_t>(count, 3)};
   for (uint32_t i = 0; i < 3 * count; ++i) {
     const Vec3f step = draw_spot(random, 0.6f) + Vec3f{0, 0.6f, 0};
-    strands.points.push_back({i % 3 == 0 ? draw_spot(random, reach) : strands.points.back().position + step, 0.15f});
+    strands.points.push_back(
+        {i % 3 == 0 ? draw_spot(random, reach) : strands.points.back().position + step, 0.15f});
   }
   for (uint32_t i = 0; i < 3 * count; ++i)
     strands.points.push_back({strands.points[i].position + draw_spot(random, 0.2f), 0.15f});
-  return {.material = std::make_shared<Material>(Material{.extras = {.hair = 1}}), .strands = std::move(strands)};
+  return {.material = std::make_shared<Material>(Material{.extras = {.hair = 1}}),
+          .strands = std::move(strands)};
 }
 
 std::vector<Mesh> crates(uint32_t count, float reach, Random& random) {

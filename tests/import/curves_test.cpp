@@ -13,7 +13,11 @@ using Rate = Curves::Rate;
 // It is a light, so that it has triangles to measure.
 Curves curve(Basis basis, Ends ends, std::vector<Vec3f> points, float width) {
   const auto count = static_cast<uint32_t>(points.size());
-  return {.basis = basis, .ends = ends, .counts = {count}, .keys = {{std::move(points), {Rate::kConstant, {width}}}}, .are_lights = true};
+  return {.basis = basis,
+          .ends = ends,
+          .counts = {count},
+          .keys = {{std::move(points), {Rate::kConstant, {width}}}},
+          .are_lights = true};
 }
 
 const std::vector<Vec3f> kAlongX = {{0, 0, 0}, {1, 0, 0}, {2, 0, 0}, {3, 0, 0}};
@@ -131,9 +135,9 @@ class PbrtTessellation : public PbrtTest {
     EXPECT_THAT(warnings, ::testing::IsEmpty());
     all.runs.clear();
     for (const auto& placed : sink->meshes) {
- all.runs.push_back(placed.mesh);
- sweep(placed.mesh, false, all.output());
-}
+      all.runs.push_back(placed.mesh);
+      sweep(placed.mesh, false, all.output());
+    }
   }
 
   Tessellated all;

@@ -189,7 +189,8 @@ TEST_F(PbrtShot, WhatIsApproximatedIsSaidOnce) {
           Material "measured" Shape "disk" "float typo" 1
           Shape "disk" "float typo" 1)");
   EXPECT_THAT(warnings, ElementsAre(HasSubstr("scene.pbrt:1: Integrator \"bdpt\""),
-                                    HasSubstr("scene.pbrt:4, 5: Shape \"disk\": \"typo\""), HasSubstr("scene.pbrt:3, 4: Material \"measured\"")));
+                                    HasSubstr("scene.pbrt:4, 5: Shape \"disk\": \"typo\""),
+                                    HasSubstr("scene.pbrt:3, 4: Material \"measured\"")));
   EXPECT_EQ(unsupported, "geometry=2,materials=2");
 }
 

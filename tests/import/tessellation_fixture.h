@@ -7,8 +7,8 @@
 #include <mutex>
 
 #include "base/units.h"
-#include "import/tessellation/cage.h"
 #include "import/curves/curves.h"
+#include "import/tessellation/cage.h"
 #include "support/temporary_folder.h"
 
 namespace ferry::testing {

@@ -90,7 +90,8 @@ Hull hull_of(const Mesh& mesh, const Transform& transform) {
   }
   const Hull of_strands = hull_of(mesh.strands);
   return hull_of(used.size() + of_strands.size(), [&](size_t index) {
-    return index < used.size() ? place(used[index]) : transform.point(of_strands[index - used.size()]);
+    return index < used.size() ? place(used[index])
+                               : transform.point(of_strands[index - used.size()]);
   });
 }
 

@@ -12,7 +12,8 @@ uint64_t bytes_held_by(const Mesh& mesh) {
   // Which covers its arrays for each vertex, and a material of its own.
   constexpr uint64_t kPerVertex = 40;
   constexpr uint64_t kPerMesh = 1024;
-  return kPerMesh + mesh.positions.capacity() * kPerVertex + allocated_bytes(mesh.triangles) + mesh.strands.bytes();
+  return kPerMesh + mesh.positions.capacity() * kPerVertex + allocated_bytes(mesh.triangles) +
+         mesh.strands.bytes();
 }
 
 uint64_t hash_of_primitives(const PlacedMesh& mesh, AssetKey prototype) {

@@ -76,7 +76,8 @@ void arrange(std::type_identity<LooseSegment>, const Bvh&, RegionDraft& draft) {
     const StoredSegment one(view, ref.point());
     Group& group = by_time[{one.run().spans, static_cast<uint16_t>(one.span())}];
     group.segments.push_back(ref);
-    group.box.add(box_of(std::array{one.point(0, 1), one.point(0, 2), one.point(1, 1), one.point(1, 2)}));
+    group.box.add(
+        box_of(std::array{one.point(0, 1), one.point(0, 2), one.point(1, 1), one.point(1, 2)}));
   }
   std::vector<Box> boxes;
   for (const auto& [time, group] : by_time) {

@@ -14,9 +14,7 @@ Floats fused(Floats a, Floats b, Floats c) {
   return Floats(_mm256_fmadd_ps(a.native(), b.native(), c.native()));
 }
 
-Floats fused_dot(const WideVec3& a, Vec3f b) {
-  return fused(a.x, b.x, fused(a.y, b.y, a.z * b.z));
-}
+Floats fused_dot(const WideVec3& a, Vec3f b) { return fused(a.x, b.x, fused(a.y, b.y, a.z * b.z)); }
 
 }  // namespace
 
@@ -109,7 +107,9 @@ CurveSearch::CurveSearch(const CurveTree& tree, const CurveNode* nodes, const Se
     const CurvePoint* ends = points_ + segment.point();
     const Floats early(_mm256_loadu_ps(&ends->position.x));
     const Floats late(_mm256_loadu_ps(&ends[segment.stride()].position.x));
-    rows[lane] = fused(late - early, time_, early - Floats(_mm256_setr_ps(center_.x, center_.y, center_.z, 0, center_.x, center_.y, center_.z, 0)));
+    rows[lane] = fused(late - early, time_,
+                       early - Floats(_mm256_setr_ps(center_.x, center_.y, center_.z, 0, center_.x,
+                                                     center_.y, center_.z, 0)));
   }
   const PerLane<Floats> columns = transposed(rows);
   const WideVec3 first{columns[0], columns[1], columns[2]};
@@ -138,8 +138,8 @@ CurveSearch::CurveSearch(const CurveTree& tree, const CurveNode* nodes, const Se
   const auto taken = static_cast<uint32_t>(min(size_, kAtOnce));
   size_t size = size_ - taken;
   const __m256i links = load_words(&links_[size].bits);
-  const uint32_t in_reach = _bzhi_u32(
-      ~(Words(bits_of(far) | kLaneBits) < Words(load_words(&keys_[size]))).bits(), taken);
+  const uint32_t in_reach =
+      _bzhi_u32(~(Words(bits_of(far) | kLaneBits) < Words(load_words(&keys_[size]))).bits(), taken);
   const uint32_t are_inner = ((Words(links) & 15) == 0).bits();
   const int inner_count = store_lanes(links, in_reach & are_inner, inner.data());
   const int leaf_count = store_lanes(links, in_reach & ~are_inner, leaves.data());

@@ -70,8 +70,11 @@ class Builder {
   Basis basis_along(std::span<const SegmentRef> segments) const {
     Vec3d sum;
     for (const SegmentRef segment : segments) {
-      const auto step = [&](uint32_t at) { return points_[at + 1].position - points_[at].position; };
-      const Vec3d axis = to_double(step(segment.point()) + step(segment.point() + segment.stride()));
+      const auto step = [&](uint32_t at) {
+        return points_[at + 1].position - points_[at].position;
+      };
+      const Vec3d axis =
+          to_double(step(segment.point()) + step(segment.point() + segment.stride()));
       sum += axis * copysign(1.0, dot(axis, sum));
     }
     return Basis::around(to_float(normalize_or(sum, {0, 0, 1})));

@@ -75,7 +75,9 @@ void tessellate(const Curves& curves, Workspace workspace, const MeshOutput& out
   check(curves, batches.back());
   const auto pour = [&](size_t threads, const MeshOutput& take) {
     for_each_batch(batches.size() - 1, 1, threads, [&](size_t batch, size_t next) {
-      const auto number = [&](size_t of) { return batches[of].values_before(Curves::Rate::kUniform); };
+      const auto number = [&](size_t of) {
+        return batches[of].values_before(Curves::Rate::kUniform);
+      };
       Mesh mesh{.material = curves.material,
                 .object = curves.object,
                 .strands = flatten(curves, batches[batch], number(next) - number(batch))};

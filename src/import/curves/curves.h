@@ -43,8 +43,8 @@ struct Curves {
 
 // Cuts curves into straight segments, and gives them out as Strands, on the threads of the calling
 // TBB arena. Only triangles can be displaced, or be sampled as lights, so such curves become those.
-// Displaced ones are one cage, and only they use the workspace. Throws BadInput if a count is wrong,
-// a number is not finite, or that cage does not fit.
+// Displaced ones are one cage, and only they use the workspace. Throws BadInput if a count is
+// wrong, a number is not finite, or that cage does not fit.
 void tessellate(const Curves& curves, Workspace workspace, const MeshOutput& output);
 
 }  // namespace ferry

@@ -53,7 +53,8 @@ class Flattener {
     return ((key.*member).values.empty() ? curves_.keys[0] : key).*member;
   }
   Vec3d normal_at(const Key& key, int64_t span, double t) const {
-    return normalize_or(to_double(spline_.value(own_or_first(key, &Key::normals), span, t, {})), {});
+    return normalize_or(to_double(spline_.value(own_or_first(key, &Key::normals), span, t, {})),
+                        {});
   }
 
   // A chord has a direction even where points coincide and the derivative is zero.

@@ -53,15 +53,16 @@ class Sweep {
       const Bend bend = bend_at(first, number);
       // A tube's frame turns no more than it must.
       const Vec3d mirror = normalize_or(frame.normal + bend.along(), {});
-      frame = bend.frame(is_tube_ ? frame.tangent - mirror * (2 * dot(frame.tangent, mirror))
-                                  : cross(to_double(strands_.across[first + number]), bend.along()));
+      frame =
+          bend.frame(is_tube_ ? frame.tangent - mirror * (2 * dot(frame.tangent, mirror))
+                              : cross(to_double(strands_.across[first + number]), bend.along()));
       add_ring(strands_.points[first + number], number, bend, frame, all);
     }
     const size_t last = all.size() - sides_ - 1;
     if (is_closed_ && is_tube_) close(std::span(all).first(sides_), std::span(all).subspan(last));
     if (!has_caps()) return all;
-    for (const auto& [ring, outward] : {std::pair(size_t{0}, -bend_at(first, 0).along()),
-                                        std::pair(last, frame.normal)}) {
+    for (const auto& [ring, outward] :
+         {std::pair(size_t{0}, -bend_at(first, 0).along()), std::pair(last, frame.normal)}) {
       for (uint32_t i = 0; i < sides_; ++i) {
         all.push_back(all[ring + i]);
         all.back().normal = to_float(outward);
@@ -76,7 +77,8 @@ class Sweep {
   uint32_t count_sides() const {
     const std::span points = std::span(strands_.points).subspan(first_, count_);
     double total = 0;
-    for (size_t i = 1; i < count_; ++i) total += length(points[i].position - points[i - 1].position);
+    for (size_t i = 1; i < count_; ++i)
+      total += length(points[i].position - points[i - 1].position);
     const double widest = 2.0 * std::ranges::max(points, {}, &CurvePoint::radius).radius;
     return static_cast<uint32_t>(clamp<double>(64 * sqrt(widest / total), kLeastSides, kMostSides));
   }

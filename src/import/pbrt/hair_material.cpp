@@ -16,7 +16,8 @@ Rgb transmittance(Rgb absorption, Rgb, Rgb) {
 }
 
 Rgb through_pigments(Rgb dark, Rgb red, Rgb) {
-  return transmittance(Rgb{0.419f, 0.697f, 1.37f} * dark.g + Rgb{0.187f, 0.4f, 1.05f} * red.g, {}, {});
+  return transmittance(Rgb{0.419f, 0.697f, 1.37f} * dark.g + Rgb{0.187f, 0.4f, 1.05f} * red.g, {},
+                       {});
 }
 
 // pbrt takes the first of the three ways that is given.

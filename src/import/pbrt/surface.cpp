@@ -66,9 +66,9 @@ Rgb edge_tint(Rgb eta, Rgb k, Rgb) {
 bool is_zero(const Texture* texture) { return texture->is_constant(0); }
 
 bool is_matte(const Surface& s) {
-  return s.hair.empty() && std::ranges::all_of(
-      std::array{&s.metalness, &s.specular_weight, &s.transmission_weight, &s.coat_weight},
-      is_zero);
+  return s.hair.empty() && std::ranges::all_of(std::array{&s.metalness, &s.specular_weight,
+                                                          &s.transmission_weight, &s.coat_weight},
+                                               is_zero);
 }
 
 }  // namespace

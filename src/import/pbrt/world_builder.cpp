@@ -163,13 +163,16 @@ void WorldBuilder::add_shape(Statement& shape, ShapeArrays arrays, ShapeSetting 
   shape.report_unused(context_, Unsupported::kGeometry);
 }
 
-void WorldBuilder::add_curve(Statement& shape, const SourceMesh& arrays, const ShapeSetting& setting) {
+void WorldBuilder::add_curve(Statement& shape, const SourceMesh& arrays,
+                             const ShapeSetting& setting) {
   std::pair<Curves, Vec3d> curve = read_curve(shape, arrays);
   curve.first.material = setting.surface.to_material(context_.sink);
   std::vector<Mesh> meshes;
-  setting.place.blame([&] { tessellate(curve.first, {}, [&](Mesh mesh) { meshes.push_back(std::move(mesh)); }); });
+  setting.place.blame(
+      [&] { tessellate(curve.first, {}, [&](Mesh mesh) { meshes.push_back(std::move(mesh)); }); });
   for (Mesh& mesh : meshes) {
-    context_.sink.add_mesh(std::move(mesh), placing(curve.second, setting.to_world), setting.prototype, setting.place.text());
+    context_.sink.add_mesh(std::move(mesh), placing(curve.second, setting.to_world),
+                           setting.prototype, setting.place.text());
   }
 }
 

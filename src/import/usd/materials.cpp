@@ -84,7 +84,8 @@ void Materials::bind_vertex_colors(const Json& fields, Material& material) {
     std::array layers = is_wide ? wide_vertex_color_layers() : vertex_color_layers();
     if (!Row::kIsColor) layers[place].binding.channel = static_cast<uint8_t>(place);
     for (size_t channel = 0; channel < layers.size(); ++channel) {
-      if (Row::kIsColor || channel == place) bind(layers[channel], parameter.rules.target, material);
+      if (Row::kIsColor || channel == place)
+        bind(layers[channel], parameter.rules.target, material);
     }
   });
 }

@@ -64,7 +64,8 @@ Material patchwork() {
                      .fuzz_color = {0.9f, 0.3f, 0.6f},
                      .fuzz_roughness = 0.9f}};
   for_each_parameter([&]<typename Row>(const Row& parameter) {
-    if (!Row::kIsFlag && parameter.rules.target >= TextureTarget::kOfFirstRow && !parameter.name.starts_with("hair"))
+    if (!Row::kIsFlag && parameter.rules.target >= TextureTarget::kOfFirstRow &&
+        !parameter.name.starts_with("hair"))
       material.bindings.push_back(bind(kData, parameter.rules.target, parameter.row % 4));
   });
   return material;
@@ -73,11 +74,22 @@ Material patchwork() {
 // The same for the parameters of hair.
 Material fur() {
   Material material{.name = "fur",
-                    .extras = {.hair = 1, .hair_color = {0.9f, 0.8f, 0.7f}, .hair_transmittance = {0.9f, 0.95f, 0.85f},
-                               .hair_melanin = 0.3f, .hair_redness = 0.9f, .hair_eumelanin_color = {0.9f, 0.8f, 0.6f},
-                               .hair_pheomelanin_color = {0.95f, 0.6f, 0.5f}, .hair_roughness = 0.8f, .hair_radial_roughness = 0.9f,
-                               .hair_tt_scale = 1.5f, .hair_trt_scale = 3, .hair_tt_radial_scale = 2, .hair_trt_radial_scale = 3,
-                               .hair_tilt = 0.03f, .hair_r_tint = {0.9f, 0.7f, 0.8f}, .hair_tt_tint = {0.8f, 0.9f, 0.95f},
+                    .extras = {.hair = 1,
+                               .hair_color = {0.9f, 0.8f, 0.7f},
+                               .hair_transmittance = {0.9f, 0.95f, 0.85f},
+                               .hair_melanin = 0.3f,
+                               .hair_redness = 0.9f,
+                               .hair_eumelanin_color = {0.9f, 0.8f, 0.6f},
+                               .hair_pheomelanin_color = {0.95f, 0.6f, 0.5f},
+                               .hair_roughness = 0.8f,
+                               .hair_radial_roughness = 0.9f,
+                               .hair_tt_scale = 1.5f,
+                               .hair_trt_scale = 3,
+                               .hair_tt_radial_scale = 2,
+                               .hair_trt_radial_scale = 3,
+                               .hair_tilt = 0.03f,
+                               .hair_r_tint = {0.9f, 0.7f, 0.8f},
+                               .hair_tt_tint = {0.8f, 0.9f, 0.95f},
                                .hair_trt_tint = {0.95f, 0.9f, 0.8f}}};
   for_each_parameter([&]<typename Row>(const Row& parameter) {
     if (!Row::kIsFlag && parameter.name.starts_with("hair"))
@@ -179,11 +191,13 @@ Mesh stone(size_t number, const Material& material, const Transform& transform) 
 Mesh tuft(CurveForm form, uint32_t keys, const Material& material) {
   Random random(keys);
   const auto near = [&](float reach) {
-    return Vec3f{random.uniform(-reach, reach), random.uniform(-0.1f, 0.1f), random.uniform(-reach, reach)};
+    return Vec3f{random.uniform(-reach, reach), random.uniform(-0.1f, 0.1f),
+                 random.uniform(-reach, reach)};
   };
   Strands strands{.form = form, .v_runs_across = keys == 1, .keys = keys, .counts = {4, 2}};
   for (uint32_t i = 0; i < 6 * keys; ++i) {
-    const Vec3f position = i < 6 ? near(2) + Vec3f{0, 1.2f, 0} : strands.points[i - 6].position + near(0.3f);
+    const Vec3f position =
+        i < 6 ? near(2) + Vec3f{0, 1.2f, 0} : strands.points[i - 6].position + near(0.3f);
     strands.points.push_back({position, random.uniform(0.05f, 0.2f)});
     if (form == CurveForm::kRibbon) strands.across.push_back(near(1));
     if (i < 6) strands.uvs.push_back({position.x, position.z});
@@ -237,7 +251,8 @@ std::vector<Mesh> ProbeScene::meshes() const {
   const Material& hair = *std::ranges::find(materials, "fur", &Material::name);
   all.push_back(tuft(CurveForm::kRound, 3, hair));
   all.push_back(tuft(CurveForm::kFlat, 1, hair));
-  all.push_back(tuft(CurveForm::kRibbon, 2, *std::ranges::find(materials, "leaf", &Material::name)));
+  all.push_back(
+      tuft(CurveForm::kRibbon, 2, *std::ranges::find(materials, "leaf", &Material::name)));
   return all;
 }
 

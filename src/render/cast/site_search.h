@@ -33,13 +33,13 @@ class SiteSearch {
 
   // The second fetch reads what the first brings.
   void fetch_leaf() const {
-    Primitives::with(kind_, [&]<typename Kind>() {
-      Kind::fetch_leaf(*where_.region, at_.index());
-    });
+    Primitives::with(kind_,
+                     [&]<typename Kind>() { Kind::fetch_leaf(*where_.region, at_.index()); });
   }
   void fetch_lanes() const {
     Primitives::with(kind_, [&]<typename Kind>() {
-      if constexpr (!kSearchesItself<Kind>) Kind::fetch_lanes(*where_.region, at_.index(), at_.count());
+      if constexpr (!kSearchesItself<Kind>)
+        Kind::fetch_lanes(*where_.region, at_.index(), at_.count());
     });
   }
 

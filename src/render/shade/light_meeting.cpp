@@ -55,7 +55,8 @@ Hit LightMeeting::first_met(const PathRay& path, const Hit& in_scene) const {
       path.kind() == RayKind::kSpread)
     return hit;
   source_.release_geometry();
-  const HitPrimitive primitive(source_.geometry_of(in_scene), in_scene, ferry::traits_of(frame_, path));
+  const HitPrimitive primitive(source_.geometry_of(in_scene), in_scene,
+                               ferry::traits_of(frame_, path));
   return hides_shot_light(frame_, path.ray, primitive, light_of(hit)) ? in_scene : hit;
 }
 

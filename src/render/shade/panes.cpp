@@ -10,7 +10,7 @@ PathRay retrace(const ShadowRay& shadow) {
           .role = PathRay::Role::kRetrace,
           .passes = shadow.passes,
           .retrace = {shadow.distance, shadow.label},
- .leaves_fibre = shadow.leaves_fibre};
+          .leaves_fibre = shadow.leaves_fibre};
 }
 
 Contribution light_of_retraced(const Frame& frame, const PathRay& path) {

@@ -89,8 +89,10 @@ bool find_materials(const PerLane<HitPrimitive>& primitives, Surfaces& surfaces)
   if (surfaces.second_uvs) place(*surfaces.second_uvs);
   if (surfaces.fibres) {
     auto& [tangent, round_normal] = *surfaces.fibres;
-    tangent = select(lanes, to_float(normalize(to_double(m).inverse() * to_double(tangent))), tangent);
-    round_normal = select(lanes, normalize_or(m.transposed_times(round_normal), normal), round_normal);
+    tangent =
+        select(lanes, to_float(normalize(to_double(m).inverse() * to_double(tangent))), tangent);
+    round_normal =
+        select(lanes, normalize_or(m.transposed_times(round_normal), normal), round_normal);
   }
   return select(lanes, 1 / to_float(length(stretched)), 1);
 }
@@ -133,7 +135,11 @@ void find_starts(SurfacePoints& point, const WideRay& rays, AnchorGrid grid,
 }  // namespace
 
 HitPrimitive::HitPrimitive(const SiteGeometry& geometry, const Hit& hit, const RayTraits& of_ray)
-    : region(&geometry.region.geometry()), pose(nullptr), number(hit.primitive), kind(hit.primitive_kind), traits(of_ray) {
+    : region(&geometry.region.geometry()),
+      pose(nullptr),
+      number(hit.primitive),
+      kind(hit.primitive_kind),
+      traits(of_ray) {
   FERRY_ASSERT(hit.is_primitive() && hit.site == geometry.site);
   if (geometry.instance != nullptr) {
     pose = &geometry.instance->pose;

@@ -80,7 +80,7 @@ struct Surfaces {
   Floats bulge;
   UvPoints uvs;                        // Worked out only if some lane has textures or extras.
   std::optional<UvPoints> second_uvs;  // Only with `has_extras`.
-  std::optional<Fibres> fibres;  // Only on curves.
+  std::optional<Fibres> fibres;        // Only on curves.
   PerLane<const RegionMaterial*> materials;
   PerLane<NameKey> objects;
   PerLane<std::span<const TextureBinding>> bindings;

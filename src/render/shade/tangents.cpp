@@ -41,11 +41,13 @@ void find_fibres(const Surfaces& surfaces, TexturedSurfaces& textured) {
   }
 }
 
-void follow_fibres(Mask lanes, const WideVec3& tangent, const WideVec3& wo, BasisOf<Floats>& basis) {
+void follow_fibres(Mask lanes, const WideVec3& tangent, const WideVec3& wo,
+                   BasisOf<Floats>& basis) {
   const BasisOf<Floats> round = BasisOf<Floats>::around(tangent);
   const WideVec3 facing = round.to_world(
       normalize_or(WideVec3{dot(wo, round.tangent), dot(wo, round.bitangent), 0}, {1, 0, 0}));
-  basis = {select(lanes, tangent, basis.tangent), select(lanes, cross(facing, tangent), basis.bitangent),
+  basis = {select(lanes, tangent, basis.tangent),
+           select(lanes, cross(facing, tangent), basis.bitangent),
            select(lanes, facing, basis.normal)};
 }
 

@@ -14,8 +14,8 @@ WideVec3 find_tangents(const UvPoints& uvs, const WideVec3& normal,
 // Turns the basis about its normal, toward the tangent, in the lanes that are anisotropic.
 void follow_tangents(const TexturedSurfaces& surfaces, BasisOf<Floats>& basis);
 
-// Gives hair the tangent and the normal of its fibre. Any surface but a curve stands for fibres that
-// run the way that u grows.
+// Gives hair the tangent and the normal of its fibre. Any surface but a curve stands for fibres
+// that run the way that u grows.
 void find_fibres(const Surfaces& surfaces, TexturedSurfaces& textured);
 
 // Gives those lanes the basis of HairLobe.

@@ -33,7 +33,7 @@ struct TexturedSurfaces {
   Mask panes;  // Sheets of glass that were smooth until `regularize` made them rough.
   std::optional<PerLane<SurfaceExtras>> extras;  // Nothing stands for the defaults.
   WideVec3 tangent;                              // Only with `extras`: see `find_tangents`.
-  WideVec3 round_normal;  // Only for hair: see `find_fibres`.
+  WideVec3 round_normal;                         // Only for hair: see `find_fibres`.
 };
 
 // Makes the lookups of eight hits together, and remembers them for any hit that lacks a page.

@@ -41,7 +41,8 @@ WideVec3 top_normal(const TexturedSurfaces& surfaces) {
 
 // About a shading normal on the viewer's `side`.
 BasisOf<Floats> shading_basis(const TexturedSurfaces& surfaces, const WideVec3& normal,
-                              const WideVec3& geometric, Floats side, const WideVec3& wo, Mask hair = false) {
+                              const WideVec3& geometric, Floats side, const WideVec3& wo,
+                              Mask hair = false) {
   auto basis = BasisOf<Floats>::around(keep_reflection_above(normal * side, geometric * side, wo));
   if (surfaces.extras) follow_tangents(surfaces, basis);
   if (any(hair)) follow_fibres(hair, surfaces.tangent, wo, basis);
@@ -124,7 +125,8 @@ Vertices::Vertices(const Frame& frame, const Packet& packet, Mask lanes, const S
                            -packet.ray.direction, hair_)),
       bsdf_(lanes && !hair_, surfaces.parameters, local_wo(), side_ > 0, surfaces.panes,
             surfaces.extras ? &*surfaces.extras : nullptr, tilted_base(surfaces)),
-      receiver_normal_(select(bsdf_.spreads_through() || hair_, 0, Octahedral<8>::encode(basis_.normal))),
+      receiver_normal_(
+          select(bsdf_.spreads_through() || hair_, 0, Octahedral<8>::encode(basis_.normal))),
       unlinked_(unlinked),
       unblocked_(unblocked),
       sampler_(packet.sampler(frame)) {
@@ -273,7 +275,8 @@ Mask Vertices::sample_lights(Texturing& texturing) const {
     ShadowRay shadow{.ray = in_lane(rays, lane),
                      .passes = passes[lane],
                      .distance = light.distance[lane],
-                     .light = in_lane(arriving, lane), .leaves_fibre = hair_[lane]};
+                     .light = in_lane(arriving, lane),
+                     .leaves_fibre = hair_[lane]};
     if (lifted[lane])
       shadow.step = {static_cast<uint16_t>(lift[lane]), bulge_[lane] * (1 - 0x1p-16f)};
     if (moved[lane]) aim_again(shadow, in_lane(near_side, lane).start());

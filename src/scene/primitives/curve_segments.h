@@ -7,8 +7,8 @@
 
 namespace ferry {
 
-// A region's curves, as traversal sees them. A leaf of `nodes` is a whole CurveTree, and a primitive
-// is a StoredSegment.
+// A region's curves, as traversal sees them. A leaf of `nodes` is a whole CurveTree, and a
+// primitive is a StoredSegment.
 class CurveSegments {
  public:
   struct Record {
@@ -57,7 +57,8 @@ class CurveSegments {
 
   static CurveSurface surface(const StoredSegment& segment, const Ray& ray,
                               const RayTraits& traits) {
-    return {segment.at(KeyPair::at(traits.time, segment.run().spans + 1).weight), ray, traits.leaves_fibre};
+    return {segment.at(KeyPair::at(traits.time, segment.run().spans + 1).weight), ray,
+            traits.leaves_fibre};
   }
   static Vec2f uv(const StoredSegment& segment, const CurveSurface& surface, uint8_t uv_set) {
     const Vec2f first = segment.uv(uv_set, 0);

@@ -15,8 +15,12 @@ class Triangles {
 
   static std::span<const BvhNode> nodes(const Region& region) { return region.triangle_nodes; }
   static std::span<const Record> records(const Region& region) { return region.triangles; }
-  static void fetch_leaf(const Region& region, uint32_t first) { prefetch_all<kMaxLeafItems * sizeof(Record)>(&region.triangles[first]); }
-  static bool holds(const Region& region, uint32_t primitive) { return primitive < region.triangles.size(); }
+  static void fetch_leaf(const Region& region, uint32_t first) {
+    prefetch_all<kMaxLeafItems * sizeof(Record)>(&region.triangles[first]);
+  }
+  static bool holds(const Region& region, uint32_t primitive) {
+    return primitive < region.triangles.size();
+  }
 
   [[gnu::always_inline]] static Lanes lanes(const Region& region, uint32_t first, uint32_t count) {
     const Leaf leaf{&region.triangles[first], count, region.vertices.data()};
@@ -83,11 +87,13 @@ class Triangles {
   }
 
   // For cut-outs. Of neighbours that a ray hits in one point, only one owns it.
-  static Vec2f uv(const Region& region, const Record& triangle, const Ray& ray, uint8_t uv_set, const RayTraits&) {
+  static Vec2f uv(const Region& region, const Record& triangle, const Ray& ray, uint8_t uv_set,
+                  const RayTraits&) {
     return interpolate(region.corner_uvs(triangle, uv_set),
                        to_float(barycentric_weights(ray, region.corners(triangle))));
   }
-  static bool owns(const Region& region, const Record& triangle, const TriangleRay& ray, const RayTraits&) {
+  static bool owns(const Region& region, const Record& triangle, const TriangleRay& ray,
+                   const RayTraits&) {
     return owns_ray(ray, region.corners(triangle));
   }
   // For ties: a hash of all that it has at its corners.

@@ -44,7 +44,8 @@ Bsdf::Bsdf(Mask lanes, const PerLane<SurfaceParameters>& surfaces, const WideVec
 }
 
 void Bsdf::add_hair(Mask lanes, const WideVec3& wo, Floats offset,
-                    const PerLane<SurfaceParameters>& surfaces, const PerLane<SurfaceExtras>& extras) {
+                    const PerLane<SurfaceParameters>& surfaces,
+                    const PerLane<SurfaceExtras>& extras) {
   hair_.emplace(lanes, wo, offset, surfaces, extras);
   total_importance_ = select(lanes, 1, total_importance_);
   spreads_ = spreads_ || lanes;

@@ -175,13 +175,14 @@ Floats HairLobe::Fan::density(Floats turns) const {
   }
 
   const Floats drop = -cone.variance * elementary::log(1 - u.y + u.y * cone.tail);
-  const Floats aside = safe_sqrt(drop * (2 - drop)) * elementary::sin_cos_turns(saturate(left) / 2).cos;
+  const Floats aside =
+      safe_sqrt(drop * (2 - drop)) * elementary::sin_cos_turns(saturate(left) / 2).cos;
   const Floats sine = clamp((1 - drop) * cone.sine + aside * cone.cosine, -1, 1);
 
   const Floats kept = 1 - 2 * fan.tail;
   const Floats odds = (fan.tail + u.x * kept) / (fan.tail + (1 - u.x) * kept);
-  const auto round = elementary::sin_cos_turns(
-      select(is_even, u.x, fan.peak + fan.scale * elementary::log(odds)));
+  const auto round =
+      elementary::sin_cos_turns(select(is_even, u.x, fan.peak + fan.scale * elementary::log(odds)));
   return {lanes_, {sine, other_leg(sine) * round.sin, other_leg(sine) * round.cos}};
 }
 

@@ -6,8 +6,8 @@
 namespace ferry {
 
 // All that a fibre scatters, by the model of Chiang, Bitterli, Tappan and Burley (2016). The fibre
-// runs along +x toward its tip, and wo lies in the plane of x and +z. It has no layer above or below
-// it, and one that absorbs nothing loses no light.
+// runs along +x toward its tip, and wo lies in the plane of x and +z. It has no layer above or
+// below it, and one that absorbs nothing loses no light.
 class HairLobe {
  public:
   // `offset` is where the ray met the fibre, from -1 to 1 along y.

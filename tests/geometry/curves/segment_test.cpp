@@ -28,7 +28,8 @@ struct Chain {
     constexpr int kRays = 200'000;
     int hits = 0;
     for (int i = 0; i < kRays; ++i) {
-      const Vec3d start{4 * (i + 0.5) / kRays - 2, 4 * std::fmod(i * std::numbers::phi, 1) - 2, height};
+      const Vec3d start{4 * (i + 0.5) / kRays - 2, 4 * std::fmod(i * std::numbers::phi, 1) - 2,
+                        height};
       hits += meet({to_float(start), {0, 0, -3}}) ? 1 : 0;
     }
     return 16.0 * hits / kRays;
@@ -48,8 +49,8 @@ Ray beyond(const Ray& ray, const CurveHit& hit, Vec3f direction) {
 }
 
 // It tapers both ways, runs straight on at one joint, and turns sharply at another.
-const std::vector<CurvePoint> kCrooked = {{{-1, 0, 0}, 0.05f},   {{-0.5f, 0, 0}, 0.2f},
-                                          {{0, 0, 0}, 0.2f},     {{0.4f, 0.05f, 0}, 0.1f},
+const std::vector<CurvePoint> kCrooked = {{{-1, 0, 0}, 0.05f},         {{-0.5f, 0, 0}, 0.2f},
+                                          {{0, 0, 0}, 0.2f},           {{0.4f, 0.05f, 0}, 0.1f},
                                           {{0.5f, 0.8f, 0.3f}, 0.15f}, {{0, 0.9f, 0.6f}, 0}};
 
 TEST(CurveSegment, EachFormCoversTheAreaThatItShouldFromNearAndFar) {
@@ -76,7 +77,8 @@ TEST(CurveSegment, ARayEntersAndLeavesATubeByTurnsAndEndsOutside) {
   for (int i = 0; i < 200'000; ++i) {
     const Vec3f direction = any_direction(uniform);
     const CurvePoint& joint = kCrooked[i % kCrooked.size()];
-    Ray ray{joint.position + any_direction(uniform) * (joint.radius + 0.01f) - direction * 5, direction};
+    Ray ray{joint.position + any_direction(uniform) * (joint.radius + 0.01f) - direction * 5,
+            direction};
     bool is_inside = false;
     while (const std::optional<CurveHit> hit = tube.meet(ray)) {
       ASSERT_EQ(dot(hit->normal, to_double(direction)) > 0, is_inside) << i;

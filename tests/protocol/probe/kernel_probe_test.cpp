@@ -29,7 +29,8 @@ TEST(KernelProbe, NoticesTheLastBitOfAnyMaterialsColour) {
   for (size_t i = 0; i < materials.size(); ++i) {
     EXPECT_TRUE(shows([&](ProbeScene& scene) {
       Material& material = scene.materials[i];
- Rgb& color = material.extras.hair != 0 ? material.extras.hair_r_tint : material.parameters.base_color;
+      Rgb& color =
+          material.extras.hair != 0 ? material.extras.hair_r_tint : material.parameters.base_color;
       for (int channel = 0; channel < 3; ++channel)
         color[channel] = std::nextafter(color[channel], 0.0f);
     })) << materials[i].name;

@@ -29,7 +29,8 @@ Mesh grown(const Groom& groom) {
     for (uint32_t hair = 0; hair < groom.hairs; ++hair) {
       Vec3f at = jitter(uniform) + Vec3f{0.05f, 0, 0} * to_float(key * key);
       for (uint32_t point = 0; point < groom.points; ++point) {
-        strands.points.push_back({groom.middle + at * groom.size, groom.size * groom.radius * (0.5f + uniform())});
+        strands.points.push_back(
+            {groom.middle + at * groom.size, groom.size * groom.radius * (0.5f + uniform())});
         if (groom.form == CurveForm::kRibbon) strands.across.push_back(jitter(uniform));
         if (key == 0) strands.uvs.push_back({to_float(hair), to_float(hair % 2 * point)});
         at += (hair % 4 == 0 ? Vec3f{0, 1, 0} : Vec3f{1, 1, to_float(key)} + jitter(uniform)) *
@@ -56,10 +57,12 @@ Found nearest_of_all(const Region& region, const Ray& ray, float time) {
   Found nearest{kInfinity, 0};
   for (const SegmentRef ref : region.curves.segments) {
     const StoredSegment segment(region.curves, ref.point());
-    const float own_time = time * static_cast<float>(segment.run().spans) - to_float(segment.span());
+    const float own_time =
+        time * static_cast<float>(segment.run().spans) - to_float(segment.span());
     if (own_time < 0 || own_time >= 1) continue;
     if (const std::optional<CurveHit> hit = meet(segment.at(own_time), ray, false))
-      nearest = std::min(nearest, {to_float(hit->distance), CurveSegments::records(region)[ref.point()].index});
+      nearest = std::min(
+          nearest, {to_float(hit->distance), CurveSegments::records(region)[ref.point()].index});
   }
   return nearest;
 }
@@ -71,10 +74,12 @@ void search(const Region& region, const Ray& ray, float time, Found& nearest) {
     nearest = std::min(nearest, {distance, CurveSegments::records(region)[primitive].index});
     return false;
   };
-  walk_bvh(CurveSegments::nodes(region), aimed.slab, nearest.first, [&](uint32_t first, uint32_t count) {
-    CurveSegments::search_leaf(region, first, count, {aimed, nearest.first, traits, 0, Goal::kClosestHit}, offer);
-    return Walk::kContinue;
-  });
+  walk_bvh(CurveSegments::nodes(region), aimed.slab, nearest.first,
+           [&](uint32_t first, uint32_t count) {
+             CurveSegments::search_leaf(
+                 region, first, count, {aimed, nearest.first, traits, 0, Goal::kClosestHit}, offer);
+             return Walk::kContinue;
+           });
 }
 
 TEST(CurveSegments, NoTreeAndNoCutChangesAHit) {
@@ -99,15 +104,18 @@ TEST(CurveSegments, NoTreeAndNoCutChangesAHit) {
       const CurveSegment segment = stored.at(own_time);
       Vec3f direction = jitter(uniform);
       if (i % 5 < 2) direction = {to_float(i % 5), -to_float(1 - i % 5), 0};
-      const Vec3d aside = to_double(normalize(cross(direction, i % 7 == 0 ? Vec3f{0, 0, 1} : jitter(uniform))));
-      const Vec3d target = segment.points[1] + aside * (segment.radii[1] * (1 - std::exp2(-30.0 * uniform())));
+      const Vec3d aside =
+          to_double(normalize(cross(direction, i % 7 == 0 ? Vec3f{0, 0, 1} : jitter(uniform))));
+      const Vec3d target =
+          segment.points[1] + aside * (segment.radii[1] * (1 - std::exp2(-30.0 * uniform())));
       const double distance = groom.size * std::exp2(30.0 * square(uniform()) - 10);
       const Ray ray = ray_from(target - to_double(direction) * distance, direction, true);
 
       const Found expected = nearest_of_all(*whole[0], ray, time);
       hits += expected.first < kInfinity ? 1 : 0;
       for (const auto* regions : {&whole, &parts}) {
-        Found found{i % 2 == 0 ? kInfinity : expected.first, expected.first < kInfinity ? UINT32_MAX : 0};
+        Found found{i % 2 == 0 ? kInfinity : expected.first,
+                    expected.first < kInfinity ? UINT32_MAX : 0};
         for (const auto& region : *regions) search(*region, ray, time, found);
         ASSERT_EQ(found, expected) << "groom " << &groom - kGrooms << ", ray " << i;
       }
@@ -124,7 +132,8 @@ TEST(CurveSegments, AMovingHairOfSixPointsTakesUnder500Bytes) {
 }
 
 TEST(CurveSegments, AnyOfThemComeOutOfAChunkAsTheyWentIn) {
-  for (const Groom& groom : {Groom{}, Groom{.form = CurveForm::kRibbon, .keys = 5, .hairs = 6, .points = 200}}) {
+  for (const Groom& groom :
+       {Groom{}, Groom{.form = CurveForm::kRibbon, .keys = 5, .hairs = 6, .points = 200}}) {
     const Mesh mesh = grown(groom);
     const Transform turn = Transform::rotate(30, {1, 2, 3});
     MaterialTable table;
@@ -132,7 +141,8 @@ TEST(CurveSegments, AnyOfThemComeOutOfAChunkAsTheyWentIn) {
     std::vector<LooseSegment> sent;
     PlacedMesh(mesh, turn, table, "a groom").settle({}, [&]<typename T>(std::span<const T> batch) {
       if constexpr (std::is_same_v<T, LooseSegment>)
-        std::ranges::copy_if(batch, std::back_inserter(sent), [&](auto&) { return uniform() < 0.7f; });
+        std::ranges::copy_if(batch, std::back_inserter(sent),
+                             [&](auto&) { return uniform() < 0.7f; });
     });
     SectionWriter writer("FerryTs1");
     Numbering<uint64_t> materials(0);

@@ -52,7 +52,8 @@ class Fibre {
 TEST(HairLobe, AClearFibreLosesNoLight) {
   for (const float roughness : {0.25f, 0.6f, 1.0f}) {
     for (const auto& [sine, offset] : {std::pair(0.0f, 0.0f), {0.6f, -0.7f}, {-0.999f, 0.99f}}) {
-      const Fibre fibre({.hair_roughness = roughness, .hair_radial_roughness = roughness}, sine, offset);
+      const Fibre fibre({.hair_roughness = roughness, .hair_radial_roughness = roughness}, sine,
+                        offset);
       EXPECT_NEAR(fibre.integral().y, 1, 2e-3) << roughness << " " << sine;
     }
   }
@@ -63,7 +64,8 @@ TEST(HairLobe, EverySampleOfAClearFibreWeighsOneWhateverItsRoughness) {
   for (const float along : {0.0f, 0.02f, 0.3f, 1.0f}) {
     for (const float round : {0.0f, 0.3f, 1.0f}) {
       for (const float sine : {-0.9f, 0.0f, 0.5f}) {
-        const Fibre fibre({.hair_roughness = along, .hair_radial_roughness = round}, sine, 2 * sine);
+        const Fibre fibre({.hair_roughness = along, .hair_radial_roughness = round}, sine,
+                          2 * sine);
         for (int i = 0; i < 2000; ++i) {
           const auto [wi, weight] = fibre.sample(uniform);
           ASSERT_NEAR(weight.g, 1, 1e-4);
@@ -91,8 +93,12 @@ TEST(HairLobe, LightThroughItsMiddleIsAbsorbedAsInASlab) {
 }
 
 TEST(HairLobe, EachOrderGoesWhereARayThroughAGlassRodWould) {
-  const SurfaceExtras smooth{.hair_roughness = 0.03f, .hair_radial_roughness = 0.03f, .hair_tilt = 3.0f / 360,
-                             .hair_r_tint = {}, .hair_tt_tint = {}, .hair_trt_tint = {}};
+  const SurfaceExtras smooth{.hair_roughness = 0.03f,
+                             .hair_radial_roughness = 0.03f,
+                             .hair_tilt = 3.0f / 360,
+                             .hair_r_tint = {},
+                             .hair_tt_tint = {},
+                             .hair_trt_tint = {}};
   const double outer = std::asin(0.5);
   const double inner = std::asin(0.5 / 1.55);
   const std::tuple<Rgb SurfaceExtras::*, double, double> kCases[] = {
@@ -111,8 +117,12 @@ TEST(HairLobe, EachOrderGoesWhereARayThroughAGlassRodWould) {
 TEST(HairLobe, SamplesFollowTheDensity) {
   const std::tuple<SurfaceExtras, float, float> kCases[] = {
       {{}, 0.3f, 0.4f},
-      {{.hair_melanin = 0.8f, .hair_roughness = 0.9f, .hair_radial_roughness = 0.95f}, -0.5f, -0.8f},
-      {{.hair_tt_radial_scale = 3, .hair_tilt = -0.05f, .hair_tt_tint = {0.1f, 0, 0}}, 0.97f, 0.98f}};
+      {{.hair_melanin = 0.8f, .hair_roughness = 0.9f, .hair_radial_roughness = 0.95f},
+       -0.5f,
+       -0.8f},
+      {{.hair_tt_radial_scale = 3, .hair_tilt = -0.05f, .hair_tt_tint = {0.1f, 0, 0}},
+       0.97f,
+       0.98f}};
   for (const auto& [extras, sine, offset] : kCases) {
     const Fibre fibre(extras, sine, offset);
     // Its rings lie round the fibre.
@@ -121,7 +131,9 @@ TEST(HairLobe, SamplesFollowTheDensity) {
           const Vec3f wi = fibre.sample(uniform).first;
           return Vec3f{wi.y, wi.z, wi.x};
         },
-        [&](Vec3f w) { return fibre.pdf({w.z, w.x, w.y}); }))
+        [&](Vec3f w) {
+          return fibre.pdf({w.z, w.x, w.y});
+        }))
         << sine;
   }
 }
