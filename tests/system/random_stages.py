@@ -1,6 +1,7 @@
 """Random scenes as USD stages, for what glTF cannot say. Their shots are those of random_scenes.py."""
 
 import numpy
+
 import random_grooms
 from made_scenes import translate
 from random_scenes import RandomScene

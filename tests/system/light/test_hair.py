@@ -4,6 +4,7 @@ import json
 import subprocess
 
 import numpy
+
 from harness import FerryTest, read_exr
 
 RADIUS = 0.006

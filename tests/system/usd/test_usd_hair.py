@@ -3,6 +3,7 @@
 import math
 
 import numpy
+
 from usd_stages import BINDS, PIXELS, UsdTest, at, bound, material, prim, shader
 
 SHUTTER = 'over "camera" {\ndouble shutter:open = 0\ndouble shutter:close = 1\n}'
