@@ -197,7 +197,7 @@ Mesh tuft(CurveForm form, uint32_t keys, const Material& material) {
   Strands strands{.form = form, .v_runs_across = keys == 1, .keys = keys, .counts = {4, 2}};
   for (uint32_t i = 0; i < 6 * keys; ++i) {
     const Vec3f position =
-        i < 6 ? near(2) + Vec3f{0, 1.2f, 0} : strands.points[i - 6].position + near(0.3f);
+        i < 6 ? near(1.5f) + Vec3f{-2.5f, 1.2f, 0} : strands.points[i - 6].position + near(0.3f);
     strands.points.push_back({position, random.uniform(0.05f, 0.2f)});
     if (form == CurveForm::kRibbon) strands.across.push_back(near(1));
     if (i < 6) strands.uvs.push_back({position.x, position.z});

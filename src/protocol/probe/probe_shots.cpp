@@ -112,7 +112,7 @@ Shot redressed(Shot shot) {
                       {"fuzz_color", kDim},
                       {"fuzz_roughness", 0.7f},
                       {"glass_color", kDim}}},
-                    {"plastic",
+                    {"varnish",
                      {{"hair", true},
                       {"hair_color", kDim},
                       {"hair_transmittance", kDim},

@@ -36,6 +36,7 @@ T with_random_fields(uint64_t seed) {
   } else {
     record.met_sheets = record.label.is_indirect = record.label.has_small_credit = true;
   }
+  record.leaves_fibre = true;
   return record;
 }
 
@@ -90,7 +91,7 @@ void expect_round_trip(const ShadowRay& shadow, Site site, size_t bytes) {
 
 TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
   const auto full = with_random_fields<PathRay>(1);
-  expect_round_trip(full, {}, 0, 115);
+  expect_round_trip(full, {}, 0, 116);
   const PathRay path{.ray = {full.ray.origin, full.ray.direction},
                      .key = full.key,
                      .bounce = kMaxBounces,
@@ -118,7 +119,7 @@ TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
 
 TEST(RayRecord, KeepsEveryBitOfAShadowRay) {
   const auto full = with_random_fields<ShadowRay>(2);
-  expect_round_trip(full, 6, 77);
+  expect_round_trip(full, 6, 78);
   ShadowRay shadow{.ray = {full.ray.origin, full.ray.direction},
                    .key = full.key,
                    .distance = kInfinity,

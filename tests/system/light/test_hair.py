@@ -24,7 +24,7 @@ scene = dict(
     type="scene",
     integrator=dict(type="path", max_depth=34),
     sensor=dict(type="orthographic", to_world=view, film=dict(type="hdrfilm", width={SIDE}, height={SIDE}, rfilter=dict(type="box"))),
-    lock=dict(type="linearcurve", filename="lock.txt", bsdf=fibre | dict(sigma_a=dict(type="rgb", value=(0.05, 0.3, 1.5)))),
+    lock=dict(type="bsplinecurve", filename="lock.txt", bsdf=fibre | dict(sigma_a=dict(type="rgb", value=(0.05, 0.3, 1.5)))),
     **{{f"sun{{i}}": dict(type="directional", direction=sun, irradiance=1.0) for i, sun in enumerate({SUNS})}},
 )
 print(json.dumps(numpy.array(mitsuba.render(mitsuba.load_dict(scene), spp=512)).tolist()))
@@ -38,16 +38,15 @@ def bands(pixels):
 class Lock(FerryTest):
     def test_each_band_is_as_bright_as_in_mitsuba(self):
         random = numpy.random.default_rng(1)
-        along = numpy.linspace(-0.9, 0.9, 5)[:, None]
+        along = numpy.linspace(-1.5, 1.5, 6)[:, None]
         hairs = random.normal(0, (0.25, 0.02, 0.2), (500, 1, 3)) + along * (0, 1, 0) + along**2 * (0, 0, 0.3)
         hairs += along * random.normal(0, 0.05, (500, 1, 3))
         self.write("lock.txt", "\n\n".join("\n".join(f"{x} {y} {z} {RADIUS}" for x, y, z in hair) for hair in hairs) + "\n")
         said = subprocess.check_output([self.wheel_python("mitsuba"), "-c", MITSUBA], text=True, cwd=self.folder)
 
         lines = [f'LightSource "distant" "point3 from" [0 0 0] "point3 to" [{x} {y} {z}]' for x, y, z in SUNS]
-        for start, end in zip(hairs[:, :-1].reshape(-1, 3), hairs[:, 1:].reshape(-1, 3)):
-            points = " ".join(map(str, numpy.linspace(start, end, 4).ravel()))
-            lines.append(f'Shape "curve" "string type" "cylinder" "float width" {2 * RADIUS} "point3 P" [{points}]')
+        style = f'"string type" "cylinder" "string basis" "bspline" "float width" {2 * RADIUS}'
+        lines += [f'Shape "curve" {style} "point3 P" [{" ".join(map(str, hair.ravel()))}]' for hair in hairs]
         self.write("lock.pbrt", PBRT + "\n".join(lines))
         self.ferry("render", "lock.pbrt", "--spp", 512, "--threads", self.processors, "-o", "lock.exr")
         ratios = bands(read_exr(self.folder / "lock.exr").rgb) / bands(json.loads(said))
