@@ -3,6 +3,15 @@
 #include "base/math/basis.h"
 
 namespace ferry {
+namespace {
+
+// The tangent between a segment and its neighbour. A turn of over 40 degrees is a true corner.
+Vec3f at_joint(Vec3f own, Vec3d neighbour) {
+  const Vec3f other = normalize_or(to_float(neighbour), own);
+  return dot(own, other) < 0.766f ? own : normalize(own + other);
+}
+
+}  // namespace
 
 CurveSurface::CurveSurface(const CurveSegment& segment, const Ray& ray, bool leaves_fibre) {
   const auto& [before, start, end, after] = segment.points;
@@ -15,12 +24,12 @@ CurveSurface::CurveSurface(const CurveSegment& segment, const Ray& ray, bool lea
 
   const Vec3f own = normalize_or(to_float(axis), {1, 0, 0});
   along_gradient = own / length;
-  const auto joined = [&](bool is_there, Vec3d other) {
-    return normalize_or(own + normalize_or(is_there ? to_float(other) : own, own), own);
-  };
-  tangent = normalize_or(mix(joined(segment.has_before, start - before),
-                             joined(segment.has_after, after - end), along),
-                         own);
+  Vec3f first = segment.has_before ? at_joint(own, start - before) : own;
+  Vec3f last = segment.has_after ? at_joint(own, after - end) : own;
+  // A curve goes on turning up to its ends.
+  if (!segment.has_before) first = own * (2 * dot(own, last)) - last;
+  if (!segment.has_after) last = own * (2 * dot(own, first)) - first;
+  tangent = normalize(mix(first, last, along));
   const Vec3f aside = normalize_or(cross(tangent, ray.direction), Basis::around(tangent).tangent);
   const Vec3f facing = cross(tangent, aside);
   normal = to_float(normalize_or(hit.normal, to_double(facing)));
