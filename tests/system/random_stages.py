@@ -22,7 +22,7 @@ class RandomStage(RandomScene):
     """Its shutter is open from time 0 to 1."""
 
     def __init__(self, seed, folder, wide=False):
-        self.prims = [prim("Camera", "camera", "double shutter:open = 0", "double shutter:close = 1")]
+        self.prims = [prim("Camera", "camera", "double shutter:open = 0", "double shutter:close = 0")]
         super().__init__(seed, folder, wide)
         if wide:
             self.prims.append(prim("Sphere", "home", f"double radius = {self.size}"))

@@ -13,12 +13,12 @@ SUNS = [(0.3, -0.4, 1), (-0.5, 0.2, -1)]
 PBRT = f"""Scale -1 1 1 LookAt 0 0 5  0 0 0  0 1 0 Camera "orthographic" PixelFilter "box"
 Film "rgb" "integer xresolution" {SIDE} "integer yresolution" {SIDE}
 WorldBegin
-Material "hair" "rgb sigma_a" [0.05 0.3 1.5] "float beta_m" 0.35 "float beta_n" 0.45 "float alpha" 4
+Material "hair" "rgb sigma_a" [0.05 0.3 1.5] "float beta_m" 0.45 "float beta_n" 0.65 "float alpha" 4
 """
 MITSUBA = f"""
 import json, mitsuba, numpy
 mitsuba.set_variant("scalar_rgb")
-fibre = dict(type="hair", longitudinal_roughness=0.35, azimuthal_roughness=0.45, scale_tilt=4, int_ior=1.55, ext_ior=1.0)
+fibre = dict(type="hair", longitudinal_roughness=0.45, azimuthal_roughness=0.65, scale_tilt=4, int_ior=1.55, ext_ior=1.0)
 view = mitsuba.ScalarTransform4f().look_at((0, 0, 5), (0, 0, 0), (0, 1, 0))
 scene = dict(
     type="scene",
@@ -27,7 +27,7 @@ scene = dict(
     lock=dict(type="bsplinecurve", filename="lock.txt", bsdf=fibre | dict(sigma_a=dict(type="rgb", value=(0.05, 0.3, 1.5)))),
     **{{f"sun{{i}}": dict(type="directional", direction=sun, irradiance=1.0) for i, sun in enumerate({SUNS})}},
 )
-print(json.dumps(numpy.array(mitsuba.render(mitsuba.load_dict(scene), spp=512)).tolist()))
+print(json.dumps(numpy.array(mitsuba.render(mitsuba.load_dict(scene), spp=2048)).tolist()))
 """
 
 
@@ -48,7 +48,7 @@ class Lock(FerryTest):
         style = f'"string type" "cylinder" "string basis" "bspline" "float width" {2 * RADIUS}'
         lines += [f'Shape "curve" {style} "point3 P" [{" ".join(map(str, hair.ravel()))}]' for hair in hairs]
         self.write("lock.pbrt", PBRT + "\n".join(lines))
-        self.ferry("render", "lock.pbrt", "--spp", 512, "--threads", self.processors, "-o", "lock.exr")
+        self.ferry("render", "lock.pbrt", "--spp", 2048, "--threads", self.processors, "-o", "lock.exr")
         ratios = bands(read_exr(self.folder / "lock.exr").rgb) / bands(json.loads(said))
         print(f"From {ratios.min():.3f} to {ratios.max():.3f} of Mitsuba's light")
         numpy.testing.assert_allclose(ratios, 1, atol=0.03)
