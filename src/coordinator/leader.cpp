@@ -5,7 +5,6 @@
 namespace ferry {
 namespace {
 
-constexpr Duration kSettlingTime = 3s;
 // A state that has lost its second copy may have nowhere to be copied to.
 constexpr Duration kTimeToRecordArrears = 5s;
 constexpr Duration kTimeToMissTheOldWorkers = 8s;
@@ -72,7 +71,7 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
       blob_gc_(context_, membership_, directory_),
       library_(context_, membership_, directory_, entries),
       board_(context_, membership_, directory_, library_, entries, [this] { review_jobs_soon(); }),
-      drainer_(context_, membership_, directory_, rescue_, library_, board_),
+      drainer_(context_, membership_, blob_copier_, record_copier_, library_, board_),
       api_(context_, membership_, directory_, library_, board_, drainer_),
       elected_at_(runtime.now()) {
   for (const auto& entry : library_.scenes()) {
@@ -224,11 +223,12 @@ void Leader::handle(const pb::ApiRequest& request, const Reply& reply) {
   if (!may_answer()) return reply.try_again("the new leader is waiting for the workers to report");
   if (recall_.expects_news()) return reply.try_again("it is taking back what etcd has forgotten");
   if (!is_an_order(request)) return api_.handle(request, reply);
-  api_.handle(
-      request, Reply(lifetime_.guard([this, reply](pb::ApiResponse response) {
-        if (response.status() != pb::ApiResponse::OK) return reply.send(std::move(response));
-        copier_.when_copied([reply, response = std::move(response)] { reply.send(response); });
-      })));
+  api_.handle(request, Reply(lifetime_.guard([this, reply](pb::ApiResponse response) {
+                if (response.status() != pb::ApiResponse::OK)
+                  return reply.send(std::move(response));
+                record_copier_.when_copied(
+                    [reply, response = std::move(response)] { reply.send(response); });
+              })));
 }
 
 void Leader::describe(pb::CoordinatorInfo& info) const {
@@ -248,11 +248,11 @@ bool Leader::settle() {
   bool all_reported = !context_.farm.has_gone_back();
   for (const auto& entry : membership_.known()) {
     const Membership::Member& member = membership_[entry.second];
-    all_reported = all_reported && ((member.up && member.reported > 0) || member.is_gone);
+    all_reported = all_reported && ((member.is_up() && member.reported > 0) || member.is_gone);
   }
   const bool is_surveyed = library_.survey();
   if (!farm_recorded_ || !is_surveyed ||
-      (!all_reported && context_.runtime.now() - elected_at_ < kSettlingTime))
+      (!all_reported && context_.runtime.now() - elected_at_ < kLeastSilence))
     return false;
   recall_.review();
   if (recall_.expects_news()) return false;
@@ -326,12 +326,11 @@ void Leader::review_jobs_soon() {
 void Leader::review_storage() {
   rollbacks_.review();
   recall_.review();
-  copier_.review();
+  record_copier_.review();
   renewal_.review();
   board_.restart_some();
-  board_.review_storage();
+  board_.review_storage(blob_copier_);
   blob_gc_.review();
-  rescue_.review();
   drainer_.review();
 }
 
@@ -377,7 +376,7 @@ void Leader::send_plan(Membership::Member& member) {
     member.last_padded = context_.runtime.now();
   }
   plan.set_farewell(member.said_goodbye);
-  if (!member.up) plan.mutable_accusers()->Add(member.accusers.begin(), member.accusers.end());
+  if (!member.is_up()) plan.mutable_accusers()->Add(member.accusers.begin(), member.accusers.end());
   if (settled_ && member.recorded && member.sent < context_.plan.revision()) {
     const auto worker = static_cast<WorkerNumber>(member.record.number());
     const uint64_t since = std::exchange(member.sent, context_.plan.revision());

@@ -50,10 +50,10 @@ class Leader {
   LeaderContext context_;
   Membership membership_;
   Recall recall_;
-  RecordCopier copier_{context_, membership_, recall_};
+  RecordCopier record_copier_{context_, membership_, recall_};
   BlobDirectory directory_;
   BlobGc blob_gc_;
-  BlobRescue rescue_{context_, membership_, directory_};
+  BlobCopier blob_copier_{context_, membership_, directory_};
   RollbackDetector rollbacks_{context_};
   SceneLibrary library_;
   JobBoard board_;

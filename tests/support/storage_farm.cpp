@@ -92,7 +92,7 @@ void StorageFarm::tick() {
   }
   membership.review();
   gc.review();
-  shots.review([this](uint32_t job) { return unfinished_jobs.contains(job); });
+  shots.review(copier, [this](uint32_t job) { return unfinished_jobs.contains(job); });
   world.run_for(kTick);
   most_steps_in_a_tick = max(most_steps_in_a_tick, context.blob_steps - before);
 }

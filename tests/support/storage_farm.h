@@ -97,6 +97,7 @@ class StorageFarm {
   Membership membership{context, {}, [this](WorkerNumber w) { directory.forget_worker(w); }};
   BlobDirectory directory{context, membership};
   BlobGc gc{context, membership, directory};
+  BlobCopier copier{context, membership, directory};
   std::set<uint32_t> unfinished_jobs;
   ShotStore shots{context, membership, directory};
 };

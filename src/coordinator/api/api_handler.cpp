@@ -255,34 +255,34 @@ void ApiHandler::secure_blobs(const Submission& submission, const Reply& reply) 
   for (int i = static_cast<int>(record.scene_images()); i < record.images_size(); ++i)
     own_images.push_back(blob_id(record.images(i)));
   if (own_images.empty()) return store_shot(submission, reply);
-  const auto judge = [this, submission, reply](const std::set<BlobId>& lacking,
-                                               const BlobDirectory::Sizes& sizes) {
+  const auto judge = [this, submission, own_images, reply](BlobDirectory::Vouchers vouchers) {
     pb::ApiResponse response;
+    const std::set own(own_images.begin(), own_images.end());
     for (const pb::BlobRef& image : submission.record.images()) {
-      if (const auto real = sizes.find(blob_id(image));
-          real != sizes.end() && real->second != image.bytes()) {
-        return settle_size(image, reply);
-      }
-      if (!lacking.contains(blob_id(image))) continue;
+      if (!own.contains(blob_id(image))) continue;
+      const auto& [workers, bytes] = vouchers[blob_id(image)];
+      if (!workers.empty() && bytes != image.bytes()) return settle_size(image, reply);
+      if (membership_.copies_among(workers) >= membership_.copies()) continue;
       directory_.require_room_for(image);
       *response.add_wanted()->mutable_blob() = image;
     }
-    if (lacking.empty()) return store_shot(submission, reply);
+    if (response.wanted().empty()) return store_shot(submission, reply);
     reply.send(std::move(response));
   };
-  directory_.confirm(own_images, reply.catching(judge));
+  directory_.confirm(own_images, BlobDirectory::Proof::kListed, reply.catching(judge));
 }
 
 // A holder and the request differ about an image's size, and either may be wrong.
 void ApiHandler::settle_size(const pb::BlobRef& image, const Reply& reply) {
-  const auto judge = [image, reply](std::optional<uint64_t> size) {
-    if (size && *size != image.bytes())
-      throw BadInput("the image {} has {} bytes, and the request says {}", image.id(), *size,
+  const auto judge = [image, reply](BlobDirectory::Vouchers vouchers) {
+    const auto& [workers, bytes] = vouchers[blob_id(image)];
+    if (!workers.empty() && bytes != image.bytes())
+      throw BadInput("the image {} has {} bytes, and the request says {}", image.id(), bytes,
                      image.bytes());
     reply.try_again(fmt::format("a copy of the image {} has another size, and is yet to be checked",
                                 image.id()));
   };
-  directory_.find_true_size(blob_id(image), reply.catching(judge));
+  directory_.confirm({blob_id(image)}, BlobDirectory::Proof::kChecked, reply.catching(judge));
 }
 
 void ApiHandler::store_shot(const Submission& submission, const Reply& reply) {

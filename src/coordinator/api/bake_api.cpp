@@ -29,8 +29,9 @@ uint64_t bytes_of_lost_regions(SceneLibrary& library) {
 // everything baked, so all are listed.
 std::vector<WorkerNumber> bakers_of(const Membership& membership) {
   std::vector<WorkerNumber> bakers = membership.writable();
-  std::erase_if(bakers,
-                [&](WorkerNumber w) { return membership[w].free_bytes <= membership.reserve(w); });
+  std::erase_if(bakers, [&](WorkerNumber w) {
+    return membership.disks()[w].free <= membership.disks().reserve(w, Need::kNew);
+  });
   return bakers.empty() ? membership.writable() : bakers;
 }
 
@@ -73,10 +74,10 @@ void BakeApi::check_room_for(const pb::FindBakedRequest& scene) {
       return static_cast<uint64_t>(static_cast<double>(min(bytes, kGigabyte * kMegabyte)) * share);
     };
     burdens[worker] = {share_of(scene.geometry_bytes()),
-                       share_of(new_bytes) * membership_.copies()};
+                       share_of(new_bytes) * membership_.wanted_copies()};
   }
   if (has_memory_for(burdens, membership_) && !has_disk_for(burdens, membership_))
-    shortages_.confirm(std::to_string(scene.bake()));
+    context_.disks.confirm_shortage(std::to_string(scene.bake()), membership_.writable());
   check_capacity(burdens, membership_);
 }
 

@@ -37,7 +37,6 @@ class BakeApi {
   const Membership& membership_;
   BlobDirectory& directory_;
   SceneLibrary& library_;
-  DiskShortages shortages_{context_.runtime, membership_};
   std::map<uint64_t, Bake> bakes_;
   Lifetime lifetime_;
 };

@@ -33,12 +33,12 @@ pb::UploadTarget& add_target(const pb::WorkerRecord& worker, uint64_t reserve,
 void set_payer(pb::UploadTarget& target, const std::string& artist, double times_spare,
                const Membership& membership) {
   if (artist.empty()) return;
-  const uint64_t volume = membership[static_cast<WorkerNumber>(target.worker())].volume;
+  const uint64_t volume = membership.disks()[static_cast<WorkerNumber>(target.worker())].volume;
   const uint64_t account = hash_text(artist);
   uint64_t beside = 0;
   for (const WorkerNumber worker : membership.up()) {
     const Membership::Member& other = membership[worker];
-    if (worker != target.worker() && other.volume == volume &&
+    if (worker != target.worker() && membership.disks()[worker].volume == volume &&
         other.charged_bytes.contains(account))
       beside += other.charged_bytes.at(account);
   }
@@ -135,10 +135,13 @@ void GatewayApi::locate_blob(const pb::LocateBlob& request, const Endpoint::Resp
 }
 
 pb::Response GatewayApi::place_upload(const pb::PlaceUpload& request, const std::string& artist) {
-  const auto named = static_cast<WorkerNumber>(min<uint32_t>(request.worker(), kNoWorker));
-  const std::vector<WorkerNumber> workers =
-      request.has_worker() ? std::vector{named} : directory_.choose_holders(request.blob());
-  if (workers.empty()) throw RefusedForNow("no worker is up that can write to its disk");
+  CopySet workers;
+  if (request.has_worker()) {
+    workers.push_back(static_cast<WorkerNumber>(min<uint32_t>(request.worker(), kNoWorker)));
+  } else {
+    workers = directory_.choose_holders(request.blob());
+  }
+  if (workers.size() == 0) throw RefusedForNow("no worker is up that can write to its disk");
   const BlobId id = blob_id(request.blob());
   const bool is_awaited = context_.holds.is_held(id) && !directory_.has_enough_copies(id);
   pb::Response response;
@@ -170,8 +173,9 @@ pb::Response GatewayApi::place_bake(const pb::PlaceBake& request, const std::str
   bakes_.hear_of(request.bake());
   const auto worker = static_cast<WorkerNumber>(request.worker());
   pb::Response response;
-  set_payer(add_target(membership_[worker].record, membership_.reserve(worker), response), artist,
-            kTimesSpare, membership_);
+  set_payer(
+      add_target(membership_[worker].record, context_.disks.reserve(worker, Need::kNew), response),
+      artist, kTimesSpare, membership_);
   return response;
 }
 

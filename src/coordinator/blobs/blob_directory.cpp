@@ -1,5 +1,7 @@
 #include "coordinator/blobs/blob_directory.h"
 
+#include "coordinator/copies/wanted_holders.h"
+
 namespace ferry {
 namespace {
 
@@ -19,7 +21,7 @@ struct BlobDirectory::Storing {
   Workers synced;
   size_t answers = 0;
   bool is_over = false;
-  std::string failure;
+  std::string failure = "too few workers can write";
 };
 
 BlobDirectory::BlobDirectory(LeaderContext& context, const Membership& membership)
@@ -95,53 +97,32 @@ std::vector<Address> BlobDirectory::sources(const BlobId& id) const {
 BlobDirectory::Workers BlobDirectory::witnesses(const BlobId& id, WorkerNumber except) const {
   Workers workers = table_.holders(id);
   std::erase_if(workers, [&](WorkerNumber w) { return w == except || !membership_.is_staying(w); });
-  if (workers.size() <= 2) return workers;
+  if (workers.size() <= membership_.most_copies()) return workers;
   std::swap(workers[0], workers[context_.runtime.random() % workers.size()]);
-  const auto apart = std::ranges::find_if(workers, [&](WorkerNumber worker) {
-    return membership_[worker].record.domain() != membership_[workers[0]].record.domain();
-  });
-  return {workers[0], apart != workers.end() ? *apart : workers[1]};
+  std::set<std::string_view> domains;
+  for (auto next = workers.begin(); next != workers.begin() + membership_.most_copies(); ++next) {
+    const auto apart = std::find_if(next, workers.end(), [&](WorkerNumber worker) {
+      return domains.insert(membership_[worker].record.domain()).second;
+    });
+    if (apart != workers.end()) std::iter_swap(next, apart);
+  }
+  workers.resize(membership_.most_copies());
+  return workers;
 }
 
-bool BlobDirectory::has_enough_copies(const BlobId& id) const {
-  Workers workers = table_.holders(id);
-  std::erase_if(workers, [&](WorkerNumber worker) { return !membership_.is_staying(worker); });
-  return membership_.copies_among(workers) >= membership_.copies();
-}
-
-void BlobDirectory::confirm(const std::vector<BlobId>& ids,
-                            std::function<void(std::set<BlobId>, Sizes)> done) {
-  when_complete([this, ids, done = std::move(done)] {
+void BlobDirectory::confirm(const std::vector<BlobId>& ids, Proof proof,
+                            std::function<void(Vouchers)> done) {
+  when_complete([this, ids, proof, done = std::move(done)] {
     std::map<WorkerNumber, std::vector<BlobId>> questions;
     for (const BlobId& id : ids) {
       for (const WorkerNumber worker : witnesses(id)) questions[worker].push_back(id);
     }
-    const auto sizes = std::make_shared<Sizes>();
-    const auto judge = [this, ids, done, sizes](Vouchers vouchers) {
-      std::set<BlobId> lacking;
-      for (const BlobId& id : ids) {
-        if (membership_.copies_among(vouchers[id]) < membership_.copies()) lacking.insert(id);
-      }
-      done(std::move(lacking), *sizes);
-    };
-    ask_to_vouch(questions, Proof::kListed, judge, sizes);
+    ask_to_vouch(questions, proof, done);
   });
 }
 
-void BlobDirectory::find_true_size(const BlobId& id,
-                                   std::function<void(std::optional<uint64_t>)> done) {
-  std::map<WorkerNumber, std::vector<BlobId>> questions;
-  for (const WorkerNumber worker : witnesses(id)) questions[worker] = {id};
-  const auto sizes = std::make_shared<Sizes>();
-  const auto answer = [id, sizes, done = std::move(done)](const Vouchers&) {
-    done(sizes->contains(id) ? std::optional(sizes->at(id)) : std::nullopt);
-  };
-  ask_to_vouch(questions, Proof::kChecked, answer, sizes);
-}
-
 void BlobDirectory::ask_to_vouch(const std::map<WorkerNumber, std::vector<BlobId>>& questions,
-                                 Proof proof, std::function<void(Vouchers)> done,
-                                 const std::shared_ptr<Sizes>& sizes) {
+                                 Proof proof, std::function<void(Vouchers)> done) {
   if (questions.empty()) return done({});
   const auto vouchers = std::make_shared<Vouchers>();
   const auto count_one = countdown(
@@ -151,17 +132,17 @@ void BlobDirectory::ask_to_vouch(const std::map<WorkerNumber, std::vector<BlobId
     request.mutable_vouch()->set_ids(pack_ids(ids));
     request.mutable_vouch()->set_only_checked(proof == Proof::kChecked);
     const pb::WorkerRecord& record = membership_[worker].record;
-    const auto hear = [this, vouchers, sizes, count_one, worker = worker,
+    const auto hear = [this, vouchers, count_one, worker = worker,
                        session = record.session()](const pb::Response& response) {
       if (membership_[worker].record.session() == session) {
         for (int i = 0; const BlobId& id : unpack_ids(response.data())) {
-          (*vouchers)[id].push_back(worker);
-          if (sizes && i < response.sizes_size()) (*sizes)[id] = response.sizes(i++);
+          (*vouchers)[id].workers.push_back(worker);
+          if (i < response.sizes_size()) (*vouchers)[id].bytes = response.sizes(i++);
         }
       }
       count_one();
     };
-    context_.endpoint.call(record.address(), std::move(request), kListingTimeout,
+    context_.endpoint.call(record.address(), std::move(request), kLeastSilence,
                            lifetime_.guard(hear));
   }
 }
@@ -189,26 +170,6 @@ void BlobDirectory::locate(std::vector<BlobId> ids, WithLocations done) {
   run_steps();
 }
 
-void BlobDirectory::count_relying_on_leavers(
-    std::function<void(std::map<WorkerNumber, size_t>)> done,
-    std::function<void(const BlobId&)> on_each, bool strays_are_needed) {
-  const auto counts = std::make_shared<std::map<WorkerNumber, size_t>>();
-  for (const WorkerNumber worker : membership_.leaving()) (*counts)[worker] = 0;
-  const auto visit = [this, counts, strays_are_needed, on_each = std::move(on_each)](
-                         const BlobId& id, std::span<const BlobTable::Copy> copies) {
-    for (const BlobTable::Copy& copy : copies) {
-      const auto count = counts->find(copy.worker);
-      if (count == counts->end() || has_enough_copies(id)) continue;
-      if (!context_.holds.is_needed(id) &&
-          !(strays_are_needed && context_.holds.is_kept_as_a_stray(id)))
-        continue;
-      ++count->second;
-      on_each(id);
-    }
-  };
-  scan(visit, [counts, done = std::move(done)] { done(std::move(*counts)); });
-}
-
 void BlobDirectory::serve(const pb::LocateBlobs& request, const Endpoint::Respond& respond) {
   if (request.ids_size() > static_cast<int>(kMaxIdsPerCall))
     throw BadInput("a call may name {} blobs at most", kMaxIdsPerCall);
@@ -228,103 +189,77 @@ void BlobDirectory::serve(const pb::LocateBlobs& request, const Endpoint::Respon
 }
 
 // A blob that no scene or job has asked for was not counted when the room was shared out.
+Need BlobDirectory::need_of(const BlobId& id) const {
+  return context_.holds.is_held(id) ? Need::kRepair : Need::kNew;
+}
+
 uint64_t BlobDirectory::reserve_for(const BlobId& id, WorkerNumber worker) const {
-  return context_.holds.is_held(id) ? membership_.reserve_of_jobs(worker)
-                                    : membership_.reserve(worker);
+  return context_.disks.reserve(worker, need_of(id));
 }
 
-bool BlobDirectory::fits_on(WorkerNumber worker, const BlobId& id, uint64_t bytes) const {
-  const uint64_t free_bytes = membership_[worker].free_bytes;
-  return bytes <= free_bytes - min(free_bytes, reserve_for(id, worker));
+bool BlobDirectory::fits_on(WorkerNumber worker, const pb::BlobRef& blob) const {
+  return context_.disks.fits(worker, blob.bytes(), need_of(blob_id(blob)));
 }
 
-bool BlobDirectory::fits_in_reserve(WorkerNumber worker, uint64_t bytes) const {
-  return bytes + kDiskReserveOfJobs / 2 <= membership_[worker].free_bytes;
-}
-
-// Rendezvous hashing, among the workers with room if there are any, or else with it in reserve.
-BlobDirectory::Workers BlobDirectory::choose_holders(const pb::BlobRef& blob, Workers have,
-                                                     const Workers& passed_over) const {
-  const BlobId id = blob_id(blob);
-  Workers chosen;
-  while (membership_.copies_among(have) < membership_.copies()) {
-    WorkerNumber best = kNoWorker;
-    std::tuple<bool, bool, uint64_t> best_rank;
-    for (const WorkerNumber worker : membership_.writable()) {
-      if (!have.empty() && !membership_.are_apart(have[0], worker)) continue;
-      if (std::ranges::count(passed_over, worker) > 0) continue;
-      const std::tuple rank(fits_on(worker, id, blob.bytes()),
-                            fits_in_reserve(worker, blob.bytes()), hash_of(id.low, worker));
-      if (best != kNoWorker && rank < best_rank) continue;
-      best = worker;
-      best_rank = rank;
-    }
-    if (best == kNoWorker) break;
-    chosen.push_back(best);
-    have.push_back(best);
-  }
-  return chosen;
+// It is asked for each chunk, so it goes by whether a disk has room, and not by how much.
+CopySet BlobDirectory::choose_holders(const pb::BlobRef& blob, const Workers& have,
+                                      const Workers& passed_over) const {
+  const auto reluctance = [&](WorkerNumber worker) {
+    if (std::ranges::count(passed_over, worker) > 0) return std::numeric_limits<double>::infinity();
+    if (fits_on(worker, blob)) return 0.0;
+    return context_.disks.fits(worker, blob.bytes(), Need::kJob) ? 1.0 : 2.0;
+  };
+  return wanted_holders({.copies = membership_.wanted_copies(),
+                         .lot = blob_id(blob).low,
+                         .reluctance = reluctance,
+                         .is_steady = true},
+                        have, membership_);
 }
 
 bool BlobDirectory::has_room_for(const pb::BlobRef& blob) const {
-  return std::ranges::all_of(choose_holders(blob), [&](WorkerNumber worker) {
-    return fits_on(worker, blob_id(blob), blob.bytes());
-  });
+  return std::ranges::all_of(choose_holders(blob),
+                             [&](WorkerNumber worker) { return fits_on(worker, blob); });
 }
 
 void BlobDirectory::require_room_for(const pb::BlobRef& blob) const {
   for (const WorkerNumber worker : choose_holders(blob)) {
-    if (fits_on(worker, blob_id(blob), blob.bytes())) continue;
-    const uint64_t free_bytes = membership_[worker].free_bytes;
-    const uint64_t reserve = reserve_for(blob_id(blob), worker);
-    membership_.want_room((blob.bytes() + reserve - free_bytes) * membership_.writable().size());
-    throw NoRoom(
-        fmt::format(
-            "the disks are full: that of {} has {} free, and must keep {} for jobs and repairs",
-            membership_[worker].record.name(), format_size(free_bytes), format_size(reserve)),
-        std::chrono::ceil<std::chrono::seconds>(kRepairDelay));
+    if (fits_on(worker, blob)) continue;
+    const uint64_t free_bytes = context_.disks[worker].free;
+    const uint64_t reserve = reserve_for(blob_id(blob), worker) + context_.disks[worker].promised;
+    context_.disks.want((blob.bytes() + reserve - free_bytes) * membership_.writable().size());
+    throw NoRoom(fmt::format(
+        "the disks are full: that of {} has {} free, and must keep {} for jobs and repairs",
+        membership_[worker].record.name(), format_size(free_bytes), format_size(reserve)));
   }
 }
 
 void BlobDirectory::store_common(const std::shared_ptr<const Bytes>& blob, const pb::BlobRef& name,
                                  const TransferDone& done) {
-  const Workers workers = choose_holders(name);
+  const CopySet workers = choose_holders(name);
   if (workers.size() < membership_.copies()) return done("too few workers can write");
   const auto storing = std::make_shared<Storing>(Storing{blob, name, done, membership_.copies()});
-  upload(storing, workers);
+  for (const WorkerNumber worker : workers) upload(storing, worker);
   hedge_later(storing, kMostHedges);
 }
 
-void BlobDirectory::upload(const std::shared_ptr<Storing>& storing, const Workers& workers) {
-  storing->asked.insert(storing->asked.end(), workers.begin(), workers.end());
-  for (const WorkerNumber worker : workers) {
-    const pb::WorkerRecord& record = membership_[worker].record;
-    const auto hear = [this, storing, worker,
-                       session = record.session()](const std::string& error) {
-      const bool has_restarted = membership_[worker].record.session() != session;
-      hear_of_upload(storing, worker, error.empty() && has_restarted ? "restarted" : error);
-    };
-    upload_blob(context_.endpoint, record.address(), storing->name, storing->blob,
-                lifetime_.guard(hear));
-  }
-}
-
-void BlobDirectory::hear_of_upload(const std::shared_ptr<Storing>& storing, WorkerNumber worker,
-                                   const std::string& error) {
-  if (storing->is_over) return;
-  ++storing->answers;
-  if (error.empty()) {
-    storing->synced.push_back(worker);
-  } else {
-    storing->failure = fmt::format("worker {}: {}", membership_[worker].record.name(), error);
-  }
-  if (membership_.copies_among(storing->synced) >= storing->copies) {
-    storing->is_over = true;
-    catch_up(storing->synced, [storing](bool /*all_answered*/) { storing->done(""); });
-  } else if (storing->answers == storing->asked.size()) {
-    storing->is_over = true;
-    storing->done(storing->failure.empty() ? "too few workers can write" : storing->failure);
-  }
+void BlobDirectory::upload(const std::shared_ptr<Storing>& storing, WorkerNumber worker) {
+  storing->asked.push_back(worker);
+  const pb::WorkerRecord& record = membership_[worker].record;
+  const auto hear = [this, storing, worker, session = record.session()](std::string error) {
+    if (storing->is_over) return;
+    if (error.empty() && membership_[worker].record.session() != session) error = "restarted";
+    if (error.empty()) {
+      storing->synced.push_back(worker);
+    } else {
+      storing->failure = fmt::format("worker {}: {}", membership_[worker].record.name(), error);
+    }
+    const bool is_saved = membership_.copies_among(storing->synced) >= storing->copies;
+    storing->is_over = is_saved || ++storing->answers == storing->asked.size();
+    if (is_saved) return catch_up(storing->synced, [storing](bool) { storing->done(""); });
+    if (storing->is_over) storing->done(storing->failure);
+  };
+  upload_blob(context_.endpoint, record.address(), storing->name, storing->blob,
+              lifetime_.guard(hear));
 }
 
 void BlobDirectory::hedge_later(const std::shared_ptr<Storing>& storing, int times) {
@@ -332,11 +267,10 @@ void BlobDirectory::hedge_later(const std::shared_ptr<Storing>& storing, int tim
   const auto hedge = [this, unfinished = std::weak_ptr(storing), times] {
     const std::shared_ptr<Storing> slow = unfinished.lock();
     if (!slow || slow->is_over) return;
-    Workers others = choose_holders(slow->name, slow->synced, slow->asked);
-    std::erase_if(others, [&](WorkerNumber worker) {
-      return !fits_on(worker, blob_id(slow->name), slow->name.bytes());
-    });
-    upload(slow, others);
+    for (const WorkerNumber other : choose_holders(slow->name, slow->synced, slow->asked)) {
+      if (std::ranges::count(slow->asked, other) == 0 && fits_on(other, slow->name))
+        upload(slow, other);
+    }
     if (times > 1) hedge_later(slow, times - 1);
   };
   context_.runtime.after(chunks * kPatienceForAChunk, lifetime_.guard(hedge));

@@ -15,8 +15,12 @@ class BlobDirectory {
  public:
   using Workers = std::vector<WorkerNumber>;
   using WithLocations = std::function<void(std::shared_ptr<const BlobLocations>)>;
-  using Vouchers = std::map<BlobId, Workers>;
-  using Sizes = std::map<BlobId, uint64_t>;
+  // The workers that have vouched for a blob, and its size there.
+  struct Voucher {
+    Workers workers;
+    uint64_t bytes = 0;
+  };
+  using Vouchers = std::map<BlobId, Voucher>;
   // How sure a worker must be of a copy to vouch for it. kListed means that the copy was synced.
   // kChecked means that it has also been verified since the last cause for doubt, such as a
   // restart.
@@ -37,50 +41,43 @@ class BlobDirectory {
 
   // Returns the holders that are up.
   Workers holders(const BlobId& id) const;
+  bool has_copy(const BlobId& id, WorkerNumber worker) const { return table_.has_copy(id, worker); }
   // Returns the workers, up or down, that may have a copy for all that this leader knows.
   Workers possible_holders(const BlobId& id) const;
   // Returns the addresses of a few holders, in a random order that spreads the load.
   std::vector<Address> sources(const BlobId& id) const;
-  // Returns up to two holders that are not leaving, in different failure domains if possible.
+  // Returns up to the farm's copies of the holders that are staying, in different domains if
+  // possible.
   Workers witnesses(const BlobId& id, WorkerNumber except = kNoWorker) const;
-  bool has_enough_copies(const BlobId& id) const;
+  uint32_t count_copies(const BlobId& id) const {
+    return membership_.staying_copies_among(table_.holders(id));
+  }
+  bool has_enough_copies(const BlobId& id) const {
+    return count_copies(id) >= membership_.copies();
+  }
 
   // Asks each worker to vouch for some blobs. Vouching withdraws any offer to delete that copy.
   void ask_to_vouch(const std::map<WorkerNumber, std::vector<BlobId>>& questions, Proof proof,
-                    std::function<void(Vouchers)> done,
-                    const std::shared_ptr<Sizes>& sizes = nullptr);
-  // Asks the blobs' holders to vouch, and calls back with the blobs that have too few copies,
-  // and the sizes of those that have any.
-  void confirm(const std::vector<BlobId>& ids, std::function<void(std::set<BlobId>, Sizes)> done);
-  // Calls back with the size of a copy that has been verified, if a holder has one. Any other may
-  // have been cut short.
-  void find_true_size(const BlobId& id, std::function<void(std::optional<uint64_t>)> done);
+                    std::function<void(Vouchers)> done);
+  // The same, of the blobs' witnesses. Only a copy that is kChecked has surely not been cut short.
+  void confirm(const std::vector<BlobId>& ids, Proof proof, std::function<void(Vouchers)> done);
   // Visits every blob, with its copies on workers that are up or down, over several ticks.
   void scan(BlobTable::Visit visit, std::function<void()> done);
   // Finds the holders of any number of blobs, over several ticks.
   void locate(std::vector<BlobId> ids, WithLocations done);
-  // Counts, for each leaving worker, the needed blobs that would be short of copies without it.
-  // `on_each` is told of each such blob.
-  void count_relying_on_leavers(
-      std::function<void(std::map<WorkerNumber, size_t>)> done,
-      std::function<void(const BlobId&)> on_each = [](const BlobId&) {},
-      bool strays_are_needed = false);
 
   void serve(const pb::LocateBlobs& request, const Endpoint::Respond& respond);
 
   // The bytes that a client's upload of this blob must leave free on the worker's disk.
   uint64_t reserve_for(const BlobId& id, WorkerNumber worker) const;
-  // Chooses holders for a blob that belongs to no region: an index, a shot or a shot's image. They
-  // are the workers that must get it, besides those that `have` it, for it to have enough copies.
-  // The choice is stable while they can write and have room. It is short if the farm has too few.
-  Workers choose_holders(const pb::BlobRef& blob, Workers have = {},
+  // Chooses the workers that take the upload of a blob that belongs to no region: an index, a shot
+  // or a shot's image. They begin with those that `have` it. The choice is stable while they can
+  // write and have room. It is short if the farm has too few.
+  CopySet choose_holders(const pb::BlobRef& blob, const Workers& have = {},
                          const Workers& passed_over = {}) const;
   // Throws NoRoom if those holders would refuse it.
   void require_room_for(const pb::BlobRef& blob) const;
   bool has_room_for(const pb::BlobRef& blob) const;
-  bool fits_on(WorkerNumber worker, const BlobId& id, uint64_t bytes) const;
-  // Whether the worker could still write after it took so much, whatever is set aside there.
-  bool fits_in_reserve(WorkerNumber worker, uint64_t bytes) const;
   // Uploads such a blob. Succeeds once enough workers have synced it, and the directory knows that.
   // If a holder is slow, another is asked as well, and the copy that is left over is surplus.
   void store_common(const std::shared_ptr<const Bytes>& blob, const pb::BlobRef& name,
@@ -89,9 +86,10 @@ class BlobDirectory {
  private:
   struct Storing;
 
-  void upload(const std::shared_ptr<Storing>& storing, const Workers& workers);
-  void hear_of_upload(const std::shared_ptr<Storing>& storing, WorkerNumber worker,
-                      const std::string& error);
+  Need need_of(const BlobId& id) const;
+  bool fits_on(WorkerNumber worker, const pb::BlobRef& blob) const;
+
+  void upload(const std::shared_ptr<Storing>& storing, WorkerNumber worker);
   void hedge_later(const std::shared_ptr<Storing>& storing, int times);
 
   // Does one step of a long task. Returns the number of blobs handled, or nothing when it is done.

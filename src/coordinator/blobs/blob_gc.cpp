@@ -3,7 +3,6 @@
 namespace ferry {
 namespace {
 
-constexpr Duration kLeastGap = 2s;
 // The pause between sweeps, if the last found nothing and no blob has been released since.
 constexpr Duration kRest = 30s;
 // The most workers asked to vouch for one page. Any other surplus is left for the next sweep.
@@ -44,8 +43,10 @@ void BlobGc::take_offer(const Page& page) {
       }));
 }
 
-bool BlobGc::is_surplus(const std::string& domain, std::span<const std::string> vouchers) {
-  return vouchers.size() >= 2 && (vouchers[0] != vouchers[1] || vouchers[0] == domain);
+bool BlobGc::is_surplus(const std::string& domain, std::span<const std::string> vouchers,
+                        uint32_t copies) {
+  const std::set<std::string_view> domains(vouchers.begin(), vouchers.end());
+  return vouchers.size() >= copies && (domains.size() >= copies || domains.contains(domain));
 }
 
 void BlobGc::judge(WorkerNumber worker, const pb::Offer& offer) {
@@ -58,18 +59,19 @@ void BlobGc::judge(WorkerNumber worker, const pb::Offer& offer) {
     if (context_.holds.is_garbage(id) && !context_.may_lack_records) {
       verdict.condemned.push_back(id);
     } else if (const auto witnesses = directory_.witnesses(id, worker);
-               witnesses.size() == 2 && questions.size() < kMaxWitnesses &&
+               witnesses.size() == membership_.most_copies() && questions.size() < kMaxWitnesses &&
                maybe_surplus_.insert(id).second) {
       verdict.maybe_surplus.push_back(id);
       for (const WorkerNumber witness : witnesses) questions[witness].push_back(id);
     }
   }
   const auto add_surplus = [this, verdict](const BlobDirectory::Vouchers& vouchers) mutable {
-    for (const auto& [id, workers] : vouchers) {
+    for (const auto& [id, vouched] : vouchers) {
       std::vector<std::string> domains;
-      for (const WorkerNumber voucher : workers)
+      for (const WorkerNumber voucher : vouched.workers)
         domains.push_back(membership_[voucher].record.domain());
-      if (is_surplus(membership_[verdict.worker].record.domain(), domains))
+      if (is_surplus(membership_[verdict.worker].record.domain(), domains,
+                     membership_.most_copies()))
         verdict.condemned.push_back(id);
     }
     carry_out(verdict);
@@ -107,7 +109,7 @@ void BlobGc::end_page(const Verdict& verdict) {
 
 // A worker may have withdrawn its offer, so only another sweep can tell that the blobs have gone.
 void BlobGc::end_sweep() {
-  not_before_ = due_ = context_.runtime.now() + kLeastGap;
+  not_before_ = due_ = context_.runtime.now() + kReportingTime;
   if (copies_taken_ == 0) due_ += kRest;
   if (copies_deleted_ > 0)
     context_.runtime.info("collected {} unused copies of blobs", copies_deleted_);

@@ -6,7 +6,7 @@ namespace ferry {
 
 // Collects garbage on the workers' disks. A sweep visits one worker a tick, and the worker offers a
 // page of the blobs that its plan does not want. The leader has two kinds deleted: garbage, which
-// nothing holds (BlobHolds), and surplus, for which two other workers vouch after the offer.
+// nothing holds (BlobHolds), and surplus, for which enough other workers vouch after the offer.
 // docs/protocol.md shows why this never deletes a needed copy.
 class BlobGc {
  public:
@@ -17,7 +17,8 @@ class BlobGc {
 
   // Whether a copy in `domain` can go without making its blob less safe, given the vouchers'
   // domains.
-  static bool is_surplus(const std::string& domain, std::span<const std::string> vouchers);
+  static bool is_surplus(const std::string& domain, std::span<const std::string> vouchers,
+                         uint32_t copies = 2);
 
  private:
   struct Page {

@@ -76,7 +76,7 @@ void BlobListings::ask(WorkerNumber worker) {
   request.mutable_list_blobs()->set_cursor(listing.cursor);
   request.mutable_list_blobs()->set_withdraw_offer(std::exchange(listing.withdraws, false));
   std::ranges::move(std::exchange(listing.next_waits, {}), std::back_inserter(listing.waits));
-  context_.endpoint.call(membership_[worker].record.address(), std::move(request), kListingTimeout,
+  context_.endpoint.call(membership_[worker].record.address(), std::move(request), kLeastSilence,
                          listing.session->guard([this, worker](const pb::Response& response) {
                            hear(worker, response);
                          }));

@@ -8,8 +8,6 @@
 
 namespace ferry {
 
-// The timeout of calls that ask a worker which blobs it has. The worker answers from memory.
-inline constexpr Duration kListingTimeout = 3s;
 // The most ids handled in one tick by the listings, and again by the directory's long tasks.
 inline constexpr size_t kIdsPerTick = 8 * kMaxIdsPerCall;
 

@@ -4,14 +4,9 @@ namespace ferry {
 namespace {
 
 constexpr size_t kBlobsPerTick = 256;
-constexpr size_t kMaxCopiesAtOnce = 16;
-constexpr Duration kRestBetweenRounds = 200ms;
-constexpr Duration kCopyTimeout = 30s;
-// After a copy, the leader must hear that the worker has the blob, or that its disk has failed.
-constexpr Duration kTimeToReport = 1s;
 // A blob that no worker has may yet be saved from one's memory, or be submitted again.
 constexpr Duration kTimeToTurnUp = 45s;
-constexpr uint64_t kLargeTransientShotBytes = 64 * kKilobyte;
+constexpr uint64_t kLargeShotBytes = 64 * kKilobyte;
 // Compressed. A shot of this size stays in etcd until its job expires.
 constexpr uint64_t kSmallShotBytes = 4 * kKilobyte;
 
@@ -22,14 +17,12 @@ std::map<BlobId, uint64_t> own_blobs(const pb::JobRecord& job) {
     sizes[blob_id(job.images(i))] = job.images(i).bytes();
   return sizes;
 }
-// A shot cannot be made again, so one of the usual size is copied even into the room of jobs.
-constexpr uint64_t kMostBytesWithoutRoom = 64 * kKilobyte;
 
 }  // namespace
 
 bool ShotStore::is_for_etcd(const pb::JobRecord& job) {
   return job.format() == kRecordFormat &&
-         (!job.transient() || job.shot().bytes() < kLargeTransientShotBytes);
+         (!job.transient() || job.shot().bytes() < kLargeShotBytes);
 }
 
 bool ShotStore::Blob::is_needed(const IsUnfinished& is_unfinished) const {
@@ -82,10 +75,10 @@ void ShotStore::check_share(const pb::JobRecord& job, const RecordedShots::Packe
     if (blob->second.artist == job.artist()) own += other->size();
   }
   if (own == 0 || all + own < kRoomInEtcd) return;
-  throw NoRoom(fmt::format("compressed, the shots of {}'s unfinished jobs take {}, and the rest of "
-                           "the {} that etcd has for them is kept for other artists",
-                           job.artist(), format_size(own), format_size(kRoomInEtcd)),
-               std::chrono::ceil<std::chrono::seconds>(kRepairDelay));
+  throw NoRoom(
+      fmt::format("compressed, the shots of {}'s unfinished jobs take {}, and the rest of "
+                  "the {} that etcd has for them is kept for other artists",
+                  job.artist(), format_size(own), format_size(kRoomInEtcd)));
 }
 
 void ShotStore::record(const BlobId& shot, const RecordedShots::Packed& packed,
@@ -110,8 +103,7 @@ void ShotStore::record(const BlobId& shot, const RecordedShots::Packed& packed,
         fmt::format("compressed, the shot takes {}, and those of unfinished jobs {} of the {} "
                     "that etcd has for them",
                     format_size(packed->size()), format_size(recorded_.bytes() - spare_bytes),
-                    format_size(kRoomInEtcd)),
-        std::chrono::ceil<std::chrono::seconds>(kRepairDelay));
+                    format_size(kRoomInEtcd)));
   }
   for (auto next = spare.begin(); next != spare.end() && is_full_without(0); ++next)
     recorded_.erase(next->second);
@@ -209,19 +201,18 @@ uint64_t ShotStore::bytes_charged_to(const pb::JobRecord& job) const {
   return charged;
 }
 
-void ShotStore::review(const IsUnfinished& is_unfinished,
+void ShotStore::review(BlobCopier& copier, const IsUnfinished& is_unfinished,
                        const std::function<void(uint32_t job)>& on_loss) {
   if (context_.runtime.now() < next_round_ || !directory_.is_complete()) return;
   erase_unowned_records();
   auto next = blobs_.upper_bound(reviewed_to_);
-  for (size_t i = 0; i < kBlobsPerTick && being_copied_.size() < kMaxCopiesAtOnce; ++i, ++next) {
+  for (size_t i = 0; i < kBlobsPerTick; ++i, ++next) {
     if (next == blobs_.end()) {
       reviewed_to_ = {};
-      next_round_ = context_.runtime.now() + kRestBetweenRounds;
+      next_round_ = context_.runtime.now() + kUpkeepPeriod;
       return;
     }
     const auto& [id, blob] = *next;
-    reviewed_to_ = id;
     ++context_.blob_steps;
     if (review_loss(id, blob)) {
       for (const auto& job : blob.jobs) on_loss(job.second);
@@ -229,74 +220,28 @@ void ShotStore::review(const IsUnfinished& is_unfinished,
     if (context_.runtime.now() >= blob.next_recording && !is_recording_ && !recorded_.has(id) &&
         !losses_.contains(id) && blob.is_needed(is_unfinished))
       record_from_a_worker(blob_ref(id, blob.bytes), is_unfinished);
-    if (!directory_.has_enough_copies(id))
-      repair(blob_ref(id, blob.bytes), blob.is_needed(is_unfinished));
+    if (directory_.count_copies(id) < membership_.wanted_copies() &&
+        !mend(id, blob, blob.is_needed(is_unfinished), copier))
+      return;
+    reviewed_to_ = id;
   }
 }
 
-bool ShotStore::is_copying_to(WorkerNumber worker) const {
-  return std::ranges::any_of(being_copied_,
-                             [&](const auto& copy) { return copy.second.to == worker; });
-}
-
-// Asks for old images to make way if the blob lacks room. The copies that are on their way to the
-// worker count too, since its free space does not show them yet.
-bool ShotStore::may_copy(const pb::BlobRef& blob, WorkerNumber worker, bool is_needed) const {
-  if (blob.bytes() <= kMostBytesWithoutRoom) return true;
-  if (!directory_.fits_on(worker, blob_id(blob), blob.bytes()))
-    membership_.want_room(blob.bytes() * membership_.writable().size());
-  uint64_t bytes = blob.bytes();
-  for (const auto& [id, copy] : being_copied_) bytes += copy.to == worker ? copy.bytes : 0;
-  return is_needed ? directory_.fits_in_reserve(worker, bytes)
-                   : directory_.fits_on(worker, blob_id(blob), bytes);
-}
-
-// Repair does not wait for a holder that is down. If it returns, its copy is collected as surplus.
-void ShotStore::repair(const pb::BlobRef& blob, bool is_needed) {
-  const BlobId id = blob_id(blob);
-  if (being_copied_.contains(id)) return;
-  const std::vector<Address> sources = directory_.sources(id);
-  // A shot from etcd passes through the leader's memory whole, so large ones go one at a time.
-  const bool may_restore =
-      recorded_.has(id) && (blob.bytes() <= kBlobChunkBytes || !is_restoring_large_);
-  if (sources.empty() && !may_restore) return;
-  const BlobDirectory::Workers chosen = directory_.choose_holders(blob, directory_.witnesses(id));
-  if (chosen.empty() || !may_copy(blob, chosen[0], is_needed)) return;
-  being_copied_[id] = {chosen[0], blob.bytes()};
-  const auto end = [&runtime = context_.runtime, forget = lifetime_.guard([this, id] {
-    being_copied_.erase(id);
-  })] { runtime.after(kTimeToReport, forget); };
-  if (sources.empty()) return restore(blob, chosen[0], end);
-  pb::Request request;
-  *request.mutable_copy_blob()->mutable_blob() = blob;
-  request.mutable_copy_blob()->mutable_sources()->Add(sources.begin(), sources.end());
-  context_.endpoint.call(membership_[chosen[0]].record.address(), std::move(request), kCopyTimeout,
-                         [end](const pb::Response&) { end(); });
-}
-
-void ShotStore::restore(const pb::BlobRef& shot, WorkerNumber worker, const Runtime::Task& then) {
-  const bool is_large = shot.bytes() > kBlobChunkBytes;
-  is_restoring_large_ |= is_large;
-  const Runtime::Task done = lifetime_.guard([this, is_large, then] {
-    if (is_large) is_restoring_large_ = false;
-    then();
+// A shot cannot be made again, so one of the usual size is copied even into the room of jobs.
+bool ShotStore::mend(const BlobId& id, const Blob& blob, bool is_needed, BlobCopier& copier) {
+  const pb::BlobRef name = blob_ref(id, blob.bytes);
+  Need need = is_needed ? Need::kJob : Need::kRepair;
+  if (blob.bytes <= kLargeShotBytes) need = Need::kVital;
+  if (!recorded_.has(id)) return copier.mend(name, need);
+  return copier.mend(name, need, [&](const std::function<void(Result<Bytes>)>& done) {
+    context_.runtime.offload(
+        Runtime::Pool::kCompute,
+        [name, packed = recorded_.all().at(id)] { return RecordedShots::unpack(*packed, name); },
+        lifetime_.guard([this, id, done](Result<Bytes> text) {
+          if (!text.value) recorded_.erase(id);
+          done(std::move(text));
+        }));
   });
-  const auto upload = [this, shot, worker, done](Result<Bytes> text) {
-    if (!text.value) {
-      context_.runtime.warn("{}", text.error);
-      recorded_.erase(blob_id(shot));
-      return done();
-    }
-    upload_blob(context_.endpoint, membership_[worker].record.address(), shot,
-                std::make_shared<const Bytes>(std::move(*text.value)),
-                [done](const std::string&) { done(); });
-  };
-  context_.runtime.offload(
-      Runtime::Pool::kCompute,
-      [shot, packed = recorded_.all().at(blob_id(shot))] {
-        return RecordedShots::unpack(*packed, shot);
-      },
-      lifetime_.guard(upload));
 }
 
 }  // namespace ferry

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "coordinator/blobs/blob_directory.h"
+#include "coordinator/blobs/blob_copier.h"
 #include "coordinator/blobs/blob_loss.h"
 #include "coordinator/blobs/recorded_shots.h"
 
@@ -56,13 +56,8 @@ class ShotStore {
   // Call it once a tick. It checks the copies of the next few blobs. `on_loss` is called for the
   // jobs of each that is lost, or has been found again.
   void review(
-      const IsUnfinished& is_unfinished,
+      BlobCopier& copier, const IsUnfinished& is_unfinished,
       const std::function<void(uint32_t job)>& on_loss = [](uint32_t) {});
-  // Has one more copy made of any blob, unless that is under way already. A large one waits for
-  // room beyond that of the accepted jobs, unless it `is_needed` by one of them.
-  void repair(const pb::BlobRef& blob, bool is_needed = false);
-  // Whether the worker may be about to gain a copy that the directory does not list yet.
-  bool is_copying_to(WorkerNumber worker) const;
 
  private:
   struct Blob {
@@ -79,14 +74,9 @@ class ShotStore {
     Instant since;
     Instant last_hope;  // When some worker last might have had it.
   };
-  struct Copy {
-    WorkerNumber to;
-    uint64_t bytes;
-  };
 
   bool needs_shared_room(const RecordedShots::Packed& packed) const;
-  bool may_copy(const pb::BlobRef& blob, WorkerNumber worker, bool is_needed) const;
-  void restore(const pb::BlobRef& shot, WorkerNumber worker, const Runtime::Task& then);
+  bool mend(const BlobId& id, const Blob& blob, bool is_needed, BlobCopier& copier);
   void record_from_a_worker(const pb::BlobRef& shot, const IsUnfinished& is_unfinished);
   void erase_unowned_records();
   bool is_at_hand(const BlobId& id) const;
@@ -98,13 +88,11 @@ class ShotStore {
   RecordedShots recorded_;
   bool has_erased_unowned_ = false;
   bool is_recording_ = false;
-  bool is_restoring_large_ = false;
   std::map<BlobId, Blob> blobs_;
   std::map<BlobId, Loss> losses_;
   uint64_t bytes_ = 0;
   BlobId reviewed_to_;
   Instant next_round_;
-  std::map<BlobId, Copy> being_copied_;
   Lifetime lifetime_;
 };
 

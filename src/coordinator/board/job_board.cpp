@@ -243,10 +243,10 @@ bool JobBoard::is_unfinished(uint32_t number) const {
   return job != jobs_.end() ? !job->second.has_ended() : being_recorded_.contains(number);
 }
 
-void JobBoard::review_storage() {
+void JobBoard::review_storage(BlobCopier& copier) {
   expire();
   list_.review();
-  shots_.review(std::bind_front(&JobBoard::is_unfinished, this), [this](uint32_t number) {
+  shots_.review(copier, std::bind_front(&JobBoard::is_unfinished, this), [this](uint32_t number) {
     if (const auto job = jobs_.find(number); job != jobs_.end())
       job->second.set_loss(shots_.loss_of(job->second.record()));
   });

@@ -56,7 +56,7 @@ class JobBoard {
   void restart_some();
   void review();
   // Expires jobs, closes those that are at rest, and repairs the copies of their images and shots.
-  void review_storage();
+  void review_storage(BlobCopier& copier);
   void add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const;
 
  private:

@@ -2,25 +2,15 @@
 
 #include <numeric>
 
-#include "coordinator/board/disk_room.h"
-
 namespace ferry {
 namespace {
 
 // A transient, cancelled or failed job is kept just long enough for its client to see how it ended.
 // But nobody chose to give up the samples of one that was restarted.
 constexpr Duration kKeptBriefly = 5min;
-// There are two copies of a tile, and two states of each while it is traced.
-constexpr uint64_t kDiskBytesPerImageByte = 4;
-constexpr uint64_t kDiskBytesPerFinishedByte = 2;
-// The time that workers take to delete an expired job, and to report the room.
-constexpr std::chrono::seconds kTimeToFree = 10s;
 // With less room than this, for longer than images are kept, the farm counts as full.
 constexpr uint64_t kLeastUsefulRoom = 4 * kMegabyte;
-constexpr Duration kLeastTimeFull = 10s;
 constexpr size_t kFewAreOneIn = 8;
-// The copies that repairs leave behind have been collected by this time after the workers return.
-constexpr Duration kTimeToCollect = 90s;
 // The longest wait that a refusal suggests for a running job, since it may be cancelled at any
 // time.
 constexpr double kMostSecondsGuessed = 60;
@@ -34,9 +24,9 @@ uint64_t leader_bytes_of(uint64_t tiles, bool has_ended) {
 }
 uint64_t leader_bytes_of(const Job& job) { return leader_bytes_of(tiles_of(job), job.has_ended()); }
 
+// Each copy of a tile has two states while it is traced.
 uint64_t room_for_images(const Membership& membership, std::span<const WorkerNumber> workers) {
-  const std::vector<uint64_t> rooms = room_for_jobs(membership, workers);
-  return std::reduce(rooms.begin(), rooms.end()) / kDiskBytesPerImageByte;
+  return membership.disks().room_for_jobs(workers) / membership.most_copies() / 2;
 }
 
 }  // namespace
@@ -81,7 +71,7 @@ JobLimits Retention::limits(const Workers& workers) const {
   for (const auto& entry : jobs_) *room += entry.second.has_ended() ? image_bytes(entry.second) : 0;
   limits.image_bytes = min(limits.image_bytes, *room);
   // Second copies are spread evenly, so the smallest worker sets the limit.
-  const size_t copies = min<size_t>(workers.size(), 2);
+  const size_t copies = min<size_t>(workers.size(), membership_.most_copies());
   for (const WorkerNumber worker : workers) {
     limits.tiles =
         min(limits.tiles, membership_[worker].budget().kept_tiles * workers.size() / copies);
@@ -97,16 +87,16 @@ bool Retention::are_many_absent(Duration least) const {
 // While many workers are down, and for a while afterwards, the disks of the rest have their repairs
 // too, and so do not show how full the farm is.
 bool Retention::do_disks_mislead() const {
-  return are_many_absent({}) || context_.runtime.now() < last_long_absence_ + kTimeToCollect;
+  return are_many_absent({}) || context_.runtime.now() < last_long_absence_ + kRecoveryTime;
 }
 
 bool Retention::are_disks_crowded() const {
-  if (context_.runtime.now() < context_.last_lack_of_room + kTimeToFree) return true;
+  if (context_.runtime.now() < context_.disks.last_lack() + kRepairDelay) return true;
   double used = 0;
   double free = 0;
   for (const WorkerNumber worker : workers_expected({})) {
     used += static_cast<double>(membership_[worker].disk_use.blobs());
-    free += static_cast<double>(membership_[worker].free_bytes);
+    free += static_cast<double>(context_.disks[worker].free);
   }
   return used > free && !do_disks_mislead();
 }
@@ -139,17 +129,7 @@ void Retention::claim_room(const std::map<uint32_t, pb::JobRecord>& arriving) {
   for (const auto& entry : arriving)
     context_.memory.jobs += leader_bytes_of(entry.second.tiles(), false);
 
-  const Workers& workers = membership_.writable();
-  const std::vector<uint64_t> rooms = room_for_jobs(membership_, workers);
-  const double share = static_cast<double>(kDiskBytesPerImageByte * unfinished_bytes(arriving)) /
-                       static_cast<double>(std::reduce(rooms.begin(), rooms.end()) + 1);
-  std::map<uint64_t, uint64_t> by_volume;
-  for (size_t i = 0; i < workers.size(); ++i) {
-    by_volume[membership_[workers[i]].volume] +=
-        static_cast<uint64_t>(static_cast<double>(rooms[i]) * min(share, 1.0));
-  }
-  for (const auto& [name, worker] : membership_.known())
-    context_.claimed_bytes[worker] = by_volume[membership_[worker].volume];
+  context_.disks.set_aside(2 * copies() * unfinished_bytes(arriving), membership_.writable());
 }
 
 void Retention::check_room_for(const pb::JobRecord& record,
@@ -194,9 +174,8 @@ void Retention::check_room_for(const pb::JobRecord& record,
   // That counts the room of images which are past their time, but a job must have it beforehand.
   const uint64_t needed = unfinished_bytes(arriving) + bytes;
   if (const uint64_t spare = spare_room(membership_.writable()).value_or(needed); needed > spare) {
-    membership_.want_room(kDiskBytesPerImageByte * (needed - spare));
-    throw NoRoom("the disks have no room for its images and shots until older ones have gone",
-                 kTimeToFree);
+    context_.disks.want(2 * copies() * (needed - spare));
+    throw NoRoom("the disks have no room for its images and shots until older ones have gone");
   }
 }
 
@@ -207,9 +186,9 @@ void Retention::give_up_strays_if_full() {
   const Instant now = context_.runtime.now();
   const std::optional<uint64_t> room = spare_room(workers_expected(kBootingTime));
   if (room.value_or(kLeastUsefulRoom) >= kLeastUsefulRoom &&
-      context_.last_lack_of_room < last_room_)
+      context_.disks.last_lack() < last_room_)
     last_room_ = now;
-  if (now - last_room_ <= std::max(context_.options.limits.keep_images, kLeastTimeFull)) return;
+  if (now - last_room_ <= std::max(context_.options.limits.keep_images, kRepairDelay)) return;
   last_room_ = now;
   if (context_.farm.has_forgotten_scenes()) {
     return context_.runtime.warn(
@@ -269,16 +248,17 @@ std::vector<uint32_t> Retention::review() {
 // Adds to `expired` the oldest of the `old` jobs, if the workers that are left are short of room:
 // for a request that was refused, for the unfinished jobs and repairs, or for the tiles' records.
 void Retention::make_way(std::span<const Job* const> old, std::vector<uint32_t>& expired) {
-  uint64_t wanted = std::exchange(context_.wanted_bytes, 0);
   const Workers workers = workers_expected(kBootingTime);
-  if (!spare_room(workers)) return;
+  if (!spare_room(workers)) {
+    context_.disks.take_wanted(UINT64_MAX);
+    return;
+  }
   Workers absent = workers;
   std::erase_if(absent, [&](WorkerNumber worker) { return membership_.is_up(worker); });
   const uint64_t coming_back = room_for_images(membership_, absent);
   const uint64_t spare = room_for_images(membership_, membership_.writable()) + coming_back;
   const auto excess = [](uint64_t amount, uint64_t limit) { return amount - min(amount, limit); };
-  wanted = excess(wanted, kDiskBytesPerImageByte * coming_back);
-  if (wanted > 0) context_.last_lack_of_room = context_.runtime.now();
+  uint64_t wanted = context_.disks.take_wanted(2 * copies() * coming_back);
   if (context_.runtime.now() < next_making_way_) return;
 
   const std::set<uint32_t> going(expired.begin(), expired.end());
@@ -289,7 +269,7 @@ void Retention::make_way(std::span<const Job* const> old, std::vector<uint32_t>&
     if (!going.contains(number) && (!job.has_ended() || job.is_at_hand())) tiles += tiles_of(job);
   }
   for (const Job* job : old) {
-    const uint64_t bytes = kDiskBytesPerFinishedByte * bytes_of(*job);
+    const uint64_t bytes = copies() * bytes_of(*job);
     if (going.contains(job->record().number())) {
       wanted = excess(wanted, bytes);
     } else if (job->is_at_hand()) {
@@ -298,16 +278,16 @@ void Retention::make_way(std::span<const Job* const> old, std::vector<uint32_t>&
     }
   }
   if (wanted > freeable) wanted = 0;
-  wanted = max(wanted, kDiskBytesPerImageByte * excess(unfinished_bytes({}), spare));
+  wanted = max(wanted, 2 * copies() * excess(unfinished_bytes({}), spare));
   if (spare == 0) wanted = max(wanted, freeable / 2);
 
   const uint64_t most_tiles = limits(workers).tiles;
   for (const Job* job : candidates) {
     if (wanted == 0 && tiles <= most_tiles) break;
-    wanted = excess(wanted, kDiskBytesPerFinishedByte * bytes_of(*job));
+    wanted = excess(wanted, copies() * bytes_of(*job));
     tiles -= tiles_of(*job);
     expired.push_back(job->record().number());
-    next_making_way_ = context_.runtime.now() + kTimeToFree;
+    next_making_way_ = context_.runtime.now() + kRepairDelay;
   }
 }
 

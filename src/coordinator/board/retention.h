@@ -40,6 +40,7 @@ class Retention {
  private:
   using Workers = std::vector<WorkerNumber>;
 
+  uint64_t copies() const { return membership_.most_copies(); }
   Workers workers_expected(Duration absence) const;
   bool are_many_absent(Duration least) const;
   bool do_disks_mislead() const;

@@ -3,6 +3,7 @@
 #include <chrono>
 
 #include "base/error.h"
+#include "coordinator/config/timing.h"
 
 // The errors with which a leader refuses a request. Reply turns each into the status of an answer.
 namespace ferry {
@@ -24,7 +25,8 @@ struct NotYetKnown : RefusedForNow {
 
 // The request needs more than the farm has room for.
 struct NoRoom : RefusedForNow {
-  NoRoom(const std::string& why, std::chrono::seconds wait)
+  NoRoom(const std::string& why,
+         std::chrono::seconds wait = std::chrono::ceil<std::chrono::seconds>(kRepairDelay))
       : RefusedForNow("{}; try again in {} s", why, wait.count()), retry_after(wait) {}
 
   std::chrono::seconds retry_after;

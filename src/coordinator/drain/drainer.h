@@ -1,7 +1,7 @@
 #pragma once
 
-#include "coordinator/blobs/blob_rescue.h"
 #include "coordinator/board/job_board.h"
+#include "coordinator/recall/record_copier.h"
 
 namespace ferry {
 
@@ -10,12 +10,12 @@ namespace ferry {
 // out when those repairs are complete.
 class Drainer {
  public:
-  Drainer(LeaderContext& context, Membership& membership, BlobDirectory& directory,
-          const BlobRescue& rescue, SceneLibrary& library, JobBoard& board)
+  Drainer(LeaderContext& context, Membership& membership, BlobCopier& blobs,
+          const RecordCopier& records, SceneLibrary& library, JobBoard& board)
       : context_(context),
         membership_(membership),
-        directory_(directory),
-        rescue_(rescue),
+        blobs_(blobs),
+        records_(records),
         library_(library),
         board_(board) {}
 
@@ -27,27 +27,15 @@ class Drainer {
   void apply(const pb::WorkerChange& change, WorkerNumber worker);
   void check_can_drain(WorkerNumber worker) const;
   std::string need_for(WorkerNumber worker);
-  void count_blobs();
-  void copy(const BlobId& id);
 
   LeaderContext& context_;
   Membership& membership_;
-  BlobDirectory& directory_;
-  const BlobRescue& rescue_;
+  BlobCopier& blobs_;
+  const RecordCopier& records_;
   SceneLibrary& library_;
   JobBoard& board_;
   uint64_t membership_revision_ = 0;
-  uint64_t offers_withdrawn_at_ = 0;  // The membership's revision then.
   Instant last_review_;
-  Instant next_count_;
-  Instant last_without_blobs_;  // When a count last found none, or none had been made.
-  // The count for a worker that was already leaving when the last count began.
-  struct Count {
-    uint32_t session;
-    std::optional<size_t> blobs;  // The blobs that rely on it, once a count has ended.
-  };
-  std::map<WorkerNumber, std::shared_ptr<Count>> counts_;
-  Lifetime lifetime_;
 };
 
 }  // namespace ferry

@@ -12,18 +12,9 @@ const std::string kLeaderKey = "/ferry/leader";
 const std::string kDataPrefix = "/ferry/data/";
 
 constexpr Duration kTick = 100ms;
-constexpr Duration kBeatPeriod = 350ms;
-constexpr Duration kProbeAfter = 800ms;
-// A leader whose process still runs is replaced after this much silence.
-constexpr Duration kTakeoverSilence = 4600ms;
-// After this long without etcd, which is longer than its own elections take, a leader sends its
-// clients elsewhere. It resigns only later, since its term goes on if etcd answers after all.
-constexpr Duration kDoubtSilence = 5s;
-constexpr Duration kResignationSilence = 10s;
-// All three grow by twice what etcd has lately taken, up to this.
+// The most that a slow etcd adds to the limits on a leader's silence.
 constexpr Duration kMostSlack = 20s;
 constexpr Duration kRetryPause = 50ms;
-constexpr Duration kOrphanTime = 5s;
 constexpr Duration kOrphanSilence = 2s;
 
 // A leader publishes this count until it has loaded the records and listens to its workers.
@@ -120,7 +111,7 @@ void Election::tick() {
   run_leisurely_tasks();
   if (in_flight_) return;
   if (term_ != 0) {
-    if (runtime_.now() - last_write_ >= kBeatPeriod) confirm([] {});
+    if (runtime_.now() - last_write_ >= kLeaderBeat) confirm([] {});
     return;
   }
   transact({.read_prefixes = {kLeaderKey}}, [this](std::optional<TransactionOutcome> outcome) {
@@ -188,7 +179,7 @@ void Election::hear_orphan(const Address& worker, Duration unled) {
 // The leader may count workers that cannot hear it, so half of its number is enough.
 bool Election::has_many_orphans(size_t workers_led) const {
   const size_t orphans = std::ranges::count_if(orphans_, [](const auto& entry) {
-    return entry.second.last_heard - entry.second.since >= kOrphanTime;
+    return entry.second.last_heard - entry.second.since >= kDoubtSilence;
   });
   return 2 * orphans > workers_led;
 }
@@ -320,7 +311,7 @@ void Election::send_pending() {
       break;
     for (const auto& [key, value] : writes) transaction.writes[kDataPrefix + key] = value;
   }
-  if (!transaction.writes.empty() || is_low || runtime_.now() - last_write_ >= kBeatPeriod) {
+  if (!transaction.writes.empty() || is_low || runtime_.now() - last_write_ >= kLeaderBeat) {
     transaction.writes[kLeaderKey] = mark(term_, sequence_, grace());
     written_ = sequence_;
     last_write_ = runtime_.now();

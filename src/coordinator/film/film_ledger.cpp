@@ -1,5 +1,7 @@
 #include "coordinator/film/film_ledger.h"
 
+#include "coordinator/copies/wanted_holders.h"
+
 #include <set>
 
 namespace ferry {
@@ -42,15 +44,16 @@ void FilmLedger::adopt_keepers(WorkerNumber worker, const pb::JobReport& report)
   for (int i = 0; i < min(report.own_tiles_size(), report.partners_size()); ++i) {
     if (report.own_tiles(i) >= tiles_.size()) continue;
     Tile& tile = tiles_[report.own_tiles(i)];
-    if (tile.first != kNoWorker) continue;
-    tile.first = worker;
+    if (tile.keepers.size() > 0) continue;
+    tile.keepers.push_back(worker);
     if (report.partners(i) < membership_.size())
-      tile.second = static_cast<WorkerNumber>(report.partners(i));
+      tile.keepers.push_back(static_cast<WorkerNumber>(report.partners(i)));
   }
 }
 
 bool FilmLedger::has_keepers_for_most() const {
-  return 2 * std::ranges::count(tiles_, kNoWorker, &Tile::first) < std::ssize(tiles_);
+  const auto has_none = [](const Tile& tile) { return tile.keepers.size() == 0; };
+  return 2 * std::ranges::count_if(tiles_, has_none) < std::ssize(tiles_);
 }
 
 template <typename Accepts>
@@ -76,66 +79,82 @@ void FilmLedger::deal() {
   for (size_t place = 0; place < dealt.size(); ++place) {
     Tile& tile = tiles_[patches_.order()[place]];
     if (best_count(tile) == samples_) continue;
-    const WorkerNumber home = dealt[place];
-    if (tile.second == home) tile.second = tile.first;
-    tile.first = home;
+    CopySet keepers;
+    keepers.push_back(dealt[place]);
+    for (uint32_t i = tile.keepers.contains(dealt[place]) ? 0 : 1; i < tile.keepers.size(); ++i) {
+      if (tile.keepers[i] != dealt[place]) keepers.push_back(tile.keepers[i]);
+    }
+    tile.keepers = keepers;
   }
 }
 
-// Prefers the worker with the best state, and then a briefly absent one that has the recorded
-// state.
-WorkerNumber FilmLedger::choose_keeper(uint32_t place, WorkerNumber other, bool wait_for_the_absent,
-                                       RepairRoom* room) const {
+// The keepers stay if they can. After them come the workers with the best states.
+CopySet FilmLedger::choose_keepers(uint32_t place, bool wait_for_the_absent) const {
   const uint32_t index = patches_.order()[place];
-  const auto is_apart = [&](WorkerNumber worker) {
-    return other == kNoWorker || membership_.are_apart(worker, other);
+  const Tile& tile = tiles_[index];
+  const uint32_t best = best_count(tile);
+  Thing thing{.copies = membership_.wanted_copies(),
+              .lot = lot_of(place),
+              .awaits_the_absent = wait_for_the_absent};
+  if (best >= max(recorded_[index], 1U)) thing.bytes = state_bytes_;
+  // A keeper that is up must be able to take later states, whatever it has.
+  thing.is_on = [this, index](WorkerNumber worker) {
+    return membership_.is_up(worker) == membership_.can_write(worker) &&
+           (recorded_[index] == 0 ||
+            std::ranges::count(tiles_[index].copies, Copy{worker, recorded_[index]}) > 0);
   };
-  const Copy best = best_copy(tiles_[index], [&](WorkerNumber worker) {
-    return membership_.can_write(worker) && is_apart(worker);
-  });
-  if (best.worker != kNoWorker) return best.worker;
-  for (const Copy& copy : tiles_[index].copies) {
-    if (wait_for_the_absent && copy.samples == recorded_[index] && is_apart(copy.worker) &&
-        membership_.is_worth_awaiting(copy.worker))
-      return copy.worker;
+  if (recorded_[index] < samples_ || best < samples_) {
+    thing.reluctance = [this, &tile](WorkerNumber worker) {
+      const int degree =
+          (shunned_.contains(worker) ? 2 : 0) + (membership_.is_relieved(worker) ? 1 : 0);
+      // Among those that are avoided equally, the keepers stay.
+      const auto rank = std::ranges::find(tile.keepers, worker) - tile.keepers.begin();
+      return degree == 0 ? 0 : degree + 0.1 * static_cast<double>(rank);
+    };
   }
-  if (room != nullptr && best_count(tiles_[index]) >= max(recorded_[index], 1U))
-    return room->pick(place, other);
-  return membership_.pick(place, other);
+  boost::container::small_vector<WorkerNumber, 8> incumbents(tile.keepers.begin(),
+                                                             tile.keepers.end());
+  auto copies = tile.copies;
+  std::ranges::sort(copies, std::greater(),
+                    [](const Copy& copy) { return std::pair(copy.samples, copy.worker); });
+  for (const bool is_up : {true, false}) {
+    for (const Copy& copy : copies) {
+      if (membership_.is_up(copy.worker) == is_up) incumbents.push_back(copy.worker);
+    }
+  }
+  const auto end = std::remove_if(incumbents.begin(), incumbents.end(),
+                                  [&](WorkerNumber one) { return thing.reluctance(one) > 0; });
+  incumbents.erase(end, incumbents.end());
+  return wanted_holders(thing, {incumbents.data(), incumbents.size()}, membership_);
 }
 
-bool FilmLedger::mend(bool wait_for_the_absent, RepairRoom* room) {
+bool FilmLedger::mend(bool wait_for_the_absent, uint64_t state_bytes) {
+  state_bytes_ = state_bytes;
+  lacks_keepers_ = false;
   bool changed = false;
   for (uint32_t place = 0; place < tiles_.size(); ++place) {
-    const uint32_t index = patches_.order()[place];
-    Tile& tile = tiles_[index];
-    const auto can_keep = [&](WorkerNumber worker) {
-      if (worker == kNoWorker) return false;
-      if (membership_.can_write(worker)) return true;
-      const bool had_the_state =
-          recorded_[index] == 0 ||
-          std::ranges::count(tile.copies, Copy{worker, recorded_[index]}) > 0;
-      return wait_for_the_absent && membership_.is_worth_awaiting(worker, had_the_state);
+    Tile& tile = tiles_[patches_.order()[place]];
+    const auto is_fit = [&](WorkerNumber worker) {
+      return membership_.standing(worker) == Standing::kWorking && !shunned_.contains(worker);
     };
-    const std::pair before(tile.first, tile.second);
-    const auto choose = [&](WorkerNumber other) {
-      return choose_keeper(place, other, wait_for_the_absent, room);
-    };
-    if (!can_keep(tile.first)) tile.first = can_keep(tile.second) ? tile.second : choose(kNoWorker);
-    if (tile.first == kNoWorker) {
-      tile.second = kNoWorker;
-    } else if (!can_keep(tile.second) || !membership_.are_apart(tile.first, tile.second)) {
-      tile.second = choose(tile.first);
-    }
-    if (tile.second != kNoWorker && membership_.is_slow(tile.first) &&
-        !membership_.is_slow(tile.second)) {
-      std::swap(tile.first, tile.second);
-    }
-    if (!shunned_.empty()) replace_shunned(place);
-    FERRY_ASSERT(tile.second == kNoWorker || membership_.are_apart(tile.first, tile.second));
-    changed |= std::pair(tile.first, tile.second) != before;
+    if (membership_.independent(tile.keepers, CopySet::kMost, is_fit) == tile.keepers &&
+        tile.keepers.size() == membership_.wanted_copies())
+      continue;
+    const CopySet before = std::exchange(tile.keepers, choose_keepers(place, wait_for_the_absent));
+    lacks_keepers_ |= tile.keepers.size() < membership_.wanted_copies();
+    if (tile.keepers == before) continue;
+    changed = true;
+    promise_room(tile);
   }
   return changed;
+}
+
+void FilmLedger::promise_room(const Tile& tile) {
+  if (state_bytes_ == 0) return;
+  for (const WorkerNumber keeper : tile.keepers) {
+    if (std::ranges::count(tile.copies, keeper, &Copy::worker) == 0 && best_count(tile) > 0)
+      room_.add(keeper, static_cast<int64_t>(state_bytes_));
+  }
 }
 
 // The ranking does not depend on who is up. So however late a plan comes, it never has the best
@@ -152,61 +171,27 @@ void FilmLedger::settle_keepers(std::vector<WorkerNumber>& stand_ins) {
     std::ranges::sort(ranked, {}, [&](WorkerNumber worker) {
       return std::pair(!stand_ins.empty() && stand_ins[index] == worker, hash_of(index, worker));
     });
-    const auto second = std::ranges::find_if(
-        ranked, [&](WorkerNumber worker) { return membership_.are_apart(ranked[0], worker); });
-    if (best_count(tile) != recorded_[index]) continue;
-    if (second == ranked.end()) {
-      if (ranked.empty() || !membership_.can_write(tile.second)) continue;
+    if (best_count(tile) != recorded_[index] || ranked.empty()) continue;
+    const CopySet best =
+        membership_.independent({ranked.data(), ranked.size()}, membership_.most_copies(),
+                                [](WorkerNumber) { return true; });
+    if (best.size() == membership_.most_copies()) {
+      tile.keepers = best;
+      // A drain may be counting on the spare copies.
+      tile.has_spares = ranked.size() > best.size() && membership_.leaving().empty();
+    }
+    for (const WorkerNumber keeper : tile.keepers) {
+      if (best.contains(keeper) || !membership_.can_write(keeper)) continue;
       stand_ins.resize(tiles_.size(), kNoWorker);
-      stand_ins[index] = tile.first == ranked[0] ? tile.second : tile.first;
-      continue;
-    }
-    tile.first = ranked[0];
-    tile.second = *second;
-    // A drain may be counting on the spare copies.
-    tile.has_spares = ranked.size() > 2 && membership_.leaving().empty();
-  }
-}
-
-std::map<WorkerNumber, uint64_t> FilmLedger::awaited_states() const {
-  std::map<WorkerNumber, uint64_t> states;
-  for (const Tile& tile : tiles_) {
-    for (const WorkerNumber keeper : {tile.first, tile.second}) {
-      if (membership_.is_up(keeper) &&
-          std::ranges::count(tile.copies, keeper, &Copy::worker) == 0 && best_count(tile) > 0)
-        ++states[keeper];
+      stand_ins[index] = keeper;
     }
   }
-  return states;
 }
 
 bool FilmLedger::shun(std::set<WorkerNumber> workers) {
   if (workers == shunned_) return false;
   shunned_ = std::move(workers);
   return true;
-}
-
-// A shunned first keeper becomes the second, and a shunned second is replaced. Both may be shunned.
-void FilmLedger::replace_shunned(uint32_t place) {
-  const uint32_t index = patches_.order()[place];
-  Tile& tile = tiles_[index];
-  if (tile.second == kNoWorker || (recorded_[index] == samples_ && best_count(tile) == samples_))
-    return;
-  const std::vector<WorkerNumber>& workers = membership_.writable();
-  for (int round = 0; round < 2; ++round) {
-    if (shunned_.contains(tile.first) && !shunned_.contains(tile.second))
-      std::swap(tile.first, tile.second);
-    for (size_t i = 0; i < workers.size() && shunned_.contains(tile.second); ++i) {
-      const WorkerNumber other = workers[(place + i) % workers.size()];
-      if (!shunned_.contains(other) && membership_.are_apart(tile.first, other))
-        tile.second = other;
-    }
-  }
-  // Only the first keeper traces, so it matters more. The others may all be in the first's domain.
-  for (size_t i = 0; i < workers.size() && shunned_.contains(tile.first); ++i) {
-    const WorkerNumber other = workers[(place + i) % workers.size()];
-    if (!shunned_.contains(other) && membership_.are_apart(other, tile.second)) tile.first = other;
-  }
 }
 
 std::set<WorkerNumber> FilmLedger::laggards(bool blames_sources) const {
@@ -216,15 +201,15 @@ std::set<WorkerNumber> FilmLedger::laggards(bool blames_sources) const {
     const Copy best = best_copy(tile, [](WorkerNumber) { return true; });
     if (recorded_[index] == samples_ && best.samples == samples_) continue;
     const auto lacks_it = [&](WorkerNumber keeper) {
-      return keeper != kNoWorker && best.samples > 0 &&
-             std::ranges::count(tile.copies, Copy{keeper, best.samples}) == 0;
+      return best.samples > 0 && std::ranges::count(tile.copies, Copy{keeper, best.samples}) == 0;
     };
-    if (!lacks_it(tile.first) && !lacks_it(tile.second)) {
-      workers.insert(tile.first);
+    const auto* const lacking = std::ranges::find_if(tile.keepers, lacks_it);
+    if (lacking == tile.keepers.end()) {
+      workers.insert(tile.keepers[0]);
     } else if (blames_sources) {
       workers.insert(best.worker);
     } else {
-      workers.insert(lacks_it(tile.first) ? tile.first : tile.second);
+      workers.insert(*lacking);
     }
   }
   workers.erase(kNoWorker);
@@ -238,7 +223,7 @@ FilmLedger::Copy FilmLedger::source_for(WorkerNumber worker, uint32_t tile) cons
   const Copy best = best_copy(tiles_[tile], [&](WorkerNumber other) { return other != worker; });
   if (!shunned_.contains(best.worker)) return best;
   const Copy sound = best_copy(tiles_[tile], [&](WorkerNumber other) {
-    return other != worker && (other == tiles_[tile].first || !shunned_.contains(other));
+    return other != worker && (other == tiles_[tile].keepers[0] || !shunned_.contains(other));
   });
   const auto is_own = [&](WorkerNumber other) { return other == worker; };
   return max(sound.samples, best_copy(tiles_[tile], is_own).samples) >= recorded_[tile] ? sound
@@ -304,27 +289,20 @@ std::vector<uint32_t> FilmLedger::lost_tiles() const {
   return lost;
 }
 
-size_t FilmLedger::count_relying_on(WorkerNumber worker) const {
-  if (worker >= reports_.size()) return 0;
-  const std::set tiles(reports_[worker].begin(), reports_[worker].end());
+size_t FilmLedger::count_relying_on(WorkerNumber worker, bool may_have_any) const {
+  std::set<uint32_t> tiles;
+  if (worker < reports_.size()) tiles.insert(reports_[worker].begin(), reports_[worker].end());
+  if (may_have_any) tiles.insert(patches_.order().begin(), patches_.order().end());
   return std::ranges::count_if(tiles, [&](uint32_t tile) {
     const auto is_own = [&](WorkerNumber other) { return other == worker; };
     const uint32_t own = best_copy(tiles_[tile], is_own).samples;
-    std::vector<WorkerNumber> others = holders(tile);
-    std::erase_if(others, [&](WorkerNumber other) { return !membership_.is_staying(other); });
-    return own > recorded_[tile] ||
-           (own == recorded_[tile] && membership_.copies_among(others) < 2);
+    return own > recorded_[tile] || ((may_have_any || own == recorded_[tile]) && is_short(tile));
   });
 }
 
-size_t FilmLedger::count_with_one_copy() const {
-  size_t count = 0;
-  for (uint32_t tile = 0; tile < tiles_.size(); ++tile) {
-    std::vector<WorkerNumber> staying = holders(tile);
-    std::erase_if(staying, [&](WorkerNumber worker) { return !membership_.is_staying(worker); });
-    if (recorded_[tile] > 0 && membership_.copies_among(staying) == 1) ++count;
-  }
-  return count;
+bool FilmLedger::is_short(uint32_t tile) const {
+  return recorded_[tile] > 0 &&
+         membership_.staying_copies_among(holders(tile)) < membership_.wanted_copies();
 }
 
 bool FilmLedger::has_every_final_state() const {
@@ -353,11 +331,10 @@ FilmLedger::Copy FilmLedger::inheritance(const FilmLedger* refined, uint32_t til
 bool FilmLedger::is_at_rest(uint32_t index) const {
   const Tile& tile = tiles_[index];
   const auto is_served = [&](WorkerNumber keeper) {
-    return keeper == kNoWorker || recorded_[index] == 0 ||
-           std::ranges::count(tile.copies, keeper, &Copy::worker) > 0;
+    return recorded_[index] == 0 || std::ranges::count(tile.copies, keeper, &Copy::worker) > 0;
   };
   const auto is_recorded = [&](const Copy& copy) { return copy.samples == recorded_[index]; };
-  return is_served(tile.first) && is_served(tile.second) &&
+  return std::ranges::all_of(tile.keepers, is_served) &&
          std::ranges::all_of(tile.copies, is_recorded);
 }
 
@@ -369,8 +346,10 @@ void FilmLedger::publish(const FilmLedger* refined, uint64_t revision, bool is_t
   std::vector<uint32_t> counts;
   counts.reserve(tiles_.size());
   for (const Tile& tile : tiles_) counts.push_back(best_count(tile));
+  room_.clear();
   for (const uint32_t index : patches_.order()) {
     Tile& tile = tiles_[index];
+    promise_room(tile);
     const bool has_spares = std::exchange(tile.has_spares, false);
     const Copy inherited = inheritance(refined, index);
     const bool inherits = inherited.samples > 0;
@@ -383,8 +362,9 @@ void FilmLedger::publish(const FilmLedger* refined, uint64_t revision, bool is_t
                         inherits ? inherited : source_for(worker, index), inherits,
                         has_spares && duty == pb::TilePlan::NONE && membership_.can_write(worker)});
     };
-    tell(tile.first, pb::TilePlan::FIRST, tile.second);
-    tell(tile.second, pb::TilePlan::SECOND, tile.first);
+    tell(tile.keepers[0], pb::TilePlan::FIRST, tile.keepers[1]);
+    for (const WorkerNumber keeper : tile.keepers)
+      tell(keeper, pb::TilePlan::SECOND, tile.keepers[0]);
     for (const Copy& copy : tile.copies) tell(copy.worker, pb::TilePlan::NONE, kNoWorker);
   }
   std::map<WorkerNumber, std::vector<WorkerNumber>> victims;
@@ -432,8 +412,8 @@ std::vector<Backlog> FilmLedger::backlogs(std::span<const uint32_t> counts) cons
   for (uint32_t index = 0; index < tiles_.size(); ++index) {
     const Tile& tile = tiles_[index];
     const uint32_t count = counts[index];
-    if (tile.first == kNoWorker) continue;
-    Backlog& backlog = backlogs[tile.first];
+    if (tile.keepers[0] == kNoWorker) continue;
+    Backlog& backlog = backlogs[tile.keepers[0]];
     backlog.patch_paths += grid_.rect(index).area() * samples_;
     if (count == samples_) continue;
     backlog.paths += grid_.rect(index).area() * (samples_ - count);
@@ -445,7 +425,7 @@ std::vector<Backlog> FilmLedger::backlogs(std::span<const uint32_t> counts) cons
   for (const WorkerNumber worker : membership_.up()) {
     Backlog& backlog = of_those_up.emplace_back(backlogs[worker]);
     backlog.worker = worker;
-    backlog.may_steal = membership_.is_staying(worker) && !membership_.is_slow(worker);
+    backlog.may_steal = membership_.is_staying(worker) && !membership_.is_relieved(worker);
   }
   return of_those_up;
 }

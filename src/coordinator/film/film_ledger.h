@@ -4,7 +4,6 @@
 #include <set>
 
 #include "coordinator/film/patches.h"
-#include "coordinator/film/repair_room.h"
 #include "coordinator/film/steal_targets.h"
 #include "coordinator/membership/membership.h"
 
@@ -30,14 +29,15 @@ class FilmLedger {
   Patches& patches() { return patches_; }
   const Patches& patches() const { return patches_; }
   // Replaces keepers that cannot serve, preferring workers that already have the tile. Returns true
-  // if any keeper changed. With `room`, a state that there is no room to copy gets no new keeper.
-  bool mend(bool wait_for_the_absent, RepairRoom* room = nullptr);
-  // For a job that has ended. Where a tile has its two copies, their holders become its keepers,
+  // if any keeper changed. A job that has ended has no room set aside, and gives its `state_bytes`:
+  // a state that there is no room to copy then gets no new keeper.
+  bool mend(bool wait_for_the_absent, uint64_t state_bytes = 0);
+  // Whether the last `mend` left some tile short.
+  bool lacks_keepers() const { return lacks_keepers_; }
+  // For a job that has ended. Where a tile has its copies, their holders become its keepers,
   // which calls off any repair. The next `publish` has any further copies deleted.
   // `stand_ins` is empty, or has for each tile the last worker that a repair was to copy it to.
   void settle_keepers(std::vector<WorkerNumber>& stand_ins);
-  // How many states each keeper has yet to fetch.
-  std::map<WorkerNumber, uint64_t> awaited_states() const;
   // The keepers that some unfinished tile waits for. Where a state has yet to be copied, that is
   // the keeper that lacks it, or else with `blames_sources` the worker that has it.
   std::set<WorkerNumber> laggards(bool blames_sources) const;
@@ -62,9 +62,7 @@ class FilmLedger {
   std::vector<WorkerNumber> holders(uint32_t tile) const;
   std::vector<uint32_t> lost_tiles() const;
   // Counts the tiles that would lose samples or a copy if this worker left.
-  size_t count_relying_on(WorkerNumber worker) const;
-  // Counts the recorded tiles that are on one staying worker, or in one failure domain.
-  size_t count_with_one_copy() const;
+  size_t count_relying_on(WorkerNumber worker, bool may_have_any) const;
   bool has_every_final_state() const;
   bool is_started() const { return states_ > 0; }
   double progress() const { return progress_; }
@@ -90,8 +88,7 @@ class FilmLedger {
     friend bool operator==(const Copy&, const Copy&) = default;
   };
   struct Tile {
-    WorkerNumber first = kNoWorker;
-    WorkerNumber second = kNoWorker;
+    CopySet keepers;                                 // The first has it traced.
     bool has_spares = false;                         // Until the next `publish`.
     boost::container::small_vector<Copy, 4> copies;  // Usually two keepers, with two states each.
   };
@@ -122,12 +119,12 @@ class FilmLedger {
   template <typename Accepts>
   Copy best_copy(const Tile& tile, Accepts accepts) const;
   uint32_t best_count(const Tile& tile) const;
-  WorkerNumber choose_keeper(uint32_t place, WorkerNumber other, bool wait_for_the_absent,
-                             RepairRoom* room) const;
-  void replace_shunned(uint32_t place);
+  CopySet choose_keepers(uint32_t place, bool wait_for_the_absent) const;
+  void promise_room(const Tile& tile);
   // The best state that `worker` should fetch.
   Copy source_for(WorkerNumber worker, uint32_t tile) const;
   bool is_at_rest(uint32_t tile) const;
+  bool is_short(uint32_t tile) const;
 
   // Returns the refined job's best state of the tile, if that is ahead of this job's own.
   Copy inheritance(const FilmLedger* refined, uint32_t tile) const;
@@ -141,6 +138,9 @@ class FilmLedger {
   Patches patches_;
   std::vector<Tile> tiles_;
   std::set<WorkerNumber> shunned_;
+  uint64_t state_bytes_ = 0;
+  DiskLedger::Promise room_{membership_.disks()};  // For the states that keepers have yet to fetch.
+  bool lacks_keepers_ = false;
   std::vector<uint32_t> recorded_;
   std::optional<std::vector<std::pair<uint32_t, uint32_t>>> arrears_;  // Tiles, and their counts.
   double progress_ = 0;

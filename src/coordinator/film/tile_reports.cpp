@@ -83,9 +83,9 @@ size_t TileReports::count_on(WorkerNumber worker) const {
 TileReports::Findings TileReports::audit(std::span<const uint32_t> recorded,
                                          const Membership& membership) const {
   struct Tile {
-    WorkerNumber counted = kNoWorker;  // The first holder whose copy counts.
+    CopySet counted;
+    WorkerNumber passed_over = kNoWorker;  // It may count beside those that came after it.
     bool is_readable = false;
-    bool has_two_copies = false;
     bool has_another_state = false;
     uint16_t writable_copies = 0;
   };
@@ -104,21 +104,23 @@ TileReports::Findings TileReports::audit(std::span<const uint32_t> recorded,
       }
       tile.is_readable |= is_up;
       if (membership.can_write(worker)) ++tile.writable_copies;
-      if (!counts) return;
-      if (tile.counted == kNoWorker) tile.counted = worker;
-      tile.has_two_copies |= membership.are_apart(tile.counted, worker);
+      if (!counts || tile.counted.size() == CopySet::kMost) return;
+      if (membership.adds_a_copy(tile.counted, worker)) return tile.counted.push_back(worker);
+      tile.passed_over = worker;
     });
   }
   Findings findings;
   for (size_t index = 0; index < tiles.size(); ++index) {
     const Tile& tile = tiles[index];
-    const bool is_saved = recorded[index] == 0 || tile.has_two_copies ||
-                          (membership.copies() == 1 && tile.counted != kNoWorker);
+    uint32_t copies = tile.counted.size();
+    if (tile.passed_over != kNoWorker && membership.adds_a_copy(tile.counted, tile.passed_over))
+      ++copies;
+    const bool is_saved = recorded[index] == 0 || copies >= membership.wanted_copies();
     if (recorded[index] > 0 && !tile.is_readable) {
       findings.has_lost_tiles = true;
     } else if (!is_saved || tile.has_another_state) {
       findings.needs_repair = true;
-    } else if (tile.writable_copies > 2 && membership.leaving().empty()) {
+    } else if (tile.writable_copies > membership.most_copies() && membership.leaving().empty()) {
       findings.has_spare_copies = true;
     }
   }

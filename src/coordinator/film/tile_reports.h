@@ -11,8 +11,8 @@ class TileReports {
  public:
   struct Findings {
     bool has_lost_tiles = false;
+    bool has_spare_copies = false;
     // Whether some surviving tile has too few copies, or a state other than the recorded one.
-    bool has_spare_copies = false;  // Some tile has more than two.
     bool needs_repair = false;
   };
 

@@ -13,7 +13,6 @@ constexpr Duration kRecordPeriod = 500ms;
 constexpr Duration kLastRecordPeriod = 100ms;
 constexpr double kLastSeconds = 2;
 constexpr Duration kPublishPeriod = 100ms;
-constexpr Duration kBlobPatience = 2s;
 constexpr double kNearlyDone = 0.95;
 constexpr size_t kMaxShotBytesInAPlan = 16 * kKilobyte;
 
@@ -95,11 +94,9 @@ bool Job::can_close() const {
 void Job::close() {
   FERRY_ASSERT(is_open() && can_close());
   film_.reset();
-  repair_room_.promise_only({});
   shot_.reset();
   view_ = std::string();
   stuck_.clear();
-  missing_blob_.reset();
   dealt_at_ = {};
   revision_ = 0;
   lacks_final_states_ = false;
@@ -132,11 +129,7 @@ bool Job::may_have_more(WorkerNumber worker) const {
 }
 
 size_t Job::count_relying_on(WorkerNumber worker) const {
-  if (is_open()) {
-    const size_t known = film_->count_relying_on(worker);
-    if (!may_have_more(worker)) return known;
-    return max(known, film_->count_with_one_copy() + film_->lost_tiles().size());
-  }
+  if (is_open()) return film_->count_relying_on(worker, may_have_more(worker));
   if (audited_at_ == membership_.copies_revision() && !findings_.needs_repair)
     return may_have_more(worker) && findings_.has_lost_tiles ? 1 : 0;
   return max<size_t>(reports_.count_on(worker), may_have_more(worker) ? 1 : 0);
@@ -159,12 +152,8 @@ void Job::hear(WorkerNumber worker, const pb::JobReport& report) {
   if (!is_open()) return;
   if (!has_ended()) film_->adopt_keepers(worker, report);
   stalls_.hear(worker, report);
-  if (report.waiting_for().empty()) {
-    stuck_.erase(worker);
-  } else {
-    stuck_.try_emplace(worker, BlobId{}, context_.runtime.now()).first->second.first =
-        blob_id(report.waiting_for());
-  }
+  stuck_.erase(worker);
+  if (!report.waiting_for().empty()) stuck_.insert(worker);
   if (!report.failure().empty()) end(pb::JobRecord::FAILED, report.failure(), report.bad_input());
 }
 
@@ -198,12 +187,10 @@ bool Job::review(const Job* refined) {
     if (has_ended() && !tracing_) film_->settle_keepers(stand_ins_);
     film_->publish(refined != nullptr ? refined->film_.get() : nullptr, revision, tracing_);
     lacks_final_states_ = film_->paths_left() > 0;
-    if (has_ended()) repair_room_.promise_only(film_->awaited_states());
     if (last_published_ == Instant{} && tracing_) revision_ = revision;
     unpublished_ = false;
     last_published_ = now;
   }
-  notice_missing_blobs();
   const bool records = unrecorded_ && !intended_counts_ && may_record();
   if (records) record_counts();
   return publishes || records;
@@ -215,7 +202,6 @@ bool Job::review_keepers() {
   bool changed = false;
   if (membership_revision_ != membership_.copies_revision()) {
     membership_revision_ = membership_.copies_revision();
-    missing_blob_.reset();
     unrecorded_ = changed = true;
   }
   // A frame that the last leader was tracing keeps the patches that it has.
@@ -227,7 +213,10 @@ bool Job::review_keepers() {
   // A worker that has joined gets a patch. When one leaves, only its own tiles move.
   if (tracing_ && !std::ranges::includes(dealt_to_, membership_.homes())) {
     if (!was_ever_dealt()) dealt_at_ = now;
-    cramped_ = find_cramped_workers();
+    // A job is admitted by the room of all the disks together. These keep no tiles, but still
+    // steal.
+    cramped_ = context_.disks.cramped_by(2 * record_.film_bytes() * membership_.most_copies(),
+                                         membership_.writable());
     film_->deal();
     changed = true;
   }
@@ -239,30 +228,11 @@ bool Job::review_keepers() {
   changed |= film_->shun(std::move(shunned));
   if (changed) next_mending_ = now;
   if (now >= next_mending_ && (tracing_ || film_->is_started())) {
-    changed |= film_->mend(!tracing_ && !has_arrears(), has_ended() ? &repair_room_ : nullptr);
-    next_mending_ = repair_room_.end_round() ? Instant::max() : now + kRepairDelay;
+    const uint64_t state_bytes = has_ended() ? record_.film_bytes() / max(record_.tiles(), 1U) : 0;
+    changed |= film_->mend(!tracing_ && !has_arrears(), state_bytes);
+    next_mending_ = film_->lacks_keepers() ? now + kRepairDelay : Instant::max();
   }
   return changed;
-}
-
-// A job is admitted by the room of all the disks together. So the few that lack room for an even
-// share of its tiles, with two copies and two states of each, keep none if the rest have room for
-// all. They still steal pieces.
-std::set<WorkerNumber> Job::find_cramped_workers() const {
-  const std::vector<WorkerNumber>& workers = membership_.writable();
-  const auto lacking_room = [&](size_t sharers) {
-    std::set<WorkerNumber> found;
-    for (const WorkerNumber worker : workers) {
-      const uint64_t needed = kDiskReserveOfJobs + 4 * record_.film_bytes() / sharers;
-      if (membership_.unpromised_disk(worker) < static_cast<double>(needed)) found.insert(worker);
-    }
-    return found;
-  };
-  std::set<WorkerNumber> cramped = lacking_room(workers.size());
-  if (2 * cramped.size() >= workers.size() ||
-      lacking_room(workers.size() - cramped.size()) != cramped)
-    cramped.clear();
-  return cramped;
 }
 
 // Estimates the time left from the pace so far.
@@ -391,17 +361,6 @@ void Job::change(const pb::JobChange& change) {
 
 void Job::restate() {
   if (!is_ending()) save(std::nullopt);
-}
-
-// A job whose shot or image cannot be found is paused, to make way for others.
-void Job::notice_missing_blobs() {
-  if (missing_blob_ && !directory_.holders(*missing_blob_).empty()) missing_blob_.reset();
-  for (const auto& [worker, stuck] : stuck_) {
-    if (membership_.is_up(worker) && context_.runtime.now() - stuck.second >= kBlobPatience &&
-        directory_.holders(stuck.first).empty()) {
-      missing_blob_ = stuck.first;
-    }
-  }
 }
 
 bool Job::needs_tracing() const {

@@ -150,7 +150,6 @@ class Job {
   bool has_lost_tiles() const;
   bool may_have_more(WorkerNumber worker) const;
   bool review_keepers();
-  std::set<WorkerNumber> find_cramped_workers() const;
   double seconds_left() const;
   bool may_record() const;
   bool is_time_to_record() const;
@@ -159,12 +158,10 @@ class Job {
   void save(std::optional<std::vector<uint32_t>> counts);
   std::function<void()> add_record_to(Election::Writes& writes);
   bool is_paused() const;
-  bool lacks_a_blob() const { return missing_blob_ || (!tracing_ && !loss_.why.empty()); }
+  bool lacks_a_blob() const;
   std::string reason() const;
-  void notice_missing_blobs();
   void list_endangered_blobs(bool goes_on);
   bool may_bring_tiles_back(WorkerNumber worker) const;
-  std::string describe_missing_blob() const;
 
   LeaderContext& context_;
   const Membership& membership_;
@@ -198,11 +195,8 @@ class Job {
   JobAccounts accounts_{membership_};
   IncidentLog incidents_{context_, membership_};
   StallWatch stalls_{context_.runtime, membership_};
-  RepairRoom repair_room_{context_, membership_, record_.film_bytes() / max(record_.tiles(), 1U)};
 
-  // Workers that cannot find one of the job's own blobs, and since when.
-  std::map<WorkerNumber, std::pair<BlobId, Instant>> stuck_;
-  std::optional<BlobId> missing_blob_;
+  std::set<WorkerNumber> stuck_;  // Workers that cannot find one of the job's own blobs.
   BlobLoss loss_;
   std::vector<BlobId> endangered_;  // As in JobPlan.
 

@@ -114,7 +114,7 @@ void JobAccounts::add_workers(pb::Explanation& explanation) const {
   for (const auto& [session, account] : accounts_) {
     pb::Explanation::Worker& worker = workers[session.first];
     worker.set_name(membership_[session.first].record.name());
-    worker.set_is_slow(membership_.is_slow(session.first));
+    worker.set_is_slow(membership_.is_relieved(session.first));
     worker.set_rays(worker.rays() + account.counters.rays());
     worker.set_hops(worker.hops() + account.counters.hops());
     add_seconds(account.profile.time(), 1, *worker.mutable_time());

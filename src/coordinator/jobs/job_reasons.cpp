@@ -4,6 +4,12 @@
 
 namespace ferry {
 
+// Workers that have a lost blob in memory go on with it, unless another cannot.
+bool Job::lacks_a_blob() const {
+  const auto is_up = std::bind_front(&Membership::is_up, &membership_);
+  return !loss_.why.empty() && (!tracing_ || std::ranges::any_of(stuck_, is_up));
+}
+
 bool Job::is_paused() const {
   return !has_ended() && (record_.paused() || !is_of_this_version() || scene_.is_missing_blobs() ||
                           lacks_a_blob() || (scene_.is_whole() && membership_.writable().empty()));
@@ -47,21 +53,13 @@ std::string Job::obstacle() const {
                        record_.number());
   }
   if (scene_.is_missing_blobs() && lacks_a_blob())
-    return fmt::format("{}. Besides, {}", scene_.describe_loss(), describe_missing_blob());
+    return fmt::format("{}. Besides, {}", scene_.describe_loss(), loss_.why);
   if (!scene_.is_whole())
     return scene_.is_missing_blobs() ? scene_.describe_loss() : "waiting for the workers to report";
   if (membership_.writable().empty()) return "no worker is up that can write to its disk";
-  if (lacks_a_blob()) return describe_missing_blob();
+  if (lacks_a_blob()) return loss_.why;
   if (stalls_.is_resting()) return stalls_.reason();
   return {};
-}
-
-std::string Job::describe_missing_blob() const {
-  if (!loss_.why.empty()) return loss_.why;
-  return fmt::format(
-      "no worker that is up has blob {}, which the job needs; it resumes when a copy is back, or "
-      "the same shot is submitted again",
-      missing_blob_->hex());
 }
 
 std::string Job::describe_restart(uint32_t successor) {

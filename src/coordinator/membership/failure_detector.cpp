@@ -3,30 +3,14 @@
 #include <algorithm>
 #include <set>
 
-#include "coordinator/membership/hung_disks.h"
-
 namespace ferry {
 namespace {
 
-// Most of what the farm traces while a death goes unnoticed must be traced again. So a worker that
-// misses a heartbeat is probed, and is down at once if its process is gone. One that is only busy
-// has the whole of the SilenceLimit.
-constexpr Duration kProbeAfter = 800ms;
-// A worker that is given longer than usual may die meanwhile.
-constexpr Duration kProbeAgainAfter = SilenceLimit::kLeast;
-// A worker may go this many times as long without a plan, because plans can be big and be queued.
-constexpr int kSilencesInADeafness = 2;
-// Reports of broken links are gathered for this long, so that the worker at fault stands out.
-constexpr Duration kBlameWindow = 1s;
-// A quarantine lasts long enough to ping the accusers, and is extended while any of them is silent.
-constexpr Duration kQuarantineTime = 4s;
-// Long enough for a lone worker to go on with one copy, and to get some work done.
-constexpr Duration kMemoryOfBrokenLinks = 90s;
 // A review that comes this long after the last shows that the leader itself was paused.
 constexpr Duration kLateReview = 250ms;
-constexpr size_t kMaxWorkersProbedTogether = 32;
 constexpr int kProbesPerReview = 32;
 constexpr size_t kMaxAccusers = 4;
+constexpr int kTimesTheMedianWait = 4;
 
 }  // namespace
 
@@ -59,40 +43,30 @@ void FailureDetector::review() {
 
 void FailureDetector::review_member(Member& member, Instant now, Duration gap) {
   // Time for which the leader itself was paused does not count as the workers' silence.
-  if (member.up && gap > kLateReview) {
+  if (member.is_up() && gap > kLateReview) {
     member.last_heard = std::min(now, member.last_heard + gap);
     member.last_in_touch = std::min(now, member.last_in_touch + gap);
   }
   // Those that a new leader has yet to hear are probed too, so that it need not wait for the dead.
   const bool is_expected =
-      member.up || (member.last_heard == Instant{} && !member.record.forgotten());
+      member.is_up() || (member.last_heard == Instant{} && !member.record.forgotten());
   if (is_expected && !member.probed && probes_left_ > 0 &&
       now - std::max(member.last_heard, started_at_) >= kProbeAfter)
     probe_domain_of(member);
-  if (member.up && member.probed && probes_left_ > 0 &&
-      now - member.last_probed >= kProbeAgainAfter)
+  if (member.is_up() && member.probed && probes_left_ > 0 &&
+      now - member.last_probed >= kLeastSilence)
     probe(member);
-  const Duration limit = silence_limit(member);
-  const bool is_up = member.recorded && !member.is_gone && !member.said_goodbye &&
-                     !member.disk_hangs && now - member.last_heard < limit &&
-                     now - member.last_in_touch < kSilencesInADeafness * limit &&
-                     now >= member.quarantined_until;
-  if (is_up == member.up) return;
-  context_.runtime.info("worker {} is {}", LogField("worker", member.record.name()),
-                        LogField("state", is_up ? "up" : "down"));
-  if (!is_up) member.down_since = now;
-  member.up = is_up;
 }
 
 // The workers of a machine die together, and it saves plans and retries to announce them together.
 void FailureDetector::probe_domain_of(Member& member) {
   probe(member);
-  if (!member.up) return;
+  if (!member.is_up()) return;
   std::vector<Member*> mates;
   for (Member& other : members_) {
-    if (other.up && other.record.domain() == member.record.domain()) mates.push_back(&other);
+    if (other.is_up() && other.record.domain() == member.record.domain()) mates.push_back(&other);
   }
-  if (mates.size() > kMaxWorkersProbedTogether) return;
+  if (std::ssize(mates) > kProbesPerReview) return;
   for (Member* mate : mates) {
     if (!mate->probed) probe(*mate);
   }
@@ -115,7 +89,7 @@ void FailureDetector::probe(Member& member) {
 void FailureDetector::quarantine_a_cut_off_worker() {
   const Instant now = context_.runtime.now();
   const auto is_heard = [&](uint32_t worker) {
-    return now - members_[worker].last_heard < SilenceLimit::kLeast / 2;
+    return now - members_[worker].last_heard < kLeastSilence / 2;
   };
   std::map<uint32_t, uint32_t> blame;
   std::map<uint32_t, std::vector<uint32_t>> broken;  // Between workers that are up.
@@ -123,11 +97,11 @@ void FailureDetector::quarantine_a_cut_off_worker() {
   for (uint32_t worker = 0; worker < members_.size(); ++worker) {
     Member& member = members_[worker];
     for (const uint32_t peer : member.unreachable) {
-      if (peer >= members_.size() || !members_[peer].up) continue;
+      if (peer >= members_.size() || !members_[peer].is_up()) continue;
       if (!is_heard(peer) || !is_heard(worker)) continue;
       blame[worker] += 2;
       blame[peer] += 3;
-      if (member.up) {
+      if (member.is_up()) {
         broken[worker].push_back(peer);
         broken[peer].push_back(worker);
       } else if (now < member.quarantined_until) {
@@ -144,7 +118,7 @@ void FailureDetector::quarantine_a_cut_off_worker() {
   if (broken.empty()) return links_broken_since_.reset();
   if (!links_broken_since_) links_broken_since_ = now;
   // Links also stall for want of CPU time, and then each quarantine only makes more work.
-  const Duration overload = silence_limit_.get() - SilenceLimit::kLeast;
+  const Duration overload = silence_limit_.get() - kLeastSilence;
   if (now - *links_broken_since_ < kBlameWindow + overload) return;
 
   auto choice =
@@ -163,7 +137,7 @@ void FailureDetector::quarantine_a_cut_off_worker() {
   worst.quarantined_until = now + kQuarantineTime;
   // It goes on trying its last accusers too. Otherwise one that reaches nobody could change places
   // with each of its peers in turn, for ever.
-  if (now - worst.down_since < kMemoryOfBrokenLinks) {
+  if (now - worst.down_since < kRecoveryTime) {
     for (const uint32_t earlier : worst.accusers) {
       if (std::ranges::count(peers, earlier) == 0) peers.push_back(earlier);
     }
@@ -179,12 +153,12 @@ void FailureDetector::quarantine_a_cut_off_worker() {
 bool FailureDetector::should_change_places(uint32_t worker, std::vector<uint32_t> kept_out) const {
   const std::set<uint32_t> all(kept_out.begin(), kept_out.end());
   std::erase_if(kept_out, [&](uint32_t other) {
-    return context_.runtime.now() - members_[other].down_since < kMemoryOfBrokenLinks &&
+    return context_.runtime.now() - members_[other].down_since < kRecoveryTime &&
            std::ranges::any_of(members_[other].accusers,
                                [&](uint32_t accuser) { return all.contains(accuser); });
   });
   const size_t domains = count_domains(kNoWorker);
-  if (std::ssize(kept_out) > std::ranges::count(members_, true, &Member::up))
+  if (std::ssize(kept_out) > std::ranges::count_if(members_, &Member::is_up))
     return count_domains(worker, kept_out) >= domains;
   std::erase_if(kept_out, [&](uint32_t other) { return members_[other].unreachable.size() > 1; });
   return count_domains(worker, kept_out) > domains;
@@ -195,7 +169,8 @@ size_t FailureDetector::count_domains(uint32_t without, std::span<const uint32_t
   bool has_a_writer = false;
   for (uint32_t worker = 0; worker < members_.size() && domains.size() < 2; ++worker) {
     const Member& member = members_[worker];
-    const bool is_in = member.up || (!member.disk_hangs && std::ranges::count(with, worker) > 0);
+    const bool is_in =
+        member.is_up() || (!member.disk_hangs && std::ranges::count(with, worker) > 0);
     if (!is_in || worker == without || member.cannot_write) continue;
     has_a_writer = true;
     if (!member.record.draining()) domains.insert(member.record.domain());
@@ -204,7 +179,9 @@ size_t FailureDetector::count_domains(uint32_t without, std::span<const uint32_t
   return std::max<size_t>(domains.size(), has_a_writer ? 1 : 0);
 }
 
-// A disk stops being hung only by answering promptly, not because the others have grown busy.
+// The timeout grows with the median wait, because a load that saturates most disks is not the fault
+// of any of them, and taking workers out would only add repairs to it. A disk stops being hung only
+// by answering promptly, not because the others have grown busy.
 void FailureDetector::find_hung_disks() {
   const auto is_suspect = [](const Member& member) {
     return !member.disk_hangs && member.disk_wait >= kLeastDiskTimeout;
@@ -216,7 +193,11 @@ void FailureDetector::find_hung_disks() {
     if (seems_to_run(member) && !member.disk_hangs && !member.disk_rests)
       waits.push_back(member.recent_disk_wait);
   }
-  const Duration timeout = disk_timeout(std::move(waits));
+  // The lower median, so that of two disks the hung one is compared with the other.
+  std::ranges::sort(waits);
+  const Duration median = waits.empty() ? Duration{} : waits[(waits.size() - 1) / 2];
+  const Duration timeout =
+      std::clamp<Duration>(kTimesTheMedianWait * median, kLeastDiskTimeout, kMostDiskTimeout);
   for (Member& member : members_) {
     if (!is_suspect(member) || member.disk_wait < timeout) continue;
     member.disk_hangs = true;
@@ -226,12 +207,12 @@ void FailureDetector::find_hung_disks() {
 
 // Only a worker that is up is given longer, or a rise of the limit would bring a silent one back.
 Duration FailureDetector::silence_limit(const Member& member) const {
-  return member.up ? silence_limit_.get() : SilenceLimit::kLeast;
+  return member.is_up() ? silence_limit_.get() : kLeastSilence;
 }
 
 bool FailureDetector::seems_to_run(const Member& member) const {
-  return member.up || (!member.is_gone && !member.said_goodbye &&
-                       context_.runtime.now() - member.last_heard < silence_limit(member));
+  return member.is_up() || (!member.is_gone && !member.said_goodbye &&
+                            context_.runtime.now() - member.last_heard < silence_limit(member));
 }
 
 }  // namespace ferry

@@ -6,9 +6,9 @@
 
 namespace ferry {
 
-// Decides which workers are up. A worker is down if its process is gone, if for some seconds it has
-// sent no heartbeat or received no plan, if its disk hangs, or if it and its peers cannot reach
-// each other.
+// Gathers the evidence that a worker is down: that its process is gone, that for some seconds it
+// has sent no heartbeat or received no plan, that its disk hangs, or that it and its peers cannot
+// reach each other.
 //
 // A false alarm costs only time, but so does every moment for which a death goes unnoticed. Silence
 // alone cannot tell a dead worker from a busy one. So a silent worker's port is probed: the
@@ -19,7 +19,6 @@ class FailureDetector {
       : context_(context), members_(members) {}
 
   void hear(Member& member, const pb::Heartbeat& heartbeat);
-  // Sets each member's `up`.
   void review();
   // Whether the worker is up, or is down although its process still runs.
   bool seems_to_run(const Member& member) const;

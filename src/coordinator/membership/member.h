@@ -1,8 +1,9 @@
 #pragma once
 
+#include "coordinator/config/timing.h"
+#include "coordinator/membership/standing.h"
 #include "protocol/control.pb.h"
 #include "protocol/memory_budget.h"
-#include "runtime/runtime.h"
 
 namespace ferry {
 
@@ -10,7 +11,7 @@ namespace ferry {
 struct Member {
   pb::WorkerRecord record;
   bool recorded = false;  // Whether etcd has this session.
-  bool up = false;
+  Standing standing = Standing::kSilent;
   Instant last_heard;
   Instant last_in_touch;  // When it last had a plan from this leader.
   Instant down_since;
@@ -27,10 +28,9 @@ struct Member {
   std::vector<uint64_t> former_incarnations;
   Instant last_restart;
   uint32_t quick_restarts = 0;  // How many it has had in a row, each soon after the last.
+  bool is_straggler = false;
+  std::string hindrance;  // Why it gets nowhere with some job, if it does.
 
-  uint64_t free_bytes = 0;
-  Instant disk_measured_at{};
-  uint64_t volume = 0;
   uint64_t blob_changes = 0;
   pb::DiskUse disk_use;
   std::map<uint64_t, uint64_t> charged_bytes{};  // By the hash of an artist's name.
@@ -39,7 +39,7 @@ struct Member {
   Duration disk_wait{};
   Duration recent_disk_wait{};
   bool disk_rests = false;
-  bool disk_hangs = false;  // Such a worker is kept down, since its threads may be stuck.
+  bool disk_hangs = false;
   pb::ProcessMetrics metrics;
   double clock_offset = 0;
   std::vector<uint32_t> unreachable;
@@ -59,6 +59,11 @@ struct Member {
   uint64_t sent = 0;                // The revision of the last plan sent to it.
   uint64_t expected = 0;            // The revision that its next heartbeat should show.
 
+  bool is_up() const { return standing >= Standing::kLeaving; }
+  // From its third restart in a row, until it has lasted.
+  bool keeps_crashing(Instant now) const {
+    return quick_restarts >= 3 && now - last_restart < kReliefTime;
+  }
   bool is_drained() const { return needed_for && needed_for->empty(); }
   MemoryBudget budget() const { return {record.memory(), record.threads()}; }
 };

@@ -2,18 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "coordinator/membership/hung_disks.h"
-
 namespace ferry {
 namespace {
 
-// A lone worker may only be the first to come back after a power loss or a partition.
-constexpr Duration kLoneWorkerPatience = 30s;
-constexpr Duration kStragglerPeriod = 200ms;
-// A worker is in a crash loop from its third restart in a row, until it has lasted for this long.
-constexpr Duration kSteadyLife = 60s;
-constexpr uint32_t kRestartsOfACrashLoop = 3;
-constexpr uint64_t kDrawsBeforeSearching = 8;
 constexpr size_t kRememberedIncarnations = 8;
 constexpr size_t kMaxRecordBytes = 1024;
 constexpr size_t kWorkersNamed = 8;
@@ -32,7 +23,7 @@ Membership::Membership(LeaderContext& context, const Election::Entries& entries,
     if (!record.forgotten()) numbers_[record.name()] = static_cast<WorkerNumber>(record.number());
     members_.push_back({.record = record, .recorded = true, .down_since = last_review_});
   }
-  list_traits();
+  list_domains();
 }
 
 void Membership::add_vacancies_below(uint32_t number) {
@@ -73,9 +64,7 @@ Membership::Member* Membership::hear(const pb::Heartbeat& heartbeat) {
     admit(member, claimed);
   }
   detector_.hear(member, heartbeat);
-  member.free_bytes = heartbeat.free_bytes();
-  member.disk_measured_at = now - 1ms * heartbeat.free_bytes_age_ms();
-  member.volume = heartbeat.volume();
+  context_.disks.hear(number, heartbeat);
   member.blob_changes = heartbeat.blob_changes();
   member.disk_use = heartbeat.disk_use();
   member.charged_bytes.clear();
@@ -128,7 +117,7 @@ void Membership::admit(Member& member, const pb::WorkerRecord& claimed) {
     member.former_incarnations.clear();
   member.former_incarnations.push_back(record.incarnation());
   const Instant now = context_.runtime.now();
-  if (now - member.last_restart >= kSteadyLife) member.quick_restarts = 0;
+  if (now - member.last_restart >= kReliefTime) member.quick_restarts = 0;
   member.quick_restarts = record.incarnation() == 0 ? 0 : member.quick_restarts + 1;
   member.last_restart = now;
   record.set_name(claimed.name());
@@ -192,85 +181,101 @@ void Membership::set_needed_for(WorkerNumber worker, std::string need) {
   member.needed_for = std::move(need);
 }
 
+void Membership::set_hindered(const std::map<WorkerNumber, std::string>& workers) {
+  for (Member& member : members_) member.hindrance.clear();
+  for (const auto& [worker, why] : workers) members_[worker].hindrance = why;
+}
+
+// What the farm can spare depends on who is up, so that is judged first. Returns true if anything
+// has changed but why some worker is down.
+bool Membership::judge_all() {
+  Circumstances farm{last_review_};
+  size_t crashing = 0;
+  bool has_drains = false;
+  for (Member& member : members_) {
+    const bool was_up = member.is_up();
+    farm.silence_limit = detector_.silence_limit(member);
+    member.standing = judge(member, farm);
+    if (member.keeps_crashing(farm.now)) ++crashing;
+    has_drains |= member.record.draining();
+    if (member.is_up() == was_up) continue;
+    context_.runtime.info("worker {} is {}", LogField("worker", member.record.name()),
+                          LogField("state", was_up ? "down" : "up"));
+    if (was_up) member.down_since = farm.now;
+  }
+  farm.silence_limit = kMostSilence;
+  farm.spares_the_draining =
+      has_drains && can_spare([&](WorkerNumber one) { return members_[one].record.draining(); });
+  // To relieve most of the farm would only overload the rest.
+  farm.spares_the_crashing = 2 * crashing <= numbers_.size();
+  bool has_changed = false;
+  for (Member& member : members_) {
+    if (member.is_up()) member.standing = judge(member, farm);
+    Standing& listed = traits_[member.record.number()].standing;
+    has_changed |=
+        listed != member.standing && std::max(listed, member.standing) >= Standing::kLeaving;
+    listed = member.standing;
+    if (listed != Standing::kLeaving) member.needed_for.reset();
+  }
+  return has_changed;
+}
+
 void Membership::review() {
-  const Instant now = context_.runtime.now();
-  last_review_ = now;
+  last_review_ = context_.runtime.now();
   detector_.review();
   find_stragglers();
+  bool has_changed = judge_all() || live_workers_changed_;
+  live_workers_changed_ = false;
   review_absences();
-  const auto is_draining = [&](WorkerNumber worker) { return members_[worker].record.draining(); };
-  const bool drains =
-      std::ranges::any_of(members_,
-                          [](const Member& member) { return member.record.draining(); }) &&
-      can_spare(is_draining);
-  // To relieve most of the farm would only overload the rest.
-  const auto is_looping = std::bind_front(&Membership::is_in_a_crash_loop, this);
-  const bool spares_loops = 2 * std::ranges::count_if(members_, is_looping) <= std::ssize(numbers_);
-  std::vector<WorkerNumber> up;
-  std::vector<WorkerNumber> writable;
-  std::vector<WorkerNumber> leaving;
-  std::vector<WorkerNumber> slow;
-  for (Member& member : members_) {
-    const auto number = static_cast<WorkerNumber>(member.record.number());
-    const bool leaves = member.up && drains && is_draining(number);
-    if (leaves) {
-      leaving.push_back(number);
-    } else {
-      member.needed_for.reset();
-    }
-    if (!member.up) continue;
-    up.push_back(number);
-    if (!leaves && !member.cannot_write) writable.push_back(number);
-    if (stragglers_.is_slow(number, now) || hindered_.contains(number) ||
-        (spares_loops && is_looping(member)))
-      slow.push_back(number);
-  }
-  if (writable.size() != 1) last_not_alone_ = now;
-  const bool alone = writable.size() == 1 &&
-                     (numbers_.size() <= 2 || now - last_not_alone_ >= kLoneWorkerPatience);
-  const uint32_t copies = alone ? 1 : 2;
-  const bool same = up == up_ && writable == writable_ && leaving == leaving_ && slow == slow_ &&
-                    copies == copies_;
+  if (has_changed) list_by_standing();
+
+  // A lone worker may only be the first to come back after a power loss or a partition.
+  if (writable_.size() != 1) last_not_alone_ = last_review_;
+  const bool alone = writable_.size() == 1 &&
+                     (numbers_.size() <= 2 || last_review_ - last_not_alone_ >= kMostSilence);
+  has_changed |= alone != (copies_ == 1);
+  copies_ = alone ? 1 : 2;
+
   // The end of a drain is news for the workers, but changes nothing about whose copies count.
   const auto has_drain_news = [](const Member& member) {
     return member.listing && member.listing->drained() != member.is_drained();
   };
-  if (!same || live_workers_changed_) {
-    ++copies_revision_;
-  } else if (std::ranges::none_of(members_, has_drain_news)) {
-    return;
-  }
-  live_workers_changed_ = false;
-  copies_ = copies;
-  up_ = std::move(up);
-  writable_ = std::move(writable);
-  leaving_ = std::move(leaving);
-  slow_ = std::move(slow);
-  homes_.clear();
-  std::ranges::set_difference(writable_, slow_, std::back_inserter(homes_));
-  if (homes_.empty()) homes_ = writable_;
-  has_domains_ = spans_domains(writable_);
+  if (!has_changed && std::ranges::none_of(members_, has_drain_news)) return;
+  if (has_changed) ++copies_revision_;
   revision_ = context_.plan.stamp_urgent();
-  list_traits();
   list_live_workers();
 }
 
-// Each return of such a worker would take tiles from the others, who would drop their open units.
-bool Membership::is_in_a_crash_loop(const Member& member) const {
-  return member.quick_restarts >= kRestartsOfACrashLoop &&
-         last_review_ - member.last_restart < kSteadyLife;
+void Membership::list_by_standing() {
+  const auto those = [&](Standing least, Standing most) {
+    std::vector<WorkerNumber> workers;
+    for (uint32_t worker = 0; worker < traits_.size(); ++worker) {
+      if (standing(worker) >= least && standing(worker) <= most)
+        workers.push_back(static_cast<WorkerNumber>(worker));
+    }
+    return workers;
+  };
+  up_ = those(Standing::kLeaving, Standing::kWorking);
+  leaving_ = those(Standing::kLeaving, Standing::kLeaving);
+  writable_ = those(Standing::kRelieved, Standing::kWorking);
+  homes_ = those(Standing::kWorking, Standing::kWorking);
+  if (homes_.empty()) homes_ = writable_;
+  list_domains();
+  const auto size_of = [&](WorkerNumber worker) {
+    return static_cast<double>(members_[worker].record.memory()) + 1;
+  };
+  ring_ = Ring(writable_, up_, size_of, std::bind_front(&Membership::are_apart, this));
 }
 
-void Membership::list_traits() {
-  traits_.assign(members_.size(), {});
-  for (const WorkerNumber worker : up_) traits_[worker].up = true;
-  for (const WorkerNumber worker : writable_) traits_[worker].writable = true;
-  for (const WorkerNumber worker : leaving_) traits_[worker].leaving = true;
-  for (const WorkerNumber worker : slow_) traits_[worker].slow = true;
+void Membership::list_domains() {
+  traits_.resize(members_.size());
   std::map<std::string_view, uint32_t> domains;
   for (uint32_t worker = 0; worker < members_.size(); ++worker)
     traits_[worker].domain =
         domains.emplace(members_[worker].record.domain(), worker).first->second;
+  std::set<uint32_t> writing;
+  for (const WorkerNumber worker : writable_) writing.insert(traits_[worker].domain);
+  domains_ = min<size_t>(writing.size(), CopySet::kMost);
   knows_domains_ = std::ranges::any_of(numbers_, [&](const auto& entry) {
     return traits_[entry.second].domain != traits_[numbers_.begin()->second].domain;
   });
@@ -285,7 +290,7 @@ void Membership::review_absences() {
     const bool is_awaited = is_briefly_down(worker);
     if (is_awaited) ++briefly_down;
     if (is_worth_awaiting(worker)) ++worth_awaiting;
-    if (member.up || (is_awaited && member.reported == 0))
+    if (member.is_up() || (is_awaited && member.reported == 0))
       unreported_below_ = max(unreported_below_, member.unreported_below);
   }
   if (briefly_down < briefly_down_ || worth_awaiting < worth_awaiting_) ++copies_revision_;
@@ -295,11 +300,14 @@ void Membership::review_absences() {
 
 void Membership::find_stragglers() {
   if (last_review_ < next_straggler_review_) return;
-  next_straggler_review_ = last_review_ + kStragglerPeriod;
+  next_straggler_review_ = last_review_ + kUpkeepPeriod;
   if (const WorkerNumber worker = stragglers_.review(last_review_); worker != kNoWorker) {
     context_.runtime.warn("worker {} is slow, and is relieved of its work",
                           LogField("worker", members_[worker].record.name()));
   }
+  for (Member& member : members_)
+    member.is_straggler =
+        stragglers_.is_slow(static_cast<WorkerNumber>(member.record.number()), last_review_);
 }
 
 bool Membership::spans_domains(std::span<const WorkerNumber> workers) const {
@@ -311,7 +319,7 @@ bool Membership::spans_domains(std::span<const WorkerNumber> workers) const {
 bool Membership::can_spare(const std::function<bool(WorkerNumber)>& is_spared) const {
   std::vector<WorkerNumber> all;
   for (const Member& member : members_) {
-    if (member.up && !member.cannot_write)
+    if (member.is_up() && !member.cannot_write)
       all.push_back(static_cast<WorkerNumber>(member.record.number()));
   }
   std::vector<WorkerNumber> rest = all;
@@ -325,10 +333,10 @@ void Membership::list_live_workers() {
     std::optional<pb::Peer>& listing = member.listing;
     const bool is_current = listing && listing->session() == record.session() &&
                             listing->drained() == member.is_drained();
-    if (member.up ? is_current : !listing) continue;
+    if (member.is_up() ? is_current : !listing) continue;
     member.listing_revision = revision_;
     listing.reset();
-    if (!member.up) continue;
+    if (!member.is_up()) continue;
     listing.emplace().set_number(record.number());
     listing->set_address(record.address());
     listing->set_session(record.session());
@@ -354,7 +362,7 @@ void Membership::require_writers() const {
 
 bool Membership::is_briefly_down(WorkerNumber worker, Duration time) const {
   const Member& member = members_[worker];
-  return !member.up && !member.record.draining() && !member.record.forgotten() &&
+  return !member.is_up() && !member.record.draining() && !member.record.forgotten() &&
          context_.runtime.now() - member.down_since < time;
 }
 
@@ -370,37 +378,25 @@ std::string Membership::names_of(std::span<const WorkerNumber> workers) const {
 bool Membership::is_worth_awaiting(WorkerNumber worker, bool had_the_copy) const {
   if (!is_briefly_down(worker)) return false;
   const Instant last_heard = members_[worker].last_heard;
+  had_the_copy |= !members_[worker].recorded;  // It has just restarted, and has yet to report.
   return last_heard == Instant{} || (had_the_copy && last_review_ - last_heard < kRestartTime);
 }
 
 uint32_t Membership::copies_among(std::span<const WorkerNumber> workers) const {
-  if (workers.empty()) return 0;
-  const auto is_apart = [&](WorkerNumber other) { return are_apart(workers[0], other); };
-  return std::ranges::any_of(workers, is_apart) ? 2 : 1;
+  return independent(workers, most_copies(), [](WorkerNumber) { return true; }).size();
 }
 
-WorkerNumber Membership::pick(uint64_t lot, WorkerNumber other) const {
-  if (writable_.empty()) return kNoWorker;
-  const WorkerNumber drawn = writable_[lot % writable_.size()];
-  if (other == kNoWorker || are_apart(drawn, other)) return drawn;
-  // A few more draws nearly always save going over all the workers.
-  for (uint64_t draw = 0; draw < kDrawsBeforeSearching; ++draw) {
-    const WorkerNumber redrawn = writable_[hash_of(lot, draw) % writable_.size()];
-    if (are_apart(redrawn, other)) return redrawn;
-  }
-  std::vector<WorkerNumber> apart = writable_;
-  std::erase_if(apart, [&](WorkerNumber worker) { return !are_apart(worker, other); });
-  return apart.empty() ? kNoWorker : apart[hash_of(lot) % apart.size()];
+uint32_t Membership::staying_copies_among(std::span<const WorkerNumber> workers) const {
+  return independent(workers, most_copies(), std::bind_front(&Membership::is_staying, this)).size();
 }
 
 uint64_t Membership::state_hash(WorkerNumber worker) const {
-  const Traits& traits = traits_[worker];
-  uint64_t flags = 1;
+  uint64_t state = is_up(worker) ? static_cast<uint64_t>(standing(worker)) : 0;
   for (const bool flag :
-       {traits.up, traits.writable, traits.leaving, traits.slow, has_domains_, copies_ == 1,
-        is_briefly_down(worker), is_worth_awaiting(worker), members_[worker].record.forgotten()})
-    flags = 2 * flags + (flag ? 1 : 0);
-  return hash_of(flags, traits.domain);
+       {is_briefly_down(worker), is_worth_awaiting(worker), members_[worker].record.forgotten()})
+    state = 2 * state + (flag ? 1 : 0);
+  return hash_of(state, traits_[worker].domain, min<size_t>(domains_, most_copies()),
+                 wanted_copies());
 }
 
 pb::LiveWorkers Membership::live_workers(uint64_t since) const {
@@ -422,12 +418,12 @@ pb::WorkerInfo Membership::info(WorkerNumber worker) const {
   info.set_name(member.record.name());
   info.set_domain(member.record.domain());
   info.set_address(member.record.address());
-  info.set_up(member.up);
+  info.set_up(member.is_up());
   info.set_memory(member.record.memory());
   info.set_threads(member.record.threads());
-  info.set_free_bytes(member.free_bytes);
+  info.set_free_bytes(context_.disks[worker].free);
   *info.mutable_disk_use() = member.disk_use;
-  info.set_slow(is_slow(worker));
+  info.set_slow(is_relieved(worker));
   info.set_cannot_write(member.cannot_write);
   if (seems_to_run(worker)) {
     info.set_disk_wait_s(seconds(member.recent_disk_wait));
@@ -438,30 +434,12 @@ pb::WorkerInfo Membership::info(WorkerNumber worker) const {
   info.set_version(member.record.version());
   info.set_draining(member.record.draining());
   info.set_drained(member.is_drained());
-  if (member.up && member.record.draining()) {
+  if (member.is_up() && member.record.draining()) {
     info.set_still_needed(is_staying(worker)
                               ? "too few other workers are up"
                               : member.needed_for.value_or("its drain has just begun"));
   }
-  if (member.said_goodbye) {
-    info.set_trouble("it was stopped");
-  } else if (info.disk_hangs()) {
-    info.set_trouble(
-        fmt::format("its disk hangs: a call has waited for {:.0f} s", info.disk_wait_s()));
-  } else if (context_.runtime.now() < member.quarantined_until) {
-    info.set_trouble("it and its peers cannot reach each other");
-  } else if (member.up && member.cannot_write) {
-    info.set_trouble("its disk is full or failing");
-  } else if (member.up && member.recent_disk_wait >= kLeastDiskTimeout) {
-    info.set_trouble(fmt::format("its disk is slow, as most are: a call has waited for {:.0f} s",
-                                 info.disk_wait_s()));
-  } else if (is_slow(worker) && is_in_a_crash_loop(member)) {
-    info.set_trouble("it keeps restarting");
-  } else if (is_slow(worker)) {
-    const auto hindrance = hindered_.find(worker);
-    info.set_trouble(hindrance != hindered_.end() ? hindrance->second
-                                                  : "it is much slower than the others");
-  }
+  info.set_trouble(trouble_of(member, last_review_));
   return info;
 }
 

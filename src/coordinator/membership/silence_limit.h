@@ -2,8 +2,7 @@
 
 #include <map>
 
-#include "protocol/terms.h"
-#include "runtime/runtime.h"
+#include "coordinator/config/timing.h"
 
 namespace ferry {
 
@@ -15,9 +14,6 @@ namespace ferry {
 // lasted far beyond it.
 class SilenceLimit {
  public:
-  static constexpr Duration kLeast = 3s;
-  static constexpr Duration kMost = 30s;
-
   // The worker has been heard again, and its process was there all the while.
   void note(WorkerNumber worker, Duration silence, Instant now);
   void review(Instant now);
@@ -30,7 +26,7 @@ class SilenceLimit {
   };
 
   std::map<WorkerNumber, Silence> longest_;
-  Duration limit_ = kLeast;
+  Duration limit_ = kLeastSilence;
 };
 
 }  // namespace ferry

@@ -15,8 +15,12 @@ class Handover {
 
   // Call it before anything is sent to these keepers.
   void meet(const std::vector<WorkerNumber>& keepers);
-  // Call it once a tick. It decides `LeaderContext::leavers_with_copies`.
+  // Call it once a tick.
   void review(const std::vector<WorkerNumber>& keepers);
+  // Whether a leaving worker's copies have yet to be handed over.
+  bool relies_on(WorkerNumber leaver) const {
+    return !relieved_.contains(leaver) && recall_.newest_on(leaver) != 0;
+  }
 
  private:
   struct Entry {
@@ -28,14 +32,12 @@ class Handover {
     std::vector<WorkerNumber> leavers;
     std::vector<WorkerNumber> unread;
     std::map<std::string, Entry> by_subject;
-    std::vector<const Entry*> by_serial;
     bool has_failed = false;
   };
 
-  void read(uint64_t from);
+  void read();
   void take(WorkerNumber worker, const pb::RecordCopy& copy);
   void send_all();
-  void send(WorkerNumber keeper, size_t first, const Runtime::Task& done);
   void finish();
 
   LeaderContext& context_;
@@ -47,7 +49,6 @@ class Handover {
   int failures_ = 0;  // In a row.
   Instant next_try_;
   std::optional<Round> round_;
-  Lifetime lifetime_;
 };
 
 }  // namespace ferry

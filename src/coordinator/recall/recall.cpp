@@ -4,6 +4,7 @@ namespace ferry {
 namespace {
 
 constexpr Duration kRetryPause = 5s;
+constexpr size_t kBytesAtOnce = 256 * kKilobyte;
 
 }  // namespace
 
@@ -96,25 +97,50 @@ void Recall::read_from(bool has_news, const Runtime::Task& then) {
     gathering_->highest_serial = max(gathering_->highest_serial, newest);
   }
   const Runtime::Task done = countdown(asked.size() + 1, then);
-  for (const WorkerNumber worker : asked)
-    read_page(worker, 0, has_news ? unchecked_.at(worker) : 0, done);
+  for (const WorkerNumber worker : asked) {
+    const auto end = [this, done, mark = has_news ? unchecked_.at(worker) : 0](bool has_all) {
+      if (has_all && mark != 0) gathering_->marks.push_back(mark);
+      done();
+    };
+    read(
+        worker, [this](const pb::RecordCopy& copy) { gathering_->add(copy); }, end);
+  }
   done();
 }
 
-void Recall::read_page(WorkerNumber worker, uint64_t from, uint64_t mark,
-                       const Runtime::Task& done) {
+void Recall::read(WorkerNumber worker, const std::function<void(const pb::RecordCopy&)>& take,
+                  const std::function<void(bool)>& done, uint64_t from) const {
   pb::Request request;
   request.set_read_copies(from);
-  const auto take = [this, worker, from, mark, done](const pb::Response& response) {
+  const auto hear = [this, worker, from, take, done](const pb::Response& response) {
     const pb::RecordCopies& page = response.copies();
-    if (page.farm() != context_.farm.id()) return done();
-    for (const pb::RecordCopy& copy : page.copies()) gathering_->add(copy);
-    if (page.next() > from) return read_page(worker, page.next(), mark, done);
-    if (mark != 0) gathering_->marks.push_back(mark);
-    done();
+    if (page.farm() != context_.farm.id()) return done(false);
+    std::ranges::for_each(page.copies(), take);
+    if (page.next() > from) return read(worker, take, done, page.next());
+    done(true);
   };
   context_.endpoint.call(membership_[worker].record.address(), std::move(request), kSlowCallTimeout,
-                         lifetime_.guard(take));
+                         lifetime_.guard(hear));
+}
+
+// A new copy would hide the news on a worker that has come back with some meanwhile.
+void Recall::give(WorkerNumber worker,
+                  const std::shared_ptr<const std::vector<pb::RecordCopy>>& copies,
+                  const std::function<void(bool)>& done, size_t from) const {
+  if (from == copies->size() || !is_checked(worker)) return done(is_checked(worker));
+  pb::Request request;
+  pb::RecordCopies& page = *request.mutable_keep_copies();
+  page.set_farm(context_.farm.id());
+  for (size_t bytes = 0; from < copies->size(); bytes += (*copies)[from++].ByteSizeLong()) {
+    if (bytes >= kBytesAtOnce && (*copies)[from].serial() != (*copies)[from - 1].serial()) break;
+    *page.add_copies() = (*copies)[from];
+  }
+  const auto hear = [this, worker, copies, done, from](const pb::Response& response) {
+    if (!response.error().empty()) return done(false);
+    give(worker, copies, done, from);
+  };
+  context_.endpoint.call(membership_[worker].record.address(), std::move(request), kSlowCallTimeout,
+                         lifetime_.guard(hear));
 }
 
 void Recall::finish() {

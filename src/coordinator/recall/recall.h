@@ -30,10 +30,16 @@ class Recall {
   // workers that have not been checked: those workers. The records cannot be trusted meanwhile.
   std::vector<WorkerNumber> awaited_keepers() const;
 
+  // Reads a worker's copies, a page at a time. `done` is told whether it got them all.
+  void read(WorkerNumber worker, const std::function<void(const pb::RecordCopy&)>& take,
+            const std::function<void(bool)>& done, uint64_t from = 0) const;
+  // Gives a worker copies, which are in the order of their serials. Each change goes whole.
+  void give(WorkerNumber worker, const std::shared_ptr<const std::vector<pb::RecordCopy>>& copies,
+            const std::function<void(bool)>& done, size_t from = 0) const;
+
  private:
   void gather();
   void read_from(bool has_news, const Runtime::Task& then);
-  void read_page(WorkerNumber worker, uint64_t from, uint64_t mark, const Runtime::Task& done);
   void finish();
 
   LeaderContext& context_;

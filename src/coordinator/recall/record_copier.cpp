@@ -1,14 +1,6 @@
 #include "coordinator/recall/record_copier.h"
 
 namespace ferry {
-namespace {
-
-constexpr size_t kKeepers = 3;
-constexpr Duration kPatience = 3s;
-constexpr Duration kRetryPause = 200ms;
-constexpr size_t kBytesAtOnce = 256 * kKilobyte;
-
-}  // namespace
 
 RecordCopier::RecordCopier(LeaderContext& context, const Membership& membership,
                            const Recall& recall)
@@ -20,7 +12,7 @@ void RecordCopier::when_copied(Runtime::Task done) {
   uint64_t newest = 0;
   for (const auto& entry : context_.history.uncopied()) newest = max(newest, entry.second.serial());
   if (newest == 0 || membership_.writable().empty()) return done();
-  waiters_.push_back({newest, context_.runtime.now() + kPatience, std::move(done)});
+  waiters_.push_back({newest, context_.runtime.now() + kLeastSilence, std::move(done)});
 }
 
 void RecordCopier::review() {
@@ -44,63 +36,44 @@ void RecordCopier::release_waiters() {
   }
 }
 
-// A new copy would hide the news on a worker that has not been checked.
+// The lowest numbers are preferred, so that keepers change seldom. A new copy would hide the news
+// on a worker that has not been checked.
 std::vector<WorkerNumber> RecordCopier::choose_keepers() const {
-  const std::vector<WorkerNumber>& writable = membership_.writable();
-  std::vector<WorkerNumber> keepers;
-  for (const bool wants_apart : {true, false}) {
-    for (size_t i = 0; i < writable.size() && keepers.size() < kKeepers; ++i) {
-      const WorkerNumber worker = writable[(i + failures_) % writable.size()];
-      const auto suits = [&](WorkerNumber other) {
-        return wants_apart ? membership_.are_apart(worker, other) : worker != other;
-      };
-      if (recall_.is_checked(worker) && std::ranges::all_of(keepers, suits))
-        keepers.push_back(worker);
-    }
-  }
-  return keepers;
+  std::vector<WorkerNumber> workers = membership_.writable();
+  if (workers.empty()) return {};
+  std::ranges::rotate(workers,
+                      workers.begin() + static_cast<std::ptrdiff_t>(failures_ % workers.size()));
+  const CopySet keepers = membership_.independent(workers, CopySet::kMost,
+                                                  std::bind_front(&Recall::is_checked, &recall_));
+  return {keepers.begin(), keepers.end()};
 }
 
-// The oldest changes go first, and each goes whole.
 void RecordCopier::send() {
   if (is_sending_ || context_.history.uncopied().empty() || context_.runtime.now() < next_try_)
     return;
   const std::vector<WorkerNumber> keepers = choose_keepers();
   if (keepers.empty()) return;
   handover_.meet(keepers);
-  std::multimap<uint64_t, const pb::RecordCopy*> by_serial;
-  for (const auto& entry : context_.history.uncopied())
-    by_serial.emplace(entry.second.serial(), &entry.second);
-  const auto request = std::make_shared<pb::Request>();
-  pb::RecordCopies& batch = *request->mutable_keep_copies();
-  batch.set_farm(context_.farm.id());
-  size_t bytes = 0;
-  for (const auto& [serial, copy] : by_serial) {
-    if (bytes >= kBytesAtOnce && serial != batch.copies().rbegin()->serial()) break;
-    *batch.add_copies() = *copy;
-    bytes += copy->ByteSizeLong();
-  }
+  const auto copies = std::make_shared<std::vector<pb::RecordCopy>>();
+  for (const auto& entry : context_.history.uncopied()) copies->push_back(entry.second);
+  std::ranges::stable_sort(*copies, {}, &pb::RecordCopy::serial);
 
   is_sending_ = true;
   const auto awaited = std::make_shared<size_t>(keepers.size());
-  const auto hear = [this, request, awaited](const pb::Response& response) {
-    if (*awaited == 0 || (!response.error().empty() && --*awaited > 0)) return;
+  const auto hear = [this, copies, awaited](bool has_all) {
+    if (*awaited == 0 || (!has_all && --*awaited > 0)) return;
     *awaited = 0;
     is_sending_ = false;
-    if (!response.error().empty()) {
+    if (!has_all) {
       ++failures_;
-      next_try_ = context_.runtime.now() + kRetryPause;
+      next_try_ = context_.runtime.now() + kUpkeepPeriod;
       return;
     }
-    for (const pb::RecordCopy& copy : request->keep_copies().copies())
-      context_.history.note_copied(copy);
+    for (const pb::RecordCopy& copy : *copies) context_.history.note_copied(copy);
     release_waiters();
     send();
   };
-  for (const WorkerNumber keeper : keepers) {
-    context_.endpoint.call(membership_[keeper].record.address(), *request, kCallTimeout,
-                           lifetime_.guard(hear));
-  }
+  for (const WorkerNumber keeper : keepers) recall_.give(keeper, copies, hear);
 }
 
 }  // namespace ferry

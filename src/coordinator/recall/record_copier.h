@@ -15,6 +15,7 @@ class RecordCopier {
   void when_copied(Runtime::Task done);
   // Call it once a tick.
   void review();
+  bool relies_on(WorkerNumber leaver) const { return handover_.relies_on(leaver); }
 
  private:
   struct Waiter {
@@ -36,7 +37,6 @@ class RecordCopier {
   Instant next_try_;
   std::deque<Waiter> waiters_;
   CoalescingTimer soon_;
-  Lifetime lifetime_;
 };
 
 }  // namespace ferry

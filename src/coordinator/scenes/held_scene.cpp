@@ -8,14 +8,7 @@
 namespace ferry {
 namespace {
 
-constexpr Duration kReportingTime = 2s;
-// How long clients and jobs wait for a worker that is up, and is still reading the scene's index.
-constexpr Duration kListingTime = 10s;
 constexpr Duration kUseRecordPeriod = 10min;
-constexpr Duration kSharingPeriod = 1s;
-// While regions move, the placement is saved and `fullness` is recomputed this often at most.
-constexpr Duration kPlacementPeriod = 1s;
-constexpr Duration kSearchPeriod = 1s;
 constexpr size_t kMendingPerReview = 16'384;
 constexpr double kFullnessTolerance = 0.05;
 constexpr size_t kRegionsNamed = 12;
@@ -116,20 +109,18 @@ uint64_t HeldScene::replica_bytes(WorkerNumber worker) const {
 
 // A copy that the worker has been told to fetch may arrive at any moment, so it counts as its own.
 size_t HeldScene::count_relying_on(WorkerNumber worker) const {
+  if (!is_repaired()) return 0;
   std::vector<uint32_t> regions;
   std::ranges::set_union(copies_.reported_by(worker), copies_.regions_of(worker),
                          std::back_inserter(regions));
   const auto is_short = [&](uint32_t region) {
     if (copies_.servers()[region] == kNoWorker && !copies_.is_whole_on(worker, region))
       return false;
-    Holders others = holders(region);
-    std::erase_if(others, [&](WorkerNumber other) {
-      return !membership_.is_staying(other) || !copies_.is_whole_on(other, region);
-    });
-    return membership_.copies_among(others) < 2;
+    return membership_.staying_copies_among(sound_holders(region)) < membership_.wanted_copies();
   };
   const size_t count = std::ranges::count_if(regions, is_short);
-  return max<size_t>(count, has_its_index() && staying_common_copies_ < 2 ? 1 : 0);
+  return max<size_t>(
+      count, has_its_index() && staying_common_copies_ < membership_.wanted_copies() ? 1 : 0);
 }
 
 size_t HeldScene::review() {
@@ -137,7 +128,7 @@ size_t HeldScene::review() {
   size_t work = review_copies();
   work += review_shares();
   if (saved_revision_ != copies_.revision() && !awaits_saving_ &&
-      context_.runtime.now() - last_save_ >= kPlacementPeriod) {
+      context_.runtime.now() - last_save_ >= kCostlyPeriod) {
     awaits_saving_ = true;
     context_.election.write_at_leisure(lifetime_.guard([this] {
       awaits_saving_ = false;
@@ -165,19 +156,10 @@ void HeldScene::review_assignees() {
                           LogField("scene", record_.name()));
 }
 
-// Workers copy nothing of a scene that is still being uploaded, unless one of them is to leave.
-bool HeldScene::is_repaired() const {
-  return record_.state() != pb::SceneRecord::UPLOADING || is_evacuating_;
-}
-
 size_t HeldScene::review_copies() {
   if (is_whole()) last_whole_ = context_.runtime.now();
   if (!lacks_only_reports()) last_reported_ = context_.runtime.now();
   size_t work = survey();
-  if (is_evacuating_ == membership_.leaving().empty()) {
-    is_evacuating_ = !is_evacuating_;
-    if (record_.state() == pb::SceneRecord::UPLOADING) revision_ = context_.plan.stamp();
-  }
   if (is_repaired()) work += copies_.mend(kMendingPerReview);
   work += survey();
   note_forgotten_holders();
@@ -201,7 +183,7 @@ size_t HeldScene::find_lost_regions(const BlobDirectory& directory) {
   for (const uint32_t region : std::span(lost_regions()).subspan(first, count))
     copies_.adopt(region, directory.holders(known_blobs_->ids.at(1 + region)));
   searched_ = first + count < lost_regions().size() ? first + count : 0;
-  if (searched_ == 0) next_search_ = context_.runtime.now() + kSearchPeriod;
+  if (searched_ == 0) next_search_ = context_.runtime.now() + kCostlyPeriod;
   return count;
 }
 
@@ -223,7 +205,7 @@ size_t HeldScene::review_shares() {
   if (shared_at_revision_ == membership_.revision() || !is_held() || !copies_.is_mended() ||
       now < next_sharing_)
     return 0;
-  next_sharing_ = now + kSharingPeriod;
+  next_sharing_ = now + kCostlyPeriod;
   // Wait for a steady membership, so that workers that join together get their shares together.
   if (steady_revision_ != membership_.revision()) {
     steady_revision_ = membership_.revision();
@@ -255,8 +237,7 @@ size_t HeldScene::survey() {
     Holders up(with_common_.begin(), with_common_.end());
     std::erase_if(up, [&](WorkerNumber worker) { return !membership_.is_up(worker); });
     common_copies_ = membership_.copies_among(up);
-    std::erase_if(up, [&](WorkerNumber worker) { return !membership_.is_staying(worker); });
-    staying_common_copies_ = membership_.copies_among(up);
+    staying_common_copies_ = membership_.staying_copies_among(up);
   }
   const size_t looked_at = copies_.survey();
   if (looked_at == 0) return 0;
@@ -328,8 +309,7 @@ void HeldScene::charge_to(std::string_view artist) {
 double HeldScene::fullness() {
   if (!footprint_) return record_.fullness() > 0 ? record_.fullness() : 1;
   const Instant now = context_.runtime.now();
-  if (fullness_ && (!fullness_is_stale_ || now - fullness_at_ < kPlacementPeriod))
-    return *fullness_;
+  if (fullness_ && (!fullness_is_stale_ || now - fullness_at_ < kCostlyPeriod)) return *fullness_;
   fullness_is_stale_ = false;
   fullness_at_ = now;
   fullness_ = bare_fullness_ = 0;
@@ -389,7 +369,8 @@ void HeldScene::save() {
 }
 
 bool HeldScene::is_fully_copied() const {
-  return copies_.count_short_of_copies() == 0 && staying_common_copies_ >= membership_.copies();
+  return copies_.count_short_of_copies() == 0 &&
+         staying_common_copies_ >= membership_.wanted_copies();
 }
 
 bool HeldScene::lacks_only_reports() const {
@@ -398,7 +379,7 @@ bool HeldScene::lacks_only_reports() const {
 
 bool HeldScene::awaits_reports() const {
   return is_readable_ && record_.was_held() && lacks_only_reports() &&
-         context_.runtime.now() - last_reported_ < kListingTime;
+         context_.runtime.now() - last_reported_ < kRepairDelay;
 }
 
 bool HeldScene::is_missing_blobs() const {
@@ -453,9 +434,9 @@ pb::SceneInfo HeldScene::info() const {
       static_cast<double>(2 * copies_.placement().size() + 1);
   info.set_progress(is_held() && is_fully_copied() ? 1 : min(0.99, 1 - missing));
   // A disk that takes no more still has its copies.
-  const bool has_two = membership_.independent_copies() == 2 ||
-                       (staying_common_copies_ == 2 && copies_.are_all_in_two_domains());
-  info.set_copies(has_two ? 2 : 1);
+  const bool has_two = membership_.independent_copies() < 2 && staying_common_copies_ >= 2 &&
+                       copies_.are_all_in_two_domains();
+  info.set_copies(has_two ? 2 : membership_.independent_copies());
   info.set_regions(record_.regions());
   info.set_lost_regions(static_cast<uint32_t>(lost_regions().size()) - copies_.count_unreported());
   info.set_regions_short_of_copies(copies_.count_short_of_copies());

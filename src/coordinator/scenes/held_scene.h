@@ -120,7 +120,8 @@ class HeldScene {
  private:
   uint64_t replica_bytes(WorkerNumber worker) const;
   bool lacks_only_reports() const;
-  bool is_repaired() const;
+  // No plan has a scene copied that is still being uploaded.
+  bool is_repaired() const { return record_.state() != pb::SceneRecord::UPLOADING; }
   void hold_unread_blobs();
   size_t review_copies();
   size_t review_shares();
@@ -163,7 +164,6 @@ class HeldScene {
   std::string artist_;
   std::string recorded_filter_;  // It is dropped once the index has been read.
   bool is_held_by_filter_ = false;
-  bool is_evacuating_ = false;
   std::optional<Footprint> footprint_;
   std::optional<double> fullness_;
   std::optional<double> bare_fullness_;

@@ -11,98 +11,25 @@
 namespace ferry {
 namespace {
 
-// The second copies of one worker's regions are spread over at most this many peers.
-constexpr size_t kSecondRuns = 32;
 // A worker that lacks an eighth of the memory that it needs is hardly slower. One that lacks a
 // quarter takes twice as long. See journal/short-of-memory.md.
 constexpr uint64_t kBearableShortfall = 8;
+// A partner that has this many times its share of second copies is passed over.
+constexpr double kFullShare = 1.1;
 
-// The workers that have a share of a scene, each with an arc of a circle as long as that share.
-class Ring {
- public:
-  Ring(const SceneIndex& scene, const Membership& membership) {
-    const std::vector<double> shares =
-        fair_shares(membership, scene.geometry_bytes() + scene.texture_bytes());
-    for (size_t place = 0; place < shares.size(); ++place) {
-      if (shares[place] <= 0) continue;
-      workers_.push_back(membership.writable()[place]);
-      ends_.push_back(shares[place]);
-    }
-    std::partial_sum(ends_.begin(), ends_.end(), ends_.begin());
-  }
-
-  WorkerNumber at(double turn) const {
-    return workers_[std::lower_bound(ends_.begin(), ends_.end() - 1, turn) - ends_.begin()];
-  }
-
-  // Returns the worker at the fraction `part` of the way round the circle outside this worker's
-  // arc.
-  WorkerNumber beyond(WorkerNumber worker, double part) const {
-    const size_t place =
-        std::lower_bound(workers_.begin(), workers_.end() - 1, worker) - workers_.begin();
-    const double share = ends_[place] - (place == 0 ? 0 : ends_[place - 1]);
-    const double turn = ends_[place] + part * (1 - share);
-    return at(turn - std::floor(turn));
-  }
-
- private:
-  std::vector<WorkerNumber> workers_;
-  std::vector<double> ends_;
-};
-
-std::vector<WorkerNumber> deal_runs(const SceneIndex& scene, const Ring& ring) {
-  double total_bytes = 0;
-  for (const auto& region : scene.regions()) total_bytes += static_cast<double>(region.bytes);
+// `quotas` has the bytes of regions that each worker is to have of one copy.
+std::vector<WorkerNumber> deal_runs(const SceneIndex& scene,
+                                    const std::map<WorkerNumber, double>& quotas) {
   std::vector<WorkerNumber> firsts(scene.regions().size());
-  double dealt = 0;
+  auto taker = quotas.begin();
+  double left = taker->second;
   for (const uint32_t region : dealing_order(scene)) {
     const auto bytes = static_cast<double>(scene.regions()[region].bytes);
-    firsts[region] = ring.at((dealt + bytes / 2) / total_bytes);
-    dealt += bytes;
+    while (left < bytes / 2 && std::next(taker) != quotas.end()) left += (++taker)->second;
+    firsts[region] = taker->first;
+    left -= bytes;
   }
   return firsts;
-}
-
-// Like Membership::pick, but weighted by memory, and among workers with `least_spare` bytes of
-// disk.
-WorkerNumber pick_by_size(const Membership& membership, uint64_t lot, WorkerNumber other,
-                          double least_spare = std::numeric_limits<double>::lowest()) {
-  WorkerNumber chosen = kNoWorker;
-  uint64_t total = 0;
-  for (const WorkerNumber worker : membership.writable()) {
-    if (other != kNoWorker && !membership.are_apart(worker, other)) continue;
-    if (membership.spare_disk(worker) < least_spare) continue;
-    const uint64_t weight = min(membership[worker].budget().scene, 1024 * kGigabyte) + 1;
-    total += weight;
-    if (hash_of(lot, worker) % total < weight) chosen = worker;
-  }
-  return chosen;
-}
-
-// A second copy matters more than the reserve, so if no disk can spare the bytes, the one with the
-// most room takes them.
-WorkerNumber pick_stand_in(const Membership& membership, uint64_t lot, WorkerNumber other,
-                           uint64_t bytes) {
-  WorkerNumber chosen = pick_by_size(membership, lot, other, static_cast<double>(bytes));
-  if (chosen != kNoWorker) return chosen;
-  for (const WorkerNumber worker : membership.writable()) {
-    if (other != kNoWorker && !membership.are_apart(worker, other)) continue;
-    if (chosen == kNoWorker || membership.spare_disk(worker) > membership.spare_disk(chosen))
-      chosen = worker;
-  }
-  return chosen;
-}
-
-// Returns how many independent copies these holders make, up to two, and the index of the last.
-std::pair<uint32_t, size_t> count_copies(const Holders& holders, const Membership& membership,
-                                         const std::function<bool(WorkerNumber)>& counts) {
-  const auto first = std::ranges::find_if(holders, counts);
-  if (first == holders.end()) return {0, 0};
-  const auto second = std::find_if(first, holders.end(), [&](WorkerNumber worker) {
-    return counts(worker) && membership.are_apart(*first, worker);
-  });
-  if (second == holders.end()) return {1, first - holders.begin()};
-  return {2, second - holders.begin()};
 }
 
 using Companions = std::set<std::pair<WorkerNumber, uint32_t>>;
@@ -151,28 +78,33 @@ std::optional<size_t> enough_workers(const Burden& burden, size_t workers, uint6
   for (size_t more = workers + 1; more <= kMaxWorkers; ++more) {
     const uint64_t share = divide_up<uint64_t>(regions, more);
     Burden smaller{.memory = burden.undivided + share};
-    if (more > 2) smaller.inheritance = share / min(more - 1, kSecondRuns);
+    if (more > 2) smaller.inheritance = share / min(more - 1, Ring::kPartners);
     if (room_needed(smaller) <= room) return more;
   }
   return std::nullopt;
 }
 
-// If only workers that get nowhere with a job could serve the region, another is put ahead of them.
-bool add_able_holder(Holders& holders, uint32_t region, uint64_t region_bytes,
-                     const Membership& membership, const auto& is_at_hand) {
+// If only workers that are relieved of their work could serve the region, another is put ahead.
+bool add_able_holder(Holders& holders, const Thing& region, const Membership& membership) {
   const auto is_able = [&](WorkerNumber worker) {
-    return !membership.is_hindered(worker) && (is_at_hand(worker) || membership.can_write(worker));
+    return membership.is_up(worker) && !membership.is_relieved(worker) &&
+           (membership.can_write(worker) || region.is_on(worker));
   };
-  if (holders.size() == kMaxHolders || std::ranges::any_of(holders, is_able) ||
-      std::ranges::none_of(holders, is_at_hand))
+  if (holders.size() >= most_holders(membership) || std::ranges::any_of(holders, is_able))
     return false;
-  const std::vector<WorkerNumber>& homes = membership.homes();
-  for (size_t i = 0; i < homes.size(); ++i) {
-    const WorkerNumber worker = homes[(region + i) % homes.size()];
-    if (!is_able(worker) || membership.spare_disk(worker) < static_cast<double>(region_bytes))
-      continue;
-    holders.insert(holders.begin(), worker);
-    return true;
+  Thing copy{.lot = region.lot, .bytes = region.bytes, .need = Need::kNew};
+  copy.reluctance = [&](WorkerNumber worker) {
+    return membership.is_relieved(worker) ? std::numeric_limits<double>::infinity() : 0;
+  };
+  // A partner of the first holder is best, but one in the same domain will do.
+  for (const uint32_t copies : {2, 1}) {
+    copy.copies = copies;
+    for (const WorkerNumber worker :
+         wanted_holders(copy, std::span(holders).first(copies - 1), membership)) {
+      if (std::ranges::count(holders, worker) > 0) continue;
+      holders.insert(holders.begin(), worker);
+      return true;
+    }
   }
   return false;
 }
@@ -183,39 +115,15 @@ bool has_absent_workers(const Membership& membership) {
     const WorkerNumber worker = entry.second;
     return membership.is_briefly_down(worker, kBootingTime) ||
            (membership.is_up(worker) &&
-            (!membership.can_write(worker) || membership.spare_disk(worker) <= 0));
+            (!membership.can_write(worker) || membership.disks().room(worker, Need::kNew) <= 0));
   });
 }
 
-// A file system, which several workers may share.
-struct Volume {
-  uint64_t lacking() const {
-    const uint64_t all = needed == 0 ? 0 : needed + reserve + awaited;
-    return all - min(all, free);
-  }
-
-  std::string worker;
-  uint64_t needed = 0;
-  uint64_t free = 0;
-  uint64_t reserve = 0;
-  uint64_t awaited = 0;  // Of other scenes.
-  uint64_t used = 0;     // By the farm.
-};
-
-std::map<uint64_t, Volume> volumes_of(const std::map<WorkerNumber, Burden>& burdens,
-                                      const Membership& membership) {
-  std::map<uint64_t, Volume> volumes;
-  for (const auto& [worker, burden] : burdens) {
-    const Membership::Member& member = membership[worker];
-    Volume& volume = volumes[member.volume];
-    volume.worker = member.record.name();
-    volume.needed += burden.disk;
-    volume.free = member.free_bytes;
-    volume.reserve = membership.reserve(worker);
-    volume.awaited += membership.awaited_bytes(worker);
-    volume.used += member.disk_use.blobs() + member.disk_use.tiles() + member.disk_use.temporary();
-  }
-  return volumes;
+DiskLedger::Shortage shortage_of(const std::map<WorkerNumber, Burden>& burdens,
+                                 const Membership& membership) {
+  std::map<WorkerNumber, uint64_t> bytes;
+  for (const auto& [worker, burden] : burdens) bytes[worker] = burden.disk;
+  return membership.disks().shortage_of(bytes);
 }
 
 std::string describe_shortage(const Burden& burden, uint64_t all_memory,
@@ -246,21 +154,37 @@ Placement place_regions(const SceneIndex& scene, const Membership& membership) {
         scene.regions().size(), kMaxPlacedRegions);
   }
   if (membership.writable().empty()) membership.require_writers();
-  const Ring ring(scene, membership);
-  const std::vector<WorkerNumber> dealt = deal_runs(scene, ring);
+  const auto bytes_of_region = [&](size_t region) {
+    return static_cast<double>(scene.regions()[region].bytes);
+  };
+  double all = 0;
+  for (size_t region = 0; region < scene.regions().size(); ++region) all += bytes_of_region(region);
+  const std::vector<double> shares =
+      fair_shares(membership, scene.geometry_bytes() + scene.texture_bytes());
+  std::map<WorkerNumber, double> quotas;
+  for (size_t place = 0; place < shares.size(); ++place) {
+    if (shares[place] > 0) quotas[membership.writable()[place]] = shares[place] * all;
+  }
+  const std::vector<WorkerNumber> firsts = deal_runs(scene, quotas);
 
-  std::map<WorkerNumber, size_t> totals;
-  std::map<WorkerNumber, size_t> seen;
-  for (const WorkerNumber first : dealt) ++totals[first];
+  std::vector<uint64_t> totals(membership.size());
+  std::vector<uint64_t> seen(membership.size());
+  for (const WorkerNumber first : firsts) ++totals[first];
+  // How much each has of its share of the other copies. One with no share is the last resort.
+  std::vector<double> fullness(membership.size(), std::numeric_limits<double>::max());
+  for (const auto& entry : quotas) fullness[entry.first] = 0;
+  Thing thing{.copies = membership.wanted_copies(),
+              .reluctance = [&](WorkerNumber one) { return max(0.0, fullness[one] - kFullShare); }};
   Placement placement;
-  for (const WorkerNumber first : dealt) {
-    const size_t runs = min(totals[first], kSecondRuns);
-    const size_t run = seen[first]++ * runs / totals[first];
-    WorkerNumber second =
-        ring.beyond(first, (static_cast<double>(run) + 0.5) / static_cast<double>(runs));
-    if (!membership.are_apart(first, second))
-      second = pick_stand_in(membership, hash_of(first, run), first, 1);
-    placement.push_back(second == kNoWorker ? Holders{first} : Holders{first, second});
+  for (const WorkerNumber& first : firsts) {
+    thing.lot = UINT64_MAX / (2 * totals[first]) * (2 * seen[first]++ + 1);
+    const CopySet holders = wanted_holders(thing, {&first, 1}, membership);
+    for (const WorkerNumber other : std::span(holders).subspan(1)) {
+      if (quotas.contains(other))
+        fullness[other] +=
+            bytes_of_region(placement.size()) / (quotas[other] + 1) / (holders.size() - 1);
+    }
+    placement.emplace_back(holders.begin(), holders.end());
   }
   return placement;
 }
@@ -334,21 +258,18 @@ void check_capacity(const std::map<WorkerNumber, Burden>& burdens, const Members
       throw BadInput("{}", shortage);
     }
   }
-  const std::map<uint64_t, Volume> volumes = volumes_of(burdens, membership);
-  if (volumes.empty()) return;
-  const Volume& fullest = std::ranges::max_element(volumes, {}, [](const auto& entry) {
-                            return entry.second.lacking();
-                          })->second;
-  if (fullest.lacking() == 0) return;
+  const DiskLedger::Shortage fullest = shortage_of(burdens, membership);
+  if (fullest.lacking == 0) return;
+  const uint64_t free = membership.disks()[fullest.worker].free;
   const std::string why = fmt::format(
       "the farm cannot hold the scene: with its copies it needs {} on the disk of {}, which has {} "
       "free, and must keep {} for jobs and repairs; free some space, or add workers with disks of "
       "their own",
-      format_size(fullest.needed), fullest.worker, format_size(fullest.free),
-      format_size(fullest.reserve + fullest.awaited));
-  if (fullest.needed + kDiskReserve > fullest.free + fullest.used) throw BadInput("{}", why);
-  membership.want_room(fullest.lacking() * volumes.size());
-  throw NoRoom(why, std::chrono::ceil<std::chrono::seconds>(kRepairDelay));
+      format_size(fullest.needed), membership[fullest.worker].record.name(), format_size(free),
+      format_size(fullest.kept));
+  if (fullest.needed + kDiskReserve > free + fullest.used) throw BadInput("{}", why);
+  membership.disks().want(fullest.lacking);
+  throw NoRoom(why);
 }
 
 bool has_capacity(const std::map<WorkerNumber, Burden>& burdens, const Membership& membership) {
@@ -364,8 +285,7 @@ bool has_memory_for(const std::map<WorkerNumber, Burden>& burdens, const Members
 }
 
 bool has_disk_for(const std::map<WorkerNumber, Burden>& burdens, const Membership& membership) {
-  return std::ranges::all_of(volumes_of(burdens, membership),
-                             [](const auto& entry) { return entry.second.lacking() == 0; });
+  return shortage_of(burdens, membership).lacking == 0;
 }
 
 bool mend_holders(Holders& holders, uint32_t region, uint64_t region_bytes,
@@ -380,48 +300,38 @@ bool mend_holders(Holders& holders, uint32_t region, uint64_t region_bytes,
   const auto is_at_hand = [&](WorkerNumber worker) {
     return membership.is_up(worker) && is_whole(worker);
   };
-  if (add_able_holder(holders, region, region_bytes, membership, is_at_hand)) return true;
-  const auto is_good = [&](WorkerNumber worker) {
-    return membership.is_staying(worker) && is_whole(worker);
-  };
-  if (const auto [copies, last] = count_copies(holders, membership, is_good); copies == 2) {
-    holders.resize(last + 1);
-    // A good holder between the two is in the domain of the first.
-    const auto first = std::ranges::find_if(holders, is_good);
-    holders.erase(std::remove_if(first + 1, holders.end() - 1, is_good), holders.end() - 1);
-    return holders != before;
-  }
-
-  const bool has_a_source = std::ranges::any_of(holders, is_at_hand);
-  const auto is_awaited = [&](WorkerNumber worker) {
-    return membership.is_worth_awaiting(worker, is_whole(worker)) ||
-           (!has_a_source && is_whole(worker) && membership.is_briefly_down(worker));
-  };
-  const auto is_promising = [&](WorkerNumber worker) {
-    return is_good(worker) || membership.can_write(worker) ||
-           (wait_for_the_absent && is_awaited(worker));
-  };
-  const auto [copies, last] = count_copies(holders, membership, is_promising);
-  const WorkerNumber kept = copies == 0 ? kNoWorker : holders[last];
-  if (copies >= membership.copies()) return holders != before;
-  const WorkerNumber stand_in =
-      pick_stand_in(membership, hash_of(region, holders.back()), kept, region_bytes);
-  if (stand_in == kNoWorker) return holders != before;
   // A full disk would stop the accepted jobs. But they need at least one copy of the region.
-  const uint64_t room = region_bytes + membership.reserve_of_jobs(stand_in);
-  if (membership.unpromised_disk(stand_in) < static_cast<double>(room) && has_a_source) {
-    membership.want_room(region_bytes * membership.writable().size());
+  const bool has_a_source = std::ranges::any_of(holders, is_at_hand);
+  const Thing thing{.copies = membership.wanted_copies(),
+                    .lot = lot_of(region),
+                    .bytes = region_bytes,
+                    .need = has_a_source ? Need::kRepair : Need::kVital,
+                    .is_on = is_whole,
+                    .awaits_the_absent = wait_for_the_absent};
+  if (has_a_source && add_able_holder(holders, thing, membership)) return true;
+
+  const auto is_good = [&](WorkerNumber one) {
+    return membership.is_staying(one) && is_whole(one);
+  };
+  if (const CopySet good = membership.independent(holders, membership.most_copies(), is_good);
+      good.size() == membership.most_copies()) {
+    while (!good.contains(holders.back())) holders.pop_back();
+    std::erase_if(holders, [&](WorkerNumber one) { return !good.contains(one) && is_good(one); });
     return holders != before;
   }
-  if (holders.size() == kMaxHolders) {
-    const auto worth = [&](WorkerNumber worker) {
-      return std::pair(worker == kept, is_at_hand(worker));
-    };
-    const auto least = std::ranges::min_element(holders.rbegin(), holders.rend(), {}, worth);
-    holders.erase(std::next(least).base());
+  const CopySet wanted = wanted_holders(thing, holders, membership);
+  const auto worth = [&](WorkerNumber one) {
+    return std::pair(wanted.contains(one), is_at_hand(one));
+  };
+  for (const WorkerNumber worker : wanted) {
+    if (std::ranges::count(holders, worker) > 0) continue;
+    if (holders.size() >= most_holders(membership)) {
+      const auto least = std::ranges::min_element(holders.rbegin(), holders.rend(), {}, worth);
+      holders.erase(std::next(least).base());
+    }
+    holders.push_back(worker);
   }
-  holders.push_back(stand_in);
-  return true;
+  return holders != before;
 }
 
 void encode_placement(const Placement& placement, pb::SceneRecord& record) {

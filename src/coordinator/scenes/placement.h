@@ -1,22 +1,25 @@
 #pragma once
 
-#include "coordinator/membership/membership.h"
+#include "coordinator/copies/wanted_holders.h"
 #include "scene/scene_index.h"
 
 namespace ferry {
 
-// The workers that are to hold one region with its assets, best first. The first two keep their
-// places while they are down, so that a worker that returns gets its own regions back. Any others
-// are stand-ins for them, or are handing the region over.
+// The workers that are to hold one region with its assets, best first. Those that are down keep
+// their places, so that a worker that returns gets its own regions back. Any beyond the farm's
+// copies are stand-ins for them, or are handing the region over.
 using Holders = std::vector<WorkerNumber>;
 using Placement = std::vector<Holders>;
 
-inline constexpr size_t kMaxHolders = 4;
+// Every copy may be moving at once.
+inline size_t most_holders(const Membership& membership) {
+  return size_t{2} * membership.most_copies();
+}
 // This limit keeps a scene's record within the size of one etcd transaction.
 inline constexpr size_t kMaxPlacedRegions = 100'000;
 
-// Gives each worker a run of the dealing order, in proportion to its size. A worker's second copies
-// are spread over many peers, so that its loss burdens none of them much.
+// Gives each worker a run of the dealing order, in proportion to its size. The other copies of a
+// worker's regions are spread over its partners.
 Placement place_regions(const SceneIndex& scene, const Membership& membership);
 
 // The disk that a copy of each region takes, with the assets whose home it is.
@@ -49,9 +52,7 @@ bool has_memory_for(const std::map<WorkerNumber, Burden>& burdens, const Members
 bool has_disk_for(const std::map<WorkerNumber, Burden>& burdens, const Membership& membership);
 
 // Adds stand-ins for holders that are lost or leaving, and drops those that are no longer needed.
-// `is_whole` says whether a worker has all of the region. A stand-in is a worker with
-// `region_bytes` of disk to spare, or else the one with most, as long as that leaves the room of
-// the accepted jobs. Returns true if anything changed.
+// `is_whole` says whether a worker has all of the region. Returns true if anything changed.
 bool mend_holders(Holders& holders, uint32_t region, uint64_t region_bytes,
                   const Membership& membership, bool wait_for_the_absent,
                   const std::function<bool(WorkerNumber)>& is_whole);

@@ -5,7 +5,7 @@
 namespace ferry {
 namespace {
 
-// Choosing a stand-in costs as much as looking at one region for every this many workers.
+// Choosing a stand-in may cost as much as looking at one region for every this many workers.
 constexpr size_t kWorkersWeighedPerUnit = 8;
 
 }  // namespace
@@ -34,41 +34,35 @@ RegionCopies::RegionCopies(LeaderContext& context, const Membership& membership,
       servers_(placement_.size(), kNoWorker),
       is_short_(placement_.size(), true),
       lost_(placement_.size()),
-      short_of_copies_(static_cast<uint32_t>(placement_.size())),
-      is_unreported_(placement_.size()) {
+      short_of_copies_(static_cast<uint32_t>(placement_.size())) {
   holdings_.resize(membership.size(), {.is_known = is_new});
   std::iota(lost_.begin(), lost_.end(), 0);
   for (uint32_t region = 0; region < placement_.size(); ++region) {
     for (const WorkerNumber holder : placement_[region]) {
       std::vector<uint32_t>& planned = holding(holder).planned;
-      if (!planned.empty() && planned.back() == region) continue;
-      planned.push_back(region);
-      add_awaited(holder, size_of(region));
+      if (planned.empty() || planned.back() != region) planned.push_back(region);
     }
     touch(region);
   }
+  set_sizes(sizes_);
 }
 
-RegionCopies::~RegionCopies() {
-  for (size_t worker = 0; worker < holdings_.size(); ++worker)
-    add_awaited(static_cast<WorkerNumber>(worker), -holdings_[worker].awaited);
+void RegionCopies::promise_room(WorkerNumber worker) {
+  room_.clear(worker);
+  for (const uint32_t region : regions_of(worker)) room_.add(worker, bytes_lacking(worker, region));
 }
 
-void RegionCopies::add_awaited(WorkerNumber worker, int64_t bytes) {
-  holding(worker).awaited += bytes;
-  if (holding(worker).is_known) context_.awaited_bytes.at(worker) += bytes;
+int64_t RegionCopies::bytes_lacking(WorkerNumber worker, uint32_t region) const {
+  return holdings_[worker].is_known && !is_whole_on(worker, region)
+             ? static_cast<int64_t>(sizes_[region])
+             : 0;
 }
 
 void RegionCopies::set_sizes(std::vector<uint64_t> sizes) {
   if (sizes.size() != sizes_.size()) return;
   sizes_ = std::move(sizes);
-  for (size_t number = 0; number < holdings_.size(); ++number) {
-    const auto worker = static_cast<WorkerNumber>(number);
-    add_awaited(worker, -holdings_[worker].awaited);
-    for (const uint32_t region : regions_of(worker)) {
-      if (!is_whole_on(worker, region)) add_awaited(worker, size_of(region));
-    }
-  }
+  for (size_t worker = 0; worker < holdings_.size(); ++worker)
+    promise_room(static_cast<WorkerNumber>(worker));
 }
 
 RegionCopies::Holding& RegionCopies::holding(WorkerNumber worker) {
@@ -98,10 +92,8 @@ void RegionCopies::touch(uint32_t region) {
 void RegionCopies::set_known(WorkerNumber worker, bool is_known) {
   Holding& own = holding(worker);
   if (own.is_known == is_known) return;
-  const int64_t awaited = own.awaited;
-  add_awaited(worker, -awaited);
   own.is_known = is_known;
-  add_awaited(worker, awaited);
+  promise_room(worker);
   for (const uint32_t region : own.planned) touch(region);
 }
 
@@ -112,12 +104,9 @@ void RegionCopies::hear(WorkerNumber worker, std::vector<uint32_t> whole, bool i
   whole.erase(std::unique(whole.begin(), whole.end()), whole.end());
   std::vector<uint32_t> changed;
   std::ranges::set_symmetric_difference(whole, reported_by(worker), std::back_inserter(changed));
-  for (const uint32_t region : changed) {
-    touch(region);
-    if (std::ranges::count(placement_[region], worker) > 0)
-      add_awaited(worker, is_whole_on(worker, region) ? size_of(region) : -size_of(region));
-  }
+  for (const uint32_t region : changed) touch(region);
   holding(worker).whole = std::move(whole);
+  if (!changed.empty()) promise_room(worker);
 }
 
 void RegionCopies::notice_changed_workers() {
@@ -166,12 +155,18 @@ size_t RegionCopies::survey() {
     const uint32_t region = unsurveyed_.take();
     const bool was_lost = servers_[region] == kNoWorker;
     survey(region, sound);
-    losses_changed |= was_lost != (servers_[region] == kNoWorker);
+    losses_changed |= was_lost || servers_[region] == kNoWorker;
   }
   if (!losses_changed) return looked_at;
+  const auto may_have_it = [&](WorkerNumber one) {
+    return membership_.is_up(one) && !holdings_[one].is_known;
+  };
   lost_.clear();
+  unreported_ = 0;
   for (uint32_t region = 0; region < servers_.size(); ++region) {
-    if (servers_[region] == kNoWorker) lost_.push_back(region);
+    if (servers_[region] != kNoWorker) continue;
+    lost_.push_back(region);
+    if (std::ranges::any_of(placement_[region], may_have_it)) ++unreported_;
   }
   return looked_at;
 }
@@ -183,19 +178,12 @@ void RegionCopies::survey(uint32_t region, Holders& sound) {
     if (membership_.is_up(worker) && is_whole_on(worker, region)) sound.push_back(worker);
   }
   auto server = std::ranges::find_if(sound, [&](WorkerNumber worker) {
-    return membership_.is_staying(worker) && !membership_.is_slow(worker);
+    return membership_.is_staying(worker) && !membership_.is_relieved(worker);
   });
   if (server == sound.end()) server = sound.begin();
   servers_[region] = sound.empty() ? kNoWorker : *server;
-  const auto may_have_it = [&](WorkerNumber worker) {
-    return membership_.is_up(worker) && !holdings_[worker].is_known;
-  };
-  if (is_unreported_[region]) --unreported_;
-  is_unreported_[region] = sound.empty() && std::ranges::any_of(placement_[region], may_have_it);
-  if (is_unreported_[region]) ++unreported_;
-  std::erase_if(sound, [&](WorkerNumber worker) { return !membership_.is_staying(worker); });
   if (is_short_[region]) --short_of_copies_;
-  is_short_[region] = membership_.copies_among(sound) < membership_.copies();
+  is_short_[region] = membership_.staying_copies_among(sound) < membership_.wanted_copies();
   if (is_short_[region]) ++short_of_copies_;
 }
 
@@ -214,12 +202,11 @@ bool RegionCopies::replace_absent_holders() {
   bool all_have_places = true;
   for (uint32_t region = 0; region < placement_.size(); ++region) {
     if (!is_short_[region] || mend(region, false)) continue;
-    Holders able = placement_[region];
-    std::erase_if(able, [&](WorkerNumber worker) {
-      return !membership_.can_write(worker) &&
-             !(membership_.is_staying(worker) && is_whole_on(worker, region));
-    });
-    all_have_places &= membership_.copies_among(able) >= membership_.copies();
+    const Thing thing{.copies = membership_.wanted_copies(),
+                      .bytes = sizes_[region],
+                      .is_on = [&](WorkerNumber one) { return is_whole_on(one, region); }};
+    all_have_places &=
+        wanted_holders(thing, placement_[region], membership_).size() == thing.copies;
   }
   return all_have_places;
 }
@@ -243,7 +230,7 @@ void RegionCopies::adopt(uint32_t region, std::span<const WorkerNumber> finders)
   const auto newcomer = std::ranges::find_if(
       finders, [&](WorkerNumber worker) { return std::ranges::count(holders, worker) == 0; });
   if (newcomer == finders.end()) return;
-  if (holders.size() == kMaxHolders) {
+  if (holders.size() >= most_holders(membership_)) {
     const auto spare = std::find_if(holders.rbegin(), holders.rend(), [&](WorkerNumber worker) {
       return std::ranges::count(finders, worker) == 0;
     });
@@ -265,15 +252,15 @@ void RegionCopies::place(uint32_t region, const Holders& holders) {
   const Holders before = std::exchange(placement_[region], holders);
   for (const WorkerNumber worker : before) {
     if (std::ranges::count(holders, worker) > 0) continue;
-    if (std::erase(holding(worker).planned, region) > 0 && !is_whole_on(worker, region))
-      add_awaited(worker, -size_of(region));
+    if (std::erase(holding(worker).planned, region) > 0)
+      room_.add(worker, -bytes_lacking(worker, region));
     holding(worker).revision = revision_;
   }
   for (const WorkerNumber worker : holders) {
     std::vector<uint32_t>& planned = holding(worker).planned;
     if (std::ranges::binary_search(planned, region)) continue;
     planned.insert(std::ranges::lower_bound(planned, region), region);
-    if (!is_whole_on(worker, region)) add_awaited(worker, size_of(region));
+    room_.add(worker, bytes_lacking(worker, region));
     holding(worker).revision = revision_;
   }
   touch(region);

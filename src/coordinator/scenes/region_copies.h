@@ -10,16 +10,12 @@ namespace ferry {
 // chooses each region's server. It is incremental: it revisits only the regions that a report, a
 // move or a change of holder touches, so its work does not grow with the size of the scene.
 //
-// It counts each planned copy that a worker is known to lack in the context's `awaited_bytes`. So
-// two scenes cannot both be promised the same free disk space.
+// Each planned copy that a worker is known to lack is promised its room on that worker's disk.
 class RegionCopies {
  public:
   // No worker has any of a scene that `is_new`. Of any other, nothing is known until they report.
   RegionCopies(LeaderContext& context, const Membership& membership, Placement placement,
                uint64_t scene_bytes, bool is_new = true);
-  RegionCopies(const RegionCopies&) = delete;
-  RegionCopies& operator=(const RegionCopies&) = delete;
-  ~RegionCopies();
 
   // The bytes that a copy of each region takes. Until they are set, all are of the average size.
   const std::vector<uint64_t>& sizes() const { return sizes_; }
@@ -73,7 +69,6 @@ class RegionCopies {
   struct Holding {
     std::vector<uint32_t> planned;  // This and the next are sorted.
     std::vector<uint32_t> whole;
-    int64_t awaited = 0;  // The bytes of those that are planned and not whole.
     bool is_known = false;
     uint64_t revision = 0;
     uint64_t state_hash = 0;  // Membership::state_hash when the worker was last looked at.
@@ -93,8 +88,8 @@ class RegionCopies {
   };
 
   Holding& holding(WorkerNumber worker);
-  int64_t size_of(uint32_t region) const { return static_cast<int64_t>(sizes_[region]); }
-  void add_awaited(WorkerNumber worker, int64_t bytes);
+  int64_t bytes_lacking(WorkerNumber worker, uint32_t region) const;
+  void promise_room(WorkerNumber worker);
   void set_known(WorkerNumber worker, bool is_known);
   void touch(uint32_t region);
   void notice_changed_workers();
@@ -108,6 +103,7 @@ class RegionCopies {
   Placement placement_;
   std::vector<uint64_t> sizes_;
   std::vector<Holding> holdings_;  // By worker.
+  DiskLedger::Promise room_{context_.disks};
   Queue unsurveyed_;
   Queue unmended_;
   uint64_t membership_revision_ = 0;
@@ -118,7 +114,6 @@ class RegionCopies {
   std::vector<bool> is_short_;
   std::vector<uint32_t> lost_;
   uint32_t short_of_copies_;
-  std::vector<bool> is_unreported_;
   uint32_t unreported_ = 0;
   std::set<std::string> forgotten_holders_;
 };

@@ -4,8 +4,6 @@ namespace ferry {
 namespace {
 
 constexpr uint32_t kMaxForgottenJobs = 1 << 20;
-// Every worker syncs each mark, so a flood of jobs makes only this many.
-constexpr Duration kMarkPeriod = 1s;
 
 }  // namespace
 
@@ -66,7 +64,7 @@ void RollbackDetector::review() {
   mark.set_serial(context_.history.last_serial());
   const bool is_behind = mark_.next_job() != mark.next_job() || mark_.serial() != mark.serial();
   const bool is_due = revision_ == 0 || mark_.scenes_version() != mark.scenes_version() ||
-                      (is_behind && now - last_marked_ >= kMarkPeriod);
+                      (is_behind && now - last_marked_ >= kCostlyPeriod);
   if (is_confirming_ || !is_due) return;
   is_confirming_ = true;
   last_marked_ = now;

@@ -5,7 +5,6 @@
 #include "base/formats.h"
 #include "base/utf8.h"
 #include "coordinator/scenes/push_plan.h"
-#include "coordinator/scenes/shares.h"
 
 namespace ferry {
 namespace {
@@ -13,8 +12,6 @@ namespace {
 constexpr uint64_t kMaxIndexBytes = 512 * kMegabyte;
 // Once a tick has looked at this many regions, scenes that are not being traced wait for the next.
 constexpr size_t kRegionsPerTick = 32'768;
-constexpr Duration kDropPeriod = 250ms;
-constexpr Duration kPauseAfterLostIndex = 2s;
 constexpr uint64_t kMostLoadingBytes = 128 * kMegabyte;
 constexpr Duration kReadingTime = 1min;
 // Each frame of an animation leaves a scene with no name, and a day's frames would reach the limit.
@@ -153,11 +150,11 @@ void SceneLibrary::learn_blobs() {
   };
   const auto next = std::find_if(scenes_.upper_bound(last_learned_), scenes_.end(), is_due);
   last_learned_ = next == scenes_.end() ? "" : next->first;
-  next_index_read_ = context_.runtime.now() + kPauseAfterLostIndex;
+  next_index_read_ = context_.runtime.now() + kReportingTime;
   if (next == scenes_.end()) return;
   next_index_read_ = Instant::max();
   const Reply on_failure([this, id = next->first](const pb::ApiResponse&) {
-    next_index_read_ = context_.runtime.now() + kPauseAfterLostIndex;
+    next_index_read_ = context_.runtime.now() + kReportingTime;
     if (const auto scene = scenes_.find(id); scene != scenes_.end()) scene->second.hold_by_filter();
   });
   load_index(next->second.record().index(), on_failure,
@@ -183,7 +180,7 @@ bool SceneLibrary::is_unwanted(const HeldScene& scene, bool in_a_crowd) const {
   Duration keep = context_.options.keep_unused;
   // An abandoned push keeps the room that it was given, until the farm lacks room.
   const bool is_in_the_way =
-      !scene.record().was_held() && context_.last_lack_of_room > scene.last_use();
+      !scene.record().was_held() && context_.disks.last_lack() > scene.last_use();
   if (in_a_crowd || is_in_the_way) keep = std::min(keep, kKeepUnusedInACrowd);
   return scene.record().removed() || (!names_.is_named(scene.record().index().id()) &&
                                       context_.runtime.now() - scene.last_use() >= keep);
@@ -215,7 +212,7 @@ std::vector<uint32_t> SceneLibrary::jobs_in_the_way(
 
 void SceneLibrary::drop_unwanted() {
   const Instant now = context_.runtime.now();
-  next_drop_ = now + kDropPeriod;
+  next_drop_ = now + kUpkeepPeriod;
   // Only workers can say that etcd has forgotten a name or a job.
   if (context_.may_lack_records || (membership_.up().empty() && !membership_.known().empty()))
     return;
@@ -296,7 +293,7 @@ bool SceneLibrary::is_settled(const Push& push) const {
   if (const auto scene = scenes_.find(id); scene != scenes_.end()) made = info(scene->second);
   made.set_id(id);
   made.set_name(push.request.name());
-  made.set_copies(membership_.copies());
+  made.set_copies(membership_.wanted_copies());
   made.set_held(true);
   context_.election.confirm([reply = push.reply, response] { reply.send(response); });
   return true;
@@ -321,8 +318,7 @@ void SceneLibrary::push(const pb::PushRequest& request, const std::string& artis
     if (!known->second.replace_absent_holders() && membership_.writable().size() != 1) {
       throw NoRoom(
           "the farm has the scene, but its disks have no room for its second copies; bring back "
-          "the workers that are down, add some, or free some space",
-          std::chrono::ceil<std::chrono::seconds>(kRepairDelay));
+          "the workers that are down, add some, or free some space");
     }
     return answer_push(known->second, push, {});
   }
@@ -331,7 +327,7 @@ void SceneLibrary::push(const pb::PushRequest& request, const std::string& artis
   directory_.when_complete(reply.catching([this, id, push] {
     if (directory_.holders(id).empty()) {
       if (!scenes_.contains(id.hex()) && !directory_.has_room_for(push.request.index())) {
-        shortages_.confirm(id.hex());
+        context_.disks.confirm_shortage(id.hex(), membership_.writable());
         directory_.require_room_for(push.request.index());
       }
       pb::ApiResponse response;
@@ -377,7 +373,8 @@ void SceneLibrary::place(const Push& push) {
     if (choice.value->is_stale(membership_)) return place(push);
     if (is_settled(push)) return;
     if (const std::string id = push.index->id().hex(); !scenes_.contains(id)) {
-      if (choice.value->lacks_disk(membership_)) shortages_.confirm(id);
+      if (choice.value->lacks_disk(membership_))
+        context_.disks.confirm_shortage(id, membership_.writable());
       add(push, choice.value->best_that_fits(membership_), *new_bytes);
     }
     list_needs(push);
@@ -483,7 +480,8 @@ void SceneLibrary::check_room_for(const pb::SceneRecord& record, uint64_t on_one
     if (!scene.knows_its_blobs() && scene.has_its_index()) is_counted = false;
   }
   own.new_bytes = is_counted ? counted.value_or(0) : most_bytes;
-  const uint64_t room = room_for_scenes(membership_) + on_one_disk / membership_.copies();
+  const uint64_t room = (context_.disks.room_for_scenes(membership_.writable()) + on_one_disk) /
+                        membership_.wanted_copies();
   try {
     check_room_for_scene(record, load(), own, room, artist, context_.options);
     check_memory_for_scene(
@@ -491,8 +489,8 @@ void SceneLibrary::check_room_for(const pb::SceneRecord& record, uint64_t on_one
         context_.memory.room_for_scenes(context_.options, membership_.known().size()));
   } catch (const NoDiskShare&) {
     if (!is_counted) throw NotYetKnown("the blobs of {}'s scenes are being counted", artist);
-    shortages_.confirm(record.index().id());
-    membership_.want_room(max<uint64_t>(record.new_bytes(), 1));
+    context_.disks.confirm_shortage(record.index().id(), membership_.writable());
+    context_.disks.want(max<uint64_t>(record.new_bytes(), 1));
     throw;
   }
 }

@@ -2,7 +2,6 @@
 
 #include "coordinator/blobs/blob_directory.h"
 #include "coordinator/common/reply.h"
-#include "coordinator/scenes/disk_shortages.h"
 #include "coordinator/scenes/held_scene.h"
 #include "coordinator/scenes/name_table.h"
 #include "coordinator/scenes/recent_indices.h"
@@ -116,7 +115,6 @@ class SceneLibrary {
   std::string last_learned_;
   Instant next_index_read_;
   Instant next_drop_;
-  DiskShortages shortages_{context_.runtime, membership_};
   Lifetime lifetime_;
 };
 

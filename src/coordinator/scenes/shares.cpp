@@ -27,13 +27,35 @@ size_t place_of(const Holders& holders, size_t rank, const Membership& membershi
   return place;
 }
 
-void promote(Holders& holders, WorkerNumber worker, size_t rank, const Membership& membership) {
-  std::erase(holders, worker);
-  const auto absent =
-      std::ranges::find_if(holders, [&](WorkerNumber w) { return !membership.is_up(w); });
-  if (holders.size() == kMaxHolders && absent != holders.end()) holders.erase(absent);
-  const size_t place = rank == 0 ? 0 : place_of(holders, 0, membership) + 1;
-  holders.insert(holders.begin() + static_cast<std::ptrdiff_t>(place), worker);
+bool is_partner_of(WorkerNumber first, WorkerNumber other, const Membership& membership) {
+  return std::ranges::count(membership.ring().partners_of(first), other, &Ring::Partner::worker) >
+         0;
+}
+
+// The worker, and the others that have second copies for its partners.
+Holders circle_of(WorkerNumber worker, const Membership& membership) {
+  std::set circle = {worker};
+  for (const Ring::Partner& partner : membership.ring().partners_of(worker)) {
+    for (const Ring::Partner& other : membership.ring().partners_of(partner.worker))
+      circle.insert(other.worker);
+  }
+  return {circle.begin(), circle.end()};
+}
+
+// Makes the worker the region's first or second holder. The other copies follow the first, unless
+// they are with its partners already. Otherwise every move would make one more pair of workers
+// fatal.
+void promote(Holders& holders, WorkerNumber worker, size_t rank, const Thing& region,
+             const Membership& membership) {
+  const WorkerNumber first = rank == 0 ? worker : holders[place_of(holders, 0, membership)];
+  Holders near = {first, worker};
+  for (const WorkerNumber holder : holders) {
+    if (is_partner_of(first, holder, membership)) near.push_back(holder);
+  }
+  const CopySet wanted = wanted_holders(region, near, membership);
+  std::erase_if(holders,
+                [&](WorkerNumber one) { return wanted.contains(one) || !membership.is_up(one); });
+  holders.insert(holders.begin(), wanted.begin(), wanted.end());
 }
 
 size_t level(Placement& placement, size_t rank, std::span<const double> shares,
@@ -48,21 +70,24 @@ size_t level(Placement& placement, size_t rank, std::span<const double> shares,
   }
 
   size_t moves = 0;
+  DiskLedger::Promise room(membership.disks());
   for (const WorkerNumber taker : membership.writable()) {
     Stake& stake = stakes[taker];
-    if (2 * static_cast<double>(stake.regions.size()) >= stake.due || membership.is_hindered(taker))
+    if (2 * static_cast<double>(stake.regions.size()) >= stake.due || membership.is_relieved(taker))
       continue;
-    double spare = membership.spare_disk(taker);
     const auto suits = [&](uint32_t region) {
       const Holders& holders = placement[region];
       const auto is_up = [&](WorkerNumber worker) { return membership.is_up(worker); };
-      return static_cast<double>(sizes[region]) <= spare &&
-             std::ranges::count_if(holders, is_up) < static_cast<std::ptrdiff_t>(kMaxHolders) &&
-             (rank == 0 || membership.are_apart(holders[place_of(holders, 0, membership)], taker));
+      return (rank == 0 ||
+              is_partner_of(holders[place_of(holders, 0, membership)], taker, membership)) &&
+             membership.disks().fits(taker, sizes[region], Need::kNew) &&
+             static_cast<size_t>(std::ranges::count_if(holders, is_up)) < most_holders(membership);
     };
     std::vector<Stake*> givers;
-    for (const WorkerNumber giver : membership.writable()) givers.push_back(&stakes[giver]);
-    while (stake.surplus() < -0.5 && spare > 0) {
+    for (const WorkerNumber giver :
+         rank == 0 ? membership.writable() : circle_of(taker, membership))
+      givers.push_back(&stakes[giver]);
+    while (stake.surplus() < -0.5 && membership.disks().room(taker, Need::kNew) > 0) {
       Stake* giver = *std::ranges::max_element(givers, {}, &Stake::surplus);
       if (giver->surplus() <= 0 || giver->surplus() - stake.surplus() < kLeastGap) break;
       const auto last = std::find_if(giver->regions.rbegin(), giver->regions.rend(), suits);
@@ -70,9 +95,18 @@ size_t level(Placement& placement, size_t rank, std::span<const double> shares,
         std::erase(givers, giver);
         continue;
       }
-      promote(placement[*last], taker, rank, membership);
+      const Holders before = placement[*last];
+      promote(placement[*last], taker, rank,
+              {.copies = membership.wanted_copies(),
+               .lot = lot_of(moves),
+               .bytes = sizes[*last],
+               .need = Need::kNew},
+              membership);
+      for (const WorkerNumber holder : placement[*last]) {
+        if (std::ranges::count(before, holder) == 0)
+          room.add(holder, static_cast<int64_t>(sizes[*last]));
+      }
       stake.regions.push_back(*last);
-      spare -= static_cast<double>(sizes[*last]);
       giver->regions.erase(std::next(last).base());
       ++moves;
     }
@@ -88,11 +122,13 @@ std::vector<double> fair_shares(const Membership& membership, uint64_t bytes,
   std::vector<double> most;
   for (const WorkerNumber worker : membership.writable()) {
     const Membership::Member& member = membership[worker];
-    const uint64_t free = member.free_bytes - min(member.free_bytes, membership.reserve(worker));
+    uint64_t free = membership.disks()[worker].free;
+    free -= min(free, membership.disks().reserve(worker, Need::kNew));
     const double room = static_cast<double>(free) +
                         static_cast<double>(held.contains(worker) ? held.at(worker) : 0);
     weights.push_back(static_cast<double>(member.budget().scene) + 1);
-    most.push_back(kUsableDisk * room / (membership.copies() * (static_cast<double>(bytes) + 1)));
+    most.push_back(kUsableDisk * room /
+                   (membership.wanted_copies() * (static_cast<double>(bytes) + 1)));
   }
   // The free space alone is too little, so the scene fits only if the disks have much of it
   // already.
@@ -122,20 +158,6 @@ size_t level_shares(Placement& placement, std::span<const uint64_t> sizes,
       fair_shares(membership, std::reduce(sizes.begin(), sizes.end()), held);
   const size_t moves = level(placement, 0, shares, sizes, membership);
   return moves > 0 ? moves : level(placement, 1, shares, sizes, membership);
-}
-
-uint64_t room_for_scenes(const Membership& membership) {
-  constexpr double kLargestDisk = 0x1p48;  // A cap, so that sums cannot overflow.
-  std::map<uint64_t, double> by_volume;
-  for (const WorkerNumber worker : membership.writable()) {
-    const auto [volume, is_new] =
-        by_volume.try_emplace(membership[worker].volume, membership.spare_disk(worker));
-    if (!is_new) volume->second -= static_cast<double>(membership.awaited_bytes(worker));
-  }
-  uint64_t free = 0;
-  for (const auto& entry : by_volume)
-    free += static_cast<uint64_t>(clamp(entry.second, 0.0, kLargestDisk));
-  return free / max(membership.copies(), 1U);
 }
 
 }  // namespace ferry

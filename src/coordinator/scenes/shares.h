@@ -20,8 +20,4 @@ std::vector<double> fair_shares(const Membership& membership, uint64_t bytes,
 size_t level_shares(Placement& placement, std::span<const uint64_t> sizes,
                     const Membership& membership);
 
-// The room on all the disks for new blobs, each with its copies, beyond what is reserved or
-// promised.
-uint64_t room_for_scenes(const Membership& membership);
-
 }  // namespace ferry

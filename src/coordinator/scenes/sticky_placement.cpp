@@ -87,14 +87,29 @@ Placement keep_incumbents(const SceneIndex& scene, const Placement& fresh,
                           const Placement& incumbents,
                           const std::function<bool(WorkerNumber, WorkerNumber)>& are_apart) {
   if (std::ranges::all_of(incumbents, &Holders::empty)) return fresh;
+  // The regions that `fresh` gives a worker show who its partners are, and their shares.
+  std::map<WorkerNumber, std::vector<const Holders*>> examples;
+  for (const Holders& holders : fresh) examples[holders[0]].push_back(&holders);
+  const std::vector<WorkerNumber> firsts = choose_firsts(scene, fresh, incumbents);
+  std::map<WorkerNumber, size_t> totals;
+  std::map<WorkerNumber, size_t> seen;
+  for (const WorkerNumber first : firsts) ++totals[first];
   Placement placement;
-  for (const WorkerNumber first : choose_firsts(scene, fresh, incumbents)) {
-    const size_t region = placement.size();
-    Holders choices = incumbents[region];
-    choices.insert(choices.end(), fresh[region].rbegin(), fresh[region].rend());
-    const auto second = std::ranges::find_if(
-        choices, [&](WorkerNumber w) { return w != first && are_apart(first, w); });
-    placement.push_back(second != choices.end() ? Holders{first, *second} : Holders{first});
+  for (const WorkerNumber first : firsts) {
+    const Holders& example =
+        *examples[first][seen[first]++ * examples[first].size() / totals[first]];
+    Holders choices = incumbents[placement.size()];
+    choices.insert(choices.end(), example.begin(), example.end());
+    Holders& holders = placement.emplace_back(1, first);
+    for (const bool may_share_a_domain : {false, true}) {
+      for (const WorkerNumber choice : choices) {
+        const auto suits = [&](WorkerNumber other) {
+          return may_share_a_domain ? choice != other : are_apart(choice, other);
+        };
+        if (holders.size() < example.size() && std::ranges::all_of(holders, suits))
+          holders.push_back(choice);
+      }
+    }
   }
   return placement;
 }

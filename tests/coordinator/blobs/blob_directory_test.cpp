@@ -48,11 +48,12 @@ TEST(BlobDirectory, ASubmitAsksOnlyTheHoldersAndBelievesOnlyThem) {
   farm.run_for(1s);
   const size_t listings = farm.count_calls(pb::Request::kListBlobs);
   farm[9].blobs.doubt(ids[1]);
-  std::optional<std::set<BlobId>> lacking;
-  farm.directory.confirm(ids,
-                         [&](std::set<BlobId> found, const auto&) { lacking = std::move(found); });
+  BlobDirectory::Vouchers vouchers;
+  farm.directory.confirm(ids, BlobDirectory::Proof::kListed,
+                         [&](auto found) { vouchers = std::move(found); });
   farm.world.run_for(10ms);
-  EXPECT_EQ(lacking, std::set{ids[1]});
+  EXPECT_EQ(vouchers[ids[0]].workers.size(), 2);
+  EXPECT_EQ(vouchers[ids[1]].workers.size(), 1);
   EXPECT_EQ(farm.count_calls(pb::Request::kVouch), 2);
   EXPECT_EQ(farm.count_calls(pb::Request::kListBlobs), listings);
 }
@@ -79,10 +80,11 @@ TEST(BlobDirectory, NoTickOfTheLeaderGrowsWithTheBlobs) {
 
   farm.restart(7);
   farm.membership.set_draining(8, true);
-  std::map<WorkerNumber, size_t> relying;
-  farm.directory.count_relying_on_leavers([&](const auto& counts) { relying = counts; });
-  ASSERT_TRUE(farm.run_until([&] { return !relying.empty(); }));
-  EXPECT_EQ(relying[8], stocks[8].size());
+  ASSERT_TRUE(farm.run_until([&] {
+    farm.copier.review(false);
+    return farm.copier.count_relying_on(8).has_value();
+  }));
+  EXPECT_EQ(farm.copier.count_relying_on(8), stocks[8].size());
 
   scene.reset();
   farm.run_for(50s);

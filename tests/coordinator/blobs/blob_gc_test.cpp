@@ -58,7 +58,7 @@ TEST(BlobGc, SpareCopiesDoNotCountForEachOther) {
   }
   farm.directory.ask_to_vouch({{0, {id}}, {1, {id}}}, BlobDirectory::Proof::kChecked,
                               [&](BlobDirectory::Vouchers vouchers) {
-                                EXPECT_EQ(vouchers[id].size(), 2);
+                                EXPECT_EQ(vouchers[id].workers.size(), 2);
                                 for (const WorkerNumber worker : {0, 1})
                                   farm[worker].storage.serve(orders[worker], [](const auto&) {});
                               });

@@ -70,7 +70,7 @@ TEST(ShotStore, TheLargestShotComesBackFromEtcdUnderAnotherLeader) {
   ShotStore next(farm.context, farm.membership, farm.directory, entries);
   next.add(job(1, shot));
   EXPECT_TRUE(farm.run_until([&] {
-    next.review([](uint32_t) { return true; });
+    next.review(farm.copier, [](uint32_t) { return true; });
     return farm.count_copies(id) == 2;
   }));
   next.remove(job(1, shot));
@@ -121,7 +121,8 @@ TEST(ShotStore, OnlyASmallBlobIsRepairedInTheRoomOfAcceptedJobs) {
   const Bytes shot = noise(100);
   const Bytes sky = noise(kMegabyte);
   const BlobHold hold = farm.context.holds.hold({BlobId::of(shot), BlobId::of(sky)});
-  std::ranges::fill(farm.context.claimed_bytes, 1024 * kGigabyte);
+  for (const WorkerNumber worker : farm.membership.up())
+    farm.context.disks[worker].set_aside = 1024 * kGigabyte;
   farm.shots.add(job(1, shot, {sky}));
   for (const Bytes& blob : {shot, sky}) farm[0].blobs.put(blob);
   const auto is_repaired = [&](const Bytes& blob) {
@@ -129,7 +130,7 @@ TEST(ShotStore, OnlyASmallBlobIsRepairedInTheRoomOfAcceptedJobs) {
   };
   EXPECT_TRUE(is_repaired(shot));
   EXPECT_FALSE(is_repaired(sky));
-  std::ranges::fill(farm.context.claimed_bytes, 0);
+  for (const WorkerNumber worker : farm.membership.up()) farm.context.disks[worker].set_aside = 0;
   EXPECT_TRUE(is_repaired(sky));
 }
 
@@ -146,8 +147,8 @@ TEST(ShotStore, RepairsThatAreUnderWayCountAsUsedRoom) {
     return count;
   };
   farm.run_for(3s);
-  farm.context.claimed_bytes[1] =
-      farm.membership[1].free_bytes - kDiskReserveOfJobs - 3 * kMegabyte / 2;
+  farm.context.disks[1].set_aside =
+      farm.context.disks[1].free - kDiskReserveOfJobs - 3 * kMegabyte / 2;
   farm.shots.add(job(1, shot, skies));
   ASSERT_TRUE(farm.run_until([&] { return copies() > skies.size(); }));
   farm.run_for(500ms);
@@ -159,7 +160,8 @@ TEST(ShotStore, TheImageOfAnUnfinishedJobIsRepairedEvenInTheRoomOfAcceptedJobs) 
   const Bytes shot = noise(100);
   const Bytes sky = noise(kMegabyte);
   const BlobHold hold = farm.context.holds.hold({BlobId::of(shot), BlobId::of(sky)});
-  std::ranges::fill(farm.context.claimed_bytes, 1024 * kGigabyte);
+  for (const WorkerNumber worker : farm.membership.up())
+    farm.context.disks[worker].set_aside = 1024 * kGigabyte;
   for (const uint32_t number : {1, 2, 3}) farm.shots.add(job(number, shot, {sky}));
   farm.unfinished_jobs = {2};
   for (const Bytes& blob : {shot, sky}) farm[0].blobs.put(blob);

@@ -109,10 +109,11 @@ TEST_F(OldRecords, AJobThatIsSetAsideExpiresWithTheStrays) {
   leader_.workers.options().keep_unused = 5s;
   entries_[Job::record_key(2)] = "\xff";
   JobBoard& board = elect();
-  board.review_storage();
+  BlobCopier copier(leader_.context, leader_.membership, leader_.directory);
+  board.review_storage(copier);
   EXPECT_THAT([&] { board.find(2); }, ThrowsMessage<Failure>(HasSubstr("its record")));
   leader_.workers.run_for(5s);
-  board.review_storage();
+  board.review_storage(copier);
   EXPECT_THAT([&] { board.find(2); }, ThrowsMessage<NotFound>(HasSubstr("has expired")));
 }
 

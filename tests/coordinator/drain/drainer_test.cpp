@@ -14,8 +14,9 @@ TEST(Drainer, CollectionGoesOnBesideADrainedWorker) {
   StorageFarm farm(4);
   SceneLibrary library(farm.context, farm.membership, farm.directory, {});
   JobBoard board(farm.context, farm.membership, farm.directory, library, {}, [] {});
-  const BlobRescue rescue(farm.context, farm.membership, farm.directory);
-  Drainer drainer(farm.context, farm.membership, farm.directory, rescue, library, board);
+  const Recall recall(farm.context, farm.membership, {}, nullptr);
+  const RecordCopier records(farm.context, farm.membership, recall);
+  Drainer drainer(farm.context, farm.membership, farm.copier, records, library, board);
   farm.membership.set_draining(3, true);
   farm.membership[3].reported = 1;
   farm.membership[3].unreported_below = 0;
@@ -43,8 +44,9 @@ TEST(Drainer, CopiesTheStraysThatMayBeOfASceneOfAnotherVersion) {
   SceneLibrary library(farm.context, farm.membership, farm.directory, LeaderParts::entries());
   library.scenes().begin()->second.set_unreadable();
   JobBoard board(farm.context, farm.membership, farm.directory, library, {}, [] {});
-  const BlobRescue rescue(farm.context, farm.membership, farm.directory);
-  Drainer drainer(farm.context, farm.membership, farm.directory, rescue, library, board);
+  const Recall recall(farm.context, farm.membership, {}, nullptr);
+  const RecordCopier records(farm.context, farm.membership, recall);
+  Drainer drainer(farm.context, farm.membership, farm.copier, records, library, board);
   const BlobId region = farm[3].blobs.put(noise(10));
   farm.membership.set_draining(3, true);
   farm.membership[3].reported = 1;

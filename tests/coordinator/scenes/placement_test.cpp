@@ -117,7 +117,7 @@ TEST(Placement, NeedsLessOfEachWorkerTheMoreThereAre) {
          burdens_of(index, placement, [](auto...) { return false; })) {
       EXPECT_EQ(burden.undivided, bytes_when_empty(index));
       EXPECT_NEAR(burden.memory - burden.undivided, share, 16 * kKilobyte);
-      EXPECT_NEAR(burden.inheritance, share / (workers - 1), share / 10);
+      EXPECT_NEAR(burden.inheritance, share / min(workers - 1, Ring::kPartners), share / 10);
     }
   }
 }

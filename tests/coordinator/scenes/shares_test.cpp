@@ -134,9 +134,11 @@ TEST(DiskRoom, ANewcomersRoomIsDealtOnceAmongAllScenes) {
   }
   EXPECT_EQ(dealt, 30);
   report_all(scenes.front(), 3);
-  EXPECT_EQ(membership.get().spare_disk(3), scenes.front().regions_of(3).size() * kMegabyte);
+  EXPECT_EQ(membership.context().disks.room(3, Need::kNew),
+            scenes.front().regions_of(3).size() * kMegabyte);
   scenes.clear();
-  EXPECT_THAT(membership.context().awaited_bytes, ::testing::Each(0));
+  for (const WorkerNumber worker : {0, 1, 2, 3})
+    EXPECT_EQ(membership.context().disks[worker].promised, 0);
 }
 
 TEST(DiskRoom, RepairsPassOverADiskOnceItsRoomIsDealt) {
@@ -180,7 +182,7 @@ TEST(DiskRoom, RepairsAndSharesGoByTheTrueSizesOfTheRegions) {
     for (const uint32_t region : scene.regions_of(3)) bytes += sizes[region];
     EXPECT_GT(bytes, 0);
     EXPECT_LE(bytes, 10 * kMegabyte);
-    EXPECT_EQ(membership.get().awaited_bytes(3), bytes);
+    EXPECT_EQ(membership.context().disks[3].promised, bytes);
   }
 }
 
@@ -191,7 +193,7 @@ TEST(DiskRoom, ASecondCopyMayUseTheReserveIfNoDiskHasMoreToSpare) {
   membership.silence(0);
   scene.replace_absent_holders();
   for (const WorkerNumber worker : {1, 2, 3}) {
-    EXPECT_GT(membership.get().spare_disk(worker), -40.0 * kMegabyte);
+    EXPECT_GT(membership.context().disks.room(worker, Need::kNew), -40.0 * kMegabyte);
     report_all(scene, worker);
   }
   scene.survey();
@@ -208,7 +210,8 @@ TEST(DiskRoom, ARepairLeavesTheRoomOfJobsAndGoesOnOnceThereIsMore) {
     scene.survey();
     scene.mend(1000);
     for (const WorkerNumber worker : {1, 2, 3}) {
-      EXPECT_GE(membership.get().spare_disk(worker) + kDiskReserve, kDiskReserveOfJobs);
+      EXPECT_GE(membership.context().disks.room(worker, Need::kNew) + kDiskReserve,
+                kDiskReserveOfJobs);
       report_all(scene, worker);
     }
     scene.survey();

@@ -1,0 +1,79 @@
+#include "coordinator/copies/wanted_holders.h"
+
+#include <boost/container/small_vector.hpp>
+
+namespace ferry {
+namespace {
+
+// The reluctance, and then how far a copy would go into the disk's reserves.
+using Cost = std::pair<double, double>;
+
+Cost cost_of(const Thing& thing, WorkerNumber worker, const DiskLedger& disks) {
+  if (thing.bytes == 0) return {thing.reluctance(worker), 0};
+  return {thing.reluctance(worker),
+          max(0.0, static_cast<double>(thing.bytes) - disks.room(worker, Need::kNew))};
+}
+
+// Draws among the partners that cost nothing, in proportion to their sizes.
+WorkerNumber draw_partner(const Thing& thing, const CopySet& set, const Membership& membership) {
+  boost::container::small_vector<Ring::Partner, 2 * Ring::kPartners> willing;
+  double sizes = 0;
+  for (const Ring::Partner& partner : membership.ring().partners_of(set[0])) {
+    if (!membership.adds_a_copy(set, partner.worker) ||
+        cost_of(thing, partner.worker, membership.disks()) != Cost{})
+      continue;
+    sizes += partner.size;
+    willing.push_back({partner.worker, sizes});
+  }
+  if (willing.empty()) return kNoWorker;
+  const auto rendezvous = [&](const Ring::Partner& one) { return hash_of(thing.lot, one.worker); };
+  if (thing.is_steady) return std::ranges::max_element(willing, {}, rendezvous)->worker;
+  const double mark = sizes * (static_cast<double>(thing.lot) * 0x1p-64);
+  return std::ranges::lower_bound(willing, mark, {}, &Ring::Partner::size)->worker;
+}
+
+// Goes round the ring, from the first holder or else from the lot, to the worker that costs least.
+WorkerNumber find_cheapest(const Thing& thing, const CopySet& set, const Membership& membership) {
+  const Ring& ring = membership.ring();
+  const size_t start = ring.place_of(set.size() > 0 ? lot_of(set[0]) : thing.lot);
+  WorkerNumber cheapest = kNoWorker;
+  Cost least{std::numeric_limits<double>::infinity(), 0};
+  for (size_t place = start; place < start + ring.size() && least != Cost{}; ++place) {
+    if (!membership.adds_a_copy(set, ring[place])) continue;
+    const Cost cost = cost_of(thing, ring[place], membership.disks());
+    if (cost >= least) continue;
+    cheapest = ring[place];
+    least = cost;
+  }
+  return cheapest;
+}
+
+}  // namespace
+
+CopySet wanted_holders(const Thing& thing, std::span<const WorkerNumber> incumbents,
+                       const Membership& membership) {
+  const auto is_a_source = [&](WorkerNumber one) {
+    return membership.is_up(one) && thing.is_on(one);
+  };
+  CopySet set = membership.independent(incumbents, thing.copies, [&](WorkerNumber worker) {
+    if (membership.can_write(worker)) return true;
+    if (membership.is_up(worker)) return membership.is_staying(worker) && thing.is_on(worker);
+    if (!thing.awaits_the_absent) return false;
+    return membership.is_worth_awaiting(worker, thing.is_on(worker)) ||
+           (membership.is_briefly_down(worker) && thing.is_on(worker) &&
+            std::ranges::none_of(incumbents, is_a_source));
+  });
+  while (set.size() < thing.copies) {
+    WorkerNumber next = draw_partner(thing, set, membership);
+    if (next == kNoWorker) next = find_cheapest(thing, set, membership);
+    if (next == kNoWorker) break;
+    if (thing.bytes > 0 && !membership.disks().fits(next, thing.bytes, thing.need)) {
+      if (thing.need != Need::kNew) membership.disks().want(thing.bytes * membership.ring().size());
+      break;
+    }
+    set.push_back(next);
+  }
+  return set;
+}
+
+}  // namespace ferry

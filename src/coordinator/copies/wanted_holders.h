@@ -1,0 +1,34 @@
+#pragma once
+
+#include "coordinator/membership/membership.h"
+
+// The one rule for where copies go. Every kind of thing is kept by the same loop: its owner asks
+// for the wanted holders, those that lack it fetch it, and a copy anywhere else goes only once
+// they all have it. So a first copy, a repair, a drain and a move are all the same.
+namespace ferry {
+
+// Something that the farm keeps copies of: a region, a tile, a blob, or the records for recall.
+struct Thing {
+  uint32_t copies = 0;
+  uint64_t lot = 0;    // The same lot gives the same holders, and even lots give even shares.
+  uint64_t bytes = 0;  // Of one copy, or zero if its room has been seen to.
+  Need need = Need::kRepair;
+  // Whether a worker has it, or had it when it went down.
+  std::function<bool(WorkerNumber)> is_on = [](WorkerNumber) { return true; };
+  // Whether a holder that may only be restarting still counts.
+  bool awaits_the_absent = false;
+  // A new holder is the least of these, and never one for which it is infinite.
+  std::function<double(WorkerNumber)> reluctance = [](WorkerNumber) { return 0.0; };
+  // For a choice that is made again and again, and should outlast other workers' coming and going.
+  // The shares are then less even.
+  bool is_steady = false;
+};
+
+// Returns the first of the `incumbents` that have the thing or can take it, and then new holders,
+// until they make its copies. New ones are partners of the first (ring.h), unless another worker
+// has more of the room that they lack. The result is short if the farm has too few workers or too
+// little room, and in that case old images are asked to make way. The caller promises the room.
+CopySet wanted_holders(const Thing& thing, std::span<const WorkerNumber> incumbents,
+                       const Membership& membership);
+
+}  // namespace ferry

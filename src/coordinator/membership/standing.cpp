@@ -1,0 +1,43 @@
+#include "coordinator/membership/standing.h"
+
+#include "coordinator/membership/member.h"
+
+namespace ferry {
+
+Standing judge(const Member& member, const Circumstances& farm) {
+  if (member.said_goodbye) return Standing::kStopped;
+  if (member.is_gone || farm.now - member.last_heard >= farm.silence_limit)
+    return Standing::kSilent;
+  if (member.disk_hangs) return Standing::kHung;
+  if (farm.now < member.quarantined_until) return Standing::kCutOff;
+  // It may go twice as long without a plan, because plans can be big and be queued.
+  if (!member.recorded || farm.now - member.last_in_touch >= 2 * farm.silence_limit)
+    return Standing::kSilent;
+  if (member.record.draining() && farm.spares_the_draining) return Standing::kLeaving;
+
+  // Each return of a crashing worker would take tiles from the others, who would drop open units.
+  const bool is_relieved = member.is_straggler || !member.hindrance.empty() ||
+                           (member.keeps_crashing(farm.now) && farm.spares_the_crashing);
+  if (member.cannot_write) return is_relieved ? Standing::kUnfit : Standing::kFull;
+  return is_relieved ? Standing::kRelieved : Standing::kWorking;
+}
+
+std::string trouble_of(const Member& member, Instant now) {
+  const double wait = seconds(member.recent_disk_wait);
+  switch (member.standing) {
+    case Standing::kSilent: return {};
+    case Standing::kCutOff: return "it and its peers cannot reach each other";
+    case Standing::kHung:
+      return fmt::format("its disk hangs: a call has waited for {:.0f} s", wait);
+    case Standing::kStopped: return "it was stopped";
+    default: break;
+  }
+  if (member.cannot_write) return "its disk is full or failing";
+  if (member.recent_disk_wait >= kLeastDiskTimeout)
+    return fmt::format("its disk is slow, as most are: a call has waited for {:.0f} s", wait);
+  if (member.standing != Standing::kRelieved) return {};
+  if (member.keeps_crashing(now)) return "it keeps restarting";
+  return member.hindrance.empty() ? "it is much slower than the others" : member.hindrance;
+}
+
+}  // namespace ferry
