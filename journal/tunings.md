@@ -168,7 +168,7 @@ comes, and know nothing of scenes' turns.
 A worker that is silent for 3 s is down, and so is
 one that is silent for 0.8 s and then fails a probe. The others in its failure domain are probed with it, so the loss of a
 machine is announced once, within 1.5 s. Time in which the leader itself was paused does not count as silence. On a farm that is short of CPU time the 3 s grow: to twice
-a silence that three workers have come out of in the last 30 s, though to no more than 30 s (`membership/silence_limit.h`). A silent worker is then probed every 3 s. A lost worker's
+a silence that three workers have come out of in the last 30 s, though to no more than 30 s (`membership/failure_detector.cpp`). A silent worker is then probed every 3 s. A lost worker's
 regions' rays go to their second holders, and its tiles to their second keepers, at once. Once it has been silent for 1.5 s,
 other workers are told to make new copies. If it returns, those that are not made are called off, and the others are deleted. A new leader
 waits 10 s for a worker that it has not heard, since the whole farm may be starting. A worker that has heard no plan for twice that limit is down too, and after a broken link its plans are padded to 32 KB until one arrives.

@@ -216,14 +216,10 @@ CopySet BlobDirectory::choose_holders(const pb::BlobRef& blob, const Workers& ha
                         have, membership_);
 }
 
-bool BlobDirectory::has_room_for(const pb::BlobRef& blob) const {
-  return std::ranges::all_of(choose_holders(blob),
-                             [&](WorkerNumber worker) { return fits_on(worker, blob); });
-}
-
-void BlobDirectory::require_room_for(const pb::BlobRef& blob) const {
+void BlobDirectory::require_room_for(const pb::BlobRef& blob, bool may_be_stale) const {
   for (const WorkerNumber worker : choose_holders(blob)) {
     if (fits_on(worker, blob)) continue;
+    if (may_be_stale) context_.disks.confirm_shortage(blob.id(), membership_.writable());
     const uint64_t free_bytes = context_.disks[worker].free;
     const uint64_t reserve = reserve_for(blob_id(blob), worker) + context_.disks[worker].promised;
     context_.disks.want((blob.bytes() + reserve - free_bytes) * membership_.writable().size());

@@ -75,9 +75,8 @@ class BlobDirectory {
   // write and have room. It is short if the farm has too few.
   CopySet choose_holders(const pb::BlobRef& blob, const Workers& have = {},
                          const Workers& passed_over = {}) const;
-  // Throws NoRoom if those holders would refuse it.
-  void require_room_for(const pb::BlobRef& blob) const;
-  bool has_room_for(const pb::BlobRef& blob) const;
+  // Throws NoRoom if those holders would refuse it. If it `may_be_stale`, that is confirmed first.
+  void require_room_for(const pb::BlobRef& blob, bool may_be_stale = false) const;
   // Uploads such a blob. Succeeds once enough workers have synced it, and the directory knows that.
   // If a holder is slow, another is asked as well, and the copy that is left over is surplus.
   void store_common(const std::shared_ptr<const Bytes>& blob, const pb::BlobRef& name,

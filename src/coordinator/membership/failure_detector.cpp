@@ -16,9 +16,13 @@ constexpr int kTimesTheMedianWait = 4;
 
 void FailureDetector::hear(Member& member, const pb::Heartbeat& heartbeat) {
   const Instant now = context_.runtime.now();
-  if (member.probed && !member.is_gone)
-    silence_limit_.note(static_cast<WorkerNumber>(member.record.number()), now - member.last_heard,
-                        now);
+  const Duration silence = now - member.last_heard;
+  if (member.probed && !member.is_gone && 2 * silence > kLeastSilence &&
+      silence <= 2 * silence_limit_ &&
+      (silence >= member.long_silence || now - member.long_silence_ended > kMostSilence / 2)) {
+    member.long_silence = silence;
+    member.long_silence_ended = now;
+  }
   member.last_heard = now;
   member.probed = member.is_gone = false;
   member.said_goodbye |= heartbeat.goodbye();
@@ -35,10 +39,23 @@ void FailureDetector::review() {
   const Instant now = context_.runtime.now();
   const Duration gap = now - std::exchange(last_review_, now);
   probes_left_ = kProbesPerReview;
-  silence_limit_.review(now);
+  review_silence_limit();
   quarantine_a_cut_off_worker();
   find_hung_disks();
   for (Member& member : members_) review_member(member, now, gap);
+}
+
+// Workers that are short of CPU time send their heartbeats late. To take one out loses its rays and
+// moves its tiles, and that work makes others later still. So the limit is twice a silence that
+// three workers have lately come out of. A pause that lasted far beyond it does not count.
+void FailureDetector::review_silence_limit() {
+  std::array<Duration, 3> longest{};
+  for (const Member& member : members_) {
+    if (last_review_ - member.long_silence_ended > kMostSilence) continue;
+    longest[0] = std::max(longest[0], member.long_silence);
+    std::ranges::sort(longest);
+  }
+  silence_limit_ = std::clamp(2 * longest[0], kLeastSilence, kMostSilence);
 }
 
 void FailureDetector::review_member(Member& member, Instant now, Duration gap) {
@@ -118,7 +135,7 @@ void FailureDetector::quarantine_a_cut_off_worker() {
   if (broken.empty()) return links_broken_since_.reset();
   if (!links_broken_since_) links_broken_since_ = now;
   // Links also stall for want of CPU time, and then each quarantine only makes more work.
-  const Duration overload = silence_limit_.get() - kLeastSilence;
+  const Duration overload = silence_limit_ - kLeastSilence;
   if (now - *links_broken_since_ < kBlameWindow + overload) return;
 
   auto choice =
@@ -207,7 +224,7 @@ void FailureDetector::find_hung_disks() {
 
 // Only a worker that is up is given longer, or a rise of the limit would bring a silent one back.
 Duration FailureDetector::silence_limit(const Member& member) const {
-  return member.is_up() ? silence_limit_.get() : kLeastSilence;
+  return member.is_up() ? silence_limit_ : kLeastSilence;
 }
 
 bool FailureDetector::seems_to_run(const Member& member) const {

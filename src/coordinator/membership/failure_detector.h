@@ -2,7 +2,6 @@
 
 #include "coordinator/common/context.h"
 #include "coordinator/membership/member.h"
-#include "coordinator/membership/silence_limit.h"
 
 namespace ferry {
 
@@ -25,6 +24,7 @@ class FailureDetector {
   Duration silence_limit(const Member& member) const;
 
  private:
+  void review_silence_limit();
   void review_member(Member& member, Instant now, Duration gap);
   void probe_domain_of(Member& member);
   void probe(Member& member);
@@ -38,7 +38,7 @@ class FailureDetector {
   std::vector<Member>& members_;
   const Instant started_at_ = context_.runtime.now();
   Instant last_review_ = started_at_;
-  SilenceLimit silence_limit_;
+  Duration silence_limit_ = kLeastSilence;
   int probes_left_ = 0;  // In this review.
   std::optional<Instant> links_broken_since_;
   Lifetime lifetime_;

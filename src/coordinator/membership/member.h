@@ -15,6 +15,8 @@ struct Member {
   Instant last_heard;
   Instant last_in_touch;  // When it last had a plan from this leader.
   Instant down_since;
+  Duration long_silence{};  // The longest that it has lately come out of, and when.
+  Instant long_silence_ended{};
   Instant last_probed{};
   bool probed = false;   // Whether it has been probed since it was last heard.
   bool is_gone = false;  // Whether that probe found its process gone.

@@ -1,6 +1,12 @@
 #include "coordinator/recall/record_copier.h"
 
 namespace ferry {
+namespace {
+
+// A drain must end though a disk cannot be read, and each change was sent to two other workers.
+constexpr int kMostTries = 3;
+
+}  // namespace
 
 RecordCopier::RecordCopier(LeaderContext& context, const Membership& membership,
                            const Recall& recall)
@@ -17,8 +23,8 @@ void RecordCopier::when_copied(Runtime::Task done) {
 
 void RecordCopier::review() {
   const std::vector<WorkerNumber> keepers = choose_keepers();
-  handover_.meet(keepers);
-  handover_.review(keepers);
+  meet(keepers);
+  hand_over(keepers);
   send();
   release_waiters();
 }
@@ -53,7 +59,7 @@ void RecordCopier::send() {
     return;
   const std::vector<WorkerNumber> keepers = choose_keepers();
   if (keepers.empty()) return;
-  handover_.meet(keepers);
+  meet(keepers);
   const auto copies = std::make_shared<std::vector<pb::RecordCopy>>();
   for (const auto& entry : context_.history.uncopied()) copies->push_back(entry.second);
   std::ranges::stable_sort(*copies, {}, &pb::RecordCopy::serial);
@@ -74,6 +80,77 @@ void RecordCopier::send() {
     send();
   };
   for (const WorkerNumber keeper : keepers) recall_.give(keeper, copies, hear);
+}
+
+// Call it before anything is sent to these keepers.
+void RecordCopier::meet(const std::vector<WorkerNumber>& keepers) {
+  for (const WorkerNumber keeper : keepers) {
+    const uint32_t session = membership_[keeper].record.session();
+    if (met_[keeper] == session) continue;
+    met_[keeper] = session;
+    is_due_ |= std::ranges::any_of(membership_.up(), [&](WorkerNumber other) {
+      return recall_.newest_on(other) > recall_.newest_on(keeper);
+    });
+  }
+}
+
+void RecordCopier::hand_over(const std::vector<WorkerNumber>& keepers) {
+  const std::vector<WorkerNumber>& leaving = membership_.leaving();
+  std::erase_if(relieved_, [&](WorkerNumber one) { return std::ranges::count(leaving, one) == 0; });
+  std::vector<WorkerNumber> leavers = leaving;
+  std::erase_if(leavers, [&](WorkerNumber worker) { return !relies_on(worker); });
+  if ((!is_due_ && leavers.empty()) || round_ || keepers.empty() ||
+      context_.runtime.now() < next_round_)
+    return;
+  is_due_ = false;
+  round_ = {keepers, leavers, membership_.up()};
+  std::erase_if(round_->unread, [&](WorkerNumber one) { return recall_.newest_on(one) == 0; });
+  read_next();
+}
+
+void RecordCopier::read_next() {
+  if (round_->unread.empty()) return give_what_is_lacking();
+  const WorkerNumber worker = round_->unread.back();
+  round_->unread.pop_back();
+  const auto take = [this, worker](const pb::RecordCopy& copy) {
+    if (!context_.history.has(copy.serial())) return;  // That is left to Recall.
+    Entry& entry = round_->by_subject[subject_of(copy)];
+    if (copy.serial() > entry.copy.serial()) entry = {copy};
+    if (copy.serial() == entry.copy.serial()) entry.holders.insert(worker);
+  };
+  recall_.read(worker, take, [this](bool has_all) {
+    round_->has_failed |= !has_all;
+    read_next();
+  });
+}
+
+void RecordCopier::give_what_is_lacking() {
+  std::multimap<uint64_t, const Entry*> by_serial;
+  for (const auto& [subject, entry] : round_->by_subject)
+    by_serial.emplace(entry.copy.serial(), &entry);
+  const Runtime::Task done = countdown(round_->keepers.size() + 1, [this] { end_round(); });
+  for (const WorkerNumber keeper : round_->keepers) {
+    const auto copies = std::make_shared<std::vector<pb::RecordCopy>>();
+    for (const auto& [serial, entry] : by_serial) {
+      if (!copies->empty() || !entry->holders.contains(keeper)) copies->push_back(entry->copy);
+    }
+    recall_.give(keeper, copies, [this, done](bool has_all) {
+      round_->has_failed |= !has_all;
+      done();
+    });
+  }
+  done();
+}
+
+void RecordCopier::end_round() {
+  if (round_->has_failed && ++failed_rounds_ < kMostTries) {
+    is_due_ = true;
+  } else {
+    failed_rounds_ = 0;
+    relieved_.insert(round_->leavers.begin(), round_->leavers.end());
+  }
+  round_.reset();
+  next_round_ = context_.runtime.now() + kCostlyPeriod;
 }
 
 }  // namespace ferry

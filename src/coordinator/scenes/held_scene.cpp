@@ -93,7 +93,7 @@ void HeldScene::hear(WorkerNumber worker, const pb::SceneReport& report) {
   } else {
     with_common_.erase(worker);
   }
-  common_is_counted_ = false;
+  membership_revision_ = 0;
 }
 
 void HeldScene::forget_worker(WorkerNumber worker) {
@@ -231,8 +231,7 @@ size_t HeldScene::review_shares() {
 }
 
 size_t HeldScene::survey() {
-  if (!common_is_counted_ || membership_revision_ != membership_.revision()) {
-    common_is_counted_ = true;
+  if (membership_revision_ != membership_.revision()) {
     membership_revision_ = membership_.revision();
     Holders up(with_common_.begin(), with_common_.end());
     std::erase_if(up, [&](WorkerNumber worker) { return !membership_.is_up(worker); });

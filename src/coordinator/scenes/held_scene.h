@@ -176,7 +176,6 @@ class HeldScene {
   Instant last_save_;
   const uint64_t first_revision_;
 
-  bool common_is_counted_ = false;
   uint64_t membership_revision_ = 0;
   uint64_t revision_;  // When the part of the plan that all workers get last changed.
   Lifetime lifetime_;

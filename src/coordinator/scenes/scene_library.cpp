@@ -326,10 +326,7 @@ void SceneLibrary::push(const pb::PushRequest& request, const std::string& artis
 
   directory_.when_complete(reply.catching([this, id, push] {
     if (directory_.holders(id).empty()) {
-      if (!scenes_.contains(id.hex()) && !directory_.has_room_for(push.request.index())) {
-        context_.disks.confirm_shortage(id.hex(), membership_.writable());
-        directory_.require_room_for(push.request.index());
-      }
+      if (!scenes_.contains(id.hex())) directory_.require_room_for(push.request.index(), true);
       pb::ApiResponse response;
       *response.add_wanted()->mutable_blob() = push.request.index();
       return push.reply.send(std::move(response));
