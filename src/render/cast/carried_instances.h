@@ -1,69 +1,68 @@
 #pragma once
 
+#include <numeric>
 #include <vector>
 
 #include "base/error.h"
+#include "render/cast/cursor.h"
 #include "render/path/impossible_ray.h"
 #include "render/path/path.h"
-#include "scene/step_queue.h"
 
 // This file has the state that a ray carries from the region that lists some instances to the
 // workers that hold the parts of their prototypes. See journal/instances.md.
 namespace ferry {
 
 // All that is needed to search the parts of an instance's prototype, and to shade a hit in them.
+// However deeply it is nested, its pose leads from the world, and is that of the ray's time.
 struct CarriedInstance {
-  static CarriedInstance of(const Instance& instance) {
-    return {instance.id, instance.bounds, instance.pose, instance.excess};
-  }
+  static constexpr uint32_t kCut = ~0U;
 
   Ray in_object_space(const Ray& ray) const { return pose.in_object_space(ray, excess); }
 
   uint64_t id = 0;
-  Box bounds;
+  Box bounds;  // In the world. They are empty unless it is cut, and stands in the world itself.
   Pose pose;
   Vec3f excess;
+  // If its prototype is whole, its place among the instances of the part that lists it.
+  uint32_t place = kCut;
 };
 
-// One ray's passage through one instance of a cut prototype.
-struct Crossing {
-  CarriedInstance instance;
-  // The first part that the ray has not searched, and the distance at which it enters that.
-  Site part = kNoSite;
-  float entry = 0;
-  Interval inside{};  // Where the ray is within the bounds. It is worked out again after a hop.
+// What a ray has still to search in one space, which is the world or one instance: a site, and then
+// those that come after it, as in Cursor.
+struct Errand {
+  static constexpr uint32_t kWholeSite = ~0U;
+  // A ray sets this many instances aside before it leaves. Each saves a hop back to the region that
+  // lists it if the ray needs it, and costs about 90 bytes a hop.
+  static constexpr size_t kMostByChoice = 4;
+  // It may need one more for each level, or it could not get on.
+  static constexpr size_t kMost = kMostByChoice + kMaxInstanceDepth + 3;
 
-  // Whether any part that is still to be searched could lie at or before `limit`.
-  bool is_within(float limit) const {
-    return inside.near <= min(inside.far, limit) && entry <= inside.unclamped_limit(limit);
+  bool is_partly_done() const { return place != kWholeSite; }
+  bool needs_site(float distance) const { return entry <= inside.unclamped_limit(distance); }
+  bool needs_later_sites(float distance) const {
+    return clear != kInfinity && clear <= inside.unclamped_limit(distance);
   }
+  // Whether it may still find a hit at or before this distance.
+  bool is_within(float distance) const {
+    return inside.near <= min(inside.far, distance) &&
+           (needs_site(distance) || needs_later_sites(distance));
+  }
+
+  Site site = kNoSite;
+  float clear = kInfinity;
+  float entry = 0;  // Nothing that is left of the site is nearer.
+  // All may have been searched but the site's cut instances from (entry, place) on.
+  uint32_t place = kWholeSite;
+  uint8_t depth = 0;  // How many instances it lies within.
+  // It stands for the whole instance, and `site` is any part of that. Such an errand never travels.
+  bool is_unstarted = false;
+  Interval inside = {0, kInfinity};  // Where the ray is within the bounds of all those instances.
+  CarriedInstance instance{};
 };
 
-// A place in the order in which a ray meets the cut instances of one region.
-struct InstanceCursor {
-  static constexpr uint32_t kEnd = ~0U;
+using Errands = std::vector<Errand>;
 
-  float entry = 0;
-  uint32_t place = kEnd;  // In the region's list.
-
-  bool is_within(float limit) const { return place != kEnd && entry <= limit; }
-  friend auto operator<=>(const InstanceCursor&, const InstanceCursor&) = default;
-};
-
-// What a ray has still to do among the cut instances of one region.
-struct PendingInstances {
-  // Each one saves a hop back to the region if the ray needs it, and costs 92 bytes a hop.
-  static constexpr uint32_t kMaxCrossings = 4;
-
-  std::span<const Crossing> crossings() const { return {slots.data(), count}; }
-
-  uint32_t count = 0;
-  bool is_unstarted = false;  // Its one crossing names any part of the prototype. It never travels.
-  InstanceCursor rest;        // The first instance that is neither done nor among the crossings.
-  std::array<Crossing, kMaxCrossings> slots;
-};
-
-// One tracer's table of carried and pending instances. A Hit or a Cursor names its entry by number,
+// One tracer's table of carried instances and errands. A Hit or a Cursor names its entry by number,
 // so that rays which meet no cut prototype pay nothing for them.
 class CarriedInstances {
  public:
@@ -82,29 +81,40 @@ class CarriedInstances {
   }
 
   // These stay until they are removed.
-  uint32_t add(const PendingInstances& pending) {
+  uint32_t add(std::span<const Errand> errands) {
     if (free_.empty()) {
-      pending_.push_back(pending);
-      return static_cast<uint32_t>(pending_.size() - 1);
+      free_.push_back(static_cast<uint32_t>(errands_.size()));
+      errands_.emplace_back();
     }
     const uint32_t number = free_.back();
     free_.pop_back();
-    pending_[number] = pending;
+    errands_[number].assign(errands.begin(), errands.end());
     return number;
   }
-  const PendingInstances& pending(uint32_t number) const { return pending_[number]; }
-  void remove(uint32_t number) { free_.push_back(number); }
+  std::span<const Errand> errands_of(const Cursor& cursor) const {
+    if (cursor.errands == Cursor::kNoErrands) return {};
+    return errands_[cursor.errands];
+  }
+  void remove_errands_of(const Cursor& cursor) {
+    if (cursor.errands != Cursor::kNoErrands) free_.push_back(cursor.errands);
+  }
 
   void forget_hits() { of_hits_.clear(); }
+  // The lists keep their memory.
   void clear() {
     of_hits_.clear();
-    pending_.clear();
-    free_.clear();
+    free_.resize(errands_.size());
+    std::iota(free_.rbegin(), free_.rend(), 0);
+  }
+  size_t memory() const {
+    size_t bytes = allocated_bytes(of_hits_, errands_, free_);
+    for (const Errands& list : errands_) bytes += allocated_bytes(list);
+    return bytes;
   }
 
  private:
   std::vector<CarriedInstance> of_hits_;
-  std::vector<PendingInstances> pending_;
+  std::vector<Errands> errands_;
   std::vector<uint32_t> free_;
 };
 

@@ -1,20 +1,20 @@
-#include "scene/merged/merged_nodes.h"
+#include "scene/top/top_node.h"
 
 namespace ferry {
 
 // Children are ordered by how far their centres lie along the octant's diagonal. Any order finds
 // the same hit, so the keys may be rounded, and those of empty lanes may be anything.
-void MergedNode::set_orders() {
+void TopNode::set_orders() {
   const __m256i lanes = _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7);
-  Point8 centres;
+  Float8 centres[3];
   for (int axis = 0; axis < 3; ++axis) {
-    centres.axis[axis] =
+    centres[axis] =
         _mm256_load_ps(planes[axis][0].data()) + _mm256_load_ps(planes[axis][1].data());
   }
   for (uint32_t octant = 0; octant < orders.size(); ++octant) {
     Float8 along = broadcast(0);
     for (int axis = 0; axis < 3; ++axis)
-      along += (octant >> axis & 1) != 0 ? -centres.axis[axis] : centres.axis[axis];
+      along += (octant >> axis & 1) != 0 ? -centres[axis] : centres[axis];
     // Signed integers now compare as the floats did.
     __m256i keys = _mm256_castps_si256(along);
     keys ^= _mm256_srli_epi32(_mm256_srai_epi32(keys, 31), 1);

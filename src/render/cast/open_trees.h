@@ -1,0 +1,114 @@
+#pragma once
+
+#include "scene/region_finder.h"
+#include "scene/region_trees.h"
+#include "scene/top/tree_top.h"
+
+namespace ferry {
+
+inline constexpr size_t kRaysAtOnce = 64;
+
+// The kinds of step that a ray can take. The caster has a loop for each.
+enum class Step : uint8_t {
+  kTopNode,
+  kNode,
+  kTriangles,
+  kMapNode,
+  kSite,
+  kListNode,  // Among cut instances.
+  kInstance,
+  kEndOfSpace,
+  kOtherLeaf,  // Of a kind that searches itself.
+  kTurning,
+  kCount,
+};
+
+// Where one tree lies in memory, and what a ray does there.
+struct alignas(64) OpenTree {
+  // Its nodes, or its leaves.
+  struct Records {
+    // Four prefetches, so far apart, reach all of the first `bytes` of a record.
+    template <typename Record>
+    static Records of(const Record* first, Step step, size_t bytes = sizeof(Record)) {
+      return {reinterpret_cast<const char*>(first), sizeof(Record),
+              static_cast<uint8_t>(min<size_t>((bytes - 1) / 3, 64)), step};
+    }
+    static Records without_memory(Step step) { return {"", 0, 0, step}; }
+
+    const char* first;
+    uint32_t stride;
+    uint8_t fetch_stride;
+    Step step;
+  };
+
+  // The region is the resident one's own, or one of its prototypes.
+  void open(Site own_site, const ResidentRegion& own_resident, const Region& own_region, uint32_t own_tree);
+
+  std::array<Records, 2> records;  // By BvhLink::is_leaf.
+  const ResidentRegion* resident = nullptr;
+  const Region* region = nullptr;
+  Site site = kNoSite;
+  uint32_t tree = 0;  // As RegionTrees numbers it.
+};
+
+// One caster's table of the trees that links name. It looks for a member of the top only when a ray
+// first comes to that, since the region may have gone.
+class OpenTrees {
+ public:
+  // These have no memory, and mark a place on a ray's stack.
+  static constexpr int32_t kEndOfSpace = -1;
+  static constexpr int32_t kEndOfSite = -2;
+  static constexpr int32_t kMoreTrees = -3;  // The link's index has a bit for each.
+  // Each ray has one for each space that it is in, for a region that it enters by the root.
+  static constexpr int32_t own_tree(size_t slot, size_t level) {
+    return kMoreTrees - 1 - static_cast<int32_t>(level * kRaysAtOnce + slot);
+  }
+
+  OpenTrees(const SceneMap& map, RegionFinder& regions);
+
+  // Null for none.
+  void set_top(std::shared_ptr<const TreeTop> top);
+  bool has_top() const { return top_ != nullptr; }
+  TreeLink root(uint32_t map_tree) const {
+    return top_ ? top_->root(map_tree) : root_of(map_, map_tree);
+  }
+
+  // Links' numbers count from here. It moves only when the top changes.
+  OpenTree* zero() { return trees_.data() + kBelowZero; }
+  OpenTree& operator[](int32_t number) { return zero()[number]; }
+  // False if the region is not in memory.
+  bool open_member(int32_t number);
+  // Call it once the regions that were found may have gone.
+  void close_members();
+  size_t memory() const { return allocated_bytes(trees_, open_members_); }
+
+ private:
+  static constexpr size_t kBelowZero = -kMoreTrees + (kMaxInstanceDepth + 1) * kRaysAtOnce;
+
+  const SceneMap& map_;
+  RegionFinder& regions_;
+  std::shared_ptr<const TreeTop> top_;
+  std::vector<OpenTree> trees_;
+  std::vector<int32_t> open_members_;
+};
+
+inline void OpenTree::open(Site own_site, const ResidentRegion& own_resident,
+                           const Region& own_region, uint32_t own_tree) {
+  resident = &own_resident;
+  region = &own_region;
+  site = own_site;
+  tree = own_tree;
+  records[0] = Records::of(RegionTrees::nodes(*region, tree).data(),
+                           tree == RegionTrees::kCutInstances ? Step::kListNode : Step::kNode);
+  if (tree == RegionTrees::kTriangles) {
+    records[1] = Records::of(region->triangle_words.data(), Step::kTriangles, 256);
+  } else if (tree == RegionTrees::kWholeInstances) {
+    records[1] = Records::of(region->instances.data(), Step::kInstance);
+  } else if (tree == RegionTrees::kCutInstances) {
+    records[1] = Records::of(region->cut_instances.data(), Step::kInstance);
+  } else {
+    records[1] = Records::without_memory(Step::kOtherLeaf);
+  }
+}
+
+}  // namespace ferry

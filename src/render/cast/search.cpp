@@ -1,0 +1,176 @@
+#include "render/cast/search.h"
+
+namespace ferry {
+
+void Search::join(SearchedScene& scene, size_t slot) {
+  scene_ = &scene;
+  world_.own_tree = OpenTrees::own_tree(slot, 0);
+}
+
+void Search::open_map_node() {
+  const float limit = min(stack_.limit(), space_->gaps.reach());
+  stack_.open(
+      scene_->map.cross(stack_.last().link.index(), stack_.last_entry(), ray().slab, limit));
+}
+
+void Search::enter_site() {
+  const Site site = stack_.last().link.index();
+  const Rank box(stack_.last_entry(), site);
+  Gaps& gaps = space_->gaps;
+  const Gaps::Meeting meeting = gaps.meet(box);
+  if (meeting == Gaps::Meeting::kMistaken) return walk_map_instead();
+  if (meeting == Gaps::Meeting::kNeedless) return;
+  const ResidentRegion* resident = scene_->regions.find(site);
+  if (resident == nullptr) return gaps.note_absent(box);
+  gaps.note_searched(site);
+  scene_->visits.count(site);
+  if (!gaps.is_resumed()) ++scene_->detours;
+  enter_region(site, *resident, resident->geometry(), resident->trees());
+}
+
+// Forgets what is left of this space's walk.
+void Search::walk_map_instead() {
+  while (stack_.pop().tree != OpenTrees::kEndOfSpace) continue;
+  stack_.push({.tree = OpenTrees::kEndOfSpace});
+  stack_.push(root_of(scene_->map, space_->map_tree));
+}
+
+void Search::enter_region(Site site, const ResidentRegion& resident, const Region& region,
+                          uint32_t trees) {
+  if (trees == 0) return;
+  if (const uint32_t more = trees & (trees - 1); more != 0)
+    stack_.push({BvhLink::to(more, 0), OpenTrees::kMoreTrees});
+  scene_->trees[space_->own_tree].open(site, resident, region, std::countr_zero(trees));
+  stack_.push({.tree = space_->own_tree});
+}
+
+void Search::open_list_node(const BvhNode& node) {
+  Gaps& gaps = space_->gaps;
+  const Rank horizon = gaps.horizon();
+  if (horizon != Rank::none()) gaps.cut_short(scene_->trees[stack_.last().tree].site, horizon);
+  stack_.open(cross_children(node, ray().slab, min(stack_.limit(), horizon.distance()),
+                             gaps.instances_from().distance()));
+}
+
+Search::Space& Search::inner_space() {
+  if (!space_->inner) [[unlikely]] {
+    space_->inner = std::make_unique<Space>();
+    space_->inner->outer = space_;
+    space_->inner->own_tree = space_->own_tree - static_cast<int32_t>(kRaysAtOnce);
+  }
+  return *space_->inner;
+}
+
+// An instance that straddles regions is listed in each, under a clipped box. It is searched whole,
+// but only from the box in which the ray enters it.
+[[gnu::flatten]] void Search::enter_instance(const StoredInstance& stored) {
+  Space& outer = *space_;
+  const Interval inside = outer.ray.slab.cross(stored.bounds);
+  if (inside.near > min(inside.far, stack_.limit()) || inside.near < stack_.last_entry()) return;
+  const OpenTree& list = scene_->trees[stack_.last().tree];
+  const uint32_t place = stack_.last().link.index();
+  const bool is_cut = list.tree == RegionTrees::kCutInstances;
+  const Rank rank(inside.near, place);
+  if (is_cut) {
+    if (rank < outer.gaps.instances_from()) return;
+    if (stored.id == cast_->cursor.own_instance && outer.depth == 0) return;
+    if (rank >= outer.gaps.horizon()) return outer.gaps.cut_short(list.site, rank);
+  }
+
+  Instance instance = is_cut ? list.region->cut_instance(place) : list.region->instance(place);
+  if (outer.depth > 0) {
+    if (outer.depth >= kMaxInstanceDepth)
+      throw BadInput("the scene is damaged: its instances are nested too deeply");
+    instance.put_within(outer.instance.id, outer.instance.pose, outer.instance.excess,
+                        is_fine(cast_->ray));
+  }
+  Space& space = inner_space();
+  space.instance = {instance.id, instance.bounds, instance.pose, instance.excess,
+                    is_cut ? CarriedInstance::kCut : place};
+  space.ray.aim(instance.pose.in_object_space(world_.ray.ray, instance.excess));
+  space.inside = {outer.inside.clamp(inside.near), outer.inside.clamp(inside.far)};
+  space.placement = is_cut || outer.depth > 0 ? Hit::Placement::kCarried : Hit::Placement::kListed;
+  space.depth = outer.depth + 1;
+  space.has_sites = is_cut;
+  aim_at(space);
+  if (is_cut) {
+    space.map_tree = scene_->map.tree_of_prototype(stored.prototype);
+    space.site = list.site;
+    space.rank = rank;
+    return walk_from_root();
+  }
+  const Companion& prototype = *list.resident->find(stored.prototype);
+  stack_.push({.tree = OpenTrees::kEndOfSpace});
+  enter_region(list.site, *list.resident, *prototype.prototype(), prototype.trees());
+}
+
+void Search::search_other_leaf() {
+  const TreeLink leaf = stack_.last();
+  const OpenTree& tree = scene_->trees[leaf.tree];
+  const LeafRay leaf_ray{ray(), stack_.limit(), cast_->traits, space_->instance.id, goal_};
+  Primitives::with(tree.tree, [&]<typename Kind>() {
+    if constexpr (kSearchesItself<Kind>) {
+      Kind::search_leaf(*tree.region, leaf.link.index(), leaf.link.count(), leaf_ray,
+                        [&](uint32_t primitive, float distance) {
+                          return distance > 0 && offer<Kind>(tree, primitive, distance, false);
+                        });
+    }
+  });
+}
+
+void Search::turn() {
+  const auto [link, tree] = stack_.last();
+  if (tree == OpenTrees::kEndOfSite) {
+    end_site();
+  } else if (tree == OpenTrees::kMoreTrees) {
+    const OpenTree& last = scene_->trees[space_->own_tree];
+    enter_region(last.site, *last.resident, *last.region, link.index());
+  } else if (tree >= TreeLink::kFirstMember && !scene_->trees.open_member(tree)) {
+    // Only the map can rank a region that has gone. The hit so far is all that is kept.
+    ++scene_->detours;
+    space_->gaps.start();
+    errands_.resize(space_->first_errand);
+    walk_map_instead();
+  }
+}
+
+[[gnu::flatten]] bool Search::end_space() {
+  if (outermost_ == nullptr) {
+    if (cast_->hit.kind == Hit::Kind::kBlocked) cast_->cursor = {};
+    return true;
+  }
+  Space& space = *space_;
+  if (hit_space_ == &space) {
+    if (space.placement == Hit::Placement::kCarried)
+      hit_whereabouts_.instance = scene_->carried.add(space.instance);
+    hit_space_ = nullptr;
+  }
+  if (space.has_sites && space.gaps.has_any(stack_.limit()))
+    add_errand(space.gaps.sum_up(scene_->map, space.map_tree, space.ray.slab, stack_.limit()));
+  if (&space != outermost_) {
+    aim_at(*space.outer);
+    if (space.has_sites && errands_.size() > space.first_errand) make_room_for_errands();
+    return false;
+  }
+  if (is_world_due_) {
+    is_world_due_ = false;
+    aim_at(*(outermost_ = &world_));
+    walk_from_root();
+    return false;
+  }
+  if (errands_.empty()) {
+    cast_->cursor = {};
+  } else if (run_next_errand()) {
+    return false;
+  }
+  if (has_unnamed_hit_) name_hit(cast_->cursor.site != kNoSite);
+  return true;
+}
+
+void Search::name_hit(bool needs_shape) {
+  cast_->hit = Primitives::with(hit_kind_, [&]<typename Kind>() {
+    return hit_whereabouts_.hit_on<Kind>(hit_primitive_, distance_, needs_shape);
+  });
+}
+
+}  // namespace ferry

@@ -1,0 +1,210 @@
+#pragma once
+
+#include "render/cast/cast.h"
+#include "render/cast/gaps.h"
+#include "render/cast/open_trees.h"
+#include "render/cast/ray_stack.h"
+#include "scene/visit_counter.h"
+
+namespace ferry {
+
+// What all the searches of one caster share.
+struct SearchedScene {
+  const SceneMap& map;
+  RegionFinder& regions;
+  VisitCounter& visits;
+  OpenTrees trees{map, regions};
+  CarriedInstances carried{};
+  uint64_t detours = 0;  // As TopKeeper counts them.
+};
+
+// One ray's search of all that is in memory, in steps, so that a caller can interleave rays. What
+// is not in memory becomes errands. The order of the steps cannot change the least hit.
+class Search {
+ public:
+  // Call it once. `slot` tells it from the caster's other searches.
+  void join(SearchedScene& scene, size_t slot);
+
+  // The cast must outlive the search, which updates it with the result. Throws ImpossibleRay if its
+  // cursor does not fit the scene.
+  void start(Cast& cast);
+  RayStack& stack() { return stack_; }
+
+  // Each of these takes the step to the link that was just popped.
+  void open_map_node();
+  void enter_site();
+  void open_list_node(const BvhNode& node);
+  void enter_instance(const StoredInstance& stored);
+  void search_other_leaf();
+  void turn();
+  // Returns true if that ends the search.
+  bool end_space();
+
+  const TriangleRay& ray() const { return space_->ray; }
+  // The primitive is in one of the trees of the space that the ray is in. If `is_opaque`, only a
+  // filter can let the ray through it. Returns true if the ray is now blocked.
+  template <typename Kind>
+  bool offer(const OpenTree& tree, uint32_t primitive, float distance, bool is_opaque);
+
+ private:
+  // The world, or an instance that the ray is in.
+  struct alignas(64) Space {
+    TriangleRay ray;
+    Interval inside = {0, kInfinity};  // Distances are clamped into it.
+    Hit::Placement placement = Hit::Placement::kDirect;
+    uint8_t depth = 0;
+    bool has_sites = true;  // It is not the space of a whole prototype.
+    int32_t own_tree = 0;
+    Space* outer = nullptr;
+    std::unique_ptr<Space> inner;  // Made when it is first needed.
+    CarriedInstance instance;
+
+    // The rest is for a space that has sites.
+    uint32_t map_tree = SceneMap::kWorld;
+    // The errands from here on have come from this space, and may be taken back to make room.
+    uint32_t first_errand = 0;
+    Gaps gaps;
+    // How the outer space lists it.
+    Site site = kNoSite;
+    Rank rank = Rank::none();
+  };
+
+  // Which instance an errand has come from, among those of the innermost space that it lies in and
+  // that the ray has not left.
+  struct Origin {
+    Site site = kNoSite;
+    Rank rank = Rank::none();
+  };
+
+  void walk_from_root();
+  void walk_map_instead();
+  void enter_region(Site site, const ResidentRegion& resident, const Region& region,
+                    uint32_t trees);
+  Space& inner_space();
+  void aim_at(Space& space);
+  Whereabouts whereabouts(const OpenTree& tree) const;
+  template <typename Kind>
+  bool is_accepted(const OpenTree& tree, uint32_t primitive, float distance);
+  void block();
+  void name_hit(bool needs_shape);
+
+  // These are in search_errands.cpp.
+  void resume();
+  void add_errand(Errand errand);
+  void make_room_for_errands();
+  bool run_next_errand();
+  void run(const Errand& errand, const ResidentRegion* resident);
+  void end_site();
+  void stop_at(const Errand& errand);
+
+  RayStack stack_;  // Its limit is the hit's distance, as the ray's space must see it.
+  SearchedScene* scene_ = nullptr;
+  Cast* cast_ = nullptr;
+  Space* space_ = nullptr;
+  // The world, or the space of the errand that is being run. It is null once the search is over.
+  Space* outermost_ = nullptr;
+  float distance_ = 0;
+  Goal goal_ = Goal::kClosestHit;
+  bool has_filter_ = false;
+  bool is_world_due_ = false;  // It has begun with its own instance.
+  // It is at the site of an errand. It must get past one instance there, room or no room.
+  bool is_at_errands_site_ = false;
+
+  // A hit's id takes several reads to work out, so that is left until it is needed.
+  bool has_unnamed_hit_ = false;
+  uint8_t hit_kind_ = 0;
+  uint32_t hit_primitive_ = 0;
+  const Space* hit_space_ = nullptr;  // Until the ray leaves that.
+  Whereabouts hit_whereabouts_{};
+
+  Errands errands_;
+  Space world_;
+  std::vector<Origin> origins_;  // One for each errand.
+  Cursor running_;               // The site and `clear` of the errand that is being run.
+};
+
+inline void Search::start(Cast& cast) {
+  cast_ = &cast;
+  space_ = outermost_ = &world_;
+  distance_ = cast.hit.distance;
+  goal_ = cast.goal;
+  has_filter_ = cast.filter != nullptr;
+  is_world_due_ = is_at_errands_site_ = has_unnamed_hit_ = false;
+  hit_space_ = nullptr;
+  errands_.clear();
+  world_.ray.aim(cast.ray);
+  stack_.clear();
+  if (cast.cursor.site != kNoSite) return resume();
+  stack_.aim(world_.ray, distance_);
+  walk_from_root();
+}
+
+inline void Search::walk_from_root() {
+  space_->gaps.start();
+  space_->first_errand = static_cast<uint32_t>(errands_.size());
+  stack_.push({.tree = OpenTrees::kEndOfSpace});
+  stack_.push(scene_->trees.root(space_->map_tree));
+}
+
+inline void Search::aim_at(Space& space) {
+  space_ = &space;
+  stack_.aim(space.ray, space.inside.unclamped_limit(distance_));
+}
+
+inline Whereabouts Search::whereabouts(const OpenTree& tree) const {
+  const CarriedInstance& instance = space_->instance;
+  return {tree.resident, tree.region,    instance.id,      instance.pose.object,
+          tree.site,     instance.place, space_->placement};
+}
+
+template <typename Kind>
+bool Search::offer(const OpenTree& tree, uint32_t primitive, float distance, bool is_opaque) {
+  distance = space_->inside.clamp(distance);
+  if (distance >= distance_ || !is_opaque || has_filter_) [[unlikely]] {
+    if (distance > distance_ || !is_accepted<Kind>(tree, primitive, distance)) return false;
+  }
+  distance_ = distance;
+  if (goal_ == Goal::kAnyHit) {
+    block();
+    return true;
+  }
+  has_unnamed_hit_ = true;
+  hit_kind_ = Primitives::kNumber<Kind>;
+  hit_primitive_ = primitive;
+  hit_space_ = space_;
+  hit_whereabouts_ = whereabouts(tree);
+  // The limit is never less than that of an outer space, so it serves for those as well.
+  stack_.cut_at(space_->inside.unclamped_limit(distance));
+  return false;
+}
+
+template <typename Kind>
+[[gnu::noinline]] bool Search::is_accepted(const OpenTree& tree, uint32_t primitive,
+                                           float distance) {
+  Hit& hit = cast_->hit;
+  // Another primitive of the same leaf may have blocked the ray already.
+  if (hit.kind == Hit::Kind::kBlocked) return false;
+  if (distance == distance_ && has_unnamed_hit_) {
+    // The top may lead to one leaf by several boxes.
+    if (hit_space_ == space_ && hit_whereabouts_.region == tree.region &&
+        hit_primitive_ == primitive && hit_kind_ == Primitives::kNumber<Kind>) {
+      return false;
+    }
+    name_hit(true);
+  }
+  hit.distance = distance_;
+  const Verdict verdict =
+      accept<Kind>(cast_->query(), space_->ray, whereabouts(tree), primitive, distance, hit);
+  if (verdict == Verdict::kSheet) hit.kind = Hit::Kind::kSheets;
+  return verdict == Verdict::kHit;
+}
+
+inline void Search::block() {
+  cast_->hit.distance = distance_;
+  cast_->hit.kind = Hit::Kind::kBlocked;
+  outermost_ = nullptr;
+  stack_.clear();
+  stack_.push({.tree = OpenTrees::kEndOfSpace});
+}
+
+}  // namespace ferry

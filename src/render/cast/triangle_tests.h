@@ -1,0 +1,96 @@
+#pragma once
+
+#include "geometry/triangle_lanes.h"
+#include "render/cast/search.h"
+
+namespace ferry {
+
+// A search, and the node or leaf that it has come to.
+struct Arrival {
+  template <typename Record>
+  const Record& at() const {
+    return *reinterpret_cast<const Record*>(record);
+  }
+
+  Search* search;
+  const char* record;
+};
+
+// Takes some searches, each at a leaf of triangles, through the steps of the exact hit, and offers
+// each what it meets. Every step is done for all of them, without a branch, and passes a shorter
+// list on to the next.
+class TriangleTests {
+ public:
+  void run(std::span<const Arrival> arrivals, const OpenTree* trees) {
+    const size_t passed = test_edges(arrivals);
+    const size_t in_reach = find_distances(passed);
+    for (size_t i = 0; i < in_reach; ++i) {
+      const Leaf& leaf = leaves_[candidates_[i] / 8];
+      const uint32_t lane = candidates_[i] % 8;
+      const PackedTriangle triangle(leaf.words + lane);
+      leaf.search->offer<Triangles>(trees[leaf.to.tree], leaf.to.link.index() + lane, distances_[i],
+                                    triangle.see_through(1) == 0);
+    }
+  }
+
+ private:
+  static_assert(kMaxLeafItems == 8);
+
+  struct Leaf {
+    std::array<Point8, 3> corners;
+    Search* search;
+    const TriangleRay* ray;
+    const uint32_t* words;
+    TreeLink to;
+  };
+
+  // Only the leaves of which some triangle passes are kept.
+  size_t test_edges(std::span<const Arrival> arrivals) {
+    size_t count = 0;
+    int kept = 0;
+    for (const Arrival& arrival : arrivals) {
+      Leaf& leaf = leaves_[kept];
+      Search& search = *arrival.search;
+      const TriangleRay& ray = search.ray();
+      const TreeLink to = search.stack().last();
+      const uint32_t* const words = &arrival.at<uint32_t>();
+      leaf.search = &search;
+      leaf.ray = &ray;
+      leaf.words = words;
+      leaf.to = to;
+      const auto& [a, b, c] = leaf.corners = PackedTriangle(words).lanes(to.link.count());
+      const uint32_t passed = _bzhi_u32(pass_edges(ray, a, b, c), to.link.count());
+      const __m256i all = _mm256_set1_epi32(kept * 8) | _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7);
+      count += store_lanes(all, passed, &candidates_[count]);
+      kept += passed != 0 ? 1 : 0;
+    }
+    return count;
+  }
+
+  // Eight candidates at a time, each with its own ray. Only those that are in reach are kept.
+  size_t find_distances(size_t count) {
+    store_words(_mm256_setzero_si256(), &candidates_[count]);
+    size_t kept = 0;
+    for (size_t first = 0; first < count; first += 8) {
+      const uint32_t* const some = &candidates_[first];
+      const auto leaf = [&](int lane) -> const Leaf& { return leaves_[some[lane] / 8]; };
+      const HitLanes hits = hit_in_each_lane(
+          [&](int lane) -> const TriangleRay& { return *leaf(lane).ray; },
+          [&](int lane, int corner, int axis) {
+            return leaf(lane).corners[corner].axis[axis][some[lane] % 8];
+          });
+      const Floats limits = gather([&](int lane) { return leaf(lane).search->stack().limit(); });
+      const uint32_t mask = _bzhi_u32((hits.is_hit && hits.distance <= limits).bits(),
+                                      min<uint32_t>(count - first, 8));
+      store_lanes(_mm256_castps_si256(hits.distance.native()), mask, &distances_[kept]);
+      kept += store_lanes(load_words(some), mask, &candidates_[kept]);
+    }
+    return kept;
+  }
+
+  std::array<Leaf, kRaysAtOnce> leaves_;
+  std::array<uint32_t, kRaysAtOnce * 8 + 8> candidates_;  // Each is a leaf's place and a lane.
+  std::array<float, kRaysAtOnce * 8 + 8> distances_;
+};
+
+}  // namespace ferry

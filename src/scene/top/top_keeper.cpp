@@ -1,0 +1,104 @@
+#include "scene/top/top_keeper.h"
+
+#include <algorithm>
+
+#include "base/system/activity.h"
+
+namespace ferry {
+namespace {
+
+// Prices are in detours; journal/one-tree.md derives them. To build a node costs this many.
+constexpr double kPriceOfNode = 60;
+// Any visit pays this much towards a top that suits the recent visits better.
+constexpr double kCreditOfVisit = 0.01;
+// All counts of visits are halved whenever they add up to this, which also bounds the top's size.
+constexpr uint64_t kMostRecentVisits = 32'000'000;
+// A region with fewer is left to the map.
+constexpr uint32_t kLeastVisits = 16;
+// The top has one branch for this many recent visits, and a few more for each region.
+constexpr double kVisitsPerBranch = 400;
+constexpr uint32_t kLeastBranches = 8;
+// It has at most one for so many bytes of its regions, and for so many of memory.
+constexpr double kRegionBytesPerBranch = 1024;
+constexpr uint64_t kMemoryPerBranch = 8192;
+// A region also brings with it the pieces of the map that lie beside its own.
+constexpr uint64_t kMemoryPerRegion = 16 * kMemoryPerBranch;
+
+std::vector<TreeTop::Choice> choose(std::span<const RegionVisits> hottest, RegionFinder& regions,
+                                    uint64_t memory) {
+  std::vector<TreeTop::Choice> choices;
+  double visits = 0;
+  double bytes = 0;
+  for (const auto [site, count] : hottest) {
+    if (choices.size() > memory / kMemoryPerRegion) break;
+    const ResidentRegion* resident = regions.find(site);
+    if (resident == nullptr) continue;
+    choices.push_back({site, &resident->geometry(), count});
+    visits += count;
+    bytes += static_cast<double>(resident->geometry().blob().size());
+  }
+  const double branches = std::min({visits / kVisitsPerBranch, bytes / kRegionBytesPerBranch,
+                                    static_cast<double>(memory) / kMemoryPerBranch});
+  for (TreeTop::Choice& choice : choices)
+    choice.branches = kLeastBranches + static_cast<uint32_t>(choice.branches * branches / visits);
+  return choices;
+}
+
+}  // namespace
+
+std::shared_ptr<const TreeTop> TopKeeper::top() const {
+  const std::lock_guard lock(mutex_);
+  return top_;
+}
+
+void TopKeeper::drop() {
+  const std::lock_guard lock(mutex_);
+  top_ = nullptr;
+}
+
+void TopKeeper::update(std::span<const RegionVisits> visits, uint64_t detours,
+                       RegionFinder& regions, uint64_t memory) {
+  std::unique_lock lock(mutex_);
+  note(visits, detours);
+  if (is_building_ || credit_ < price()) return;
+  const ScopedActivity activity(Activity::kLoading);
+  is_building_ = true;
+  std::vector<RegionVisits> candidates = hottest();
+  lock.unlock();
+
+  std::ranges::stable_sort(candidates, std::greater(), &RegionVisits::count);
+  auto top = std::make_shared<const TreeTop>(scene_.map(), choose(candidates, regions, memory));
+
+  lock.lock();
+  top_.swap(top);
+  credit_ = 0;
+  is_building_ = false;
+}
+
+void TopKeeper::note(std::span<const RegionVisits> visits, uint64_t detours) {
+  credit_ += static_cast<double>(detours);
+  for (const auto [region, count] : visits) {
+    visits_[region] += count;
+    recent_visits_ += count;
+    credit_ += count * kCreditOfVisit;
+  }
+  if (recent_visits_ < kMostRecentVisits) return;
+  for (uint32_t& count : visits_) count /= 2;
+  recent_visits_ /= 2;
+}
+
+// The next top is taken to be as large as the last. A build also goes through the whole map.
+double TopKeeper::price() const {
+  const size_t nodes = top_ ? top_->nodes().size() : 0;
+  return static_cast<double>(nodes) * kPriceOfNode + static_cast<double>(visits_.size());
+}
+
+std::vector<RegionVisits> TopKeeper::hottest() const {
+  std::vector<RegionVisits> found;
+  for (uint32_t region = 0; region < visits_.size(); ++region) {
+    if (visits_[region] >= kLeastVisits) found.push_back({region, visits_[region]});
+  }
+  return found;
+}
+
+}  // namespace ferry

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <mutex>
+
+#include "scene/region_finder.h"
+#include "scene/scene_index.h"
+#include "scene/top/tree_top.h"
+#include "scene/visit_counter.h"
+
+namespace ferry {
+
+// Keeps a top that suits a scene's recent visits. It builds a new one once the rays have lost as
+// much time by the old one as that takes, so a short frame builds next to nothing. Time is counted
+// in visits, so nothing is forgotten between frames.
+//
+// Safe on any thread. One of the threads that trace does the building, and no other waits for it.
+class TopKeeper {
+ public:
+  // The scene must outlive it.
+  explicit TopKeeper(const SceneIndex& scene) : scene_(scene), visits_(scene.regions().size()) {}
+
+  // Null until the first is built.
+  std::shared_ptr<const TreeTop> top() const;
+
+  // Takes note of the visits, and builds a top if that is now paid for. `detours` counts the times
+  // that a ray went by the map for want of a better top. A top takes about a hundredth of `memory`
+  // at most, and four times as much while it is built.
+  void update(std::span<const RegionVisits> visits, uint64_t detours, RegionFinder& regions,
+              uint64_t memory);
+  void drop();
+
+ private:
+  // The mutex must be held for these.
+  void note(std::span<const RegionVisits> visits, uint64_t detours);
+  double price() const;
+  std::vector<RegionVisits> hottest() const;
+
+  const SceneIndex& scene_;
+
+  mutable std::mutex mutex_;
+  std::shared_ptr<const TreeTop> top_;
+  std::vector<uint32_t> visits_;  // Recent ones, for each region.
+  uint64_t recent_visits_ = 0;
+  double credit_ = 0;  // In detours.
+  bool is_building_ = false;
+};
+
+}  // namespace ferry

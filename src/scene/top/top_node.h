@@ -1,0 +1,53 @@
+#pragma once
+
+#include "geometry/bvh.h"
+
+namespace ferry {
+
+// A node or a leaf of any of the trees that a ray goes through.
+struct TreeLink {
+  // The numbers of the trees. Those below zero are a caster's own.
+  static constexpr int32_t kNowhere = 0;
+  static constexpr int32_t kTop = 1;
+  static constexpr int32_t kMap = 2;  // The index of a leaf is a site.
+  static constexpr int32_t kFirstMember = 3;
+
+  BvhLink link{};
+  int32_t tree = kNowhere;
+};
+
+// A subtree, and a box around every hit that a ray can have in it.
+struct Branch {
+  Box box;
+  TreeLink to;
+};
+
+// Up to eight branches. Every ray reads many of these, so they are laid out to need no decoding.
+struct alignas(64) TopNode {
+  static constexpr int kWidth = BvhNode::kWidth;
+
+  TopNode() {
+    for (int lane = 0; lane < kWidth; ++lane) set_child(lane, {});
+  }
+  void set_child(int lane, const Branch& branch) {
+    for (int axis = 0; axis < 3; ++axis) {
+      planes[axis][0][lane] = branch.box.lower[axis];
+      planes[axis][1][lane] = branch.box.upper[axis];
+    }
+    links[lane] = branch.to.link.bits;
+    trees[lane] = static_cast<uint16_t>(branch.to.tree);
+  }
+  // Call it once all the children are set.
+  void set_orders();
+
+  std::array<std::array<std::array<float, kWidth>, 2>, 3> planes;  // [axis][lower, upper][child]
+  std::array<uint32_t, kWidth> links;
+  std::array<uint16_t, kWidth> trees;
+  // For four octants of directions, the lanes from the farthest child to the nearest, in four bits
+  // each. The opposite octants read them backward. To look an order up is cheaper than to sort
+  // (Fuetterling and others 2017).
+  std::array<uint32_t, 4> orders{};
+};
+static_assert(sizeof(TopNode) == 256);
+
+}  // namespace ferry

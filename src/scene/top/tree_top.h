@@ -1,0 +1,53 @@
+#pragma once
+
+#include "scene/region.h"
+#include "scene/scene_map.h"
+#include "scene/top/top_node.h"
+
+namespace ferry {
+
+// A better way into a scene than its map, for the regions that one machine's rays visit most. Those
+// are each opened into a number of branches, and one tree is built over them all, and over the
+// subtrees of the map that lead to other regions (partial re-braiding, Benthin, Woop, Wald and Afra
+// 2017). The world and each cut prototype have a root of their own.
+//
+// A branch names a node or a leaf by its place in its region's blob. So the top copies no geometry
+// and keeps no region in memory, and it stays true whichever regions come and go. It never changes.
+// See journal/one-tree.md.
+class TreeTop {
+ public:
+  struct Choice {
+    Site site;
+    const Region* region;
+    uint32_t branches;  // More make a better tree, and take longer to build.
+  };
+  // One tree of a chosen region.
+  struct Member {
+    Site site;
+    uint32_t tree;  // As RegionTrees numbers it.
+  };
+
+  // It leaves out the last choices if there are too many to number.
+  TreeTop(const SceneMap& map, std::span<const Choice> choices);
+
+  TreeLink root(uint32_t map_tree) const { return roots_[map_tree]; }
+  std::span<const TopNode> nodes() const { return nodes_; }
+  // Links number them from TreeLink::kFirstMember.
+  std::span<const Member> members() const { return members_; }
+
+ private:
+  TreeLink add_tree(std::vector<Branch> branches);
+
+  std::vector<TopNode> nodes_;
+  std::vector<Member> members_;
+  std::vector<TreeLink> roots_;
+};
+
+// Where a ray starts in one of the map's own trees.
+inline TreeLink root_of(const SceneMap& map, uint32_t map_tree) {
+  const SceneMap::Tree& tree = map.trees()[map_tree];
+  if (tree.node_count == 0) return {};
+  return {BvhLink::to(tree.first_node, 0), TreeLink::kMap};
+}
+
+}  // namespace ferry
