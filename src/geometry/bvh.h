@@ -9,6 +9,17 @@
 
 namespace ferry {
 
+// An inner node or a run of items, in one word.
+struct BvhLink {
+  static constexpr BvhLink to(uint32_t index, uint32_t count) { return {index << 4 | count}; }
+
+  uint32_t bits;
+
+  bool is_leaf() const { return count() != 0; }
+  uint32_t index() const { return bits >> 4; }
+  uint32_t count() const { return bits & 15; }
+};
+
 // A compressed BVH node with up to eight children. A child's box is stored as 8-bit steps from the
 // node's corner, rounded outward. The root is node 0, and children come after their parent.
 struct BvhNode {
@@ -26,6 +37,14 @@ struct BvhNode {
   float plane(int axis, int steps) const {
     return corner[axis] + static_cast<float>(steps) * step[axis];
   }
+  // The same for eight.
+  Float8 planes_at(int axis, const uint8_t* steps) const {
+    return _mm256_fmadd_ps(_mm256_cvtepi32_ps(widen_bytes(steps)), broadcast(step[axis]),
+                           broadcast(corner[axis]));
+  }
+  BvhLink link(int lane) const {
+    return BvhLink::to((count[lane] == 0 ? first_node : first_item) + offset[lane], count[lane]);
+  }
   // A bit for each lane that has a child.
   uint64_t lane_mask() const {
     return bits_where(0xff, [&](int lane) { return offset[lane] != kNoChild; });
@@ -42,42 +61,29 @@ inline constexpr uint32_t kMaxLeafItems = 8;
 inline constexpr uint32_t kMaxBvhItems = 1 << 28;
 inline constexpr int kMaxBvhDepth = 64;
 
-// An inner node or a run of items, in one word.
-struct BvhLink {
-  uint32_t bits;
-
-  bool is_leaf() const { return count() != 0; }
-  uint32_t index() const { return bits >> 4; }
-  uint32_t count() const { return bits & 15; }
-};
-
 // Where a ray enters each child of a node.
 struct CrossedChildren {
-  Float8 entries;
-  __m256i links;
-  __m256i missed;  // All ones if the ray does not pass the child, or there is none.
+  static constexpr int kLaneBits = 7;
+
+  // Given where the ray enters and leaves each.
+  static CrossedChildren of(const BvhNode& node, Float8 near, Float8 far);
 
   uint32_t mask() const { return mask_of(missed) ^ 0xff; }
   BvhLink link(int lane) const { return std::bit_cast<std::array<BvhLink, 8>>(links)[lane]; }
-};
-
-// SlabRay::cross for eight boxes, keeping those that the ray is in anywhere from `from` to `limit`.
-inline CrossedChildren cross_children(const BvhNode& node, const SlabRay& ray, float limit,
-                                      float from = 0) {
-  Float8 near = broadcast(from);
-  Float8 far = broadcast(limit);
-#pragma GCC unroll 3
-  for (int axis = 0; axis < 3; ++axis) {
-    const auto distance_to = [&](size_t side) {
-      const Float8 steps = _mm256_cvtepi32_ps(widen_bytes(node.planes[axis][side].data()));
-      const Float8 plane =
-          _mm256_fmadd_ps(steps, broadcast(node.step[axis]), broadcast(node.corner[axis]));
-      return plane - broadcast(ray.origin[axis]);
-    };
-    near = max8(distance_to(ray.near_side[axis]) * broadcast(ray.near_scale[axis]), near);
-    far = min8(distance_to(size_t{ray.near_side[axis]} ^ 1) * broadcast(ray.far_scale[axis]), far);
+  // Those that the ray enters, the farthest first. A key is the bits of an entry distance, with the
+  // child's lane in place of the last three.
+  __m256i sorted_keys() const {
+    const __m256i rounded =
+        _mm256_andnot_si256(_mm256_set1_epi32(kLaneBits), _mm256_castps_si256(entries));
+    return sorted_down(rounded | _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7) | missed);
   }
 
+  Float8 entries;
+  __m256i links;
+  __m256i missed;  // All ones if the ray does not pass the child, or there is none.
+};
+
+inline CrossedChildren CrossedChildren::of(const BvhNode& node, Float8 near, Float8 far) {
   const __m256i offset = widen_bytes(node.offset.data());
   const __m256i count = widen_bytes(node.count.data());
   const __m256i first = _mm256_blendv_epi8(_mm256_set1_epi32(static_cast<int>(node.first_item)),
@@ -90,11 +96,27 @@ inline CrossedChildren cross_children(const BvhNode& node, const SlabRay& ray, f
           _mm256_or_si256(_mm256_castps_si256(_mm256_cmp_ps(near, far, _CMP_NLE_UQ)), absent)};
 }
 
+// SlabRay::cross for eight boxes, keeping those that the ray is in anywhere from `from` to `limit`.
+inline CrossedChildren cross_children(const BvhNode& node, const SlabRay& ray, float limit,
+                                      float from = 0) {
+  Float8 near = broadcast(from);
+  Float8 far = broadcast(limit);
+#pragma GCC unroll 3
+  for (int axis = 0; axis < 3; ++axis) {
+    const auto distance_to = [&](size_t side) {
+      return node.planes_at(axis, node.planes[axis][side].data()) - broadcast(ray.origin[axis]);
+    };
+    near = max8(distance_to(ray.near_side[axis]) * broadcast(ray.near_scale[axis]), near);
+    far = min8(distance_to(size_t{ray.near_side[axis]} ^ 1) * broadcast(ray.far_scale[axis]), far);
+  }
+  return CrossedChildren::of(node, near, far);
+}
+
 enum class Walk { kContinue, kStop };
 
 // Calls `visit(first, count)` for every leaf that the ray enters at or before `limit`, near ones
 // first. The visitor may lower `limit` as it goes, and returns a Walk. This is for one ray and a
-// small tree; BvhWalk is for many rays.
+// small tree; RayCaster is for many rays.
 template <typename Visit>
 Walk walk_bvh(std::span<const BvhNode> nodes, const SlabRay& ray, const float& limit, Visit visit) {
   if (nodes.empty()) return Walk::kContinue;

@@ -8,6 +8,9 @@
 
 namespace ferry {
 
+// How many instances may lie one within another.
+inline constexpr uint32_t kMaxInstanceDepth = 8;
+
 // Takes a fine ray into an instance's space, and rounds nothing on the way.
 template <Real T>
 RayOf<T> fine_in_object_space(const RayOf<T>& ray, const Matrix3<T>& to_object, Vec3<T> position,
@@ -57,6 +60,10 @@ struct Instance : StoredInstance {
   // is the union of the own boxes (triangle.h) of the prototype's triangles.
   static std::optional<Instance> place(uint64_t id, uint64_t prototype, const Box& object_bounds,
                                        const Transform& to_world, bool is_wide = false);
+
+  // It is listed in the prototype of another. This makes its id and pose those of one placement in
+  // the world, given the other's.
+  void put_within(uint64_t outer_id, const Pose& outer, Vec3f outer_excess);
 };
 static_assert(sizeof(Instance) == 112);
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "render/cast/scene_caster.h"
+#include "render/cast/ray_caster.h"
 #include "render/film/sample_sums.h"
 #include "render/shade/shade.h"
 #include "scene/page_cache.h"
@@ -11,20 +11,20 @@ namespace ferry {
 struct TraceCounts {
   uint64_t paths = 0;
   uint64_t rays = 0;         // Shadow rays too.
-  uint64_t merged_rays = 0;  // Those that the merged tree answered alone.
+  uint64_t merged_rays = 0;  // Those that started in a top, and not in the map.
   uint64_t texture_bytes = 0;
   std::vector<uint64_t> region_visits;
 
   void add(const TraceCounts& other);
 };
 
-// Whether hot regions are merged into one tree. That changes the speed, and never a pixel.
+// Whether hot regions are merged under one top. That changes the speed, and never a pixel.
 enum class Merging : uint8_t { kOff, kOn };
 
 // The single-machine renderer. It follows whole paths on one thread, and blocks while whatever they
-// need is read from disk. Once the cache has had to evict, the rays of a wave that need the same
-// region wait for each other, so that one read serves them all. See journal/rays-by-region.md.
-class LocalTracer final : private ShadingSource, private RegionGate, private RegionFinder {
+// need is read from disk. The rays of a wave that need the same region wait for each other, so that
+// one read serves them all. See journal/rays-by-region.md.
+class LocalTracer final : private ShadingSource, private RegionFinder {
  public:
   LocalTracer(const Frame& frame, const BlobSource& blobs, RegionCache& regions, PageCache& pages,
               Merging merging = Merging::kOff);
@@ -42,21 +42,11 @@ class LocalTracer final : private ShadingSource, private RegionGate, private Reg
  private:
   struct Sink;
 
-  // The region whose rays are being served. It stays, even if the cache evicts it meanwhile.
-  struct Admitted {
-    Site number = kNoSite;
-    std::shared_ptr<const ResidentRegion> region;
-  };
-
   bool is_short_of_memory() const { return regions_.evictions() > 0; }
   size_t paths_at_once() const;
-  bool must_wait_for(uint32_t region);
-  void admit_region(uint32_t region);
-  const ResidentRegion& resident(uint32_t region);
   void release_geometry() override { regions_.release(); }
   void read(std::span<TexelRead> reads) override;
   Texels read_from_disk(const TexelRead& read);
-  const ResidentRegion* enter(uint32_t region) override;
   const ResidentRegion* find(uint32_t region) override;
   void report_visits();
   void trace(uint32_t first, uint32_t end, TileSums& tile);
@@ -71,10 +61,9 @@ class LocalTracer final : private ShadingSource, private RegionGate, private Reg
   const BlobSource& blobs_;
   RegionCache& cache_;
   RegionCache::Reader regions_;
-  Admitted admitted_;
   PageCache& pages_;
   VisitCounter visits_;
-  SceneCaster caster_;
+  RayCaster caster_;
   Shader shader_;
   std::vector<PathRay> paths_;
   std::vector<PathRay> next_paths_;

@@ -88,10 +88,7 @@ Budgets share_memory(const Frame& frame, const ReferenceOptions& options) {
   // Small pages take whole slots.
   const uint64_t all_pages = scene.texture_bytes() * 2 + scene.assets().size() * 16 * kMaxPageBytes;
   const uint64_t regions = min(resident, caches - min(all_pages, caches / 4));
-  // A merged tree borrows from the regions' budget, and may take half of what they leave of it.
-  const uint64_t for_tree =
-      options.merging == Merging::kOn ? min(4 * regions, (caches - regions) / 2) : 0;
-  const uint64_t pages = min(all_pages, max(caches - regions - for_tree, caches / 4));
+  const uint64_t pages = min(all_pages, max(caches - regions, caches / 4));
   const uint64_t room = max(regions, caches - pages);
   // If those two could not stay, they would be read again for every few rays.
   return {max(room, two_largest_regions(scene) / 8 * 9), pages};

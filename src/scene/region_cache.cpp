@@ -15,9 +15,6 @@ void RegionPool::set_budget(uint64_t budget) {
 }
 
 void RegionPool::keep_to_budget() {
-  for (RegionCache* cache : caches_) {
-    if (bytes_ > budget_) cache->recall_loan();
-  }
   if (on_spare_) on_spare_(budget_ - min(budget_, bytes_));
   if (bytes_ > budget_) evict();
 }
@@ -44,6 +41,7 @@ void RegionPool::evict() {
   for (const Resident& resident : residents) {
     if (bytes_ <= budget_ - slack) break;
     resident.cache->entries_[resident.region].region.reset();
+    resident.cache->entries_[resident.region].is_resident = false;
     resident.cache->account(resident.region, -1);
     evicted_through_ = resident.last_use;
   }
@@ -59,10 +57,24 @@ bool RegionCache::Reader::hold(uint32_t region, std::shared_ptr<const ResidentRe
   return true;
 }
 
+void RegionCache::Reader::admit(uint32_t region) {
+  if (evictions() > 0) let_go();
+  get(region);
+  admitted_ = region;
+}
+
 void RegionCache::Reader::let_go() {
+  admitted_ = kNoSite;
+  release_all_but_admitted();
+}
+
+void RegionCache::Reader::release_all_but_admitted() {
   evictions_ = cache_.evictions_;
-  for (const uint32_t region : held_regions_) held_[region].reset();
-  held_regions_.clear();
+  ++releases_;
+  for (const uint32_t region : held_regions_) {
+    if (region != admitted_) held_[region].reset();
+  }
+  held_regions_.assign(admitted_ != kNoSite ? 1 : 0, admitted_);
 }
 
 RegionCache::RegionCache(const SceneIndex& scene, const BlobSource& blobs,
@@ -81,7 +93,6 @@ RegionCache::RegionCache(const SceneIndex& scene, const BlobSource& blobs,
 RegionCache::~RegionCache() {
   const std::lock_guard lock(pool_->mutex_);
   std::erase(pool_->caches_, this);
-  recall_loan();
   account_companions(charged_assets_, -1);
   for (uint32_t region = 0; region < entries_.size(); ++region) {
     if (!entries_[region].region) continue;
@@ -95,52 +106,9 @@ bool RegionCache::is_cold() const {
   return last_use_ <= pool_->evicted_through_;
 }
 
-std::shared_ptr<MergedTreeCache> RegionCache::merged_trees() {
-  const std::lock_guard lock(pool_->mutex_);
-  if (!merged_trees_) {
-    merged_trees_ = std::make_shared<MergedTreeCache>(
-        scene_, pool_->largest_budget_ / 2, [this, generation = tree_generation_](uint64_t bytes) {
-          return lend_to_trees(generation, bytes);
-        });
-  }
-  return merged_trees_;
-}
-
-void RegionCache::drop_merged_trees() {
-  const std::lock_guard lock(pool_->mutex_);
-  recall_loan();
-}
-
-// Trees may have half of what the regions leave, so that the regions can grow for a while before
-// the loan is recalled. The last eighth does not count: a pool that is paging has up to that much
-// free.
-bool RegionCache::lend_to_trees(uint64_t generation, uint64_t bytes) {
-  RegionPool& pool = *pool_;
-  const std::lock_guard lock(pool.mutex_);
-  const uint64_t more = bytes - tree_bytes_;
-  const uint64_t region_bytes = pool.bytes_ - pool.tree_bytes_;
-  if (generation != tree_generation_ ||
-      region_bytes + 2 * (pool.tree_bytes_ + more) > pool.budget_ - pool.budget_ / 8) {
-    return false;
-  }
-  tree_bytes_ += more;
-  pool.tree_bytes_ += more;
-  pool.bytes_ += more;
-  pool.keep_to_budget();
-  return true;
-}
-
-void RegionCache::recall_loan() {
-  if (tree_bytes_ == 0) return;
-  pool_->bytes_ -= tree_bytes_;
-  pool_->tree_bytes_ -= tree_bytes_;
-  tree_bytes_ = 0;
-  ++tree_generation_;
-  merged_trees_.reset();
-}
-
 std::shared_ptr<const ResidentRegion> RegionCache::find(uint32_t region) {
   Entry& entry = entries_[region];
+  if (!entry.is_resident) return nullptr;
   const std::lock_guard lock(pool_->mutex_);
   if (entry.region) entry.last_use = last_use_ = ++pool_->uses_;
   return entry.region;
@@ -156,6 +124,7 @@ std::shared_ptr<const ResidentRegion> RegionCache::get(uint32_t region) {
   const std::lock_guard lock(pool_->mutex_);
   if (entry.last_use != 0) reread_bytes_ += scene_.regions()[region].bytes;
   entry.region = loaded;
+  entry.is_resident = true;
   entry.last_use = last_use_ = ++pool_->uses_;
   account(region, 1);
   pool_->keep_to_budget();

@@ -6,17 +6,16 @@
 #include <unordered_map>
 
 #include "scene/blobs.h"
-#include "scene/merged/merged_tree_cache.h"
 #include "scene/resident_region.h"
 #include "scene/scene_index.h"
+#include "scene/top/top_keeper.h"
 
 namespace ferry {
 
 class RegionCache;
 
 // One budget for the regions of any number of scenes. The least recently used go first, whichever
-// scene they are of. Merged trees borrow from what the regions leave, and are dropped before any
-// region is. Safe on any thread.
+// scene they are of. Safe on any thread.
 class RegionPool {
  public:
   // Called, on any thread, with the unused part of the budget whenever that changes.
@@ -38,9 +37,8 @@ class RegionPool {
   std::mutex mutex_;
   std::vector<RegionCache*> caches_;
   uint64_t budget_;
-  uint64_t largest_budget_;
+  std::atomic<uint64_t> largest_budget_;
   uint64_t bytes_ = 0;
-  uint64_t tree_bytes_ = 0;  // The part of `bytes_` that trees have borrowed.
   uint64_t uses_ = 0;
   uint64_t evicted_through_ = 0;  // The latest use of any region that has been evicted.
 };
@@ -58,32 +56,34 @@ class RegionCache {
       if (!held_[region]) hold(region, cache_.get(region));
       return *held_[region];
     }
-    // It stays valid for as long as the caller keeps it.
-    std::shared_ptr<const ResidentRegion> share(uint32_t region) {
-      get(region);
-      return held_[region];
-    }
+    // Gets a region for the rays that have waited for it. Even if the cache evicts it, it stays
+    // until the next is admitted, or until `let_go`.
+    void admit(uint32_t region);
     // If it returns true, `get` will not read the disk before the next `release`.
     bool hold_if_resident(uint32_t region) {
       return held_[region] || hold(region, cache_.find(region));
     }
     // How often the cache has evicted, for any reader.
     uint64_t evictions() const { return cache_.evictions_.load(std::memory_order_relaxed); }
-    // Whether it may hold regions that the cache has evicted.
-    bool is_stale() const { return evictions_ != evictions(); }
+    // Releases the regions if the cache may have evicted any of them.
     void release() {
-      if (is_stale()) let_go();
+      if (evictions_ != evictions()) release_all_but_admitted();
     }
+    // It rises whenever any are released.
+    uint64_t releases() const { return releases_; }
     // Releases everything, so that an idle reader keeps no evicted region in memory.
     void let_go();
 
    private:
     bool hold(uint32_t region, std::shared_ptr<const ResidentRegion> resident);
+    void release_all_but_admitted();
 
     RegionCache& cache_;
     std::vector<std::shared_ptr<const ResidentRegion>> held_;
     std::vector<uint32_t> held_regions_;
+    Site admitted_ = kNoSite;
     uint64_t evictions_ = 0;
+    uint64_t releases_ = 0;
   };
 
   // Large masks are read through `pages`, or held whole if that is null.
@@ -100,10 +100,12 @@ class RegionCache {
   uint64_t reread_bytes() const { return reread_bytes_; }
   void reset_reread_bytes() { reread_bytes_ = 0; }
 
-  // The scene's merged tree, and what it has learnt. When regions need the memory, this cache lets
-  // go of it and starts a new one, so a thread must keep it and its trees only for a moment.
-  std::shared_ptr<MergedTreeCache> merged_trees();
-  void drop_merged_trees();
+  // The top for the rays of all threads, or null. See TopKeeper.
+  std::shared_ptr<const TreeTop> top() const { return top_keeper_.top(); }
+  void update_top(std::span<const RegionVisits> visits, uint64_t detours, RegionFinder& regions) {
+    top_keeper_.update(visits, detours, regions, pool_->largest_budget_);
+  }
+  void drop_top() { top_keeper_.drop(); }
 
   using Read = std::function<Bytes(const BlobId&)>;
   // Loads a region that the caller keeps, outside the budget. It shares any companions in memory.
@@ -122,6 +124,7 @@ class RegionCache {
     std::mutex loading;
     std::shared_ptr<const ResidentRegion> region;  // This and the next are guarded by the pool.
     uint64_t last_use = 0;
+    std::atomic<bool> is_resident = false;  // So that to miss it takes no lock.
   };
 
   struct SharedCompanion {
@@ -138,8 +141,6 @@ class RegionCache {
                                                  PageCache* pages);
   Companion::Settle settling() const;
   void account(uint32_t region, int change);
-  bool lend_to_trees(uint64_t generation, uint64_t bytes);
-  void recall_loan();
   void account_companions(std::span<const uint32_t> assets, int change);
 
   const SceneIndex& scene_;
@@ -154,10 +155,7 @@ class RegionCache {
   std::atomic<uint64_t> evictions_ = 0;
   std::atomic<uint64_t> reread_bytes_ = 0;
 
-  // These three are guarded by the pool.
-  std::shared_ptr<MergedTreeCache> merged_trees_;
-  uint64_t tree_generation_ = 0;  // How many have been let go.
-  uint64_t tree_bytes_ = 0;
+  TopKeeper top_keeper_{scene_};
 
   std::mutex companions_mutex_;
   std::unordered_map<uint32_t, SharedCompanion> companions_;  // Entries are never removed.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "scene/region_trees.h"
 
 namespace ferry {
 
@@ -10,6 +11,7 @@ Companion::Companion(const Asset& asset, Bytes blob, const std::string& name, Se
     : key_(asset.key) {
   if (asset.kind == AssetKind::kPrototype) {
     prototype_ = std::make_unique<Region>(settle(std::move(blob)), name);
+    trees_ = RegionTrees::mask(*prototype_, Primitives::kCount);
   } else {
     mask_ = std::make_unique<AlphaMask>(std::move(blob), name);
   }
@@ -24,6 +26,7 @@ ResidentRegion::ResidentRegion(SettledBytes blob,
                                std::vector<std::shared_ptr<const Companion>> companions,
                                const std::string& name)
     : geometry_(std::move(blob), name), companions_(std::move(companions)) {
+  trees_ = RegionTrees::mask(geometry_);
   std::ranges::sort(companions_, {}, &Companion::key);
   for (const auto& companion : companions_) keys_.push_back(companion->key());
 
@@ -36,12 +39,6 @@ ResidentRegion::ResidentRegion(SettledBytes blob,
     whole = whole && companion != nullptr && companion->prototype() != nullptr;
   }
   if (!whole) throw BadInput("{}: is damaged: it uses a prototype or mask that it lacks", name);
-}
-
-const Companion* ResidentRegion::find(AssetKey key) const {
-  const auto place = std::ranges::lower_bound(keys_, key);
-  if (place == keys_.end() || *place != key) return nullptr;
-  return companions_[place - keys_.begin()].get();
 }
 
 std::shared_ptr<const Companion> ResidentRegion::companion(AssetKey key) const {

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/sorted.h"
 #include "scene/alpha_mask.h"
 #include "scene/region.h"
 #include "scene/scene_part.h"
@@ -26,12 +27,15 @@ class Companion {
 
   AssetKey key() const { return key_; }
   const Region* prototype() const { return prototype_.get(); }
+  // As RegionTrees::mask. A whole prototype has no instances.
+  uint32_t trees() const { return trees_; }
   const AlphaMask* mask() const { return mask_.get(); }
 
   ByteView blob() const { return prototype_ ? prototype_->blob() : mask_->blob(); }
 
  private:
   AssetKey key_;
+  uint32_t trees_ = 0;
   std::unique_ptr<const Region> prototype_;
   std::unique_ptr<const AlphaMask> mask_;
 };
@@ -44,6 +48,12 @@ class ResidentRegion {
                  const std::string& name);
 
   const Region& geometry() const { return geometry_; }
+  uint32_t trees() const { return trees_; }  // As RegionTrees::mask.
+  // Null unless it is one of this region's companions.
+  const Companion* find(AssetKey key) const {
+    const AssetKey* found = find_sorted<AssetKey>(keys_, key);
+    return found != nullptr ? companions_[found - keys_.data()].get() : nullptr;
+  }
   const Region& prototype(AssetKey key) const { return *find(key)->prototype(); }
   const AlphaMask& mask(AssetKey key) const { return *find(key)->mask(); }
 
@@ -51,9 +61,9 @@ class ResidentRegion {
   std::shared_ptr<const Companion> companion(AssetKey key) const;
 
  private:
-  const Companion* find(AssetKey key) const;
   bool has_masks_of(const Region& region) const;
 
+  uint32_t trees_ = 0;
   Region geometry_;
   std::vector<std::shared_ptr<const Companion>> companions_;  // In the order of their keys.
   std::vector<AssetKey> keys_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/sorted.h"
 #include "geometry/bvh_builder.h"
 
 namespace ferry {
@@ -46,11 +47,11 @@ SceneMap::SceneMap(const Sections& sections, uint32_t region_count, const Sectio
       region_trees_(region_count, kWorld) {
   const auto require = [&](bool condition) { reader.require(condition, "its map leads nowhere"); };
   require(!trees_.empty() && nodes_.size() <= kMaxBvhItems && region_count <= kMaxSites);
-  targets_.reserve(nodes_.size());
+  links_.reserve(nodes_.size());
   for (uint32_t number = 0; number < trees_.size(); ++number) {
     const Tree& tree = trees_[number];
     require(number == kWorld || trees_[number - 1].prototype < tree.prototype);
-    require(tree.first_node == targets_.size() &&
+    require(tree.first_node == links_.size() &&
             size_t{tree.first_node} + tree.node_count <= nodes_.size() &&
             size_t{tree.first_item} + tree.item_count <= items_.size());
     const std::span<const BvhNode> nodes = nodes_.subspan(tree.first_node, tree.node_count);
@@ -59,69 +60,57 @@ SceneMap::SceneMap(const Sections& sections, uint32_t region_count, const Sectio
       require(region < region_count);
       region_trees_[region] = number;
     }
-    for (const BvhNode& node : nodes) targets_.push_back(targets_of(tree, node));
+    for (const BvhNode& node : nodes) links_.push_back(links_of(tree, node));
   }
   for (uint32_t number = 0; number < trees_.size(); ++number) {
     const Tree& tree = trees_[number];
     for (const uint32_t region : items_.subspan(tree.first_item, tree.item_count))
       reader.require(region_trees_[region] == number, "its map has a region in two trees");
   }
-  add_hulls();
 }
 
 uint32_t SceneMap::tree_of_prototype(AssetKey prototype) const {
-  const auto tree = std::ranges::lower_bound(trees_.subspan(1), prototype, {}, &Tree::prototype);
-  if (tree == trees_.end() || tree->prototype != prototype)
+  const Tree* tree = find_sorted(trees_.subspan(1), prototype, &Tree::prototype);
+  if (tree == nullptr)
     throw BadInput("the scene is damaged: it lacks the prototype {:016x}", prototype);
-  return static_cast<uint32_t>(tree - trees_.begin());
+  return static_cast<uint32_t>(tree - trees_.data());
 }
 
-SceneMap::Targets SceneMap::targets_of(const Tree& tree, const BvhNode& node) const {
-  Targets targets;
+SceneMap::Links SceneMap::links_of(const Tree& tree, const BvhNode& node) const {
+  Links links;
   for (const int lane : node.lanes()) {
-    const uint32_t offset = node.offset[lane];
-    if (node.count[lane] == 0) {
-      targets.of_lane[lane] = kToNode + tree.first_node + node.first_node + offset;
-    } else {
-      targets.of_lane[lane] = kToSite + items_[tree.first_item + node.first_item + offset];
-    }
+    const BvhLink own = node.link(lane);
+    const BvhLink link = own.is_leaf() ? BvhLink::to(items_[tree.first_item + own.index()], 1)
+                                       : BvhLink::to(tree.first_node + own.index(), 0);
+    links.of_lane[lane] = link.bits;
   }
-  return targets;
+  return links;
 }
 
-std::vector<Box> SceneMap::region_boxes() const {
-  std::vector<Box> boxes(region_count());
-  for (size_t place = 0; place < targets_.size(); ++place) {
-    for (const int lane : nodes_[place].lanes()) {
-      if (const uint32_t target = targets_[place].of_lane[lane]; target >= kToSite)
-        boxes[target - kToSite].add(nodes_[place].box(lane));
-    }
-  }
-  return boxes;
-}
-
-// Children come after their parents, so going backward meets them first.
-void SceneMap::add_hulls() {
-  const std::vector<Box> boxes = region_boxes();
-  hulls_.resize(targets_.size());
-  for (size_t place = hulls_.size(); place-- > 0;) {
-    for (const int lane : nodes_[place].lanes()) {
-      const uint32_t target = targets_[place].of_lane[lane];
-      hulls_[place].add(nodes_[place].box(lane));
-      hulls_[place].add(target >= kToSite ? boxes[target - kToSite] : hulls_[target]);
-    }
-  }
+Site SceneMap::first_site(const Ray& ray) const {
+  std::pair<float, Site> first = {kInfinity, kNoSite};
+  for_each_box(kWorld, SlabRay(ray), kInfinity, [&](Site site, float entry) {
+    first = std::min(first, {entry, site});
+    return first.first;
+  });
+  return first.second;
 }
 
 std::vector<Vec3f> SceneMap::region_centres() const {
+  std::vector<Box> boxes(region_count());
+  for (uint32_t node = 0; node < links_.size(); ++node) {
+    for (const int lane : nodes_[node].lanes()) {
+      if (link(node, lane).is_leaf()) boxes[link(node, lane).index()].add(nodes_[node].box(lane));
+    }
+  }
   std::vector<Vec3f> centres;
-  for (const Box& box : region_boxes()) centres.push_back(box.empty() ? Vec3f{} : box.center());
+  for (const Box& box : boxes) centres.push_back(box.empty() ? Vec3f{} : box.center());
   return centres;
 }
 
 size_t SceneMap::bytes() const {
   return trees_.size_bytes() + nodes_.size_bytes() + items_.size_bytes() +
-         allocated_bytes(region_trees_, targets_, hulls_);
+         allocated_bytes(region_trees_, links_);
 }
 
 }  // namespace ferry

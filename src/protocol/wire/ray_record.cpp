@@ -1,5 +1,7 @@
 #include "protocol/wire/ray_record.h"
 
+#include <boost/container/static_vector.hpp>
+
 #include "protocol/wire/sparse_record.h"
 #include "render/path/impossible_ray.h"
 #include "scene/primitives/kinds.h"
@@ -15,27 +17,26 @@ static_assert(kNoSite + 1 == 0);
 
 // The first two parts of every ray, which are all that it takes to measure one.
 enum FirstParts : uint8_t { kIsShadow = 1, kHasInstances = 2 };
+// The first part of each record that may follow a ray.
+constexpr uint8_t kHasErrandAfter = 1;
 
 // How far a ray has got in its search.
-struct Search {
-  static Search of(const Cursor& cursor, RayRecord::Instances instances) {
-    const bool goes_on = cursor.site != kNoSite && cursor.clear != kInfinity;
-    return {cursor.site + 1, goes_on ? cursor.clear : kInfinity, goes_on ? cursor.passed : 0,
-            instances.hit != nullptr || instances.pending != nullptr || cursor.own_instance != 0};
+struct Progress {
+  static Progress of(const Cursor& cursor, RayRecord::Instances instances) {
+    return {cursor.site + 1, cursor.clear,
+            instances.hit != nullptr || !instances.errands.empty() || cursor.own_instance != 0};
   }
-  Cursor cursor() const { return {site - 1, clear, passed}; }
+  Cursor cursor() const { return {site - 1, clear}; }
 
   constexpr void describe(auto& part, bool is_shadow) {
     part.when(bool{is_shadow});
     part.when(has_instances);
     part.always(low(site));
-    part.when(clear != kInfinity, high(clear));  // That rounds it down.
-    part.if_set(passed);
+    part.when(clear != kInfinity, clear);
   }
 
   Site site = 0;
   float clear = kInfinity;
-  float passed = 0;
   bool has_instances = false;
 };
 
@@ -71,7 +72,7 @@ struct PathRecord {
     part.if_set(path.counted_lights.more_glass);
   }
 
-  Search search;
+  Progress search;
   PathRay path;
   Hit hit{.kind = Hit::Kind::kPrimitive};
   bool has_hit = false;
@@ -94,39 +95,53 @@ struct ShadowRecord {
     part.if_set(shadow.label.blockers);
   }
 
-  Search search;
+  Progress search;
   ShadowRay shadow{.distance = kInfinity};
 };
 
 // It follows a ray that is among the instances of cut prototypes.
 struct InstancesRecord {
   constexpr void describe(auto& part) {
-    part.when(has_hit, hit.id, hit.bounds, hit.pose);
-    part.if_set(own_instance);
-    part.when(pending.rest.place != InstanceCursor::kEnd, pending.rest);
-    for (Crossing& slot : pending.slots) {
-      part.when(slot.part != kNoSite, slot.instance.id, slot.instance.bounds, slot.instance.pose,
-                slot.part, slot.entry);
-    }
-
+    part.when(has_errand_after);
+    part.when(has_hit, hit.id, hit.pose);
+    part.when(!hit.bounds.empty(), hit.bounds);
     part.if_set(hit.excess);
-    for (Crossing& slot : pending.slots) part.if_set(slot.instance.excess);
+    part.when(hit.place != CarriedInstance::kCut, hit.place);
+    part.if_set(own_instance);
   }
 
+  bool has_errand_after = false;
   bool has_hit = false;
-  CarriedInstance hit;
   uint64_t own_instance = 0;
-  PendingInstances pending;
+  CarriedInstance hit{};
+};
+
+struct ErrandRecord {
+  constexpr void describe(auto& part) {
+    CarriedInstance& instance = errand.instance;
+    part.when(has_errand_after);
+    part.always(errand.site, errand.entry);
+    part.when(errand.clear != kInfinity, errand.clear);
+    part.when(errand.place != Errand::kWholeSite, errand.place);
+    part.when(errand.depth > 0, errand.depth, instance.id, instance.pose);
+    // The receiver works the interval out from the bounds, if there are any.
+    part.when(!instance.bounds.empty(), instance.bounds);
+    part.when(errand.depth > 0 && instance.bounds.empty(), errand.inside);
+    part.if_set(instance.excess);
+  }
+
+  bool has_errand_after = false;
+  Errand errand;
 };
 
 void write_instances(Bytes& out, const Cursor& cursor, RayRecord::Instances instances) {
-  InstancesRecord record{.has_hit = instances.hit != nullptr, .own_instance = cursor.own_instance};
+  InstancesRecord record{!instances.errands.empty(), instances.hit != nullptr, cursor.own_instance};
   if (record.has_hit) record.hit = *instances.hit;
-  if (instances.pending != nullptr) {
-    record.pending.rest = instances.pending->rest;
-    std::ranges::copy(instances.pending->crossings(), record.pending.slots.begin());
-  }
   sparse::write(out, record);
+  for (const Errand& errand : instances.errands) {
+    ErrandRecord next{&errand != &instances.errands.back(), errand};
+    sparse::write(out, next);
+  }
 }
 
 void read_instances(ByteReader& reader, CarriedInstances& carried, Cursor& cursor, Hit& hit) {
@@ -137,26 +152,37 @@ void read_instances(ByteReader& reader, CarriedInstances& carried, Cursor& curso
     hit.placement = Hit::Placement::kCarried;
   }
   cursor.own_instance = record.own_instance;
-  PendingInstances& pending = record.pending;
-  pending.count =
-      std::ranges::find(pending.slots, kNoSite, &Crossing::part) - pending.slots.begin();
-  if (pending.count > 0 || pending.rest.place != InstanceCursor::kEnd)
-    cursor.instances = carried.add(pending);
+  if (!record.has_errand_after) return;
+  boost::container::static_vector<Errand, Errand::kMost> errands;
+  for (bool has_more = true; has_more;) {
+    ErrandRecord next;
+    sparse::read(reader, next);
+    if (errands.size() == Errand::kMost) throw ImpossibleRay("a ray has too many errands");
+    errands.push_back(next.errand);
+    has_more = next.has_errand_after;
+  }
+  cursor.errands = carried.add({errands.data(), errands.size()});
 }
 
 size_t measure_one(ByteView records) {
-  const size_t size = (records[0] & kIsShadow) != 0
+  size_t size = (records[0] & kIsShadow) != 0
                           ? sparse::kSizesOf<ShadowRecord>.measure(records)
                           : sparse::kSizesOf<PathRecord>.measure(records);
   if ((records[0] & kHasInstances) == 0) return size;
-  return size + sparse::kSizesOf<InstancesRecord>.measure(records.subspan(size));
+  size_t last = size;
+  size += sparse::kSizesOf<InstancesRecord>.measure(records.subspan(size));
+  while ((records[last] & kHasErrandAfter) != 0) {
+    last = size;
+    size += sparse::kSizesOf<ErrandRecord>.measure(records.subspan(size));
+  }
+  return size;
 }
 
 }  // namespace
 
 void RayRecord::write(Bytes& out, const PathRay& path, const Hit& hit, Cursor cursor,
                       Instances instances) {
-  PathRecord record{Search::of(cursor, instances), path, hit, hit.kind != Hit::Kind::kNothing,
+  PathRecord record{Progress::of(cursor, instances), path, hit, hit.kind != Hit::Kind::kNothing,
                     hit.placement == Hit::Placement::kListed};
   // The number of a carried instance means nothing to another tracer.
   if (!record.is_listed) record.hit.instance = 0;
@@ -165,7 +191,7 @@ void RayRecord::write(Bytes& out, const PathRay& path, const Hit& hit, Cursor cu
 }
 
 void RayRecord::write(Bytes& out, const ShadowRay& shadow, Cursor cursor, Instances instances) {
-  ShadowRecord record{Search::of(cursor, instances), shadow};
+  ShadowRecord record{Progress::of(cursor, instances), shadow};
   sparse::write(out, record);
   if (record.search.has_instances) write_instances(out, cursor, instances);
 }

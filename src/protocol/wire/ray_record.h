@@ -1,14 +1,13 @@
 #pragma once
 
 #include "render/cast/carried_instances.h"
-#include "scene/itinerary.h"
 #include "store/byte_stream.h"
 
 namespace ferry {
 
 // A ray between two workers. Its first bytes say which parts follow, and so how long it is. A
 // camera ray takes 9, since its key is enough to make it again; a shadow ray 45 or more; and any
-// other 48 or more. docs/protocol.md has the parts. A cursor's `clear` is rounded down.
+// other 48 or more. docs/protocol.md has the parts.
 //
 // Readers throw BadInput on what is malformed, and ImpossibleRay on a ray that no path could make.
 struct RayRecord {
@@ -17,10 +16,10 @@ struct RayRecord {
     size_t rays = 0;
   };
 
-  // The entries of the tracer's CarriedInstances that travel with a ray. Either may be null.
+  // The entries of the tracer's CarriedInstances that travel with a ray.
   struct Instances {
-    const CarriedInstance* hit;
-    const PendingInstances* pending;
+    const CarriedInstance* hit;  // Null for none.
+    std::span<const Errand> errands;
   };
 
   static void write(Bytes& out, const PathRay& path, const Hit& hit, Cursor cursor,

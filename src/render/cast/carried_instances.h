@@ -20,7 +20,7 @@ struct CarriedInstance {
   Ray in_object_space(const Ray& ray) const { return pose.in_object_space(ray, excess); }
 
   uint64_t id = 0;
-  Box bounds;  // In the world. They are empty unless it is cut, and stands in the world itself.
+  Box bounds;  // In the world. They may be left empty, and are if it is nested.
   Pose pose;
   Vec3f excess;
   // If its prototype is whole, its place among the instances of the part that lists it.
@@ -44,7 +44,7 @@ struct Errand {
   }
   // Whether it may still find a hit at or before this distance.
   bool is_within(float distance) const {
-    return inside.near <= min(inside.far, distance) &&
+    return !inside.empty() && inside.near <= distance &&
            (needs_site(distance) || needs_later_sites(distance));
   }
 

@@ -42,6 +42,7 @@ class alignas(64) RayStack {
     --size_;
     return last();
   }
+  void unpop() { ++size_; }
   // The link that was just popped, and the distance at which the ray enters it, rounded down.
   TreeLink last() const {
     const uint32_t* const top = links_ + size_;

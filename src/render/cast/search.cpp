@@ -5,6 +5,7 @@ namespace ferry {
 void Search::join(SearchedScene& scene, size_t slot) {
   scene_ = &scene;
   world_.own_tree = OpenTrees::own_tree(slot, 0);
+  world_.instance.place = 0;
 }
 
 void Search::open_map_node() {
@@ -66,7 +67,7 @@ Search::Space& Search::inner_space() {
 [[gnu::flatten]] void Search::enter_instance(const StoredInstance& stored) {
   Space& outer = *space_;
   const Interval inside = outer.ray.slab.cross(stored.bounds);
-  if (inside.near > min(inside.far, stack_.limit()) || inside.near < stack_.last_entry()) return;
+  if (inside.empty() || inside.near > stack_.limit() || inside.near < stack_.last_entry()) return;
   const OpenTree& list = scene_->trees[stack_.last().tree];
   const uint32_t place = stack_.last().link.index();
   const bool is_cut = list.tree == RegionTrees::kCutInstances;
@@ -81,8 +82,8 @@ Search::Space& Search::inner_space() {
   if (outer.depth > 0) {
     if (outer.depth >= kMaxInstanceDepth)
       throw BadInput("the scene is damaged: its instances are nested too deeply");
-    instance.put_within(outer.instance.id, outer.instance.pose, outer.instance.excess,
-                        is_fine(cast_->ray));
+    instance.put_within(outer.instance.id, outer.instance.pose, outer.instance.excess);
+    instance.bounds = {};
   }
   Space& space = inner_space();
   space.instance = {instance.id, instance.bounds, instance.pose, instance.excess,
@@ -125,7 +126,11 @@ void Search::turn() {
   } else if (tree == OpenTrees::kMoreTrees) {
     const OpenTree& last = scene_->trees[space_->own_tree];
     enter_region(last.site, *last.resident, *last.region, link.index());
-  } else if (tree >= TreeLink::kFirstMember && !scene_->trees.open_member(tree)) {
+  } else if (tree == TreeLink::kNowhere) {
+    return;
+  } else if (scene_->trees.open_member(tree)) {
+    stack_.unpop();
+  } else {
     // Only the map can rank a region that has gone. The hit so far is all that is kept.
     ++scene_->detours;
     space_->gaps.start();

@@ -178,7 +178,7 @@ void Replicator::publish() {
 }
 
 // Replicas of other views stay, so that their artists find them warm. But cold replicas are evicted
-// down to half of the room, because texture pages and the merged tree can use that memory.
+// down to half of the room, because texture pages can use that memory.
 void Replicator::evict() {
   for (const uint32_t region : replica_cache_.needless()) drop(region);
   const ReplicaSize limit = room();

@@ -5,7 +5,7 @@
 namespace ferry {
 namespace {
 
-// Replicas leave an eighth of the spare room to texture pages and the merged tree.
+// Replicas leave an eighth of the spare room to texture pages.
 constexpr uint64_t kSpareShare = 8;
 // A frame of scattered instances uses all the served regions. So the replicas' least share shrinks
 // by a byte for every eight bytes read again, down to an eighth of itself.
@@ -53,9 +53,9 @@ void SceneMemory::divide(Demand demand) {
     entry.page_arrivals = pages_.arrivals();
   }
   demand_ = std::move(demand);
-  // An idle scene's merged tree would keep a busy scene from building its own.
+  // Tops come out of the slack, which has no room for those of idle scenes.
   for (auto& [id, entry] : scenes_) {
-    if (is_idle(id) && !demand_.scenes.empty()) entry.scene->regions.drop_merged_trees();
+    if (is_idle(id) && !demand_.scenes.empty()) entry.scene->regions.drop_top();
   }
   budget_regions();
 }

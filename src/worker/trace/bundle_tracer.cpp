@@ -6,7 +6,7 @@
 namespace ferry {
 namespace {
 
-// If this many rays already wait for regions on disk, the next ray's region is read at once.
+// If this many rays already wait for regions on disk, the most wanted is read at once.
 constexpr size_t kMostWaiting = 4096;
 
 // These check a ray from another worker against the shot.
@@ -57,15 +57,14 @@ BundleTracer::BundleTracer(const LoadedJob& job, WorkerNumber self)
       regions_(scene_->regions),
       visits_(job.scene->index->regions().size()),
       retries_(job.scene->index->regions().size()),
-      caster_(map_, regions_, *this, *this, visits_),
+      caster_(map_, regions_, *this, visits_),
       shader_(*frame_, *this),
       outbox_(frame_->shot) {}
 
 uint64_t BundleTracer::memory() const {
   // The reader of regions and the two counters each have an entry for every region.
   constexpr uint64_t kBytesPerRegion = sizeof(std::shared_ptr<void>) + 2 * sizeof(uint32_t);
-  constexpr uint64_t kCasterBytes = 256 * kKilobyte;
-  return sizeof(*this) + kCasterBytes + kBytesPerRegion * map_.region_count() + paths_.memory() +
+  return sizeof(*this) + caster_.memory() + kBytesPerRegion * map_.region_count() + paths_.memory() +
          landed_.memory() + shadows_.memory() + cast_shadows_.memory() +
          allocated_bytes(landings_) + outbox_.memory();
 }
@@ -77,8 +76,7 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
   held_ = held;
   const uint64_t evictions = regions_.evictions();
   try {
-    const std::shared_ptr<MergedTreeCache> trees = scene_->regions.merged_trees();
-    caster_.set_tree(trees->tree());
+    caster_.set_top(scene_->regions.top());
     for (const Bundle& bundle : bundles) {
       bundle.for_each_share([&](const Ticket& ticket, ByteView records) {
         const Attempt attempt = outbox_.enter(ticket);
@@ -91,19 +89,17 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
     }
     run_waves_of(1);
     serve_waiting(evictions);
+    if (caster_.has_top()) output_.merged_rays = output_.rays;
     output_.visits = visits_.take();
     output_.retries = retries_.take();
-    trees->update(output_.visits, *this);
+    scene_->regions.update_top(output_.visits, caster_.take_detours(), *this);
     output_.runs = outbox_.take();
   } catch (const Error& error) {
     discard_rays();
-    // The tree may hold a region that has moved away, and whose masks have left the disk.
-    if (dynamic_cast<const Failure*>(&error) != nullptr) scene_->regions.drop_merged_trees();
     output_ = lose_turn(bundles, error);
   }
   regions_.let_go();
-  caster_.set_tree(nullptr);
-  output_.merged_rays = caster_.take_merged_rays();
+  caster_.set_top(nullptr);
   caster_.carried().clear();
   return std::exchange(output_, {});
 }
@@ -127,15 +123,13 @@ void BundleTracer::start_paths(Attempt attempt, const PathRange& range) {
       outbox_.forward(attempt, routes_->workers[*abroad], PathRay{.key = key}, Hit{}, Cursor{});
     } else {
       launch(attempt, start_path(*frame_, key));
-      run_waves_of(caster_.wave_size());
+      run_waves_of(RayCaster::kWaveSize);
     }
   }
 }
 
 std::optional<uint32_t> BundleTracer::first_region_if_abroad(const Ray& ray) {
-  const TriangleRay prepared(ray);
-  scout_.start(map_, prepared);
-  const Site site = scout_.next(kInfinity);
+  const Site site = map_.first_site(ray);
   if (site == kNoSite || route_to(site) == self_ || route_to(site) == kNoWorker)
     return std::nullopt;
   return site;
@@ -145,7 +139,7 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
   PathRay path;
   ShadowRay shadow;
   Hit hit;
-  for (ByteReader reader(records); !reader.empty(); run_waves_of(caster_.wave_size())) {
+  for (ByteReader reader(records); !reader.empty(); run_waves_of(RayCaster::kWaveSize)) {
     if (RayRecord::is_shadow(reader)) {
       const Cursor cursor = RayRecord::read(reader, shadow, caster_.carried());
       check(*frame_, shadow.label);
@@ -172,7 +166,7 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
 template <typename Record>
 void BundleTracer::resume(Attempt attempt, const Record& record, const Cast& cast,
                           Wave<Record>& wave) {
-  const Site next = caster_.next_site(cast);
+  const Site next = cast.cursor.site;
   if (next == kNoSite || route_to(next) == self_) return wave.add(attempt, record, cast);
   retries_.count(next);
   forward(attempt, route_to(next), record, cast);
@@ -200,8 +194,12 @@ void BundleTracer::launch(Attempt attempt, const ShadowRay& shadow, const Cursor
 
 // Casts and shades until fewer than `least` paths, and fewer than `least` shadow rays, are left.
 void BundleTracer::run_waves_of(size_t least) {
-  while (paths_.size() + landed_.size() >= least || shadows_.size() >= least) {
+  while (paths_.size() + landed_.size() >= least || shadows_.size() >= least || waiting_.size() >= kMostWaiting) {
     const ScopedActivity doing(Activity::kTracing);
+    if (waiting_.size() >= kMostWaiting) {
+      const auto [region, group] = waiting_.take_largest();
+      admit(region, group);
+    }
     caster_.cast(shadows_.casts, paths_.casts);
     settle_paths();
     settle_shadows();
@@ -226,13 +224,16 @@ void BundleTracer::serve_waiting(uint64_t evictions_before) {
       continue;
     }
     served += group.size();
-    paths_.add(group.paths);
-    landed_.add(group.landed);
-    shadows_.add(group.shadows);
-    admitted_ = region;
+    admit(region, group);
     run_waves_of(1);
-    admitted_.reset();
   }
+}
+
+void BundleTracer::admit(uint32_t region, const WaitingRoom::Group& group) {
+  regions_.admit(region);
+  paths_.add(group.paths);
+  landed_.add(group.landed);
+  shadows_.add(group.shadows);
 }
 
 template <typename Record>
@@ -244,7 +245,7 @@ void BundleTracer::requeue(const Wave<Record>& wave) {
 void BundleTracer::settle_paths() {
   for (size_t i = 0; i < paths_.size(); ++i) {
     const Cast& cast = paths_.casts[i];
-    const Site next = caster_.next_site(cast);
+    const Site next = cast.cursor.site;
     if (next == kNoSite) {
       land(paths_.attempts[i], paths_.records[i], cast.hit);
     } else if (route_to(next) == self_) {
@@ -264,7 +265,7 @@ void BundleTracer::settle_shadows() {
     ShadowRay& shadow = cast_shadows_.records[i];
     const Cast& cast = cast_shadows_.casts[i];
     if (cast.hit.kind == Hit::Kind::kSheets) shadow.met_sheets = true;
-    const Site next = caster_.next_site(cast);
+    const Site next = cast.cursor.site;
     if (next == kNoSite) {
       advance(*frame_, shadow, cast.hit, Sink{*this, attempt});
     } else if (route_to(next) == self_) {
@@ -279,23 +280,20 @@ template <typename Record>
 void BundleTracer::forward(Attempt attempt, WorkerNumber to, const Record& record,
                            const Cast& cast) {
   CarriedInstances& carried = caster_.carried();
-  const bool has_pending = cast.cursor.instances != Cursor::kNoInstances;
-  const RayRecord::Instances instances{
-      carried.instance_of(cast.hit, map_),
-      has_pending ? &carried.pending(cast.cursor.instances) : nullptr};
+  const RayRecord::Instances instances{carried.instance_of(cast.hit, map_), carried.errands_of(cast.cursor)};
   if constexpr (std::is_same_v<Record, PathRay>) {
     outbox_.forward(attempt, to, record, cast.hit, cast.cursor, instances);
   } else {
     outbox_.forward(attempt, to, record, cast.cursor, instances);
   }
-  if (has_pending) carried.remove(cast.cursor.instances);
+  carried.remove_errands_of(cast.cursor);
 }
 
 void BundleTracer::land(Attempt attempt, const PathRay& path, const Hit& hit) {
   const Cast cast = Cast::of_path(path.ray, hit);
   if (hit.is_primitive() && route_to(hit.site) != self_)
     return forward(attempt, route_to(hit.site), path, cast);
-  const bool waits = hit.is_primitive() && must_wait_for(hit.site);
+  const bool waits = hit.is_primitive() && find(hit.site) == nullptr;
   (waits ? waiting_.group_to_join(hit.site).landed : landed_).add(attempt, path, cast);
 }
 
@@ -336,26 +334,12 @@ void BundleTracer::discard_rays() {
   landed_.clear();
   shadows_.clear();
   waiting_ = {};
-  admitted_.reset();
   outbox_.clear();
 }
 
 WorkerNumber BundleTracer::route_to(Site site) const {
   if (site >= map_.region_count()) throw ImpossibleRay("a ray names a region that the scene lacks");
   return routes_->workers[site];
-}
-
-// Whether a ray must be set aside until this local region has been read from disk.
-bool BundleTracer::must_wait_for(uint32_t region) {
-  return !routes_->replicas[region] && !regions_.hold_if_resident(region) && region != admitted_ &&
-         waiting_.size() < kMostWaiting;
-}
-
-const ResidentRegion* BundleTracer::enter(uint32_t region) {
-  const bool is_here = routes_->workers[region] == self_;
-  if (is_here && must_wait_for(region)) return nullptr;
-  visits_.count(region);
-  return is_here ? &resident(region) : nullptr;
 }
 
 const ResidentRegion& BundleTracer::resident(uint32_t region) {

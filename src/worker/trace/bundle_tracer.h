@@ -1,6 +1,6 @@
 #pragma once
 
-#include "render/cast/scene_caster.h"
+#include "render/cast/ray_caster.h"
 #include "render/shade/shade.h"
 #include "worker/trace/tracer.h"
 #include "worker/trace/waves.h"
@@ -16,7 +16,6 @@ namespace ferry {
 // never treated as a miss.
 class BundleTracer final : public Tracer,
                            private ShadingSource,
-                           private RegionGate,
                            private RegionFinder {
  public:
   BundleTracer(const LoadedJob& job, WorkerNumber self);
@@ -41,6 +40,7 @@ class BundleTracer final : public Tracer,
   void launch(Attempt attempt, const PathRay& path, const Cursor& cursor = {});
   void launch(Attempt attempt, const ShadowRay& shadow, const Cursor& cursor);
   void run_waves_of(size_t least);
+  void admit(uint32_t region, const WaitingRoom::Group& group);
   void serve_waiting(uint64_t evictions_before);
   template <typename Record>
   void requeue(const Wave<Record>& wave);
@@ -54,8 +54,6 @@ class BundleTracer final : public Tracer,
   void discard_rays();
 
   WorkerNumber route_to(Site site) const;
-  bool must_wait_for(uint32_t region);
-  const ResidentRegion* enter(uint32_t region) override;
   const ResidentRegion& resident(uint32_t region);
   const ResidentRegion* find(uint32_t region) override;
   SiteGeometry geometry_of(const Hit& hit) override;
@@ -70,8 +68,7 @@ class BundleTracer final : public Tracer,
   RegionCache::Reader regions_;
   VisitCounter visits_;
   VisitCounter retries_;
-  SceneCaster caster_;
-  Itinerary scout_;
+  RayCaster caster_;
   Shader shader_;
 
   const Routes* routes_ = nullptr;
@@ -82,7 +79,6 @@ class BundleTracer final : public Tracer,
   Wave<ShadowRay> shadows_;
   Wave<ShadowRay> cast_shadows_;  // The last wave of those, from which more may come.
   WaitingRoom waiting_;
-  std::optional<uint32_t> admitted_;  // The one region that may now be read from disk.
   TraceOutbox outbox_;
   TraceOutput output_;
 };

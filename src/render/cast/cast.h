@@ -1,0 +1,54 @@
+#pragma once
+
+#include "render/cast/accept.h"
+#include "render/cast/cursor.h"
+#include "render/cast/traits.h"
+
+namespace ferry {
+
+// One ray's search of the scene: the input of a caster, which it updates with the result.
+struct Cast {
+  static Cast of_path(const Ray& ray, const Hit& so_far, Cursor cursor = {}) {
+    return {ray, so_far, cursor, Goal::kClosestHit};
+  }
+  // Sheets of glass do not block it, and only mark its hit: see panes.h.
+  static Cast of_shadow(const ShadowRay& shadow, Cursor cursor = {}) {
+    const Hit::Kind met = shadow.met_sheets ? Hit::Kind::kSheets : Hit::Kind::kNothing;
+    const auto [ray, distance] = shadow.leg();
+    return {ray, {.distance = distance, .kind = met}, cursor, Goal::kAnyHit};
+  }
+  // These two also pass through the objects that the frame's shot hides from such a ray.
+  static Cast of_path(const Frame& frame, const PathRay& path, const Hit& so_far,
+                      Cursor cursor = {}) {
+    Cast cast = of_path(path.ray, so_far, cursor);
+    cast.salt = frame.salt_of(path.key.sample);
+    if (frame.has_ray_traits) cast.traits = traits_of(frame, path);
+    if (path.role == PathRay::Role::kPath) {
+      cast.filter = frame.objects.sight_filter(path.sight(), path.may_fork());
+    } else {
+      cast.filter = frame.objects.shadow_filter(path.retrace.label.blockers);
+    }
+    return cast;
+  }
+  static Cast of_shadow(const Frame& frame, const ShadowRay& shadow, Cursor cursor = {}) {
+    Cast cast = of_shadow(shadow, cursor);
+    cast.salt = frame.salt_of(shadow.key.sample);
+    if (frame.has_ray_traits) cast.traits = traits_of(frame, shadow);
+    cast.filter = frame.objects.shadow_filter(shadow.label.blockers);
+    return cast;
+  }
+
+  Query query() const { return {&ray, filter, &traits, salt, goal}; }
+
+  Ray ray;
+  Hit hit;
+  // On input, where to resume the search, or no site to begin it. On output, where the search had
+  // to stop, or no site if it is complete.
+  Cursor cursor;
+  Goal goal;
+  uint16_t salt = 0;
+  const ObjectFilter* filter = nullptr;  // Null if every object counts.
+  RayTraits traits{};
+};
+
+}  // namespace ferry
