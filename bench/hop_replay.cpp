@@ -36,14 +36,15 @@ struct Trace {
   std::vector<Visit> visits;
 };
 
-class Recorder final : private ShadingSource, private RegionGate {
+class Recorder final : private ShadingSource, private RegionFinder {
  public:
   Recorder(const Frame& frame, const BlobSource& blobs)
       : frame_(frame),
         blobs_(blobs),
         cache_(*frame.scene, blobs, kRegionMemory),
         regions_(cache_),
-        caster_(frame.scene->map(), regions_, *this),
+        counter_(frame.scene->regions().size()),
+        caster_(frame.scene->map(), *this, counter_),
         shader_(frame, *this) {}
 
   std::vector<Visit> record(Pixel pixel, uint32_t sample) {
@@ -64,16 +65,19 @@ class Recorder final : private ShadingSource, private RegionGate {
 
  private:
   Hit follow(Cast cast, Traveller traveller) {
-    traveller_ = traveller;
-    caster_.cast({&cast, 1});
-    return cast.hit;
+    for (at_hand_ = kNoSite;; at_hand_ = cast.cursor.site) {
+      caster_.cast({&cast, 1});
+      if (cast.cursor.site == kNoSite) return cast.hit;
+      visits_.push_back({cast.cursor.site, traveller});
+      if (traveller == Traveller::kNewShadow) traveller = Traveller::kShadow;
+    }
   }
 
-  const ResidentRegion* enter(uint32_t region) override {
-    visits_.push_back({region, traveller_});
-    if (traveller_ == Traveller::kNewShadow) traveller_ = Traveller::kShadow;
-    return &regions_.get(region);
+  // With one region at a time, a ray has to stop for each that it needs.
+  const ResidentRegion* find(uint32_t region) override {
+    return region == at_hand_ ? &regions_.get(region) : nullptr;
   }
+  uint64_t releases() const override { return regions_.releases(); }
 
   SiteGeometry geometry_of(const Hit& hit) override {
     return {hit.site, caster_.carried().instance_of(hit, frame_.scene->map()),
@@ -93,9 +97,10 @@ class Recorder final : private ShadingSource, private RegionGate {
   const BlobSource& blobs_;
   RegionCache cache_;
   RegionCache::Reader regions_;
+  VisitCounter counter_;
   RayCaster caster_;
   Shader shader_;
-  Traveller traveller_ = Traveller::kPath;
+  Site at_hand_ = kNoSite;
   std::vector<Visit> visits_;
   std::vector<uint8_t> page_;
 };

@@ -1,4 +1,4 @@
-// What the merged tree gains on one thread, frame after frame from cold, with its build counted.
+// What a top gains on one thread, frame after frame from cold, with its build counted.
 // A plain tracer and a merging one take turns on the same tiles, so that a busy machine slows both
 // alike, and their sums are compared. A crop stands for one worker's part of a farm's frame.
 //

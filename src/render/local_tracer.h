@@ -48,6 +48,7 @@ class LocalTracer final : private ShadingSource, private RegionFinder {
   void read(std::span<TexelRead> reads) override;
   Texels read_from_disk(const TexelRead& read);
   const ResidentRegion* find(uint32_t region) override;
+  uint64_t releases() const override { return regions_.releases(); }
   void report_visits();
   void trace(uint32_t first, uint32_t end, TileSums& tile);
   void run_wave(TileSums& tile);

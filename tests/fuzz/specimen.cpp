@@ -78,6 +78,7 @@ class LoadingFinder final : public RegionFinder {
  public:
   explicit LoadingFinder(RegionCache& regions) : reader_(regions) {}
   const ResidentRegion* find(uint32_t region) override { return &reader_.get(region); }
+  uint64_t releases() const override { return reader_.releases(); }
 
  private:
   RegionCache::Reader reader_;
@@ -106,15 +107,13 @@ class ResealedPages final : public BlobSource {
   std::map<BlobId, uint64_t> fingerprints_;
 };
 
-// A few dozen paths would never pay for a merged tree, so this reports visits that were not made.
+// A few dozen paths would never pay for a top, so this reports visits that were not made.
 void merge_all(const SceneIndex& scene, RegionCache& regions) {
   std::vector<RegionVisits> visits;
   for (uint32_t region = 0; region < scene.regions().size(); ++region)
     visits.push_back({region, kVisitsToMerge});
   LoadingFinder finder(regions);
-  const std::shared_ptr<MergedTreeCache> trees = regions.merged_trees();
-  trees->update(visits, finder);  // These pay for the expansions,
-  trees->update(visits, finder);  // and these for the top.
+  regions.update_top(visits, kVisitsToMerge, finder);
 }
 
 }  // namespace

@@ -21,7 +21,7 @@ struct Blobs final : BlobSource, BlobSink {
 // A baked scene, and a shot of it.
 struct Specimen {
   // Renders a few dozen pixels, spread over the shot, as a worker would: first region by region in
-  // little memory, and then through a merged tree. A texture's pages pass their checksums here.
+  // little memory, and then through a top. A texture's pages pass their checksums here.
   void trace() const;
 
   Blobs blobs;

@@ -3,7 +3,6 @@
 #include <numeric>
 
 #include "geometry/bvh_builder.h"
-#include "geometry/bvh_walk.h"
 #include "support/hostile_scene.h"
 
 namespace ferry::testing {
@@ -68,29 +67,6 @@ TEST_P(Trees, HoldEveryBoxOnceAndLeadEveryRayToIt) {
   }
 }
 
-TEST_P(Trees, LeadASteppedWalkToEveryBoxWithinAFallingLimit) {
-  Random random(2);
-  BvhWalk walk;
-  for (int number = 0; number < 100; ++number) {
-    const Box& target = boxes_[random.below(boxes_.size())];
-    const SlabRay ray(ray_through(random_direction(random) * 20.0, to_double(target.center())));
-    const float last_limit = ray.cross(target).near;
-    float limit = kInfinity;
-    std::vector<int> visits(boxes_.size());
-    walk.begin_tree(false);
-    for (BvhLink link = walk.pop(); link.bits != BvhWalk::kEnd.bits; link = walk.pop()) {
-      if (!link.is_leaf()) walk.open(cross_children(bvh_.nodes[link.index()], ray, limit));
-      for (uint32_t i = 0; i < link.count(); ++i) ++visits[bvh_.order[link.index() + i]];
-      if (random.chance(0.2f)) walk.cut_at(limit = last_limit);
-    }
-    for (size_t i = 0; i < boxes_.size(); ++i) {
-      const Interval inside = ray.cross(boxes_[i]);
-      ASSERT_LE(visits[i], 1);
-      ASSERT_TRUE(visits[i] == 1 || inside.empty() || inside.near > limit) << "ray " << number;
-    }
-  }
-}
-
 INSTANTIATE_TEST_SUITE_P(
     , Trees,
     ::testing::Combine(::testing::Values(Layout::kScattered, Layout::kIdentical, Layout::kFlat,
@@ -118,33 +94,20 @@ TEST(Bvh, TheUnevenHeuristicDoesNoHarmAmongBoxesThatOverlap) {
   }
   const auto nodes_opened = [&](Heuristic heuristic) {
     const Bvh bvh = build_bvh(boxes, {.leaf_items = 1, .heuristic = heuristic});
-    BvhWalk walk;
     int opened = 0;
     for (const Box& start : std::span(boxes).first(100)) {
-      walk.begin_tree(false);
-      for (BvhLink link = walk.pop(); link.bits != BvhWalk::kEnd.bits; link = walk.pop()) {
-        if (link.is_leaf()) continue;
-        walk.open(
-            cross_children(bvh.nodes[link.index()], SlabRay(Ray{start.center(), {1, 1, 1}}), 0.1f));
-        ++opened;
+      const SlabRay ray(Ray{start.center(), {1, 1, 1}});
+      std::vector<uint32_t> nodes = {0};
+      for (size_t next = 0; next < nodes.size(); ++next, ++opened) {
+        const CrossedChildren crossed = cross_children(bvh.nodes[nodes[next]], ray, 0.1f);
+        for (const int lane : Bits(crossed.mask())) {
+          if (!crossed.link(lane).is_leaf()) nodes.push_back(crossed.link(lane).index());
+        }
       }
     }
     return opened;
   };
   EXPECT_LT(nodes_opened(Heuristic::kUneven), nodes_opened(Heuristic::kPlain) * 5 / 4);
-}
-
-TEST(BvhWalk, GoesFrontToBackAndForgetsWhatLiesBeyondACut) {
-  std::vector<Box> row;
-  for (const float x : {3, 7, 1, 5, 8, 2, 6, 4}) row.push_back({{x, -1, -1}, {x + 0.5f, 1, 1}});
-  const Bvh bvh = build_bvh(row, {.leaf_items = 1});
-  BvhWalk walk;
-  walk.begin_tree(false);
-  walk.open(
-      cross_children(bvh.nodes[walk.pop().index()], SlabRay(Ray{{0, 0, 0}, {1, 0, 0}}), 7.5f));
-  walk.cut_at(5.5f);
-  for (const float x : {1, 2, 3, 4, 5}) EXPECT_EQ(row[bvh.order[walk.pop().index()]].lower.x, x);
-  EXPECT_EQ(walk.pop().bits, BvhWalk::kEnd.bits);
 }
 
 TEST(Bvh, TheCoverOfAFloorAndAWallLeavesOutTheAirBetween) {

@@ -3,10 +3,9 @@
 #include "base/formats.h"
 #include "base/system/file.h"
 #include "base/units.h"
-#include "scene/itinerary.h"
+#include "render/cast/ray_caster.h"
 #include "scene/region_cache.h"
 #include "support/hostile_scene.h"
-#include "support/site_intersect.h"
 
 // A checksum catches damage first. These are for a blob that is wrong under a right checksum.
 namespace ferry::testing {
@@ -35,15 +34,25 @@ void try_damage(const Bytes& blob, Use use) {
   EXPECT_GT(refusals, 100);
 }
 
+struct OneRegion final : RegionFinder {
+  explicit OneRegion(const ResidentRegion& only) : region(only) {}
+  const ResidentRegion* find(uint32_t /*region*/) override { return &region; }
+  uint64_t releases() const override { return 0; }
+
+  const ResidentRegion& region;
+};
+
 TEST(DamagedBlob, OfARegionIsRefusedOrHarmless) {
   const BakedScene scene({{lumpy_ball(1, 8)}}, {});
   Random random(2);
   try_damage(scene.read(scene.index()->regions()[0].blob), [&](const Bytes& blob) {
     const ResidentRegion region(blob, {}, "the-blob");
-    for (int number = 0; number < 100; ++number) {
-      Hit hit;
-      intersect(0, region, TriangleRay(ray_through({}, random_direction(random))), hit);
-    }
+    OneRegion finder(region);
+    VisitCounter visits(1);
+    std::vector<Cast> casts(100);
+    for (Cast& cast : casts)
+      cast = Cast::of_path(ray_through({}, random_direction(random)), {}, {.site = 0});
+    RayCaster(scene.index()->map(), finder, visits).cast(casts);
   });
 }
 
@@ -95,13 +104,12 @@ TEST(DamagedBlob, OfTheIndexIsRefusedOrHarmless) {
   Random random(2);
   try_damage({whole.begin(), whole.end()}, [&](const Bytes& blob) {
     const SceneIndex index(blob, "the-blob");
-    Itinerary itinerary;
     for (int number = 0; number < 30; ++number) {
-      const TriangleRay ray(ray_through({}, random_direction(random)));
-      itinerary.start(index.map(), ray);
-      for (Site site; (site = itinerary.next(kInfinity)) != kNoSite;) {
-        ASSERT_LT(site, index.regions().size());
-      }
+      const SlabRay ray(ray_through({}, random_direction(random)));
+      index.map().for_each_box(SceneMap::kWorld, ray, kInfinity, [&](Site site, float) {
+        EXPECT_LT(site, index.regions().size());
+        return kInfinity;
+      });
     }
   });
 }

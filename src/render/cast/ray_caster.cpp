@@ -38,15 +38,15 @@ class Round {
 
 }  // namespace
 
-RayCaster::RayCaster(const SceneMap& map, const RegionCache::Reader& reader, RegionFinder& regions,
+RayCaster::RayCaster(const SceneMap& map, RegionFinder& regions,
                      VisitCounter& visits)
-    : reader_(reader), scene_{map, regions, visits}, searches_(new Search[kRaysAtOnce]) {
+    : scene_{map, regions, visits}, searches_(new Search[kRaysAtOnce]) {
   for (size_t slot = 0; slot < kRaysAtOnce; ++slot) searches_[slot].join(scene_, slot);
 }
 
 [[gnu::flatten]] void RayCaster::cast(std::span<Cast> casts, std::span<Cast> more) {
-  if (releases_ != reader_.releases()) scene_.trees.close_members();
-  releases_ = reader_.releases();
+  if (releases_ != scene_.regions.releases()) scene_.trees.close_members();
+  releases_ = scene_.regions.releases();
   const OpenTree* const trees = scene_.trees.zero();
   TriangleTests triangle_tests;
   std::array<Round, 2> rounds;

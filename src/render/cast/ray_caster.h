@@ -3,7 +3,6 @@
 #include "render/cast/cast_meter.h"
 #include "render/cast/intersect.h"
 #include "render/cast/search.h"
-#include "scene/region_cache.h"
 
 namespace ferry {
 
@@ -21,10 +20,8 @@ class RayCaster {
   // that what they hit is still cached for shading.
   static constexpr size_t kWaveSize = 512;
 
-  // What `regions` finds must stay valid until `reader` is released. The caster counts in `visits`
-  // the regions that rays stop for, and about as many as they search.
-  RayCaster(const SceneMap& map, const RegionCache::Reader& reader, RegionFinder& regions,
-            VisitCounter& visits);
+  // It counts in `visits` the regions that rays stop for, and about as many as they search.
+  RayCaster(const SceneMap& map, RegionFinder& regions, VisitCounter& visits);
 
   // Casts the rays of both spans. The last few rays of a call are the slowest, so pass all that
   // there are. Throws ImpossibleRay if a cursor does not fit the scene, and whatever reading a mask
@@ -49,8 +46,7 @@ class RayCaster {
  private:
   void sample_visit(size_t slots);
 
-  const RegionCache::Reader& reader_;
-  uint64_t releases_ = 0;  // The reader's, at the last cast.
+  uint64_t releases_ = 0;  // The finder's, at the last cast.
   SearchedScene scene_;
   std::unique_ptr<Search[]> searches_;
   std::array<Site, 16> sampled_sites_{};  // Some that the ray in the first slot has been counted in.

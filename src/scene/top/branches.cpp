@@ -68,9 +68,8 @@ void open_branches(const Region& region, int32_t first_tree, uint32_t count,
         pending.push({box.half_area(), {box, {node.link(lane), parent.to.tree}}, tree});
     }
   };
-  const Vec3f far = Vec3f{1, 1, 1} * kInfinity;
   for (const int tree : Bits(RegionTrees::mask(region)))
-    open({in_range({-far, far}), {.tree = first_tree++}}, tree);
+    open({in_range(Box::everything()), {.tree = first_tree++}}, tree);
 
   const size_t end = opened.size() + count;
   while (!pending.empty()) {

@@ -57,7 +57,7 @@ BundleTracer::BundleTracer(const LoadedJob& job, WorkerNumber self)
       regions_(scene_->regions),
       visits_(job.scene->index->regions().size()),
       retries_(job.scene->index->regions().size()),
-      caster_(map_, regions_, *this, visits_),
+      caster_(map_, *this, visits_),
       shader_(*frame_, *this),
       outbox_(frame_->shot) {}
 

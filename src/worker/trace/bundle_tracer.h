@@ -56,6 +56,7 @@ class BundleTracer final : public Tracer,
   WorkerNumber route_to(Site site) const;
   const ResidentRegion& resident(uint32_t region);
   const ResidentRegion* find(uint32_t region) override;
+  uint64_t releases() const override { return regions_.releases(); }
   SiteGeometry geometry_of(const Hit& hit) override;
   void release_geometry() override { regions_.release(); }
   void read(std::span<TexelRead> reads) override;

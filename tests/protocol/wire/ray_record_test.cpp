@@ -150,25 +150,11 @@ TEST(RayRecord, RefusesAPartThatNoRayHas) {
   }
 }
 
-TEST(RayRecord, NeverRoundsACursorUp) {
-  for (const float clear : {0.f, 1.f, 1.9999f, 3e38f}) {
-    Bytes records;
-    RayRecord::write(records, ShadowRay{}, {5, clear});
-    CarriedInstances carried;
-    ByteReader reader(records);
-    ShadowRay shadow;
-    const Cursor cursor = RayRecord::read(reader, shadow, carried);
-    EXPECT_LE(cursor.clear, clear);
-    EXPECT_GE(cursor.clear, clear * 0.99f);
-    EXPECT_TRUE(reader.empty());
-  }
-}
-
-TEST(RayRecord, SaysExactlyHowFarALongItineraryHasGot) {
-  const Cursor cursor{5, 2, 1.2345678f};
+TEST(RayRecord, SaysExactlyHowFarARayHasGot) {
+  const Cursor cursor{5, 1.2345678f};
   Bytes records;
   RayRecord::write(records, ShadowRay{.distance = kInfinity}, cursor);
-  EXPECT_EQ(records.size(), 51);
+  EXPECT_EQ(records.size(), 49);
   CarriedInstances carried;
   ByteReader reader(records);
   ShadowRay shadow;
@@ -180,15 +166,19 @@ TEST(RayRecord, CarriesTheInstancesOfARayToAnotherTracer) {
     EXPECT_EQ(std::tuple(a.id, bits_of(a.bounds), bits_of(a.pose)),
               std::tuple(b.id, bits_of(b.bounds), bits_of(b.pose)));
   };
-  const auto instance = with_random_bits<CarriedInstance>(5);
-  PendingInstances pending{.count = 2, .rest = {1.5f, 7}};
-  for (uint32_t i = 0; i < pending.count; ++i)
-    pending.slots[i] = {with_random_bits<CarriedInstance>(6 + i), 70'000 + i, 1.25f};
+  auto instance = with_random_bits<CarriedInstance>(5);
+  instance.bounds = {{1, 2, 3}, {4, 5, 6}};
+  CarriedInstance nested = with_random_bits<CarriedInstance>(6);
+  nested.bounds = {};
+  const Errands errands = {{.site = 70'000, .entry = 1.25f, .depth = 1, .instance = instance},
+                           {.site = 5, .clear = 2, .entry = 1.5f, .place = 7},
+                           {.site = 6, .depth = 3, .inside = {1, 4}, .instance = nested}};
   Bytes records;
   RayRecord::write(records, {.bounce = 1},
                    {7, 1, 0, 9, 100'000, 3, Hit::Kind::kPrimitive, 0, Hit::Placement::kCarried},
-                   {.site = 5, .clear = kInfinity, .own_instance = 11}, {&instance, &pending});
-  EXPECT_EQ(records.size(), 68 + 2 + 88 + 8 + 8 + 2 * 96 + 3 * sizeof(instance.excess));
+                   {.site = 5, .clear = kInfinity, .own_instance = 11}, {&instance, errands});
+  EXPECT_EQ(records.size(), 68 + 101 + 98 + 17 + 82 + 3 * sizeof(instance.excess));
+  EXPECT_EQ(RayRecord::measure(records, 1).bytes, records.size());
 
   CarriedInstances carried;
   carried.add(CarriedInstance{});
@@ -199,34 +189,45 @@ TEST(RayRecord, CarriesTheInstancesOfARayToAnotherTracer) {
   EXPECT_EQ(cursor.own_instance, 11);
   const SceneIndex scene(encode_index({{{{.prototype = 1, .boxes = {{{}, {}}}}}}, {}, {{}}}), "a");
   expect_equal(*carried.instance_of(hit, scene.map()), instance);
-  const PendingInstances& read = carried.pending(cursor.instances);
-  EXPECT_EQ(read.rest, pending.rest);
-  ASSERT_EQ(read.count, 2);
-  for (uint32_t i = 0; i < read.count; ++i) {
-    expect_equal(read.slots[i].instance, pending.slots[i].instance);
-    EXPECT_EQ(std::pair(read.slots[i].part, read.slots[i].entry), std::pair(70'000 + i, 1.25f));
+  const std::span<const Errand> read = carried.errands_of(cursor);
+  ASSERT_EQ(read.size(), errands.size());
+  const auto numbers = [](const Errand& e) {
+    return std::tuple(e.site, e.clear, e.entry, e.place, e.depth, e.inside.near, e.inside.far);
+  };
+  for (size_t i = 0; i < read.size(); ++i) {
+    expect_equal(read[i].instance, errands[i].instance);
+    EXPECT_EQ(numbers(read[i]), numbers(errands[i]));
   }
   records.pop_back();
   EXPECT_THROW(RayRecord::measure(records, 1), BadInput);
 }
 
+TEST(RayRecord, RefusesMoreErrandsThanARayCanHave) {
+  Bytes records;
+  RayRecord::write(records, ShadowRay{}, {5}, {nullptr, Errands(Errand::kMost + 1)});
+  CarriedInstances carried;
+  ByteReader reader(records);
+  ShadowRay shadow;
+  EXPECT_THROW(RayRecord::read(reader, shadow, carried), ImpossibleRay);
+}
+
 TEST(RayRecord, CarriesTheExcessOfAFineRayAndOfItsInstances) {
-  PendingInstances pending{.count = 1};
-  pending.slots[0] = {with_random_bits<CarriedInstance>(6), 3, 1.25f};
+  Errands errands = {{.site = 3, .depth = 1, .instance = with_random_bits<CarriedInstance>(6)}};
+  errands[0].instance.bounds = {};
   // The first starts on a float, and must still be fine when it is read.
   for (const Vec3d start : {Vec3d{1, 2, 3}, Vec3d{500'000.3, 4'000'000.1, 0}}) {
     const ShadowRay shadow{.ray = ray_from(start, Vec3f{0, 1, 0}, true), .distance = kInfinity};
     Bytes records;
-    RayRecord::write(records, shadow, {5, kInfinity}, {nullptr, &pending});
-    EXPECT_EQ(records.size(), 45 + 1 + 12 + 2 + 96 + 12);
+    RayRecord::write(records, shadow, {5, kInfinity}, {nullptr, errands});
+    EXPECT_EQ(records.size(), 45 + 1 + 12 + 82 + 12);
     CarriedInstances carried;
     ByteReader reader(records);
     ShadowRay read;
     const Cursor cursor = RayRecord::read(reader, read, carried);
     EXPECT_TRUE(is_fine(read.ray));
     EXPECT_EQ(bits_of(read.ray), bits_of(shadow.ray));
-    EXPECT_EQ(bits_of(carried.pending(cursor.instances).slots[0].instance.excess),
-              bits_of(pending.slots[0].instance.excess));
+    EXPECT_EQ(bits_of(carried.errands_of(cursor)[0].instance.excess),
+              bits_of(errands[0].instance.excess));
   }
 }
 

@@ -6,7 +6,7 @@
 #include "brute_force.h"
 #include "render/local_tracer.h"
 #include "support/hostile_scene.h"
-#include "support/site_intersect.h"
+#include "support/casting_machine.h"
 
 namespace ferry::testing {
 namespace {
@@ -17,7 +17,6 @@ class Traced {
       : scene_(source, cut),
         frame_(scene_.index(), {}, {}),
         regions_(*scene_.index(), scene_, kGigabyte),
-        reader_(regions_),
         tracer_(frame_, scene_, regions_, pages_) {}
 
   size_t region_count() const { return scene_.index()->regions().size(); }
@@ -32,10 +31,12 @@ class Traced {
 
   // Without the map: every site, from the last to the first. No prototype may be cut.
   Hit closest_of_all_sites(const Ray& ray) {
-    Hit hit;
-    for (Site next = region_count(); next-- > 0;)
-      intersect(next, reader_.get(next), TriangleRay(ray), hit);
-    return hit;
+    Cast cast = Cast::of_path(ray, {});
+    for (Site next = region_count(); next-- > 0;) {
+      cast.cursor = {next};
+      machine_.caster.cast({&cast, 1});
+    }
+    return cast.hit;
   }
   bool has_parts() const { return scene_.index()->map().is_part(region_count() - 1); }
 
@@ -43,7 +44,7 @@ class Traced {
   BakedScene scene_;
   Frame frame_;
   RegionCache regions_;
-  RegionCache::Reader reader_;
+  CastingMachine machine_{scene_};
   PageCache pages_{0};
   LocalTracer tracer_;
 };

@@ -3,70 +3,71 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <set>
 
 #include "base/units.h"
 #include "brute_force.h"
+#include "support/casting_machine.h"
 #include "support/hostile_scene.h"
 
 namespace ferry::testing {
 namespace {
 
-// Holds the regions whose number leaves one remainder, or all of them.
-class Machine final : private RegionGate {
+// Machines that each hold the regions whose number leaves one remainder, and replicas of some more.
+class Farm {
  public:
-  Machine(const BakedScene& scene, uint64_t budget, uint32_t number = 0, uint32_t machines = 1)
-      : map_(scene.index()->map()),
-        cache_(*scene.index(), scene, budget),
-        reader_(cache_),
-        caster_(scene.index()->map(), reader_, *this),
-        number_(number),
-        machines_(machines) {}
-
-  void cast(std::span<Cast> casts) { caster_.cast(casts); }
-  // As a worker does when it forwards a ray.
-  void send(Cast& cast, Machine& to) {
-    CarriedInstances& carried = caster_.carried();
-    if (const CarriedInstance* instance =
-            cast.goal == Goal::kClosestHit ? carried.instance_of(cast.hit, map_) : nullptr)
-      cast.hit.instance = to.caster_.carried().add(CarriedInstance(*instance));
-    if (cast.cursor.instances != Cursor::kNoInstances)
-      cast.cursor.instances =
-          to.caster_.carried().add(PendingInstances(carried.pending(cast.cursor.instances)));
-  }
-  // Makes each ray start in an instance: the one that it hits, or else that which the last one hit.
-  size_t start_in_instances(std::span<Cast> casts, Machine& whole) {
-    std::vector<Cast> probes;
-    for (const Cast& cast : casts) probes.push_back(Cast::of_path(cast.ray, {}));
-    whole.cast(probes);
-    const Hit* last = nullptr;
-    size_t count = 0;
-    for (size_t i = 0; i < casts.size(); ++i) {
-      const CarriedInstances& found = whole.caster_.carried();
-      if (found.instance_of(probes[i].hit, map_) != nullptr) last = &probes[i].hit;
-      if (last == nullptr) continue;
-      casts[i].cursor = caster_.start_in_instance(*found.instance_of(*last, map_), last->site);
-      ++count;
+  Farm(const BakedScene& scene, uint32_t size, float replicas, bool has_tops) {
+    for (uint32_t number = 0; number < size; ++number) {
+      const auto holds = [=](Site site) {
+        return site % size == number || unit_float(hash_of(site, number)) < replicas;
+      };
+      machines_.emplace_back(scene, holds);
+      if (has_tops) machines_.back().build_top(holds, 20);
     }
-    return count;
   }
-  Site next_site(const Cast& cast) const { return caster_.next_site(cast); }
-  size_t visits() const { return visits_; }
+
+  CastingMachine& first() { return machines_[0]; }
+  // Returns the sites that each ray stopped for.
+  std::vector<std::vector<Site>> cast(std::span<Cast> casts) {
+    first().caster.cast(casts);
+    std::vector<std::vector<Site>> stops;
+    for (Cast& cast : casts) {
+      std::vector<Site>& own = stops.emplace_back();
+      for (CastingMachine* at = &first(); cast.cursor.site != kNoSite && own.size() < 100'000;) {
+        own.push_back(cast.cursor.site);
+        CastingMachine& holder = machines_[cast.cursor.site % machines_.size()];
+        EXPECT_NE(&holder, at);
+        most_errands = max(most_errands, at->caster.carried().errands_of(cast.cursor).size());
+        std::exchange(at, &holder)->send(cast, holder);
+        holder.caster.cast({&cast, 1});
+      }
+    }
+    return stops;
+  }
+
+  size_t most_errands = 0;
 
  private:
-  const ResidentRegion* enter(uint32_t region) override {
-    if (region % machines_ != number_) return nullptr;
-    ++visits_;
-    return &reader_.get(region);
-  }
-
-  const SceneMap& map_;
-  RegionCache cache_;
-  RegionCache::Reader reader_;
-  RayCaster caster_;
-  uint32_t number_;
-  uint32_t machines_;
-  size_t visits_ = 0;
+  std::deque<CastingMachine> machines_;
 };
+
+// Makes each ray start in an instance: the one that it hits, or else that which the last one hit.
+size_t start_in_instances(std::span<Cast> casts, RayCaster& caster, const BakedScene& scene) {
+  std::vector<Cast> probes;
+  for (const Cast& cast : casts) probes.push_back(Cast::of_path(cast.ray, {}));
+  CastingMachine whole(scene);
+  whole.caster.cast(probes);
+  const CarriedInstances& found = whole.caster.carried();
+  const Hit* last = nullptr;
+  size_t count = 0;
+  for (size_t i = 0; i < casts.size(); ++i) {
+    if (found.instance_of(probes[i].hit, whole.map) != nullptr) last = &probes[i].hit;
+    if (last == nullptr) continue;
+    casts[i].cursor = caster.start_in_instance(*found.instance_of(*last, whole.map), last->site);
+    ++count;
+  }
+  return count;
+}
 
 // Path rays, and shadow rays that end at their closest hit or just beyond it, all mixed.
 class RaysTogether : public ::testing::TestWithParam<Cut> {
@@ -106,67 +107,104 @@ class RaysTogether : public ::testing::TestWithParam<Cut> {
 };
 
 TEST_P(RaysTogether, EqualBruteForceEvenWhileRegionsAreEvicted) {
-  for (const uint64_t budget : {kGigabyte, 8 * kKilobyte}) {
-    std::vector<Cast> outcomes = casts_;
-    Machine(scene_, budget).cast(outcomes);
-    check(outcomes);
+  CastingMachine machine(scene_);
+  std::vector<Cast> outcomes = casts_;
+  machine.caster.cast(outcomes);
+  check(outcomes);
+
+  machine.build_top(CastingMachine::all, 20);
+  outcomes = casts_;
+  for (Cast& cast : outcomes) {
+    do {
+      machine.hold([only = cast.cursor.site](Site site) { return site == only; });
+      machine.caster.cast({&cast, 1});
+    } while (cast.cursor.site != kNoSite);
   }
+  check(outcomes);
 }
 
 TEST_P(RaysTogether, GoToTheHolderOfEachRegionThatTheyNeed) {
-  for (const auto& [budget, starts_in_instance] :
-       {std::pair(kGigabyte, false), {2 * kKilobyte, false}, {kGigabyte, true}}) {
-    constexpr uint32_t kMachines = 5;
-    std::deque<Machine> machines;
-    for (uint32_t number = 0; number < kMachines; ++number)
-      machines.emplace_back(scene_, budget, number, kMachines);
-    std::vector<Cast> outcomes = casts_;
-    if (starts_in_instance) {
-      Machine whole(scene_, kGigabyte);
-      EXPECT_EQ(machines[0].start_in_instances(outcomes, whole) > 2000, GetParam().cuts_prototypes);
-    }
-    machines[0].cast(outcomes);
-    for (Cast& cast : outcomes) {
-      for (Machine* at = &machines[0]; cast.cursor.site != kNoSite;) {
-        Machine& holder = machines[at->next_site(cast) % kMachines];
-        ASSERT_NE(&holder, at);
-        std::exchange(at, &holder)->send(cast, holder);
-        holder.cast({&cast, 1});
+  for (const float replicas : {0.0f, 0.6f}) {
+    for (const bool has_tops : {false, true}) {
+      for (const bool starts_in_instance : {false, true}) {
+        Farm farm(scene_, 5, replicas, has_tops);
+        std::vector<Cast> outcomes = casts_;
+        if (starts_in_instance) {
+          EXPECT_EQ(start_in_instances(outcomes, farm.first().caster, scene_) > 2000,
+                    GetParam().cuts_prototypes);
+        }
+        farm.cast(outcomes);
+        check(outcomes);
       }
     }
-    check(outcomes);
   }
 }
 
 // Among cut prototypes a ray may search a part early, and may return to a region for its instances.
 using RaysAmongWholePrototypes = RaysTogether;
 
-TEST_P(RaysAmongWholePrototypes, PassBetweenMachinesAndVisitNoSiteTwice) {
-  Machine whole(scene_, kGigabyte);
-  std::vector<Cast> outcomes = casts_;
-  whole.cast(outcomes);
-
-  std::array<Machine, 2> halves = {Machine(scene_, kGigabyte, 0, 2),
-                                   Machine(scene_, kGigabyte, 1, 2)};
-  outcomes = casts_;
-  halves[0].cast(outcomes);
-  for (Cast& cast : outcomes) {
-    for (uint32_t hops = 1; cast.cursor.site != kNoSite && hops < 1000; ++hops) {
-      halves[hops % 2].cast({&cast, 1});
+TEST_P(RaysAmongWholePrototypes, StopForNoSiteTwiceAndForNoneBehindTheirHits) {
+  for (const bool has_tops : {false, true}) {
+    std::vector<Cast> outcomes = casts_;
+    const auto stops = Farm(scene_, 7, 0, has_tops).cast(outcomes);
+    check(outcomes);
+    size_t all = 0;
+    size_t needless = 0;
+    for (size_t i = 0; i < casts_.size(); ++i) {
+      std::set<Site> needed;
+      const float limit = casts_[i].goal == Goal::kAnyHit ? casts_[i].hit.distance : closest_[i].distance;
+      scene_.index()->map().for_each_box(SceneMap::kWorld, SlabRay(casts_[i].ray), limit,
+                                         [&](Site site, float) {
+                                           needed.insert(site);
+                                           return kInfinity;
+                                         });
+      all += stops[i].size();
+      for (const Site site : stops[i]) needless += 1 - needed.erase(site);
     }
+    // A top leads past some of the map's nodes, and so may find a box that sticks out of one.
+    EXPECT_LE(needless, has_tops ? all / 50 : 0);
   }
-  check(outcomes);
-  EXPECT_EQ(halves[0].visits() + halves[1].visits(), whole.visits());
 }
 
 TEST_P(RaysTogether, SurviveACursorThatIsNotOnItsWay) {
-  Machine machine(scene_, kGigabyte);
+  CastingMachine machine(scene_);
   std::vector<Cast> outcomes = casts_;
   outcomes[100].cursor.site = scene_.index()->map().region_count();
-  EXPECT_THROW(machine.cast(outcomes), Failure);
+  EXPECT_THROW(machine.caster.cast(outcomes), Failure);
   outcomes = casts_;
-  machine.cast(outcomes);
+  machine.caster.cast(outcomes);
   check(outcomes);
+}
+
+// Hundreds of sparse instances in one spot, of which many have just the same bounds.
+TEST(RaysInAThicket, CarryFewErrandsAndStillFindTheirHits) {
+  Random random(9);
+  SourceScene source;
+  for (uint64_t id = 1; id <= 12; ++id) {
+    source.prototypes[1 + id % 3].push_back(transformed(
+        cube(id), Transform::translate(random_direction(random)) * Transform::scale({0.02, 0.02, 0.02})));
+  }
+  for (uint64_t id = 1; id <= 300; ++id) {
+    const Vec3d place = id % 4 == 0 ? Vec3d{} : random_direction(random);
+    source.placements.push_back({id, 1 + id % 3, Transform::translate(place)});
+  }
+  const BakedScene scene(source, {2 * kKilobyte, true});
+  const BruteForce brute_force(source);
+  for (const float replicas : {0.0f, 0.5f}) {
+    std::vector<Cast> casts(300);
+    for (Cast& cast : casts) {
+      const Vec3d origin = random_direction(random) * double{random.uniform(0, 4)};
+      cast = Cast::of_path(ray_through(origin, random_direction(random)), {});
+    }
+    Farm farm(scene, 11, replicas, true);
+    farm.cast(casts);
+    EXPECT_EQ(farm.most_errands, Errand::kMostByChoice + 1);
+    for (const Cast& cast : casts) {
+      const BruteForce::Closest closest = brute_force.closest(cast.ray);
+      ASSERT_EQ(cast.cursor.site, kNoSite);
+      ASSERT_EQ(std::pair(cast.hit.distance, cast.hit.id), std::pair(closest.distance, closest.id));
+    }
+  }
 }
 
 std::string name_of(const ::testing::TestParamInfo<Cut>& cut) {

@@ -82,11 +82,11 @@ TEST(BundleTracer, ReadsARegionForManyRaysAtOnceWhenFewFit) {
   EXPECT_LT(cramped.reads, 20 * roomy.reads);
 }
 
-TEST(BundleTracer, MergesHotRegionsOnlyInSpareMemoryAndKeepsItsSums) {
+TEST(BundleTracer, NeedsNoSpareMemoryForATopAndKeepsItsSums) {
   const LoneWorker roomy(100, 64);
   const LoneWorker full(1, 64);
   EXPECT_GT(roomy.merged_rays, roomy.rays / 2);
-  EXPECT_EQ(full.merged_rays, 0);
+  EXPECT_GT(full.merged_rays, full.rays / 2);
   EXPECT_EQ(roomy.rays, full.rays);
   EXPECT_TRUE(roomy.sums() == full.sums());
 }

@@ -6,77 +6,51 @@
 #include "bake/placed_mesh.h"
 #include "base/units.h"
 #include "render/local_tracer.h"
+#include "support/casting_machine.h"
 #include "support/hostile_scene.h"
 
 namespace ferry::testing {
 namespace {
 
-// Casts rays with a merged tree over chosen regions. RayCaster can have every region, but the tree
-// is told that some have left memory.
-class Machine final : private RegionGate, private RegionFinder {
+// Casts rays through a top over chosen regions, of which some may have left memory.
+class Machine {
  public:
-  explicit Machine(const BakedScene& scene)
-      : map_(scene.index()->map()),
-        cache_(*scene.index(), scene, kGigabyte),
-        reader_(cache_),
-        visits_(map_.region_count()),
-        is_gone_(map_.region_count()) {
-    caster_.emplace(map_, reader_, gate(), finder(), visits_);
-  }
+  explicit Machine(const BakedScene& scene) : own_(scene), is_gone_(own_.map.region_count()) {}
 
   void merge(float share, uint32_t branches, float share_gone, Random& random) {
-    const auto arena = std::make_shared<TreeArena>(64 * kMegabyte, [](uint64_t) { return true; });
-    std::vector<MergedTree::Member> members;
-    for (uint32_t region = 0; region < map_.region_count(); ++region) {
-      is_gone_[region] = random.chance(share_gone);
-      if (!random.chance(share)) continue;
-      const ResidentRegion& resident = reader_.get(region);
-      Expansion::Prototypes prototypes;
-      for (const StoredInstance& instance : resident.geometry().instances) {
-        prototypes[instance.prototype] =
-            Expansion::of_prototype(*arena, resident.prototype(instance.prototype));
-      }
-      members.push_back(
-          {region, Expansion::of_region(*arena, map_, region, resident.geometry(), prototypes),
-           branches});
-    }
-    // A new caster has not yet judged any tree, and so will use this one.
-    caster_.emplace(map_, reader_, gate(), finder(), visits_);
-    caster_->set_tree(MergedTree::build(map_, arena, std::move(members)));
+    own_.build_top([&](Site) { return random.chance(share); }, branches);
+    for (auto&& is_gone : is_gone_) is_gone = random.chance(share_gone);
   }
 
+  // A region that has gone comes back only for a ray that has stopped for it.
   std::vector<Cast> cast(std::vector<Cast> casts) {
-    caster_->cast(casts);
+    own_.hold([this](Site site) { return !is_gone_[site]; });
+    own_.caster.cast(casts);
+    for (Cast& cast : casts) {
+      while (cast.cursor.site != kNoSite) {
+        own_.hold([this, next = cast.cursor.site](Site site) { return site == next || !is_gone_[site]; });
+        own_.caster.cast({&cast, 1});
+      }
+    }
     return casts;
   }
-  SceneCaster& caster() { return *caster_; }
+  RayCaster& caster() { return own_.caster; }
 
   // What shading would read for the hit.
   std::pair<Corners, Vec3f> corners_and_position(const Hit& hit) {
-    const SiteGeometry site{hit.site, caster_->carried().instance_of(hit, map_),
-                            reader_.get(hit.site)};
+    const SiteGeometry site{hit.site, caster().carried().instance_of(hit, own_.map),
+                            own_.region(hit.site)};
     const HitPrimitive found(site, hit);
     return {found.region->corners(found.as<Triangles>()),
             found.pose != nullptr ? found.pose->position : Vec3f{}};
   }
   Vec2f last_uv(const Hit& hit) {
-    const HitPrimitive found({hit.site, nullptr, reader_.get(hit.site)}, hit);
+    const HitPrimitive found({hit.site, nullptr, own_.region(hit.site)}, hit);
     return found.region->corner_uvs(found.as<Triangles>(), 0).back();
   }
 
  private:
-  RegionGate& gate() { return *this; }
-  RegionFinder& finder() { return *this; }
-  const ResidentRegion* enter(uint32_t region) override { return &reader_.get(region); }
-  const ResidentRegion* find(uint32_t region) override {
-    return is_gone_[region] ? nullptr : &reader_.get(region);
-  }
-
-  const SceneMap& map_;
-  RegionCache cache_;
-  RegionCache::Reader reader_;
-  VisitCounter visits_;
-  std::optional<SceneCaster> caster_;
+  CastingMachine own_;
   std::vector<bool> is_gone_;
 };
 
@@ -139,11 +113,11 @@ class MergedHits : public ::testing::TestWithParam<Setting> {
   std::vector<Cast> closest_;
 };
 
-TEST_P(MergedHits, ComeFromTheTreeAloneWhenEveryRegionIsMerged) {
+TEST_P(MergedHits, NeedNoMapWhenEveryRegionIsMerged) {
   for (const uint32_t branches : {1, 20, 100'000}) {
     machine_.merge(1, branches, 0, random_);
     check(machine_.cast(casts_));
-    EXPECT_EQ(machine_.caster().take_merged_rays(), casts_.size());
+    EXPECT_EQ(machine_.caster().take_detours(), 0);
   }
 }
 
@@ -152,15 +126,6 @@ TEST_P(MergedHits, EqualThePlainOnesWhicheverRegionsAreMerged) {
     machine_.merge(share, 1 + random_.below(60), 0, random_);
     check(machine_.cast(casts_));
   }
-  EXPECT_GT(machine_.caster().take_merged_rays(), casts_.size() / 10);
-}
-
-TEST_P(MergedHits, GoWithoutATreeThatLeavesMostRaysUnfinished) {
-  machine_.merge(0.3f, 20, 1, random_);
-  check(machine_.cast(casts_));
-  EXPECT_GT(machine_.caster().take_merged_rays(), 0);
-  check(machine_.cast(casts_));
-  EXPECT_EQ(machine_.caster().take_merged_rays(), 0);
 }
 
 TEST_P(MergedHits, EqualThePlainOnesWhenMergedRegionsHaveLeftMemory) {
