@@ -41,7 +41,7 @@ uint64_t RegionBuilder::expected_bytes() const {
   constexpr uint64_t kFraming = 160;
   constexpr uint64_t kPrimitivesPerNode = 24;
   constexpr uint64_t kInstancesPerNode = 3;
-  uint64_t bytes = kFraming + bytes_of_records(draft_.contents);
+  uint64_t bytes = kFraming + draft_.bytes();
   for (const std::vector<Box>& boxes : boxes_)
     bytes += divide_up(boxes.size(), kPrimitivesPerNode) * sizeof(BvhNode);
   for (const size_t count : {whole_.all.size(), cut_.all.size()}) {

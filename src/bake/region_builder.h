@@ -41,7 +41,7 @@ class RegionBuilder {
 
   RegionBuilder(const Items& items, std::span<const ItemPiece> pieces, const BakeContext& context);
 
-  // Exact, but for a guess at the BVH.
+  // Its size before packing, which saves about a third, with a guess at the BVH.
   uint64_t expected_bytes() const;
   RegionSummary store() &&;
 

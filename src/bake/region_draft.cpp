@@ -37,6 +37,12 @@ bool RegionDraft::needs_second_uvs() const {
   return std::ranges::any_of(used_, [](const BakedMaterial* one) { return one->needs_uvs(1); });
 }
 
+uint64_t RegionDraft::bytes() const {
+  return bytes_of_records(contents) + bytes_of(unpacked.triangles).size() +
+         bytes_of(unpacked.vertices).size() + bytes_of(unpacked.uvs).size() +
+         bytes_of(unpacked.second_uvs).size();
+}
+
 void RegionDraft::extend() {
   if (std::ranges::none_of(used_, &BakedMaterial::is_extended)) return;
   for (const BakedMaterial* material : used_)

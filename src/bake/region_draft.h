@@ -4,7 +4,7 @@
 
 #include "bake/material_table.h"
 #include "bake/numbering.h"
-#include "scene/region.h"
+#include "scene/primitives/triangle_packing.h"
 
 namespace ferry {
 
@@ -24,7 +24,11 @@ class RegionDraft {
   bool needs_second_uvs() const;
   void extend();
 
+  // The size of the records so far, with the triangles not yet packed.
+  uint64_t bytes() const;
+
   RegionContents contents;
+  IndexedTriangles<OwnedArray> unpacked;  // They wait for their tree.
 
  private:
   struct MeshAndMaterial {

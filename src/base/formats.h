@@ -9,7 +9,7 @@ namespace ferry {
 
 // The blobs of a scene.
 inline constexpr std::string_view kIndexTag = "FerryIx7";
-inline constexpr std::string_view kRegionTag = "FerryRg4";
+inline constexpr std::string_view kRegionTag = "FerryRg5";
 inline constexpr std::string_view kMaskTag = "FerryMk3";
 inline constexpr std::string_view kImageTag = "FerryIm1";
 

@@ -55,6 +55,15 @@ struct TriangleRay {
 };
 
 struct Point8 {
+  // Each has the axes of one point in its lower half, and those of the fourth after it above.
+  static Point8 of_pairs(Float8 a, Float8 b, Float8 c, Float8 d) {
+    const Float8 xy_first = _mm256_unpacklo_ps(a, b);
+    const Float8 xy_second = _mm256_unpacklo_ps(c, d);
+    return {{_mm256_shuffle_ps(xy_first, xy_second, 0x44),
+             _mm256_shuffle_ps(xy_first, xy_second, 0xee),
+             _mm256_shuffle_ps(_mm256_unpackhi_ps(a, b), _mm256_unpackhi_ps(c, d), 0x44)}};
+  }
+
   Float8 axis[3];
 };
 

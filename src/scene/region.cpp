@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/formats.h"
+#include "scene/primitives/triangle_packing.h"
 #include "scene/released/convert.h"
 #include "shading/material/parameter_table.h"
 
@@ -12,9 +13,7 @@ namespace {
 // In the order of the blob, so a new one goes last. Growing records come with their number.
 void for_each_section(auto& region, auto visit) {
   visit(region.triangle_nodes);
-  visit(region.triangles);
-  visit(region.vertices);
-  visit(region.uvs);
+  visit(region.triangle_words);
   visit(region.surfaces);
   visit(region.materials);
   visit(region.bindings);
@@ -25,7 +24,6 @@ void for_each_section(auto& region, auto visit) {
   visit(region.excesses);
   visit(region.extras, region.materials.size());
   visit(region.maths, region.bindings.size());
-  visit(region.second_uvs);
 }
 
 void read_sections(SectionReader& reader, RegionView& region) {
@@ -50,19 +48,11 @@ void check_bindings(const Region& region, const SectionReader& reader) {
 }
 
 void check(const Region& region, const SectionReader& reader) {
-  reader.require(is_sound_bvh(region.triangle_nodes, region.triangles.size()) &&
+  reader.require(is_sound_bvh(region.triangle_nodes, region.triangle_words.size()) &&
                      is_sound_bvh(region.instance_nodes, region.instances.size()) &&
                      is_sound_bvh(region.cut_instance_nodes, region.cut_instances.size(), 1),
                  "a tree leads outside it");
-  for (const size_t count : {region.uvs.size(), region.second_uvs.size()}) {
-    reader.require(count == 0 || count == region.vertices.size(),
-                   "its vertices and UVs differ in number");
-  }
-  for (const RegionTriangle& triangle : region.triangles) {
-    reader.require(std::ranges::max(triangle.vertices) < region.vertices.size() &&
-                       triangle.surface < region.surfaces.size(),
-                   "a triangle refers to something that is not there");
-  }
+  reader.require(has_sound_clusters(region), "a triangle refers to something that is not there");
   for (const RegionSurface& surface : region.surfaces) {
     reader.require(
         surface.material < region.materials.size() &&
@@ -97,9 +87,10 @@ uint64_t bytes_of_records(const RegionContents& contents) {
   return bytes;
 }
 
-Region::Region(SettledBytes blob, const std::string& name) : blob_(std::move(blob)) {
+Region::Region(Bytes blob, const std::string& name, Settle settle)
+    : is_converted_(released::convert_region(blob, name)), blob_(settle(std::move(blob))) {
   SectionReader reader(blob_.view(), name);
-  if (!released::convert(reader, *this)) read_sections(reader, *this);
+  read_sections(reader, *this);
   check(*this, reader);
   for (const RegionMaterial& material : materials)
     has_sheets_ = has_sheets_ || material.parameters.thin_walled != 0;

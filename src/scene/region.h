@@ -50,9 +50,7 @@ static_assert(sizeof(RegionMaterial) == 28 + sizeof(SurfaceParameters));
 template <template <typename> typename Array, template <typename> typename GrowingArray>
 struct RegionArrays {
   Array<BvhNode> triangle_nodes;
-  Array<RegionTriangle> triangles;  // In the order of the leaves.
-  Array<RegionVertex> vertices;
-  Array<Vec2f> uvs;  // One for each vertex; or none, and then they are all zero.
+  Array<uint32_t> triangle_words;  // Clusters (primitives/packed_triangle.h).
   Array<RegionSurface> surfaces;
   Array<RegionMaterial> materials;
   Array<TextureBinding> bindings;
@@ -66,7 +64,6 @@ struct RegionArrays {
   // These are stored only in an extended region: one that has a material which needs any of them.
   GrowingArray<SurfaceExtras> extras;  // One for each material.
   GrowingArray<TextureMath> maths;     // One for each binding.
-  Array<Vec2f> second_uvs;  // One for each vertex; or none, and then no binding reads them.
 
   // One for each instance, and then for each cut one. It is stored only if any is not zero.
   Array<Vec3f> excesses;
@@ -90,11 +87,16 @@ uint64_t bytes_of_records(const RegionContents& contents);
 // that no blob can lead a ray out of bounds, and throws BadInput with `name` otherwise.
 class Region : public RegionView {
  public:
-  Region(SettledBytes blob, const std::string& name);
+  using Settle = SettledBytes (*)(Bytes);
+  static SettledBytes leave_in_place(Bytes blob) { return blob; }
+
+  Region(Bytes blob, const std::string& name, Settle settle = leave_in_place);
   Region(const Region&) = delete;
   Region& operator=(const Region&) = delete;
 
-  ByteView blob() const { return blob_.view(); }
+  // Empty if it was converted from a released format, since the stored bytes are not kept.
+  ByteView blob() const { return is_converted_ ? ByteView() : blob_.view(); }
+  uint64_t resident_bytes() const { return blob_.view().size(); }
 
   Vec3f excess_of(uint32_t instance) const {
     return excesses.empty() ? Vec3f{} : excesses[instance];
@@ -104,18 +106,9 @@ class Region : public RegionView {
     return {cut_instances[place], excess_of(static_cast<uint32_t>(instances.size()) + place)};
   }
 
-  Corners corners(const RegionTriangle& triangle) const {
-    return {vertices[triangle.vertices[0]].position, vertices[triangle.vertices[1]].position,
-            vertices[triangle.vertices[2]].position};
-  }
   // `placed_as` is the object of the instance's Pose, or zero outside any instance.
   NameKey object_of(const RegionSurface& surface, NameKey placed_as) const {
     return placed_as != 0 ? placed_as : materials[surface.material].object;
-  }
-  std::array<Vec2f, 3> corner_uvs(const RegionTriangle& triangle, uint8_t uv_set) const {
-    const std::span<const Vec2f> set = uv_set == 0 ? uvs : second_uvs;
-    if (set.empty()) return {};
-    return {set[triangle.vertices[0]], set[triangle.vertices[1]], set[triangle.vertices[2]]};
   }
   // Whether it was baked as thin-walled glass. Most regions can answer without reading a material.
   bool is_sheet(const RegionSurface& surface) const {
@@ -128,6 +121,7 @@ class Region : public RegionView {
 
  private:
   bool has_sheets_ = false;
+  bool is_converted_;
   SettledBytes blob_;
 };
 

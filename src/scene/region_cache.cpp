@@ -171,8 +171,8 @@ std::shared_ptr<const ResidentRegion> RegionCache::load(uint32_t region, const R
   }
   const BlobId& id = scene_.regions()[region].blob;
   return std::make_shared<const ResidentRegion>(
-      settling()(read_sized(id, scene_.regions()[region].bytes, read)), std::move(companions),
-      blobs_.name_of(id));
+      read_sized(id, scene_.regions()[region].bytes, read), std::move(companions),
+      blobs_.name_of(id), settling());
 }
 
 void RegionCache::charge_for(std::vector<uint32_t> assets) {
@@ -211,8 +211,8 @@ std::shared_ptr<const Companion> RegionCache::get_companion(uint32_t asset, cons
 
 // Fresh huge pages cost more than a region that will soon be evicted can repay. And from the first
 // eviction on, the heap has holes that must be used again.
-Companion::Settle RegionCache::settling() const {
-  return evictions_ == 0 ? SettledBytes::in_huge_pages : Companion::leave_in_place;
+Region::Settle RegionCache::settling() const {
+  return evictions_ == 0 ? SettledBytes::in_huge_pages : Region::leave_in_place;
 }
 
 void RegionCache::account(uint32_t region, int change) {

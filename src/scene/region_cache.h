@@ -136,7 +136,7 @@ class RegionCache {
   std::shared_ptr<const ResidentRegion> load(uint32_t region, const Read& read, PageCache* pages);
   std::shared_ptr<const Companion> get_companion(uint32_t asset, const Read& read,
                                                  PageCache* pages);
-  Companion::Settle settling() const;
+  Region::Settle settling() const;
   void account(uint32_t region, int change);
   bool lend_to_trees(uint64_t generation, uint64_t bytes);
   void recall_loan();

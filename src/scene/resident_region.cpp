@@ -6,10 +6,10 @@
 
 namespace ferry {
 
-Companion::Companion(const Asset& asset, Bytes blob, const std::string& name, Settle settle)
+Companion::Companion(const Asset& asset, Bytes blob, const std::string& name, Region::Settle settle)
     : key_(asset.key) {
   if (asset.kind == AssetKind::kPrototype) {
-    prototype_ = std::make_unique<Region>(settle(std::move(blob)), name);
+    prototype_ = std::make_unique<Region>(std::move(blob), name, settle);
   } else {
     mask_ = std::make_unique<AlphaMask>(std::move(blob), name);
   }
@@ -20,10 +20,10 @@ Companion::Companion(const Asset& mask, const BlobSource& blobs, PageCache& page
       mask_(std::make_unique<AlphaMask>(PagedBlob(blobs, mask.blob, mask.bytes, pages),
                                         blobs.name_of(mask.blob))) {}
 
-ResidentRegion::ResidentRegion(SettledBytes blob,
+ResidentRegion::ResidentRegion(Bytes blob,
                                std::vector<std::shared_ptr<const Companion>> companions,
-                               const std::string& name)
-    : geometry_(std::move(blob), name), companions_(std::move(companions)) {
+                               const std::string& name, Region::Settle settle)
+    : geometry_(std::move(blob), name, settle), companions_(std::move(companions)) {
   std::ranges::sort(companions_, {}, &Companion::key);
   for (const auto& companion : companions_) keys_.push_back(companion->key());
 

@@ -11,12 +11,9 @@ namespace ferry {
 // A prototype or a mask that is ready for rays, shared by the regions that use it.
 class Companion {
  public:
-  using Settle = SettledBytes (*)(Bytes);
-  static SettledBytes leave_in_place(Bytes blob) { return blob; }
-
   // Throws BadInput with `name` if the blob is not what the asset says.
   Companion(const Asset& asset, Bytes blob, const std::string& name,
-            Settle settle = leave_in_place);
+            Region::Settle settle = Region::leave_in_place);
   Companion(const Asset& mask, const BlobSource& blobs, PageCache& pages);
 
   // The memory that one takes on a worker that has it on disk.
@@ -40,8 +37,8 @@ class Companion {
 class ResidentRegion {
  public:
   // Throws BadInput with `name` if the region needs a companion that is not given.
-  ResidentRegion(SettledBytes blob, std::vector<std::shared_ptr<const Companion>> companions,
-                 const std::string& name);
+  ResidentRegion(Bytes blob, std::vector<std::shared_ptr<const Companion>> companions,
+const std::string& name, Region::Settle settle = Region::leave_in_place);
 
   const Region& geometry() const { return geometry_; }
   const Region& prototype(AssetKey key) const { return *find(key)->prototype(); }

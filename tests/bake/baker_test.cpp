@@ -98,8 +98,8 @@ TEST(Baker, KeepsTheDetailOfAFarScene) {
   far.place(1, 5, Transform::translate(offset));
   const Baked baked(far, {});
   const Region region = baked.open(baked.scene.whole.regions.at(0).blob);
-  for (const RegionVertex& vertex : region.vertices) {
-    EXPECT_NEAR(std::abs(vertex.position.x + baked.scene.origin.x - offset.x), 0.01, 1e-6);
+  for (const Vec3f corner : triangles_of(region).at(0).packed.corners()) {
+    EXPECT_NEAR(std::abs(corner.x + baked.scene.origin.x - offset.x), 0.01, 1e-6);
   }
   EXPECT_NEAR(region.instances[0].pose.position.z + baked.scene.origin.z, offset.z, 1e-6);
 }
@@ -168,8 +168,9 @@ TEST(Baker, AMirrorKeepsTheOutsideOutside) {
   const Baked baked(scene, {});
 
   const Region region = baked.open(baked.scene.whole.regions.at(0).blob);
-  EXPECT_EQ(facing(region.corners(region.triangles[0])), (Vec3f{0, 1, 0}));
-  EXPECT_LT(length(Octahedral<16>::decode(region.vertices[0].normal) - normalize(Vec3f{-1, 2, 0})),
+  const PackedTriangle first = triangles_of(region).at(0).packed;
+  EXPECT_EQ(facing(first.corners()), (Vec3f{0, 1, 0}));
+  EXPECT_LT(length(Octahedral<16>::decode(first.normals()[0]) - normalize(Vec3f{-1, 2, 0})),
             1e-4f);
   std::map<TriangleId, float> heights;
   for (const EmissiveTriangle& light : baked.scene.whole.lights) {
@@ -192,9 +193,10 @@ TEST(Baker, WeldsAcrossMeshesAndKeepsOnlyWhatIsUsed) {
   scene.add(quad(2, 1));
   const Baked baked(scene, {});
   const Region region = baked.open(baked.scene.whole.regions.at(0).blob);
-  EXPECT_EQ(region.triangles.size(), 4);
-  EXPECT_EQ(region.vertices.size(), 4);
-  EXPECT_EQ(region.uvs.size(), 0);
+  ASSERT_EQ(triangles_of(region).size(), 4);
+  const auto& cluster = *reinterpret_cast<const ClusterHeader*>(&region.triangle_words[4]);
+  EXPECT_EQ(cluster.vertices, 4);
+  EXPECT_EQ(cluster.columns, static_cast<int>(Attribute::kU));
   EXPECT_EQ(region.surfaces.size(), 2);
   EXPECT_EQ(region.materials.size(), 1);
 }

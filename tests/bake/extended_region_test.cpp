@@ -24,7 +24,7 @@ TEST(ExtendedRegion, HasEachCornersSecondCoordinatesAndEachMaterialsExtras) {
   for (const RegionSummary& summary : baked.scene.whole.regions) {
     const Region region = baked.open(summary.blob);
     ++regions[region.is_extended() ? 1 : 0];
-    for (const RegionTriangle& triangle : region.triangles) {
+    for (const Triangles::Record& triangle : triangles_of(region)) {
       const RegionSurface& surface = region.surfaces[triangle.surface];
       if (surface.mesh != cloth.id) continue;
       ASSERT_TRUE(region.is_extended());
@@ -32,7 +32,7 @@ TEST(ExtendedRegion, HasEachCornersSecondCoordinatesAndEachMaterialsExtras) {
       ASSERT_EQ(region.maths[region.materials[surface.material].first_binding + 1],
                 cloth.material->maths.back());
       for (int corner = 0; corner < 3; ++corner)
-        ASSERT_EQ(region.corner_uvs(triangle, 1)[corner],
+        ASSERT_EQ(triangle.packed.uvs(1)[corner],
                   cloth.second_uvs[cloth.triangles[triangle.index][corner]]);
     }
   }
@@ -45,7 +45,11 @@ TEST(ExtendedRegion, SplitsVerticesOnASeamOfTheSecondSet) {
   seamed.second_uvs.push_back({7, 7});
   seamed.triangles[1][0] = 4;
   const Baked baked(scene_of({seamed}), {});
-  EXPECT_EQ(baked.open(baked.scene.whole.regions.at(0).blob).vertices.size(), 5);
+  const Region region = baked.open(baked.scene.whole.regions.at(0).blob);
+  std::vector<Vec2f> at_the_seam;
+  for (const Triangles::Record& triangle : triangles_of(region))
+    at_the_seam.push_back(triangle.packed.uvs(1)[0]);
+  EXPECT_THAT(at_the_seam, ::testing::UnorderedElementsAre(seamed.second_uvs[0], Vec2f{7, 7}));
 }
 
 TEST(ExtendedRegion, CostsNoByteWhereNoMaterialNeedsIt) {

@@ -77,7 +77,7 @@ class Partitioned {
     bytes += summary.bytes;
     const Region region(blobs.at(summary.blob), "region");
     for_each_leaf_item(region.triangle_nodes, [&](uint32_t item, const Box& leaf) {
-      const RegionTriangle& triangle = region.triangles[item];
+      const Triangles::Record triangle = Triangles::records(region)[item];
       holders_.insert({triangle_id(0, region.surfaces[triangle.surface].mesh, triangle.index),
                        {leaf, &summary}});
     });

@@ -88,6 +88,14 @@ ImageSource plain_image(AssetKey key, Rgba value, uint32_t side) {
           }};
 }
 
+std::vector<Triangles::Record> triangles_of(const Region& region) {
+  std::vector<Triangles::Record> all;
+  for (uint32_t word = 0; word < region.triangle_words.size(); ++word) {
+    if (Triangles::holds(region, word)) all.push_back(Triangles::records(region)[word]);
+  }
+  return all;
+}
+
 void TestScene::add(Mesh mesh, const Transform& transform, AssetKey prototype) {
   calls.emplace_back([=, kept = std::move(mesh)](SceneSink& sink) {
     sink.add_mesh(kept, transform, prototype, "scene.pbrt:7");

@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "bake/baker.h"
-#include "scene/region.h"
+#include "scene/primitives/triangles.h"
 
 namespace ferry::testing {
 
@@ -30,6 +30,8 @@ Mesh with_extras(Mesh mesh, AssetKey texture);
 Material glowing(float radiance);
 Material textured(AssetKey key, TextureTarget target = TextureTarget::kBaseColor);
 ImageSource plain_image(AssetKey key, Rgba value, uint32_t side = 8);
+
+std::vector<Triangles::Record> triangles_of(const Region& region);
 
 // A scene as calls to a sink, which can be made in any order.
 struct TestScene {

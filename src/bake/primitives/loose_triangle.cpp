@@ -6,6 +6,8 @@
 namespace ferry {
 namespace {
 
+using Unpacked = IndexedTriangles<OwnedArray>;
+
 // What corners must have in common to be welded.
 struct WholeVertex {
   RegionVertex vertex;
@@ -32,7 +34,7 @@ std::array<Number, 3> welded(const LooseTriangle& loose, Numbering<WholeVertex>&
   return {vertex(0), vertex(1), vertex(2)};
 }
 
-void permute_vertices(std::span<const uint32_t> order, RegionContents& region) {
+void permute_vertices(std::span<const uint32_t> order, Unpacked& region) {
   region.vertices = permuted(region.vertices, order);
   for (std::vector<Vec2f>* uvs : {&region.uvs, &region.second_uvs}) {
     if (!uvs->empty()) *uvs = permuted(*uvs, order);
@@ -41,7 +43,7 @@ void permute_vertices(std::span<const uint32_t> order, RegionContents& region) {
 
 void weld(std::span<const LooseTriangle* const> triangles, RegionDraft& draft) {
   constexpr size_t kLookAhead = 8;
-  RegionContents& region = draft.contents;
+  Unpacked& region = draft.unpacked;
   region.triangles.reserve(triangles.size());
   Numbering<WholeVertex> vertices(triangles.size());
   for (size_t i = 0; i < triangles.size(); ++i) {
@@ -66,7 +68,7 @@ void weld(std::span<const LooseTriangle* const> triangles, RegionDraft& draft) {
 
 // Vertices were welded by their first coordinates alone, so this splits those on a seam of the
 // second.
-void add_second_uvs(std::span<const LooseTriangle* const> triangles, RegionContents& region) {
+void add_second_uvs(std::span<const LooseTriangle* const> triangles, Unpacked& region) {
   Numbering<VertexAndUv> split(region.vertices.size());
   for (size_t i = 0; i < triangles.size(); ++i) {
     for (int corner = 0; uint32_t & vertex : region.triangles[i].vertices)
@@ -87,28 +89,14 @@ bool is_sound(Vec2f uv) { return is_finite(Vec3f{uv.x, uv.y, 0}); }
 
 void store(std::span<const LooseTriangle* const> triangles, RegionDraft& draft) {
   weld(triangles, draft);
-  if (draft.needs_second_uvs()) add_second_uvs(triangles, draft.contents);
+  if (draft.needs_second_uvs()) add_second_uvs(triangles, draft.unpacked);
 }
 
-// Vertices follow in the order of their first use, so that a leaf touches few cache lines.
 void arrange(std::type_identity<LooseTriangle>, Bvh tree, RegionDraft& draft) {
-  constexpr uint32_t kUnused = ~0U;
-  RegionContents& region = draft.contents;
-  region.triangle_nodes = std::move(tree.nodes);
-  region.triangles = permuted(region.triangles, tree.order);
-  std::vector<uint32_t> new_numbers(region.vertices.size(), kUnused);
-  std::vector<uint32_t> vertex_order;
-  vertex_order.reserve(new_numbers.size());
-  for (RegionTriangle& triangle : region.triangles) {
-    for (uint32_t& vertex : triangle.vertices) {
-      if (new_numbers[vertex] == kUnused) {
-        new_numbers[vertex] = static_cast<uint32_t>(vertex_order.size());
-        vertex_order.push_back(vertex);
-      }
-      vertex = new_numbers[vertex];
-    }
-  }
-  permute_vertices(vertex_order, region);
+  const Unpacked all = std::exchange(draft.unpacked, {});
+  draft.contents.triangle_nodes = std::move(tree.nodes);
+  pack_triangles({permuted(all.triangles, tree.order), all.vertices, all.uvs, all.second_uvs},
+                 draft.contents);
 }
 
 // It leaves out the indices and the second coordinates unless some triangle has them.

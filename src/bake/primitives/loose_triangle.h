@@ -77,7 +77,7 @@ inline Box box_of(const LooseTriangle& triangle) { return own_box(triangle.corne
 
 // Adds them to a region, in this order.
 void store(std::span<const LooseTriangle* const> triangles, RegionDraft& draft);
-// Gives the region their tree, and puts them in the order of its leaves.
+// Gives the region their tree, and stores them in the order of its leaves.
 void arrange(std::type_identity<LooseTriangle>, Bvh tree, RegionDraft& draft);
 
 // How they travel in a chunk (source_chunk.h), which numbers their materials afresh. Whatever the

@@ -18,9 +18,9 @@ bool SiteGeometry::has(const Hit& hit) const {
     if (hit.instance >= holder->instances.size()) return false;
     holder = &region.prototype(holder->instances[hit.instance].prototype);
   }
-  const auto count = [&]<typename Kind>() { return Kind::records(*holder).size(); };
+  const auto holds = [&]<typename Kind>() { return Kind::holds(*holder, hit.primitive); };
   return (hit.placement == Hit::Placement::kCarried) == (instance != nullptr) &&
-         hit.primitive < Primitives::with(hit.primitive_kind, count);
+         Primitives::with(hit.primitive_kind, holds);
 }
 
 }  // namespace ferry

@@ -34,13 +34,12 @@ class SiteSearch {
   // The second fetch reads what the first brings.
   void fetch_leaf() const {
     Primitives::with(kind_, [&]<typename Kind>() {
-      prefetch_all<kMaxLeafItems * sizeof(typename Kind::Record)>(&record<Kind>(0));
+      Kind::fetch_leaf(*where_.region, at_.index());
     });
   }
   void fetch_lanes() const {
     Primitives::with(kind_, [&]<typename Kind>() {
       Kind::fetch_lanes(*where_.region, at_.index(), at_.count());
-      prefetch(&where_.region->surfaces[record<Kind>(0).surface]);
     });
   }
 
@@ -65,7 +64,7 @@ class SiteSearch {
 
  private:
   template <typename Kind>
-  const typename Kind::Record& record(uint32_t lane) const {
+  [[gnu::always_inline]] decltype(auto) record(uint32_t lane) const {
     return Kind::records(*where_.region)[at_.index() + lane];
   }
   std::span<const BvhNode> nodes_of_kind() const {

@@ -119,7 +119,7 @@ void MergedCaster::name_hits(std::vector<Cast*>& unfinished) {
     found.where = found.primitive.locate(scene_);
     if (found.where.resident == nullptr) continue;
     Primitives::with(found.primitive.leaf->kind, [&]<typename Kind>() {
-      prefetch(&Kind::records(*found.where.region)[found.primitive.place()]);
+      Kind::fetch_leaf(*found.where.region, found.primitive.place());
     });
   }
   for (const auto& [cast, primitive, distance, is_unfinished, where] : found_) {

@@ -127,7 +127,7 @@ void find_starts(SurfacePoints& point, const WideRay& rays, AnchorGrid grid,
 }  // namespace
 
 HitPrimitive::HitPrimitive(const SiteGeometry& geometry, const Hit& hit)
-    : region(&geometry.region.geometry()), pose(nullptr), kind(hit.primitive_kind) {
+    : region(&geometry.region.geometry()), pose(nullptr), number(hit.primitive), kind(hit.primitive_kind) {
   FERRY_ASSERT(hit.is_primitive() && hit.site == geometry.site);
   if (geometry.instance != nullptr) {
     pose = &geometry.instance->pose;
@@ -138,16 +138,15 @@ HitPrimitive::HitPrimitive(const SiteGeometry& geometry, const Hit& hit)
     excess = region->excess_of(hit.instance);
     region = &geometry.region.prototype(instance.prototype);
   }
-  Primitives::with(kind, [&]<typename Kind>() { record = &Kind::records(*region)[hit.primitive]; });
-  prefetch(record);
+  Primitives::with(kind, [&]<typename Kind>() { Kind::fetch_leaf(*region, number); });
 }
 
 void prefetch_surfaces(std::span<const HitPrimitive> hits) {
   for (const HitPrimitive& hit : hits) {
-    prefetch(&hit.surface());
     Primitives::with(hit.kind,
                      [&]<typename Kind>() { Kind::fetch_surface(*hit.region, hit.as<Kind>()); });
   }
+  for (const HitPrimitive& hit : hits) prefetch(&hit.surface());
   const auto material_of = [](const HitPrimitive& hit) -> const RegionMaterial& {
     return hit.region->materials[hit.surface().material];
   };

@@ -27,8 +27,8 @@ struct HitPrimitive {
     return kind == Primitives::kNumber<Kind>;
   }
   template <typename Kind>
-  const typename Kind::Record& as() const {
-    return *static_cast<const typename Kind::Record*>(record);
+  [[gnu::always_inline]] decltype(auto) as() const {
+    return Kind::records(*region)[number];
   }
   const RegionSurface& surface() const {
     return region
@@ -36,9 +36,9 @@ struct HitPrimitive {
   }
 
   const Region* region;
-  const void* record;
   const Pose* pose;  // Null unless it is in an instance.
   Vec3f excess;      // Of that instance.
+  uint32_t number;   // As in Hit::primitive.
   uint32_t kind;     // Its number in Primitives.
 };
 

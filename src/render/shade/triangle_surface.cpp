@@ -4,14 +4,13 @@ namespace ferry {
 namespace {
 
 // `toward` has the gradients of the second and third corners' weights.
-UvPoints find_uvs(const PerLane<HitPrimitive>& triangles, std::span<const Vec2f> Region::*set,
+UvPoints find_uvs(const PerLane<HitPrimitive>& triangles, uint8_t uv_set,
                   const WideVec3& weights, const std::array<WideVec3, 2>& toward) {
+  PerLane<std::array<Vec2f, 3>> decoded;
+  for (int lane = 0; lane < kLaneCount; ++lane)
+    decoded[lane] = triangles[lane].as<Triangles>().packed.uvs(uv_set);
   const auto at_corner = [&](int corner) {
-    return gather([&](int lane) {
-      static constexpr Vec2f kNone;
-      const std::span<const Vec2f> uvs = triangles[lane].region->*set;
-      return *(uvs.empty() ? &kNone : &uvs[triangles[lane].as<Triangles>().vertices[corner]]);
-    });
+    return gather([&](int lane) { return decoded[lane][corner]; });
   };
   const std::array uvs = {at_corner(0), at_corner(1), at_corner(2)};
   return {interpolate(uvs, weights),
@@ -34,16 +33,23 @@ Floats bulge_at(const WideVec3& weights, const CornersOf<Floats>& corners,
 [[gnu::flatten]] OwnClearance find_local(Triangles, const WideRay& rays, bool needs_uvs,
                                          Surfaces& surfaces) {
   const PerLane<HitPrimitive>& triangles = surfaces.hits;
+  std::array<PerLane<RegionVertex>, 3> vertices;
+  for (int lane = 0; lane < kLaneCount; ++lane) {
+    const PackedTriangle triangle = triangles[lane].as<Triangles>().packed;
+    const std::array<uint32_t, 3> normals = triangle.normals();
+    const std::array positions = {std::bit_cast<RegionVertex>(triangle.position(0)),
+                                  std::bit_cast<RegionVertex>(triangle.position(1)),
+                                  std::bit_cast<RegionVertex>(triangle.position(2))};
+    for (int corner = 0; corner < 3; ++corner) {
+      vertices[corner][lane] = positions[corner];
+      vertices[corner][lane].normal = normals[corner];
+    }
+  }
   CornersOf<Floats> corners;
   std::array<Words, 3> packed_normals;
   for (int corner = 0; corner < 3; ++corner) {
-    PerLane<const RegionVertex*> vertices;
-    for (int lane = 0; lane < kLaneCount; ++lane) {
-      vertices[lane] =
-          &triangles[lane].region->vertices[triangles[lane].as<Triangles>().vertices[corner]];
-    }
-    corners[corner] = gather(vertices, &RegionVertex::position);
-    packed_normals[corner] = gather(vertices, &RegionVertex::normal);
+    corners[corner] = gather(vertices[corner], &RegionVertex::position);
+    packed_normals[corner] = gather(vertices[corner], &RegionVertex::normal);
   }
   const Vec3<Doubles> weights = barycentric_weights(rays, corners);
   const Vec3<Doubles> edge1 = to_double(corners[1]) - to_double(corners[0]);
@@ -77,9 +83,9 @@ Floats bulge_at(const WideVec3& weights, const CornersOf<Floats>& corners,
   const std::array toward = {
       select(isnormal(squared), to_float(cross(edge2, area) / squared), WideVec3{}),
       select(isnormal(squared), to_float(cross(area, edge1) / squared), WideVec3{})};
-  surfaces.uvs = find_uvs(triangles, &Region::uvs, to_float(weights), toward);
+  surfaces.uvs = find_uvs(triangles, 0, to_float(weights), toward);
   if (surfaces.has_extras) [[unlikely]]
-    surfaces.second_uvs = find_uvs(triangles, &Region::second_uvs, to_float(weights), toward);
+    surfaces.second_uvs = find_uvs(triangles, 1, to_float(weights), toward);
   return own;
 }
 

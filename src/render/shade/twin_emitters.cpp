@@ -17,7 +17,7 @@ struct AnchoredPlace : LandingPlace {
 
   bool has_corners() const { return primitive != nullptr && primitive->is<Triangles>(); }
   ExactCorners corners() const {
-    ExactCorners p = exactly(primitive->region->corners(primitive->as<Triangles>()));
+    ExactCorners p = exactly(primitive->as<Triangles>().packed.corners());
     if (primitive->pose != nullptr) {
       const Transform to_world = primitive->pose->to_world(primitive->excess);
       for (Vec3d& corner : p) corner = to_world.point(corner);

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "scene/region.h"
+#include "scene/primitives/packed_triangle.h"
+#include "scene/primitives/triangle_packing.h"
 
 namespace ferry {
 
@@ -8,41 +9,47 @@ namespace ferry {
 // members. What they give depends on the primitive and the ray alone, and never on the region.
 class Triangles {
  public:
-  using Record = RegionTriangle;        // It has a `surface`, and an `index` within its mesh.
+  // Generic code reads only the `surface`, and the `index` within its mesh.
+  struct Record {
+    PackedTriangle packed;
+    uint32_t surface;
+    uint32_t index;
+  };
+  // A triangle's number is that of its word. Members that the caller does not read cost nothing.
+  struct Records {
+    [[gnu::always_inline, gnu::flatten]] Record operator[](uint32_t triangle) const {
+      const PackedTriangle packed(words + triangle);
+      return {packed, packed.surface(), packed.index()};
+    }
+
+    const uint32_t* words;
+  };
   using Shape = CornerLanes;            // Of one.
   using Lanes = std::array<Point8, 3>;  // The shapes of a leaf. Spare lanes repeat the last.
 
   static std::span<const BvhNode> nodes(const Region& region) { return region.triangle_nodes; }
-  static std::span<const Record> records(const Region& region) { return region.triangles; }
+  static Records records(const Region& region) { return {region.triangle_words.data()}; }
+  // Whether a number, which may have come from anywhere, is a primitive's.
+  static bool holds(const Region& region, uint32_t number) {
+    return is_triangle_of(region, number);
+  }
 
   [[gnu::always_inline]] static Lanes lanes(const Region& region, uint32_t first, uint32_t count) {
-    const Leaf leaf{&region.triangles[first], count, region.vertices.data()};
-    return {leaf.corners(0), leaf.corners(1), leaf.corners(2)};
+    return at(region, first).lanes(count);
   }
-  // Prefetches what `lanes` reads beyond the records. Neighbours share most of their cache lines,
-  // so half of the corners reach nearly all of them.
+  // Prefetches the records from this one to the end of its leaf.
+  static void fetch_leaf(const Region& region, uint32_t first) { at(region, first).fetch(); }
+  // Prefetches what `lanes` reads beyond the records.
   static void fetch_lanes(const Region& region, uint32_t first, uint32_t count) {
-    const Leaf leaf{&region.triangles[first], count, region.vertices.data()};
-    for (const uint32_t vertex : leaf.first->vertices) prefetch(leaf.vertices + vertex);
-    for (const uint32_t vertex : leaf.first[count - 1].vertices) prefetch(leaf.vertices + vertex);
-#pragma GCC unroll 6
-    for (uint32_t lane = 1; lane < kMaxLeafItems - 1; ++lane)
-      prefetch(leaf.vertices + leaf.in_lane(lane).vertices[lane % 3]);
+    at(region, first).fetch_lanes(count);
   }
   // The same for what shading reads.
-  static void fetch_surface(const Region& region, const Record& triangle) {
-    for (const uint32_t vertex : triangle.vertices) {
-      prefetch(&region.vertices[vertex]);
-      prefetch(region.uvs.data() + (region.uvs.empty() ? 0 : vertex));
-    }
+  static void fetch_surface(const Region&, const Record& triangle) {
+    triangle.packed.fetch_lanes(1);
+    triangle.packed.fetch_attributes();
   }
-  static Shape shape(const Region& region, const Record& triangle) {
-    // The fourth lane would hold the normal's bits, which as a float may be a slow denormal.
-    const auto corner = [&](int which) {
-      const float* position = &region.vertices[triangle.vertices[which]].position.x;
-      return _mm_blend_ps(_mm_loadu_ps(position), _mm_setzero_ps(), 8);
-    };
-    return {corner(0), corner(1), corner(2)};
+  static Shape shape(const Region&, const Record& triangle) {
+    return {triangle.packed.position(0), triangle.packed.position(1), triangle.packed.position(2)};
   }
   static Shape shape(const Lanes& lanes, uint32_t lane) {
     const auto corner = [&](const Point8& p) {
@@ -80,67 +87,37 @@ class Triangles {
   }
 
   // For cut-outs. Of neighbours that a ray hits in one point, only one owns it.
-  static Vec2f uv(const Region& region, const Record& triangle, const Ray& ray, uint8_t uv_set) {
-    return interpolate(region.corner_uvs(triangle, uv_set),
-                       to_float(barycentric_weights(ray, region.corners(triangle))));
+  static Vec2f uv(const Region&, const Record& triangle, const Ray& ray, uint8_t uv_set) {
+    return interpolate(triangle.packed.uvs(uv_set),
+                       to_float(barycentric_weights(ray, triangle.packed.corners())));
   }
-  static bool owns(const Region& region, const Record& triangle, const TriangleRay& ray) {
-    return owns_ray(ray, region.corners(triangle));
+  static bool owns(const Region&, const Record& triangle, const TriangleRay& ray) {
+    return owns_ray(ray, triangle.packed.corners());
   }
   // For ties: a hash of all that it has at its corners.
-  static uint32_t hash(const Region& region, const Record& triangle) {
+  static uint32_t hash(const Region&, const Record& triangle) { return hash(triangle.packed); }
+
+ private:
+  static PackedTriangle at(const Region& region, uint32_t triangle) {
+    return PackedTriangle(region.triangle_words.data() + triangle);
+  }
+
+  [[gnu::noinline, gnu::flatten]] static uint32_t hash(PackedTriangle triangle) {
     uint64_t hash = 0;
     const auto add = [&](uint64_t word) {
       hash = std::rotl((hash ^ word) * 0x9e3779b97f4a7c15, 29);
     };
-    for (const uint32_t vertex : triangle.vertices) {
-      for (const uint64_t word : std::bit_cast<std::array<uint64_t, 2>>(region.vertices[vertex]))
-        add(word);
+    const Corners corners = triangle.corners();
+    const std::array<uint32_t, 3> normals = triangle.normals();
+    const std::array uv_sets = {triangle.uvs(0), triangle.uvs(1)};
+    for (int corner = 0; corner < 3; ++corner) {
+      const RegionVertex vertex{corners[corner], normals[corner]};
+      for (const uint64_t word : std::bit_cast<std::array<uint64_t, 2>>(vertex)) add(word);
       // A region leaves out coordinates that are all zero, of either sign.
-      for (const std::span<const Vec2f> uvs : {region.uvs, region.second_uvs})
-        add(uvs.empty() ? 0 : std::bit_cast<uint64_t>(uvs[vertex] + Vec2f{}));
+      for (const auto& uvs : uv_sets) add(std::bit_cast<uint64_t>(uvs[corner] + Vec2f{}));
     }
     return static_cast<uint32_t>(scramble(hash));
   }
-
- private:
-  struct Leaf {
-    // For each size of leaf, the byte at which each lane's triangle starts.
-    static constexpr auto kOffsets = [] {
-      std::array<std::array<uint8_t, kMaxLeafItems>, kMaxLeafItems + 1> lanes{};
-      for (uint32_t size = 1; size <= kMaxLeafItems; ++size) {
-        for (uint32_t lane = 0; lane < kMaxLeafItems; ++lane) {
-          lanes[size][lane] = static_cast<uint8_t>(min(lane, size - 1) * sizeof(RegionTriangle));
-        }
-      }
-      return lanes;
-    }();
-
-    const RegionTriangle& in_lane(uint32_t lane) const {
-      return *reinterpret_cast<const RegionTriangle*>(reinterpret_cast<const char*>(first) +
-                                                      kOffsets[count][lane]);
-    }
-
-    // The same corner of every triangle.
-    [[gnu::always_inline]] Point8 corners(int corner) const {
-      const auto pair = [&](uint32_t lane) {
-        const auto at = [&](uint32_t i) {
-          return &vertices[in_lane(i).vertices[corner]].position.x;
-        };
-        return _mm256_loadu2_m128(at(lane + 4), at(lane));
-      };
-      const Float8 a = pair(0), b = pair(1), c = pair(2), d = pair(3);
-      const Float8 xy_first = _mm256_unpacklo_ps(a, b);
-      const Float8 xy_second = _mm256_unpacklo_ps(c, d);
-      return {{_mm256_shuffle_ps(xy_first, xy_second, 0x44),
-               _mm256_shuffle_ps(xy_first, xy_second, 0xee),
-               _mm256_shuffle_ps(_mm256_unpackhi_ps(a, b), _mm256_unpackhi_ps(c, d), 0x44)}};
-    }
-
-    const RegionTriangle* first;
-    uint32_t count;
-    const RegionVertex* vertices;
-  };
 };
 
 }  // namespace ferry

@@ -1,5 +1,8 @@
 #include "scene/released/convert.h"
 
+#include <algorithm>
+
+#include "scene/primitives/triangle_packing.h"
 #include "scene/released/in_place.h"
 
 namespace ferry::released {
@@ -16,11 +19,38 @@ void read(SectionReader& reader, std::span<const Records>&... sections) {
   ((sections = reader.next<Records>()), ...);
 }
 
+template <typename... Records>
+void copy(SectionReader& reader, std::vector<Records>&... sections) {
+  ((sections = reader.next_copy<Records>()), ...);
+}
+
 template <typename Now>
-void read(SectionReader& reader, GrowingRecords<Now>& section) {
+void copy_grown(SectionReader& reader, std::vector<Now>& section) {
   using Then = typename Origin<Now>::Type;
-  const std::span<const Then> records = reader.next<Then>();
-  section = {records.data(), static_cast<uint32_t>(records.size()), sizeof(Then)};
+  for (const Then& record : reader.next<Then>())
+    section.push_back(GrowingRecords<Now>(&record, 1, sizeof(Then))[0]);
+}
+
+// Only what packing relies on. The result is checked as any region is.
+void check_triangles(const SectionReader& reader, const IndexedTriangles<ViewedArray>& source,
+                     const RegionContents& region) {
+  size_t in_leaves = 0;
+  for (const ferry::BvhNode& node : region.triangle_nodes) {
+    for (const int lane : node.lanes()) in_leaves += node.count[lane];
+  }
+  reader.require(in_leaves == source.triangles.size() &&
+                     is_sound_bvh(region.triangle_nodes, source.triangles.size()),
+                 "a tree leads outside it");
+  for (const size_t count : {source.uvs.size(), source.second_uvs.size()}) {
+    reader.require(count == 0 || count == source.vertices.size(),
+                   "its vertices and UVs differ in number");
+  }
+  for (const ferry::RegionTriangle& triangle : source.triangles) {
+    reader.require(std::ranges::max(triangle.vertices) < source.vertices.size() &&
+                       triangle.surface < region.surfaces.size() &&
+                       region.surfaces[triangle.surface].material < region.materials.size(),
+                   "a triangle refers to something that is not there");
+  }
 }
 
 // A wide scene is known by the size of its header, which the lights' anchors follow.
@@ -35,18 +65,26 @@ IndexHeader read_header(SectionReader& reader, SceneIndex::Sections& index) {
 
 }  // namespace
 
-bool convert(SectionReader& reader, RegionView& region) {
+bool convert_region(Bytes& blob, const std::string& name) {
+  SectionReader reader(blob, name);
   const bool is_extended = reader.has_tag(kExtendedRegionTag);
   if (!is_extended && !reader.has_tag(kPlainRegionTag)) return false;
-  read(reader, region.triangle_nodes, region.triangles, region.vertices, region.uvs,
-       region.surfaces, region.materials, region.bindings, region.instance_nodes, region.instances,
-       region.cut_instance_nodes, region.cut_instances);
+  RegionContents region;
+  IndexedTriangles<ViewedArray> source;
+  copy(reader, region.triangle_nodes);
+  read(reader, source.triangles, source.vertices, source.uvs);
+  copy(reader, region.surfaces, region.materials, region.bindings, region.instance_nodes,
+       region.instances, region.cut_instance_nodes, region.cut_instances);
   if (is_extended) {
-    read(reader, region.extras);
-    read(reader, region.maths);
-    read(reader, region.second_uvs);
+    copy_grown(reader, region.extras);
+    copy_grown(reader, region.maths);
+    read(reader, source.second_uvs);
   }
-  if (!reader.at_end()) read(reader, region.excesses);
+  if (!reader.at_end()) copy(reader, region.excesses);
+  check_triangles(reader, source, region);
+  pack_triangles(source, region);
+  blob = encode_region(region);
+  blob.shrink_to_fit();
   return true;
 }
 

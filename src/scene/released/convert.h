@@ -7,13 +7,15 @@
 #include "scene/scene_index.h"
 
 // The readers of the formats that a released Ferry wrote, and this one does not (docs/formats.md).
-// They work in place: what they give points into the blob. So an old blob keeps its id and its size
-// in memory, and can be passed on to a peer as it is.
 namespace ferry::released {
 
-// Each returns false, and has read nothing, unless the blob has such a format. They throw BadInput
-// if its sections do not fit, and leave it to the caller to check what the sections hold.
-bool convert(SectionReader& reader, RegionView& region);
+// Replaces a region's blob with one of today's format, if it has such a format, and says whether.
+// It throws BadInput with `name` if the blob is too damaged for that.
+bool convert_region(Bytes& blob, const std::string& name);
+
+// Each returns false, and has read nothing, unless the blob has such a format. What they give points
+// into the blob. They throw BadInput if its sections do not fit, and leave it to the caller to check
+// what the sections hold.
 bool convert(SectionReader& reader, SceneIndex::Sections& index);
 bool convert(SectionReader& reader, AlphaMask::Header& mask);
 

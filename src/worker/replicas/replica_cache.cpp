@@ -103,7 +103,7 @@ std::shared_ptr<const Companion> ReplicaCache::companion(uint32_t asset) const {
 
 std::optional<ByteView> ReplicaCache::find_blob(const BlobId& id) const {
   const auto found = blobs_.find(id);
-  if (found == blobs_.end()) return std::nullopt;
+  if (found == blobs_.end() || found->second.empty()) return std::nullopt;
   return found->second;
 }
 

@@ -61,7 +61,7 @@ class Machine final : private RegionGate, private RegionFinder {
   }
   Vec2f last_uv(const Hit& hit) {
     const HitPrimitive found({hit.site, nullptr, reader_.get(hit.site)}, hit);
-    return found.region->corner_uvs(found.as<Triangles>(), 0).back();
+    return found.as<Triangles>().packed.uvs(0).back();
   }
 
  private:
