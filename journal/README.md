@@ -82,7 +82,8 @@ the commits that it cites.
 | [index-memory](index-memory.md) | Why did two of 1,000 workers pass their cap? | Most likely through an uncounted second copy of the index. | A peak of 78 MB, down from 115 |
 | [sockets-disk-and-allocator](sockets-disk-and-allocator.md) | What else counts against a memory cap? | Socket buffers, the page cache and the allocator, so each is bounded. | A direct read of 1 MB takes 161 to 304 µs, against 847 to 911 |
 | [shots-in-etcd](shots-in-etcd.md) | How does a job outlast every disk that had its shot? | etcd has the shot too, compressed. | 64 MB for all shots |
-| [stored-formats](stored-formats.md) | How does a released scene open in every later version? | Each blob has one format with optional sections, and released ones are read in place. | Nothing is rewritten, and ids stay |
+| [stored-formats](stored-formats.md) † | How does a released scene open in every later version? | Each blob has one format with optional sections, and released ones are read in place. | Nothing is rewritten, and ids stay |
+| [packed-regions](packed-regions.md) | How small can a region be, with every bit kept? | The leaves of a node share vertices, stored as differences of their bits. | 22 to 23 bytes a triangle, down from 31 to 39 |
 
 ## Finding hits
 

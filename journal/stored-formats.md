@@ -1,7 +1,9 @@
 # One format for each blob, and released ones read in place
 
 **Decision.** A region, an index and a mask each have one format. Sections may be empty or missing from the end, and a material's extras
-may grow. The formats of 289be607 are read in one folder, as views of the old bytes. **Date:** 2027-01-08. **Status:** in use.
+may grow. The formats of 289be607 are read in one folder, as views of the old bytes. **Date:** 2027-01-08. **Status:** in use, with the change below.
+
+**Since this was written,** a released region is no longer viewed in place, but [packed](packed-regions.md) as it is loaded.
 
 ## The problem
 

@@ -96,7 +96,6 @@ class Region : public RegionView {
 
   // Empty if it was converted from a released format, since the stored bytes are not kept.
   ByteView blob() const { return is_converted_ ? ByteView() : blob_.view(); }
-  uint64_t resident_bytes() const { return blob_.view().size(); }
 
   Vec3f excess_of(uint32_t instance) const {
     return excesses.empty() ? Vec3f{} : excesses[instance];

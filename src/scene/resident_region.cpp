@@ -20,8 +20,7 @@ Companion::Companion(const Asset& mask, const BlobSource& blobs, PageCache& page
       mask_(std::make_unique<AlphaMask>(PagedBlob(blobs, mask.blob, mask.bytes, pages),
                                         blobs.name_of(mask.blob))) {}
 
-ResidentRegion::ResidentRegion(Bytes blob,
-                               std::vector<std::shared_ptr<const Companion>> companions,
+ResidentRegion::ResidentRegion(Bytes blob, std::vector<std::shared_ptr<const Companion>> companions,
                                const std::string& name, Region::Settle settle)
     : geometry_(std::move(blob), name, settle), companions_(std::move(companions)) {
   std::ranges::sort(companions_, {}, &Companion::key);

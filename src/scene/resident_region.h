@@ -38,7 +38,7 @@ class ResidentRegion {
  public:
   // Throws BadInput with `name` if the region needs a companion that is not given.
   ResidentRegion(Bytes blob, std::vector<std::shared_ptr<const Companion>> companions,
-const std::string& name, Region::Settle settle = Region::leave_in_place);
+                 const std::string& name, Region::Settle settle = Region::leave_in_place);
 
   const Region& geometry() const { return geometry_; }
   const Region& prototype(AssetKey key) const { return *find(key)->prototype(); }

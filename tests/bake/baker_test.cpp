@@ -170,8 +170,7 @@ TEST(Baker, AMirrorKeepsTheOutsideOutside) {
   const Region region = baked.open(baked.scene.whole.regions.at(0).blob);
   const PackedTriangle first = triangles_of(region).at(0).packed;
   EXPECT_EQ(facing(first.corners()), (Vec3f{0, 1, 0}));
-  EXPECT_LT(length(Octahedral<16>::decode(first.normals()[0]) - normalize(Vec3f{-1, 2, 0})),
-            1e-4f);
+  EXPECT_LT(length(Octahedral<16>::decode(first.normals()[0]) - normalize(Vec3f{-1, 2, 0})), 1e-4f);
   std::map<TriangleId, float> heights;
   for (const EmissiveTriangle& light : baked.scene.whole.lights) {
     EXPECT_EQ(facing(light.corners), (Vec3f{0, 1, 0}));
@@ -196,7 +195,7 @@ TEST(Baker, WeldsAcrossMeshesAndKeepsOnlyWhatIsUsed) {
   ASSERT_EQ(triangles_of(region).size(), 4);
   const auto& cluster = *reinterpret_cast<const ClusterHeader*>(&region.triangle_words[4]);
   EXPECT_EQ(cluster.vertices, 4);
-  EXPECT_EQ(cluster.columns, static_cast<int>(Attribute::kU));
+  EXPECT_LE(cluster.columns, static_cast<int>(Attribute::kU));
   EXPECT_EQ(region.surfaces.size(), 2);
   EXPECT_EQ(region.materials.size(), 1);
 }

@@ -72,10 +72,29 @@ class Partitioned {
     const RegionSummary* region;
   };
 
+  // The size by which regions are cut.
+  static uint64_t unpacked_bytes(const Region& region) {
+    uint64_t size = region.blob().size() - region.triangle_words.size_bytes();
+    std::set<std::array<uint32_t, 6>> vertices;
+    bool has_uvs = false;
+    for (const Triangles::Record& record : triangles_of(region)) {
+      size += sizeof(RegionTriangle);
+      for (int corner = 0; corner < 3; ++corner) {
+        const auto [x, y, z] =
+            std::bit_cast<std::array<uint32_t, 3>>(record.packed.corners()[corner]);
+        const auto [u, v] = std::bit_cast<std::array<uint32_t, 2>>(record.packed.uvs(0)[corner]);
+        vertices.insert({x, y, z, record.packed.normals()[corner], u, v});
+        has_uvs = has_uvs || (u | v) != 0;
+      }
+    }
+    return size + vertices.size() * (sizeof(RegionVertex) + (has_uvs ? sizeof(Vec2f) : 0));
+  }
+
   void note(const RegionSummary& summary, uint64_t region_size) {
     EXPECT_LE(summary.bytes, region_size + region_size / 16);
-    bytes += summary.bytes;
     const Region region(blobs.at(summary.blob), "region");
+    bytes += unpacked_bytes(region);
+    EXPECT_LE(unpacked_bytes(region), region_size + region_size / 16);
     for_each_leaf_item(region.triangle_nodes, [&](uint32_t item, const Box& leaf) {
       const Triangles::Record triangle = Triangles::records(region)[item];
       holders_.insert({triangle_id(0, region.surfaces[triangle.surface].mesh, triangle.index),

@@ -66,12 +66,12 @@ TEST_F(MergedTreeCaches, MergeOnlyResidentRegionsWhoseVisitsHavePaid) {
 }
 
 TEST_F(MergedTreeCaches, LeaveHalfOfTheSpareMemory) {
-  pool_->set_budget(6 * geometry_ + 4 * kMegabyte);
+  pool_->set_budget(9 * geometry_ + 4 * kMegabyte);
   visit(0, region_count_, 1000, 100);
   EXPECT_EQ(merged_among(0, region_count_), region_count_);
 
   cache_.drop_merged_trees();
-  pool_->set_budget(2 * geometry_ + 5 * kMegabyte);
+  pool_->set_budget(3 * geometry_ + 5 * kMegabyte);
   const uint64_t spare = spare_;
   visit(0, region_count_, 1000, 100);
   EXPECT_GT(merged_among(0, region_count_), 0);

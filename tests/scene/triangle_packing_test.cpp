@@ -78,7 +78,8 @@ void expect_leaf(const Specimen& specimen, uint32_t first_of_source, const uint3
       ASSERT_EQ(bits_of(Vec3f{x[lane], y[lane], z[lane]}), position);
       ASSERT_EQ(found.normals()[corner], source.vertices[vertex].normal);
       for (uint8_t set = 0; const std::vector<Vec2f>* uvs : {&source.uvs, &source.second_uvs})
-        ASSERT_EQ(bits_of(found.uvs(set++)[corner]), bits_of(uvs->empty() ? Vec2f{} : (*uvs)[vertex]));
+        ASSERT_EQ(bits_of(found.uvs(set++)[corner]),
+                  bits_of(uvs->empty() ? Vec2f{} : (*uvs)[vertex]));
     }
   }
 }
@@ -118,8 +119,9 @@ TEST(TrianglePacking, AnyFlippedBitIsRefusedOrHarmless) {
   for (size_t bit = 0; bit < 32 * sound.triangle_words.size(); ++bit) {
     std::vector<uint32_t> words(sound.triangle_words.begin(), sound.triangle_words.end());
     words[bit / 32] ^= 1U << bit % 32;
-    const RegionView damaged{
-        .triangle_nodes = sound.triangle_nodes, .triangle_words = words, .surfaces = sound.surfaces};
+    const RegionView damaged{.triangle_nodes = sound.triangle_nodes,
+                             .triangle_words = words,
+                             .surfaces = sound.surfaces};
     if (!has_sound_clusters(damaged)) {
       ++refusals;
       continue;

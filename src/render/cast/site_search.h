@@ -33,9 +33,8 @@ class SiteSearch {
 
   // The second fetch reads what the first brings.
   void fetch_leaf() const {
-    Primitives::with(kind_, [&]<typename Kind>() {
-      Kind::fetch_leaf(*where_.region, at_.index());
-    });
+    Primitives::with(kind_,
+                     [&]<typename Kind>() { Kind::fetch_leaf(*where_.region, at_.index()); });
   }
   void fetch_lanes() const {
     Primitives::with(kind_, [&]<typename Kind>() {

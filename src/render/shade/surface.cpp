@@ -127,7 +127,10 @@ void find_starts(SurfacePoints& point, const WideRay& rays, AnchorGrid grid,
 }  // namespace
 
 HitPrimitive::HitPrimitive(const SiteGeometry& geometry, const Hit& hit)
-    : region(&geometry.region.geometry()), pose(nullptr), number(hit.primitive), kind(hit.primitive_kind) {
+    : region(&geometry.region.geometry()),
+      pose(nullptr),
+      number(hit.primitive),
+      kind(hit.primitive_kind) {
   FERRY_ASSERT(hit.is_primitive() && hit.site == geometry.site);
   if (geometry.instance != nullptr) {
     pose = &geometry.instance->pose;

@@ -4,8 +4,8 @@ namespace ferry {
 namespace {
 
 // `toward` has the gradients of the second and third corners' weights.
-UvPoints find_uvs(const PerLane<HitPrimitive>& triangles, uint8_t uv_set,
-                  const WideVec3& weights, const std::array<WideVec3, 2>& toward) {
+UvPoints find_uvs(const PerLane<HitPrimitive>& triangles, uint8_t uv_set, const WideVec3& weights,
+                  const std::array<WideVec3, 2>& toward) {
   PerLane<std::array<Vec2f, 3>> decoded;
   for (int lane = 0; lane < kLaneCount; ++lane)
     decoded[lane] = triangles[lane].as<Triangles>().packed.uvs(uv_set);

@@ -153,7 +153,8 @@ class ClusterPacker {
     const size_t column_bytes = attributes.size() * sizeof(PackedColumn);
     for (size_t byte = 0; byte < column_bytes; byte += sizeof(uint32_t)) add_bits(0, 32);
     std::array<PackedColumn, kAttributeCount> columns;
-    for (size_t i = 0; i < attributes.size(); ++i) columns[i] = add_column(attributes[i], first_bit);
+    for (size_t i = 0; i < attributes.size(); ++i)
+      columns[i] = add_column(attributes[i], first_bit);
     add_bits(0, -held_bits_ % 32);
     std::memcpy(reinterpret_cast<uint8_t*>(words_.data()) + first_bit / 8, columns.data(),
                 column_bytes);

@@ -13,9 +13,9 @@ namespace ferry::released {
 // It throws BadInput with `name` if the blob is too damaged for that.
 bool convert_region(Bytes& blob, const std::string& name);
 
-// Each returns false, and has read nothing, unless the blob has such a format. What they give points
-// into the blob. They throw BadInput if its sections do not fit, and leave it to the caller to check
-// what the sections hold.
+// Each returns false, and has read nothing, unless the blob has such a format. What they give
+// points into the blob. They throw BadInput if its sections do not fit, and leave it to the caller
+// to check what the sections hold.
 bool convert(SectionReader& reader, SceneIndex::Sections& index);
 bool convert(SectionReader& reader, AlphaMask::Header& mask);
 
