@@ -46,7 +46,7 @@ class Machine {
   }
   Vec2f last_uv(const Hit& hit) {
     const HitPrimitive found({hit.site, nullptr, own_.region(hit.site)}, hit);
-    return found.region->corner_uvs(found.as<Triangles>(), 0).back();
+    return found.as<Triangles>().packed.uvs(0).back();
   }
 
  private:
