@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/container/small_vector.hpp>
+#include <vector>
 
 #include "render/cast/carried_instances.h"
 
@@ -75,15 +75,13 @@ class Gaps {
   Errand sum_up(const SceneMap& map, uint32_t map_tree, const SlabRay& ray, float limit);
 
  private:
-  using Sites = boost::container::small_vector<Site, 10>;
-
   Rank sites_from_ = Rank::first();  // A site with any box before this has been searched.
   Rank instances_from_ = Rank::first();
   Rank nearest_ = Rank::none();
   Rank second_ = Rank::none();  // Of another site.
   Rank horizon_ = Rank::none();
-  Sites searched_;
-  Sites cut_short_;
+  std::vector<Site> searched_;
+  std::vector<Site> cut_short_;
 };
 
 }  // namespace ferry
