@@ -65,9 +65,6 @@ inline constexpr int kMaxBvhDepth = 64;
 struct CrossedChildren {
   static constexpr int kLaneBits = 7;
 
-  // Given where the ray enters and leaves each.
-  static CrossedChildren of(const BvhNode& node, Float8 near, Float8 far);
-
   uint32_t mask() const { return mask_of(missed) ^ 0xff; }
   BvhLink link(int lane) const { return std::bit_cast<std::array<BvhLink, 8>>(links)[lane]; }
   // Those that the ray enters, the farthest first. A key is the bits of an entry distance, with the
@@ -83,7 +80,8 @@ struct CrossedChildren {
   __m256i missed;  // All ones if the ray does not pass the child, or there is none.
 };
 
-inline CrossedChildren CrossedChildren::of(const BvhNode& node, Float8 near, Float8 far) {
+// For a ray that is in the box of each child from `near` to `far`.
+inline CrossedChildren children_between(const BvhNode& node, Float8 near, Float8 far) {
   const __m256i offset = widen_bytes(node.offset.data());
   const __m256i count = widen_bytes(node.count.data());
   const __m256i first = _mm256_blendv_epi8(_mm256_set1_epi32(static_cast<int>(node.first_item)),
@@ -109,7 +107,7 @@ inline CrossedChildren cross_children(const BvhNode& node, const SlabRay& ray, f
     near = max8(distance_to(ray.near_side[axis]) * broadcast(ray.near_scale[axis]), near);
     far = min8(distance_to(size_t{ray.near_side[axis]} ^ 1) * broadcast(ray.far_scale[axis]), far);
   }
-  return CrossedChildren::of(node, near, far);
+  return children_between(node, near, far);
 }
 
 enum class Walk { kContinue, kStop };

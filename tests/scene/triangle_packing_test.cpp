@@ -62,7 +62,7 @@ auto bits_of(const T& value) {
 void expect_leaf(const Specimen& specimen, uint32_t first_of_source, const uint32_t* first_word,
                  uint32_t count) {
   const auto& source = specimen.source;
-  const Triangles::Lanes lanes = PackedTriangle(first_word).lanes(count);
+  const std::array<Point8, 3> lanes = PackedTriangle(first_word).lanes(count);
   const uint32_t see_through = PackedTriangle(first_word).see_through(count);
   for (uint32_t lane = 0; lane < kMaxLeafItems; ++lane) {
     const RegionTriangle& wanted = source.triangles[first_of_source + min(lane, count - 1)];

@@ -7,8 +7,6 @@ namespace {
 
 constexpr auto kSteps = static_cast<size_t>(Step::kCount);
 
-//static_assert(sizeof(Search) / 64 % 2 == 1, "an even stride crowds them into few cache sets");
-
 // The searches of one round, by the step that each takes next.
 class Round {
  public:

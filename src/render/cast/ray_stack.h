@@ -74,7 +74,7 @@ class alignas(64) RayStack {
     const auto* const planes = reinterpret_cast<const uint8_t*>(&node.planes);
     const auto [near, far] =
         cross([&](int axis, size_t row) { return node.planes_at(axis, planes + row); });
-    open(CrossedChildren::of(node, near, far));
+    open(children_between(node, near, far));
   }
   void open(const CrossedChildren& crossed) {
     const __m256i keys = crossed.sorted_keys();

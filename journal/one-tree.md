@@ -1,0 +1,1 @@
+# One tree over the regions where they lie
