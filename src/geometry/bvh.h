@@ -64,6 +64,11 @@ inline constexpr int kMaxBvhDepth = 64;
 // Where a ray enters each child of a node.
 struct CrossedChildren {
   static constexpr int kLaneBits = 7;
+  // The greatest entry distance that a key rounds down to this one.
+  static float rounded_up(float entry) {
+    if (entry == kInfinity) return entry;
+    return std::bit_cast<float>(std::bit_cast<int32_t>(entry) | kLaneBits);
+  }
 
   uint32_t mask() const { return mask_of(missed) ^ 0xff; }
   BvhLink link(int lane) const { return std::bit_cast<std::array<BvhLink, 8>>(links)[lane]; }

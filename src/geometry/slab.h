@@ -50,7 +50,8 @@ inline constexpr float kPaddingPerSize = 0x1p-20f;
 inline constexpr float kPaddingPerPlace = 0x1p-23f;
 inline constexpr float kLeastPadding = 0x1p-40f;
 inline Float4 padding(Float4 lower, Float4 upper) {
-  const Float4 by_size = _mm_max_ps(greatest(upper - lower) * kPaddingPerSize, _mm_set1_ps(kLeastPadding));
+  const Float4 by_size =
+      _mm_max_ps(greatest(upper - lower) * kPaddingPerSize, _mm_set1_ps(kLeastPadding));
   return _mm_max_ps(_mm_max_ps(abs4(lower), abs4(upper)) * kPaddingPerPlace, by_size);
 }
 inline Box padded(const Box& box) {

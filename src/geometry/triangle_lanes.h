@@ -11,8 +11,8 @@ struct HitLanes {
 };
 
 // Steps 2 and 3 of the exact hit, for eight pairs of a ray and a triangle. The operations are those
-// of `cross_own_box` and `hit_distance`, in the same order, so the bits are too. The pairs are given
-// by `ray(lane)` and `coordinate(lane, corner, axis)`.
+// of `cross_own_box` and `hit_distance`, in the same order, so the bits are too. The pairs are
+// given by `ray(lane)` and `coordinate(lane, corner, axis)`.
 [[gnu::always_inline]] inline HitLanes hit_in_each_lane(auto ray, auto coordinate) {
   const auto corner = [&](int which) {
     // More of a CPU's ports can blend than can shuffle.

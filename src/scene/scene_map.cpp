@@ -91,7 +91,7 @@ Site SceneMap::first_site(const Ray& ray) const {
   std::pair<float, Site> first = {kInfinity, kNoSite};
   for_each_box(kWorld, SlabRay(ray), kInfinity, [&](Site site, float entry) {
     first = std::min(first, {entry, site});
-    return first.first;
+    return CrossedChildren::rounded_up(first.first);
   });
   return first.second;
 }

@@ -87,10 +87,11 @@ Bytes sound_runs() {
                    Hit{.distance = 1, .site = 70'000, .kind = Hit::Kind::kPrimitive}, Cursor{});
   RayRecord::write(rays, ShadowRay{.distance = 1}, Cursor{3});
   const CarriedInstance instance{.id = 4};
-  const Errands errands = {{.site = 7, .entry = 1, .place = 5}, {.site = 3, .clear = 2, .depth = 1}};
-  RayRecord::write(
-      rays, PathRay{.bounce = 2}, Hit{.distance = 1, .site = 6, .kind = Hit::Kind::kPrimitive},
-      Cursor{.site = 7, .own_instance = 8}, {&instance, errands});
+  const Errands errands = {{.site = 7, .entry = 1, .place = 5},
+                           {.site = 3, .clear = 2, .depth = 1}};
+  RayRecord::write(rays, PathRay{.bounce = 2},
+                   Hit{.distance = 1, .site = 6, .kind = Hit::Kind::kPrimitive},
+                   Cursor{.site = 7, .own_instance = 8}, {&instance, errands});
   RayRecord::write(rays, ShadowRay{}, Cursor{9}, {nullptr, errands});
   ResultMerger merger(Shot{});
   merger.add_light({1, 1}, {{1, 2, 3}});

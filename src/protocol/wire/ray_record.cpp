@@ -32,7 +32,8 @@ struct Progress {
     part.when(bool{is_shadow});
     part.when(has_instances);
     part.always(low(site));
-    part.when(clear != kInfinity, clear);
+    part.when(clear != kInfinity, high(clear));
+    part.if_set(low(clear));
   }
 
   Site site = 0;
@@ -165,9 +166,8 @@ void read_instances(ByteReader& reader, CarriedInstances& carried, Cursor& curso
 }
 
 size_t measure_one(ByteView records) {
-  size_t size = (records[0] & kIsShadow) != 0
-                          ? sparse::kSizesOf<ShadowRecord>.measure(records)
-                          : sparse::kSizesOf<PathRecord>.measure(records);
+  size_t size = (records[0] & kIsShadow) != 0 ? sparse::kSizesOf<ShadowRecord>.measure(records)
+                                              : sparse::kSizesOf<PathRecord>.measure(records);
   if ((records[0] & kHasInstances) == 0) return size;
   size_t last = size;
   size += sparse::kSizesOf<InstancesRecord>.measure(records.subspan(size));

@@ -4,9 +4,9 @@
 
 namespace ferry {
 
-// Where a ray has had to stop, for want of a region. A ray meets sites in the order of (the distance
-// at which it first enters one of the site's boxes in the map, site). That order is a pure function
-// of the ray and the map, so a ray in flight needs no stack.
+// Where a ray has had to stop, for want of a region. A ray meets sites in the order of (the
+// distance at which it first enters one of the site's boxes in the map, site). That order is a pure
+// function of the ray and the map, so a ray in flight needs no stack.
 struct Cursor {
   static constexpr uint32_t kNoErrands = ~0U;
 

@@ -55,11 +55,7 @@ class Gaps {
   bool is_resumed() const { return sites_from_ != Rank::first(); }
 
   // Sites rank by (entry, site). Only the two nearest gaps matter, and so no box beyond this.
-  float reach() const {
-    return std::bit_cast<float>(
-        min(std::bit_cast<uint32_t>(second_.distance()) | CrossedChildren::kLaneBits,
-            std::bit_cast<uint32_t>(kInfinity)));
-  }
+  float reach() const { return CrossedChildren::rounded_up(second_.distance()); }
   Meeting meet(Rank box);
   void note_searched(Site site) { searched_.push_back(site); }
   void note_absent(Rank box);

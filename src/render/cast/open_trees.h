@@ -20,6 +20,7 @@ enum class Step : uint8_t {
   kEndOfSpace,
   kOtherLeaf,  // Of a kind that searches itself.
   kTurning,
+  kTriangleWords,  // It only fetches the positions that they name, and kTriangles follows.
   kCount,
 };
 
@@ -42,7 +43,8 @@ struct alignas(64) OpenTree {
   };
 
   // The region is the resident one's own, or one of its prototypes.
-  void open(Site own_site, const ResidentRegion& own_resident, const Region& own_region, uint32_t own_tree);
+  void open(Site own_site, const ResidentRegion& own_resident, const Region& own_region,
+            uint32_t own_tree);
 
   std::array<Records, 2> records;  // By BvhLink::is_leaf.
   const ResidentRegion* resident = nullptr;
@@ -101,7 +103,7 @@ inline void OpenTree::open(Site own_site, const ResidentRegion& own_resident,
   records[0] = Records::of(RegionTrees::nodes(*region, tree).data(),
                            tree == RegionTrees::kCutInstances ? Step::kListNode : Step::kNode);
   if (tree == RegionTrees::kTriangles) {
-    records[1] = Records::of(region->triangle_words.data(), Step::kTriangles, 256);
+    records[1] = Records::of(region->triangle_words.data(), Step::kTriangleWords, 256);
   } else if (tree == RegionTrees::kWholeInstances) {
     records[1] = Records::of(region->instances.data(), Step::kInstance);
   } else if (tree == RegionTrees::kCutInstances) {

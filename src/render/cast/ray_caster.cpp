@@ -18,13 +18,14 @@ class Round {
     return {lists_[number].data(), static_cast<const Arrival*>(ends_[number])};
   }
 
+  void add(Step step, const Arrival& arrival) { *ends_[static_cast<size_t>(step)]++ = arrival; }
   // Takes a search to its next link, without a branch, and prefetches what that leads to.
   void advance(Search& search, const OpenTree* trees) {
     const auto [link, tree] = search.stack().pop();
     const OpenTree::Records& records = trees[tree].records[link.is_leaf() ? 1 : 0];
     const char* const record = records.first + size_t{link.index()} * records.stride;
     const size_t apart = records.fetch_stride;
-    *ends_[static_cast<size_t>(records.step)]++ = {&search, record};
+    add(records.step, {&search, record});
 #pragma GCC unroll 4
     for (size_t i = 0; i < 4; ++i) prefetch(record + i * apart);
   }
@@ -36,8 +37,7 @@ class Round {
 
 }  // namespace
 
-RayCaster::RayCaster(const SceneMap& map, RegionFinder& regions,
-                     VisitCounter& visits)
+RayCaster::RayCaster(const SceneMap& map, RegionFinder& regions, VisitCounter& visits)
     : scene_{map, regions, visits}, searches_(new Search[kRaysAtOnce]) {
   for (size_t slot = 0; slot < kRaysAtOnce; ++slot) searches_[slot].join(scene_, slot);
 }
@@ -46,6 +46,7 @@ RayCaster::RayCaster(const SceneMap& map, RegionFinder& regions,
   if (releases_ != scene_.regions.releases()) scene_.trees.close_members();
   releases_ = scene_.regions.releases();
   const OpenTree* const trees = scene_.trees.zero();
+  scene_.hits.clear();
   TriangleTests triangle_tests;
   std::array<Round, 2> rounds;
   Round* now = &rounds[0];
@@ -87,8 +88,10 @@ RayCaster::RayCaster(const SceneMap& map, RegionFinder& regions,
     next->clear();
     meter_.count(busy);
     sample_visit(slots);
-    for (const Arrival& leaf : now->at(Step::kTriangles))
+    for (const Arrival& leaf : now->at(Step::kTriangleWords)) {
       PackedTriangle(&leaf.at<uint32_t>()).fetch_lanes(leaf.search->stack().last().link.count());
+      next->add(Step::kTriangles, leaf);
+    }
     for (const Arrival& node : now->at(Step::kMapNode))
       scene_.map.fetch_links(node.search->stack().last().link.index());
 
@@ -116,6 +119,14 @@ RayCaster::RayCaster(const SceneMap& map, RegionFinder& regions,
       next->advance(*arrival.search, trees);
     }
   }
+  name_hits();
+}
+
+// In two passes, so that the reads overlap.
+void RayCaster::name_hits() {
+  for (const auto& [cast, hit] : scene_.hits) hit.fetch();
+  for (const auto& [cast, hit] : scene_.hits)
+    cast->hit = hit.named(cast->hit.distance, cast->cursor.site != kNoSite);
 }
 
 // A ray in the top enters no region by its root. So the rays that pass through the first slot stand

@@ -39,17 +39,20 @@ class RayCaster {
   CastMeter& meter() { return meter_; }
   // Returns a cursor that has a new ray search this instance before the world, unless it is nested.
   // `part` is any part of its prototype. A ray that leaves a hit in the instance then needs no hop
-  // back from the region that lists it, and a shadow ray that the instance blocks needs none at all.
+  // back from the region that lists it, and a shadow ray that the instance blocks needs none at
+  // all.
   Cursor start_in_instance(const CarriedInstance& instance, Site part);
   size_t memory() const;
 
  private:
+  void name_hits();
   void sample_visit(size_t slots);
 
   uint64_t releases_ = 0;  // The finder's, at the last cast.
   SearchedScene scene_;
   std::unique_ptr<Search[]> searches_;
-  std::array<Site, 16> sampled_sites_{};  // Some that the ray in the first slot has been counted in.
+  std::array<Site, 16>
+      sampled_sites_{};  // Some that the ray in the first slot has been counted in.
   CastMeter meter_;
 };
 

@@ -55,8 +55,7 @@ class alignas(64) RayStack {
   // These push the children that the ray enters.
   void open(const TopNode& node) {
     const float* const planes = node.planes[0][0].data();
-    const auto [near, far] =
-        cross([&](int, size_t row) { return _mm256_load_ps(planes + row); });
+    const auto [near, far] = cross([&](int, size_t row) { return _mm256_load_ps(planes + row); });
     const __m256i lanes =
         _mm256_srlv_epi32(_mm256_set1_epi32(static_cast<int>(node.orders[octant_.order])),
                           load_words(&kOrderShifts[octant_.first_shift]));

@@ -147,7 +147,7 @@ void Search::turn() {
   Space& space = *space_;
   if (hit_space_ == &space) {
     if (space.placement == Hit::Placement::kCarried)
-      hit_whereabouts_.instance = scene_->carried.add(space.instance);
+      hit_.where.instance = scene_->carried.add(space.instance);
     hit_space_ = nullptr;
   }
   if (space.has_sites && space.gaps.has_any(stack_.limit()))
@@ -168,14 +168,9 @@ void Search::turn() {
   } else if (run_next_errand()) {
     return false;
   }
-  if (has_unnamed_hit_) name_hit(cast_->cursor.site != kNoSite);
+  cast_->hit.distance = distance_;
+  if (has_unnamed_hit_) scene_->hits.emplace_back(cast_, hit_);
   return true;
-}
-
-void Search::name_hit(bool needs_shape) {
-  cast_->hit = Primitives::with(hit_kind_, [&]<typename Kind>() {
-    return hit_whereabouts_.hit_on<Kind>(hit_primitive_, distance_, needs_shape);
-  });
 }
 
 }  // namespace ferry

@@ -8,6 +8,23 @@
 
 namespace ferry {
 
+// A hit's id takes several reads to work out, so that is left until it is needed.
+struct UnnamedHit {
+  void fetch() const {
+    Primitives::with(kind, [&]<typename Kind>() {
+      Kind::fetch_surface(*where.region, Kind::records(*where.region)[primitive]);
+    });
+  }
+  Hit named(float distance, bool needs_shape) const {
+    return Primitives::with(
+        kind, [&]<typename Kind>() { return where.hit_on<Kind>(primitive, distance, needs_shape); });
+  }
+
+  Whereabouts where;
+  uint32_t primitive;
+  uint32_t kind;
+};
+
 // What all the searches of one caster share.
 struct SearchedScene {
   const SceneMap& map;
@@ -15,6 +32,8 @@ struct SearchedScene {
   VisitCounter& visits;
   OpenTrees trees{map, regions};
   CarriedInstances carried{};
+  // The hits of searches that have ended, which the caster must give to their casts.
+  std::vector<std::pair<Cast*, UnnamedHit>> hits{};
   uint64_t detours = 0;  // As TopKeeper counts them.
 };
 
@@ -86,7 +105,6 @@ class Search {
   template <typename Kind>
   bool is_accepted(const OpenTree& tree, uint32_t primitive, float distance);
   void block();
-  void name_hit(bool needs_shape);
 
   // These are in search_errands.cpp.
   void resume();
@@ -110,12 +128,9 @@ class Search {
   // It is at the site of an errand. It must get past one instance there, room or no room.
   bool is_at_errands_site_ = false;
 
-  // A hit's id takes several reads to work out, so that is left until it is needed.
   bool has_unnamed_hit_ = false;
-  uint8_t hit_kind_ = 0;
-  uint32_t hit_primitive_ = 0;
+  UnnamedHit hit_{};
   const Space* hit_space_ = nullptr;  // Until the ray leaves that.
-  Whereabouts hit_whereabouts_{};
 
   Errands errands_;
   Space world_;
@@ -169,10 +184,8 @@ bool Search::offer(const OpenTree& tree, uint32_t primitive, float distance, boo
     return true;
   }
   has_unnamed_hit_ = true;
-  hit_kind_ = Primitives::kNumber<Kind>;
-  hit_primitive_ = primitive;
+  hit_ = {whereabouts(tree), primitive, Primitives::kNumber<Kind>};
   hit_space_ = space_;
-  hit_whereabouts_ = whereabouts(tree);
   // The limit is never less than that of an outer space, so it serves for those as well.
   stack_.cut_at(space_->inside.unclamped_limit(distance));
   return false;
@@ -186,11 +199,11 @@ template <typename Kind>
   if (hit.kind == Hit::Kind::kBlocked) return false;
   if (distance == distance_ && has_unnamed_hit_) {
     // The top may lead to one leaf by several boxes.
-    if (hit_space_ == space_ && hit_whereabouts_.region == tree.region &&
-        hit_primitive_ == primitive && hit_kind_ == Primitives::kNumber<Kind>) {
+    if (hit_space_ == space_ && hit_.where.region == tree.region &&
+        hit_.primitive == primitive && hit_.kind == Primitives::kNumber<Kind>) {
       return false;
     }
-    name_hit(true);
+    hit = hit_.named(distance_, true);
   }
   hit.distance = distance_;
   const Verdict verdict =

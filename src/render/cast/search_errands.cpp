@@ -1,9 +1,9 @@
 // The part of a search that deals with what is not in memory.
 //
-// A ray does all that it can before it leaves, and then goes from holder to holder with its errands.
-// Each errand that is run gets further in its space, and leaves only deeper errands beside its own
-// remainder, so the search ends. A ray with no room runs only its deepest errands, and so gains at
-// most one for each level.
+// A ray does all that it can before it leaves, and then goes from holder to holder with its
+// errands. Each errand that is run gets further in its space, and leaves only deeper errands beside
+// its own remainder, so the search ends. A ray with no room runs only its deepest errands, and so
+// gains at most one for each level.
 
 #include <algorithm>
 
@@ -34,7 +34,8 @@ void Search::resume() {
   cursor.errands = Cursor::kNoErrands;
   for (Errand& errand : errands_) {
     check(errand, scene_->map);
-    if (!errand.instance.bounds.empty()) errand.inside = world_.ray.slab.cross(errand.instance.bounds);
+    if (!errand.instance.bounds.empty())
+      errand.inside = world_.ray.slab.cross(errand.instance.bounds);
   }
   if (errands_.front().is_unstarted) {
     const Errand own = errands_.front();

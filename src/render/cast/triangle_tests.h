@@ -74,11 +74,11 @@ class TriangleTests {
     for (size_t first = 0; first < count; first += 8) {
       const uint32_t* const some = &candidates_[first];
       const auto leaf = [&](int lane) -> const Leaf& { return leaves_[some[lane] / 8]; };
-      const HitLanes hits = hit_in_each_lane(
-          [&](int lane) -> const TriangleRay& { return *leaf(lane).ray; },
-          [&](int lane, int corner, int axis) {
-            return leaf(lane).corners[corner].axis[axis][some[lane] % 8];
-          });
+      const HitLanes hits =
+          hit_in_each_lane([&](int lane) -> const TriangleRay& { return *leaf(lane).ray; },
+                           [&](int lane, int corner, int axis) {
+                             return leaf(lane).corners[corner].axis[axis][some[lane] % 8];
+                           });
       const Floats limits = gather([&](int lane) { return leaf(lane).search->stack().limit(); });
       const uint32_t mask = _bzhi_u32((hits.is_hit && hits.distance <= limits).bits(),
                                       min<uint32_t>(count - first, 8));

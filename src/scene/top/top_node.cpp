@@ -8,8 +8,7 @@ void TopNode::set_orders() {
   const __m256i lanes = _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7);
   Float8 centres[3];
   for (int axis = 0; axis < 3; ++axis) {
-    centres[axis] =
-        _mm256_load_ps(planes[axis][0].data()) + _mm256_load_ps(planes[axis][1].data());
+    centres[axis] = _mm256_load_ps(planes[axis][0].data()) + _mm256_load_ps(planes[axis][1].data());
   }
   for (uint32_t octant = 0; octant < orders.size(); ++octant) {
     Float8 along = broadcast(0);

@@ -19,7 +19,8 @@ void add_others(const SceneMap& map, const SceneMap::Tree& tree, const std::vect
     const BvhNode& node = map.nodes()[place];
     const uint64_t others = bits_where(node.lane_mask(), [&](int lane) {
       const BvhLink link = map.link(place, lane);
-      return link.is_leaf() ? !is_chosen[link.index()] : !has_chosen[link.index() - tree.first_node];
+      return link.is_leaf() ? !is_chosen[link.index()]
+                            : !has_chosen[link.index() - tree.first_node];
     });
     has_chosen[index] = others != node.lane_mask();
     if (!has_chosen[index] && index != 0) continue;

@@ -64,8 +64,8 @@ BundleTracer::BundleTracer(const LoadedJob& job, WorkerNumber self)
 uint64_t BundleTracer::memory() const {
   // The reader of regions and the two counters each have an entry for every region.
   constexpr uint64_t kBytesPerRegion = sizeof(std::shared_ptr<void>) + 2 * sizeof(uint32_t);
-  return sizeof(*this) + caster_.memory() + kBytesPerRegion * map_.region_count() + paths_.memory() +
-         landed_.memory() + shadows_.memory() + cast_shadows_.memory() +
+  return sizeof(*this) + caster_.memory() + kBytesPerRegion * map_.region_count() +
+         paths_.memory() + landed_.memory() + shadows_.memory() + cast_shadows_.memory() +
          allocated_bytes(landings_) + outbox_.memory();
 }
 
@@ -194,7 +194,8 @@ void BundleTracer::launch(Attempt attempt, const ShadowRay& shadow, const Cursor
 
 // Casts and shades until fewer than `least` paths, and fewer than `least` shadow rays, are left.
 void BundleTracer::run_waves_of(size_t least) {
-  while (paths_.size() + landed_.size() >= least || shadows_.size() >= least || waiting_.size() >= kMostWaiting) {
+  while (paths_.size() + landed_.size() >= least || shadows_.size() >= least ||
+         waiting_.size() >= kMostWaiting) {
     const ScopedActivity doing(Activity::kTracing);
     if (waiting_.size() >= kMostWaiting) {
       const auto [region, group] = waiting_.take_largest();
@@ -280,7 +281,8 @@ template <typename Record>
 void BundleTracer::forward(Attempt attempt, WorkerNumber to, const Record& record,
                            const Cast& cast) {
   CarriedInstances& carried = caster_.carried();
-  const RayRecord::Instances instances{carried.instance_of(cast.hit, map_), carried.errands_of(cast.cursor)};
+  const RayRecord::Instances instances{carried.instance_of(cast.hit, map_),
+                                       carried.errands_of(cast.cursor)};
   if constexpr (std::is_same_v<Record, PathRay>) {
     outbox_.forward(attempt, to, record, cast.hit, cast.cursor, instances);
   } else {

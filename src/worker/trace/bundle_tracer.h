@@ -14,9 +14,7 @@ namespace ferry {
 // Every ray that comes in leaves as exactly one of: a ray for another worker, a parked hit, or
 // credit for its home. Otherwise its attempt is reported lost. A region that cannot be reached is
 // never treated as a miss.
-class BundleTracer final : public Tracer,
-                           private ShadingSource,
-                           private RegionFinder {
+class BundleTracer final : public Tracer, private ShadingSource, private RegionFinder {
  public:
   BundleTracer(const LoadedJob& job, WorkerNumber self);
 

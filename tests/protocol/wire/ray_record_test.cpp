@@ -219,7 +219,7 @@ TEST(RayRecord, CarriesTheExcessOfAFineRayAndOfItsInstances) {
     const ShadowRay shadow{.ray = ray_from(start, Vec3f{0, 1, 0}, true), .distance = kInfinity};
     Bytes records;
     RayRecord::write(records, shadow, {5, kInfinity}, {nullptr, errands});
-    EXPECT_EQ(records.size(), 45 + 1 + 12 + 82 + 12);
+    EXPECT_EQ(records.size(), 45 + 1 + 12 + 1 + 82 + 12);
     CarriedInstances carried;
     ByteReader reader(records);
     ShadowRay read;

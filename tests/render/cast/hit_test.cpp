@@ -5,8 +5,8 @@
 #include "base/units.h"
 #include "brute_force.h"
 #include "render/local_tracer.h"
-#include "support/hostile_scene.h"
 #include "support/casting_machine.h"
+#include "support/hostile_scene.h"
 
 namespace ferry::testing {
 namespace {

@@ -152,7 +152,8 @@ TEST_P(RaysAmongWholePrototypes, StopForNoSiteTwiceAndForNoneBehindTheirHits) {
     size_t needless = 0;
     for (size_t i = 0; i < casts_.size(); ++i) {
       std::set<Site> needed;
-      const float limit = casts_[i].goal == Goal::kAnyHit ? casts_[i].hit.distance : closest_[i].distance;
+      const float limit =
+          casts_[i].goal == Goal::kAnyHit ? casts_[i].hit.distance : closest_[i].distance;
       scene_.index()->map().for_each_box(SceneMap::kWorld, SlabRay(casts_[i].ray), limit,
                                          [&](Site site, float) {
                                            needed.insert(site);
@@ -182,7 +183,8 @@ TEST(RaysInAThicket, CarryFewErrandsAndStillFindTheirHits) {
   SourceScene source;
   for (uint64_t id = 1; id <= 12; ++id) {
     source.prototypes[1 + id % 3].push_back(transformed(
-        cube(id), Transform::translate(random_direction(random)) * Transform::scale({0.02, 0.02, 0.02})));
+        cube(id),
+        Transform::translate(random_direction(random)) * Transform::scale({0.02, 0.02, 0.02})));
   }
   for (uint64_t id = 1; id <= 300; ++id) {
     const Vec3d place = id % 4 == 0 ? Vec3d{} : random_direction(random);

@@ -28,7 +28,8 @@ class Machine {
     own_.caster.cast(casts);
     for (Cast& cast : casts) {
       while (cast.cursor.site != kNoSite) {
-        own_.hold([this, next = cast.cursor.site](Site site) { return site == next || !is_gone_[site]; });
+        own_.hold(
+            [this, next = cast.cursor.site](Site site) { return site == next || !is_gone_[site]; });
         own_.caster.cast({&cast, 1});
       }
     }
@@ -41,7 +42,7 @@ class Machine {
     const SiteGeometry site{hit.site, caster().carried().instance_of(hit, own_.map),
                             own_.region(hit.site)};
     const HitPrimitive found(site, hit);
-    return {found.region->corners(found.as<Triangles>()),
+    return {found.as<Triangles>().packed.corners(),
             found.pose != nullptr ? found.pose->position : Vec3f{}};
   }
   Vec2f last_uv(const Hit& hit) {
