@@ -16,8 +16,9 @@ struct UnnamedHit {
     });
   }
   Hit named(float distance, bool needs_shape) const {
-    return Primitives::with(
-        kind, [&]<typename Kind>() { return where.hit_on<Kind>(primitive, distance, needs_shape); });
+    return Primitives::with(kind, [&]<typename Kind>() {
+      return where.hit_on<Kind>(primitive, distance, needs_shape);
+    });
   }
 
   Whereabouts where;
@@ -199,8 +200,8 @@ template <typename Kind>
   if (hit.kind == Hit::Kind::kBlocked) return false;
   if (distance == distance_ && has_unnamed_hit_) {
     // The top may lead to one leaf by several boxes.
-    if (hit_space_ == space_ && hit_.where.region == tree.region &&
-        hit_.primitive == primitive && hit_.kind == Primitives::kNumber<Kind>) {
+    if (hit_space_ == space_ && hit_.where.region == tree.region && hit_.primitive == primitive &&
+        hit_.kind == Primitives::kNumber<Kind>) {
       return false;
     }
     hit = hit_.named(distance_, true);
