@@ -12,10 +12,9 @@ struct ReferenceOptions {
   // off because it also reads regions that no ray visits. No gain was measured, and it has no
   // journal entry.
   bool preload = false;  // Read all the geometry before the clock starts, if it fits.
-  // The merged tree made one process 1.45 to 2.14 times as fast on whole frames, and 1.16 on a
-  // draft. It is off here because it takes memory and time to build; no gain was measured for the
-  // few crops of `ferry verify`. Turn it on for whole frames, as `ferry render` does. See
-  // journal/merged-tree.md.
+  // A top makes whole frames 1.2 to 1.3 times as fast. It is off here so that `ferry verify` finds
+  // its hits by another way than the farm. Turn it on for whole frames, as `ferry render` does. See
+  // journal/one-tree.md.
   Merging merging = Merging::kOff;
   uint64_t spare_a_pixel = 0;  // The part of `memory` that the caller needs to write an image.
 };

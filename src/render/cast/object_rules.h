@@ -14,7 +14,7 @@ namespace ferry {
 class ObjectRules;
 
 // Says which objects one kind of ray passes through as if they were not there. The answer depends
-// on the object's name alone, so it is the same in every region and in the merged tree.
+// on the object's name alone, so it is the same in every region.
 struct ObjectFilter {
   bool ignores(NameKey object) const;
 
