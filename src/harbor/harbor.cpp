@@ -90,7 +90,7 @@ Hull hull_of(const Model& model, std::span<const Hull> props) {
 uint64_t estimate_geometry_bytes(const Model& model) {
   uint64_t bytes = 100 * model.placements().size();
   for (const Mesh& mesh : model.meshes())
-    bytes += 26 * mesh.triangles.size() + 24 * mesh.positions.size();
+    bytes += 14 * mesh.triangles.size() + 16 * mesh.positions.size();
   return bytes;
 }
 

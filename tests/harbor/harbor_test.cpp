@@ -174,7 +174,7 @@ TEST_P(HarborSize, IsWhatWasAskedFor) {
   const double scale = static_cast<double>(parts) / samples;
   EXPECT_NEAR(ledger.bytes * scale / expected.options.size, 1, 0.05);
   EXPECT_NEAR(sample.counts.triangles * scale / expected.triangles, 1, 0.05);
-  EXPECT_LE(geometry_bytes / sample.counts.triangles, 48);
+  EXPECT_LE(geometry_bytes / sample.counts.triangles, 30);
   EXPECT_LT(blobs_of(sample, AssetKind::kTexture).size() * scale, 500'000);
 }
 

@@ -66,7 +66,7 @@ TEST_F(MergedTreeCaches, MergeOnlyResidentRegionsWhoseVisitsHavePaid) {
 }
 
 TEST_F(MergedTreeCaches, LeaveHalfOfTheSpareMemory) {
-  pool_->set_budget(9 * geometry_ + 4 * kMegabyte);
+  pool_->set_budget(11 * geometry_ + 4 * kMegabyte);
   visit(0, region_count_, 1000, 100);
   EXPECT_EQ(merged_among(0, region_count_), region_count_);
 

@@ -26,7 +26,7 @@ constexpr uint64_t kMaxPartTriangles = 100'000;
 constexpr uint64_t kMaxPartBytes = 48 * kMegabyte;
 // With fewer, even the least detail would not fit.
 constexpr uint64_t kMinPartTriangles = 3000;
-// Geometry takes up to 48, and the rest leaves room for textures.
+// Geometry takes up to 48 before it is packed, and the rest leaves room for textures.
 constexpr uint64_t kMinBytesPerTriangle = 60;
 constexpr uint64_t kBytesPerTriangle = 44;
 // The sky at dusk is left out. Counting it would shrink the textures, and so change the pictures

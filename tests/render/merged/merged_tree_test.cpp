@@ -56,7 +56,7 @@ class Machine final : private RegionGate, private RegionFinder {
     const SiteGeometry site{hit.site, caster_->carried().instance_of(hit, map_),
                             reader_.get(hit.site)};
     const HitPrimitive found(site, hit);
-    return {found.region->corners(found.as<Triangles>()),
+    return {found.as<Triangles>().packed.corners(),
             found.pose != nullptr ? found.pose->position : Vec3f{}};
   }
   Vec2f last_uv(const Hit& hit) {
