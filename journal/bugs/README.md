@@ -412,6 +412,8 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A full queue refused `--supersede`](supersede-refused-by-full-queue.md): `promises/supersede-refused-by-full-queue`
 - [Taking back records undid a drain, if a worker's number had been given out again](take-back-undoes-drain.md)
 - [The copies of tiles that a repair leaves behind stay until their job expires](third-copies-of-tiles-stay.md)
+- [A quick restart has the worker's regions copied](quick-restart-copies-regions.md)
+- [A small home sheds the same paths for ever](split-samples-leave-no-room.md)
 - [A removal between its push and its job made `ferry submit FILE` exit 2](tidy-defeats-submit.md)
 - [Many jobs on a tight farm of tiny workers shed half their work, and show no progress for minutes](tight-farm-sheds-its-work.md)
 - [Reads of tiles were bounded by their number, and not their bytes](tile-reads-too-big.md): `worker/tile-reads-too-big`

@@ -287,7 +287,7 @@ class LastCopies : public Stalls {
     farm_.lose(worker(2));
     run_for(5s);
     // Its one region takes more than one chunk.
-    static const ToyScene crates = bake_crates("crates", 4000, 8 * kMegabyte);
+    static const ToyScene crates = bake_crates("crates", 7000, 8 * kMegabyte);
     ASSERT_GT(crates.index->regions()[0].bytes, kBlobChunkBytes);
     artist_ = &order(crates);
     ASSERT_TRUE(run_until([&] { return job_.job() != 0; }, 25s));

@@ -230,7 +230,10 @@ bool RegionCopies::mend(uint32_t region, bool wait_for_the_absent) {
     if (servers_[region] == kNoWorker && membership_[holder].record.forgotten())
       forgotten_holders_.insert(membership_[holder].record.name());
   }
-  const auto is_whole = [&](WorkerNumber worker) { return is_whole_on(worker, region); };
+  // A worker that has restarted is down until that is recorded, and has not listed its disk yet.
+  const auto is_whole = [&](WorkerNumber worker) {
+    return is_whole_on(worker, region) || (!membership_.is_up(worker) && !holding(worker).is_known);
+  };
   if (!mend_holders(holders, region, sizes_[region], membership_, wait_for_the_absent, is_whole))
     return false;
   place(region, holders);

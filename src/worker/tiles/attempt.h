@@ -37,6 +37,7 @@ class Attempt {
   size_t sums_bytes() const { return sums_.sums().size_bytes() + split_.bytes_when_empty(); }
   // What its split samples take, and what the paths that are out would take if they all were split.
   size_t split_bytes() const { return split_.bytes_with(credit_out() / credit_per_path_); }
+  size_t split_bytes_per_path() const { return split_.bytes_with(1) - split_.bytes_with(0); }
 
  private:
   void skip_final_pixels();

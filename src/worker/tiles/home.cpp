@@ -194,8 +194,11 @@ bool Home::start_paths(Task& task, size_t jobs) {
   if (room == 0) return false;
 
   if (attempt.credit_out() == 0) task.last_news = now;
-  const PathRange paths = attempt.start(static_cast<uint32_t>(
-      min(kPathsPerBundle, divide_up<uint64_t>(room, attempt.credit_per_path()))));
+  // One bundle's split samples must leave a small home room to defer the bundle's own rays.
+  const uint64_t may_split =
+      1 + context_.budget.split_samples() / max<size_t>(attempt.split_bytes_per_path(), 1);
+  const PathRange paths = attempt.start(static_cast<uint32_t>(std::min(
+      {kPathsPerBundle, may_split, divide_up<uint64_t>(room, attempt.credit_per_path())})));
   inbox_.add(task.ticket, paths);
   const uint64_t credit = uint64_t{paths.paths} * attempt.credit_per_path();
   holdings_[task.ticket.job].credit += credit;

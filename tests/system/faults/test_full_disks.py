@@ -168,7 +168,7 @@ class SmallDisks(SmallDiskTest):
         self.ferry("submit", "old", *TINY_FRAME, "-o", "old.exr")
         self.ferry("remove", "old")
         new = self.make_harbor("new", "10MB", "--seed", 2)
-        size = sum(blob.stat().st_size for blob in (self.folder / new).glob("blobs/*/*"))
+        size = sum(-(-blob.stat().st_size // 4096) * 4096 for blob in (self.folder / new).glob("blobs/*/*"))
         free = 64 * MEGABYTE + size * 105 // 100
         for worker in self.farm.processes("worker"):
             disk = f"/proc/{worker['pid']}/root{worker['data_dir']}"
@@ -338,7 +338,7 @@ class Shares(SmallDiskTest):
         self.assert_room_is_left()
 
     def test_edits_of_a_scene_that_takes_most_of_the_room_are_not_refused(self):
-        land = [terrain(f"land{number}", 400, corner=(number, 0)) for number in range(4)]
+        land = [terrain(f"land{number}", 560, corner=(number, 0)) for number in range(4)]
         source = as_plys(self.folder, land)
         for number in range(4):
             source.write_text(source.read_text() + '\nLightSource "infinite"')
