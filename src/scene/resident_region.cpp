@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "scene/region_trees.h"
 
 namespace ferry {
 
@@ -10,6 +11,7 @@ Companion::Companion(const Asset& asset, Bytes blob, const std::string& name, Re
     : key_(asset.key) {
   if (asset.kind == AssetKind::kPrototype) {
     prototype_ = std::make_unique<Region>(std::move(blob), name, settle);
+    trees_ = RegionTrees::mask(*prototype_, Primitives::kCount);
   } else {
     mask_ = std::make_unique<AlphaMask>(std::move(blob), name);
   }
@@ -23,6 +25,7 @@ Companion::Companion(const Asset& mask, const BlobSource& blobs, PageCache& page
 ResidentRegion::ResidentRegion(Bytes blob, std::vector<std::shared_ptr<const Companion>> companions,
                                const std::string& name, Region::Settle settle)
     : geometry_(std::move(blob), name, settle), companions_(std::move(companions)) {
+  trees_ = RegionTrees::mask(geometry_);
   std::ranges::sort(companions_, {}, &Companion::key);
   for (const auto& companion : companions_) keys_.push_back(companion->key());
 
@@ -35,12 +38,6 @@ ResidentRegion::ResidentRegion(Bytes blob, std::vector<std::shared_ptr<const Com
     whole = whole && companion != nullptr && companion->prototype() != nullptr;
   }
   if (!whole) throw BadInput("{}: is damaged: it uses a prototype or mask that it lacks", name);
-}
-
-const Companion* ResidentRegion::find(AssetKey key) const {
-  const auto place = std::ranges::lower_bound(keys_, key);
-  if (place == keys_.end() || *place != key) return nullptr;
-  return companions_[place - keys_.begin()].get();
 }
 
 std::shared_ptr<const Companion> ResidentRegion::companion(AssetKey key) const {

@@ -44,9 +44,8 @@ struct RenderOptions {
   FarmOption farm;
   uint64_t memory = 0;
   bool preload = false;
-  // This saves the merged tree's memory, and is off because tracing is then slower: see
-  // ReferenceOptions::merging. Turn it on to measure the tree, or to rule it out as the cause of a
-  // fault. The figures are in journal/merged-tree.md.
+  // Rays then go by the map alone, which is slower: see ReferenceOptions::merging. Turn it on to
+  // measure the top, or to rule it out as the cause of a fault. See journal/one-tree.md.
   bool no_merged_tree = false;
 };
 
@@ -186,7 +185,7 @@ void add_render_command(CLI::App& program) {
   command.add_flag("--preload", options->preload,
                    "Read all the geometry first, if it fits, so that tracing is timed alone");
   command.add_flag("--no-merged-tree", options->no_merged_tree,
-                   "Do not merge hot regions into one tree: slower, but it takes less memory");
+                   "Do not join the hot regions under one top: slower, with the same pixels");
   command.add_option("--stats", options->stats, "Write counts and times here, as JSON")
       ->type_name("FILE");
   options->farm.add_to(command);

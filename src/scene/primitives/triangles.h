@@ -24,8 +24,6 @@ class Triangles {
 
     const uint32_t* words;
   };
-  using Shape = CornerLanes;            // Of one.
-  using Lanes = std::array<Point8, 3>;  // The shapes of a leaf. Spare lanes repeat the last.
 
   static std::span<const BvhNode> nodes(const Region& region) { return region.triangle_nodes; }
   static Records records(const Region& region) { return {region.triangle_words.data()}; }
@@ -34,56 +32,12 @@ class Triangles {
     return is_triangle_of(region, number);
   }
 
-  [[gnu::always_inline]] static Lanes lanes(const Region& region, uint32_t first, uint32_t count) {
-    return at(region, first).lanes(count);
-  }
   // Prefetches the records from this one to the end of its leaf.
   static void fetch_leaf(const Region& region, uint32_t first) { at(region, first).fetch(); }
-  // Prefetches what `lanes` reads beyond the records.
-  static void fetch_lanes(const Region& region, uint32_t first, uint32_t count) {
-    at(region, first).fetch_lanes(count);
-  }
   // The same for what shading reads.
   static void fetch_surface(const Region&, const Record& triangle) {
     triangle.packed.fetch_lanes(1);
     triangle.packed.fetch_attributes();
-  }
-  static Shape shape(const Region&, const Record& triangle) {
-    return {triangle.packed.position(0), triangle.packed.position(1), triangle.packed.position(2)};
-  }
-  static Shape shape(const Lanes& lanes, uint32_t lane) {
-    const auto corner = [&](const Point8& p) {
-      return _mm_setr_ps(p.axis[0][lane], p.axis[1][lane], p.axis[2][lane], 0);
-    };
-    return {corner(lanes[0]), corner(lanes[1]), corner(lanes[2])};
-  }
-
-  // The bounds. Every box that leads to a primitive holds its own box, or a cell's piece of that.
-  static Box box(const Shape& shape) {
-    const auto point = [](Float4 p) { return Vec3f{p[0], p[1], p[2]}; };
-    return own_box({point(shape.a), point(shape.b), point(shape.c)});
-  }
-  // It holds the own box of each, since padding grows with a box.
-  static Box box(const Lanes& lanes) {
-    const auto& [a, b, c] = lanes;
-    Box box;
-    for (int axis = 0; axis < 3; ++axis) {
-      box.lower[axis] = least_lane(min8(min8(a.axis[axis], b.axis[axis]), c.axis[axis]));
-      box.upper[axis] = -least_lane(-max8(max8(a.axis[axis], b.axis[axis]), c.axis[axis]));
-    }
-    return padded(box);
-  }
-
-  // The exact hit, in the three steps of geometry/triangle.h. The first gives a bit for each lane
-  // that passes. The last gives a distance within `own_box`, or one that is not positive.
-  [[gnu::always_inline]] static uint32_t screen(const TriangleRay& ray, const Lanes& lanes) {
-    return pass_edges(ray, lanes[0], lanes[1], lanes[2]);
-  }
-  static Interval cross_box(const TriangleRay& ray, const Shape& shape) {
-    return cross_own_box(ray, shape);
-  }
-  static float distance(const TriangleRay& ray, const Shape& shape, Interval own_box) {
-    return hit_distance(ray, shape, own_box);
   }
 
   // For cut-outs. Of neighbours that a ray hits in one point, only one owns it.
