@@ -1,7 +1,7 @@
 # Subdivision, displacement and curves
 
 **Decision.** They become triangles at import, one face at a time, at rates that come from their own curvature and not from a camera.
-**Date:** 2027-01-05. **Status:** in use.
+**Date:** 2027-01-05. **Status:** in use. Most [curves](curves.md) are no longer tessellated.
 
 **The problem.** USD's meshes are Catmull-Clark cages unless they say otherwise, and Ferry traces only triangles. The triangles may far exceed memory, must have
 no cracks, and must be the same bytes wherever they are baked.
