@@ -42,11 +42,13 @@ class Triangles {
   }
 
   // For cut-outs. Of neighbours that a ray hits in one point, only one owns it.
-  static Vec2f uv(const Region&, const Record& triangle, const Ray& ray, uint8_t uv_set, const RayTraits&) {
+  static Vec2f uv(const Region&, const Record& triangle, const Ray& ray, uint8_t uv_set,
+                  const RayTraits&) {
     return interpolate(triangle.packed.uvs(uv_set),
                        to_float(barycentric_weights(ray, triangle.packed.corners())));
   }
-  static bool owns(const Region&, const Record& triangle, const TriangleRay& ray, const RayTraits&) {
+  static bool owns(const Region&, const Record& triangle, const TriangleRay& ray,
+                   const RayTraits&) {
     return owns_ray(ray, triangle.packed.corners());
   }
   // For ties: a hash of all that it has at its corners.
