@@ -23,8 +23,11 @@ class RandomScene:
             self.gltf.add(ball(30), lambert(0.5), scale(self.size))
             self.where = scale(self.size) @ translate(*self.random.normal(size=3) * self.one_of(3e5, 4e6))
         self.add_objects()
-        self.source = self.gltf.write(folder)
+        self.source = self.write(wide)
         self.shot = self.make_shot()
+
+    def write(self, wide):
+        return self.gltf.write(self.folder)
 
     def one_of(self, *choices):
         return choices[self.random.integers(len(choices))]

@@ -21,17 +21,16 @@ def placed(matrix):
 class RandomStage(RandomScene):
     """Its shutter is open from time 0 to 1."""
 
-    def __init__(self, seed, folder, wide=False):
-        self.prims = [prim("Camera", "camera", "double shutter:open = 0", "double shutter:close = 0")]
-        super().__init__(seed, folder, wide)
-        if wide:
-            self.prims.append(prim("Sphere", "home", f"double radius = {self.size}"))
-        self.source = folder / "random.usda"
-        self.source.write_text("#usda 1.0\n" + "\n".join(self.prims))
+    def write(self, wide):
+        camera = prim("Camera", "camera", "double shutter:open = 0", "double shutter:close = 0")
+        home = prim("Cube", "home", f"double size = {self.size}") if wide else ""
+        source = self.folder / "random.usda"
+        source.write_text("\n".join(["#usda 1.0", camera, home, *self.prims]))
+        return source
 
     def add_objects(self):
         floor = square("floor", -6, -6, bound("/floor"), size=12)
-        self.prims += [material("floor", "UsdPreviewSurface"), prim("Xform", "back", placed(self.where @ translate(0, 0, -2)), floor)]
+        self.prims = [material("floor", "UsdPreviewSurface"), prim("Xform", "back", placed(self.where @ translate(0, 0, -2)), floor)]
         for number in range(self.random.integers(3, 9)):
             name = f"/thing_{number}"
             look, shape = self.one_of(*MAKERS)(self, f"{name}/look")
@@ -40,6 +39,10 @@ class RandomStage(RandomScene):
                 sharing = f"instanceable = true\nreferences = <{name}>"
                 self.prims.append(prim("Xform", f"{name[1:]}_{copy}", placed(self.where @ self.place()), metadata=sharing))
             self.names.append(f"{name}*")
+
+    def override(self):
+        change = super().override() | self.some_of(0.2, hair=self.chance(0.7), hair_melanin=self.share())
+        return change | {"name": change["name"] if change["name"] == "*" else change["name"].replace("*", "/look")}
 
     def some_things(self):
         return "/thing_*"

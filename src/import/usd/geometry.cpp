@@ -31,7 +31,10 @@ void read_keys(const Record& record, Curves& curves) {
   for (size_t i = 0; i < curves.counts.size(); ++i) end = end.next();
   const auto block = [&]<typename T>(const Curves::Values<T>& all, size_t key) {
     const size_t size = all.rate == Curves::Rate::kConstant ? 1 : end.values_before(all.rate);
-    if (all.values.size() != size * count) return key == 0 ? all : Curves::Values<T>{};
+    if (all.values.size() != size * count) {
+      if (key == 0) return all;
+      return Curves::Values<T>{};
+    }
     const std::span own = std::span(all.values).subspan(key * size, size);
     return Curves::Values<T>{all.rate, {own.begin(), own.end()}};
   };
