@@ -47,8 +47,9 @@ void RecordCopier::release_waiters() {
 std::vector<WorkerNumber> RecordCopier::choose_keepers() const {
   std::vector<WorkerNumber> workers = membership_.writable();
   if (workers.empty()) return {};
-  std::ranges::rotate(workers,
-                      workers.begin() + static_cast<std::ptrdiff_t>(failures_ % workers.size()));
+  std::rotate(workers.begin(),
+              workers.begin() + static_cast<std::ptrdiff_t>(failures_ % workers.size()),
+              workers.end());
   const CopySet keepers = membership_.independent(workers, CopySet::kMost,
                                                   std::bind_front(&Recall::is_checked, &recall_));
   return {keepers.begin(), keepers.end()};
