@@ -18,6 +18,28 @@ bool continues(const LooseSegment& first, const LooseSegment& last, const LooseS
          next.number() - first.number() + 4 <= CurveRun::kMostPoints;
 }
 
+std::vector<std::span<const Entry>> runs_in(std::span<const Entry> rest) {
+  std::vector<std::span<const Entry>> runs;
+  while (!rest.empty()) {
+    size_t count = 1;
+    while (count < rest.size() &&
+           continues(*rest[0].segment, *rest[count - 1].segment, *rest[count].segment))
+      ++count;
+    runs.push_back(rest.first(count));
+    rest = rest.subspan(count);
+  }
+  return runs;
+}
+
+// So that neighbouring hairs share cache lines and pages.
+std::vector<std::span<const Entry>> in_space_order(const std::vector<std::span<const Entry>>& runs) {
+  if (runs.empty()) return {};
+  std::vector<Box> boxes;
+  boxes.reserve(runs.size());
+  for (const std::span<const Entry> run : runs) boxes.push_back(box_of(*run[run.size() / 2].segment));
+  return permuted(runs, BinaryTree::build(boxes, 2).order);
+}
+
 // Returns how many it has added.
 uint8_t add_uvs(std::span<const Entry> entries, int set, uint32_t first_number, uint8_t count,
                 std::vector<uint32_t>& words) {
@@ -95,14 +117,8 @@ CurveContents weld(std::span<const LooseSegment* const> segments,
   std::ranges::sort(entries, {}, [](const Entry& e) { return std::pair(e.curve, e.index); });
   CurveContents curves;
   curves.segments.reserve(entries.size());
-  for (std::span<const Entry> rest = entries; !rest.empty();) {
-    size_t count = 1;
-    while (count < rest.size() &&
-           continues(*rest[0].segment, *rest[count - 1].segment, *rest[count].segment))
-      ++count;
-    add_run(rest.first(count), name(*rest[0].segment), curves);
-    rest = rest.subspan(count);
-  }
+  for (const std::span<const Entry> run : in_space_order(runs_in(entries)))
+    add_run(run, name(*run[0].segment), curves);
   return curves;
 }
 

@@ -44,6 +44,9 @@ CurveSearch::CurveSearch(const CurveTree& tree, const CurveNode* nodes, const Se
 // Pushes the children that the ray enters, and returns the stack's new size.
 [[gnu::always_inline]] inline size_t CurveSearch::open(const CurveNode& node, float far,
                                                        size_t size) {
+  // A node's leaves lie together, and it is usually only those.
+  const BvhLink first = node.links[0];
+  prefetch_all<192>(segments_ + (first.is_leaf() ? first.index() : 0));
   const Float4 x = load(node.axes.x), y = load(node.axes.y), z = load(node.axes.z);
   const auto turned_plus = [&](Vec3f v, Float4 more) {
     return _mm_fmadd_ps(x, _mm_set1_ps(v.x),
@@ -148,6 +151,10 @@ CurveSearch::CurveSearch(const CurveTree& tree, const CurveNode* nodes, const Se
   for (int i = 0; i < leaf_count; ++i) refs[i] = fetch(leaves[i]);
   for (int i = 0; i < inner_count; ++i) size = open(nodes_[inner[i].index()], far, size);
   size_ = size;
+  for (size_t i = 1; i <= kAtOnce && inner_count > 0; ++i) {
+    const BvhLink coming = links_[size - min(i, size)];
+    prefetch_all<sizeof(CurveNode)>(nodes_ + (coming.is_leaf() ? 0 : coming.index()));
+  }
   for (int i = 0; i < leaf_count; ++i) {
     candidate_count_ += store_lanes(std::bit_cast<__m256i>(refs[i]),
                                     _bzhi_u32(screen(refs[i], far), leaves[i].count()),
