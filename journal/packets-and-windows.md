@@ -2,7 +2,7 @@
 
 **Decision.** A node that can afford it gives each link its whole buffer at once. On a smaller one a link begins with 4 KB, and its packets grow with its window.
 Links use Reno and back off for a second at most. The sender counts and logs broken links and late messages.
-**Date:** 2027-01-08. **Status:** in use. It has run only on one machine.
+**Date:** 2027-01-08. **Status:** in use. It has [run on 400 workers](wide-runs.md).
 
 **The problem.** [Links kept packets of 2 KB](bugs/links-keep-small-packets.md). Two fixed bugs had to stay fixed: the kernel's buffers must
 [have a bound](bugs/socket-buffers-not-bounded.md), and a ping must [not pass a path that drops large packets](bugs/link-drops-large-packets.md).

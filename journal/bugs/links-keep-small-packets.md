@@ -1,6 +1,6 @@
 # Links kept packets of 2 KB and small windows
 
-**Status:** fixed, but not yet measured on real machines. **Kind:** slowness.
+**Status:** fixed, and [measured on real machines](../wide-runs.md). **Kind:** slowness.
 
 **How it showed.** On 400 workers, copying a harbor ran at 70 MB/s a machine and not 210, `market` took 200 s and not 55, tiles started again after
 12 s of silence with no fault, and most frames ended with 5 to 8 s of no CPU and no traffic. The logs said nothing of the network.

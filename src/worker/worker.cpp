@@ -228,7 +228,7 @@ class Worker::Parts {
     disk_health_.describe(heartbeat);
     charge_jobs();
     health_.describe(heartbeat);
-    replicators_.describe(heartbeat);
+    replicators_.describe(heartbeat, router_.congestion());
     pb::DiskUse& use = *heartbeat.mutable_disk_use();
     use.set_temporary(use.temporary() + bakes_.cached_bytes());
     for (const auto& [bytes, artist] : blobs_.charges().largest_accounts()) {

@@ -86,6 +86,8 @@ class LoadSimulation {
       for (const Address& address : {machine.name, machine.name + ":gateway"})
         packets_.add_node(address, machine.name, LinkSizes::of_coordinator());
     }
+    packets_.slow_down(farm_.remaining(Machine::Role::kWorker)[load_.workers / 2]->domain,
+                       load_.slow_port);
     farm_.network.make_wire = std::bind_front(&PacketNetwork::connect, &packets_);
   }
 

@@ -26,6 +26,7 @@ struct LoadScenario {
   uint32_t message_microseconds = 40;
   // Without this, the network has no packets or windows, and drops nothing.
   std::optional<PortCosts> ports;
+  double slow_port = 1;  // The packets of one machine in the middle take so many times as long.
 
   // If it is not zero, a harbor of this size is really traced, and the views are its shots. Hops,
   // bytes and steps are then the real kernel's, but only small frames can be afforded.

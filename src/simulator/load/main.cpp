@@ -30,6 +30,7 @@ void add_options(CLI::App& app, LoadScenario& load) {
   app.add_option("--packet-cost", ports.packet_microseconds, "In microseconds, at each machine");
   app.add_option("--kilobyte-cost", ports.kilobyte_microseconds, "The same");
   app.add_option("--queue", ports.queued_packets, "The packets that may wait at a machine");
+  app.add_option("--slow-port", load.slow_port, "One machine's packets take so many times as long");
   app.add_option("--harbor", load.harbor_bytes, "Really trace a harbor of this size, and its shots")
       ->transform(CLI::AsSizeValue(false));
   app.add_option("--width", load.width);

@@ -166,9 +166,9 @@ void PacketNetwork::pass(Port& port, Flight& flight) {
   counts_.dropped_packets += offered - packets;
   flight.bytes = min(flight.bytes, packets * flight.packet_bytes);
   if (packets == 0) return;
-  const Duration work(
-      std::llround(packets * costs_.packet_microseconds +
-                   static_cast<double>(flight.bytes) / kKilobyte * costs_.kilobyte_microseconds));
+  const double kilobytes = static_cast<double>(flight.bytes) / kKilobyte;
+  const Duration work(std::llround(port.slowness * (packets * costs_.packet_microseconds +
+                                                    kilobytes * costs_.kilobyte_microseconds)));
   const Duration time = wait_at(port) + work;
   port.queue.emplace_back(timeline_.now() + time, packets);
   port.queued_packets += packets;

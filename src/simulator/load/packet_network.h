@@ -33,6 +33,8 @@ class PacketNetwork {
       : timeline_(timeline), latency_(latency), costs_(costs) {}
 
   void add_node(const Address& address, const std::string& machine, const LinkSizes& sizes);
+  // Its packets take so many times as long.
+  void slow_down(const std::string& machine, double factor) { ports_[machine].slowness = factor; }
   // See Network::make_wire.
   std::unique_ptr<Wire> connect(const Address& from, const Address& to, Wire::Handlers handlers);
 
@@ -45,6 +47,7 @@ class PacketNetwork {
   struct Port {
     std::deque<std::pair<Time, uint32_t>> queue;  // When each flight leaves, and its packets.
     uint32_t queued_packets = 0;
+    double slowness = 1;
   };
   struct Node {
     Port* port = nullptr;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "worker/flow/relay_grid.h"
-
 namespace ferry {
 namespace {
 
@@ -35,6 +33,7 @@ struct __attribute__((packed)) BatchRouter::Trailer {
   uint64_t farm = 0;
   WorkerNumber sender = kNoWorker;  // kNoWorker on a shortcut, which is not paced.
   uint32_t spacing = 0;
+  uint32_t round_trip = 0;
   uint32_t stamp = 0;
   uint32_t echo = 0;  // The receiver's last stamp plus its age, or zero. It gives the round trip.
 };
@@ -81,7 +80,25 @@ BatchRouter::Parcel& BatchRouter::open_parcel(WorkerNumber to) {
 }
 
 WorkerNumber BatchRouter::first_hop(WorkerNumber to) const {
-  return to < first_hops_.size() ? first_hops_[to] : to;
+  if (to >= first_hops_.size()) return to;
+  const auto round_trip_of = [this](WorkerNumber peer) {
+    const auto link = links_.find(peer);
+    return link != links_.end() ? link->second.round_trip : round_trip_;
+  };
+  const auto [usual, other] = first_hops_[to];
+  const double congestion = congestion_of(round_trip_of(usual), round_trip_of(other));
+  return keeps_its_relay(to, congestion) ? usual : other;
+}
+
+double BatchRouter::congestion() const {
+  std::vector<Duration> others;
+  for (const auto& [peer, link] : links_) {
+    if (link.round_trip > 0s) others.push_back(link.round_trip);
+  }
+  if (others.empty()) return 1;
+  const auto median = others.begin() + std::ssize(others) / 2;
+  std::ranges::nth_element(others, median);
+  return congestion_of(round_trip_, *median);
 }
 
 void BatchRouter::note_added(WorkerNumber peer, size_t bytes, bool is_urgent) {
@@ -117,6 +134,7 @@ void BatchRouter::receive(ByteView batch) {
 void BatchRouter::hear(const Trailer& trailer, bool has_parcels) {
   Link& link = links_[WorkerNumber{trailer.sender}];
   link.asked = std::min(Duration(uint32_t{trailer.spacing}), FlushPolicy::kLongestSpacing);
+  link.round_trip = Duration(uint32_t{trailer.round_trip});
   link.clock_offset = trailer.stamp - stamp();
   if (trailer.echo != 0) {
     const Duration taken(static_cast<int32_t>(stamp() - trailer.echo));
@@ -253,6 +271,7 @@ void BatchRouter::send(WorkerNumber peer, Bytes batch, const Link* link) {
   if (link != nullptr) {
     trailer.sender = cluster_.number;
     trailer.spacing = static_cast<uint32_t>(link->told.count());
+    trailer.round_trip = static_cast<uint32_t>(round_trip_.count());
     trailer.stamp = stamp();
     if (link->clock_offset) trailer.echo = trailer.stamp + *link->clock_offset;
   }

@@ -3,6 +3,7 @@
 #include "protocol/wire/ray_batch.h"
 #include "worker/common/context.h"
 #include "worker/flow/flush_policy.h"
+#include "worker/flow/relay_grid.h"
 
 namespace ferry {
 
@@ -14,7 +15,8 @@ namespace ferry {
 // A parcel is urgent if it has a run of an urgent job. Its link is then paced as if only the urgent
 // jobs were running, so that a draft's rays do not wait as long as a final's.
 //
-// A parcel is relayed once at most, on the grid of relay_grid.h.
+// A parcel is relayed once at most, on the grid of relay_grid.h. It avoids a congested relay, since
+// nearly every home has rays that would wait there.
 //
 // Any batch may be lost, but a loss is always reported. A sender cannot know whose rays a broken
 // link held, so it sends every worker a kSomethingLost run. Losing that report causes another.
@@ -49,6 +51,8 @@ class BatchRouter {
   // Whether the backlog toward `to` is so large that rays passing through here must be dropped.
   bool is_stalled(WorkerNumber to) const;
 
+  // Of this worker's links, beside those of its median peer.
+  double congestion() const;
   uint64_t messages_sent() const { return messages_sent_; }
 
  private:
@@ -71,6 +75,7 @@ class BatchRouter {
     Instant last_used;                     // When a parcel last crossed it, in either direction.
     Duration asked{};                      // The spacing between batches that the peer asked for.
     Duration told{};                       // The spacing that this worker last asked of the peer.
+    Duration round_trip{};                 // The mean of all the peer's links.
     std::optional<uint32_t> clock_offset;  // The peer's clock minus this worker's.
   };
 
@@ -104,7 +109,7 @@ class BatchRouter {
   bool is_in_a_hurry_ = false;
   std::vector<uint32_t> urgent_jobs_;
   IdleShare urgent_idle_share_;
-  std::vector<WorkerNumber> first_hops_;       // Indexed by destination.
+  std::vector<FirstHops> first_hops_;          // Indexed by destination.
   std::vector<Parcel> parcels_;                // Indexed by destination.
   std::map<WorkerNumber, Link> links_;         // Only the links in recent use.
   std::map<WorkerNumber, Instant> shortcuts_;  // When each link off the grid was last used.

@@ -96,7 +96,7 @@ void Replicator::apply(const pb::ReplicaAssignments& plan) {
   publish();
 }
 
-void Replicator::describe(pb::Heartbeat& heartbeat) {
+void Replicator::describe(pb::Heartbeat& heartbeat, double congestion) {
   const Instant now = context_.runtime.now();
   if (now - last_told_ < traffic_period(context_.cluster.live_workers.size())) return;
   if (!planned_.servers(index_) || room().copied == 0) return;
@@ -104,7 +104,8 @@ void Replicator::describe(pb::Heartbeat& heartbeat) {
   pb::Traffic& traffic = *heartbeat.add_traffic();
   traffic.set_scene(index_.id().hex());
   traffic.set_busy_microseconds(std::exchange(busy_, {}).count());
-  traffic.set_guest_microseconds(std::exchange(guest_time_, {}).count());
+  traffic.set_guest_microseconds(
+      std::chrono::duration_cast<Duration>(std::exchange(guest_time_, {}) * congestion).count());
   for (const auto& [region, count] : forwarded_.take()) {
     traffic.add_regions(region);
     traffic.add_forwarded(count);

@@ -41,7 +41,9 @@ class Replicator {
   void trim();
 
   void apply(const pb::ReplicaAssignments& plan);
-  void describe(pb::Heartbeat& heartbeat);
+  // A worker whose links are congested has idle cores, and yet no room for other workers' rays. So
+  // it reports those as dearer by `congestion`.
+  void describe(pb::Heartbeat& heartbeat, double congestion);
   pb::RegionSurvey survey() const;
 
   std::optional<ByteView> find_blob(const BlobId& id) const { return replica_cache_.find_blob(id); }

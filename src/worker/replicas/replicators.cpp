@@ -38,8 +38,8 @@ void Replicators::apply(const pb::ReplicaAssignments& plan) {
   assignments_[plan.scene()] = plan;
 }
 
-void Replicators::describe(pb::Heartbeat& heartbeat) {
-  for (auto& entry : replicators_) entry.second.describe(heartbeat);
+void Replicators::describe(pb::Heartbeat& heartbeat, double congestion) {
+  for (auto& entry : replicators_) entry.second.describe(heartbeat, congestion);
 }
 
 pb::Response Replicators::survey(const pb::SurveyRegions& request) {

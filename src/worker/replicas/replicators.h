@@ -19,7 +19,7 @@ class Replicators {
 
   void apply(const pb::ReplicaAssignments& plan);
   void forget_scene(const std::string& scene) { assignments_.erase(scene); }
-  void describe(pb::Heartbeat& heartbeat);
+  void describe(pb::Heartbeat& heartbeat, double congestion);
 
   pb::Response survey(const pb::SurveyRegions& request);
 

@@ -88,6 +88,31 @@ class LiveWorkers {
     }
   }
   Network& network() { return network_; }
+  // The links to and from that worker take `delay`, and the others a millisecond.
+  void congest(WorkerNumber worker, Duration delay) {
+    struct SlowWire : Wire {
+      SlowWire(Timeline& its_timeline, Duration its_delay, Handlers its_handlers)
+          : timeline(its_timeline), delay(its_delay), handlers(std::move(its_handlers)) {}
+      void send(size_t) override { timeline.after(delay, lifetime.guard(handlers.on_arrival)); }
+      Timeline& timeline;
+      Duration delay;
+      Handlers handlers;
+      Lifetime lifetime;
+    };
+    network_.make_wire = [this, slow = std::to_string(worker), delay](
+                             const Address& from, const Address& to, Wire::Handlers handlers) {
+      return std::make_unique<SlowWire>(timeline_, from == slow || to == slow ? delay : 1ms,
+                                        std::move(handlers));
+    };
+  }
+  void talk_with_all(Duration time) {
+    for (const auto size = static_cast<WorkerNumber>(nodes.size()); time > 0ms; time -= 20ms) {
+      for (WorkerNumber from = 0; from < size; ++from) {
+        for (WorkerNumber to = 0; to < size; ++to) send(from, to, 1);
+      }
+      pass(20ms);
+    }
+  }
   void set_latency(Duration latency) { network_.latency = latency; }
   void lose(WorkerNumber lost) {
     network_.powered_off.insert(std::to_string(lost));
@@ -123,6 +148,19 @@ TEST(BatchRouter, DeliversEveryRunOnceOverFewLinksWhateverTheShapeOfTheGrid) {
       EXPECT_LE(node.router.messages_sent(), 5 * std::sqrt(size));
     }
   }
+}
+
+TEST(BatchRouter, ParcelsGoRoundACongestedRelay) {
+  LiveWorkers live_workers(100, kGrid);
+  live_workers.congest(1, 200ms);  // The usual corner between 0 and 11.
+  for (LiveWorkers::Node& node : live_workers.nodes) node.router.set_activity(false, true);
+  live_workers.talk_with_all(3s);
+  EXPECT_GT(live_workers.nodes[1].router.congestion(), 2);
+  EXPECT_EQ(live_workers.nodes[0].router.congestion(), 1);
+
+  live_workers.send(0, 11, 100'000);
+  live_workers.pass(100ms);
+  EXPECT_GE(live_workers.nodes[11].bytes_from[0], 100'000);
 }
 
 TEST(BatchRouter, AnUrgentRunOvertakesOnBusyWorkersAndTheOthersStayBatched) {
