@@ -3,10 +3,8 @@
 namespace ferry {
 namespace {
 
-constexpr size_t kKeepers = 3;
-constexpr Duration kPatience = 3s;
-constexpr Duration kRetryPause = 200ms;
-constexpr size_t kBytesAtOnce = 256 * kKilobyte;
+// A drain must end though a disk cannot be read, and each change was sent to two other workers.
+constexpr int kMostTries = 3;
 
 }  // namespace
 
@@ -20,13 +18,13 @@ void RecordCopier::when_copied(Runtime::Task done) {
   uint64_t newest = 0;
   for (const auto& entry : context_.history.uncopied()) newest = max(newest, entry.second.serial());
   if (newest == 0 || membership_.writable().empty()) return done();
-  waiters_.push_back({newest, context_.runtime.now() + kPatience, std::move(done)});
+  waiters_.push_back({newest, context_.runtime.now() + kLeastSilence, std::move(done)});
 }
 
 void RecordCopier::review() {
   const std::vector<WorkerNumber> keepers = choose_keepers();
-  handover_.meet(keepers);
-  handover_.review(keepers);
+  meet(keepers);
+  hand_over(keepers);
   send();
   release_waiters();
 }
@@ -44,63 +42,115 @@ void RecordCopier::release_waiters() {
   }
 }
 
-// A new copy would hide the news on a worker that has not been checked.
+// The lowest numbers are preferred, so that keepers change seldom. A new copy would hide the news
+// on a worker that has not been checked.
 std::vector<WorkerNumber> RecordCopier::choose_keepers() const {
-  const std::vector<WorkerNumber>& writable = membership_.writable();
-  std::vector<WorkerNumber> keepers;
-  for (const bool wants_apart : {true, false}) {
-    for (size_t i = 0; i < writable.size() && keepers.size() < kKeepers; ++i) {
-      const WorkerNumber worker = writable[(i + failures_) % writable.size()];
-      const auto suits = [&](WorkerNumber other) {
-        return wants_apart ? membership_.are_apart(worker, other) : worker != other;
-      };
-      if (recall_.is_checked(worker) && std::ranges::all_of(keepers, suits))
-        keepers.push_back(worker);
-    }
-  }
-  return keepers;
+  std::vector<WorkerNumber> workers = membership_.writable();
+  if (workers.empty()) return {};
+  std::ranges::rotate(workers,
+                      workers.begin() + static_cast<std::ptrdiff_t>(failures_ % workers.size()));
+  const CopySet keepers = membership_.independent(workers, CopySet::kMost,
+                                                  std::bind_front(&Recall::is_checked, &recall_));
+  return {keepers.begin(), keepers.end()};
 }
 
-// The oldest changes go first, and each goes whole.
 void RecordCopier::send() {
   if (is_sending_ || context_.history.uncopied().empty() || context_.runtime.now() < next_try_)
     return;
   const std::vector<WorkerNumber> keepers = choose_keepers();
   if (keepers.empty()) return;
-  handover_.meet(keepers);
-  std::multimap<uint64_t, const pb::RecordCopy*> by_serial;
-  for (const auto& entry : context_.history.uncopied())
-    by_serial.emplace(entry.second.serial(), &entry.second);
-  const auto request = std::make_shared<pb::Request>();
-  pb::RecordCopies& batch = *request->mutable_keep_copies();
-  batch.set_farm(context_.farm.id());
-  size_t bytes = 0;
-  for (const auto& [serial, copy] : by_serial) {
-    if (bytes >= kBytesAtOnce && serial != batch.copies().rbegin()->serial()) break;
-    *batch.add_copies() = *copy;
-    bytes += copy->ByteSizeLong();
-  }
+  meet(keepers);
+  const auto copies = std::make_shared<std::vector<pb::RecordCopy>>();
+  for (const auto& entry : context_.history.uncopied()) copies->push_back(entry.second);
+  std::ranges::stable_sort(*copies, {}, &pb::RecordCopy::serial);
 
   is_sending_ = true;
   const auto awaited = std::make_shared<size_t>(keepers.size());
-  const auto hear = [this, request, awaited](const pb::Response& response) {
-    if (*awaited == 0 || (!response.error().empty() && --*awaited > 0)) return;
+  const auto hear = [this, copies, awaited](bool has_all) {
+    if (*awaited == 0 || (!has_all && --*awaited > 0)) return;
     *awaited = 0;
     is_sending_ = false;
-    if (!response.error().empty()) {
+    if (!has_all) {
       ++failures_;
-      next_try_ = context_.runtime.now() + kRetryPause;
+      next_try_ = context_.runtime.now() + kUpkeepPeriod;
       return;
     }
-    for (const pb::RecordCopy& copy : request->keep_copies().copies())
-      context_.history.note_copied(copy);
+    for (const pb::RecordCopy& copy : *copies) context_.history.note_copied(copy);
     release_waiters();
     send();
   };
+  for (const WorkerNumber keeper : keepers) recall_.give(keeper, copies, hear);
+}
+
+// Call it before anything is sent to these keepers.
+void RecordCopier::meet(const std::vector<WorkerNumber>& keepers) {
   for (const WorkerNumber keeper : keepers) {
-    context_.endpoint.call(membership_[keeper].record.address(), *request, kCallTimeout,
-                           lifetime_.guard(hear));
+    const uint32_t session = membership_[keeper].record.session();
+    if (met_[keeper] == session) continue;
+    met_[keeper] = session;
+    is_due_ |= std::ranges::any_of(membership_.up(), [&](WorkerNumber other) {
+      return recall_.newest_on(other) > recall_.newest_on(keeper);
+    });
   }
+}
+
+void RecordCopier::hand_over(const std::vector<WorkerNumber>& keepers) {
+  const std::vector<WorkerNumber>& leaving = membership_.leaving();
+  std::erase_if(relieved_, [&](WorkerNumber one) { return std::ranges::count(leaving, one) == 0; });
+  std::vector<WorkerNumber> leavers = leaving;
+  std::erase_if(leavers, [&](WorkerNumber worker) { return !relies_on(worker); });
+  if ((!is_due_ && leavers.empty()) || round_ || keepers.empty() ||
+      context_.runtime.now() < next_round_)
+    return;
+  is_due_ = false;
+  round_ = {keepers, leavers, membership_.up()};
+  std::erase_if(round_->unread, [&](WorkerNumber one) { return recall_.newest_on(one) == 0; });
+  read_next();
+}
+
+void RecordCopier::read_next() {
+  if (round_->unread.empty()) return give_what_is_lacking();
+  const WorkerNumber worker = round_->unread.back();
+  round_->unread.pop_back();
+  const auto take = [this, worker](const pb::RecordCopy& copy) {
+    if (!context_.history.has(copy.serial())) return;  // That is left to Recall.
+    Entry& entry = round_->by_subject[subject_of(copy)];
+    if (copy.serial() > entry.copy.serial()) entry = {copy};
+    if (copy.serial() == entry.copy.serial()) entry.holders.insert(worker);
+  };
+  recall_.read(worker, take, [this](bool has_all) {
+    round_->has_failed |= !has_all;
+    read_next();
+  });
+}
+
+void RecordCopier::give_what_is_lacking() {
+  std::multimap<uint64_t, const Entry*> by_serial;
+  for (const auto& [subject, entry] : round_->by_subject)
+    by_serial.emplace(entry.copy.serial(), &entry);
+  const Runtime::Task done = countdown(round_->keepers.size() + 1, [this] { end_round(); });
+  for (const WorkerNumber keeper : round_->keepers) {
+    const auto copies = std::make_shared<std::vector<pb::RecordCopy>>();
+    for (const auto& [serial, entry] : by_serial) {
+      if (!copies->empty() || !entry->holders.contains(keeper)) copies->push_back(entry->copy);
+    }
+    recall_.give(keeper, copies, [this, done](bool has_all) {
+      round_->has_failed |= !has_all;
+      done();
+    });
+  }
+  done();
+}
+
+void RecordCopier::end_round() {
+  if (round_->has_failed && ++failed_rounds_ < kMostTries) {
+    is_due_ = true;
+  } else {
+    failed_rounds_ = 0;
+    relieved_.insert(round_->leavers.begin(), round_->leavers.end());
+  }
+  round_.reset();
+  next_round_ = context_.runtime.now() + kCostlyPeriod;
 }
 
 }  // namespace ferry

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "render/cast/scene_caster.h"
+#include "render/cast/ray_caster.h"
 #include "render/shade/shade.h"
 #include "worker/trace/tracer.h"
 #include "worker/trace/waves.h"
@@ -14,10 +14,7 @@ namespace ferry {
 // Every ray that comes in leaves as exactly one of: a ray for another worker, a parked hit, or
 // credit for its home. Otherwise its attempt is reported lost. A region that cannot be reached is
 // never treated as a miss.
-class BundleTracer final : public Tracer,
-                           private ShadingSource,
-                           private RegionGate,
-                           private RegionFinder {
+class BundleTracer final : public Tracer, private ShadingSource, private RegionFinder {
  public:
   BundleTracer(const LoadedJob& job, WorkerNumber self);
 
@@ -41,6 +38,7 @@ class BundleTracer final : public Tracer,
   void launch(Attempt attempt, const PathRay& path, const Cursor& cursor = {});
   void launch(Attempt attempt, const ShadowRay& shadow, const Cursor& cursor);
   void run_waves_of(size_t least);
+  void admit(uint32_t region, const WaitingRoom::Group& group);
   void serve_waiting(uint64_t evictions_before);
   template <typename Record>
   void requeue(const Wave<Record>& wave);
@@ -54,10 +52,9 @@ class BundleTracer final : public Tracer,
   void discard_rays();
 
   WorkerNumber route_to(Site site) const;
-  bool must_wait_for(uint32_t region);
-  const ResidentRegion* enter(uint32_t region) override;
   const ResidentRegion& resident(uint32_t region);
   const ResidentRegion* find(uint32_t region) override;
+  uint64_t releases() const override { return regions_.releases(); }
   SiteGeometry geometry_of(const Hit& hit) override;
   void release_geometry() override { regions_.release(); }
   void read(std::span<TexelRead> reads) override;
@@ -70,8 +67,7 @@ class BundleTracer final : public Tracer,
   RegionCache::Reader regions_;
   VisitCounter visits_;
   VisitCounter retries_;
-  SceneCaster caster_;
-  Itinerary scout_;
+  RayCaster caster_;
   Shader shader_;
 
   const Routes* routes_ = nullptr;
@@ -82,7 +78,6 @@ class BundleTracer final : public Tracer,
   Wave<ShadowRay> shadows_;
   Wave<ShadowRay> cast_shadows_;  // The last wave of those, from which more may come.
   WaitingRoom waiting_;
-  std::optional<uint32_t> admitted_;  // The one region that may now be read from disk.
   TraceOutbox outbox_;
   TraceOutput output_;
 };
