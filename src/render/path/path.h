@@ -113,6 +113,7 @@ struct PathRay {
   uint8_t walks = 0;
   uint16_t fibres = 0;
   uint16_t collisions = 0;
+  bool leaves_fibre = false;  // As in RayTraits.
 
   // What it is to a light.
   RayKind kind() const {
@@ -186,6 +187,7 @@ struct ShadowRay {
   Rgb light;  // Added to the pixel unless something lies before `distance`.
   LightLabel label;
   bool met_sheets = false;  // In the regions that it has searched so far: see panes.h.
+  bool leaves_fibre = false;
   Step step;
 };
 

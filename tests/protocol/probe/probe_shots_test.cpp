@@ -111,7 +111,6 @@ TEST(ProbeShots, EveryKeyOfAShotChangesTheProbeIfItIsLeftOut) {
   std::set<std::string> unseen;
   // The one is only for people, and the other only for reading a shot file.
   std::set<std::string> seen = {"lights.name", "source_shutter"};
-  seen.insert("hair_bounces");  // The probe has no hair.
   for (const Shot& usual : shots) {
     check_shot(usual, "the probe");
     for (const Light& light : usual.lights) kinds.insert(kind_of(light));
