@@ -11,6 +11,9 @@ foreach(source ${sources})
   target_link_libraries(${name} PRIVATE ${libraries} benchmark::benchmark_main)
 endforeach()
 
+add_executable(relight_gain relight_gain.cpp)
+target_link_libraries(relight_gain PRIVATE ${libraries})
+
 add_executable(hop_replay hop_replay.cpp)
 target_link_libraries(hop_replay PRIVATE ${libraries})
 

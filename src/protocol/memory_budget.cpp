@@ -33,6 +33,8 @@ MemoryBudget::MemoryBudget(uint64_t cap, uint32_t threads, uint64_t tls_bytes) {
   tracers = threads * kThreadBytes + 4 * percent;
   sockets = 12 * percent;
   units = min(3 * percent, 16 * kMegabyte * threads);
+  // A large worker has no use for all of those two shares.
+  kept_hits = (10 * percent - rays - units) / 4 * 3;
   kept_tiles = clamp(sockets / 2 / kTileRecordBytes, kLeastKeptTiles, kMostKeptTiles);
 }
 

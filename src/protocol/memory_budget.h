@@ -42,6 +42,7 @@ struct MemoryBudget {
   uint64_t sending;     // Messages that are waiting to leave.
   uint64_t units;       // The sums of units, and tile states on their way to the disk.
   uint64_t tracers;     // The buffers of the turns under way, and those kept for later turns.
+  uint64_t kept_hits;   // Their least room. They also borrow what scenes do not use.
   uint64_t sockets;     // The kernel's buffers, which are nearly always empty.
   // How many tiles it can keep. Their states are on disk, but their records use half of `sockets`.
   uint64_t kept_tiles;

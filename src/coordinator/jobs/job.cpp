@@ -529,6 +529,7 @@ void Job::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& whole) cons
   for (const BlobId& id : endangered_) plan.add_endangered()->set_id(id.hex());
   plan.set_samples(shot_->samples);
   plan.set_refines(refined_);
+  if (revision_ > since) plan.set_artist(record_.artist());
   plan.set_tracing(tracing_);
   plan.set_frame_bytes(record_.frame_bytes());
   // Until this leader first reviews the job, the workers keep the tiles that the last leader gave

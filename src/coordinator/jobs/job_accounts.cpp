@@ -35,6 +35,7 @@ void add_retries(const pb::JobCounters& counters, uint64_t paths, pb::Explanatio
   retries.set_untraceable(fraction(counters.untraceable_paths(), started));
   retries.set_timed_out(fraction(counters.timed_out_paths(), started));
   explanation.set_returned_share(fraction(counters.returned_rays(), counters.hops()));
+  explanation.set_reused_share(fraction(counters.reused_rays(), counters.rays()));
   pb::Explanation::Troubles& troubles = *explanation.mutable_troubles();
   troubles.set_broken_links(counters.broken_links());
   troubles.set_failed_dials(counters.failed_dials());

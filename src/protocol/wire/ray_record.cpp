@@ -202,6 +202,23 @@ Cursor RayRecord::read(ByteReader& reader, ShadowRay& shadow, CarriedInstances& 
   return cursor;
 }
 
+[[gnu::flatten]] uint64_t RayRecord::fingerprint(const PathRay& path) {
+  PathRecord record{.path = path};
+  record.path.passes = {};
+  record.path.unlinked = 0;
+  record.path.specular_share = 0;
+  return sparse::hash(record);
+}
+
+[[gnu::flatten]] uint64_t RayRecord::fingerprint(const ShadowRay& shadow) {
+  ShadowRecord record{.shadow = shadow};
+  record.shadow.light = {};
+  record.shadow.passes = {};
+  record.shadow.label.group = 0;
+  record.shadow.met_sheets = false;
+  return sparse::hash(record);
+}
+
 RayRecord::Extent RayRecord::measure(ByteView records, size_t bytes) {
   Extent extent;
   for (; extent.bytes < min(bytes, records.size()); ++extent.rays)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/hash.h"
 #include "store/byte_stream.h"
 
 // A record of which most fields are usually left out. Its type lists them once, in a member
@@ -133,6 +134,32 @@ struct Reader {
   Parts parts;
   int count = 0;
 };
+
+// Hashes every field, whether or not it would be sent. Each word has a multiplier of its own, and the
+// products are added up in full, so that no step waits for the last.
+struct Hasher {
+  void always(auto&&... fields) { (add<kSizeOfAll<decltype(fields)>>(address_of(fields)), ...); }
+  void if_set(auto&&... fields) { always(fields...); }
+  void when(bool condition, auto&&... fields) { always(condition, fields...); }
+
+  template <size_t kBytes>
+  void add(const char* bytes) {
+    uint64_t word = 0;
+    std::memcpy(&word, bytes, std::min(kBytes, sizeof word));
+    sum += __uint128_t{word} * scramble(++count);
+    if constexpr (kBytes > sizeof word) add<kBytes - sizeof word>(bytes + sizeof word);
+  }
+
+  __uint128_t sum = 0;
+  uint64_t count = 0;
+};
+
+template <typename Record>
+uint64_t hash(Record& record) {
+  Hasher hasher;
+  record.describe(hasher);
+  return scramble(static_cast<uint64_t>(hasher.sum)) + static_cast<uint64_t>(hasher.sum >> 64);
+}
 
 template <typename Record>
 inline constexpr Sizes kSizesOf{Record{}};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -30,7 +31,10 @@ Shot parse_recorded_shot(std::string_view json, const std::string& source);
 std::string shot_to_json(const Shot& shot);
 // Also says that there is no fog or no motion, so that a scene's own does not show through.
 std::string shot_to_file_text(const Shot& shot);
+// Leaves out some of the shot's own keys.
+std::string shot_to_json_without(const Shot& shot, std::span<const std::string_view> keys);
 std::string camera_to_json(const CameraSettings& camera);
+std::string light_to_json(const Light& light);
 
 // Throws BadInput, saying which value is wrong and what it may be, unless the shot can be rendered.
 void check_shot(const Shot& shot, const std::string& source);

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <charconv>
 #include <nlohmann/json.hpp>
 
@@ -12,12 +13,14 @@ namespace {
 // Lays a shot out as a person would: a line for each setting and for each light.
 class Writer {
  public:
-  explicit Writer(bool says_what_is_off = false) : says_what_is_off_(says_what_is_off) {}
+  explicit Writer(bool says_what_is_off = false, std::span<const std::string_view> omitted = {})
+      : says_what_is_off_(says_what_is_off), omitted_(omitted) {}
 
   bool says_what_is_off() const { return says_what_is_off_; }
   std::string text() && { return std::move(text_); }
 
   void operator()(std::string_view key, const auto& value, shot_fields::Rule /*rule*/) {
+    if (depth_ == 1 && std::ranges::count(omitted_, key) > 0) return;
     if (text_.back() != '{') text_ += depth_ == 1 && indented_ ? "," : ", ";
     if (depth_ == 1 && indented_) text_ += "\n  ";
     print("\"{}\": ", key);
@@ -43,6 +46,15 @@ class Writer {
 
   void write(const CameraSettings& camera) {
     write_object([&] { shot_fields::describe(camera, *this); });
+  }
+
+  void write(const Light& light) {
+    const auto* area = std::get_if<AreaLight>(&light.source);
+    const size_t type = light.source.index() + (area ? area->shape.index() : 0);
+    write_object([&] {
+      (*this)("type", shot_fields::kLightTypes[type], {});
+      shot_fields::describe(light, *this);
+    });
   }
 
  private:
@@ -73,15 +85,6 @@ class Writer {
 
   void write(const PixelFilter& filter) {
     write_object([&] { shot_fields::describe(filter, *this); });
-  }
-
-  void write(const Light& light) {
-    const auto* area = std::get_if<AreaLight>(&light.source);
-    const size_t type = light.source.index() + (area ? area->shape.index() : 0);
-    write_object([&] {
-      (*this)("type", shot_fields::kLightTypes[type], {});
-      shot_fields::describe(light, *this);
-    });
   }
 
   void write(const MaterialOverride& material) {
@@ -163,6 +166,7 @@ class Writer {
   }
 
   bool says_what_is_off_;
+  std::span<const std::string_view> omitted_;
   std::string text_;
   int depth_ = 0;
   bool indented_ = false;
@@ -177,6 +181,10 @@ std::string to_json(const auto& record, Writer writer = Writer()) {
 
 std::string shot_to_json(const Shot& shot) { return to_json(shot); }
 std::string shot_to_file_text(const Shot& shot) { return to_json(shot, Writer(true)); }
+std::string shot_to_json_without(const Shot& shot, std::span<const std::string_view> keys) {
+  return to_json(shot, Writer(false, keys));
+}
 std::string camera_to_json(const CameraSettings& camera) { return to_json(camera); }
+std::string light_to_json(const Light& light) { return to_json(light); }
 
 }  // namespace ferry

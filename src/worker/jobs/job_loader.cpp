@@ -279,9 +279,9 @@ void JobLoader::build_frame(Job& job, const std::shared_ptr<LoadedScene>& scene)
   is_building_large_frame_ |= is_large;
   job.is_building = true;
   // The inner error is the shot's own fault. The outer is not: memory may have run out.
-  using Built = Result<std::shared_ptr<const Frame>>;
+  using Built = Result<LoadedJob>;
   const auto build = [blobs = job.blobs, index = scene->index, json = blob_id(job.plan.shot()),
-                      samples = job.plan.samples()]() -> Built {
+                      samples = job.plan.samples(), artist = job.plan.artist()]() -> Built {
     const ScopedActivity doing(Activity::kLoading);
     const auto load = [&](const BlobId& id) {
       if (!blobs.contains(id)) throw Failure("the shot's image {} did not come with it", id.hex());
@@ -290,7 +290,9 @@ void JobLoader::build_frame(Job& job, const std::shared_ptr<LoadedScene>& scene)
     try {
       Shot shot = parse_shot(text_of(*blobs.at(json)), "the shot");
       shot.samples = clamp(samples, shot.samples, kMaxSamples);
-      return {std::make_shared<const Frame>(index, std::move(shot), load)};
+      const ViewKey view = view_key(artist, index->id(), shot);
+      return {LoadedJob{.frame = std::make_shared<const Frame>(index, std::move(shot), load),
+                        .view = view}};
     } catch (const BadInput& error) {
       return {.error = error.what()};
     }
@@ -307,7 +309,9 @@ void JobLoader::build_frame(Job& job, const std::shared_ptr<LoadedScene>& scene)
       found->is_building = false;
       if (result.value && memory_.find(found->plan.scene()) == scene) {
         found->loaded.scene = scene;
-        keep_frame(*found, *result.value);
+        found->loaded.view = result.value->view;
+        found->loaded.casts = memory_.views().open(found->plan.artist(), result.value->view);
+        keep_frame(*found, result.value->frame);
       }
     }
     review();

@@ -62,7 +62,9 @@ void MemoryBroker::divide() { memory_.divide({job_demand_.scenes, job_demand_.by
 // Replicas are evicted first, because that may save an idle scene from being dropped whole.
 void MemoryBroker::make_room() {
   replicators_.trim();
-  if (memory_.drop_least_useful()) reclaim();
+  memory_.budget_regions();
+  const bool has_dropped_hits = memory_.views().expire(runtime_.now());
+  if (memory_.drop_least_useful() || has_dropped_hits) reclaim();
 }
 
 void MemoryBroker::reclaim() {

@@ -6,9 +6,11 @@
 #include "render/frame.h"
 #include "scene/page_cache.h"
 #include "scene/region_cache.h"
+#include "worker/reuse/view_key.h"
 
 namespace ferry {
 
+class CastTable;
 struct Routes;
 
 // For each region of a scene, the worker that serves it.
@@ -60,6 +62,8 @@ struct LoadedJob {
   std::shared_ptr<LoadedScene> scene;
   std::shared_ptr<const Frame> frame;
   std::shared_ptr<const ServerTable> servers;
+  ViewKey view;
+  std::shared_ptr<CastTable> casts;  // Those of that view. If it is null, none are kept.
 };
 
 }  // namespace ferry

@@ -64,7 +64,10 @@ void SceneMemory::budget_regions() {
   uint64_t taken = 0;
   for (const auto& [id, entry] : scenes_)
     taken += is_idle(id) ? fixed_bytes(*entry.scene) : entry.scene->replica_bytes;
-  regions_->set_budget(room() - min(room(), taken));
+  const uint64_t left = room() - min(room(), taken);
+  const uint64_t spare = left - min(left, use_of(false).served + use_of(true).served);
+  const uint64_t hits = views_.divide(budget_.kept_hits + spare / 2);
+  regions_->set_budget(left - (hits - min(hits, budget_.kept_hits)));
 }
 
 SceneMemory::Use SceneMemory::use_of(bool idle) const {

@@ -4,14 +4,15 @@
 #include <set>
 
 #include "protocol/memory_budget.h"
+#include "worker/reuse/kept_views.h"
 #include "worker/scene/loaded_scene.h"
 
 namespace ferry {
 
 // Divides one memory budget among all of a worker's scenes. Indices and frames are paid for first.
 // Replicas may take most of what the served regions do not need, and the regions of all scenes
-// share the rest. Texture pages have a share of their own, and borrow most of what scenes have not
-// used.
+// share the rest. Kept hits borrow up to half of what scenes do not need. Texture pages have a share
+// of their own, and borrow most of what is still unused.
 //
 // A scene is idle when no job is tracing it, and busy otherwise. An idle scene stays loaded for its
 // next job until its regions have been evicted, or the page cache has turned over without it. So it
@@ -35,10 +36,12 @@ class SceneMemory {
   // Returns null if the scene is not loaded.
   std::shared_ptr<LoadedScene> find(const std::string& scene) const;
   PageCache& pages() { return pages_; }
+  KeptViews& views() { return views_; }
 
   // Divides the budget again. Call it whenever the demand has changed.
   void divide(Demand demand);
-  // Gives the regions what the demand and the replicas leave. Call it when replicas have changed.
+  // Gives the regions and the kept hits what the demand and the replicas leave. Call it when
+  // replicas have changed, and as hits are kept.
   void budget_regions();
   // The most that this scene's replicas may take: nearly all that the served regions leave, whether
   // or not those are in memory yet. An idle scene gets only what the busy scenes do not use.
@@ -80,6 +83,7 @@ class SceneMemory {
   PageCache pages_;
   const std::shared_ptr<RegionPool> regions_;
   std::map<std::string, Entry> scenes_;
+  KeptViews views_;
   Demand demand_;
   uint64_t divisions_ = 0;
 };

@@ -49,6 +49,8 @@ void JobStats::describe(uint32_t job, pb::JobReport& report) const {
   counters.set_rays(own.rays);
   counters.set_merged_rays(own.merged_rays);
   counters.set_hops(own.hops);
+  counters.set_reused_rays(own.reused_rays);
+  counters.set_reused_shadow_rays(own.reused_shadow_rays);
   counters.set_messages(own.messages);
   counters.set_ray_bytes(own.ray_bytes);
   counters.set_result_bytes(own.result_bytes);

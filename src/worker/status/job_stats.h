@@ -12,6 +12,8 @@ struct JobCounters {
   uint64_t rays = 0;
   uint64_t merged_rays = 0;
   uint64_t hops = 0;
+  uint64_t reused_rays = 0;
+  uint64_t reused_shadow_rays = 0;
   uint64_t messages = 0;
   uint64_t ray_bytes = 0;
   uint64_t result_bytes = 0;

@@ -159,6 +159,12 @@ pb::Response TileScheduler::serve(const pb::Steal& request) {
       thief == context_.cluster.number) {
     return response;
   }
+  for (const pb::Piece& claim : request.claims()) {
+    if (claim.job() != job->id || response.pieces_size() == kMaxPiecesInASteal) break;
+    if (const auto piece = give_claimed(thief, Piece::from(claim, context_.cluster.number)))
+      piece->write(*response.add_pieces());
+  }
+  if (!request.claims().empty()) return response;
   const bool is_behind = share_left(job->id) > request.share_left();
   const Rank bound{job->id, is_behind ? kNoPass : request.before_pass()};
   for (uint32_t paths = 0;
@@ -248,26 +254,47 @@ std::optional<Piece> TileScheduler::give(Taker taker, Rank bound) {
     const Slot& first = units_.at(choice->unit).slots.front();
     if (first.times_given > 0 || first.is_done) return give(taker, bound);
   }
+  return hand_out(choice->unit, choice->slot, taker.number);
+}
 
-  Unit& unit = units_.at(choice->unit);
-  Slot& slot = unit.slots[choice->slot];
+// The tile's units are opened up to the piece's. Those before it are nobody's own, so they are the
+// last to be chosen, and their former tracers have time to claim them.
+std::optional<Piece> TileScheduler::give_claimed(WorkerNumber thief, const Piece& piece) {
+  const TileStateName from{piece.job, piece.tile, piece.first_sample};
+  while (!units_.contains(from) && has_room_for(piece.job)) {
+    const auto next = std::ranges::find_if(next_units_, [&](const NextUnit& unit) {
+      return unit.rank.job == piece.job && unit.tile == piece.tile;
+    });
+    if (next == next_units_.end() || next->first > piece.first_sample) break;
+    const NextUnit unit = next_units_.extract(next).value();
+    open(unit, unit.first == piece.first_sample ? thief : kNoWorker);
+  }
+  if (!wants(piece)) return std::nullopt;
+  const uint32_t index = piece.top / units_.at(from).rows_in_a_piece;
+  if (units_.at(from).slots[index].times_given > 0) return std::nullopt;
+  return hand_out(from, index, thief);
+}
+
+Piece TileScheduler::hand_out(const TileStateName& from, uint32_t index, WorkerNumber taker) {
+  Unit& unit = units_.at(from);
+  Slot& slot = unit.slots[index];
   FERRY_ASSERT(!slot.is_done && !slot.is_here && !unit.committing);
   const WorkerNumber self = context_.cluster.number;
-  if (taker.number == self) {
+  if (taker == self) {
     slot.is_here = true;
   } else {
-    slot.thief = taker.number;
+    slot.thief = taker;
   }
   slot.given_at = context_.runtime.now();
-  const uint32_t top = choice->slot * unit.rows_in_a_piece;
+  const uint32_t top = index * unit.rows_in_a_piece;
   const uint32_t rows = min(unit.rows_in_a_piece, unit.sums->rect().height() - top);
   const uint64_t paths =
-      uint64_t{rows} * unit.sums->rect().width() * (unit.end - choice->unit.samples);
-  JobCounters& counters = stats_.counters(job_number(choice->unit.job));
-  if (taker.number != self) counters.stolen_paths += paths;
+      uint64_t{rows} * unit.sums->rect().width() * (unit.end - from.samples);
+  JobCounters& counters = stats_.counters(job_number(from.job));
+  if (taker != self) counters.stolen_paths += paths;
   if (slot.times_given++ > 0) counters.speculated_paths += paths;
   return Piece{
-      choice->unit.job, choice->unit.tile, choice->unit.samples, top, rows, unit.age, self};
+      from.job, from.tile, from.samples, top, rows, unit.age, self};
 }
 
 // As in a work-stealing deque, the home takes tiles from the front and thieves take them from the

@@ -43,6 +43,7 @@ class TileScheduler {
   void add(const Piece& piece, const TileSums& sums);
 
   // Gives pieces to a thief that is in a later pass, or that has a smaller share of its work left.
+  // A thief that claims certain pieces gets those of them that nobody has been given.
   pb::Response serve(const pb::Steal& request);
   // Adds the result of a stolen piece. Throws BadInput.
   void receive(const pb::TracedPiece& traced);
@@ -104,6 +105,8 @@ class TileScheduler {
   bool has_room_for(JobId job) const;
   bool must_leave_room_for_the_first(JobId job) const;
   std::optional<Piece> give(Taker taker, Rank bound);
+  std::optional<Piece> give_claimed(WorkerNumber thief, const Piece& piece);
+  Piece hand_out(const TileStateName& from, uint32_t index, WorkerNumber taker);
   std::set<NextUnit>::const_iterator unit_to_open(WorkerNumber taker, Rank rank) const;
   TileStateName open(const NextUnit& next, WorkerNumber taker);
 

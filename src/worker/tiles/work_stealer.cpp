@@ -8,6 +8,7 @@ namespace {
 
 constexpr uint32_t kPathsPerThread = 2048;
 constexpr size_t kMaxPiecesInHand = 256;
+constexpr size_t kFormerPiecesPerThread = 4096;
 // If a victim has not answered after this long, the next one is asked too.
 constexpr Duration kAnswerPatience = 100ms;
 // A victim that refused is asked again after kLongestRest, or as soon as this worker reaches a
@@ -25,7 +26,7 @@ constexpr float kBehindIfNew = 1.3F;
 
 WorkStealer::WorkStealer(const WorkerContext& context, const JobLoader& loader,
                          const TileScheduler& scheduler, std::function<void()> wake)
-    : context_(context), loader_(loader), scheduler_(scheduler), wake_(std::move(wake)) {}
+    : context_(context), loader_(loader), scheduler_(scheduler), wake_(std::move(wake)), former_(kFormerPiecesPerThread * context.options.threads) {}
 
 void WorkStealer::apply(const pb::JobPlan& plan) {
   suggested_[plan.job()].assign(plan.victims().begin(), plan.victims().end());
@@ -34,7 +35,7 @@ void WorkStealer::apply(const pb::JobPlan& plan) {
 void WorkStealer::review() {
   std::erase_if(suggested_,
                 [&](const auto& entry) { return !loader_.is_planned(job_number(entry.first)); });
-  std::erase_if(views_, [&](const auto& entry) { return !suggested_.contains(entry.first); });
+  std::erase_if(pasts_, [&](const auto& entry) { return !suggested_.contains(entry.first); });
   std::erase_if(refusals_,
                 [&](const auto& entry) { return !suggested_.contains(entry.first.first); });
   std::erase_if(in_hand_, [&](const Piece& piece) { return !is_wanted(piece); });
@@ -47,17 +48,41 @@ void WorkStealer::look_for_work(std::span<const Rank> wishes) {
     return alarm_.ring_by(asked_at_ + kAnswerPatience);
 
   for (const auto [job, own_pass] : wishes) {
+    past_of(job);
+    uint32_t& last_pass = former_.of(loader_.ready_by_id(job)->view).last_pass;
+    last_pass = max(last_pass, own_pass);
     // The leader suggests nobody to a worker that is slow or leaving.
     if (own_pass == 0 || suggested_[job].empty()) continue;
+    if (claim(job)) return;
     if (const std::optional<WorkerNumber> worker = choose_victim(job, own_pass))
       return ask({job, *worker}, own_pass);
   }
 }
 
+// Returns false if the job has no claims left.
+bool WorkStealer::claim(JobId job) {
+  std::deque<Piece>& claims = past_of(job).claims;
+  // A keeper that has left a request unanswered for so long is not worth waiting for.
+  while (!claims.empty() &&
+         (!is_wanted(claims.front()) || being_asked_.contains({job, claims.front().keeper})))
+    claims.pop_front();
+  if (claims.empty()) return false;
+  const WorkerNumber keeper = claims.front().keeper;
+  pb::Steal steal;
+  for (; !claims.empty() && claims.front().keeper == keeper &&
+         steal.paths() < kPathsPerThread * context_.options.threads;
+       claims.pop_front()) {
+    claims.front().write(*steal.add_claims());
+    steal.set_paths(steal.paths() + claims.front().paths(loader_.ready_by_id(job)->frame->shot));
+  }
+  send({job, keeper}, steal);
+  return true;
+}
+
 // Returns the first victim that may be asked now. A worker with no work of its own asks so often
 // that it might never reach the end of its list, so it prefers the victims that have refused least.
 std::optional<WorkerNumber> WorkStealer::choose_victim(JobId job, uint32_t own_pass) {
-  std::vector<WorkerNumber> workers = familiar_.of(view_of_job(job));
+  std::vector<WorkerNumber> workers = familiar_.of(past_of(job).view);
   workers.insert(workers.end(), suggested_[job].begin(), suggested_[job].end());
   std::optional<WorkerNumber> best;
   uint32_t fewest_refusals = 0;
@@ -80,36 +105,47 @@ std::optional<WorkerNumber> WorkStealer::choose_victim(JobId job, uint32_t own_p
 }
 
 void WorkStealer::ask(const Victim& victim, uint32_t own_pass) {
-  pb::Request request;
-  pb::Steal& steal = *request.mutable_steal();
-  steal.set_job(victim.first);
-  steal.set_thief(context_.cluster.number);
+  const Past& past = past_of(victim.first);
+  pb::Steal steal;
   steal.set_before_pass(own_pass);
-  const bool is_familiar = familiar_.contains(view_of_job(victim.first), victim.second);
+  const bool is_familiar = familiar_.contains(past.view, victim.second);
   steal.set_share_left(scheduler_.share_left(victim.first) *
                        (is_familiar ? kBehindIfFamiliar : kBehindIfNew));
+  if (own_pass <= past.last_pass) steal.set_share_left(1);
   steal.set_piece_milliseconds(static_cast<uint32_t>(scheduler_.own_piece_time() / 1ms));
   steal.set_paths(kPathsPerThread * context_.options.threads);
-  being_asked_.insert(victim);
-  asked_at_ = context_.runtime.now();
   if (Refusal& refusal = refusals_[victim]; refusal.own_pass < own_pass || refusal.times == 0)
     refusal = {own_pass};
-  context_.endpoint.call(*context_.cluster.address_of(victim.second), std::move(request),
-                         kSlowCallTimeout,
-                         [this, victim](const pb::Response& response) { hear(victim, response); });
+  send(victim, steal);
 }
 
-void WorkStealer::hear(const Victim& victim, const pb::Response& response) {
+void WorkStealer::send(const Victim& victim, const pb::Steal& steal) {
+  pb::Request request;
+  *request.mutable_steal() = steal;
+  request.mutable_steal()->set_job(victim.first);
+  request.mutable_steal()->set_thief(context_.cluster.number);
+  being_asked_.insert(victim);
+  asked_at_ = context_.runtime.now();
+  context_.endpoint.call(
+      *context_.cluster.address_of(victim.second), std::move(request), kSlowCallTimeout,
+      [this, victim, steal](const pb::Response& response) { hear(victim, steal, response); });
+}
+
+void WorkStealer::hear(const Victim& victim, const pb::Steal& steal, const pb::Response& response) {
   being_asked_.erase(victim);
   const LoadedJob* job = loader_.ready_by_id(victim.first);
   if (job == nullptr) return wake_();
+  for (const pb::Piece& claim : steal.claims())
+    former_.remove(job->view, Piece::from(claim, victim.second));
   for (const pb::Piece& stolen : response.pieces()) {
     const Piece piece = Piece::from(stolen, victim.second);
     if (piece.job == job->id && piece.is_part_of(job->frame->shot) &&
         in_hand_.size() < kMaxPiecesInHand) {
       in_hand_.push_back(piece);
+      former_.add(job->view, piece);
     }
   }
+  if (!steal.claims().empty()) return wake_();
   if (response.pieces().empty()) {
     Refusal& refusal = refusals_[victim];
     const Duration doubled = kShortestRest * (1 << min(refusal.times++, 8U));
@@ -118,19 +154,26 @@ void WorkStealer::hear(const Victim& victim, const pb::Response& response) {
         (refusal.own_pass == kNoPass ? std::min(doubled, kLongestRest) : kLongestRest);
   } else {
     refusals_.erase(victim);
-    familiar_.note(view_of_job(victim.first), victim.second);
+    familiar_.note(past_of(victim.first).view, victim.second);
   }
   wake_();
 }
 
 // The job must be ready.
-const std::string& WorkStealer::view_of_job(JobId job) {
-  const auto [entry, is_new] = views_.try_emplace(job);
-  if (is_new) {
-    const Frame& frame = *loader_.ready_by_id(job)->frame;
-    entry->second = frame.scene->id().hex() + view_of(frame.shot);
+WorkStealer::Past& WorkStealer::past_of(JobId job) {
+  const auto [entry, is_new] = pasts_.try_emplace(job);
+  Past& past = entry->second;
+  if (!is_new) return past;
+  const LoadedJob& loaded = *loader_.ready_by_id(job);
+  past.view = loaded.frame->scene->id().hex() + view_of(loaded.frame->shot);
+  const FormerPieces::View& former = former_.of(loaded.view);
+  past.last_pass = former.last_pass;
+  for (Piece piece : former.pieces) {
+    piece.job = job;
+    if (piece.is_part_of(loaded.frame->shot)) past.claims.push_back(piece);
   }
-  return entry->second;
+  std::ranges::stable_sort(past.claims, {}, &Piece::first_sample);
+  return past;
 }
 
 std::optional<Piece> WorkStealer::take() {

@@ -4,6 +4,7 @@
 
 #include "render/film/film.h"
 #include "worker/tiles/familiar_victims.h"
+#include "worker/tiles/former_pieces.h"
 #include "worker/tiles/tile_scheduler.h"
 
 namespace ferry {
@@ -12,6 +13,9 @@ namespace ferry {
 // finishes each pass together, whatever the tiles cost and however fast the machines are. It first
 // asks earlier victims in the same view, because it already has the replicas and texture pages that
 // their tiles need. Then it asks the victims that the leader suggests.
+//
+// Under new lights a piece is cheapest where it was last traced. So the thief first claims the very
+// pieces that it had, and takes others only from keepers that are a whole pass behind.
 class WorkStealer {
  public:
   // `wake` is called when a piece has come, or it is time to ask again.
@@ -37,18 +41,28 @@ class WorkStealer {
     Instant ask_again_at;
   };
 
+  // What earlier frames have left for a job.
+  struct Past {
+    std::string view;          // As FamiliarVictims names it.
+    std::deque<Piece> claims;  // Those that are still to be made, in order.
+    uint32_t last_pass = 0;
+  };
+
+  bool claim(JobId job);
   std::optional<WorkerNumber> choose_victim(JobId job, uint32_t own_pass);
   void ask(const Victim& victim, uint32_t own_pass);
-  void hear(const Victim& victim, const pb::Response& response);
-  const std::string& view_of_job(JobId job);
+  void send(const Victim& victim, const pb::Steal& steal);
+  void hear(const Victim& victim, const pb::Steal& steal, const pb::Response& response);
+  Past& past_of(JobId job);
 
   const WorkerContext& context_;
   const JobLoader& loader_;
   const TileScheduler& scheduler_;
   std::function<void()> wake_;
   std::map<JobId, std::vector<WorkerNumber>> suggested_;
-  std::map<JobId, std::string> views_;
+  std::map<JobId, Past> pasts_;
   FamiliarVictims familiar_;
+  FormerPieces former_;
   std::map<Victim, Refusal> refusals_;
   std::set<Victim> being_asked_;
   Instant asked_at_;

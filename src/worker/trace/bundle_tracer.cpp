@@ -59,6 +59,7 @@ BundleTracer::BundleTracer(const LoadedJob& job, WorkerNumber self)
       retries_(job.scene->index->regions().size()),
       caster_(map_, regions_, *this, *this, visits_),
       shader_(*frame_, *this),
+      kept_(job.casts),
       outbox_(frame_->shot) {}
 
 uint64_t BundleTracer::memory() const {
@@ -67,7 +68,7 @@ uint64_t BundleTracer::memory() const {
   constexpr uint64_t kCasterBytes = 256 * kKilobyte;
   return sizeof(*this) + kCasterBytes + kBytesPerRegion * map_.region_count() + paths_.memory() +
          landed_.memory() + shadows_.memory() + cast_shadows_.memory() +
-         allocated_bytes(landings_) + outbox_.memory();
+         allocated_bytes(landings_) + outbox_.memory() + path_memo_.memory() + shadow_memo_.memory();
 }
 
 TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& routes,
@@ -100,7 +101,11 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
     // The tree may hold a region that has moved away, and whose masks have left the disk.
     if (dynamic_cast<const Failure*>(&error) != nullptr) scene_->regions.drop_merged_trees();
     output_ = lose_turn(bundles, error);
+    // A damaged ray may have left its hit there.
+    if (kept_ && dynamic_cast<const ImpossibleRay*>(&error) != nullptr) kept_->clear();
   }
+  output_.reused_paths = path_memo_.take_answered();
+  output_.reused_shadows = shadow_memo_.take_answered();
   regions_.let_go();
   caster_.set_tree(nullptr);
   output_.merged_rays = caster_.take_merged_rays();
@@ -202,13 +207,21 @@ void BundleTracer::launch(Attempt attempt, const ShadowRay& shadow, const Cursor
 void BundleTracer::run_waves_of(size_t least) {
   while (paths_.size() + landed_.size() >= least || shadows_.size() >= least) {
     const ScopedActivity doing(Activity::kTracing);
-    caster_.cast(shadows_.casts, paths_.casts);
+    cast_wave();
     settle_paths();
     settle_shadows();
     shade_landed();
     // The waves now hold only new rays. Clearing the table keeps it from growing through a turn.
     if (waiting_.size() == 0) caster_.carried().forget_hits();
   }
+}
+
+void BundleTracer::cast_wave() {
+  const std::span<Cast> shadows = shadow_memo_.recall(shadows_.records, shadows_.casts);
+  const std::span<Cast> paths = path_memo_.recall(paths_.records, paths_.casts);
+  caster_.cast(shadows, paths);
+  shadow_memo_.keep(shadows_.casts);
+  path_memo_.keep(paths_.casts);
 }
 
 // Reads the regions that rays wait for, the most wanted first. While regions are being evicted, a

@@ -2,6 +2,7 @@
 
 #include "render/cast/scene_caster.h"
 #include "render/shade/shade.h"
+#include "worker/reuse/cast_memo.h"
 #include "worker/trace/tracer.h"
 #include "worker/trace/waves.h"
 
@@ -41,6 +42,7 @@ class BundleTracer final : public Tracer,
   void launch(Attempt attempt, const PathRay& path, const Cursor& cursor = {});
   void launch(Attempt attempt, const ShadowRay& shadow, const Cursor& cursor);
   void run_waves_of(size_t least);
+  void cast_wave();
   void serve_waiting(uint64_t evictions_before);
   template <typename Record>
   void requeue(const Wave<Record>& wave);
@@ -73,6 +75,9 @@ class BundleTracer final : public Tracer,
   SceneCaster caster_;
   Itinerary scout_;
   Shader shader_;
+  const std::shared_ptr<CastTable> kept_;
+  CastMemo<PathRay> path_memo_{kept_.get(), map_, caster_.carried(), visits_};
+  CastMemo<ShadowRay> shadow_memo_{kept_.get(), map_, caster_.carried(), visits_};
 
   const Routes* routes_ = nullptr;
   const HeldTexels* held_ = nullptr;

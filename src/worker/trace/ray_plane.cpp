@@ -226,6 +226,8 @@ void RayPlane::finish_turn(const LoadedJob& job, const Routes& routes, TraceOutp
   counters.rays += output.rays;
   counters.merged_rays += output.merged_rays;
   counters.busy += length;
+  counters.reused_rays += output.reused_paths + output.reused_shadows;
+  counters.reused_shadow_rays += output.reused_shadows;
   stats_.profiles().count_turn(job_number(job.id), length);
   for (const auto [region, count] : output.visits) {
     if (routes.workers[region] == context_.cluster.number)

@@ -16,6 +16,8 @@ struct TraceOutput {
   std::vector<RegionVisits> retries;  // By incoming rays whose next region is elsewhere.
   uint64_t rays = 0;                  // The number of rays that started in this turn.
   uint64_t merged_rays = 0;
+  uint64_t reused_paths = 0;  // This and the next count rays whose answers had been kept.
+  uint64_t reused_shadows = 0;
   // An error is final if the job's own data is wrong, whatever the rays were. No retry can help.
   std::string error;
   bool error_is_final = false;

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <list>
+
+#include "runtime/runtime.h"
+#include "worker/reuse/view_key.h"
+
+namespace ferry {
+
+class CastTable;
+
+// A worker's CastTables, one for each view that an artist has lately rendered, and the division of
+// their memory. Artists get equal shares, and what one does not need goes to the others. An artist's
+// latest view comes first. Only the loop may use this.
+class KeptViews {
+ public:
+  static constexpr size_t kMostViewsOfAnArtist = 8;
+  static constexpr Duration kLifetime = std::chrono::hours(1);
+
+  // A view is in use for as long as the caller has its table. A new one has no room until `divide`.
+  std::shared_ptr<CastTable> open(const std::string& artist, const ViewKey& key);
+
+  // Fits the tables into `room`, and returns how much of it they may take before the next call.
+  // Those in use get only a step more than they have, so call it several times a second.
+  uint64_t divide(uint64_t room);
+  // Drops the views that have not been in use for kLifetime. Returns true if any memory has been
+  // freed since the last call, by this or by `divide`.
+  bool expire(Instant now);
+
+ private:
+  struct View {
+    bool is_in_use() const { return table.use_count() > 1; }
+
+    std::string artist;
+    ViewKey key;
+    std::shared_ptr<CastTable> table;
+    std::optional<Instant> idle_since;
+  };
+
+  uint64_t divide_among(std::span<View* const> views, uint64_t share, uint64_t step);
+
+  std::list<View> views_;  // The latest first.
+  bool has_freed_ = false;
+};
+
+}  // namespace ferry

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <list>
+
+#include "worker/reuse/view_key.h"
+#include "worker/tiles/piece.h"
+
+namespace ferry {
+
+// The pieces that this worker has stolen, in each of its recent views. It has kept their hits, so it
+// can trace them under new lights sooner than anybody else. The pieces' jobs are of no account.
+class FormerPieces {
+ public:
+  struct View {
+    ViewKey key;
+    std::vector<Piece> pieces;
+    uint32_t last_pass = 0;  // How far any frame of it has got here.
+  };
+
+  explicit FormerPieces(size_t most_pieces) : most_pieces_(most_pieces) {}
+
+  // It is empty if the view is new, or has been forgotten.
+  View& of(const ViewKey& key) {
+    const auto found = std::ranges::find(views_, key, &View::key);
+    if (found == views_.end()) {
+      views_.push_front({key});
+      if (views_.size() > kMostViews) forget_oldest();
+    } else {
+      views_.splice(views_.begin(), views_, found);
+    }
+    return views_.front();
+  }
+
+  void add(const ViewKey& key, const Piece& piece) {
+    remove(key, piece);
+    while (pieces_ >= most_pieces_ && views_.size() > 1) forget_oldest();
+    if (pieces_ >= most_pieces_) return;
+    of(key).pieces.push_back(piece);
+    ++pieces_;
+  }
+
+  void remove(const ViewKey& key, const Piece& piece) {
+    pieces_ -= std::erase_if(of(key).pieces, [&](const Piece& other) {
+      return other.tile == piece.tile && other.first_sample == piece.first_sample &&
+             other.top == piece.top;
+    });
+  }
+
+ private:
+  static constexpr size_t kMostViews = 256;
+
+  void forget_oldest() {
+    pieces_ -= views_.back().pieces.size();
+    views_.pop_back();
+  }
+
+  const size_t most_pieces_;
+  size_t pieces_ = 0;
+  std::list<View> views_;  // The latest first.
+};
+
+}  // namespace ferry
