@@ -27,7 +27,7 @@ class Bench {
     const auto frame = std::make_shared<Frame>(folder_.index(), shot,
                                                [&](const BlobId& id) { return folder_.read(id); });
     BundleTracer plain({.scene = scene_, .frame = frame}, 0);
-    BundleTracer keeping({.scene = scene_, .frame = frame, .casts = table}, 0);
+    BundleTracer keeping({.id = ++jobs_ << 32, .scene = scene_, .frame = frame, .casts = table}, 0);
     std::array<Tally, 2> tallies;
     const TileGrid grid = film_tiles(shot.window());
     double paths = 0;
@@ -99,6 +99,7 @@ class Bench {
 
   const SceneFolder folder_;
   const uint32_t tiles_;
+  JobId jobs_ = 0;
   PageCache pages_{kMemory};
   const std::shared_ptr<LoadedScene> scene_ = std::make_shared<LoadedScene>(
       folder_.index(), folder_, std::make_shared<RegionPool>(kMemory), pages_);
@@ -137,6 +138,8 @@ void run(const std::vector<std::string>& args) {
   bench.compare("New view", shot, table);
   std::ranges::for_each(shot.lights, move);
   bench.compare("Lights moved", shot, table);
+  std::ranges::for_each(shot.lights, move);
+  bench.compare("Moved again", shot, table);
   std::ranges::for_each(shot.lights, tint);
   bench.compare("Tinted", shot, table);
 }

@@ -7,13 +7,14 @@ std::span<Cast> CastMemo<Record>::recall(std::span<const Record> rays, std::span
   if (table_ == nullptr) return casts;
   names_.assign(rays.size(), std::nullopt);
   for (size_t i = 0; i < rays.size(); ++i) {
-    if (table_->covers(rays[i].key)) table_->prefetch(names_[i].emplace(CastName::of(rays[i])));
+    if (table_->covers(rays[i].key.sample)) names_[i] = CastName::of(rays[i]);
   }
   open_.clear();
   copies_.clear();
-  CastTable::Access table(*table_);
+  const bool may_know = table_->is_shared_by(job_);
+  CastTable::Access table(*table_, job_);
   for (uint32_t i = 0; i < casts.size(); ++i) {
-    if (names_[i] && table.recall(*names_[i], casts[i].hit, carried_)) {
+    if (may_know && names_[i] && table.recall(*names_[i], casts[i].hit, carried_)) {
       finish(casts[i]);
     } else {
       open_.push_back(i);
@@ -37,12 +38,18 @@ template <typename Record>
 void CastMemo<Record>::keep(std::span<Cast> casts) {
   if (table_ == nullptr) return;
   for (size_t i = 0; i < copies_.size(); ++i) casts[open_[i]] = copies_[i];
-  CastTable::Access table(*table_);
+  CastTable::Access table(*table_, job_);
   for (const uint32_t i : open_) {
     const Hit& hit = casts[i].hit;
     if (names_[i] && casts[i].cursor.site == kNoSite && hit.site < map_.region_count())
       table.keep(*names_[i], hit, carried_.instance_of(hit, map_));
   }
+}
+
+template <typename Record>
+void CastMemo<Record>::keep(const Record& ray, const Hit& hit) {
+  if (table_ == nullptr || !table_->covers(ray.key.sample) || hit.site >= map_.region_count()) return;
+  CastTable::Access(*table_, job_).keep(CastName::of(ray), hit, carried_.instance_of(hit, map_));
 }
 
 template class CastMemo<PathRay>;

@@ -13,12 +13,14 @@ template <typename Record>
 class CastMemo {
  public:
   // With no table, every ray is cast.
-  CastMemo(CastTable* table, const SceneMap& map, CarriedInstances& carried, VisitCounter& visits)
-      : table_(table), map_(map), carried_(carried), visits_(visits) {}
+  CastMemo(CastTable* table, uint32_t job, const SceneMap& map, CarriedInstances& carried, VisitCounter& visits)
+      : table_(table), job_(job), map_(map), carried_(carried), visits_(visits) {}
 
   // Returns the casts that are left to do. Call `keep` with the same `casts` once they are done.
   std::span<Cast> recall(std::span<const Record> rays, std::span<Cast> casts);
   void keep(std::span<Cast> casts);
+  // For an answer that another worker has found.
+  void keep(const Record& ray, const Hit& hit);
 
   // How many casts it has answered since the last call.
   uint64_t take_answered() { return std::exchange(answered_, 0); }
@@ -28,6 +30,7 @@ class CastMemo {
   void finish(Cast& cast);
 
   CastTable* const table_;
+  const uint32_t job_;
   const SceneMap& map_;
   CarriedInstances& carried_;
   VisitCounter& visits_;

@@ -76,8 +76,8 @@ class BundleTracer final : public Tracer,
   Itinerary scout_;
   Shader shader_;
   const std::shared_ptr<CastTable> kept_;
-  CastMemo<PathRay> path_memo_{kept_.get(), map_, caster_.carried(), visits_};
-  CastMemo<ShadowRay> shadow_memo_{kept_.get(), map_, caster_.carried(), visits_};
+  CastMemo<PathRay> path_memo_{kept_.get(), job_, map_, caster_.carried(), visits_};
+  CastMemo<ShadowRay> shadow_memo_{kept_.get(), job_, map_, caster_.carried(), visits_};
 
   const Routes* routes_ = nullptr;
   const HeldTexels* held_ = nullptr;

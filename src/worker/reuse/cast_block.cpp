@@ -1,0 +1,111 @@
+#include "worker/reuse/cast_block.h"
+
+#include <numeric>
+
+#include "base/units.h"
+
+namespace ferry {
+namespace {
+
+// A worker keeps only a few rays for most blocks, whose homes are elsewhere.
+constexpr size_t kLeastChunkBytes = 256;
+constexpr size_t kMostChunkBytes = 32 * kKilobyte;
+constexpr size_t kChunkOverhead = 64;
+constexpr size_t kRecordsInABucket = 3;
+constexpr uint32_t kSpareShadows = 64;
+
+size_t bucket_number(uint32_t place, size_t buckets) {
+  return place * buckets >> CastName::kPlaceBits;
+}
+
+// Returns the first record of which `is_wanted` is true, or null.
+const uint32_t* find_in(std::span<const uint32_t> words, auto is_wanted) {
+  for (size_t at = 0; at < words.size(); at += CastRecord(&words[at]).words().size()) {
+    if (is_wanted(CastRecord(&words[at]))) return &words[at];
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+std::span<const uint32_t> CastBlock::bucket_of(uint32_t place) const {
+  if (starts_.empty()) return {};
+  const size_t bucket = bucket_number(place, starts_.size() - 1);
+  return {sorted_.data() + starts_[bucket], sorted_.data() + starts_[bucket + 1]};
+}
+
+bool CastBlock::recall(const CastName& name, Hit& hit) const {
+  const uint32_t* found = find_in(bucket_of(name.place), [&](CastRecord record) {
+    return record.fingerprint() == name.fingerprint && record.place() == name.place;
+  });
+  if (found != nullptr) CastRecord(found).answer(hit);
+  return found != nullptr;
+}
+
+// A record that cannot be overwritten loses its fingerprint, and the next sort drops it.
+bool CastBlock::replace(CastRecord record) {
+  const uint32_t* found = find_in(bucket_of(record.place()), [&](CastRecord old) {
+    return old.place() == record.place() && old.fingerprint() != 0;
+  });
+  if (found == nullptr) {
+    // A vertex casts two at most. But those in fog start elsewhere under other lights, and pile up.
+    return record.is_shadow() && shadows_ >= 2 * (records_ - shadows_) + kSpareShadows;
+  }
+  uint32_t* old = &sorted_[found - sorted_.data()];
+  if (CastRecord(old).words().size() == record.words().size()) {
+    std::ranges::copy(record.words(), old);
+    return true;
+  }
+  old[1] = old[2] = 0;
+  --records_;
+  return false;
+}
+
+bool CastBlock::append(CastRecord record) {
+  const std::span<const uint32_t> words = record.words();
+  if (log_.empty() || log_.back().size() + words.size() > log_.back().capacity()) return false;
+  log_.back().insert(log_.back().end(), words.begin(), words.end());
+  ++records_;
+  shadows_ += record.is_shadow() ? 1 : 0;
+  return true;
+}
+
+size_t CastBlock::next_chunk_bytes() const {
+  return clamp(log_bytes() / 4, kLeastChunkBytes, kMostChunkBytes);
+}
+
+void CastBlock::add_chunk() {
+  const size_t bytes = next_chunk_bytes();
+  log_.emplace_back().reserve((bytes - kChunkOverhead) / sizeof(uint32_t));
+  bytes_ += bytes;
+}
+
+void CastBlock::for_each_record(auto visit) const {
+  const auto visit_if_valid = [&](CastRecord record) {
+    if (record.fingerprint() != 0) visit(record);
+    return false;
+  };
+  find_in(sorted_, visit_if_valid);
+  for (const std::vector<uint32_t>& chunk : log_) find_in(chunk, visit_if_valid);
+}
+
+// A counting sort, which fills each bucket from its end.
+void CastBlock::sort() {
+  const size_t buckets = records_ / kRecordsInABucket + 1;
+  std::vector<uint32_t> starts(buckets + 1);
+  const auto start_of = [&](CastRecord record) -> uint32_t& {
+    return starts[bucket_number(record.place(), buckets)];
+  };
+  for_each_record([&](CastRecord record) { start_of(record) += record.words().size(); });
+  std::partial_sum(starts.begin(), starts.end(), starts.begin());
+  std::vector<uint32_t> sorted(starts.back());
+  for_each_record([&](CastRecord record) {
+    std::ranges::copy(record.words(), &sorted[start_of(record) -= record.words().size()]);
+  });
+  starts_ = std::move(starts);
+  sorted_ = std::move(sorted);
+  log_ = decltype(log_)();
+  bytes_ = allocated_bytes(starts_, sorted_);
+}
+
+}  // namespace ferry
