@@ -107,7 +107,11 @@ class Bench {
                        decltype(Routes::replicas)(index().regions().size())};
 };
 
-void tint(Light& light) { light.temperature = 4500; }
+void tint(Light& light) {
+  if (std::holds_alternative<EnvironmentLight>(light.source)) return;
+  light.temperature = light.temperature.value_or(6500) - 1000;
+  light.exposure += 0.3f;
+}
 
 // Turns a sun or a sky by about 16 degrees, and raises a ball.
 void move(Light& light) {
@@ -142,6 +146,8 @@ void run(const std::vector<std::string>& args) {
   bench.compare("Moved again", shot, table);
   std::ranges::for_each(shot.lights, tint);
   bench.compare("Tinted", shot, table);
+  std::ranges::for_each(shot.lights, tint);
+  bench.compare("Tinted again", shot, table);
 }
 
 }  // namespace

@@ -11,12 +11,8 @@ namespace {
 constexpr size_t kLeastChunkBytes = 256;
 constexpr size_t kMostChunkBytes = 32 * kKilobyte;
 constexpr size_t kChunkOverhead = 64;
-constexpr size_t kRecordsInABucket = 3;
+constexpr size_t kRecordsInABucket = 2;
 constexpr uint32_t kSpareShadows = 64;
-
-size_t bucket_number(uint32_t place, size_t buckets) {
-  return place * buckets >> CastName::kPlaceBits;
-}
 
 // Returns the first record of which `is_wanted` is true, or null.
 const uint32_t* find_in(std::span<const uint32_t> words, auto is_wanted) {
@@ -28,12 +24,6 @@ const uint32_t* find_in(std::span<const uint32_t> words, auto is_wanted) {
 
 }  // namespace
 
-std::span<const uint32_t> CastBlock::bucket_of(uint32_t place) const {
-  if (starts_.empty()) return {};
-  const size_t bucket = bucket_number(place, starts_.size() - 1);
-  return {sorted_.data() + starts_[bucket], sorted_.data() + starts_[bucket + 1]};
-}
-
 bool CastBlock::recall(const CastName& name, Hit& hit) const {
   const uint32_t* found = find_in(bucket_of(name.place), [&](CastRecord record) {
     return record.fingerprint() == name.fingerprint && record.place() == name.place;
@@ -43,7 +33,9 @@ bool CastBlock::recall(const CastName& name, Hit& hit) const {
 }
 
 // A record that cannot be overwritten loses its fingerprint, and the next sort drops it.
-bool CastBlock::replace(CastRecord record) {
+bool CastBlock::replace(const CastName& name, const Hit& hit) {
+  std::array<uint32_t, CastRecord::kMostWords> buffer;
+  const CastRecord record(name, hit, buffer.data());
   const uint32_t* found = find_in(bucket_of(record.place()), [&](CastRecord old) {
     return old.place() == record.place() && old.fingerprint() != 0;
   });
@@ -61,22 +53,14 @@ bool CastBlock::replace(CastRecord record) {
   return false;
 }
 
-bool CastBlock::append(CastRecord record) {
-  const std::span<const uint32_t> words = record.words();
-  if (log_.empty() || log_.back().size() + words.size() > log_.back().capacity()) return false;
-  log_.back().insert(log_.back().end(), words.begin(), words.end());
-  ++records_;
-  shadows_ += record.is_shadow() ? 1 : 0;
-  return true;
-}
-
 size_t CastBlock::next_chunk_bytes() const {
   return clamp(log_bytes() / 4, kLeastChunkBytes, kMostChunkBytes);
 }
 
 void CastBlock::add_chunk() {
   const size_t bytes = next_chunk_bytes();
-  log_.emplace_back().reserve((bytes - kChunkOverhead) / sizeof(uint32_t));
+  const size_t words = (bytes - kChunkOverhead) / sizeof(uint32_t);
+  log_.push_back({std::make_unique_for_overwrite<uint32_t[]>(words), words});
   bytes_ += bytes;
 }
 
@@ -86,7 +70,7 @@ void CastBlock::for_each_record(auto visit) const {
     return false;
   };
   find_in(sorted_, visit_if_valid);
-  for (const std::vector<uint32_t>& chunk : log_) find_in(chunk, visit_if_valid);
+  for (const Chunk& chunk : log_) find_in({chunk.words.get(), chunk.size}, visit_if_valid);
 }
 
 // A counting sort, which fills each bucket from its end.

@@ -9,6 +9,9 @@ namespace ferry {
 // Stands between one tracer and its caster, for one kind of ray. It answers the casts that a
 // CastTable knows, and gives the table what the caster finds for the rest. Afterwards a cast that
 // was answered looks just like one that the caster has finished.
+//
+// Shadow rays stay the same only if their lights do not move. So at first it deals only with those of
+// a few pixels, and with the rest once enough of those have been answered.
 template <typename Record>
 class CastMemo {
  public:
@@ -27,6 +30,13 @@ class CastMemo {
   size_t memory() const { return allocated_bytes(names_, open_, copies_); }
 
  private:
+  struct Named {
+    CastName name;
+    uint32_t cast = 0;
+  };
+
+  void name(std::span<const Record> rays);
+  void answer(std::span<const Record> rays, std::span<Cast> casts);
   void finish(Cast& cast);
 
   CastTable* const table_;
@@ -34,9 +44,11 @@ class CastMemo {
   const SceneMap& map_;
   CarriedInstances& carried_;
   VisitCounter& visits_;
-  std::vector<std::optional<CastName>> names_;  // Of each cast, if the table covers it.
-  std::vector<uint32_t> open_;                  // The casts that were not answered.
-  std::vector<Cast> copies_;                    // Of those, unless they are all.
+  std::vector<Named> names_;    // The casts whose answers are to be kept.
+  std::vector<uint32_t> open_;  // The casts that were not answered, unless none was.
+  std::vector<Cast> copies_;    // Of those.
+  uint64_t trials_ = 0;
+  uint64_t answered_trials_ = 0;
   uint64_t answered_ = 0;
 };
 

@@ -34,10 +34,11 @@ class CastRecord {
   static constexpr size_t kOtherWords = HitWords().size() - kLoneWords;
 
  public:
-  using Buffer = std::array<uint32_t, kHeadWords + HitWords().size()>;
+  static constexpr size_t kMostWords = kHeadWords + HitWords().size();
 
   explicit CastRecord(const uint32_t* words) : words_(words) {}
-  CastRecord(const CastName& name, const Hit& hit, Buffer& buffer) : words_(buffer.data()) {
+  // Writes one. The buffer must have kMostWords.
+  CastRecord(const CastName& name, const Hit& hit, uint32_t* buffer) : words_(buffer) {
     buffer[0] = name.place << 8;
     std::memcpy(&buffer[1], &name.fingerprint, sizeof name.fingerprint);
     buffer[0] |= is_shadow() ? static_cast<uint32_t>(hit.kind) : pack(hit, &buffer[kHeadWords]);
@@ -57,9 +58,12 @@ class CastRecord {
       return;
     }
     auto all = std::bit_cast<HitWords>(Hit{});
-    const uint32_t* next = words_ + kHeadWords;
+    const uint32_t* last = words_ + kHeadWords - 1;
+#pragma GCC unroll 16
     for (size_t i = 0; i < all.size(); ++i) {
-      if ((words_[0] >> min(i, kLoneWords) & 1) != 0) all[i] = *next++;
+      const uint32_t is_kept = words_[0] >> min(i, kLoneWords) & 1;
+      last += is_kept;
+      all[i] ^= (all[i] ^ *last) & -is_kept;
     }
     hit = std::bit_cast<Hit>(all);
   }

@@ -9,14 +9,18 @@ constexpr uint64_t kMapEntryBytes = 48;
 
 }  // namespace
 
-void CastTable::Access::enter(uint64_t block) {
-  if (shard_ != nullptr && block == number_) return;
+void CastTable::Access::switch_to(uint64_t block) {
   number_ = block;
   shard_ = &table_.shards_[scramble(block) % kShards];
   lock_ = {};
   lock_ = std::unique_lock(shard_->mutex);
   const auto found = shard_->blocks.find(block);
   block_ = found == shard_->blocks.end() ? nullptr : &found->second;
+}
+
+void CastTable::Access::prefetch(const CastName& name) {
+  enter(name.block);
+  if (block_ != nullptr) block_->prefetch(name);
 }
 
 bool CastTable::Access::recall(const CastName& name, Hit& hit, CarriedInstances& carried) {
@@ -46,26 +50,29 @@ void CastTable::Access::sort_block() {
   }
 }
 
-void CastTable::Access::keep(const CastName& name, Hit hit, const CarriedInstance* instance) {
+void CastTable::Access::keep(const CastName& name, const Hit& hit, const CarriedInstance* instance) {
   enter(name.block);
   if (block_ == nullptr) {
     if (!table_.grow(*shard_, sizeof(Block) + kMapEntryBytes)) return;
     block_ = &shard_->blocks[number_];
     block_->sorted_for = job_;
   }
-  if (hit.is_primitive() && hit.placement == Hit::Placement::kCarried) {
-    const auto number = instance != nullptr ? keep_instance(*instance) : std::nullopt;
-    if (!number) return;
-    hit.instance = *number;
+  if (!hit.is_primitive() || hit.placement != Hit::Placement::kCarried) return store(name, hit);
+  if (const auto number = instance != nullptr ? keep_instance(*instance) : std::nullopt) {
+    Hit own = hit;
+    own.instance = *number;
+    store(name, own);
   }
-  CastRecord::Buffer buffer;
-  const CastRecord record(name, hit, buffer);
-  if (!block_->replace(record) && !block_->append(record)) {
+}
+
+void CastTable::Access::store(const CastName& name, const Hit& hit) {
+  if (block_->has_sorted() && block_->replace(name, hit)) return;
+  if (!block_->append(name, hit)) {
     if (block_->bytes_to_sort() + 2 * block_->next_chunk_bytes() > table_.limit_ / kSortingShare ||
         !table_.grow(*shard_, block_->next_chunk_bytes()))
       return;
     block_->add_chunk();
-    block_->append(record);
+    block_->append(name, hit);
   }
   if (name.sample >= table_.end_sample_ && !table_.is_full_) table_.end_sample_ = name.sample + 1;
 }

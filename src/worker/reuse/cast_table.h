@@ -25,15 +25,20 @@ class CastTable {
    public:
     Access(CastTable& table, uint32_t job) : table_(table), job_(job) {}
 
+    void prefetch(const CastName& name);
     // Returns false if the answer is not known. A hit's instance is added to `carried`. Of a shadow
     // ray's hit only the kind is kept.
     bool recall(const CastName& name, Hit& hit, CarriedInstances& carried);
     // `instance` is null unless the hit is in a part of a cut prototype.
-    void keep(const CastName& name, Hit hit, const CarriedInstance* instance);
+    void keep(const CastName& name, const Hit& hit, const CarriedInstance* instance);
 
    private:
-    void enter(uint64_t block);
+    void enter(uint64_t block) {
+      if (shard_ == nullptr || block != number_) switch_to(block);
+    }
+    void switch_to(uint64_t block);
     void sort_block();
+    void store(const CastName& name, const Hit& hit);
     std::optional<uint32_t> keep_instance(const CarriedInstance& instance);
 
     CastTable& table_;

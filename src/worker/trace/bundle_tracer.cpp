@@ -165,6 +165,8 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
     if (cursor.site != kNoSite) {
       resume(attempt, path, Cast::of_path(*frame_, path, hit, cursor), paths_);
     } else if (hit.kind != Hit::Kind::kNothing) {
+      // Any other kind is what shading made of a hit that was then parked.
+      if (hit.is_primitive() && held_ == nullptr) path_memo_.keep(path, hit);
       land(attempt, path, hit);
     } else {
       resume_unborn(attempt, path);
