@@ -43,11 +43,10 @@ class Bench {
       if (!std::ranges::equal(sums[0].sums(), sums[1].sums())) throw Failure("the sums differ");
       paths += count;
     }
-    fmt::print(
-        "{:<12} {:5.2f} to {:5.2f} us a path, {:.3f}x, {:3}% of rays reused, {:.0f} B a path\n",
-        title, 1e6 * tallies[0].seconds / paths, 1e6 * tallies[1].seconds / paths,
-        tallies[0].seconds / tallies[1].seconds, 100 * tallies[1].reused / tallies[0].rays,
-        static_cast<double>(table ? table->bytes() : 0) / paths);
+    fmt::print("{:<12} {:5.2f} to {:5.2f} us a path, {:.3f}x, {:3}% of rays reused, {:.0f} B a path\n",
+               title, 1e6 * tallies[0].seconds / paths, 1e6 * tallies[1].seconds / paths,
+               tallies[0].seconds / tallies[1].seconds, 100 * tallies[1].reused / tallies[0].rays,
+               static_cast<double>(table ? table->bytes() : 0) / paths);
   }
 
  private:
@@ -118,8 +117,7 @@ void tint(Light& light) {
 void move(Light& light) {
   const Matrix3d turn{{0.96, 0, -0.28}, {0, 1, 0}, {0.28, 0, 0.96}};
   if (auto* sun = std::get_if<DistantLight>(&light.source)) sun->direction = turn * sun->direction;
-  if (auto* sky = std::get_if<EnvironmentLight>(&light.source))
-    sky->to_world = turn * sky->to_world;
+  if (auto* sky = std::get_if<EnvironmentLight>(&light.source)) sky->to_world = turn * sky->to_world;
   if (auto* area = std::get_if<AreaLight>(&light.source)) {
     if (auto* ball = std::get_if<SphereShape>(&area->shape)) ball->center.y += 0.3;
   }

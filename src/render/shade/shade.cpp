@@ -1,7 +1,6 @@
 #include "render/shade/shade.h"
 
 #include "base/system/activity.h"
-#include "render/reuse/kept_vertices.h"
 #include "render/shade/medium_scattering.h"
 #include "render/shade/panes.h"
 #include "render/shade/tangents.h"
@@ -146,13 +145,6 @@ void Shader::shade(std::span<Landing> landings) {
   in_packets(by_kind_[kRetraced], [this](const Packet& packet, const auto& primitives) {
     dim_shadows(packet, primitives);
   });
-  in_batches(by_kind_[kKept], kPacketsAtOnce * kLaneCount, [&](auto some) {
-    for (const Landing* landing : some) vertices_->fetch(landing->hit.shape);
-    in_batches(some, kLaneCount, [&](auto batch) {
-      Packet packet(frame_, batch);
-      through_media(packet, [&] { shade_kept(packet); });
-    });
-  });
   in_batches(by_kind_[kShotLight], kLaneCount, [&](auto batch) {
     Packet packet(frame_, batch);
     through_media(packet, [&] { shade_shot_lights(packet); });
@@ -188,7 +180,6 @@ Shader::Kind Shader::classify(Landing& landing) const {
     const Interval span = visible_span(frame_, *landing.path);
     if (hit.distance > span.far - span.near) landing.hit = {};
   }
-  if (hit.is_primitive() && vertices_ != nullptr && vertices_->has(hit.shape)) return kKept;
   if (hit.is_primitive()) return hit.placement == Hit::Placement::kDirect ? kPrimitive : kInstanced;
   if (hit.is_shot_light()) return kShotLight;
   // If the landing has to wait for a page, this keeps its ray from being cast again.
@@ -319,34 +310,8 @@ void Shader::shade_primitives(Packet& packet, const PerLane<HitPrimitive>& primi
   if (!drop_held_out(frame_.objects, surfaces.objects, packet)) return;
   Mask lacking = apply_materials(packet, surfaces);
   if (frame_.shot.regularize) regularize(frame_, packet, surfaces_);
-  if (vertices_ != nullptr) {
-    for (const int lane : packet.live && !lacking)
-      vertices_->keep(packet.landings[lane]->hit.shape, lane, surfaces, surfaces_);
-  }
-  light_surfaces(packet, lacking, primitives, surfaces.point, surfaces.objects);
-}
 
-// Twin emitters still ask for the primitive's corners, though seldom.
-void Shader::shade_kept(Packet& packet) {
-  PerLane<uint32_t> numbers;
-  PerLane<HitPrimitive> primitives;
-  source_.release_geometry();
-  for (int lane = 0; lane < kLaneCount; ++lane) {
-    const Hit& hit = packet.landings[lane]->hit;
-    numbers[lane] = hit.shape;
-    if (frame_.lights.has_rows()) primitives[lane] = HitPrimitive(source_.geometry_of(hit), hit);
-  }
-  SurfacePoints point;
-  PerLane<NameKey> objects;
-  vertices_->recall(numbers, point, surfaces_, objects);
-  fork(frame_.objects, objects, packet);
-  if (drop_held_out(frame_.objects, objects, packet))
-    light_surfaces(packet, false, primitives, point, objects);
-}
-
-void Shader::light_surfaces(Packet& packet, Mask lacking, const PerLane<HitPrimitive>& primitives,
-                            SurfacePoints point, const PerLane<NameKey>& objects) {
-  const Floats facing = -dot(packet.ray.direction, point.normal);
+  const Floats facing = -dot(packet.ray.direction, surfaces.point.normal);
   PerLane<Emission> emissions;
   const Mask glowing = !is_black(gather(surfaces_.parameters, &SurfaceParameters::emission));
   for (const int lane : packet.live&& glowing) {
@@ -354,10 +319,11 @@ void Shader::light_surfaces(Packet& packet, Mask lacking, const PerLane<HitPrimi
     if (!(facing[lane] > 0) && parameters.emits_both_sides == 0) continue;
     const Hit& hit = packet.landings[lane]->hit;
     emissions[lane] = seen_glow(frame_, *packet.paths[lane], hit.distance,
-                                {hit.id, objects[lane], parameters.emission});
+                                {hit.id, surfaces.objects[lane], parameters.emission});
   }
+  SurfacePoints point = surfaces.point;
   meeting_.on_primitives(packet, primitives, surfaces_.parameters, point);
-  scatter(packet, lacking || meeting_.lacking(), point, side_by_side(emissions), objects);
+  scatter(packet, lacking || meeting_.lacking(), point, side_by_side(emissions), surfaces.objects);
 }
 
 // A path goes on through panes after its last bounce, since light sampling leaves it a share of the

@@ -5,8 +5,6 @@
 // The stages that start a path and carry it on. Each is a pure function of the frame and the ray.
 namespace ferry {
 
-class KeptVertices;
-
 PathRay start_path(const Frame& frame, RayKey key);
 
 // Shades eight landings of a kind at once, so it is best given hundreds. What comes of each does
@@ -17,10 +15,9 @@ class Shader {
       : frame_(frame), source_(source), texturing_(*frame.scene, source) {}
 
   void shade(std::span<Landing> landings);
-  void use(KeptVertices* vertices) { vertices_ = vertices; }
 
  private:
-  enum Kind : uint8_t { kSky, kShotLight, kPrimitive, kInstanced, kRetraced, kKept, kKindCount };
+  enum Kind : uint8_t { kSky, kShotLight, kPrimitive, kInstanced, kRetraced, kKindCount };
 
   Kind classify(Landing& landing) const;
   template <typename Shade>
@@ -42,11 +39,6 @@ class Shader {
                           const SurfacePoints& point) const;
   void add_emission(const Packet& packet, int lane, Rgb light, const LightTraits& traits) const;
 
-  void shade_kept(Packet& packet);
-  void light_surfaces(Packet& packet, Mask lacking, const PerLane<HitPrimitive>& primitives,
-                      SurfacePoints point, const PerLane<NameKey>& objects);
-
-  KeptVertices* vertices_ = nullptr;
   const Frame& frame_;
   ShadingSource& source_;
   Texturing texturing_;

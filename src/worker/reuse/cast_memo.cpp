@@ -71,8 +71,7 @@ void CastMemo<Record>::keep(std::span<Cast> casts) {
   for (size_t i = 0; i < copies_.size(); ++i) casts[open_[i]] = copies_[i];
   CastTable::Access table(*table_, job_);
   for (const auto& [name, i] : names_) {
-    Hit& hit = casts[i].hit;
-    if (hit.is_primitive() && casts[i].cursor.site == kNoSite) hit.shape = table_->vertices.add();
+    const Hit& hit = casts[i].hit;
     if (casts[i].cursor.site == kNoSite && hit.site < map_.region_count())
       table.keep(name, hit, carried_.instance_of(hit, map_));
   }
@@ -80,8 +79,7 @@ void CastMemo<Record>::keep(std::span<Cast> casts) {
 
 template <typename Record>
 void CastMemo<Record>::keep(const Record& ray, const Hit& hit) {
-  if (table_ == nullptr || !table_->covers(ray.key.sample) || hit.site >= map_.region_count())
-    return;
+  if (table_ == nullptr || !table_->covers(ray.key.sample) || hit.site >= map_.region_count()) return;
   CastTable::Access(*table_, job_).keep(CastName::of(ray), hit, carried_.instance_of(hit, map_));
 }
 

@@ -5,14 +5,13 @@
 #include <unordered_map>
 
 #include "render/cast/carried_instances.h"
-#include "render/reuse/kept_vertices.h"
 #include "worker/reuse/cast_block.h"
 
 namespace ferry {
 
-// What the rays of one view have met, as far as this worker has learnt it. Any answer may be
-// missing or be dropped at any time, and its ray is then cast. A table that is full keeps what it
-// has: the next frame asks in the same order, so to evict the oldest would miss every time.
+// What the rays of one view have met, as far as this worker has learnt it. Any answer may be missing
+// or be dropped at any time, and its ray is then cast. A table that is full keeps what it has: the
+// next frame asks in the same order, so to evict the oldest would miss every time.
 //
 // Any thread may use it. See journal/kept-hits.md.
 class CastTable {
@@ -59,8 +58,6 @@ class CastTable {
   // It starts with no room. Answers are dropped at once if they take more than this.
   void set_limit(uint64_t bytes);
   void clear();
-
-  KeptVertices vertices;
 
  private:
   static constexpr uint32_t kShards = 64;

@@ -7,8 +7,8 @@
 
 namespace ferry {
 
-// The pieces that this worker has stolen, in each of its recent views. It has kept their hits, so
-// it can trace them under new lights sooner than anybody else. The pieces' jobs are of no account.
+// The pieces that this worker has stolen, in each of its recent views. It has kept their hits, so it
+// can trace them under new lights sooner than anybody else. The pieces' jobs are of no account.
 class FormerPieces {
  public:
   struct View {

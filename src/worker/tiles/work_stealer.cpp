@@ -26,11 +26,7 @@ constexpr float kBehindIfNew = 1.3F;
 
 WorkStealer::WorkStealer(const WorkerContext& context, const JobLoader& loader,
                          const TileScheduler& scheduler, std::function<void()> wake)
-    : context_(context),
-      loader_(loader),
-      scheduler_(scheduler),
-      wake_(std::move(wake)),
-      former_(kFormerPiecesPerThread * context.options.threads) {}
+    : context_(context), loader_(loader), scheduler_(scheduler), wake_(std::move(wake)), former_(kFormerPiecesPerThread * context.options.threads) {}
 
 void WorkStealer::apply(const pb::JobPlan& plan) {
   suggested_[plan.job()].assign(plan.victims().begin(), plan.victims().end());

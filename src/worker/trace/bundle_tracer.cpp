@@ -60,9 +60,7 @@ BundleTracer::BundleTracer(const LoadedJob& job, WorkerNumber self)
       caster_(map_, regions_, *this, *this, visits_),
       shader_(*frame_, *this),
       kept_(job.casts),
-      outbox_(frame_->shot) {
-  if (kept_) shader_.use(&kept_->vertices);
-}
+      outbox_(frame_->shot) {}
 
 uint64_t BundleTracer::memory() const {
   // The reader of regions and the two counters each have an entry for every region.
@@ -70,8 +68,7 @@ uint64_t BundleTracer::memory() const {
   constexpr uint64_t kCasterBytes = 256 * kKilobyte;
   return sizeof(*this) + kCasterBytes + kBytesPerRegion * map_.region_count() + paths_.memory() +
          landed_.memory() + shadows_.memory() + cast_shadows_.memory() +
-         allocated_bytes(landings_) + outbox_.memory() + path_memo_.memory() +
-         shadow_memo_.memory();
+         allocated_bytes(landings_) + outbox_.memory() + path_memo_.memory() + shadow_memo_.memory();
 }
 
 TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& routes,
