@@ -18,6 +18,7 @@ from harbor_bench import ROOT, SIZES, relight
 
 OUTDOOR_SHOTS = ("aerial", "street", "waterfront")
 ARTISTS = 6
+NEW_SEED = "new lights, new seed"
 DRAFT_INTERVAL_S = 3
 # The column's title, the figure of a frame, and its format.
 COLUMNS = (
@@ -25,6 +26,7 @@ COLUMNS = (
     ("Client adds", lambda frame: frame["wall_s"] - frame["done_s"], ".2f"),
     ("CPU us/path", lambda frame: 1e6 * frame["cpu_s"] / frame["paths"], ".1f"),
     ("Hops/path", lambda frame: frame["hops"] / frame["paths"], ".2f"),
+    ("Reused", lambda frame: frame.get("reused_rays", 0) / frame["rays"], ".0%"),
     ("Busiest", lambda frame: frame["busiest_over_mean"], ".2f"),
     ("Again", lambda frame: frame["retried_paths"] / frame["paths"], ".1%"),
     ("Replicas GB", lambda frame: frame["replica_bytes"] / 2**30, ".1f"),
@@ -33,7 +35,7 @@ COLUMNS = (
 
 
 class MainJob:
-    """Runs the steps. Every frame has new lights and a new seed unless it repeats an earlier one."""
+    """Runs the steps. Every frame has new lights, and a new seed unless its row says otherwise."""
 
     def __init__(self, options):
         self.options = options
@@ -62,8 +64,8 @@ class MainJob:
         lines = self.record.read_text().splitlines() if self.record.exists() else []
         return [json.loads(line) for line in lines]
 
-    def new_shot(self, name):
-        """Writes a shot file whose lights no earlier frame has had."""
+    def new_shot(self, name, seed_of=None):
+        """Writes a shot file with new lights, and a new seed or that of another such file."""
         with self.lock:
             if name not in self.shots:
                 self.shots[name] = self.ferry("shot", self.scene, "--shot", name)
@@ -71,7 +73,7 @@ class MainJob:
             number = self.relights
         shot = json.loads(self.shots[name])
         relight(shot, degrees=5 + number * 7 % 20)
-        shot["seed"] += number
+        shot["seed"] = json.loads(seed_of.read_text())["seed"] if seed_of else shot["seed"] + number
         file = self.options.images / f"shot-{number}.json"
         file.write_text(json.dumps(shot))
         return file
@@ -114,9 +116,11 @@ class MainJob:
         self.render("cold farm", self.new_shot("waterfront"))
 
     def step_relight(self):
+        """Each frame with the same seed is the first to reuse its hits, which gains the least."""
         for _ in range(self.options.repeats):
-            image = self.options.images / "relit.exr"
-            self.render("new lights", self.new_shot("waterfront"), image=image)
+            shot = self.new_shot("waterfront")
+            self.render(NEW_SEED, shot, image=self.options.images / "relit.exr")
+            self.render("new lights, same seed", self.new_shot("waterfront", seed_of=shot))
 
     def step_views(self):
         for name in OUTDOOR_SHOTS * self.options.repeats:
@@ -143,10 +147,12 @@ class MainJob:
                 final.result()
 
     def step_fault(self):
-        """Repeats the last frame of `relight`, whose image it must equal. The caller makes the fault."""
-        shot = [frame for frame in self.frames() if frame["row"] == "new lights"][-1]["shot"]
+        """Repeats the last new seed of `relight`, whose image it must equal. The caller makes the fault."""
+        shot = [frame for frame in self.frames() if frame["row"] == NEW_SEED][-1]["shot"]
         image = self.options.images / "faulty.exr"
-        self.render(self.options.label, shot, image=image)
+        # Hits are kept for each artist, so an artist who has not had this frame traces all of it.
+        repeats = sum(frame["shot"] == shot for frame in self.frames())
+        self.render(self.options.label, shot, image=image, artist=f"artist-{repeats}")
         self.ferry("diff", self.options.images / "relit.exr", image)
 
     def step_verify(self):

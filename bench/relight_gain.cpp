@@ -8,6 +8,7 @@
 #include "base/system/settled_bytes.h"
 #include "scene/scene_folder.h"
 #include "shading/shot/shot_json.h"
+#include "simulator/relight.h"
 #include "worker/trace/bundle_tracer.h"
 
 namespace ferry {
@@ -113,16 +114,6 @@ void tint(Light& light) {
   light.exposure += 0.3f;
 }
 
-// Turns a sun or a sky by about 16 degrees, and raises a ball.
-void move(Light& light) {
-  const Matrix3d turn{{0.96, 0, -0.28}, {0, 1, 0}, {0.28, 0, 0.96}};
-  if (auto* sun = std::get_if<DistantLight>(&light.source)) sun->direction = turn * sun->direction;
-  if (auto* sky = std::get_if<EnvironmentLight>(&light.source)) sky->to_world = turn * sky->to_world;
-  if (auto* area = std::get_if<AreaLight>(&light.source)) {
-    if (auto* ball = std::get_if<SphereShape>(&area->shape)) ball->center.y += 0.3;
-  }
-}
-
 void run(const std::vector<std::string>& args) {
   SettledBytes::allow_huge_pages(kMemory);
   Bench bench(args[0], static_cast<uint32_t>(std::stoul(args[2])));
@@ -140,9 +131,9 @@ void run(const std::vector<std::string>& args) {
   const auto table = std::make_shared<CastTable>();
   table->set_limit(kMemory);
   bench.compare("New view", shot, table);
-  std::ranges::for_each(shot.lights, move);
+  simulator::move_lights(shot);
   bench.compare("Lights moved", shot, table);
-  std::ranges::for_each(shot.lights, move);
+  simulator::move_lights(shot);
   bench.compare("Moved again", shot, table);
   std::ranges::for_each(shot.lights, tint);
   bench.compare("Tinted", shot, table);

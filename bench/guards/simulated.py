@@ -36,6 +36,16 @@ def work(frame: Frame) -> Counts:
     }
 
 
+def reuse(frame: Frame) -> Counts:
+    """What is left to do under new lights. A new view has nothing to count."""
+    if frame["view"] != "relit":
+        return {}
+    return {
+        "cast_percent": 100 - 100 * frame["reused_rays"] / frame["rays"],
+        "steps_a_ray": frame["cast_steps"] / frame["rays"],
+    }
+
+
 def simulation(options: str, seeds: int, count: Callable[[Frame], Counts], **views: str) -> Trial:
     """`views` gives each frame, in order, a name for its guards.
 
@@ -70,5 +80,12 @@ TRIALS = {
         work,
         waterfront="waterfront",
         market="market",
+    ),
+    "lights": simulation(
+        "--harbor 40MB --workers 8 --replicas 100 --width 256 --height 144 --spp 16",
+        1,
+        reuse,
+        first="waterfront",
+        moved="relit",
     ),
 }

@@ -113,6 +113,7 @@ int main(int argc, char** argv) try {
                "Use a scene of instances that nearly fills the memory of the farm");
   app.add_flag("--rivals", options.first.rivals,
                "Have artists start together on two scenes that do not fit in memory together");
+  app.add_flag("--relights", options.first.relights, "Also order each frame under other lights");
   app.add_flag("--hoarder", options.first.hoarder,
                "In the end, fill small disks with shots, and see the farm empty itself");
   app.add_flag("--bakes", options.first.bakes, "Have some of the scenes baked on the farm");

@@ -22,6 +22,15 @@ Order::Order(std::string request_key, const Order& earlier)
       json(earlier.json),
       reference(scene.index, scene.blobs, shot, files) {}
 
+Order::Order(std::string request_key, const Order& earlier, Random& random)
+    : key(std::move(request_key)),
+      scene(earlier.scene),
+      shot(draw_relight(earlier.shot, random, files)),
+      json(shot_to_json(shot)),
+      reference(scene.index, scene.blobs, shot, files) {
+  files.put(bytes_of(json));
+}
+
 std::vector<BlobId> Order::blobs() const {
   std::vector<BlobId> ids;
   for (const BlobShelf* shelf : {&scene.blobs, &files}) {

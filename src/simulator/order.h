@@ -12,6 +12,8 @@ struct Order {
   Order(std::string request_key, const ToyScene& of, uint32_t tiles, uint32_t rows, Random& random);
   // The same frame, as another job.
   Order(std::string request_key, const Order& earlier);
+  // The same view, under other lights.
+  Order(std::string request_key, const Order& earlier, Random& random);
 
   std::string artist() const { return key.substr(0, key.find('/')); }
   // All that the farm must have to render it.

@@ -142,6 +142,7 @@ Scenario Variation::scenario() const {
     drawn.generates_harbor = false;
   }
   drawn.has_janitor = janitor;
+  drawn.relights = relights;
   drawn.bakes = bakes;
   if (bakes) drawn.memory = max(drawn.memory, 64 * kMegabyte);
   drawn.has_wrangler = wrangler;
@@ -155,10 +156,10 @@ Scenario Variation::scenario() const {
 }
 
 std::string Variation::replay_command() const {
-  return fmt::format("ferry_simulator --verbose --seed {}{}{}{}{}{}{}{}{}{}{}", seed,
+  return fmt::format("ferry_simulator --verbose --seed {}{}{}{}{}{}{}{}{}{}{}{}", seed,
                      janitor ? " --janitor" : "", wrangler ? " --wrangler" : "",
                      bakes ? " --bakes" : "", flood ? " --flood" : "", tight ? " --tight" : "",
-                     hoarder ? " --hoarder" : "", rivals ? " --rivals" : "",
+                     hoarder ? " --hoarder" : "", rivals ? " --rivals" : "", relights ? " --relights" : "",
                      workers > 0 ? fmt::format(" --workers {}", workers) : "",
                      faults.empty() ? "" : " --faults " + faults,
                      memory > 0 ? fmt::format(" --memory {}", memory) : "");

@@ -78,6 +78,7 @@ struct Scenario {
   bool has_wrangler = false;
   bool has_flood = false;  // The first artist submits many jobs at once, and all use one scene.
   bool has_hoarder = false;
+  bool relights = false;
   bool is_tight = false;    // Every artist uses the grove, which nearly fills the farm.
   bool has_rivals = false;  // The artists use two scenes, which do not fit in memory together.
   bool bakes = false;       // Every other artist has the farm bake a source.
@@ -116,6 +117,9 @@ struct Variation {
   bool hoarder = false;
   // For scenes' turns. It found journal/bugs/rival-scenes-waste-work.md, and no rate was measured.
   bool rivals = false;
+  // For kept hits and claimed pieces: each frame is also ordered under other lights
+  // (journal/kept-hits.md).
+  bool relights = false;
 };
 
 }  // namespace ferry::simulator

@@ -25,6 +25,7 @@ constexpr uint64_t kRayBytesPerCredit = 16;  // A small home's window has this m
 constexpr int kSlackOverWindows = 4;  // Windows are seldom full, and scenes wait for their turns.
 constexpr Duration kTimeToRepair = 180s;
 constexpr uint32_t kOrdersInAFlood = 20;
+constexpr uint32_t kRelights = 2;
 
 class Simulation {
  public:
@@ -218,6 +219,8 @@ class Simulation {
         Order& order =
             orders_.emplace_back(fmt::format("artist{}/{}", artist, i), scene, tiles, rows, random);
         place(order, floods || scenario_.has_rivals ? std::optional(Duration{}) : std::nullopt);
+        for (uint32_t n = 0; scenario_.relights && n < kRelights; ++n)
+          place(orders_.emplace_back(fmt::format("{}/{}", order.key, n), order, random), {});
       }
     }
   }
@@ -312,6 +315,7 @@ class Simulation {
     sightings_.note(Sighting::kRetry, job->counters().retried_paths() > 0);
     sightings_.note(Sighting::kReturn, job->counters().returned_rays() > 0);
     sightings_.note(Sighting::kShedding, job->counters().shed_paths() > 0);
+    sightings_.note(Sighting::kReuse, job->counters().reused_rays() > 0);
     sightings_.note(Sighting::kSteal, job->counters().stolen_paths() > 0);
     sightings_.note(Sighting::kSpeculation, job->counters().speculated_paths() > 0);
   }

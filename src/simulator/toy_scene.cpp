@@ -9,6 +9,7 @@
 #include "protocol/terms.h"
 #include "scene/image_blob.h"
 #include "shading/shot/shot_json.h"
+#include "simulator/relight.h"
 
 namespace ferry::simulator {
 namespace {
@@ -279,6 +280,12 @@ Shot draw_shot(const ToyScene& scene, uint32_t tiles, uint32_t rows, Random& ran
   shot.aovs.cryptomatte = shot.seed % 4 == 0;
   if (shot.seed % 3 == 0) shot.clamp = shot.seed % 2 == 0 ? 0.02 : 1;
   for (size_t i = 1; i < shot.lights.size(); ++i) shot.lights[i].group = std::to_string(i % 3);
+  return shot;
+}
+
+Shot draw_relight(Shot shot, Random& random, BlobShelf& images) {
+  shot.lights = draw_lights(random, images);
+  if (random.chance(0.5f)) move_lights(shot);
   return shot;
 }
 

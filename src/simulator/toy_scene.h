@@ -58,5 +58,6 @@ ToyScene bake_crates(std::string name, uint32_t count, uint64_t region_size, uin
 // that it names is put on the shelf.
 Shot draw_shot(const ToyScene& scene, uint32_t tiles, uint32_t rows, Random& random,
                BlobShelf& images);
+Shot draw_relight(Shot shot, Random& random, BlobShelf& images);
 
 }  // namespace ferry::simulator

@@ -37,6 +37,14 @@ TEST(Simulation, SurvivesLostWorkers) {
                        {kRetry, kShortOfCopies, kCrashInWrite, kReplica, kAssignedReplica});
 }
 
+TEST(Simulation, RelightsExactlyThroughFaults) {
+  expect_promises_kept({.relights = true}, 16, {kFrame, kReuse, kSteal, kRetry});
+}
+
+TEST(Simulation, RelightsCutInstancesExactly) {
+  expect_promises_kept({.faults = "kill-worker", .tight = true, .relights = true}, 3, {kFrame, kReuse});
+}
+
 TEST(Simulation, SurvivesLostLeaders) {
   expect_promises_kept({.faults = "kill-leader,lose-leader,pause-leader,etcd-doubt,fickle-client"},
                        30, {kTakeover, kRepeatedSubmit});

@@ -381,6 +381,10 @@ std::string report_explanation(const pb::JobInfo& job, const pb::Explanation& ex
   text +=
       fmt::format("Its {} workers spent {} of their time rendering.\n", explanation.workers_size(),
                   percent(share(rendering, total_seconds(explanation.time()))));
+  if (explanation.reused_share() >= 0.005) {
+    text += fmt::format("{} of its rays were not cast again, since earlier frames had cast them.\n",
+                        percent(explanation.reused_share()));
+  }
   return fmt::format("{}{}\n{}\n{}\n{}\n{}", text, listed, report_timeline(explanation.timeline()),
                      report_time(explanation), report_workers(explanation),
                      report_regions(explanation));

@@ -5,6 +5,7 @@
 
 #include "protocol/memory_budget.h"
 #include "shading/shot/shot_json.h"
+#include "simulator/relight.h"
 #include "simulator/client.h"
 #include "simulator/load/subject.h"
 
@@ -152,7 +153,7 @@ class LoadSimulation {
   uint32_t submit(const Shot& shot, const std::string& artist) {
     pb::ApiRequest request;
     pb::SubmitRequest& job = *request.mutable_submit();
-    job.set_request_key(std::to_string(shot.seed));
+    job.set_request_key(std::to_string(submits_++));
     job.set_artist(artist);
     job.set_scene(subject_.scene->name);
     job.set_shot(shot_to_json(shot));
@@ -170,11 +171,14 @@ class LoadSimulation {
     return shot;
   }
 
-  // Each frame is another artist's.
+  // Each frame is another artist's, unless it is the last one relit.
   uint32_t submit_final(const std::string& view, uint32_t samples) {
-    const uint32_t seed = next_seed_++;
-    return submit(shot_of(view, load_.width, load_.height, samples, seed),
-                  fmt::format("artist{}", seed));
+    if (view == "relit" && last_final_) {
+      move_lights(*last_final_);
+    } else {
+      last_final_ = shot_of(view, load_.width, load_.height, samples, next_seed_++);
+    }
+    return submit(*last_final_, fmt::format("artist{}", last_final_->seed));
   }
 
   void run_drafts() {
@@ -318,6 +322,8 @@ class LoadSimulation {
   std::vector<FrameReport> reports_;
   uint32_t round_ = 0;
   uint32_t next_seed_ = 0;
+  uint32_t submits_ = 0;
+  std::optional<Shot> last_final_;
   uint64_t longest_queue_ = 0;
 };
 

@@ -16,8 +16,8 @@ void add_options(CLI::App& app, LoadScenario& load) {
                                                              {"break-links", kBreakLinks}};
   app.option_defaults()->always_capture_default();
   app.add_option("rounds", load.rounds,
-                 "Frames, one after another: waterfront, aerial or market. Join with + those that "
-                 "are to run at once");
+                 "Frames, one after another: waterfront, aerial, market, or relit for the last "
+                 "with its lights moved. Join with + those that are to run at once");
   app.add_option("--seed", load.seed);
   app.add_option("--workers", load.workers)->check(CLI::Range(1, 4096));
   app.add_option("--workers-per-machine", load.workers_per_machine)->check(CLI::Range(1, 128));
@@ -70,6 +70,8 @@ void print_json(const std::vector<FrameReport>& reports) {
                       {"paths", frame.paths},
                       {"cast_steps", frame.cast_steps},
                       {"rays", counters.rays()},
+{"reused_rays", counters.reused_rays()},
+{"stolen_paths", counters.stolen_paths()},
                       {"hops", counters.hops()},
                       {"messages", counters.messages()},
                       {"ray_bytes", counters.ray_bytes()},

@@ -7,14 +7,14 @@
 
 namespace ferry {
 
-// The pieces that this worker has stolen, in each of its recent views. It has kept their hits, so it
+// The stolen pieces that this worker was the first to trace, in each of its recent views. It has kept their hits, so it
 // can trace them under new lights sooner than anybody else. The pieces' jobs are of no account.
 class FormerPieces {
  public:
   struct View {
     ViewKey key;
     std::vector<Piece> pieces;
-    uint32_t last_pass = 0;  // How far any frame of it has got here.
+    uint32_t samples = 0;  // How far any frame of it has got here.
   };
 
   explicit FormerPieces(size_t most_pieces) : most_pieces_(most_pieces) {}
@@ -32,18 +32,15 @@ class FormerPieces {
   }
 
   void add(const ViewKey& key, const Piece& piece) {
-    remove(key, piece);
-    while (pieces_ >= most_pieces_ && views_.size() > 1) forget_oldest();
-    if (pieces_ >= most_pieces_) return;
-    of(key).pieces.push_back(piece);
-    ++pieces_;
-  }
-
-  void remove(const ViewKey& key, const Piece& piece) {
-    pieces_ -= std::erase_if(of(key).pieces, [&](const Piece& other) {
+    std::vector<Piece>& pieces = of(key).pieces;
+    pieces_ -= std::erase_if(pieces, [&](const Piece& other) {
       return other.tile == piece.tile && other.first_sample == piece.first_sample &&
              other.top == piece.top;
     });
+    while (pieces_ >= most_pieces_ && views_.size() > 1) forget_oldest();
+    if (pieces_ >= most_pieces_) return;
+    pieces.push_back(piece);
+    ++pieces_;
   }
 
  private:

@@ -48,15 +48,23 @@ void WorkStealer::look_for_work(std::span<const Rank> wishes) {
     return alarm_.ring_by(asked_at_ + kAnswerPatience);
 
   for (const auto [job, own_pass] : wishes) {
-    past_of(job);
-    uint32_t& last_pass = former_.of(loader_.ready_by_id(job)->view).last_pass;
-    last_pass = max(last_pass, own_pass);
+    note_pass(job, own_pass);
     // The leader suggests nobody to a worker that is slow or leaving.
     if (own_pass == 0 || suggested_[job].empty()) continue;
     if (claim(job)) return;
     if (const std::optional<WorkerNumber> worker = choose_victim(job, own_pass))
       return ask({job, *worker}, own_pass);
   }
+}
+
+// Passes are numbered back from a frame's last, so what is remembered is their samples.
+void WorkStealer::note_pass(JobId job, uint32_t own_pass) {
+  const LoadedJob& loaded = *loader_.ready_by_id(job);
+  const uint32_t samples = loaded.frame->shot.samples;
+  uint32_t& begun = past_of(job).begun_samples;
+  while (pass_of(begun, samples) < own_pass) begun = unit_end(begun, samples);
+  FormerPieces::View& view = former_.of(loaded.view);
+  view.samples = max(view.samples, begun);
 }
 
 // Returns false if the job has no claims left.
@@ -111,7 +119,7 @@ void WorkStealer::ask(const Victim& victim, uint32_t own_pass) {
   const bool is_familiar = familiar_.contains(past.view, victim.second);
   steal.set_share_left(scheduler_.share_left(victim.first) *
                        (is_familiar ? kBehindIfFamiliar : kBehindIfNew));
-  if (own_pass <= past.last_pass) steal.set_share_left(1);
+  if (past.begun_samples < past.known_samples) steal.set_share_left(1);
   steal.set_piece_milliseconds(static_cast<uint32_t>(scheduler_.own_piece_time() / 1ms));
   steal.set_paths(kPathsPerThread * context_.options.threads);
   if (Refusal& refusal = refusals_[victim]; refusal.own_pass < own_pass || refusal.times == 0)
@@ -135,14 +143,13 @@ void WorkStealer::hear(const Victim& victim, const pb::Steal& steal, const pb::R
   being_asked_.erase(victim);
   const LoadedJob* job = loader_.ready_by_id(victim.first);
   if (job == nullptr) return wake_();
-  for (const pb::Piece& claim : steal.claims())
-    former_.remove(job->view, Piece::from(claim, victim.second));
   for (const pb::Piece& stolen : response.pieces()) {
     const Piece piece = Piece::from(stolen, victim.second);
     if (piece.job == job->id && piece.is_part_of(job->frame->shot) &&
         in_hand_.size() < kMaxPiecesInHand) {
       in_hand_.push_back(piece);
-      former_.add(job->view, piece);
+      if (piece.first_sample >= past_of(job->id).known_samples)
+        former_.add(job->view, piece);
     }
   }
   if (!steal.claims().empty()) return wake_();
@@ -167,7 +174,7 @@ WorkStealer::Past& WorkStealer::past_of(JobId job) {
   const LoadedJob& loaded = *loader_.ready_by_id(job);
   past.view = loaded.frame->scene->id().hex() + view_of(loaded.frame->shot);
   const FormerPieces::View& former = former_.of(loaded.view);
-  past.last_pass = former.last_pass;
+  past.known_samples = former.samples;
   for (Piece piece : former.pieces) {
     piece.job = job;
     if (piece.is_part_of(loaded.frame->shot)) past.claims.push_back(piece);

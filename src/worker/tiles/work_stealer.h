@@ -45,7 +45,8 @@ class WorkStealer {
   struct Past {
     std::string view;          // As FamiliarVictims names it.
     std::deque<Piece> claims;  // Those that are still to be made, in order.
-    uint32_t last_pass = 0;
+    uint32_t known_samples = 0;  // How far they got here,
+    uint32_t begun_samples = 0;  // and how far the job has.
   };
 
   bool claim(JobId job);

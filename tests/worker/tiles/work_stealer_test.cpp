@@ -57,6 +57,26 @@ TEST_F(WorkStealerTest, StealsNothingWhileItsOwnTilesLackTheirFirstSample) {
   EXPECT_EQ(busy_.steals_heard, 0);
 }
 
+TEST_F(WorkStealerTest, UnderNewLightsClaimsThePieceThatItHadBefore) {
+  constexpr JobId kFirst = 2 * kJob;
+  constexpr JobId kRelit = 3 * kJob;
+  constexpr JobId kReseeded = 4 * kJob;
+  Shot shot = row_of_tiles(3, 1);
+  // Left to itself, a keeper gives a thief the last of its tiles.
+  const auto steal = [&](JobId job, const std::vector<uint32_t>& tiles) {
+    busy_.trace(shot, tiles, {}, job);
+    thief_.trace(shot, {}, {0}, job);
+    thief_.stealer.look_for_work(std::array{Rank{job}});
+    world_.run_for(50ms);
+    return thief_.stealer.take().value().tile;
+  };
+  EXPECT_EQ(steal(kFirst, {1}), 1);
+  shot.lights = {{"sky", EnvironmentLight{}}};
+  EXPECT_EQ(steal(kRelit, {0, 1, 2}), 1);
+  ++shot.seed;
+  EXPECT_NE(steal(kReseeded, {0, 1, 2}), 1);
+}
+
 TEST_F(WorkStealerTest, DropsThePiecesOfAKeeperThatHasDied) {
   thief_.trace(row_of_tiles(1, 1), {}, {0});
   look_for(20ms);

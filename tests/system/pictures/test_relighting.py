@@ -1,0 +1,113 @@
+"""A farm reuses what earlier frames have traced, and no sequence of edits changes a bit for that.
+
+FERRY_RELIGHT_SEEDS=FIRST-END chooses other seeds than the usual ones.
+"""
+
+import json
+import os
+import pathlib
+
+from farm import FarmTest
+from made_scenes import MadeSceneTest
+from random_scenes import RandomScene
+
+SEEDS = range(*map(int, os.environ.get("FERRY_RELIGHT_SEEDS", "0-4").split("-")))
+SCHEMA = json.loads((pathlib.Path(__file__).parents[3] / "docs/shot.schema.json").read_text())
+KEYS = sorted(SCHEMA["properties"].keys() - {"$schema", "base"})
+LIGHT_KEYS = "exposure casts_shadows visible_to_camera diffuse illuminates shadowed_by".split()
+
+
+class Editor:
+    """Makes one change at a time to a random scene's shot."""
+
+    def __init__(self, scene):
+        self.scene = scene
+        self.shot = scene.shot | {"bounces": 5}
+
+    def another_shot(self):
+        one_of = self.scene.one_of
+        return self.scene.make_shot() | {
+            "resolution": one_of((37, 35), (40, 35)),
+            "spp": one_of(2, 4, 9),
+            "crop": one_of(None, (5, 7, 34, 30)),
+            "source_shutter": one_of(0.5, 1),
+        }
+
+    @staticmethod
+    def change(record, key, draw):
+        """Takes the key from the first drawn record that has another value, or lacks it."""
+        for _ in range(200):
+            other = draw()
+            if repr(other.get(key)) != repr(record.get(key)):
+                record.pop(key, None)
+                return record.update({key: other[key]} if key in other else {})
+        raise AssertionError(f'random shots never differ in "{key}"')
+
+    def edit_lights(self):
+        lights = self.shot["lights"] = [dict(light) for light in self.shot["lights"]]
+        place = self.scene.random.integers(len(lights))
+        how = self.scene.one_of("add", "replace", "reverse", *LIGHT_KEYS)
+        if how in LIGHT_KEYS:
+            self.change(lights[place], how, self.scene.light)
+        elif how == "reverse":
+            lights.reverse()
+        else:
+            lights[place : place + (how == "replace")] = [self.scene.light()]
+        return how
+
+    def edits(self):
+        """Changes every key once, in a random order, and often the lights. Yields what it changed."""
+        yield "nothing"
+        for key in self.scene.random.permutation(KEYS):
+            self.change(self.shot, str(key), self.another_shot)
+            yield key
+            while self.scene.chance(0.5):
+                yield self.edit_lights()
+
+
+class Relighting(FarmTest, MadeSceneTest):
+    processors = 2
+
+    def render_both(self, shot, *options):
+        frame = ("cut", "--shot", self.write_shot(**shot))
+        self.ferry("render", *frame, "--threads", 1, "-o", "reference.exr")
+        return self.assert_farm_renders((*frame, *options), "reference.exr")
+
+    def cut_scene(self, seed):
+        scene = RandomScene(seed, self.folder, wide=seed % 4 == 3)
+        self.ferry("bake", scene.source, "-o", "cut", "--region-size", "8KB", "--threads", 2)
+        return scene
+
+    def edit_at_random(self, seeds):
+        reused = {"reused_rays": 0, "reused_shadow_rays": 0}
+        for seed in seeds:
+            editor = Editor(self.cut_scene(seed))
+            for step, edit in enumerate(editor.edits()):
+                with self.subTest(seed=seed, step=step, edit=edit):
+                    stats = self.render_both(editor.shot)
+                    reused = {name: count + stats[name] for name, count in reused.items()}
+        self.assertGreater(reused["reused_rays"], reused["reused_shadow_rays"])
+        self.assertGreater(reused["reused_shadow_rays"], 0)
+
+    def test_edits_change_no_bit_when_rays_hop(self):
+        self.start_farm(3, replicas="off")
+        self.edit_at_random(SEEDS[::2])
+
+    def test_edits_change_no_bit_with_replicas(self):
+        self.start_farm(2, replicas="on")
+        self.edit_at_random(SEEDS[1::2])
+
+    def test_new_lights_cast_no_path_ray_again_and_a_new_seed_casts_all(self):
+        self.start_farm(1)
+        shot = {"camera": self.cut_scene(0).view(), "resolution": (64, 64), "spp": 4, "bounces": 4}
+
+        def lit_from(*direction):
+            sun = {"type": "distant", "direction": direction, "irradiance": 3, "casts_shadows": False}
+            return shot | {"lights": [sun]}
+
+        self.assertEqual(self.render_both(lit_from(1, -2, 0))["reused_rays"], 0)
+        relit = self.render_both(lit_from(0, -2, 1))
+        self.assertEqual(relit["reused_rays"], relit["rays"])
+        self.assertIn("100% of its rays were not cast again", self.ferry("explain", relit["job"]).stdout)
+        self.assertEqual(self.render_both(lit_from(0, -2, 1) | {"seed": 9})["reused_rays"], 0)
+        self.assertEqual(self.render_both(lit_from(0, -2, 1), "--artist", "another")["reused_rays"], 0)

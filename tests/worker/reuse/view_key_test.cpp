@@ -1,0 +1,46 @@
+#include "worker/reuse/view_key.h"
+
+#include <gtest/gtest.h>
+
+#include "shading/shot/shot_json.h"
+
+namespace ferry {
+namespace {
+
+ViewKey key_with(const std::string& keys) {
+  return view_key("ann", {}, parse_shot("{" + keys + "}", "the shot"));
+}
+
+std::string suns_shadowed_by(std::string_view first, std::string_view second) {
+  const std::string sun = R"({"type": "distant", "direction": [0, -1, 0], "irradiance": 1, )";
+  const auto one = [&](std::string_view name) {
+    return sun + R"("shadowed_by": [")" + std::string(name) + R"("]})";
+  };
+  return R"("lights": [)" + one(first) + ", " + one(second) + "]";
+}
+
+TEST(ViewKey, OutlastsEditsOfTheLightsAndTheFilm) {
+  for (const char* edit :
+       {R"("lights": [{"type": "sphere", "center": [0, 1, 0], "radius": 1, "radiance": 3,
+                       "exposure": 1, "casts_shadows": false, "illuminates": ["a"]}])",
+        R"("groups": [{"name": "default", "gain": 2}])", R"("spp": 3)", R"("clamp": 3)",
+        R"("aovs": ["albedo"])", R"("transparent_sky": true)"})
+    EXPECT_EQ(key_with(edit), key_with("")) << edit;
+}
+
+TEST(ViewKey, ChangesWithWhatARayCanMeet) {
+  for (const char* edit : {R"("objects": [{"name": "a", "visible": false}])",
+                           R"("materials": [{"name": "a", "thin_walled": true}])", R"("seed": 1)",
+                           R"("filter": {"radius": 0})"})
+    EXPECT_NE(key_with(edit), key_with("")) << edit;
+  EXPECT_NE(view_key("ann", {1, 1}, {}), view_key("ann", {}, {}));
+  EXPECT_NE(view_key("bob", {}, {}), view_key("ann", {}, {}));
+}
+
+TEST(ViewKey, ChangesIfASetOfBlockersGetsAnotherNumber) {
+  EXPECT_NE(key_with(suns_shadowed_by("a", "b")), key_with(suns_shadowed_by("b", "a")));
+  EXPECT_NE(key_with(suns_shadowed_by("a", "b")), key_with(suns_shadowed_by("a", "c")));
+}
+
+}  // namespace
+}  // namespace ferry
