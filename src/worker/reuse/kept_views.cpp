@@ -8,17 +8,18 @@
 namespace ferry {
 namespace {
 
-// A table in use may grow by this part of the room between two divisions, or by kLeastStep.
-constexpr uint64_t kSteps = 8;
-constexpr uint64_t kLeastStep = 16 * kMegabyte;
+// Between two divisions a table in use may double at the cost of others, by no less and no more than
+// these parts of the room. It may also have kFreeStep that nobody needs.
+constexpr uint64_t kLeastStepShare = 32;
+constexpr uint64_t kMostStepShare = 8;
+constexpr uint64_t kFreeStep = 16 * kMegabyte;
 // A view leaves this part of its artist's share to the older ones, if they need it. That is enough
 // for the coarse frames of `ferry live`, which each come just before the fine one.
 constexpr uint64_t kOlderShare = 8;
 
-uint64_t need_of(const auto& views, uint64_t step) {
+uint64_t need_of(const auto& views) {
   uint64_t bytes = 0;
-  for (const auto* view : views)
-    bytes += sizeof(CastTable) + view->table->bytes() + (view->is_in_use() ? step : 0);
+  for (const auto* view : views) bytes += view->need;
   return bytes;
 }
 
@@ -35,31 +36,36 @@ std::shared_ptr<CastTable> KeptViews::open(const std::string& artist, const View
 }
 
 uint64_t KeptViews::divide(uint64_t room) {
-  const uint64_t step = max(room / kSteps, kLeastStep);
   std::map<std::string_view, std::vector<View*>> by_artist;
-  for (View& view : views_) by_artist[view.artist].push_back(&view);
+  for (View& view : views_) {
+    view.need = sizeof(CastTable) + view.table->bytes();
+    if (view.is_in_use()) view.need += clamp(view.need, room / kLeastStepShare, room / kMostStepShare);
+    by_artist[view.artist].push_back(&view);
+  }
   std::multimap<uint64_t, std::span<View* const>> by_need;
-  for (const auto& [artist, views] : by_artist) by_need.emplace(need_of(views, step), views);
-
-  uint64_t given = 0;
+  for (const auto& [artist, views] : by_artist) by_need.emplace(need_of(views), views);
+  uint64_t left = room;
   size_t artists = by_need.size();
-  for (const auto& [need, views] : by_need)
-    given += divide_among(views, (room - given) / artists--, step);
+  for (const auto& [need, views] : by_need) left -= divide_among(views, left / artists--);
+
+  for (View& view : views_) {
+    const uint64_t more = view.is_in_use() ? min(left, kFreeStep) : 0;
+    left -= more;
+    const uint64_t limit = max<uint64_t>(view.share + more, sizeof(CastTable)) - sizeof(CastTable);
+    has_freed_ |= limit < view.table->bytes();
+    view.table->set_limit(limit);
+  }
   std::erase_if(views_,
                 [](const View& view) { return !view.is_in_use() && view.table->bytes() == 0; });
-  return given;
+  return room - left;
 }
 
-uint64_t KeptViews::divide_among(std::span<View* const> views, uint64_t share, uint64_t step) {
+uint64_t KeptViews::divide_among(std::span<View* const> views, uint64_t room) {
   uint64_t given = 0;
   for (size_t i = 0; i < views.size(); ++i) {
-    const uint64_t left = i < kMostViewsOfAnArtist ? share - given : 0;
-    const uint64_t for_older = min(need_of(views.subspan(i + 1), step), left / kOlderShare);
-    const uint64_t bytes = min(need_of(views.subspan(i, 1), step), left - for_older);
-    const uint64_t limit = bytes - min<uint64_t>(bytes, sizeof(CastTable));
-    has_freed_ |= limit < views[i]->table->bytes();
-    views[i]->table->set_limit(limit);
-    given += bytes;
+    const uint64_t left = i < kMostViewsOfAnArtist ? room - given : 0;
+    const uint64_t for_older = min(need_of(views.subspan(i + 1)), left / kOlderShare);
+    given += views[i]->share = min(views[i]->need, left - for_older);
   }
   return given;
 }

@@ -35,9 +35,11 @@ class KeptViews {
     ViewKey key;
     std::shared_ptr<CastTable> table;
     std::optional<Instant> idle_since;
+    uint64_t need = 0;
+    uint64_t share = 0;
   };
 
-  uint64_t divide_among(std::span<View* const> views, uint64_t share, uint64_t step);
+  static uint64_t divide_among(std::span<View* const> views, uint64_t room);
 
   std::list<View> views_;  // The latest first.
   bool has_freed_ = false;

@@ -49,6 +49,7 @@ class WorkStealer {
     uint32_t begun_samples = 0;  // and how far the job has.
   };
 
+  void note_pass(JobId job, uint32_t own_pass);
   bool claim(JobId job);
   std::optional<WorkerNumber> choose_victim(JobId job, uint32_t own_pass);
   void ask(const Victim& victim, uint32_t own_pass);

@@ -13,7 +13,8 @@ from random_scenes import RandomScene
 
 SEEDS = range(*map(int, os.environ.get("FERRY_RELIGHT_SEEDS", "0-4").split("-")))
 SCHEMA = json.loads((pathlib.Path(__file__).parents[3] / "docs/shot.schema.json").read_text())
-KEYS = sorted(SCHEMA["properties"].keys() - {"$schema", "base"})
+# Those that are left out never reach a farm.
+KEYS = sorted(SCHEMA["properties"].keys() - {"$schema", "base", "printed", "shutter"})
 LIGHT_KEYS = "exposure casts_shadows visible_to_camera diffuse illuminates shadowed_by".split()
 
 
@@ -26,7 +27,8 @@ class Editor:
 
     def another_shot(self):
         one_of = self.scene.one_of
-        return self.scene.make_shot() | {
+        limits = {key: one_of(1, 3, 40) for key in KEYS if key.endswith("_bounces")}
+        return limits | self.scene.make_shot() | {
             "resolution": one_of((37, 35), (40, 35)),
             "spp": one_of(2, 4, 9),
             "crop": one_of(None, (5, 7, 34, 30)),
@@ -107,7 +109,7 @@ class Relighting(FarmTest, MadeSceneTest):
 
         self.assertEqual(self.render_both(lit_from(1, -2, 0))["reused_rays"], 0)
         relit = self.render_both(lit_from(0, -2, 1))
-        self.assertEqual(relit["reused_rays"], relit["rays"])
+        self.assertGreater(relit["reused_rays"], 0.995 * relit["rays"])  # Glass still casts shadow rays.
         self.assertIn("100% of its rays were not cast again", self.ferry("explain", relit["job"]).stdout)
         self.assertEqual(self.render_both(lit_from(0, -2, 1) | {"seed": 9})["reused_rays"], 0)
         self.assertEqual(self.render_both(lit_from(0, -2, 1), "--artist", "another")["reused_rays"], 0)

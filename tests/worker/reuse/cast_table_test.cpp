@@ -29,11 +29,11 @@ Hit hit_of(uint32_t number, uint32_t edit = 0) {
 }
 
 // Asks for each ray as a job would, and keeps those that are missing. Returns how many were known.
-uint32_t trace(CastTable& table, uint32_t job, uint32_t edit = 0, uint32_t rays = kRays) {
+uint32_t trace(CastTable& table, uint32_t job, uint32_t edit = 0, uint32_t rays = kRays, uint32_t first = 0) {
   CarriedInstances carried;
   uint32_t known = 0;
   CastTable::Access access(table, job);
-  for (uint32_t i = 0; i < rays; ++i) {
+  for (uint32_t i = first; i < first + rays; ++i) {
     const CastName name = CastName::of(ray_of(i, static_cast<float>(edit)));
     const Hit truth = hit_of(i, edit);
     Hit hit;
@@ -75,7 +75,10 @@ TEST_F(CastTableTest, DoesNotGrowWithTheNumberOfEdits) {
 TEST_F(CastTableTest, ShadowRaysThatKeepStartingElsewhereDoNotPileUp) {
   for (uint32_t i = 0; i < kRays; ++i) {
     const ShadowRay shadow{.ray = ray_of(i).ray, .distance = 1};
-    CastTable::Access(table_, i).keep(CastName::of(shadow), {}, nullptr);
+    CastTable::Access access(table_, i);
+    Hit hit;
+    if (!access.recall(CastName::of(shadow), hit, carried_))
+      access.keep(CastName::of(shadow), hit, nullptr);
   }
   EXPECT_LT(table_.bytes(), 4 * kKilobyte);
 }
@@ -138,8 +141,13 @@ class KeptViewsTest : public ::testing::Test {
   // Returns the share of the frame's rays that were known.
   double render(const std::string& artist, uint64_t view, uint32_t rays = 2 * kRays) {
     const std::shared_ptr<CastTable> table = views_.open(artist, {hash_text(artist), view});
-    EXPECT_LE(views_.divide(kRoom), kRoom);
-    return static_cast<double>(trace(*table, ++jobs_, 0, rays)) / rays;
+    double known = 0;
+    ++jobs_;
+    for (uint32_t first = 0; first < rays; first += 1000) {
+      EXPECT_LE(views_.divide(kRoom), kRoom);
+      known += trace(*table, jobs_, 0, 1000, first);
+    }
+    return known / rays;
   }
 
   KeptViews views_;
