@@ -44,10 +44,11 @@ class Bench {
       if (!std::ranges::equal(sums[0].sums(), sums[1].sums())) throw Failure("the sums differ");
       paths += count;
     }
-    fmt::print("{:<12} {:5.2f} to {:5.2f} us a path, {:.3f}x, {:3}% of rays reused, {:.0f} B a path\n",
-               title, 1e6 * tallies[0].seconds / paths, 1e6 * tallies[1].seconds / paths,
-               tallies[0].seconds / tallies[1].seconds, 100 * tallies[1].reused / tallies[0].rays,
-               static_cast<double>(table ? table->bytes() : 0) / paths);
+    fmt::print(
+        "{:<12} {:5.2f} to {:5.2f} us a path, {:.3f}x, {:3}% of rays reused, {:.0f} B a path\n",
+        title, 1e6 * tallies[0].seconds / paths, 1e6 * tallies[1].seconds / paths,
+        tallies[0].seconds / tallies[1].seconds, 100 * tallies[1].reused / tallies[0].rays,
+        static_cast<double>(table ? table->bytes() : 0) / paths);
   }
 
  private:

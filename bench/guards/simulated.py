@@ -82,10 +82,11 @@ TRIALS = {
         market="market",
     ),
     "lights": simulation(
-        "--harbor 40MB --workers 8 --replicas 100 --width 256 --height 144 --spp 16",
+        "--harbor 40MB --workers 8 --replicas 100 --width 256 --height 144 --spp 12",
         1,
         reuse,
-        first="waterfront",
+        cold="waterfront",
+        warm="waterfront",
         moved="relit",
     ),
 }

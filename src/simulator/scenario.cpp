@@ -159,7 +159,8 @@ std::string Variation::replay_command() const {
   return fmt::format("ferry_simulator --verbose --seed {}{}{}{}{}{}{}{}{}{}{}{}", seed,
                      janitor ? " --janitor" : "", wrangler ? " --wrangler" : "",
                      bakes ? " --bakes" : "", flood ? " --flood" : "", tight ? " --tight" : "",
-                     hoarder ? " --hoarder" : "", rivals ? " --rivals" : "", relights ? " --relights" : "",
+                     hoarder ? " --hoarder" : "", rivals ? " --rivals" : "",
+                     relights ? " --relights" : "",
                      workers > 0 ? fmt::format(" --workers {}", workers) : "",
                      faults.empty() ? "" : " --faults " + faults,
                      memory > 0 ? fmt::format(" --memory {}", memory) : "");

@@ -82,7 +82,7 @@ inline constexpr auto kSightingNames =
                                      "shedding",
                                      "a stolen piece",
                                      "speculation",
- "a ray answered by an earlier frame",
+                                     "a ray answered by an earlier frame",
                                      "a worker short of memory",
                                      "a lost tile",
                                      "a paused job",

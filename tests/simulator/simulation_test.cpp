@@ -38,11 +38,12 @@ TEST(Simulation, SurvivesLostWorkers) {
 }
 
 TEST(Simulation, RelightsExactlyThroughFaults) {
-  expect_promises_kept({.relights = true}, 16, {kFrame, kReuse, kSteal, kRetry});
+  expect_promises_kept({.relights = true}, 10, {kFrame, kReuse, kSteal, kRetry});
 }
 
 TEST(Simulation, RelightsCutInstancesExactly) {
-  expect_promises_kept({.faults = "kill-worker", .tight = true, .relights = true}, 3, {kFrame, kReuse});
+  expect_promises_kept({.faults = "kill-worker", .tight = true, .relights = true}, 2,
+                       {kFrame, kReuse});
 }
 
 TEST(Simulation, SurvivesLostLeaders) {

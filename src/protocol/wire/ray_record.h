@@ -34,8 +34,8 @@ struct RayRecord {
   static Cursor read(ByteReader& reader, PathRay& path, Hit& hit, CarriedInstances& carried);
   static Cursor read(ByteReader& reader, ShadowRay& shadow, CarriedInstances& carried);
 
-  // A hash of all that can decide what a ray meets: every field that travels, but for a few that only
-  // say what becomes of its light.
+  // A hash of all that can decide what a ray meets: every field that travels, but for a few that
+  // only say what becomes of its light.
   static uint64_t fingerprint(const PathRay& path);
   static uint64_t fingerprint(const ShadowRay& shadow);
 

@@ -135,8 +135,8 @@ struct Reader {
   int count = 0;
 };
 
-// Hashes every field, whether or not it would be sent. Each word has a multiplier of its own, and the
-// products are added up in full, so that no step waits for the last.
+// Hashes every field, whether or not it would be sent. Each word has a multiplier of its own, and
+// the products are added up in full, so that no step waits for the last.
 struct Hasher {
   void always(auto&&... fields) { (add<kSizeOfAll<decltype(fields)>>(address_of(fields)), ...); }
   void if_set(auto&&... fields) { always(fields...); }

@@ -5,9 +5,9 @@
 
 #include "protocol/memory_budget.h"
 #include "shading/shot/shot_json.h"
-#include "simulator/relight.h"
 #include "simulator/client.h"
 #include "simulator/load/subject.h"
+#include "simulator/relight.h"
 
 namespace ferry::simulator {
 namespace {

@@ -22,7 +22,8 @@ class CastBlock {
   bool replace(const CastName& name, const Hit& hit);
   // Returns false if the log needs another chunk first.
   bool append(const CastName& name, const Hit& hit) {
-    if (log_.empty() || log_.back().size + CastRecord::kMostWords > log_.back().capacity) return false;
+    if (log_.empty() || log_.back().size + CastRecord::kMostWords > log_.back().capacity)
+      return false;
     Chunk& chunk = log_.back();
     const CastRecord record(name, hit, &chunk.words[chunk.size]);
     chunk.size += record.words().size();

@@ -79,7 +79,8 @@ void CastMemo<Record>::keep(std::span<Cast> casts) {
 
 template <typename Record>
 void CastMemo<Record>::keep(const Record& ray, const Hit& hit) {
-  if (table_ == nullptr || !table_->covers(ray.key.sample) || hit.site >= map_.region_count()) return;
+  if (table_ == nullptr || !table_->covers(ray.key.sample) || hit.site >= map_.region_count())
+    return;
   CastTable::Access(*table_, job_).keep(CastName::of(ray), hit, carried_.instance_of(hit, map_));
 }
 

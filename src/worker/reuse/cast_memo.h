@@ -10,13 +10,14 @@ namespace ferry {
 // CastTable knows, and gives the table what the caster finds for the rest. Afterwards a cast that
 // was answered looks just like one that the caster has finished.
 //
-// Shadow rays stay the same only if their lights do not move. So at first it deals only with those of
-// a few pixels, and with the rest once enough of those have been answered.
+// Shadow rays stay the same only if their lights do not move. So at first it deals only with those
+// of a few pixels, and with the rest once enough of those have been answered.
 template <typename Record>
 class CastMemo {
  public:
   // With no table, every ray is cast.
-  CastMemo(CastTable* table, uint32_t job, const SceneMap& map, CarriedInstances& carried, VisitCounter& visits)
+  CastMemo(CastTable* table, uint32_t job, const SceneMap& map, CarriedInstances& carried,
+           VisitCounter& visits)
       : table_(table), job_(job), map_(map), carried_(carried), visits_(visits) {}
 
   // Returns the casts that are left to do. Call `keep` with the same `casts` once they are done.

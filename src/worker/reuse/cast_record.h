@@ -23,9 +23,9 @@ struct CastName {
   uint32_t sample = 0;
 };
 
-// A cast's name and its answer, in as few words as will do: fresh memory is most of what it costs to
-// keep them. The first word has the place, and a byte that says which of the hit's words follow the
-// fingerprint. For a shadow ray that byte is the hit's kind, which is its whole answer.
+// A cast's name and its answer, in as few words as will do: fresh memory is most of what it costs
+// to keep them. The first word has the place, and a byte that says which of the hit's words follow
+// the fingerprint. For a shadow ray that byte is the hit's kind, which is its whole answer.
 class CastRecord {
   static constexpr size_t kHeadWords = 3;
   using HitWords = std::array<uint32_t, sizeof(Hit) / 4>;

@@ -50,7 +50,8 @@ void CastTable::Access::sort_block() {
   }
 }
 
-void CastTable::Access::keep(const CastName& name, const Hit& hit, const CarriedInstance* instance) {
+void CastTable::Access::keep(const CastName& name, const Hit& hit,
+                             const CarriedInstance* instance) {
   enter(name.block);
   if (block_ == nullptr) {
     if (!table_.grow(*shard_, sizeof(Block) + kMapEntryBytes)) return;

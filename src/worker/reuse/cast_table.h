@@ -9,9 +9,9 @@
 
 namespace ferry {
 
-// What the rays of one view have met, as far as this worker has learnt it. Any answer may be missing
-// or be dropped at any time, and its ray is then cast. A table that is full keeps what it has: the
-// next frame asks in the same order, so to evict the oldest would miss every time.
+// What the rays of one view have met, as far as this worker has learnt it. Any answer may be
+// missing or be dropped at any time, and its ray is then cast. A table that is full keeps what it
+// has: the next frame asks in the same order, so to evict the oldest would miss every time.
 //
 // Any thread may use it. See journal/kept-hits.md.
 class CastTable {

@@ -8,8 +8,8 @@
 namespace ferry {
 namespace {
 
-// Between two divisions a table in use may double at the cost of others, by no less and no more than
-// these parts of the room. It may also have kFreeStep that nobody needs.
+// Between two divisions a table in use may double at the cost of others, by no less and no more
+// than these parts of the room. It may also have kFreeStep that nobody needs.
 constexpr uint64_t kLeastStepShare = 32;
 constexpr uint64_t kMostStepShare = 8;
 constexpr uint64_t kFreeStep = 16 * kMegabyte;
@@ -39,7 +39,8 @@ uint64_t KeptViews::divide(uint64_t room) {
   std::map<std::string_view, std::vector<View*>> by_artist;
   for (View& view : views_) {
     view.need = sizeof(CastTable) + view.table->bytes();
-    if (view.is_in_use()) view.need += clamp(view.need, room / kLeastStepShare, room / kMostStepShare);
+    if (view.is_in_use())
+      view.need += clamp(view.need, room / kLeastStepShare, room / kMostStepShare);
     by_artist[view.artist].push_back(&view);
   }
   std::multimap<uint64_t, std::span<View* const>> by_need;

@@ -10,8 +10,8 @@ namespace ferry {
 class CastTable;
 
 // A worker's CastTables, one for each view that an artist has lately rendered, and the division of
-// their memory. Artists get equal shares, and what one does not need goes to the others. An artist's
-// latest view comes first. Only the loop may use this.
+// their memory. Artists get equal shares, and what one does not need goes to the others. An
+// artist's latest view comes first. Only the loop may use this.
 class KeptViews {
  public:
   static constexpr size_t kMostViewsOfAnArtist = 8;

@@ -5,8 +5,8 @@
 
 namespace ferry {
 
-// Frames that have the same key cast mostly the same rays, and any ray meets the same thing in both.
-// Every key of a shot and of a light counts, unless view_key.cpp says that it does not.
+// Frames that have the same key cast mostly the same rays, and any ray meets the same thing in
+// both. Every key of a shot and of a light counts, unless view_key.cpp says that it does not.
 using ViewKey = BlobId;
 ViewKey view_key(std::string_view artist, const BlobId& scene, const Shot& shot);
 

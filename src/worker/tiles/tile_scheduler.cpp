@@ -288,13 +288,11 @@ Piece TileScheduler::hand_out(const TileStateName& from, uint32_t index, WorkerN
   slot.given_at = context_.runtime.now();
   const uint32_t top = index * unit.rows_in_a_piece;
   const uint32_t rows = min(unit.rows_in_a_piece, unit.sums->rect().height() - top);
-  const uint64_t paths =
-      uint64_t{rows} * unit.sums->rect().width() * (unit.end - from.samples);
+  const uint64_t paths = uint64_t{rows} * unit.sums->rect().width() * (unit.end - from.samples);
   JobCounters& counters = stats_.counters(job_number(from.job));
   if (taker != self) counters.stolen_paths += paths;
   if (slot.times_given++ > 0) counters.speculated_paths += paths;
-  return Piece{
-      from.job, from.tile, from.samples, top, rows, unit.age, self};
+  return Piece{from.job, from.tile, from.samples, top, rows, unit.age, self};
 }
 
 // As in a work-stealing deque, the home takes tiles from the front and thieves take them from the

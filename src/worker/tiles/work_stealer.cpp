@@ -26,7 +26,11 @@ constexpr float kBehindIfNew = 1.3F;
 
 WorkStealer::WorkStealer(const WorkerContext& context, const JobLoader& loader,
                          const TileScheduler& scheduler, std::function<void()> wake)
-    : context_(context), loader_(loader), scheduler_(scheduler), wake_(std::move(wake)), former_(kFormerPiecesPerThread * context.options.threads) {}
+    : context_(context),
+      loader_(loader),
+      scheduler_(scheduler),
+      wake_(std::move(wake)),
+      former_(kFormerPiecesPerThread * context.options.threads) {}
 
 void WorkStealer::apply(const pb::JobPlan& plan) {
   suggested_[plan.job()].assign(plan.victims().begin(), plan.victims().end());
@@ -148,8 +152,7 @@ void WorkStealer::hear(const Victim& victim, const pb::Steal& steal, const pb::R
     if (piece.job == job->id && piece.is_part_of(job->frame->shot) &&
         in_hand_.size() < kMaxPiecesInHand) {
       in_hand_.push_back(piece);
-      if (piece.first_sample >= past_of(job->id).known_samples)
-        former_.add(job->view, piece);
+      if (piece.first_sample >= past_of(job->id).known_samples) former_.add(job->view, piece);
     }
   }
   if (!steal.claims().empty()) return wake_();

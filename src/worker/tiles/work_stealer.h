@@ -43,8 +43,8 @@ class WorkStealer {
 
   // What earlier frames have left for a job.
   struct Past {
-    std::string view;          // As FamiliarVictims names it.
-    std::deque<Piece> claims;  // Those that are still to be made, in order.
+    std::string view;            // As FamiliarVictims names it.
+    std::deque<Piece> claims;    // Those that are still to be made, in order.
     uint32_t known_samples = 0;  // How far they got here,
     uint32_t begun_samples = 0;  // and how far the job has.
   };

@@ -74,7 +74,8 @@ uint64_t BundleTracer::memory() const {
   constexpr uint64_t kCasterBytes = 256 * kKilobyte;
   return sizeof(*this) + kCasterBytes + kBytesPerRegion * map_.region_count() + paths_.memory() +
          landed_.memory() + shadows_.memory() + cast_shadows_.memory() +
-         allocated_bytes(landings_) + outbox_.memory() + path_memo_.memory() + shadow_memo_.memory();
+         allocated_bytes(landings_) + outbox_.memory() + path_memo_.memory() +
+         shadow_memo_.memory();
 }
 
 TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& routes,

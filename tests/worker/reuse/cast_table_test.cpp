@@ -29,7 +29,8 @@ Hit hit_of(uint32_t number, uint32_t edit = 0) {
 }
 
 // Asks for each ray as a job would, and keeps those that are missing. Returns how many were known.
-uint32_t trace(CastTable& table, uint32_t job, uint32_t edit = 0, uint32_t rays = kRays, uint32_t first = 0) {
+uint32_t trace(CastTable& table, uint32_t job, uint32_t edit = 0, uint32_t rays = kRays,
+               uint32_t first = 0) {
   CarriedInstances carried;
   uint32_t known = 0;
   CastTable::Access access(table, job);
