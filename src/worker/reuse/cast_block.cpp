@@ -28,7 +28,7 @@ bool CastBlock::recall(const CastName& name, Hit& hit) const {
   const uint32_t* found = find_in(bucket_of(name.place), [&](CastRecord record) {
     return record.fingerprint() == name.fingerprint && record.place() == name.place;
   });
-  if (found != nullptr) CastRecord(found).answer(hit);
+  if (found != nullptr) hit = CastRecord(found).hit();
   return found != nullptr;
 }
 
@@ -50,6 +50,7 @@ bool CastBlock::replace(const CastName& name, const Hit& hit) {
   }
   old[1] = old[2] = 0;
   --records_;
+  shadows_ -= record.is_shadow() ? 1 : 0;
   return false;
 }
 

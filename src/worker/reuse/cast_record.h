@@ -25,7 +25,7 @@ struct CastName {
 
 // A cast's name and its answer, in as few words as will do: fresh memory is most of what it costs
 // to keep them. The first word has the place, and a byte that says which of the hit's words follow
-// the fingerprint. For a shadow ray that byte is the hit's kind, which is its whole answer.
+// the fingerprint. So it needs no change when a hit gains a field.
 class CastRecord {
   static constexpr size_t kHeadWords = 3;
   using HitWords = std::array<uint32_t, sizeof(Hit) / 4>;
@@ -39,24 +39,19 @@ class CastRecord {
   explicit CastRecord(const uint32_t* words) : words_(words) {}
   // Writes one. The buffer must have kMostWords.
   CastRecord(const CastName& name, const Hit& hit, uint32_t* buffer) : words_(buffer) {
-    buffer[0] = name.place << 8;
+    buffer[0] = name.place << 8 | pack(hit, &buffer[kHeadWords]);
     std::memcpy(&buffer[1], &name.fingerprint, sizeof name.fingerprint);
-    buffer[0] |= is_shadow() ? static_cast<uint32_t>(hit.kind) : pack(hit, &buffer[kHeadWords]);
   }
 
   uint32_t place() const { return words_[0] >> 8; }
   bool is_shadow() const { return (place() & 1) != 0; }
   uint64_t fingerprint() const { return uint64_t{words_[2]} << 32 | words_[1]; }
   std::span<const uint32_t> words() const {
-    const uint32_t kept = is_shadow() ? 0 : words_[0];
+    const uint32_t kept = words_[0];
     return {words_, kHeadWords + std::popcount(kept & 0x7f) + (kept >> 7 & 1) * kOtherWords};
   }
 
-  void answer(Hit& hit) const {
-    if (is_shadow()) {
-      hit.kind = static_cast<Hit::Kind>(words_[0] & 0xff);
-      return;
-    }
+  Hit hit() const {
     auto all = std::bit_cast<HitWords>(Hit{});
     const uint32_t* last = words_ + kHeadWords - 1;
 #pragma GCC unroll 16
@@ -65,7 +60,7 @@ class CastRecord {
       last += is_kept;
       all[i] ^= (all[i] ^ *last) & -is_kept;
     }
-    hit = std::bit_cast<Hit>(all);
+    return std::bit_cast<Hit>(all);
   }
 
  private:

@@ -26,8 +26,7 @@ class CastTable {
     Access(CastTable& table, uint32_t job) : table_(table), job_(job) {}
 
     void prefetch(const CastName& name);
-    // Returns false if the answer is not known. A hit's instance is added to `carried`. Of a shadow
-    // ray's hit only the kind is kept.
+    // Returns false if the answer is not known. A hit's instance is added to `carried`.
     bool recall(const CastName& name, Hit& hit, CarriedInstances& carried);
     // `instance` is null unless the hit is in a part of a cut prototype.
     void keep(const CastName& name, const Hit& hit, const CarriedInstance* instance);
