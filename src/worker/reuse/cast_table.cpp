@@ -39,6 +39,7 @@ void CastTable::Access::sort_block() {
   if (job_ < block_->sorted_for && block_->log_bytes() < before / 4) return;
   block_->sorted_for = job_;
   if (block_->log_bytes() == 0) return;
+  table_.freed_bytes_ += before;
   const uint64_t loan = block_->bytes_to_sort();
   if (table_.take_memory(*shard_, loan, table_.limit_)) {
     block_->sort();

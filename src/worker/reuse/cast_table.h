@@ -54,6 +54,8 @@ class CastTable {
   bool is_shared_by(uint32_t job);
 
   uint64_t bytes() const { return bytes_; }
+  // What sorting has freed since the last call. The allocator may still hold it.
+  uint64_t take_freed_bytes() { return freed_bytes_.exchange(0); }
   // It starts with no room. Answers are dropped at once if they take more than this.
   void set_limit(uint64_t bytes);
   void clear();
@@ -81,6 +83,7 @@ class CastTable {
 
   std::array<Shard, kShards> shards_;
   std::atomic<uint64_t> bytes_ = 0;
+  std::atomic<uint64_t> freed_bytes_ = 0;
   std::atomic<uint64_t> limit_ = 0;
   std::atomic<uint64_t> user_ = kNoJob;
   std::atomic<uint32_t> end_sample_ = 0;

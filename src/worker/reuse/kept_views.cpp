@@ -55,7 +55,9 @@ uint64_t KeptViews::divide(uint64_t room) {
     const uint64_t limit = max<uint64_t>(view.share + more, sizeof(CastTable)) - sizeof(CastTable);
     has_freed_ |= limit < view.table->bytes();
     view.table->set_limit(limit);
+    holes_ += view.table->take_freed_bytes();
   }
+  has_freed_ |= holes_ > room / kMostStepShare;
   std::erase_if(views_,
                 [](const View& view) { return !view.is_in_use() && view.table->bytes() == 0; });
   return room - left;
@@ -79,6 +81,7 @@ bool KeptViews::expire(Instant now) {
     return view.idle_since && now - *view.idle_since >= kLifetime;
   };
   has_freed_ |= std::erase_if(views_, is_old) > 0;
+  if (has_freed_) holes_ = 0;
   return std::exchange(has_freed_, false);
 }
 

@@ -42,6 +42,7 @@ class KeptViews {
   static uint64_t divide_among(std::span<View* const> views, uint64_t room);
 
   std::list<View> views_;  // The latest first.
+  uint64_t holes_ = 0;     // The bytes that sorting has left in the heap.
   bool has_freed_ = false;
 };
 
