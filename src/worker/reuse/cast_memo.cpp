@@ -59,7 +59,7 @@ void CastMemo<Record>::answer(std::span<const Record> rays, std::span<Cast> cast
 // The hit's region is still needed, to shade it, and so is still worth a replica.
 template <typename Record>
 void CastMemo<Record>::finish(Cast& cast) {
-  if (cast.cursor.instances != Cursor::kNoInstances) carried_.remove(cast.cursor.instances);
+  carried_.remove_errands_of(cast.cursor);
   cast.cursor = {};
   if (cast.hit.is_primitive()) visits_.count(cast.hit.site);
   ++answered_;

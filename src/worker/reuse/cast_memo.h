@@ -1,6 +1,6 @@
 #pragma once
 
-#include "render/cast/ray_caster.h"
+#include "render/cast/cast.h"
 #include "scene/visit_counter.h"
 #include "worker/reuse/cast_table.h"
 
