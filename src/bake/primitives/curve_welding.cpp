@@ -32,11 +32,13 @@ std::vector<std::span<const Entry>> runs_in(std::span<const Entry> rest) {
 }
 
 // So that neighbouring hairs share cache lines and pages.
-std::vector<std::span<const Entry>> in_space_order(const std::vector<std::span<const Entry>>& runs) {
+std::vector<std::span<const Entry>> in_space_order(
+    const std::vector<std::span<const Entry>>& runs) {
   if (runs.empty()) return {};
   std::vector<Box> boxes;
   boxes.reserve(runs.size());
-  for (const std::span<const Entry> run : runs) boxes.push_back(box_of(*run[run.size() / 2].segment));
+  for (const std::span<const Entry> run : runs)
+    boxes.push_back(box_of(*run[run.size() / 2].segment));
   return permuted(runs, BinaryTree::build(boxes, 2).order);
 }
 

@@ -232,6 +232,14 @@ Floats Vertices::apply_lobe_factors(const PerLane<LightOrigin>& origins, const W
   return select(scaled, diffuse - left_to_rays, 1);
 }
 
+// A fibre sends nearly all its light into a tenth of the sphere, so most of its shadow rays would
+// carry next to none. Russian roulette spares those. Returns the factor on each ray's light.
+Floats Vertices::thin_out_shadows(const WideRgb& value) const {
+  constexpr float kFullValue = 0.01f;  // See journal/curves.md.
+  const Floats chance = min(max_component(value) / kFullValue, 1);
+  return select(hair_, select(draw(kFibreNumbers)[0] < chance, 1 / chance, Floats(0)), Floats(1));
+}
+
 Mask Vertices::sample_lights(Texturing& texturing) const {
   if (!any(bsdf_.spreads())) return false;
   const std::array<Floats, 4> u = draw(kLightNumbers);
@@ -254,6 +262,7 @@ Mask Vertices::sample_lights(Texturing& texturing) const {
   const Mask has_no_rival = light.is_delta || lifted || only_sampled;
   Floats weight = select(has_no_rival, 1, mis_weight(light.pdf, ShortFloat::rounded(bsdf.pdf)));
   const Floats on_diffuse = apply_lobe_factors(origins, wi, bsdf.value, weight);
+  if (any(hair_)) weight = weight * thin_out_shadows(packet_.throughput * bsdf.value * weight);
   const WideRgb arriving =
       packet_.throughput * bsdf.value * frame_.colors(light.radiance) *
       (weight / light.pdf * to_float(frame_.shot.camera.exposure) * packet_.unscattered);

@@ -33,6 +33,7 @@ class Vertices {
   WideRay spawn(const WideVec3& direction) const;
   Floats apply_lobe_factors(const PerLane<LightOrigin>& origins, const WideVec3& wi, WideRgb& value,
                             Floats& weight) const;
+  Floats thin_out_shadows(const WideRgb& value) const;
   PerLane<PassSplit> split_into_passes(Mask spread, const WideVec3& wi, auto whole_value) const;
   std::optional<TiltedBase> tilted_base(const TexturedSurfaces& surfaces) const;
   void follow_bumps(const TexturedSurfaces& surfaces);
