@@ -27,11 +27,13 @@ inline constexpr uint32_t kUnnumbered = ~0U;
 inline Box box_of(const Instance& instance) { return instance.bounds; }
 
 // A place in one fixed shuffle of all items. It hides the order in which they arrived, and the
-// lowest ranks in any cell are a fair sample of it.
-uint64_t rank_of(const LoosePrimitive auto& primitive) {
-  return hash_of(triangle_id(0, primitive.mesh, primitive.index));
+// lowest ranks in any cell are a fair sample of it. It is odd only for a curve's segment.
+template <LoosePrimitive T>
+uint64_t rank_of(const T& primitive) {
+  return (hash_of(triangle_id(0, primitive.mesh, primitive.index)) & ~uint64_t{1}) |
+         uint64_t{std::is_same_v<T, LooseSegment>};
 }
-inline uint64_t rank_of(const Instance& instance) { return hash_of(instance.id, 0); }
+inline uint64_t rank_of(const Instance& instance) { return hash_of(instance.id, 0) & ~uint64_t{1}; }
 
 // Things with one name are one thing, however often the source gives it. This sorts them by name.
 template <typename T, typename Name>

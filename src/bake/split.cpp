@@ -80,9 +80,13 @@ Split Split::choose(const Cell& cell, std::span<const ItemPiece> pieces) {
   std::array candidates = {candidate_on(0, sample), candidate_on(1, sample),
                            candidate_on(2, sample)};
   std::ranges::sort(candidates, {}, [](const Candidate& c) { return std::pair(-c.width, c.axis); });
+  // A groom gains nothing from copies, since the trees of curves do not clip. See
+  // journal/curves.md.
+  const bool is_groom =
+      4 * std::ranges::count_if(sample, &ItemPiece::is_of_curve) > 3 * std::ssize(sample);
   for (const Candidate& candidate : candidates) {
     const Split split(candidate.axis, candidate.plane, true, cell.overlaps);
-    if (split.separates(sample)) return split;
+    if (!is_groom && split.separates(sample)) return split;
   }
   return {candidates[0].axis, candidates[0].plane, false, cell.overlaps};
 }

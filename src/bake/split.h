@@ -14,6 +14,8 @@ namespace ferry {
 
 // The part of an item's box that lies in one cell.
 struct ItemPiece {
+  bool is_of_curve() const { return lot % 2 == 1; }
+
   Box box;
   uint32_t item;  // The caller's.
   uint32_t lot;   // The low bits of the item's rank, which break ties.
