@@ -46,7 +46,7 @@ std::vector<std::unique_ptr<Region>> regions_of(const Groom& groom, const Cut& c
   const BakedScene scene({{grown(groom)}}, cut);
   std::vector<std::unique_ptr<Region>> regions;
   for (const auto& region : scene.index()->regions())
-    regions.push_back(std::make_unique<Region>(SettledBytes(scene.read(region.blob)), "a region"));
+    regions.push_back(std::make_unique<Region>(scene.read(region.blob), "a region"));
   return regions;
 }
 
@@ -124,10 +124,19 @@ TEST(CurveSegments, NoTreeAndNoCutChangesAHit) {
   }
 }
 
-TEST(CurveSegments, AMovingHairOfSixPointsTakesUnder500Bytes) {
-  for (const auto& [keys, most] : {std::pair(1U, 210U), {2, 310}, {3, 460}}) {
-    constexpr uint32_t kHairs = 5000;
-    EXPECT_LT(regions_of({.keys = keys, .hairs = kHairs}, {}).at(0)->blob().size() / kHairs, most);
+TEST(CurveSegments, AMovingHairOfSixPointsTakesUnder500BytesAndIsStoredOnce) {
+  for (const auto& [keys, most] : {std::pair(1U, 210U), {2, 330}, {3, 500}}) {
+    constexpr uint32_t kHairs = 10'000;
+    const auto regions = regions_of({.keys = keys, .hairs = kHairs}, {.region_size = 1'000'000});
+    size_t bytes = 0;
+    size_t segments = 0;
+    for (const auto& region : regions) {
+      bytes += region->blob().size();
+      segments += region->curves.segments.size();
+    }
+    EXPECT_GT(regions.size(), 1);
+    EXPECT_LT(bytes / kHairs, most);
+    EXPECT_EQ(segments, 5 * kHairs * max(keys - 1, 1U));
   }
 }
 
@@ -167,7 +176,7 @@ TEST(CurveSegments, ADamagedRegionIsRefusedOrIsSafeToSearch) {
     Bytes damaged(blob.begin(), blob.end());
     damaged[place] ^= static_cast<uint8_t>(1 + 255 * uniform());
     try {
-      const Region region(SettledBytes(std::move(damaged)), "a region");
+      const Region region(std::move(damaged), "a region");
       for (int i = 0; i < 20; ++i) {
         Found found{kInfinity, 0};
         search(region, {jitter(uniform), jitter(uniform)}, uniform(), found);
