@@ -9,6 +9,7 @@ namespace {
 
 // A curve's turns are shared among about so many segments, if each then turns within these limits.
 constexpr double kUsualSegments = 6;
+constexpr double kSegmentsOfManyKeys = 4;  // Each costs more, and is blurred.
 constexpr double kLeastTurn = radians(5.0);
 constexpr double kMostTurn = radians(15.0);
 // How far a value may be from changing evenly along a segment. A width's is of the curve's widest.
@@ -113,7 +114,8 @@ class Flattener {
       total += turns_.emplace_back(turn_of(span));
       widest = max<double>(widest, spline_.value(widths, span, 0.5, 1.0f));
     }
-    const double allowed = clamp(total / kUsualSegments, kLeastTurn, kMostTurn);
+    const double allowed = clamp(total / (keys_.size() > 2 ? kSegmentsOfManyKeys : kUsualSegments),
+                                 kLeastTurn, kMostTurn);
 
     const size_t first = strands_.uvs.size();
     for (int64_t span = 0; span < spans; ++span) {
