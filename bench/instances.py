@@ -1,4 +1,4 @@
-"""Renders the forest of forest.py on a local farm and in one process, and prints how they compare.
+"""Renders the forest of forest.py, or the hall of hall.py, on a local farm and in one process, and prints how they compare.
 The workers get just enough memory to leave half the geometry's size to spare, unless told otherwise.
 It exits 1 if an image differs."""
 
@@ -11,6 +11,7 @@ import sys
 import tempfile
 
 from forest import write_forest
+from hall import write_hall
 
 ROOT = pathlib.Path(__file__).resolve().parents[1]
 sys.path.append(str(ROOT / "tests/system"))
@@ -24,8 +25,9 @@ PROGRAM_BYTES, SCENE_SHARE = 25e6, 0.58
 def parse_options():
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
+    add("--hall", action="store_true", help="render the hall, which has one size and one view")
     add("--scale", type=float, default=0.1, help="the share of the full size")
-    add("--keep", type=pathlib.Path, help="a folder that keeps the baked forest, and the frames of one process, for the next run")
+    add("--keep", type=pathlib.Path, help="a folder that keeps the baked scene, and the frames of one process, for the next run")
     add("--workers", type=int, default=16)
     add("--worker-memory", help="such as 256MB")
     add("--replicas", default="on")
@@ -48,16 +50,17 @@ def compare(options, work):
         return json.loads((work / "stats.json").read_text())
 
     def in_one_process(frame):
-        """Returns the image and its --stats, which are kept beside the forest."""
+        """Returns the image and its --stats, which are kept beside the scene."""
         name = hashlib.sha1(repr((frame, options.workers)).encode()).hexdigest()
         image, stats = (baked.with_name(f"{name}.{kind}") for kind in ("exr", "json"))
         if not stats.exists():
             ferry("render", baked, *frame, "--preload", "--threads", options.workers, "-o", image, "--stats", stats)
         return image, json.loads(stats.read_text())
 
-    source, baked = ((options.keep or work) / name for name in ("source", "forest"))
+    scene = "hall" if options.hall else "forest"
+    source, baked = ((options.keep or work) / name for name in (f"{scene}_source", scene))
     if not baked.exists():
-        ferry("bake", write_forest(source, options.scale), "-o", baked)
+        ferry("bake", write_hall(source) if options.hall else write_forest(source, options.scale), "-o", baked)
     geometry = json.loads(ferry("info", baked, "--json"))["geometry_bytes"]
     needed = PROGRAM_BYTES + 1.5 * geometry / options.workers / SCENE_SHARE
     memory = options.worker_memory or f"{needed / 1e6:.0f}MB"
@@ -65,13 +68,14 @@ def compare(options, work):
     print("view     wall/one  CPU/one  us a path in one  hops a path  bytes a hop  busiest/mean  retried")
     with LocalFarm(options.ferry, work / "farm") as farm:
         farm.up("--workers", options.workers, "--worker-memory", memory, "--replicas", options.replicas)
-        ferry("push", baked, "--name", "forest", "--farm", farm.file)
-        for view in options.view:
-            shot = ("--shot", source / f"{view}.json", "--resolution", options.resolution, "--spp", options.spp)
+        ferry("push", baked, "--name", scene, "--farm", farm.file)
+        for view in ["hall"] if options.hall else options.view:
+            camera = () if options.hall else ("--shot", source / f"{view}.json")
+            shot = (*camera, "--resolution", options.resolution, "--spp", options.spp)
             for seed in range(options.frames):
                 frame = (*shot, "--seed", seed)
                 reference, one = in_one_process(frame)
-                stats = timed("submit", "forest", *frame, "--farm", farm.file, "-o", work / "farm.exr")
+                stats = timed("submit", scene, *frame, "--farm", farm.file, "-o", work / "farm.exr")
                 ferry("diff", reference, work / "farm.exr")
                 report(view, stats, one["tracing_cpu_s"], options.workers)
                 if options.explain:

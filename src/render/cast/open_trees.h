@@ -20,6 +20,7 @@ enum class Step : uint8_t {
   kEndOfSpace,
   kOtherLeaf,  // Of a kind that searches itself.
   kTurning,
+  kTopLeaf,
   kTriangleWords,  // It only fetches the positions that they name, and kTriangles follows.
   kCount,
 };
@@ -73,6 +74,14 @@ class OpenTrees {
   bool has_top() const { return top_ != nullptr; }
   TreeLink root(uint32_t map_tree) const {
     return top_ ? top_->root(map_tree) : root_of(map_, map_tree);
+  }
+  const TreeLink* root_of_prototype(AssetKey key) const {
+    return top_ ? top_->root_of_prototype(key) : nullptr;
+  }
+  // The link itself, unless it leads to an unpacked copy.
+  TreeLink source_of(TreeLink to) const {
+    if (to.tree != TreeLink::kTop || !to.link.is_leaf()) return to;
+    return top_->leaves()[to.link.index()].source;
   }
 
   // Links' numbers count from here. It moves only when the top changes.

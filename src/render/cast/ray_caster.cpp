@@ -92,6 +92,7 @@ RayCaster::RayCaster(const SceneMap& map, RegionFinder& regions, VisitCounter& v
       PackedTriangle(&leaf.at<uint32_t>()).fetch_lanes(leaf.search->stack().last().link.count());
       next->add(Step::kTriangles, leaf);
     }
+    for (const Arrival& leaf : now->at(Step::kTopLeaf)) prefetch(leaf.record + sizeof(TopLeaf) - 1);
     for (const Arrival& node : now->at(Step::kMapNode))
       scene_.map.fetch_links(node.search->stack().last().link.index());
 
@@ -106,7 +107,8 @@ RayCaster::RayCaster(const SceneMap& map, RegionFinder& regions, VisitCounter& v
     });
     take(Step::kTurning, [](Search& search, const Arrival&) { search.turn(); });
     take(Step::kOtherLeaf, [](Search& search, const Arrival&) { search.search_other_leaf(); });
-    triangle_tests.run(now->at(Step::kTriangles), trees);
+    triangle_tests.run(now->at(Step::kTriangles), now->at(Step::kTopLeaf));
+    advance(Step::kTopLeaf);
     advance(Step::kTriangles);
     for (const Arrival& arrival : now->at(Step::kEndOfSpace)) {
       if (arrival.search->end_space()) {
@@ -133,7 +135,7 @@ void RayCaster::name_hits() {
 // for those of all the slots.
 inline void RayCaster::sample_visit(size_t slots) {
   Search& search = searches_[0];
-  const int32_t tree = search.stack().last().tree;
+  const int32_t tree = scene_.trees.source_of(search.stack().last()).tree;
   if (search.stack().is_empty()) sampled_sites_.fill(kNoSite);
   if (tree < TreeLink::kFirstMember) return;
   const Site site = scene_.trees[tree].site;

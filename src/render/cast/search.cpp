@@ -103,6 +103,10 @@ Search::Space& Search::inner_space() {
   const Companion& prototype = *list.resident->find(stored.prototype);
   stack_.push({.tree = OpenTrees::kEndOfSpace});
   enter_region(list.site, *list.resident, *prototype.prototype(), prototype.trees());
+  if (const TreeLink* root = scene_->trees.root_of_prototype(stored.prototype)) {
+    stack_.pop();
+    stack_.push(*root);
+  }
 }
 
 void Search::search_other_leaf() {
@@ -126,17 +130,19 @@ void Search::turn() {
   } else if (tree == OpenTrees::kMoreTrees) {
     const OpenTree& last = scene_->trees[space_->own_tree];
     enter_region(last.site, *last.resident, *last.region, link.index());
-  } else if (tree == TreeLink::kNowhere) {
-    return;
-  } else if (scene_->trees.open_member(tree)) {
+  } else if (tree != TreeLink::kNowhere && open_member(tree)) {
     stack_.unpop();
-  } else {
-    // Only the map can rank a region that has gone. The hit so far is all that is kept.
-    ++scene_->detours;
-    space_->gaps.start();
-    errands_.resize(space_->first_errand);
-    walk_map_instead();
   }
+}
+
+bool Search::open_member(int32_t number) {
+  if (scene_->trees.open_member(number)) return true;
+  // Only the map can rank a region that has gone. The hit so far is all that is kept.
+  ++scene_->detours;
+  space_->gaps.start();
+  errands_.resize(space_->first_errand);
+  walk_map_instead();
+  return false;
 }
 
 [[gnu::flatten]] bool Search::end_space() {

@@ -61,6 +61,12 @@ class Search {
   bool end_space();
 
   const TriangleRay& ray() const { return space_->ray; }
+  // The tree that a leaf of the top was copied from. If it has gone, the search goes on by the map.
+  const OpenTree* source_tree(int32_t number) {
+    if (number == TreeLink::kNowhere) number = space_->own_tree;
+    const OpenTree& tree = scene_->trees[number];
+    return tree.resident != nullptr || open_member(number) ? &tree : nullptr;
+  }
   // The primitive is in one of the trees of the space that the ray is in. If `is_opaque`, only a
   // filter can let the ray through it. Returns true if the ray is now blocked.
   template <typename Kind>
@@ -97,6 +103,7 @@ class Search {
   };
 
   void walk_from_root();
+  bool open_member(int32_t number);
   void walk_map_instead();
   void enter_region(Site site, const ResidentRegion& resident, const Region& region,
                     uint32_t trees);

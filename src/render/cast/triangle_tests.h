@@ -21,48 +21,54 @@ struct Arrival {
 // list on to the next.
 class TriangleTests {
  public:
-  void run(std::span<const Arrival> arrivals, const OpenTree* trees) {
-    const size_t passed = test_edges(arrivals);
-    const size_t in_reach = find_distances(passed);
+  void run(std::span<const Arrival> packed, std::span<const Arrival> unpacked) {
+    const size_t in_reach = find_distances(test_edges(packed, unpacked));
     for (size_t i = 0; i < in_reach; ++i) {
       const Leaf& leaf = leaves_[candidates_[i] / 8];
       const uint32_t lane = candidates_[i] % 8;
-      const PackedTriangle triangle(leaf.words + lane);
-      leaf.search->offer<Triangles>(trees[leaf.to.tree], leaf.to.link.index() + lane, distances_[i],
-                                    triangle.see_through(1) == 0);
+      if (const OpenTree* tree = leaf.search->source_tree(leaf.source.tree)) {
+        leaf.search->offer<Triangles>(*tree, leaf.source.link.index() + lane, distances_[i],
+                                      (leaf.see_through >> lane & 1) == 0);
+      }
     }
   }
 
  private:
   static_assert(kMaxLeafItems == 8);
+  using LeafCorners = std::array<Point8, 3>;
 
-  struct Leaf {
-    std::array<Point8, 3> corners;
+  struct alignas(64) Leaf {
     Search* search;
     const TriangleRay* ray;
-    const uint32_t* words;
-    TreeLink to;
+    const LeafCorners* corners;
+    TreeLink source;
+    uint32_t see_through;
+    float limit;
   };
 
   // Only the leaves of which some triangle passes are kept.
-  size_t test_edges(std::span<const Arrival> arrivals) {
+  size_t test_edges(std::span<const Arrival> packed, std::span<const Arrival> unpacked) {
     size_t count = 0;
     int kept = 0;
-    for (const Arrival& arrival : arrivals) {
-      Leaf& leaf = leaves_[kept];
-      Search& search = *arrival.search;
+    const auto test = [&](Search& search, const LeafCorners& corners, TreeLink source,
+                          uint32_t see_through) {
       const TriangleRay& ray = search.ray();
-      const TreeLink to = search.stack().last();
-      const uint32_t* const words = &arrival.at<uint32_t>();
-      leaf.search = &search;
-      leaf.ray = &ray;
-      leaf.words = words;
-      leaf.to = to;
-      const auto& [a, b, c] = leaf.corners = PackedTriangle(words).lanes(to.link.count());
-      const uint32_t passed = _bzhi_u32(pass_edges(ray, a, b, c), to.link.count());
+      leaves_[kept] = {&search, &ray, &corners, source, see_through, search.stack().limit()};
+      const uint32_t passed =
+          _bzhi_u32(pass_edges(ray, corners[0], corners[1], corners[2]), source.link.count());
       const __m256i all = _mm256_set1_epi32(kept * 8) | _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7);
       count += store_lanes(all, passed, &candidates_[count]);
       kept += passed != 0 ? 1 : 0;
+    };
+    for (const Arrival& arrival : packed) {
+      const PackedTriangle first(&arrival.at<uint32_t>());
+      const TreeLink to = arrival.search->stack().last();
+      corners_[kept] = first.lanes(to.link.count());
+      test(*arrival.search, corners_[kept], to, first.see_through(kMaxLeafItems));
+    }
+    for (const Arrival& arrival : unpacked) {
+      const auto& leaf = arrival.at<TopLeaf>();
+      test(*arrival.search, leaf.corners, leaf.source, leaf.see_through);
     }
     return count;
   }
@@ -77,9 +83,9 @@ class TriangleTests {
       const HitLanes hits =
           hit_in_each_lane([&](int lane) -> const TriangleRay& { return *leaf(lane).ray; },
                            [&](int lane, int corner, int axis) {
-                             return leaf(lane).corners[corner].axis[axis][some[lane] % 8];
+                             return (*leaf(lane).corners)[corner].axis[axis][some[lane] % 8];
                            });
-      const Floats limits = gather([&](int lane) { return leaf(lane).search->stack().limit(); });
+      const Floats limits = gather([&](int lane) { return leaf(lane).limit; });
       const uint32_t mask = _bzhi_u32((hits.is_hit && hits.distance <= limits).bits(),
                                       min<uint32_t>(count - first, 8));
       store_lanes(_mm256_castps_si256(hits.distance.native()), mask, &distances_[kept]);
@@ -89,6 +95,7 @@ class TriangleTests {
   }
 
   std::array<Leaf, kRaysAtOnce> leaves_;
+  std::array<LeafCorners, kRaysAtOnce> corners_;
   std::array<uint32_t, kRaysAtOnce * 8 + 8> candidates_;  // Each is a leaf's place and a lane.
   std::array<float, kRaysAtOnce * 8 + 8> distances_;
 };

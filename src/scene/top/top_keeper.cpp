@@ -23,8 +23,9 @@ constexpr double kRegionBytesPerBranch = 1024;
 constexpr uint64_t kMemoryPerBranch = 8192;
 // A region also brings with it the pieces of the map that lie beside its own.
 constexpr uint64_t kMemoryPerRegion = 16 * kMemoryPerBranch;
+constexpr uint64_t kMemoryPerLeaf = 100 * sizeof(TopLeaf);
 
-std::vector<TreeTop::Choice> choose(std::span<const RegionVisits> hottest, RegionFinder& regions,
+std::vector<TreeTop::Choice> choose(const SceneIndex& scene, std::span<const RegionVisits> hottest, RegionFinder& regions,
                                     uint64_t memory) {
   std::vector<TreeTop::Choice> choices;
   double visits = 0;
@@ -33,9 +34,9 @@ std::vector<TreeTop::Choice> choose(std::span<const RegionVisits> hottest, Regio
     if (choices.size() > memory / kMemoryPerRegion) break;
     const ResidentRegion* resident = regions.find(site);
     if (resident == nullptr) continue;
-    choices.push_back({site, &resident->geometry(), count});
+    choices.push_back({site, resident, count});
     visits += count;
-    bytes += static_cast<double>(resident->geometry().blob().size());
+    bytes += static_cast<double>(scene.regions()[site].bytes);
   }
   const double branches = std::min({visits / kVisitsPerBranch, bytes / kRegionBytesPerBranch,
                                     static_cast<double>(memory) / kMemoryPerBranch});
@@ -67,7 +68,7 @@ void TopKeeper::update(std::span<const RegionVisits> visits, uint64_t detours,
   lock.unlock();
 
   std::ranges::stable_sort(candidates, std::greater(), &RegionVisits::count);
-  auto top = std::make_shared<const TreeTop>(scene_.map(), choose(candidates, regions, memory));
+  auto top = std::make_shared<const TreeTop>(scene_.map(), choose(scene_, candidates, regions, memory), memory / kMemoryPerLeaf);
 
   lock.lock();
   top_.swap(top);

@@ -23,7 +23,7 @@ class TopKeeper {
   std::shared_ptr<const TreeTop> top() const;
 
   // Takes note of the visits, and builds a top if that is now paid for. `detours` counts the times
-  // that a ray went by the map for want of a better top. A top takes about a hundredth of `memory`
+  // that a ray went by the map for want of a better top. A top takes about a fiftieth of `memory`
   // at most, and four times as much while it is built.
   void update(std::span<const RegionVisits> visits, uint64_t detours, RegionFinder& regions,
               uint64_t memory);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "geometry/bvh.h"
+#include "geometry/triangle.h"
 
 namespace ferry {
 
@@ -49,5 +50,13 @@ struct alignas(64) TopNode {
   std::array<uint32_t, 4> orders{};
 };
 static_assert(sizeof(TopNode) == 256);
+
+// One of the hottest leaves of triangles, unpacked.
+struct alignas(64) TopLeaf {
+  TreeLink source;  // In a whole prototype its tree is kNowhere, since any region may list that.
+  uint32_t see_through;  // A bit for each lane.
+  std::array<Point8, 3> corners;
+};
+static_assert(sizeof(TopLeaf) == 320);
 
 }  // namespace ferry

@@ -9,6 +9,8 @@ namespace ferry {
 namespace {
 
 constexpr size_t kMostMembers = UINT16_MAX - TreeLink::kFirstMember;
+// An instance that is a branch pays for unpacking this much of its prototype.
+constexpr size_t kPrototypeBytesPerBranch = 4096;
 
 // Adds the largest subtrees of one of the map's trees that have no chosen region in them.
 void add_others(const SceneMap& map, const SceneMap::Tree& tree, const std::vector<bool>& is_chosen,
@@ -31,24 +33,90 @@ void add_others(const SceneMap& map, const SceneMap::Tree& tree, const std::vect
   }
 }
 
+// A whole prototype, and how many branches are instances of it. All branches are about equally hot.
+struct Placed {
+  const Companion* prototype = nullptr;
+  size_t branches = 0;
+};
+
+void count_instances(const ResidentRegion& region, int32_t list, std::span<const Branch> branches,
+                     std::map<AssetKey, Placed>& placed) {
+  for (const Branch& branch : branches) {
+    if (branch.to.tree != list || !branch.to.link.is_leaf()) continue;
+    const AssetKey key = region.geometry().instances[branch.to.link.index()].prototype;
+    ++placed.try_emplace(key, Placed{region.find(key)}).first->second.branches;
+  }
+}
+
+// Those that have only triangles, and are hot enough to repay unpacking them all. The best is first.
+std::vector<Placed> worth_unpacking(const std::map<AssetKey, Placed>& placed) {
+  const auto bytes_a_branch = [](const Placed& each) {
+    return each.prototype->prototype()->triangle_words.size_bytes() / each.branches;
+  };
+  std::vector<Placed> chosen;
+  for (const auto& [key, each] : placed) {
+    if (each.prototype->trees() == 1U << RegionTrees::kTriangles &&
+        bytes_a_branch(each) <= kPrototypeBytesPerBranch) {
+      chosen.push_back(each);
+    }
+  }
+  std::ranges::stable_sort(chosen, {}, bytes_a_branch);
+  return chosen;
+}
+
 }  // namespace
 
-TreeTop::TreeTop(const SceneMap& map, std::span<const Choice> choices) {
+TreeTop::TreeTop(const SceneMap& map, std::span<const Choice> choices, size_t most_leaves) {
   std::vector<bool> is_chosen(map.region_count());
   std::map<uint32_t, std::vector<Branch>> branches;
+  std::map<AssetKey, Placed> placed;
   for (const auto& [site, region, count] : choices) {
     if (members_.size() + RegionTrees::kCount > kMostMembers) break;
     is_chosen[site] = true;
-    open_branches(*region, TreeLink::kFirstMember + static_cast<int32_t>(members_.size()), count,
-                  branches[map.tree_of_region(site)]);
-    for (const uint32_t tree : Bits(RegionTrees::mask(*region))) members_.push_back({site, tree});
+    std::vector<Branch>& all = branches[map.tree_of_region(site)];
+    const size_t first = all.size();
+    int32_t number = TreeLink::kFirstMember + static_cast<int32_t>(members_.size());
+    open_branches(region->geometry(), number, count, all);
+    const std::span<Branch> own = std::span(all).subspan(first);
+    for (const uint32_t tree : Bits(region->trees())) {
+      if (tree == RegionTrees::kTriangles) unpack_leaves(region->geometry(), number, own, most_leaves / 2);
+      if (tree == RegionTrees::kWholeInstances) count_instances(*region, number, own, placed);
+      members_.push_back({site, tree});
+      ++number;
+    }
   }
+  for (const Placed& each : worth_unpacking(placed)) {
+    const Region& prototype = *each.prototype->prototype();
+    if (leaves_.size() + prototype.triangle_nodes.size() * BvhNode::kWidth > most_leaves) continue;
+    std::vector<Branch> own;
+    open_branches(prototype, TreeLink::kNowhere, UINT32_MAX, own);
+    unpack_leaves(prototype, TreeLink::kNowhere, own, SIZE_MAX);
+    prototypes_.push_back({each.prototype->key(), add_tree(std::move(own))});
+  }
+  std::ranges::sort(prototypes_, {}, &Prototype::key);
   for (uint32_t tree = 0; tree < map.trees().size(); ++tree) roots_.push_back(root_of(map, tree));
   for (auto& [tree, own] : branches) {
     add_others(map, map.trees()[tree], is_chosen, own);
     roots_[tree] = add_tree(std::move(own));
   }
   nodes_.shrink_to_fit();
+  leaves_.shrink_to_fit();
+}
+
+// The parts of a leaf that was split come one after another, and share its copy.
+void TreeTop::unpack_leaves(const Region& region, int32_t tree, std::span<Branch> branches,
+                            size_t most) {
+  BvhLink last{};
+  for (auto& [box, to] : branches) {
+    if (to.tree != tree || !to.link.is_leaf()) continue;
+    if (to.link.bits != last.bits) {
+      if (leaves_.size() >= most) return;
+      const PackedTriangle first(&region.triangle_words[to.link.index()]);
+      leaves_.push_back({to, first.see_through(to.link.count()), first.lanes(to.link.count())});
+      last = to.link;
+    }
+    to = {BvhLink::to(static_cast<uint32_t>(leaves_.size() - 1), last.count()), TreeLink::kTop};
+  }
 }
 
 TreeLink TreeTop::add_tree(std::vector<Branch> branches) {

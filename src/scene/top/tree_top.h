@@ -1,6 +1,7 @@
 #pragma once
 
-#include "scene/region.h"
+#include "base/sorted.h"
+#include "scene/resident_region.h"
 #include "scene/scene_map.h"
 #include "scene/top/top_node.h"
 
@@ -9,16 +10,16 @@ namespace ferry {
 // A better way into a scene than its map, for the regions that one machine's rays visit most. Those
 // are each opened into a number of branches, and one tree is built over them all, and over the
 // subtrees of the map that lead to other regions (partial re-braiding, Benthin, Woop, Wald and Afra
-// 2017). The world and each cut prototype have a root of their own.
+// 2017). The world and each hot prototype have a root of their own.
 //
-// A branch names a node or a leaf by its place in its region's blob. So the top copies no geometry
-// and keeps no region in memory, and it stays true whichever regions come and go. It never changes.
-// See journal/one-tree.md.
+// A branch names a node or a leaf by its place in its region's blob. Only leaves that are so hot as
+// to be branches themselves are also unpacked. So the top is small and keeps no region in memory,
+// and it stays true whichever regions come and go. It never changes. See journal/one-tree.md.
 class TreeTop {
  public:
   struct Choice {
     Site site;
-    const Region* region;
+    const ResidentRegion* region;
     uint32_t branches;  // More make a better tree, and take longer to build.
   };
   // One tree of a chosen region.
@@ -28,17 +29,31 @@ class TreeTop {
   };
 
   // It leaves out the last choices if there are too many to number.
-  TreeTop(const SceneMap& map, std::span<const Choice> choices);
+  TreeTop(const SceneMap& map, std::span<const Choice> choices, size_t most_leaves);
 
   TreeLink root(uint32_t map_tree) const { return roots_[map_tree]; }
+  // Null unless the top has all of that whole prototype.
+  const TreeLink* root_of_prototype(AssetKey key) const {
+    const Prototype* found = find_sorted<Prototype>(prototypes_, key, &Prototype::key);
+    return found != nullptr ? &found->root : nullptr;
+  }
+  std::span<const TopLeaf> leaves() const { return leaves_; }
   std::span<const TopNode> nodes() const { return nodes_; }
   // Links number them from TreeLink::kFirstMember.
   std::span<const Member> members() const { return members_; }
 
  private:
+  struct Prototype {
+    AssetKey key;
+    TreeLink root;
+  };
+
+  void unpack_leaves(const Region& region, int32_t tree, std::span<Branch> branches, size_t most);
   TreeLink add_tree(std::vector<Branch> branches);
 
   std::vector<TopNode> nodes_;
+  std::vector<TopLeaf> leaves_;
+  std::vector<Prototype> prototypes_;
   std::vector<Member> members_;
   std::vector<TreeLink> roots_;
 };

@@ -18,7 +18,7 @@ class Machine {
   explicit Machine(const BakedScene& scene) : own_(scene), is_gone_(own_.map.region_count()) {}
 
   void merge(float share, uint32_t branches, float share_gone, Random& random) {
-    own_.build_top([&](Site) { return random.chance(share); }, branches);
+    own_.build_top([&](Site) { return random.chance(share); }, branches, size_t{1} << random.below(16));
     for (auto&& is_gone : is_gone_) is_gone = random.chance(share_gone);
   }
 
