@@ -12,11 +12,11 @@ constexpr double kPriceOfNode = 60;
 // Any visit pays this much towards a top that suits the recent visits better.
 constexpr double kCreditOfVisit = 0.01;
 // All counts of visits are halved whenever they add up to this, which also bounds the top's size.
-constexpr uint64_t kMostRecentVisits = 32'000'000;
+constexpr uint64_t kMostRecentVisits = 16'000'000;
 // A region with fewer is left to the map.
 constexpr uint32_t kLeastVisits = 16;
 // The top has one branch for this many recent visits, and a few more for each region.
-constexpr double kVisitsPerBranch = 400;
+constexpr double kVisitsPerBranch = 200;
 constexpr uint32_t kLeastBranches = 8;
 // It has at most one for so many bytes of its regions, and for so many of memory.
 constexpr double kRegionBytesPerBranch = 1024;
