@@ -6,6 +6,15 @@
 #include "scene/region_trees.h"
 
 namespace ferry {
+namespace {
+
+bool emits(const Region& region) {
+  return std::ranges::any_of(region.materials, [](const RegionMaterial& material) {
+    return !is_black(material.parameters.emission);
+  });
+}
+
+}  // namespace
 
 Companion::Companion(const Asset& asset, Bytes blob, const std::string& name, Region::Settle settle)
     : key_(asset.key) {
@@ -30,8 +39,11 @@ ResidentRegion::ResidentRegion(Bytes blob, std::vector<std::shared_ptr<const Com
   for (const auto& companion : companions_) keys_.push_back(companion->key());
 
   bool whole = has_masks_of(geometry_);
+  has_emitters_ = emits(geometry_);
   for (const auto& companion : companions_) {
-    whole = whole && (companion->prototype() == nullptr || has_masks_of(*companion->prototype()));
+    if (companion->prototype() == nullptr) continue;
+    whole = whole && has_masks_of(*companion->prototype());
+    has_emitters_ = has_emitters_ || emits(*companion->prototype());
   }
   for (const StoredInstance& instance : geometry_.instances) {
     const Companion* companion = find(instance.prototype);

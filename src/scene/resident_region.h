@@ -46,6 +46,8 @@ class ResidentRegion {
 
   const Region& geometry() const { return geometry_; }
   uint32_t trees() const { return trees_; }  // As RegionTrees::mask.
+  // Whether any material emits as it was baked, here or in a prototype.
+  bool has_emitters() const { return has_emitters_; }
   // Null unless it is one of this region's companions.
   const Companion* find(AssetKey key) const {
     const AssetKey* found = find_sorted<AssetKey>(keys_, key);
@@ -61,6 +63,7 @@ class ResidentRegion {
   bool has_masks_of(const Region& region) const;
 
   uint32_t trees_ = 0;
+  bool has_emitters_ = false;
   Region geometry_;
   std::vector<std::shared_ptr<const Companion>> companions_;  // In the order of their keys.
   std::vector<AssetKey> keys_;

@@ -21,6 +21,7 @@ struct Cast {
   static Cast of_path(const Frame& frame, const PathRay& path, const Hit& so_far,
                       Cursor cursor = {}) {
     Cast cast = of_path(path.ray, so_far, cursor);
+    cast.needs_every_id = false;
     cast.salt = frame.salt_of(path.key.sample);
     if (frame.has_ray_traits) cast.traits = traits_of(frame, path);
     if (path.role == PathRay::Role::kPath) {
@@ -46,6 +47,7 @@ struct Cast {
   // to stop, or no site if it is complete.
   Cursor cursor;
   Goal goal;
+  bool needs_every_id = true;  // Shading reads the id of a final hit only if that may emit.
   uint16_t salt = 0;
   const ObjectFilter* filter = nullptr;  // Null if every object counts.
   RayTraits traits{};

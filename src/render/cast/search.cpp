@@ -175,7 +175,12 @@ bool Search::open_member(int32_t number) {
     return false;
   }
   cast_->hit.distance = distance_;
-  if (has_unnamed_hit_) scene_->hits.emplace_back(cast_, hit_);
+  if (!has_unnamed_hit_) return true;
+  if (cast_->needs_every_id || cast_->cursor.site != kNoSite || hit_.where.resident->has_emitters()) {
+    scene_->hits.emplace_back(cast_, hit_);
+  } else {
+    cast_->hit = hit_.unnamed(distance_);
+  }
   return true;
 }
 

@@ -20,6 +20,10 @@ struct UnnamedHit {
       return where.hit_on<Kind>(primitive, distance, needs_shape);
     });
   }
+  Hit unnamed(float distance) const {
+    return {.distance = distance, .site = where.site, .primitive = primitive, .instance = where.instance,
+            .kind = Hit::Kind::kPrimitive, .primitive_kind = static_cast<uint8_t>(kind), .placement = where.placement};
+  }
 
   Whereabouts where;
   uint32_t primitive;
