@@ -75,6 +75,7 @@ struct PathRecord {
     part.if_set(path.collisions);
     part.if_set(path.walks);
     part.when(path.retrace.label.has_small_credit);
+    part.when(path.leaves_fibre);
   }
 
   Progress search;
@@ -99,6 +100,7 @@ struct ShadowRecord {
     part.if_set(shadow.step.lift, shadow.step.length);
     part.if_set(shadow.label.blockers);
     part.when(shadow.label.has_small_credit);
+    part.when(shadow.leaves_fibre);
   }
 
   Progress search;
@@ -231,6 +233,23 @@ Cursor RayRecord::read(ByteReader& reader, ShadowRay& shadow, CarriedInstances& 
   Cursor cursor = record.search.cursor();
   if (Hit none; record.search.has_instances) read_instances(reader, carried, cursor, none);
   return cursor;
+}
+
+[[gnu::flatten]] uint64_t RayRecord::fingerprint(const PathRay& path) {
+  PathRecord record{.path = path};
+  record.path.passes = {};
+  record.path.unlinked = 0;
+  record.path.specular_share = 0;
+  return sparse::hash(record);
+}
+
+[[gnu::flatten]] uint64_t RayRecord::fingerprint(const ShadowRay& shadow) {
+  ShadowRecord record{.shadow = shadow};
+  record.shadow.light = {};
+  record.shadow.passes = {};
+  record.shadow.label.group = 0;
+  record.shadow.met_sheets = false;
+  return sparse::hash(record);
 }
 
 RayRecord::Extent RayRecord::measure(ByteView records, size_t bytes) {
