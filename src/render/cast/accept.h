@@ -39,7 +39,8 @@ struct Whereabouts {
             needs_shape ? shape_of<Kind>(primitive) : Hit().shape,
             Hit::Kind::kPrimitive,
             Primitives::kNumber<Kind>,
-            placement};
+            placement,
+            true};
   }
 
   const ResidentRegion* resident;

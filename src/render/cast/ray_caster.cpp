@@ -1,5 +1,6 @@
 #include "render/cast/ray_caster.h"
 
+#include "base/system/instruction_sets.h"
 #include "render/cast/triangle_tests.h"
 
 namespace ferry {
@@ -42,11 +43,16 @@ RayCaster::RayCaster(const SceneMap& map, RegionFinder& regions, VisitCounter& v
   for (size_t slot = 0; slot < kRaysAtOnce; ++slot) searches_[slot].join(scene_, slot);
 }
 
-[[gnu::flatten]] void RayCaster::cast(std::span<Cast> casts, std::span<Cast> more) {
+void RayCaster::cast(std::span<Cast> casts, std::span<Cast> more) {
   if (releases_ != scene_.regions.releases()) scene_.trees.close_members();
   releases_ = scene_.regions.releases();
-  const OpenTree* const trees = scene_.trees.zero();
   scene_.hits.clear();
+  run_with_best_instructions([&] { search_all(casts, more); });
+  name_hits();
+}
+
+inline void RayCaster::search_all(std::span<Cast> casts, std::span<Cast> more) {
+  const OpenTree* const trees = scene_.trees.zero();
   TriangleTests triangle_tests;
   std::array<Round, 2> rounds;
   Round* now = &rounds[0];
@@ -121,7 +127,6 @@ RayCaster::RayCaster(const SceneMap& map, RegionFinder& regions, VisitCounter& v
       next->advance(*arrival.search, trees);
     }
   }
-  name_hits();
 }
 
 // In two passes, so that the reads overlap.
@@ -153,7 +158,8 @@ Cursor RayCaster::start_in_instance(const CarriedInstance& instance, Site part) 
 
 size_t RayCaster::memory() const {
   // Each search also has a few spaces and errands.
-  return 2 * kRaysAtOnce * sizeof(Search) + scene_.trees.memory() + scene_.carried.memory();
+  return 2 * kRaysAtOnce * sizeof(Search) + scene_.trees.memory() + scene_.carried.memory() +
+         allocated_bytes(scene_.hits);
 }
 
 }  // namespace ferry

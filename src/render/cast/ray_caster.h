@@ -45,6 +45,7 @@ class RayCaster {
   size_t memory() const;
 
  private:
+  void search_all(std::span<Cast> casts, std::span<Cast> more);
   void name_hits();
   void sample_visit(size_t slots);
 

@@ -176,7 +176,8 @@ bool Search::open_member(int32_t number) {
   }
   cast_->hit.distance = distance_;
   if (!has_unnamed_hit_) return true;
-  if (cast_->needs_every_id || cast_->cursor.site != kNoSite || hit_.where.resident->has_emitters()) {
+  if (cast_->needs_every_id || cast_->cursor.site != kNoSite ||
+      hit_.where.resident->has_emitters()) {
     scene_->hits.emplace_back(cast_, hit_);
   } else {
     cast_->hit = hit_.unnamed(distance_);

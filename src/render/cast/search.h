@@ -21,8 +21,14 @@ struct UnnamedHit {
     });
   }
   Hit unnamed(float distance) const {
-    return {.distance = distance, .site = where.site, .primitive = primitive, .instance = where.instance,
-            .kind = Hit::Kind::kPrimitive, .primitive_kind = static_cast<uint8_t>(kind), .placement = where.placement};
+    return {.distance = distance,
+            .site = where.site,
+            .primitive = primitive,
+            .instance = where.instance,
+            .kind = Hit::Kind::kPrimitive,
+            .primitive_kind = static_cast<uint8_t>(kind),
+            .placement = where.placement,
+            .is_own = true};
   }
 
   Whereabouts where;

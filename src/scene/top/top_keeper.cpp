@@ -25,8 +25,8 @@ constexpr uint64_t kMemoryPerBranch = 8192;
 constexpr uint64_t kMemoryPerRegion = 16 * kMemoryPerBranch;
 constexpr uint64_t kMemoryPerLeaf = 100 * sizeof(TopLeaf);
 
-std::vector<TreeTop::Choice> choose(const SceneIndex& scene, std::span<const RegionVisits> hottest, RegionFinder& regions,
-                                    uint64_t memory) {
+std::vector<TreeTop::Choice> choose(const SceneIndex& scene, std::span<const RegionVisits> hottest,
+                                    RegionFinder& regions, uint64_t memory) {
   std::vector<TreeTop::Choice> choices;
   double visits = 0;
   double bytes = 0;
@@ -68,7 +68,8 @@ void TopKeeper::update(std::span<const RegionVisits> visits, uint64_t detours,
   lock.unlock();
 
   std::ranges::stable_sort(candidates, std::greater(), &RegionVisits::count);
-  auto top = std::make_shared<const TreeTop>(scene_.map(), choose(scene_, candidates, regions, memory), memory / kMemoryPerLeaf);
+  auto top = std::make_shared<const TreeTop>(
+      scene_.map(), choose(scene_, candidates, regions, memory), memory / kMemoryPerLeaf);
 
   lock.lock();
   top_.swap(top);

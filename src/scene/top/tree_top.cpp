@@ -48,7 +48,8 @@ void count_instances(const ResidentRegion& region, int32_t list, std::span<const
   }
 }
 
-// Those that have only triangles, and are hot enough to repay unpacking them all. The best is first.
+// Those that have only triangles, and are hot enough to repay unpacking them all. The best is
+// first.
 std::vector<Placed> worth_unpacking(const std::map<AssetKey, Placed>& placed) {
   const auto bytes_a_branch = [](const Placed& each) {
     return each.prototype->prototype()->triangle_words.size_bytes() / each.branches;
@@ -79,7 +80,8 @@ TreeTop::TreeTop(const SceneMap& map, std::span<const Choice> choices, size_t mo
     open_branches(region->geometry(), number, count, all);
     const std::span<Branch> own = std::span(all).subspan(first);
     for (const uint32_t tree : Bits(region->trees())) {
-      if (tree == RegionTrees::kTriangles) unpack_leaves(region->geometry(), number, own, most_leaves / 2);
+      if (tree == RegionTrees::kTriangles)
+        unpack_leaves(region->geometry(), number, own, most_leaves / 2);
       if (tree == RegionTrees::kWholeInstances) count_instances(*region, number, own, placed);
       members_.push_back({site, tree});
       ++number;

@@ -382,7 +382,8 @@ const ResidentRegion* BundleTracer::find(uint32_t region) {
 SiteGeometry BundleTracer::geometry_of(const Hit& hit) {
   const SiteGeometry geometry{hit.site, caster_.carried().instance_of(hit, map_),
                               resident(hit.site)};
-  if (!geometry.has(hit)) throw ImpossibleRay("a ray's hit is not in the region that it names");
+  if (!hit.is_own && !geometry.has(hit))
+    throw ImpossibleRay("a ray's hit is not in the region that it names");
   return geometry;
 }
 

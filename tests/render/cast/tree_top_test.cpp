@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "bake/placed_mesh.h"
+#include "base/system/instruction_sets.h"
 #include "base/units.h"
 #include "render/local_tracer.h"
 #include "support/casting_machine.h"
@@ -18,7 +19,8 @@ class Machine {
   explicit Machine(const BakedScene& scene) : own_(scene), is_gone_(own_.map.region_count()) {}
 
   void merge(float share, uint32_t branches, float share_gone, Random& random) {
-    own_.build_top([&](Site) { return random.chance(share); }, branches, size_t{1} << random.below(16));
+    own_.build_top([&](Site) { return random.chance(share); }, branches,
+                   size_t{1} << random.below(16));
     for (auto&& is_gone : is_gone_) is_gone = random.chance(share_gone);
   }
 
@@ -136,6 +138,13 @@ TEST_P(MergedHits, EqualThePlainOnesWhenMergedRegionsHaveLeftMemory) {
   }
 }
 
+TEST_P(MergedHits, AreTheSameWithoutAvx512) {
+  machine_.merge(0.7f, 20, 0, random_);
+  may_use_avx512 = false;
+  check(machine_.cast(casts_));
+  may_use_avx512 = true;
+}
+
 INSTANTIATE_TEST_SUITE_P(
     , MergedHits,
     ::testing::Values(Setting{"Coarse", {16 * kKilobyte}}, Setting{"Fine", {kKilobyte}},
@@ -146,6 +155,24 @@ INSTANTIATE_TEST_SUITE_P(
                       Setting{"Tiny", {2 * kKilobyte}, {}, 1e-5, 25},
                       Setting{"Huge", {2 * kKilobyte, true}, {1e6, 0, 0}, 1e6, 25}),
     ::testing::PrintToStringParamName());
+
+TEST(TreeTop, UnpacksNoMoreLeavesThanItMayAndWholePrototypesOnlyIfTheyFit) {
+  const SourceScene source = hostile_scene({});
+  const BakedScene scene(source, {16 * kKilobyte});
+  CastingMachine machine(scene);
+  std::vector<TreeTop::Choice> choices;
+  for (Site site = 0; site < machine.map.region_count(); ++site)
+    choices.push_back({site, &machine.region(site), 100'000});
+  for (const size_t most : {0, 10, 1'000'000}) {
+    const TreeTop top(machine.map, choices, most);
+    EXPECT_LE(top.leaves().size(), most);
+    EXPECT_EQ(top.leaves().empty(), most == 0);
+    const auto is_unpacked = [&](const auto& each) {
+      return top.root_of_prototype(each.first) != nullptr;
+    };
+    EXPECT_EQ(std::ranges::any_of(source.prototypes, is_unpacked), most > 10);
+  }
+}
 
 constexpr AssetKey kTexture = 0x7e57;
 

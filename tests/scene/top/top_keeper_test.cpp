@@ -72,6 +72,7 @@ TEST_F(TopKeepers, KeepTheHottestRegionsWithinAShareOfTheMemory) {
   visit(region_count_ - 1, region_count_, 1'000'000, 100);
   EXPECT_TRUE(members().contains(region_count_ - 1));
   EXPECT_LT(keeper_.top()->nodes().size_bytes(), memory_ / 60);
+  EXPECT_LT(keeper_.top()->leaves().size_bytes(), memory_ / 100);
 }
 
 }  // namespace
