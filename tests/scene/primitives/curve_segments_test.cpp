@@ -167,7 +167,7 @@ TEST(CurveSegments, ADamagedRegionIsRefusedOrIsSafeToSearch) {
     Bytes damaged(blob.begin(), blob.end());
     damaged[place] ^= static_cast<uint8_t>(1 + 255 * uniform());
     try {
-      const Region region(SettledBytes(std::move(damaged)), "a region");
+      const Region region(std::move(damaged), "a region");
       for (int i = 0; i < 20; ++i) {
         Found found{kInfinity, 0};
         search(region, {jitter(uniform), jitter(uniform)}, uniform(), found);
