@@ -39,6 +39,16 @@ Each node has eight children, axes along its segments' mean direction, and 8-bit
 
 Small regions nearly doubled the bytes, since most segments straddled a border. So the default size is now at least a 64th of a scene's curves.
 
+A copy gains nothing in one process, since these trees do not clip. So a cell that is mostly curves is now divided by their centres, and the two sides overlap.
+
+| Share of boxes that a plane may cut | A tenth, as for triangles | 3% | **None** |
+|---|---|---|---|
+| Regions of 256 KB: bytes a still hair; CPU s | 347; 5.6 | 309; 4.9 | 278; 4.6 |
+| Regions of 2 MB | 233; 4.7 | 223; 4.9 | **207; 4.1** |
+
+With two keys a hair went from 434 bytes to **352**. With three it takes 498, so a curlier or faster groom passes 500 there. One radius for all keys would save
+about a tenth, and was not built.
+
 Two segments a ray reach the exact test, and one of those is the fibre that it leaves. The search waits on memory and on its own chains of arithmetic. Since the
 boxes about a ray's start must all be opened anyway, several are taken at once. The time is that of the search and the exact test, over that of some shading that did not change.
 
@@ -47,7 +57,39 @@ boxes about a ray's start must all be opened anyway, several are taken at once. 
 | Alone | 15.2 | 11.8 | 11.0 | 12.6 |
 | With the leaves' points prefetched | 14.1 | 11.9 | **11.1** | 11.0 |
 
+| Change | The whole render's gain, alone |
+|---|---|
+| Hairs in the order of space, where they were in that of their hashes | 1.26 |
+| Prefetching the next nodes, and a node's leaves | 1.07 to 1.29 in two runs; 1.33 with the above |
+| Waves of 32 or 128 paths, or each shadow ray cast beside its path | None. Not committed. |
+
+## Shadow rays
+
+Most of a fibre's shadow rays point where it sends next to no light. Those whose throughput times BSDF is under a limit now play roulette.
+
+| Limit | None | **0.01** | 0.04 | 0.16 |
+|---|---|---|---|---|
+| Brown: rays a path; added variance | 7.0 | 4.2; 0.8% | 3.9; 8% | 3.9; 59% |
+| Pale | 17.2 | 12.1; 0.02% | 10.7; 0.3% | 9.9; 2% |
+
+## Beside Cycles
+
+These are `brown_fur` and `pale_fur` of `bench/equal_noise.py`, moving, at 160 x 160 x 12, on two threads. Cycles 4.5 was timed from its first sample to its last in two
+runs, one of them beside Ferry's four. The variances are from four seeds. Cycles draws flat hairs, and its round ones took 1.7 times as long. The means agree within 1.1%.
+
+| | Ferry, µs a path | Cycles | Ferry's variance over Cycles': relative; absolute | Time for equal noise |
+|---|---|---|---|---|
+| Brown | 10.4 to 13.1 | 31.6, 35.8 | 1.15; 1.35 | **0.39**; 0.46 |
+| Pale | 30.6 to 33.3 | 99, 101 | 1.06; 1.56 | **0.34**; 0.50 |
+
+**The roofline.** A ray opens 15 nodes of about 110 instructions and 12 leaves of about 150, and makes two exact tests of about 400. With shading that is some 6,000
+instructions, or 0.6 µs at four a cycle. It takes 3 µs here, with both threads of every core busy. It touches about 200 cache lines, two thirds of them for the points of
+its leaves. Eight-bit copies of those in each leaf would cut that to 80, for 12 bytes a segment, which three keys cannot afford. Interleaving rays, as the caster of triangles does, was not tried.
+
+**On a farm** of five workers of 128 MB, the pale groom of 168 MB took 1.05 times one process's CPU, with 0.08 hops a ray.
+
 ## Wrong guesses
 
+- Cycles on one thread took 4 to 8 times the CPU that it took on two, and more CPU than wall time. The cause was not found, and those runs are not counted.
 - Hair was up to 29% off Mitsuba's. The cause was the reference, whose `linearcurve` does not seem to give its hair the fibre's direction. Its `bsplinecurve` agrees.
 - The tips were then still 10% too bright, since a curve's last segment took its chord for its last tangent. The tangent now goes on turning. Every band is within the noise of 3%.

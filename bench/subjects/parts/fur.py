@@ -13,6 +13,7 @@ POINTS = 6
 LENGTH = 0.25
 RADII = numpy.tile(numpy.linspace(0.0005, 0.00015, POINTS, dtype=numpy.float32), HAIRS)
 BOUNCES = 32
+PIGMENTS = {"eumelanin_color": (0.506, 0.841, 1.653), "pheomelanin_color": (0.343, 0.733, 1.924)}  # Cycles' own.
 
 
 def unit(vectors: Array) -> Array:
@@ -74,8 +75,8 @@ def amend(path: pathlib.Path, melanin: float) -> None:
         shader = UsdShade.Shader.Define(stage, f"/fur/{identifier}")
         shader.CreateIdAttr(f"ND_{identifier}")
         for name, value in inputs.items():
-            port = shader.CreateInput(name, Sdf.ValueTypeNames.Float)
-            if isinstance(value, float):
+            port = shader.CreateInput(name, Sdf.ValueTypeNames.Color3f if isinstance(value, tuple) else Sdf.ValueTypeNames.Float)
+            if isinstance(value, float | tuple):
                 port.Set(value)
             else:
                 port.ConnectToSource(value, name if name.startswith("roughness_") else "out")
@@ -84,7 +85,8 @@ def amend(path: pathlib.Path, melanin: float) -> None:
     material = UsdShade.Material.Define(stage, "/fur")
     roughness = node("chiang_hair_roughness", longitudinal=0.3, azimuthal=0.3)
     lobes = {f"roughness_{lobe}": roughness for lobe in ("R", "TT", "TRT")}
-    absorption = node("deon_hair_absorption_from_melanin", melanin_concentration=melanin)
+    colors = {name: tuple(numpy.exp(-numpy.array(depths)).tolist()) for name, depths in PIGMENTS.items()}
+    absorption = node("deon_hair_absorption_from_melanin", melanin_concentration=melanin, **colors)
     fibre = node("chiang_hair_bsdf", absorption_coefficient=absorption, cuticle_angle=0.5 + 2 / 180, **lobes)
     material.CreateSurfaceOutput("mtlx").ConnectToSource(node("surface", bsdf=fibre), "out")
     for prim in stage.Traverse():
