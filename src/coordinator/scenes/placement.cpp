@@ -219,7 +219,8 @@ std::map<WorkerNumber, Burden> burdens_of(
     }
   }
   for (const SceneIndex::AssetRecord& record : scene.assets()) {
-    if (record.home < placement.size()) store(record.home, record.asset.blob, record.asset.bytes);
+    if (record.home < placement.size() && record.asset.kind != AssetKind::kShotImage)
+      store(record.home, record.asset.blob, record.asset.bytes);
   }
   // Either of two workers would inherit everything, and a second worker would then add no room.
   if (burdens.size() > 2) add_inheritances(scene, placement, companions, burdens);
