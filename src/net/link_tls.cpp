@@ -26,7 +26,7 @@ struct TlsSession::Callbacks {
   static int read(BIO* bio, char* into, size_t size, size_t* count) {
     ByteView& input = session_of(bio).input_;
     *count = std::min(size, input.size());
-    std::ranges::copy(text_of(input.first(*count)), into);
+    text_of(input).copy(into, *count);
     input = input.subspan(*count);
     BIO_clear_retry_flags(bio);
     if (*count == 0) BIO_set_retry_read(bio);

@@ -43,6 +43,10 @@ struct Fetch : std::enable_shared_from_this<Fetch> {
           });
         },
         [self = shared_from_this()](const Result<std::shared_ptr<const ResidentRegion>>& result) {
+          if (result.value && (*result.value)->geometry().blob().empty()) {
+            // It cannot give peers the stored bytes, so these stay for a while.
+            for (const auto& entry : self->downloaded) self->fetcher.cache(entry.second);
+          }
           self->done({result.value.value_or(nullptr), self->downloaded_bytes});
         });
   }

@@ -6,7 +6,13 @@ namespace ferry {
 namespace {
 
 constexpr Duration kReviewPeriod = 50ms;
-constexpr size_t kMaxFetches = 4;
+// A fetch mostly waits, and one that has a slow source must not keep others from starting.
+constexpr size_t kLeastFetches = 4;
+const size_t kMostFetches = getenv("MF") ? atoi(getenv("MF")) : 24;
+const ptrdiff_t kMostFetchesFromAServer = getenv("MS") ? atoi(getenv("MS")) : 6;
+// A visit of the first pass foretells one for each further sample. But a region's first few visits
+// may be chance, and the preview waits for every copy.
+const float kMostForesight = getenv("FS") ? atof(getenv("FS")) : 8;
 // Only one in this many turns of the later jobs is counted.
 constexpr uint64_t kLaterTurnsForOne = 8;
 
@@ -28,12 +34,16 @@ Replicator::Replicator(const WorkerContext& context, JobStats& stats, BlobFetche
       forwarded_(index_.regions().size()) {}
 
 void Replicator::note(const Turn& turn) {
-  const auto& [job, is_first, routes, visits, retries, time, guest_share] = turn;
+  const auto& [job, is_first, routes, visits, retries, time, guest_share, is_first_pass] = turn;
   const auto is_here = [&](uint32_t region) {
     return turn.routes.workers[region] == context_.cluster.number;
   };
   for (const auto& [region, count] : visits) traced_[region] += is_here(region) ? count : 0;
-  if (is_first) put_first(job);
+  if (is_first) {
+    put_first(job);
+    const float further = static_cast<float>(job.frame->shot.samples - 1);
+    foresight_ = is_first_pass ? clamp(further / 2, 1.0F, kMostForesight) : 1;
+  }
   const bool has_weight = is_first || ++later_turns_ % kLaterTurnsForOne == 0;
   // Until the cache is full, the jobs do not compete for it.
   if (has_weight || !policy_.is_full()) {
@@ -143,7 +153,7 @@ void Replicator::review() {
     }
     scene_->served_bytes = served_bytes_in_use();
     evict();
-    policy_.review(room());
+    policy_.review(room(), foresight_);
     buy();
   }
   publish();
@@ -195,16 +205,30 @@ void Replicator::drop(uint32_t region) {
   changed_ = true;
 }
 
+// Each fetch may have a chunk on its way in, beside the room that its replica has reserved.
+bool Replicator::may_fetch_more() const {
+  uint64_t bytes = 0;
+  for (const auto& entry : fetches_)
+    bytes += min(index_.regions()[entry.first].bytes, kBlobChunkBytes);
+  return fetches_.size() < kLeastFetches ||
+         (fetches_.size() < kMostFetches && bytes < 2 * context_.budget.sending);
+}
+
 void Replicator::buy() {
-  while (fetches_ < kMaxFetches) {
-    const auto purchase = policy_.next(room());
+  const auto can_fetch = [&](uint32_t region) {
+    return std::ranges::count(fetches_, (*servers_)[region], [](const auto& entry) {
+             return entry.second;
+           }) < kMostFetchesFromAServer;
+  };
+  while (may_fetch_more()) {
+    const auto purchase = policy_.next(room(), can_fetch);
     if (!purchase) return;
     const uint32_t region = purchase->region;
     const Address* server = context_.cluster.address_of((*servers_)[region]);
     if (server == nullptr) continue;
     replica_cache_.reserve(region);
     for (const uint32_t displaced : purchase->displaced) drop(displaced);
-    ++fetches_;
+    fetches_[region] = (*servers_)[region];
     fetch_replica(context_, fetcher_, scene_, replica_cache_, region, *server,
                   lifetime_.guard([this, region](FetchedReplica fetched) {
                     finish(region, std::move(fetched));
@@ -215,7 +239,7 @@ void Replicator::buy() {
 }
 
 void Replicator::finish(uint32_t region, FetchedReplica fetched) {
-  --fetches_;
+  fetches_.erase(region);
   if (std::ranges::count(context_.cluster.lineup, first_job_) > 0)
     stats_.counters(first_job_).replica_bytes += fetched.bytes_from_peers;
   if (fetched.region) {

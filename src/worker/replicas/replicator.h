@@ -29,6 +29,7 @@ class Replicator {
     std::span<const RegionVisits> retries;  // By incoming rays that had to leave again at once.
     Duration time;
     double guest_share;  // The part of `time` that went on rays from other workers.
+    bool is_first_pass = false;
   };
 
   Replicator(const WorkerContext& context, JobStats& stats, BlobFetcher& fetcher,
@@ -55,6 +56,7 @@ class Replicator {
   void publish();
   void evict();
   void drop(uint32_t region);
+  bool may_fetch_more() const;
   void buy();
   void finish(uint32_t region, FetchedReplica fetched);
 
@@ -80,7 +82,8 @@ class Replicator {
   uint64_t later_turns_ = 0;
   bool changed_ = false;  // Whether there are changes to publish.
   Instant last_told_;
-  size_t fetches_ = 0;
+  float foresight_ = 1;  // As in RentOrBuy::review.
+  std::map<uint32_t, WorkerNumber> fetches_;  // The server of each region that is being fetched.
   CoalescingTimer next_review_;
   Lifetime lifetime_;
 };

@@ -7,6 +7,8 @@ namespace {
 
 // A holder sends a blob as small as this about as quickly as it would send a referral.
 constexpr uint64_t kLeastReferredBytes = 16 * kKilobyte;
+// The workers of one machine may come to want a region some seconds apart.
+constexpr Duration kCrowdLifetime = 15s;
 constexpr size_t kMaxReaders = 256;
 constexpr Duration kLongestWait = kChunkTimeout / 2;
 constexpr Duration kAnswerPeriod = 2ms;
@@ -20,7 +22,7 @@ constexpr uint64_t kSendingMemoryPerCopy = 3 * kBulkWindow * kBlobChunkBytes;
 }  // namespace
 
 BlobFetcher::BlobFetcher(const WorkerContext& context, BlobService& disk_service)
-    : context_(context), disk_service_(disk_service), referrals_(context.budget.referrals()) {
+    : context_(context), disk_service_(disk_service), referrals_(context.budget.referrals(), kCrowdLifetime) {
   lifetime_.every(context.runtime, 1s, [this] {
     std::erase_if(loaded_, [](const auto& entry) { return entry.second.expired(); });
   });
@@ -178,6 +180,7 @@ void BlobFetcher::ask_for_referral(const pb::BlobRef& blob, Sources holders, con
   pb::Request request;
   request.mutable_find_peers()->set_blob(blob.id());
   request.mutable_find_peers()->set_asker(context_.cluster.number);
+  request.mutable_find_peers()->set_domain(context_.options.domain);
   const auto hear = [this, blob, holders, done](const pb::Response& response) {
     if (!response.error().empty() && holders.size() > 1)
       return find_sources(blob, {holders.begin() + 1, holders.end()}, done);
@@ -194,8 +197,7 @@ void BlobFetcher::ask_for_referral(const pb::BlobRef& blob, Sources holders, con
 pb::Response BlobFetcher::refer(const pb::FindPeers& request) {
   if (request.asker() >= kMaxWorkers) throw BadInput("there is no worker {}", request.asker());
   const std::vector<WorkerNumber> ancestors =
-      referrals_.refer(blob_id(request.blob()).low, static_cast<WorkerNumber>(request.asker()),
-                       context_.runtime.now());
+      referrals_.refer(blob_id(request.blob()).low, static_cast<WorkerNumber>(request.asker()), context_.runtime.now(), request.domain());
   pb::Response response;
   response.mutable_peers()->Add(ancestors.begin(), ancestors.end());
   return response;

@@ -145,6 +145,7 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
   PathRay path;
   ShadowRay shadow;
   Hit hit;
+  std::optional<Scouted> last;
   for (ByteReader reader(records); !reader.empty(); run_waves_of(RayCaster::kWaveSize)) {
     if (RayRecord::is_shadow(reader)) {
       const Cursor cursor = RayRecord::read(reader, shadow, caster_.carried());
@@ -156,13 +157,18 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
     const Cursor cursor = RayRecord::read(reader, path, hit, caster_.carried());
     check(*frame_, path);
     outbox_.note_crossing(attempt, path);
+    hit.is_foreign = true;
+    if (path.bounce == 0 && cursor.site == kNoSite && hit.kind == Hit::Kind::kNothing) {
+      resume_unborn(attempt, path.key, last);
+      continue;
+    }
     if (path.bounce == 0) path = start_path(*frame_, path.key);
     if (cursor.site != kNoSite) {
       resume(attempt, path, Cast::of_path(*frame_, path, hit, cursor), paths_);
     } else if (hit.kind != Hit::Kind::kNothing) {
       land(attempt, path, hit);
     } else {
-      resume_unborn(attempt, path);
+      launch(attempt, path);
     }
   }
 }
@@ -178,14 +184,14 @@ void BundleTracer::resume(Attempt attempt, const Record& record, const Cast& cas
   forward(attempt, route_to(next), record, cast);
 }
 
-// An unborn path reaches its own home only after it has been deferred.
-void BundleTracer::resume_unborn(Attempt attempt, const PathRay& path) {
-  std::optional<uint32_t> abroad;
-  if (path.bounce == 0 && outbox_.ticket(attempt).home == self_)
-    abroad = first_region_if_abroad(path.ray);
-  if (!abroad) return launch(attempt, path);
-  retries_.count(*abroad);
-  outbox_.forward(attempt, routes_->workers[*abroad], path, Hit{}, Cursor{});
+// An unborn path reaches its own home only after it has been deferred. As at its start, one sample
+// finds the way for its whole pixel.
+void BundleTracer::resume_unborn(Attempt attempt, RayKey key, std::optional<Scouted>& last) {
+  if (outbox_.ticket(attempt).home == self_ && (!last || last->pixel != key.pixel))
+    last = Scouted{key.pixel, first_region_if_abroad(start_path(*frame_, key).ray)};
+  if (!last || !last->abroad) return launch(attempt, start_path(*frame_, key));
+  retries_.count(*last->abroad);
+  outbox_.forward(attempt, routes_->workers[*last->abroad], PathRay{.key = key}, Hit{}, Cursor{});
 }
 
 void BundleTracer::launch(Attempt attempt, const PathRay& path, const Cursor& cursor) {

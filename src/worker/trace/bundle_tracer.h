@@ -28,13 +28,17 @@ class BundleTracer final : public Tracer, private ShadingSource, private RegionF
  private:
   using Attempt = TraceOutbox::Attempt;
   struct Sink;
+  struct Scouted {
+    Pixel pixel;
+    std::optional<uint32_t> abroad;
+  };
 
   void start_paths(Attempt attempt, const PathRange& range);
   std::optional<uint32_t> first_region_if_abroad(const Ray& ray);
   void unpack(Attempt attempt, ByteView records);
   template <typename Record>
   void resume(Attempt attempt, const Record& record, const Cast& cast, Wave<Record>& wave);
-  void resume_unborn(Attempt attempt, const PathRay& path);
+  void resume_unborn(Attempt attempt, RayKey key, std::optional<Scouted>& last);
   void launch(Attempt attempt, const PathRay& path, const Cursor& cursor = {});
   void launch(Attempt attempt, const ShadowRay& shadow, const Cursor& cursor);
   void run_waves_of(size_t least);

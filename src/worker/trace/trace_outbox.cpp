@@ -34,7 +34,8 @@ void TraceOutbox::clear() {
 }
 
 void TraceOutbox::write_rays(RunBuffer& runs) {
-  std::ranges::sort(departures_, {}, &Departure::run);
+  // A run keeps its rays' order, in which neighbours are of one pixel.
+  std::ranges::stable_sort(departures_, {}, &Departure::run);
   for (size_t i = 0; i < departures_.size(); ++i) {
     const auto [run, start, bytes] = departures_[i];
     append(runs.records(), ByteView(leaving_).subspan(start, bytes));
