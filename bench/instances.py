@@ -1,4 +1,4 @@
-"""Renders the forest of forest.py on a local farm and in one process, and prints how they compare.
+"""Renders the forest of forest.py, or the hall of hall.py, on a local farm and in one process, and compares them.
 The workers get just enough memory to leave half the geometry's size to spare, unless told otherwise.
 It exits 1 if an image differs."""
 
@@ -11,6 +11,7 @@ import sys
 import tempfile
 
 from forest import write_forest
+from hall import write_hall
 
 ROOT = pathlib.Path(__file__).resolve().parents[1]
 sys.path.append(str(ROOT / "tests/system"))
@@ -25,9 +26,11 @@ def parse_options():
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("--scale", type=float, default=0.1, help="the share of the full size")
+    add("--hall", action="store_true", help="the closed hall, in place of the forest")
     add("--keep", type=pathlib.Path, help="a folder that keeps the baked forest, and the frames of one process, for the next run")
     add("--workers", type=int, default=16)
     add("--worker-memory", help="such as 256MB")
+    add("--each", action="store_true", help="each worker has half the geometry's size to spare, not all together")
     add("--replicas", default="on")
     add("--view", nargs="+", default=["wide", "narrow", "grazing"])
     add("--resolution", default="960x540")
@@ -55,18 +58,20 @@ def compare(options, work):
             ferry("render", baked, *frame, "--preload", "--threads", options.workers, "-o", image, "--stats", stats)
         return image, json.loads(stats.read_text())
 
-    source, baked = ((options.keep or work) / name for name in ("source", "forest"))
+    baked = (options.keep or work) / ("hall" if options.hall else "forest")
+    source = baked.with_suffix(".source")
     if not baked.exists():
-        ferry("bake", write_forest(source, options.scale), "-o", baked)
+        ferry("bake", write_hall(source) if options.hall else write_forest(source, options.scale), "-o", baked)
     geometry = json.loads(ferry("info", baked, "--json"))["geometry_bytes"]
-    needed = PROGRAM_BYTES + 1.5 * geometry / options.workers / SCENE_SHARE
+    spare = geometry / 2 / (1 if options.each else options.workers)
+    needed = PROGRAM_BYTES + (geometry / options.workers + spare) / SCENE_SHARE
     memory = options.worker_memory or f"{needed / 1e6:.0f}MB"
     print(f"{geometry / 1e6:.0f} MB of geometry on {options.workers} workers of {memory}")
-    print("view     wall/one  CPU/one  us a path in one  hops a path  bytes a hop  busiest/mean  retried")
+    print("view     wall/one  CPU/one  us a path in one  hops a path  bytes a hop  busiest/mean  retried  us a hop")
     with LocalFarm(options.ferry, work / "farm") as farm:
         farm.up("--workers", options.workers, "--worker-memory", memory, "--replicas", options.replicas)
         ferry("push", baked, "--name", "forest", "--farm", farm.file)
-        for view in options.view:
+        for view in ["inside"] if options.hall else options.view:
             shot = ("--shot", source / f"{view}.json", "--resolution", options.resolution, "--spp", options.spp)
             for seed in range(options.frames):
                 frame = (*shot, "--seed", seed)
@@ -84,6 +89,7 @@ def report(view, stats, one_cpu_s, cores):
         f"{view:8} {stats['wall_s'] * cores / one_cpu_s:8.2f} {stats['cpu_s'] / one_cpu_s:8.2f}",
         f"{one_cpu_s / paths * 1e6:17.1f} {hops / paths:12.2f} {stats['ray_bytes'] / max(hops, 1):12.0f}",
         f"{stats['busiest_over_mean']:13.2f} {stats['retried_paths'] / paths:8.1%}",
+        f"{(stats['cpu_s'] - one_cpu_s) / max(hops, 1) * 1e6:9.2f}",
         flush=True,
     )
 

@@ -53,7 +53,7 @@ class LoadSimulation {
     for (Machine& machine : farm_.machines()) {
       machine.hardware.threads = load.threads;
       if (machine.role == Machine::Role::kWorker)
-        machine.hardware.loop_costs = {2us, 1us * load.message_microseconds, 4us};
+        machine.hardware.loop_costs = {2us, 1us * load.message_microseconds, 2us};
       machine.make_tracer = [this, &machine](const LoadedJob& job, WorkerNumber self) {
         return subject_.make_tracer(job, self, machine.running->process,
                                     work_[job_number(job.id)][&machine]);

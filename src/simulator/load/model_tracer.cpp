@@ -5,8 +5,8 @@
 namespace ferry::simulator {
 namespace {
 
-// A ray that leaves is packed and unpacked.
-constexpr double kHopMicroseconds = 0.5;
+// A ray that leaves is packed, queued and unpacked, starts its cast again, and has results to send.
+constexpr double kHopMicroseconds = 1.7;
 
 Pixel row_of(Pixel pixel) {
   return {static_cast<uint16_t>(pixel.x - pixel.x % TrafficModel::kCellSide), pixel.y};

@@ -15,7 +15,7 @@ constexpr uint32_t kMoves = 1 << 14;
 constexpr auto kShapes = std::to_array<TrafficModel::Shape>({
     {"waterfront", 8, 0.5, 0.1, 0.15F, 3, 0.4F, 600, 1.6},
     {"aerial", 9, 0.45, 0.8, 0.4F, 6, 0.15F, 1200, 1.0},
-    {"market", 24, 0.52, 0.04, 0.2F, 8, 0.8F, 900, 0.4},
+    {"market", 18, 0.52, 0.04, 0.2F, 8, 0.8F, 900, 0.4},
 });
 
 // Interleaves the bits, so that cells which are close on the screen get numbers that are close.
