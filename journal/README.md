@@ -28,6 +28,7 @@ the commits that it cites.
 | [rays-by-region](rays-by-region.md) | What if a ray's region is on disk? | Rays wait, and one read serves them all. | Up to nine tenths fewer reads |
 | [texture-pages](texture-pages.md) | Fetch a texture page, or send the hit to it? | Fetch the page, and park the hit meanwhile. | 0.07 hops a path on `street`, against 1.27 |
 | [typed-rays](typed-rays.md) | How does a ray gain a field? | Each field has one meaning, and only the codec packs them, from one list. | Room for 63 parts, and an unused one costs no byte |
+| [kept-hits](kept-hits.md) | What is kept between relights? | Each cast's answer, under a hash of its ray. | 1.2 to 1.6 times as fast with every light moved, for 4 to 7% of a new view |
 | [packets-and-windows](packets-and-windows.md) | Why did links crawl on 400 workers? | They kept packets of 2 KB, and BBR throttled them. Packets grow again, and links use Reno. | A p99 delay of 0.7 s on one machine, down from 13.5 |
 | [clamp-by-turn](clamp-by-turn.md) | Why did a clamp leave workers idle? | Open pieces kept every sample. A sample is clamped where it is traced, unless it is split. | A simulated cold frame idles 9%, down from 26% |
 
@@ -137,6 +138,7 @@ the commits that it cites.
 | [coated-colours](coated-colours.md) | Why was coated orange redder than pbrt's? | pbrt is spectral, so the importer fits a spectrum. | Luminance 1.004 of pbrt's, down from 1.040 |
 | [udim-and-tx](udim-and-tx.md) | When is a UDIM tile chosen? | At import, by cutting triangles at tile borders. | 5% more triangles on a ball over 100 tiles |
 | [tessellation](tessellation.md) | How fine are subdivision surfaces and displacement? | As their own curvature needs, one face at a time, with no camera. | 38 M triangles in 67 MB |
+| [curves](curves.md) | How are hairs stored and hit? | As straight segments with a hit in closed form, under boxes that turn and move with them. | 212 bytes a still hair, from 1,300 or more |
 | [usd](usd.md) | How is a USD stage read, if it is larger than memory? | By a Python translator on Pixar's library, one payload at a time. | 2.4 GB in 201 MB |
 | [animated-geometry](animated-geometry.md) | How does geometry move from frame to frame? | Each frame is a scene, pushed as an edit of the one before. | The workers bake 1 to 2% of a scene for each later frame |
 | [refusing-wrong-pictures](refusing-wrong-pictures.md) | What if Ferry cannot render what a file asks for? | It exits 2, unless `--allow` names each kind. | 24 kinds |

@@ -4,16 +4,17 @@ import dataclasses
 import functools
 import hashlib
 
-from pxr import Sdf, Usd
+from pxr import Sdf, Usd, UsdGeom
 
 from composition.bindings import bound_material
 from composition.traversal import Scope
 from geometry.primvars import TEXT, Primvar
-from shading import values
+from shading import hair, values
 from shading.color_spaces import is_beyond_rec709, needs_ap1, to_ap1
 from shading.images import reads_beyond_edges
 from shading.inputs import encode_inputs
 from shading.network import Network
+from shading.nodes import DEFAULT_UV
 from shading.surfaces import plain_surface
 from shading.terminals import NODES, read_material
 from shot.mesh_lights import as_light, is_mesh_light
@@ -69,7 +70,7 @@ class Looks:
 
     def _look_of(self, gprim: Usd.Prim, scope: Scope, subset: Usd.Prim | None, may_vary: bool) -> Look:
         material, _ = self.binding_of(subset or gprim)
-        traits = (material and material.GetPath(), self._context.get(gprim, "doubleSided", False))
+        traits = (material and material.GetPath(), self._context.get(gprim, "doubleSided", False), gprim.IsA(UsdGeom.Curves))
         is_light = is_mesh_light(gprim)
 
         def find(name):
@@ -95,6 +96,8 @@ class Looks:
         if is_light:
             surface, light = as_light(self._context, gprim, scope, surface)
         look = dataclasses.replace(self._write(material, surface, reader, emits_both_sides=traits[1]), light=light)
+        if "hair" in surface and not look.uv_sets and not traits[2]:  # Its fibres run the way that u grows.
+            look = dataclasses.replace(look, uv_sets=(DEFAULT_UV,))
         # Which primvars are read may depend on their values, so the list may grow.
         names = self._primvars_read[traits] = sorted({*self._primvars_read.get(traits, ()), *reader.names})
         if key := key_for(names):
@@ -121,18 +124,22 @@ class Looks:
             self.overrides[name] = {"name": name, **absorption}
         refuse = functools.partial(self._context.stream.unsupported, place)
         inputs, uv_sets, bounded = encode_inputs(surface, refuse, self._context.renders_in_acescg)
-        varies = not uv_sets and not values.is_node(surface["base_color"]) and surface["base_color"].ndim > 1
+        carried = hair.varying_parameters(surface) if "hair" in surface else ["base_color"]
+        carried = [each for each in carried if not values.is_node(surface[each]) and surface[each].ndim > 1]
+        varies = not uv_sets and bool(carried)
         if varies:
-            colors = surface["base_color"]
-            inputs["base_color"] = {"factor": [1, 1, 1]}
-            if self._context.renders_in_acescg and needs_ap1(colors):
+            colors = surface[carried[0]]
+            inputs |= {each: {"factor": [1, 1, 1]} for each in carried}
+            if carried[0] in hair.FRACTIONS:
+                colors = values.combine(*(surface[each] for each in carried))
+            elif self._context.renders_in_acescg and needs_ap1(colors):
                 colors = to_ap1(colors)
-                inputs["base_color"]["is_wide"] = True
+                inputs[carried[0]]["is_wide"] = True
             elif self._context.renders_in_acescg and is_beyond_rec709(colors):
                 refuse("color-spaces", "colours at vertices that ACEScg does not have are clipped to the gamut of Rec. 709, with all the others")
             red_green, blue = colors[:, :2], colors[:, [2, 2]]
             uv_sets = [dataclasses.replace(reader.varying, values=part) for part in (red_green, blue)]
-        others = [value for parameter, value in surface.items() if parameter != "base_color"]
+        others = [value for parameter, value in surface.items() if parameter not in carried]
         if reader.varying and (not varies or any(map(_is_averaged, others))):
             reader.refuse_mean()
 
@@ -141,6 +148,7 @@ class Looks:
             "inputs": inputs,
             "emits_both_sides": emits_both_sides,
             "has_vertex_colors": varies,
+            **({"varying": carried} if "hair" in surface else {}),
         }
         key = digest(_without_paths(fields))
         if key not in self._written:
