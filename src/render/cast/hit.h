@@ -40,7 +40,7 @@ struct Hit {
   Kind kind = Kind::kNothing;
   uint8_t primitive_kind = 0;  // Its number in Primitives.
   Placement placement = Placement::kDirect;
-  bool is_foreign = false;  // It came from another tracer, so its numbers may be anything.
+  uint8_t padding = 0;
 };
 
 }  // namespace ferry

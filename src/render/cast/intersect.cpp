@@ -20,7 +20,7 @@ bool SiteGeometry::has(const Hit& hit) const {
   }
   const auto holds = [&]<typename Kind>() { return Kind::holds(*holder, hit.primitive); };
   return (hit.placement == Hit::Placement::kCarried) == (instance != nullptr) &&
-         (!hit.is_foreign || Primitives::with(hit.primitive_kind, holds));
+         Primitives::with(hit.primitive_kind, holds);
 }
 
 }  // namespace ferry

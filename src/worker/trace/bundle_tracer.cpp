@@ -163,7 +163,6 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
     const Cursor cursor = RayRecord::read(reader, path, hit, caster_.carried());
     check(*frame_, path);
     outbox_.note_crossing(attempt, path);
-    hit.is_foreign = true;
     if (path.bounce == 0 && cursor.site == kNoSite && hit.kind == Hit::Kind::kNothing) {
       resume_unborn(attempt, path.key, last);
       continue;
