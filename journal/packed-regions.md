@@ -49,7 +49,7 @@ hit, which now has to be decoded first.
 ## Released regions
 
 A released region is packed as it is loaded, and its stored bytes are dropped. Keeping them would take 1.6 times the memory that the index
-says, and a second kind of leaf would keep the old layout alive in the caster. So a worker cannot pass such a replica on, and its peers go to a holder's disk.
+says, and a second kind of leaf would keep the old layout alive in the caster. So a worker passes such a replica on only while the stored bytes are in its small cache of blobs.
 
 Regions are still cut by their size before packing, which is known before the tree is built. So the cuts and the bake's memory are as they were.
 A harbor of a given size keeps its triangles, and its textures take the bytes that are saved.

@@ -74,7 +74,7 @@ A worker keeps replicas for as long as it has the scene loaded. None counts as a
 - **Room.** Replicas may take seven eighths of what the regions that the worker serves leave of the scenes' budget,
   and always an eighth of that budget. `--replicas N%` sets a lower limit. The room shrinks at once when the worker takes
   over regions or loads a shot, and a scene with no job keeps its replicas only while the busy ones do not need the room.
-- **Rent or buy.** A worker counts the regions that its rays need, and a visit pays for 256 bytes of a copy. It copies a region
+- **Rent or buy.** A worker counts the regions that its rays need, and a visit pays for 1,024 bytes of a copy. It copies a region
   that has paid for itself, and for twice the visits of any replicas that it displaces. The counts halve with every 5 s of tracing.
   Each retry of a deferred ray counts as a visit.
 - **Other views stay warm.** Nothing is evicted until half of the room is used. Beyond that the replicas that rays have

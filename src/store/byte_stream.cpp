@@ -60,10 +60,12 @@ Sum ByteReader::get_sum() {
   const int size = head & 15;
   if (skipped + size > kMaxMagnitudeBytes) throw BadInput("a sum is out of range");
   // A copy of a constant size is one load, where any other is a call and a stall.
-  const Magnitude bytes = rest_.size() >= sizeof(Magnitude) ? ByteReader(rest_).get<Magnitude>()
-                                                            : ByteReader(rest_).get<Magnitude>(size);
+  const Magnitude bytes = rest_.size() >= sizeof(Magnitude)
+                              ? ByteReader(rest_).get<Magnitude>()
+                              : ByteReader(rest_).get<Magnitude>(size);
   take(size);
-  const auto magnitude = static_cast<Sum>((bytes & ((Magnitude{1} << 8 * size) - 1)) << 8 * skipped);
+  const auto magnitude =
+      static_cast<Sum>((bytes & ((Magnitude{1} << 8 * size) - 1)) << 8 * skipped);
   return (head & kNegative) != 0 ? -magnitude : magnitude;
 }
 

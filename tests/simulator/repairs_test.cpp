@@ -89,6 +89,24 @@ TEST_F(OldImages, AreNotCopiedForARestartNorAreTheirScenesRegions) {
   }
 }
 
+// Some of these fall just before one of the leader's reviews.
+TEST_F(OldImages, HaveNoRegionCopiedForARestartAtAnyMoment) {
+  const auto before = blobs();
+  for (int trial = 0; trial < 16; ++trial) {
+    farm_.crash(worker(trial % 4), Farm::Crash::kKill);
+    run_for(400ms + trial * 7ms);
+    farm_.start(worker(trial % 4));
+    run_for(5s);
+    const auto after = blobs();
+    for (size_t index = 0; index < 4; ++index) {
+      for (const auto& region : orders_[0].scene.index->regions())
+        ASSERT_EQ(after[index].count(region.blob.hex()), before[index].count(region.blob.hex()))
+            << trial;
+    }
+    run_for(15s);
+  }
+}
+
 TEST_F(OldImages, AWorkerThatIsBackAfterTheRepairHasItsRegionsAgainAndNobodyKeepsAThirdCopy) {
   const auto count = [&] {
     size_t copies = 0;

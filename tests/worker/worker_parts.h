@@ -67,8 +67,11 @@ struct WorkerParts {
   }
 
   void serve_all_from(WorkerNumber server) {
+    serve_from(ServerTable(scene.index->regions().size(), server));
+  }
+  void serve_from(const ServerTable& servers) {
     ServerTableLog log;
-    log.update(ServerTable(scene.index->regions().size(), server), 1);
+    log.update(servers, 1);
     pb::ServerChanges changes;
     changes.set_scene(scene.index->id().hex());
     changes.set_is_traced(true);

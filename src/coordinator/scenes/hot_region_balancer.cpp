@@ -17,12 +17,11 @@ constexpr double kEasy = 0.6;
 // Assigned replicas take at most one part in so many of a worker's room. It chooses the rest
 // itself.
 constexpr uint64_t kAssignedShare = 3;
-// A region is assigned once its rays would pay for this much of a copy, and until they fall to an
-// eighth of that.
-constexpr double kWarm = 0.25;
 
+// A region is assigned once its rays would pay for a copy, and until they fall to an eighth of
+// that.
 double warm_rays(const HotRegionBalancer::Farm& farm) {
-  return kWarm * static_cast<double>(farm.region_bytes) / kRentBytes;
+  return static_cast<double>(farm.region_bytes) / kRentBytes;
 }
 
 }  // namespace

@@ -15,8 +15,7 @@ constexpr float kColdShare = 1.0F / 32;
 constexpr float kAssignedVisits = 1e15F;
 constexpr size_t kMaxCandidates = 128;
 
-const float RENT = getenv("RENT") ? atof(getenv("RENT")) : 1024;
-float price(uint64_t bytes) { return static_cast<float>(bytes) / RENT; }
+float price(uint64_t bytes) { return static_cast<float>(bytes) / kRentBytes; }
 
 }  // namespace
 
@@ -62,16 +61,15 @@ void RentOrBuy::fade(float factor) {
   for (float& visits : visits_) visits = visits < 1 ? 0 : visits * factor;
 }
 
-void RentOrBuy::review(ReplicaSize limit, float foresight) {
+void RentOrBuy::review(ReplicaSize limit) {
   is_full_ =
       !(replica_cache_.size() + ReplicaSize{limit.copied / 4, limit.resident / 4}).fits(limit);
-  if (is_full_) foresight = 1;
   candidates_.clear();
   for (uint32_t region = 0; region < visits_.size(); ++region) {
-    if (foresight * worth(region) < price(1) || replica_cache_.is_served(region)) continue;
+    if (worth(region) < price(1) || replica_cache_.is_served(region)) continue;
     if (replica_cache_.replicas().contains(region)) continue;
     const ReplicaSize size = replica_cache_.size_of(region);
-    if (size.fits(limit) && foresight * visits(region) >= price(size.copied)) candidates_.push_back(region);
+    if (size.fits(limit) && visits(region) >= price(size.copied)) candidates_.push_back(region);
   }
   std::ranges::stable_sort(candidates_, {}, [&](uint32_t region) { return worth(region); });
   // It costs much to find out that a candidate can displace nothing.
@@ -79,7 +77,8 @@ void RentOrBuy::review(ReplicaSize limit, float foresight) {
     candidates_.erase(candidates_.begin(), candidates_.end() - kMaxCandidates);
 }
 
-std::optional<RentOrBuy::Purchase> RentOrBuy::next(ReplicaSize limit, const std::function<bool(uint32_t region)>& can_fetch) {
+std::optional<RentOrBuy::Purchase> RentOrBuy::next(
+    ReplicaSize limit, const std::function<bool(uint32_t region)>& can_fetch) {
   std::vector<uint32_t> victims;
   for (auto place = candidates_.end(); place != candidates_.begin();) {
     const uint32_t region = *--place;

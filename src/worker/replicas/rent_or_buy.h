@@ -37,11 +37,12 @@ class RentOrBuy {
   void forget(uint32_t region);
 
   // Ranks the candidates from which `next` chooses, by visits per byte.
-  // Each visit so far foretells `foresight` visits, which counts only while there is free room.
-  void review(ReplicaSize limit, float foresight = 1);
+  void review(ReplicaSize limit);
   // Returns the next region to copy, and the replicas to evict so that the cache fits `limit`.
   // It passes over the regions that cannot be fetched just now.
-  std::optional<Purchase> next(ReplicaSize limit, const std::function<bool(uint32_t region)>& can_fetch = [](uint32_t) { return true; });
+  std::optional<Purchase> next(
+      ReplicaSize limit,
+      const std::function<bool(uint32_t region)>& can_fetch = [](uint32_t) { return true; });
   // Whether three quarters of the room were in use at the last review.
   bool is_full() const { return is_full_; }
 

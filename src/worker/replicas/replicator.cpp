@@ -8,11 +8,14 @@ namespace {
 constexpr Duration kReviewPeriod = 50ms;
 // A fetch mostly waits, and one that has a slow source must not keep others from starting.
 constexpr size_t kLeastFetches = 4;
-const size_t kMostFetches = getenv("MF") ? atoi(getenv("MF")) : 24;
-const ptrdiff_t kMostFetchesFromAServer = getenv("MS") ? atoi(getenv("MS")) : 6;
-// A visit of the first pass foretells one for each further sample. But a region's first few visits
-// may be chance, and the preview waits for every copy.
-const float kMostForesight = getenv("FS") ? atof(getenv("FS")) : 8;
+constexpr size_t kMostFetches = 16;
+constexpr ptrdiff_t kMostFetchesFromAServer = 4;
+// Many fetches fill the network's queues, in which the first preview's rays would then wait. So
+// until those have stopped coming there are few, not counting any that are overdue.
+constexpr size_t kFetchesDuringAPreview = 2;
+constexpr Duration kOverdue = 300ms;
+constexpr Duration kPreviewSilence = 300ms;
+constexpr Duration kLongestPreview = 4s;
 // Only one in this many turns of the later jobs is counted.
 constexpr uint64_t kLaterTurnsForOne = 8;
 
@@ -39,10 +42,10 @@ void Replicator::note(const Turn& turn) {
     return turn.routes.workers[region] == context_.cluster.number;
   };
   for (const auto& [region, count] : visits) traced_[region] += is_here(region) ? count : 0;
-  if (is_first) {
-    put_first(job);
-    const float further = static_cast<float>(job.frame->shot.samples - 1);
-    foresight_ = is_first_pass ? clamp(further / 2, 1.0F, kMostForesight) : 1;
+  if (is_first) put_first(job);
+  if (is_first && is_first_pass) {
+    previewing_until_ =
+        std::min(context_.runtime.now() + kPreviewSilence, first_job_since_ + kLongestPreview);
   }
   const bool has_weight = is_first || ++later_turns_ % kLaterTurnsForOne == 0;
   // Until the cache is full, the jobs do not compete for it.
@@ -71,6 +74,7 @@ ReplicaSize Replicator::room() const {
 void Replicator::put_first(const LoadedJob& job) {
   if (first_job_ == job_number(job.id)) return;
   first_job_ = job_number(job.id);
+  first_job_since_ = context_.runtime.now();
   scene_->regions.reset_reread_bytes();
   const std::string view = view_of(job.frame->shot);
   if (view != view_) policy_.change_view();
@@ -208,17 +212,22 @@ void Replicator::drop(uint32_t region) {
 
 // Each fetch may have a chunk on its way in, beside the room that its replica has reserved.
 bool Replicator::may_fetch_more() const {
+  const Instant now = context_.runtime.now();
   uint64_t bytes = 0;
-  for (const auto& entry : fetches_)
-    bytes += min(index_.regions()[entry.first].bytes, kBlobChunkBytes);
+  size_t timely = 0;
+  for (const auto& [region, fetch] : fetches_) {
+    bytes += min(index_.regions()[region].bytes, kBlobChunkBytes);
+    timely += size_t{now - fetch.since < kOverdue};
+  }
+  if (now < previewing_until_ && timely >= kFetchesDuringAPreview) return false;
   return fetches_.size() < kLeastFetches ||
-         (fetches_.size() < kMostFetches && bytes < 2 * context_.budget.sending);
+         (fetches_.size() < kMostFetches && bytes < context_.budget.sending);
 }
 
 void Replicator::buy() {
   const auto can_fetch = [&](uint32_t region) {
     return std::ranges::count(fetches_, (*servers_)[region], [](const auto& entry) {
-             return entry.second;
+             return entry.second.server;
            }) < kMostFetchesFromAServer;
   };
   while (may_fetch_more()) {
@@ -229,7 +238,7 @@ void Replicator::buy() {
     if (server == nullptr) continue;
     replica_cache_.reserve(region);
     for (const uint32_t displaced : purchase->displaced) drop(displaced);
-    fetches_[region] = (*servers_)[region];
+    fetches_[region] = {(*servers_)[region], context_.runtime.now()};
     fetch_replica(context_, fetcher_, scene_, replica_cache_, region, *server,
                   lifetime_.guard([this, region](FetchedReplica fetched) {
                     finish(region, std::move(fetched));

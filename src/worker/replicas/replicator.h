@@ -50,6 +50,11 @@ class Replicator {
   std::optional<ByteView> find_blob(const BlobId& id) const { return replica_cache_.find_blob(id); }
 
  private:
+  struct Fetch {
+    WorkerNumber server;
+    Instant since;
+  };
+
   ReplicaSize room() const;
   void put_first(const LoadedJob& job);
   void review_soon();
@@ -84,8 +89,9 @@ class Replicator {
   uint64_t later_turns_ = 0;
   bool changed_ = false;  // Whether there are changes to publish.
   Instant last_told_;
-  float foresight_ = 1;  // As in RentOrBuy::review.
-  std::map<uint32_t, WorkerNumber> fetches_;  // The server of each region that is being fetched.
+  Instant first_job_since_;
+  Instant previewing_until_;
+  std::map<uint32_t, Fetch> fetches_;  // By region.
   CoalescingTimer next_review_;
   Lifetime lifetime_;
 };

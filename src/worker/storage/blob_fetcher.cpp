@@ -22,7 +22,9 @@ constexpr uint64_t kSendingMemoryPerCopy = 3 * kBulkWindow * kBlobChunkBytes;
 }  // namespace
 
 BlobFetcher::BlobFetcher(const WorkerContext& context, BlobService& disk_service)
-    : context_(context), disk_service_(disk_service), referrals_(context.budget.referrals(), kCrowdLifetime) {
+    : context_(context),
+      disk_service_(disk_service),
+      referrals_(context.budget.referrals(), kCrowdLifetime) {
   lifetime_.every(context.runtime, 1s, [this] {
     std::erase_if(loaded_, [](const auto& entry) { return entry.second.expired(); });
   });
@@ -197,7 +199,8 @@ void BlobFetcher::ask_for_referral(const pb::BlobRef& blob, Sources holders, con
 pb::Response BlobFetcher::refer(const pb::FindPeers& request) {
   if (request.asker() >= kMaxWorkers) throw BadInput("there is no worker {}", request.asker());
   const std::vector<WorkerNumber> ancestors =
-      referrals_.refer(blob_id(request.blob()).low, static_cast<WorkerNumber>(request.asker()), context_.runtime.now(), request.domain());
+      referrals_.refer(blob_id(request.blob()).low, static_cast<WorkerNumber>(request.asker()),
+                       context_.runtime.now(), request.domain());
   pb::Response response;
   response.mutable_peers()->Add(ancestors.begin(), ancestors.end());
   return response;

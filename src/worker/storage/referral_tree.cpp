@@ -18,7 +18,8 @@ void add_ancestors(std::span<const WorkerNumber> earlier, size_t first_node,
 
 }  // namespace
 
-std::vector<WorkerNumber> ReferralTree::refer(uint64_t key, WorkerNumber asker, Instant now, std::string_view domain) {
+std::vector<WorkerNumber> ReferralTree::refer(uint64_t key, WorkerNumber asker, Instant now,
+                                              std::string_view domain) {
   if (now - last_swept_ > lifetime_ / 2) forget_old(now);
   const bool has_room = crowds_.size() * kBytesPerCrowd + members_ * kBytesPerMember < memory_;
   if (!has_room && !crowds_.contains(key)) return {};

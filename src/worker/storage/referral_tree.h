@@ -12,18 +12,20 @@ namespace ferry {
 // its parent, so the data reaches n workers in log n steps.
 //
 // Only the first asker of each failure domain joins that tree. The others form a binary tree below
-// it, so the data enters each machine or rack once. Nobody sends it out of a domain more than twice,
-// nor more than twice within one.
+// it, so the data enters each machine or rack once. Nobody sends it out of a domain more than
+// twice, nor more than twice within one.
 //
 // A tree that nobody has joined lately is forgotten, since its members may have dropped the data.
 class ReferralTree {
  public:
   // Once the trees take `memory` bytes, askers are still referred but are no longer added.
-  explicit ReferralTree(uint64_t memory, Duration lifetime = 2s) : memory_(memory), lifetime_(lifetime) {}
+  explicit ReferralTree(uint64_t memory, Duration lifetime = 2s)
+      : memory_(memory), lifetime_(lifetime) {}
 
   // Adds the asker, and returns its ancestors, the parent first. The holder is left out. `key` is a
   // hash that names the data. An asker with no `domain` is alone in one.
-  std::vector<WorkerNumber> refer(uint64_t key, WorkerNumber asker, Instant now, std::string_view domain = {});
+  std::vector<WorkerNumber> refer(uint64_t key, WorkerNumber asker, Instant now,
+                                  std::string_view domain = {});
 
  private:
   struct Member {

@@ -202,7 +202,8 @@ void RayPlane::trace(const LoadedJob& job, std::vector<Bundle> bundles,
       [tracer, parked, routes, bundles = std::move(bundles)] {
         return tracer->trace(bundles, *routes, parked ? &parked->texels : nullptr);
       },
-      [this, job, routes, tracer, taken, guest_share, is_urgent, is_first_pass](Result<TraceOutput> result) {
+      [this, job, routes, tracer, taken, guest_share, is_urgent,
+       is_first_pass](Result<TraceOutput> result) {
         if (is_urgent) --urgent_turns_;
         FERRY_ASSERT(result.value.has_value());
         meter_.end_turn(context_.runtime.now(), taken, result.value->rays);

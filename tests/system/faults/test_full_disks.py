@@ -12,7 +12,7 @@ import urllib.error
 import urllib.request
 
 import numpy
-from edited_scenes import as_plys, terrain, write_pbrt
+from edited_scenes import Mesh, as_plys, terrain, write_pbrt
 from farm import FarmTest
 from harness import write_exr
 from local_farm import HTTP, wait_until
@@ -338,7 +338,10 @@ class Shares(SmallDiskTest):
         self.assert_room_is_left()
 
     def test_edits_of_a_scene_that_takes_most_of_the_room_are_not_refused(self):
-        land = [terrain(f"land{number}", 560, corner=(number, 0)) for number in range(4)]
+        land = [terrain(f"land{number}", 400, corner=(number, 0)) for number in range(4)]
+        random = numpy.random.default_rng(1)
+        noise = random.uniform(-1, 1, (len(land[0].vertices), 5)).astype("<f4")  # Normals and uvs that do not pack.
+        land = [Mesh(mesh.name, numpy.hstack([mesh.vertices, noise]), mesh.triangles) for mesh in land]
         source = as_plys(self.folder, land)
         for number in range(4):
             source.write_text(source.read_text() + '\nLightSource "infinite"')

@@ -21,19 +21,45 @@ class ReplicatorTest : public ::testing::Test {
     world_.run_for(1s);
   }
 
-  void assign(uint32_t region, WorkerNumber assignee, bool is_ready) {
+  // Has rays need every region, which the workers from 2 on serve by turns. Those answer no call,
+  // so this returns how many fetches have begun after `time`.
+  size_t fetches_from_silent_servers(WorkerNumber count, bool is_first_pass, Duration time) {
+    std::map<WorkerNumber, ClusterView::Peer> live = {{1, {WorkerParts::address_of(1)}}};
+    for (WorkerNumber number = 2; number < 2 + count; ++number) {
+      silent_.emplace_back(world_, number).process.pause();
+      live[number] = {WorkerParts::address_of(number)};
+    }
+    worker_.context.cluster.set_live_workers(live);
+    ServerTable servers;
+    std::vector<RegionVisits> visits;
+    for (uint32_t region = 0; region < worker_.scene.index->regions().size(); ++region) {
+      servers.push_back(static_cast<WorkerNumber>(2 + region % count));
+      visits.push_back({region, 100'000});
+    }
+    worker_.serve_from(servers);
+    for (; time > 0ms; time -= 50ms) {
+      worker_.replicators.find(scene_)->note(
+          {worker_.job(), true, *routes(), visits, {}, 1ms, 0, is_first_pass});
+      world_.run_for(50ms);
+    }
+    assign(0, 2, true, 0ms);  // That publishes the replicas that are on their way.
+    return worker_.job().scene->replicas.size();
+  }
+
+  void assign(uint32_t region, WorkerNumber assignee, bool is_ready, Duration wait = 1s) {
     pb::ReplicaAssignments plan;
     plan.set_scene(scene_);
     plan.add_regions(region);
     plan.add_assignees(assignee);
     plan.add_ready(is_ready);
     worker_.replicators.apply(plan);
-    world_.run_for(1s);
+    world_.run_for(wait);
   }
 
   World world_;
   WorkerParts server_{world_, 0};
   WorkerParts worker_{world_, 1};
+  std::list<WorkerParts> silent_;
   const std::string scene_ = worker_.scene.index->id().hex();
 };
 
@@ -53,6 +79,18 @@ TEST_F(ReplicatorTest, DoesWithoutAReplicaThatCannotBeHad) {
   world_.run_for(1min);
   EXPECT_EQ(routes()->workers[3], 2);
   EXPECT_EQ(worker_.job().scene->replica_bytes, 0);
+}
+
+TEST_F(ReplicatorTest, GivesASlowServerOnlyAFewOfItsFetches) {
+  EXPECT_EQ(fetches_from_silent_servers(3, false, 200ms), 12);
+}
+
+TEST_F(ReplicatorTest, FetchesLittleDuringAPreview) {
+  EXPECT_EQ(fetches_from_silent_servers(3, true, 200ms), 2);
+}
+
+TEST_F(ReplicatorTest, IsNotHeldUpByOverdueFetchesDuringAPreview) {
+  EXPECT_GE(fetches_from_silent_servers(3, true, 1s), 6);
 }
 
 TEST_F(ReplicatorTest, CopiesWhatTheLeaderAssignsToIt) {

@@ -22,6 +22,27 @@ TEST(ReferralTree, GivesNobodyMoreThanTwoChildren) {
   }
 }
 
+TEST(ReferralTree, SendsTheDataIntoEachDomainOnce) {
+  for (const int domains : {1, 3, 50}) {
+    ReferralTree tree(kMegabyte);
+    const auto domain_of = [&](WorkerNumber worker) { return scramble(worker) % domains; };
+    std::map<WorkerNumber, size_t> depths;
+    std::map<std::pair<WorkerNumber, bool>, int> children;
+    std::map<uint64_t, int> entries;
+    for (WorkerNumber asker = 0; asker < 400; ++asker) {
+      const std::string domain = std::to_string(domain_of(asker));
+      const std::vector<WorkerNumber> ancestors = tree.refer(1, asker, kStart, domain);
+      EXPECT_EQ(tree.refer(1, asker, kStart, domain), ancestors);
+      EXPECT_LE(depths[asker] = ancestors.size(), 9);
+      for (const WorkerNumber ancestor : ancestors) EXPECT_LT(depths.at(ancestor), depths[asker]);
+      const WorkerNumber parent = ancestors.empty() ? kNoWorker : ancestors.front();
+      const bool crosses = parent == kNoWorker || domain_of(parent) != domain_of(asker);
+      EXPECT_LE(++children[std::pair(parent, crosses)], 2);
+      EXPECT_EQ(entries[domain_of(asker)] += crosses ? 1 : 0, 1);
+    }
+  }
+}
+
 TEST(ReferralTree, AWorkerThatAsksAgainKeepsItsPlaceUntilTheTreeIsForgotten) {
   ReferralTree tree(kMegabyte);
   for (WorkerNumber asker = 0; asker < 10; ++asker) tree.refer(1, asker, kStart);

@@ -187,6 +187,20 @@ TEST_F(HomeTest, ASmallHomeBeginsWithNoMoreCreditOutThanItCouldStore) {
   EXPECT_LT(paths * path_credit(0, shot) * kTypicalRayBytes, small.context.budget.unparked_rays());
 }
 
+TEST_F(HomeTest, ATinyHomeWithAClampKeepsRoomToDeferRays) {
+  WorkerParts tiny(world_, 1, 512 * kKilobyte);
+  Shot shot = row_of_tiles(1, 1);
+  shot.bounces = 2;
+  shot.clamp = 1;
+  shot.aovs.light_groups = true;
+  shot.lights.resize(6, {"sky", EnvironmentLight{}});
+  for (int number = 0; Light & light : shot.lights)
+    light.group = light.name = fmt::format("sky{}", number++);
+  tiny.trace(shot, {0});
+  EXPECT_GT(count_paths(start_paths(tiny)), 0);
+  EXPECT_GT(tiny.home.free_ray_memory(), tiny.context.budget.unparked_rays() / 2);
+}
+
 TEST_F(HomeTest, LetsGoOfEverythingWhenTheJobEnds) {
   worker_.trace(row_of_tiles(2, 4), {0, 1});
   worker_.home.feed(1 << 30, kLineup);
