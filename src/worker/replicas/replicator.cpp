@@ -158,7 +158,7 @@ void Replicator::review() {
     }
     scene_->served_bytes = served_bytes_in_use();
     evict();
-    policy_.review(room(), foresight_);
+    policy_.review(room());
     buy();
   }
   publish();
