@@ -82,7 +82,7 @@ TEST_F(ReplicatorTest, DoesWithoutAReplicaThatCannotBeHad) {
 }
 
 TEST_F(ReplicatorTest, GivesASlowServerOnlyAFewOfItsFetches) {
-  EXPECT_EQ(fetches_from_silent_servers(3, false, 200ms), 12);
+  EXPECT_EQ(fetches_from_silent_servers(2, false, 200ms), 8);
 }
 
 TEST_F(ReplicatorTest, FetchesLittleDuringAPreview) {
