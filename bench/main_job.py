@@ -78,14 +78,14 @@ class MainJob:
         file.write_text(json.dumps(shot))
         return file
 
-    def render(self, row, shot, *, size=None, artist="artist-0", image=None):
+    def render(self, row, shot, *, size=None, artist="artist-0", image=None, more=()):
         resolution, spp = size or (self.resolution, self.options.spp or self.spp)
         with tempfile.TemporaryDirectory(dir=self.options.images) as folder:
             stats = pathlib.Path(folder, "stats.json")
             started = time.time()
             self.ferry(
                 *("submit", self.scene, "--shot", shot),
-                *("--resolution", resolution, "--spp", spp, "--bounces", 8),
+                *("--resolution", resolution, "--spp", spp, "--bounces", 8, *more),
                 *("--stats", stats, "-o", image or pathlib.Path(folder, "frame.exr")),
                 artist=artist,
             )
@@ -129,6 +129,12 @@ class MainJob:
     def step_market(self):
         for _ in range(self.options.repeats):
             self.render(f"market, {self.options.spp or self.spp} samples", self.new_shot("market"))
+
+    def step_denoised(self):
+        size = (self.resolution, (self.options.spp or self.spp) // 4)
+        for _ in range(self.options.repeats):
+            shot = self.new_shot("waterfront")
+            self.render("a quarter of the samples, denoised", shot, size=size, more=["--denoise"])
 
     def step_drafts(self):
         for _ in range(self.options.repeats):

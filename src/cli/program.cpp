@@ -14,6 +14,7 @@
 #include "cli/commands/commands.h"
 #include "cli/help.h"
 #include "cli/ops/signals.h"
+#include "client/finishing/block_denoiser.h"
 
 namespace ferry {
 namespace {
@@ -56,6 +57,10 @@ void fill_closed_standard_streams() {
 }
 
 int run_command(int argc, char** argv) {
+  if (argc == 2 && argv[1] == kDenoiseBlockArgument) {
+    denoise_block_from_standard_input();
+    return 0;
+  }
   CLI::App program;
   define_program(program);
   try {

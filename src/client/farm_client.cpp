@@ -165,7 +165,8 @@ pb::ApiResponse FarmClient::exchange_while_alive(WebClient& connection, const st
   auto answer =
       std::async(std::launch::async, [&] { return exchange(connection, request, timeout); });
   const std::chrono::milliseconds probe_timeout =
-      request.has_watch() || request.has_pixels() ? kShortProbeTimeout : kProbeTimeout;
+      request.has_watch() || request.has_pixels() || request.has_denoise() ? kShortProbeTimeout
+                                                                           : kProbeTimeout;
   const bool any_can_answer = is_for_a_gateway(request) || request.has_coordinator();
   const Presence needed = any_can_answer ? Presence::kStandsBy : Presence::kLeads;
   while (answer.wait_for(kProbeInterval) != std::future_status::ready) {

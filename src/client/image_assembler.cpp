@@ -78,14 +78,19 @@ ImageAssembler::ImageAssembler(FarmClient& farm, const pb::JobInfo& job, const O
   FERRY_ASSERT(outputs.keeps_image || outputs.viewer == nullptr);
   if (shot_.aovs.cryptomatte && outputs.has_manifest) add_manifest(farm, job, image_);
   add_allowed_attribute(job.allowed(), image_);
+  if (outputs.is_denoised) image_.add_denoised_layer();
   if (outputs.keeps_image) image_.allocate();
   if (!outputs.final_exr.empty()) exr_.emplace(outputs.final_exr, image_, kTileSide);
 }
 
-std::optional<std::string> ImageAssembler::fetch(const pb::JobInfo& job, uint32_t least_samples) {
+void ImageAssembler::check_is_its_job(const pb::JobInfo& job) const {
   if (job.submitted_at() != job_.submitted_at() || job.bare_shot() != job_.bare_shot()) {
     throw Failure("job {} is now another job: the farm has been replaced", job_.job());
   }
+}
+
+std::optional<std::string> ImageAssembler::fetch(const pb::JobInfo& job, uint32_t least_samples) {
+  check_is_its_job(job);
   fetchable(job);
   const auto is_behind = [&](uint32_t tile) {
     const uint32_t recorded =
@@ -167,6 +172,10 @@ void ImageAssembler::check_darkness(uint32_t tile, ByteView data) {
   Image piece = image_.blank(tiles_.rect(tile));
   decompress_exr_tile(data, piece.window, piece);
   darkness_.add(piece);
+}
+
+bool ImageAssembler::are_final(std::span<const uint32_t> tiles) const {
+  return std::ranges::all_of(tiles, [&](uint32_t tile) { return samples_[tile] == shot_.samples; });
 }
 
 uint32_t ImageAssembler::least_samples() const { return std::ranges::min(samples_); }

@@ -18,6 +18,7 @@ class ImageAssembler {
     bool keeps_image = true;
     Viewer* viewer = nullptr;  // It is shown each tile, and needs the image to be kept.
     bool has_manifest = true;  // A Cryptomatte's, which takes a download of the scene's index.
+    bool is_denoised = false;  // Its tiles come from a FarmDenoiser, and not from `fetch`.
   };
 
   // `job` is the answer about that one job. The image starts black, with no samples.
@@ -29,6 +30,12 @@ class ImageAssembler {
   // Fetches unfinished tiles too, if a viewer is ready for them; but so seldom that this takes no
   // more than a tenth of the time.
   void refresh_viewer(const pb::JobInfo& job);
+  // For a tile that the caller has fetched. It is ignored unless it is intact, and among the sorted
+  // `asked`. Threads may bring different tiles at once.
+  void take(const pb::TilePixels& pixels, std::span<const uint32_t> asked);
+  bool are_final(std::span<const uint32_t> tiles) const;
+  // Throws Failure if that is another job.
+  void check_is_its_job(const pb::JobInfo& job) const;
   // Makes `final_exr` appear. Every tile must be final.
   void commit_exr() { exr_->commit(); }
 
@@ -42,7 +49,6 @@ class ImageAssembler {
   uint32_t most_samples() const;
 
  private:
-  void take(const pb::TilePixels& pixels, std::span<const uint32_t> asked);
   void check_darkness(uint32_t tile, ByteView data);
 
   FarmClient& farm_;

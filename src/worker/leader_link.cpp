@@ -1,5 +1,7 @@
 #include "worker/leader_link.h"
 
+#include "worker/denoise/denoise_service.h"
+
 namespace ferry {
 namespace {
 
@@ -131,6 +133,7 @@ void LeaderLink::beat() {
   self.set_address(context_.endpoint.transport().address());
   self.set_memory(options.memory);
   self.set_threads(options.threads);
+  self.set_denoisers(DenoiseService::denoisers(options));
   self.set_incarnation(incarnation_);
   heartbeat.set_kernel(options.kernel);
   heartbeat.set_goodbye(on_farewell_ != nullptr);

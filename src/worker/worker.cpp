@@ -1,6 +1,7 @@
 #include "worker/worker.h"
 
 #include "worker/bake/bake_service.h"
+#include "worker/denoise/denoise_service.h"
 #include "worker/jobs/known_jobs.h"
 #include "worker/leader_link.h"
 #include "worker/status/caller_watch.h"
@@ -63,6 +64,10 @@ class Worker::Parts {
         rays_(context_, stats_, loader_, memory_.pages(), router_, inbox_, home_, replicators_),
         page_server_(context_, memory_.pages()),
         bakes_(context_, disk, broker_),
+        denoising_(context_, broker_,
+                   [this](const pb::ReadTiles& read, const Endpoint::Respond& respond) {
+                     keeper_.serve(read, respond);
+                   }),
         scrubber_(context_),
         marks_(runtime, disk),
         records_(runtime, disk),
@@ -93,6 +98,7 @@ class Worker::Parts {
         return respond(replicators_.survey(request.survey_regions()));
       case pb::Request::kReadPages: return page_server_.serve(request.read_pages(), respond);
       case pb::Request::kReadTiles: return keeper_.serve(request.read_tiles(), respond);
+      case pb::Request::kDenoise: return denoising_.serve(request.denoise(), respond);
       case pb::Request::kSteal: return respond(scheduler_.serve(request.steal()));
       case pb::Request::kBake:
         bakes_.set_reserve(request.reserve());
@@ -302,6 +308,7 @@ class Worker::Parts {
   RayPlane rays_;
   PageServer page_server_;
   BakeService bakes_;
+  DenoiseService denoising_;
   Scrubber scrubber_;
   MarkKeeper marks_;
   RecordLog records_;

@@ -73,7 +73,8 @@ std::vector<Bytes> seeds() {
                   "GET /v1/jobs/1/proofs?tiles=0&layer=beauty&step=2\nGET /v1/jobs/1/bands/0\n"
                   "GET /v1/jobs/1/pixels?tiles=0,1\nGET /v1/jobs/1/watch?etag=1\n"
                   "GET /v1/scenes/specimen/regions\nGET /v1/leader\n"
-                  "POST /v1/jobs/1/cancel\n"
+                  R"(POST /v1/jobs/1/denoise {"worker": "w", "block": {"side": 1}})"
+                  "\nPOST /v1/jobs/1/cancel\n"
                   R"(POST /v1/bakes {"bake": "1", "geometry_bytes": "1", "new_bytes": "1"})")};
 }
 

@@ -108,6 +108,7 @@ void add_wait_command(CLI::App& program) {
   command.callback([options, delivery] {
     delivery->check_outputs();
     FarmClient farm = options->farm.connect(FarmOption::Waiting::kForEver);
+    delivery->check_denoiser(farm);
     delivery->await(farm, options->farm, options->job, std::nullopt);
   });
 }

@@ -35,6 +35,7 @@ pb::SubmitRequest OrderOptions::request(FrameNumber frame) const {
 
 uint32_t OrderOptions::place(FarmClient& farm, pb::SubmitRequest request,
                              std::span<const Bytes> images, FrameNumber frame) const {
+  delivery_.check_denoiser(farm);
   const OnInterruption note = say_if_interrupted(fmt::format(
       "The farm may have the job. Repeat this with --request-key {} to get it once only.",
       request_key_));

@@ -9,6 +9,8 @@
 #include "cli/ops/restart.h"
 #include "cli/options/node_options.h"
 #include "cli/options/options.h"
+#include "client/finishing/block_denoiser.h"
+#include "client/finishing/denoiser.h"
 #include "harbor/plan/harbor_plan.h"
 #include "net/tcp_transport.h"
 #include "protocol/memory_budget.h"
@@ -98,6 +100,7 @@ void run_worker(const WorkerCommand& command) {
       restart_this_process();
     });
   };
+  if (Denoiser::is_installed()) options.denoise = denoise_in_a_process;
   Worker worker(std::move(options), runtime, transport, disk);
   run_until_stopped(runtime,
                     fmt::format("at {}, with {} and {} thread(s); kernel {:016x}",

@@ -12,11 +12,7 @@
 namespace ferry {
 namespace {
 
-constexpr const char* kGroup = "Finishing, on this machine";
-
-Denoiser load_denoiser() {
-  return Denoiser(wheel_packages("denoiser") / "pyoidn/oidn/lib/libOpenImageDenoise.so.2");
-}
+constexpr const char* kGroup = "Finishing";
 
 std::string usual_ocio_config() {
   const char* const studios = std::getenv("OCIO");
@@ -57,18 +53,26 @@ void FinishingOptions::request_layers(Shot& shot) const {
 }
 
 void FinishingOptions::check(const std::string& path, std::optional<ColorSpace> space) const {
-  if (denoise_) load_denoiser();
+  if (denoise_) Denoiser::installed();
+  check_colors(path, space);
+}
+
+void FinishingOptions::check_colors(const std::string& path,
+                                    std::optional<ColorSpace> space) const {
   if (const std::optional<OcioTransform> transform = transform_for(path)) transform->check(space);
 }
 
+void FinishingOptions::warn_unless_guided(const Image& image) const {
+  if (!denoise_ || Denoiser::has_guides(image)) return;
+  print_note(
+      "warning: the job has no albedo and normal layers, so the denoiser will blur fine "
+      "detail. Give --denoise to `ferry submit` too.\n");
+}
+
 void FinishingOptions::write(Image& image, const std::string& path) const {
-  if (denoise_) {
-    if (!Denoiser::has_guides(image)) {
-      print_note(
-          "warning: the job has no albedo and normal layers, so the denoiser will blur fine "
-          "detail. Give --denoise to `ferry submit` too.\n");
-    }
-    load_denoiser().denoise(image);
+  if (denoise_ && !image.channels.contains(color_channels(kDenoisedLayer)[0])) {
+    warn_unless_guided(image);
+    Denoiser::installed().denoise(image);
   }
   const std::optional<OcioTransform> transform = transform_for(path);
   if (!transform) {

@@ -7,9 +7,8 @@
 
 namespace ferry {
 
-// What this machine does to an image between the render and the file: --denoise, and the options of
-// OpenColorIO. The farm knows nothing of them, and their results are outside the promise of equal
-// bits.
+// What is done to an image between the render and the file: --denoise, and the options of
+// OpenColorIO. Their results are outside the promise of equal bits.
 class FinishingOptions {
  public:
   // This must outlive the parse.
@@ -23,10 +22,14 @@ class FinishingOptions {
   void request_layers(Shot& shot) const;
   // Throws now what would otherwise be found only after the render.
   void check(const std::string& path, std::optional<ColorSpace> space = {}) const;
-  // If not, an EXR file can be written a tile at a time.
-  bool needs_whole_image() const { return denoise_ || !ocio_.space.empty(); }
+  // The same, but for the denoiser, which a farm's workers may have instead.
+  void check_colors(const std::string& path, std::optional<ColorSpace> space = {}) const;
+  bool denoises() const { return denoise_; }
+  bool converts() const { return !ocio_.space.empty(); }
+  void warn_unless_guided(const Image& image) const;
 
-  // Finishes the image in place, and writes it as `write_image` does.
+  // Finishes the image in place, and writes it as `write_image` does. It may have been denoised
+  // already.
   void write(Image& image, const std::string& path) const;
 
  private:

@@ -9,7 +9,8 @@
 #include "cli/options/options.h"
 #include "cli/output/job_json.h"
 #include "cli/output/progress_bar.h"
-#include "client/jobs.h"
+#include "client/finishing/denoiser.h"
+#include "client/finishing/farm_denoiser.h"
 #include "protocol/api/farm_report.h"
 #include "render/image/image_output.h"
 
@@ -85,7 +86,12 @@ void Delivery::add_to(CLI::App& command) {
 
 void Delivery::check_outputs(const FramesOption& frames) const {
   frames.check_outputs(output_, stats_);
-  if (!output_.empty()) finishing_.check(output_);
+  if (!output_.empty()) finishing_.check_colors(output_);
+}
+
+void Delivery::check_denoiser(FarmClient& farm) const {
+  if (denoises() && (Denoiser::is_installed() || !FarmDenoiser(farm).has_workers()))
+    Denoiser::installed();
 }
 
 Delivery Delivery::of(FrameNumber frame) const {
@@ -107,6 +113,57 @@ void Delivery::await(FarmClient& farm, const FarmOption& option, uint32_t number
   }
 }
 
+// Shows the job's progress until it is done. A viewer is shown its tiles in any case.
+void Delivery::follow(FarmClient& farm, const pb::JobInfo& job, bool wants_tiles,
+                      Arrival& arrival) const {
+  Viewer* viewer = display_.viewer();
+  const bool streams =
+      wants_tiles && is_exr_name(output_) && !finishing_.denoises() && !finishing_.converts();
+  arrival.streams_exr = streams;
+  std::optional<ImageAssembler>& assembler = arrival.assembler;
+  if (wants_tiles || viewer != nullptr) {
+    assembler.emplace(farm, job,
+                      ImageAssembler::Outputs{.final_exr = streams ? output_ : "",
+                                              .keeps_image = !streams || viewer != nullptr,
+                                              .viewer = viewer});
+  }
+  if (viewer != nullptr)
+    viewer->begin(output_.empty() ? fmt::format("job {}", job.job()) : output_, assembler->image());
+  JobProgress progress(job.job());
+  arrival.finished = await_job(farm, job, assembler ? &*assembler : nullptr,
+                               [&](const pb::JobInfo& news) { progress.show(news); });
+}
+
+// Workers fail to denoise if tiles have been lost. So before it gives up on them, a client that
+// cannot take their place fetches the plain image, which waits for those tiles, and asks them once
+// more.
+void Delivery::receive(FarmClient& farm, const pb::JobInfo& job, Arrival& arrival) const {
+  std::optional<FarmDenoiser> workers;
+  if (denoises()) workers.emplace(farm);
+  if (!workers || (!workers->has_workers() && Denoiser::is_installed()))
+    return follow(farm, job, !output_.empty(), arrival);
+
+  follow(farm, job, false, arrival);
+  const Clock::time_point done = arrival.finished.first_seen_done;
+  for (int tries = Denoiser::is_installed() ? 1 : 2; tries > 0; --tries) {
+    arrival.streams_exr = is_exr_name(output_) && !finishing_.converts();
+    arrival.assembler.emplace(
+        farm, job,
+        ImageAssembler::Outputs{.final_exr = arrival.streams_exr ? output_ : "",
+                                .keeps_image = !arrival.streams_exr,
+                                .is_denoised = true});
+    const std::optional<std::string> trouble = workers->fetch(job, *arrival.assembler);
+    if (!trouble) {
+      arrival.denoised_blocks = workers->blocks_denoised();
+      return finishing_.warn_unless_guided(arrival.assembler->image());
+    }
+    print_note("note: the workers could not denoise the image: {}.\n", *trouble);
+    follow(farm, look_up_job(farm, job.job()), true, arrival);
+    arrival.assembler->check_is_its_job(job);
+    arrival.finished.first_seen_done = done;
+  }
+}
+
 void Delivery::deliver(FarmClient& farm, const FarmOption& option, uint32_t number,
                        std::optional<Clock::time_point> submitted) const {
   const std::string to_fetch =
@@ -117,37 +174,23 @@ void Delivery::deliver(FarmClient& farm, const FarmOption& option, uint32_t numb
   if (!output_.empty()) farm.expect_bulk_data();
   pb::JobInfo job = look_up_job(farm, number);
   check_not_abandoned(job);
-  std::optional<ImageAssembler> assembler;
-  Viewer* viewer = display_.viewer();
-  const bool streams_exr = is_exr_name(output_) && !finishing_.needs_whole_image();
-  if (!output_.empty() || viewer != nullptr) {
-    assembler.emplace(farm, job,
-                      ImageAssembler::Outputs{.final_exr = streams_exr ? output_ : "",
-                                              .keeps_image = !streams_exr || viewer != nullptr,
-                                              .viewer = viewer});
-  }
-  if (viewer != nullptr)
-    viewer->begin(output_.empty() ? fmt::format("job {}", number) : output_, assembler->image());
-
-  FinishedJob finished;
-  {
-    JobProgress progress(number);
-    finished = await_job(farm, job, assembler ? &*assembler : nullptr,
-                         [&](const pb::JobInfo& news) { progress.show(news); });
-  }
-  job = std::move(finished.info);
-  if (streams_exr) {
+  Arrival arrival;
+  receive(farm, job, arrival);
+  job = std::move(arrival.finished.info);
+  std::optional<ImageAssembler>& assembler = arrival.assembler;
+  if (arrival.streams_exr) {
     assembler->commit_exr();
   } else if (!output_.empty()) {
     finishing_.write(assembler->image(), output_);
   }
-  const double fetch_seconds = seconds_since(finished.first_seen_done);
+  const double fetch_seconds = seconds_since(arrival.finished.first_seen_done);
   const double wall_seconds =
       submitted ? seconds_since(*submitted) : job.ended_at() - job.submitted_at() + fetch_seconds;
 
   if (!stats_.empty()) {
     nlohmann::ordered_json stats = {
         {"job", number}, {"wall_s", wall_seconds}, {"last_fetch_s", fetch_seconds}};
+    if (denoises()) stats["blocks_denoised_by_workers"] = arrival.denoised_blocks;
     stats.update(job_figures(with_latest_counters(farm, job), wall_seconds));
     write_file_atomically(stats_, bytes_of(stats.dump(2) + "\n"));
   }

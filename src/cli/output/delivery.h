@@ -4,6 +4,7 @@
 #include "cli/options/farm_option.h"
 #include "cli/options/finishing_options.h"
 #include "cli/options/frames_option.h"
+#include "client/jobs.h"
 
 namespace ferry {
 
@@ -16,6 +17,8 @@ class Delivery {
 
   // Throws now what would otherwise be found only after the render.
   void check_outputs(const FramesOption& frames = {}) const;
+  // Throws if the image is to be denoised, and neither this machine nor any worker can do that.
+  void check_denoiser(FarmClient& farm) const;
   const FinishingOptions& finishing() const { return finishing_; }
   // Returns a copy that has that frame's number in the names of its files.
   Delivery of(FrameNumber frame) const;
@@ -26,6 +29,17 @@ class Delivery {
              std::optional<FarmClient::Clock::time_point> submitted) const;
 
  private:
+  // A job's image, on its way to the file.
+  struct Arrival {
+    FinishedJob finished;
+    std::optional<ImageAssembler> assembler;
+    bool streams_exr = false;
+    uint32_t denoised_blocks = 0;  // By the workers.
+  };
+
+  bool denoises() const { return finishing_.denoises() && !output_.empty(); }
+  void follow(FarmClient& farm, const pb::JobInfo& job, bool wants_tiles, Arrival& arrival) const;
+  void receive(FarmClient& farm, const pb::JobInfo& job, Arrival& arrival) const;
   void deliver(FarmClient& farm, const FarmOption& option, uint32_t number,
                std::optional<FarmClient::Clock::time_point> submitted) const;
 

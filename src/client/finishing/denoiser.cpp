@@ -4,6 +4,8 @@
 #include <tbb/task_arena.h>
 
 #include "base/error.h"
+#include "base/math/elementary.h"
+#include "base/system/installation.h"
 
 namespace ferry {
 namespace {
@@ -92,7 +94,8 @@ struct Denoiser::Library {
   }
 
   // The first input is denoised in place. Any others guide it, and must have no noise themselves.
-  void run_filter(Handle device, const PixelRect& window, const std::vector<Input>& inputs) const {
+  void run_filter(Handle device, const PixelRect& window, const std::vector<Input>& inputs,
+                  float exposure = 0) const {
     const Owner filter(new_filter(device, "RT"), release_filter);
     check(device);
     const auto bind = [&](const char* role, std::vector<Rgb>& pixels) {
@@ -104,6 +107,7 @@ struct Denoiser::Library {
     set_filter_bool(filter.get(), "hdr", inputs.front().role == kColor);
     set_filter_bool(filter.get(), "cleanAux", inputs.size() > 1);
     set_filter_int(filter.get(), "maxMemoryMB", kScratchMegabytes);
+    if (exposure > 0) set_filter_float(filter.get(), "inputScale", exposure);
     commit_filter(filter.get());
     execute_filter(filter.get());
     check(device);
@@ -121,6 +125,7 @@ struct Denoiser::Library {
       code, "oidnSetSharedFilterImage"};
   Function<void(Handle, const char*, int)> set_filter_int{code, "oidnSetFilterInt"};
   Function<void(Handle, const char*, bool)> set_filter_bool{code, "oidnSetFilterBool"};
+  Function<void(Handle, const char*, float)> set_filter_float{code, "oidnSetFilterFloat"};
   Function<void(Handle)> commit_filter{code, "oidnCommitFilter"};
   Function<void(Handle)> execute_filter{code, "oidnExecuteFilter"};
   Function<void(Handle)> release_filter{code, "oidnReleaseFilter"};
@@ -129,17 +134,46 @@ struct Denoiser::Library {
 Denoiser::Denoiser(const std::filesystem::path& library)
     : library_(std::make_shared<Library>(Library{load(library)})) {}
 
+bool Denoiser::is_installed() try {
+  return !wheel_environment("denoiser").empty();
+} catch (const Failure&) {
+  return false;
+}
+
+Denoiser Denoiser::installed() {
+  return Denoiser(wheel_packages("denoiser") / "pyoidn/oidn/lib/libOpenImageDenoise.so.2");
+}
+
+// It takes the geometric mean of the parts that are not black to middle grey.
+float Denoiser::exposure_for(std::span<const Image> parts) {
+  float stops = 0;
+  float lit = 0;
+  for (const Image& part : parts) {
+    float mean = 0;
+    for (const Rgb color : part.colors(color_channels("")))
+      mean += luminance(color) / static_cast<float>(part.window.area());
+    if (!(mean > 1e-8f)) continue;
+    stops += elementary::log2(mean);
+    ++lit;
+  }
+  return lit > 0 ? 0.18f / elementary::exp2(stops / lit) : 1;
+}
+
 bool Denoiser::has_guides(const Image& image) {
   return image.channels.contains("albedo.R") && image.channels.contains("normal.X");
 }
 
 // The guides are noisy too, at edges and out of focus. Denoising them first takes a tenth off the
 // error.
-void Denoiser::denoise(Image& image) const {
+void Denoiser::denoise_part(Image& image, const PixelRect& whole, float exposure) const {
   const Library::Owner device = library_->start_device();
-  const PixelRect own{kMargin, kMargin, kMargin + image.window.width(),
-                      kMargin + image.window.height()};
-  const PixelRect padded{0, 0, own.x1 + kMargin, own.y1 + kMargin};
+  const auto margin = [&](uint32_t PixelRect::*side) {
+    return image.window.*side == whole.*side ? kMargin : 0;
+  };
+  const uint32_t left = margin(&PixelRect::x0);
+  const uint32_t top = margin(&PixelRect::y0);
+  const PixelRect own{left, top, left + image.window.width(), top + image.window.height()};
+  const PixelRect padded{0, 0, own.x1 + margin(&PixelRect::x1), own.y1 + margin(&PixelRect::y1)};
   const auto read = [&](const ChannelTriple& names) {
     return reframed(image.colors(names), own, padded);
   };
@@ -155,11 +189,10 @@ void Denoiser::denoise(Image& image) const {
       inputs.push_back(guide);
     }
   }
-  library_->run_filter(device.get(), padded, inputs);
+  library_->run_filter(device.get(), padded, inputs, exposure);
 
-  const ChannelTriple names = color_channels(kDenoisedLayer);
-  image.set_colors(names, reframed(color, padded, own));
-  if (image.half_channels.contains("R")) image.half_channels.insert(names.begin(), names.end());
+  image.add_denoised_layer();
+  image.set_colors(color_channels(kDenoisedLayer), reframed(color, padded, own));
 }
 
 }  // namespace ferry

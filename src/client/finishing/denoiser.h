@@ -12,18 +12,26 @@ namespace ferry {
 // own, and no other channel is changed.
 class Denoiser {
  public:
-  // `library` is libOpenImageDenoise, of version 2. Throws Failure if it cannot be loaded.
-  explicit Denoiser(const std::filesystem::path& library);
+  static bool is_installed();
+  // That of the wheel. Throws Failure, saying what to run, if it cannot be loaded.
+  static Denoiser installed();
 
   // Whether the image has the albedo and the normals, by which the denoiser tells detail from
   // noise.
   static bool has_guides(const Image& image);
 
   // Adds the layer `denoised`. It uses as many threads as the caller may. Throws Failure.
-  void denoise(Image& image) const;
+  void denoise(Image& image) const { denoise_part(image, image.window, 0); }
+  // The same, for an image that has only a part of the window `whole`. Its pixels are poor where it
+  // was cut. All parts must have one exposure; with zero, each has its own.
+  void denoise_part(Image& image, const PixelRect& whole, float exposure) const;
+  // What the library would choose, from some small parts of an image.
+  static float exposure_for(std::span<const Image> parts);
 
  private:
   struct Library;
+
+  explicit Denoiser(const std::filesystem::path& library);
 
   std::shared_ptr<const Library> library_;
 };

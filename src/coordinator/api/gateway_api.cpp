@@ -97,6 +97,13 @@ pb::Response GatewayApi::tile_locations(const pb::LocateTiles& request) const {
   locations.set_bare_shot(job.record().bare_shot());
   *locations.mutable_index() = job.scene().record().index();
   locations.set_allowed(job.scene().record().allowed());
+  if (!request.worker().empty()) {
+    for (const WorkerNumber worker : membership_.up()) {
+      const pb::WorkerRecord& record = membership_[worker].record;
+      if (record.name() == request.worker())
+        response.mutable_gateway()->add_sources(record.address());
+    }
+  }
   for (const uint32_t tile : request.tiles()) {
     if (tile >= recorded.size()) throw BadInput("the job has no tile {}", tile);
     if (recorded[tile] == 0) continue;

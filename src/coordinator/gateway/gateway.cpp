@@ -2,6 +2,7 @@
 
 #include "coordinator/api/access.h"
 #include "coordinator/gateway/bake_relay.h"
+#include "coordinator/gateway/denoise_relay.h"
 #include "coordinator/gateway/upload_relay.h"
 
 namespace ferry {
@@ -23,6 +24,7 @@ void Gateway::dispatch(pb::ApiRequest request, const Reply& reply) {
     case pb::ApiRequest::kDownload: return blobs_.send(request.download(), reply);
     case pb::ApiRequest::kTiles: return images_.send_states(request.tiles(), reply);
     case pb::ApiRequest::kPixels: return images_.send_pixels(request.pixels(), reply);
+    case pb::ApiRequest::kDenoise: return relay_denoise(context_, request.denoise(), reply);
     case pb::ApiRequest::kProofs: return images_.send_proofs(request.proofs(), reply);
     case pb::ApiRequest::kBand: return images_.send_band(request.band(), reply);
     default: throw BadInput("a gateway does not answer such a request");

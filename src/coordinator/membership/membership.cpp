@@ -125,6 +125,7 @@ void Membership::admit(Member& member, const pb::WorkerRecord& claimed) {
   record.set_address(claimed.address());
   record.set_memory(claimed.memory());
   record.set_threads(claimed.threads());
+  record.set_denoisers(claimed.denoisers());
   record.set_incarnation(claimed.incarnation());
   record.set_session(record.session() + 1);
   record.set_forgotten(false);
@@ -421,6 +422,7 @@ pb::WorkerInfo Membership::info(WorkerNumber worker) const {
   info.set_up(member.is_up());
   info.set_memory(member.record.memory());
   info.set_threads(member.record.threads());
+  info.set_denoisers(member.record.denoisers());
   info.set_free_bytes(context_.disks[worker].free);
   *info.mutable_disk_use() = member.disk_use;
   info.set_slow(is_relieved(worker));

@@ -48,6 +48,7 @@ constexpr Route kRoutes[] = {
      kOwnJob},
     {"GET", "/v1/jobs/{job}/tiles", Request::kTiles, 0, 0, kAnyToken, kGateway},
     {"GET", "/v1/jobs/{job}/pixels", Request::kPixels, 0, 0, kAnyToken, kGateway},
+    {"POST", "/v1/jobs/{job}/denoise", Request::kDenoise, 0, kSmallBody, kArtist, kGateway},
     {"GET", "/v1/jobs/{job}/proofs", Request::kProofs, 0, 0, kAnyToken, kGateway},
     {"GET", "/v1/jobs/{job}/bands/{band}", Request::kBand, 0, 0, kAnyToken, kGateway},
     {"GET", "/v1/jobs/{job}/explanation", Request::kExplain, 0, 0, kAnyToken},

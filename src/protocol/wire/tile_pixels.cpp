@@ -20,10 +20,14 @@ pb::TilePixels TilePixelsEncoder::encode(const TileStateName& name, const TileSu
   tile_.window = sums.rect();
   tile_.allocate();
   develop(layout_, sums, name.samples, tile_);
+  return tile_pixels(name, tile_);
+}
+
+pb::TilePixels tile_pixels(const TileStateName& name, const Image& tile) {
   pb::TilePixels pixels;
   pixels.set_tile(name.tile);
   pixels.set_samples(name.samples);
-  pixels.set_data(std::string(text_of(compress_exr_tile(tile_))));
+  pixels.set_data(std::string(text_of(compress_exr_tile(tile))));
   pixels.set_checksum(checksum_of(pixels, job_number(name.job)));
   return pixels;
 }

@@ -19,6 +19,8 @@ class TilePixelsEncoder {
   Image tile_;
 };
 
+// For a tile that has been developed already.
+pb::TilePixels tile_pixels(const TileStateName& name, const Image& tile);
 bool is_intact(const pb::TilePixels& pixels, uint32_t job);
 
 }  // namespace ferry

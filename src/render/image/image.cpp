@@ -49,6 +49,13 @@ void Image::set_colors(const ChannelTriple& names, std::span<const Rgb> colors) 
   }
 }
 
+void Image::add_denoised_layer() {
+  for (const std::string& name : color_channels(kDenoisedLayer)) {
+    channels.try_emplace(name);
+    if (half_channels.contains("R")) half_channels.insert(name);
+  }
+}
+
 bool Image::remove_layer(std::string_view layer) {
   const std::string prefix = std::string(layer) + '.';
   std::erase_if(half_channels, [&](const std::string& name) { return name.starts_with(prefix); });

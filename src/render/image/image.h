@@ -53,6 +53,8 @@ struct Image {
   std::vector<Rgb> colors(const ChannelTriple& names) const;
   void set_colors(const ChannelTriple& names, std::span<const Rgb> colors);
 
+  // Its channels are halves if the beauty's are. They have no room yet.
+  void add_denoised_layer();
   // Returns whether the image had that layer.
   bool remove_layer(std::string_view layer);
 

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <future>
 #include <memory>
 
 #include "bake/bake_task.h"
 #include "net/transport.h"
+#include "protocol/control.pb.h"
 
 namespace ferry {
 
@@ -28,6 +30,8 @@ struct WorkerOptions {
   // Called, with the reason, once the worker has another number or farm than it began with. Its
   // tickets, routes and duties all name the old ones, so it must be started again, as after a kill.
   std::function<void(const std::string&)> on_new_identity;
+  // Begins to denoise a block, off the worker's own threads. It is empty if the library is missing.
+  std::function<std::future<pb::Response>(pb::DenoiseInput)> denoise;
 };
 
 }  // namespace ferry

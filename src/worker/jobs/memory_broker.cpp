@@ -30,7 +30,7 @@ void MemoryBroker::set_job_demand(SceneMemory::Demand demand) {
 }
 
 bool MemoryBroker::reserve(uint64_t bytes) {
-  if (bytes > memory_.room_to_reserve()) return false;
+  if (!can_reserve(bytes)) return false;
   reserved_ += bytes;
   divide();
   make_room();

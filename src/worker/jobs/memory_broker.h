@@ -16,6 +16,7 @@ class MemoryBroker {
   // Takes memory from the regions, replicas and pages. Returns false if the jobs' frames leave too
   // little.
   bool reserve(uint64_t bytes);
+  bool can_reserve(uint64_t bytes) const { return bytes <= memory_.room_to_reserve(); }
   // Frees the memory of all scenes and pages, and reserves as much as can be. Returns how much that
   // is. No job may be being traced.
   uint64_t reserve_all();

@@ -91,10 +91,11 @@ TEST_F(AccessTest, EachRoleReachesItsRoutesAndNoOthers) {
   }
   EXPECT_THAT(open_routes(tokens.issue(caller("eve", pb::Caller::VIEWER))),
               UnorderedElementsAreArray(expected));
-  expected.insert(expected.end(),
-                  {"POST /v1/blobs", "POST /v1/blobs/download", "POST /v1/bakes",
-                   "POST /v1/bakes/work", "POST /v1/scenes", "POST /v1/jobs", "POST /v1/jobs/{job}",
-                   "POST /v1/jobs/{job}/cancel", "POST /v1/scenes/{scene}/remove"});
+  expected.insert(
+      expected.end(),
+      {"POST /v1/blobs", "POST /v1/blobs/download", "POST /v1/bakes", "POST /v1/bakes/work",
+       "POST /v1/scenes", "POST /v1/jobs", "POST /v1/jobs/{job}", "POST /v1/jobs/{job}/cancel",
+       "POST /v1/jobs/{job}/denoise", "POST /v1/scenes/{scene}/remove"});
   EXPECT_THAT(open_routes(tokens.issue(caller("ann", pb::Caller::ARTIST))),
               UnorderedElementsAreArray(expected));
   EXPECT_EQ(open_routes(tokens.issue(caller("otto", pb::Caller::OPERATOR))).size(),

@@ -1,0 +1,37 @@
+# Denoising on the farm
+
+**Decision.** When a job is done, its client deals blocks of the image to the workers, which denoise them with 64 pixels of overlap, each in a process of its own.
+**Date:** 2027-01-08. **Status:** in use. It has run on one machine only.
+
+**The problem.** At 4K, 64 denoised samples beat 256 plain ones, but the three filters take 11 µs a pixel on an Intel Emerald Rapids core, and more on a busy one. That is 90 core-seconds or more on one client.
+
+## The overlap
+
+The library's own tiles overlap by 112 pixels, and its two stages in a row would need twice that to equal a whole image. Four hundred workers have blocks of 160, so the overlap is most of the cost.
+These are the steps across two seams that the whole image does not have, in 255ths of the displayed value, at 700 x 400 x 8. Neighbouring pixels differ by 5 on average.
+
+| Overlap | `waterfront`: mean, worst | `street`: mean, worst | Work, with blocks of 160 |
+|---|---|---|---|
+| 32 | 0.17, 1.8 | 0.36, 7.6 | 2.0 |
+| 32, and 16 more mirrored | 0.17, 2.2 | 0.33, 14.0 | 2.6 |
+| 48 | 0.09, 0.9 | 0.18, 5.5 | 2.6 |
+| **64** | **0.05, 0.7** | **0.04, 0.8** | **3.2** |
+| 64, with the guides filtered to 32 | 0.11, 1.3 | 0.12, 4.1 | 2.4 |
+| 64, with the guides filtered to 48 | 0.07, 0.8 | 0.06, 0.9 | 2.8 |
+
+A script made the table, with the library alone. The first guess was 32, which would have shown in the street. The last row saves a seventh, and was not worth a second window. The library also
+chooses an exposure from the image that it is given, so the client works one out from 64 tiles for all the blocks.
+
+## Who decides
+
+The leader could have scheduled the blocks, and the keepers saved the layer. That needs new records and states, for a result that takes a second to make again. With the client in charge a lost worker,
+gateway or leader is one more request, and `ferry wait --denoise` works on any finished job. The price is that a second client denoises again, and that artists' shares do not count this work.
+
+A block's answer is whole tiles of the file, with every channel. The client would otherwise inflate and deflate 460 MB.
+
+A process for each block costs its start. In the worker's own process the library's 50 MB of weights would stay resident, and an image that crashed it would go round the farm.
+
+## Roofline
+
+At `wide`, 336 blocks of 288 x 288 pixels with their overlap run at once, for 0.9 s at the speed above. Sixteen samples take about 3 s, and some 370 MB of tiles must then reach the client, which is 0.3 s at
+10 Gbit/s. So the floor is about 4.2 s, and 5.1 s on cores that denoise half as fast. These are estimates.

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <future>
+
+#include "protocol/control.pb.h"
+
+// A worker denoises each block in a process of its own. So all the library's memory comes back, and
+// nothing that it does can crash the worker or change how its threads round.
+namespace ferry {
+
+// `ferry` with this as its one argument is that process.
+inline constexpr std::string_view kDenoiseBlockArgument = "--denoise-block";
+
+// The response has the block's tiles with the layer `denoised`, or an error.
+std::future<pb::Response> denoise_in_a_process(pb::DenoiseInput input);
+// What that process does. Its standard input and output are files.
+void denoise_block_from_standard_input();
+
+}  // namespace ferry
