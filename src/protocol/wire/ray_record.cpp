@@ -75,6 +75,7 @@ struct PathRecord {
     part.if_set(path.collisions);
     part.if_set(path.walks);
     part.when(path.retrace.label.has_small_credit);
+    part.when(path.leaves_fibre);
   }
 
   Progress search;
@@ -99,6 +100,7 @@ struct ShadowRecord {
     part.if_set(shadow.step.lift, shadow.step.length);
     part.if_set(shadow.label.blockers);
     part.when(shadow.label.has_small_credit);
+    part.when(shadow.leaves_fibre);
   }
 
   Progress search;

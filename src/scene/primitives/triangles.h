@@ -1,5 +1,6 @@
 #pragma once
 
+#include "scene/primitives/leaf_ray.h"
 #include "scene/primitives/packed_triangle.h"
 #include "scene/primitives/triangle_packing.h"
 
@@ -41,11 +42,13 @@ class Triangles {
   }
 
   // For cut-outs. Of neighbours that a ray hits in one point, only one owns it.
-  static Vec2f uv(const Region&, const Record& triangle, const Ray& ray, uint8_t uv_set) {
+  static Vec2f uv(const Region&, const Record& triangle, const Ray& ray, uint8_t uv_set,
+                  const RayTraits&) {
     return interpolate(triangle.packed.uvs(uv_set),
                        to_float(barycentric_weights(ray, triangle.packed.corners())));
   }
-  static bool owns(const Region&, const Record& triangle, const TriangleRay& ray) {
+  static bool owns(const Region&, const Record& triangle, const TriangleRay& ray,
+                   const RayTraits&) {
     return owns_ray(ray, triangle.packed.corners());
   }
   // For ties: a hash of all that it has at its corners.
