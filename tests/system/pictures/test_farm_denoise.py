@@ -6,6 +6,7 @@ import pathlib
 import signal
 
 import numpy
+
 from farm import FarmTest
 from harness import read_exr
 from local_farm import wait_until
