@@ -114,7 +114,7 @@ the commits that it cites.
 | [linking](linking.md) | How are lights linked to objects, and objects hidden, with no bake? | By one filter in the hit test, and a light tree for each list of objects. | Under 1% more instructions in a shot that links nothing |
 | [textures](textures.md) | How are textures stored and filtered? | In pages of 32 x 32 texels, at a level that the ray chooses. | One sample a pixel reads 2 to 13% of the harbor's textures |
 | [fireflies](fireflies.md) † | How are fireflies removed? | By a clamp, and by regularization. | The waterfront loses 4.4% of its light |
-| [denoising-on-the-farm](denoising-on-the-farm.md) | Who denoises a farm's image? | The workers, in blocks that the client deals. | Seams under one level of 255, with 64 pixels of overlap |
+| [denoising-on-the-farm](denoising-on-the-farm.md) | Who denoises a farm's image? | The workers, in blocks that the client deals. | Seams under one level of 255, with 80 pixels of overlap |
 | [thin-glass](thin-glass.md) | How does light pass a pane, in any order of regions? | A shadow ray notes the pane, and is then retraced in order. | n + 1 more rays through n panes, and no noise |
 | [fog](fog.md) | How are fog, absorption and camera motion rendered with no bake? | Fog is a closed form, and every ray lights one point in it. | Within 0.4% of Mitsuba 3's mean |
 | [shadow-terminator](shadow-terminator.md) | How is a coarse mesh's shadow edge smoothed? | Only a shadow ray that the flat triangle would refuse is lifted. | 0.4% more instructions |

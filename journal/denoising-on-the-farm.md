@@ -1,6 +1,6 @@
 # Denoising on the farm
 
-**Decision.** When a job is done, its client deals blocks of the image to the workers, which denoise them with 64 pixels of overlap, each in a process of its own.
+**Decision.** When a job is done, its client deals blocks of the image to the workers, which denoise them with 80 pixels of overlap, each in a process of its own.
 **Date:** 2027-01-08. **Status:** in use. It has run on one machine only.
 
 **The problem.** At 4K, 64 denoised samples beat 256 plain ones, but the three filters take 11 µs a pixel on an Intel Emerald Rapids core, and more on a busy one. That is 90 core-seconds or more on one client.
@@ -15,11 +15,12 @@ These are the steps across two seams that the whole image does not have, in 255t
 | 32 | 0.17, 1.8 | 0.36, 7.6 | 2.0 |
 | 32, and 16 more mirrored | 0.17, 2.2 | 0.33, 14.0 | 2.6 |
 | 48 | 0.09, 0.9 | 0.18, 5.5 | 2.6 |
-| **64** | **0.05, 0.7** | **0.04, 0.8** | **3.2** |
+| 64 | 0.05, 0.7 | 0.04, 0.8 | 3.2 |
 | 64, with the guides filtered to 32 | 0.11, 1.3 | 0.12, 4.1 | 2.4 |
 | 64, with the guides filtered to 48 | 0.07, 0.8 | 0.06, 0.9 | 2.8 |
 
-A script made the table, with the library alone. The first guess was 32, which would have shown in the street. The last row saves a seventh, and was not worth a second window. The library also
+A script made the table, with the library alone. The first guess was 32, which would have shown in the street. The second was 64, but at two samples a pixel its worst step was 2.2. **With 80, and the guides
+filtered to 64, that is 0.5,** for 3.5 times the work. The library also
 chooses an exposure from the image that it is given, so the client works one out from 64 tiles for all the blocks.
 
 ## Who decides
@@ -33,5 +34,5 @@ A process for each block costs its start. In the worker's own process the librar
 
 ## Roofline
 
-At `wide`, 336 blocks of 288 x 288 pixels with their overlap run at once, for 0.9 s at the speed above. Sixteen samples take about 3 s, and some 370 MB of tiles must then reach the client, which is 0.3 s at
-10 Gbit/s. So the floor is about 4.2 s, and 5.1 s on cores that denoise half as fast. These are estimates.
+At `wide`, 336 blocks of 320 x 320 pixels with their overlap run at once, for 1 s at the speed above. Sixteen samples take about 3 s, and some 370 MB of tiles must then reach the client, which is 0.3 s at
+10 Gbit/s. So the floor is about 4.3 s, and 5.3 s on cores that denoise half as fast. These are estimates. A farm with fewer than three times the client's cores is slower than the client alone.

@@ -7,7 +7,7 @@ namespace ferry {
 namespace {
 
 constexpr uint64_t kMostBlockBytes = 4 * kMegabyte;
-constexpr uint32_t kOverlap = 2 * kTileSide;
+constexpr uint32_t kOverlap = 80;
 
 uint32_t checked_side(const Shot& shot, uint32_t side) {
   const uint32_t most = DenoiseBlocks::most_side(shot);
@@ -42,9 +42,11 @@ PixelRect DenoiseBlocks::surroundings(uint32_t block) const {
 std::vector<uint32_t> DenoiseBlocks::tiles_in(const PixelRect& rect) const {
   const uint32_t columns = film_tiles(window_).columns();
   std::vector<uint32_t> tiles;
-  for (uint32_t y = rect.y0; y < rect.y1; y += kTileSide) {
-    for (uint32_t x = rect.x0; x < rect.x1; x += kTileSide)
-      tiles.push_back((y - window_.y0) / kTileSide * columns + (x - window_.x0) / kTileSide);
+  for (uint32_t row = (rect.y0 - window_.y0) / kTileSide; window_.y0 + row * kTileSide < rect.y1;
+       ++row) {
+    for (uint32_t column = (rect.x0 - window_.x0) / kTileSide;
+         window_.x0 + column * kTileSide < rect.x1; ++column)
+      tiles.push_back(row * columns + column);
   }
   return tiles;
 }

@@ -6,13 +6,13 @@
 
 namespace ferry {
 
-// How an image is divided for denoising on a farm. A block is denoised together with two more tiles
-// all round, which are then dropped. See journal/denoising-on-the-farm.md.
+// How an image is divided for denoising on a farm. A block is denoised together with its
+// surroundings, which are then dropped. See journal/denoising-on-the-farm.md.
 class DenoiseBlocks {
  public:
   static constexpr uint32_t kMostSide = 7;
   // What one denoiser takes at the peak of the largest block, with its libraries.
-  static constexpr uint64_t kDenoiserBytes = 192 * kMegabyte;
+  static constexpr uint64_t kDenoiserBytes = 208 * kMegabyte;
   // A worker holds an order for no longer than this, and then says that the block is not ready.
   static constexpr std::chrono::seconds kLongestPoll{1};
 
@@ -25,7 +25,7 @@ class DenoiseBlocks {
   uint32_t count() const { return blocks_.count(); }
   PixelRect rect(uint32_t block) const;
   PixelRect surroundings(uint32_t block) const;
-  // The film's tiles that make up one of those rectangles, in order.
+  // The film's tiles that cover one of those rectangles, in order.
   std::vector<uint32_t> tiles_in(const PixelRect& rect) const;
 
  private:

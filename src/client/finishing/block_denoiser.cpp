@@ -25,13 +25,18 @@ pb::Response denoise_block(const pb::DenoiseInput& input) {
   const Shot shot = parse_recorded_shot(input.bare_shot(), "the shot of a block");
   const DenoiseBlocks blocks(shot, input.block().side());
   const TileGrid tiles = film_tiles(shot.window());
-  Image image = image_header(shot, {}).blank(blocks.surroundings(input.block().number()));
-  std::vector<uint32_t> missing = blocks.tiles_in(image.window);
+  const PixelRect surroundings = blocks.surroundings(input.block().number());
+  std::vector<uint32_t> missing = blocks.tiles_in(surroundings);
+  const PixelRect first = tiles.rect(missing.front());
+  const PixelRect last = tiles.rect(missing.back());
+  Image image = image_header(shot, {}).blank({first.x0, first.y0, last.x1, last.y1});
   for (const pb::TilePixels& pixels : input.pixels()) {
     if (std::erase(missing, pixels.tile()) > 0)
       decompress_exr_tile(bytes_of(pixels.data()), tiles.rect(pixels.tile()), image);
   }
   if (!missing.empty()) throw BadInput("the block lacks tile {}", missing.front());
+  image = cropped(image, surroundings);
+  give_back_free_memory();
   Denoiser::installed().denoise_part(image, shot.window(), input.block().exposure());
 
   pb::Response response;

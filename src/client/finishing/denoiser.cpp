@@ -94,13 +94,14 @@ struct Denoiser::Library {
   }
 
   // The first input is denoised in place. Any others guide it, and must have no noise themselves.
-  void run_filter(Handle device, const PixelRect& window, const std::vector<Input>& inputs,
-                  float exposure = 0) const {
+  // Each has rows of `width` pixels, of which only `window` counts.
+  void run_filter(Handle device, uint32_t width, const PixelRect& window,
+                  const std::vector<Input>& inputs, float exposure = 0) const {
     const Owner filter(new_filter(device, "RT"), release_filter);
     check(device);
     const auto bind = [&](const char* role, std::vector<Rgb>& pixels) {
-      set_image(filter.get(), role, pixels.data(), kThreeFloats, window.width(), window.height(), 0,
-                sizeof(Rgb), 0);
+      set_image(filter.get(), role, &pixels[size_t{window.y0} * width + window.x0], kThreeFloats,
+                window.width(), window.height(), 0, sizeof(Rgb), width * sizeof(Rgb));
     };
     for (const Input& input : inputs) bind(input.role, *input.pixels);
     bind("output", *inputs.front().pixels);
@@ -174,6 +175,10 @@ void Denoiser::denoise_part(Image& image, const PixelRect& whole, float exposure
   const uint32_t top = margin(&PixelRect::y0);
   const PixelRect own{left, top, left + image.window.width(), top + image.window.height()};
   const PixelRect padded{0, 0, own.x1 + margin(&PixelRect::x1), own.y1 + margin(&PixelRect::y1)};
+  // The last pixels before a cut matter so little that their guides may stay noisy.
+  const PixelRect guided{kMargin - left, kMargin - top,
+                         padded.x1 + margin(&PixelRect::x1) - kMargin,
+                         padded.y1 + margin(&PixelRect::y1) - kMargin};
   const auto read = [&](const ChannelTriple& names) {
     return reframed(image.colors(names), own, padded);
   };
@@ -185,11 +190,11 @@ void Denoiser::denoise_part(Image& image, const PixelRect& whole, float exposure
     albedo = read(color_channels("albedo"));
     normal = read({"normal.X", "normal.Y", "normal.Z"});
     for (const Input& guide : {Input{"albedo", &albedo}, Input{"normal", &normal}}) {
-      library_->run_filter(device.get(), padded, {guide});
+      library_->run_filter(device.get(), padded.width(), guided, {guide});
       inputs.push_back(guide);
     }
   }
-  library_->run_filter(device.get(), padded, inputs, exposure);
+  library_->run_filter(device.get(), padded.width(), padded, inputs, exposure);
 
   image.add_denoised_layer();
   image.set_colors(color_channels(kDenoisedLayer), reframed(color, padded, own));
