@@ -198,6 +198,7 @@ void Denoiser::denoise_part(Image& image, const PixelRect& whole, float exposure
 
   image.add_denoised_layer();
   image.set_colors(color_channels(kDenoisedLayer), reframed(color, padded, own));
+  image.round_halves(image.window);
 }
 
 }  // namespace ferry
