@@ -366,6 +366,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Small workers refused a scene whose cut-outs kept every texel](large-masks-refused.md)
 - [A large order on one simulated worker of 1.2 MB can miss the simulator's bound on time](large-orders-miss-the-time-bound.md)
 - [Links kept packets of 2 KB and small windows](links-keep-small-packets.md)
+- [A push was refused room that its packed regions did not need](packed-scenes-refused-early.md)
 - [One congested machine set the pace of the whole farm](one-congested-machine-paces-the-farm.md)
 - [`ferry live` never got its picture after five minutes asleep or cut off](live-gives-up-after-sleep.md)
 - [`ferry live` left its job running if it ended during an election](live-leaves-its-job.md)

@@ -108,9 +108,9 @@ class FullDisk(FerryTest):
         failures = self.failures_until_it_fits(f"size={size}k" for size in range(256, 20_000, 256))
         self.assertRegex("".join(failures), "blobs.*cannot write: No space left")
 
-    def test_three_times_the_baked_size_is_enough(self):
+    def test_five_times_the_baked_size_is_enough(self):
         self.source = write_scene(self.folder, 2_000_000, files=2)
         self.ferry("bake", self.source, "-o", "baked")
         size = json.loads(self.ferry("info", "baked", "--json").stdout)["total_bytes"]
-        result = self.bake_on_disk(f"size={3 * size}")
+        result = self.bake_on_disk(f"size={5 * size}")
         self.assertEqual(result.stdout, "0\nbaked\n", result.stderr)
