@@ -208,7 +208,7 @@ class Harbor(SameBitsTest):
 class TightMemory(SameBitsTest):
     def test_a_scene_several_times_the_memory(self):
         random = numpy.random.default_rng(1)
-        hills = grid(350, lambda u, v: (u, 0.01 * numpy.sin(90 * u) * numpy.sin(70 * v), v))
+        hills = grid(430, lambda u, v: (u, 0.01 * numpy.sin(90 * u) * numpy.sin(70 * v), v))
         scene = Gltf()
         for x, z in numpy.ndindex(4, 4):
             material = lambert(1)
