@@ -153,35 +153,21 @@ void FarmBake::look_for_receipts() {
   }
 }
 
-<<<<<<< HEAD
-// It counts no more than is sure to be needed. Cells may pack to a quarter of their weight. An
-// unread image may be on the farm already, unless nothing else of the scene is.
-=======
 // It counts no more than is sure to be needed. Cells may pack to a third of their weight, and
 // generated ones to half. An unread image may be on the farm already, unless nothing else of the
 // scene is.
->>>>>>> main
 void FarmBake::check_room_for(std::span<const size_t> wanted) {
-  constexpr uint64_t kGeneratedTriangleBytes = 23;
   pb::FindBakedRequest scene;
   for (const BakeTask& task : plan_->tasks()) {
     if (task.kind == BakeTask::Kind::kGenerated)
       scene.set_geometry_bytes(scene.geometry_bytes() +
-<<<<<<< HEAD
-                               task.items.primitives() * kGeneratedTriangleBytes);
-=======
                                task.items.primitives() * kTypicalTriangleBytes / 2);
->>>>>>> main
   }
   for (const size_t index : wanted) {
     const BakeTask& task = plan_->tasks()[index];
     if (task.is_unread() && !made_.empty()) continue;
     const bool is_exact = task.is_image() || task.kind == BakeTask::Kind::kGenerated;
-<<<<<<< HEAD
-    scene.set_new_bytes(scene.new_bytes() + task.weight() / (is_exact ? 1 : 4));
-=======
     scene.set_new_bytes(scene.new_bytes() + task.weight() / (is_exact ? 1 : 3));
->>>>>>> main
   }
   if (scene.new_bytes() > 0) find_baked(std::move(scene));
 }
