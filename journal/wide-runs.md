@@ -27,3 +27,12 @@ Each turn was a new farm, in the order of the columns. The hosts were busy: 50a9
 3. **Yes.** Sixteen crops took 15.8 s and read 2.8 GB. Four crops of each frame of the second turn were exact too.
 
 Generating waits for the slowest disk. Most machines had written their share after 12 s, and then waited a minute for two that wrote 60 MB/s.
+
+## With one tree, packed regions, kept hits and eager replicas
+
+**The questions,** written before the machines were started.
+
+1. Is `market` now steady, and are all four of the rows above within 1.35 times 50a9a74, in three turns each?
+2. Do 400 workers that all want one hall get it soon enough, over a real network, for `market` to take 30 s and then 24?
+3. Does a new view take 10 s, new lights 6, a cold frame 14, and a quarter of the samples with denoising 5? Those are for machines on which 50a9a74 takes 12 s.
+4. Does the loss of the hottest machine, or the leader's, cost 3 s at most?
