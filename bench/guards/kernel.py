@@ -51,6 +51,6 @@ def textures(build: pathlib.Path, folder: pathlib.Path) -> Counts:
 TRIALS = {
     "kernel_textures": textures,
     "kernel_market": frame("--shot", "market"),
-    # A worker that is short of memory has no merged tree, and a forwarded ray never uses one.
+    # Rays reach cold regions by the map, and so does a forwarded ray that goes on.
     "kernel_unmerged": frame("--shot", "waterfront", "--no-merged-tree"),
 }

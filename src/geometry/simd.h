@@ -55,7 +55,7 @@ inline void prefetch(const void* address) {
 // Prefetches every cache line of these bytes, however they are aligned.
 template <size_t kBytes>
 void prefetch_all(const void* first) {
-#pragma GCC unroll 4
+#pragma GCC unroll 16
   for (size_t offset = 0; offset < kBytes; offset += 64) {
     prefetch(static_cast<const char*>(first) + offset);
   }

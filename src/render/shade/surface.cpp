@@ -158,19 +158,25 @@ void prefetch_surfaces(std::span<const HitPrimitive> hits) {
     Primitives::with(hit.kind,
                      [&]<typename Kind>() { Kind::fetch_surface(*hit.region, hit.as<Kind>()); });
   }
-  for (const HitPrimitive& hit : hits) prefetch(&hit.surface());
-  const auto material_of = [](const HitPrimitive& hit) -> const RegionMaterial& {
-    return hit.region->materials[hit.surface().material];
+  // A packed triangle's surface takes some decoding, so it is found only once.
+  FERRY_ASSERT(hits.size() <= kMostPrefetched);
+  std::array<const RegionSurface*, kMostPrefetched> surfaces;
+  for (size_t i = 0; i < hits.size(); ++i) {
+    surfaces[i] = &hits[i].surface();
+    prefetch(surfaces[i]);
+  }
+  const auto material_of = [&](size_t i) -> const RegionMaterial& {
+    return hits[i].region->materials[surfaces[i]->material];
   };
-  for (const HitPrimitive& hit : hits) {
-    const RegionMaterial& material = material_of(hit);
+  for (size_t i = 0; i < hits.size(); ++i) {
+    const RegionMaterial& material = material_of(i);
     prefetch(&material);
     prefetch(&material.parameters.transmission_weight);
     prefetch(&material.parameters.emits_both_sides);
   }
-  for (const HitPrimitive& hit : hits) {
-    const RegionMaterial& material = material_of(hit);
-    const TextureBinding* first = hit.region->bindings.data() + material.first_binding;
+  for (size_t i = 0; i < hits.size(); ++i) {
+    const RegionMaterial& material = material_of(i);
+    const TextureBinding* first = hits[i].region->bindings.data() + material.first_binding;
     prefetch(first);
     prefetch(first + material.binding_count / 2);
     prefetch(first + material.binding_count);

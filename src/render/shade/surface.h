@@ -43,6 +43,8 @@ struct HitPrimitive {
   RayTraits traits;  // Of the ray that hit it.
 };
 
+inline constexpr size_t kMostPrefetched = 64;
+
 // Prefetches everything that Surfaces will read of these.
 void prefetch_surfaces(std::span<const HitPrimitive> hits);
 

@@ -75,7 +75,7 @@ class PackedTriangle {
       fetch_corner(lane, 2);
     }
   }
-  void fetch_attributes() const { prefetch_all<257>(columns()); }
+  void fetch_attributes() const { prefetch_all<513>(columns()); }
 
   // The corners of a leaf's triangles. Spare lanes repeat the last.
   [[gnu::always_inline]] std::array<Point8, 3> lanes(uint32_t count) const;

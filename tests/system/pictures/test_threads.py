@@ -11,7 +11,7 @@ from local_farm import wait_until
 
 FRAME = ("--resolution", "96x64", "--spp", 5, *ALL_AOVS)
 HARBOR = ("harbor", "--size", "10MB", "--region-size", "64KB")
-# It has rays enough to pay for several merged trees.
+# It has rays enough to pay for several tops.
 LONG_FRAME = ("--resolution", "96x64", "--spp", 24, *ALL_AOVS)
 
 
