@@ -95,8 +95,9 @@ the commits that it cites.
 | [motion-blur](motion-blur.md) | How is what moves hit exactly, and quickly? | Evenly spaced keys, one blend, and boxes that move | - |
 | [wide-scenes](wide-scenes.md) | How do two places that are very far apart both keep their detail? | Meshes and lights are kept about anchors, and rays start between floats. | No wrong pixel at 4,000,000,000, against 7% to 23% at 4,000,000 before |
 | [regions-and-map](regions-and-map.md) † | How finely does the map describe a region? | With 16 tight boxes. | 2.5 MB for 6,400 regions |
-| [instances](instances.md) | How is an instanced scene divided? | Prototypes are cut into regions, and a ray carries up to four instances. | 20 GB of prototypes and 20 M instances on 64 workers of 1 GB |
-| [merged-tree](merged-tree.md) | Must a ray that stays at home pay for the map? | No: hot regions are copied into one tree in spare memory. | 1.45 to 2.14 times as fast in one process, and 1.16 on a short draft |
+| [instances](instances.md) † | How is an instanced scene divided? | Prototypes are cut into regions, and a ray carries up to four instances. | 20 GB of prototypes and 20 M instances on 64 workers of 1 GB |
+| [one-tree](one-tree.md) | Can one caster serve every ray, with no copy of the regions? | Yes: a small top over the regions where they lie. An absent region is a leaf. | No spare memory is needed; warm frames in one large process take 0.9 to 1.2 times as long |
+| [merged-tree](merged-tree.md) † | Must a ray that stays at home pay for the map? | No: hot regions are copied into one tree in spare memory. | 1.45 to 2.14 times as fast in one process, and 1.16 on a short draft |
 | [many-rays-at-once](many-rays-at-once.md) † | How are waits for memory hidden? | 64 rays are in flight, and each step is prefetched. | 1.07 to 1.58 times as fast |
 | [huge-pages](huge-pages.md) | Can regions use huge pages under a cap? | Yes, until the cache first evicts. | 1.05 times as fast on the kitchen |
 | [kernel-speed](kernel-speed.md) | What else makes the kernel faster? | Removing stalls on narrow stores. Most other ideas lost. | 1.07 to 1.10 times as fast |

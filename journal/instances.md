@@ -5,6 +5,8 @@ regions of its own, its parts, which are placed, cached and replicated like any 
 instances with it, and goes from one part's holder to the next. No node needs all the prototypes or all the instances.
 **Date:** 2027-01-05. **Status:** in use.
 
+**Since this was written,** the instances that a ray carries have become errands, which may come from several regions ([one-tree.md](one-tree.md)).
+
 ## The problem
 
 A prototype was either whole, and then resident wherever any of its instances was, or cut, and then all its instances were in the map

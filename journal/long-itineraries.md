@@ -1,9 +1,9 @@
 # Long itineraries
 
 **Decision.** A ray's cursor says how far it has got, so after a hop the receiver skips the part of the map before that.
-**Date:** 2027-01-04. **Status:** in use, with the changes below.
+**Date:** 2027-01-04. **Status:** replaced.
 
-**Since this was written,** the map no longer holds instances ([instances.md](instances.md)). Skipping is still used, in the world's tree and in each prototype's.
+**Since this was written,** the map no longer holds instances ([instances.md](instances.md)). Itineraries, skipping and hulls have all gone ([one-tree.md](one-tree.md)).
 
 **Problem.** `bench/awkward.py`'s `instances` cost a farm 3.4 times the CPU time of one process. The map took
 52% of it, six times as long as in one process. A ray there visits 7 sites on average, but one that grazes

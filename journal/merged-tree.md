@@ -2,7 +2,9 @@
 
 **Decision.** Each worker, and `ferry render`, copies the regions that its rays keep visiting into one tree in spare memory.
 The tree has two levels: an expansion of each region, made once, and a small top that is built again when the set changes.
-Regions are chosen by rent or buy. No blob and no pixel changes. **Date:** 2027-01-05. **Status:** in use.
+Regions are chosen by rent or buy. No blob and no pixel changes. **Date:** 2027-01-05. **Status:** replaced.
+
+**Since this was written,** the copy has gone, and the top leads into the regions where they lie ([one-tree.md](one-tree.md)). 7447359e has the last of it.
 
 ## The problem
 

@@ -3,7 +3,7 @@
 **Decision.** The map describes each region with 16 tight boxes.
 **Date:** 2027-01-04. **Status:** in use, with the changes below.
 
-**Since this was written,** a ray in hot regions now walks one merged tree and not the map ([merged-tree.md](merged-tree.md)).
+**Since this was written,** a ray in hot regions now walks a top and not the map ([one-tree.md](one-tree.md)).
 
 Every region that a ray enters may be on another machine, so the map must name few, and cheaply.
 

@@ -250,6 +250,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A ray with an extra that no ray has aborted its worker](unknown-extra-aborts-worker.md)
 - [Two odd stages ended in a Python traceback](usd-tracebacks.md)
 - [A viewer could run the leader out of memory](viewer-swells-leader.md): `security/viewer-swells-leader`
+- [A damaged errand could lead a ray out of a tree](errand-behind-its-ray.md)
 
 ## Fixed: hangs
 

@@ -21,6 +21,8 @@ void check(const Errand& errand, const SceneMap& map) {
     throw ImpossibleRay("a ray names a region that the scene lacks");
   if (map.is_part(errand.site) != (errand.depth > 0) || errand.depth > kMaxInstanceDepth)
     throw ImpossibleRay("a ray names a region that is not on its way");
+  // A node's children are sorted by the bits of their distances, which must have no sign.
+  if (std::signbit(errand.entry)) throw ImpossibleRay("a ray has an errand that starts behind it");
 }
 
 }  // namespace

@@ -177,6 +177,18 @@ TEST_P(RaysTogether, SurviveACursorThatIsNotOnItsWay) {
   check(outcomes);
 }
 
+TEST_P(RaysTogether, AreRefusedWithAnErrandThatStartsBehindThem) {
+  CastingMachine machine(scene_);
+  Site site = 0;
+  while (machine.map.is_part(site)) ++site;
+  for (const float entry : {-1.0f, -0.0f}) {
+    const Errand errand{.site = site, .entry = entry, .place = 0};
+    Cast cast = Cast::of_path(
+        casts_[0].ray, {}, {.site = site, .errands = machine.caster.carried().add({&errand, 1})});
+    EXPECT_THROW(machine.caster.cast({&cast, 1}), ImpossibleRay);
+  }
+}
+
 // Hundreds of sparse instances in one spot, of which many have just the same bounds.
 TEST(RaysInAThicket, CarryFewErrandsAndStillFindTheirHits) {
   Random random(9);
