@@ -168,7 +168,7 @@ class SmallDisks(SmallDiskTest):
         self.ferry("submit", "old", *TINY_FRAME, "-o", "old.exr")
         self.ferry("remove", "old")
         new = self.make_harbor("new", "10MB", "--seed", 2)
-        size = sum(blob.stat().st_blocks * 512 for blob in (self.folder / new).glob("blobs/*/*"))
+        size = sum(blob.stat().st_size for blob in (self.folder / new).glob("blobs/*/*"))
         free = 64 * MEGABYTE + size * 105 // 100
         for worker in self.farm.processes("worker"):
             disk = f"/proc/{worker['pid']}/root{worker['data_dir']}"
