@@ -30,6 +30,7 @@ def parse_options():
     add("--keep", type=pathlib.Path, help="a folder that keeps the baked scene, and the frames of one process, for the next run")
     add("--workers", type=int, default=16)
     add("--worker-memory", help="such as 256MB")
+    add("--each", action="store_true", help="each worker has half the geometry's size to spare, not all together")
     add("--replicas", default="on")
     add("--view", nargs="+", default=["wide", "narrow", "grazing"])
     add("--resolution", default="960x540")
@@ -62,10 +63,11 @@ def compare(options, work):
     if not baked.exists():
         ferry("bake", write_hall(source) if options.hall else write_forest(source, options.scale), "-o", baked)
     geometry = json.loads(ferry("info", baked, "--json"))["geometry_bytes"]
-    needed = PROGRAM_BYTES + 1.5 * geometry / options.workers / SCENE_SHARE
+    spare = geometry / 2 / (1 if options.each else options.workers)
+    needed = PROGRAM_BYTES + (geometry / options.workers + spare) / SCENE_SHARE
     memory = options.worker_memory or f"{needed / 1e6:.0f}MB"
     print(f"{geometry / 1e6:.0f} MB of geometry on {options.workers} workers of {memory}")
-    print("view     wall/one  CPU/one  us a path in one  hops a path  bytes a hop  busiest/mean  retried")
+    print("view     wall/one  CPU/one  us a path in one  hops a path  bytes a hop  busiest/mean  retried  us a hop")
     with LocalFarm(options.ferry, work / "farm") as farm:
         farm.up("--workers", options.workers, "--worker-memory", memory, "--replicas", options.replicas)
         ferry("push", baked, "--name", scene, "--farm", farm.file)
@@ -88,6 +90,7 @@ def report(view, stats, one_cpu_s, cores):
         f"{view:8} {stats['wall_s'] * cores / one_cpu_s:8.2f} {stats['cpu_s'] / one_cpu_s:8.2f}",
         f"{one_cpu_s / paths * 1e6:17.1f} {hops / paths:12.2f} {stats['ray_bytes'] / max(hops, 1):12.0f}",
         f"{stats['busiest_over_mean']:13.2f} {stats['retried_paths'] / paths:8.1%}",
+        f"{(stats['cpu_s'] - one_cpu_s) / max(hops, 1) * 1e6:9.2f}",
         flush=True,
     )
 
