@@ -20,7 +20,7 @@ class RayCaster {
   // that what they hit is still cached for shading.
   static constexpr size_t kWaveSize = 512;
 
-  // It counts in `visits` the regions that rays stop for, and about as many as they search.
+  // It counts in `visits` the regions that rays search. For those of the top that is an estimate.
   RayCaster(const SceneMap& map, RegionFinder& regions, VisitCounter& visits);
 
   // Casts the rays of both spans. The last few rays of a call are the slowest, so pass all that

@@ -167,7 +167,6 @@ void Search::end_site() {
 
 void Search::stop_at(const Errand& errand) {
   if (errands_.size() > Errand::kMost) throw ImpossibleRay("a ray has too many errands");
-  for (const Errand& each : errands_) scene_->visits.count(each.site);
   Cursor& cursor = cast_->cursor;
   cursor = {.site = errand.site, .own_instance = cursor.own_instance};
   if (errands_.size() == 1 && errand.depth == 0 && !errand.is_partly_done()) {

@@ -281,6 +281,7 @@ void BundleTracer::settle_paths() {
     } else if (route_to(next) == self_) {
       waiting_.group_to_join(next).paths.add(paths_.attempts[i], paths_.records[i], cast);
     } else {
+      count_needs(cast.cursor);
       forward(paths_.attempts[i], route_to(next), paths_.records[i], cast);
     }
   }
@@ -301,9 +302,17 @@ void BundleTracer::settle_shadows() {
     } else if (route_to(next) == self_) {
       waiting_.group_to_join(next).shadows.add(attempt, shadow, cast);
     } else {
+      count_needs(cast.cursor);
       forward(attempt, route_to(next), shadow, cast);
     }
   }
+}
+
+// A ray that leaves counts as a visit to each region that a replica would have spared it.
+void BundleTracer::count_needs(const Cursor& cursor) {
+  const std::span<const Errand> errands = caster_.carried().errands_of(cursor);
+  if (errands.empty()) visits_.count(cursor.site);
+  for (const Errand& errand : errands) visits_.count(errand.site);
 }
 
 template <typename Record>

@@ -50,6 +50,7 @@ class BundleTracer final : public Tracer, private ShadingSource, private RegionF
   void requeue(const Wave<Record>& wave);
   void settle_paths();
   void settle_shadows();
+  void count_needs(const Cursor& cursor);
   template <typename Record>
   void forward(Attempt attempt, WorkerNumber to, const Record& record, const Cast& cast);
   void land(Attempt attempt, const PathRay& path, const Hit& hit);
