@@ -278,6 +278,12 @@ Shot draw_shot(const ToyScene& scene, uint32_t tiles, uint32_t rows, Random& ran
   shot.aovs.light_groups = shot.seed % 5 == 0;
   shot.aovs.cryptomatte = shot.seed % 4 == 0;
   if (shot.seed % 3 == 0) shot.clamp = shot.seed % 2 == 0 ? 0.02 : 1;
+  if (shot.seed % 7 == 0) {
+    shot.materials = {{"*",
+                       {{"subsurface_weight", 0.5f},
+                        {"subsurface_color", Rgb{0.5f, 0.3f, 0.2f}},
+                        {"subsurface_radius", 0.3f}}}};
+  }
   for (size_t i = 1; i < shot.lights.size(); ++i) shot.lights[i].group = std::to_string(i % 3);
   return shot;
 }

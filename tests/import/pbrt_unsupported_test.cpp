@@ -36,7 +36,7 @@ TEST_F(PbrtUnsupported, WhatChangesAShapeOrALightIsCountedByKind) {
            {R"(Material "dielectric" "spectrum eta" "glass-F11")", "spectral=1"},
            {R"(Material "dielectric" "spectrum eta" [300 1.6 800 1.4])", "spectral=1"},
            {R"(Material "hair")", "hair=1"},
-           {R"(Material "subsurface")", "subsurface=1"},
+           {R"(Material "subsurface" "string name" "Espresso")", "subsurface=1"},
            {R"(Material "measured")", "materials=1"},
            {R"(Material "diffuse" "rgb Kd" [1 0 0])", "materials=1"},
            {R"(Material "coateddiffuse" "rgb albedo" [1 0 0])", "materials=1"},

@@ -152,6 +152,11 @@ class RandomScene:
         absorbing = self.one_of({}, {"transmission_color": self.color(), "transmission_depth": self.size})
         return {"name": self.one_of("*", *self.names)} | self.some_of(0.2, thin_walled=self.chance(0.5), **values) | absorbing
 
+    def subsurface(self):
+        values = {"weight": self.one_of(1, 0.5), "color": self.color(), "radius_scale": self.color()}
+        values |= {"radius": self.size * self.one_of(1e-9, 0.02, 0.3, 20), "anisotropy": self.one_of(0, 0, -1, 0.8)}
+        return {"name": self.one_of("*", *self.names)} | {f"subsurface_{key}": value for key, value in values.items()}
+
     def view(self):
         view = camera(self.one_of((0, 0, 6), (4, 3, 4), (0.3, 0.2, 1)), (0, -0.5, 0), where=self.where)
         return view | self.some_of(
@@ -210,4 +215,6 @@ class RandomScene:
         if self.chance(0.15):
             lamps = (light for light in iter(self.light, None) if light["type"] not in ("distant", "environment"))
             shot["lights"] += [next(lamps) | {"illuminates": self.patterns(), "shadowed_by": self.patterns()} for _ in range(30)]
+        if self.chance(0.25):
+            shot["materials"].append(self.subsurface())
         return shot

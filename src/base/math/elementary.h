@@ -130,15 +130,25 @@ T exp2(T x) {
   return times_power_of_two(detail::series<T, 8, 14, detail::inverse_factorial>(fraction), whole);
 }
 
-// For x > 0.
-template <std::floating_point T>
+// For x > 0. Wide numbers must also be normal.
+template <Real T>
 T log2(T x) {
-  const auto bits = std::bit_cast<int64_t>(static_cast<double>(x));
-  const int64_t exponent = (bits - std::bit_cast<int64_t>(std::numbers::sqrt2 / 2)) >> 52;
-  const auto mantissa = static_cast<T>(std::bit_cast<double>(bits - exponent * (1LL << 52)));
+  T exponent;
+  T mantissa;
+  if constexpr (std::floating_point<T>) {
+    const auto bits = std::bit_cast<int64_t>(static_cast<double>(x));
+    const int64_t whole = (bits - std::bit_cast<int64_t>(std::numbers::sqrt2 / 2)) >> 52;
+    exponent = static_cast<T>(whole);
+    mantissa = static_cast<T>(std::bit_cast<double>(bits - whole * (1LL << 52)));
+  } else {
+    constexpr uint32_t kOne = bits_of(1.0f);
+    const auto biased = (bits_of(x) + (kOne - bits_of(std::numbers::sqrt2_v<float> / 2) - 1)) >> 23;
+    exponent = to_float(biased) - 127;
+    mantissa = float_of_bits(bits_of(x) - (biased << 23) + kOne);
+  }
   const T z = (mantissa - 1) / (mantissa + 1);
   const T half_log = z * detail::series<T, 5, 11, detail::inverse_odd>(z * z);
-  return static_cast<T>(exponent) + half_log * (2 * std::numbers::log2e_v<T>);
+  return exponent + half_log * (2 * std::numbers::log2e_v<LaneOf<T>>);
 }
 
 template <Real T>
@@ -146,9 +156,9 @@ T exp(T x) {
   return elementary::exp2(x * std::numbers::log2e_v<LaneOf<T>>);
 }
 
-template <std::floating_point T>
+template <Real T>
 T log(T x) {
-  return elementary::log2(x) * std::numbers::ln2_v<T>;
+  return elementary::log2(x) * std::numbers::ln2_v<LaneOf<T>>;
 }
 
 // A base of zero or less gives zero.

@@ -22,16 +22,6 @@ Rgb absorption_for(Rgb reflectance, Rgb, Rgb) {
   return k;
 }
 
-// The colour of a deep medium, from its albedo for one scattering (van de Hulst's fit).
-Rgb deep_albedo(Rgb absorption, Rgb scattering, Rgb) {
-  Rgb albedo;
-  for (int i = 0; i < 3; ++i) {
-    const float s = safe_sqrt(absorption[i] / (absorption[i] + scattering[i]));
-    albedo[i] = (1 - s) * (1 - 0.139f * s) / (1 + 1.17f * s);
-  }
-  return albedo;
-}
-
 // The colour of a head of hair, from the absorption in one fibre (after Chiang et al. 2016).
 Rgb hair_albedo(Rgb absorption, Rgb, Rgb) {
   const Rgb exponent = root(absorption) * -5.9f;
@@ -103,6 +93,8 @@ bool MaterialLibrary::build_exactly(Statement& statement, Surface& surface) {
         multiply(TextureUse::kColor, color(statement, "reflectance", 0.25f), scale);
     surface.diffuse_transmission =
         multiply(TextureUse::kColor, color(statement, "transmittance", 0.25f), scale);
+  } else if (type == "subsurface") {
+    add_subsurface(statement, surface);
   } else {
     return false;
   }
@@ -119,18 +111,7 @@ void MaterialLibrary::approximate(Statement& statement, Surface& surface) {
     return;
   }
   std::optional<Texture> albedo = find("reflectance");
-  if (type == "subsurface") {
-    statement.unsupported(context_, Unsupported::kSubsurface,
-                          " is approximated by a diffuse surface with a gloss");
-    if (const auto absorption = find("sigma_a"); absorption && !albedo) {
-      albedo = combine("deep albedo", TextureUse::kColor, deep_albedo, *absorption,
-                       color(statement, "sigma_s", 2.5f));
-    }
-    surface.base_color = albedo.value_or(Texture::constant(0.8f));
-    surface.specular_weight = kOne;
-    std::tie(surface.roughness, surface.anisotropy) = facets(statement, "");
-    surface.ior = ior(statement, "eta", 1.33f);
-  } else if (type == "hair") {
+  if (type == "hair") {
     statement.unsupported(context_, Unsupported::kHair,
                           " is approximated by a diffuse surface with a gloss");
     const Rgb melanin = Rgb{0.419f, 0.697f, 1.37f} * color(statement, "eumelanin", 1.3f).number() +

@@ -21,6 +21,7 @@ class MaterialLibrary {
 
   void add_conductor(Statement& statement, Surface& surface, const std::string& prefix,
                      float outer_ior);
+  void add_subsurface(Statement& statement, Surface& surface);
   void add_coat(Statement& statement, Surface& surface, const std::string& prefix);
   Texture color(Statement& statement, std::string_view name, float fallback);
   // The roughness and the anisotropy.

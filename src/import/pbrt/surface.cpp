@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "shading/material/parameter_table.h"
+
 namespace ferry::pbrt {
 namespace {
 
@@ -61,12 +63,20 @@ Rgb edge_tint(Rgb eta, Rgb k, Rgb) {
   return saturate(conductor_reflectance(eta, k, kCosine) / schlick);
 }
 
+TextureTarget target_of(std::string_view name) {
+  TextureTarget target{};
+  for_each_parameter([&](const auto& parameter) {
+    if (parameter.name == name) target = parameter.rules.target;
+  });
+  return target;
+}
+
 bool is_zero(const Texture* texture) { return texture->is_constant(0); }
 
 bool is_matte(const Surface& s) {
-  return std::ranges::all_of(
-      std::array{&s.metalness, &s.specular_weight, &s.transmission_weight, &s.coat_weight},
-      is_zero);
+  return std::ranges::all_of(std::array{&s.metalness, &s.specular_weight, &s.transmission_weight,
+                                        &s.coat_weight, &s.subsurface_weight},
+                             is_zero);
 }
 
 }  // namespace
@@ -104,6 +114,18 @@ std::shared_ptr<const Material> Surface::to_material(UdimSink& sink) const {
   bind(anisotropy, kAnisotropy);
   material.extras.coat_anisotropy = coat_anisotropy.number();
   bind(coat_anisotropy, kCoatAnisotropy);
+  if (!is_zero(&subsurface_weight)) {
+    SurfaceExtras& extras = material.extras;
+    extras.subsurface_weight = subsurface_weight.number();
+    bind(subsurface_weight, target_of("subsurface_weight"));
+    extras.subsurface_color = subsurface_color.factor;
+    bind(subsurface_color, target_of("subsurface_color"));
+    extras.subsurface_radius = max_component(mean_free_path.factor);
+    if (extras.subsurface_radius > 0)
+      extras.subsurface_radius_scale = mean_free_path.factor / extras.subsurface_radius;
+    bind(mean_free_path, target_of("subsurface_radius_scale"));
+    extras.subsurface_anisotropy = subsurface_anisotropy;
+  }
   parameters.ior = ior;
   parameters.coat_ior = coat_ior;
   parameters.coat_absorption = coat_absorption;
@@ -131,6 +153,8 @@ Surface blend(const Surface& a, const Surface& b, const Texture& amount) {
     result.*input.texture = blend(TextureUse::kNumber, a.*input.texture, b.*input.texture, amount);
   }
   result.coverage = blend(TextureUse::kCoverage, a.coverage, b.coverage, amount);
+  result.subsurface_weight =
+      blend(TextureUse::kNumber, a.subsurface_weight, b.subsurface_weight, amount);
 
   // A lobe that only one of them has keeps that one's shape.
   const auto has_coat = [](const Surface& s) { return s.coat_weight.number() > 0; };
@@ -143,6 +167,12 @@ Surface blend(const Surface& a, const Surface& b, const Texture& amount) {
     result.coat_anisotropy = coated.coat_anisotropy;
     result.coat_ior = coated.coat_ior;
     result.coat_absorption = coated.coat_absorption;
+  }
+  if (is_zero(&a.subsurface_weight) != is_zero(&b.subsurface_weight)) {
+    const Surface& deep = is_zero(&a.subsurface_weight) ? b : a;
+    result.subsurface_color = deep.subsurface_color;
+    result.mean_free_path = deep.mean_free_path;
+    result.subsurface_anisotropy = deep.subsurface_anisotropy;
   }
   if (has_gloss(a) != has_gloss(b)) {
     const Surface& glossy = has_gloss(a) ? a : b;

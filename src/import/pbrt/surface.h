@@ -19,6 +19,10 @@ struct Surface {
   Texture coat_roughness;
   Texture anisotropy;  // These two are from -1 to 1.
   Texture coat_anisotropy;
+  Texture subsurface_weight;
+  Texture subsurface_color;
+  Texture mean_free_path;
+  float subsurface_anisotropy = 0;
   float ior = 1.5f;
   float coat_ior = 1.5f;
   float coat_absorption = 0;

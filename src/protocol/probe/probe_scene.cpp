@@ -62,7 +62,12 @@ Material patchwork() {
                      .glass_color = {0.8f, 0.9f, 0.4f},
                      .fuzz_weight = 0.8f,
                      .fuzz_color = {0.9f, 0.3f, 0.6f},
-                     .fuzz_roughness = 0.9f}};
+                     .fuzz_roughness = 0.9f,
+                     .subsurface_weight = 1,
+                     .subsurface_color = {0.9f, 0.8f, 0.5f},
+                     .subsurface_radius = 0.3f,
+                     .subsurface_radius_scale = {1, 0.6f, 0.3f},
+                     .subsurface_anisotropy = 0.5f}};
   for_each_parameter([&]<typename Row>(const Row& parameter) {
     if (!Row::kIsFlag && parameter.rules.target >= TextureTarget::kOfFirstRow)
       material.bindings.push_back(bind(kData, parameter.rules.target, parameter.row % 4));

@@ -110,6 +110,11 @@ Shot redressed(Shot shot) {
                       {"fuzz_weight", 0.5f},
                       {"fuzz_color", kDim},
                       {"fuzz_roughness", 0.7f},
+                      {"subsurface_weight", 0.6f},
+                      {"subsurface_color", Rgb{1, 0.9f, 0.6f}},
+                      {"subsurface_radius", 0.2f},
+                      {"subsurface_radius_scale", Rgb{1, 0.5f, 0.2f}},
+                      {"subsurface_anisotropy", 0.3f},
                       {"glass_color", kDim}}},
                     {.name = "*", .transmission_color = kDim},
                     {"frosted", {{"thin_walled", true}}}};

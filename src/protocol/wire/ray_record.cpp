@@ -72,6 +72,7 @@ struct PathRecord {
     part.if_set(path.fibres);
     part.if_set(path.collisions);
     part.if_set(path.walks);
+    part.when(path.walk.step > 0, path.walk);
     part.when(path.retrace.label.has_small_credit);
   }
 
@@ -192,6 +193,8 @@ Cursor RayRecord::read(ByteReader& reader, PathRay& path, Hit& hit, CarriedInsta
     throw ImpossibleRay("a ray has crossed too many panes");
   if (path.role >= PathRay::Role::kCount || path.lobe >= Sight::kCount)
     throw ImpossibleRay("a ray is of no known kind");
+  if (path.walk.step > WalkState::kMostSteps || !(path.walk.length >= 0))
+    throw ImpossibleRay("a ray is on a step that no walk takes");
   Cursor cursor = record.search.cursor();
   if (record.search.has_instances) read_instances(reader, carried, cursor, hit);
   return cursor;

@@ -30,6 +30,8 @@ struct Cast {
     if (frame.has_ray_traits) cast.traits = traits_of(frame, path);
     if (path.role == PathRay::Role::kPath) {
       cast.filter = frame.objects.sight_filter(path.sight(), path.may_fork());
+    } else if (path.role == PathRay::Role::kWalk) {
+      cast.hit.distance = min(cast.hit.distance, path.walk.reach());
     } else {
       cast.filter = frame.objects.shadow_filter(path.retrace.label.blockers);
     }

@@ -7,6 +7,7 @@
 #include "render/path/sight.h"
 #include "render/path/solid_stack.h"
 #include "render/path/vertex_kind.h"
+#include "render/path/walk_state.h"
 #include "shading/lights/lights.h"
 
 // This file has the whole state of a path between two stages. These records are what travels
@@ -75,6 +76,7 @@ struct PathRay {
     // It has forked from its path, to gather the light that the path shares with light sampling.
     // It meets what shadow rays meet, and never scatters. See journal/object-visibility.md.
     kDirect,
+    kWalk,  // It is its path, on one step of a walk under a surface. It meets no light.
     kCount,
   };
 
@@ -113,6 +115,7 @@ struct PathRay {
   uint8_t walks = 0;
   uint16_t fibres = 0;
   uint16_t collisions = 0;
+  WalkState walk;
 
   // What it is to a light.
   RayKind kind() const {

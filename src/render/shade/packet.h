@@ -15,6 +15,18 @@ inline float footprint_spread(const Frame& frame, const PathRay& path) {
   return from_camera + (path.cone_spread.value() - from_camera) * 0x1p-8f;
 }
 
+inline WideSampler sampler_of(const Frame& frame, const PerLane<const PathRay*>& paths) {
+  return {frame.shot.seed,
+          gather([&](int lane) { return frame.sampler_pixel(paths[lane]->key.pixel).x; }),
+          gather([&](int lane) { return frame.sampler_pixel(paths[lane]->key.pixel).y; }),
+          gather([&](int lane) { return paths[lane]->key.sample; })};
+}
+
+// The sampler's group for one kind of decision at that bounce.
+inline Words numbers_at(Words bounce, uint32_t first_group) {
+  return first_group + ((bounce & 0xff) << 1) + (bounce >> 8 << kBitsOfNumbers);
+}
+
 // Up to eight landings, with their paths side by side. Spare lanes repeat the first.
 struct Packet {
   Packet(const Frame& frame, std::span<Landing* const> some,
@@ -58,16 +70,8 @@ struct Packet {
   // The lanes whose ray light sampling could also have chosen, so that MIS applies.
   Mask competes() const { return pdf > 0; }
 
-  WideSampler sampler(const Frame& frame) const {
-    return {frame.shot.seed,
-            gather([&](int lane) { return frame.sampler_pixel(paths[lane]->key.pixel).x; }),
-            gather([&](int lane) { return frame.sampler_pixel(paths[lane]->key.pixel).y; }),
-            gather([&](int lane) { return paths[lane]->key.sample; })};
-  }
-  // The sampler's group for one kind of decision at this bounce.
-  Words numbers(uint32_t first_group) const {
-    return first_group + ((bounce & 0xff) << 1) + (bounce >> 8 << kBitsOfNumbers);
-  }
+  WideSampler sampler(const Frame& frame) const { return sampler_of(frame, paths); }
+  Words numbers(uint32_t first_group) const { return numbers_at(bounce, first_group); }
 
   // Russian roulette: the chance that a next ray which would carry this much is cast.
   Floats survival(const WideRgb& carried, Floats factor) const {

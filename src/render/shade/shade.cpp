@@ -5,6 +5,7 @@
 #include "render/shade/shade_packets.h"
 #include "render/shade/tangents.h"
 #include "render/shade/vertices.h"
+#include "render/shade/walks.h"
 
 namespace ferry {
 namespace {
@@ -119,6 +120,8 @@ void Shader::shade(std::span<Landing> landings) {
     const PathRay& path = *landing.path;
     if (forks_within(frame_.objects, path)) {
       landing.scatter.forks = true;
+    } else if (path.role == PathRay::Role::kWalk) {
+      by_stage_[landing.hit.is_primitive() ? kStoppedStep : kFreeStep].push_back(&landing);
     } else if (path.role != PathRay::Role::kRetrace) {
       by_stage_[classify(landing)].push_back(&landing);
     } else if (landing.hit.is_primitive() && landing.hit.distance < path.retrace.distance) {
@@ -138,6 +141,8 @@ void Shader::shade(std::span<Landing> landings) {
   in_packets(
       by_stage_[kRetraced], VertexKind::kSurface,
       [this](const Packet& packet, const auto& primitives) { dim_shadows(packet, primitives); });
+  shade_free_steps(by_stage_[kFreeStep]);
+  shade_stopped_steps(by_stage_[kStoppedStep]);
   in_batches(by_stage_[kShotLight], kLaneCount, [&](auto batch) {
     Packet packet(frame_, batch);
     through_media(packet, [&] { shade_shot_lights(packet); });
@@ -347,13 +352,19 @@ void Shader::scatter(const Packet& packet, Mask lacking, const SurfacePoints& po
     }
   }
 
-  if (any(bouncing)) {
-    const Vertices vertices(frame_, packet, bouncing, point, surfaces_,
-                            unlinked_from(frame_.objects, objects), unblocked_by(frame_, objects));
-    lacking = lacking || vertices.sample_lights(texturing_);
-    vertices.sample_bsdfs(glowing);
-  }
+  if (any(bouncing)) lacking = lacking || bounce(packet, bouncing, point, objects, glowing);
   for (const int lane : lacking) packet.landings[lane]->reads = texturing_.reads_of(lane);
+}
+
+// Casts the shadow rays and the next rays from `surfaces_`. Returns the lanes that lacked a page.
+Mask Shader::bounce(const Packet& packet, Mask lanes, const SurfacePoints& point,
+                    const PerLane<NameKey>& objects, Mask glowing) {
+  const Vertices vertices(frame_, packet, lanes, point, surfaces_,
+                          unlinked_from(frame_.objects, objects), unblocked_by(frame_, objects));
+  const Mask lacking = vertices.sample_lights(texturing_);
+  if (const Mask entering = vertices.sample_bsdfs(glowing); any(entering))
+    Walks::begin(frame_, packet, entering, {point, *surfaces_.extras, objects});
+  return lacking;
 }
 
 }  // namespace ferry

@@ -24,6 +24,8 @@ class Shader {
     kShotLight,
     kPrimitive,
     kInstanced,
+    kFreeStep,
+    kStoppedStep,
     kRetraced,
     kStageCount,
   };
@@ -31,6 +33,10 @@ class Shader {
   Stage classify(Landing& landing) const;
   template <typename Shade>
   void through_media(Packet& packet, Shade shade_landings);
+  void shade_free_steps(std::span<Landing*> landings) const;
+  void shade_stopped_steps(std::span<Landing*> landings);
+  void meet_boundaries(Packet& packet, const PerLane<HitPrimitive>& primitives);
+  Mask come_out(const Packet& packet, Mask lanes, const Surfaces& surfaces);
   void shade_sky(const Packet& packet);
   void shade_shot_lights(Packet& packet);
   template <typename Shade>
@@ -44,6 +50,8 @@ class Shader {
   void shade_primitives(Packet& packet, const PerLane<HitPrimitive>& primitives);
   void scatter(const Packet& packet, Mask lacking, const SurfacePoints& point,
                const Emissions& emission, const PerLane<NameKey>& objects);
+  Mask bounce(const Packet& packet, Mask lanes, const SurfacePoints& point,
+              const PerLane<NameKey>& objects, Mask glowing);
   Floats cross_last_panes(const Packet& packet, Mask lanes, Mask glowing,
                           const SurfacePoints& point) const;
   void add_emission(const Packet& packet, int lane, Rgb light, const LightTraits& traits) const;

@@ -297,7 +297,7 @@ Mask Vertices::choose_diffuse(const BsdfSamples& sample, WideRgb& carried) const
   return is_diffuse;
 }
 
-void Vertices::sample_bsdfs(Mask glowing) const {
+Mask Vertices::sample_bsdfs(Mask glowing) const {
   const std::array<Floats, 4> u = draw(kBsdfNumbers);
   const BsdfSamples sample = bsdf_.sample({u[0], u[1]}, u[2]);
   const WideVec3 direction = normalize(basis_.to_world(sample.wi));
@@ -308,8 +308,8 @@ void Vertices::sample_bsdfs(Mask glowing) const {
   const WideRay rays = spawn(direction);
   const Floats cone_spread = packet_.spread_after(sample.roughness);
 
-  const Mask goes_on = normals_agree(direction, sample.wi) && !is_black(carried) &&
-                       is_finite(carried) && u[3] < survival;
+  const Mask goes_on = (sample.enters || normals_agree(direction, sample.wi)) &&
+                       !is_black(carried) && is_finite(carried) && u[3] < survival;
   const Mask crosses = sample.straight;
   const Mask charged =
       Mask(frame_.media.scatter()) || bsdf_.spreads() || (glowing && 0 < packet_.bounce);
@@ -322,7 +322,7 @@ void Vertices::sample_bsdfs(Mask glowing) const {
         sample.pdf > 0,
         specular_share(bsdf_.evaluate(sample.wi).value, bsdf_.evaluate_diffuse(sample.wi)), 0);
   }
-  for (const int lane : goes_on && !crosses) {
+  for (const int lane : goes_on && !crosses && !sample.enters) {
     PathRay& next = packet_.scatter_on(lane);
     next.specular_share = static_cast<uint8_t>(specular[lane]);
     next.ray = in_lane(rays, lane);
@@ -340,6 +340,25 @@ void Vertices::sample_bsdfs(Mask glowing) const {
     if (frame_.has_unshaded_lights)
       next.counted_lights = counted_toward(lane, sample.wi.z[lane], sample.pdf[lane] > 0);
   }
+  if (!any(sample.enters)) return false;
+  const Mask entering = goes_on && sample.enters &&
+                        gather([&](int lane) { return packet_.paths[lane]->has_room_to_count(); });
+  for (const int lane : entering) go_under(lane, in_lane(direction, lane), throughput[lane]);
+  return entering;
+}
+
+// A direction that is under the shading normal, but not under the triangle, is mirrored in that.
+void Vertices::go_under(int lane, Vec3f direction, Throughput throughput) const {
+  const PathRay& path = *packet_.paths[lane];
+  const Vec3f outward = in_lane(point_.normal, lane) * side_[lane];
+  PathRay& next = packet_.landings[lane]->scatter_on(VertexKind::kWalk);
+  next.ray.direction = direction - outward * (2 * max(dot(direction, outward), 0.0f));
+  next.throughput = throughput;
+  next.cone_width = ShortFloat(packet_.cone_width[lane]);
+  next.cone_spread = path.cone_spread;
+  next.solids = path.solids;
+  if (frame_.film.has_passes())
+    next.passes = path.bounce == 0 ? PassSplit::scattered(Rgb::gray(1)) : path.passes;
 }
 
 Mask Vertices::panes() const { return !is_black(bsdf_.straight_through()); }

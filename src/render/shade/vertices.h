@@ -22,8 +22,9 @@ class Vertices {
 
   // Next-event estimation. Returns the lanes that lacked a texture page.
   Mask sample_lights(Texturing& texturing) const;
-  // `glowing` are the lanes whose landing has given light.
-  void sample_bsdfs(Mask glowing) const;
+  // `glowing` are the lanes whose landing has given light. Returns those whose next ray goes under
+  // the surface, for Walks to begin.
+  Mask sample_bsdfs(Mask glowing) const;
   // The lanes that have landed on a pane.
   Mask panes() const;
   // For paths that may not scatter: those of `lanes` that have landed on a pane go through it.
@@ -48,6 +49,7 @@ class Vertices {
   std::array<Floats, 4> draw(uint32_t first_group) const;
   Floats ior_along(const WideVec3& direction) const;
   Mask normals_agree(const WideVec3& world, const WideVec3& local) const;
+  void go_under(int lane, Vec3f direction, Throughput throughput) const;
   void cross_pane(int lane, Throughput throughput, bool is_charged) const;
 
   const Frame& frame_;

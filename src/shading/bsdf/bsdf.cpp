@@ -18,6 +18,7 @@ template <typename Visit>
 void Bsdf::for_each_lobe(Visit visit) const {
   const bool is_tilted = base_.has_value();
   visit(layers_.diffuse, is_tilted);
+  if (layers_.subsurface) visit(*layers_.subsurface, is_tilted);
   if (layers_.specular) visit(*layers_.specular, is_tilted);
   if (layers_.glass) visit(*layers_.glass, is_tilted);
   if (layers_.coat) visit(*layers_.coat, false);
@@ -64,6 +65,7 @@ WideRgb Bsdf::evaluate_diffuse(const WideVec3& wi) const {
 BsdfSamples Bsdf::sample(WideVec2 u_direction, Floats u_lobe) const {
   Mask found;
   Mask straight;
+  Mask enters;
   WideVec3 wi = shading_normal();
   BsdfValues all;
   Floats alpha;
@@ -80,6 +82,7 @@ BsdfSamples Bsdf::sample(WideVec2 u_direction, Floats u_lobe) const {
       wi = select(drawn, sample.wi, wi);
       all = select(drawn, {sample.delta_weight, chance}, all);
       straight = straight || (drawn && sample.straight);
+      enters = enters || (drawn && sample.enters);
       alpha = select(drawn && !sample.straight, lobe.alpha(), alpha);
     }
     u_lobe = u_lobe - chance;
@@ -88,8 +91,12 @@ BsdfSamples Bsdf::sample(WideVec2 u_direction, Floats u_lobe) const {
   // Any lobe that spreads could have drawn this direction, so they weigh it together.
   all = select(alpha > 0, evaluate(wi), all);
   const WideRgb weight = all.value / WideRgb::gray(all.pdf);
-  return {wi, select(found && is_finite(weight), weight, WideRgb{}), select(alpha > 0, all.pdf, 0),
-          alpha, straight};
+  return {wi,
+          select(found && is_finite(weight), weight, WideRgb{}),
+          select(alpha > 0, all.pdf, 0),
+          alpha,
+          straight,
+          enters};
 }
 
 WideRgb Bsdf::straight_through() const {
@@ -116,6 +123,10 @@ WideRgb albedo(const PerLane<SurfaceParameters>& surfaces,
                           saturate(gather(*extras, &E::metal_color)) * metal +
                           saturate(gather(*extras, &E::glass_color)) * (1 - metal - diffuse);
     color = select(gather(*extras, &E::separate_colors) == 0, color, parts);
+    const WideRgb replaced =
+        unit(&P::base_color) * unit(&P::diffuse_weight) + unit(&P::diffuse_transmission);
+    color += (saturate(gather(*extras, &E::subsurface_color)) - replaced) *
+             (diffuse * saturate(gather(*extras, &E::subsurface_weight)));
   }
   return saturate(color + unit(&P::diffuse_transmission) * diffuse);
 }

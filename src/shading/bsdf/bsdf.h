@@ -11,6 +11,7 @@ struct BsdfSamples {
   Floats pdf;        // Over solid angle, as `evaluate` gives it; zero for a delta lobe.
   Floats roughness;  // The GGX alpha of the chosen lobe, one if diffuse. It widens the ray cone.
   Mask straight;     // It went straight through a pane.
+  Mask enters;       // It starts a walk under the surface.
 };
 
 // In these lanes only the coat has +z for its normal, and the other layers have this basis.

@@ -117,6 +117,23 @@ void add_transmission(DiffuseLobe& lobe, const WideRgb& transmitted) {
   lobe.transmitted = transmitted / total;
 }
 
+// Subsurface takes its share from the diffuse base. A sheet has no inside, and scatters it to
+// either side, as a leaf does. With no radius it is diffuse reflection.
+[[gnu::noinline]] void add_subsurface(Layers& layers, const Surfaces& surfaces,
+                                      const Extras& extras, Floats share) {
+  const WideRgb color = unit(extras, &E::subsurface_color);
+  const Mask solid = gather(surfaces, &P::thin_walled) == 0;
+  const Mask walks = solid && gather(extras, &E::subsurface_radius) > 0 &&
+                     !is_black(gather(extras, &E::subsurface_radius_scale));
+  const Floats through =
+      select(solid, 0, saturate((1 + gather(extras, &E::subsurface_anisotropy)) / 2));
+  const WideRgb at_surface = color * select(walks, 0, share);
+  DiffuseLobe& diffuse = layers.diffuse;
+  diffuse.bare = diffuse.bare * (1 - share) + at_surface * (1 - through);
+  diffuse.transmitted = diffuse.transmitted * (1 - share) + at_surface * through;
+  if (any(walks)) layers.subsurface = SubsurfaceLobe{WideRgb::gray(select(walks, share, 0)), color};
+}
+
 // What reaches the layers under the coat, and what the coat then does to a metal's light.
 struct UnderCoat {
   Floats all = 1;
@@ -144,6 +161,8 @@ UnderCoat add_coat(Layers& layers, const Surfaces& surfaces, const View& view, F
   layers.diffuse.bare = diffuse * bare;
   layers.diffuse.coated = diffuse * interior.darkening(diffuse) * coated;
   layers.diffuse.transmitted *= bare + coated;
+  if (std::optional<SubsurfaceLobe>& under = layers.subsurface)
+    under->entering *= WideRgb::gray(bare) + interior.darkening(under->color) * coated;
   return {bare + coated, coated * unit(surfaces, &P::coat_darkening), roughness, eta,
           interior.trapped_left()};
 }
@@ -201,6 +220,7 @@ struct Metal {
   const WideRgb passed = select(lanes, white - saturate(reflected) * weight, white);
   DiffuseLobe& diffuse = layers.diffuse;
   for (WideRgb* albedo : {&diffuse.bare, &diffuse.coated, &diffuse.transmitted}) *albedo *= passed;
+  if (layers.subsurface) layers.subsurface->entering *= passed;
 
   metal.share = metal.share + weight * opaque;
   const Floats part = weight * opaque / max(metal.share, 1e-20f);
@@ -294,6 +314,7 @@ GlassLobe make_glass(const Surfaces& surfaces, const View& view, Mask from_outsi
   }
   DiffuseLobe& diffuse = layers.diffuse;
   for (WideRgb* albedo : {&diffuse.bare, &diffuse.coated, &diffuse.transmitted}) *albedo *= tint;
+  if (layers.subsurface) layers.subsurface->entering *= tint;
 }
 
 }  // namespace
@@ -308,6 +329,10 @@ GlassLobe make_glass(const Surfaces& surfaces, const View& view, Mask from_outsi
   diffuse.bare = color * unit(surfaces, &P::diffuse_weight);
   const WideRgb transmitted = select(lanes, unit(surfaces, &P::diffuse_transmission), WideRgb{});
   if (any(!is_black(transmitted))) add_transmission(diffuse, transmitted);
+  if (extras != nullptr) {
+    if (const Floats share = select(lanes, unit(*extras, &E::subsurface_weight), 0); any(share > 0))
+      add_subsurface(*this, surfaces, *extras, share);
+  }
   const Floats coating = weight(&P::coat_weight);
   const UnderCoat under =
       any(coating > 0) ? add_coat(*this, surfaces, {coat_wo, extras}, coating) : UnderCoat{};
@@ -335,6 +360,7 @@ GlassLobe make_glass(const Surfaces& surfaces, const View& view, Mask from_outsi
   diffuse.coated *= opaque;
   diffuse.transmitted *= opaque;
   if (extras == nullptr) return;
+  if (subsurface) subsurface->entering *= opaque;
   if (const Floats rough = select(lanes, unit(*extras, &E::diffuse_roughness), 0); any(rough > 0))
     diffuse.rough.emplace(wo, rough, color, is_set(extras, &E::classic_oren_nayar));
   add_extras(*this, lanes, *extras, wo, coating);

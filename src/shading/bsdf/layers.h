@@ -5,6 +5,7 @@
 #include "shading/bsdf/glass_lobe.h"
 #include "shading/bsdf/reflection_lobe.h"
 #include "shading/bsdf/sheen_lobe.h"
+#include "shading/bsdf/subsurface_lobe.h"
 #include "shading/material/surface_parameters.h"
 
 namespace ferry {
@@ -20,6 +21,7 @@ struct Layers {
          const PerLane<SurfaceExtras>* extras);
 
   DiffuseLobe diffuse;
+  std::optional<SubsurfaceLobe> subsurface;
   std::optional<ReflectionLobe> specular;  // The metal, and the dielectric over the diffuse.
   std::optional<GlassLobe> glass;
   std::optional<ReflectionLobe> coat;

@@ -27,7 +27,8 @@ struct LobeSamples {
   WideVec3 wi;
   WideRgb delta_weight;  // For a delta lobe alone; any other is weighed by evaluating it.
   Mask straight =
-      false;  // It went through a pane, which is a delta event whatever the lobe's alpha.
+      false;            // It went through a pane, which is a delta event whatever the lobe's alpha.
+  Mask enters = false;  // It starts a walk under the surface.
 };
 
 inline WideVec3 other_side(const WideVec3& w) { return {w.x, w.y, -w.z}; }

@@ -90,6 +90,11 @@ inline constexpr auto kMaterialParameters = [] {
       MaterialParameter("fuzz_weight", &E::fuzz_weight),
       MaterialParameter("fuzz_color", &E::fuzz_color),
       MaterialParameter("fuzz_roughness", &E::fuzz_roughness),
+      MaterialParameter("subsurface_weight", &E::subsurface_weight),
+      MaterialParameter("subsurface_color", &E::subsurface_color),
+      MaterialParameter("subsurface_radius", &E::subsurface_radius, {0, 1e6f}),
+      MaterialParameter("subsurface_radius_scale", &E::subsurface_radius_scale),
+      MaterialParameter("subsurface_anisotropy", &E::subsurface_anisotropy, {-1, 1}),
   };
   size_t row = 0;
   const auto number = [&](auto& parameter) {

@@ -77,6 +77,13 @@ struct SurfaceExtras {
   Rgb fuzz_color = Rgb::gray(1);
   float fuzz_roughness = 0.5f;
 
+  float subsurface_weight = 0;  // The share of the diffuse base that scatters under the surface.
+  Rgb subsurface_color = Rgb::gray(0.8f);  // The albedo of a thick, flat piece.
+  // The product of these two is each channel's mean free path.
+  float subsurface_radius = 1;
+  Rgb subsurface_radius_scale = Rgb::gray(1);
+  float subsurface_anisotropy = 0;
+
   friend bool operator==(const SurfaceExtras&, const SurfaceExtras&) = default;
   bool is_anisotropic() const { return anisotropy != 0 || coat_anisotropy != 0; }
 };

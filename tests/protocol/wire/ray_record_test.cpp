@@ -30,6 +30,8 @@ T with_random_fields(uint64_t seed) {
     record.lobe = Sight::kMedium;
     record.counted_lights.were_sampled = record.retrace.label.is_indirect = true;
     record.retrace.label.has_small_credit = true;
+    record.walk.step = WalkState::kMostSteps;
+    record.walk.length = 0.123f;
     record.fibres = record.collisions = 0x3ff;
     record.panes = PathRay::kMostPanes - record.minor_vertices();
     record.bounce = kMaxBounces + PathRay::kMostPanes;
@@ -90,7 +92,7 @@ void expect_round_trip(const ShadowRay& shadow, Site site, size_t bytes) {
 
 TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
   const auto full = with_random_fields<PathRay>(1);
-  expect_round_trip(full, {}, 0, 115);
+  expect_round_trip(full, {}, 0, 115 + 1 + sizeof(WalkState));
   const PathRay path{.ray = {full.ray.origin, full.ray.direction},
                      .key = full.key,
                      .bounce = kMaxBounces,

@@ -292,16 +292,16 @@ class BrokenStages(UsdTest):
             prim("Volume", "fog"),
             prim("Volume", "smoke"),
             prim("Xform", "car", moving, square("body"), square("door")),
-            material("wax", "ND_standard_surface_surfaceshader", "float subsurface = 1"),
+            material("wax", "ND_standard_surface_surfaceshader", "float thin_film_thickness = 300"),
             square("candle", 2, 0, bound("/wax")),
         )
         stage.write_text(
             stage.read_text().replace("token projection", "double shutter:close = 0.5\ntoken projection")
         )
-        self.emission(stage, "--allow", "motion,subsurface", "--leave-out-unreadable")
+        self.emission(stage, "--allow", "motion,spectral", "--leave-out-unreadable")
         self.assert_warned_once("/fog, /smoke: ", "Volume", "left out")
         self.assert_warned_once("/car/body, /car/door: ", "standing still")
-        self.assert_warned_once("/wax/surface: subsurface")
+        self.assert_warned_once("/wax/surface: a thin film")
         self.assertEqual(len(self.warnings), 3)
 
     def test_without_the_wheel_the_message_says_what_to_run(self):

@@ -46,6 +46,6 @@ class NoEffect(UsdTest):
         def subset(name, faces, look):
             return prim("GeomSubset", name, f'uniform token familyName = "materialBind"\nint[] indices = {faces}', bound(look), metadata=BINDS)
 
-        looks = material("skin", STANDARD, "float subsurface = 1"), material("paint", STANDARD, PAINT)
+        looks = material("skin", STANDARD, "float thin_film_thickness = 300"), material("paint", STANDARD, PAINT)
         card = square("card", 0, 0, bound("/skin"), subset("none", [], "/skin"), subset("all", [0], "/paint"))
         self.assert_row(self.albedo(self.stage(card, *looks)), [BROWN])

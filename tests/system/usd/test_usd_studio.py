@@ -13,7 +13,7 @@ MEGABYTE = 1 << 20
 DRAFT = ("--resolution", "96x64", "--spp", 2)
 # Each stage, its options, and the prims that it is warned of.
 SAMPLES = [
-    ("open-chess-set/chess_set.usda", ("--allow", "subsurface"), ["King_B"]),
+    ("open-chess-set/chess_set.usda", (), []),
     (
         "standard-shader-ball/standard_shader_ball_scene.usda",
         ("--variant", "example_material=mtlx_glass", "--allow", "missing-files"),

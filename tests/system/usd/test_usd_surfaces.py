@@ -91,8 +91,6 @@ class Contexts(SurfaceTest):
     def test_an_input_is_refused_only_where_it_has_an_effect(self):
         glass, noise = "float transmission = 1", shader("noise", "ND_noise2d_color3")
         for kind, inputs, cure in (
-            ("subsurface", ["float subsurface = 1"], "float metalness = 1"),
-            ("subsurface", ["float subsurface = 1"], "float subsurface_scale = 0"),
             ("spectral", [glass, "float transmission_dispersion = 50"], "bool thin_walled = 1"),
             ("spectral", ["float thin_film_thickness = 300"], "float specular = 0"),
             ("shading-networks", ["color3f base_color <- noise.out"], "float base = 0"),
@@ -165,6 +163,19 @@ class Inputs(SurfaceTest):
         numpy.testing.assert_allclose(
             [cell(image, x, 0) for x in (0, 1)], [1 / (4 * 3 * 0.2**4), 1 / (4 * 0.28**4)], rtol=0.02
         )
+
+    def test_subsurface_has_its_colour_under_a_sky(self):
+        color = *MATTE, "color3f subsurface_color = (0.8, 0.5, 0.2)", "color3f base_color = (0.2, 0.2, 0.2)"
+        standard = STANDARD, *color, "float base = 1", "float subsurface = 0.5", "color3f subsurface_radius = (3, 2, 1)"
+        open_pbr = OPEN_PBR, *color, "float subsurface_weight = 1", "float subsurface_radius = 0.004"
+        closure = shader("s", "ND_subsurface_bsdf", "color3f color = (0.8, 0.5, 0.2)", "color3f radius = (0.004, 0.004, 0.004)")
+        cases = [
+            (*standard, "float subsurface_scale = 0.001", (0.5, 0.35, 0.2)),
+            (*standard, "float subsurface_scale = 0", (0.5, 0.35, 0.2)),
+            (*open_pbr, (0.8, 0.5, 0.2)),
+            (CLOSURES, "token bsdf <- s.out", closure, (0.8, 0.5, 0.2)),
+        ]
+        self.assert_seen(cases, tolerance=0.02)
 
     def test_a_thin_leaf_is_lit_from_both_sides(self):
         leaf = (

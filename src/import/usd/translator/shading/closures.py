@@ -22,6 +22,7 @@ from shading.parameters import (
     put_under_coat,
     recolored,
     square,
+    subsurface,
 )
 from shading.values import add, apply, divide, is_constant, is_node, mix, multiply, subtract
 
@@ -36,7 +37,7 @@ class Layer:
     traits: Surface
 
 
-# By kind: diffuse, translucent, specular, metal, glass, coat, sheen, fuzz and emission. Two more are for Blender's
+# By kind: diffuse, translucent, subsurface, specular, metal, glass, coat, sheen, fuzz and emission. Two more are for Blender's
 # files: hole for its Transparent shader, and principled for the share whose opacity it exports.
 Closure = dict[str, Layer]
 
@@ -125,6 +126,7 @@ class _Reader:
         whole = subtract(1, _share(layers, "hole"))
         dielectric = subtract(whole, _share(layers, "metal"))
         opaque = subtract(dielectric, _share(layers, "glass"))
+        shallow = subtract(opaque, _share(layers, "subsurface"))
 
         def trait(kind: str, name: str) -> Value:
             return layers[kind].traits[name] if kind in layers else values.ZERO
@@ -134,14 +136,14 @@ class _Reader:
 
         metalness, transmission = _ratio(_share(layers, "metal"), whole), _ratio(_share(layers, "glass"), dielectric)
         surface = colored(
-            weighted("diffuse", "color", opaque),
+            weighted("diffuse", "color", shallow),
             trait("metal", "color"),
             trait("glass", "color"),
             metalness,
             transmission,
         )
         surface |= {
-            "diffuse_transmission": weighted("translucent", "color", opaque),
+            "diffuse_transmission": weighted("translucent", "color", shallow),
             "emission": weighted("emission", "color", whole),
             "sheen_color": weighted("sheen", "color", whole),
             "specular_weight": weighted("specular", "weight", opaque),
@@ -152,7 +154,10 @@ class _Reader:
             surface |= self._shared(layers, ("diffuse", "sheen", "fuzz"), name)
         if "fuzz" in layers:
             surface |= {"fuzz_weight": _ratio(layers["fuzz"].share, whole), "fuzz_color": trait("fuzz", "color")}
-        surface |= self._shared(layers, ("diffuse", "metal", "glass", "specular"), "normal")
+        surface |= self._shared(layers, ("diffuse", "subsurface", "metal", "glass", "specular"), "normal")
+        if "subsurface" in layers:
+            color, radius, anisotropy = (trait("subsurface", name) for name in ("color", "radius", "anisotropy"))
+            surface |= subsurface(_ratio(layers["subsurface"].share, opaque), color, radius, anisotropy, self._surface)
         if "specular" in layers or "metal" in layers:
             surface["specular_color"] = trait("specular", "color") if "specular" in layers else trait("metal", "edge")
         if "glass" in layers:
@@ -210,9 +215,8 @@ def _diffuse(_: _Reader, node: Shader) -> Closure:
 
 
 def _subsurface(_: _Reader, node: Shader) -> Closure:
-    node.unsupported("subsurface", "subsurface scattering is drawn as diffuse reflection of its colour")
-    traits = {"color": node.input("color", 0.18), "diffuse_roughness": values.ZERO, "classic_oren_nayar": values.ZERO}
-    return {"diffuse": Layer(values.ONE, traits | _normal(node))}
+    traits = {name: node.input(name, default) for name, default in (("color", 0.18), ("radius", 1), ("anisotropy", 0))}
+    return {"subsurface": Layer(values.ONE, traits | _normal(node))}
 
 
 def _translucent(_: _Reader, node: Shader) -> Closure:
@@ -273,11 +277,9 @@ def _add(reader: _Reader, node: Shader) -> Closure:
     first, second = reader.read(node, "in1"), reader.read(node, "in2")
     both = reader.summed(first, second)
     covered = [_share(both, kind) for kind in ("metal", "glass")]
-    if both.keys() & {"metal", "glass"} and first and second:
-        total = add(
-            add(*covered),
-            apply("max", _share(both, "specular"), add(_share(both, "diffuse"), _share(both, "translucent"))),
-        )
+    if both.keys() & {"metal", "glass", "subsurface"} and first and second:
+        base = add(add(_share(both, "diffuse"), _share(both, "translucent")), _share(both, "subsurface"))
+        total = add(add(*covered), apply("max", _share(both, "specular"), base))
         if (total.bounds[1] if is_node(total) else total)[..., :3].max() > 1 + 1e-6:
             reader.refuse("closures that add up to more than a whole surface are scaled down to one")
             return _scaled(both, divide(1, apply("max", total, 1)))

@@ -8,6 +8,7 @@ MOST_UV_SETS = 2
 USES = {
     **dict.fromkeys(("base_color", "specular_color", "coat_color", "sheen_color", "diffuse_transmission"), textures.COLOR),
     **dict.fromkeys(("fuzz_color", "metal_color", "glass_color", "glass_specular_color"), textures.COLOR),
+    **dict.fromkeys(("subsurface_color", "subsurface_radius_scale"), textures.COLOR),
     "emission": textures.EMISSION,
     **dict.fromkeys(("normal", "base_normal"), textures.NORMAL),
     "alpha": textures.MASK,

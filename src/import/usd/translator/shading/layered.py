@@ -20,6 +20,7 @@ from shading.parameters import (
     recolored,
     scaled_ior,
     square,
+    subsurface,
 )
 from shading.values import add, apply, divide, is_constant, is_node, mix, multiply, subtract
 
@@ -83,7 +84,9 @@ class LayeredSurface:
             self._surface["diffuse_transmission"] = multiply(multiply(color, through), weight)
             return mix(diffuse, multiply(color, subtract(1, through)), weight)
         if self._has("subsurface_radius") and self._has("subsurface_radius_scale"):
-            self._shader.unsupported("subsurface", "subsurface scattering is drawn as diffuse reflection of its colour")
+            radius = multiply(self._read("subsurface_radius"), self._read("subsurface_radius_scale"))
+            self._surface |= subsurface(weight, color, radius, self._read("subsurface_scatter_anisotropy"), self._shader)
+            return values.ZERO if is_constant(weight, 1) else diffuse
         return mix(diffuse, color, weight)
 
     def _add_glass(self) -> Value:

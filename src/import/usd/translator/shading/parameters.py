@@ -118,3 +118,17 @@ def absorption(color: Value, depth: float) -> Surface:
     if is_constant(color, 1):
         return {}
     return {"absorption": {"transmission_color": color[:3].clip(0, 1).tolist(), "transmission_depth": depth}}
+
+
+def subsurface(weight: Value, color: Value, radius: Value, anisotropy: Value, shader: Shader) -> Surface:
+    """`radius` is each channel's mean free path. Cycles' is 4 pi times that of the isotropic medium that is similar."""
+    if shader.is_from_blender:
+        radius = multiply(radius, divide(subtract(1, anisotropy), 4 * numpy.pi))
+    longest = float((radius.bounds[1] if values.is_node(radius) else radius)[..., :3].max())
+    return {
+        "subsurface_weight": weight,
+        "subsurface_color": color,
+        "subsurface_radius": values.lanes(longest),
+        "subsurface_radius_scale": divide(radius, longest),
+        "subsurface_anisotropy": anisotropy,
+    }

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <array>
+
+#include "base/math/packing.h"
+
+namespace ferry {
+
+// A path's random walk under a surface (render/shade/walks.h). It is all zero in any other ray.
+struct WalkState {
+  // What the ray that carries it is doing.
+  enum class Leg : uint8_t {
+    kStraight,   // It has just come through a surface.
+    kScattered,  // It has just left a collision.
+    kReturn,     // The walk has found no way out, and goes back out where it came in.
+  };
+
+  static constexpr uint32_t kMostSteps = 511;
+
+  // How far its ray is cast.
+  float reach() const { return looks_beyond != 0 ? kInfinity : length; }
+
+  // Where it began, as a Ray has it, and the way out from there, as Octahedral<16>.
+  Vec3f start;
+  Vec3f start_excess;
+  uint32_t outward = 0;
+  uint32_t object = 0;  // The low half of the NameKey of the object that it entered.
+  Rgb weight;           // On the path's throughput, before this step.
+  float length = 0;     // To the next collision.
+  // The medium, as the textures gave it at the start.
+  std::array<ShortFloat, 3> extinction{};
+  std::array<ShortFloat, 3> absorbed{};
+  uint16_t step = 0;
+  int16_t anisotropy = 0;  // In 32,768ths.
+  Leg leg = Leg::kStraight;
+  uint8_t enclosures = 0;     // How many overlapping parts it is inside.
+  uint8_t is_inside_out = 0;  // It came in by the back of a face, so it goes out by a front.
+  uint8_t looks_beyond = 0;   // This step has to find out whether there is any surface ahead.
+};
+static_assert(sizeof(WalkState) == 68, "it is sent whole, so it has no padding");
+
+}  // namespace ferry

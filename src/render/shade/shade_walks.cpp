@@ -1,0 +1,110 @@
+#include "render/shade/shade_packets.h"
+#include "render/shade/walks.h"
+
+// The Shader's stages for the steps of walks under a surface: see walks.h.
+namespace ferry {
+namespace {
+
+constexpr SurfaceParameters kWayOut{.base_color = Rgb::gray(1)};
+
+Mask are_returning(const PerLane<const PathRay*>& paths) {
+  return gather([&](int lane) { return paths[lane]->walk.leg == WalkState::Leg::kReturn; });
+}
+
+}  // namespace
+
+// These have met no surface, which is so of most steps. They need no Packet.
+void Shader::shade_free_steps(std::span<Landing*> landings) const {
+  in_batches(landings, kLaneCount, [&](std::span<Landing* const> some) {
+    PerLane<Landing*> own;
+    PerLane<const PathRay*> paths;
+    for (size_t lane = 0; lane < kLaneCount; ++lane) {
+      own[lane] = some[lane < some.size() ? lane : 0];
+      paths[lane] = own[lane]->path;
+    }
+    const Walks walks(frame_, own, paths);
+    const Mask live = Mask::first(some.size()) && !are_returning(paths);
+    const Mask astray = gather([&](int lane) { return paths[lane]->walk.looks_beyond != 0; });
+    const WideRgb weight =
+        walks.weight_at(select(astray, walks.distance_to_plane(), walks.length()), !astray);
+    walks.turn_back(live && astray, weight);
+    walks.step_on(live && !astray, walks.at_collisions(), weight, true);
+  });
+}
+
+void Shader::shade_stopped_steps(std::span<Landing*> landings) {
+  in_packets(landings, VertexKind::kSurface, [this](Packet packet, const auto& primitives) {
+    meet_boundaries(packet, primitives);
+  });
+}
+
+void Shader::meet_boundaries(Packet& packet, const PerLane<HitPrimitive>& primitives) {
+  texturing_.clear();
+  const Surfaces surfaces(primitives, packet.ray, frame_.grid, frame_.materials.sets_extras());
+  const Walks walks(frame_, packet.landings, packet.paths);
+  const WideRay beyond = surfaces.point.spawn(packet.ray.direction, true);
+  const Mask by_the_back = dot(packet.ray.direction, surfaces.point.normal) > 0;
+  // From here on the surface is seen face on, from the side where the walk would come out.
+  packet.ray.direction = select(by_the_back, -surfaces.point.normal, surfaces.point.normal);
+  const Mask lacking = apply_materials(packet, surfaces);
+
+  const auto where = [&](auto is_so) {
+    return gather(
+        [&](int lane) -> bool { return is_so(packet.paths[lane]->walk, surfaces.objects[lane]); });
+  };
+  const Mask own = where([](const WalkState& walk, NameKey object) {
+    return walk.object == static_cast<uint32_t>(object);
+  });
+  Mask bounds = own;
+  if (surfaces_.extras && any(!own)) {
+    bounds =
+        own ||
+        (gather(*surfaces_.extras, &SurfaceExtras::subsurface_weight) > 0 &&
+         gather(surfaces_.parameters, &SurfaceParameters::thin_walled) == 0 &&
+         where([&](const WalkState&, NameKey object) { return !frame_.objects.is_hidden(object); }));
+  }
+  const Mask inside_out = where([](const WalkState& walk, NameKey) { return walk.is_inside_out != 0; });
+  const Mask leaves = bounds && ((by_the_back && !inside_out) || (!by_the_back && inside_out));
+  const Mask returns = are_returning(packet.paths);
+  const Mask reached = returns || packet.distance <= walks.length();
+  const Mask astray = !reached && !leaves && !own;
+  const Mask collides = !reached && !astray;
+  const Mask out =
+      returns ||
+      (reached && leaves && where([](const WalkState& walk, NameKey) { return walk.enclosures <= 1; }));
+  const Floats flown =
+      select(astray, walks.distance_to_plane(), min(packet.distance, walks.length()));
+  const WideRgb weight =
+      select(returns, gather([&](int lane) { return packet.paths[lane]->walk.weight; }),
+             walks.weight_at(flown, collides));
+
+  const Mask ready = packet.live && !lacking;
+  walks.turn_back(ready && astray, weight);
+  if (const Mask go_on = ready && !astray && !out; any(go_on)) {
+    const WideRay on = walks.at_collisions();
+    walks.step_on(go_on,
+                  {select(collides, on.origin, beyond.origin), on.direction,
+                   select(collides, on.excess, beyond.excess)},
+                  weight, collides);
+    for (const int lane : go_on&& reached&& bounds) {
+      if (std::optional<PathRay>& next = packet.result(lane).next)
+        next->walk.enclosures += leaves[lane] ? -1 : 1;
+    }
+  }
+  packet.throughput *= weight;
+  const Mask waiting = lacking || come_out(packet, ready && out && is_finite(weight), surfaces);
+  for (const int lane : waiting) packet.landings[lane]->reads = texturing_.reads_of(lane);
+}
+
+// Returns the lanes that lacked a texture page.
+Mask Shader::come_out(const Packet& packet, Mask lanes, const Surfaces& surfaces) {
+  if (!any(lanes)) return false;
+  surfaces_.parameters.fill(kWayOut);
+  surfaces_.solids = {};
+  surfaces_.extras.reset();
+  SurfacePoints point = surfaces.point;
+  point.retreat = 0;
+  return bounce(packet, lanes, point, surfaces.objects, false);
+}
+
+}  // namespace ferry
