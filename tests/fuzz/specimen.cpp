@@ -32,7 +32,8 @@ Specimen bake_specimen(bool cuts_prototypes) {
                               probe.textures};
   const testing::BakedScene baked(source, {kRegionBytes, cuts_prototypes});
   Specimen specimen{.shot = probe.shots.front()};
-  specimen.shot.materials.push_back({"floor", {{"subsurface_weight", 0.5f}, {"subsurface_color", Rgb::gray(0.3f)}}});
+  specimen.shot.materials.push_back(
+      {"floor", {{"subsurface_weight", 0.5f}, {"subsurface_color", Rgb::gray(0.3f)}}});
   specimen.index = specimen.blobs.put(baked.index()->blob());
   specimen.blobs.put(encode_image_blob(probe.sky));
   specimen.blobs.put(encode_image_blob(probe.ies_profile));

@@ -57,21 +57,22 @@ void Shader::meet_boundaries(Packet& packet, const PerLane<HitPrimitive>& primit
   });
   Mask bounds = own;
   if (surfaces_.extras && any(!own)) {
-    bounds =
-        own ||
-        (gather(*surfaces_.extras, &SurfaceExtras::subsurface_weight) > 0 &&
-         gather(surfaces_.parameters, &SurfaceParameters::thin_walled) == 0 &&
-         where([&](const WalkState&, NameKey object) { return !frame_.objects.is_hidden(object); }));
+    bounds = own || (gather(*surfaces_.extras, &SurfaceExtras::subsurface_weight) > 0 &&
+                     gather(surfaces_.parameters, &SurfaceParameters::thin_walled) == 0 &&
+                     where([&](const WalkState&, NameKey object) {
+                       return !frame_.objects.is_hidden(object);
+                     }));
   }
-  const Mask inside_out = where([](const WalkState& walk, NameKey) { return walk.is_inside_out != 0; });
+  const Mask inside_out =
+      where([](const WalkState& walk, NameKey) { return walk.is_inside_out != 0; });
   const Mask leaves = bounds && ((by_the_back && !inside_out) || (!by_the_back && inside_out));
   const Mask returns = are_returning(packet.paths);
   const Mask reached = returns || packet.distance <= walks.length();
   const Mask astray = !reached && !leaves && !own;
   const Mask collides = !reached && !astray;
-  const Mask out =
-      returns ||
-      (reached && leaves && where([](const WalkState& walk, NameKey) { return walk.enclosures <= 1; }));
+  const Mask out = returns || (reached && leaves && where([](const WalkState& walk, NameKey) {
+                                 return walk.enclosures <= 1;
+                               }));
   const Floats flown =
       select(astray, walks.distance_to_plane(), min(packet.distance, walks.length()));
   const WideRgb weight =

@@ -159,10 +159,12 @@ UnderCoat add_coat(Layers& layers, const Surfaces& surfaces, const View& view, F
   const Floats bare = 1 - weight;
   const Floats coated = weight * (1 - reflected) * interior.there_and_back();
   layers.diffuse.bare = diffuse * bare;
-  layers.diffuse.coated = diffuse * interior.darkening(diffuse) * coated;
+  std::optional<SubsurfaceLobe>& under = layers.subsurface;
+  const WideRgb darkening =
+      interior.darkening(under ? diffuse + under->entering * under->color : diffuse);
+  layers.diffuse.coated = diffuse * darkening * coated;
   layers.diffuse.transmitted *= bare + coated;
-  if (std::optional<SubsurfaceLobe>& under = layers.subsurface)
-    under->entering *= WideRgb::gray(bare) + interior.darkening(under->color) * coated;
+  if (under) under->entering *= WideRgb::gray(bare) + darkening * coated;
   return {bare + coated, coated * unit(surfaces, &P::coat_darkening), roughness, eta,
           interior.trapped_left()};
 }

@@ -157,7 +157,8 @@ class _Reader:
         surface |= self._shared(layers, ("diffuse", "subsurface", "metal", "glass", "specular"), "normal")
         if "subsurface" in layers:
             color, radius, anisotropy = (trait("subsurface", name) for name in ("color", "radius", "anisotropy"))
-            surface |= subsurface(_ratio(layers["subsurface"].share, opaque), color, radius, anisotropy, self._surface)
+            weight = _ratio(layers["subsurface"].share, opaque)
+            surface |= subsurface(weight, color, radius, anisotropy, self._surface.is_from_blender)
         if "specular" in layers or "metal" in layers:
             surface["specular_color"] = trait("specular", "color") if "specular" in layers else trait("metal", "edge")
         if "glass" in layers:

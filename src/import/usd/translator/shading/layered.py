@@ -85,7 +85,8 @@ class LayeredSurface:
             return mix(diffuse, multiply(color, subtract(1, through)), weight)
         if self._has("subsurface_radius") and self._has("subsurface_radius_scale"):
             radius = multiply(self._read("subsurface_radius"), self._read("subsurface_radius_scale"))
-            self._surface |= subsurface(weight, color, radius, self._read("subsurface_scatter_anisotropy"), self._shader)
+            anisotropy = self._read("subsurface_scatter_anisotropy")
+            self._surface |= subsurface(weight, color, radius, anisotropy, self._shader.is_from_blender)
             return values.ZERO if is_constant(weight, 1) else diffuse
         return mix(diffuse, color, weight)
 

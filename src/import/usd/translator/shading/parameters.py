@@ -120,9 +120,9 @@ def absorption(color: Value, depth: float) -> Surface:
     return {"absorption": {"transmission_color": color[:3].clip(0, 1).tolist(), "transmission_depth": depth}}
 
 
-def subsurface(weight: Value, color: Value, radius: Value, anisotropy: Value, shader: Shader) -> Surface:
+def subsurface(weight: Value, color: Value, radius: Value, anisotropy: Value, is_from_blender: bool) -> Surface:
     """`radius` is each channel's mean free path. Cycles' is 4 pi times that of the isotropic medium that is similar."""
-    if shader.is_from_blender:
+    if is_from_blender:
         radius = multiply(radius, divide(subtract(1, anisotropy), 4 * numpy.pi))
     longest = float((radius.bounds[1] if values.is_node(radius) else radius)[..., :3].max())
     return {
