@@ -67,6 +67,7 @@ the commits that it cites.
 | [etcd-disks](etcd-disks.md) † | What does etcd do with an old or empty disk? | It exits, or it votes and can lose an acknowledged write. | One of five cases lost a write |
 | [fault-costs](fault-costs.md) † | What did each fault cost on 32 workers? | Every fault stayed within its limit. | A killed worker retried 2.6% of the paths |
 | [job-numbers](job-numbers.md) | How does a restored farm avoid giving a number twice? | Each leader draws random runs of nine-digit numbers. | One chance in 900,000 for each run |
+| [one-rule-for-copies](one-rule-for-copies.md) | Where do copies go, and who counts the room? | One rule, one ledger and one standing; neighbours on a ring share copies. | 9 fatal partners for each worker, down from 32 to 136 |
 | [last-copies](last-copies.md) | How soon is a lost copy made again? | At once, and the repair is undone if the worker returns. | 1.5 s, down from 10 |
 | [upgrades](upgrades.md) | What does an upgrade do to an unfinished job? | It starts again as a new job, to which the old one points. | - |
 
@@ -82,7 +83,8 @@ the commits that it cites.
 | [index-memory](index-memory.md) | Why did two of 1,000 workers pass their cap? | Most likely through an uncounted second copy of the index. | A peak of 78 MB, down from 115 |
 | [sockets-disk-and-allocator](sockets-disk-and-allocator.md) | What else counts against a memory cap? | Socket buffers, the page cache and the allocator, so each is bounded. | A direct read of 1 MB takes 161 to 304 µs, against 847 to 911 |
 | [shots-in-etcd](shots-in-etcd.md) | How does a job outlast every disk that had its shot? | etcd has the shot too, compressed. | 64 MB for all shots |
-| [stored-formats](stored-formats.md) | How does a released scene open in every later version? | Each blob has one format with optional sections, and released ones are read in place. | Nothing is rewritten, and ids stay |
+| [stored-formats](stored-formats.md) † | How does a released scene open in every later version? | Each blob has one format with optional sections, and released ones are read in place. | Nothing is rewritten, and ids stay |
+| [packed-regions](packed-regions.md) | How small can a region be, with every bit kept? | The leaves of a node share vertices, stored as differences of their bits. | 22 to 23 bytes a triangle, down from 31 to 39 |
 
 ## Finding hits
 

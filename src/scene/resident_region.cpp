@@ -3,13 +3,15 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "scene/region_trees.h"
 
 namespace ferry {
 
-Companion::Companion(const Asset& asset, Bytes blob, const std::string& name, Settle settle)
+Companion::Companion(const Asset& asset, Bytes blob, const std::string& name, Region::Settle settle)
     : key_(asset.key) {
   if (asset.kind == AssetKind::kPrototype) {
-    prototype_ = std::make_unique<Region>(settle(std::move(blob)), name);
+    prototype_ = std::make_unique<Region>(std::move(blob), name, settle);
+    trees_ = RegionTrees::mask(*prototype_, Primitives::kCount);
   } else {
     mask_ = std::make_unique<AlphaMask>(std::move(blob), name);
   }
@@ -20,10 +22,10 @@ Companion::Companion(const Asset& mask, const BlobSource& blobs, PageCache& page
       mask_(std::make_unique<AlphaMask>(PagedBlob(blobs, mask.blob, mask.bytes, pages),
                                         blobs.name_of(mask.blob))) {}
 
-ResidentRegion::ResidentRegion(SettledBytes blob,
-                               std::vector<std::shared_ptr<const Companion>> companions,
-                               const std::string& name)
-    : geometry_(std::move(blob), name), companions_(std::move(companions)) {
+ResidentRegion::ResidentRegion(Bytes blob, std::vector<std::shared_ptr<const Companion>> companions,
+                               const std::string& name, Region::Settle settle)
+    : geometry_(std::move(blob), name, settle), companions_(std::move(companions)) {
+  trees_ = RegionTrees::mask(geometry_);
   std::ranges::sort(companions_, {}, &Companion::key);
   for (const auto& companion : companions_) keys_.push_back(companion->key());
 
@@ -36,12 +38,6 @@ ResidentRegion::ResidentRegion(SettledBytes blob,
     whole = whole && companion != nullptr && companion->prototype() != nullptr;
   }
   if (!whole) throw BadInput("{}: is damaged: it uses a prototype or mask that it lacks", name);
-}
-
-const Companion* ResidentRegion::find(AssetKey key) const {
-  const auto place = std::ranges::lower_bound(keys_, key);
-  if (place == keys_.end() || *place != key) return nullptr;
-  return companions_[place - keys_.begin()].get();
 }
 
 std::shared_ptr<const Companion> ResidentRegion::companion(AssetKey key) const {

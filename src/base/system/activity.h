@@ -11,7 +11,7 @@ namespace ferry {
 
 enum class Activity : uint8_t {
   kOther,
-  kTracing,     // Itineraries and intersections.
+  kTracing,     // Casting rays.
   kShading,     // Cameras, materials and lights.
   kTextures,    // Looking texels up, and filtering them.
   kPaging,      // Asking for texture pages, serving them and taking them in.
