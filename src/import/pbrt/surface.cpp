@@ -74,7 +74,7 @@ TextureTarget target_of(std::string_view name) {
 bool is_zero(const Texture* texture) { return texture->is_constant(0); }
 
 bool is_matte(const Surface& s) {
-  return std::ranges::all_of(std::array{&s.metalness, &s.specular_weight, &s.transmission_weight,
+  return s.hair.empty() && std::ranges::all_of(std::array{&s.metalness, &s.specular_weight, &s.transmission_weight,
                                         &s.coat_weight, &s.subsurface_weight},
                              is_zero);
 }
@@ -125,6 +125,19 @@ std::shared_ptr<const Material> Surface::to_material(UdimSink& sink) const {
       extras.subsurface_radius_scale = mean_free_path.factor / extras.subsurface_radius;
     bind(mean_free_path, target_of("subsurface_radius_scale"));
     extras.subsurface_anisotropy = subsurface_anisotropy;
+  }
+  if (!hair.empty()) {
+    material.extras.hair = 1;
+    for_each_parameter<SurfaceExtras>([&]<typename Row>(const Row& parameter) {
+      const auto input = hair.find(parameter.name);
+      if (input == hair.end()) return;
+      if constexpr (Row::kIsColor) {
+        material.extras.*parameter.member = input->second.factor;
+      } else if constexpr (!Row::kIsFlag) {
+        material.extras.*parameter.member = input->second.number();
+      }
+      bind(input->second, parameter.rules.target);
+    });
   }
   parameters.ior = ior;
   parameters.coat_ior = coat_ior;

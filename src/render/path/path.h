@@ -115,6 +115,7 @@ struct PathRay {
   uint8_t walks = 0;
   uint16_t fibres = 0;
   uint16_t collisions = 0;
+  bool leaves_fibre = false;  // As in RayTraits.
   WalkState walk;
 
   // What it is to a light.
@@ -189,6 +190,7 @@ struct ShadowRay {
   Rgb light;  // Added to the pixel unless something lies before `distance`.
   LightLabel label;
   bool met_sheets = false;  // In the regions that it has searched so far: see panes.h.
+  bool leaves_fibre = false;
   Step step;
 };
 

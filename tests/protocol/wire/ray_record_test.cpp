@@ -38,6 +38,7 @@ T with_random_fields(uint64_t seed) {
   } else {
     record.met_sheets = record.label.is_indirect = record.label.has_small_credit = true;
   }
+  record.leaves_fibre = true;
   return record;
 }
 
@@ -92,7 +93,7 @@ void expect_round_trip(const ShadowRay& shadow, Site site, size_t bytes) {
 
 TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
   const auto full = with_random_fields<PathRay>(1);
-  expect_round_trip(full, {}, 0, 115 + 1 + sizeof(WalkState));
+  expect_round_trip(full, {}, 0, 116 + sizeof(WalkState));
   const PathRay path{.ray = {full.ray.origin, full.ray.direction},
                      .key = full.key,
                      .bounce = kMaxBounces,
@@ -120,7 +121,7 @@ TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
 
 TEST(RayRecord, KeepsEveryBitOfAShadowRay) {
   const auto full = with_random_fields<ShadowRay>(2);
-  expect_round_trip(full, 6, 77);
+  expect_round_trip(full, 6, 78);
   ShadowRay shadow{.ray = {full.ray.origin, full.ray.direction},
                    .key = full.key,
                    .distance = kInfinity,
