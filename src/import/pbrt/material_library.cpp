@@ -109,9 +109,8 @@ void MaterialLibrary::approximate(Statement& statement, Surface& surface) {
     return;
   }
   const std::optional<Texture> albedo = find("reflectance");
-    statement.unsupported(context_, Unsupported::kMaterials,
-                          " is approximated by a diffuse surface");
-    surface.base_color = albedo ? *albedo : color(statement, "Kd", 0.5f);
+  statement.unsupported(context_, Unsupported::kMaterials, " is approximated by a diffuse surface");
+  surface.base_color = albedo ? *albedo : color(statement, "Kd", 0.5f);
 }
 
 Surface MaterialLibrary::mixture(Statement& statement) {

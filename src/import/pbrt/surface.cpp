@@ -74,7 +74,8 @@ TextureTarget target_of(std::string_view name) {
 bool is_zero(const Texture* texture) { return texture->is_constant(0); }
 
 bool is_matte(const Surface& s) {
-  return s.hair.empty() && std::ranges::all_of(std::array{&s.metalness, &s.specular_weight, &s.transmission_weight,
+  return s.hair.empty() &&
+         std::ranges::all_of(std::array{&s.metalness, &s.specular_weight, &s.transmission_weight,
                                         &s.coat_weight, &s.subsurface_weight},
                              is_zero);
 }
