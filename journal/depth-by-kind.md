@@ -1,6 +1,6 @@
 # Depth by the kind of scattering
 
-**Decision:** hair, collisions and the starts of walks are counted apart from bounces, and are paid for in 65,536ths of a path's last credit.
+**Decision.** Hair, collisions and the starts of walks are counted apart from bounces, and are paid for in 65,536ths of a path's last credit.
 **Date:** 2027-01-08. **Status:** in use.
 
 ## The problem

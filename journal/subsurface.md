@@ -1,6 +1,6 @@
 # Subsurface scattering
 
-**Decision:** a random walk whose steps are ordinary rays, guided toward the surface, with no state for its six strategies but its weight and height.
+**Decision.** A random walk whose steps are ordinary rays, guided toward the surface, with no state for its six strategies but its weight and height.
 **Date:** 2027-01-08. **Status:** in use.
 
 ## The problem

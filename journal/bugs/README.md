@@ -383,6 +383,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [One minute mesh made a prototype of every other](one-speck-anchors-every-mesh.md)
 - [A farm on a studio's own etcd, or on Slurm's named nodes, never starts](own-etcd-never-leads.md)
 - [A deep stack of panes took a worker over its memory cap](panes-swell-a-turn.md)
+- [A shot could ask for more bounces in hair and volumes than credit allows](deep-limits-unchecked.md)
 - [A job that was paused by request did not say that its regions were lost](paused-job-hides-a-loss.md)
 - [pbrt's portal was ignored with no warning](pbrt-portal-ignored-in-silence.md)
 - [The kernel probe missed many features, so one picture could mix two kernels](probe-misses-features.md): `render/probe-misses-features`

@@ -222,7 +222,7 @@ class Checker {
     } else if constexpr (Is<Value, std::optional<PixelRect>>) {
       if (value) check(std::array{value->x0, value->y0, value->x1, value->y1}, place, rule);
     } else if constexpr (Is<Value, std::optional<float>> || Is<Value, std::optional<double>> ||
-                         Is<Value, std::optional<Rgb>> ||
+                         Is<Value, std::optional<uint32_t>> || Is<Value, std::optional<Rgb>> ||
                          Is<Value, std::optional<ObjectPatterns>>) {
       if (value) check(*value, place, rule);
     } else if constexpr (Is<Value, std::string>) {

@@ -3,10 +3,24 @@
 import math
 
 import numpy
-from farm import SharedFarmTest
-from made_scenes import Gltf, MadeSceneTest, ball, camera, cube, lambert, rotate, scale, square, translate, with_speck_opposite
 from numpy.testing import assert_allclose
 
+from farm import SharedFarmTest
+from made_scenes import (
+    Gltf,
+    MadeSceneTest,
+    ball,
+    camera,
+    cube,
+    lambert,
+    rotate,
+    scale,
+    square,
+    translate,
+    with_speck_opposite,
+)
+
+HERE = numpy.eye(4)
 SKY = {"type": "environment"}
 SUN = {"type": "distant", "direction": (0, -1, 0), "irradiance": math.pi}
 FROM_BELOW = SUN | {"direction": (0, 1, 0)}
@@ -43,7 +57,7 @@ def plate(thickness=0.1):
 
 
 class SubsurfaceTest(MadeSceneTest):
-    def look(self, scene, material, *lights, where=numpy.eye(4), **shot):
+    def look(self, scene, material, *lights, where=HERE, **shot):
         view = camera((0, 5, 0), (0, 0, 0), (0, 0, -1), where, orthographic_height=1)
         shot = {"resolution": (16, 16), "bounces": 1, "spp": 512, "camera": view, "materials": [material]} | shot
         return self.render(scene, lights=lights, **shot)
@@ -89,11 +103,11 @@ class Furnace(SubsurfaceTest):
     def test_white_loses_no_light(self):
         far = translate(3e6, 1e6, -2e6)
         for name, scene, radius, where in (
-            ("closed", Gltf().add(ball(), SKIN, scale(1)), 0.3, numpy.eye(4)),
-            ("deep", Gltf().add(cube(), SKIN, scale(1)), 0.002, numpy.eye(4)),
-            ("inside out", Gltf().add(ball().inside_out(), SKIN, scale(1)), 0.3, numpy.eye(4)),
-            ("instance", Gltf().add(ball(), SKIN, rotate(30, 1, 1, 0) @ scale(2, -0.5, 2), instanced=True), 0.3, numpy.eye(4)),
-            ("open", Gltf().add(square(), SKIN, scale(0.7)), 1, numpy.eye(4)),
+            ("closed", Gltf().add(ball(), SKIN, scale(1)), 0.3, HERE),
+            ("deep", Gltf().add(cube(), SKIN, scale(1)), 0.002, HERE),
+            ("inside out", Gltf().add(ball().inside_out(), SKIN, scale(1)), 0.3, HERE),
+            ("instance", Gltf().add(ball(), SKIN, rotate(30, 1, 1, 0) @ scale(2, -0.5, 2), instanced=True), 0.3, HERE),
+            ("open", Gltf().add(square(), SKIN, scale(0.7)), 1, HERE),
             ("far", with_speck_opposite(Gltf().add(ball(), SKIN, far), far), 0.3, far),
         ):
             with self.subTest(name):
