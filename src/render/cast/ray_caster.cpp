@@ -1,5 +1,6 @@
 #include "render/cast/ray_caster.h"
 
+#include "base/system/instruction_sets.h"
 #include "render/cast/triangle_tests.h"
 
 namespace ferry {
@@ -42,11 +43,16 @@ RayCaster::RayCaster(const SceneMap& map, RegionFinder& regions, VisitCounter& v
   for (size_t slot = 0; slot < kRaysAtOnce; ++slot) searches_[slot].join(scene_, slot);
 }
 
-[[gnu::flatten]] void RayCaster::cast(std::span<Cast> casts, std::span<Cast> more) {
+void RayCaster::cast(std::span<Cast> casts, std::span<Cast> more) {
   if (releases_ != scene_.regions.releases()) scene_.trees.close_members();
   releases_ = scene_.regions.releases();
-  const OpenTree* const trees = scene_.trees.zero();
   scene_.hits.clear();
+  run_with_best_instructions([&] { search_all(casts, more); });
+  name_hits();
+}
+
+inline void RayCaster::search_all(std::span<Cast> casts, std::span<Cast> more) {
+  const OpenTree* const trees = scene_.trees.zero();
   TriangleTests triangle_tests;
   std::array<Round, 2> rounds;
   Round* now = &rounds[0];
@@ -92,6 +98,7 @@ RayCaster::RayCaster(const SceneMap& map, RegionFinder& regions, VisitCounter& v
       PackedTriangle(&leaf.at<uint32_t>()).fetch_lanes(leaf.search->stack().last().link.count());
       next->add(Step::kTriangles, leaf);
     }
+    for (const Arrival& leaf : now->at(Step::kTopLeaf)) prefetch(leaf.record + sizeof(TopLeaf) - 1);
     for (const Arrival& node : now->at(Step::kMapNode))
       scene_.map.fetch_links(node.search->stack().last().link.index());
 
@@ -106,7 +113,8 @@ RayCaster::RayCaster(const SceneMap& map, RegionFinder& regions, VisitCounter& v
     });
     take(Step::kTurning, [](Search& search, const Arrival&) { search.turn(); });
     take(Step::kOtherLeaf, [](Search& search, const Arrival&) { search.search_other_leaf(); });
-    triangle_tests.run(now->at(Step::kTriangles), trees);
+    triangle_tests.run(now->at(Step::kTriangles), now->at(Step::kTopLeaf));
+    advance(Step::kTopLeaf);
     advance(Step::kTriangles);
     for (const Arrival& arrival : now->at(Step::kEndOfSpace)) {
       if (arrival.search->end_space()) {
@@ -119,7 +127,6 @@ RayCaster::RayCaster(const SceneMap& map, RegionFinder& regions, VisitCounter& v
       next->advance(*arrival.search, trees);
     }
   }
-  name_hits();
 }
 
 // In two passes, so that the reads overlap.
@@ -133,7 +140,7 @@ void RayCaster::name_hits() {
 // for those of all the slots.
 inline void RayCaster::sample_visit(size_t slots) {
   Search& search = searches_[0];
-  const int32_t tree = search.stack().last().tree;
+  const int32_t tree = scene_.trees.source_of(search.stack().last()).tree;
   if (search.stack().is_empty()) sampled_sites_.fill(kNoSite);
   if (tree < TreeLink::kFirstMember) return;
   const Site site = scene_.trees[tree].site;
@@ -151,7 +158,8 @@ Cursor RayCaster::start_in_instance(const CarriedInstance& instance, Site part) 
 
 size_t RayCaster::memory() const {
   // Each search also has a few spaces and errands.
-  return 2 * kRaysAtOnce * sizeof(Search) + scene_.trees.memory() + scene_.carried.memory();
+  return 2 * kRaysAtOnce * sizeof(Search) + scene_.trees.memory() + scene_.carried.memory() +
+         allocated_bytes(scene_.hits);
 }
 
 }  // namespace ferry
