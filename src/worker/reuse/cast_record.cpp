@@ -17,7 +17,8 @@ CastName name_of(RayKey key, uint32_t vertex, bool is_shadow, uint64_t fingerpri
 }  // namespace
 
 CastName CastName::of(const PathRay& path) {
-  const uint32_t vertex = path.bounce + 331 * static_cast<uint32_t>(path.role) + 19 * path.walk.step;
+  const uint32_t vertex =
+      path.bounce + 331 * static_cast<uint32_t>(path.role) + 19 * path.walk.step;
   // An odd factor spreads the vertices of a long path evenly over their places.
   return name_of(path.key, vertex * 633, false, RayRecord::fingerprint(path));
 }
