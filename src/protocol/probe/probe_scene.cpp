@@ -64,9 +64,9 @@ Material patchwork() {
                      .fuzz_color = {0.9f, 0.3f, 0.6f},
                      .fuzz_roughness = 0.9f,
                      .subsurface_weight = 1,
-                     .subsurface_color = {0.9f, 0.8f, 0.5f},
+                     .subsurface_color = {0.9f, 0.7f, 0.5f},
                      .subsurface_radius = 0.3f,
-                     .subsurface_radius_scale = {1, 0.6f, 0.3f},
+                     .subsurface_radius_scale = {0.9f, 0.6f, 0.3f},
                      .subsurface_anisotropy = 0.5f}};
   for_each_parameter([&]<typename Row>(const Row& parameter) {
     if (!Row::kIsFlag && parameter.rules.target >= TextureTarget::kOfFirstRow &&
