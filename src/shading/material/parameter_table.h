@@ -108,6 +108,11 @@ inline constexpr auto kMaterialParameters = [] {
       MaterialParameter("hair_r_tint", &E::hair_r_tint),
       MaterialParameter("hair_tt_tint", &E::hair_tt_tint),
       MaterialParameter("hair_trt_tint", &E::hair_trt_tint),
+      MaterialParameter("subsurface_weight", &E::subsurface_weight),
+      MaterialParameter("subsurface_color", &E::subsurface_color),
+      MaterialParameter("subsurface_radius", &E::subsurface_radius, {0, 1e6f}),
+      MaterialParameter("subsurface_radius_scale", &E::subsurface_radius_scale),
+      MaterialParameter("subsurface_anisotropy", &E::subsurface_anisotropy, {-1, 1}),
   };
   size_t row = 0;
   const auto number = [&](auto& parameter) {
