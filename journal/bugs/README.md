@@ -250,6 +250,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A ray with an extra that no ray has aborted its worker](unknown-extra-aborts-worker.md)
 - [Two odd stages ended in a Python traceback](usd-tracebacks.md)
 - [A viewer could run the leader out of memory](viewer-swells-leader.md): `security/viewer-swells-leader`
+- [A damaged errand could lead a ray out of a tree](errand-behind-its-ray.md)
 
 ## Fixed: hangs
 
@@ -366,6 +367,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Small workers refused a scene whose cut-outs kept every texel](large-masks-refused.md)
 - [A large order on one simulated worker of 1.2 MB can miss the simulator's bound on time](large-orders-miss-the-time-bound.md)
 - [Links kept packets of 2 KB and small windows](links-keep-small-packets.md)
+- [A push was refused room that its packed regions did not need](packed-scenes-refused-early.md)
 - [One congested machine set the pace of the whole farm](one-congested-machine-paces-the-farm.md)
 - [`ferry live` never got its picture after five minutes asleep or cut off](live-gives-up-after-sleep.md)
 - [`ferry live` left its job running if it ended during an election](live-leaves-its-job.md)
@@ -383,6 +385,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [One minute mesh made a prototype of every other](one-speck-anchors-every-mesh.md)
 - [A farm on a studio's own etcd, or on Slurm's named nodes, never starts](own-etcd-never-leads.md)
 - [A deep stack of panes took a worker over its memory cap](panes-swell-a-turn.md)
+- [A shot could ask for more bounces in hair and volumes than credit allows](deep-limits-unchecked.md)
 - [A job that was paused by request did not say that its regions were lost](paused-job-hides-a-loss.md)
 - [pbrt's portal was ignored with no warning](pbrt-portal-ignored-in-silence.md)
 - [The kernel probe missed many features, so one picture could mix two kernels](probe-misses-features.md): `render/probe-misses-features`

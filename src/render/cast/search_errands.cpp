@@ -21,6 +21,8 @@ void check(const Errand& errand, const SceneMap& map) {
     throw ImpossibleRay("a ray names a region that the scene lacks");
   if (map.is_part(errand.site) != (errand.depth > 0) || errand.depth > kMaxInstanceDepth)
     throw ImpossibleRay("a ray names a region that is not on its way");
+  // A node's children are sorted by the bits of their distances, which must have no sign.
+  if (std::signbit(errand.entry)) throw ImpossibleRay("a ray has an errand that starts behind it");
 }
 
 }  // namespace
@@ -165,7 +167,6 @@ void Search::end_site() {
 
 void Search::stop_at(const Errand& errand) {
   if (errands_.size() > Errand::kMost) throw ImpossibleRay("a ray has too many errands");
-  for (const Errand& each : errands_) scene_->visits.count(each.site);
   Cursor& cursor = cast_->cursor;
   cursor = {.site = errand.site, .own_instance = cursor.own_instance};
   if (errands_.size() == 1 && errand.depth == 0 && !errand.is_partly_done()) {

@@ -18,6 +18,7 @@ inline RayTraits traits_of(const Frame& frame, RayKey key, const Ray& ray) {
 inline RayTraits traits_of(const Frame& frame, const PathRay& path) {
   RayTraits traits = traits_of(frame, path.key, path.ray);
   traits.leaves_fibre = path.leaves_fibre;
+  traits.passes_fibres = path.role == PathRay::Role::kWalk;
   return traits;
 }
 

@@ -38,6 +38,7 @@ class CurveSegments {
 
   static bool search_leaf(const Region& region, uint32_t first, uint32_t count, const LeafRay& ray,
                           auto offer) {
+    if (ray.traits.passes_fibres) return false;
     const CurveView& curves = region.curves;
     for (const TimedCurveTree& timed : curves.trees.subspan(first, count)) {
       const KeyPair keys = KeyPair::at(ray.traits.time, timed.spans + 1);

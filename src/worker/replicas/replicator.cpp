@@ -6,7 +6,16 @@ namespace ferry {
 namespace {
 
 constexpr Duration kReviewPeriod = 50ms;
-constexpr size_t kMaxFetches = 4;
+// A fetch mostly waits, and one that has a slow source must not keep others from starting.
+constexpr size_t kLeastFetches = 4;
+constexpr size_t kMostFetches = 16;
+constexpr ptrdiff_t kMostFetchesFromAServer = 4;
+// Many fetches fill the network's queues, in which the first preview's rays would then wait. So
+// until those have stopped coming there are few, not counting any that are overdue.
+constexpr size_t kFetchesDuringAPreview = 2;
+constexpr Duration kOverdue = 300ms;
+constexpr Duration kPreviewSilence = 300ms;
+constexpr Duration kLongestPreview = 4s;
 // Only one in this many turns of the later jobs is counted.
 constexpr uint64_t kLaterTurnsForOne = 8;
 
@@ -28,12 +37,16 @@ Replicator::Replicator(const WorkerContext& context, JobStats& stats, BlobFetche
       forwarded_(index_.regions().size()) {}
 
 void Replicator::note(const Turn& turn) {
-  const auto& [job, is_first, routes, visits, retries, time, guest_share] = turn;
+  const auto& [job, is_first, routes, visits, retries, time, guest_share, is_first_pass] = turn;
   const auto is_here = [&](uint32_t region) {
     return turn.routes.workers[region] == context_.cluster.number;
   };
   for (const auto& [region, count] : visits) traced_[region] += is_here(region) ? count : 0;
   if (is_first) put_first(job);
+  if (is_first && is_first_pass) {
+    previewing_until_ =
+        std::min(context_.runtime.now() + kPreviewSilence, first_job_since_ + kLongestPreview);
+  }
   const bool has_weight = is_first || ++later_turns_ % kLaterTurnsForOne == 0;
   // Until the cache is full, the jobs do not compete for it.
   if (has_weight || !policy_.is_full()) {
@@ -61,6 +74,7 @@ ReplicaSize Replicator::room() const {
 void Replicator::put_first(const LoadedJob& job) {
   if (first_job_ == job_number(job.id)) return;
   first_job_ = job_number(job.id);
+  first_job_since_ = context_.runtime.now();
   scene_->regions.reset_reread_bytes();
   const std::string view = view_of(job.frame->shot);
   if (view != view_) policy_.change_view();
@@ -196,16 +210,35 @@ void Replicator::drop(uint32_t region) {
   changed_ = true;
 }
 
+// Each fetch may have a chunk on its way in, beside the room that its replica has reserved.
+bool Replicator::may_fetch_more() const {
+  const Instant now = context_.runtime.now();
+  uint64_t bytes = 0;
+  size_t timely = 0;
+  for (const auto& [region, fetch] : fetches_) {
+    bytes += min(index_.regions()[region].bytes, kBlobChunkBytes);
+    timely += size_t{now - fetch.since < kOverdue};
+  }
+  if (now < previewing_until_ && timely >= kFetchesDuringAPreview) return false;
+  return fetches_.size() < kLeastFetches ||
+         (fetches_.size() < kMostFetches && bytes < context_.budget.sending);
+}
+
 void Replicator::buy() {
-  while (fetches_ < kMaxFetches) {
-    const auto purchase = policy_.next(room());
+  const auto can_fetch = [&](uint32_t region) {
+    return std::ranges::count(fetches_, (*servers_)[region], [](const auto& entry) {
+             return entry.second.server;
+           }) < kMostFetchesFromAServer;
+  };
+  while (may_fetch_more()) {
+    const auto purchase = policy_.next(room(), can_fetch);
     if (!purchase) return;
     const uint32_t region = purchase->region;
     const Address* server = context_.cluster.address_of((*servers_)[region]);
     if (server == nullptr) continue;
     replica_cache_.reserve(region);
     for (const uint32_t displaced : purchase->displaced) drop(displaced);
-    ++fetches_;
+    fetches_[region] = {(*servers_)[region], context_.runtime.now()};
     fetch_replica(context_, fetcher_, scene_, replica_cache_, region, *server,
                   lifetime_.guard([this, region](FetchedReplica fetched) {
                     finish(region, std::move(fetched));
@@ -216,7 +249,7 @@ void Replicator::buy() {
 }
 
 void Replicator::finish(uint32_t region, FetchedReplica fetched) {
-  --fetches_;
+  fetches_.erase(region);
   if (std::ranges::count(context_.cluster.lineup, first_job_) > 0)
     stats_.counters(first_job_).replica_bytes += fetched.bytes_from_peers;
   if (fetched.region) {
