@@ -88,6 +88,9 @@ its leaves. Eight-bit copies of those in each leaf would cut that to 80, for 12 
 
 **On a farm** of five workers of 128 MB, the pale groom of 168 MB took 1.05 times one process's CPU, with 0.08 hops a ray.
 
+**Nine million** shorter hairs with two keys, in one prim of 1.5 GB, baked in 266 CPU seconds to 338 bytes each. Under a `--memory` of 4 GB, the larger of the two processes
+peaked at 3.5 GB. USD holds a prim whole, so a groom that must bake in less has to be several prims.
+
 ## Wrong guesses
 
 - Cycles on one thread took 4 to 8 times the CPU that it took on two, and more CPU than wall time. The cause was not found, and those runs are not counted.
