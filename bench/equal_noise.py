@@ -69,7 +69,7 @@ def main() -> None:
     parser.add_argument("--bpy", type=path, required=True, help="a virtual environment with bpy 4.5")
     parser.add_argument("--size", type=int, default=160, help="the side of the picture")
     parser.add_argument("--spp", type=int, default=64)
-    parser.add_argument("--threads", type=int, default=1)
+    parser.add_argument("--threads", type=int, default=2)
     parser.add_argument("--ferry", type=path, default=ROOT / "build/ferry")
     parser.add_argument("--output", type=path, default=ROOT / "build/equal_noise")
     options = parser.parse_args()

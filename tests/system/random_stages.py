@@ -40,6 +40,9 @@ class RandomStage(RandomScene):
                 self.prims.append(prim("Xform", f"{name[1:]}_{copy}", placed(self.where @ self.place()), metadata=sharing))
             self.names.append(f"{name}*")
 
+    def subsurface(self):
+        return super().subsurface() | {"name": "*"}  # A stage's names are of objects, not of materials.
+
     def override(self):
         change = super().override() | self.some_of(0.2, hair=self.chance(0.7), hair_melanin=self.share())
         return change | {"name": change["name"] if change["name"] == "*" else change["name"].replace("*", "/look")}
