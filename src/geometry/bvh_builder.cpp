@@ -70,13 +70,17 @@ void add_wide_nodes(const BinaryTree& tree, Bvh& bvh) {
 
 }  // namespace
 
-Bvh build_bvh(std::span<const Box> boxes, const BvhOptions& options) {
+Bvh finish_bvh(const BinaryTree& tree, std::span<const Box> boxes, uint32_t cover_boxes) {
   Bvh bvh;
-  if (boxes.empty()) return bvh;
-  const BinaryTree tree = BinaryTree::build(boxes, options.leaf_items, options.heuristic);
   add_wide_nodes(tree, bvh);
-  bvh.cover = make_cover(tree, boxes, options.cover_boxes);
+  bvh.cover = make_cover(tree, boxes, cover_boxes);
   return bvh;
+}
+
+Bvh build_bvh(std::span<const Box> boxes, const BvhOptions& options) {
+  if (boxes.empty()) return {};
+  return finish_bvh(BinaryTree::build(boxes, options.leaf_items, options.heuristic), boxes,
+                    options.cover_boxes);
 }
 
 BvhNode node_around(const ChildBoxes& children) {
@@ -87,25 +91,6 @@ BvhNode node_around(const ChildBoxes& children) {
     if (!children[lane].empty()) set_child_box(node, lane, children[lane]);
   }
   return node;
-}
-
-Bvh build_bvh(std::span<const Box> swept, std::span<const Box> halfway, const BvhOptions& options) {
-  Bvh bvh;
-  if (swept.empty()) return bvh;
-  BinaryTree tree = BinaryTree::build(halfway, options.leaf_items, options.heuristic);
-  for (size_t index = tree.nodes.size(); index-- > 0;) {
-    BinaryTree::Node& node = tree.nodes[index];
-    node.box = {};
-    if (node.is_leaf()) {
-      for (uint32_t i = 0; i < node.item_count; ++i)
-        node.box.add(swept[tree.order[node.first_item + i]]);
-    } else {
-      for (const uint32_t child : {node.left, node.left + 1}) node.box.add(tree.nodes[child].box);
-    }
-  }
-  add_wide_nodes(tree, bvh);
-  bvh.cover = make_cover(tree, swept, options.cover_boxes);
-  return bvh;
 }
 
 }  // namespace ferry

@@ -32,8 +32,7 @@ Bvh build_bvh(std::span<const Box> boxes, const BvhOptions& options);
 using ChildBoxes = std::array<Box, BvhNode::kWidth>;
 BvhNode node_around(const ChildBoxes& children);
 
-// For items that move, and stay in `swept`. They are grouped by `halfway`, their boxes in the
-// middle of the shutter, since the swept boxes of fast things overlap too much to tell them apart.
-Bvh build_bvh(std::span<const Box> swept, std::span<const Box> halfway, const BvhOptions& options);
+// The second half of a build, for a tree that was made some other way.
+Bvh finish_bvh(const BinaryTree& tree, std::span<const Box> boxes, uint32_t cover_boxes);
 
 }  // namespace ferry

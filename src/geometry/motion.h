@@ -43,4 +43,28 @@ constexpr double time_of_key(size_t key, size_t key_count) {
   return key_count > 1 ? static_cast<double>(key) / static_cast<double>(key_count - 1) : 0;
 }
 
+// The time between two neighbouring keys. A triangle or an instance that moves is baked as one item
+// for each of its spans, so every item has two keys and one size.
+struct TimeSpan {
+  bool moves() const { return count != 0; }
+  bool is_sound() const { return count < kMaxMotionKeys && number < max<uint16_t>(count, 1); }
+  bool holds(float time) const { return KeyPair::at(time, count + 1U).from == number; }
+  float weight(float time) const { return KeyPair::at(time, count + 1U).weight; }
+  friend auto operator<=>(const TimeSpan&, const TimeSpan&) = default;
+
+  uint16_t count = 0;  // Into how many the shutter is cut. With none, this is all of it.
+  uint16_t number = 0;
+};
+
+// The bounds of something at the two ends of its span. Their blend holds it in between.
+struct MovingBox {
+  Box at(float weight) const {
+    return {blend(from.lower, to.lower, weight), blend(from.upper, to.upper, weight)};
+  }
+  Box swept() const { return {min(from.lower, to.lower), max(from.upper, to.upper)}; }
+
+  Box from;
+  Box to;
+};
+
 }  // namespace ferry

@@ -1,126 +1,149 @@
 #include "geometry/moving_bvh.h"
 
-#include "geometry/bvh_builder.h"
+#include <algorithm>
+#include <numeric>
 
 namespace ferry {
 namespace {
 
-// More keys are kept only if they take the area of the leaves below this share of what it was.
-constexpr double kWorthwhileShare = 0.8;
-constexpr std::array<size_t, 5> kKeyCounts = {2, 3, 5, 9, 17};
-
-Box box_at(std::span<const Box> keys, double time) {
-  if (time >= 1) return keys.back();
-  const auto [from, to, weight] = KeyPair::at(to_float(time), static_cast<uint32_t>(keys.size()));
-  return {blend(keys[from].lower, keys[to].lower, weight),
-          blend(keys[from].upper, keys[to].upper, weight)};
-}
-
-// Sets `fitted` so that its blend holds that of `item` at every time, however both are rounded.
-void fit(std::span<const Box> item, std::span<Box> fitted) {
-  for (size_t key = 0; key < fitted.size(); ++key)
-    fitted[key] = box_at(item, time_of_key(key, fitted.size()));
-  Box swept;
-  for (size_t key = 0; key < item.size(); ++key) {
-    swept.add(item[key]);
-    const double time = time_of_key(key, item.size());
-    const Box reached = box_at(fitted, time);
-    const Vec3f down = min(item[key].lower - reached.lower, Vec3f{});
-    const Vec3f up = max(item[key].upper - reached.upper, Vec3f{});
-    const KeyPair pair = KeyPair::at(to_float(time), static_cast<uint32_t>(fitted.size()));
-    for (const uint32_t end : {pair.from, pair.to})
-      fitted[end] = {fitted[end].lower + down, fitted[end].upper + up};
+// Joins a subtree for each span.
+class TreeOfSpans {
+ public:
+  TreeOfSpans(std::span<const MovingItem> items, const BvhOptions& options)
+      : items_(items), options_(options) {
+    tree_.order.resize(items.size());
+    std::iota(tree_.order.begin(), tree_.order.end(), 0);
+    std::ranges::stable_sort(tree_.order, {}, [&](uint32_t item) { return items[item].span; });
+    for (uint32_t place = 0; place < items.size(); ++place) {
+      if (place == 0 || items[tree_.order[place]].span != items[tree_.order[place - 1]].span)
+        starts_.push_back(place);
+    }
+    starts_.push_back(static_cast<uint32_t>(items.size()));
+    tree_.nodes.resize(1);
+    join(0, 0, starts_.size() - 1);
   }
-  const Vec3f slack = max(abs(swept.lower), abs(swept.upper)) * 0x1p-21f +
-                      Vec3f{1, 1, 1} * (max_component(swept.extent()) * 0x1p-15f);
-  for (Box& box : fitted) box = {box.lower - slack, box.upper + slack};
-}
 
-double mean_area(std::span<const Box> keys) {
-  double sum = 0;
-  for (size_t key = 0; key + 1 < keys.size(); ++key) {
-    sum += keys[key].half_area() + keys[key + 1].half_area() +
-           4.0 * box_at(keys.subspan(key, 2), 0.5).half_area();
+  BinaryTree around(std::span<const Box> boxes) && {
+    for (size_t index = tree_.nodes.size(); index-- > 0;) {
+      BinaryTree::Node& node = tree_.nodes[index];
+      node.box = {};
+      if (node.is_leaf()) {
+        for (uint32_t i = 0; i < node.item_count; ++i)
+          node.box.add(boxes[tree_.order[node.first_item + i]]);
+      } else {
+        for (const uint32_t child : {node.left, node.left + 1})
+          node.box.add(tree_.nodes[child].box);
+      }
+    }
+    return std::move(tree_);
   }
-  return sum / (6.0 * static_cast<double>(keys.size() - 1));
-}
 
-struct Following {
-  std::vector<NodeKey> keys;
-  double leaf_area = 0;
+ private:
+  void join(size_t root, size_t first_span, size_t end_span) {
+    const uint32_t first = starts_[first_span];
+    const uint32_t count = starts_[end_span] - first;
+    if (end_span - first_span == 1) return build(root, first, count);
+    const auto left = static_cast<uint32_t>(tree_.nodes.size());
+    tree_.nodes[root] = {{}, first, count, left};
+    tree_.nodes.resize(left + 2);
+    join(left, first_span, std::midpoint(first_span, end_span));
+    join(left + 1, std::midpoint(first_span, end_span), end_span);
+  }
+
+  void build(size_t root, uint32_t first, uint32_t count) {
+    const std::span<uint32_t> members = std::span(tree_.order).subspan(first, count);
+    std::vector<Box> halfway;
+    halfway.reserve(count);
+    for (const uint32_t item : members) halfway.push_back(items_[item].box.at(0.5f));
+    BinaryTree own = BinaryTree::build(halfway, options_.leaf_items, options_.heuristic);
+    for (uint32_t& member : own.order) member = members[member];
+    std::ranges::copy(own.order, members.begin());
+    for (BinaryTree::Node& node : own.nodes) {
+      node.first_item += first;
+      if (!node.is_leaf()) node.left += static_cast<uint32_t>(tree_.nodes.size()) - 1;
+    }
+    tree_.nodes[root] = own.nodes[0];
+    tree_.nodes.insert(tree_.nodes.end(), own.nodes.begin() + 1, own.nodes.end());
+  }
+
+  std::span<const MovingItem> items_;
+  const BvhOptions& options_;
+  BinaryTree tree_;
+  std::vector<uint32_t> starts_;  // Of each span's items in the order, and then their end.
 };
 
-// Children come after their parent, so going backwards finds each child's boxes ready.
-Following follow(std::span<const BvhNode> nodes, const ItemKeys& keys_of, size_t key_count) {
-  Following following{std::vector<NodeKey>(nodes.size() * key_count)};
-  std::vector<Box> of_nodes(nodes.size() * key_count);
-  std::vector<Box> item;
-  std::vector<Box> fitted(key_count);
-  std::vector<Box> child;
-  for (size_t index = nodes.size(); index-- > 0;) {
-    const BvhNode& node = nodes[index];
-    std::vector<ChildBoxes> children(key_count);
-    for (const int lane : node.lanes()) {
-      if (node.count[lane] == 0) {
-        const Box* first = &of_nodes[(size_t{node.first_node} + node.offset[lane]) * key_count];
-        child.assign(first, first + key_count);
-      } else {
-        child.assign(key_count, Box{});
-        for (uint32_t i = 0; i < node.count[lane]; ++i) {
-          item.clear();
-          keys_of(node.first_item + node.offset[lane] + i, item);
-          fit(item, fitted);
-          for (size_t key = 0; key < key_count; ++key) child[key].add(fitted[key]);
-        }
-        following.leaf_area += mean_area(child);
-      }
-      for (size_t key = 0; key < key_count; ++key) {
-        children[key][lane] = child[key];
-        of_nodes[index * key_count + key].add(child[key]);
-      }
-    }
-    for (size_t key = 0; key < key_count; ++key) {
-      const BvhNode packed = node_around(children[key]);
-      following.keys[index * key_count + key] = {packed.corner, packed.step, packed.planes};
-    }
+// Some items, and when they are there.
+struct Cluster {
+  // The slack covers the different roundings of a blend of boxes and a blend of points.
+  static Cluster of(const MovingItem& item) {
+    const Box swept = item.box.swept();
+    const Vec3f slack = max(abs(swept.lower), abs(swept.upper)) * 0x1p-21f +
+                        Vec3f{1, 1, 1} * (max_component(swept.extent()) * 0x1p-19f);
+    const auto grown = [&](const Box& box) { return Box{box.lower - slack, box.upper + slack}; };
+    const int count = max<int>(item.span.count, 1);
+    const int start = item.span.number * NodeMotion::kTicks;
+    return {item.span,
+            {grown(item.box.from), grown(item.box.to)},
+            max(start - 1, 0) / count,
+            min((start + NodeMotion::kTicks) / count, NodeMotion::kTicks - 1)};
   }
-  return following;
-}
 
-// Of the leaves: their area if they stood still, and if they followed their items perfectly.
-std::pair<double, double> leaf_area_range(std::span<const BvhNode> nodes, const ItemKeys& keys_of) {
-  constexpr size_t kTimes = 4;
-  double most = 0;
-  double least = 0;
-  std::vector<Box> item;
-  for (const BvhNode& node : nodes) {
-    for (const int lane : node.lanes()) {
-      if (node.count[lane] == 0) continue;
-      std::array<Box, kTimes> leaf;
-      for (uint32_t i = 0; i < node.count[lane]; ++i) {
-        item.clear();
-        keys_of(node.first_item + node.offset[lane] + i, item);
-        for (size_t at = 0; at < kTimes; ++at)
-          leaf[at].add(box_at(item, (static_cast<double>(at) + 0.5) / kTimes));
-      }
-      most += node.box(lane).half_area();
-      for (const Box& box : leaf) least += double{box.half_area()} / kTimes;
-    }
+  MovingBox over(TimeSpan other) const {
+    return other == span ? box : MovingBox{box.swept(), box.swept()};
   }
-  return {most, least};
+  void add(const Cluster& other) {
+    const TimeSpan common = box.from.empty() || span == other.span ? other.span : TimeSpan{};
+    box = over(common);
+    box.from.add(other.over(common).from);
+    box.to.add(other.over(common).to);
+    span = common;
+    first_tick = min(first_tick, other.first_tick);
+    last_tick = max(last_tick, other.last_tick);
+  }
+
+  TimeSpan span;
+  MovingBox box;
+  int first_tick = NodeMotion::kTicks - 1;
+  int last_tick = 0;
+};
+
+NodeMotion motion_of(std::span<const Cluster, BvhNode::kWidth> children, TimeSpan span) {
+  NodeMotion motion{.span = span};
+  std::array<ChildBoxes, 2> boxes;
+  for (int lane = 0; lane < BvhNode::kWidth; ++lane) {
+    boxes[0][lane] = children[lane].over(span).from;
+    boxes[1][lane] = children[lane].over(span).to;
+    motion.first_tick[lane] = static_cast<uint8_t>(children[lane].first_tick);
+    motion.last_tick[lane] = static_cast<uint8_t>(children[lane].last_tick);
+  }
+  for (size_t key = 0; key < 2; ++key) {
+    const BvhNode packed = node_around(boxes[key]);
+    motion.keys[key] = {packed.corner, packed.step, packed.planes};
+  }
+  return motion;
 }
 
 }  // namespace
 
-std::vector<NodeKey> follow_items(std::span<const BvhNode> nodes, const ItemKeys& keys_of) {
-  const auto [most, least] = leaf_area_range(nodes, keys_of);
-  Following best{{}, most};
-  for (const size_t key_count : kKeyCounts) {
-    if (least >= best.leaf_area * kWorthwhileShare) break;
-    Following next = follow(nodes, keys_of, key_count);
-    if (next.leaf_area < best.leaf_area * kWorthwhileShare) best = std::move(next);
+MovingBvh build_moving_bvh(std::span<const Box> swept, std::span<const MovingItem> items,
+                           const BvhOptions& options) {
+  if (items.empty()) return {};
+  MovingBvh bvh{finish_bvh(TreeOfSpans(items, options).around(swept), swept, options.cover_boxes)};
+  bvh.motions.resize(bvh.nodes.size());
+  std::vector<Cluster> of_nodes(bvh.nodes.size());
+  // Children come after their parent, so going backwards finds each child ready.
+  for (size_t index = bvh.nodes.size(); index-- > 0;) {
+    const BvhNode& node = bvh.nodes[index];
+    std::array<Cluster, BvhNode::kWidth> children;
+    for (const int lane : node.lanes()) {
+      if (node.count[lane] == 0) children[lane] = of_nodes[node.first_node + node.offset[lane]];
+      for (uint32_t i = 0; i < node.count[lane]; ++i)
+        children[lane].add(Cluster::of(items[bvh.order[node.first_item + node.offset[lane] + i]]));
+      of_nodes[index].add(children[lane]);
+    }
+    bvh.motions[index] = motion_of(children, of_nodes[index].span);
   }
-  return std::move(best.keys);
+  return bvh;
 }
 
 }  // namespace ferry

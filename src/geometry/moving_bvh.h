@@ -1,9 +1,6 @@
 #pragma once
 
-#include <functional>
-#include <vector>
-
-#include "geometry/bvh.h"
+#include "geometry/bvh_builder.h"
 #include "geometry/motion.h"
 
 // A tree of things that move is an ordinary BVH, whose boxes hold them for the whole shutter, and
@@ -25,37 +22,55 @@ struct NodeKey {
 };
 static_assert(sizeof(NodeKey) == 72);
 
-// As `cross_children` in bvh.h, at that time. `keys` are this node's, and there is at least one.
-inline CrossedChildren cross_children(const BvhNode& node, std::span<const NodeKey> keys,
-                                      const SlabRay& ray, float time, float limit, float from = 0) {
-  const KeyPair pair = KeyPair::at(time, static_cast<uint32_t>(keys.size()));
-  Float8 near = broadcast(from);
+// A tree in which anything moves has one of these for each node.
+struct NodeMotion {
+  static constexpr int kTicks = 256;  // To the shutter.
+
+  std::array<NodeKey, 2> keys;
+  // A child has nothing in it before the one tick, or after the other.
+  std::array<uint8_t, BvhNode::kWidth> first_tick;
+  std::array<uint8_t, BvhNode::kWidth> last_tick;
+  TimeSpan span;  // Of the keys.
+};
+static_assert(sizeof(NodeMotion) == 164);
+
+// As `cross_children` in bvh.h, at that time.
+inline CrossedChildren cross_children(const BvhNode& node, const NodeMotion& motion,
+                                      const SlabRay& ray, float time, float limit) {
+  const Float8 weight = broadcast(motion.span.weight(time));
+  Float8 near = broadcast(0);
   Float8 far = broadcast(limit);
 #pragma GCC unroll 3
   for (int axis = 0; axis < 3; ++axis) {
     const auto distance_to = [&](size_t side) {
-      return blend(keys[pair.from].planes_of(axis, side), keys[pair.to].planes_of(axis, side),
-                   broadcast(pair.weight)) -
+      return blend(motion.keys[0].planes_of(axis, side), motion.keys[1].planes_of(axis, side),
+                   weight) -
              broadcast(ray.origin[axis]);
     };
     near = max8(distance_to(ray.near_side[axis]) * broadcast(ray.near_scale[axis]), near);
     far = min8(distance_to(size_t{ray.near_side[axis]} ^ 1) * broadcast(ray.far_scale[axis]), far);
   }
-  return children_between(node, near, far);
+  CrossedChildren crossed = children_between(node, near, far);
+  const __m256i tick = _mm256_set1_epi32(static_cast<int>(time * NodeMotion::kTicks));
+  crossed.missed |= _mm256_cmpgt_epi32(widen_bytes(motion.first_tick.data()), tick) |
+                    _mm256_cmpgt_epi32(tick, widen_bytes(motion.last_tick.data()));
+  return crossed;
 }
 
-// Gives the keys of the own box of an item, by its place in the order of the leaves. Between two
-// keys, their blend must hold the item's own box but for rounding. So it is if the item's points
-// are blended from as many keys.
-using ItemKeys = std::function<void(uint32_t item, std::vector<Box>& keys)>;
+// The blend of its boxes must hold its own box but for rounding, as it does if its points blend.
+struct MovingItem {
+  TimeSpan span;
+  MovingBox box;
+};
 
-// Returns equally many keys for each node, node by node: as few as follow the items well. It
-// returns none if the nodes' own boxes are about as tight.
-std::vector<NodeKey> follow_items(std::span<const BvhNode> nodes, const ItemKeys& keys_of);
+struct MovingBvh : Bvh {
+  std::vector<NodeMotion> motions;
+};
 
-inline bool are_sound_keys(std::span<const BvhNode> nodes, std::span<const NodeKey> keys) {
-  return keys.empty() || (!nodes.empty() && keys.size() % nodes.size() == 0 &&
-                          keys.size() / nodes.size() <= kMaxMotionKeys);
-}
+// `swept` has each item's box for its whole span, or a cell's piece of that. The items of each span
+// get a subtree, in which they are grouped by where they are halfway, since the swept boxes of fast
+// things overlap too much to tell them apart.
+MovingBvh build_moving_bvh(std::span<const Box> swept, std::span<const MovingItem> items,
+                           const BvhOptions& options);
 
 }  // namespace ferry

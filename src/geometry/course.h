@@ -1,0 +1,86 @@
+#pragma once
+
+#include <vector>
+
+#include "base/math/elementary.h"
+#include "base/math/transform.h"
+#include "geometry/motion.h"
+
+namespace ferry {
+
+// How a transform changes over one span. It turns evenly about a pivot that travels evenly, and
+// stretches evenly. So a wheel, a fan's blade and a thrown plate are each followed exactly.
+struct PoseChange {
+  static constexpr Matrix3f kNoGrowth{{}, {}, {}};
+
+  // It turns the shorter way, about the transform's own zero.
+  static PoseChange between(const Transform& from, const Transform& to, TimeSpan span);
+  // Moves the pivot so that the zero has gone this far at that weight, as nearly as it can.
+  void pass_through(Vec3d shift, double weight);
+
+  // What the turn up to that weight adds to a vector.
+  template <typename T>
+  Matrix3<T> swing(T weight) const {
+    const elementary::SinCos<T> half = elementary::sin_cos_turns(T(turns) * weight / 2);
+    const Vec3<T> a = Vec3<T>{axis.x, axis.y, axis.z} * half.sin;
+    const auto of = [&](Vec3<T> crossed) { return (crossed * half.cos + cross(a, crossed)) * T(2); };
+    return {of({0, a.z, -a.y}), of({-a.z, 0, a.x}), of({a.y, -a.x, 0})};
+  }
+  Transform applied_to(const Transform& from, double weight) const;
+  bool is_sound() const;
+
+  Matrix3f growth = kNoGrowth;  // What the stretch adds to a vector, in the object's space.
+  Vec3f axis;                   // Of unit length, unless it does not turn.
+  float turns = 0;              // From zero to a half.
+  Vec3f travel;                 // Of the pivot.
+  Vec3f arm;                    // From the pivot to the transform's zero, as the span begins.
+  TimeSpan span;
+};
+static_assert(sizeof(PoseChange) == 80);
+
+// The identity, and that share of a matrix.
+template <typename T>
+Matrix3<T> one_plus(const Matrix3<T>& more, T share = 1) {
+  const Matrix3<T> one;
+  return {one.x + more.x * share, one.y + more.y * share, one.z + more.z * share};
+}
+
+// A transform for as long as the shutter is open.
+class Course {
+ public:
+  // One between each two keys that are kept shows where the pivot is.
+  static constexpr size_t kMostKeys = 2 * kMaxMotionKeys - 1;
+
+  struct Leg {
+    Transform from;
+    PoseChange change;
+  };
+
+  Course() = default;
+  Course(const Transform& still) : start_(still) {}  // NOLINT(google-explicit-constructor)
+  // It keeps as few of the keys as stay close to them all. They must be finite. Throws BadInput if
+  // there are none, or too many.
+  explicit Course(std::span<const Transform> keys);
+
+  bool moves() const { return !legs_.empty(); }
+  const Transform& start() const { return start_; }
+  // One for each span. There are none if it stands still.
+  std::span<const Leg> legs() const { return legs_; }
+  Transform at(double time) const;
+
+ private:
+  Transform start_;
+  std::vector<Leg> legs_;
+};
+
+// Holds a box of the object's space all along a leg.
+struct SweptBox {
+  SweptBox(const Course::Leg& leg, const Box& box);
+
+  // At the two ends. Their blend holds it in between.
+  std::array<Vec3d, 2> lower;
+  std::array<Vec3d, 2> upper;
+  double reach = 0;  // No point of it is ever farther from the transform's zero.
+};
+
+}  // namespace ferry
