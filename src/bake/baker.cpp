@@ -136,7 +136,7 @@ bool Baker::defer(const MeshSource& source) {
   return true;
 }
 
-void Baker::add_instance(uint64_t id, AssetKey prototype, const Transform& to_world,
+void Baker::add_instance(uint64_t id, AssetKey prototype, const Course& to_world,
                          const std::string& place, std::string_view object) {
   if (const auto instance = UnplacedInstance::of(id, prototype, to_world, place, object)) {
     state_->survey.materials.note_object(object);

@@ -18,7 +18,7 @@ class Baker final : public SceneSink {
   void add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
                 const std::string& place) override;
   bool defer(const MeshSource& source) override;
-  void add_instance(uint64_t id, AssetKey prototype, const Transform& to_world,
+  void add_instance(uint64_t id, AssetKey prototype, const Course& to_world,
                     const std::string& place, std::string_view object = {}) override;
   void add_texture(ImageSource source) override;
   void add_mask(ImageSource source) override;

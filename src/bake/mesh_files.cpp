@@ -20,7 +20,7 @@ class MeshSink final : public SceneSink {
                 const std::string& place) override {
     take_(std::move(mesh), transform, prototype, place);
   }
-  void add_instance(uint64_t, AssetKey, const Transform&, const std::string&,
+  void add_instance(uint64_t, AssetKey, const Course&, const std::string&,
                     std::string_view) override {
     refuse();
   }

@@ -25,7 +25,7 @@ class SceneSink {
   virtual bool defer(const MeshSource&) { return false; }
   // `id` is not zero, and is the same only for copies: see `instance_id`. A prototype with no
   // triangles draws nothing. Without an `object`, its meshes keep their own.
-  virtual void add_instance(uint64_t id, AssetKey prototype, const Transform& to_world,
+  virtual void add_instance(uint64_t id, AssetKey prototype, const Course& to_world,
                             const std::string& place, std::string_view object = {}) = 0;
 
   // Adding a key again does nothing. A mask's coverage is the image's alpha.

@@ -9,6 +9,7 @@
 #include "base/math/transform.h"
 #include "base/system/stamp.h"
 #include "base/texel_image.h"
+#include "geometry/course.h"
 #include "shading/material/surface_parameters.h"
 #include "shading/material/texture_binding.h"
 
@@ -27,6 +28,12 @@ struct Material {
   static constexpr size_t kMaxBindings = 32;
 };
 
+// A mesh's vertices at a later key (geometry/motion.h). It has as many of each as the mesh.
+struct MeshKey {
+  std::vector<Vec3f> positions;
+  std::vector<Vec3f> normals;
+};
+
 // A mesh, or a run of the triangles of one that is too big to hold at once.
 struct Mesh {
   // Unique among the meshes of the world, or of its prototype. With zero, as from an importer, each
@@ -40,13 +47,15 @@ struct Mesh {
   std::vector<std::array<uint32_t, 3>> triangles;  // Counter-clockwise from outside.
   std::string object;  // What it is a part of. If empty, that is named after the material.
   std::vector<Vec2f> second_uvs;  // One for each position, or none.
+  std::vector<MeshKey> later_keys;  // None unless its triangles deform.
 };
 
 // Of all that an instance is, so that no edit renames another.
-inline uint64_t instance_id(AssetKey prototype, const Transform& to_world,
+inline uint64_t instance_id(AssetKey prototype, const Course& to_world,
                             std::string_view object = {}) {
   static_assert(sizeof(Transform) == 12 * sizeof(double));
-  return hash_bytes(bytes_of(std::span(&to_world, 1)), prototype ^ hash_text(object)) | 1;
+  const ByteView bytes = to_world.moves() ? bytes_of(to_world.legs()) : bytes_of(std::span(&to_world.start(), 1));
+  return hash_bytes(bytes, prototype ^ hash_text(object)) | 1;
 }
 
 // Makes an image's texels. If it has a stamp, a push does not call it again while its files are

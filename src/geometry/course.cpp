@@ -14,6 +14,9 @@ constexpr float kMostTurnsOfALeg = 0.26f;
 constexpr double kTurn = 2 * std::numbers::pi;
 
 double size_of(const Matrix3d& m) { return max_component(max(max(abs(m.x), abs(m.y)), abs(m.z))); }
+double norm(const Matrix3d& m) {
+  return std::sqrt(length_squared(m.x) + length_squared(m.y) + length_squared(m.z));
+}
 double gap(const Matrix3d& a, const Matrix3d& b) {
   return size_of({a.x - b.x, a.y - b.y, a.z - b.z});
 }
@@ -23,12 +26,9 @@ double gap(const Matrix3d& a, const Matrix3d& b) {
 Matrix3d rotation_in(Matrix3d m) {
   constexpr int kMostSteps = 32;
   for (int step = 0; step < kMostSteps && m.determinant() > 0; ++step) {
-    const auto norm = [](const Matrix3d& a) {
-      return std::sqrt((length_squared(a.x) + length_squared(a.y) + length_squared(a.z)) / 3);
-    };
     const Matrix3d dual{cross(m.y, m.z), cross(m.z, m.x), cross(m.x, m.y)};
-    const double a = 0.5 / norm(m);
-    const double b = 0.5 / norm(dual);
+    const double a = std::numbers::sqrt3 / 2 / norm(m);
+    const double b = std::numbers::sqrt3 / 2 / norm(dual);
     const Matrix3d next{m.x * a + dual.x * b, m.y * a + dual.y * b, m.z * a + dual.z * b};
     if (gap(next, m) < 1e-12) return next;
     m = next;
@@ -123,15 +123,26 @@ Transform PoseChange::applied_to(const Transform& from, double weight) const {
           from.translation + (to_double(travel) * weight + turn * to_double(arm))};
 }
 
+double PoseChange::most_growth() const { return norm(to_double(growth)); }
+
 bool PoseChange::is_sound() const {
   return is_finite(growth) && length(axis) < 2 && turns >= 0 && turns <= 0.5f &&
          is_finite(travel) && is_finite(arm) && span.is_sound();
 }
 
+// A stretch that is the same every way turns nothing.
+double Course::Leg::most_tilt() const {
+  const Matrix3d more = from.linear * to_double(change.growth) * from.linear.inverse();
+  const double even = (more.x.x + more.y.y + more.z.z) / 3;
+  const Matrix3d one;
+  const double sine =
+      norm({more.x - one.x * even, more.y - one.y * even, more.z - one.z * even}) / (1 + even);
+  return change.turns * kTurn + (sine >= 0 && sine < 1 ? elementary::asin(sine) : std::numbers::pi);
+}
+
 Course::Course(std::span<const Transform> keys) {
   const size_t given = keys.size() - 1;
-  if (given >= kMostKeys || (given >= kMaxMotionKeys && given % 2 != 0))
-    throw BadInput("a transform has {} keys, and may have from 1 to {}", keys.size(), kMaxMotionKeys);
+  FERRY_ASSERT(may_have(keys.size()));
   start_ = keys[0];
   if (std::ranges::count(keys, start_) == std::ssize(keys)) return;
   const Tolerance tolerance(keys);

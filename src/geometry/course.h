@@ -27,6 +27,8 @@ struct PoseChange {
     return {of({0, a.z, -a.y}), of({-a.z, 0, a.x}), of({a.y, -a.x, 0})};
   }
   Transform applied_to(const Transform& from, double weight) const;
+  // A bound on the length that the stretch adds to a unit vector.
+  double most_growth() const;
   bool is_sound() const;
 
   Matrix3f growth = kNoGrowth;  // What the stretch adds to a vector, in the object's space.
@@ -51,15 +53,21 @@ class Course {
   // One between each two keys that are kept shows where the pivot is.
   static constexpr size_t kMostKeys = 2 * kMaxMotionKeys - 1;
 
+  static bool may_have(size_t keys) {
+    return keys > 0 && (keys <= kMaxMotionKeys || (keys <= kMostKeys && keys % 2 == 1));
+  }
+
   struct Leg {
+    // A bound on the angle by which any direction or normal turns.
+    double most_tilt() const;
+
     Transform from;
     PoseChange change;
   };
 
   Course() = default;
   Course(const Transform& still) : start_(still) {}  // NOLINT(google-explicit-constructor)
-  // It keeps as few of the keys as stay close to them all. They must be finite. Throws BadInput if
-  // there are none, or too many.
+  // It keeps as few of the keys as stay close to them all. `may_have` must allow their number.
   explicit Course(std::span<const Transform> keys);
 
   bool moves() const { return !legs_.empty(); }

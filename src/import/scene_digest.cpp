@@ -31,13 +31,15 @@ void SceneDigest::add_mesh(Mesh mesh, const Transform& transform, AssetKey proto
               hash_text(mesh.object), hash_records(mesh.positions), hash_records(mesh.normals),
               hash_records(mesh.uvs), hash_records(mesh.triangles));
   sum_ += mesh.second_uvs.empty() ? hash : hash_of(hash, hash_records(mesh.second_uvs));
+  for (uint64_t number = 0; const MeshKey& key : mesh.later_keys)
+    sum_ += hash_of(hash, ++number, hash_records(key.positions), hash_records(key.normals));
   if (mode_ == Mode::kPassEverything)
     behind_.add_mesh(std::move(mesh), transform, prototype, place);
 }
 
-void SceneDigest::add_instance(uint64_t id, AssetKey prototype, const Transform& to_world,
+void SceneDigest::add_instance(uint64_t id, AssetKey prototype, const Course& to_world,
                                const std::string& place, std::string_view object) {
-  sum_ += hash_of(id, prototype, hash_record(to_world));
+  sum_ += hash_of(id, prototype, hash_record(to_world.start()));
   if (mode_ == Mode::kPassEverything) behind_.add_instance(id, prototype, to_world, place, object);
 }
 

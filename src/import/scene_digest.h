@@ -26,7 +26,7 @@ class SceneDigest final : public SceneSink {
 
   void add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
                 const std::string& place) override;
-  void add_instance(uint64_t id, AssetKey prototype, const Transform& to_world,
+  void add_instance(uint64_t id, AssetKey prototype, const Course& to_world,
                     const std::string& place, std::string_view object) override;
   void add_texture(ImageSource source) override;
   void add_mask(ImageSource source) override;

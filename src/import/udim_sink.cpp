@@ -16,6 +16,7 @@ struct Corner {
   Vec3f normal;
   std::array<Vec2f, 2> uvs;
   uint8_t edges = 0;  // A bit for each edge of its triangle that it is on.
+  std::vector<std::pair<Vec3f, Vec3f>> later_keys{};  // A position and a normal for each.
 };
 using Polygon = std::vector<Corner>;  // Convex.
 
@@ -46,10 +47,17 @@ struct Axis {
 // Both triangles along an edge find the same point, so no crack opens between them.
 Corner crossing(const Corner& below, const Corner& above, const Axis& axis, int border) {
   const auto t = static_cast<float>((border - axis.at(below)) / (axis.at(above) - axis.at(below)));
-  return {mix(below.position, above.position, t),
-          mix(normalize_or(below.normal, Vec3f{}), normalize_or(above.normal, Vec3f{}), t),
+  const auto mix_normals = [&](Vec3f a, Vec3f b) {
+    return mix(normalize_or(a, Vec3f{}), normalize_or(b, Vec3f{}), t);
+  };
+  Corner corner{mix(below.position, above.position, t), mix_normals(below.normal, above.normal),
           {mix(below.uvs[0], above.uvs[0], t), mix(below.uvs[1], above.uvs[1], t)},
           static_cast<uint8_t>(below.edges & above.edges)};
+  for (size_t key = 0; key < below.later_keys.size(); ++key) {
+    corner.later_keys.emplace_back(mix(below.later_keys[key].first, above.later_keys[key].first, t),
+        mix_normals(below.later_keys[key].second, above.later_keys[key].second));
+  }
+  return corner;
 }
 
 // Returns what is below the border, and leaves the rest. For each edge of the triangle that it
@@ -107,8 +115,11 @@ class Dealer {
       if (all.empty()) return T{};
       return all[vertex];
     };
-    return {
+    Corner corner{
         mesh_.positions[vertex], at(mesh_.normals), {at(mesh_.uvs), at(mesh_.second_uvs)}, edges};
+    for (const MeshKey& key : mesh_.later_keys)
+      corner.later_keys.emplace_back(key.positions[vertex], at(key.normals));
+    return corner;
   }
 
   uint64_t hash_of_edge(uint32_t from, uint32_t to) const {
@@ -164,10 +175,15 @@ class Dealer {
       if (!mesh_.normals.empty()) part.normals.push_back(corner.normal);
       part.uvs.push_back(corner.uvs[0]);
       if (!mesh_.second_uvs.empty()) part.second_uvs.push_back(corner.uvs[1]);
+      part.later_keys.resize(corner.later_keys.size());
+      for (size_t key = 0; key < part.later_keys.size(); ++key) {
+        part.later_keys[key].positions.push_back(corner.later_keys[key].first);
+        if (!mesh_.normals.empty()) part.later_keys[key].normals.push_back(corner.later_keys[key].second);
+      }
     }
     for (uint32_t last = first + 2; last < part.positions.size(); ++last, ++waiting_triangles_)
       part.triangles.push_back({first, last - 1, last});
-    if (waiting_triangles_ >= kMostWaitingTriangles) flush();
+    if (waiting_triangles_ * (part.later_keys.size() + 1) >= kMostWaitingTriangles) flush();
   }
 
   Material material_at(std::span<const int> place) const {

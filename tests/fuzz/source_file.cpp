@@ -21,7 +21,7 @@ class SmallSink final : public SceneSink {
     spend(mesh.triangles.size());
     baker_.add_mesh(std::move(mesh), transform, prototype, place);
   }
-  void add_instance(uint64_t id, AssetKey prototype, const Transform& to_world,
+  void add_instance(uint64_t id, AssetKey prototype, const Course& to_world,
                     const std::string& place, std::string_view object) override {
     spend(1);
     baker_.add_instance(id, prototype, to_world, place, object);

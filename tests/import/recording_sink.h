@@ -47,7 +47,7 @@ class RecordingSink final : public SceneSink {
     const auto after = std::ranges::upper_bound(meshes, order(placed), {}, order);
     meshes.insert(after, std::move(placed));
   }
-  void add_instance(uint64_t id, AssetKey prototype, const Transform& to_world, const std::string&,
+  void add_instance(uint64_t id, AssetKey prototype, const Course& to_world, const std::string&,
                     std::string_view /*object*/) override {
     const std::lock_guard lock(mutex_);
     instances.emplace(id, PlacedInstance{prototype, to_world});

@@ -54,7 +54,7 @@ class SourceGeometry::Sink final : public SceneSink {
       kept_.meshes.push_back({std::move(mesh), transform, prototype, place});
   }
 
-  void add_instance(uint64_t id, AssetKey prototype, const Transform& to_world,
+  void add_instance(uint64_t id, AssetKey prototype, const Course& to_world,
                     const std::string& place, std::string_view object) override {
     const auto instance = UnplacedInstance::of(id, prototype, to_world, place, object);
     if (!instance) return;

@@ -209,12 +209,12 @@ ImportOptions ShotOptions::import_options(const ImportOptions& given, FrameNumbe
 void ShotOptions::check_shutter(double of_the_source, FrameNumber frame,
                                 const UnsupportedKinds& allowed) const {
   const double shutter = shutter_at(frame).value_or(of_the_source);
-  if (shutter == of_the_source || has_keyed_camera()) return;
+  if (shutter <= of_the_source * (1 + 1e-6) || has_keyed_camera()) return;
   Warnings warnings;
   warnings.unsupported(
       Unsupported::kMotion, *shot_ + ": shutter",
       fmt::format(
-          "is {}, but the scene's animated file was read with a shutter of {}, which stays; "
+          "is {}, but the scene's animated file was read with a shutter of {}, which a shot can only shorten; "
           "render from a USD stage itself, or give the camera keys",
           shutter, of_the_source));
   warnings.require_allowed(allowed, *shot_);

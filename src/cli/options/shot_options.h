@@ -67,7 +67,7 @@ class ShotOptions {
   bool has_keyed_camera() const;
   // The file's own `shutter`, if it has one that is in range.
   std::optional<double> shutter_at(FrameNumber frame) const;
-  // A scene holds its source's motion over one shutter only, so another is refused as motion.
+  // A scene holds its source's motion over one shutter only, so a longer one is refused as motion.
   void check_shutter(double of_the_source, FrameNumber frame,
                      const UnsupportedKinds& allowed) const;
   // Of a printed shot that has no checksums by which to follow an animated scene.

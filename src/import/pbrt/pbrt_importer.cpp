@@ -124,8 +124,8 @@ class Interpreter {
       state_.active = {time != "EndTime", time != "StartTime"};
       lexer.advance();
     } else if (directive == "TransformTimes") {
-      lexer.take_number();
-      lexer.take_number();
+      options_.times.start = lexer.take_number();
+      options_.times.end = lexer.take_number();
     } else if (directive == "ReverseOrientation") {
       state_.reversed = !state_.reversed;
     } else {
@@ -195,13 +195,11 @@ class Interpreter {
       ShapeArrays arrays(context_.scratch);
       Statement shape = read(kShape, &arrays);
       if (builders_) builders_->world.add_shape(shape, std::move(arrays), setting_for(shape));
-      report_any_motion(place);
       if (state_.inside_medium != state_.outside_medium) report_medium(place);
     } else if (directive == "ObjectInstance") {
       const std::string name = lexer.take_string();
       if (state_.prototype != 0) place.fail("an object cannot hold an instance of another");
-      if (builders_) builders_->world.add_instance(name, state_.to_world.start, place);
-      report_any_motion(place);
+      if (builders_) builders_->world.add_instance(name, motion(), place);
     } else if (directive == "Material") {
       state_.material = std::make_shared<Deferred<Surface>>(Deferred<Surface>{read(kMaterial)});
     } else if (directive == "NamedMaterial") {
@@ -214,9 +212,9 @@ class Interpreter {
       definitions_.define(definition_count_++, kind, name, read(kTexture));
     } else if (directive == "LightSource") {
       Statement light = read(kLight);
+      const TransformKeys to_world = motion();
       if (builders_)
-        builders_->world.add_light(make_light(light, state_.to_world.start, context_), place);
-      report_any_motion(place);
+        builders_->world.add_light(make_light(light, to_world.keys()[0], context_), to_world, place);
     } else if (directive == "AreaLightSource") {
       state_.area_light = std::make_shared<Deferred<Emitter>>(Deferred<Emitter>{read(kLight)});
     } else if (directive == "Attribute") {
@@ -257,7 +255,9 @@ class Interpreter {
   }
 
   ShapeSetting setting_for(Statement& shape) {
-    ShapeSetting setting{shape.place(), state_.to_world.start, state_.reversed, state_.prototype};
+    const TransformKeys to_world = motion();
+    ShapeSetting setting{shape.place(), to_world.keys()[0], state_.reversed, state_.prototype};
+    setting.motion = to_world;
     if (const auto* named = std::get_if<MaterialName>(&state_.material)) {
       setting.surface = builders_->materials.named(named->name, named->place);
     } else if (const auto* own =
@@ -293,10 +293,10 @@ class Interpreter {
       options_.camera = read();
       const std::optional<Transform> to_world = state_.to_world.start.inverse();
       if (!to_world) place.fail("the camera's transform is singular");
-      options_.camera_to_world = *to_world;
-      coordinate_systems_["camera"] = {*to_world,
+      options_.times.shutter_open = options_.camera->number("shutteropen", 0);
+      options_.times.shutter_close = options_.camera->number("shutterclose", 1);
+      options_.camera_to_world = coordinate_systems_["camera"] = {*to_world,
                                        state_.to_world.end.inverse().value_or(*to_world)};
-      report_any_motion(place);
       camera_is_in_a_medium_ = !state_.outside_medium.empty();
     } else if (directive == "Film") {
       options_.film = read();
@@ -330,10 +330,10 @@ class Interpreter {
     return &*found;
   }
 
-  void report_any_motion(const Place& place) const {
-    if (!state_.to_world.moves()) return;
-    context_.unsupported(Unsupported::kMotion, place,
-                         "motion is ignored: all is as the shutter opens");
+  TransformKeys motion() {
+    TransformKeys keys = state_.to_world.over(options_.times);
+    options_.has_motion = options_.has_motion || keys.moves();
+    return keys;
   }
 
   // pbrt itself ignores media under the integrators that have no volume scattering.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "import/pbrt/statement.h"
+#include "import/pbrt/transform_directive.h"
 
 namespace ferry::pbrt {
 
@@ -8,7 +9,9 @@ namespace ferry::pbrt {
 // are kept until all are known.
 struct RenderOptions {
   std::optional<Statement> camera;
-  Transform camera_to_world;
+  CurrentTransform camera_to_world;
+  Times times;
+  bool has_motion = false;  // In the world.
   Statement film;
   Statement filter;
   Statement sampler;

@@ -48,9 +48,22 @@ Transform take_rotation(Lexer& lexer, const Place& place) {
 
 }  // namespace
 
-bool CurrentTransform::moves() const {
-  return start.translation != end.translation || start.linear.x != end.linear.x ||
-         start.linear.y != end.linear.y || start.linear.z != end.linear.z;
+TransformKeys CurrentTransform::over(const Times& times) const {
+  if (start == end) return start;
+  const Course course = TransformKeys(std::array{start, end}).invertible_course().value_or(start);
+  const auto share_at = [&](double time) {
+    return (time - times.start) / max(times.end - times.start, 1e-100);
+  };
+  const double first = share_at(times.shutter_open);
+  const double last = share_at(times.shutter_close);
+  const bool also_rests = min(first, last) < 0 || max(first, last) > 1;
+  // The one number has many factors, so a key is often just where the rest ends.
+  std::vector<Transform> keys(also_rests ? 61 : start.linear == end.linear ? 2 : 5);
+  for (size_t key = 0; key < keys.size(); ++key) {
+    const double share = mix(first, last, time_of_key(key, keys.size()));
+    keys[key] = share < 1 ? course.at(share) : end;
+  }
+  return TransformKeys(keys);
 }
 
 bool follow_transform_directive(std::string_view directive, const Place& place, Lexer& lexer,

@@ -1,16 +1,24 @@
 #pragma once
 
-#include "base/math/transform.h"
 #include "import/pbrt/lexer.h"
+#include "import/transform_keys.h"
 
 namespace ferry::pbrt {
 
-// pbrt's current transform, which has one value as the shutter opens and one as it closes.
+// Those of TransformTimes, and those of the camera's shutter.
+struct Times {
+  double start = 0;
+  double end = 1;
+  double shutter_open = 0;
+  double shutter_close = 1;
+};
+
+// pbrt's current transform, which has one value until its start time and one from its end time on.
 struct CurrentTransform {
   Transform start;
   Transform end;
 
-  bool moves() const;
+  TransformKeys over(const Times& times) const;
 };
 
 // Which of those two the directives change, as ActiveTransform says.

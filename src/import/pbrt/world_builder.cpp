@@ -193,11 +193,12 @@ bool WorldBuilder::add_sphere_instance(double radius, ShapeSetting setting) {
   const AssetKey key = hash_of(material, hash_text(setting.surface.name), setting.reversed) | 1;
   const uint32_t uses = ++sphere_uses_[key];
   if (uses <= kMaxSphereCopies) return false;
-  instantiate(key, setting.to_world * Transform::scale({radius, radius, radius}),
+  instantiate(key, setting.motion * Transform::scale({radius, radius, radius}),
               setting.place.text(), setting.surface.name);
   if (uses == kMaxSphereCopies + 1) {
     const Quadric unit{.z_min = -1, .z_max = 1};
     setting.to_world = {};
+    setting.motion = {};
     setting.prototype = key;
     add_mesh(recipe_for(unit, choose_segments(unit, setting), setting.place), setting);
   }
@@ -261,19 +262,38 @@ void WorldBuilder::add_area_light(decltype(AreaLight::shape) shape, const ShapeS
   const Rgb reflectance = surface.to_material(context_.sink)->parameters.base_color;
   add_light({.source = AreaLight{std::move(shape), surface.emission.factor, reflectance,
                                  surface.emits_both_sides}},
-            setting.place);
+            setting.motion, setting.place);
 }
 
 // Checked now, while its line is known and before hours of baking.
-void WorldBuilder::add_light(Light light, const Place& place) {
+void WorldBuilder::add_light(Light light, const TransformKeys& motion, const Place& place) {
+  carry(light, motion.keys());
   Shot alone;
   alone.lights.push_back(std::move(light));
   check_shot(alone, place.text());
-  context_.sink.count_table(kLightMemory, place.text());
+  context_.sink.count_table(kLightMemory * motion.keys().size(), place.text());
   lights_.push_back(std::move(alone.lights[0]));
 }
 
+// Returns the setting of a shape within the prototype that takes it along.
+ShapeSetting WorldBuilder::set_in_motion(ShapeSetting setting) {
+  const AssetKey key = hash_of(hash_text("moving shape"), moving_shapes_++) | 1;
+  setting.to_world.translation = {};
+  const TransformKeys keys = std::exchange(setting.motion, {}) * setting.to_world.inverse().value_or(Transform{});
+  context_.count_entry(setting.place, keys.keys().size_bytes());
+  if (setting.prototype == 0) {
+    instantiate(key, keys, setting.place.text(), {});
+  } else if (was_object_awaited_) {
+    setting.place.fail("an object that has a moving shape must be defined before its instances");
+  } else {
+    moving_parts_.emplace(setting.prototype, std::pair(key, keys));
+  }
+  setting.prototype = key;
+  return setting;
+}
+
 void WorldBuilder::add_mesh(MeshRecipe recipe, const ShapeSetting& setting) {
+  if (setting.motion.moves()) return add_mesh(std::move(recipe), set_in_motion(setting));
   const auto job = std::make_shared<const MeshJob>(
       MeshJob{std::move(recipe), setting.surface.to_material(context_.sink), setting.to_world,
               setting.prototype, setting.reversed});
@@ -309,21 +329,25 @@ AssetKey WorldBuilder::define_object(const std::string& name, const Place& place
     place.fail("the object \"{}\" is already defined", printable(name));
   }
   context_.count_entry(place, 0);
-  awaited_objects_.erase(name);
+  was_object_awaited_ = awaited_objects_.erase(name) > 0;
   return object_key(name);
 }
 
-void WorldBuilder::add_instance(const std::string& name, const Transform& to_world,
+void WorldBuilder::add_instance(const std::string& name, const TransformKeys& to_world,
                                 const Place& place) {
   const AssetKey key = object_key(name);
   if (!objects_.contains(key) && awaited_objects_.try_emplace(name, place).second)
     context_.count_entry(place, name.size());
   instantiate(key, to_world, place.text(), name);
+  for (auto [part, end] = moving_parts_.equal_range(key); part != end; ++part)
+    instantiate(part->second.first, to_world * part->second.second, place.text(), name);
 }
 
-void WorldBuilder::instantiate(AssetKey prototype, const Transform& to_world,
+void WorldBuilder::instantiate(AssetKey prototype, const TransformKeys& keys,
                                const std::string& place, std::string_view object) {
-  context_.sink.add_instance(instance_id(prototype, to_world, object), prototype, to_world, place,
+  const std::optional<Course> to_world = keys.moves() ? keys.invertible_course() : keys.keys()[0];
+  if (!to_world) return;
+  context_.sink.add_instance(instance_id(prototype, *to_world, object), prototype, *to_world, place,
                              object);
 }
 

@@ -8,6 +8,7 @@
 #include "import/pbrt/mesh_shape.h"
 #include "import/pbrt/quadric.h"
 #include "import/pbrt/surface.h"
+#include "import/transform_keys.h"
 
 namespace ferry::pbrt {
 
@@ -20,6 +21,7 @@ struct ShapeSetting {
   Surface surface;
   const Emitter* emitter = nullptr;
   std::optional<Displacement> displacement;
+  TransformKeys motion;  // If it moves, the first is `to_world`.
 };
 
 // Sends shapes and instances to the sink, and keeps back the area lights that can go in the shot.
@@ -33,10 +35,10 @@ class WorldBuilder {
   explicit WorldBuilder(const Context& context);
 
   void add_shape(Statement& shape, ShapeArrays arrays, ShapeSetting setting);
-  void add_light(Light light, const Place& place);
+  void add_light(Light light, const TransformKeys& motion, const Place& place);
 
   AssetKey define_object(const std::string& name, const Place& place);
-  void add_instance(const std::string& name, const Transform& to_world, const Place& place);
+  void add_instance(const std::string& name, const TransformKeys& to_world, const Place& place);
 
   // Waits for the meshes, and returns the lights.
   std::vector<Light> finish();
@@ -49,7 +51,8 @@ class WorldBuilder {
   bool add_mesh_light(const MeshRecipe& recipe, const ShapeSetting& setting);
   void add_area_light(decltype(AreaLight::shape) shape, const ShapeSetting& setting);
   void add_mesh(MeshRecipe recipe, const ShapeSetting& setting);
-  void instantiate(AssetKey prototype, const Transform& to_world, const std::string& place,
+  ShapeSetting set_in_motion(ShapeSetting setting);
+  void instantiate(AssetKey prototype, const TransformKeys& to_world, const std::string& place,
                    std::string_view object);
   MeshRecipe recipe_for(const Quadric& quadric, uint32_t segments, const Place& place) const;
 
@@ -62,6 +65,10 @@ class WorldBuilder {
   std::set<AssetKey> objects_;
   std::map<std::string, Place> awaited_objects_;
   std::map<AssetKey, uint32_t> sphere_uses_;
+  // A shape that moves is a prototype of its own. Those in an object go with each of its instances.
+  uint64_t moving_shapes_ = 0;
+  std::multimap<AssetKey, std::pair<AssetKey, TransformKeys>> moving_parts_;
+  bool was_object_awaited_ = false;  // The one that is being defined.
   BoundedTasks tasks_;  // Last, so that its tasks end before anything else does.
 };
 

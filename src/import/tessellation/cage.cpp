@@ -61,7 +61,11 @@ void check_faces(const Cage& cage) {
   check_count("corners of faces", cage.face_points.size(), sum_of(cage.face_sizes));
   check_indices("a face's point", cage.face_points, cage.points.size());
   check_indices("a hole", cage.holes, cage.face_sizes.size());
-  check_finite("a point", cage.points);
+  if (cage.key_count() > kMaxMotionKeys) throw BadInput("the mesh has too many keys");
+  for (size_t key = 0; key < cage.key_count(); ++key) {
+    check_count("points at a later time", cage.points_at(key).size(), cage.points.size());
+    check_finite("a point", cage.points_at(key));
+  }
   check_finite("a texture coordinate", cage.uvs.values);
   check_attribute(cage, "texture coordinate", cage.uvs);
   check_finite("a second texture coordinate", cage.second_uvs.values);
@@ -112,6 +116,7 @@ void subdivide(const Cage& given, Workspace workspace, const MeshOutput& output)
   const uint64_t corners = cage.face_points.size();
   workspace.set_aside(4 * corners * kBytesPerCopiedCorner, "a step of subdivision");
   set_aside_tables(4 * corners, corners + cage.face_sizes.size(), workspace);
+  workspace.set_aside(2 * corners * cage.later_keys.size() * sizeof(Vec3f), "its keys");
   const RefinedCage refined(cage);
   dice_limit_surface(refined.cage, refined.hubs, workspace, output);
 }
@@ -131,6 +136,8 @@ void tessellate(const Cage& cage, Workspace workspace, const MeshOutput& output)
   check_faces(cage);
   if (cage.scheme != Cage::Scheme::kNone) return subdivide(cage, workspace, output);
   check_attribute(cage, "normal", cage.normals);
+  for (const MeshKey& key : cage.later_keys)
+    check_count("normals at a later time", key.normals.size(), cage.normals.values.size());
   const auto is_displaced = [](const CagePart& part) { return part.displacement.has_value(); };
   if (std::ranges::none_of(cage.parts, is_displaced)) return output_polygons(cage, output);
   uint64_t corners = 0;

@@ -33,6 +33,14 @@ struct Cage {
     if (attribute.values.empty()) return {};
     return attribute.values[(attribute.indices.empty() ? face_points : attribute.indices)[corner]];
   }
+  size_t key_count() const { return later_keys.size() + 1; }
+  const std::vector<Vec3f>& points_at(size_t key) const {
+    return key == 0 ? points : later_keys[key - 1].positions;
+  }
+  Vec3f normal_at(size_t key, size_t corner) const {
+    if (key == 0 || normals.values.empty()) return at_corner(normals, corner);
+    return later_keys[key - 1].normals[(normals.indices.empty() ? face_points : normals.indices)[corner]];
+  }
   const CagePart& part_of(size_t face) const {
     return parts[face_parts.empty() ? 0 : face_parts[face]];
   }
@@ -61,6 +69,9 @@ struct Cage {
   std::vector<CagePart> parts;
   std::vector<uint32_t> face_parts;  // If empty, all faces are of the first part.
   std::string object;
+
+  // It deforms through these. Each has as many points, and values of normals, as the cage.
+  std::vector<MeshKey> later_keys;
 };
 
 // What may be kept in memory beside the cage itself, and where the rest may go.
@@ -73,7 +84,7 @@ struct Workspace {
 };
 
 // Turns a cage into triangles, on the threads of the calling TBB arena. The vertices lie on the
-// limit surface, and are then displaced.
+// limit surface, and are then displaced. All keys have the triangles that the first needs.
 //
 // The triangles have no cracks: faces that share an edge have the same points along it, to the bit,
 // even across seams of uv and borders of parts. The triangles and their runs depend on the cage

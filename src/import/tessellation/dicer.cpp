@@ -22,7 +22,7 @@ constexpr uint64_t kBytesPerThread = 2 * kMegabyte;
 
 // What the owner of an edge has settled.
 struct Edge {
-  std::unique_ptr<Vec3f[]> points;  // Between its ends, in the owner's direction.
+  std::unique_ptr<Vec3f[]> points;  // Between its ends, in the owner's direction, key after key.
   int rate = 1;
 };
 
@@ -44,7 +44,7 @@ class Dicer {
         faces_(cage, std::bind_front(&PatchSource::has_patch, &surface)),
         rates_(cage, faces_),
         heights_(scratch),
-        points_(cage.points.size()),
+        points_(cage.points.size() * cage.key_count()),
         edges_(cage.face_points.size()),
         inner_rates_(cage.face_sizes.size()) {
     choose_owners();
@@ -88,6 +88,13 @@ class Dicer {
             static_cast<int>(cage_.face_sizes[face])};
   }
 
+  // One for each key.
+  std::vector<Patch> patches_of(uint32_t face) const {
+    std::vector<Patch> patches(cage_.key_count());
+    for (size_t key = 0; key < patches.size(); ++key) patches[key] = surface_.patch(face, key);
+    return patches;
+  }
+
   // The points at the ends of the edge that leaves a face's corner.
   std::pair<uint32_t, uint32_t> ends_of(uint32_t face, uint32_t side) const {
     const uint32_t* points = &cage_.face_points[faces_.first_corners[face]];
@@ -125,30 +132,35 @@ class Dicer {
   // Settles the points and edges that the face owns, and the rates within it. Returns the bytes
   // that it has allocated.
   uint64_t settle_border(uint32_t face, HeightReader& heights) {
-    const Patch patch = surface_.patch(face);
+    const std::vector<Patch> patches = patches_of(face);
+    const Patch& patch = patches[0];
     const CagePart& part = cage_.part_of(face);
     const bfr::Parameterization shape = shape_of(face);
     const Vec2f middle = middle_uv(face);
     uint64_t bytes = 0;
     for (uint32_t side = 0; side < cage_.face_sizes[face]; ++side) {
-      const auto along_edge = [&](double t) {
+      const auto along_edge = [&](double t, size_t key = 0) {
         PatchPlace place;
         shape.GetEdgeCoord(static_cast<int>(side), t, place.data());
-        return patch(place);
+        return patches[key](place);
       };
-      const auto position_at = [&](double t) {
-        return displaced(along_edge(t), part, middle, heights);
+      const auto position_at = [&](double t, size_t key) {
+        return displaced(along_edge(t, key), part, middle, heights);
       };
       const auto [from, to] = ends_of(face, side);
       const uint32_t corner = faces_.first_corners[face] + side;
-      if (point_owners_[from] == corner) points_[from] = position_at(0);
+      for (size_t key = 0; key < patches.size() && point_owners_[from] == corner; ++key)
+        points_[key * cage_.points.size() + from] = position_at(0, key);
       if (edge_owners_[corner] != corner || from == to) continue;
       Edge& edge = edges_[corner];
       edge.rate = rates_.of_line(sample_line(along_edge), part);
       if (edge.rate == 1) continue;
-      edge.points = std::make_unique<Vec3f[]>(edge.rate - 1);
-      for (int i = 1; i < edge.rate; ++i) edge.points[i - 1] = position_at(1.0 * i / edge.rate);
-      bytes += (edge.rate + 1) * sizeof(Vec3f);
+      const size_t count = (edge.rate - 1) * patches.size();
+      edge.points = std::make_unique<Vec3f[]>(count);
+      for (size_t key = 0, next = 0; key < patches.size(); ++key) {
+        for (int i = 1; i < edge.rate; ++i) edge.points[next++] = position_at(1.0 * i / edge.rate, key);
+      }
+      bytes += (count + 2) * sizeof(Vec3f);
     }
     if (shape.GetType() == bfr::Parameterization::QUAD)
       inner_rates_[face] = quad_rates(patch, part);
@@ -204,17 +216,15 @@ class Dicer {
   }
 
   // In the order of the pattern, which has these before the points inside.
-  std::vector<Vec3f> border_of(uint32_t face) const {
-    std::vector<Vec3f> border;
+  void add_border(uint32_t face, size_t key, std::vector<Vec3f>& border) const {
     for (uint32_t side = 0; side < cage_.face_sizes[face]; ++side) {
       const uint32_t from = ends_of(face, side).first;
       const uint32_t owner = edge_owners_[faces_.first_corners[face] + side];
       const auto& [points, rate] = edges_[owner];
       const bool is_same_way = cage_.face_points[owner] == from;
-      border.push_back(points_[from]);
-      for (int i = 1; i < rate; ++i) border.push_back(points[(is_same_way ? i : rate - i) - 1]);
+      border.push_back(points_[key * cage_.points.size() + from]);
+      for (int i = 1; i < rate; ++i) border.push_back(points[key * (rate - 1) + (is_same_way ? i : rate - i) - 1]);
     }
-    return border;
   }
 
   void fill_face(uint32_t face, HeightReader& heights, RunBuilder& builder) const {
@@ -224,16 +234,18 @@ class Dicer {
     std::vector<RunBuilder::Triangle> triangles(pattern.GetNumFacets());
     pattern.GetCoords(reinterpret_cast<double*>(places.data()));
     pattern.GetFacets(reinterpret_cast<int*>(triangles.data()));
-    const std::vector<Vec3f> border = border_of(face);
-    FERRY_ASSERT(std::ssize(border) == pattern.GetNumBoundaryCoords());
+    const std::vector<Patch> patches = patches_of(face);
+    std::vector<Vec3f> borders;
+    for (size_t key = 0; key < patches.size(); ++key) add_border(face, key, borders);
+    const size_t on_border = pattern.GetNumBoundaryCoords();
+    FERRY_ASSERT(borders.size() == on_border * patches.size());
 
-    const Patch patch = surface_.patch(face);
     const CagePart& part = cage_.part_of(face);
     const Vec2f middle = middle_uv(face);
-    builder.add(triangles, places.size(), [&](uint32_t index) {
-      const PatchPoint point = patch(places[index]);
+    builder.add(triangles, places.size(), [&](uint32_t index, size_t key) {
+      const PatchPoint point = patches[key](places[index]);
       return RunBuilder::Vertex{
-          index < border.size() ? border[index] : displaced(point, part, middle, heights),
+          index < on_border ? borders[key * on_border + index] : displaced(point, part, middle, heights),
           to_float(displaced_normal(point, part, middle, heights)), point.uv, point.second_uv};
     });
   }
@@ -282,7 +294,7 @@ class Dicer {
   // An owner is named by a corner, which stands for the edge that leaves it as well.
   std::vector<uint32_t> point_owners_;  // For each point.
   std::vector<uint32_t> edge_owners_;   // For each corner.
-  std::vector<Vec3f> points_;
+  std::vector<Vec3f> points_;  // Key after key.
   std::vector<Edge> edges_;  // For each corner that owns one.
   std::vector<std::array<uint16_t, 2>> inner_rates_;
 };
@@ -292,6 +304,7 @@ class Dicer {
 void dice(const Cage& cage, const PatchSource& surface, Workspace workspace,
           const MeshOutput& output) {
   workspace.set_aside(largest_image_bytes(cage), "an image of heights");
+  workspace.set_aside(2 * cage.points.size() * cage.later_keys.size() * sizeof(Vec3f), "its keys");
   Dicer dicer(cage, surface, workspace.scratch);
   dicer.settle_borders(workspace);
   dicer.fill_faces(workspace, output);

@@ -86,7 +86,7 @@ class LimitSurface final : public PatchSource {
     return factory_.FaceHasLimitSurface(static_cast<int>(face));
   }
 
-  Patch patch(uint32_t face) const override {
+  Patch patch(uint32_t face, size_t key) const override {
     const auto& factory = cage_.face_sizes[face] > kMostCachedPoints ? uncached_factory_ : factory_;
     bfr::Surface<double> of_points;
     if (!factory.InitVertexSurface(static_cast<int>(face), &of_points)) {
@@ -103,7 +103,7 @@ class LimitSurface final : public PatchSource {
     };
     Interpolant uvs = interpolant(cage_.uvs, topology_.uvs);
     Interpolant second_uvs = interpolant(cage_.second_uvs, topology_.second_uvs);
-    return [points = Interpolant(of_points, cage_.points), uvs = std::move(uvs),
+    return [points = Interpolant(of_points, cage_.points_at(key)), uvs = std::move(uvs),
             second_uvs = std::move(second_uvs),
             outward = cage_.left_handed ? -1.0 : 1.0](PatchPlace place) {
       const auto flat = [](Vec3d v) { return Vec2f{to_float(v.x), to_float(v.y)}; };

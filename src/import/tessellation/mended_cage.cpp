@@ -32,15 +32,22 @@ void copy_face(const Cage& from, uint32_t face, std::span<const uint32_t> corner
   if (from.scheme == Cage::Scheme::kNone) copy(from.normals.indices, to.normals.indices);
 }
 
-// For each point, the first that has the same position.
-std::vector<uint32_t> first_alike(const std::vector<Vec3f>& points) {
-  std::vector<uint32_t> order(points.size());
+// For each point, the first that has the same position at every key.
+std::vector<uint32_t> first_alike(const Cage& cage) {
+  const auto precedes = [&](uint32_t a, uint32_t b) {
+    for (size_t key = 0; key < cage.key_count(); ++key) {
+      const Vec3f p = cage.points_at(key)[a];
+      const Vec3f q = cage.points_at(key)[b];
+      if (p != q) return std::tuple(p.x, p.y, p.z) < std::tuple(q.x, q.y, q.z);
+    }
+    return false;
+  };
+  std::vector<uint32_t> order(cage.points.size());
   std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(
-      order, {}, [&](uint32_t i) { return std::tuple(points[i].x, points[i].y, points[i].z); });
-  std::vector<uint32_t> first(points.size());
+  std::ranges::stable_sort(order, precedes);
+  std::vector<uint32_t> first(order.size());
   for (size_t i = 0; i < order.size(); ++i) {
-    const bool repeats = i > 0 && points[order[i]] == points[order[i - 1]];
+    const bool repeats = i > 0 && !precedes(order[i - 1], order[i]);
     first[order[i]] = repeats ? first[order[i - 1]] : order[i];
   }
   return first;
@@ -151,7 +158,7 @@ Cage welded_triangles(const Cage& cage) {
   index_by_corner(result.uvs);
   index_by_corner(result.second_uvs);
   index_by_corner(result.normals);
-  const std::vector<uint32_t> welded = first_alike(cage.points);
+  const std::vector<uint32_t> welded = first_alike(cage);
   for (uint32_t& point : result.face_points) point = welded[point];
   return result;
 }

@@ -25,7 +25,7 @@ class PatchSource {
   virtual ~PatchSource() = default;
 
   virtual bool has_patch(uint32_t face) const = 0;
-  virtual Patch patch(uint32_t face) const = 0;
+  virtual Patch patch(uint32_t face, size_t key) const = 0;
 };
 
 }  // namespace ferry

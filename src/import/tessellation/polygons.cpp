@@ -14,11 +14,11 @@ class FlatSurface final : public PatchSource {
 
   bool has_patch(uint32_t /*face*/) const override { return true; }
 
-  Patch patch(uint32_t face) const override {
+  Patch patch(uint32_t face, size_t key) const override {
     std::array<PatchPoint, 3> corners;
     for (size_t i = 0, corner = size_t{3} * face; i < 3; ++i, ++corner) {
-      corners[i] = {.position = to_double(cage_.points[cage_.face_points[corner]]),
-                    .normal = normalize_or(to_double(cage_.at_corner(cage_.normals, corner)), {}),
+      corners[i] = {.position = to_double(cage_.points_at(key)[cage_.face_points[corner]]),
+                    .normal = normalize_or(to_double(cage_.normal_at(key, corner)), {}),
                     .uv = cage_.at_corner(cage_.uvs, corner),
                     .second_uv = cage_.at_corner(cage_.second_uvs, corner)};
     }
@@ -57,9 +57,9 @@ void output_polygons(const Cage& cage, const MeshOutput& output) {
   const auto add_face = [&](uint32_t face, RunBuilder& builder) {
     const uint32_t first = faces.first_corners[face];
     const uint32_t size = cage.face_sizes[face];
-    builder.add(triangles_of(cage, first, size), size, [&](uint32_t i) {
+    builder.add(triangles_of(cage, first, size), size, [&](uint32_t i, size_t key) {
       return RunBuilder::Vertex{
-          cage.points[cage.face_points[first + i]], cage.at_corner(cage.normals, first + i),
+          cage.points_at(key)[cage.face_points[first + i]], cage.normal_at(key, first + i),
           cage.at_corner(cage.uvs, first + i), cage.at_corner(cage.second_uvs, first + i)};
     });
   };

@@ -154,10 +154,14 @@ RefinedCage::RefinedCage(const Cage& given)
   add_faces(given, refiner, cage);
   add_creases(refiner.GetLevel(1), hubs, cage);
 
-  Blends points;
-  points.reserve(given.points.size());
-  for (const Vec3f point : given.points) points.push_back({to_double(point)});
-  cage.points = refined_values(refiner, kOfPoints, points, hubs);
+  const auto refined_points = [&](size_t key) {
+    Blends points;
+    points.reserve(given.points.size());
+    for (const Vec3f point : given.points_at(key)) points.push_back({to_double(point)});
+    return refined_values(refiner, kOfPoints, points, hubs);
+  };
+  cage.points = refined_points(0);
+  for (size_t key = 1; key < given.key_count(); ++key) cage.later_keys.push_back({refined_points(key)});
   int channel = 0;
   const auto refine = [&](const auto& uvs, const auto& welded) -> CornerValues<Vec2f> {
     if (uvs.values.empty()) return {};

@@ -15,24 +15,30 @@ constexpr uint32_t kAbsent = UINT32_MAX;
 }  // namespace
 
 void RunBuilder::add(std::span<const Triangle> triangles, size_t count,
-                     const std::function<Vertex(uint32_t)>& vertex_at) {
+                     const std::function<Vertex(uint32_t, size_t key)>& vertex_at) {
   places_in_run_.assign(count, kAbsent);
   for (Triangle triangle : triangles) {
     for (uint32_t& corner : triangle) {
       uint32_t& place = places_in_run_[corner];
       if (place == kAbsent) {
-        const auto [position, normal, uv, second_uv] = vertex_at(corner);
+        const auto [position, normal, uv, second_uv] = vertex_at(corner, 0);
         place = run_.positions.size();
         run_.positions.push_back(position);
         if (style_.has_normals) run_.normals.push_back(normal);
         if (style_.has_uvs) run_.uvs.push_back(uv);
         if (style_.has_second_uvs) run_.second_uvs.push_back(second_uv);
+        run_.later_keys.resize(style_.later_keys);
+        for (size_t key = 1; MeshKey& later : run_.later_keys) {
+          const Vertex moved = vertex_at(corner, key++);
+          later.positions.push_back(moved.position);
+          if (style_.has_normals) later.normals.push_back(moved.normal);
+        }
       }
       corner = place;
     }
     if (style_.is_reversed) std::swap(triangle[1], triangle[2]);
     run_.triangles.push_back(triangle);
-    if (run_.triangles.size() < kRunTriangles) continue;
+    if (run_.triangles.size() * (style_.later_keys + 1) < kRunTriangles) continue;
     flush();
     places_in_run_.assign(count, kAbsent);
   }

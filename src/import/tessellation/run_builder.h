@@ -28,13 +28,14 @@ class RunBuilder {
     bool has_uvs = false;
     bool has_second_uvs = false;
     bool is_reversed = false;  // The triangles come clockwise.
+    size_t later_keys = 0;
   };
 
   RunBuilder(Style style, const MeshOutput& output) : style_(std::move(style)), output_(output) {}
 
   // The triangles share `count` vertices. Each of those is made only when a run needs it.
   void add(std::span<const Triangle> triangles, size_t count,
-           const std::function<Vertex(uint32_t)>& vertex_at);
+           const std::function<Vertex(uint32_t, size_t key)>& vertex_at);
   // Gives out the last run.
   void flush();
 

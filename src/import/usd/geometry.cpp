@@ -62,6 +62,8 @@ Cage read_cage(const Record& record, const Materials& materials) {
   cage.uvs = corner_values<Vec2f>(record, fields["uvs"]);
   cage.second_uvs = corner_values<Vec2f>(record, fields["second_uvs"]);
   cage.normals = corner_values<Vec3f>(record, fields["normals"]);
+  for (const Json& key : fields["later_keys"].elements())
+    cage.later_keys.push_back({record.array<Vec3f>(key["points"]), record.array<Vec3f>(key["normals"]["values"])});
   for (const Json& key : fields["materials"].elements()) cage.parts.push_back(materials.find(key));
   if (cage.parts.empty()) fields["materials"].fail("is empty");
   cage.face_parts = record.array<uint32_t>(fields["face_parts"]);

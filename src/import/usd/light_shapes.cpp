@@ -76,6 +76,9 @@ void LightShapes::give_to(Shot& shot, const Json& uses) {
     if (const double area = area_of(mesh); use["normalize"].boolean_or(false) && area > 0)
       light->radiance = scaled_light(light->radiance, Rgb::gray(to_float(min(1 / area, 1e30))));
     light->shape = std::move(mesh);
+    // Its keys were about zero, since it had no positions.
+    const Vec3d place = place_of(shot.lights[index]);
+    for (LightKey& key : shot.lights[index].motion) key.position += key.matrix * place - place;
   }
 }
 

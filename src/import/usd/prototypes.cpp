@@ -1,7 +1,5 @@
 #include "import/usd/prototypes.h"
 
-#include "import/invertible.h"
-
 namespace ferry::usd {
 
 AssetKey Prototypes::receive_geometry(const Record& record) {
@@ -25,18 +23,21 @@ void Prototypes::add_instances(const Record& record) {
   if (found == prototypes_.end()) fields["prototype"].fail("names no prototype");
   Prototype& prototype = found->second;
   prototype.is_placed = true;
-  std::vector<Transform> transforms = record.array<Transform>(fields["transforms"]);
+  Nested copies{&prototype, record.array<Transform>(fields["transforms"]),
+                fields["key_count"] ? fields["key_count"].integer() : 1};
+  if (!Course::may_have(copies.key_count) || copies.transforms.size() % copies.key_count != 0)
+    fields["key_count"].fail("does not fit the transforms");
   const uint64_t each = prototype.instances + (prototype.has_meshes ? 1 : 0);
-  if (transforms.empty()) return;
+  if (copies.size() == 0) return;
 
   Prototype* const outer = fields["into"] ? &open(fields["into"]) : nullptr;
   uint64_t& total = outer != nullptr ? outer->instances : instances_;
-  if (each > (kMaxInstances - min(total, kMaxInstances)) / transforms.size())
+  if (each > (kMaxInstances - min(total, kMaxInstances)) / copies.size())
     throw BadInput("{}: brings the instances to more than {}", record.place(), kMaxInstances);
-  total += each * transforms.size();
+  total += each * copies.size();
   if (outer == nullptr) {
-    for (const Transform& transform : transforms)
-      place(prototype, transform, record.place(), fields["place"].text());
+    for (size_t i = 0; i < copies.size(); ++i)
+      place(prototype, copies[i], record.place(), fields["place"].text());
     return;
   }
 
@@ -46,20 +47,20 @@ void Prototypes::add_instances(const Record& record) {
   if (record.size() > memory_)
     throw BadInput("{}: the instances within prototypes need more --memory", record.place());
   memory_ -= record.size();
-  outer->nested.push_back({&prototype, std::move(transforms)});
+  outer->nested.push_back(std::move(copies));
 }
 
-void Prototypes::place(const Prototype& prototype, const Transform& to_world,
+void Prototypes::place(const Prototype& prototype, const TransformKeys& to_world,
                        const std::string& place, const std::string& object) {
-  const std::optional<Transform> solid = invertible(to_world);
+  const std::optional<Course> solid = to_world.invertible_course();
   if (!solid) return;
   if (prototype.has_meshes) {
     sink_.add_instance(instance_id(prototype.key, *solid, object), prototype.key, *solid, place,
                        object);
   }
   for (const Nested& nested : prototype.nested) {
-    for (const Transform& transform : nested.transforms)
-      this->place(*nested.prototype, to_world * transform, place, object);
+    for (size_t i = 0; i < nested.size(); ++i)
+      this->place(*nested.prototype, to_world * nested[i], place, object);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "bake/scene_sink.h"
+#include "import/transform_keys.h"
 #include "import/usd/records.h"
 
 namespace ferry::usd {
@@ -25,8 +26,14 @@ class Prototypes {
  private:
   struct Prototype;
   struct Nested {
+    size_t size() const { return transforms.size() / key_count; }
+    TransformKeys operator[](size_t instance) const {
+      return TransformKeys(std::span(transforms).subspan(instance * key_count, key_count));
+    }
+
     const Prototype* prototype;
-    std::vector<Transform> transforms;
+    std::vector<Transform> transforms;  // All the keys of each instance in turn.
+    size_t key_count;
   };
   struct Prototype {
     AssetKey key = 0;
@@ -38,7 +45,7 @@ class Prototypes {
   };
 
   Prototype& open(const Json& name);
-  void place(const Prototype& prototype, const Transform& to_world, const std::string& place,
+  void place(const Prototype& prototype, const TransformKeys& to_world, const std::string& place,
              const std::string& object);
 
   SceneSink& sink_;

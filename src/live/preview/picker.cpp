@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::chrono::seconds kPatience{10};
 
-// One ray from the middle of the lens through the middle of the pixel, as the shutter opens.
+// One ray from the middle of the lens through the middle of the pixel, in mid-shutter.
 Shot probe_of(const Shot& shot, uint32_t x, uint32_t y) {
   Shot probe{.camera = shot.camera,
              .filter = {PixelFilter::Shape::kBox, 0.01},
@@ -23,7 +23,7 @@ Shot probe_of(const Shot& shot, uint32_t x, uint32_t y) {
   // A holdout has nothing in any layer, but is a surface to aim at.
   for (auto& object : probe.objects) object.holdout.reset();
   probe.camera.lens_radius = 0;
-  probe.camera.motion = {};
+  probe.shutter_range.fill((probe.shutter_range[0] + probe.shutter_range[1]) / 2);
   check_shot(probe, "the pixel to pick");
   return probe;
 }

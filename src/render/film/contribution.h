@@ -25,6 +25,7 @@ struct FirstHit {
   float depth = 0;
   NameId object = 0;
   Vec3f position;  // In the source scene's own coordinates.
+  Vec2f motion{};  // As Camera::pace_of gives it.
 };
 
 }  // namespace ferry

@@ -33,6 +33,8 @@ FilmLayout::FilmLayout(const Shot& shot) : groups_(shot), has_mattes_(shot.aovs.
        [](const FirstHit& hit, int) { return hit.depth; }},
       {&Aovs::position, "position", "XYZ", Source::kMeanOverHits,
        [](const FirstHit& hit, int i) { return hit.position[i]; }},
+      {&Aovs::motion, "motion", "XY", Source::kMeanOverHits,
+       [](const FirstHit& hit, int i) { return i == 0 ? hit.motion.x : hit.motion.y; }},
   };
 
   const Aovs& aovs = shot.aovs;

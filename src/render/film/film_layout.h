@@ -39,7 +39,7 @@ class FilmLayout {
   // Raise it if a shot's sums change their order, scale or meaning. Finished images are kept as
   // sums, so a version that raises it should go on developing the formats before.
   static constexpr uint8_t kFormat = 1;
-  static constexpr uint32_t kMaxChannels = 17 + 3 * LightGroups::kMost;
+  static constexpr uint32_t kMaxChannels = 19 + 3 * LightGroups::kMost;
   static constexpr uint32_t kSumsOfPasses = 6;
 
   struct Channel {

@@ -64,6 +64,24 @@ Ray Camera::ray(uint32_t pixel_x, uint32_t pixel_y, Vec2f u_filter, Vec2f u_lens
   return ray_of(still_, in_pixels, u_lens);
 }
 
+// In pixels, to the right and up.
+Vec2<double> Camera::place_of(const View& view, Vec3d point) const {
+  const Vec3d offset = point - view.position;
+  const double depth = orthographic_ ? 1 : dot(offset, view.forward);
+  return {dot(offset, view.right) / (depth * view.pixel_size.x) + view.center.x,
+          dot(offset, view.up) / (depth * view.pixel_size.y) - view.center.y};
+}
+
+Vec2f Camera::pace_of(Vec3d point, Vec3f velocity, float time) const {
+  constexpr double kStep = 0x1p-16;
+  constexpr double kFastest = 1e6;
+  const auto place_after = [&](double step) {
+    return place_of(moves_ ? view_at(time + step) : still_, point + to_double(velocity) * step);
+  };
+  const Vec2<double> pace = (place_after(kStep) - place_after(0)) * (1 / kStep);
+  return {to_float(clamp(pace.x, -kFastest, kFastest)), to_float(clamp(pace.y, -kFastest, kFastest))};
+}
+
 double Camera::cosine_to_view(Vec3f direction, float time) const {
   constexpr double kLeastCosine = 1e-9;
   const Vec3d forward = moves_ ? view_at(time).forward : still_.forward;

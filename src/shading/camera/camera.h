@@ -19,6 +19,10 @@ class Camera {
   // The direction has unit length. `time` runs from 0 to 1 while the shutter is open.
   Ray ray(uint32_t pixel_x, uint32_t pixel_y, Vec2f u_filter, Vec2f u_lens, float time = 0) const;
 
+  // How fast a point of scene space crosses the frame, to the right and up, in pixels. Both that and
+  // its velocity are for the whole of the time from 0 to 1.
+  Vec2f pace_of(Vec3d point, Vec3f velocity, float time) const;
+
   bool clips() const { return settings_.near_clip > 0 || settings_.far_clip > 0; }
   // How far from the lens a ray of that direction meets the near plane and the far one.
   Interval visible_span(Vec3f direction, float time = 0) const;
@@ -44,6 +48,7 @@ class Camera {
   };
 
   View view_at(double time) const;
+  Vec2<double> place_of(const View& view, Vec3d point) const;
   Ray ray_of(const View& view, Vec2<double> in_pixels, Vec2f u_lens) const;
 
   PixelFilterSampler filter_;

@@ -11,14 +11,6 @@ namespace {
 // How far behind a blocker to look for lights that it does not shade.
 constexpr float kBeyondMargins = 1 + 0x1p-6f;
 
-Vec3d center_of(const auto& shape) { return shape.center; }
-
-Vec3d center_of(const MeshShape& mesh) {
-  Vec3d sum;
-  for (const Vec3d& position : mesh.positions) sum += position;
-  return sum / static_cast<double>(max<size_t>(mesh.positions.size(), 1));
-}
-
 // What the light tree divides an emitter's intensity by, given the centre and extent of its box.
 double assumed_squared_distance(Vec3f center, Vec3f half_extent) {
   const double radius = length(to_double(half_extent));
@@ -42,17 +34,21 @@ auto AreaLights::with_shape(uint32_t emitter, Use use) const {
 
 // Calls `visit(hit)`, which returns a Walk, for at least every hit up to `limit`.
 template <typename Visit>
-Walk AreaLights::visit_hits(const Ray& ray, const float& limit, Visit visit) const {
+Walk AreaLights::visit_hits(const Ray& ray, float time, const float& limit, Visit visit) const {
   if (bvh_.nodes.empty()) return Walk::kContinue;
   const SlabRay slab(ray);
   return walk_bvh(bvh_.nodes, slab, limit, [&](uint32_t place, uint32_t /*count*/) {
     const uint32_t emitter = bvh_.order[place];
+    if (course_of(emitter) != nullptr) [[unlikely]] {
+      const std::optional<float> distance = intersect_moving(ray, emitter, time);
+      return distance ? visit(AreaLightHit{*distance, emitter, time}) : Walk::kContinue;
+    }
     return with_shape(emitter, [&](auto& shape) {
       // A shadow ray ends inside the tree's rounded box of its light, but mostly outside this one.
       const Interval inside = slab.cross(about_zero(shape.box(), anchor(emitter)));
       if (inside.empty() || inside.near > limit) return Walk::kContinue;
       const std::optional<float> distance = shape.intersect(ray.about(anchor(emitter)));
-      return distance ? visit(AreaLightHit{*distance, emitter}) : Walk::kContinue;
+      return distance ? visit(AreaLightHit{*distance, emitter, time}) : Walk::kContinue;
     });
   });
 }
@@ -69,12 +65,11 @@ AreaLights::AreaLights(std::span<const Light> lights, const LightControls& contr
 
   if (!controls.hides_area_lights()) add_balls(lights, controls, scene_origin, grid);
   for (const auto& [area, light] : by_shape) {
-    const Vec3d center =
-        std::visit([](const auto& shape) { return center_of(shape); }, area->shape);
     Finish finish{controls.color(area->radiance, *light), area->reflectance, area->two_sided,
-                  controls.traits(*light), grid.anchor_of(center - scene_origin)};
+                  controls.traits(*light), grid.anchor_of(place_of(*light) - scene_origin)};
     const Vec3d origin = scene_origin + to_double(finish.anchor);
     finish.first_emitter = size();
+    finish.course = add_course(*light, scene_origin);
     if (AreaPattern::is_needed(*area)) {
       finish.pattern = static_cast<uint32_t>(patterns_.size());
       patterns_.emplace_back(*area, origin, files, load);
@@ -88,11 +83,18 @@ AreaLights::AreaLights(std::span<const Light> lights, const LightControls& contr
 
   std::vector<Box> boxes(size());
   for (uint32_t i = 0; i < size(); ++i) {
-    boxes[i] = about_zero(with_shape(i, [](auto& shape) { return shape.box(); }), anchor(i));
+    const Box box = with_shape(i, [](auto& shape) { return shape.box(); });
+    const LightCourse* course = course_of(i);
+    boxes[i] = about_zero(course != nullptr ? course->swept(box, anchor(i)) : box, anchor(i));
   }
   bvh_ = build_bvh(boxes, {.leaf_items = 1});
   [](auto&... vectors) { (vectors.shrink_to_fit(), ...); }(
       spheres_, disks_, triangles_, finishes_, finish_of_, patterns_, bvh_.nodes, bvh_.order);
+}
+
+const LightCourse* AreaLights::add_course(const Light& light, Vec3d scene_origin) {
+  std::unique_ptr<const LightCourse> course = LightCourse::of(light, scene_origin);
+  return course ? courses_.emplace_back(std::move(course)).get() : nullptr;
 }
 
 // A ball's radiance is a mere one. Lights puts that of the lamp in its place.
@@ -108,6 +110,7 @@ void AreaLights::add_balls(std::span<const Light> lights, const LightControls& c
       const Vec3f anchor = grid.anchor_of(spot->position - scene_origin);
       finish_of_.push_back(static_cast<uint32_t>(finishes_.size()));
       finishes_.push_back({Rgb::gray(1), {}, false, traits, anchor, lamps});
+      finishes_.back().course = add_course(light, scene_origin);
       add(SphereShape{spot->position, spot->radius}, scene_origin + to_double(anchor),
           margin_of_anchor(anchor));
     }
@@ -254,10 +257,20 @@ LightSamples AreaLights::sample_triangles(Mask lanes, Words emitters, const Rece
   return {points.direction, points.distance, gather(finishes, &Finish::radiance), points.pdf};
 }
 
+std::optional<float> AreaLights::intersect_moving(const Ray& ray, uint32_t emitter,
+                                                  float time) const {
+  const LightPose pose = course_of(emitter)->at(time);
+  const Ray at_rest = pose.at_rest(ray).about(anchor(emitter));
+  const std::optional<float> distance =
+      with_shape(emitter, [&](auto& shape) { return shape.intersect(at_rest); });
+  if (!distance) return std::nullopt;
+  return *distance / pose.stretch(ray.direction);
+}
+
 std::optional<AreaLightHit> AreaLights::intersect(const Ray& ray, float limit, RayKind kind,
-                                                  LinkMask unlinked) const {
+                                                  LinkMask unlinked, float time) const {
   AreaLightHit best{limit * kBeyondMargins, size()};
-  visit_hits(ray, best.distance, [&](AreaLightHit hit) {
+  visit_hits(ray, time, best.distance, [&](AreaLightHit hit) {
     const bool is_nearer =
         std::pair(hit.distance, hit.emitter) < std::pair(best.distance, best.emitter);
     if (is_nearer && traits(hit.emitter).stops(kind, unlinked)) best = hit;
@@ -273,9 +286,15 @@ bool AreaLights::is_shaded(const Ray& ray, const AreaLightHit& hit, float blocke
 }
 
 float AreaLights::shadow_distance(const Ray& ray, const AreaLightHit& hit) const {
-  return with_shape(hit.emitter, [&](auto& shape) {
-    return shape.shadow_distance(ray.about(anchor(hit.emitter)), hit.distance);
-  });
+  const auto at_rest = [&](const Ray& own, float distance) {
+    return with_shape(hit.emitter, [&](auto& shape) {
+      return shape.shadow_distance(own.about(anchor(hit.emitter)), distance);
+    });
+  };
+  if (course_of(hit.emitter) == nullptr) return at_rest(ray, hit.distance);
+  const LightPose pose = course_of(hit.emitter)->at(hit.time);
+  const float stretch = pose.stretch(ray.direction);
+  return at_rest(pose.at_rest(ray), hit.distance * stretch) / stretch;
 }
 
 std::vector<AreaLightHit> AreaLights::twins_of(const Ray& ray, const AreaLightHit& first) const {
@@ -283,7 +302,7 @@ std::vector<AreaLightHit> AreaLights::twins_of(const Ray& ray, const AreaLightHi
     return !is_black(surface(receiver_at_start(ray), ray.direction, hit).emission.radiance);
   };
   std::vector<AreaLightHit> twins;
-  visit_hits(ray, first.distance * kBeyondMargins, [&](AreaLightHit hit) {
+  visit_hits(ray, first.time, first.distance * kBeyondMargins, [&](AreaLightHit hit) {
     if (hit.emitter != first.emitter && !is_shaded(ray, hit, first.distance) && shines(hit))
       twins.push_back(hit);
     return Walk::kContinue;
@@ -295,8 +314,10 @@ std::vector<AreaLightHit> AreaLights::twins_of(const Ray& ray, const AreaLightHi
       return triangles_[hit.emitter - first_triangle()].corners;
     };
     const ExactCorners own = exactly(corners(a));
+    const LightCourse* course = course_of(a.emitter);
+    const Ray at_rest = course != nullptr ? course->at(a.time).at_rest(ray) : ray;
     const Vec3d point =
-        interpolate(own, barycentric_weights(ray.about(anchor(a.emitter)), corners(a)));
+        interpolate(own, barycentric_weights(at_rest.about(anchor(a.emitter)), corners(a)));
     return !covers(exactly(corners(b)), well_inside(own, point), doubled_area(own));
   };
   std::ranges::sort(twins, {}, &AreaLightHit::emitter);
@@ -309,14 +330,25 @@ std::vector<AreaLightHit> AreaLights::twins_of(const Ray& ray, const AreaLightHi
   return counted;
 }
 
-bool AreaLights::occludes(const Ray& ray, float distance) const {
-  return Walk::kStop == visit_hits(ray, distance, [&](AreaLightHit hit) {
+bool AreaLights::occludes(const Ray& ray, float distance, float time) const {
+  return Walk::kStop == visit_hits(ray, time, distance, [&](AreaLightHit hit) {
            const bool blocks = hit.distance < distance && traits(hit.emitter).blocks_light();
            return blocks ? Walk::kStop : Walk::kContinue;
          });
 }
 
 AreaLightSurface AreaLights::surface(const Receiver& from, Vec3f direction,
+                                     const AreaLightHit& hit) const {
+  if (course_of(hit.emitter) == nullptr) return surface_at_rest(from, direction, hit);
+  const LightPose pose = course_of(hit.emitter)->at(hit.time);
+  AreaLightSurface surface = surface_at_rest(pose.at_rest(from), pose.at_rest(direction),
+                                             {hit.distance * pose.stretch(direction), hit.emitter});
+  surface.point = pose.in_world(surface.point);
+  surface.emission.pdf = pose.pdf_in_world(surface.emission.pdf, direction);
+  return surface;
+}
+
+AreaLightSurface AreaLights::surface_at_rest(const Receiver& from, Vec3f direction,
                                      const AreaLightHit& hit) const {
   const Finish& finish = finishes_[finish_of_[hit.emitter]];
   const Receiver near = from.about(finish.anchor);
@@ -338,8 +370,10 @@ AreaLightSurface AreaLights::surface(const Receiver& from, Vec3f direction,
 }
 
 size_t AreaLights::resident_bytes() const {
-  return allocated_bytes(spheres_, disks_, triangles_, finishes_, finish_of_, patterns_, bvh_.nodes,
+  size_t bytes = allocated_bytes(spheres_, disks_, triangles_, finishes_, finish_of_, patterns_, courses_, bvh_.nodes,
                          bvh_.order);
+  for (const auto& course : courses_) bytes += course->resident_bytes();
+  return bytes;
 }
 
 }  // namespace ferry

@@ -7,6 +7,7 @@
 #include "geometry/bvh_builder.h"
 #include "shading/lights/area_pattern.h"
 #include "shading/lights/light_controls.h"
+#include "shading/lights/light_course.h"
 #include "shading/lights/shapes.h"
 
 namespace ferry {
@@ -14,6 +15,7 @@ namespace ferry {
 struct AreaLightHit {
   float distance;
   uint32_t emitter;
+  float time = 0;
 };
 
 struct AreaLightSurface {
@@ -33,7 +35,11 @@ class AreaLights {
 
   uint32_t size() const { return static_cast<uint32_t>(finish_of_.size()); }
   Vec3f anchor(uint32_t emitter) const { return finishes_[finish_of_[emitter]].anchor; }
-  EmitterBounds bounds(uint32_t emitter) const;  // About its anchor.
+  EmitterBounds bounds(uint32_t emitter) const;  // At rest, about its anchor.
+  // Null if it stands still.
+  const LightCourse* course_of(uint32_t emitter) const {
+    return finishes_[finish_of_[emitter]].course;
+  }
   // For an emitter whose bounds are shaped, as LightTree::Shaping. The point is about its anchor.
   float brightness_toward(uint32_t emitter, Vec3f point) const;
   bool has_pattern(uint32_t emitter) const {
@@ -44,16 +50,17 @@ class AreaLights {
   }
   // Of a spot's ball: how many point lights and spots come before it in the shot.
   uint32_t lamp_of(uint32_t emitter) const { return finishes_[finish_of_[emitter]].lamp; }
+  // Of the lights at rest.
   LightSamples sample(Mask lanes, Words emitters, const Receivers& receivers, WideVec2 u) const;
 
   // The hit is the least (distance, emitter), unless something at `limit` would shade it.
   std::optional<AreaLightHit> intersect(const Ray& ray, float limit, RayKind kind,
-                                        LinkMask unlinked) const;
+                                        LinkMask unlinked, float time) const;
   // The other lights that lie so near that hit that it does not shade them, and that face the ray.
   std::vector<AreaLightHit> twins_of(const Ray& ray, const AreaLightHit& first) const;
   // Where a shadow ray that was aimed at that hit would stop.
   float shadow_distance(const Ray& ray, const AreaLightHit& hit) const;
-  bool occludes(const Ray& ray, float distance) const;
+  bool occludes(const Ray& ray, float distance, float time) const;
   AreaLightSurface surface(const Receiver& from, Vec3f direction, const AreaLightHit& hit) const;
 
   size_t resident_bytes() const;
@@ -70,8 +77,10 @@ class AreaLights {
     uint32_t lamp = 0;
     uint32_t pattern = kNone;
     uint32_t first_emitter = 0;
+    const LightCourse* course = nullptr;
   };
 
+  const LightCourse* add_course(const Light& light, Vec3d scene_origin);
   void add_balls(std::span<const Light> lights, const LightControls& controls, Vec3d scene_origin,
                  AnchorGrid grid);
   // `origin` is the anchor, in the shot's coordinates.
@@ -92,11 +101,14 @@ class AreaLights {
                                 WideVec2 u) const;
 
   bool is_shaded(const Ray& ray, const AreaLightHit& hit, float blocker) const;
+  std::optional<float> intersect_moving(const Ray& ray, uint32_t emitter, float time) const;
+  AreaLightSurface surface_at_rest(const Receiver& from, Vec3f direction,
+                                   const AreaLightHit& hit) const;
 
   template <typename Use>
   auto with_shape(uint32_t emitter, Use use) const;
   template <typename Visit>
-  Walk visit_hits(const Ray& ray, const float& limit, Visit visit) const;
+  Walk visit_hits(const Ray& ray, float time, const float& limit, Visit visit) const;
 
   // Emitters are numbered through these three in turn.
   std::vector<EmitterSphere> spheres_;
@@ -106,6 +118,7 @@ class AreaLights {
   std::vector<Finish> finishes_;  // One for each light.
   std::vector<uint32_t> finish_of_;
   std::vector<AreaPattern> patterns_;
+  std::vector<std::unique_ptr<const LightCourse>> courses_;
   Bvh bvh_;
 };
 

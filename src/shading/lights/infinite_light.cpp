@@ -9,6 +9,10 @@ namespace {
 // In degrees. A smaller disk would hold too few float directions, and counts as one direction.
 constexpr double kLeastSunAngle = 0.01;
 
+LightPoses poses_for(const Receivers& receivers, const LightCourse& course) {
+  return {true, receivers, [&](int) { return &course; }};
+}
+
 }  // namespace
 
 LightSamples UniformSky::sample(const Receivers& receivers, WideVec2 u) const {
@@ -50,6 +54,32 @@ Doubles Sun::irradiance_guess(const Receivers& receivers) const {
   const Floats cosine = dot(receivers.normal, widen(toward_)) + sine_ + Receiver::kHorizonSlack;
   return average(irradiance_) *
          to_double(select(receivers.is_lit_from_both_sides(), 1, clamp(cosine, 0, 1)));
+}
+
+LightSamples InfiniteLight::sample(const Receivers& receivers, WideVec2 u) const {
+  const auto at_rest = [&](const Receivers& own) {
+    return std::visit([&](const auto& light) { return light.sample(own, u); }, source);
+  };
+  if (!course) return at_rest(receivers);
+  const LightPoses poses = poses_for(receivers, *course);
+  return poses.in_world(at_rest(poses.at_rest(receivers)));
+}
+
+Emissions InfiniteLight::emission(const Receivers& receivers, const WideVec3& direction) const {
+  const auto at_rest = [&](const Receivers& own, const WideVec3& toward) {
+    return std::visit([&](const auto& light) { return light.emission(own, toward); }, source);
+  };
+  if (!course) return at_rest(receivers, direction);
+  const LightPoses poses = poses_for(receivers, *course);
+  const Emissions found = at_rest(poses.at_rest(receivers), poses.at_rest(direction));
+  return {found.radiance, poses.pdf_in_world(found.pdf, direction)};
+}
+
+Doubles InfiniteLight::irradiance_guess(const Receivers& receivers) const {
+  const auto at_rest = [&](const Receivers& own) {
+    return std::visit([&](const auto& light) { return light.irradiance_guess(own); }, source);
+  };
+  return course ? at_rest(poses_for(receivers, *course).at_rest(receivers)) : at_rest(receivers);
 }
 
 }  // namespace ferry

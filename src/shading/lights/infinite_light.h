@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "shading/lights/environment_map.h"
+#include "shading/lights/light_course.h"
 
 // The lights that are infinitely far away. A pdf here is that of a direction, given the light. A
 // guess at the irradiance ignores shadows, and is zero only if none of the light can arrive.
@@ -42,6 +43,17 @@ class Sun {
   float sine_;     // as is this, up to a right angle.
 };
 
-using InfiniteLight = std::variant<UniformSky, EnvironmentMap, Sun>;
+// Any of those, which may turn while the shutter is open.
+struct InfiniteLight {
+  InfiniteLight(auto light, LightTraits its_traits) : source(std::move(light)), traits(its_traits) {}
+
+  LightSamples sample(const Receivers& receivers, WideVec2 u) const;
+  Emissions emission(const Receivers& receivers, const WideVec3& direction) const;
+  Doubles irradiance_guess(const Receivers& receivers) const;
+
+  std::variant<UniformSky, EnvironmentMap, Sun> source;
+  LightTraits traits;
+  std::unique_ptr<const LightCourse> course;
+};
 
 }  // namespace ferry

@@ -21,13 +21,14 @@ struct ReceiverOf {
   // The LinkClass of its object among the sets of receivers.
   std::conditional_t<std::is_same_v<T, float>, uint32_t, Words> unlinked = 0;
   Vec3<T> excess{};  // Of the position, as in a ray.
+  T time = 0;        // Of its path. It may be left zero unless the lights move.
 
   static constexpr float kNormalError = 0.02f;
   // Added to a cosine, it leaves a light at that limit a fair chance and not a vanishing one.
   static constexpr float kHorizonSlack = 1.5f * kNormalError;
 
   // The same receiver, in plain floats about that point.
-  ReceiverOf about(Vec3<T> anchor) const { return {position - anchor - excess, normal, unlinked}; }
+  ReceiverOf about(Vec3<T> anchor) const { return {position - anchor - excess, normal, unlinked, {}, time}; }
   auto is_lit_from_both_sides() const { return normal.x == 0 && normal.y == 0 && normal.z == 0; }
 };
 using Receiver = ReceiverOf<float>;
@@ -36,11 +37,11 @@ using Receivers = ReceiverOf<Floats>;
 inline Receiver receiver_at_start(const Ray& ray) { return {ray.origin, {}, 0, ray.excess}; }
 
 inline Receivers widen(const Receiver& one) {
-  return {widen(one.position), widen(one.normal), one.unlinked, widen(one.excess)};
+  return {widen(one.position), widen(one.normal), one.unlinked, widen(one.excess), one.time};
 }
 inline Receiver in_lane(const Receivers& all, int lane) {
   return {in_lane(all.position, lane), in_lane(all.normal, lane), all.unlinked[lane],
-          in_lane(all.excess, lane)};
+          in_lane(all.excess, lane), all.time[lane]};
 }
 
 template <Real T>

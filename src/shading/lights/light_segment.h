@@ -11,6 +11,7 @@ struct LightSegment {
   float length = 0;   // Finite.
   float density = 0;  // A typical one, for guessing how much light the fog scatters and hides.
   float opacity = 0;  // The share of the ray that the fog stops.
+  float time = 0;     // As a Receiver's.
 };
 
 // Roughly where an emitter is and where it shines.

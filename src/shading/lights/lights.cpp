@@ -13,16 +13,6 @@ Floats joint_pdf(Floats pdf, Doubles probability) {
   return to_float(to_double(min(pdf, std::numeric_limits<float>::max())) * probability);
 }
 
-EmitterBounds bounds_of(const EmissiveTriangle& row, Rgb emission) {
-  EmitterBounds bounds = EmitterTriangle{row.corners}.bounds(row.both_sides != 0);
-  bounds.intensity *= double{average(emission)} * row.mean_texture;
-  // A damaged row is left to BSDF rays.
-  const float reach = max_component(max(-bounds.box.lower, bounds.box.upper));
-  const bool is_sound =
-      bounds.intensity > 0 && std::isfinite(bounds.intensity) && reach < 2 * kMaxCoordinate;
-  return is_sound ? bounds : EmitterBounds{};
-}
-
 // Each tree of a set that has an object is weighed for every sample there. So beyond these first
 // few, a set that has most objects joins the main tree, and its samples from the others are wasted.
 constexpr LinkSet kSetsThatHaveTrees = 16;
@@ -50,10 +40,9 @@ class Lights::Odds {
       total_ = total_ + weight;
       return weight;
     };
-    for (const auto& [light, traits] : lights.infinite_) {
-      const auto guess = [&](const auto& one) { return one.irradiance_guess(receivers); };
+    for (const InfiniteLight& light : lights.infinite_) {
       infinite_.push_back(
-          weigh(std::visit(guess, light) * double{most_factor(traits)}, traits.receivers));
+          weigh(light.irradiance_guess(receivers) * double{most_factor(light.traits)}, light.traits.receivers));
     }
     // A set that lacks a lane's object adds an exact zero, so the other lanes change no bit of it.
     for (size_t word = 0; word < lights.sets_with_trees_.size(); ++word) {
@@ -137,14 +126,16 @@ LightTree::Choices Lights::choose_in(LinkSet tree, Mask lanes, const Odds& odds,
 
 Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTriangle> table,
                Vec3d scene_origin, const ImageLoader& load_image, const LightControls& controls,
-               const RowFilter& keeps_row, const LightAnchors& anchors)
+               const RowFilter& keeps_row, const LightAnchors& anchors, std::span<const RowMotion> row_motions)
     : areas_(shot_lights, controls, scene_origin, anchors.grid, files_, load_image),
       table_(table),
       row_anchors_(anchors.of_rows),
+      moving_rows_(table, row_anchors_, row_motions),
       focus_(anchors.grid.anchor_of(anchors.camera - scene_origin)),
       baked_factor_(controls.baked_factor()),
       gamut_(controls.gamut()),
-      links_(controls.receiver_table()) {
+      links_(controls.receiver_table()),
+ move_(!moving_rows_.empty()) {
   // Returns the anchor of the next lamp, in the shot's coordinates.
   const auto add_anchor = [&](Vec3d position) {
     if (!anchors.grid.is_wide()) return scene_origin;
@@ -158,6 +149,7 @@ Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTrian
       source.*color = controls.color(source.*color, light);
       return source;
     };
+    const size_t infinite_before = infinite_.size();
     if (const auto* point = std::get_if<PointLight>(&light.source)) {
       lamps_.emplace_back(controlled(*point, &PointLight::intensity), add_anchor(point->position));
     } else if (const auto* spot = std::get_if<SpotLight>(&light.source)) {
@@ -176,16 +168,39 @@ Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTrian
         infinite_.emplace_back(EnvironmentMap(sky, image), traits);
       }
     }
+    if (!light.motion.empty()) {
+      move_ = true;
+      if (lamps_.size() > lamp_traits_.size()) {
+        lamp_courses_.resize(lamps_.size());
+        lamp_courses_.back() = LightCourse::of(light, scene_origin);
+      } else if (infinite_.size() > infinite_before) {
+        infinite_.back().course = LightCourse::of(light, {});
+      }
+    }
     lamp_traits_.resize(lamps_.size(), traits);
   }
   FERRY_ASSERT(infinite_.size() <= kMaxInfiniteLights);
   lamps_.shrink_to_fit();
   const auto unseen = std::stable_partition(infinite_.begin(), infinite_.end(), [](auto& one) {
-    return !std::holds_alternative<Sun>(one.light) || !std::get<Sun>(one.light).is_delta();
+    return !std::holds_alternative<Sun>(one.source) || !std::get<Sun>(one.source).is_delta();
   });
   visible_infinite_count_ = unseen - infinite_.begin();
   for (const EmissiveTriangle& row : table_) most_slack_ = std::max(most_slack_, row.slack.value());
   build_trees(keeps_row);
+}
+
+EmitterBounds Lights::bounds_of_row(uint32_t row) const {
+  if (moving_rows_.leader_of(row) != row) return {};
+  const EmissiveTriangle& light = table_[row];
+  EmitterBounds bounds = moving_rows_.moves(row)
+                             ? moving_rows_.bounds(row)
+                             : EmitterTriangle{light.corners}.bounds(light.both_sides != 0);
+  bounds.intensity *= double{average(baked_emission(light.emission))} * light.mean_texture;
+  // A damaged row is left to BSDF rays.
+  const float reach = max_component(max(-bounds.box.lower, bounds.box.upper));
+  const bool is_sound =
+      bounds.intensity > 0 && std::isfinite(bounds.intensity) && reach < 2 * kMaxCoordinate && !bounds.box.empty();
+  return is_sound ? bounds : EmitterBounds{};
 }
 
 void Lights::build_trees(const RowFilter& keeps_row) {
@@ -210,15 +225,15 @@ void Lights::build_trees(const RowFilter& keeps_row) {
     const LinkSet tree = tree_of(traits_of(i).receivers);
     if (tree != 0) trees_[tree].emitters.push_back(i);
     EmitterBounds& emitter = tree != 0 ? bounds[tree].emplace_back() : bounds[0][i];
-    emitter = i < first_lamp() ? about_focus(areas_.bounds(i), areas_.anchor(i))
-                               : about_focus(lamps_[i - first_lamp()].bounds(), lamp_anchor(i));
+    emitter = i < first_lamp() ? areas_.bounds(i) : lamps_[i - first_lamp()].bounds();
+    const Vec3f anchor = i < first_lamp() ? areas_.anchor(i) : lamp_anchor(i);
+    if (const LightCourse* course = course_of(i)) emitter = course->swept(emitter, anchor);
+    emitter = about_focus(emitter, anchor);
     emitter.intensity *= most_factor(traits_of(i));
   }
-  for (size_t i = 0; i < table_.size(); ++i) {
-    const EmissiveTriangle& row = table_[i];
-    if (keeps_row && !keeps_row(row)) continue;
-    bounds[0][first_row() + i] =
-        about_focus(bounds_of(row, baked_emission(row.emission)), anchor_of(row));
+  for (uint32_t row = 0; row < table_.size(); ++row) {
+    if (keeps_row && !keeps_row(table_[row])) continue;
+    bounds[0][first_row() + row] = about_focus(bounds_of_row(row), row_anchor(row));
   }
   for (size_t i = 0; i < trees_.size(); ++i) {
     trees_[i].tree = LightTree(bounds[i], [this, i](uint32_t place, Vec3f point) {
@@ -248,8 +263,7 @@ LightSamples Lights::sample(Mask lanes, const Receivers& receivers, WideVec2 u_p
     // The other lanes all sample the same point, and so cause no cache misses.
     const WideVec2 own = select(drawn, u_point, WideVec2{0.5f, 0.5f});
     keep(drawn,
-         std::visit([&](const auto& light) { return light.sample(receivers, own); },
-                    infinite_[index].light),
+         infinite_[index].sample(receivers, own),
          odds.of_infinite(index));
     for (const int lane : drawn) origins[lane].traits = infinite_[index].traits;
   };
@@ -270,7 +284,7 @@ PerLane<ChosenLight> Lights::choose(Mask lanes, const PerLane<LightSegment>& seg
   // This turns a tree's integral along a segment into a mean over where the fog scatters.
   const Floats scale =
       gather(segments, &LightSegment::density) / gather(segments, &LightSegment::opacity);
-  const Odds odds(*this, lanes, {gather(segments, &LightSegment::origin), {}, unlinked}, segments,
+  const Odds odds(*this, lanes, {gather(segments, &LightSegment::origin), {}, unlinked, {}, gather(segments, &LightSegment::time)}, segments,
                   to_double(clamp(scale, 0x1p-100f, 0x1p100f)));
   PerLane<ChosenLight> chosen;
   const auto note_infinite = [&](size_t index, Mask drawn) {
@@ -279,7 +293,7 @@ PerLane<ChosenLight> Lights::choose(Mask lanes, const PerLane<LightSegment>& seg
       chosen[lane] = {probability[lane],
                       static_cast<uint32_t>(index),
                       {},
-                      !std::holds_alternative<Sun>(infinite_[index].light)};
+                      !std::holds_alternative<Sun>(infinite_[index].source)};
   };
   const auto note_emitter = [&](LinkSet tree, Mask drawn, Doubles u) {
     const LightTree::Choices choices = choose_in(tree, drawn, odds, segments, unlinked, u);
@@ -306,8 +320,7 @@ LightSamples Lights::sample(Mask lanes, const PerLane<ChosenLight>& chosen,
   for (uint32_t i = 0; i < infinite_.size(); ++i) {
     const Mask drawn = lanes && !emitters && index == i;
     if (!any(drawn)) continue;
-    const auto sample_it = [&](const auto& light) { return light.sample(receivers, u_point); };
-    samples = select(drawn, std::visit(sample_it, infinite_[i].light), samples);
+    samples = select(drawn, infinite_[i].sample(receivers, u_point), samples);
     for (const int lane : drawn) origins[lane].traits = infinite_[i].traits;
   }
   if (!has_lobe_factors_) return samples;
@@ -323,8 +336,7 @@ Emissions Lights::emission(Mask lanes, const PerLane<ChosenLight>& chosen,
     const Mask drawn = lanes && gather(chosen, &ChosenLight::index) == i;
     if (!any(drawn)) continue;
     const Emissions found =
-        std::visit([&](const auto& light) { return light.emission(receivers, direction); },
-                   infinite_[i].light);
+        infinite_[i].emission(receivers, direction);
     all = {select(drawn, found.radiance * Floats(infinite_[i].traits.diffuse), all.radiance),
            select(drawn, found.pdf, all.pdf)};
   }
@@ -332,6 +344,13 @@ Emissions Lights::emission(Mask lanes, const PerLane<ChosenLight>& chosen,
 }
 
 LightSamples Lights::sample_emitters(Mask lanes, Words emitters, const Receivers& receivers,
+                                     WideVec2 u, PerLane<LightOrigin>& origins) const {
+  if (!move_) return sample_at_rest(lanes, emitters, receivers, u, origins);
+  const LightPoses poses(lanes, receivers, [&](int lane) { return course_of(emitters[lane]); });
+  return poses.in_world(sample_at_rest(lanes, emitters, poses.at_rest(receivers), u, origins));
+}
+
+LightSamples Lights::sample_at_rest(Mask lanes, Words emitters, const Receivers& receivers,
                                      WideVec2 u, PerLane<LightOrigin>& origins) const {
   const Mask areas = lanes && emitters < first_lamp();
   const Mask lamps = lanes && !areas && emitters < first_row();
@@ -354,6 +373,16 @@ LightSamples Lights::sample_rows(Mask lanes, Words rows, const Receivers& receiv
                                  PerLane<LightOrigin>& origins) const {
   PerLane<const Corners*> corners;
   for (int lane = 0; lane < kLaneCount; ++lane) corners[lane] = &table_[rows[lane]].corners;
+  std::optional<PerLane<Corners>> moved;
+  for (const int lane : moving_rows_.empty() ? Mask(false) : lanes) {
+    if (!moving_rows_.moves(rows[lane])) continue;
+    const Mask own = Mask::of_bits(1U << lane);
+    const std::optional<uint32_t> member = moving_rows_.member_at(rows[lane], receivers.time[lane]);
+    if (!member) lanes = lanes && !own;
+    rows = select(own, member.value_or(0), rows);
+    if (!moved) moved.emplace();
+    if (member) corners[lane] = &((*moved)[lane] = moving_rows_.corners(*member, receivers.time[lane]));
+  }
   const Mask two_sided = gather([&](int lane) { return table_[rows[lane]].both_sides != 0; });
   const Floats slack = gather([&](int lane) { return table_[rows[lane]].slack.value(); });
   const WideVec3 anchors = row_anchors_.empty()
@@ -368,7 +397,7 @@ LightSamples Lights::sample_rows(Mask lanes, Words rows, const Receivers& receiv
     if (row.texture.texture == 0) continue;
     const Ray ray{in_lane(near.position, lane), in_lane(points.direction, lane)};
     origins[lane].texture = &row.texture;
-    origins[lane].uv = interpolate(row.uvs, to_float(barycentric_weights(ray, row.corners)));
+    origins[lane].uv = interpolate(row.uvs, to_float(barycentric_weights(ray, *corners[lane])));
   }
   return {points.direction, points.distance,
           gather([&](int lane) { return baked_emission(table_[rows[lane]].emission); }),
@@ -394,7 +423,9 @@ AreaLightSurface Lights::surface(const Receiver& from, Vec3f direction, const Ar
   if (!traits_of(hit.emitter).shines_along(kind, links_->lacking(from.unlinked)))
     surface.emission = {};
   if (traits_of(hit.emitter).is_only_mirrored) {
-    const Rgb radiance = lamps_[areas_.lamp_of(hit.emitter)].radiance(-direction);
+    const LightCourse* course = course_of(hit.emitter);
+    const Vec3f outward = course != nullptr ? course->at(hit.time).at_rest(-direction) : -direction;
+    const Rgb radiance = lamps_[areas_.lamp_of(hit.emitter)].radiance(outward);
     surface.emission = {surface.emission.radiance * radiance, 0};
   }
   surface.emission.pdf = pdf_with_choice(surface.emission.pdf, hit.emitter, from);
@@ -406,14 +437,21 @@ LightTraits Lights::traits_of(uint32_t emitter) const {
   return emitter < first_row() ? lamp_traits_[emitter - first_lamp()] : LightTraits{};
 }
 
+const LightCourse* Lights::course_of(uint32_t emitter) const {
+  if (emitter < first_lamp()) return areas_.course_of(emitter);
+  const uint32_t lamp = emitter - first_lamp();
+  return lamp < lamp_courses_.size() ? lamp_courses_[lamp].get() : nullptr;
+}
+
 float Lights::triangle_pdf(const Receiver& from, Vec3f direction, float distance,
                            TriangleId id) const {
   const auto row = std::ranges::lower_bound(table_, id, {}, &EmissiveTriangle::id);
   if (row == table_.end() || row->id != id) return 0;
-  const Vec3f anchor = anchor_of(*row);
-  const EmitterTriangle triangle{row->corners, margin_of_anchor(anchor)};
+  const auto place = static_cast<uint32_t>(row - table_.begin());
+  const Vec3f anchor = row_anchor(place);
+  const EmitterTriangle triangle{moving_rows_.moves(place) ? moving_rows_.corners(place, from.time) : row->corners, margin_of_anchor(anchor)};
   return pdf_with_choice(triangle.pdf(from.about(anchor), direction, distance, row->slack.value()),
-                         first_row() + static_cast<uint32_t>(row - table_.begin()), from);
+                         first_row() + moving_rows_.leader_of(place), from);
 }
 
 void Lights::look_at_sky(
@@ -422,8 +460,7 @@ void Lights::look_at_sky(
   if (visible_infinite_count_ == 0) return;
   const Odds odds(*this, spread, from.about(widen(focus_)));
   for (size_t i = 0; i < visible_infinite_count_; ++i) {
-    Emissions found = std::visit([&](const auto& light) { return light.emission(from, direction); },
-                                 infinite_[i].light);
+    Emissions found = infinite_[i].emission(from, direction);
     found.pdf = select(spread, joint_pdf(found.pdf, odds.of_infinite(i)), 0);
     const LightTraits& traits = infinite_[i].traits;
     const auto hide_from = [&](Mask lanes, RayKind kind) {
@@ -446,8 +483,10 @@ size_t Lights::resident_bytes() const {
   for (const Lamp& lamp : lamps_) bytes += lamp.resident_bytes();
   for (const Tree& one : trees_)
     bytes += sizeof(one) + one.tree.resident_bytes() + allocated_bytes(one.emitters);
-  for (const Infinite& one : infinite_) {
-    if (const auto* map = std::get_if<EnvironmentMap>(&one.light)) bytes += map->resident_bytes();
+  bytes += moving_rows_.resident_bytes() + allocated_bytes(lamp_courses_);
+  for (const auto& course : lamp_courses_) bytes += course ? course->resident_bytes() : 0;
+  for (const InfiniteLight& one : infinite_) {
+    if (const auto* map = std::get_if<EnvironmentMap>(&one.source)) bytes += map->resident_bytes();
   }
   return bytes;
 }

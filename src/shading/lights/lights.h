@@ -11,6 +11,7 @@
 #include "shading/lights/infinite_light.h"
 #include "shading/lights/lamp.h"
 #include "shading/lights/light_tree.h"
+#include "shading/lights/moving_rows.h"
 
 namespace ferry {
 
@@ -38,20 +39,19 @@ class Lights {
   // Says whether a row of the table is to be sampled.
   using RowFilter = std::function<bool(const EmissiveTriangle&)>;
 
-  // `table` is sorted by id, and must outlive this.
+  // `table` and `row_motions` are sorted by id, and must outlive this.
   Lights(std::span<const Light> shot_lights, std::span<const EmissiveTriangle> table,
          Vec3d scene_origin, const ImageLoader& load_image, const LightControls& controls = {},
-         const RowFilter& keeps_row = {}, const LightAnchors& anchors = {});
+         const RowFilter& keeps_row = {}, const LightAnchors& anchors = {},
+ std::span<const RowMotion> row_motions = {});
   Lights(Lights&&) = delete;  // Its trees point back to it.
 
   // The choice of a light is worked out in floats about this point, which is near the camera. Far
   // from it the odds are poorer, but still fair. Segments and outlines are about it too.
   Vec3f focus() const { return focus_; }
   Vec3f anchor_of(uint32_t area_light) const { return areas_.anchor(area_light); }
-  // It must be one of the table's own.
-  Vec3f anchor_of(const EmissiveTriangle& row) const {
-    return row_anchors_.empty() ? Vec3f{} : row_anchors_[&row - table_.data()];
-  }
+  // If not, every time may be left zero.
+  bool move() const { return move_; }
 
   // For each of `lanes`. It also fills in their `origins`.
   // Among 100,000 lights a choice can be less likely than one step of a float, and would be drawn
@@ -71,8 +71,8 @@ class Lights {
   // The shot's area lights, as geometry. Rays have unit directions.
   std::optional<AreaLightHit> intersect(const Ray& ray, float limit = kInfinity,
                                         RayKind kind = RayKind::kSpread,
-                                        LinkClass unlinked = 0) const {
-    return areas_.intersect(ray, limit, kind, links_->lacking(unlinked));
+                                        LinkClass unlinked = 0, float time = 0) const {
+    return areas_.intersect(ray, limit, kind, links_->lacking(unlinked), time);
   }
   std::vector<AreaLightHit> twins_of(const Ray& ray, const AreaLightHit& first) const {
     return areas_.twins_of(ray, first);
@@ -83,12 +83,14 @@ class Lights {
   bool is_opaque(uint32_t area_light) const { return areas_.traits(area_light).opaque; }
   // About its anchor.
   Box box_of(uint32_t area_light) const { return areas_.bounds(area_light).box; }
-  bool occludes(const Ray& ray, float distance) const { return areas_.occludes(ray, distance); }
+  bool occludes(const Ray& ray, float distance, float time = 0) const { return areas_.occludes(ray, distance, time); }
   AreaLightSurface surface(const Receiver& from, Vec3f direction, const AreaLightHit& hit,
                            RayKind kind = RayKind::kSpread) const;
   // Whether any light has a `diffuse` or a `specular`. Only samples for fog have those applied.
   bool has_lobe_factors() const { return has_lobe_factors_; }
   LightTraits traits_of(uint32_t emitter) const;
+  // Null unless it belongs to a light of the shot that moves.
+  const LightCourse* course_of(uint32_t emitter) const;
 
   // What a baked surface emits in this shot.
   Rgb baked_emission(Rgb emission) const { return scaled_light(emission, baked_factor_, gamut_); }
@@ -98,15 +100,29 @@ class Lights {
     return std::ranges::binary_search(table_, id, {}, &EmissiveTriangle::id);
   }
   bool has_rows() const { return !table_.empty(); }
-  // Calls `visit` with at least each row that is sampled, and that comes within `reach` of the
-  // point, beside what the row's own size and slack add to a shadow ray's margin.
-  void visit_rows_near(Vec3d point, float reach, auto visit) const {
+  // Calls `visit(row, anchor)` with at least each row that is sampled, and that comes within `reach` of the
+  // point, beside what the row's own size and slack add to a shadow ray's margin. It leaves out fast
+  // rows, of which thousands may pass one point.
+  void visit_rows_near(Vec3d point, float time, float reach, auto visit) const {
     if (table_.empty()) return;
     const float per_size = row_anchors_.empty() ? 0x1p-18f : 4 * kUnseenMargin;
+    const auto visit_emitter = [&](uint32_t emitter) {
+      if (emitter < first_row()) return;
+      const uint32_t row = emitter - first_row();
+      if (!moving_rows_.moves(row)) return visit(table_[row], row_anchor(row));
+      if (moving_rows_.is_fast(row)) return;
+      if (const std::optional<uint32_t> member = moving_rows_.member_at(row, time)) {
+        EmissiveTriangle moved = table_[*member];
+        moved.corners = moving_rows_.corners(*member, time);
+        visit(moved, row_anchor(*member));
+      }
+    };
     trees_[0].tree.visit_near(to_float(point - to_double(focus_)), reach + most_slack_, per_size,
-                              [&](uint32_t emitter) {
-                                if (emitter >= first_row()) visit(table_[emitter - first_row()]);
-                              });
+                              visit_emitter);
+  }
+  // Of a row that the table has. Unlike that of a row that is visited, it lasts.
+  const TextureBinding& texture_of(TriangleId id) const {
+    return std::ranges::lower_bound(table_, id, {}, &EmissiveTriangle::id)->texture;
   }
 
   // For rays that left the scene: calls `see` with each environment, and each distant light that
@@ -120,13 +136,6 @@ class Lights {
 
  private:
   class Odds;
-  struct Infinite {
-    Infinite(auto source, LightTraits its_traits) : light(std::move(source)), traits(its_traits) {}
-
-    InfiniteLight light;
-    LightTraits traits;
-  };
-
   // The main tree numbers the emitters as this class does. Any other has a list of its own.
   struct Tree {
     uint32_t emitter_at(uint32_t place) const { return emitters.empty() ? place : emitters[place]; }
@@ -152,9 +161,13 @@ class Lights {
   Vec3f lamp_anchor(uint32_t emitter) const {
     return lamp_anchors_.empty() ? Vec3f{} : lamp_anchors_[emitter - first_lamp()];
   }
+  Vec3f row_anchor(uint32_t row) const { return row_anchors_.empty() ? Vec3f{} : row_anchors_[row]; }
+  EmitterBounds bounds_of_row(uint32_t row) const;
   void build_trees(const RowFilter& keeps_row);
   float brightness_toward(uint32_t emitter, Vec3f point) const;
   LightSamples sample_emitters(Mask lanes, Words emitters, const Receivers& receivers, WideVec2 u,
+                               PerLane<LightOrigin>& origins) const;
+  LightSamples sample_at_rest(Mask lanes, Words emitters, const Receivers& receivers, WideVec2 u,
                                PerLane<LightOrigin>& origins) const;
   LightSamples sample_rows(Mask lanes, Words rows, const Receivers& receivers, WideVec2 u,
                            PerLane<LightOrigin>& origins) const;
@@ -166,8 +179,10 @@ class Lights {
   std::vector<Lamp> lamps_;
   std::vector<LightTraits> lamp_traits_;
   std::vector<Vec3f> lamp_anchors_;  // Only in a wide scene.
+  std::vector<std::unique_ptr<const LightCourse>> lamp_courses_;  // Up to the last that moves.
   std::span<const EmissiveTriangle> table_;
   std::span<const Vec3f> row_anchors_;
+  MovingRows moving_rows_;
   Vec3f focus_;
   float most_slack_ = 0;  // Of the table's rows.
   Rgb baked_factor_;
@@ -177,9 +192,10 @@ class Lights {
   // The first has all the emitters that are not linked, and those of the sets that need no tree.
   std::vector<Tree> trees_;
   std::vector<uint64_t> sets_with_trees_;  // The words of a LinkMask, which leaves out the first.
-  std::vector<Infinite> infinite_;         // Those that a ray can see come first.
+  std::vector<InfiniteLight> infinite_;         // Those that a ray can see come first.
   size_t visible_infinite_count_ = 0;
   bool has_lobe_factors_ = false;
+  bool move_;
 };
 
 }  // namespace ferry

@@ -10,7 +10,7 @@ namespace ferry {
 
 inline constexpr double kLeastFov = 1e-4;
 inline constexpr double kMostFov = 179.9;
-inline constexpr size_t kMaxCameraKeys = 31;  // Between the shutter's opening and its closing.
+inline constexpr size_t kMaxCameraKeys = 127;  // Between the shutter's opening and its closing.
 
 using FilmShift = std::array<double, 2>;
 
@@ -51,6 +51,8 @@ struct CameraMotion : CameraChange {
   std::vector<CameraKey> via;  // In order of time.
 
   CameraChange at(double time) const;
+  // Adds a change that is made evenly between these times, and leaves out the keys outside them.
+  void add_during(const CameraChange& change, double from, double to);
 
   // Visits the change at each key, and that at the end.
   void for_each_change(const auto& visit) {

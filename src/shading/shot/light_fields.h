@@ -103,6 +103,11 @@ void describe(Is<AreaLight> auto& light, auto& field) {
   unless_usual(field, "axis", light.beam.axis, {});
 }
 
+void describe(Is<LightKey> auto& key, auto& field) {
+  field("position", key.position, {});
+  unless_usual(field, "matrix", key.matrix, {}, {-1e6, 1e6});
+}
+
 // All but its "type".
 void describe(Is<Light> auto& light, auto& field) {
   field("name", light.name, {});
@@ -117,6 +122,7 @@ void describe(Is<Light> auto& light, auto& field) {
   unless_usual(field, "visible_in_reflections", light.visible_in_reflections, true);
   field("illuminates", light.illuminates, {});
   field("shadowed_by", light.shadowed_by, {});
+  unless_usual(field, "motion", light.motion, {});
 }
 
 void describe(Is<GroupSetting> auto& group, auto& field) {

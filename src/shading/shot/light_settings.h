@@ -2,6 +2,7 @@
 
 #include <array>
 #include <optional>
+#include <span>
 #include <string>
 #include <variant>
 #include <vector>
@@ -129,6 +130,15 @@ inline size_t emitter_count(const AreaLight& light) {
 // and the last that matches decides. If the first takes away, the list starts from every object.
 using ObjectPatterns = std::vector<std::string>;
 
+// How far a light is from what it was as the shutter opened.
+struct LightKey {
+  Vec3d position;
+  Matrix3d matrix;  // Turns and stretches it about its `place_of`.
+
+  friend bool operator==(const LightKey&, const LightKey&) = default;
+};
+inline constexpr size_t kMaxLightKeys = 64;
+
 struct Light {
   std::string name;
   std::variant<PointLight, SpotLight, DistantLight, EnvironmentLight, AreaLight> source;
@@ -145,7 +155,13 @@ struct Light {
   std::optional<ObjectPatterns> shadowed_by;
   float diffuse = 1;   // Multiplies the light that diffuse lobes and fog scatter,
   float specular = 1;  // and this that of all other lobes. The camera sees neither.
+  std::vector<LightKey> motion;  // At even steps of time. The last is as the shutter closes.
 };
+
+// Its position or its centre, which for a mesh is the mean of its positions; or else zero.
+Vec3d place_of(const Light& light);
+// Gives it the motion of a space that it is fixed in, from that space's keys.
+void carry(Light& light, std::span<const Transform> keys);
 
 // Multiplies all the light of one group.
 struct GroupSetting {

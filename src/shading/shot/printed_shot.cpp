@@ -96,6 +96,7 @@ bool holds_only_objects(const Json& json) {
 std::string printed_shot(Shot shot, const std::string& name) {
   const bool is_animated = shot.source_shutter.has_value();
   shot.source_shutter.reset();
+  shot.source_shutter_open = 0;
   std::string text = shot_to_file_text(shot);
   if (!is_animated) return text;
 

@@ -34,6 +34,9 @@ struct Aovs {
   bool diffuse = false;
   bool specular = false;
   bool emission = false;
+  // Motion vectors let a compositor blur a sharp frame. They are off because they cost two sums, and
+  // up to 48 bytes for a camera ray in a moving instance. See journal/motion-blur.md.
+  bool motion = false;
 };
 
 // The pixels that are rendered beyond each side of the frame: left and right, then above and below.
@@ -89,8 +92,11 @@ struct Shot {
   ColorSpace color_space = ColorSpace::kRec709;
   bool convert_colors = true;  // If not, the scene's and the shot's are in `color_space` already.
   bool planar_depth = false;   // The layer `depth` is measured along the view, and not the ray.
-  // Only a scene from an animated file has it: for how many frames that file's camera was followed.
+  // Only a scene from an animated file has it: for how many frames that file was followed,
   std::optional<double> source_shutter;
+  double source_shutter_open = 0;  // and from how many after the frame's own time.
+  // The part of the time that the scene's, camera's and lights' keys span which the picture shows.
+  std::array<double, 2> shutter_range{0, 1};
 
   Overscan overscan_in_use() const { return crop ? Overscan{} : overscan; }
   // The pixels to render. Inside Ferry they are counted from the top left of the overscan in use.

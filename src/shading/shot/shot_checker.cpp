@@ -113,7 +113,16 @@ void check_relations(const AreaLight& light, const Place& place) {
     (place / "two_sided").fail("needs a sphere that is opaque");
 }
 
+void check_relations(const LightKey& key, const Place& place) {
+  const Matrix3d& m = key.matrix;
+  const double longest = max(max(length(m.x), length(m.y)), max(length(m.z), 1e-3));
+  if (!(m.determinant() > 1e-6 * longest * longest * longest))
+    (place / "matrix").fail("must not mirror, or be singular or nearly so");
+}
+
 void check_relations(const Light& light, const Place& place) {
+  if (light.motion.size() > kMaxLightKeys)
+    (place / "motion").fail("there may be at most {}", kMaxLightKeys);
   if (!LightGroups::is_a_name(light.group)) {
     (place / "group")
         .fail("must be at most {} letters, digits, '_' and '-'", LightGroups::kLongestName);
@@ -172,6 +181,8 @@ void check_relations(const Shot& shot, const Place& place) {
         .fail("{},{},{},{} must hold at least one pixel, and lie inside the {}x{} frame", x0, y0,
               x1, y1, shot.width, shot.height);
   }
+  if (shot.shutter_range[0] > shot.shutter_range[1])
+    (place / "shutter_range").fail("must not end before it begins");
   check_counts(shot.lights, place / "lights");
   if (LightGroups(shot).names().size() > LightGroups::kMost) {
     (place / "lights")
@@ -232,7 +243,7 @@ class Checker {
     } else if constexpr (Is<Value, CameraSettings> || Is<Value, CameraMotion> ||
                          Is<Value, CameraKey> || Is<Value, PixelFilter> || Is<Value, FogSettings> ||
                          Is<Value, Light> || Is<Value, GroupSetting> || Is<Value, ObjectSetting> ||
-                         Is<Value, MaterialOverride>) {
+                         Is<Value, MaterialOverride> || Is<Value, LightKey>) {
       check_record(value, place);
     }
   }

@@ -17,10 +17,10 @@ inline Names names_of(ColorSpace) {
 }
 inline constexpr std::string_view kAovNames[] = {"albedo",   "normal",       "depth",
                                                  "position", "diffuse",      "specular",
-                                                 "emission", "light_groups", "cryptomatte"};
+                                                 "emission", "light_groups", "cryptomatte", "motion"};
 inline constexpr bool Aovs::*kAovFlags[] = {
     &Aovs::albedo,   &Aovs::normal,   &Aovs::depth,        &Aovs::position,   &Aovs::diffuse,
-    &Aovs::specular, &Aovs::emission, &Aovs::light_groups, &Aovs::cryptomatte};
+    &Aovs::specular, &Aovs::emission, &Aovs::light_groups, &Aovs::cryptomatte, &Aovs::motion};
 
 void describe(Is<FogSettings> auto& fog, auto& field) {
   field("density", fog.density, {0});
@@ -53,6 +53,8 @@ void describe(Is<Shot> auto& shot, auto& field) {
   field("convert_colors", shot.convert_colors, {});
   field("filter", shot.filter, {});
   field("source_shutter", shot.source_shutter, {0});
+  unless_usual(field, "source_shutter_open", shot.source_shutter_open, 0);
+  unless_usual(field, "shutter_range", shot.shutter_range, {0, 1}, kShare);
   field("camera", shot.camera, {});
   if (!std::is_const_v<std::remove_reference_t<decltype(shot)>> || shot.fog.density != 0)
     field("fog", shot.fog, {});

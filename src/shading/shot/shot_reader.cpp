@@ -134,6 +134,7 @@ void read(const Json& json, const Place& place, CameraMotion& motion);
 void read(const Json& json, const Place& place, CameraSettings& camera);
 void read(const Json& json, const Place& place, PixelFilter& filter);
 void read(const Json& json, const Place& place, FogSettings& fog);
+void read(const Json& json, const Place& place, LightKey& key);
 void read(const Json& json, const Place& place, Light& light);
 void read(const Json& json, const Place& place, GroupSetting& group);
 void read(const Json& json, const Place& place, ObjectSetting& object);
@@ -200,6 +201,8 @@ void read(const Json& json, const Place& place, CameraMotion& motion) {
 void read(const Json& json, const Place& place, CameraSettings& camera) {
   read_record(json, place, camera);
 }
+
+void read(const Json& json, const Place& place, LightKey& key) { read_record(json, place, key); }
 
 void read(const Json& json, const Place& place, FogSettings& fog) { read_record(json, place, fog); }
 
@@ -304,8 +307,18 @@ void forget_motion(const Json& camera, CameraMotion& motion) {
       [&](CameraChange& change) { shot_fields::describe_change(change, forget); });
 }
 
+// A shutter that is no longer than the scene's shrinks that toward the frame's own time.
+void shorten_shutter(Shot& shot, double shutter) {
+  const double whole = shot.source_shutter.value_or(0);
+  if (!(whole > 0)) return;
+  const double share = min(shutter / whole, 1.0);
+  const double opening = clamp(-shot.source_shutter_open / whole, 0.0, 1.0) * (1 - share);
+  shot.shutter_range = {opening, min(opening + share, 1.0)};
+}
+
 // Adds to the camera's motion how far its keys will have taken it when the shutter closes.
-void follow_keys(const Json& keyed, double closing, const Place& place, CameraSettings& camera) {
+void follow_keys(const Json& keyed, double closing, const Place& place, Shot& shot) {
+  CameraSettings& camera = shot.camera;
   CameraSettings end = camera;
   read(at_frame(keyed, closing, place), place, end);
   const CameraChange change{
@@ -315,8 +328,7 @@ void follow_keys(const Json& keyed, double closing, const Place& place, CameraSe
       .fov = end.fov - camera.fov,
       .orthographic_height = end.orthographic_height - camera.orthographic_height,
       .shift = {end.shift[0] - camera.shift[0], end.shift[1] - camera.shift[1]}};
-  camera.motion.add(change, 1);
-  for (CameraKey& key : camera.motion.via) key.add(change, key.time);
+  camera.motion.add_during(change, shot.shutter_range[0], shot.shutter_range[1]);
 }
 
 }  // namespace
@@ -362,8 +374,9 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
   double shutter = 0;
   object("shutter", shutter, {});
   if (shutter < 0 || shutter > 1) (place / "shutter").fail("must be from 0 to 1");
+  if (document.contains("shutter")) shorten_shutter(shot, shutter);
   if (frame && shutter > 0 && !keyed_camera.is_null())
-    follow_keys(keyed_camera, *frame + shutter, place / "camera", shot.camera);
+    follow_keys(keyed_camera, *frame + shutter, place / "camera", shot);
   object.finish();
   if (document.contains("lights")) shot.lights = std::move(lights);
   check_shot(shot, source);

@@ -71,6 +71,10 @@ class Writer {
     write_object([&] { shot_fields::describe(key, *this); });
   }
 
+  void write(const LightKey& key) {
+    write_object([&] { shot_fields::describe(key, *this); });
+  }
+
   void write(const PixelFilter& filter) {
     write_object([&] { shot_fields::describe(filter, *this); });
   }

@@ -1,0 +1,34 @@
+#include "shading/shot/light_settings.h"
+
+namespace ferry {
+namespace {
+
+Vec3d center_of(const auto& shape) { return shape.center; }
+
+Vec3d center_of(const MeshShape& mesh) {
+  Vec3d sum;
+  for (const Vec3d& position : mesh.positions) sum += position;
+  return sum / static_cast<double>(max<size_t>(mesh.positions.size(), 1));
+}
+
+}  // namespace
+
+Vec3d place_of(const Light& light) {
+  if (const auto* point = std::get_if<PointLight>(&light.source)) return point->position;
+  if (const auto* spot = std::get_if<SpotLight>(&light.source)) return spot->position;
+  if (const auto* area = std::get_if<AreaLight>(&light.source))
+    return std::visit([](const auto& shape) { return center_of(shape); }, area->shape);
+  return {};
+}
+
+void carry(Light& light, std::span<const Transform> keys) {
+  const Vec3d place = place_of(light);
+  const Transform back = keys[0].inverse().value_or(Transform{});
+  light.motion.clear();
+  for (const Transform& key : keys.subspan(1)) {
+    const Transform change = key * back;
+    light.motion.push_back({change.point(place) - place, change.linear});
+  }
+}
+
+}  // namespace ferry
