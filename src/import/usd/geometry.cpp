@@ -41,6 +41,22 @@ void read_subdivision_rules(const Record& record, Cage& cage) {
   cage.corner_sharpness = record.array<float>(fields["corner_sharpness"]);
 }
 
+// The points have a block for each key. The normals have as many if they turn, or else one.
+void split_keys(const Json& fields, Cage& cage) {
+  if (!fields["key_count"]) return;
+  const uint64_t count = fields["key_count"].integer();
+  if (count < 1 || count > kMaxMotionKeys) fields["key_count"].fail("is out of range");
+  const size_t normal_blocks = fields["normals"]["has_keys"].boolean_or(false) ? count : 1;
+  const auto block = [](const std::vector<Vec3f>& all, size_t key, size_t blocks) {
+    const std::span own = std::span(all).subspan(all.size() / blocks * (key % blocks), all.size() / blocks);
+    return std::vector(own.begin(), own.end());
+  };
+  for (size_t key = 1; key < count; ++key)
+    cage.later_keys.push_back({block(cage.points, key, count), block(cage.normals.values, key, normal_blocks)});
+  cage.points = block(cage.points, 0, count);
+  cage.normals.values = block(cage.normals.values, 0, normal_blocks);
+}
+
 // An instance gives its own name to all of its prototype, whose meshes need none.
 std::string object_of(const Json& fields) { return fields["into"] ? "/" : fields["place"].text(); }
 
@@ -62,8 +78,7 @@ Cage read_cage(const Record& record, const Materials& materials) {
   cage.uvs = corner_values<Vec2f>(record, fields["uvs"]);
   cage.second_uvs = corner_values<Vec2f>(record, fields["second_uvs"]);
   cage.normals = corner_values<Vec3f>(record, fields["normals"]);
-  for (const Json& key : fields["later_keys"].elements())
-    cage.later_keys.push_back({record.array<Vec3f>(key["points"]), record.array<Vec3f>(key["normals"]["values"])});
+  split_keys(fields, cage);
   for (const Json& key : fields["materials"].elements()) cage.parts.push_back(materials.find(key));
   if (cage.parts.empty()) fields["materials"].fail("is empty");
   cage.face_parts = record.array<uint32_t>(fields["face_parts"]);

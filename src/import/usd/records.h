@@ -25,7 +25,7 @@
 //   error       a `text`; the stream ends here
 //   shot        the camera, the settings and the lights; the stream ends here    stream.h
 //
-// What deforms has `later_keys`, and instances that move have `key_count` transforms each.
+// What moves has a `key_count`: so many blocks of points, or transforms for each instance.
 // A `place` is the path of a prim. A material comes before the records that name it, and a
 // prototype is complete before it is placed. Nothing in a stream is trusted: whatever is wrong is a
 // BadInput.

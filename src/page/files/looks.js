@@ -73,6 +73,8 @@ export function lookOf(layer, stops, camera) {
       return (r, g, b) => pack(srgb(r * gain), srgb(g * gain), srgb(b * gain));
     case 'normal':
       return (x, y, z) => pack(plain((x + 1) / 2), plain((y + 1) / 2), plain((z + 1) / 2));
+    case 'motion':
+      return (x, y) => pack(plain(0.5 + x * gain / 64), plain(0.5 + y * gain / 64), plain(0.5));
     case 'depth':
       return depth(gain * distance);
     case 'position':

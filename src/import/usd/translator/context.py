@@ -1,11 +1,14 @@
 """What every part of the translator is given."""
 
+import copy
 from typing import Any
 
 import numpy
-from pxr import Usd, UsdLux
+from pxr import Usd, UsdGeom, UsdLux
 
+from composition.samples import SHAPING, value_near
 from composition.stage import ACTIVE_PRIMS
+from shutter import Shutter
 
 
 class Context:
@@ -15,17 +18,29 @@ class Context:
         self.stage = stage
         self.stream = stream
         self.time = stage.time
+        self.instant = stage.time  # At which points, sizes and poses are read.
+        self.shutter = lambda: Shutter(stage.time.GetValue())
         self.request = request
         self.renders_in_acescg = False
         self.has_lighting = False  # A light, though it may give nothing at this frame.
         self._searched_for_lights = set()  # Prototypes.
+
+    def at(self, instant: float) -> "Context":
+        """For a key of something that moves."""
+        other = copy.copy(self)
+        other.instant = Usd.TimeCode(instant)
+        return other
 
     def value(self, attribute, default=None):
         """Of an attribute or a primvar, which may be absent."""
         if not attribute:
             return default
         self.stage.is_animated = self.stage.is_animated or attribute.ValueMightBeTimeVarying()
-        value = attribute.Get(self.time)
+        if self.instant is not self.time and attribute.GetName() in SHAPING:
+            plain = attribute.GetAttr() if isinstance(attribute, UsdGeom.Primvar) else attribute
+            value = value_near(plain, self.time.GetValue(), self.instant.GetValue())
+        else:
+            value = attribute.Get(self.time)
         return default if value is None else value
 
     def get(self, prim, name, default=None):

@@ -15,7 +15,7 @@ from composition.traversal import compose, is_projective
 from geometry.curves import read_curves
 from geometry.instancers import MOST_VARIATIONS, PointInstancer
 from geometry.meshes import read_mesh, shown_subsets
-from geometry.movers import Movers
+from geometry.movers import Batch, change_of_form, keys_of_copies, shutter_of, with_keys
 from geometry.origins import recentered
 from geometry.points import lacks_its_skeleton, points_of, rig_of, rigid_pose
 from geometry.primvars import Primvars, lacks
@@ -23,13 +23,16 @@ from geometry.shapes import SEGMENTS, SHAPES, read_shape
 from geometry.spheres import read_spheres
 from shading.color_spaces import inherited_space
 from shading.looks import Looks
+from shot.light_motion import own_stretch
 from shot.lights import read_light, require_room_for_lights
 from shot.linking import Object
 from shot.visibility import Visibility, alike_instances
+from shutter import in_step
 from stream import StageError, blaming, digest
 
 DEEPEST_NESTING = 32  # As in ../prototypes.h. USD takes minutes to walk a few hundred levels.
-ONE_COPY = (numpy.identity(4)[None],)
+IN_PLACE = numpy.identity(4)[None]
+ONE_COPY = (Batch(IN_PLACE),)
 # What an instance may give to the geometry of its prototype, besides texture coordinates.
 SHAPING_PRIMVARS = ("widths", "normals", "skel:jointIndices", "skel:jointWeights", "skel:geomBindTransform")
 
@@ -40,7 +43,7 @@ class Space:
 
     key: str | None
     has_geometry: bool = False
-    lights: list = dataclasses.field(default_factory=list)  # Each is a light and its transform.
+    lights: list = dataclasses.field(default_factory=list)  # Each is a light and the keys of its transform.
     primvars: frozenset = frozenset()  # The names of those on which its materials depend.
     instance: object = None  # The path of the native instance under which it was read.
     root: object = None  # The path of the prim that it was read from.
@@ -88,7 +91,6 @@ class SceneWriter:
         self._known = {}  # By those, and the values of the primvars that it read.
         self._identities = {}
         self._particular = set()  # The roots of the prototypes that depend on more than their traits.
-        self.movers = Movers(context)
         self._light_shapes = itertools.count()
         self.world = Space(None)
         self.objects = {}  # By name.
@@ -126,8 +128,8 @@ class SceneWriter:
         self._particular.update(root for root, _ in scope.prototypes if not skeleton.HasPrefix(root))
         if prim.IsA(UsdGeom.PointBased):
             return scope
-        pose = rigid_pose(self._context, prim, *rig)
-        return dataclasses.replace(scope, transform=compose(pose, scope.transform))
+        motion = change_of_form(self._context, prim, scope, lambda at: rigid_pose(at, prim, *rig))
+        return scope.after(rigid_pose(self._context, prim, *rig), motion)
 
     def _own_items(self, prim, scope):
         context, kind = self._context, type_of(prim)
@@ -147,7 +149,7 @@ class SceneWriter:
         elif may_draw(prim):
             context.cannot_read(prim, f"a prim of the type {kind} cannot be rendered", kind_of_refusal(prim))
         elif prim.HasAPI(UsdLux.LightAPI) and (light := read_light(context, prim, scope.visibility)):
-            yield Copies(prim, scope, Space("", lights=[(light, numpy.identity(4))]))
+            yield Copies(prim, scope, Space("", lights=[(light, IN_PLACE)]), [own_stretch(context, prim, scope, light)])
 
     def _spheres_of(self, prim, scope):
         look = self._looks.of(prim, scope, may_vary=False)
@@ -162,18 +164,18 @@ class SceneWriter:
             if key not in self._prototypes:
                 self._prototypes[key] = Space(key, has_geometry=True)
                 self._stream.write("mesh", place="a sphere", into=key, materials=[look.key], **alike.prototype())
-            yield Copies(prim, scope, self._prototypes[key], alike.transforms())
+            yield Copies(prim, scope, self._prototypes[key], alike.transforms(bool(scope.motion)))
 
     def _native_prototype(self, instance, scope):
         shared = instance.GetPrototype().GetPath()
         if shared not in self._identities:
             self._identities[shared] = identity_of(self._context.stage, instance)
-        placements = (*scope.placements, scope.transform)
+        placements = (*scope.placements, scope)
         scope = dataclasses.replace(scope, placements=placements, visibility=scope.visibility.for_prototype())
         return self._prototype(instance, self._identities[shared], scope, self._traversal.under)
 
     def _instances_of(self, prim, scope):
-        instancer = PointInstancer(self._context, self._primvars, prim)
+        instancer = PointInstancer(self._context, self._primvars, prim, scope)
         for index, path in enumerate(instancer.prototypes):
             members = instancer.members_of(index)
             if not len(members):
@@ -242,7 +244,7 @@ class SceneWriter:
         within = root.GetPath()
         paths = [path.MakeRelativePath(within) if path and path.HasPrefix(within) else path for path in paths]
         space = inherited_space(root)[1]
-        purposes = scope.purpose, scope.hidden_purposes
+        purposes = scope.purpose, scope.hidden_purposes, scope.blur_scale
         visibility = frozenset(scope.visibility.outer.items()), frozenset(scope.visibility.values.items())
         return identity, purposes, visibility, rank, space, bool(scope.skeletons), *(path or None for path in paths)
 
@@ -263,7 +265,7 @@ class SceneWriter:
         inner = dataclasses.replace(
             scope,
             transform=numpy.identity(4),
-            is_moving=False,
+            motion=None,
             is_reset=False,
             prototypes=(*scope.prototypes, (root.GetPath(), identity)),
         )
@@ -271,6 +273,8 @@ class SceneWriter:
             items = [item for found in walk(root, inner) for item in self._items_of(*found)]
             shaping = values_of({(name, False) for name in SHAPING_PRIMVARS} | _uv_sets_of(items))
         key = digest(identity, scope.purpose, shaping, list(map(self._signature_of, items)), *sorted(scope.hidden_purposes))
+        if scope.blur_scale != 1:
+            key = digest(key, scope.blur_scale)
         if key not in self._prototypes:
             instance = root.GetPath() if scope.placements else None
             self._prototypes[key] = Space(key, instance=instance, root=root.GetPath())
@@ -288,23 +292,34 @@ class SceneWriter:
             shown = [look.signature for look in item.looks]
         else:
             shown = item.prototype.key or [light.signature for light, _ in item.prototype.lights]
-        pose = None
-        with blaming(item.prim.GetPath()):
-            if item.prim.IsA(UsdGeom.PointBased) and rig_of(self._context, item.prim, item.scope):
-                pose = hashlib.blake2b(points_of(self._context, item.prim, item.scope).tobytes()).hexdigest()
-        return shown, item.scope.transform, pose
+        context, prim, scope = self._context, item.prim, item.scope
+
+        def pose_at(at):
+            return hashlib.blake2b(points_of(at, prim, scope).tobytes()).hexdigest()
+
+        with blaming(prim.GetPath()):
+            is_posed = prim.IsA(UsdGeom.PointBased) and rig_of(context, prim, scope)
+            motions = filter(None, (scope.motion, is_posed and change_of_form(context, prim, scope, pose_at)))
+            later = [motion.at(time) for motion in motions for time in shutter_of(context, scope).times(1)]
+            return shown, scope.transform, pose_at(context) if is_posed else None, *later
 
     def _write(self, item, space):
-        """Returns whether the item draws anything."""
         with blaming(item.prim.GetPath()):
-            lights = len(space.lights)
-            if isinstance(item, Surface):
-                drew = self._write_surface(item, space, self._add_light_on(item, space))
+            if isinstance(item, Copies):
+                self._write_copies(item, space)
+            elif item.scope.motion and keys_of_copies(self._context, item.prim, item.scope, *ONE_COPY).shape[1] > 1:
+                self._write_copies(self._as_prototype(item, space), space)
             else:
-                drew = self._write_copies(item, space)
-            if drew or len(space.lights) > lights:
-                self.movers.note(item.prim, item.scope)
-        return drew
+                self._write_surface(item, space, self._add_light_on(item, space))
+
+    def _as_prototype(self, item: Surface, space: Space) -> Copies:
+        """Only an instance can have a transform that moves. Its geometry is then the same in every frame, too."""
+        path = item.prim.GetPath()
+        own = Space(digest("carried", space.key, _within(path, space.root) if space.root else str(path)), root=path)
+        scope = dataclasses.replace(item.scope, transform=IN_PLACE[0], motion=None, visibility=Visibility())
+        self._write(dataclasses.replace(item, scope=scope), own)
+        own.lights = [(dataclasses.replace(light, own_axes=numpy.identity(3)), keys) for light, keys in own.lights]
+        return Copies(item.prim, item.scope, own)
 
     def _fields_for(self, item: Surface | Copies, space: Space, part: tuple | None = None) -> dict:
         """Says where a record goes: into the object, the prototype or the part that it is of. It is of an item, or
@@ -331,11 +346,11 @@ class SceneWriter:
         if not (light := surface.looks[0].light):
             return {}
         light = dataclasses.replace(light, shape=next(self._light_shapes))
-        space.lights.append((light, numpy.identity(4)))
+        space.lights.append((light, IN_PLACE))
         return {"light_shape": light.shape}
 
-    def _geometries_of(self, surface):
-        kind, source = type_of(surface.prim), (self._context, self._primvars, surface.prim)
+    def _geometries_of(self, surface, at):
+        kind, source = type_of(surface.prim), (at, self._primvars.at(at), surface.prim)
         if kind in ("Sphere", "Points"):
             return read_spheres(*source, surface.scope, *surface.looks).meshes()
         if kind in SHAPES:
@@ -344,8 +359,7 @@ class SceneWriter:
         return filter(None, [read(*source, surface.scope, surface.looks)])
 
     def _write_surface(self, surface, space, fields):
-        drew = False
-        for geometry in self._geometries_of(surface):
+        for geometry in with_keys(self._context, surface.prim, surface.scope, lambda at: self._geometries_of(surface, at)):
             points, transform = recentered(geometry.pop("points"), surface.scope.transform)
             self._stream.write(
                 "curves" if type_of(surface.prim) == "BasisCurves" else "mesh",
@@ -356,25 +370,20 @@ class SceneWriter:
                 **fields,
                 **geometry,
             )
-            drew = True
-        return drew
 
     def _write_copies(self, copies, space):
         prototype = copies.prototype
-        drew = False
         parts = [None] * prototype.has_geometry + list(prototype.parts.items())
         for batch in copies.transforms if parts or prototype.lights else ():
-            transforms = compose(batch, copies.scope.transform)
+            transforms = keys_of_copies(self._context, copies.prim, copies.scope, batch)
             for part in parts:
                 key, fields = (part[1] if part else prototype).key, self._fields_for(copies, space, part)
-                self._stream.write("instances", prototype=key, transforms=transforms[..., :3], **fields)
-                drew = True
+                self._stream.write("instances", prototype=key, key_count=transforms.shape[1], transforms=transforms[..., :3], **fields)
             for light, transform in prototype.lights:
-                require_room_for_lights(self._context, len(space.lights) + len(transforms))
+                require_room_for_lights(self._context, (len(space.lights) + len(transforms)) * (1 + transforms.shape[1] // 16))
                 if light.links and prototype.instance:
                     light = light.for_instance(prototype.instance, copies.prim.GetPath())
-                space.lights += [(light, placed) for placed in compose(transform, transforms)]
-        return drew
+                space.lights += [(light, placed) for placed in compose(*in_step(transform, transforms))]
 
 
 def _within(path: Sdf.Path, root: Sdf.Path) -> str:

@@ -9,6 +9,7 @@ from composition.traversal import Scope, Traversal
 from context import Context
 from prototypes import SceneWriter
 from shot.camera import Framing
+from shot.early_shutter import EarlyShutter
 from shot.lights import place_lights
 from shot.settings import RenderSettings, check_pass
 from shot.visibility import object_settings
@@ -23,6 +24,7 @@ def translate(request, stream):
         settings = RenderSettings(context)
     context.renders_in_acescg = settings.shot_keys.get("color_space") == "acescg"
     framing = Framing(context, request.camera)
+    context.shutter = EarlyShutter(context, settings)
 
     traversal = Traversal(context, settings.purposes)
     writer = SceneWriter(context, traversal, settings.binding_purposes)
@@ -47,10 +49,9 @@ def translate(request, stream):
         settings.shot_keys | framing.shot_keys() | {"lights": lights, "materials": writer.material_overrides}
     )
     shot["objects"] = object_settings(context, {name: one.visibility for name, one in writer.objects.items()})
-    opens, closes = framing.shutter()
-    writer.movers.refuse_those_that_move(opens, closes)
+    context.shutter.confirm(framing.shutter())
     if stage.is_animated:
-        shot["source_shutter"] = closes - opens
+        shot |= framing.shutter_keys()
     stage.report_complaints("/")
     stage.check_packages()
     stage.variants.check_all_were_found()

@@ -1,14 +1,17 @@
 """The walk over the prims that a render shows."""
 
 import dataclasses
+import functools
 
 import numpy
 from pxr import Gf, Sdf, UsdGeom, UsdShade, UsdSkel
 
 from composition.stage import ACTIVE_PRIMS, UnreadablePayload
 from composition.targets import load_bindings, load_rig
+from composition.turns import to_parent
 from shot.visibility import Visibility
-from stream import blaming
+from shutter import Motion
+from stream import blaming, require_finite
 
 
 @dataclasses.dataclass(frozen=True)
@@ -20,18 +23,33 @@ class Scope:
     purpose: str = "default"
     hidden_purposes: frozenset = frozenset()  # By the VisibilityAPI.
     visibility: Visibility = dataclasses.field(default_factory=Visibility)
-    is_moving: bool = False
+    motion: Motion | None = None  # Of the transform, if it may change while the shutter is open.
+    blur_scale: float = 1
     binds_collections: bool = False
     skeletons: UsdSkel.Cache | None = None
     # What point instancers give to their prototypes: a primvar's name -> (the prototype's path, a value).
     instance_primvars: dict = dataclasses.field(default_factory=dict)
     # The prototypes that are being read, from the outermost in: (the root's path, its identity).
     prototypes: tuple = ()
-    # The transforms of the native instances that are being read, which a reset of the stack undoes.
+    # The scopes of the native instances that are being read, whose transforms a reset of the stack undoes.
     placements: tuple = ()
     is_reset: bool = False
     # Why a binding or a rig above could not be loaded. It matters only if something below is drawn.
     fault: UnreadablePayload | None = None
+
+    def transform_at(self, time: float) -> numpy.ndarray:
+        return self.motion.at(time) if self.motion else self.transform
+
+    def after(self, first: numpy.ndarray, motion: Motion | None) -> "Scope":
+        """With a transform, and its motion, that comes before this one's."""
+        if motions := [each for each in (motion, self.motion) if each]:
+            at = functools.cache(lambda time: compose(motion.at(time) if motion else first, self.transform_at(time)))
+            both = Motion(at, frozenset().union(*(each.corners for each in motions)))
+        return dataclasses.replace(self, transform=compose(first, self.transform), motion=both if motions else None)
+
+    def undone(self) -> "Scope":
+        motion = self.motion and dataclasses.replace(self.motion, at=lambda time: inverse_of(self.transform_at(time)))
+        return Scope(inverse_of(self.transform), motion=motion)
 
 
 class Traversal:
@@ -110,12 +128,18 @@ class Traversal:
         changes["visibility"] = outer.visibility.under(self._context, prim)
         if xformable := UsdGeom.Xformable(prim):
             local = normalized(xformable.GetLocalTransformation(self._context.time))
+            motion = self._motion_of(xformable)
             if xformable.GetResetXformStack():
-                changes |= {"transform": _undo(outer.placements, local), "is_reset": True}
+                placed = Scope(local, motion=motion)
+                for placement in outer.placements:
+                    placed = placement.undone().after(placed.transform, placed.motion)
+                changes |= {"transform": placed.transform, "motion": placed.motion, "is_reset": True}
+            elif motion or outer.motion:
+                outer = outer.after(local, motion)
             else:
                 changes["transform"] = compose(local, outer.transform)
-            if xformable.TransformMightBeTimeVarying():
-                changes["is_moving"] = True
+        if prim.HasAPI(UsdGeom.MotionAPI) and prim.GetAttribute("motion:blurScale").HasAuthoredValue():
+            changes |= require_finite({"blur_scale": self._context.get(prim, "motion:blurScale")})
         try:
             if load_bindings(self._stage, prim):
                 changes["binds_collections"] = True
@@ -127,17 +151,21 @@ class Traversal:
             changes["fault"] = error
         return dataclasses.replace(outer, **changes)
 
+    def _motion_of(self, xformable: UsdGeom.Xformable) -> Motion | None:
+        if not xformable.TransformMightBeTimeVarying():
+            return None
+        self._stage.is_animated = True
+        if not (shutter := self._context.shutter()).is_open:
+            return None
+        path = xformable.GetPath()
+        corners = shutter.corners_of(operation.GetAttr() for operation in xformable.GetOrderedXformOps())
+        return Motion(lambda time: normalized(to_parent(UsdGeom.Xformable.Get(self._stage.usd, path), time)), corners)
+
     def _hidden_purposes(self, prim, outer):
         attributes = {purpose: prim.GetAttribute(f"{purpose}Visibility") for purpose in ("render", "proxy", "guide")}
         said = {purpose: self._context.value(one) for purpose, one in attributes.items() if one.HasAuthoredValue()}
         kept = {purpose for purpose in outer if said.get(purpose) != "visible"}
         return frozenset(kept | {purpose for purpose in said if said[purpose] == "invisible"})
-
-
-def _undo(placements, transform):
-    for placement in placements:
-        transform = compose(transform, inverse_of(placement))
-    return transform
 
 
 def normalized(matrix):

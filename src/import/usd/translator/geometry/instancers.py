@@ -1,24 +1,31 @@
 """Where point instancers put their copies."""
 
-import numpy
-from pxr import Usd, UsdGeom
+import dataclasses
+import functools
 
+import numpy
+from pxr import Gf, Usd, UsdGeom
+
+from composition.samples import sample_like
 from composition.targets import load_targets
+from geometry.movers import Batch, change_of_form, shutter_of
 
 MOST_VARIATIONS = 16  # Of one prototype of one instancer. Each is a copy of the geometry.
 COPIES_A_BATCH = 1 << 12  # A matrix takes ten times the room of a position, so few are made at once.
+MOVING_COPIES_A_BATCH = 1 << 9
 POSES = ("positions", "orientations", "orientationsf", "scales")
 SPEEDS = ("velocities", "angularVelocities", "accelerations")
 
 
-def batches_of(array):
-    return (array[first : first + COPIES_A_BATCH] for first in range(0, len(array), COPIES_A_BATCH))
+def batches_of(count: int, may_move: bool):
+    size = MOVING_COPIES_A_BATCH if may_move else COPIES_A_BATCH
+    return (slice(first, first + size) for first in range(0, count, size))
 
 
 class PointInstancer:
     """The instances that are not masked: for each, its transform, its prototype and its primvars."""
 
-    def __init__(self, context, primvars, prim):
+    def __init__(self, context, primvars, prim, scope):
         self._context = context
         self._path = prim.GetPath()
         instancer = UsdGeom.PointInstancer(prim)
@@ -40,6 +47,10 @@ class PointInstancer:
             count = len(next(iter(self._samples[name].values()), ()))
             if count != len(indices) and (count or name == "positions"):
                 raise ValueError(f"it has {len(indices)} protoIndices, but {count} {name}")
+        self._is_carried = bool(scope.motion)
+        self._motion = change_of_form(context, prim, scope, lambda at: at.instant)
+        for name in POSES if self._motion else ():
+            self._samples[name] |= self._samples_within(prim.GetAttribute(name), shutter_of(context, scope))
 
         self._primvars = {}
         self.misfits = set()  # The names of the primvars that have neither one value nor one for each instance.
@@ -55,20 +66,26 @@ class PointInstancer:
         return numpy.flatnonzero(self._indices == prototype)
 
     def transforms_of(self, members):
-        """In batches. USD computes each from an instancer that has only those members."""
+        """In batches. USD computes each from an instancer that has only those members, until the next is asked for."""
         stage = Usd.Stage.CreateInMemory()
         stage.SetTimeCodesPerSecond(self._context.stage.usd.GetTimeCodesPerSecond())
         part = UsdGeom.PointInstancer.Define(stage, self._path)
         time = self._context.time
-        for batch in batches_of(members):
+
+        def transforms_at(count, instant):
+            transforms = part.ComputeInstanceTransformsAtTime(instant, time, part.ExcludeProtoXform)
+            if len(transforms) != count:
+                raise ValueError("USD cannot compute the transforms of its instances")
+            return numpy.asarray(transforms).reshape(-1, 4, 4)
+
+        for some in batches_of(len(members), self._is_carried or bool(self._motion)):
+            batch = members[some]
             part.GetProtoIndicesAttr().Set([0] * len(batch))
             for name, samples in self._samples.items():
                 for when, array in samples.items():
                     part.GetPrim().GetAttribute(name).Set(self._chosen(array, batch), when)
-            transforms = part.ComputeInstanceTransformsAtTime(time, time, part.ExcludeProtoXform)
-            if len(transforms) != len(batch):
-                raise ValueError("USD cannot compute the transforms of its instances")
-            yield numpy.asarray(transforms).reshape(-1, 4, 4)
+            at = functools.partial(transforms_at, len(batch))
+            yield Batch(at(time), self._motion and dataclasses.replace(self._motion, at=at))
 
     def _samples_of(self, attribute):
         """By their times, those that USD looks at. Of the one after this very time, it needs only that."""
@@ -79,6 +96,12 @@ class PointInstancer:
             _, after = attribute.GetBracketingTimeSamples(time + Usd.TimeCode.SafeStep())
             samples.setdefault(after, type(samples[time])())
         return samples
+
+    def _samples_within(self, attribute, shutter):
+        """Those that the shutter reaches, for the instances that the frame has."""
+        ends = [time for share in (0, 1) for time in attribute.GetBracketingTimeSamples(shutter.time_at(share))]
+        times = attribute.GetTimeSamplesInInterval(Gf.Interval(min(ends), max(ends))) if ends else ()
+        return {when: array for when in times if (array := sample_like(attribute, shutter.frame, when)) is not None}
 
     def _chosen(self, array, batch):
         """An array of the wrong length stays so."""

@@ -1,147 +1,119 @@
-"""Refuses what moves or deforms while the shutter is open, since Ferry draws it at one time."""
+"""The keys of what moves or deforms while the shutter is open."""
 
 import dataclasses
-import itertools
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import numpy
-from pxr import Gf, Sdf, Usd, UsdGeom, UsdLux
+from pxr import Usd, UsdGeom
 
-from composition.traversal import Scope
+from composition.samples import SHAPING, SPEEDS
+from composition.traversal import Scope, compose
 from context import Context
-from geometry.points import rig_of
-from stream import blaming
+from geometry.points import points_of, rig_of
+from shutter import FLOAT_ROUNDING, SPANS, Array, Motion, Shutter
 
-PLACES = ("points", "positions")
-SPEEDS = ("velocities", "accelerations", "angularVelocities")
-# What else gives a shape, an instancer or a light its form.
-FORMS = (
-    *("orientations", "orientationsf", "scales", "widths", "primvars:widths"),
-    *("size", "radius", "radiusTop", "radiusBottom", "height", "width", "length"),
-    *("inputs:radius", "inputs:width", "inputs:height", "inputs:length"),
-)
-POSES = ("translations", "rotations", "scales")  # Of an animation's joints.
-SHAPING = frozenset((*PLACES, *SPEEDS, *FORMS))
-SPLINE_STEPS = 8
+Fields = dict[str, Any]
+
+# As shares of how far a value goes. A key of a transform costs little, and one of many points or copies much.
+CLOSE_FOR_ONE, CLOSE_FOR_MANY = 2e-3, 1e-2
+HALF_ROUNDING = 2.0**-8  # Of a matrix that is made from an instancer's orientations.
 
 
 @dataclasses.dataclass(frozen=True)
-class Suspect:
-    prim: Sdf.Path
-    top: Sdf.Path  # Transforms above it do not count.
-    skeleton: Sdf.Path | None = None
-    poses: tuple[Sdf.Path, ...] = ()  # The attributes of the animation that it follows.
+class Batch:
+    """The transforms of some copies."""
+
+    now: Array
+    motion: Motion | None = None
 
 
-class Movers:
-    """The camera may be the last prim of a stage. So prims that may move are noted as they are drawn, and are
-    looked at again if its shutter turns out to be open."""
-
-    def __init__(self, context: Context) -> None:
-        self._context = context
-        self._suspects: dict[Sdf.Path, Suspect] = {}
-
-    def note(self, prim: Usd.Prim, scope: Scope) -> None:
-        shaping = map(prim.GetAttribute, SHAPING.intersection(prim.GetAuthoredPropertyNames()))
-        may_deform = any(each.GetName() in SPEEDS or each.ValueMightBeTimeVarying() for each in shaping)
-        rig = rig_of(self._context, prim, scope)
-        if may_deform or scope.is_moving:
-            self._context.stage.is_animated = True
-        elif not rig:
-            return
-        suspect = Suspect(prim.GetPath(), scope.prototypes[-1][0] if scope.prototypes else Sdf.Path.absoluteRootPath)
-        if rig:
-            skeleton, skinning, pose = rig
-            names = POSES * skinning.HasJointInfluences() + ("blendShapeWeights",) * skinning.HasBlendShapes()
-            animation = pose.GetAnimQuery()
-            poses = tuple(animation.GetPrim().GetPath().AppendProperty(name) for name in names) if animation else ()
-            suspect = dataclasses.replace(suspect, skeleton=skeleton.GetPath(), poses=poses)
-        self._suspects[suspect.prim] = suspect
-
-    def refuse_those_that_move(self, opens: float, closes: float) -> None:
-        """The times are from the frame."""
-        if not closes > opens:
-            return
-        stage = self._context.stage
-        shutter = Shutter(self._context, opens, closes)
-        for path, suspect in self._suspects.items():
-            with blaming(path):
-                if shutter.blurs(suspect):
-                    text = "it moves or deforms while the shutter is open, and is drawn standing still"
-                    self._context.stream.unsupported(path, "motion", text)
-            stage.unload_if_short_of_memory(path)
+def shutter_of(context: Context, scope: Scope) -> Shutter:
+    shutter: Shutter = context.shutter()
+    return shutter.scaled(scope.blur_scale)
 
 
-class Shutter:
-    def __init__(self, context: Context, opens: float, closes: float) -> None:
-        self._stage = context.stage
-        self._now = context.time.GetValue()
-        self._start, self._end = self._now + min(opens, 0), self._now + max(closes, 0)
-        self._known: dict[tuple[Sdf.Path, bool], bool] = {}  # By an attribute's path.
-
-    def blurs(self, suspect: Suspect) -> bool:
-        prim = self._stage.find(suspect.prim)
-        if UsdGeom.MotionAPI(prim).ComputeMotionBlurScale(self._now) == 0:
-            return False
-        if self._is_carried(prim, suspect.top) or self._deforms(prim):
-            return True
-        if suspect.skeleton and self._is_carried(self._stage.find(suspect.skeleton), suspect.top):
-            return True
-        return any(self._changes(self._stage.find(path).GetAttribute(path.name)) for path in suspect.poses)
-
-    def _is_carried(self, prim: Usd.Prim, top: Sdf.Path) -> bool:
-        is_far = prim.IsA(UsdLux.DistantLight) or prim.GetTypeName().startswith("DomeLight")
-        while prim and prim.GetPath().HasPrefix(top):
-            if xformable := UsdGeom.Xformable(prim):
-                operations = xformable.GetOrderedXformOps()
-                if any(self._changes(operation.GetAttr(), only_turns=is_far) for operation in operations):
-                    return True
-                if xformable.GetResetXformStack():
-                    break
-            prim = prim.GetParent()
-        return False
-
-    def _deforms(self, prim: Usd.Prim) -> bool:
-        places = next(filter(None, map(prim.GetAttribute, PLACES)), None)
-        speeds = [name for name in SPEEDS if places and self._goes_with(prim.GetAttribute(name), places)]
-        if any(numpy.any(prim.GetAttribute(name).Get(self._now)) for name in speeds):
-            return True
-        # Velocities take the place of the samples on either side.
-        names = FORMS if "velocities" in speeds else (*FORMS, *PLACES)
-        return any(self._changes(prim.GetAttribute(name)) for name in names)
-
-    def _goes_with(self, speeds: Usd.Attribute, places: Usd.Attribute) -> bool:
-        """USD ignores speeds of another count, or that were sampled at another time."""
-        if not speeds or not speeds.HasAuthoredValue():
-            return False
-        own, other = (
-            (len(each.Get(self._now) or ()), each.GetBracketingTimeSamples(self._now)[:1]) for each in (speeds, places)
-        )
-        return own == other
-
-    def _changes(self, attribute: Usd.Attribute, only_turns: bool = False) -> bool:
-        if not attribute or not attribute.ValueMightBeTimeVarying():
-            return False
-        if only_turns and attribute.GetName().startswith("xformOp:translate"):
-            return False
-        key = attribute.GetPath(), only_turns
-        if key not in self._known:
-            values = map(attribute.Get, self._times_of(attribute))
-            if only_turns and attribute.GetTypeName() == Sdf.ValueTypeNames.Matrix4d:
-                values = map(Gf.Matrix4d.ExtractRotationMatrix, values)
-            self._known[key] = any(itertools.starmap(_differ, itertools.pairwise(values)))
-        return self._known[key]
-
-    def _times_of(self, attribute: Usd.Attribute) -> list[float]:
-        """Those of the samples that the shutter reaches. A value between two equal ones may be rounded."""
-        if not (before := attribute.GetBracketingTimeSamples(self._start)):
-            return numpy.linspace(self._start, self._end, SPLINE_STEPS + 1).tolist()
-        after = attribute.GetBracketingTimeSamples(self._end)
-        return attribute.GetTimeSamplesInInterval(Gf.Interval(before[0], after[1]))
+def change_of_form(context: Context, prim: Usd.Prim, scope: Scope, read: Callable[[Context], Array]) -> Motion | None:
+    """How something that is read from a prim's points, sizes, speeds and rig changes, or None if it cannot."""
+    names = prim.GetAuthoredPropertyNames()
+    speeds = [name for name in SPEEDS if name in names]
+    sampled = list(filter(Usd.Attribute.ValueMightBeTimeVarying, map(prim.GetAttribute, SHAPING.intersection(names))))
+    posing = _posing_attributes(context, prim, scope)
+    if not (speeds or sampled or posing):
+        return None
+    context.stage.is_animated = True
+    if not (shutter := shutter_of(context, scope)).is_open:
+        return None
+    has_splines = not all(attribute.GetBracketingTimeSamples(shutter.frame) for attribute in sampled)
+    is_straight = not (posing or has_splines or "accelerations" in speeds or prim.IsA(UsdGeom.PointInstancer))
+    return Motion(lambda time: read(context.at(time)), shutter.corners_of(sampled + posing), is_straight)
 
 
-def _differ(one: Any, other: Any) -> bool:
-    """USD holds a value, and so blurs nothing, up to a sample that has none or another count of them."""
-    if one is None or other is None or (hasattr(one, "__len__") and len(one) != len(other)):
-        return False
-    return bool(one != other)
+def _posing_attributes(context: Context, prim: Usd.Prim, scope: Scope) -> list[Usd.Attribute]:
+    """Those of its rig that may change."""
+    if not (rig := rig_of(context, prim, scope)):
+        return []
+    skeleton, _, pose = rig
+    animation = pose.GetAnimQuery()
+    between = set(skeleton.GetPath().GetPrefixes()) ^ set(prim.GetPath().GetPrefixes())
+    xformables = filter(None, map(UsdGeom.Xformable, map(prim.GetStage().GetPrimAtPath, between)))
+    attributes = [operation.GetAttr() for xformable in xformables for operation in xformable.GetOrderedXformOps()]
+    attributes += animation.GetPrim().GetAuthoredAttributes() if animation else []
+    return list(filter(Usd.Attribute.ValueMightBeTimeVarying, attributes))
+
+
+def keys_of_copies(context: Context, prim: Usd.Prim, scope: Scope, batch: Batch) -> Array:
+    """For each copy, the keys of its transform into the space of the scope."""
+    still = compose(batch.now, scope.transform)[:, None]
+    motion = scope.after(batch.now, batch.motion).motion
+    if not motion or not (shutter := shutter_of(context, scope)).is_open:
+        return still
+
+    def parts_at(time: float) -> tuple[Array, Array]:
+        transforms = motion.at(time)
+        return transforms[:, :3, :3], transforms[:, 3, :3]
+
+    is_instancer = prim.IsA(UsdGeom.PointInstancer) and batch.motion
+    rounding = HALF_ROUNDING if is_instancer else FLOAT_ROUNDING, FLOAT_ROUNDING if batch.motion else 2.0**-32
+    close_enough = CLOSE_FOR_ONE if scope.motion else CLOSE_FOR_MANY
+    if not (spans := _spans_for(context, prim, shutter, dataclasses.replace(motion, at=parts_at), close_enough, rounding)):
+        return still
+    # A key between each two shows Ferry what the transform turns about.
+    return numpy.stack([motion.at(time) for time in shutter.times(spans * (2 if scope.motion else 1))], axis=1)
+
+
+def with_keys(context: Context, prim: Usd.Prim, scope: Scope, read: Callable[[Context], Iterable[Fields]]) -> Iterator[Fields]:
+    """The records of a prim's geometry. Their points, widths and normals have a block for each key."""
+
+    def form_of(at: Context) -> tuple[Array, Array]:
+        sizes = sorted(SHAPING.intersection(prim.GetAuthoredPropertyNames()) - {"points", "normals", "primvars:normals"})
+        points = points_of(at, prim, scope) if prim.IsA(UsdGeom.PointBased) else numpy.zeros(0)
+        return points, numpy.concatenate([[], *(at.array(prim, name, numpy.float32).ravel() for name in sizes)])
+
+    motion = change_of_form(context, prim, scope, form_of)
+    spans = motion and _spans_for(context, prim, shutter_of(context, scope), motion, CLOSE_FOR_MANY, [FLOAT_ROUNDING] * 2)
+    if not spans:
+        yield from read(context)
+        return
+
+    def shaping_at(time: float) -> Iterator[Fields]:
+        for fields in read(context.at(time)):
+            for name in set(fields) - {"points", "widths", "normals"}:
+                del fields[name]
+            yield fields
+
+    opening, *later = shutter_of(context, scope).times(spans)
+    for keys in zip(read(context.at(opening)), *map(shaping_at, later), strict=True):
+        fields = keys[0] | {"key_count": len(keys), "points": numpy.concatenate([key["points"] for key in keys])}
+        for name in filter(fields.get, ("widths", "normals")):
+            blocks = [key[name]["values"] for key in keys]
+            if not all(numpy.array_equal(block, blocks[0]) for block in blocks[1:]):
+                fields[name] = fields[name] | {"values": numpy.concatenate(blocks), "has_keys": True}
+        yield fields
+
+
+def _spans_for(context: Context, prim: Usd.Prim, shutter: Shutter, motion: Motion, close_enough: float, rounding: Any) -> int:
+    spans, is_faithful = shutter.spans_for(motion, close_enough, rounding)
+    if not is_faithful:
+        context.unsupported(prim, "motion", f"its course while the shutter is open is smoothed to {SPANS[-1] + 1} keys")
+    return spans

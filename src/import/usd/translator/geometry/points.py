@@ -28,9 +28,19 @@ def points_of(context, prim, scope):
 def _unposed_points(context, prim):
     attribute = UsdGeom.PointBased(prim).GetPointsAttr()
     points = context.value(attribute, Vt.Vec3fArray())
-    if prim.GetAttribute("velocities").HasAuthoredValue() and len(points):
-        points = UsdGeom.PointBased(prim).ComputePointsAtTime(context.time, context.time) or points
+    if len(points) and _has_velocities(context, attribute):
+        points = UsdGeom.PointBased(prim).ComputePointsAtTime(context.instant, context.time) or points
     return numpy.asarray(points, numpy.float32).reshape(-1, 3)
+
+
+def _has_velocities(context, points) -> bool:
+    """USD ignores those of another count, or that were sampled at another time, and says so at the frame."""
+    speeds = points.GetPrim().GetAttribute("velocities")
+    if not speeds.HasAuthoredValue() or context.instant is context.time:
+        return speeds.HasAuthoredValue()
+    now = context.time.GetValue()
+    own, other = ((len(each.Get(now) or ()), each.GetBracketingTimeSamples(now)[:1]) for each in (speeds, points))
+    return own == other
 
 
 def _posed(context, prim, scope, points):
@@ -109,13 +119,13 @@ def rigid_pose(context, prim, skeleton, skinning, pose):
         return numpy.identity(4)
     if not skinning.IsRigidlyDeformed():
         raise ValueError("it has no points, so its joint indices and weights must be constant")
-    skinned = skinning.ComputeSkinnedTransform(pose.ComputeSkinningTransforms(context.time), context.time)
+    skinned = skinning.ComputeSkinnedTransform(pose.ComputeSkinningTransforms(context.instant), context.time)
     return compose(numpy.array(skinned), _transform_between(context, skeleton, prim))
 
 
 def _transform_between(context, source, target):
     """It leaves out what the two have in common, so that every instance of an asset gets the same bits."""
-    transforms = UsdGeom.XformCache(context.time)
+    transforms = UsdGeom.XformCache(context.instant)
     common = source.GetStage().GetPrimAtPath(source.GetPath().GetCommonPrefix(target.GetPath()))
     matrices, resets = zip(*(transforms.ComputeRelativeTransform(prim, common) for prim in (source, target)))
     if any(resets):
@@ -130,7 +140,7 @@ def _transformed(points, matrix):
 
 def _joint_transforms(context, skinning, pose):
     """In the order in which the prim's indices name them."""
-    joints = numpy.array(pose.ComputeSkinningTransforms(context.time) or ()).reshape(-1, 4, 4)
+    joints = numpy.array(pose.ComputeSkinningTransforms(context.instant) or ()).reshape(-1, 4, 4)
     if not (names := skinning.GetJointOrder()):
         return joints
     by_name = dict(zip(pose.GetJointOrder(), joints))
@@ -159,7 +169,7 @@ def _skinned(context, prim, skeleton, skinning, pose, points, origins):
     points = Vt.Vec3fArray.FromNumpy(numpy.ascontiguousarray(points - given, numpy.float32))
     matrix = _transform_between(context, skeleton, prim)
     if origins is None:
-        fits = skinning.ComputeSkinnedPoints(pose.ComputeSkinningTransforms(context.time), points, context.time)
+        fits = skinning.ComputeSkinnedPoints(pose.ComputeSkinningTransforms(context.instant), points, context.time)
     else:
         binding = numpy.array(skinning.GetGeomBindTransform(context.time))
         binding = compose(compose(translation(given), binding), translation(-bound))
@@ -202,7 +212,7 @@ def _offsets_without_normals(shapes):
 def _blended(context, prim, _, skinning, pose, points, offsets_of=UsdSkel.BlendShapeQuery.ComputeSubShapePointOffsets):
     """It returns the very same array if there are no blend shapes."""
     animation = pose.GetAnimQuery()
-    weights = animation and skinning.HasBlendShapes() and animation.ComputeBlendShapeWeights(context.time)
+    weights = animation and skinning.HasBlendShapes() and animation.ComputeBlendShapeWeights(context.instant)
     if not weights:
         return points
     if mapper := skinning.GetBlendShapeMapper():

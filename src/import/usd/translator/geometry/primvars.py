@@ -44,6 +44,12 @@ class Primvars:
         self._context = context
         self._logs = []
 
+    def at(self, context) -> "Primvars":
+        """For a key of something that moves. It adds to the same logs."""
+        other = Primvars(context)
+        other._logs = self._logs
+        return other
+
     def read(self, primvar):
         """Of a UsdGeom.Primvar. It is None unless that holds numbers."""
         if not primvar or not primvar.HasValue():

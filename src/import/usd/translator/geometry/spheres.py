@@ -1,15 +1,18 @@
 """The spheres of a Sphere or a Points prim: as copies of a few, or else as meshes."""
 
 import dataclasses
+import functools
 import math
 
 import numpy
 from pxr import UsdGeom
 
 from geometry.instancers import MOST_VARIATIONS, batches_of
+from geometry.movers import Batch, change_of_form
 from geometry.points import points_of
 from geometry.primvars import UV_FIELDS
 from geometry.shapes import SEGMENTS, sphere
+from shutter import Motion
 
 LEAST_SEGMENTS = 8
 MOST_FINE_FACES = 1 << 18  # Of the spheres of one prim that are meshes.
@@ -24,6 +27,8 @@ class Spheres:
     radii: numpy.ndarray
     uvs: dict  # By a record's field. A sphere has one uv all over. Without it, an image is wrapped around.
     is_displaced: bool
+    motion: Motion | None = None  # Of the centres and radii of all the prim's spheres,
+    members: numpy.ndarray | None = None  # among which these have those numbers.
 
     def variations(self):
         """Groups that differ only in place and scale, or None if there are too many."""
@@ -46,14 +51,21 @@ class Spheres:
         count = len(fields["points"])
         return fields | {field: {"values": uvs[:1].repeat(count, 0)} for field, uvs in self.uvs.items()}
 
-    def transforms(self):
+    def transforms(self, is_carried):
         """In batches, of the copies of that prototype."""
-        for centres, radii in zip(batches_of(self.centres), batches_of(self.radii)):
-            transforms = numpy.tile(numpy.identity(4), (len(centres), 1, 1))
-            for axis in range(3):
-                transforms[:, axis, axis] = radii != 0 if self.is_displaced else radii
-            transforms[:, 3, :3] = centres
-            yield transforms
+        for some in map(self._some, batches_of(len(self.centres), is_carried or bool(self.motion))):
+            motion = self.motion and dataclasses.replace(self.motion, at=some._transforms_at)
+            yield Batch(some._transforms_for(some.centres, some.radii), motion)
+
+    def _transforms_at(self, time):
+        return self._transforms_for(*(array[self.members] for array in self.motion.at(time)))
+
+    def _transforms_for(self, centres, radii):
+        transforms = numpy.tile(numpy.identity(4), (len(centres), 1, 1))
+        for axis in range(3):
+            transforms[:, axis, axis] = radii / numpy.where(self.radii, self.radii, numpy.inf) if self.is_displaced else radii
+        transforms[:, 3, :3] = centres
+        return transforms
 
     @property
     def segments(self):
@@ -69,7 +81,7 @@ class Spheres:
         a, b, c, d = one["points"].astype(float)[one["face_points"].reshape(-1, 4).T]
         area = math.fsum(math.hypot(*normal) / 2 for normal in numpy.cross(c - a, d - b))
         offsets = one["points"].astype(float) * math.sqrt(4 * math.pi / area)
-        shown = numpy.flatnonzero(self.radii)
+        shown = numpy.arange(len(self.radii)) if self.motion else numpy.flatnonzero(self.radii)
         step = FACES_A_MESH // len(one["face_sizes"])
         for first in range(0, len(shown), step):
             some = self._some(shown[first : first + step])
@@ -86,14 +98,16 @@ class Spheres:
 
     def _some(self, chosen):
         uvs = {field: values[chosen] for field, values in self.uvs.items()}
-        return Spheres(self.centres[chosen], self.radii[chosen], uvs, self.is_displaced)
+        members = self.members[chosen] if self.motion else None
+        return Spheres(self.centres[chosen], self.radii[chosen], uvs, self.is_displaced, self.motion, members)
 
 
 def read_spheres(context, primvars, prim, scope, look):
-    if prim.IsA(UsdGeom.Sphere):
-        centres, radii = numpy.zeros((1, 3)), context.get(prim, "radius")
-    else:
-        centres, radii = _centres_and_radii(context, primvars, prim, scope)
+    def form_of(at):
+        centres, radii = _centres_and_radii(at, primvars.at(at), prim, scope)
+        return centres, numpy.broadcast_to(radii, len(centres))
+
+    centres, radii = form_of(context)
     uvs = {}
     for field, name in zip(UV_FIELDS, look.uv_sets):
         if not (primvar := primvars.own_texture_coordinates(prim, name, scope)):
@@ -102,10 +116,16 @@ def read_spheres(context, primvars, prim, scope, look):
             uvs[field] = numpy.broadcast_to(primvar.flattened().values, (len(centres), 2))
         else:
             context.unsupported(prim, "primvars", "texture coordinates that do not fit its spheres are ignored")
-    return Spheres(centres, numpy.broadcast_to(radii, len(centres)), uvs, look.is_displaced)
+    if not (motion := change_of_form(context, prim, scope, form_of)):
+        return Spheres(centres, radii, uvs, look.is_displaced)
+    # Every batch asks for the same few times.
+    kept = functools.lru_cache(max(context.request.memory // (8 * centres.nbytes + 1), 8))(motion.at)
+    return Spheres(centres, radii, uvs, look.is_displaced, dataclasses.replace(motion, at=kept), numpy.arange(len(centres)))
 
 
 def _centres_and_radii(context, primvars, prim, scope):
+    if prim.IsA(UsdGeom.Sphere):
+        return numpy.zeros((1, 3)), context.get(prim, "radius")
     centres = points_of(context, prim, scope)
     widths = primvars.built_in(prim, "widths")
     radii = widths.flattened().values[:, 0] / 2 if widths else 0.5

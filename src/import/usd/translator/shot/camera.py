@@ -5,8 +5,9 @@ import math
 from pxr import Gf, Sdf, Usd, UsdGeom
 
 from composition.traversal import normalized
+from composition.turns import to_world
 from shot.camera_motion import MOST_KEYS, View, follow
-from shot.turns import to_world
+from shutter import Shutter
 from stream import StageError, blaming, require_finite
 
 DEFAULT_WIDTH = 1280
@@ -59,16 +60,28 @@ class Framing:
         self._settings = settings
         self._path = Sdf.Path(self._asked_for) if self._asked_for else settings.camera() or self._path
 
-    def shutter(self) -> tuple[float, float]:
-        """When it opens and closes, in time codes from the frame."""
-        if self._context.request.shutter is not None:
-            return 0, self._context.request.shutter
-        if not self.has_camera or self._settings.get("disableMotionBlur") or self._settings.get("instantaneousShutter"):
-            return 0, 0
-        with blaming(self._path):
-            opens, closes = (self._context.get(self._prim(), f"shutter:{name}") for name in ("open", "close"))
-            require_finite({"shutter": [opens, closes]})
-            return (opens, closes) if closes > opens else (0, 0)
+    def shutter(self) -> Shutter:
+        """That over which the stage is read. A shot that asks for a shorter one shows a part of it."""
+        frame, asked = self._context.time.GetValue(), self._context.request.shutter
+        opens = closes = 0
+        if self.has_camera and (not self._is_sharp() or "motion" in self._settings.shot_keys["aovs"]):
+            with blaming(self._path):
+                opens, closes = (self._context.get(self._prim(), f"shutter:{name}") for name in ("open", "close"))
+                require_finite({"shutter": [opens, closes]})
+        if asked is not None and asked > max(closes - opens, 0) * (1 + 1e-6):
+            return Shutter(frame, 0, asked)
+        return Shutter(frame, opens, closes) if closes > opens else Shutter(frame)
+
+    def shutter_keys(self) -> View:
+        """Those of the shot of an animated stage."""
+        shutter = self.shutter()
+        keys: View = {"source_shutter": shutter.closes - shutter.opens, "source_shutter_open": shutter.opens}
+        if shutter.is_open and self._is_sharp():
+            keys["shutter_range"] = [min(max(0, -shutter.opens / keys["source_shutter"]), 1)] * 2
+        return keys
+
+    def _is_sharp(self) -> bool:
+        return bool(self._settings.get("disableMotionBlur") or self._settings.get("instantaneousShutter"))
 
     def shot_keys(self):
         resolution = self._settings.get("resolution")
@@ -111,14 +124,13 @@ class Framing:
         has_its_shape = policy != "adjustApertureWidth" and math.isclose(aspect, aperture[0] / aperture[1], rel_tol=0.005)
         is_vertical = is_orthographic or (_keeps_height(aperture, policy, aspect) and not has_its_shape)
 
-        opens, closes = self.shutter()
-        start = context.time.GetValue() + opens
-        shutter = Gf.Interval(start, start + (closes - opens))
+        shutter = self.shutter()
 
         def view_at(share: float) -> View:
-            time = Usd.TimeCode(start + (closes - opens) * share)
+            time = Usd.TimeCode(shutter.time_at(share))
             extent = _conformed(_aperture_at(prim, time), policy, aspect)[is_vertical]
-            pose = _pose_of(to_world(prim, time.GetValue(), shutter), behind)
+            matrix = to_world(prim, time.GetValue(), turns_evenly=shutter.is_open)
+            pose = _pose_of(matrix, behind)
             return require_finite(pose | self._lens_at(camera, time, extent, is_orthographic))
 
         keys = view_at(0) | {
@@ -128,9 +140,10 @@ class Framing:
             "near_clip": max(near, 0),
             "far_clip": far - behind if far - behind < FARTHEST else 0,
         }
-        if closes > opens:
-            sampled = _sampled_times(prim, shutter)
-            motion, is_faithful = follow(view_at, ((time - start) / (closes - opens) for time in sampled))
+        if shutter.is_open:
+            start, length = shutter.time_at(0), shutter.closes - shutter.opens
+            sampled = _sampled_times(prim, Gf.Interval(start, start + length))
+            motion, is_faithful = follow(view_at, ((time - start) / length for time in sampled))
             if not is_faithful:
                 text = f"its course while the shutter is open is smoothed to {MOST_KEYS} keys"
                 context.unsupported(prim, "motion", text)

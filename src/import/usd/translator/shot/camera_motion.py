@@ -5,10 +5,10 @@ from typing import Any
 
 import numpy
 
-MOST_KEYS = 31  # As in shading/shot/camera_settings.h.
+MOST_KEYS = 125  # A shot file's own keys may add two: see shading/shot/camera_settings.h.
 STEPS = 128  # It is looked at this often besides its own samples, so that turns and zooms keep their course.
 # As shares of how far a value goes while the shutter is open.
-CLOSE_ENOUGH, TOO_FAR = 1e-3, 2e-2
+CLOSE_ENOUGH, TOO_FAR = 2.5e-4, 2e-2
 ROUNDING = 1e-12  # As a share of the value.
 
 View = dict[str, Any]  # The keys of a shot's camera that may change, as numbers or arrays.

@@ -13,6 +13,7 @@ from composition.blender import blender_export_of, meters_per_unit_as_placed
 from composition.prim_types import type_of
 from shading.images import light_image
 from shot.light_inputs import LightInputs
+from shot.light_motion import motion_keys, steadied
 from shot.light_refusals import refuse_what_is_lacking
 from shot.light_shapes import PLACERS, choose_placers, place
 from shot.light_visibility import visibility_of
@@ -183,7 +184,10 @@ def place_lights(context, lights, objects):
     lists = {key: ObjectLists(context, objects) for key in LINKS}
     placed, shapes = [], []
     room = 0
-    for (light, transform), (placer, is_approximate) in zip(lights, choose_placers(lights)):
+    lights = [(light, steadied(light, course)) for light, course in lights]
+    placers = choose_placers([(light, course[0]) for light, course in lights])
+    for (light, course), (placer, is_approximate) in zip(lights, placers):
+        transform = course[0]
         refuse = functools.partial(context.stream.unsupported, light.path, "lights")
         if is_approximate:
             refuse("the stage has so many stretched sphere and disk lights that some are made round or coarse")
@@ -191,9 +195,9 @@ def place_lights(context, lights, objects):
             keys = place(light, transform, placer, refuse)
             if keys is None:
                 continue
-            room += 1 + len(keys.get("triangles", ())) // TRIANGLES_A_LIGHT
+            room += len(course) + len(keys.get("triangles", ())) // TRIANGLES_A_LIGHT
             require_room_for_lights(context, room)
-            keys = require_finite(keys) | light.keys
+            keys = require_finite(keys) | light.keys | motion_keys(keys, course)
             for key, link in light.links.items():
                 if (patterns := lists[key].patterns_for(link)) is not None:
                     keys[key] = patterns

@@ -15,6 +15,7 @@ RAW_SOURCES = {
     **dict.fromkeys(("z", "pz", "hitpz", "depth", "cameradepth"), "depth"),
     **dict.fromkeys(("p", "pworld", "__pworld", "position", "hitp"), "position"),
     **dict.fromkeys(("cryptoobject", "crypto_object", "cryptoprimitives"), "cryptomatte"),
+    **dict.fromkeys(("motionvector", "motionvectors", "motion_vector", "motionfore", "vector"), "motion"),
     **{name: name for name in ("diffuse", "specular", "emission")},
 }
 ARNOLD_GROUP = "RGBA_"

@@ -1,0 +1,50 @@
+"""The shutter is needed for the first prim that moves, though the camera may be the stage's last, in a payload."""
+
+import os
+
+from pxr import UsdGeom
+
+from composition.stage import Stage
+from composition.traversal import Scope, Traversal
+from context import Context
+from shot.camera import Framing
+from shot.settings import RenderSettings
+from shutter import Shutter
+from stream import Stream
+
+
+class EarlyShutter:
+    """It is worked out only if something may move."""
+
+    def __init__(self, context: Context, settings: RenderSettings) -> None:
+        self._context = context
+        self._settings = settings
+        self._framing = Framing(context, context.request.camera)
+        self._framing.choose(settings)
+        self._found = self._framing.shutter() if self._framing.has_camera else None
+        self._was_used = False
+
+    def __call__(self) -> Shutter:
+        self._was_used = True
+        self._found = self._found or self._look_ahead()
+        return self._found
+
+    def confirm(self, shutter: Shutter) -> None:
+        if self._was_used and shutter != self._found:
+            text = "a payload changes the shutter too late for what moves; name the camera, and the render settings"
+            self._context.stream.unsupported("/", "motion", text)
+
+    def _look_ahead(self) -> Shutter:
+        """On a stage of its own, so that nothing is unloaded under the walk that asks."""
+        request = self._context.request
+        if not self._context.stage.usd.FindLoadable():
+            return self._framing.shutter()
+        with open(os.devnull, "wb") as nowhere:
+            stream = Stream(nowhere)
+            ahead = Context(Stage(request, stream), stream, request)
+            framing = Framing(ahead, "")
+            walk = Traversal(ahead, self._settings.purposes).under(ahead.stage.usd.GetPseudoRoot(), Scope())
+            if camera := next((prim for prim, _ in walk if prim.IsA(UsdGeom.Camera)), None):
+                framing.offer(camera)
+            framing.choose(self._settings)
+            return framing.shutter()

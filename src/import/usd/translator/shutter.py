@@ -1,0 +1,100 @@
+"""Gives what moves its keys: values at even steps of the shutter, as in ../../../geometry/motion.h."""
+
+import dataclasses
+import functools
+import math
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any
+
+import numpy
+from pxr import Gf, Usd
+
+Array = Any
+
+SPANS = (1, 2, 3, 4, 5, 6, 8, 10, 12, 16, 20, 24, 32, 48, 64)
+TOO_FAR = 2e-2  # As a share of how far a value goes while the shutter is open.
+PROBE = 0.381966  # Of a span. No whole number of turns looks like standing still from here.
+FLOAT_ROUNDING = 2.0**-21
+
+
+@dataclasses.dataclass(frozen=True)
+class Motion:
+    """How an array changes."""
+
+    at: Callable[[float], Array]  # A time code.
+    corners: frozenset[float] = frozenset()  # The times of the samples that it is made from.
+    is_straight: bool = False  # Between those.
+
+
+@dataclasses.dataclass(frozen=True)
+class Shutter:
+    frame: float
+    opens: float = 0  # In time codes from the frame.
+    closes: float = 0
+
+    @property
+    def is_open(self) -> bool:
+        return self.closes != self.opens
+
+    def scaled(self, scale: float) -> "Shutter":
+        return Shutter(self.frame, self.opens * scale, self.closes * scale)
+
+    def time_at(self, share: float) -> float:
+        return self.frame + self.opens + (self.closes - self.opens) * share
+
+    def times(self, spans: int) -> list[float]:
+        return [self.time_at(key / spans) for key in range(spans + 1)]
+
+    def corners_of(self, attributes: Iterable[Usd.Attribute]) -> frozenset[float]:
+        """A prim below may scale its blur, so they reach a frame farther each way."""
+        reach = max(abs(self.opens), abs(self.closes)) + 1
+        near = Gf.Interval(self.frame - reach, self.frame + reach)
+        return frozenset(Usd.Attribute.GetUnionedTimeSamplesInInterval(list(attributes), near))
+
+    def spans_for(self, motion: Motion, close_enough: float, rounding: Sequence[float]) -> tuple[int, bool]:
+        """The fewest with which going straight from key to key stays close, or zero if nothing changes; and whether
+        they are faithful. The motion gives several arrays, which are each good to their `rounding`."""
+        shares = ((time - self.time_at(0)) / (self.closes - self.opens) for time in motion.corners)
+        corners = sorted(share for share in shares if 1e-9 < share < 1 - 1e-9)
+        start = motion.at(self.time_at(0))
+        travel = numpy.zeros(len(start))
+
+        @functools.lru_cache(maxsize=4)
+        def at(share: float) -> Sequence[Array]:
+            parts = motion.at(self.time_at(share)) if share else start
+            numpy.fmax(travel, list(map(_gap, parts, start)), out=travel)
+            return list(parts)
+
+        def miss_at(share: float, spans: int) -> float:
+            key, weight = divmod(share * spans, 1)
+            ends = zip(at(key / spans), at((key + 1) / spans), strict=True)
+            gaps = list(map(_gap, at(share), (one + (other - one) * weight for one, other in ends)))
+            noise = numpy.multiply(rounding, travel + [_gap(part, 0) for part in start])
+            return float(numpy.nan_to_num((gaps - noise) / numpy.where(travel > 0, travel, 1)).max())
+
+        at(1)
+        for spans in SPANS:
+            probes = [] if motion.is_straight else [(key + PROBE) / spans for key in sorted({0, spans // 2, spans - 1})]
+            limit = close_enough if spans < SPANS[-1] else TOO_FAR
+            if all(miss_at(share, spans) <= limit for share in (*corners, *probes)):
+                return spans if travel.any() else 0, True
+        return SPANS[-1], False
+
+
+def _gap(one: Array, other: Array) -> float:
+    return float(numpy.abs(one - other).max(initial=0))
+
+
+def in_step(one: Array, other: Array) -> tuple[Array, Array]:
+    """Two stacks of transforms, whose third axis from the end has their keys, with keys at the same times."""
+    counts = one.shape[-3] - 1, other.shape[-3] - 1
+    if 0 in counts:
+        return one, other
+    spans = min(math.lcm(*counts), SPANS[-1])
+    return resampled(one, spans), resampled(other, spans)
+
+
+def resampled(keys: Array, spans: int) -> Array:
+    before, rest = numpy.divmod(numpy.arange(spans + 1) * (keys.shape[-3] - 1), spans)
+    one, other = keys[..., before, :, :], keys[..., before + (rest > 0), :, :]
+    return one + (other - one) * (rest / spans)[:, None, None]
