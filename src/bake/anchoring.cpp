@@ -94,7 +94,7 @@ void FineMeshes::add(SectionReader& reader) {
 void AnchoredTally::add(const std::array<Vec3d, 3>& corners, bool emits, const MeshSpace& space) {
   ++given;
   if (emits) ++emissive_given;
-  const LooseTriangle triangle = rounded({.corners = corners}, space.origin);
+  const LooseTriangle triangle = rounded(UnroundedTriangle{.corners = corners}, space.origin);
   if (is_collapsed(triangle)) return;
   ++triangles;
   if (emits) ++emissive_triangles;

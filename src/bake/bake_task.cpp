@@ -112,11 +112,11 @@ uint64_t BakeTask::memory() const {
   if (is_mask()) return kChunkMemory + 2 * texels_of(*this) + texels_of(*this) / 16;
   const uint64_t room = room_of(*this);
   const uint64_t beside = kChunkMemory + most_records * kRecordMemory;
-  if (kind == Kind::kPrototype) return beside + memory_to_bake_whole(room);
+  if (kind == Kind::kPrototype) return beside + memory_to_bake_whole(room, items.any_moves());
   // Triangles that share nothing, in regions that are half full.
   constexpr uint64_t kMostItemBytes = 256;
   const uint64_t regions = min(room, room * kMostItemBytes / region_size) + 1;
-  return beside + memory_to_bake(room, region_size) + 2 * regions * kRecordMemory;
+  return beside + memory_to_bake(room, region_size, items.any_moves()) + 2 * regions * kRecordMemory;
 }
 
 uint64_t BakeTask::weight() const {

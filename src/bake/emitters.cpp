@@ -19,6 +19,17 @@ std::optional<EmissiveTriangle> light_of(const LooseTriangle& triangle,
   return light;
 }
 
+std::optional<EmissiveTriangle> light_of(const LooseMovingTriangle& triangle,
+                                         const BakedMaterial& material) {
+  return light_of(LooseTriangle{triangle.corners, {}, triangle.uvs[0], triangle.index, 0, triangle.mesh, triangle.uvs[1]}, material);
+}
+
+std::optional<RowMotion> row_motion_of(const LooseMovingTriangle& triangle) {
+  return RowMotion{triangle_id(0, triangle.mesh, triangle.index),
+                   triangle_id(0, triangle.mesh - triangle.span.number, triangle.index),
+                   {triangle.corners, triangle.ends}, triangle.span};
+}
+
 AnchoredLight anchored(EmissiveTriangle light, const ExactCorners& corners, AnchorGrid grid) {
   const Vec3f anchor = grid.anchor_of(corners[0]);
   for (int i = 0; i < 3; ++i) light.corners[i] = to_float(corners[i] - to_double(anchor));
@@ -51,6 +62,24 @@ AnchoredLight LightPlacer::operator()(EmissiveTriangle light, AnchorGrid grid) c
     std::swap(light.uvs[1], light.uvs[2]);
   }
   return anchored(light, corners, grid);
+}
+
+std::optional<AnchoredLight> LightPlacer::operator()(const EmissiveTriangle& light, const RowMotion* own, AnchorGrid grid) const {
+  AnchoredLight placed = (*this)(light, grid);
+  const TimeSpan outer = change_.span;
+  if (own == nullptr && !outer.moves()) return placed;
+  RowMotion& motion = placed.motion.emplace(own != nullptr ? *own : RowMotion{0, light.id, {light.corners, light.corners}});
+  if (!motion.span.touches(outer)) return std::nullopt;
+  motion.id = placed.light.id;
+  motion.family += triangle_id(MovingInstance::id_outside(outer, instance_), 0, 0);
+  motion.leg = {to_world_, change_};
+  if (to_world_.mirrors()) {
+    for (Corners& key : motion.keys) std::swap(key[1], key[2]);
+  }
+  // Its normal turns, and its pose is rounded too.
+  const SweptBox swept(motion.leg, MovingBox{own_box(motion.keys[0]), own_box(motion.keys[1])}.swept());
+  placed.light.slack = ShortFloat(to_float((swept.reach + change_.most_shift()) * 0x1p-20));
+  return placed;
 }
 
 }  // namespace ferry

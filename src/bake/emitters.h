@@ -6,7 +6,7 @@
 #include "bake/material_table.h"
 #include "geometry/anchor_grid.h"
 #include "geometry/overlap.h"
-#include "shading/lights/emissive_triangle.h"
+#include "shading/lights/moving_rows.h"
 
 namespace ferry {
 
@@ -14,16 +14,21 @@ inline bool emits(const BakedMaterial& material) { return !is_black(material.par
 
 // Any other primitive that emits is found only by the rays that happen to hit it.
 template <typename T>
-inline constexpr bool kCanBeTableLight = std::is_same_v<T, LooseTriangle>;
+inline constexpr bool kCanBeTableLight = std::is_same_v<T, LooseTriangle> || std::is_same_v<T, LooseMovingTriangle>;
 
 // A triangle's row in the light table. There is none unless it emits, and none for a cut-out, whose
 // mask is not on every worker.
 std::optional<EmissiveTriangle> light_of(const LooseTriangle& triangle,
                                          const BakedMaterial& material);
+std::optional<EmissiveTriangle> light_of(const LooseMovingTriangle& triangle,
+                                         const BakedMaterial& material);
+inline std::optional<RowMotion> row_motion_of(const LooseTriangle&) { return std::nullopt; }
+std::optional<RowMotion> row_motion_of(const LooseMovingTriangle& triangle);
 
 struct AnchoredLight {
   EmissiveTriangle light;
   Vec3f anchor;
+  std::optional<RowMotion> motion{};
 };
 
 // The light with these corners of scene space.
@@ -32,13 +37,17 @@ AnchoredLight anchored(EmissiveTriangle light, const ExactCorners& corners, Anch
 // Moves the lights of a prototype to where one instance shows them.
 class LightPlacer {
  public:
-  explicit LightPlacer(const Instance& instance)
+  explicit LightPlacer(const Instance& instance, const PoseChange& change = {})
       : instance_(instance.id),
         object_(instance.pose.object),
         to_object_(to_double(instance.pose.to_object)),
-        to_world_(instance.pose.to_world(instance.excess)) {}
+        to_world_(instance.pose.to_world(instance.excess)),
+ change_(change) {}
 
   AnchoredLight operator()(EmissiveTriangle light, AnchorGrid grid) const;
+  // The same, for a light that may move in its prototype or with the instance. It is nothing if the
+  // two are never there together.
+  std::optional<AnchoredLight> operator()(const EmissiveTriangle& light, const RowMotion* own, AnchorGrid grid) const;
 
  private:
   float slack_of(const Corners& corners) const;
@@ -47,6 +56,7 @@ class LightPlacer {
   NameKey object_;
   Matrix3d to_object_;
   Transform to_world_;
+  PoseChange change_;
 };
 
 }  // namespace ferry

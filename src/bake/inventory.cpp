@@ -17,7 +17,7 @@ Inventory::Inventory(Survey& survey, BakeBudget& budget) : survey_(survey), budg
         min(prototype.baked.emissive_triangles, max(kLeastLights, share / prototype.instances));
     if (quota == 0) continue;
     prototype_lights_.try_emplace(key, quota);
-    prototype_light_memory_ += LightTable::memory(quota);
+    prototype_light_memory_ += LightTable::memory(quota, {}, survey.has_motion());
   }
   budget.set_aside(prototype_light_memory_, "choosing the lights of instances");
 }
@@ -39,25 +39,25 @@ uint64_t Inventory::light_share() const {
   return share;
 }
 
-void Inventory::add(AssetKey prototype, std::span<const LooseTriangle> triangles) {
-  if (const auto table = prototype_lights_.find(prototype); table != prototype_lights_.end()) {
-    table->second.add(triangles, survey_.materials, survey_.images);
-  }
-}
-
 void Inventory::close_prototypes() {
   for (auto& [key, table] : prototype_lights_) {
     survey_.prototypes().at(key).baked.lights = table.take();
+    survey_.prototypes().at(key).baked.light_motions = table.take_motions();
   }
   prototype_lights_.clear();
   const uint64_t size = min(survey_.counts().emissive_triangles, kMaxTableLights);
-  budget_.set_aside(LightTable::memory(size, survey_.grid()), "the table of lights");
+  budget_.set_aside(LightTable::memory(size, survey_.grid(), survey_.has_motion()), "the table of lights");
   lights_.emplace(size, survey_.grid());
 }
 
 void Inventory::add(std::span<const Instance> instances) {
   for (const Instance& instance : instances)
-    lights_->add(survey_.find(instance.prototype)->baked.lights, instance);
+    lights_->add(survey_.find(instance.prototype)->baked, instance);
+}
+
+void Inventory::add(std::span<const MovingInstance> instances) {
+  for (const MovingInstance& instance : instances)
+    lights_->add(survey_.find(instance.prototype)->baked, instance, instance.motion.change);
 }
 
 SceneDescription Inventory::finish() {
@@ -72,7 +72,7 @@ SceneDescription Inventory::finish() {
   for (const auto& [key, asset] : survey_.shot_images()) part.assets.push_back(asset);
   part.hull = std::exchange(hull_, {})->finish();
   for (Vec3d& corner : part.hull) corner -= survey_.origin();
-  return {std::move(part), survey_.origin(), {}, survey_.grid(), lights_->take_anchors()};
+  return {.whole = std::move(part), .origin = survey_.origin(), .grid = survey_.grid(), .light_anchors = lights_->take_anchors(), .has_motion = survey_.has_motion(), .light_motions = lights_->take_motions()};
 }
 
 }  // namespace ferry

@@ -15,7 +15,11 @@ class Inventory {
 
   // It need not be shown the others.
   bool has_lights(AssetKey prototype) const { return prototype_lights_.contains(prototype); }
-  void add(AssetKey prototype, std::span<const LooseTriangle> triangles);
+  template <typename T>
+  void add(AssetKey prototype, std::span<const T> triangles) {
+    if (const auto table = prototype_lights_.find(prototype); table != prototype_lights_.end())
+      table->second.add(triangles, survey_.materials, survey_.images);
+  }
   void close_prototypes();
 
   // In scene space, and not collapsed.
@@ -28,8 +32,11 @@ class Inventory {
     if constexpr (kCanBeTableLight<T>) lights_->add(primitives, survey_.materials, survey_.images);
   }
   void add(std::span<const Instance> instances);
+  void add(std::span<const MovingInstance> instances);
   // As the source gave it. It is shown settled as well.
-  void add(const UnplacedInstance& instance) { hull_->add(instance.prototype, instance.to_world); }
+  void add(const UnplacedInstance& instance) {
+    instance.for_each_transform([&](const Transform& one) { hull_->add(instance.prototype, one); });
+  }
   // Counts triangles that another process read. None of them may emit.
   void count(uint64_t triangles) { triangles_ += triangles; }
 

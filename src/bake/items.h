@@ -8,17 +8,27 @@
 #include "bake/primitives/loose_triangle.h"
 #include "base/error.h"
 #include "base/kinds.h"
-#include "geometry/instance.h"
+#include "geometry/moving_instance.h"
 
 // The things that the baker deals into regions. It knows nothing of one but its box and its rank.
 namespace ferry {
 
 // Each has an `index`, a `material` and a `mesh`. CONTRIBUTING.md shows how to add a kind.
 using LoosePrimitives = KindList<LooseTriangle>;
-using ItemKinds = LoosePrimitives::And<Instance>;
+using ItemKinds = LoosePrimitives::And<Instance>::And<MovingInstance>;
 
 template <typename T>
 concept LoosePrimitive = LoosePrimitives::kNumber<T> < LoosePrimitives::kCount;
+
+// The size of the largest item that a scene may have.
+inline uint64_t most_item_bytes(bool has_motion) {
+  uint64_t most = 0;
+  ItemKinds::for_each([&]<typename T>() {
+    constexpr bool kMoves = std::is_same_v<T, LooseMovingTriangle> || std::is_same_v<T, MovingInstance>;
+    if (has_motion || !kMoves) most = max<uint64_t>(most, sizeof(T));
+  });
+  return most;
+}
 
 // The index of a primitive that is named by its content. Its `mesh` is then a hash of that.
 inline constexpr uint32_t kUnnumbered = ~0U;
@@ -65,7 +75,10 @@ struct ItemCounts {
   uint64_t& of() {
     return each[ItemKinds::kNumber<T>];
   }
-  uint64_t instances() const { return each.back(); }
+  uint64_t instances() const { return std::reduce(each.begin() + LoosePrimitives::kCount, each.end()); }
+  bool any_moves() const {
+    return each[ItemKinds::kNumber<LooseMovingTriangle>] + each[ItemKinds::kNumber<MovingInstance>] > 0;
+  }
   uint64_t primitives() const { return total() - instances(); }
   uint64_t total() const { return std::reduce(each.begin(), each.end()); }
   bool operator==(const ItemCounts&) const = default;

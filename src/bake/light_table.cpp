@@ -4,27 +4,19 @@
 
 namespace ferry {
 
-void LightTable::add(std::span<const EmissiveTriangle> lights, const Instance& instance) {
-  if (lights.empty()) return;
-  const LightPlacer place(instance);
+void LightTable::add(const BakedPrototype& prototype, const Instance& instance, const PoseChange& change) {
+  if (prototype.lights.empty()) return;
+  const LightPlacer place(instance, change);
   const std::lock_guard lock(mutex_);
-  for (const EmissiveTriangle& light : lights) offer(place(light, grid_));
-}
-
-void LightTable::add(std::span<const LooseTriangle> triangles, const MaterialTable& materials,
-                     const ImageBaker& images) {
-  std::unique_lock lock(mutex_, std::defer_lock);
-  for (const LooseTriangle& triangle : triangles) {
-    std::optional<EmissiveTriangle> light = light_of(triangle, materials[triangle.material]);
-    if (!light) continue;
-    if (light->texture.texture != 0) light->mean_texture = images.mean_of(light->texture.texture);
-    if (!lock) lock.lock();
-    offer(anchored(*light, exactly(light->corners), grid_));
+  auto motion = prototype.light_motions.begin();
+  for (const EmissiveTriangle& light : prototype.lights) {
+    const bool deforms = motion != prototype.light_motions.end() && motion->id == light.id;
+    if (const auto placed = place(light, deforms ? &*motion++ : nullptr, grid_)) offer(*placed);
   }
 }
 
 void LightTable::offer(const AnchoredLight& anchored) {
-  const auto& [light, anchor] = anchored;
+  const auto& [light, anchor, motion] = anchored;
   if (first_dropped_ && precedence_of(light) > *first_dropped_) return;
   lights_.reserve(capacity(limit_));
   lights_.push_back(light);
@@ -32,9 +24,13 @@ void LightTable::offer(const AnchoredLight& anchored) {
     anchors_.reserve(capacity(limit_));
     anchors_.push_back({light.id, anchor});
   }
+  if (motion) {
+    motions_.reserve(capacity(limit_));
+    motions_.push_back(*motion);
+  }
   if (lights_.size() < capacity(limit_)) return;
   trim();
-  if (grid_.is_wide()) trim_anchors();
+  if (grid_.is_wide() || !motions_.empty()) trim_companions();
 }
 
 void LightTable::trim() {
@@ -46,18 +42,22 @@ void LightTable::trim() {
   lights_.resize(limit_);
 }
 
-// It leaves both lists sorted.
-void LightTable::trim_anchors() {
+// It leaves all the lists sorted.
+void LightTable::trim_companions() {
   std::ranges::sort(lights_, {}, &EmissiveTriangle::id);
-  drop_copies(anchors_, &LightAnchor::id);
-  std::erase_if(anchors_, [&](const LightAnchor& one) {
+  const auto trim_list = [&]<typename T>(std::vector<T>& list) {
+  drop_copies(list, &T::id);
+  std::erase_if(list, [&](const T& one) {
     return !std::ranges::binary_search(lights_, one.id, {}, &EmissiveTriangle::id);
   });
+  };
+  trim_list(anchors_);
+  trim_list(motions_);
 }
 
 std::vector<EmissiveTriangle> LightTable::take() {
   trim();
-  trim_anchors();
+  trim_companions();
   return std::move(lights_);
 }
 

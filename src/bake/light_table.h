@@ -7,6 +7,7 @@
 #include "bake/emitters.h"
 #include "bake/image_baker.h"
 #include "bake/items.h"
+#include "bake/part_baker.h"
 
 namespace ferry {
 
@@ -16,33 +17,47 @@ class LightTable {
  public:
   explicit LightTable(size_t limit, AnchorGrid grid = {}) : limit_(limit), grid_(grid) {}
 
-  static uint64_t memory(uint64_t lights, AnchorGrid grid = {}) {
+  static uint64_t memory(uint64_t lights, AnchorGrid grid, bool has_motion) {
     return capacity(lights) *
-           (sizeof(EmissiveTriangle) + (grid.is_wide() ? sizeof(LightAnchor) : 0));
+           (sizeof(EmissiveTriangle) + (grid.is_wide() ? sizeof(LightAnchor) : 0) + (has_motion ? sizeof(RowMotion) : 0));
   }
 
   // A prototype's lights, where an instance shows them.
-  void add(std::span<const EmissiveTriangle> lights, const Instance& instance);
+  void add(const BakedPrototype& prototype, const Instance& instance, const PoseChange& change = {});
   // Those among the triangles that belong in a table. The images must have been baked.
-  void add(std::span<const LooseTriangle> triangles, const MaterialTable& materials,
-           const ImageBaker& images);
+  template <typename T>
+  void add(std::span<const T> triangles, const MaterialTable& materials, const ImageBaker& images) {
+    std::unique_lock lock(mutex_, std::defer_lock);
+    for (const T& triangle : triangles) {
+      std::optional<EmissiveTriangle> light = light_of(triangle, materials[triangle.material]);
+      if (!light) continue;
+      if (light->texture.texture != 0) light->mean_texture = images.mean_of(light->texture.texture);
+      AnchoredLight row = anchored(*light, exactly(light->corners), grid_);
+      row.motion = row_motion_of(triangle);
+      if (!lock) lock.lock();
+      offer(row);
+    }
+  }
 
   // Sorted by id.
   std::vector<EmissiveTriangle> take();
   // Those of the lights that were taken, if the grid is wide.
   std::vector<LightAnchor> take_anchors() { return std::move(anchors_); }
+  // Of those that move, sorted by id.
+  std::vector<RowMotion> take_motions() { return std::move(motions_); }
 
  private:
   static size_t capacity(size_t limit) { return limit + limit / 8 + 1; }
   void offer(const AnchoredLight& anchored);
   void trim();
-  void trim_anchors();
+  void trim_companions();
 
   size_t limit_;
   AnchorGrid grid_;
   tbb::mutex mutex_;
   std::vector<EmissiveTriangle> lights_;
   std::vector<LightAnchor> anchors_;
+  std::vector<RowMotion> motions_;
   std::optional<LightPrecedence> first_dropped_;
 };
 

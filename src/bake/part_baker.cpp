@@ -27,7 +27,7 @@ struct Loosened {
       items.of<T>().insert(items.of<T>().end(), batch.begin(), batch.end());
       if (!emits(placed.material())) return;
       emissive_triangles += batch.size();
-      if constexpr (kCanBeTableLight<T>) {
+      if constexpr (std::is_same_v<T, LooseTriangle>) {
         for (const T& triangle : batch) {
           if (const auto light = light_of(triangle, placed.material())) lights.push_back(*light);
         }

@@ -4,6 +4,7 @@
 #include "geometry/instance.h"
 #include "scene/blobs.h"
 #include "scene/scene_part.h"
+#include "shading/lights/moving_rows.h"
 
 // Baking of what fits in memory, on the calling thread: for the generator, and for tests. Meshes
 // are in scene space, and of any size.
@@ -32,6 +33,7 @@ struct BakedPrototype {
   std::vector<EmissiveTriangle> lights;  // In object space, with instance zero.
   uint64_t emissive_triangles = 0;       // Among `lights` or not.
   bool is_cut = false;
+  std::vector<RowMotion> light_motions;  // Of those lights that deform, sorted by id.
 };
 
 BakedPrototype bake_prototype(AssetKey key, std::span<const Mesh> meshes, BlobSink& blobs);

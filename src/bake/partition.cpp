@@ -23,13 +23,15 @@ bool has_too_many_prototypes(const Items& items, std::span<const ItemPiece> piec
   size_t instances = 0;
   uint64_t bytes = 0;
   uint64_t bytes_of_few = 0;
-  for_each_piece<Instance>(items, pieces, [&](const Instance& instance, const Box&) {
+  const auto count = [&](const Instance& instance, const Box&) {
     const BakedPrototype& prototype = *context.prototypes.at(instance.prototype);
     if (prototype.is_cut) return;
     if (seen.insert(instance.prototype).second)
       bytes += prototype.triangles * kTypicalTriangleBytes;
     if (++instances <= kFewInstances) bytes_of_few = bytes;
-  });
+  };
+  for_each_piece<Instance>(items, pieces, count);
+  for_each_piece<MovingInstance>(items, pieces, count);
   return bytes / kCompanionAllowance > context.region_size && bytes > 2 * bytes_of_few;
 }
 
@@ -84,10 +86,10 @@ std::vector<RegionSummary> bake_cell(const Items& items, const Cell& cell,
   return regions;
 }
 
-uint64_t memory_to_bake(uint64_t items, uint64_t region_size) {
+uint64_t memory_to_bake(uint64_t items, uint64_t region_size, bool has_motion) {
   // A cell's pieces and those of its two sides, or the pieces and their ranks.
-  constexpr uint64_t kPerItem = ItemKinds::kLargest + sizeof(ItemPiece) * 5 / 2;
-  return items * kPerItem +
+  const uint64_t per_item = most_item_bytes(has_motion) + sizeof(ItemPiece) * 5 / 2;
+  return items * per_item +
          min(items, most_region_items(region_size)) * RegionBuilder::kMemoryPerItem;
 }
 
@@ -104,8 +106,8 @@ BakedPrototype bake_whole(AssetKey key, const Items& items, const BakeContext& c
   return prototype;
 }
 
-uint64_t memory_to_bake_whole(uint64_t triangles) {
-  return triangles * (ItemKinds::kLargest + sizeof(ItemPiece) + RegionBuilder::kMemoryPerItem);
+uint64_t memory_to_bake_whole(uint64_t triangles, bool has_motion) {
+  return triangles * (most_item_bytes(has_motion) + sizeof(ItemPiece) + RegionBuilder::kMemoryPerItem);
 }
 
 }  // namespace ferry

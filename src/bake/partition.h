@@ -16,12 +16,12 @@ uint64_t most_region_items(uint64_t region_size);
 std::vector<RegionSummary> bake_cell(const Items& items, const Cell& cell,
                                      const BakeContext& context);
 // A bound on what that takes, the items included.
-uint64_t memory_to_bake(uint64_t items, uint64_t region_size);
+uint64_t memory_to_bake(uint64_t items, uint64_t region_size, bool has_motion);
 // For a message that says there is no room for it.
 std::string building_regions(uint64_t region_size);
 
 // Stores triangles as one blob, however many they are. The result has no lights.
 BakedPrototype bake_whole(AssetKey key, const Items& items, const BakeContext& context);
-uint64_t memory_to_bake_whole(uint64_t triangles);
+uint64_t memory_to_bake_whole(uint64_t triangles, bool has_motion);
 
 }  // namespace ferry

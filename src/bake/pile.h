@@ -136,7 +136,7 @@ class Pile {
 };
 
 // Gathers one thread's records into batches. Those not flushed are lost.
-template <PlainData T>
+template <typename T>
 class PileWriter {
  public:
   explicit PileWriter(Pile<T>& pile) : pile_(pile) {}

@@ -15,6 +15,7 @@ struct BakeContext {
   BlobSink& blobs;
   uint64_t region_size = 0;
   std::unordered_map<AssetKey, const BakedPrototype*> prototypes;
+  bool has_motion = false;  // It only guides the use of memory.
 };
 
 // The pieces of the items that reach a cell, by rank.
@@ -48,8 +49,12 @@ class RegionBuilder {
  private:
   // Those of whole prototypes, or of cut ones.
   struct Instances {
+    InstanceMotion motion_of(size_t place) const;
+    MovingBvh tree(const BvhOptions& options) const;
+
     std::vector<Instance> all;
     std::vector<Box> boxes;
+    std::vector<InstanceMotion> motions;  // Of the last of them.
   };
 
   std::vector<AssetKey> assets() const;
@@ -60,6 +65,7 @@ class RegionBuilder {
   Instances whole_;
   Instances cut_;
   bool has_excesses_ = false;
+  bool has_motions_ = false;
 };
 
 }  // namespace ferry

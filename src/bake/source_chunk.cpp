@@ -7,12 +7,14 @@
 namespace ferry {
 namespace {
 
+template <typename Stored>
 struct ChunkInstance {
-  StoredInstance instance;
+  Stored instance;
   uint64_t whole_triangles;  // Of its prototype, or zero if that is cut.
 };
 
-ChunkInstance chunk_instance(const StoredInstance& instance, const BakedPrototype& prototype) {
+template <typename Stored>
+ChunkInstance<Stored> chunk_instance(const Stored& instance, const BakedPrototype& prototype) {
   return {instance, prototype.is_cut ? 0 : prototype.triangles};
 }
 
@@ -53,11 +55,17 @@ void ItemDigest::add_item(ByteView record, const BlobId& salt, const Box& box) {
 }
 
 void ItemDigest::add(const Instance& instance, const BakedPrototype& prototype) {
-  const ChunkInstance record = chunk_instance(instance, prototype);
+  const auto record = chunk_instance<StoredInstance>(instance, prototype);
   const ByteView excess = bytes_of(std::span(&instance.excess, 1));
   add_item(bytes_of(std::span(&record, 1)),
            instance.excess == Vec3f{} ? BlobId{} : BlobId::of(excess), box_of(instance));
   ++counts.of<Instance>();
+}
+
+void ItemDigest::add(const MovingInstance& instance, const BakedPrototype& prototype) {
+  const auto record = chunk_instance(instance, prototype);
+  add_item(bytes_of(std::span(&record, 1)), {}, box_of(instance));
+  ++counts.of<MovingInstance>();
 }
 
 void ItemDigest::add(const ItemDigest& other) {
@@ -72,16 +80,20 @@ Bytes encode_chunk(const Items& items, const Survey& survey) {
   LoosePrimitives::for_each([&]<typename T>() {
     for (const T& primitive : items.of<T>()) materials(primitive.material);
   });
-  std::vector<ChunkInstance> instances;
+  std::vector<ChunkInstance<StoredInstance>> instances;
   std::vector<Vec3f> excesses;
   for (const Instance& instance : items.of<Instance>()) {
     excesses.push_back(instance.excess);
-    instances.push_back(chunk_instance(instance, survey.find(instance.prototype)->baked));
+    instances.push_back(chunk_instance<StoredInstance>(instance, survey.find(instance.prototype)->baked));
   }
+  std::vector<ChunkInstance<MovingInstance>> moving;
+  for (const MovingInstance& instance : items.of<MovingInstance>())
+    moving.push_back(chunk_instance(instance, survey.find(instance.prototype)->baked));
 
   SectionWriter writer(kChunkTag);
   add_materials(materials.records(), survey.materials, writer);
   LoosePrimitives::for_each([&]<typename T>() { write_chunk(items.of<T>(), materials, writer); });
+  writer.add(moving);
   writer.add(instances);
   if (std::ranges::count(excesses, Vec3f{}) < std::ssize(excesses)) writer.add(excesses);
   return std::move(writer).finish();
@@ -99,6 +111,7 @@ Items ChunkDecoder::decode(ByteView chunk) {
       digest_.add(primitive, materials_[primitive.material]);
     }
   });
+  items.of<MovingInstance>() = read_moving_instances(reader);
   items.of<Instance>() = read_instances(reader);
   return items;
 }
@@ -133,20 +146,35 @@ std::vector<uint32_t> ChunkDecoder::read_materials(SectionReader& reader) {
   return numbers;
 }
 
+const BakedPrototype& ChunkDecoder::note_prototype(AssetKey key, uint64_t whole_triangles) {
+  const BakedPrototype prototype{.triangles = whole_triangles, .is_cut = whole_triangles == 0};
+  return prototypes_.try_emplace(key, prototype).first->second;
+}
+
+std::vector<MovingInstance> ChunkDecoder::read_moving_instances(SectionReader& reader) {
+  std::vector<MovingInstance> instances;
+  for (const auto& [instance, triangles] : reader.next<ChunkInstance<MovingInstance>>()) {
+    const BakedPrototype& prototype = note_prototype(instance.prototype, triangles);
+    const InstanceMotion& motion = instance.motion;
+    reader.require(is_sound(instance) && motion.change.is_sound() && !motion.bounds.from.empty() &&
+                   !motion.bounds.to.empty() && motion.bounds.swept() == instance.bounds && has_room() &&
+                   instances.size() < kMaxChunkItems, "an instance makes no sense");
+    instances.push_back(instance);
+    digest_.add(instance, prototype);
+  }
+  return instances;
+}
+
 std::vector<Instance> ChunkDecoder::read_instances(SectionReader& reader) {
   std::vector<Instance> instances;
-  const auto records = reader.next<ChunkInstance>();
+  const auto records = reader.next<ChunkInstance<StoredInstance>>();
   std::span<const Vec3f> excesses;
   reader.read_optional(excesses);
   reader.require(excesses.empty() || excesses.size() == records.size(),
                  "its instances and their excesses differ in number");
   for (const auto& [stored, triangles] : records) {
     const Instance instance{stored, excesses.empty() ? Vec3f{} : excesses[instances.size()]};
-    const BakedPrototype& prototype =
-        prototypes_
-            .try_emplace(instance.prototype,
-                         BakedPrototype{.triangles = triangles, .is_cut = triangles == 0})
-            .first->second;
+    const BakedPrototype& prototype = note_prototype(instance.prototype, triangles);
     reader.require(is_sound(instance) && has_room() && instances.size() < kMaxChunkItems,
                    "an instance makes no sense");
     instances.push_back(instance);

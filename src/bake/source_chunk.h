@@ -23,6 +23,7 @@ struct ItemDigest {
     ++counts.of<T>();
   }
   void add(const Instance& instance, const BakedPrototype& prototype);
+  void add(const MovingInstance& instance, const BakedPrototype& prototype);
   void add(const ItemDigest& other);
   void add_item(ByteView record, const BlobId& salt, const Box& box);
 
@@ -50,6 +51,8 @@ class ChunkDecoder {
  private:
   std::vector<uint32_t> read_materials(SectionReader& reader);
   std::vector<Instance> read_instances(SectionReader& reader);
+  std::vector<MovingInstance> read_moving_instances(SectionReader& reader);
+  const BakedPrototype& note_prototype(AssetKey key, uint64_t whole_triangles);
   bool has_room() const { return materials_.all().size() + prototypes_.size() <= most_records_; }
 
   size_t most_records_;

@@ -24,15 +24,15 @@ std::vector<T> concatenated(std::vector<std::vector<T>> runs) {
 }
 
 // The most items of a cell that one thread is to load.
-uint64_t loadable_items(uint64_t total, uint64_t region_size, uint64_t memory) {
+uint64_t loadable_items(uint64_t total, const BakeContext& context, uint64_t memory) {
   // Bigger cells would gain nothing, and fall out of the cache.
   constexpr uint64_t kAmple = 1 << 17;
   // Keeping more threads busy than this is not worth a further pass over the disk.
   constexpr uint64_t kMostLanes = 16;
   const uint64_t threads = tbb::this_task_arena::max_concurrency();
-  uint64_t items = max(most_region_items(region_size), 8 * Split::kSampleSize);
+  uint64_t items = max(most_region_items(context.region_size), 8 * Split::kSampleSize);
   while (items < min(kAmple, total / (4 * threads)) &&
-         memory_to_bake(2 * items, region_size) <= memory / min(threads, kMostLanes)) {
+         memory_to_bake(2 * items, context.region_size, context.has_motion) <= memory / min(threads, kMostLanes)) {
     items *= 2;
   }
   return items;
@@ -128,13 +128,13 @@ SpilledCells divide_once(SpilledCells cells, uint64_t loadable, uint64_t region_
   return concatenated(std::move(replacements));
 }
 
-SpilledCells divide_until_loadable(SpilledCells cells, uint64_t region_size, Scratch& scratch,
+SpilledCells divide_until_loadable(SpilledCells cells, const BakeContext& context, Scratch& scratch,
                                    BakeBudget& budget) {
   uint64_t total = 0;
   for (const auto& cell : cells) total += cell->size();
-  const uint64_t loadable = loadable_items(total, region_size, budget.available());
+  const uint64_t loadable = loadable_items(total, context, budget.available());
   while (!std::ranges::all_of(cells, [&](const auto& c) { return is_settled(*c, loadable); })) {
-    cells = divide_once(std::move(cells), loadable, region_size, scratch, budget);
+    cells = divide_once(std::move(cells), loadable, context.region_size, scratch, budget);
   }
   return cells;
 }
@@ -153,12 +153,12 @@ Items SpilledCell::take_items() {
 
 std::vector<RegionSummary> bake_spilled(SpilledCells cells, const BakeContext& context,
                                         Scratch& scratch, BakeBudget& budget) {
-  cells = divide_until_loadable(std::move(cells), context.region_size, scratch, budget);
+  cells = divide_until_loadable(std::move(cells), context, scratch, budget);
   scratch.start_shrinking();  // The regions take the room of the cells that they are made from.
   const std::string what = building_regions(context.region_size);
   std::vector<std::vector<RegionSummary>> baked(cells.size());
   const auto describe = [&](size_t index) {
-    return BudgetedTask{memory_to_bake(cells[index]->room(), context.region_size), what};
+    return BudgetedTask{memory_to_bake(cells[index]->room(), context.region_size, context.has_motion), what};
   };
   run_within(budget, cells.size(), describe, [&](size_t index) {
     SpilledCell& spilled = *cells[index];

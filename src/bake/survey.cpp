@@ -68,25 +68,6 @@ bool draws_nothing(const std::pair<const AssetKey, Survey::Prototype>& entry) {
 
 }  // namespace
 
-std::optional<UnplacedInstance> UnplacedInstance::of(uint64_t id, AssetKey prototype,
-                                                     const Transform& to_world,
-                                                     const std::string& place,
-                                                     std::string_view object) {
-  FERRY_ASSERT(id != 0 && prototype != 0);
-  if (!is_finite(to_world.linear) || !is_finite(to_world.translation)) {
-    throw BadInput("{}: the instance's transform has a number that is not finite", place);
-  }
-  if (cofactors(to_world.linear) == Matrix3d{{}, {}, {}}) return std::nullopt;
-  if (!is_finite(to_float(to_world.linear.inverse()))) {
-    throw BadInput("{}: the instance's transform is singular: it flattens its object", place);
-  }
-  UnplacedInstance instance{id, prototype, to_world, object.empty() ? 0 : name_key(object), {}};
-  const size_t kept = min(place.size(), instance.place.size() - 1);
-  place.copy(instance.place.data(), kept, place.size() - kept);
-  if (kept < place.size()) std::fill_n(instance.place.begin(), 3, '.');
-  return instance;
-}
-
 void Survey::Intake::add(const std::array<Vec3d, 3>& triangle) {
   const auto& [a, b, c] = triangle;
   for (const Vec3d& corner : triangle) bounds.add(corner);
@@ -182,6 +163,7 @@ void Survey::count_table(uint64_t bytes, const std::string& place) {
 
 void Survey::add_mesh(const PlacedMesh& mesh, AssetKey key, const std::string& place) {
   require_room(place);
+  if (mesh.moves()) has_motion_ = true;
   const Hull hull = mesh.hull();
   MeshDetail detail;
   const auto note_place = [&] {
@@ -227,7 +209,8 @@ void Survey::add_instance(const UnplacedInstance& instance) {
   const std::lock_guard lock(mutex_);
   ++prototypes_[instance.prototype].instances;
   prototypes_seen_ = prototypes_.size();
-  placings_[instance.prototype].add(instance.to_world);
+  if (instance.change.span.moves()) has_motion_ = true;
+  instance.for_each_transform([&](const Transform& one) { placings_[instance.prototype].add(one); });
   const uint64_t rank = hash_of(instance.id, 0);
   if (sampled_instances_.size() == kSampledInstances) {
     if (rank >= sampled_instances_.rbegin()->first) return;
@@ -444,23 +427,24 @@ const Survey::Prototype* Survey::find(AssetKey key) const {
   return found == prototypes_.end() ? nullptr : &found->second;
 }
 
-void Survey::settle(const UnplacedInstance& unplaced,
-                    const std::function<void(const Instance&)>& take) const {
-  if (const Prototype* prototype = find(unplaced.prototype)) take(settle(unplaced, *prototype));
+void Survey::with_prototypes(const UnplacedInstance& unplaced, const std::function<void(const UnplacedInstance&, const Prototype&)>& take) const {
+  if (const Prototype* prototype = find(unplaced.prototype)) take(unplaced, *prototype);
   const auto anchors = anchors_of_.find(unplaced.prototype);
   if (anchors == anchors_of_.end()) return;
   for (const AssetKey key : anchors->second) {
     const Prototype* prototype = find(key);
     if (prototype == nullptr) continue;
     UnplacedInstance outlier = unplaced;
-    outlier.id = hash_of(unplaced.id, key) | 1;
+    const TimeSpan span = unplaced.change.span;
+    outlier.id = MovingInstance::id_in(span, hash_of(MovingInstance::id_outside(span, unplaced.id), key) | 1);
     outlier.prototype = key;
     outlier.to_world.translation = unplaced.to_world.point(prototype->anchor.value());
-    take(settle(outlier, *prototype));
+    if (span.moves()) outlier.change = unplaced.change.about(*prototype->anchor, unplaced.to_world.linear);
+    take(outlier, *prototype);
   }
 }
 
-Instance Survey::settle(const UnplacedInstance& unplaced, const Prototype& prototype) const {
+Instance Survey::settle_start(const UnplacedInstance& unplaced, const Prototype& prototype) const {
   // The vertices of the world's meshes have been checked already.
   const bool is_checked = prototype.anchor && prototype.parent == 0;
   if (const Bounds bounds = placed(widened(prototype.baked.bounds), unplaced.to_world);

@@ -11,23 +11,10 @@
 #include "bake/part_baker.h"
 #include "bake/placed_mesh.h"
 #include "bake/placings.h"
+#include "bake/unplaced_instance.h"
 #include "geometry/anchor_grid.h"
 
 namespace ferry {
-
-// An instance before its prototype's bounds and the scene's origin are known.
-struct UnplacedInstance {
-  // Nothing if it draws nothing. Throws BadInput that starts with `place`.
-  static std::optional<UnplacedInstance> of(uint64_t id, AssetKey prototype,
-                                            const Transform& to_world, const std::string& place,
-                                            std::string_view object);
-
-  uint64_t id;
-  AssetKey prototype;
-  Transform to_world;
-  NameKey object;
-  std::array<char, 56> place;  // The end of it, padded with zeros.
-};
 
 // What must be known of a whole scene before any of it can be baked. It keeps no triangle and few
 // instances, and the order of the additions makes no difference.
@@ -98,6 +85,7 @@ class Survey {
   uint64_t region_size() const { return region_size_; }
   // They include the world's collapsed triangles, and any copies.
   const SceneCounts& counts() const { return counts_; }
+  bool has_motion() const { return has_motion_; }
   uint64_t expected_regions() const;
   // Once the survey is sealed, this is an upper bound on the scene's materials.
   uint64_t most_materials() const { return most_materials_; }
@@ -109,9 +97,13 @@ class Survey {
   const std::map<AssetKey, Asset>& shot_images() const { return shot_images_; }
 
   // Gives it in scene space, unless it draws nothing, and then an instance for each of its
-  // prototype's anchors. Throws BadInput with its place.
-  void settle(const UnplacedInstance& instance,
-              const std::function<void(const Instance&)>& take) const;
+  // prototype's anchors. Each is an Instance or a MovingInstance. Throws BadInput with its place.
+  void settle(const UnplacedInstance& instance, auto take) const {
+    with_prototypes(instance, [&](const UnplacedInstance& one, const Prototype& prototype) {
+      if (!one.change.span.moves()) return take(settle_start(one, prototype));
+      take(one.set_in_motion(settle_start(one, prototype), prototype.baked.bounds, grid_.is_wide()));
+    });
+  }
 
   MaterialTable materials;
   ImageBaker images;
@@ -137,12 +129,14 @@ class Survey {
   static Vec3d choose_origin(const Intake& all);
   void choose_grids(const Intake& all);
   AnchorGrid grid_for(AssetKey prototype, Vec3d translation) const;
-  Instance settle(const UnplacedInstance& instance, const Prototype& prototype) const;
+  void with_prototypes(const UnplacedInstance& instance, const std::function<void(const UnplacedInstance&, const Prototype&)>& take) const;
+  Instance settle_start(const UnplacedInstance& instance, const Prototype& prototype) const;
   void require_room(const std::string& place) const;
   uint64_t largest_whole_prototype() const;
 
   uint64_t memory_;
   std::optional<std::filesystem::path> scratch_;
+  std::atomic<bool> has_motion_ = false;
   std::atomic<size_t> prototypes_seen_ = 0;
   std::atomic<uint64_t> importers_tables_ = 0;
   tbb::enumerable_thread_specific<Intake> intakes_;

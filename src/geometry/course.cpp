@@ -117,6 +117,13 @@ void PoseChange::pass_through(Vec3d shift, double weight) {
   travel = to_float(chord - swing(1.0) * to_double(arm));
 }
 
+PoseChange PoseChange::about(Vec3d point, const Matrix3d& from) const {
+  PoseChange change = *this;
+  change.arm = to_float(to_double(arm) + from * point);
+  change.travel += to_float(one_plus(swing(1.0)) * (from * (to_double(growth) * point)));
+  return change;
+}
+
 Transform PoseChange::applied_to(const Transform& from, double weight) const {
   const Matrix3d turn = swing(weight);
   return {one_plus(turn) * from.linear * one_plus(to_double(growth), weight),

@@ -18,6 +18,10 @@ struct PoseChange {
   // Moves the pivot so that the zero has gone this far at that weight, as nearly as it can.
   void pass_through(Vec3d shift, double weight);
 
+  // The same change for a transform whose zero is at this point of the object. It is exact at the
+  // ends, and in between unless it both turns and stretches.
+  PoseChange about(Vec3d point, const Matrix3d& from) const;
+
   // What the turn up to that weight adds to a vector.
   template <typename T>
   Matrix3<T> swing(T weight) const {
@@ -27,6 +31,8 @@ struct PoseChange {
     return {of({0, a.z, -a.y}), of({-a.z, 0, a.x}), of({a.y, -a.x, 0})};
   }
   Transform applied_to(const Transform& from, double weight) const;
+  // A bound on how far the zero goes, with the pivot and around it.
+  double most_shift() const { return length(travel) + length(arm) * turns * 2 * kPi; }
   // A bound on the length that the stretch adds to a unit vector.
   double most_growth() const;
   bool is_sound() const;

@@ -50,6 +50,9 @@ struct TimeSpan {
   bool is_sound() const { return count < kMaxMotionKeys && number < max<uint16_t>(count, 1); }
   bool holds(float time) const { return KeyPair::at(time, count + 1U).from == number; }
   float weight(float time) const { return KeyPair::at(time, count + 1U).weight; }
+  bool touches(TimeSpan other) const {
+    return number * other.count <= (other.number + 1) * count && other.number * count <= (number + 1) * other.count;
+  }
   friend auto operator<=>(const TimeSpan&, const TimeSpan&) = default;
 
   uint16_t count = 0;  // Into how many the shutter is cut. With none, this is all of it.

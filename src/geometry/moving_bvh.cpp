@@ -128,8 +128,9 @@ NodeMotion motion_of(std::span<const Cluster, BvhNode::kWidth> children, TimeSpa
 MovingBvh build_moving_bvh(std::span<const Box> swept, std::span<const MovingItem> items,
                            const BvhOptions& options) {
   if (items.empty()) return {};
-  MovingBvh bvh{finish_bvh(TreeOfSpans(items, options).around(swept), swept, options.cover_boxes)};
-  bvh.motions.resize(bvh.nodes.size());
+  MovingBvh moving{finish_bvh(TreeOfSpans(items, options).around(swept), swept, options.cover_boxes)};
+  const Bvh& bvh = moving.swept;
+  moving.motions.resize(bvh.nodes.size());
   std::vector<Cluster> of_nodes(bvh.nodes.size());
   // Children come after their parent, so going backwards finds each child ready.
   for (size_t index = bvh.nodes.size(); index-- > 0;) {
@@ -141,9 +142,9 @@ MovingBvh build_moving_bvh(std::span<const Box> swept, std::span<const MovingIte
         children[lane].add(Cluster::of(items[bvh.order[node.first_item + node.offset[lane] + i]]));
       of_nodes[index].add(children[lane]);
     }
-    bvh.motions[index] = motion_of(children, of_nodes[index].span);
+    moving.motions[index] = motion_of(children, of_nodes[index].span);
   }
-  return bvh;
+  return moving;
 }
 
 }  // namespace ferry

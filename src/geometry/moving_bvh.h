@@ -63,7 +63,8 @@ struct MovingItem {
   MovingBox box;
 };
 
-struct MovingBvh : Bvh {
+struct MovingBvh {
+  Bvh swept;
   std::vector<NodeMotion> motions;
 };
 

@@ -50,8 +50,7 @@ std::optional<MovingInstance> MovingInstance::of(const Instance& start, const Po
   if (!change.is_sound()) return std::nullopt;
   const SweptBox swept({start.pose.to_world(start.excess), change}, object_bounds);
   // It covers the rounding of a pose, and of a ray in object space.
-  const double swing = length(change.arm) * change.turns * 2 * kPi;
-  const Vec3d slack = Vec3d{1, 1, 1} * (swept.reach * 0x1p-17 + (length(change.travel) + swing) * 0x1p-20);
+  const Vec3d slack = Vec3d{1, 1, 1} * (swept.reach * 0x1p-17 + change.most_shift() * 0x1p-20);
   const auto at_end = [&](size_t end) {
     return padded(padded(padded({to_float(swept.lower[end] - slack), to_float(swept.upper[end] + slack)})));
   };

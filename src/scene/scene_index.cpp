@@ -125,6 +125,8 @@ void read_sections(SectionReader& reader, SceneIndex::Sections& index) {
   reader.read_optional(index.hull);
   reader.read_optional(index.light_anchors);
   reader.read_optional(index.allowed);
+  reader.read_optional(index.has_motion);
+  reader.read_optional(index.light_motions);
   reader.require_end();
 }
 
@@ -155,6 +157,8 @@ Bytes encode_index(SceneDescription scene) {
   writer.add_optional(bytes_of(whole.hull));
   writer.add_optional(bytes_of(anchors));
   writer.add_optional(bytes_of(scene.allowed));
+  writer.add_optional(Bytes(scene.has_motion ? 1 : 0, 1));
+  writer.add_optional(bytes_of(scene.light_motions));
   return std::move(writer).finish();
 }
 
@@ -185,6 +189,7 @@ void SceneIndex::check(const SectionReader& reader) const {
       "its anchors make no sense");
   reader.require(is_finite(origin()) && max_component(abs(origin())) <= 2 * kMaxCoordinate,
                  "its origin is out of range");
+  reader.require(std::ranges::all_of(light_motions(), &RowMotion::is_sound), "a light's motion makes no sense");
   reader.require(!shots().empty(), "it has no shot");
   reader.require(is_sound_hull(hull()), "its hull is out of range");
 

@@ -3,6 +3,7 @@
 #include "geometry/anchor_grid.h"
 #include "scene/scene_map.h"
 #include "scene/scene_part.h"
+#include "shading/lights/moving_rows.h"
 
 namespace ferry {
 
@@ -20,6 +21,8 @@ struct SceneDescription {
   AnchorGrid grid;
   std::vector<LightAnchor> light_anchors;  // Sorted by id. Those that are zero may be left out.
   std::string allowed;  // What the bake went on without, in its importer's words. Empty if nothing.
+  bool has_motion = false;
+  std::vector<RowMotion> light_motions;  // Sorted by id.
 };
 
 // Builds the map. A scene's id is the id of this blob.
@@ -57,6 +60,8 @@ class SceneIndex {
     std::span<const Vec3d> hull;
     std::span<const Vec3f> light_anchors;
     std::span<const char> allowed;
+    std::span<const uint8_t> has_motion;  // One byte if so, and else none.
+    std::span<const RowMotion> light_motions;
   };
 
   SceneIndex(Bytes blob, const std::string& name);
@@ -76,6 +81,9 @@ class SceneIndex {
   std::span<const EmissiveTriangle> lights() const { return stored_.lights; }  // Sorted by id.
   // One for each light of a wide scene, and otherwise none.
   std::span<const Vec3f> light_anchors() const { return stored_.light_anchors; }
+  std::span<const RowMotion> light_motions() const { return stored_.light_motions; }
+  // If not, no hit depends on a ray's time.
+  bool has_motion() const { return !stored_.has_motion.empty(); }
   std::span<const NamedShot> shots() const { return stored_.shots; }
   const SceneNames& names() const { return stored_.names; }
   std::string_view allowed() const { return {stored_.allowed.data(), stored_.allowed.size()}; }

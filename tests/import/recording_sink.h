@@ -50,7 +50,7 @@ class RecordingSink final : public SceneSink {
   void add_instance(uint64_t id, AssetKey prototype, const Course& to_world, const std::string&,
                     std::string_view /*object*/) override {
     const std::lock_guard lock(mutex_);
-    instances.emplace(id, PlacedInstance{prototype, to_world});
+    instances.emplace(id, PlacedInstance{prototype, to_world.start()});
   }
   void add_texture(ImageSource source) override {
     const std::lock_guard lock(mutex_);

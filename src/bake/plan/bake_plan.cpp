@@ -41,7 +41,7 @@ class Sums {
     const std::lock_guard lock(sums_[task].mutex);
     sums_[task].digest.add(primitive, survey_.materials[primitive.material]);
   }
-  void add(size_t task, const Instance& instance) {
+  void add(size_t task, const std::derived_from<Instance> auto& instance) {
     const std::lock_guard lock(sums_[task].mutex);
     sums_[task].digest.add(instance, survey_.find(instance.prototype)->baked);
   }
@@ -171,7 +171,7 @@ SourceGeometry::Visitor BakePlan::settling(Step step, auto take, Inventory* inve
     count(placed.size());
   };
   const auto take_instance = [this, count, show, inventory](const UnplacedInstance& given) {
-    survey_.settle(given, [&](const Instance& instance) { show(0, std::span(&instance, 1)); });
+    survey_.settle(given, [&](const auto& instance) { show(0, std::span(&instance, 1)); });
     if (inventory != nullptr) inventory->add(given);
     count(1);
   };
@@ -280,7 +280,7 @@ uint64_t BakePlan::ample_items(uint64_t task_memory) const {
   const uint64_t least = std::bit_floor(most_region_items(survey_.region_size()));
   uint64_t ample = max(least, min(kAmpleItems, std::bit_ceil(items / kLeastCells)));
   // A cell may turn out half as large again as its sample showed.
-  while (ample > least && 2 * memory_to_bake(ample, survey_.region_size()) > task_memory)
+  while (ample > least && 2 * memory_to_bake(ample, survey_.region_size(), survey_.has_motion()) > task_memory)
     ample /= 2;
   // Readers must agree on the cells, so the memory of one of them has no say.
   if (readers_.count() > 1) return ample;

@@ -10,9 +10,9 @@ constexpr uint64_t kDeferredFileMemory = 3500;  // With its material, its loader
 
 uint64_t bytes_held_by(const Mesh& mesh) {
   // Which covers its arrays for each vertex, and a material of its own.
-  constexpr uint64_t kPerVertex = 40;
+  const uint64_t per_vertex = 40 + mesh.later_keys.size() * 2 * sizeof(Vec3f);
   constexpr uint64_t kPerMesh = 1024;
-  return kPerMesh + mesh.positions.capacity() * kPerVertex + allocated_bytes(mesh.triangles);
+  return kPerMesh + mesh.positions.capacity() * per_vertex + allocated_bytes(mesh.triangles);
 }
 
 uint64_t hash_of_primitives(const PlacedMesh& mesh, AssetKey prototype) {
@@ -26,7 +26,7 @@ uint64_t hash_of_primitives(const PlacedMesh& mesh, AssetKey prototype) {
 
 uint64_t hash_of_instance(const UnplacedInstance& instance) {
   return hash_of(instance.id, instance.prototype, instance.object,
-                 hash_bytes(bytes_of(std::span(&instance.to_world, 1))));
+                 hash_bytes(bytes_of(std::span(&instance.to_world, 1))), hash_bytes(bytes_of(std::span(&instance.change, 1))));
 }
 
 }  // namespace
@@ -56,12 +56,12 @@ class SourceGeometry::Sink final : public SceneSink {
 
   void add_instance(uint64_t id, AssetKey prototype, const Course& to_world,
                     const std::string& place, std::string_view object) override {
-    const auto instance = UnplacedInstance::of(id, prototype, to_world, place, object);
-    if (!instance) return;
+    UnplacedInstance::for_each(id, prototype, to_world, place, object, [&](const UnplacedInstance& instance) {
     if (listing_ != nullptr) listing_->survey.materials.note_object(object);
-    visitor_.instance(*instance);
+    visitor_.instance(instance);
     const std::lock_guard lock(kept_.mutex);
-    if (reserve(sizeof(*instance))) kept_.instances.push_back(*instance);
+    if (reserve(sizeof(instance))) kept_.instances.push_back(instance);
+});
   }
 
   // The light table is chosen from all emitters at once, so they stay with the root.
