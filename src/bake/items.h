@@ -5,6 +5,7 @@
 #include <numeric>
 #include <vector>
 
+#include "bake/primitives/loose_moving_triangle.h"
 #include "bake/primitives/loose_triangle.h"
 #include "base/error.h"
 #include "base/kinds.h"
@@ -14,7 +15,7 @@
 namespace ferry {
 
 // Each has an `index`, a `material` and a `mesh`. CONTRIBUTING.md shows how to add a kind.
-using LoosePrimitives = KindList<LooseTriangle>;
+using LoosePrimitives = KindList<LooseTriangle, LooseMovingTriangle>;
 using ItemKinds = LoosePrimitives::And<Instance>::And<MovingInstance>;
 
 template <typename T>

@@ -24,6 +24,7 @@ PlacedMesh::PlacedMesh(const Mesh& mesh, const Transform& transform, MaterialTab
       keeps_second_uvs_(!mesh.second_uvs.empty() && material().needs_uvs(1)),
       normal_transform_(cofactors(transform.linear)) {
   check(place);
+  spans_ = MeshSpans(mesh);
 }
 
 void PlacedMesh::check(const std::string& place) const {
@@ -43,12 +44,20 @@ void PlacedMesh::check(const std::string& place) const {
     throw BadInput("{}: triangle {} has the vertex index {}, which is out of range: there are {}",
                    place, mesh_.first_index + index, last, vertices);
   }
-  for (size_t vertex = 0; vertex < vertices; ++vertex) {
-    const Vec3d p = transform_.point(to_double(mesh_.positions[vertex]));
+  const auto check_position = [&](Vec3f position) {
+    const Vec3d p = transform_.point(to_double(position));
     if (!is_in_range(p)) {
       throw BadInput("{}: a vertex lands at ({:g}, {:g}, {:g}), which is {}", place, p.x, p.y, p.z,
                      is_finite(p) ? fmt::format("beyond {:g}", kMaxCoordinate) : "not finite");
     }
+  };
+  for (const auto& [positions, normals] : mesh_.later_keys) {
+    if (positions.size() != vertices || normals.size() != mesh_.normals.size() || mesh_.later_keys.size() >= kMaxMotionKeys)
+      throw BadInput("{}: the mesh's keys do not fit it", place);
+    std::ranges::for_each(positions, check_position);
+  }
+  for (size_t vertex = 0; vertex < vertices; ++vertex) {
+    check_position(mesh_.positions[vertex]);
     if ((keeps_uvs_ && !is_usable(mesh_.uvs[vertex])) ||
         (keeps_second_uvs_ && !is_usable(mesh_.second_uvs[vertex]))) {
       throw BadInput("{}: a vertex has a texture coordinate that is not finite", place);
@@ -56,8 +65,17 @@ void PlacedMesh::check(const std::string& place) const {
   }
 }
 
-uint32_t PlacedMesh::normal(uint32_t vertex) const {
-  const Vec3d direction = normal_transform_ * to_double(mesh_.normals[vertex]);
+Hull PlacedMesh::hull() const {
+  Hull hull = hull_of(mesh_, transform_);
+  for (const MeshKey& key : mesh_.later_keys) {
+    for (const Vec3f position : key.positions) hull.push_back(transform_.point(to_double(position)));
+    hull = hull_of(hull);
+  }
+  return hull;
+}
+
+uint32_t PlacedMesh::normal(Vec3f given) const {
+  const Vec3d direction = normal_transform_ * to_double(given);
   const double size = max_component(abs(direction));
   if (!is_finite(direction) || !std::isnormal(size)) return 0;
   return Octahedral<16>::encode(to_float(direction / (mirrors_ ? -size : size)));
@@ -69,18 +87,20 @@ std::array<uint32_t, 3> PlacedMesh::vertices(size_t index) const {
 }
 
 std::array<Vec3d, 3> PlacedMesh::corners(size_t index) const {
+  const MeshSpans::Item item = spans_[index];
+  if (item.span.moves()) return outline_of(moving_triangle(item));
   const auto at = [&](uint32_t v) { return transform_.point(to_double(mesh_.positions[v])); };
-  const auto [a, b, c] = vertices(index);
+  const auto [a, b, c] = vertices(item.triangle);
   return {at(a), at(b), at(c)};
 }
 
 UnroundedTriangle PlacedMesh::triangle(size_t index) const {
-  UnroundedTriangle result{.corners = corners(index),
-                           .index = static_cast<uint32_t>(mesh_.first_index + index),
+  UnroundedTriangle result{.index = static_cast<uint32_t>(mesh_.first_index + index),
                            .material = material_.number,
                            .mesh = mesh_.id};
   for (int corner = 0; const uint32_t vertex : vertices(index)) {
-    if (!mesh_.normals.empty()) result.normals[corner] = normal(vertex);
+    result.corners[corner] = transform_.point(to_double(mesh_.positions[vertex]));
+    if (!mesh_.normals.empty()) result.normals[corner] = normal(mesh_.normals[vertex]);
     if (keeps_uvs_) result.uvs[corner] = mesh_.uvs[vertex];
     if (keeps_second_uvs_) result.second_uvs[corner] = mesh_.second_uvs[vertex];
     ++corner;
@@ -92,6 +112,28 @@ UnroundedTriangle PlacedMesh::triangle(size_t index) const {
     if (keeps_second_uvs_)
       result.mesh = hash_bytes(bytes_of(std::span<const Vec2f>(result.second_uvs)), result.mesh);
   }
+  return result;
+}
+
+UnroundedMovingTriangle PlacedMesh::moving_triangle(MeshSpans::Item item) const {
+  const UnroundedTriangle still = triangle(item.triangle);
+  UnroundedMovingTriangle result{.uvs = {still.uvs, still.second_uvs}, .span = item.span, .index = still.index, .material = still.material, .mesh = hash_of(still.mesh, item.span.count)};
+  for (int corner = 0; const uint32_t vertex : vertices(item.triangle)) {
+    std::array<Vec3d, 2> places;
+    for (size_t end = 0; end < 2; ++end) {
+      const size_t key = item.span.number + end;
+      const auto& positions = key == 0 ? mesh_.positions : mesh_.later_keys[key - 1].positions;
+      const auto& normals = key == 0 ? mesh_.normals : mesh_.later_keys[key - 1].normals;
+      places[end] = transform_.point(to_double(positions[vertex]));
+      if (!normals.empty()) result.normals[end][corner] = normal(normals[vertex]);
+    }
+    result.corners[corner] = places[0];
+    result.ends[corner++] = to_float(places[1] - places[0]);
+    if (mesh_.id == 0) result.mesh = hash_of(result.mesh, spans_.hash_of_course(vertex));
+  }
+  if (mesh_.id == 0) result.mesh = hash_bytes(bytes_of(std::span(&transform_, 1)), result.mesh);
+  if (min(std::ranges::min(result.normals[0]), std::ranges::min(result.normals[1])) == 0) result.normals = {};
+  result.mesh += item.span.number;
   return result;
 }
 

@@ -4,6 +4,7 @@
 #include "bake/hull/hull.h"
 #include "bake/items.h"
 #include "bake/material_table.h"
+#include "bake/mesh_spans.h"
 
 namespace ferry {
 
@@ -14,16 +15,23 @@ class PlacedMesh {
   PlacedMesh(const Mesh& mesh, const Transform& transform, MaterialTable& materials,
              const std::string& place);
 
-  size_t size() const { return mesh_.triangles.size(); }
+  size_t size() const { return spans_.size(); }
+  bool moves() const { return !mesh_.later_keys.empty(); }
   const BakedMaterial& material() const { return material_.material; }
   Vec3d translation() const { return transform_.translation; }
-  Hull hull() const { return hull_of(mesh_, transform_); }
+  Hull hull() const;
   // The outline of each primitive, for a survey.
   std::array<Vec3d, 3> corners(size_t index) const;
   UnroundedTriangle triangle(size_t index) const;
   // Gives each primitive before it is rounded, kind after kind.
   void for_each(auto visit) const {
-    for (size_t index = 0; index < mesh_.triangles.size(); ++index) visit(triangle(index));
+    for (size_t index = 0; index < spans_.size(); ++index) {
+      if (const MeshSpans::Item item = spans_[index]; item.span.moves()) {
+        visit(moving_triangle(item));
+      } else {
+        visit(triangle(item.triangle));
+      }
+    }
   }
   // Rounds the primitives about `origin`, and hands over those that do not collapse, in spans of
   // one kind.
@@ -45,9 +53,11 @@ class PlacedMesh {
  private:
   void check(const std::string& place) const;
   std::array<uint32_t, 3> vertices(size_t index) const;
-  uint32_t normal(uint32_t vertex) const;
+  uint32_t normal(Vec3f given) const;
+  UnroundedMovingTriangle moving_triangle(MeshSpans::Item item) const;
 
   const Mesh& mesh_;
+  MeshSpans spans_;
   const Transform& transform_;
   MaterialTable::Entry material_;
   bool mirrors_;

@@ -36,8 +36,19 @@ struct Frame {
     return {shot.seed, x, y, key.sample};
   }
 
-  // When within the shutter, from zero to one, all the rays of a sample are cast.
-  float time_of(RayKey key) const { return sampler_of(key).draw(kShutterNumbers)[0]; }
+  // When all the rays of a sample are cast, as in geometry/motion.h.
+  float time_of(RayKey key) const {
+    const auto [opens, closes] = shot.shutter_range;
+    const double share = sampler_of(key).draw(kShutterNumbers)[0];
+    return min(to_float(blend(opens, closes, share)), kOneMinusEpsilon);
+  }
+  float time_for_lights(RayKey key) const { return lights.move() ? time_of(key) : 0; }
+  // The point where a path last scattered, as light sampling saw it.
+  Receiver receiver_of(const PathRay& path) const {
+    Receiver receiver = path.receiver();
+    receiver.time = time_for_lights(path.key);
+    return receiver;
+  }
 
   // A ray's own bits decide whether it passes a soft cut-out. With next to no pixel filter, all of
   // a pixel's samples cast the same rays, and these 15 bits then tell them apart.
@@ -59,7 +70,7 @@ struct Frame {
   Credit credit{shot};
   bool has_fine_rays = grid.is_wide();
   bool has_media = media.dim();
-  bool has_ray_traits = false;  // Whether any of the scene's primitives reads RayTraits.
+  bool has_ray_traits = scene->has_motion();  // Whether any of the scene's primitives reads RayTraits.
   // If not, no path has any `counted_lights`.
   bool has_unshaded_lights =
       objects.has_forks() || std::ranges::any_of(shot.lights, [](const Light& light) {

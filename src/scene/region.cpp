@@ -26,6 +26,7 @@ void for_each_section(auto& region, auto visit) {
   visit(region.extras, region.materials.size());
   visit(region.maths, region.bindings.size());
   visit(region.second_uvs);
+  MotionArrays<ViewedArray>::for_each_section(region.motion, visit);
 }
 
 void read_sections(SectionReader& reader, RegionView& region) {
@@ -79,6 +80,7 @@ void check(const Region& region, const SectionReader& reader) {
           region.excesses.size() == region.instances.size() + region.cut_instances.size(),
       "its instances and their excesses differ in number");
   check_bindings(region, reader);
+  check_motion(region, reader);
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include "geometry/bvh.h"
 #include "geometry/instance.h"
 #include "geometry/triangle.h"
+#include "scene/motion_arrays.h"
 #include "shading/material/surface_parameters.h"
 #include "shading/material/texture_binding.h"
 
@@ -70,6 +71,8 @@ struct RegionArrays {
 
   // One for each instance, and then for each cut one. It is stored only if any is not zero.
   Array<Vec3f> excesses;
+
+  MotionArrays<Array> motion;
 
   bool is_extended() const { return !extras.empty(); }
 };

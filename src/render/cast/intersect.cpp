@@ -5,9 +5,9 @@
 namespace ferry {
 
 Hit with_shot_lights(const Frame& frame, const Ray& ray, const Hit& hit, RayKind kind,
-                     LinkClass unlinked) {
+                     LinkClass unlinked, float time) {
   const std::optional<AreaLightHit> light =
-      frame.lights.intersect(ray, hit.distance, kind, unlinked);
+      frame.lights.intersect(ray, hit.distance, kind, unlinked, time);
   if (!light) return hit;
   return {.distance = light->distance, .primitive = light->emitter, .kind = Hit::Kind::kShotLight};
 }

@@ -12,7 +12,7 @@ namespace ferry {
 // Tests the shot's own lights, once the scene has given its hit. A light that `hit` would not have
 // shaded replaces it.
 Hit with_shot_lights(const Frame& frame, const Ray& ray, const Hit& hit,
-                     RayKind kind = RayKind::kSpread, LinkClass unlinked = 0);
+                     RayKind kind = RayKind::kSpread, LinkClass unlinked = 0, float time = 0);
 
 // Whether a shadow ray that met `hit` in the scene comes to the end of its leg. If it met sheets of
 // glass, its light has yet to be dimmed by them.
@@ -20,7 +20,7 @@ inline bool arrives(const Frame& frame, const ShadowRay& shadow, const Hit& hit)
   if (hit.kind == Hit::Kind::kBlocked || (shadow.is_stepping() && hit.kind == Hit::Kind::kSheets))
     return false;
   const auto [ray, distance] = shadow.leg();
-  return !frame.lights.occludes(ray, distance) ||
+  return !frame.lights.occludes(ray, distance, frame.time_for_lights(shadow.key)) ||
          !frame.objects.shot_lights_block(shadow.label.blockers);
 }
 

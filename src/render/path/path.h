@@ -141,17 +141,17 @@ struct PathRay {
   // Whether `bounce` could count another pane or minor vertex.
   bool has_room_to_count() const { return panes + minor_vertices() < kMostPanes; }
 
-  // The point where it last scattered, as light sampling saw it.
+  // The point where it last scattered, as light sampling saw it, but for its time.
   Receiver receiver() const {
-    return receiver_at(from_last_vertex(), uint32_t{receiver_normal}, uint32_t{unlinked});
+    return receiver_at(from_last_vertex(), uint32_t{receiver_normal}, uint32_t{unlinked}, 0.0f);
   }
   Ray from_last_vertex() const { return behind == 0 ? ray : advanced(ray, -behind); }
 
   template <Real T>
-  static ReceiverOf<T> receiver_at(const RayOf<T>& from, auto packed_normal, auto unlinked) {
+  static ReceiverOf<T> receiver_at(const RayOf<T>& from, auto packed_normal, auto unlinked, T time) {
     return {from.origin,
             select(packed_normal == 0, Vec3<T>{}, Octahedral<8>::decode(packed_normal)), unlinked,
-            from.excess};
+            from.excess, time};
   }
 };
 

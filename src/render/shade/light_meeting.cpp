@@ -3,13 +3,15 @@
 namespace ferry {
 namespace {
 
-AreaLightHit light_of(const Hit& hit) { return {hit.distance, hit.primitive}; }
+AreaLightHit light_of(const Frame& frame, const PathRay& path, const Hit& hit) {
+  return {hit.distance, hit.primitive, frame.time_for_lights(path.key)};
+}
 
 // As the path sees it from where it last scattered.
 AreaLightSurface seen_light(const Frame& frame, const PathRay& path, AreaLightHit hit) {
   hit.distance += path.behind;
   AreaLightSurface light =
-      frame.lights.surface(path.receiver(), path.ray.direction, hit, path.kind());
+      frame.lights.surface(frame.receiver_of(path), path.ray.direction, hit, path.kind());
   if (frame.objects.is_counted(frame.lights.traits_of(hit.emitter), path.counted_lights))
     light.emission = {};
   return light;
@@ -36,8 +38,8 @@ bool meets_next(const Frame& frame, const Ray& ray, AreaLightHit light, AreaLigh
 void LightMeeting::meet_shot_lights(Landing& landing) const {
   const Hit hit = first_met(*landing.path, landing.hit);
   if (hit.kind == Hit::Kind::kShotLight && landing.hit.is_primitive() &&
-      !frame_.lights.is_opaque(light_of(hit).emitter)) {
-    landing.lying_light = light_of(hit);
+      !frame_.lights.is_opaque(hit.primitive)) {
+    landing.lying_light = light_of(frame_, *landing.path, hit);
   } else {
     landing.hit = hit;
   }
@@ -47,20 +49,20 @@ void LightMeeting::meet_shot_lights(Landing& landing) const {
 // reach it. Any other need not see through what lies just before the light.
 Hit LightMeeting::first_met(const PathRay& path, const Hit& in_scene) const {
   if (in_scene.is_shot_light()) return in_scene;  // It has been waiting for a page.
-  Hit hit = with_shot_lights(frame_, path.ray, in_scene, path.kind(), path.unlinked);
+  Hit hit = with_shot_lights(frame_, path.ray, in_scene, path.kind(), path.unlinked, frame_.time_for_lights(path.key));
   if (!hit.is_shot_light()) return hit;
-  if (goes_through(frame_, path.ray, light_of(hit), in_scene.distance))
+  if (goes_through(frame_, path.ray, light_of(frame_, path, hit), in_scene.distance))
     hit.kind = Hit::Kind::kClearLight;
   if (!in_scene.is_primitive() || hit.distance < in_scene.distance ||
       path.kind() == RayKind::kSpread)
     return hit;
   source_.release_geometry();
   const HitPrimitive primitive(source_.geometry_of(in_scene), in_scene);
-  return hides_shot_light(frame_, path.ray, primitive, light_of(hit)) ? in_scene : hit;
+  return hides_shot_light(frame_, path.ray, primitive, light_of(frame_, path, hit)) ? in_scene : hit;
 }
 
 LightTraits LightMeeting::traits_of(const Hit& hit) const {
-  return hit.is_primitive() ? LightTraits{} : frame_.lights.traits_of(light_of(hit).emitter);
+  return hit.is_primitive() ? LightTraits{} : frame_.lights.traits_of(hit.primitive);
 }
 
 void LightMeeting::clear() {
@@ -70,7 +72,7 @@ void LightMeeting::clear() {
 
 AreaLightSurface LightMeeting::on_shot_light(const Landing& landing, int lane) {
   const Ray& ray = landing.path->ray;
-  const AreaLightHit hit = light_of(landing.hit);
+  const AreaLightHit hit = light_of(frame_, *landing.path, landing.hit);
   AreaLightSurface light = seen_light(frame_, *landing.path, hit);
   if (!frame_.lights.is_opaque(hit.emitter)) {
     const bool had_faced = dot(light.point.normal, ray.direction) < 0;
@@ -114,7 +116,7 @@ void LightMeeting::add_twin_lights(const Landing& landing, int lane, const AreaL
     if (path.kind() != RayKind::kSpread && hides_shot_light(frame_, path.ray, first, twin))
       continue;
     if (landing.hit.kind != Hit::Kind::kClearLight ||
-        !meets_next(frame_, path.ray, light_of(landing.hit), twin))
+        !meets_next(frame_, path.ray, light_of(frame_, path, landing.hit), twin))
       add_light(path, lane, twin);
   }
 }

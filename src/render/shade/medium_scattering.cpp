@@ -35,7 +35,11 @@ Mask MediumScattering::sample_lights(Texturing& texturing) const {
   const std::array<Floats, 4> u = sampler_.draw(packet_.numbers(kMediumPlaceNumbers));
   const std::array<Floats, 4> v = sampler_.draw(packet_.numbers(kMediumLightNumbers));
   PerLane<LightSegment> segments;
-  for (const int lane : lanes_) segments[lane] = segment(lane);
+  const Floats times = packet_.times_for_lights(frame_);
+  for (const int lane : lanes_) {
+    segments[lane] = segment(lane);
+    segments[lane].time = times[lane];
+  }
   const PerLane<ChosenLight> chosen =
       frame_.lights.choose(lanes_, segments, unlinked_, {u[0], u[2]});
   PerLane<Point> points;
@@ -46,7 +50,7 @@ Mask MediumScattering::sample_lights(Texturing& texturing) const {
   const Receivers receivers{gather([&](int lane) { return points[lane].from.origin; }),
                             {},
                             unlinked_,
-                            gather([&](int lane) { return points[lane].from.excess; })};
+                            gather([&](int lane) { return points[lane].from.excess; }), times};
   PerLane<LightOrigin> origins;
   LightSamples light = frame_.lights.sample(weight > 0, chosen, receivers, {v[0], v[1]}, origins);
   mix_with_phase(chosen, receivers, u[3] < kPhaseShare, {v[0], v[1]}, light);

@@ -58,6 +58,11 @@ struct Packet {
   // The lanes whose ray light sampling could also have chosen, so that MIS applies.
   Mask competes() const { return pdf > 0; }
 
+  Floats times_for_lights(const Frame& frame) const {
+    if (!frame.lights.move()) return 0;
+    return gather([&](int lane) { return frame.time_of(paths[lane]->key); });
+  }
+
   WideSampler sampler(const Frame& frame) const {
     return {frame.shot.seed,
             gather([&](int lane) { return frame.sampler_pixel(paths[lane]->key.pixel).x; }),

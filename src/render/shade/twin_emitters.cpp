@@ -111,7 +111,7 @@ Emission seen_glow(const Frame& frame, const PathRay& path, float distance, cons
     if (is_left_to_others) return {};
   }
   return {frame.lights.baked_emission(glow.emission),
-          is_spread ? frame.lights.triangle_pdf(path.receiver(), path.ray.direction,
+          is_spread ? frame.lights.triangle_pdf(frame.receiver_of(path), path.ray.direction,
                                                 path.behind + distance, glow.id)
                     : 0};
 }
@@ -140,9 +140,9 @@ std::vector<TwinEmitter> twin_emitters(const Frame& frame, const PathRay& path, 
   const float margin = margin_at(frame, place.point.position, path.from_last_vertex());
   std::vector<TwinEmitter> twins;
   frame.lights.visit_rows_near(
-      place.point.position, 2 * margin + place.margin + place.point.clearance,
-      [&](const EmissiveTriangle& row) {
-        const AnchoredPlace near(place, frame.lights.anchor_of(row));
+      place.point.position, frame.time_for_lights(path.key), 2 * margin + place.margin + place.point.clearance,
+      [&](const EmissiveTriangle& row, Vec3f anchor) {
+        const AnchoredPlace near(place, anchor);
         if ((hit.is_primitive() && row.id == hit.id) || !lies_in(row, near, path, hit.distance))
           return;
         if (path.bounce == 0 && frame.objects.is_holdout(row.object)) return;
@@ -154,7 +154,7 @@ std::vector<TwinEmitter> twin_emitters(const Frame& frame, const PathRay& path, 
         twin.clearance = clearance;
         twin.emission = seen_glow(frame, path, hit.distance, {row.id, row.object, row.emission});
         if (row.texture.texture == 0) return;
-        twin.origin.texture = &row.texture;
+        twin.origin.texture = &frame.lights.texture_of(row.id);
         twin.origin.uv = interpolate(
             row.uvs, to_float(barycentric_weights(path.ray.about(near.anchor), row.corners)));
       });
