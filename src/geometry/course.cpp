@@ -1,6 +1,7 @@
 #include "geometry/course.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/error.h"
 
