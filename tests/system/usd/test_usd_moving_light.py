@@ -97,6 +97,6 @@ class OnAFarm(FarmTest, MotionTest):
         shot = ("--shot", self.write("look.json", json.dumps(look)))
         self.ferry("render", stage, *shot, "-o", "here.exr")
         self.ferry("bake", stage, "-o", "cut", "--region-size", "16KB")
-        self.start_farm(3, "--replicas", "off")
+        self.start_farm(3, replicas="off")
         for scene in (stage, "cut"):
             self.assert_farm_renders((scene, *shot), "here.exr")
