@@ -45,6 +45,7 @@ struct ObjectSchema {
     Json& property = json["properties"][std::string(key)] = schema_of<Value>(rule);
     if (rule.required) json["required"].push_back(key);
     if (kMostItems.contains(key)) property["maxItems"] = kMostItems.at(key);
+    if (Is<Value, std::vector<LightKey>>) property["maxItems"] = kMaxLightKeys;
     if (key == "group")
       property["pattern"] = fmt::format("^[A-Za-z0-9_-]{{0,{}}}$", LightGroups::kLongestName);
   }

@@ -41,10 +41,14 @@ struct Loosened {
   uint64_t emissive_triangles = 0;
 };
 
-void add_instance(const Instance& instance, const BakedPrototype& prototype, ScenePart& part) {
+void count_instance(const BakedPrototype& prototype, ScenePart& part) {
   ++part.counts.instances;
   part.counts.instanced_triangles += prototype.triangles;
   part.counts.emissive_triangles += prototype.emissive_triangles;
+}
+
+void add_instance(const Instance& instance, const BakedPrototype& prototype, ScenePart& part) {
+  count_instance(prototype, part);
   if (prototype.lights.empty()) return;
   const LightPlacer place(instance);
   for (const EmissiveTriangle& light : prototype.lights)
@@ -124,8 +128,7 @@ BakedPrototype bake_cut_prototype(AssetKey key, std::span<const Mesh> meshes, ui
 }
 
 ScenePart bake_part(std::span<const Mesh> meshes, std::span<const Instance> instances,
-                    std::span<const BakedPrototype> prototypes, uint64_t region_size,
-                    BlobSink& blobs) {
+                    std::span<const BakedPrototype> prototypes, uint64_t region_size, BlobSink& blobs, std::span<const MovingInstance> moving) {
   Loosened loose(meshes);
   BakeContext context{loose.materials, blobs, region_size};
   for (const BakedPrototype& prototype : prototypes) {
@@ -142,6 +145,8 @@ ScenePart bake_part(std::span<const Mesh> meshes, std::span<const Instance> inst
   }
   part.trim_lights();
   loose.items.of<Instance>().assign(instances.begin(), instances.end());
+  for (const MovingInstance& instance : moving) count_instance(*context.prototypes.at(instance.prototype), part);
+  loose.items.of<MovingInstance>().assign(moving.begin(), moving.end());
   part.regions = bake_cell(loose.items, {}, context);
   return part;
 }

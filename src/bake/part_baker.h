@@ -1,7 +1,7 @@
 #pragma once
 
 #include "bake/source.h"
-#include "geometry/instance.h"
+#include "geometry/moving_instance.h"
 #include "scene/blobs.h"
 #include "scene/scene_part.h"
 #include "shading/lights/moving_rows.h"
@@ -45,8 +45,8 @@ BakedPrototype bake_cut_prototype(AssetKey key, std::span<const Mesh> meshes, ui
 
 // Cuts meshes and instances into regions of about `region_size` bytes at most. The result lists no
 // assets and does not count the prototypes' unique triangles: the caller adds those that it baked.
+// What moves gets no rows in the light table, and the scene's description must say `has_motion`.
 ScenePart bake_part(std::span<const Mesh> meshes, std::span<const Instance> instances,
-                    std::span<const BakedPrototype> prototypes, uint64_t region_size,
-                    BlobSink& blobs);
+                    std::span<const BakedPrototype> prototypes, uint64_t region_size, BlobSink& blobs, std::span<const MovingInstance> moving = {});
 
 }  // namespace ferry

@@ -1,30 +1,32 @@
 #pragma once
 
-#include <boost/container/small_vector.hpp>
-
 #include "geometry/course.h"
+#include "shading/shot/camera_settings.h"
 
 namespace ferry {
 
 // A transform at even steps of the shutter. One key stands still.
 class TransformKeys {
  public:
-  TransformKeys(const Transform& still = {}) : keys_{still} {}  // NOLINT(google-explicit-constructor)
+  TransformKeys(const Transform& still = {}) : start_(still) {}  // NOLINT(google-explicit-constructor)
   // Throws BadInput unless a Course can have so many.
   explicit TransformKeys(std::span<const Transform> keys);
 
-  bool moves() const { return keys_.size() > 1; }
-  std::span<const Transform> keys() const { return {keys_.data(), keys_.size()}; }
+  bool moves() const { return !keys_.empty(); }
+  std::span<const Transform> keys() const { return moves() ? std::span(keys_) : std::span(&start_, 1); }
 
   // Applies `first`, then this. The two may have different numbers of keys.
   TransformKeys operator*(const TransformKeys& first) const;
   // As `invertible` does. A thing that has no area at only some keys is very small at those.
   std::optional<Course> invertible_course() const;
+  // Of a camera that it places, whose up is +y and which looks along this multiple of z.
+  CameraMotion camera_motion(double forward) const;
 
  private:
-  TransformKeys in_spans(size_t count) const;
+  std::vector<Transform> in_spans(size_t count) const;
 
-  boost::container::small_vector<Transform, 1> keys_;
+  Transform start_;
+  std::vector<Transform> keys_;  // None unless it moves.
 };
 
 }  // namespace ferry

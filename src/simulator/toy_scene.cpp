@@ -144,6 +144,10 @@ ToyScene bake_yard(std::string name, uint32_t crate_count, uint32_t mural_side) 
 void pour_yard(SceneSink& sink) {
   Random random(1);
   for (Mesh& mesh : crates(20, kYardRadius, random)) {
+    if (mesh.id % 10 == 0) {
+      mesh.later_keys = {{mesh.positions, mesh.normals}};
+      for (Vec3f& position : mesh.later_keys[0].positions) position.x += position.y;
+    }
     mesh.id = 0;
     sink.add_mesh(std::move(mesh), {}, 0, "a crate");
   }
@@ -152,6 +156,9 @@ void pour_yard(SceneSink& sink) {
     for (Mesh& mesh : crates(count, 1, random)) sink.add_mesh(std::move(mesh), {}, key, "a stack");
     const Transform place = Transform::translate(to_double(draw_spot(random, kYardRadius)));
     sink.add_instance(instance_id(key, place), key, place, "a stack");
+    const Course fall(std::array{place * Transform::translate({1, 3, 0}) * Transform::rotate(40, {1, 0, 1}),
+                                 place * Transform::translate({0, 2, 0})});
+    sink.add_instance(instance_id(key, fall), key, fall, "a falling stack");
   }
   const auto painted = [&](AssetKey key, uint32_t side, TexelFormat format) {
     return ImageSource{key, "paint", 0, [image = noise(random, side, format)] { return image; }};

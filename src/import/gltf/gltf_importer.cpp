@@ -28,13 +28,18 @@ void pour_run(const PlannedMesh& planned, uint32_t first, uint32_t count, SceneS
   if (!transform) return;
   Mesh mesh = planned.primitive.read(first, count);
   mesh.object = planned.object;
+  for (const auto& [primitive, shift] : planned.later_keys) {
+    Mesh later = primitive.read(first, count);
+    for (Vec3f& position : later.positions) position += shift;
+    mesh.later_keys.push_back({std::move(later.positions), std::move(later.normals)});
+  }
   sink.add_mesh(std::move(mesh), *transform, planned.prototype, planned.primitive.place());
 }
 
 void pour_run(const PlannedInstances& planned, uint32_t first, uint32_t count, SceneSink& sink) {
   for (const Transform& local :
        planned.array ? planned.array->read(first, count) : std::vector<Transform>(1)) {
-    if (const std::optional<Transform> to_world = invertible(planned.to_world * local)) {
+    if (const std::optional<Course> to_world = (planned.to_world * local).invertible_course()) {
       sink.add_instance(instance_id(planned.prototype, *to_world, planned.object),
                         planned.prototype, *to_world, planned.place, planned.object);
     }
@@ -90,10 +95,12 @@ ImportedShot import_gltf(const std::filesystem::path& path, SceneSink& sink, War
   const uint64_t memory = sink.importer_memory();
 
   sink.count_table(document.memory() + document["nodes"].size() * sizeof(Transform), path);
-  const gltf::NodeTree nodes(document, gltf::Animation(document, options, warnings));
+  const gltf::NodeTree nodes(document, options, warnings);
+  sink.count_table(nodes.later_keys().size() * document["nodes"].size() * sizeof(Transform), path);
   ImportedShot shot = gltf::import_shot(document, nodes, warnings);
   sink.count_table(shot.shot.lights.size() * sizeof(Light), path);
   shot.is_animated = document["animations"].size() > 0;
+  if (!nodes.later_keys().empty()) shot.shot.source_shutter = options.shutter;
   UdimSink tiled(sink);
   gltf::Textures textures(document, tiled, warnings);
 
@@ -101,7 +108,7 @@ ImportedShot import_gltf(const std::filesystem::path& path, SceneSink& sink, War
   gltf::plan_scene(document, nodes, textures, sink, warnings, [&](gltf::ScenePlan plan) {
     std::erase_if(plan.meshes,
                   [&](const auto& mesh) { return gltf::defer(mesh, document, tiled); });
-    BoundedTasks tasks(gltf::task_limit(spare));
+    BoundedTasks tasks(gltf::task_limit(nodes.later_keys().empty() ? spare : spare / 3));
     gltf::pour(plan.meshes, tiled, tasks);
     gltf::pour(plan.instances, sink, tasks);
     tasks.finish();

@@ -96,4 +96,22 @@ NodeTree::NodeTree(const Document& document, Animation animation)
   std::ranges::sort(shown_);
 }
 
+NodeTree::NodeTree(const Document& document, const ImportOptions& options, Warnings& warnings)
+    : NodeTree(document, Animation(document, options, warnings)) {
+  constexpr size_t kKeys = 17;
+  if (!options.frame || !(options.shutter > 0) || document["animations"].size() == 0) return;
+  ImportOptions later = options;
+  for (size_t key = 1; key < kKeys; ++key) {
+    later.frame = *options.frame + *options.shutter * time_of_key(key, kKeys);
+    Warnings repeated;
+    later_keys_.emplace_back(document, Animation(document, later, repeated));
+  }
+}
+
+TransformKeys NodeTree::keys_of(size_t node) const {
+  std::vector<Transform> keys = {to_world(node)};
+  for (const NodeTree& later : later_keys_) keys.push_back(later.to_world(node));
+  return TransformKeys(keys);
+}
+
 }  // namespace ferry::gltf

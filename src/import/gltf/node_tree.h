@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/math/transform.h"
 #include "import/gltf/animation.h"
+#include "import/transform_keys.h"
 
 namespace ferry::gltf {
 
@@ -19,6 +19,8 @@ class NodeTree {
  public:
   // Throws BadInput if the nodes are not a forest.
   NodeTree(const Document& document, Animation animation);
+  // At the options' frame, and at later keys if they have a shutter.
+  NodeTree(const Document& document, const ImportOptions& options, Warnings& warnings);
 
   const Transform& to_world(size_t node) const { return to_world_[node]; }
   // Their indices, in increasing order.
@@ -26,12 +28,15 @@ class NodeTree {
   // The first node of the scene that has a camera. Hiding a node does not affect its camera.
   std::optional<size_t> first_camera() const { return first_camera_; }
   const Animation& animation() const { return animation_; }
+  std::span<const NodeTree> later_keys() const { return later_keys_; }
+  TransformKeys keys_of(size_t node) const;
 
  private:
   Animation animation_;
   std::vector<Transform> to_world_;
   std::vector<size_t> shown_;
   std::optional<size_t> first_camera_;
+  std::vector<NodeTree> later_keys_;
 };
 
 }  // namespace ferry::gltf

@@ -12,6 +12,8 @@ constexpr std::string_view kInstancing = "EXT_mesh_gpu_instancing";
 constexpr uint64_t kFirstTriangleMode = 4;
 constexpr size_t kMeshesOfAPart = 512;
 constexpr size_t kInstancesOfAPart = 4096;
+// A mesh that deforms has one of each so many of the nodes' keys.
+constexpr size_t kKeysToAPose = 4;
 // Of an entry in one of the planner's tables.
 constexpr uint64_t kShapeMemory = 140;
 constexpr uint64_t kMaterialMemory = 350;
@@ -21,6 +23,7 @@ struct Shape {
   size_t mesh = 0;
   std::vector<double> morph_weights;
   std::optional<size_t> skin;
+  std::vector<std::vector<double>> later_weights;  // For each later pose.
 
   friend auto operator<=>(const Shape&, const Shape&) = default;
 };
@@ -52,6 +55,10 @@ class Planner {
  private:
   Json node_at(size_t index) const { return document_["nodes"].at(index); }
 
+  const NodeTree& nodes_in(size_t pose) const {
+    return pose == 0 ? nodes_ : nodes_.later_keys()[pose * kKeysToAPose - 1];
+  }
+
   Shape shape_of(size_t index) const {
     const Json node = node_at(index);
     Shape shape{node["mesh"].index_into(document_["meshes"])};
@@ -61,6 +68,10 @@ class Planner {
     }
     if (const auto* animated = nodes_.animation().value(index, "weights"))
       shape.morph_weights = *animated;
+    for (size_t pose = 1; pose <= nodes_.later_keys().size() / kKeysToAPose; ++pose) {
+      const auto* later = nodes_in(pose).animation().value(index, "weights");
+      shape.later_weights.push_back(later != nullptr ? *later : shape.morph_weights);
+    }
     if (node["skin"] && mesh["primitives"].at(0)["attributes"]["JOINTS_0"]) {
       shape.skin = node["skin"].index_into(document_["skins"]);
     }
@@ -87,22 +98,32 @@ class Planner {
     return own.empty() ? std::string(mesh["name"].text_or("")) : own;
   }
 
+  std::vector<Pose> poses_of(const Shape& shape) {
+    std::vector<Pose> poses = {{shape.morph_weights}};
+    const auto& later = shape.later_weights;
+    if (shape.skin || std::ranges::count(later, shape.morph_weights) < std::ssize(later)) {
+      for (const std::vector<double>& weights : later) poses.push_back({weights});
+    }
+    for (size_t pose = 0; pose < poses.size() && shape.skin; ++pose) poses[pose].skin = skin_at(*shape.skin, pose);
+    return poses;
+  }
+
   void add_shape(const Shape& shape, const std::vector<size_t>& users) {
     const Json mesh = document_["meshes"].at(shape.mesh);
-    Pose pose{shape.morph_weights};
-    if (shape.skin) pose.skin = skin_at(*shape.skin);
+    const std::vector<Pose> poses = poses_of(shape);
+    const Pose& pose = poses[0];
     // A skinned mesh follows its joints, and not its own node.
     const auto to_world = [&](size_t node) {
-      return pose.skin ? Transform::translate(pose.skin->origin()) : nodes_.to_world(node);
+      return pose.skin ? Transform::translate(pose.skin->origin()) : nodes_.keys_of(node);
     };
 
-    if (users.size() == 1 && !node_at(users[0]).extension(kInstancing)) {
-      add_primitives(mesh, pose, 0, to_world(users[0]), object_name(users[0], mesh));
+    if (users.size() == 1 && !node_at(users[0]).extension(kInstancing) && !to_world(users[0]).moves()) {
+      add_primitives(mesh, poses, 0, to_world(users[0]).keys()[0], object_name(users[0], mesh));
       return;
     }
     const AssetKey prototype =
         keys_.next(hash_bytes(bytes_of(shape.morph_weights), describe(mesh)));
-    add_primitives(mesh, pose, prototype, {}, "");
+    add_primitives(mesh, poses, prototype, {}, "");
     for (const size_t user : users) {
       const Json node = node_at(user);
       PlannedInstances instances{prototype, to_world(user), node.place(), nullptr,
@@ -115,7 +136,7 @@ class Planner {
     }
   }
 
-  void add_primitives(const Json& mesh, const Pose& pose, AssetKey prototype,
+  void add_primitives(const Json& mesh, std::span<const Pose> poses, AssetKey prototype,
                       const Transform& transform, const std::string& object) {
     for (const Json& json : mesh["primitives"].elements()) {
       if (json["mode"].integer_or(kFirstTriangleMode) < kFirstTriangleMode) {
@@ -124,8 +145,12 @@ class Planner {
         continue;
       }
       const PrimitiveSource source(document_, json);
-      Primitive primitive(source, material_of(json, has_vertex_colors(source)), pose, warnings_);
-      plan_.meshes.push_back({prototype, transform, std::move(primitive), object});
+      const ImportedMaterial& material = material_of(json, has_vertex_colors(source));
+      plan_.meshes.push_back({prototype, transform, {source, material, poses[0], warnings_}, object});
+      for (const Pose& pose : poses.subspan(1)) {
+        const Vec3d shift = pose.skin ? pose.skin->origin() - poses[0].skin->origin() : Vec3d{};
+        plan_.meshes.back().later_keys.emplace_back(Primitive(source, material, pose, warnings_), to_float(shift));
+      }
       if (plan_.meshes.size() == kMeshesOfAPart) take_(std::exchange(plan_, {}));
     }
   }
@@ -144,9 +169,9 @@ class Planner {
     return material;
   }
 
-  std::shared_ptr<const Skin> skin_at(size_t index) {
-    std::shared_ptr<const Skin>& skin = skins_[index];
-    if (!skin) skin = std::make_shared<const Skin>(document_, document_["skins"].at(index), nodes_);
+  std::shared_ptr<const Skin> skin_at(size_t index, size_t pose) {
+    std::shared_ptr<const Skin>& skin = skins_[{index, pose}];
+    if (!skin) skin = std::make_shared<const Skin>(document_, document_["skins"].at(index), nodes_in(pose));
     return skin;
   }
 
@@ -157,7 +182,7 @@ class Planner {
   Warnings& warnings_;
   const std::function<void(ScenePlan)>& take_;
   std::map<std::pair<size_t, bool>, ImportedMaterial> materials_;
-  std::map<size_t, std::shared_ptr<const Skin>> skins_;
+  std::map<std::pair<size_t, size_t>, std::shared_ptr<const Skin>> skins_;
   UniqueKeys keys_;
   ScenePlan plan_;
 };

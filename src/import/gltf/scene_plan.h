@@ -10,11 +10,13 @@ struct PlannedMesh {
   Transform transform;
   Primitive primitive;
   std::string object;
+  // If it deforms: its later poses, and how far the origin of each is from the first's.
+  std::vector<std::pair<Primitive, Vec3f>> later_keys;
 };
 
 struct PlannedInstances {
   AssetKey prototype;
-  Transform to_world;
+  TransformKeys to_world;
   std::string place;
   std::shared_ptr<const InstanceArray> array;  // Null for a single instance.
   std::string object;

@@ -135,12 +135,14 @@ ImportedShot import_shot(const Document& document, const NodeTree& nodes, Warnin
   if (const std::optional<size_t> index = nodes.first_camera()) {
     const Json camera = document["nodes"].at(*index)["camera"].element_of(document["cameras"]);
     read_camera(camera, nodes.to_world(*index), imported.shot);
+    imported.shot.camera.motion = nodes.keys_of(*index).camera_motion(-1);
     imported.has_camera = true;
   }
   for (const size_t index : nodes.shown()) {
     if (const Json light = document["nodes"].at(index).extension(kLights)["light"]) {
       imported.shot.lights.push_back(
           read_light(light.element_of(lights), nodes.to_world(index), scale, warnings));
+      carry(imported.shot.lights.back(), nodes.keys_of(index).keys());
     }
   }
   return imported;

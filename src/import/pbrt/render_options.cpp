@@ -169,22 +169,6 @@ void read_camera(Statement& statement, const Transform& to_world, Shot& shot,
   statement.report_unused(context, Unsupported::kCamera);
 }
 
-CameraMotion motion_of(const TransformKeys& to_world) {
-  const Course course(to_world.keys());
-  const Transform& start = course.start();
-  const auto change_at = [&](double time) {
-    const Transform now = course.at(time);
-    const Vec3d shift = now.translation - start.translation;
-    return CameraChange{shift, shift + (normalize(now.linear.z) - normalize(start.linear.z)),
-                        normalize(now.linear.y) - normalize(start.linear.y)};
-  };
-  CameraMotion motion{change_at(1)};
-  const size_t keys = to_world.keys().size() > 2 ? 61 : 2;
-  for (size_t key = 1; key + 1 < keys; ++key)
-    motion.via.push_back({change_at(time_of_key(key, keys)), time_of_key(key, keys)});
-  return motion;
-}
-
 }  // namespace
 
 ImportedShot RenderOptions::to_shot(const Context& context) {
@@ -199,7 +183,7 @@ ImportedShot RenderOptions::to_shot(const Context& context) {
   if (has_motion || to_world.moves()) shot.source_shutter = std::abs(times.shutter_close - times.shutter_open);
   if (camera) {
     read_camera(*camera, to_world.keys()[0], shot, context);
-    if (to_world.moves()) shot.camera.motion = motion_of(to_world);
+    shot.camera.motion = to_world.camera_motion(1);
     check_shot({.camera = shot.camera}, camera->place().text());
   }
   return {shot, camera.has_value()};

@@ -7,6 +7,7 @@
 #include "bake/part_baker.h"
 #include "base/formats.h"
 #include "base/units.h"
+#include "protocol/probe/probe_motion.h"
 #include "protocol/probe/probe_scene.h"
 #include "protocol/versions.h"
 #include "render/film/film_layout.h"
@@ -45,6 +46,7 @@ std::shared_ptr<const SceneIndex> bake(const ProbeScene& scene, AnchorGrid grid,
       bake_prototype(kPrototype, std::array{scene.prototype(0)}, blobs),
       bake_cut_prototype(kPrototype + 1, std::array{scene.prototype(1)}, kPartBytes, blobs, parts)};
   std::vector<Mesh> meshes = scene.meshes();
+  meshes.push_back(ProbeMotion::bending(scene.prototype(0)));
   for (const Mesh& mesh : meshes) parts.join({.hull = hull_of(mesh, place)});
   if (grid.is_wide()) {
     prototypes.push_back(bake_cut_prototype(kPrototype + 2, meshes, kRegionBytes, blobs, parts));
@@ -65,14 +67,21 @@ std::shared_ptr<const SceneIndex> bake(const ProbeScene& scene, AnchorGrid grid,
             .value());
     if (is_stone) parts.names.objects.add(scene.materials[i].name);
     for (const EmissiveTriangle& row : prototypes[i].lights) {
-      const auto [light, anchor] = LightPlacer(instances.back())(row, grid);
+      const auto [light, anchor, still] = LightPlacer(instances.back())(row, grid);
       lights.push_back(light);
       anchors.push_back({light.id, anchor});
     }
   }
-  ScenePart whole = bake_part(meshes, instances, prototypes, kRegionBytes, blobs);
+  const ProbeMotion motion(std::span(prototypes).first(ProbeScene::kPrototypes), place, scene.spin, grid);
+  ScenePart whole = bake_part(meshes, instances, prototypes, kRegionBytes, blobs, motion.instances);
   whole.join(std::move(parts));
   if (grid.is_wide()) whole.lights = std::move(lights);
+  std::vector<RowMotion> light_motions;
+  for (const AnchoredLight& row : motion.lights) {
+    whole.lights.push_back(row.light);
+    anchors.push_back({row.light.id, row.anchor});
+    light_motions.push_back(row.motion.value());
+  }
   std::ranges::sort(anchors, {}, &LightAnchor::id);
   whole.assets.push_back(prototypes[0].asset);
   for (const auto& [key, image] : scene.masks) whole.assets.push_back(bake_mask(key, image, blobs));
@@ -82,7 +91,7 @@ std::shared_ptr<const SceneIndex> bake(const ProbeScene& scene, AnchorGrid grid,
   const Vec3d origin = grid.is_wide() ? -ProbeScene::kFar : Vec3d{};
   return std::make_shared<SceneIndex>(
       encode_index(
-          {std::move(whole), origin, {{"kernel probe shot", "{}"}}, grid, std::move(anchors)}),
+{.whole = std::move(whole), .origin = origin, .shots = {{"kernel probe shot", "{}"}}, .grid = grid, .light_anchors = std::move(anchors), .has_motion = true, .light_motions = std::move(light_motions)}),
       "the probe's scene");
 }
 

@@ -21,6 +21,7 @@ struct ProbeScene {
   // It is also rendered as a wide scene, in which it stands here and the shots' zero is at kFar.
   static constexpr Vec3d kFar{500'000.3, 4'000'000.1, -70'000.7};
   Vec3d far_place = kFar;
+  double spin = 130;  // In degrees, of the instances that move.
 
   // The floor, the stones that are not instances, and one more inside that of glass.
   std::vector<Mesh> meshes() const;

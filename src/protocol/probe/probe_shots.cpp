@@ -119,6 +119,9 @@ Shot redressed(Shot shot) {
 Shot misty(Shot shot) {
   shot.camera.motion = {{{0.2, 0, 0}, {0, 0.1, 0}, {0.1, 0, 0}, 3, 0, 0.02, 1, {0.05, 0}},
                         {{{{0, 0.1, 0}, {0.2, 0, 0}, {0, 0, 0.1}, -2, 0, 0.04, 2, {0, 0.1}}, 0.4}}};
+  shot.shutter_range = {0.1, 0.9};
+  for (Light& light : shot.lights)
+    light.motion = {{{0.2, 0, 0.1}}, {{0, 0.3, 0}, Transform::rotate(40, {1, 1, 0}).linear}};
   shot.fog = {0.1, Rgb::gray(0.9f), 0.5f, 0.5, 2, {0.1, 1, 0}};
   shot.materials = {
       {.name = "*", .transmission_color = Rgb{0.3f, 0.6f, 0.9f}, .transmission_depth = 0.8f}};

@@ -105,7 +105,7 @@ void describe(Is<AreaLight> auto& light, auto& field) {
 
 void describe(Is<LightKey> auto& key, auto& field) {
   field("position", key.position, {});
-  unless_usual(field, "matrix", key.matrix, {}, {-1e6, 1e6});
+  unless_usual(field, "matrix", key.matrix, {});
 }
 
 // All but its "type".

@@ -13,6 +13,11 @@ Vec3d center_of(const MeshShape& mesh) {
 
 }  // namespace
 
+bool LightKey::is_regular() const {
+  const double longest = max(max(length(matrix.x), length(matrix.y)), max(length(matrix.z), 1e-3));
+  return longest < 1e3 && matrix.determinant() > 1e-6 * longest * longest * longest;
+}
+
 Vec3d place_of(const Light& light) {
   if (const auto* point = std::get_if<PointLight>(&light.source)) return point->position;
   if (const auto* spot = std::get_if<SpotLight>(&light.source)) return spot->position;
@@ -28,6 +33,7 @@ void carry(Light& light, std::span<const Transform> keys) {
   for (const Transform& key : keys.subspan(1)) {
     const Transform change = key * back;
     light.motion.push_back({change.point(place) - place, change.linear});
+    if (!light.motion.back().is_regular()) light.motion.back().matrix = {};
   }
 }
 

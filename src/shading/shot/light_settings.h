@@ -135,6 +135,8 @@ struct LightKey {
   Vec3d position;
   Matrix3d matrix;  // Turns and stretches it about its `place_of`.
 
+  // Its matrix neither mirrors, nor is singular or nearly so.
+  bool is_regular() const;
   friend bool operator==(const LightKey&, const LightKey&) = default;
 };
 inline constexpr size_t kMaxLightKeys = 64;

@@ -114,9 +114,7 @@ void check_relations(const AreaLight& light, const Place& place) {
 }
 
 void check_relations(const LightKey& key, const Place& place) {
-  const Matrix3d& m = key.matrix;
-  const double longest = max(max(length(m.x), length(m.y)), max(length(m.z), 1e-3));
-  if (!(m.determinant() > 1e-6 * longest * longest * longest))
+  if (!key.is_regular())
     (place / "matrix").fail("must not mirror, or be singular or nearly so");
 }
 

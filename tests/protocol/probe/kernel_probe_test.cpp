@@ -117,6 +117,7 @@ TEST(KernelProbe, ShowsEveryKindOfLight) {
 TEST(KernelProbe, ShowsFogMotionAndAbsorption) {
   EXPECT_TRUE(shows([](ProbeScene& scene) { scene.shots.back().fog.falloff += 1e-3; }));
   EXPECT_TRUE(shows([](ProbeScene& scene) { scene.shots.back().camera.motion.fov += 1e-3; }));
+  EXPECT_TRUE(shows([](ProbeScene& scene) { scene.spin += 1e-2; }));
   EXPECT_TRUE(shows(
       [](ProbeScene& scene) { scene.shots.back().materials[0].transmission_depth = 1.001f; }));
 }

@@ -44,7 +44,7 @@ Light defaults_for(const Light& light) {
 
 template <typename Value>
 concept Record = Is<Value, CameraSettings> || Is<Value, CameraMotion> || Is<Value, CameraKey> ||
-    Is<Value, PixelFilter> || Is<Value, FogSettings> || Is<Value, Light> ||
+    Is<Value, PixelFilter> || Is<Value, FogSettings> || Is<Value, Light> || Is<Value, LightKey> ||
     Is<Value, GroupSetting> || Is<Value, ObjectSetting> || Is<Value, MaterialOverride>;
 
 template <typename Value>
@@ -109,8 +109,8 @@ TEST(ProbeShots, EveryKeyOfAShotChangesTheProbeIfItIsLeftOut) {
   };
   std::set<std::string> kinds;
   std::set<std::string> unseen;
-  // The one is only for people, and the other only for reading a shot file.
-  std::set<std::string> seen = {"lights.name", "source_shutter"};
+  // The first is only for people, and the others only for reading a shot file.
+  std::set<std::string> seen = {"lights.name", "source_shutter", "source_shutter_open"};
   seen.insert("hair_bounces");  // The probe has no hair.
   for (const Shot& usual : shots) {
     check_shot(usual, "the probe");
