@@ -1,5 +1,6 @@
 #include "import/gltf/scene_plan.h"
 
+#include <algorithm>
 #include <map>
 
 #include "import/gltf/extensions.h"

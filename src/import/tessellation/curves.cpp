@@ -177,13 +177,13 @@ class Sweep {
       triangles.push_back({i, size + i + 1, size + i});
     }
     builder_.add(triangles, size_t{2} * size,
-                 [&](uint32_t i) { return i < size ? from[i] : to[i - size]; });
+                 [&](uint32_t i, size_t = 0) { return i < size ? from[i] : to[i - size]; });
   }
 
   void add_cap(const Ring& ring, Vec3d outward, bool is_at_end) {
     std::vector<RunBuilder::Triangle> triangles;
     for (uint32_t i = 2; i < sides_; ++i) triangles.push_back({0, i - 1, i});
-    builder_.add(triangles, sides_, [&](uint32_t i) {
+    builder_.add(triangles, sides_, [&](uint32_t i, size_t = 0) {
       Vertex vertex = ring[is_at_end ? i : sides_ - i];
       vertex.normal = to_float(outward);
       return vertex;

@@ -68,12 +68,12 @@ template <typename Kind>
   const TextureBinding& cut_out = region.bindings[region.surfaces[record.surface].cut_out];
   float presence = cut_out.strength;
   if (cut_out.texture != 0) {
-    const Vec2f uv = Kind::uv(region, record, object_ray.ray, cut_out.uv_set);
+    const Vec2f uv = Kind::uv(region, record, object_ray.ray, cut_out.uv_set, *query.traits);
     presence *= where.resident->mask(cut_out.texture)
                     .coverage(cut_out.transform.point(uv), cut_out.wrap_u, cut_out.wrap_v);
   }
   // Neighbours must not each have a chance to stop the ray.
-  if (presence > 0 && presence < 1 && !Kind::owns(region, record, object_ray)) return true;
+  if (presence > 0 && presence < 1 && !Kind::owns(region, record, object_ray, *query.traits)) return true;
   const Ray& ray = *query.ray;
   auto words = std::bit_cast<std::array<uint64_t, 3>>(std::array{ray.origin, ray.direction});
   if (is_fine(ray)) words[0] ^= hash_bytes(bytes_of(std::span(&ray.excess, 1)));

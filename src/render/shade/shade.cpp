@@ -1,6 +1,7 @@
 #include "render/shade/shade.h"
 
 #include "base/system/activity.h"
+#include "render/shade/motion_vectors.h"
 #include "render/shade/panes.h"
 #include "render/shade/shade_packets.h"
 #include "render/shade/tangents.h"
@@ -205,6 +206,7 @@ void Shader::shade_shot_lights(Packet& packet) {
           {gather(points, &SurfacePoint::position), surfaces_.normal,
            gather(points, &SurfacePoint::clearance)},
           side_by_side(emissions), objects);
+  if (frame_.shot.aovs.motion) add_motion_vectors_of_lights(frame_, packet);
 }
 
 // Fills in `surfaces_`, and returns the lanes that lacked a texture page.
@@ -271,6 +273,7 @@ void Shader::shade_primitives(Packet& packet, const PerLane<HitPrimitive>& primi
   SurfacePoints point = surfaces.point;
   meeting_.on_primitives(packet, primitives, surfaces_.parameters, point);
   scatter(packet, lacking || meeting_.lacking(), point, side_by_side(emissions), surfaces.objects);
+  if (frame_.shot.aovs.motion) add_motion_vectors(frame_, packet, primitives);
 }
 
 // A path goes on through panes after its last bounce, since light sampling leaves it a share of the

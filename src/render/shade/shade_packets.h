@@ -1,5 +1,6 @@
 #pragma once
 
+#include "render/cast/traits.h"
 #include "render/shade/medium_scattering.h"
 #include "render/shade/shade.h"
 
@@ -48,7 +49,7 @@ void Shader::with_primitives(std::span<Landing* const> batch, VertexKind kind, S
   source_.release_geometry();
   std::array<HitPrimitive, kPacketsAtOnce * kLaneCount> primitives;
   for (size_t i = 0; i < batch.size(); ++i)
-    primitives[i] = HitPrimitive(source_.geometry_of(batch[i]->hit), batch[i]->hit);
+    primitives[i] = HitPrimitive(source_.geometry_of(batch[i]->hit), batch[i]->hit, traits_of(frame_, *batch[i]->path));
   prefetch_surfaces(std::span(primitives).first(batch.size()));
   const HitPrimitive* next = primitives.data();
   in_batches(batch, kLaneCount, [&](auto some) {

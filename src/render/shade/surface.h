@@ -20,7 +20,7 @@ inline Ray in_lane(const WideRay& rays, int lane) {
 struct HitPrimitive {
   HitPrimitive() = default;
   // `hit` must have been found in this geometry.
-  HitPrimitive(const SiteGeometry& geometry, const Hit& hit);
+  HitPrimitive(const SiteGeometry& geometry, const Hit& hit, const RayTraits& of_ray = {});
 
   template <typename Kind>
   bool is() const {
@@ -38,8 +38,10 @@ struct HitPrimitive {
   const Region* region;
   const void* record;
   const Pose* pose;  // Null unless it is in an instance.
+  const Flow* flow;  // Null unless that is carried.
   Vec3f excess;      // Of that instance.
   uint32_t kind;     // Its number in Primitives.
+  RayTraits traits;  // Of the ray that hit it.
 };
 
 // Prefetches everything that Surfaces will read of these.
@@ -88,5 +90,6 @@ struct OwnClearance {
 // Each kind of primitive has one, which works in the space of the regions' own numbers, as the rays
 // are. It fills in the point, the smooth normal, the bulge and, if asked, the coordinates.
 OwnClearance find_local(Triangles, const WideRay& rays, bool needs_uvs, Surfaces& surfaces);
+OwnClearance find_local(MovingTriangles, const WideRay& rays, bool needs_uvs, Surfaces& surfaces);
 
 }  // namespace ferry

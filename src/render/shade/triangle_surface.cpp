@@ -4,14 +4,10 @@ namespace ferry {
 namespace {
 
 // `toward` has the gradients of the second and third corners' weights.
-UvPoints find_uvs(const PerLane<HitPrimitive>& triangles, std::span<const Vec2f> Region::*set,
-                  const WideVec3& weights, const std::array<WideVec3, 2>& toward) {
+UvPoints find_uvs(const PerLane<std::array<Vec2f, 3>>& decoded, const WideVec3& weights,
+                  const std::array<WideVec3, 2>& toward) {
   const auto at_corner = [&](int corner) {
-    return gather([&](int lane) {
-      static constexpr Vec2f kNone;
-      const std::span<const Vec2f> uvs = triangles[lane].region->*set;
-      return *(uvs.empty() ? &kNone : &uvs[triangles[lane].as<Triangles>().vertices[corner]]);
-    });
+    return gather([&](int lane) { return decoded[lane][corner]; });
   };
   const std::array uvs = {at_corner(0), at_corner(1), at_corner(2)};
   return {interpolate(uvs, weights),
@@ -27,6 +23,52 @@ Floats bulge_at(const WideVec3& weights, const CornersOf<Floats>& corners,
   };
   return weights.x * (weights.y * bend(0, 1) + weights.z * bend(0, 2)) +
          weights.y * weights.z * bend(1, 2);
+}
+
+// `normal_at(corner)` may read the geometric normal. `uvs_of(hit, set)` gives those of the corners.
+OwnClearance find_on_triangles(const CornersOf<Floats>& corners, auto normal_at, auto uvs_of,
+                               const WideRay& rays, bool needs_uvs, Surfaces& surfaces) {
+  const Vec3<Doubles> weights = barycentric_weights(rays, corners);
+  const Vec3<Doubles> edge1 = to_double(corners[1]) - to_double(corners[0]);
+  const Vec3<Doubles> edge2 = to_double(corners[2]) - to_double(corners[0]);
+  const Vec3<Doubles> area = cross(edge1, edge2);
+
+  SurfacePoints& point = surfaces.point;
+  point.position = to_double(corners[0]) + edge1 * weights.y + edge2 * weights.z;
+  point.normal = to_float(normalize_or(area, {0, 0, 1}));
+  // Doubles find the plane of a sliver less well than that of a plump triangle.
+  const Doubles size = max_component(max(abs(edge1), abs(edge2)));
+  const Doubles slenderness =
+      size * size / max(max_component(abs(area)), size * size * 0x1p-12 + 0x1p-1000);
+  const Doubles doubtful_size = size * slenderness * 0x1p-12;
+  point.clearance = clearance_at(point.position, point.normal, doubtful_size);
+  const OwnClearance own{point.clearance, to_float(doubtful_size) * kClearancePerSize,
+                         to_float(size)};
+
+  const std::array normals = {normal_at(0), normal_at(1), normal_at(2)};
+  surfaces.smooth_normal = normalize_or(interpolate(normals, to_float(weights)), point.normal);
+  surfaces.bulge = bulge_at(to_float(weights), corners, normals);
+  surfaces.bulge =
+      select(dot(surfaces.smooth_normal, point.normal) < 0, -surfaces.bulge, surfaces.bulge);
+
+  if (!needs_uvs) return own;
+  const Doubles squared = length_squared(area);
+  const std::array toward = {
+      select(isnormal(squared), to_float(cross(edge2, area) / squared), WideVec3{}),
+      select(isnormal(squared), to_float(cross(area, edge1) / squared), WideVec3{})};
+  const auto in_set = [&](uint8_t set) {
+    PerLane<std::array<Vec2f, 3>> decoded;
+    for (int lane = 0; lane < kLaneCount; ++lane) decoded[lane] = uvs_of(surfaces.hits[lane], set);
+    return find_uvs(decoded, to_float(weights), toward);
+  };
+  surfaces.uvs = in_set(0);
+  if (surfaces.has_extras) [[unlikely]]
+    surfaces.second_uvs = in_set(1);
+  return own;
+}
+
+WideVec3 normal_or_flat(Words packed, const Surfaces& surfaces) {
+  return select(packed == 0, surfaces.point.normal, Octahedral<16>::decode(packed));
 }
 
 }  // namespace
@@ -45,42 +87,39 @@ Floats bulge_at(const WideVec3& weights, const CornersOf<Floats>& corners,
     corners[corner] = gather(vertices, &RegionVertex::position);
     packed_normals[corner] = gather(vertices, &RegionVertex::normal);
   }
-  const Vec3<Doubles> weights = barycentric_weights(rays, corners);
-  const Vec3<Doubles> edge1 = to_double(corners[1]) - to_double(corners[0]);
-  const Vec3<Doubles> edge2 = to_double(corners[2]) - to_double(corners[0]);
-  const Vec3<Doubles> area = cross(edge1, edge2);
+  return find_on_triangles(
+      corners, [&](int corner) { return normal_or_flat(packed_normals[corner], surfaces); },
+      [](const HitPrimitive& hit, uint8_t set) { return hit.region->corner_uvs(hit.as<Triangles>(), set); },
+      rays, needs_uvs, surfaces);
+}
 
-  SurfacePoints& point = surfaces.point;
-  point.position = to_double(corners[0]) + edge1 * weights.y + edge2 * weights.z;
-  point.normal = to_float(normalize_or(area, {0, 0, 1}));
-  // Doubles find the plane of a sliver less well than that of a plump triangle.
-  const Doubles size = max_component(max(abs(edge1), abs(edge2)));
-  const Doubles slenderness =
-      size * size / max(max_component(abs(area)), size * size * 0x1p-12 + 0x1p-1000);
-  const Doubles doubtful_size = size * slenderness * 0x1p-12;
-  point.clearance = clearance_at(point.position, point.normal, doubtful_size);
-  const OwnClearance own{point.clearance, to_float(doubtful_size) * kClearancePerSize,
-                         to_float(size)};
-
-  const auto normal_at = [&](int corner) {
-    return select(packed_normals[corner] == 0, point.normal,
-                  Octahedral<16>::decode(packed_normals[corner]));
+[[gnu::flatten]] OwnClearance find_local(MovingTriangles, const WideRay& rays, bool needs_uvs,
+                                         Surfaces& surfaces) {
+  const PerLane<HitPrimitive>& triangles = surfaces.hits;
+  const Floats weight = gather([&](int lane) {
+    return triangles[lane].as<MovingTriangles>().span.weight(triangles[lane].traits.time);
+  });
+  const auto at_key = [&](int corner, size_t key, auto member) {
+    return gather([&](int lane) {
+      const uint32_t vertex = triangles[lane].as<MovingTriangles>().vertices[corner];
+      return triangles[lane].region->motion.vertices[vertex].keys[key].*member;
+    });
   };
-  const std::array normals = {normal_at(0), normal_at(1), normal_at(2)};
-  surfaces.smooth_normal = normalize_or(interpolate(normals, to_float(weights)), point.normal);
-  surfaces.bulge = bulge_at(to_float(weights), corners, normals);
-  surfaces.bulge =
-      select(dot(surfaces.smooth_normal, point.normal) < 0, -surfaces.bulge, surfaces.bulge);
-
-  if (!needs_uvs) return own;
-  const Doubles squared = length_squared(area);
-  const std::array toward = {
-      select(isnormal(squared), to_float(cross(edge2, area) / squared), WideVec3{}),
-      select(isnormal(squared), to_float(cross(area, edge1) / squared), WideVec3{})};
-  surfaces.uvs = find_uvs(triangles, &Region::uvs, to_float(weights), toward);
-  if (surfaces.has_extras) [[unlikely]]
-    surfaces.second_uvs = find_uvs(triangles, &Region::second_uvs, to_float(weights), toward);
-  return own;
+  const auto position_at = [&](int corner) {
+    constexpr auto kMember = &MovingVertex::Key::position;
+    return blend(at_key(corner, 0, kMember), at_key(corner, 1, kMember), weight);
+  };
+  const auto normal_at = [&](int corner) {
+    const auto normal = [&](size_t key) {
+      return normal_or_flat(at_key(corner, key, &MovingVertex::Key::normal), surfaces);
+    };
+    return normalize_or(blend(normal(0), normal(1), weight), surfaces.point.normal);
+  };
+  const auto uvs_of = [](const HitPrimitive& hit, uint8_t set) {
+    return MovingTriangles::uvs(*hit.region, hit.as<MovingTriangles>(), set);
+  };
+  return find_on_triangles({position_at(0), position_at(1), position_at(2)}, normal_at, uvs_of, rays,
+                           needs_uvs, surfaces);
 }
 
 }  // namespace ferry

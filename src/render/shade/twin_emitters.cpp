@@ -15,9 +15,9 @@ struct AnchoredPlace : LandingPlace {
     point.position -= to_double(anchor);
   }
 
-  bool has_corners() const { return primitive != nullptr && primitive->is<Triangles>(); }
+  bool has_corners() const { return primitive != nullptr && (primitive->is<Triangles>() || primitive->is<MovingTriangles>()); }
   ExactCorners corners() const {
-    ExactCorners p = exactly(primitive->region->corners(primitive->as<Triangles>()));
+    ExactCorners p = exactly(primitive->is<MovingTriangles>() ? MovingTriangles::corners(*primitive->region, primitive->as<MovingTriangles>(), primitive->traits.time) : primitive->region->corners(primitive->as<Triangles>()));
     if (primitive->pose != nullptr) {
       const Transform to_world = primitive->pose->to_world(primitive->excess);
       for (Vec3d& corner : p) corner = to_world.point(corner);

@@ -2,13 +2,14 @@
 
 #include "base/kinds.h"
 #include "scene/primitives/leaf_ray.h"
+#include "scene/primitives/moving_triangles.h"
 #include "scene/primitives/triangles.h"
 
 namespace ferry {
 
 // The kinds of leaf. A region has a tree for each, and traversal knows nothing else about them.
 // CONTRIBUTING.md shows how to add one. Hits travel with their numbers.
-using Primitives = KindList<Triangles>;
+using Primitives = KindList<Triangles, MovingTriangles>;
 
 // Traversal has a loop of its own for plain triangles. Every other kind searches its own leaves:
 //

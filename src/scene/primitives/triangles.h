@@ -80,11 +80,11 @@ class Triangles {
   }
 
   // For cut-outs. Of neighbours that a ray hits in one point, only one owns it.
-  static Vec2f uv(const Region& region, const Record& triangle, const Ray& ray, uint8_t uv_set) {
+  static Vec2f uv(const Region& region, const Record& triangle, const Ray& ray, uint8_t uv_set, const auto&) {
     return interpolate(region.corner_uvs(triangle, uv_set),
                        to_float(barycentric_weights(ray, region.corners(triangle))));
   }
-  static bool owns(const Region& region, const Record& triangle, const TriangleRay& ray) {
+  static bool owns(const Region& region, const Record& triangle, const TriangleRay& ray, const auto&) {
     return owns_ray(ray, region.corners(triangle));
   }
   // For ties: a hash of all that it has at its corners.
