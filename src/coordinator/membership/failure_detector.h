@@ -2,13 +2,12 @@
 
 #include "coordinator/common/context.h"
 #include "coordinator/membership/member.h"
-#include "coordinator/membership/silence_limit.h"
 
 namespace ferry {
 
-// Decides which workers are up. A worker is down if its process is gone, if for some seconds it has
-// sent no heartbeat or received no plan, if its disk hangs, or if it and its peers cannot reach
-// each other.
+// Gathers the evidence that a worker is down: that its process is gone, that for some seconds it
+// has sent no heartbeat or received no plan, that its disk hangs, or that it and its peers cannot
+// reach each other.
 //
 // A false alarm costs only time, but so does every moment for which a death goes unnoticed. Silence
 // alone cannot tell a dead worker from a busy one. So a silent worker's port is probed: the
@@ -19,13 +18,13 @@ class FailureDetector {
       : context_(context), members_(members) {}
 
   void hear(Member& member, const pb::Heartbeat& heartbeat);
-  // Sets each member's `up`.
   void review();
   // Whether the worker is up, or is down although its process still runs.
   bool seems_to_run(const Member& member) const;
   Duration silence_limit(const Member& member) const;
 
  private:
+  void review_silence_limit();
   void review_member(Member& member, Instant now, Duration gap);
   void probe_domain_of(Member& member);
   void probe(Member& member);
@@ -39,7 +38,7 @@ class FailureDetector {
   std::vector<Member>& members_;
   const Instant started_at_ = context_.runtime.now();
   Instant last_review_ = started_at_;
-  SilenceLimit silence_limit_;
+  Duration silence_limit_ = kLeastSilence;
   int probes_left_ = 0;  // In this review.
   std::optional<Instant> links_broken_since_;
   Lifetime lifetime_;

@@ -76,20 +76,27 @@ WideVec3 normal_or_flat(Words packed, const Surfaces& surfaces) {
 [[gnu::flatten]] OwnClearance find_local(Triangles, const WideRay& rays, bool needs_uvs,
                                          Surfaces& surfaces) {
   const PerLane<HitPrimitive>& triangles = surfaces.hits;
+  std::array<PerLane<RegionVertex>, 3> vertices;
+  for (int lane = 0; lane < kLaneCount; ++lane) {
+    const PackedTriangle triangle = triangles[lane].as<Triangles>().packed;
+    const std::array<uint32_t, 3> normals = triangle.normals();
+    const std::array positions = {std::bit_cast<RegionVertex>(triangle.position(0)),
+                                  std::bit_cast<RegionVertex>(triangle.position(1)),
+                                  std::bit_cast<RegionVertex>(triangle.position(2))};
+    for (int corner = 0; corner < 3; ++corner) {
+      vertices[corner][lane] = positions[corner];
+      vertices[corner][lane].normal = normals[corner];
+    }
+  }
   CornersOf<Floats> corners;
   std::array<Words, 3> packed_normals;
   for (int corner = 0; corner < 3; ++corner) {
-    PerLane<const RegionVertex*> vertices;
-    for (int lane = 0; lane < kLaneCount; ++lane) {
-      vertices[lane] =
-          &triangles[lane].region->vertices[triangles[lane].as<Triangles>().vertices[corner]];
-    }
-    corners[corner] = gather(vertices, &RegionVertex::position);
-    packed_normals[corner] = gather(vertices, &RegionVertex::normal);
+    corners[corner] = gather(vertices[corner], &RegionVertex::position);
+    packed_normals[corner] = gather(vertices[corner], &RegionVertex::normal);
   }
   return find_on_triangles(
       corners, [&](int corner) { return normal_or_flat(packed_normals[corner], surfaces); },
-      [](const HitPrimitive& hit, uint8_t set) { return hit.region->corner_uvs(hit.as<Triangles>(), set); },
+      [](const HitPrimitive& hit, uint8_t set) { return hit.as<Triangles>().packed.uvs(set); },
       rays, needs_uvs, surfaces);
 }
 

@@ -338,7 +338,7 @@ class Shares(SmallDiskTest):
         self.assert_room_is_left()
 
     def test_edits_of_a_scene_that_takes_most_of_the_room_are_not_refused(self):
-        land = [terrain(f"land{number}", 400, corner=(number, 0)) for number in range(4)]
+        land = [terrain(f"land{number}", 560, corner=(number, 0)) for number in range(4)]
         source = as_plys(self.folder, land)
         for number in range(4):
             source.write_text(source.read_text() + '\nLightSource "infinite"')
