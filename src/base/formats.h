@@ -14,7 +14,7 @@ inline constexpr std::string_view kMaskTag = "FerryMk3";
 inline constexpr std::string_view kImageTag = "FerryIm1";
 
 // What a client and a worker exchange in a bake. Only a client with the same can push a source.
-inline constexpr std::string_view kChunkTag = "FerrySc5";
+inline constexpr std::string_view kChunkTag = "FerrySc6";
 inline constexpr std::string_view kPartTag = "FerryPt4";
 
 // What the readers of a source keep, and tell each other.
@@ -22,7 +22,7 @@ inline constexpr std::string_view kSurveyTag = "FerrySv5";
 inline constexpr std::string_view kTallyTag = "FerryTa2";
 inline constexpr std::string_view kBundleTag = "FerryBu2";
 inline constexpr std::string_view kSampleTag = "FerrySa1";
-inline constexpr std::string_view kSumsTag = "FerrySu2";
+inline constexpr std::string_view kSumsTag = "FerrySu3";
 inline constexpr std::string_view kImageSummaryTag = "FerryIs1";
 inline constexpr std::string_view kOrdersTag = "FerryRo1";
 inline constexpr std::string_view kDeliveredTag = "FerryRd1";

@@ -125,6 +125,22 @@ NodeMotion motion_of(std::span<const Cluster, BvhNode::kWidth> children, TimeSpa
 
 }  // namespace
 
+bool hardly_moves(const BvhNode& node, const NodeMotion& motion) {
+  float swept = 0;
+  float moving = 0;
+  for (const int lane : node.lanes()) {
+    Box box;
+    for (int axis = 0; axis < 3; ++axis) {
+      box.lower[axis] = motion.keys[0].planes_of(axis, 0)[lane];
+      box.upper[axis] = motion.keys[0].planes_of(axis, 1)[lane];
+    }
+    const int ticks = motion.last_tick[lane] - motion.first_tick[lane] + 1;
+    swept += node.box(lane).half_area();
+    moving += box.half_area() * static_cast<float>(ticks) / NodeMotion::kTicks;
+  }
+  return swept < 1.5f * moving;
+}
+
 MovingBvh build_moving_bvh(std::span<const Box> swept, std::span<const MovingItem> items,
                            const BvhOptions& options) {
   if (items.empty()) return {};

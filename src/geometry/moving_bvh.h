@@ -57,6 +57,9 @@ inline CrossedChildren cross_children(const BvhNode& node, const NodeMotion& mot
   return crossed;
 }
 
+// Whether the node's swept boxes cull about as well as those that move.
+bool hardly_moves(const BvhNode& node, const NodeMotion& motion);
+
 // The blend of its boxes must hold its own box but for rounding, as it does if its points blend.
 struct MovingItem {
   TimeSpan span;

@@ -103,6 +103,12 @@ class Region : public RegionView {
   Vec3f excess_of(uint32_t instance) const {
     return excesses.empty() ? Vec3f{} : excesses[instance];
   }
+  // Null if that instance, or cut one, stands still.
+  const InstanceMotion* motion_of(uint32_t place, bool is_cut) const {
+    if (motion.instances.empty()) return nullptr;
+    const InstanceMotion& own = motion.instances[(is_cut ? instances.size() : 0) + place];
+    return own.change.span.moves() ? &own : nullptr;
+  }
   Instance instance(uint32_t place) const { return {instances[place], excess_of(place)}; }
   Instance cut_instance(uint32_t place) const {
     return {cut_instances[place], excess_of(static_cast<uint32_t>(instances.size()) + place)};

@@ -114,6 +114,7 @@ struct InstancesRecord {
     part.if_set(hit.excess);
     part.when(hit.place != CarriedInstance::kCut, hit.place);
     part.if_set(own_instance);
+    part.if_set(hit.flow);
   }
 
   bool has_errand_after = false;
@@ -134,6 +135,7 @@ struct ErrandRecord {
     part.when(!instance.bounds.empty(), instance.bounds);
     part.when(errand.depth > 0 && instance.bounds.empty(), errand.inside);
     part.if_set(instance.excess);
+    part.if_set(instance.flow);
   }
 
   bool has_errand_after = false;

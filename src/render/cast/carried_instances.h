@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "geometry/moving_instance.h"
 #include "render/cast/cursor.h"
 #include "render/path/impossible_ray.h"
 #include "render/path/path.h"
@@ -23,8 +24,9 @@ struct CarriedInstance {
   Box bounds;  // In the world. They may be left empty, and are if it is nested.
   Pose pose;
   Vec3f excess;
-  // If its prototype is whole, its place among the instances of the part that lists it.
+  // If its prototype is whole, its place among the instances of the region that lists it.
   uint32_t place = kCut;
+  Flow flow{};  // Only for a ray that needs it.
 };
 
 // What a ray has still to search in one space, which is the world or one instance: a site, and then
@@ -71,11 +73,13 @@ class CarriedInstances {
     of_hits_.push_back(instance);
     return static_cast<uint32_t>(of_hits_.size() - 1);
   }
-  // Returns null unless the hit is in a part. Throws Failure if its instance is not in the table.
+  // Returns null unless the hit is in a part, or in an instance that moves. Throws Failure if its instance is not in the table.
   const CarriedInstance* instance_of(const Hit& hit, const SceneMap& map) const {
-    if (!hit.is_primitive() || hit.site >= map.region_count() || !map.is_part(hit.site))
-      return nullptr;
-    if (hit.placement != Hit::Placement::kCarried || hit.instance >= of_hits_.size())
+    if (!hit.is_primitive() || hit.site >= map.region_count()) return nullptr;
+    const bool is_carried = hit.placement == Hit::Placement::kCarried;
+    const bool is_in_part = map.is_part(hit.site);
+    if (!is_carried && !is_in_part) return nullptr;
+    if (!is_carried || hit.instance >= of_hits_.size() || (!is_in_part && of_hits_[hit.instance].place == CarriedInstance::kCut))
       throw ImpossibleRay("a ray's hit lacks its instance");
     return &of_hits_[hit.instance];
   }

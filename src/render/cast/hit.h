@@ -22,7 +22,7 @@ struct Hit {
   enum class Placement : uint8_t {
     kDirect,
     kListed,   // By one of the site's instances of whole prototypes.
-    kCarried,  // The site is a part, and the instance is in the tracer's CarriedInstances.
+    kCarried,  // By a cut instance or one that moves, which is in the tracer's CarriedInstances.
   };
 
   bool is_primitive() const { return kind == Kind::kPrimitive; }

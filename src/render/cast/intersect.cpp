@@ -14,9 +14,10 @@ Hit with_shot_lights(const Frame& frame, const Ray& ray, const Hit& hit, RayKind
 
 bool SiteGeometry::has(const Hit& hit) const {
   const Region* holder = &region.geometry();
-  if (hit.placement == Hit::Placement::kListed) {
-    if (hit.instance >= holder->instances.size()) return false;
-    holder = &region.prototype(holder->instances[hit.instance].prototype);
+  if (hit.placement == Hit::Placement::kListed || (instance != nullptr && instance->place != CarriedInstance::kCut)) {
+    const uint32_t place = instance != nullptr ? instance->place : hit.instance;
+    if (place >= holder->instances.size()) return false;
+    holder = &region.prototype(holder->instances[place].prototype);
   }
   const auto holds = [&]<typename Kind>() { return Kind::holds(*holder, hit.primitive); };
   return (hit.placement == Hit::Placement::kCarried) == (instance != nullptr) &&

@@ -30,7 +30,7 @@ struct SiteGeometry {
   bool has(const Hit& hit) const;
 
   Site site;
-  const CarriedInstance* instance;  // The one that was hit, if the region is a part. Else null.
+  const CarriedInstance* instance;  // The one that was hit, if it is carried. Else null.
   const ResidentRegion& region;
 };
 

@@ -16,6 +16,7 @@ enum class Step : uint8_t {
   kMapNode,
   kSite,
   kListNode,  // Among cut instances.
+  kMovingNode,
   kInstance,
   kEndOfSpace,
   kOtherLeaf,  // Of a kind that searches itself.
@@ -102,6 +103,8 @@ inline void OpenTree::open(Site own_site, const ResidentRegion& own_resident,
   tree = own_tree;
   records[0] = Records::of(RegionTrees::nodes(*region, tree).data(),
                            tree == RegionTrees::kCutInstances ? Step::kListNode : Step::kNode);
+  if (const auto motions = RegionTrees::motions(*region, tree); !motions.empty())
+    records[0] = Records::of(motions.data(), Step::kMovingNode);
   if (tree == RegionTrees::kTriangles) {
     records[1] = Records::of(region->triangle_words.data(), Step::kTriangleWords, 256);
   } else if (tree == RegionTrees::kWholeInstances) {

@@ -45,12 +45,25 @@ void Search::enter_region(Site site, const ResidentRegion& resident, const Regio
   stack_.push({.tree = space_->own_tree});
 }
 
-void Search::open_list_node(const BvhNode& node) {
+inline CrossedChildren Search::cross_list_node(const BvhNode& node) {
   Gaps& gaps = space_->gaps;
   const Rank horizon = gaps.horizon();
   if (horizon != Rank::none()) gaps.cut_short(scene_->trees[stack_.last().tree].site, horizon);
-  stack_.open(cross_children(node, ray().slab, min(stack_.limit(), horizon.distance()),
-                             gaps.instances_from().distance()));
+  return cross_children(node, ray().slab, min(stack_.limit(), horizon.distance()),
+                             gaps.instances_from().distance());
+}
+
+void Search::open_list_node(const BvhNode& node) { stack_.open(cross_list_node(node)); }
+
+// Instances are ranked by their swept boxes, so the boxes that move only rule some out.
+[[gnu::flatten]] void Search::open_moving_node(const NodeMotion& motion) {
+  const BvhNode& swept = node();
+  const CrossedChildren now = cross_children(swept, motion, ray().slab, cast_->traits.time, stack_.limit());
+  const uint32_t tree = scene_->trees[stack_.last().tree].tree;
+  if (tree < Primitives::kCount) return stack_.open(now);
+  CrossedChildren ever = tree == RegionTrees::kCutInstances ? cross_list_node(swept) : cross_children(swept, ray().slab, stack_.limit());
+  ever.missed |= now.missed;
+  stack_.open(ever);
 }
 
 Search::Space& Search::inner_space() {
@@ -66,7 +79,7 @@ Search::Space& Search::inner_space() {
 // but only from the box in which the ray enters it.
 [[gnu::flatten]] void Search::enter_instance(const StoredInstance& stored) {
   Space& outer = *space_;
-  const Interval inside = outer.ray.slab.cross(stored.bounds);
+  Interval inside = outer.ray.slab.cross(stored.bounds);
   if (inside.empty() || inside.near > stack_.limit() || inside.near < stack_.last_entry()) return;
   const OpenTree& list = scene_->trees[stack_.last().tree];
   const uint32_t place = stack_.last().link.index();
@@ -79,6 +92,14 @@ Search::Space& Search::inner_space() {
   }
 
   Instance instance = is_cut ? list.region->cut_instance(place) : list.region->instance(place);
+  const InstanceMotion* const motion = list.region->motion_of(place, is_cut);
+  Flow flow;
+  if (motion != nullptr) [[unlikely]] {
+    motion->move(instance, cast_->traits.time);
+    inside = outer.ray.slab.cross(instance.bounds);
+    if (instance.bounds.empty() || inside.empty() || inside.near > stack_.limit()) return;
+    if (cast_->traits.needs_flow) flow = motion->flow(instance.pose, cast_->traits.time);
+  }
   if (outer.depth > 0) {
     if (outer.depth >= kMaxInstanceDepth)
       throw BadInput("the scene is damaged: its instances are nested too deeply");
@@ -87,10 +108,10 @@ Search::Space& Search::inner_space() {
   }
   Space& space = inner_space();
   space.instance = {instance.id, instance.bounds, instance.pose, instance.excess,
-                    is_cut ? CarriedInstance::kCut : place};
+                    is_cut ? CarriedInstance::kCut : place, flow};
   space.ray.aim(instance.pose.in_object_space(world_.ray.ray, instance.excess));
   space.inside = {outer.inside.clamp(inside.near), outer.inside.clamp(inside.far)};
-  space.placement = is_cut || outer.depth > 0 ? Hit::Placement::kCarried : Hit::Placement::kListed;
+  space.placement = is_cut || outer.depth > 0 || motion != nullptr ? Hit::Placement::kCarried : Hit::Placement::kListed;
   space.depth = outer.depth + 1;
   space.has_sites = is_cut;
   aim_at(space);

@@ -54,12 +54,18 @@ class Search {
   void open_map_node();
   void enter_site();
   void open_list_node(const BvhNode& node);
+  void open_moving_node(const NodeMotion& motion);
   void enter_instance(const StoredInstance& stored);
   void search_other_leaf();
   void turn();
   // Returns true if that ends the search.
   bool end_space();
 
+  // That of a region's tree which was just popped.
+  const BvhNode& node() const {
+    const OpenTree& tree = scene_->trees[stack_.last().tree];
+    return RegionTrees::nodes(*tree.region, tree.tree)[stack_.last().link.index()];
+  }
   const TriangleRay& ray() const { return space_->ray; }
   // The primitive is in one of the trees of the space that the ray is in. If `is_opaque`, only a
   // filter can let the ray through it. Returns true if the ray is now blocked.
@@ -96,6 +102,7 @@ class Search {
     Rank rank = Rank::none();
   };
 
+  CrossedChildren cross_list_node(const BvhNode& node);
   void walk_from_root();
   void walk_map_instead();
   void enter_region(Site site, const ResidentRegion& resident, const Region& region,

@@ -4,10 +4,10 @@
 #include "render/path/path.h"
 #include "scene/primitives/leaf_ray.h"
 
-// These are called only in a frame that `has_ray_traits`.
 namespace ferry {
 
 inline RayTraits traits_of(const Frame& frame, RayKey key, const Ray& ray) {
+  if (!frame.has_ray_traits) return {};
   const auto [x, y] = frame.sampler_pixel(key.pixel);
   const auto [a, b, c] =
       std::bit_cast<std::array<uint64_t, 3>>(std::array{ray.origin, ray.direction});
@@ -16,7 +16,9 @@ inline RayTraits traits_of(const Frame& frame, RayKey key, const Ray& ray) {
 }
 
 inline RayTraits traits_of(const Frame& frame, const PathRay& path) {
-  return traits_of(frame, path.key, path.ray);
+  RayTraits traits = traits_of(frame, path.key, path.ray);
+  traits.needs_flow = frame.shot.aovs.motion && path.bounce == 0;
+  return traits;
 }
 
 inline RayTraits traits_of(const Frame& frame, const ShadowRay& shadow) {

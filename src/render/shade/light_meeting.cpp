@@ -1,5 +1,7 @@
 #include "render/shade/light_meeting.h"
 
+#include "render/cast/traits.h"
+
 namespace ferry {
 namespace {
 
@@ -57,7 +59,7 @@ Hit LightMeeting::first_met(const PathRay& path, const Hit& in_scene) const {
       path.kind() == RayKind::kSpread)
     return hit;
   source_.release_geometry();
-  const HitPrimitive primitive(source_.geometry_of(in_scene), in_scene);
+  const HitPrimitive primitive(source_.geometry_of(in_scene), in_scene, traits_of(frame_, path));
   return hides_shot_light(frame_, path.ray, primitive, light_of(frame_, path, hit)) ? in_scene : hit;
 }
 

@@ -132,6 +132,9 @@ HitPrimitive::HitPrimitive(const SiteGeometry& geometry, const Hit& hit, const R
   if (geometry.instance != nullptr) {
     pose = &geometry.instance->pose;
     excess = geometry.instance->excess;
+    flow = &geometry.instance->flow;
+    if (const uint32_t place = geometry.instance->place; place != CarriedInstance::kCut)
+      region = &geometry.region.prototype(region->instances[place].prototype);
   } else if (hit.placement == Hit::Placement::kListed) {
     const StoredInstance& instance = region->instances[hit.instance];
     pose = &instance.pose;

@@ -15,6 +15,7 @@ enum class Goal : uint8_t {
 struct RayTraits {
   uint64_t seed = 0;  // For random choices. Each ray of each sample has its own.
   float time = 0;     // Within the shutter, from zero to one.
+  bool needs_flow = false;  // It will give a motion vector.
 };
 
 // A ray as it comes to a leaf of any kind but plain triangles.

@@ -68,15 +68,29 @@ void open_branches(const Region& region, int32_t first_tree, uint32_t count,
         pending.push({box.half_area(), {box, {node.link(lane), parent.to.tree}}, tree});
     }
   };
-  for (const int tree : Bits(RegionTrees::mask(region)))
-    open({in_range(Box::everything()), {.tree = first_tree++}}, tree);
+  // The top has only swept boxes, so it leaves fast things to their own nodes.
+  const auto is_slow = [&](uint32_t tree, uint32_t node) {
+    const std::span<const NodeMotion> motions = RegionTrees::motions(region, tree);
+    return motions.empty() || hardly_moves(RegionTrees::nodes(region, tree)[node], motions[node]);
+  };
+  for (const int tree : Bits(RegionTrees::mask(region))) {
+    const BvhNode& node = RegionTrees::nodes(region, tree)[0];
+    Branch root{{}, {.tree = first_tree++}};
+    for (const int lane : node.lanes()) root.box.add(node.box(lane));
+    root.box = in_range(root.box);
+    if (is_slow(tree, 0)) {
+      open(root, tree);
+    } else if (!root.box.empty()) {
+      opened.push_back(root);
+    }
+  }
 
   const size_t end = opened.size() + count;
   while (!pending.empty()) {
     const auto [area, largest, tree] = pending.top();
     pending.pop();
     const bool wants_more = opened.size() + pending.size() + 1 < end;
-    if (wants_more && !largest.to.link.is_leaf()) {
+    if (wants_more && !largest.to.link.is_leaf() && is_slow(tree, largest.to.link.index())) {
       open(largest, tree);
     } else if (wants_more && tree == RegionTrees::kTriangles) {
       split_leaf(region, largest, opened);

@@ -360,6 +360,8 @@ class SceneWriter:
 
     def _write_surface(self, surface, space, fields):
         for geometry in with_keys(self._context, surface.prim, surface.scope, lambda at: self._geometries_of(surface, at)):
+            if fields and "key_count" in geometry:
+                self._context.unsupported(surface.prim, "motion", "a mesh light that has controls does not deform")
             points, transform = recentered(geometry.pop("points"), surface.scope.transform)
             self._stream.write(
                 "curves" if type_of(surface.prim) == "BasisCurves" else "mesh",
