@@ -116,7 +116,8 @@ uint64_t BakeTask::memory() const {
   // Triangles that share nothing, in regions that are half full.
   constexpr uint64_t kMostItemBytes = 256;
   const uint64_t regions = min(room, room * kMostItemBytes / region_size) + 1;
-  return beside + memory_to_bake(room, region_size, items.any_moves()) + 2 * regions * kRecordMemory;
+  return beside + memory_to_bake(room, region_size, items.any_moves()) +
+         2 * regions * kRecordMemory;
 }
 
 uint64_t BakeTask::weight() const {

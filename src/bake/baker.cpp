@@ -138,11 +138,12 @@ bool Baker::defer(const MeshSource& source) {
 
 void Baker::add_instance(uint64_t id, AssetKey prototype, const Course& to_world,
                          const std::string& place, std::string_view object) {
-  UnplacedInstance::for_each(id, prototype, to_world, place, object, [&](const UnplacedInstance& instance) {
-    state_->survey.materials.note_object(object);
-    state_->survey.add_instance(instance);
-    state_->intakes.local().instances.add(instance);
-  });
+  UnplacedInstance::for_each(id, prototype, to_world, place, object,
+                             [&](const UnplacedInstance& instance) {
+                               state_->survey.materials.note_object(object);
+                               state_->survey.add_instance(instance);
+                               state_->intakes.local().instances.add(instance);
+                             });
 }
 
 void Baker::add_texture(ImageSource source) {
@@ -278,7 +279,8 @@ SpilledCells Baker::State::bake_prototypes(BakeContext& context, std::vector<Ass
   }
   const auto describe = [&](size_t index) {
     const Survey::Prototype& prototype = *whole[index].second;
-    return BudgetedTask{memory_to_bake_whole(prototype.baked.triangles, survey.has_motion()), prototype.baking_whole()};
+    return BudgetedTask{memory_to_bake_whole(prototype.baked.triangles, survey.has_motion()),
+                        prototype.baking_whole()};
   };
   run_within(budget, whole.size(), describe, [&](size_t index) {
     const auto [key, prototype] = whole[index];
@@ -317,7 +319,8 @@ std::unique_ptr<SpilledCell> Baker::State::settle(Inventory& inventory) {
   deferred = std::vector<MeshSource>();
 
   scan(instances, Scan::kConsume, budget, [&](std::span<const UnplacedInstance> batch) {
-    ItemKinds::Each<PileWriter> writers(std::in_place, [&]<typename T>() -> Pile<T>& { return root->piles.of<T>(); });
+    ItemKinds::Each<PileWriter> writers(
+        std::in_place, [&]<typename T>() -> Pile<T>& { return root->piles.of<T>(); });
     for (const UnplacedInstance& unplaced : batch) {
       survey.settle(unplaced, [&]<typename T>(const T& instance) {
         inventory.add(std::span(&instance, 1));
@@ -343,7 +346,8 @@ SceneDescription Baker::finish() {
     if (!inventory.has_lights(key)) continue;
     prototype.cell->piles.for_each([&, key = key]<typename T>(Pile<T>& pile) {
       if constexpr (kCanBeTableLight<T>)
-        scan(pile, Scan::kKeep, budget, [&](std::span<const T> batch) { inventory.add(key, batch); });
+        scan(pile, Scan::kKeep, budget,
+             [&](std::span<const T> batch) { inventory.add(key, batch); });
     });
   }
   BakeContext context{survey.materials, state.blobs, survey.region_size(), {}, survey.has_motion()};

@@ -21,13 +21,17 @@ std::optional<EmissiveTriangle> light_of(const LooseTriangle& triangle,
 
 std::optional<EmissiveTriangle> light_of(const LooseMovingTriangle& triangle,
                                          const BakedMaterial& material) {
-  return light_of(LooseTriangle{triangle.corners, {}, triangle.uvs[0], triangle.index, 0, triangle.mesh, triangle.uvs[1]}, material);
+  return light_of(
+      LooseTriangle{
+          triangle.corners, {}, triangle.uvs[0], triangle.index, 0, triangle.mesh, triangle.uvs[1]},
+      material);
 }
 
 std::optional<RowMotion> row_motion_of(const LooseMovingTriangle& triangle) {
   return RowMotion{triangle_id(0, triangle.mesh, triangle.index),
                    triangle_id(0, triangle.mesh - triangle.span.number, triangle.index),
-                   {triangle.corners, triangle.ends}, triangle.span};
+                   {triangle.corners, triangle.ends},
+                   triangle.span};
 }
 
 AnchoredLight anchored(EmissiveTriangle light, const ExactCorners& corners, AnchorGrid grid) {
@@ -64,11 +68,13 @@ AnchoredLight LightPlacer::operator()(EmissiveTriangle light, AnchorGrid grid) c
   return anchored(light, corners, grid);
 }
 
-std::optional<AnchoredLight> LightPlacer::operator()(const EmissiveTriangle& light, const RowMotion* own, AnchorGrid grid) const {
+std::optional<AnchoredLight> LightPlacer::operator()(const EmissiveTriangle& light,
+                                                     const RowMotion* own, AnchorGrid grid) const {
   AnchoredLight placed = (*this)(light, grid);
   const TimeSpan outer = change_.span;
   if (own == nullptr && !outer.moves()) return placed;
-  RowMotion& motion = placed.motion.emplace(own != nullptr ? *own : RowMotion{0, light.id, {light.corners, light.corners}});
+  RowMotion& motion = placed.motion.emplace(
+      own != nullptr ? *own : RowMotion{0, light.id, {light.corners, light.corners}});
   if (!motion.span.touches(outer)) return std::nullopt;
   motion.id = placed.light.id;
   motion.family += triangle_id(MovingInstance::id_outside(outer, instance_), 0, 0);
@@ -77,7 +83,8 @@ std::optional<AnchoredLight> LightPlacer::operator()(const EmissiveTriangle& lig
     for (Corners& key : motion.keys) std::swap(key[1], key[2]);
   }
   // Its normal turns, and its pose is rounded too.
-  const SweptBox swept(motion.leg, MovingBox{own_box(motion.keys[0]), own_box(motion.keys[1])}.swept());
+  const SweptBox swept(motion.leg,
+                       MovingBox{own_box(motion.keys[0]), own_box(motion.keys[1])}.swept());
   placed.light.slack = ShortFloat(to_float((swept.reach + change_.most_shift()) * 0x1p-20));
   return placed;
 }

@@ -14,7 +14,8 @@ inline bool emits(const BakedMaterial& material) { return !is_black(material.par
 
 // Any other primitive that emits is found only by the rays that happen to hit it.
 template <typename T>
-inline constexpr bool kCanBeTableLight = std::is_same_v<T, LooseTriangle> || std::is_same_v<T, LooseMovingTriangle>;
+inline constexpr bool kCanBeTableLight =
+    std::is_same_v<T, LooseTriangle> || std::is_same_v<T, LooseMovingTriangle>;
 
 // A triangle's row in the light table. There is none unless it emits, and none for a cut-out, whose
 // mask is not on every worker.
@@ -42,12 +43,13 @@ class LightPlacer {
         object_(instance.pose.object),
         to_object_(to_double(instance.pose.to_object)),
         to_world_(instance.pose.to_world(instance.excess)),
- change_(change) {}
+        change_(change) {}
 
   AnchoredLight operator()(EmissiveTriangle light, AnchorGrid grid) const;
   // The same, for a light that may move in its prototype or with the instance. It is nothing if the
   // two are never there together.
-  std::optional<AnchoredLight> operator()(const EmissiveTriangle& light, const RowMotion* own, AnchorGrid grid) const;
+  std::optional<AnchoredLight> operator()(const EmissiveTriangle& light, const RowMotion* own,
+                                          AnchorGrid grid) const;
 
  private:
   float slack_of(const Corners& corners) const;

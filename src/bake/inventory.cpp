@@ -46,7 +46,8 @@ void Inventory::close_prototypes() {
   }
   prototype_lights_.clear();
   const uint64_t size = min(survey_.counts().emissive_triangles, kMaxTableLights);
-  budget_.set_aside(LightTable::memory(size, survey_.grid(), survey_.has_motion()), "the table of lights");
+  budget_.set_aside(LightTable::memory(size, survey_.grid(), survey_.has_motion()),
+                    "the table of lights");
   lights_.emplace(size, survey_.grid());
 }
 
@@ -72,7 +73,12 @@ SceneDescription Inventory::finish() {
   for (const auto& [key, asset] : survey_.shot_images()) part.assets.push_back(asset);
   part.hull = std::exchange(hull_, {})->finish();
   for (Vec3d& corner : part.hull) corner -= survey_.origin();
-  return {.whole = std::move(part), .origin = survey_.origin(), .grid = survey_.grid(), .light_anchors = lights_->take_anchors(), .has_motion = survey_.has_motion(), .light_motions = lights_->take_motions()};
+  return {.whole = std::move(part),
+          .origin = survey_.origin(),
+          .grid = survey_.grid(),
+          .light_anchors = lights_->take_anchors(),
+          .has_motion = survey_.has_motion(),
+          .light_motions = lights_->take_motions()};
 }
 
 }  // namespace ferry

@@ -25,7 +25,8 @@ concept LoosePrimitive = LoosePrimitives::kNumber<T> < LoosePrimitives::kCount;
 inline uint64_t most_item_bytes(bool has_motion) {
   uint64_t most = 0;
   ItemKinds::for_each([&]<typename T>() {
-    constexpr bool kMoves = std::is_same_v<T, LooseMovingTriangle> || std::is_same_v<T, MovingInstance>;
+    constexpr bool kMoves =
+        std::is_same_v<T, LooseMovingTriangle> || std::is_same_v<T, MovingInstance>;
     if (has_motion || !kMoves) most = max<uint64_t>(most, sizeof(T));
   });
   return most;
@@ -76,9 +77,13 @@ struct ItemCounts {
   uint64_t& of() {
     return each[ItemKinds::kNumber<T>];
   }
-  uint64_t instances() const { return std::reduce(each.begin() + LoosePrimitives::kCount, each.end()); }
+  uint64_t instances() const {
+    return std::reduce(each.begin() + LoosePrimitives::kCount, each.end());
+  }
   bool any_moves() const {
-    return each[ItemKinds::kNumber<LooseMovingTriangle>] + each[ItemKinds::kNumber<MovingInstance>] > 0;
+    return each[ItemKinds::kNumber<LooseMovingTriangle>] +
+               each[ItemKinds::kNumber<MovingInstance>] >
+           0;
   }
   uint64_t primitives() const { return total() - instances(); }
   uint64_t total() const { return std::reduce(each.begin(), each.end()); }

@@ -4,7 +4,8 @@
 
 namespace ferry {
 
-void LightTable::add(const BakedPrototype& prototype, const Instance& instance, const PoseChange& change) {
+void LightTable::add(const BakedPrototype& prototype, const Instance& instance,
+                     const PoseChange& change) {
   if (prototype.lights.empty()) return;
   const LightPlacer place(instance, change);
   const std::lock_guard lock(mutex_);
@@ -46,10 +47,10 @@ void LightTable::trim() {
 void LightTable::trim_companions() {
   std::ranges::sort(lights_, {}, &EmissiveTriangle::id);
   const auto trim_list = [&]<typename T>(std::vector<T>& list) {
-  drop_copies(list, &T::id);
-  std::erase_if(list, [&](const T& one) {
-    return !std::ranges::binary_search(lights_, one.id, {}, &EmissiveTriangle::id);
-  });
+    drop_copies(list, &T::id);
+    std::erase_if(list, [&](const T& one) {
+      return !std::ranges::binary_search(lights_, one.id, {}, &EmissiveTriangle::id);
+    });
   };
   trim_list(anchors_);
   trim_list(motions_);

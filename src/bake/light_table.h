@@ -19,11 +19,13 @@ class LightTable {
 
   static uint64_t memory(uint64_t lights, AnchorGrid grid, bool has_motion) {
     return capacity(lights) *
-           (sizeof(EmissiveTriangle) + (grid.is_wide() ? sizeof(LightAnchor) : 0) + (has_motion ? sizeof(RowMotion) : 0));
+           (sizeof(EmissiveTriangle) + (grid.is_wide() ? sizeof(LightAnchor) : 0) +
+            (has_motion ? sizeof(RowMotion) : 0));
   }
 
   // A prototype's lights, where an instance shows them.
-  void add(const BakedPrototype& prototype, const Instance& instance, const PoseChange& change = {});
+  void add(const BakedPrototype& prototype, const Instance& instance,
+           const PoseChange& change = {});
   // Those among the triangles that belong in a table. The images must have been baked.
   template <typename T>
   void add(std::span<const T> triangles, const MaterialTable& materials, const ImageBaker& images) {

@@ -30,7 +30,8 @@ class MeshSpans {
  private:
   size_t still_ = 0;
   uint16_t count_ = 0;
-  std::vector<uint32_t> order_;  // The still triangles come first. It is empty if the mesh has no keys.
+  std::vector<uint32_t>
+      order_;  // The still triangles come first. It is empty if the mesh has no keys.
   std::vector<uint64_t> hashes_;
 };
 

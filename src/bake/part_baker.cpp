@@ -128,7 +128,8 @@ BakedPrototype bake_cut_prototype(AssetKey key, std::span<const Mesh> meshes, ui
 }
 
 ScenePart bake_part(std::span<const Mesh> meshes, std::span<const Instance> instances,
-                    std::span<const BakedPrototype> prototypes, uint64_t region_size, BlobSink& blobs, std::span<const MovingInstance> moving) {
+                    std::span<const BakedPrototype> prototypes, uint64_t region_size,
+                    BlobSink& blobs, std::span<const MovingInstance> moving) {
   Loosened loose(meshes);
   BakeContext context{loose.materials, blobs, region_size};
   for (const BakedPrototype& prototype : prototypes) {
@@ -145,7 +146,8 @@ ScenePart bake_part(std::span<const Mesh> meshes, std::span<const Instance> inst
   }
   part.trim_lights();
   loose.items.of<Instance>().assign(instances.begin(), instances.end());
-  for (const MovingInstance& instance : moving) count_instance(*context.prototypes.at(instance.prototype), part);
+  for (const MovingInstance& instance : moving)
+    count_instance(*context.prototypes.at(instance.prototype), part);
   loose.items.of<MovingInstance>().assign(moving.begin(), moving.end());
   part.regions = bake_cell(loose.items, {}, context);
   return part;

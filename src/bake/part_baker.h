@@ -47,6 +47,7 @@ BakedPrototype bake_cut_prototype(AssetKey key, std::span<const Mesh> meshes, ui
 // assets and does not count the prototypes' unique triangles: the caller adds those that it baked.
 // What moves gets no rows in the light table, and the scene's description must say `has_motion`.
 ScenePart bake_part(std::span<const Mesh> meshes, std::span<const Instance> instances,
-                    std::span<const BakedPrototype> prototypes, uint64_t region_size, BlobSink& blobs, std::span<const MovingInstance> moving = {});
+                    std::span<const BakedPrototype> prototypes, uint64_t region_size,
+                    BlobSink& blobs, std::span<const MovingInstance> moving = {});
 
 }  // namespace ferry

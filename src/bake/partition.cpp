@@ -107,7 +107,8 @@ BakedPrototype bake_whole(AssetKey key, const Items& items, const BakeContext& c
 }
 
 uint64_t memory_to_bake_whole(uint64_t triangles, bool has_motion) {
-  return triangles * (most_item_bytes(has_motion) + sizeof(ItemPiece) + RegionBuilder::kMemoryPerItem);
+  return triangles *
+         (most_item_bytes(has_motion) + sizeof(ItemPiece) + RegionBuilder::kMemoryPerItem);
 }
 
 }  // namespace ferry

@@ -52,7 +52,8 @@ void PlacedMesh::check(const std::string& place) const {
     }
   };
   for (const auto& [positions, normals] : mesh_.later_keys) {
-    if (positions.size() != vertices || normals.size() != mesh_.normals.size() || mesh_.later_keys.size() >= kMaxMotionKeys)
+    if (positions.size() != vertices || normals.size() != mesh_.normals.size() ||
+        mesh_.later_keys.size() >= kMaxMotionKeys)
       throw BadInput("{}: the mesh's keys do not fit it", place);
     std::ranges::for_each(positions, check_position);
   }
@@ -68,7 +69,8 @@ void PlacedMesh::check(const std::string& place) const {
 Hull PlacedMesh::hull() const {
   Hull hull = hull_of(mesh_, transform_);
   for (const MeshKey& key : mesh_.later_keys) {
-    for (const Vec3f position : key.positions) hull.push_back(transform_.point(to_double(position)));
+    for (const Vec3f position : key.positions)
+      hull.push_back(transform_.point(to_double(position)));
     hull = hull_of(hull);
   }
   return hull;
@@ -117,7 +119,11 @@ UnroundedTriangle PlacedMesh::triangle(size_t index) const {
 
 UnroundedMovingTriangle PlacedMesh::moving_triangle(MeshSpans::Item item) const {
   const UnroundedTriangle still = triangle(item.triangle);
-  UnroundedMovingTriangle result{.uvs = {still.uvs, still.second_uvs}, .span = item.span, .index = still.index, .material = still.material, .mesh = hash_of(still.mesh, item.span.count)};
+  UnroundedMovingTriangle result{.uvs = {still.uvs, still.second_uvs},
+                                 .span = item.span,
+                                 .index = still.index,
+                                 .material = still.material,
+                                 .mesh = hash_of(still.mesh, item.span.count)};
   for (int corner = 0; const uint32_t vertex : vertices(item.triangle)) {
     std::array<Vec3d, 2> places;
     for (size_t end = 0; end < 2; ++end) {
@@ -132,7 +138,8 @@ UnroundedMovingTriangle PlacedMesh::moving_triangle(MeshSpans::Item item) const 
     if (mesh_.id == 0) result.mesh = hash_of(result.mesh, spans_.hash_of_course(vertex));
   }
   if (mesh_.id == 0) result.mesh = hash_bytes(bytes_of(std::span(&transform_, 1)), result.mesh);
-  if (min(std::ranges::min(result.normals[0]), std::ranges::min(result.normals[1])) == 0) result.normals = {};
+  if (min(std::ranges::min(result.normals[0]), std::ranges::min(result.normals[1])) == 0)
+    result.normals = {};
   result.mesh += item.span.number;
   return result;
 }

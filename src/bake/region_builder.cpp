@@ -7,7 +7,8 @@ namespace ferry {
 namespace {
 
 template <typename T>
-Bvh tree_of(std::type_identity<T>, std::span<const Box> boxes, const BvhOptions& options, RegionDraft&) {
+Bvh tree_of(std::type_identity<T>, std::span<const Box> boxes, const BvhOptions& options,
+            RegionDraft&) {
   return build_bvh(boxes, options);
 }
 
@@ -45,15 +46,17 @@ RegionBuilder::RegionBuilder(const Items& items, std::span<const ItemPiece> piec
     return instances;
   };
   for_each_piece<Instance>(items, pieces, add);
-  for_each_piece<MovingInstance>(items, pieces, [&](const MovingInstance& instance, const Box& box) {
-    add(instance, box).motions.push_back(instance.motion);
-    has_motions_ = true;
-  });
+  for_each_piece<MovingInstance>(items, pieces,
+                                 [&](const MovingInstance& instance, const Box& box) {
+                                   add(instance, box).motions.push_back(instance.motion);
+                                   has_motions_ = true;
+                                 });
 }
 
 InstanceMotion RegionBuilder::Instances::motion_of(size_t place) const {
   const size_t still = all.size() - motions.size();
-  return place < still ? InstanceMotion{.bounds = {all[place].bounds, all[place].bounds}} : motions[place - still];
+  return place < still ? InstanceMotion{.bounds = {all[place].bounds, all[place].bounds}}
+                       : motions[place - still];
 }
 
 MovingBvh RegionBuilder::Instances::tree(const BvhOptions& options) const {
@@ -72,12 +75,14 @@ uint64_t RegionBuilder::expected_bytes() const {
   uint64_t bytes = kFraming + draft_.bytes();
   for (const std::vector<Box>& boxes : boxes_)
     bytes += divide_up(boxes.size(), kPrimitivesPerNode) * sizeof(BvhNode);
-  bytes += divide_up(draft_.contents.motion.triangles.size(), kPrimitivesPerNode) * sizeof(NodeMotion);
+  bytes +=
+      divide_up(draft_.contents.motion.triangles.size(), kPrimitivesPerNode) * sizeof(NodeMotion);
   for (const size_t count : {whole_.all.size(), cut_.all.size()}) {
     bytes += divide_up(count, kInstancesPerNode) * sizeof(BvhNode) +
              count * (sizeof(StoredInstance) + (has_excesses_ ? sizeof(Vec3f) : 0));
     if (has_motions_)
-      bytes += divide_up(count, kInstancesPerNode) * sizeof(NodeMotion) + count * sizeof(InstanceMotion);
+      bytes +=
+          divide_up(count, kInstancesPerNode) * sizeof(NodeMotion) + count * sizeof(InstanceMotion);
   }
   return bytes;
 }
@@ -106,14 +111,16 @@ RegionSummary RegionBuilder::store() && {
   };
   LoosePrimitives::for_each([&]<typename T>() {
     const std::type_identity<T> kind;
-    Bvh tree = tree_of(kind, std::exchange(boxes_[LoosePrimitives::kNumber<T>], {}), {.cover_boxes = kMapBoxes}, draft_);
+    Bvh tree = tree_of(kind, std::exchange(boxes_[LoosePrimitives::kNumber<T>], {}),
+                       {.cover_boxes = kMapBoxes}, draft_);
     arrange(kind, covered(std::move(tree)), draft_);
   });
 
   RegionContents& region = draft_.contents;
   const BvhOptions one_a_leaf{.leaf_items = 1,
                               .cover_boxes = summary.boxes.empty() ? kMapBoxes : kMapBoxes / 2};
-  const auto list = [&](Instances& instances, std::vector<StoredInstance>& stored, std::vector<NodeMotion>& motions) {
+  const auto list = [&](Instances& instances, std::vector<StoredInstance>& stored,
+                        std::vector<NodeMotion>& motions) {
     MovingBvh built = instances.tree(one_a_leaf);
     Bvh tree = covered(std::move(built.swept));
     motions = std::move(built.motions);

@@ -46,7 +46,7 @@ struct Mesh {
   std::vector<Vec2f> uvs;      // One for each position, or none.
   std::vector<std::array<uint32_t, 3>> triangles;  // Counter-clockwise from outside.
   std::string object;  // What it is a part of. If empty, that is named after the material.
-  std::vector<Vec2f> second_uvs;  // One for each position, or none.
+  std::vector<Vec2f> second_uvs;    // One for each position, or none.
   std::vector<MeshKey> later_keys;  // None unless its triangles deform.
 };
 
@@ -54,7 +54,8 @@ struct Mesh {
 inline uint64_t instance_id(AssetKey prototype, const Course& to_world,
                             std::string_view object = {}) {
   static_assert(sizeof(Transform) == 12 * sizeof(double));
-  const ByteView bytes = to_world.moves() ? bytes_of(to_world.legs()) : bytes_of(std::span(&to_world.start(), 1));
+  const ByteView bytes =
+      to_world.moves() ? bytes_of(to_world.legs()) : bytes_of(std::span(&to_world.start(), 1));
   return hash_bytes(bytes, prototype ^ hash_text(object)) | 1;
 }
 

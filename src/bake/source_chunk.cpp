@@ -84,7 +84,8 @@ Bytes encode_chunk(const Items& items, const Survey& survey) {
   std::vector<Vec3f> excesses;
   for (const Instance& instance : items.of<Instance>()) {
     excesses.push_back(instance.excess);
-    instances.push_back(chunk_instance<StoredInstance>(instance, survey.find(instance.prototype)->baked));
+    instances.push_back(
+        chunk_instance<StoredInstance>(instance, survey.find(instance.prototype)->baked));
   }
   std::vector<ChunkInstance<MovingInstance>> moving;
   for (const MovingInstance& instance : items.of<MovingInstance>())
@@ -157,8 +158,9 @@ std::vector<MovingInstance> ChunkDecoder::read_moving_instances(SectionReader& r
     const BakedPrototype& prototype = note_prototype(instance.prototype, triangles);
     const InstanceMotion& motion = instance.motion;
     reader.require(is_sound(instance) && motion.change.is_sound() && !motion.bounds.from.empty() &&
-                   !motion.bounds.to.empty() && motion.bounds.swept() == instance.bounds && has_room() &&
-                   instances.size() < kMaxChunkItems, "an instance makes no sense");
+                       !motion.bounds.to.empty() && motion.bounds.swept() == instance.bounds &&
+                       has_room() && instances.size() < kMaxChunkItems,
+                   "an instance makes no sense");
     instances.push_back(instance);
     digest_.add(instance, prototype);
   }

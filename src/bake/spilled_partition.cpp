@@ -32,7 +32,8 @@ uint64_t loadable_items(uint64_t total, const BakeContext& context, uint64_t mem
   const uint64_t threads = tbb::this_task_arena::max_concurrency();
   uint64_t items = max(most_region_items(context.region_size), 8 * Split::kSampleSize);
   while (items < min(kAmple, total / (4 * threads)) &&
-         memory_to_bake(2 * items, context.region_size, context.has_motion) <= memory / min(threads, kMostLanes)) {
+         memory_to_bake(2 * items, context.region_size, context.has_motion) <=
+             memory / min(threads, kMostLanes)) {
     items *= 2;
   }
   return items;
@@ -158,7 +159,8 @@ std::vector<RegionSummary> bake_spilled(SpilledCells cells, const BakeContext& c
   const std::string what = building_regions(context.region_size);
   std::vector<std::vector<RegionSummary>> baked(cells.size());
   const auto describe = [&](size_t index) {
-    return BudgetedTask{memory_to_bake(cells[index]->room(), context.region_size, context.has_motion), what};
+    return BudgetedTask{
+        memory_to_bake(cells[index]->room(), context.region_size, context.has_motion), what};
   };
   run_within(budget, cells.size(), describe, [&](size_t index) {
     SpilledCell& spilled = *cells[index];

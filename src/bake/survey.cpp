@@ -210,7 +210,8 @@ void Survey::add_instance(const UnplacedInstance& instance) {
   ++prototypes_[instance.prototype].instances;
   prototypes_seen_ = prototypes_.size();
   if (instance.change.span.moves()) has_motion_ = true;
-  instance.for_each_transform([&](const Transform& one) { placings_[instance.prototype].add(one); });
+  instance.for_each_transform(
+      [&](const Transform& one) { placings_[instance.prototype].add(one); });
   const uint64_t rank = hash_of(instance.id, 0);
   if (sampled_instances_.size() == kSampledInstances) {
     if (rank >= sampled_instances_.rbegin()->first) return;
@@ -427,7 +428,9 @@ const Survey::Prototype* Survey::find(AssetKey key) const {
   return found == prototypes_.end() ? nullptr : &found->second;
 }
 
-void Survey::with_prototypes(const UnplacedInstance& unplaced, const std::function<void(const UnplacedInstance&, const Prototype&)>& take) const {
+void Survey::with_prototypes(
+    const UnplacedInstance& unplaced,
+    const std::function<void(const UnplacedInstance&, const Prototype&)>& take) const {
   if (const Prototype* prototype = find(unplaced.prototype)) take(unplaced, *prototype);
   const auto anchors = anchors_of_.find(unplaced.prototype);
   if (anchors == anchors_of_.end()) return;
@@ -436,10 +439,12 @@ void Survey::with_prototypes(const UnplacedInstance& unplaced, const std::functi
     if (prototype == nullptr) continue;
     UnplacedInstance outlier = unplaced;
     const TimeSpan span = unplaced.change.span;
-    outlier.id = MovingInstance::id_in(span, hash_of(MovingInstance::id_outside(span, unplaced.id), key) | 1);
+    outlier.id = MovingInstance::id_in(
+        span, hash_of(MovingInstance::id_outside(span, unplaced.id), key) | 1);
     outlier.prototype = key;
     outlier.to_world.translation = unplaced.to_world.point(prototype->anchor.value());
-    if (span.moves()) outlier.change = unplaced.change.about(*prototype->anchor, unplaced.to_world.linear);
+    if (span.moves())
+      outlier.change = unplaced.change.about(*prototype->anchor, unplaced.to_world.linear);
     take(outlier, *prototype);
   }
 }

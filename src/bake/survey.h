@@ -101,7 +101,8 @@ class Survey {
   void settle(const UnplacedInstance& instance, auto take) const {
     with_prototypes(instance, [&](const UnplacedInstance& one, const Prototype& prototype) {
       if (!one.change.span.moves()) return take(settle_start(one, prototype));
-      take(one.set_in_motion(settle_start(one, prototype), prototype.baked.bounds, grid_.is_wide()));
+      take(
+          one.set_in_motion(settle_start(one, prototype), prototype.baked.bounds, grid_.is_wide()));
     });
   }
 
@@ -129,7 +130,9 @@ class Survey {
   static Vec3d choose_origin(const Intake& all);
   void choose_grids(const Intake& all);
   AnchorGrid grid_for(AssetKey prototype, Vec3d translation) const;
-  void with_prototypes(const UnplacedInstance& instance, const std::function<void(const UnplacedInstance&, const Prototype&)>& take) const;
+  void with_prototypes(
+      const UnplacedInstance& instance,
+      const std::function<void(const UnplacedInstance&, const Prototype&)>& take) const;
   Instance settle_start(const UnplacedInstance& instance, const Prototype& prototype) const;
   void require_room(const std::string& place) const;
   uint64_t largest_whole_prototype() const;

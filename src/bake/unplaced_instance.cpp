@@ -8,7 +8,8 @@ namespace ferry {
 std::optional<UnplacedInstance> UnplacedInstance::of(uint64_t id, AssetKey prototype,
                                                      const Transform& to_world,
                                                      const std::string& place,
-                                                     std::string_view object, const PoseChange& change) {
+                                                     std::string_view object,
+                                                     const PoseChange& change) {
   FERRY_ASSERT(id != 0 && prototype != 0);
   if (!is_finite(to_world.linear) || !is_finite(to_world.translation) || !change.is_sound()) {
     throw BadInput("{}: the instance's transform has a number that is not finite", place);
@@ -17,15 +18,18 @@ std::optional<UnplacedInstance> UnplacedInstance::of(uint64_t id, AssetKey proto
   if (!is_finite(to_float(to_world.linear.inverse()))) {
     throw BadInput("{}: the instance's transform is singular: it flattens its object", place);
   }
-  UnplacedInstance instance{MovingInstance::id_in(change.span, id), prototype, to_world, object.empty() ? 0 : name_key(object), {}, change};
+  UnplacedInstance instance{MovingInstance::id_in(change.span, id), prototype, to_world,
+                            object.empty() ? 0 : name_key(object),  {},        change};
   const size_t kept = min(place.size(), instance.place.size() - 1);
   place.copy(instance.place.data(), kept, place.size() - kept);
   if (kept < place.size()) std::fill_n(instance.place.begin(), 3, '.');
   return instance;
 }
 
-MovingInstance UnplacedInstance::set_in_motion(const Instance& start, const Box& object_bounds, bool is_wide) const {
-  if (const auto instance = MovingInstance::of(start, change, object_bounds, is_wide)) return *instance;
+MovingInstance UnplacedInstance::set_in_motion(const Instance& start, const Box& object_bounds,
+                                               bool is_wide) const {
+  if (const auto instance = MovingInstance::of(start, change, object_bounds, is_wide))
+    return *instance;
   throw BadInput("{}: the instance moves beyond {:g}", place.data(), kMaxCoordinate);
 }
 

@@ -51,7 +51,8 @@ std::pair<Vec3d, double> quaternion_of(const Matrix3d& m) {
 struct Tolerance {
   explicit Tolerance(std::span<const Transform> keys) {
     for (const Transform& key : keys) {
-      linear = max(linear, gap(key.linear, keys[0].linear) * kCloseEnough + size_of(key.linear) * 0x1p-21);
+      linear = max(linear,
+                   gap(key.linear, keys[0].linear) * kCloseEnough + size_of(key.linear) * 0x1p-21);
       shift = max(shift, length(key.translation - keys[0].translation) * kCloseEnough +
                              length(key.translation) * 0x1p-48);
     }
@@ -112,7 +113,8 @@ void PoseChange::pass_through(Vec3d shift, double weight) {
   const auto [whole_sin, whole_cos] = elementary::sin_cos_turns(turns / 2.0);
   const double real = 2 * (weight * square(whole_sin) - square(part_sin));
   const double imaginary = 2 * (part_sin * part_cos - weight * whole_sin * whole_cos);
-  const Vec3d found = (bend * real - cross(a, bend) * imaginary) / (square(real) + square(imaginary));
+  const Vec3d found =
+      (bend * real - cross(a, bend) * imaginary) / (square(real) + square(imaginary));
   if (!(length(found) * whole_sin <= kLongestSwing * (length(chord) + length(shift)))) return;
   arm = to_float(found);
   travel = to_float(chord - swing(1.0) * to_double(arm));
@@ -159,8 +161,9 @@ Course::Course(std::span<const Transform> keys) {
     if (given % count != 0) continue;
     legs_.clear();
     for (uint16_t number = 0; number < count; ++number) {
-      const std::optional<Leg> leg = leg_along(keys.subspan(given / count * number, given / count + 1),
-                                               {count, number}, count < most ? &tolerance : nullptr);
+      const std::optional<Leg> leg =
+          leg_along(keys.subspan(given / count * number, given / count + 1), {count, number},
+                    count < most ? &tolerance : nullptr);
       if (!leg) break;
       legs_.push_back(*leg);
     }
@@ -182,7 +185,9 @@ SweptBox::SweptBox(const Course::Leg& leg, const Box& box) {
   const auto half_under = [&](const Matrix3d& m) {
     return Matrix3d{abs(m.x), abs(m.y), abs(m.z)} * half;
   };
-  const auto reach_under = [&](const Matrix3d& m) { return length(abs(m * middle) + half_under(m)); };
+  const auto reach_under = [&](const Matrix3d& m) {
+    return length(abs(m * middle) + half_under(m));
+  };
   const Vec3d arm = to_double(leg.change.arm);
   double radius = 0;  // From the pivot.
   const auto at = [&](double weight) {
@@ -207,7 +212,8 @@ SweptBox::SweptBox(const Course::Leg& leg, const Box& box) {
   }
   const double angle = leg.change.turns * kTurn;
   const double stretch = reach_under(leg.from.linear * to_double(leg.change.growth));
-  const Vec3d bend = Vec3d{1, 1, 1} * (angle * (angle * radius + 2 * stretch) / (8 * square(steps)));
+  const Vec3d bend =
+      Vec3d{1, 1, 1} * (angle * (angle * radius + 2 * stretch) / (8 * square(steps)));
   for (Vec3d& end : lower) end += down - bend;
   for (Vec3d& end : upper) end += up + bend;
 }

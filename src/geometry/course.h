@@ -27,7 +27,9 @@ struct PoseChange {
   Matrix3<T> swing(T weight) const {
     const elementary::SinCos<T> half = elementary::sin_cos_turns(T(turns) * weight / 2);
     const Vec3<T> a = Vec3<T>{axis.x, axis.y, axis.z} * half.sin;
-    const auto of = [&](Vec3<T> crossed) { return (crossed * half.cos + cross(a, crossed)) * T(2); };
+    const auto of = [&](Vec3<T> crossed) {
+      return (crossed * half.cos + cross(a, crossed)) * T(2);
+    };
     return {of({0, a.z, -a.y}), of({-a.z, 0, a.x}), of({a.y, -a.x, 0})};
   }
   Transform applied_to(const Transform& from, double weight) const;

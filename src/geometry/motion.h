@@ -51,7 +51,8 @@ struct TimeSpan {
   bool holds(float time) const { return KeyPair::at(time, count + 1U).from == number; }
   float weight(float time) const { return KeyPair::at(time, count + 1U).weight; }
   bool touches(TimeSpan other) const {
-    return number * other.count <= (other.number + 1) * count && other.number * count <= (number + 1) * other.count;
+    return number * other.count <= (other.number + 1) * count &&
+           other.number * count <= (number + 1) * other.count;
   }
   friend auto operator<=>(const TimeSpan&, const TimeSpan&) = default;
 

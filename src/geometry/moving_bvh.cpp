@@ -144,7 +144,8 @@ bool hardly_moves(const BvhNode& node, const NodeMotion& motion) {
 MovingBvh build_moving_bvh(std::span<const Box> swept, std::span<const MovingItem> items,
                            const BvhOptions& options) {
   if (items.empty()) return {};
-  MovingBvh moving{finish_bvh(TreeOfSpans(items, options).around(swept), swept, options.cover_boxes)};
+  MovingBvh moving{
+      finish_bvh(TreeOfSpans(items, options).around(swept), swept, options.cover_boxes)};
   const Bvh& bvh = moving.swept;
   moving.motions.resize(bvh.nodes.size());
   std::vector<Cluster> of_nodes(bvh.nodes.size());

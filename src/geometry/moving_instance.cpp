@@ -38,8 +38,8 @@ Flow InstanceMotion::flow(const Pose& pose, float time) const {
   const Vec3f spin = change.axis * (2 * kPi * change.turns);
   const Matrix3d to_object = to_double(pose.to_object);
   const Matrix3d growth = to_double(change.growth);
-  const Matrix3f stretch =
-      to_float(to_object.inverse() * one_plus(growth, double{weight}).inverse() * growth * to_object);
+  const Matrix3f stretch = to_float(
+      to_object.inverse() * one_plus(growth, double{weight}).inverse() * growth * to_object);
   const auto along = [&](Vec3f unit) { return (cross(spin, unit) + stretch * unit) * spans; };
   return {(change.travel + cross(spin, one_plus(change.swing(weight)) * change.arm)) * spans,
           {along({1, 0, 0}), along({0, 1, 0}), along({0, 0, 1})}};
@@ -52,7 +52,8 @@ std::optional<MovingInstance> MovingInstance::of(const Instance& start, const Po
   // It covers the rounding of a pose, and of a ray in object space.
   const Vec3d slack = Vec3d{1, 1, 1} * (swept.reach * 0x1p-17 + change.most_shift() * 0x1p-20);
   const auto at_end = [&](size_t end) {
-    return padded(padded(padded({to_float(swept.lower[end] - slack), to_float(swept.upper[end] + slack)})));
+    return padded(
+        padded(padded({to_float(swept.lower[end] - slack), to_float(swept.upper[end] + slack)})));
   };
   MovingInstance instance{start, {change, {at_end(0), at_end(1)}, is_wide ? 1U : 0U}};
   instance.bounds = instance.motion.bounds.swept();

@@ -8,12 +8,15 @@ namespace ferry {
 // A transform at even steps of the shutter. One key stands still.
 class TransformKeys {
  public:
-  TransformKeys(const Transform& still = {}) : start_(still) {}  // NOLINT(google-explicit-constructor)
+  TransformKeys(const Transform& still = {})
+      : start_(still) {}  // NOLINT(google-explicit-constructor)
   // Throws BadInput unless a Course can have so many.
   explicit TransformKeys(std::span<const Transform> keys);
 
   bool moves() const { return !keys_.empty(); }
-  std::span<const Transform> keys() const { return moves() ? std::span(keys_) : std::span(&start_, 1); }
+  std::span<const Transform> keys() const {
+    return moves() ? std::span(keys_) : std::span(&start_, 1);
+  }
 
   // Applies `first`, then this. The two may have different numbers of keys.
   TransformKeys operator*(const TransformKeys& first) const;

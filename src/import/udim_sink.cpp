@@ -50,11 +50,13 @@ Corner crossing(const Corner& below, const Corner& above, const Axis& axis, int 
   const auto mix_normals = [&](Vec3f a, Vec3f b) {
     return mix(normalize_or(a, Vec3f{}), normalize_or(b, Vec3f{}), t);
   };
-  Corner corner{mix(below.position, above.position, t), mix_normals(below.normal, above.normal),
-          {mix(below.uvs[0], above.uvs[0], t), mix(below.uvs[1], above.uvs[1], t)},
-          static_cast<uint8_t>(below.edges & above.edges)};
+  Corner corner{mix(below.position, above.position, t),
+                mix_normals(below.normal, above.normal),
+                {mix(below.uvs[0], above.uvs[0], t), mix(below.uvs[1], above.uvs[1], t)},
+                static_cast<uint8_t>(below.edges & above.edges)};
   for (size_t key = 0; key < below.later_keys.size(); ++key) {
-    corner.later_keys.emplace_back(mix(below.later_keys[key].first, above.later_keys[key].first, t),
+    corner.later_keys.emplace_back(
+        mix(below.later_keys[key].first, above.later_keys[key].first, t),
         mix_normals(below.later_keys[key].second, above.later_keys[key].second));
   }
   return corner;
@@ -178,7 +180,8 @@ class Dealer {
       part.later_keys.resize(corner.later_keys.size());
       for (size_t key = 0; key < part.later_keys.size(); ++key) {
         part.later_keys[key].positions.push_back(corner.later_keys[key].first);
-        if (!mesh_.normals.empty()) part.later_keys[key].normals.push_back(corner.later_keys[key].second);
+        if (!mesh_.normals.empty())
+          part.later_keys[key].normals.push_back(corner.later_keys[key].second);
       }
     }
     for (uint32_t last = first + 2; last < part.positions.size(); ++last, ++waiting_triangles_)

@@ -12,13 +12,14 @@ void check_motion(const Region& region, const SectionReader& reader) {
     return array.empty() || array.size() == count;
   };
   reader.require(is_sound_bvh(motion.nodes, motion.triangles.size()), "a tree leads outside it");
-  reader.require(motion.node_motions.size() == motion.nodes.size() &&
-                     fits(motion.uvs[0], motion.vertices.size()) &&
-                     fits(motion.uvs[1], motion.vertices.size()) &&
-                     fits(motion.instances, region.instances.size() + region.cut_instances.size()) &&
-                     fits(motion.instance_nodes, region.instance_nodes.size()) &&
-                     fits(motion.cut_instance_nodes, region.cut_instance_nodes.size()),
-                 "what moves and its motions differ in number");
+  reader.require(
+      motion.node_motions.size() == motion.nodes.size() &&
+          fits(motion.uvs[0], motion.vertices.size()) &&
+          fits(motion.uvs[1], motion.vertices.size()) &&
+          fits(motion.instances, region.instances.size() + region.cut_instances.size()) &&
+          fits(motion.instance_nodes, region.instance_nodes.size()) &&
+          fits(motion.cut_instance_nodes, region.cut_instance_nodes.size()),
+      "what moves and its motions differ in number");
   for (const MovingTriangle& triangle : motion.triangles) {
     reader.require(std::ranges::max(triangle.vertices) < motion.vertices.size() &&
                        triangle.surface < region.surfaces.size() && triangle.span.is_sound(),

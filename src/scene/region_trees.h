@@ -20,7 +20,8 @@ struct RegionTrees {
   static std::span<const NodeMotion> motions(const Region& region, uint32_t tree) {
     if (tree == Primitives::kNumber<MovingTriangles>) return region.motion.node_motions;
     if (tree < Primitives::kCount) return {};
-    return tree == kWholeInstances ? region.motion.instance_nodes : region.motion.cut_instance_nodes;
+    return tree == kWholeInstances ? region.motion.instance_nodes
+                                   : region.motion.cut_instance_nodes;
   }
   // A bit for each of the first `count` that is not empty.
   static uint32_t mask(const Region& region, uint32_t count = kCount) {

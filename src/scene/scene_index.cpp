@@ -189,7 +189,8 @@ void SceneIndex::check(const SectionReader& reader) const {
       "its anchors make no sense");
   reader.require(is_finite(origin()) && max_component(abs(origin())) <= 2 * kMaxCoordinate,
                  "its origin is out of range");
-  reader.require(std::ranges::all_of(light_motions(), &RowMotion::is_sound), "a light's motion makes no sense");
+  reader.require(std::ranges::all_of(light_motions(), &RowMotion::is_sound),
+                 "a light's motion makes no sense");
   reader.require(!shots().empty(), "it has no shot");
   reader.require(is_sound_hull(hull()), "its hull is out of range");
 

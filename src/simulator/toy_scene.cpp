@@ -156,8 +156,9 @@ void pour_yard(SceneSink& sink) {
     for (Mesh& mesh : crates(count, 1, random)) sink.add_mesh(std::move(mesh), {}, key, "a stack");
     const Transform place = Transform::translate(to_double(draw_spot(random, kYardRadius)));
     sink.add_instance(instance_id(key, place), key, place, "a stack");
-    const Course fall(std::array{place * Transform::translate({1, 3, 0}) * Transform::rotate(40, {1, 0, 1}),
-                                 place * Transform::translate({0, 2, 0})});
+    const Course fall(
+        std::array{place * Transform::translate({1, 3, 0}) * Transform::rotate(40, {1, 0, 1}),
+                   place * Transform::translate({0, 2, 0})});
     sink.add_instance(instance_id(key, fall), key, fall, "a falling stack");
   }
   const auto painted = [&](AssetKey key, uint32_t side, TexelFormat format) {

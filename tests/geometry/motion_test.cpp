@@ -107,7 +107,8 @@ TEST_F(MovingTree, LeadsARayToEveryOwnBoxThatItGrazes) {
     const Flock made = flock(offset, 7);
     for (uint32_t item = 0; item < made.members.size(); ++item) {
       const TimeSpan span = made.members[item].span;
-      const float edge = static_cast<float>(span.number + item % 2) / static_cast<float>(span.count);
+      const float edge =
+          static_cast<float>(span.number + item % 2) / static_cast<float>(span.count);
       for (const float near : {unit(), edge, std::nextafter(edge, 0.0f)}) {
         const float time = min(near, kOneMinusEpsilon);
         const Box box = made.own_box_at(item, time);
@@ -134,17 +135,20 @@ std::vector<Transform> keys_of(size_t count, const std::function<Transform(doubl
   return keys;
 }
 
-void expect_follows(const Course& course, const std::function<Transform(double)>& at, double error) {
+void expect_follows(const Course& course, const std::function<Transform(double)>& at,
+                    double error) {
   for (int step = 0; step <= 100; ++step) {
     const Vec3d point{0.3, -0.7, 0.5};
-    ASSERT_LT(length(course.at(step / 100.0).point(point) - at(step / 100.0).point(point)), error) << step;
+    ASSERT_LT(length(course.at(step / 100.0).point(point) - at(step / 100.0).point(point)), error)
+        << step;
   }
 }
 
 // It is stretched and mirrored, and stands out from a hub that travels.
 Transform blade(double time) {
-  return Transform::translate({3 * time, 1, -time}) * Transform::rotate(20 + 600 * time, {1, 2, 3}) *
-         Transform::translate({2, 0, 1}) * Transform::scale({-1, 2, 0.5});
+  return Transform::translate({3 * time, 1, -time}) *
+         Transform::rotate(20 + 600 * time, {1, 2, 3}) * Transform::translate({2, 0, 1}) *
+         Transform::scale({-1, 2, 0.5});
 }
 
 TEST(Course, FollowsABladeThroughMoreThanATurnInAFewLegs) {
@@ -171,7 +175,9 @@ TEST(Course, KeepsOnlyTheKeysThatItNeeds) {
 }
 
 TEST_F(Motion, AnInstanceKeepsToItsCourseAndItsBounds) {
-  const auto swelling = [](double time) { return blade(time / 3) * Transform::scale({1 + time, 1, 1}); };
+  const auto swelling = [](double time) {
+    return blade(time / 3) * Transform::scale({1 + time, 1, 1});
+  };
   const Course course(keys_of(9, swelling));
   const Box box{{-1, 2, 0}, {1, 3, 0.1f}};
   for (int i = 0; i < 2000; ++i) {
@@ -179,7 +185,8 @@ TEST_F(Motion, AnInstanceKeepsToItsCourseAndItsBounds) {
     const Vec3d corner{i & 1 ? 1.0 : -1.0, i & 2 ? 3.0 : 2.0, i & 4 ? 0.1 : 0.0};
     int present = 0;
     for (const Course::Leg& leg : course.legs()) {
-      const MovingInstance stored = MovingInstance::of(Instance::place(1, 1, box, leg.from).value(), leg.change, box).value();
+      const MovingInstance stored =
+          MovingInstance::of(Instance::place(1, 1, box, leg.from).value(), leg.change, box).value();
       Instance now = static_cast<const Instance&>(stored);
       stored.motion.move(now, time);
       if (now.bounds.empty()) continue;
@@ -192,8 +199,11 @@ TEST_F(Motion, AnInstanceKeepsToItsCourseAndItsBounds) {
       const auto after = [&](double step) {
         return leg.change.applied_to(leg.from, leg.change.span.weight(time) + step).point(corner);
       };
-      const Vec3f velocity = stored.motion.flow(now.pose, time).at(to_float(point) - now.pose.position);
-      ASSERT_LT(length(to_double(velocity) - (after(1e-6) - after(0)) * (1e6 * leg.change.span.count)), 1e-3);
+      const Vec3f velocity =
+          stored.motion.flow(now.pose, time).at(to_float(point) - now.pose.position);
+      ASSERT_LT(
+          length(to_double(velocity) - (after(1e-6) - after(0)) * (1e6 * leg.change.span.count)),
+          1e-3);
     }
     ASSERT_EQ(present, 1);
   }

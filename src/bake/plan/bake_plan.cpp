@@ -280,7 +280,8 @@ uint64_t BakePlan::ample_items(uint64_t task_memory) const {
   const uint64_t least = std::bit_floor(most_region_items(survey_.region_size()));
   uint64_t ample = max(least, min(kAmpleItems, std::bit_ceil(items / kLeastCells)));
   // A cell may turn out half as large again as its sample showed.
-  while (ample > least && 2 * memory_to_bake(ample, survey_.region_size(), survey_.has_motion()) > task_memory)
+  while (ample > least &&
+         2 * memory_to_bake(ample, survey_.region_size(), survey_.has_motion()) > task_memory)
     ample /= 2;
   // Readers must agree on the cells, so the memory of one of them has no say.
   if (readers_.count() > 1) return ample;

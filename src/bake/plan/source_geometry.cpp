@@ -26,7 +26,8 @@ uint64_t hash_of_primitives(const PlacedMesh& mesh, AssetKey prototype) {
 
 uint64_t hash_of_instance(const UnplacedInstance& instance) {
   return hash_of(instance.id, instance.prototype, instance.object,
-                 hash_bytes(bytes_of(std::span(&instance.to_world, 1))), hash_bytes(bytes_of(std::span(&instance.change, 1))));
+                 hash_bytes(bytes_of(std::span(&instance.to_world, 1))),
+                 hash_bytes(bytes_of(std::span(&instance.change, 1))));
 }
 
 }  // namespace
@@ -56,12 +57,14 @@ class SourceGeometry::Sink final : public SceneSink {
 
   void add_instance(uint64_t id, AssetKey prototype, const Course& to_world,
                     const std::string& place, std::string_view object) override {
-    UnplacedInstance::for_each(id, prototype, to_world, place, object, [&](const UnplacedInstance& instance) {
-    if (listing_ != nullptr) listing_->survey.materials.note_object(object);
-    visitor_.instance(instance);
-    const std::lock_guard lock(kept_.mutex);
-    if (reserve(sizeof(instance))) kept_.instances.push_back(instance);
-});
+    UnplacedInstance::for_each(id, prototype, to_world, place, object,
+                               [&](const UnplacedInstance& instance) {
+                                 if (listing_ != nullptr)
+                                   listing_->survey.materials.note_object(object);
+                                 visitor_.instance(instance);
+                                 const std::lock_guard lock(kept_.mutex);
+                                 if (reserve(sizeof(instance))) kept_.instances.push_back(instance);
+                               });
   }
 
   // The light table is chosen from all emitters at once, so they stay with the root.

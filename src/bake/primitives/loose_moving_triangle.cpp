@@ -23,7 +23,8 @@ struct ChunkTriangle {
 template <typename Number>
 std::array<Number, 3> welded(const LooseMovingTriangle& loose, Numbering<WholeVertex>& vertices) {
   const auto vertex = [&](int k) {
-    const MovingVertex keys{{{{loose.corners[k], loose.normals[0][k]}, {loose.ends[k], loose.normals[1][k]}}}};
+    const MovingVertex keys{
+        {{{loose.corners[k], loose.normals[0][k]}, {loose.ends[k], loose.normals[1][k]}}}};
     return static_cast<Number>(vertices({keys, {loose.uvs[0][k], loose.uvs[1][k]}}));
   };
   return {vertex(0), vertex(1), vertex(2)};
@@ -95,7 +96,9 @@ Bvh tree_of(std::type_identity<LooseMovingTriangle>, std::span<const Box> boxes,
   items.reserve(boxes.size());
   for (const MovingTriangle& triangle : motion.triangles) {
     const auto at = [&](size_t key) {
-      const auto corner = [&](int k) { return motion.vertices[triangle.vertices[k]].keys[key].position; };
+      const auto corner = [&](int k) {
+        return motion.vertices[triangle.vertices[k]].keys[key].position;
+      };
       return own_box({corner(0), corner(1), corner(2)});
     };
     items.push_back({triangle.span, {at(0), at(1)}});
@@ -149,8 +152,10 @@ void read_chunk(SectionReader& reader, std::vector<LooseMovingTriangle>& triangl
     reader.require(std::ranges::max(record.vertices) < vertices.size() && record.span.moves() &&
                        record.span.is_sound(),
                    "a triangle names what is not there");
-    LooseMovingTriangle triangle{
-        .span = record.span, .index = record.index, .material = record.material, .mesh = record.mesh};
+    LooseMovingTriangle triangle{.span = record.span,
+                                 .index = record.index,
+                                 .material = record.material,
+                                 .mesh = record.mesh};
     for (int corner = 0; corner < 3; ++corner) {
       const auto& [vertex, uvs] = vertices[record.vertices[corner]];
       triangle.corners[corner] = vertex.keys[0].position;

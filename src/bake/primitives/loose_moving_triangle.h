@@ -3,7 +3,8 @@
 #include "bake/primitives/loose_triangle.h"
 #include "geometry/moving_bvh.h"
 
-// One span of a triangle that deforms, as the baker sees it. The functions are as a LooseTriangle's.
+// One span of a triangle that deforms, as the baker sees it. The functions are as a
+// LooseTriangle's.
 namespace ferry {
 
 template <typename Real>
@@ -11,7 +12,8 @@ struct BasicLooseMovingTriangle {
   using Unrounded = BasicLooseMovingTriangle<double>;
 
   std::array<Vec3<Real>, 3> corners;  // As the span begins.
-  // Once it is rounded, these are the corners as the span ends. Until then they are about `corners`.
+  // Once it is rounded, these are the corners as the span ends. Until then they are about
+  // `corners`.
   Corners ends;
   std::array<std::array<uint32_t, 3>, 2> normals;
   std::array<std::array<Vec2f, 3>, 2> uvs;
@@ -27,7 +29,8 @@ using UnroundedMovingTriangle = LooseMovingTriangle::Unrounded;
 static_assert(sizeof(LooseMovingTriangle) == 168 && sizeof(UnroundedMovingTriangle) == 208);
 
 inline uint64_t hash_of_shape(const UnroundedMovingTriangle& triangle) {
-  return hash_bytes(bytes_of(std::span(&triangle, 1)).first(offsetof(UnroundedMovingTriangle, index)));
+  return hash_bytes(
+      bytes_of(std::span(&triangle, 1)).first(offsetof(UnroundedMovingTriangle, index)));
 }
 std::array<Vec3d, 3> outline_of(const UnroundedMovingTriangle& triangle);
 inline ByteView used_bytes_of(const LooseMovingTriangle& triangle) {

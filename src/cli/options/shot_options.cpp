@@ -211,12 +211,11 @@ void ShotOptions::check_shutter(double of_the_source, FrameNumber frame,
   const double shutter = shutter_at(frame).value_or(of_the_source);
   if (shutter <= of_the_source * (1 + 1e-6) || has_keyed_camera()) return;
   Warnings warnings;
-  warnings.unsupported(
-      Unsupported::kMotion, *shot_ + ": shutter",
-      fmt::format(
-          "is {}, but the scene's animated file was read with a shutter of {}, which a shot can only shorten; "
-          "render from a USD stage itself, or give the camera keys",
-          shutter, of_the_source));
+  warnings.unsupported(Unsupported::kMotion, *shot_ + ": shutter",
+                       fmt::format("is {}, but the scene's animated file was read with a shutter "
+                                   "of {}, which a shot can only shorten; "
+                                   "render from a USD stage itself, or give the camera keys",
+                                   shutter, of_the_source));
   warnings.require_allowed(allowed, *shot_);
   if (has_warned_of_shutter_) return;
   has_warned_of_shutter_ = true;

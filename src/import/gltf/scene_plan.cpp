@@ -105,7 +105,8 @@ class Planner {
     if (shape.skin || std::ranges::count(later, shape.morph_weights) < std::ssize(later)) {
       for (const std::vector<double>& weights : later) poses.push_back({weights});
     }
-    for (size_t pose = 0; pose < poses.size() && shape.skin; ++pose) poses[pose].skin = skin_at(*shape.skin, pose);
+    for (size_t pose = 0; pose < poses.size() && shape.skin; ++pose)
+      poses[pose].skin = skin_at(*shape.skin, pose);
     return poses;
   }
 
@@ -118,7 +119,8 @@ class Planner {
       return pose.skin ? Transform::translate(pose.skin->origin()) : nodes_.keys_of(node);
     };
 
-    if (users.size() == 1 && !node_at(users[0]).extension(kInstancing) && !to_world(users[0]).moves()) {
+    if (users.size() == 1 && !node_at(users[0]).extension(kInstancing) &&
+        !to_world(users[0]).moves()) {
       add_primitives(mesh, poses, 0, to_world(users[0]).keys()[0], object_name(users[0], mesh));
       return;
     }
@@ -147,10 +149,12 @@ class Planner {
       }
       const PrimitiveSource source(document_, json);
       const ImportedMaterial& material = material_of(json, has_vertex_colors(source));
-      plan_.meshes.push_back({prototype, transform, {source, material, poses[0], warnings_}, object});
+      plan_.meshes.push_back(
+          {prototype, transform, {source, material, poses[0], warnings_}, object});
       for (const Pose& pose : poses.subspan(1)) {
         const Vec3d shift = pose.skin ? pose.skin->origin() - poses[0].skin->origin() : Vec3d{};
-        plan_.meshes.back().later_keys.emplace_back(Primitive(source, material, pose, warnings_), to_float(shift));
+        plan_.meshes.back().later_keys.emplace_back(Primitive(source, material, pose, warnings_),
+                                                    to_float(shift));
       }
       if (plan_.meshes.size() == kMeshesOfAPart) take_(std::exchange(plan_, {}));
     }
@@ -172,7 +176,8 @@ class Planner {
 
   std::shared_ptr<const Skin> skin_at(size_t index, size_t pose) {
     std::shared_ptr<const Skin>& skin = skins_[{index, pose}];
-    if (!skin) skin = std::make_shared<const Skin>(document_, document_["skins"].at(index), nodes_in(pose));
+    if (!skin)
+      skin = std::make_shared<const Skin>(document_, document_["skins"].at(index), nodes_in(pose));
     return skin;
   }
 

@@ -214,7 +214,8 @@ class Interpreter {
       Statement light = read(kLight);
       const TransformKeys to_world = motion();
       if (builders_)
-        builders_->world.add_light(make_light(light, to_world.keys()[0], context_), to_world, place);
+        builders_->world.add_light(make_light(light, to_world.keys()[0], context_), to_world,
+                                   place);
     } else if (directive == "AreaLightSource") {
       state_.area_light = std::make_shared<Deferred<Emitter>>(Deferred<Emitter>{read(kLight)});
     } else if (directive == "Attribute") {
@@ -295,8 +296,8 @@ class Interpreter {
       if (!to_world) place.fail("the camera's transform is singular");
       options_.times.shutter_open = options_.camera->number("shutteropen", 0);
       options_.times.shutter_close = options_.camera->number("shutterclose", 1);
-      options_.camera_to_world = coordinate_systems_["camera"] = {*to_world,
-                                       state_.to_world.end.inverse().value_or(*to_world)};
+      options_.camera_to_world = coordinate_systems_["camera"] = {
+          *to_world, state_.to_world.end.inverse().value_or(*to_world)};
       camera_is_in_a_medium_ = !state_.outside_medium.empty();
     } else if (directive == "Film") {
       options_.film = read();

@@ -180,7 +180,8 @@ ImportedShot RenderOptions::to_shot(const Context& context) {
   shot.filter = read_filter(filter, context);
   shot.bounces = read_bounces(integrator, context);
   const TransformKeys to_world = camera_to_world.over(times);
-  if (has_motion || to_world.moves()) shot.source_shutter = std::abs(times.shutter_close - times.shutter_open);
+  if (has_motion || to_world.moves())
+    shot.source_shutter = std::abs(times.shutter_close - times.shutter_open);
   if (camera) {
     read_camera(*camera, to_world.keys()[0], shot, context);
     shot.camera.motion = to_world.camera_motion(1);

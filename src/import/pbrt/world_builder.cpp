@@ -279,7 +279,8 @@ void WorldBuilder::add_light(Light light, const TransformKeys& motion, const Pla
 ShapeSetting WorldBuilder::set_in_motion(ShapeSetting setting) {
   const AssetKey key = hash_of(hash_text("moving shape"), moving_shapes_++) | 1;
   setting.to_world.translation = {};
-  const TransformKeys keys = std::exchange(setting.motion, {}) * setting.to_world.inverse().value_or(Transform{});
+  const TransformKeys keys =
+      std::exchange(setting.motion, {}) * setting.to_world.inverse().value_or(Transform{});
   context_.count_entry(setting.place, keys.keys().size_bytes());
   if (setting.prototype == 0) {
     instantiate(key, keys, setting.place.text(), {});

@@ -69,7 +69,7 @@ class WorldBuilder {
   uint64_t moving_shapes_ = 0;
   std::multimap<AssetKey, std::pair<AssetKey, TransformKeys>> moving_parts_;
   bool was_object_awaited_ = false;  // The one that is being defined.
-  BoundedTasks tasks_;  // Last, so that its tasks end before anything else does.
+  BoundedTasks tasks_;               // Last, so that its tasks end before anything else does.
 };
 
 }  // namespace ferry::pbrt

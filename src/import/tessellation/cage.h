@@ -39,7 +39,8 @@ struct Cage {
   }
   Vec3f normal_at(size_t key, size_t corner) const {
     if (key == 0 || normals.values.empty()) return at_corner(normals, corner);
-    return later_keys[key - 1].normals[(normals.indices.empty() ? face_points : normals.indices)[corner]];
+    return later_keys[key - 1]
+        .normals[(normals.indices.empty() ? face_points : normals.indices)[corner]];
   }
   const CagePart& part_of(size_t face) const {
     return parts[face_parts.empty() ? 0 : face_parts[face]];

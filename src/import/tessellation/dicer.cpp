@@ -158,7 +158,8 @@ class Dicer {
       const size_t count = (edge.rate - 1) * patches.size();
       edge.points = std::make_unique<Vec3f[]>(count);
       for (size_t key = 0, next = 0; key < patches.size(); ++key) {
-        for (int i = 1; i < edge.rate; ++i) edge.points[next++] = position_at(1.0 * i / edge.rate, key);
+        for (int i = 1; i < edge.rate; ++i)
+          edge.points[next++] = position_at(1.0 * i / edge.rate, key);
       }
       bytes += (count + 2) * sizeof(Vec3f);
     }
@@ -223,7 +224,8 @@ class Dicer {
       const auto& [points, rate] = edges_[owner];
       const bool is_same_way = cage_.face_points[owner] == from;
       border.push_back(points_[key * cage_.points.size() + from]);
-      for (int i = 1; i < rate; ++i) border.push_back(points[key * (rate - 1) + (is_same_way ? i : rate - i) - 1]);
+      for (int i = 1; i < rate; ++i)
+        border.push_back(points[key * (rate - 1) + (is_same_way ? i : rate - i) - 1]);
     }
   }
 
@@ -244,9 +246,10 @@ class Dicer {
     const Vec2f middle = middle_uv(face);
     builder.add(triangles, places.size(), [&](uint32_t index, size_t key) {
       const PatchPoint point = patches[key](places[index]);
-      return RunBuilder::Vertex{
-          index < on_border ? borders[key * on_border + index] : displaced(point, part, middle, heights),
-          to_float(displaced_normal(point, part, middle, heights)), point.uv, point.second_uv};
+      return RunBuilder::Vertex{index < on_border ? borders[key * on_border + index]
+                                                  : displaced(point, part, middle, heights),
+                                to_float(displaced_normal(point, part, middle, heights)), point.uv,
+                                point.second_uv};
     });
   }
 
@@ -294,8 +297,8 @@ class Dicer {
   // An owner is named by a corner, which stands for the edge that leaves it as well.
   std::vector<uint32_t> point_owners_;  // For each point.
   std::vector<uint32_t> edge_owners_;   // For each corner.
-  std::vector<Vec3f> points_;  // Key after key.
-  std::vector<Edge> edges_;  // For each corner that owns one.
+  std::vector<Vec3f> points_;           // Key after key.
+  std::vector<Edge> edges_;             // For each corner that owns one.
   std::vector<std::array<uint16_t, 2>> inner_rates_;
 };
 

@@ -28,7 +28,7 @@ void build_faces(const Cage& cage, std::span<const uint32_t> faces, bool has_nor
                         .has_uvs = !cage.uvs.values.empty(),
                         .has_second_uvs = !cage.second_uvs.values.empty(),
                         .is_reversed = cage.left_handed,
- .later_keys = cage.later_keys.size()},
+                        .later_keys = cage.later_keys.size()},
                        output);
     for (; next < faces.size() && &cage.part_of(faces[next]) == &part; ++next) {
       add_face(faces[next], builder);

@@ -58,9 +58,9 @@ void output_polygons(const Cage& cage, const MeshOutput& output) {
     const uint32_t first = faces.first_corners[face];
     const uint32_t size = cage.face_sizes[face];
     builder.add(triangles_of(cage, first, size), size, [&](uint32_t i, size_t key) {
-      return RunBuilder::Vertex{
-          cage.points_at(key)[cage.face_points[first + i]], cage.normal_at(key, first + i),
-          cage.at_corner(cage.uvs, first + i), cage.at_corner(cage.second_uvs, first + i)};
+      return RunBuilder::Vertex{cage.points_at(key)[cage.face_points[first + i]],
+                                cage.normal_at(key, first + i), cage.at_corner(cage.uvs, first + i),
+                                cage.at_corner(cage.second_uvs, first + i)};
     });
   };
   for_each_batch(faces.drawn.size(), kFacesPerBatch, SIZE_MAX, [&](size_t first, size_t end) {

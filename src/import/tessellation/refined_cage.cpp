@@ -161,7 +161,8 @@ RefinedCage::RefinedCage(const Cage& given)
     return refined_values(refiner, kOfPoints, points, hubs);
   };
   cage.points = refined_points(0);
-  for (size_t key = 1; key < given.key_count(); ++key) cage.later_keys.push_back({refined_points(key)});
+  for (size_t key = 1; key < given.key_count(); ++key)
+    cage.later_keys.push_back({refined_points(key)});
   int channel = 0;
   const auto refine = [&](const auto& uvs, const auto& welded) -> CornerValues<Vec2f> {
     if (uvs.values.empty()) return {};

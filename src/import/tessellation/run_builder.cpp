@@ -28,7 +28,7 @@ void RunBuilder::add(std::span<const Triangle> triangles, size_t count,
         if (style_.has_uvs) run_.uvs.push_back(uv);
         if (style_.has_second_uvs) run_.second_uvs.push_back(second_uv);
         run_.later_keys.resize(style_.later_keys);
-        for (size_t key = 1; MeshKey& later : run_.later_keys) {
+        for (size_t key = 1; MeshKey & later : run_.later_keys) {
           const Vertex moved = vertex_at(corner, key++);
           later.positions.push_back(moved.position);
           if (style_.has_normals) later.normals.push_back(moved.normal);

@@ -48,11 +48,13 @@ void split_keys(const Json& fields, Cage& cage) {
   if (count < 1 || count > kMaxMotionKeys) fields["key_count"].fail("is out of range");
   const size_t normal_blocks = fields["normals"]["has_keys"].boolean_or(false) ? count : 1;
   const auto block = [](const std::vector<Vec3f>& all, size_t key, size_t blocks) {
-    const std::span own = std::span(all).subspan(all.size() / blocks * (key % blocks), all.size() / blocks);
+    const std::span own =
+        std::span(all).subspan(all.size() / blocks * (key % blocks), all.size() / blocks);
     return std::vector(own.begin(), own.end());
   };
   for (size_t key = 1; key < count; ++key)
-    cage.later_keys.push_back({block(cage.points, key, count), block(cage.normals.values, key, normal_blocks)});
+    cage.later_keys.push_back(
+        {block(cage.points, key, count), block(cage.normals.values, key, normal_blocks)});
   cage.points = block(cage.points, 0, count);
   cage.normals.values = block(cage.normals.values, 0, normal_blocks);
 }

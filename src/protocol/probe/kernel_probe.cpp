@@ -72,7 +72,8 @@ std::shared_ptr<const SceneIndex> bake(const ProbeScene& scene, AnchorGrid grid,
       anchors.push_back({light.id, anchor});
     }
   }
-  const ProbeMotion motion(std::span(prototypes).first(ProbeScene::kPrototypes), place, scene.spin, grid);
+  const ProbeMotion motion({prototypes.data(), ProbeScene::kPrototypes}, place, scene.spin,
+                           grid);
   ScenePart whole = bake_part(meshes, instances, prototypes, kRegionBytes, blobs, motion.instances);
   whole.join(std::move(parts));
   if (grid.is_wide()) whole.lights = std::move(lights);
@@ -89,10 +90,14 @@ std::shared_ptr<const SceneIndex> bake(const ProbeScene& scene, AnchorGrid grid,
     whole.assets.push_back(bake_texture(key, image, blobs));
   }
   const Vec3d origin = grid.is_wide() ? -ProbeScene::kFar : Vec3d{};
-  return std::make_shared<SceneIndex>(
-      encode_index(
-{.whole = std::move(whole), .origin = origin, .shots = {{"kernel probe shot", "{}"}}, .grid = grid, .light_anchors = std::move(anchors), .has_motion = true, .light_motions = std::move(light_motions)}),
-      "the probe's scene");
+  return std::make_shared<SceneIndex>(encode_index({.whole = std::move(whole),
+                                                    .origin = origin,
+                                                    .shots = {{"kernel probe shot", "{}"}},
+                                                    .grid = grid,
+                                                    .light_anchors = std::move(anchors),
+                                                    .has_motion = true,
+                                                    .light_motions = std::move(light_motions)}),
+                                      "the probe's scene");
 }
 
 // Of the sums, and of the image that is developed from them and from the mattes.

@@ -18,8 +18,10 @@ ProbeMotion::ProbeMotion(std::span<const BakedPrototype> prototypes, const Trans
     for (const auto& [from, change] : course.legs()) {
       const AssetKey key = prototype.asset.key;
       const uint64_t id = MovingInstance::id_in(change.span, scramble(key) | 1);
-      const Instance start = Instance::place(id, key, prototype.bounds, from, grid.is_wide()).value();
-      instances.push_back(MovingInstance::of(start, change, prototype.bounds, grid.is_wide()).value());
+      const Instance start =
+          Instance::place(id, key, prototype.bounds, from, grid.is_wide()).value();
+      instances.push_back(
+          MovingInstance::of(start, change, prototype.bounds, grid.is_wide()).value());
       for (const EmissiveTriangle& row : prototype.lights)
         lights.push_back(LightPlacer(start, change)(row, nullptr, grid).value());
     }

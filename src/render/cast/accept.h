@@ -73,7 +73,8 @@ template <typename Kind>
                     .coverage(cut_out.transform.point(uv), cut_out.wrap_u, cut_out.wrap_v);
   }
   // Neighbours must not each have a chance to stop the ray.
-  if (presence > 0 && presence < 1 && !Kind::owns(region, record, object_ray, *query.traits)) return true;
+  if (presence > 0 && presence < 1 && !Kind::owns(region, record, object_ray, *query.traits))
+    return true;
   const Ray& ray = *query.ray;
   auto words = std::bit_cast<std::array<uint64_t, 3>>(std::array{ray.origin, ray.direction});
   if (is_fine(ray)) words[0] ^= hash_bytes(bytes_of(std::span(&ray.excess, 1)));

@@ -73,13 +73,15 @@ class CarriedInstances {
     of_hits_.push_back(instance);
     return static_cast<uint32_t>(of_hits_.size() - 1);
   }
-  // Returns null unless the hit is in a part, or in an instance that moves. Throws Failure if its instance is not in the table.
+  // Returns null unless the hit is in a part, or in an instance that moves. Throws Failure if its
+  // instance is not in the table.
   const CarriedInstance* instance_of(const Hit& hit, const SceneMap& map) const {
     if (!hit.is_primitive() || hit.site >= map.region_count()) return nullptr;
     const bool is_carried = hit.placement == Hit::Placement::kCarried;
     const bool is_in_part = map.is_part(hit.site);
     if (!is_carried && !is_in_part) return nullptr;
-    if (!is_carried || hit.instance >= of_hits_.size() || (!is_in_part && of_hits_[hit.instance].place == CarriedInstance::kCut))
+    if (!is_carried || hit.instance >= of_hits_.size() ||
+        (!is_in_part && of_hits_[hit.instance].place == CarriedInstance::kCut))
       throw ImpossibleRay("a ray's hit lacks its instance");
     return &of_hits_[hit.instance];
   }

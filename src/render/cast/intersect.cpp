@@ -14,7 +14,8 @@ Hit with_shot_lights(const Frame& frame, const Ray& ray, const Hit& hit, RayKind
 
 bool SiteGeometry::has(const Hit& hit) const {
   const Region* holder = &region.geometry();
-  if (hit.placement == Hit::Placement::kListed || (instance != nullptr && instance->place != CarriedInstance::kCut)) {
+  if (hit.placement == Hit::Placement::kListed ||
+      (instance != nullptr && instance->place != CarriedInstance::kCut)) {
     const uint32_t place = instance != nullptr ? instance->place : hit.instance;
     if (place >= holder->instances.size()) return false;
     holder = &region.prototype(holder->instances[place].prototype);

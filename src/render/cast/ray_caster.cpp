@@ -94,13 +94,16 @@ RayCaster::RayCaster(const SceneMap& map, RegionFinder& regions, VisitCounter& v
     }
     for (const Arrival& node : now->at(Step::kMapNode))
       scene_.map.fetch_links(node.search->stack().last().link.index());
-    for (const Arrival& node : now->at(Step::kMovingNode)) prefetch_all<sizeof(BvhNode)>(&node.search->node());
+    for (const Arrival& node : now->at(Step::kMovingNode))
+      prefetch_all<sizeof(BvhNode)>(&node.search->node());
 
     open.operator()<TopNode>(Step::kTopNode);
     open.operator()<BvhNode>(Step::kNode);
     take(Step::kListNode,
          [](Search& search, const Arrival& node) { search.open_list_node(node.at<BvhNode>()); });
-    take(Step::kMovingNode, [](Search& search, const Arrival& node) { search.open_moving_node(node.at<NodeMotion>()); });
+    take(Step::kMovingNode, [](Search& search, const Arrival& node) {
+      search.open_moving_node(node.at<NodeMotion>());
+    });
     take(Step::kMapNode, [](Search& search, const Arrival&) { search.open_map_node(); });
     take(Step::kSite, [](Search& search, const Arrival&) { search.enter_site(); });
     take(Step::kInstance, [](Search& search, const Arrival& leaf) {

@@ -50,7 +50,7 @@ inline CrossedChildren Search::cross_list_node(const BvhNode& node) {
   const Rank horizon = gaps.horizon();
   if (horizon != Rank::none()) gaps.cut_short(scene_->trees[stack_.last().tree].site, horizon);
   return cross_children(node, ray().slab, min(stack_.limit(), horizon.distance()),
-                             gaps.instances_from().distance());
+                        gaps.instances_from().distance());
 }
 
 void Search::open_list_node(const BvhNode& node) { stack_.open(cross_list_node(node)); }
@@ -58,10 +58,13 @@ void Search::open_list_node(const BvhNode& node) { stack_.open(cross_list_node(n
 // Instances are ranked by their swept boxes, so the boxes that move only rule some out.
 [[gnu::flatten]] void Search::open_moving_node(const NodeMotion& motion) {
   const BvhNode& swept = node();
-  const CrossedChildren now = cross_children(swept, motion, ray().slab, cast_->traits.time, stack_.limit());
+  const CrossedChildren now =
+      cross_children(swept, motion, ray().slab, cast_->traits.time, stack_.limit());
   const uint32_t tree = scene_->trees[stack_.last().tree].tree;
   if (tree < Primitives::kCount) return stack_.open(now);
-  CrossedChildren ever = tree == RegionTrees::kCutInstances ? cross_list_node(swept) : cross_children(swept, ray().slab, stack_.limit());
+  CrossedChildren ever = tree == RegionTrees::kCutInstances
+                             ? cross_list_node(swept)
+                             : cross_children(swept, ray().slab, stack_.limit());
   ever.missed |= now.missed;
   stack_.open(ever);
 }
@@ -107,11 +110,16 @@ Search::Space& Search::inner_space() {
     instance.bounds = {};
   }
   Space& space = inner_space();
-  space.instance = {instance.id, instance.bounds, instance.pose, instance.excess,
-                    is_cut ? CarriedInstance::kCut : place, flow};
+  space.instance = {instance.id,
+                    instance.bounds,
+                    instance.pose,
+                    instance.excess,
+                    is_cut ? CarriedInstance::kCut : place,
+                    flow};
   space.ray.aim(instance.pose.in_object_space(world_.ray.ray, instance.excess));
   space.inside = {outer.inside.clamp(inside.near), outer.inside.clamp(inside.far)};
-  space.placement = is_cut || outer.depth > 0 || motion != nullptr ? Hit::Placement::kCarried : Hit::Placement::kListed;
+  space.placement = is_cut || outer.depth > 0 || motion != nullptr ? Hit::Placement::kCarried
+                                                                   : Hit::Placement::kListed;
   space.depth = outer.depth + 1;
   space.has_sites = is_cut;
   aim_at(space);

@@ -148,7 +148,8 @@ struct PathRay {
   Ray from_last_vertex() const { return behind == 0 ? ray : advanced(ray, -behind); }
 
   template <Real T>
-  static ReceiverOf<T> receiver_at(const RayOf<T>& from, auto packed_normal, auto unlinked, T time) {
+  static ReceiverOf<T> receiver_at(const RayOf<T>& from, auto packed_normal, auto unlinked,
+                                   T time) {
     return {from.origin,
             select(packed_normal == 0, Vec3<T>{}, Octahedral<8>::decode(packed_normal)), unlinked,
             from.excess, time};

@@ -51,7 +51,8 @@ void LightMeeting::meet_shot_lights(Landing& landing) const {
 // reach it. Any other need not see through what lies just before the light.
 Hit LightMeeting::first_met(const PathRay& path, const Hit& in_scene) const {
   if (in_scene.is_shot_light()) return in_scene;  // It has been waiting for a page.
-  Hit hit = with_shot_lights(frame_, path.ray, in_scene, path.kind(), path.unlinked, frame_.time_for_lights(path.key));
+  Hit hit = with_shot_lights(frame_, path.ray, in_scene, path.kind(), path.unlinked,
+                             frame_.time_for_lights(path.key));
   if (!hit.is_shot_light()) return hit;
   if (goes_through(frame_, path.ray, light_of(frame_, path, hit), in_scene.distance))
     hit.kind = Hit::Kind::kClearLight;
@@ -59,8 +60,10 @@ Hit LightMeeting::first_met(const PathRay& path, const Hit& in_scene) const {
       path.kind() == RayKind::kSpread)
     return hit;
   source_.release_geometry();
-  const HitPrimitive primitive(source_.geometry_of(in_scene), in_scene, traits_of(frame_, path));
-  return hides_shot_light(frame_, path.ray, primitive, light_of(frame_, path, hit)) ? in_scene : hit;
+  const HitPrimitive primitive(source_.geometry_of(in_scene), in_scene,
+                               ferry::traits_of(frame_, path));
+  return hides_shot_light(frame_, path.ray, primitive, light_of(frame_, path, hit)) ? in_scene
+                                                                                    : hit;
 }
 
 LightTraits LightMeeting::traits_of(const Hit& hit) const {

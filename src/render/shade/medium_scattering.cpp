@@ -50,7 +50,8 @@ Mask MediumScattering::sample_lights(Texturing& texturing) const {
   const Receivers receivers{gather([&](int lane) { return points[lane].from.origin; }),
                             {},
                             unlinked_,
-                            gather([&](int lane) { return points[lane].from.excess; }), times};
+                            gather([&](int lane) { return points[lane].from.excess; }),
+                            times};
   PerLane<LightOrigin> origins;
   LightSamples light = frame_.lights.sample(weight > 0, chosen, receivers, {v[0], v[1]}, origins);
   mix_with_phase(chosen, receivers, u[3] < kPhaseShare, {v[0], v[1]}, light);

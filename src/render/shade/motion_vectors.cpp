@@ -15,7 +15,8 @@ Vec3f velocity_of(const HitPrimitive& hit, const Ray& ray, Vec3d point) {
   if (hit.pose == nullptr) return own;
   const Transform to_world = hit.pose->to_world(hit.excess);
   const Vec3f turned = to_float(to_world.vector(to_double(own)));
-  return hit.flow != nullptr ? turned + hit.flow->at(to_float(point - to_world.translation)) : turned;
+  return hit.flow != nullptr ? turned + hit.flow->at(to_float(point - to_world.translation))
+                             : turned;
 }
 
 void add_vectors(const Frame& frame, const Packet& packet, auto velocity_at) {
@@ -24,14 +25,16 @@ void add_vectors(const Frame& frame, const Packet& packet, auto velocity_at) {
     if (!first) continue;
     const PathRay& path = *packet.paths[lane];
     const float time = frame.time_of(path.key);
-    const Vec3d point = path.ray.start() + to_double(path.ray.direction) * double{packet.distance[lane]};
+    const Vec3d point =
+        path.ray.start() + to_double(path.ray.direction) * double{packet.distance[lane]};
     first->motion = frame.camera.pace_of(point, velocity_at(lane, point, time), time);
   }
 }
 
 }  // namespace
 
-void add_motion_vectors(const Frame& frame, const Packet& packet, const PerLane<HitPrimitive>& hits) {
+void add_motion_vectors(const Frame& frame, const Packet& packet,
+                        const PerLane<HitPrimitive>& hits) {
   add_vectors(frame, packet, [&](int lane, Vec3d point, float) {
     return velocity_of(hits[lane], packet.paths[lane]->ray, point);
   });

@@ -169,7 +169,8 @@ void Shader::shade_sky(const Packet& packet) {
   const Receivers from =
       PathRay::receiver_at(WideRay{gather(rays, &Ray::origin), {}, gather(rays, &Ray::excess)},
                            gather(packet.paths, &PathRay::receiver_normal),
-                           gather([&](int lane) { return packet.paths[lane]->unlinked; }), packet.times_for_lights(frame_));
+                           gather([&](int lane) { return packet.paths[lane]->unlinked; }),
+                           packet.times_for_lights(frame_));
   const Mask shown = frame_.shot.transparent_sky ? packet.live && 0 < packet.bounce : packet.live;
   const auto see = [&, this](const Emissions& seen, const LightTraits& traits) {
     const WideRgb light = weighted_emission(frame_, packet, seen);

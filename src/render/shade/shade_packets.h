@@ -49,7 +49,8 @@ void Shader::with_primitives(std::span<Landing* const> batch, VertexKind kind, S
   source_.release_geometry();
   std::array<HitPrimitive, kPacketsAtOnce * kLaneCount> primitives;
   for (size_t i = 0; i < batch.size(); ++i)
-    primitives[i] = HitPrimitive(source_.geometry_of(batch[i]->hit), batch[i]->hit, traits_of(frame_, *batch[i]->path));
+    primitives[i] = HitPrimitive(source_.geometry_of(batch[i]->hit), batch[i]->hit,
+                                 traits_of(frame_, *batch[i]->path));
   prefetch_surfaces(std::span(primitives).first(batch.size()));
   const HitPrimitive* next = primitives.data();
   in_batches(batch, kLaneCount, [&](auto some) {

@@ -127,7 +127,12 @@ void find_starts(SurfacePoints& point, const WideRay& rays, AnchorGrid grid,
 }  // namespace
 
 HitPrimitive::HitPrimitive(const SiteGeometry& geometry, const Hit& hit, const RayTraits& of_ray)
-    : region(&geometry.region.geometry()), pose(nullptr), flow(nullptr), number(hit.primitive), kind(hit.primitive_kind), traits(of_ray) {
+    : region(&geometry.region.geometry()),
+      pose(nullptr),
+      flow(nullptr),
+      number(hit.primitive),
+      kind(hit.primitive_kind),
+      traits(of_ray) {
   FERRY_ASSERT(hit.is_primitive() && hit.site == geometry.site);
   if (geometry.instance != nullptr) {
     pose = &geometry.instance->pose;

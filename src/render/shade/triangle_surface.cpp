@@ -125,8 +125,8 @@ WideVec3 normal_or_flat(Words packed, const Surfaces& surfaces) {
   const auto uvs_of = [](const HitPrimitive& hit, uint8_t set) {
     return MovingTriangles::uvs(*hit.region, hit.as<MovingTriangles>(), set);
   };
-  return find_on_triangles({position_at(0), position_at(1), position_at(2)}, normal_at, uvs_of, rays,
-                           needs_uvs, surfaces);
+  return find_on_triangles({position_at(0), position_at(1), position_at(2)}, normal_at, uvs_of,
+                           rays, needs_uvs, surfaces);
 }
 
 }  // namespace ferry

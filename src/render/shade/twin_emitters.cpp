@@ -15,9 +15,15 @@ struct AnchoredPlace : LandingPlace {
     point.position -= to_double(anchor);
   }
 
-  bool has_corners() const { return primitive != nullptr && (primitive->is<Triangles>() || primitive->is<MovingTriangles>()); }
+  bool has_corners() const {
+    return primitive != nullptr && (primitive->is<Triangles>() || primitive->is<MovingTriangles>());
+  }
   ExactCorners corners() const {
-    ExactCorners p = exactly(primitive->is<MovingTriangles>() ? MovingTriangles::corners(*primitive->region, primitive->as<MovingTriangles>(), primitive->traits.time) : primitive->as<Triangles>().packed.corners());
+    ExactCorners p =
+        exactly(primitive->is<MovingTriangles>()
+                    ? MovingTriangles::corners(*primitive->region, primitive->as<MovingTriangles>(),
+                                               primitive->traits.time)
+                    : primitive->as<Triangles>().packed.corners());
     if (primitive->pose != nullptr) {
       const Transform to_world = primitive->pose->to_world(primitive->excess);
       for (Vec3d& corner : p) corner = to_world.point(corner);
@@ -140,7 +146,8 @@ std::vector<TwinEmitter> twin_emitters(const Frame& frame, const PathRay& path, 
   const float margin = margin_at(frame, place.point.position, path.from_last_vertex());
   std::vector<TwinEmitter> twins;
   frame.lights.visit_rows_near(
-      place.point.position, frame.time_for_lights(path.key), 2 * margin + place.margin + place.point.clearance,
+      place.point.position, frame.time_for_lights(path.key),
+      2 * margin + place.margin + place.point.clearance,
       [&](const EmissiveTriangle& row, Vec3f anchor) {
         const AnchoredPlace near(place, anchor);
         if ((hit.is_primitive() && row.id == hit.id) || !lies_in(row, near, path, hit.distance))

@@ -225,7 +225,8 @@ Mask Vertices::sample_lights(Texturing& texturing) const {
   if (!any(bsdf_.spreads())) return false;
   const std::array<Floats, 4> u = draw(kLightNumbers);
   const WideRay near_side = point_.spawn(point_.normal * side_, frame_.has_fine_rays);
-  const Receivers receivers = PathRay::receiver_at(near_side, receiver_normal_, unlinked_, packet_.times_for_lights(frame_));
+  const Receivers receivers = PathRay::receiver_at(near_side, receiver_normal_, unlinked_,
+                                                   packet_.times_for_lights(frame_));
   PerLane<LightOrigin> origins;
   const LightSamples light =
       frame_.lights.sample(bsdf_.spreads(), receivers, {u[0], u[1]}, {u[2], u[3]}, origins);

@@ -13,8 +13,8 @@ enum class Goal : uint8_t {
 // What a hit may depend on besides the ray's line. It never travels: each worker works it out from
 // the ray (render/cast/traits.h). It is all zero in a frame that has no use for it.
 struct RayTraits {
-  uint64_t seed = 0;  // For random choices. Each ray of each sample has its own.
-  float time = 0;     // Within the shutter, from zero to one.
+  uint64_t seed = 0;        // For random choices. Each ray of each sample has its own.
+  float time = 0;           // Within the shutter, from zero to one.
   bool needs_flow = false;  // It will give a motion vector.
 };
 

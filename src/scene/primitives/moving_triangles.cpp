@@ -2,15 +2,16 @@
 
 namespace ferry {
 
-[[gnu::flatten]] uint32_t MovingTriangles::screen(const Region& region, uint32_t first, uint32_t count,
-                                 const LeafRay& ray) {
+[[gnu::flatten]] uint32_t MovingTriangles::screen(const Region& region, uint32_t first,
+                                                  uint32_t count, const LeafRay& ray) {
   const Record* leaf = &region.motion.triangles[first];
   if (!leaf->span.holds(ray.traits.time)) return 0;
   const Float8 weight = broadcast(leaf->span.weight(ray.traits.time));
   const auto corner_of_each = [&](int corner) {
     const auto pair = [&](uint32_t lane) {
       const auto& low = region.motion.vertices[leaf[min(lane, count - 1)].vertices[corner]].keys;
-      const auto& high = region.motion.vertices[leaf[min(lane + 4, count - 1)].vertices[corner]].keys;
+      const auto& high =
+          region.motion.vertices[leaf[min(lane + 4, count - 1)].vertices[corner]].keys;
       // A fourth lane would hold a normal's bits, which as a float may be a slow denormal.
       const auto at = [&](size_t key) {
         return _mm256_blend_ps(_mm256_loadu2_m128(&high[key].position.x, &low[key].position.x),
@@ -25,7 +26,8 @@ namespace ferry {
                    _mm256_shuffle_ps(xy_first, xy_second, 0xee),
                    _mm256_shuffle_ps(_mm256_unpackhi_ps(a, b), _mm256_unpackhi_ps(c, d), 0x44)}};
   };
-  return _bzhi_u32(pass_edges(ray.ray, corner_of_each(0), corner_of_each(1), corner_of_each(2)), count);
+  return _bzhi_u32(pass_edges(ray.ray, corner_of_each(0), corner_of_each(1), corner_of_each(2)),
+                   count);
 }
 
 uint32_t MovingTriangles::hash(const Region& region, const Record& triangle) {

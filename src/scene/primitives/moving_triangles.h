@@ -60,7 +60,8 @@ class MovingTriangles {
     return owns_ray(ray, corners(region, triangle, traits.time));
   }
   static uint32_t hash(const Region& region, const Record& triangle);
-  // Of the point that the ray hits, in lengths for the whole shutter. Only a kind that deforms has it.
+  // Of the point that the ray hits, in lengths for the whole shutter. Only a kind that deforms has
+  // it.
   static Vec3f velocity(const Region& region, const Record& triangle, const Ray& ray,
                         const RayTraits& traits);
 

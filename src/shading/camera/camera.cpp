@@ -79,7 +79,8 @@ Vec2f Camera::pace_of(Vec3d point, Vec3f velocity, float time) const {
     return place_of(moves_ ? view_at(time + step) : still_, point + to_double(velocity) * step);
   };
   const Vec2<double> pace = (place_after(kStep) - place_after(0)) * (1 / kStep);
-  return {to_float(clamp(pace.x, -kFastest, kFastest)), to_float(clamp(pace.y, -kFastest, kFastest))};
+  return {to_float(clamp(pace.x, -kFastest, kFastest)),
+          to_float(clamp(pace.y, -kFastest, kFastest))};
 }
 
 double Camera::cosine_to_view(Vec3f direction, float time) const {

@@ -19,8 +19,8 @@ class Camera {
   // The direction has unit length. `time` runs from 0 to 1 while the shutter is open.
   Ray ray(uint32_t pixel_x, uint32_t pixel_y, Vec2f u_filter, Vec2f u_lens, float time = 0) const;
 
-  // How fast a point of scene space crosses the frame, to the right and up, in pixels. Both that and
-  // its velocity are for the whole of the time from 0 to 1.
+  // How fast a point of scene space crosses the frame, to the right and up, in pixels. Both that
+  // and its velocity are for the whole of the time from 0 to 1.
   Vec2f pace_of(Vec3d point, Vec3f velocity, float time) const;
 
   bool clips() const { return settings_.near_clip > 0 || settings_.far_clip > 0; }

@@ -349,7 +349,7 @@ AreaLightSurface AreaLights::surface(const Receiver& from, Vec3f direction,
 }
 
 AreaLightSurface AreaLights::surface_at_rest(const Receiver& from, Vec3f direction,
-                                     const AreaLightHit& hit) const {
+                                             const AreaLightHit& hit) const {
   const Finish& finish = finishes_[finish_of_[hit.emitter]];
   const Receiver near = from.about(finish.anchor);
   return with_shape(hit.emitter, [&](auto& shape) {
@@ -370,8 +370,8 @@ AreaLightSurface AreaLights::surface_at_rest(const Receiver& from, Vec3f directi
 }
 
 size_t AreaLights::resident_bytes() const {
-  size_t bytes = allocated_bytes(spheres_, disks_, triangles_, finishes_, finish_of_, patterns_, courses_, bvh_.nodes,
-                         bvh_.order);
+  size_t bytes = allocated_bytes(spheres_, disks_, triangles_, finishes_, finish_of_, patterns_,
+                                 courses_, bvh_.nodes, bvh_.order);
   for (const auto& course : courses_) bytes += course->resident_bytes();
   return bytes;
 }

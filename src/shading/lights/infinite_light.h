@@ -45,7 +45,8 @@ class Sun {
 
 // Any of those, which may turn while the shutter is open.
 struct InfiniteLight {
-  InfiniteLight(auto light, LightTraits its_traits) : source(std::move(light)), traits(its_traits) {}
+  InfiniteLight(auto light, LightTraits its_traits)
+      : source(std::move(light)), traits(its_traits) {}
 
   LightSamples sample(const Receivers& receivers, WideVec2 u) const;
   Emissions emission(const Receivers& receivers, const WideVec3& direction) const;

@@ -106,23 +106,25 @@ Receivers LightPoses::at_rest(const Receivers& receivers) const {
 
 WideVec3 LightPoses::at_rest(const WideVec3& direction) const {
   return gather([&](int lane) {
-    return poses_[lane] ? poses_[lane]->at_rest(in_lane(direction, lane)) : in_lane(direction, lane);
+    return poses_[lane] ? poses_[lane]->at_rest(in_lane(direction, lane))
+                        : in_lane(direction, lane);
   });
 }
 
 LightSamples LightPoses::in_world(const LightSamples& samples) const {
   const Mask moved = samples.pdf > 0 && gather([&](int lane) { return poses_[lane].has_value(); });
   const auto bring_back = [&](int lane) {
-    return poses_[lane]->in_world(LightSample{in_lane(samples.direction, lane), samples.distance[lane],
-                                   in_lane(samples.radiance, lane), samples.pdf[lane],
-                                   samples.is_delta[lane]});
+    return poses_[lane]->in_world(
+        LightSample{in_lane(samples.direction, lane), samples.distance[lane],
+                    in_lane(samples.radiance, lane), samples.pdf[lane], samples.is_delta[lane]});
   };
   return select(moved, sample_each(moved, bring_back), samples);
 }
 
 Floats LightPoses::pdf_in_world(Floats pdf, const WideVec3& direction) const {
   return gather([&](int lane) {
-    return poses_[lane] ? poses_[lane]->pdf_in_world(pdf[lane], in_lane(direction, lane)) : pdf[lane];
+    return poses_[lane] ? poses_[lane]->pdf_in_world(pdf[lane], in_lane(direction, lane))
+                        : pdf[lane];
   });
 }
 

@@ -60,7 +60,8 @@ class LightPoses {
   // `course_of(lane)` is null for a light that stands still.
   LightPoses(Mask lanes, const Receivers& receivers, auto course_of) {
     for (const int lane : lanes) {
-      if (const LightCourse* course = course_of(lane)) poses_[lane] = course->at(receivers.time[lane]);
+      if (const LightCourse* course = course_of(lane))
+        poses_[lane] = course->at(receivers.time[lane]);
     }
   }
 

@@ -28,7 +28,9 @@ struct ReceiverOf {
   static constexpr float kHorizonSlack = 1.5f * kNormalError;
 
   // The same receiver, in plain floats about that point.
-  ReceiverOf about(Vec3<T> anchor) const { return {position - anchor - excess, normal, unlinked, {}, time}; }
+  ReceiverOf about(Vec3<T> anchor) const {
+    return {position - anchor - excess, normal, unlinked, {}, time};
+  }
   auto is_lit_from_both_sides() const { return normal.x == 0 && normal.y == 0 && normal.z == 0; }
 };
 using Receiver = ReceiverOf<float>;

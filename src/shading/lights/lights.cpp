@@ -42,7 +42,8 @@ class Lights::Odds {
     };
     for (const InfiniteLight& light : lights.infinite_) {
       infinite_.push_back(
-          weigh(light.irradiance_guess(receivers) * double{most_factor(light.traits)}, light.traits.receivers));
+          weigh(light.irradiance_guess(receivers) * double{most_factor(light.traits)},
+                light.traits.receivers));
     }
     // A set that lacks a lane's object adds an exact zero, so the other lanes change no bit of it.
     for (size_t word = 0; word < lights.sets_with_trees_.size(); ++word) {
@@ -126,7 +127,8 @@ LightTree::Choices Lights::choose_in(LinkSet tree, Mask lanes, const Odds& odds,
 
 Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTriangle> table,
                Vec3d scene_origin, const ImageLoader& load_image, const LightControls& controls,
-               const RowFilter& keeps_row, const LightAnchors& anchors, std::span<const RowMotion> row_motions)
+               const RowFilter& keeps_row, const LightAnchors& anchors,
+               std::span<const RowMotion> row_motions)
     : areas_(shot_lights, controls, scene_origin, anchors.grid, files_, load_image),
       table_(table),
       row_anchors_(anchors.of_rows),
@@ -135,7 +137,7 @@ Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTrian
       baked_factor_(controls.baked_factor()),
       gamut_(controls.gamut()),
       links_(controls.receiver_table()),
- move_(!moving_rows_.empty()) {
+      move_(!moving_rows_.empty()) {
   // Returns the anchor of the next lamp, in the shot's coordinates.
   const auto add_anchor = [&](Vec3d position) {
     if (!anchors.grid.is_wide()) return scene_origin;
@@ -198,8 +200,8 @@ EmitterBounds Lights::bounds_of_row(uint32_t row) const {
   bounds.intensity *= double{average(baked_emission(light.emission))} * light.mean_texture;
   // A damaged row is left to BSDF rays.
   const float reach = max_component(max(-bounds.box.lower, bounds.box.upper));
-  const bool is_sound =
-      bounds.intensity > 0 && std::isfinite(bounds.intensity) && reach < 2 * kMaxCoordinate && !bounds.box.empty();
+  const bool is_sound = bounds.intensity > 0 && std::isfinite(bounds.intensity) &&
+                        reach < 2 * kMaxCoordinate && !bounds.box.empty();
   return is_sound ? bounds : EmitterBounds{};
 }
 
@@ -262,9 +264,7 @@ LightSamples Lights::sample(Mask lanes, const Receivers& receivers, WideVec2 u_p
   const auto sample_infinite = [&](size_t index, Mask drawn) {
     // The other lanes all sample the same point, and so cause no cache misses.
     const WideVec2 own = select(drawn, u_point, WideVec2{0.5f, 0.5f});
-    keep(drawn,
-         infinite_[index].sample(receivers, own),
-         odds.of_infinite(index));
+    keep(drawn, infinite_[index].sample(receivers, own), odds.of_infinite(index));
     for (const int lane : drawn) origins[lane].traits = infinite_[index].traits;
   };
   const auto sample_tree = [&](LinkSet tree, Mask drawn, Doubles u) {
@@ -284,8 +284,13 @@ PerLane<ChosenLight> Lights::choose(Mask lanes, const PerLane<LightSegment>& seg
   // This turns a tree's integral along a segment into a mean over where the fog scatters.
   const Floats scale =
       gather(segments, &LightSegment::density) / gather(segments, &LightSegment::opacity);
-  const Odds odds(*this, lanes, {gather(segments, &LightSegment::origin), {}, unlinked, {}, gather(segments, &LightSegment::time)}, segments,
-                  to_double(clamp(scale, 0x1p-100f, 0x1p100f)));
+  const Odds odds(*this, lanes,
+                  {gather(segments, &LightSegment::origin),
+                   {},
+                   unlinked,
+                   {},
+                   gather(segments, &LightSegment::time)},
+                  segments, to_double(clamp(scale, 0x1p-100f, 0x1p100f)));
   PerLane<ChosenLight> chosen;
   const auto note_infinite = [&](size_t index, Mask drawn) {
     const Doubles probability = odds.of_infinite(index);
@@ -335,8 +340,7 @@ Emissions Lights::emission(Mask lanes, const PerLane<ChosenLight>& chosen,
   for (uint32_t i = 0; i < visible_infinite_count_; ++i) {
     const Mask drawn = lanes && gather(chosen, &ChosenLight::index) == i;
     if (!any(drawn)) continue;
-    const Emissions found =
-        infinite_[i].emission(receivers, direction);
+    const Emissions found = infinite_[i].emission(receivers, direction);
     all = {select(drawn, found.radiance * Floats(infinite_[i].traits.diffuse), all.radiance),
            select(drawn, found.pdf, all.pdf)};
   }
@@ -351,7 +355,7 @@ LightSamples Lights::sample_emitters(Mask lanes, Words emitters, const Receivers
 }
 
 LightSamples Lights::sample_at_rest(Mask lanes, Words emitters, const Receivers& receivers,
-                                     WideVec2 u, PerLane<LightOrigin>& origins) const {
+                                    WideVec2 u, PerLane<LightOrigin>& origins) const {
   const Mask areas = lanes && emitters < first_lamp();
   const Mask lamps = lanes && !areas && emitters < first_row();
   const Mask rows = lanes && !areas && !lamps;
@@ -381,7 +385,8 @@ LightSamples Lights::sample_rows(Mask lanes, Words rows, const Receivers& receiv
     if (!member) lanes = lanes && !own;
     rows = select(own, member.value_or(0), rows);
     if (!moved) moved.emplace();
-    if (member) corners[lane] = &((*moved)[lane] = moving_rows_.corners(*member, receivers.time[lane]));
+    if (member)
+      corners[lane] = &((*moved)[lane] = moving_rows_.corners(*member, receivers.time[lane]));
   }
   const Mask two_sided = gather([&](int lane) { return table_[rows[lane]].both_sides != 0; });
   const Floats slack = gather([&](int lane) { return table_[rows[lane]].slack.value(); });
@@ -449,7 +454,9 @@ float Lights::triangle_pdf(const Receiver& from, Vec3f direction, float distance
   if (row == table_.end() || row->id != id) return 0;
   const auto place = static_cast<uint32_t>(row - table_.begin());
   const Vec3f anchor = row_anchor(place);
-  const EmitterTriangle triangle{moving_rows_.moves(place) ? moving_rows_.corners(place, from.time) : row->corners, margin_of_anchor(anchor)};
+  const EmitterTriangle triangle{
+      moving_rows_.moves(place) ? moving_rows_.corners(place, from.time) : row->corners,
+      margin_of_anchor(anchor)};
   return pdf_with_choice(triangle.pdf(from.about(anchor), direction, distance, row->slack.value()),
                          first_row() + moving_rows_.leader_of(place), from);
 }

@@ -43,7 +43,7 @@ class Lights {
   Lights(std::span<const Light> shot_lights, std::span<const EmissiveTriangle> table,
          Vec3d scene_origin, const ImageLoader& load_image, const LightControls& controls = {},
          const RowFilter& keeps_row = {}, const LightAnchors& anchors = {},
- std::span<const RowMotion> row_motions = {});
+         std::span<const RowMotion> row_motions = {});
   Lights(Lights&&) = delete;  // Its trees point back to it.
 
   // The choice of a light is worked out in floats about this point, which is near the camera. Far
@@ -70,8 +70,8 @@ class Lights {
 
   // The shot's area lights, as geometry. Rays have unit directions.
   std::optional<AreaLightHit> intersect(const Ray& ray, float limit = kInfinity,
-                                        RayKind kind = RayKind::kSpread,
-                                        LinkClass unlinked = 0, float time = 0) const {
+                                        RayKind kind = RayKind::kSpread, LinkClass unlinked = 0,
+                                        float time = 0) const {
     return areas_.intersect(ray, limit, kind, links_->lacking(unlinked), time);
   }
   std::vector<AreaLightHit> twins_of(const Ray& ray, const AreaLightHit& first) const {
@@ -83,7 +83,9 @@ class Lights {
   bool is_opaque(uint32_t area_light) const { return areas_.traits(area_light).opaque; }
   // About its anchor.
   Box box_of(uint32_t area_light) const { return areas_.bounds(area_light).box; }
-  bool occludes(const Ray& ray, float distance, float time = 0) const { return areas_.occludes(ray, distance, time); }
+  bool occludes(const Ray& ray, float distance, float time = 0) const {
+    return areas_.occludes(ray, distance, time);
+  }
   AreaLightSurface surface(const Receiver& from, Vec3f direction, const AreaLightHit& hit,
                            RayKind kind = RayKind::kSpread) const;
   // Whether any light has a `diffuse` or a `specular`. Only samples for fog have those applied.
@@ -100,9 +102,9 @@ class Lights {
     return std::ranges::binary_search(table_, id, {}, &EmissiveTriangle::id);
   }
   bool has_rows() const { return !table_.empty(); }
-  // Calls `visit(row, anchor)` with at least each row that is sampled, and that comes within `reach` of the
-  // point, beside what the row's own size and slack add to a shadow ray's margin. It leaves out fast
-  // rows, of which thousands may pass one point.
+  // Calls `visit(row, anchor)` with at least each row that is sampled, and that comes within
+  // `reach` of the point, beside what the row's own size and slack add to a shadow ray's margin. It
+  // leaves out fast rows, of which thousands may pass one point.
   void visit_rows_near(Vec3d point, float time, float reach, auto visit) const {
     if (table_.empty()) return;
     const float per_size = row_anchors_.empty() ? 0x1p-18f : 4 * kUnseenMargin;
@@ -161,14 +163,16 @@ class Lights {
   Vec3f lamp_anchor(uint32_t emitter) const {
     return lamp_anchors_.empty() ? Vec3f{} : lamp_anchors_[emitter - first_lamp()];
   }
-  Vec3f row_anchor(uint32_t row) const { return row_anchors_.empty() ? Vec3f{} : row_anchors_[row]; }
+  Vec3f row_anchor(uint32_t row) const {
+    return row_anchors_.empty() ? Vec3f{} : row_anchors_[row];
+  }
   EmitterBounds bounds_of_row(uint32_t row) const;
   void build_trees(const RowFilter& keeps_row);
   float brightness_toward(uint32_t emitter, Vec3f point) const;
   LightSamples sample_emitters(Mask lanes, Words emitters, const Receivers& receivers, WideVec2 u,
                                PerLane<LightOrigin>& origins) const;
   LightSamples sample_at_rest(Mask lanes, Words emitters, const Receivers& receivers, WideVec2 u,
-                               PerLane<LightOrigin>& origins) const;
+                              PerLane<LightOrigin>& origins) const;
   LightSamples sample_rows(Mask lanes, Words rows, const Receivers& receivers, WideVec2 u,
                            PerLane<LightOrigin>& origins) const;
   float pdf_with_choice(float pdf, uint32_t emitter, const Receiver& receiver) const;
@@ -178,7 +182,7 @@ class Lights {
   std::map<std::string, std::shared_ptr<const TexelImage>> skies_;
   std::vector<Lamp> lamps_;
   std::vector<LightTraits> lamp_traits_;
-  std::vector<Vec3f> lamp_anchors_;  // Only in a wide scene.
+  std::vector<Vec3f> lamp_anchors_;                               // Only in a wide scene.
   std::vector<std::unique_ptr<const LightCourse>> lamp_courses_;  // Up to the last that moves.
   std::span<const EmissiveTriangle> table_;
   std::span<const Vec3f> row_anchors_;
@@ -192,7 +196,7 @@ class Lights {
   // The first has all the emitters that are not linked, and those of the sets that need no tree.
   std::vector<Tree> trees_;
   std::vector<uint64_t> sets_with_trees_;  // The words of a LinkMask, which leaves out the first.
-  std::vector<InfiniteLight> infinite_;         // Those that a ray can see come first.
+  std::vector<InfiniteLight> infinite_;    // Those that a ray can see come first.
   size_t visible_infinite_count_ = 0;
   bool has_lobe_factors_ = false;
   bool move_;

@@ -6,8 +6,8 @@
 
 namespace ferry {
 
-// How a row of the light table moves. Like its triangle and its instance, the row lasts for one span
-// of each.
+// How a row of the light table moves. Like its triangle and its instance, the row lasts for one
+// span of each.
 struct RowMotion {
   bool is_there_at(float time) const { return span.holds(time) && leg.change.span.holds(time); }
   bool is_sound() const;

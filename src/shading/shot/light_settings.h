@@ -155,8 +155,8 @@ struct Light {
   // Use it to light one object apart from the rest. See journal/linking.md.
   std::optional<ObjectPatterns> illuminates;  // Every object, if it is not given.
   std::optional<ObjectPatterns> shadowed_by;
-  float diffuse = 1;   // Multiplies the light that diffuse lobes and fog scatter,
-  float specular = 1;  // and this that of all other lobes. The camera sees neither.
+  float diffuse = 1;             // Multiplies the light that diffuse lobes and fog scatter,
+  float specular = 1;            // and this that of all other lobes. The camera sees neither.
   std::vector<LightKey> motion;  // At even steps of time. The last is as the shutter closes.
 };
 

@@ -34,8 +34,8 @@ struct Aovs {
   bool diffuse = false;
   bool specular = false;
   bool emission = false;
-  // Motion vectors let a compositor blur a sharp frame. They are off because they cost two sums, and
-  // up to 48 bytes for a camera ray in a moving instance. See journal/motion-blur.md.
+  // Motion vectors let a compositor blur a sharp frame. They are off because they cost two sums,
+  // and up to 48 bytes for a camera ray in a moving instance. See journal/motion-blur.md.
   bool motion = false;
 };
 

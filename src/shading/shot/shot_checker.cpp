@@ -114,8 +114,7 @@ void check_relations(const AreaLight& light, const Place& place) {
 }
 
 void check_relations(const LightKey& key, const Place& place) {
-  if (!key.is_regular())
-    (place / "matrix").fail("must not mirror, or be singular or nearly so");
+  if (!key.is_regular()) (place / "matrix").fail("must not mirror, or be singular or nearly so");
 }
 
 void check_relations(const Light& light, const Place& place) {

@@ -4,7 +4,18 @@ import math
 
 import numpy
 from harness import read_exr
-from test_usd_camera import OPEN, SIDE, SLIDE, TIMES, CameraTest, camera, card, covered, moved, settings
+from test_usd_camera import (
+    OPEN,
+    SIDE,
+    SLIDE,
+    TIMES,
+    CameraTest,
+    camera,
+    card,
+    covered,
+    moved,
+    settings,
+)
 from test_usd_composition import INSTANCE, instancer
 from test_usd_omissions import SKINS, joined_to, pose, skeleton
 from usd_stages import BINDS, at, bound, material, prim, shader

@@ -5,7 +5,7 @@ import json
 import numpy
 from farm import FarmTest
 from harness import read_exr
-from test_usd_camera import OPEN, SLIDE, TIMES, camera, card, covered, moved, settings
+from test_usd_camera import SLIDE, TIMES, camera, card, covered, moved, settings
 from test_usd_motion import SLIDING, MotionTest, corners, morphing, sampled, sliders
 from usd_stages import BINDS, at, bound, glowing, material, prim
 

@@ -15,7 +15,7 @@ from shutter import SPANS, Array, resampled
 SIZES = {
     "SphereLight": ("radius", "radius", "radius"),
     "DiskLight": ("radius", "radius", "radius"),
-    "RectLight": ("width", "height", None),
+    "RectLight": ("width", "height", ""),
     "CylinderLight": ("length", "radius", "radius"),
 }
 MOST_STRETCH = 30
