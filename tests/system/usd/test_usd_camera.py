@@ -127,8 +127,8 @@ class Shutter(CameraTest):
         self.assertEqual(self.shot(self.scene(resting, card()))["camera"]["motion"]["position"], [0, 0, 0])
 
     def test_a_shot_files_shutter_follows_the_stages_camera(self):
-        middle = 32 - 32 * TIMES
-        for own in ("", OPEN):
+        for own, start in (("", 32), ("double shutter:open = -0.1", 32), (OPEN, 48)):
+            middle = start - 32 * TIMES
             stage = self.scene(camera(own, moved(SLIDE)), card(), settings())
             self.assert_middle_row(self.picture(stage, "--frames", 2, shutter=0.5), covered(middle - 4, middle + 4))
             self.assert_box(self.picture(stage, shutter=0), 28, 28, 36, 36)

@@ -51,6 +51,10 @@ class PointInstancer:
         self._motion = change_of_form(context, prim, scope, lambda at: at.instant)
         for name in POSES if self._motion else ():
             self._samples[name] |= self._samples_within(prim.GetAttribute(name), shutter_of(context, scope))
+        # A file for one frame has no samples, and USD then applies no velocities.
+        for samples in self._samples.values() if self._motion else ():
+            if Usd.TimeCode.Default() in samples:
+                samples[context.time.GetValue()] = samples.pop(Usd.TimeCode.Default())
 
         self._primvars = {}
         self.misfits = set()  # The names of the primvars that have neither one value nor one for each instance.

@@ -29,8 +29,18 @@ def _unposed_points(context, prim):
     attribute = UsdGeom.PointBased(prim).GetPointsAttr()
     points = context.value(attribute, Vt.Vec3fArray())
     if len(points) and _has_velocities(context, attribute):
-        points = UsdGeom.PointBased(prim).ComputePointsAtTime(context.instant, context.time) or points
+        if context.instant is context.time or attribute.GetNumTimeSamples():
+            points = UsdGeom.PointBased(prim).ComputePointsAtTime(context.instant, context.time) or points
+        else:
+            points = _carried_from_the_frame(context, prim, numpy.asarray(points))
     return numpy.asarray(points, numpy.float32).reshape(-1, 3)
+
+
+def _carried_from_the_frame(context, prim, points):
+    """A file for one frame has no samples, and USD then applies no velocities."""
+    seconds = (context.instant.GetValue() - context.time.GetValue()) / prim.GetStage().GetTimeCodesPerSecond()
+    velocities, accelerations = (context.array(prim, name, numpy.float32) for name in ("velocities", "accelerations"))
+    return points + (velocities + (accelerations * (seconds / 2) if len(accelerations) == len(points) else 0)) * seconds
 
 
 def _has_velocities(context, points) -> bool:
