@@ -20,9 +20,10 @@ PlacedMesh::PlacedMesh(const Mesh& mesh, const Transform& transform, MaterialTab
       transform_(transform),
       material_(materials.intern(mesh.material ? *mesh.material : kPlain, mesh.object, place)),
       mirrors_(transform.mirrors()),
-      keeps_uvs_(!mesh.uvs.empty() && material().needs_uvs(0)),
+      keeps_uvs_(!mesh.uvs.empty() && (material().needs_uvs(0) || material().extras.hair != 0)),
       keeps_second_uvs_(!mesh.second_uvs.empty() && material().needs_uvs(1)),
-      normal_transform_(cofactors(transform.linear)) {
+      normal_transform_(cofactors(transform.linear)),
+      strands_(mesh.strands, transform, material_, place) {
   check(place);
   spans_ = MeshSpans(mesh);
 }
@@ -89,6 +90,8 @@ std::array<uint32_t, 3> PlacedMesh::vertices(size_t index) const {
 }
 
 std::array<Vec3d, 3> PlacedMesh::corners(size_t index) const {
+  if (index >= spans_.size())
+    return outline_of(strands_.segment(index - spans_.size()));
   const MeshSpans::Item item = spans_[index];
   if (item.span.moves()) return outline_of(moving_triangle(item));
   const auto at = [&](uint32_t v) { return transform_.point(to_double(mesh_.positions[v])); };

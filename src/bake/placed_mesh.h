@@ -5,6 +5,7 @@
 #include "bake/items.h"
 #include "bake/material_table.h"
 #include "bake/mesh_spans.h"
+#include "bake/placed_strands.h"
 
 namespace ferry {
 
@@ -15,8 +16,9 @@ class PlacedMesh {
   PlacedMesh(const Mesh& mesh, const Transform& transform, MaterialTable& materials,
              const std::string& place);
 
-  size_t size() const { return spans_.size(); }
-  bool moves() const { return !mesh_.later_keys.empty(); }
+  bool moves() const { return !mesh_.later_keys.empty() || mesh_.strands.keys > 1; }
+  size_t size() const { return spans_.size() + strands_.size(); }
+  size_t curve_segments() const { return strands_.size(); }
   const BakedMaterial& material() const { return material_.material; }
   Vec3d translation() const { return transform_.translation; }
   Hull hull() const;
@@ -32,6 +34,7 @@ class PlacedMesh {
         visit(triangle(item.triangle));
       }
     }
+    for (size_t index = 0; index < strands_.size(); ++index) visit(strands_.segment(index));
   }
   // Rounds the primitives about `origin`, and hands over those that do not collapse, in spans of
   // one kind.
@@ -64,6 +67,7 @@ class PlacedMesh {
   bool keeps_uvs_;
   bool keeps_second_uvs_;
   Matrix3d normal_transform_;
+  PlacedStrands strands_;
 };
 
 // The inverse transpose times the determinant, which a singular matrix has too.

@@ -10,7 +10,7 @@ using PbrtUnsupported = PbrtTest;
 const std::string kFog = R"(MakeNamedMedium "fog" "string type" "homogeneous" )";
 const std::string kMoves = "ActiveTransform EndTime Translate 1 0 0 ActiveTransform All ";
 const std::string kTwoMaterials = R"(MakeNamedMaterial "a" "string type" "diffuse"
-    MakeNamedMaterial "b" "string type" "hair" MakeNamedMaterial "c" "string type" "conductor"
+    MakeNamedMaterial "b" "string type" "measured" MakeNamedMaterial "c" "string type" "conductor"
     MakeNamedMaterial "d" "string type" "diffuse" "rgb reflectance" [1 0 0] )";
 
 std::string textured(const std::string& texture) {
@@ -35,14 +35,12 @@ TEST_F(PbrtUnsupported, WhatChangesAShapeOrALightIsCountedByKind) {
            {textured(image + R"("string mapping" "spherical")"), "textures=1"},
            {R"(Material "dielectric" "spectrum eta" "glass-F11")", "spectral=1"},
            {R"(Material "dielectric" "spectrum eta" [300 1.6 800 1.4])", "spectral=1"},
-           {R"(Material "hair")", "hair=1"},
            {R"(Material "subsurface")", "subsurface=1"},
            {R"(Material "measured")", "materials=1"},
            {R"(Material "diffuse" "rgb Kd" [1 0 0])", "materials=1"},
            {R"(Material "coateddiffuse" "rgb albedo" [1 0 0])", "materials=1"},
            {kTwoMaterials + R"(Material "mix" "string materials" ["a" "c"])", "materials=1"},
            {kFog + R"(MediumInterface "fog" "")", "volumes=1"},
-           {kMoves + kTriangle + "\n", "motion=2"},
            {R"(LightSource "projection" "string filename" "a.pfm")", "lights=1"},
            {R"(LightSource "infinite" "point3 portal" [0 0 0 1 0 0 1 1 0 0 1 0])", "lights=1"},
            {R"(AreaLightSource "diffuse" "float power" 1 Shape "trianglemesh"
@@ -63,7 +61,6 @@ TEST_F(PbrtUnsupported, WhatChangesAShapeOrALightIsCountedByKind) {
 TEST_F(PbrtUnsupported, SoIsWhatChangesTheWholePicture) {
   for (const auto& [text, expected] : std::vector<std::pair<std::string, std::string>>{
            {R"(Camera "spherical")", "camera=1"},
-           {kMoves + R"(Camera "perspective")", "motion=1"},
            {kFog + R"(MediumInterface "" "fog" Camera "perspective")", "volumes=1"},
            {R"(Film "spectral")", "spectral=1"},
            {R"(Film "rgb" "float whitebalance" 3000)", "color-spaces=1"},
@@ -79,10 +76,10 @@ TEST_F(PbrtUnsupported, WhatHasNoEffectIsNoError) {
   for (const std::string& text : std::vector<std::string>{
            kFog + "WorldBegin", R"(WorldBegin Material "interface")",
            R"(Integrator "path" )" + kFog + R"(WorldBegin MediumInterface "fog" "")",
-           R"(WorldBegin Material "hair" Material "diffuse")",
+           R"(WorldBegin Material "measured" Material "diffuse")",
            R"(WorldBegin Texture "t" "float" "imagemap" "string filename" "gone.png")",
            "WorldBegin ActiveTransform StartTime Scale 2 2 2 ActiveTransform EndTime Scale 2 2 2",
-           "WorldBegin AttributeBegin " + kMoves + "AttributeEnd",
+           "WorldBegin AttributeBegin " + kMoves + kTriangle + " AttributeEnd",
            R"(WorldBegin Material "dielectric" "spectrum eta" [300 1.5 800 1.5])",
            R"(WorldBegin Material "thindielectric" "spectrum eta" "glass-F11")",
            "WorldBegin " + kTwoMaterials + R"(Material "mix" "string materials" ["a" "d"])",

@@ -44,6 +44,7 @@ class WorldBuilder {
   std::vector<Light> finish();
 
  private:
+  void add_curve(Statement& shape, const SourceMesh& arrays, const ShapeSetting& setting);
   void add_quadric(const Quadric& quadric, const ShapeSetting& setting);
   uint32_t choose_segments(const Quadric& quadric, const ShapeSetting& setting);
   bool add_sphere_instance(double radius, ShapeSetting setting);
@@ -65,8 +66,7 @@ class WorldBuilder {
   std::set<AssetKey> objects_;
   std::map<std::string, Place> awaited_objects_;
   std::map<AssetKey, uint32_t> sphere_uses_;
-  // A shape that moves is a prototype of its own. Those in an object go with each of its instances.
-  uint64_t moving_shapes_ = 0;
+  // Shapes that move together are a prototype. Those in an object go with each of its instances.
   std::multimap<AssetKey, std::pair<AssetKey, TransformKeys>> moving_parts_;
   bool was_object_awaited_ = false;  // The one that is being defined.
   BoundedTasks tasks_;               // Last, so that its tasks end before anything else does.

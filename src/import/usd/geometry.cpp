@@ -1,5 +1,7 @@
 #include "import/usd/geometry.h"
 
+#include "import/curves/spline.h"
+
 namespace ferry::usd {
 namespace {
 
@@ -17,6 +19,30 @@ Curves::Values<T> curve_values(const Record& record, const Json& json) {
                                               {"varying", kVarying},
                                               {"vertex", kVertex}}),
           record.array<T>(json["values"])};
+}
+
+// The points have a block for each key. Widths and normals have as many, or only one.
+void read_keys(const Record& record, Curves& curves) {
+  const Json fields = record.fields();
+  const uint64_t count = fields["key_count"] ? fields["key_count"].integer() : 1;
+  if (count < 1 || count > kMaxMotionKeys) fields["key_count"].fail("is out of range");
+  curves.keys.resize(count);
+  Spline end(curves);
+  for (size_t i = 0; i < curves.counts.size(); ++i) end = end.next();
+  const auto block = [&]<typename T>(const Curves::Values<T>& all, size_t key) {
+    const size_t size = all.rate == Curves::Rate::kConstant ? 1 : end.values_before(all.rate);
+    if (all.values.size() != size * count) {
+      if (key == 0) return all;
+      return Curves::Values<T>{};
+    }
+    const std::span own = std::span(all.values).subspan(key * size, size);
+    return Curves::Values<T>{all.rate, {own.begin(), own.end()}};
+  };
+  const Curves::Values<Vec3f> points{Curves::Rate::kVertex, record.array<Vec3f>(fields["points"])};
+  const auto widths = curve_values<float>(record, fields["widths"]);
+  const auto normals = curve_values<Vec3f>(record, fields["normals"]);
+  for (size_t key = 0; key < count; ++key)
+    curves.keys[key] = {block(points, key).values, block(widths, key), block(normals, key)};
 }
 
 void read_subdivision_rules(const Record& record, Cage& cage) {
@@ -93,22 +119,23 @@ Curves read_curves(const Record& record, const Materials& materials) {
   using enum Curves::Basis;
   using enum Curves::Ends;
   const CagePart& part = materials.find(fields["materials"].at(0));
-  return {
+  Curves curves{
       .basis = choose<Curves::Basis>(fields["basis"], {{"linear", kLinear},
                                                        {"bezier", kBezier},
                                                        {"bspline", kBspline},
                                                        {"catmullRom", kCatmullRom}}),
       .ends = choose<Curves::Ends>(
           fields["ends"], {{"nonperiodic", kOpen}, {"periodic", kPeriodic}, {"pinned", kPinned}}),
-      .points = record.array<Vec3f>(fields["points"]),
       .counts = record.array<uint32_t>(fields["counts"]),
-      .widths = curve_values<float>(record, fields["widths"]),
-      .normals = curve_values<Vec3f>(record, fields["normals"]),
       .uvs = curve_values<Vec2f>(record, fields["uvs"]),
       .second_uvs = curve_values<Vec2f>(record, fields["second_uvs"]),
+      .are_flat = fields["are_flat"].boolean_or(false),
+      .are_lights = !is_black(part.material->parameters.emission) || fields["light_shape"],
       .material = part.material,
       .displacement = part.displacement,
       .object = object_of(fields)};
+  read_keys(record, curves);
+  return curves;
 }
 
 }  // namespace ferry::usd

@@ -17,12 +17,15 @@ inline RayTraits traits_of(const Frame& frame, RayKey key, const Ray& ray) {
 
 inline RayTraits traits_of(const Frame& frame, const PathRay& path) {
   RayTraits traits = traits_of(frame, path.key, path.ray);
+  traits.leaves_fibre = path.leaves_fibre;
   traits.needs_flow = frame.shot.aovs.motion && path.bounce == 0;
   return traits;
 }
 
 inline RayTraits traits_of(const Frame& frame, const ShadowRay& shadow) {
-  return traits_of(frame, shadow.key, shadow.leg().ray);
+  RayTraits traits = traits_of(frame, shadow.key, shadow.leg().ray);
+  traits.leaves_fibre = shadow.leaves_fibre;
+  return traits;
 }
 
 }  // namespace ferry

@@ -235,6 +235,7 @@ void Shader::finish_extras(const Packet& packet, const Surfaces& surfaces,
   }
   frame_.colors.convert_reflectances(extras);
   surfaces_.tangent = find_tangents(surfaces.uvs, surfaces_.normal, extras);
+  find_fibres(surfaces, surfaces_);
 }
 
 // Nothing opaque is in the way of a retraced shadow ray. It can still land on something that is no
@@ -259,6 +260,8 @@ void Shader::shade_primitives(Packet& packet, const PerLane<HitPrimitive>& primi
   fork(frame_.objects, surfaces.objects, packet);
   if (!drop_held_out(frame_.objects, surfaces.objects, packet)) return;
   Mask lacking = apply_materials(packet, surfaces);
+  if (const Mask hair = surfaces_.extras ? is_hair(*surfaces_.extras) : false; any(hair))
+    packet.make_minor(frame_, hair, VertexKind::kFibre);
   if (frame_.shot.regularize) regularize(frame_, packet, surfaces_);
 
   const Floats facing = -dot(packet.ray.direction, surfaces.point.normal);

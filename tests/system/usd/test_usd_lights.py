@@ -275,7 +275,7 @@ class Refusals(LightTest):
     def test_a_light_that_moves_while_the_shutter_is_open(self):
         moves = 'double3 xformOp:translate.timeSamples = {0: (0, 0, 2), 1: (4, 0, 2)}\nuniform token[] xformOpOrder = ["xformOp:translate"]'
         self.layer("open.usda", prim("Camera", "lens", "double shutter:close = 0.5"), *WALL, prim("RectLight", "lamp", moves))
-        self.assertIn("--allow motion", self.ferry("shot", "open.usda", expect=2).stderr)
+        self.assertEqual(self.shot("open.usda")["lights"][0]["motion"][-1], {"position": [2, 0, 0]})
 
     def dome_coloured_by(self, node):
         shader = prim("Shader", "color", f'uniform token info:id = "{node}"', "asset inputs:filename = @sky.exr@")
