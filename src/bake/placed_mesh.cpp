@@ -90,8 +90,7 @@ std::array<uint32_t, 3> PlacedMesh::vertices(size_t index) const {
 }
 
 std::array<Vec3d, 3> PlacedMesh::corners(size_t index) const {
-  if (index >= spans_.size())
-    return outline_of(strands_.segment(index - spans_.size()));
+  if (index >= spans_.size()) return outline_of(strands_.segment(index - spans_.size()));
   const MeshSpans::Item item = spans_[index];
   if (item.span.moves()) return outline_of(moving_triangle(item));
   const auto at = [&](uint32_t v) { return transform_.point(to_double(mesh_.positions[v])); };

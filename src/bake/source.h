@@ -47,8 +47,8 @@ struct Mesh {
   std::vector<Vec2f> uvs;      // One for each position, or none.
   std::vector<std::array<uint32_t, 3>> triangles;  // Counter-clockwise from outside.
   std::string object;  // What it is a part of. If empty, that is named after the material.
-  std::vector<Vec2f> second_uvs;  // One for each position, or none.
-  Strands strands;                // They are always named by their content.
+  std::vector<Vec2f> second_uvs;    // One for each position, or none.
+  Strands strands;                  // They are always named by their content.
   std::vector<MeshKey> later_keys;  // None unless its triangles deform.
 };
 

@@ -46,6 +46,13 @@ class RandomStage(RandomScene):
         change = super().override() | self.some_of(0.2, hair=self.chance(0.7), hair_melanin=self.share())
         return change | {"name": change["name"] if change["name"] == "*" else change["name"].replace("*", "/look")}
 
+    def light(self):
+        return super().light() | self.some_of(0.4, motion=random_movers.light_keys(self))
+
+    def make_shot(self):
+        shot = super().make_shot()
+        return shot | self.some_of(0.4, aovs=[*shot["aovs"], "motion"], shutter=self.one_of(0, 0.3, 0.7))
+
     def some_things(self):
         return "/thing_*"
 

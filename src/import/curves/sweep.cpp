@@ -142,13 +142,15 @@ void sweep(const Mesh& mesh, bool may_swell, const MeshOutput& output) {
                       .object = mesh.object,
                       .has_normals = true,
                       .has_uvs = true,
-                      .has_second_uvs = !strands.second_uvs.empty(), .later_keys = strands.keys - size_t{1}},
+                      .has_second_uvs = !strands.second_uvs.empty(),
+                      .later_keys = strands.keys - size_t{1}},
                      output);
   strands.for_each([&](size_t first, uint32_t count) {
     const Sweep one(strands, first, count, may_swell);
     std::vector<std::vector<Vertex>> keys(strands.keys);
     for (uint32_t key = 0; key < strands.keys; ++key) keys[key] = one.vertices(key);
-    builder.add(one.triangles(), keys[0].size(), [&](uint32_t i, size_t key) { return keys[key][i]; });
+    builder.add(one.triangles(), keys[0].size(),
+                [&](uint32_t i, size_t key) { return keys[key][i]; });
   });
   builder.flush();
 }

@@ -295,7 +295,8 @@ void WorldBuilder::add_light(Light light, const TransformKeys& motion, const Pla
 // Returns the setting of a shape within the prototype that takes it along.
 ShapeSetting WorldBuilder::set_in_motion(ShapeSetting setting) {
   setting.to_world.translation = {};
-  const TransformKeys keys = std::exchange(setting.motion, {}) * setting.to_world.inverse().value_or(Transform{});
+  const TransformKeys keys =
+      std::exchange(setting.motion, {}) * setting.to_world.inverse().value_or(Transform{});
   const AssetKey parent = setting.prototype;
   setting.prototype = hash_bytes(bytes_of(keys.keys()), parent) | 1;
   if (!objects_.insert(setting.prototype).second) return setting;

@@ -72,8 +72,7 @@ std::shared_ptr<const SceneIndex> bake(const ProbeScene& scene, AnchorGrid grid,
       anchors.push_back({light.id, anchor});
     }
   }
-  const ProbeMotion motion({prototypes.data(), ProbeScene::kPrototypes}, place, scene.spin,
-                           grid);
+  const ProbeMotion motion({prototypes.data(), ProbeScene::kPrototypes}, place, scene.spin, grid);
   ScenePart whole = bake_part(meshes, instances, prototypes, kRegionBytes, blobs, motion.instances);
   whole.join(std::move(parts));
   if (grid.is_wide()) whole.lights = std::move(lights);

@@ -70,7 +70,8 @@ class CurveSegments {
     const StoredSegment segment(region.curves, record.point);
     return uv(segment, surface(segment, ray, traits), uv_set);
   }
-  static Vec3f velocity(const Region& region, const Record& record, const Ray& ray, const RayTraits& traits) {
+  static Vec3f velocity(const Region& region, const Record& record, const Ray& ray,
+                        const RayTraits& traits) {
     const StoredSegment segment(region.curves, record.point);
     const double along = surface(segment, ray, traits).along;
     const auto point_at = [&](float time) {

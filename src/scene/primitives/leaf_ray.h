@@ -16,7 +16,7 @@ struct RayTraits {
   uint64_t seed = 0;          // For random choices. Each ray of each sample has its own.
   float time = 0;             // Within the shutter, from zero to one.
   bool leaves_fibre = false;  // See `meet` in geometry/curves/segment.h.
-  bool needs_flow = false;  // It will give a motion vector.
+  bool needs_flow = false;    // It will give a motion vector.
 };
 
 // A ray as it comes to a leaf of any kind but plain triangles.

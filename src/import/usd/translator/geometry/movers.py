@@ -33,36 +33,64 @@ def shutter_of(context: Context, scope: Scope) -> Shutter:
     return shutter.scaled(scope.blur_scale)
 
 
-def change_of_form(context: Context, prim: Usd.Prim, scope: Scope, read: Callable[[Context], Array]) -> Motion | None:
+def change_of_form(
+    context: Context, prim: Usd.Prim, scope: Scope, read: Callable[[Context], Array]
+) -> Motion | None:
     """How something that is read from a prim's points, sizes, speeds and rig changes, or None if it cannot."""
     names = prim.GetAuthoredPropertyNames()
     speeds = [name for name in SPEEDS if name in names]
-    sampled = list(filter(Usd.Attribute.ValueMightBeTimeVarying, map(prim.GetAttribute, SHAPING.intersection(names))))
+    sampled = list(
+        filter(
+            Usd.Attribute.ValueMightBeTimeVarying,
+            map(prim.GetAttribute, SHAPING.intersection(names)),
+        )
+    )
     posing = _posing_attributes(context, prim, scope)
     if not (speeds or sampled or posing):
         return None
     context.stage.is_animated = True
     if not (shutter := shutter_of(context, scope)).is_open:
         return None
-    has_splines = not all(attribute.GetBracketingTimeSamples(shutter.frame) for attribute in sampled)
-    is_straight = not (posing or has_splines or "accelerations" in speeds or prim.IsA(UsdGeom.PointInstancer))
-    return Motion(lambda time: read(context.at(time)), shutter.corners_of(sampled + posing), is_straight)
+    has_splines = not all(
+        attribute.GetBracketingTimeSamples(shutter.frame) for attribute in sampled
+    )
+    is_straight = not (
+        posing
+        or has_splines
+        or "accelerations" in speeds
+        or prim.IsA(UsdGeom.PointInstancer)
+    )
+    return Motion(
+        lambda time: read(context.at(time)),
+        shutter.corners_of(sampled + posing),
+        is_straight,
+    )
 
 
-def _posing_attributes(context: Context, prim: Usd.Prim, scope: Scope) -> list[Usd.Attribute]:
+def _posing_attributes(
+    context: Context, prim: Usd.Prim, scope: Scope
+) -> list[Usd.Attribute]:
     """Those of its rig that may change."""
     if not (rig := rig_of(context, prim, scope)):
         return []
     skeleton, _, pose = rig
     animation = pose.GetAnimQuery()
     between = set(skeleton.GetPath().GetPrefixes()) ^ set(prim.GetPath().GetPrefixes())
-    xformables = filter(None, map(UsdGeom.Xformable, map(prim.GetStage().GetPrimAtPath, between)))
-    attributes = [operation.GetAttr() for xformable in xformables for operation in xformable.GetOrderedXformOps()]
+    xformables = filter(
+        None, map(UsdGeom.Xformable, map(prim.GetStage().GetPrimAtPath, between))
+    )
+    attributes = [
+        operation.GetAttr()
+        for xformable in xformables
+        for operation in xformable.GetOrderedXformOps()
+    ]
     attributes += animation.GetPrim().GetAuthoredAttributes() if animation else []
     return list(filter(Usd.Attribute.ValueMightBeTimeVarying, attributes))
 
 
-def keys_of_copies(context: Context, prim: Usd.Prim, scope: Scope, batch: Batch) -> Array:
+def keys_of_copies(
+    context: Context, prim: Usd.Prim, scope: Scope, batch: Batch
+) -> Array:
     """For each copy, the keys of its transform into the space of the scope."""
     still = compose(batch.now, scope.transform)[:, None]
     motion = scope.after(batch.now, batch.motion).motion
@@ -74,24 +102,60 @@ def keys_of_copies(context: Context, prim: Usd.Prim, scope: Scope, batch: Batch)
         return transforms[:, :3, :3], transforms[:, 3, :3]
 
     is_instancer = prim.IsA(UsdGeom.PointInstancer) and batch.motion
-    rounding = HALF_ROUNDING if is_instancer else FLOAT_ROUNDING, FLOAT_ROUNDING if batch.motion else 2.0**-32
+    rounding = (
+        HALF_ROUNDING if is_instancer else FLOAT_ROUNDING,
+        FLOAT_ROUNDING if batch.motion else 2.0**-32,
+    )
     close_enough = CLOSE_FOR_ONE if scope.motion else CLOSE_FOR_MANY
-    if not (spans := _spans_for(context, prim, shutter, dataclasses.replace(motion, at=parts_at), close_enough, rounding)):
+    if not (
+        spans := _spans_for(
+            context,
+            prim,
+            shutter,
+            dataclasses.replace(motion, at=parts_at),
+            close_enough,
+            rounding,
+        )
+    ):
         return still
     # A key between each two shows Ferry what the transform turns about.
-    return numpy.stack([motion.at(time) for time in shutter.times(spans * (2 if scope.motion else 1))], axis=1)
+    return numpy.stack(
+        [motion.at(time) for time in shutter.times(spans * (2 if scope.motion else 1))],
+        axis=1,
+    )
 
 
-def with_keys(context: Context, prim: Usd.Prim, scope: Scope, read: Callable[[Context], Iterable[Fields]]) -> Iterator[Fields]:
+def with_keys(
+    context: Context,
+    prim: Usd.Prim,
+    scope: Scope,
+    read: Callable[[Context], Iterable[Fields]],
+) -> Iterator[Fields]:
     """The records of a prim's geometry. Their points, widths and normals have a block for each key."""
 
     def form_of(at: Context) -> tuple[Array, Array]:
-        sizes = sorted(SHAPING.intersection(prim.GetAuthoredPropertyNames()) - {"points", "normals", "primvars:normals"})
-        points = points_of(at, prim, scope) if prim.IsA(UsdGeom.PointBased) else numpy.zeros(0)
-        return points, numpy.concatenate([[], *(at.array(prim, name, numpy.float32).ravel() for name in sizes)])
+        sizes = sorted(
+            SHAPING.intersection(prim.GetAuthoredPropertyNames())
+            - {"points", "normals", "primvars:normals"}
+        )
+        points = (
+            points_of(at, prim, scope)
+            if prim.IsA(UsdGeom.PointBased)
+            else numpy.zeros(0)
+        )
+        return points, numpy.concatenate(
+            [[], *(at.array(prim, name, numpy.float32).ravel() for name in sizes)]
+        )
 
     motion = change_of_form(context, prim, scope, form_of)
-    spans = motion and _spans_for(context, prim, shutter_of(context, scope), motion, CLOSE_FOR_MANY, [FLOAT_ROUNDING] * 2)
+    spans = motion and _spans_for(
+        context,
+        prim,
+        shutter_of(context, scope),
+        motion,
+        CLOSE_FOR_MANY,
+        [FLOAT_ROUNDING] * 2,
+    )
     if not spans:
         yield from read(context)
         return
@@ -104,16 +168,33 @@ def with_keys(context: Context, prim: Usd.Prim, scope: Scope, read: Callable[[Co
 
     opening, *later = shutter_of(context, scope).times(spans)
     for keys in zip(read(context.at(opening)), *map(shaping_at, later), strict=True):
-        fields = keys[0] | {"key_count": len(keys), "points": numpy.concatenate([key["points"] for key in keys])}
+        fields = keys[0] | {
+            "key_count": len(keys),
+            "points": numpy.concatenate([key["points"] for key in keys]),
+        }
         for name in filter(fields.get, ("widths", "normals")):
             blocks = [key[name]["values"] for key in keys]
             if not all(numpy.array_equal(block, blocks[0]) for block in blocks[1:]):
-                fields[name] = fields[name] | {"values": numpy.concatenate(blocks), "has_keys": True}
+                fields[name] = fields[name] | {
+                    "values": numpy.concatenate(blocks),
+                    "has_keys": True,
+                }
         yield fields
 
 
-def _spans_for(context: Context, prim: Usd.Prim, shutter: Shutter, motion: Motion, close_enough: float, rounding: Any) -> int:
+def _spans_for(
+    context: Context,
+    prim: Usd.Prim,
+    shutter: Shutter,
+    motion: Motion,
+    close_enough: float,
+    rounding: Any,
+) -> int:
     spans, is_faithful = shutter.spans_for(motion, close_enough, rounding)
     if not is_faithful:
-        context.unsupported(prim, "motion", f"its course while the shutter is open is smoothed to {SPANS[-1] + 1} keys")
+        context.unsupported(
+            prim,
+            "motion",
+            f"its course while the shutter is open is smoothed to {SPANS[-1] + 1} keys",
+        )
     return spans
