@@ -24,7 +24,7 @@ class RandomStage(RandomScene):
     """Its shutter is open from time 0 to 1."""
 
     def write(self, wide):
-        camera = prim("Camera", "camera", "double shutter:open = 0", "double shutter:close = 0")
+        camera = prim("Camera", "camera", "double shutter:open = 0", "double shutter:close = 1")
         home = prim("Cube", "home", f"double size = {self.size}") if wide else ""
         source = self.folder / "random.usda"
         source.write_text("\n".join(["#usda 1.0", camera, home, *self.prims]))

@@ -3,6 +3,7 @@
 import json
 
 import numpy
+
 from farm import FarmTest
 from harness import read_exr
 from test_usd_camera import SLIDE, TIMES, camera, card, covered, moved, settings
