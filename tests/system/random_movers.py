@@ -22,22 +22,15 @@ def course(stage):
         for name, track in tracks.items()
     ]
     return "\n".join(
-        [
-            *lines,
-            'uniform token[] xformOpOrder = ["xformOp:translate", "xformOp:rotateXYZ", "xformOp:scale"]',
-        ]
+        [*lines, 'uniform token[] xformOpOrder = ["xformOp:translate", "xformOp:rotateXYZ", "xformOp:scale"]']
     )
 
 
 def cloth(stage):
     side = stage.one_of(2, 4, 12)
     grid = numpy.arange(side * side).reshape(side, side)
-    corners = numpy.stack(
-        [grid[:-1, :-1], grid[1:, :-1], grid[1:, 1:], grid[:-1, 1:]], -1
-    )
-    points = numpy.stack(
-        [*numpy.divmod(grid.ravel(), side), numpy.zeros(side * side)], -1
-    ) * 2 / (side - 1) - (1, 1, 0)
+    corners = numpy.stack([grid[:-1, :-1], grid[1:, :-1], grid[1:, 1:], grid[:-1, 1:]], -1)
+    points = numpy.stack([*numpy.divmod(grid.ravel(), side), numpy.zeros(side * side)], -1) * 2 / (side - 1) - (1, 1, 0)
     faces = f"int[] faceVertexCounts = {[4] * (side - 1) ** 2}\nint[] faceVertexIndices = {corners.ravel().tolist()}"
     scheme = stage.one_of("none", "catmullClark") if side == 4 else "none"
     return prim(
@@ -53,17 +46,12 @@ def swarm(stage, shape):
     count = stage.one_of(2, 12)
 
     def each(spread):
-        return rows(
-            stage.random.normal(0, spread, (count, 3))
-            * stage.random.integers(0, 2, (count, 1))
-        )
+        return rows(stage.random.normal(0, spread, (count, 3)) * stage.random.integers(0, 2, (count, 1)))
 
     poses = f"quath[] orientations = {[(1, 0, 0, 0)] * count}\nfloat3[] scales = {[(0.3, 0.3, 0.3)] * count}"
     speeds = f"vector3f[] velocities = {each(24)}\nvector3f[] angularVelocities = {each(1000)}"
     members = f"int[] protoIndices = {[0] * count}\nrel prototypes = <one>\npoint3f[] positions = {each(1)}"
-    return prim(
-        "PointInstancer", "swarm", members, poses, speeds, prim("Xform", "one", shape)
-    )
+    return prim("PointInstancer", "swarm", members, poses, speeds, prim("Xform", "one", shape))
 
 
 def light_keys(stage):
@@ -78,9 +66,7 @@ def mover(stage, look):
     name = look.rpartition("/")[2]
     glow = material(name, "UsdPreviewSurface", "color3f emissiveColor = (3, 2, 1)")
     surface, shape = stage.one_of(
-        (glow, cloth(stage)),
-        (random_grooms.other(stage, name), cloth(stage)),
-        random_grooms.groom(stage, look),
+        (glow, cloth(stage)), (random_grooms.other(stage, name), cloth(stage)), random_grooms.groom(stage, look)
     )
     return surface, prim(
         "Xform",

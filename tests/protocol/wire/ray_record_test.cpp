@@ -166,8 +166,8 @@ TEST(RayRecord, SaysExactlyHowFarARayHasGot) {
 
 TEST(RayRecord, CarriesTheInstancesOfARayToAnotherTracer) {
   const auto expect_equal = [](const CarriedInstance& a, const CarriedInstance& b) {
-    EXPECT_EQ(std::tuple(a.id, bits_of(a.bounds), bits_of(a.pose)),
-              std::tuple(b.id, bits_of(b.bounds), bits_of(b.pose)));
+    EXPECT_EQ(std::tuple(a.id, bits_of(a.bounds), bits_of(a.pose), bits_of(a.flow)),
+              std::tuple(b.id, bits_of(b.bounds), bits_of(b.pose), bits_of(b.flow)));
   };
   auto instance = with_random_bits<CarriedInstance>(5);
   instance.bounds = {{1, 2, 3}, {4, 5, 6}};
@@ -180,7 +180,8 @@ TEST(RayRecord, CarriesTheInstancesOfARayToAnotherTracer) {
   RayRecord::write(records, {.bounce = 1},
                    {7, 1, 0, 9, 100'000, 3, Hit::Kind::kPrimitive, 0, Hit::Placement::kCarried},
                    {.site = 5, .clear = kInfinity, .own_instance = 11}, {&instance, errands});
-  EXPECT_EQ(records.size(), 68 + 101 + 98 + 17 + 82 + 3 * sizeof(instance.excess));
+  EXPECT_EQ(records.size(),
+            68 + 101 + 99 + 17 + 83 + 3 * (sizeof(instance.excess) + sizeof(instance.flow)));
   EXPECT_EQ(RayRecord::measure(records, 1).bytes, records.size());
 
   CarriedInstances carried;
@@ -217,6 +218,7 @@ TEST(RayRecord, RefusesMoreErrandsThanARayCanHave) {
 TEST(RayRecord, CarriesTheExcessOfAFineRayAndOfItsInstances) {
   Errands errands = {{.site = 3, .depth = 1, .instance = with_random_bits<CarriedInstance>(6)}};
   errands[0].instance.bounds = {};
+  errands[0].instance.flow = {};
   // The first starts on a float, and must still be fine when it is read.
   for (const Vec3d start : {Vec3d{1, 2, 3}, Vec3d{500'000.3, 4'000'000.1, 0}}) {
     const ShadowRay shadow{.ray = ray_from(start, Vec3f{0, 1, 0}, true), .distance = kInfinity};

@@ -9,20 +9,8 @@ from harness import FerryTest, read_exr
 
 TIMES = (numpy.arange(1000) + 0.5) / 1000
 # A unit is 16 pixels, and a card is half a unit wide.
-FRAME = {
-    "resolution": [64, 64],
-    "filter": {"shape": "box", "radius": 0.5},
-    "bounces": 0,
-    "spp": 64,
-}
-CORNERS = [
-    (-0.25, -1, 0),
-    (0.25, -1, 0),
-    (0.25, 1, 0),
-    (-0.25, -1, 0),
-    (0.25, 1, 0),
-    (-0.25, 1, 0),
-]
+FRAME = {"resolution": [64, 64], "filter": {"shape": "box", "radius": 0.5}, "bounces": 0, "spp": 64}
+CORNERS = [(-0.25, -1, 0), (0.25, -1, 0), (0.25, 1, 0), (-0.25, -1, 0), (0.25, 1, 0), (-0.25, 1, 0)]
 FILM = 'Film "rgb" "integer xresolution" 64 "integer yresolution" 64'
 CARD = f'Shape "trianglemesh" "point3 P" [{" ".join(map(str, numpy.ravel(CORNERS)))}] "integer indices" [0 1 2 3 4 5]'
 
@@ -34,31 +22,15 @@ def at_the_end(step):
 class MovingSources(FerryTest):
     def assert_covers(self, source, lefts, rights, *options, **shot):
         self.ferry(
-            "render",
-            source,
-            "--shot",
-            self.write("shot.json", json.dumps(FRAME | shot)),
-            "-o",
-            "out.exr",
-            *options,
+            "render", source, "--shot", self.write("shot.json", json.dumps(FRAME | shot)), "-o", "out.exr", *options
         )
         columns = numpy.arange(64)[:, None]
-        expected = (
-            (numpy.minimum(columns + 1, rights) - numpy.maximum(columns, lefts))
-            .clip(0)
-            .mean(axis=1)
-        )
-        numpy.testing.assert_allclose(
-            read_exr(self.folder / "out.exr")["A"][28:36].mean(axis=0),
-            expected,
-            atol=0.03,
-        )
+        expected = (numpy.minimum(columns + 1, rights) - numpy.maximum(columns, lefts)).clip(0).mean(axis=1)
+        numpy.testing.assert_allclose(read_exr(self.folder / "out.exr")["A"][28:36].mean(axis=0), expected, atol=0.03)
 
     def pbrt(self, world, before="", camera=""):
         view = f'Translate 0 0 4 {before} Camera "orthographic" "float screenwindow" [-2 2 -2 2] {camera}'
-        return self.write(
-            "scene.pbrt", f'{FILM} {view} WorldBegin LightSource "infinite" {world}'
-        )
+        return self.write("scene.pbrt", f'{FILM} {view} WorldBegin LightSource "infinite" {world}')
 
     def test_pbrt_moves_shapes_instances_and_the_camera(self):
         half = at_the_end("Translate 0.5 0 0")
@@ -69,22 +41,14 @@ class MovingSources(FerryTest):
         ):
             self.assert_covers(self.pbrt(*parts), 28 + 16 * TIMES, 36 + 16 * TIMES)
         width = 4 * abs(numpy.cos(numpy.radians(160 * TIMES)))
-        self.assert_covers(
-            self.pbrt(f"{at_the_end('Rotate 160 0 1 0')} {CARD}"),
-            32 - width,
-            32 + width,
-        )
+        self.assert_covers(self.pbrt(f"{at_the_end('Rotate 160 0 1 0')} {CARD}"), 32 - width, 32 + width)
 
     def test_pbrt_has_times_for_transforms_and_for_the_shutter(self):
         for opens, closes in ((3, 4), (1, 5)):
             shutter = f'"float shutteropen" {opens} "float shutterclose" {closes}'
             shift = 16 * numpy.interp(opens + (closes - opens) * TIMES, (2, 4), (0, 1))
             self.assert_covers(
-                self.pbrt(
-                    f"{at_the_end('Translate 1 0 0')} {CARD}",
-                    "TransformTimes 2 4",
-                    shutter,
-                ),
+                self.pbrt(f"{at_the_end('Translate 1 0 0')} {CARD}", "TransformTimes 2 4", shutter),
                 28 + shift,
                 36 + shift,
             )
@@ -92,60 +56,28 @@ class MovingSources(FerryTest):
     def gltf(self, node, path, values, is_skinned=False):
         """Its nodes are a card, a camera and a joint. The values are those of frames 0 and 1."""
         arrays = [
-            numpy.float32(each)
-            for each in (
-                CORNERS,
-                [(2, 0, 0)] * 6,
-                [[0], [1 / 24]],
-                values,
-                [(1, 0, 0, 0)] * 6,
-            )
+            numpy.float32(each) for each in (CORNERS, [(2, 0, 0)] * 6, [[0], [1 / 24]], values, [(1, 0, 0, 0)] * 6)
         ]
         arrays.append(numpy.zeros((6, 4), numpy.uint8))
-        attributes = {"POSITION": 0} | (
-            {"WEIGHTS_0": 4, "JOINTS_0": 5} if is_skinned else {}
-        )
+        attributes = {"POSITION": 0} | ({"WEIGHTS_0": 4, "JOINTS_0": 5} if is_skinned else {})
         document = {
             "asset": {"version": "2.0"},
             "scenes": [{"nodes": [0, 1, 2]}],
-            "nodes": [
-                {"mesh": 0} | ({"skin": 0} if is_skinned else {}),
-                {"camera": 0, "translation": [0, 0, 4]},
-                {},
-            ],
-            "cameras": [
-                {
-                    "type": "orthographic",
-                    "orthographic": {"xmag": 2, "ymag": 2, "znear": 0, "zfar": 9},
-                }
-            ],
-            "meshes": [
-                {
-                    "primitives": [
-                        {"attributes": attributes, "targets": [{"POSITION": 1}]}
-                    ]
-                }
-            ],
+            "nodes": [{"mesh": 0} | ({"skin": 0} if is_skinned else {}), {"camera": 0, "translation": [0, 0, 4]}, {}],
+            "cameras": [{"type": "orthographic", "orthographic": {"xmag": 2, "ymag": 2, "znear": 0, "zfar": 9}}],
+            "meshes": [{"primitives": [{"attributes": attributes, "targets": [{"POSITION": 1}]}]}],
             "skins": [{"joints": [2]}],
             "animations": [
                 {
                     "samplers": [{"input": 2, "output": 3}],
-                    "channels": [
-                        {"sampler": 0, "target": {"node": node, "path": path}}
-                    ],
+                    "channels": [{"sampler": 0, "target": {"node": node, "path": path}}],
                 }
             ],
             "buffers": [
-                {
-                    "byteLength": each.nbytes,
-                    "uri": f"data:;base64,{base64.b64encode(each.tobytes()).decode()}",
-                }
+                {"byteLength": each.nbytes, "uri": f"data:;base64,{base64.b64encode(each.tobytes()).decode()}"}
                 for each in arrays
             ],
-            "bufferViews": [
-                {"buffer": number, "byteLength": each.nbytes}
-                for number, each in enumerate(arrays)
-            ],
+            "bufferViews": [{"buffer": number, "byteLength": each.nbytes} for number, each in enumerate(arrays)],
             "accessors": [
                 {
                     "bufferView": number,
@@ -167,11 +99,4 @@ class MovingSources(FerryTest):
             (1, "translation", [(0, 0, 4), (-2, 0, 4)]),
         ):
             with self.subTest(channel):
-                self.assert_covers(
-                    self.gltf(*channel),
-                    28 + 16 * TIMES,
-                    36 + 16 * TIMES,
-                    "--time",
-                    0,
-                    shutter=0.5,
-                )
+                self.assert_covers(self.gltf(*channel), 28 + 16 * TIMES, 36 + 16 * TIMES, "--time", 0, shutter=0.5)

@@ -11,20 +11,8 @@ from test_usd_motion import SLIDING, MotionTest, corners, morphing, sampled, sli
 from usd_stages import BINDS, at, bound, glowing, material, prim
 
 WALL = (
-    material(
-        "matte",
-        "UsdPreviewSurface",
-        "color3f diffuseColor = (1, 1, 1)",
-        "float ior = 1",
-    ),
-    prim(
-        "Plane",
-        "wall",
-        at(0, 0, -4.5),
-        "double width = 30\ndouble length = 30",
-        bound("/matte"),
-        metadata=BINDS,
-    ),
+    material("matte", "UsdPreviewSurface", "color3f diffuseColor = (1, 1, 1)", "float ior = 1"),
+    prim("Plane", "wall", at(0, 0, -4.5), "double width = 30\ndouble length = 30", bound("/matte"), metadata=BINDS),
     glowing("bright", (20, 20, 20)),
 )
 TILT = moved("{1: -120, 3: 120}", "rotateY", "float")
@@ -42,19 +30,14 @@ def lamp(kind, *body, power=20):
 
 def carried(*prims, course=TILT):
     return prim(
-        "Xform",
-        "cart",
-        moved(SLIDE),
-        prim("Xform", "post", at(0, 0, -3.5), prim("Xform", "head", course, *prims)),
+        "Xform", "cart", moved(SLIDE), prim("Xform", "post", at(0, 0, -3.5), prim("Xform", "head", course, *prims))
     )
 
 
 class MovingLight(MotionTest):
     def blocks(self, scene, *options, **shot):
         self.picture(scene, *options, resolution=[16, 16], bounces=1, **shot)
-        return (
-            read_exr(self.folder / "out.exr")["G"].reshape(4, 4, 4, 4).mean(axis=(1, 3))
-        )
+        return read_exr(self.folder / "out.exr")["G"].reshape(4, 4, 4, 4).mean(axis=(1, 3))
 
     def assert_instants_are_still_frames(self, *prims, **shot):
         """A stage with a closed shutter is read by USD alone, and nothing in it moves."""
@@ -64,16 +47,12 @@ class MovingLight(MotionTest):
             expected = self.blocks(closed, "--time", 1.75 + share / 2, spp=512, **shot)
             found = self.blocks("baked", shutter_range=[share, share], spp=512, **shot)
             self.assertGreater(expected.max(), 0.02)
-            numpy.testing.assert_allclose(
-                found, expected, rtol=0.04, atol=expected.max() * 0.01
-            )
+            numpy.testing.assert_allclose(found, expected, rtol=0.04, atol=expected.max() * 0.01)
 
     def test_area_lights_and_spots(self):
         swelling = moved("{1.75: (1, 0.5, 1), 2.25: (0.4, 2, 1)}", "scale", "float3")
         for light in (
-            carried(
-                lamp("RectLight", sampled("float inputs:width", {1.75: 0.5, 2.25: 1}))
-            ),
+            carried(lamp("RectLight", sampled("float inputs:width", {1.75: 0.5, 2.25: 1}))),
             carried(lamp("DiskLight", "float inputs:shaping:cone:angle = 40")),
             carried(lamp("SphereLight", "float inputs:radius = 0.3"), course=swelling),
             carried(
@@ -91,44 +70,22 @@ class MovingLight(MotionTest):
         self.image("sky.exr", [[(0, 0, 0), (4, 4, 4), (0, 0, 0), (1, 1, 1)]])
         ball = prim("Sphere", "ball", at(0, 0, -3.8), "double radius = 0.5")
         self.assert_instants_are_still_frames(
-            carried(
-                lamp(
-                    "DistantLight", "bool inputs:normalize = 1\nfloat inputs:angle = 20"
-                )
-            ),
-            ball,
+            carried(lamp("DistantLight", "bool inputs:normalize = 1\nfloat inputs:angle = 20")), ball
         )
         self.assert_instants_are_still_frames(
-            carried(
-                lamp("DomeLight", "asset inputs:texture:file = @sky.exr@", power=1)
-            ),
-            ball,
+            carried(lamp("DomeLight", "asset inputs:texture:file = @sky.exr@", power=1)), ball
         )
-        self.assert_instants_are_still_frames(
-            carried(lamp("RectLight")), fog={"density": 0.2}
-        )
+        self.assert_instants_are_still_frames(carried(lamp("RectLight")), fog={"density": 0.2})
 
     def test_glowing_meshes(self):
         def facing_the_wall(x, half):
             return [(u, v, 0) for u, v, _ in corners(x, half)][::-1]
 
-        rigid = prim(
-            "Cube", "ember", "double size = 0.2", bound("/bright"), metadata=BINDS
-        )
-        keys = {
-            1.75: facing_the_wall(0, 0.1),
-            2: facing_the_wall(0.3, 0.3),
-            2.25: facing_the_wall(0, 0.2),
-        }
-        deforming = card(0.25, sampled("point3f[] points", keys)).replace(
-            "/glow", "/bright"
-        )
+        rigid = prim("Cube", "ember", "double size = 0.2", bound("/bright"), metadata=BINDS)
+        keys = {1.75: facing_the_wall(0, 0.1), 2: facing_the_wall(0.3, 0.3), 2.25: facing_the_wall(0, 0.2)}
+        deforming = card(0.25, sampled("point3f[] points", keys)).replace("/glow", "/bright")
         unseen = [{"name": "/cart*", "visible_to_camera": False}]
-        for glow in (
-            carried(rigid),
-            carried(deforming),
-            prim("Xform", "cart", at(0, 0, -3.5), deforming),
-        ):
+        for glow in (carried(rigid), carried(deforming), prim("Xform", "cart", at(0, 0, -3.5), deforming)):
             with self.subTest(glow):
                 self.assert_instants_are_still_frames(glow, objects=unseen)
 
@@ -138,63 +95,29 @@ class MovingLight(MotionTest):
         for blocker in (card(0.25, moved(SLIDE)), morphing({1: -4, 3: 4})):
             stage = self.staged(*WALL, blocker.replace("/glow", "/matte"))
             self.picture(
-                stage,
-                camera=flat,
-                bounces=1,
-                lights=sun,
-                objects=[{"name": "/card", "visible_to_camera": False}],
+                stage, camera=flat, bounces=1, lights=sun, objects=[{"name": "/card", "visible_to_camera": False}]
             )
-            self.assert_middle_row(
-                1 - read_exr(self.folder / "out.exr")["G"],
-                covered(SLIDING - 4, SLIDING + 4),
-            )
+            self.assert_middle_row(1 - read_exr(self.folder / "out.exr")["G"], covered(SLIDING - 4, SLIDING + 4))
             # The card hides its own shadow only if a shadow ray has its path's time.
             self.picture(stage, camera=flat, bounces=1, lights=sun)
-            numpy.testing.assert_allclose(
-                read_exr(self.folder / "out.exr")["G"], 1, atol=1e-3
-            )
+            numpy.testing.assert_allclose(read_exr(self.folder / "out.exr")["G"], 1, atol=1e-3)
 
     def test_a_shots_own_lamp_is_a_line_of_light(self):
-        point = {
-            "type": "point",
-            "position": [-1, 0, -3.5],
-            "intensity": numpy.pi,
-            "motion": [{"position": [2, 0, 0]}],
-        }
-        self.picture(
-            self.staged(*WALL),
-            camera={"orthographic_height": 4},
-            bounces=1,
-            lights=[point],
-        )
+        point = {"type": "point", "position": [-1, 0, -3.5], "intensity": numpy.pi, "motion": [{"position": [2, 0, 0]}]}
+        self.picture(self.staged(*WALL), camera={"orthographic_height": 4}, bounces=1, lights=[point])
         offsets = (numpy.arange(64)[:, None] + 0.5) / 16 - 2 - (2 * TIMES - 1)
-        self.assert_middle_row(
-            read_exr(self.folder / "out.exr")["G"],
-            ((1 + offsets**2) ** -1.5).mean(axis=1),
-        )
+        self.assert_middle_row(read_exr(self.folder / "out.exr")["G"], ((1 + offsets**2) ** -1.5).mean(axis=1))
 
 
 class OnAFarm(FarmTest, MotionTest):
     def test_a_pushed_stage_has_the_bits_of_one_machine_in_every_layer(self):
         movers = [
             prim("Xform", f"row{row}", at(0, row / 3 - 1.5, row / 50), sliders()[name])
-            for row, name in enumerate(
-                ("transform", "subdivided", "both", "its ids", "curve")
-            )
+            for row, name in enumerate(("transform", "subdivided", "both", "its ids", "curve"))
         ]
         ball = prim("Sphere", "ball", at(0, 1, 0), "double radius = 0.3")
-        stage = self.staged(
-            *WALL,
-            *movers,
-            carried(lamp("RectLight", 'token inputs:lightGroup = "key"'), ball),
-        )
-        look = {
-            "spp": 8,
-            "bounces": 3,
-            "clamp": 2,
-            "shutter": 0.4,
-            "aovs": ["motion", "light_groups", "cryptomatte"],
-        }
+        stage = self.staged(*WALL, *movers, carried(lamp("RectLight", 'token inputs:lightGroup = "key"'), ball))
+        look = {"spp": 8, "bounces": 3, "clamp": 2, "shutter": 0.4, "aovs": ["motion", "light_groups", "cryptomatte"]}
         shot = ("--shot", self.write("look.json", json.dumps(look)))
         self.ferry("render", stage, *shot, "-o", "here.exr")
         self.ferry("bake", stage, "-o", "cut", "--region-size", "16KB")

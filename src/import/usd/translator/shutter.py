@@ -3,7 +3,7 @@
 import dataclasses
 import functools
 import math
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 import numpy
@@ -11,11 +11,9 @@ from pxr import Gf, Usd
 
 Array = Any
 
-SPANS = (1, 2, 3, 4, 5, 6, 8, 10, 12, 16, 20, 24, 32, 48, 64)
+SPANS = (1, 2, 3, 4, 5, 6, 8, 10, 12, 16, 20, 24, 32, 48, 60, 64)
 TOO_FAR = 2e-2  # As a share of how far a value goes while the shutter is open.
-PROBE = (
-    0.381966  # Of a span. No whole number of turns looks like standing still from here.
-)
+PROBE = 0.381966  # Of a span. No whole number of turns looks like standing still from here.
 FLOAT_ROUNDING = 2.0**-21
 
 
@@ -24,9 +22,7 @@ class Motion:
     """How an array changes."""
 
     at: Callable[[float], Array]  # A time code.
-    corners: frozenset[float] = (
-        frozenset()
-    )  # The times of the samples that it is made from.
+    corners: frozenset[float] = frozenset()  # The times of the samples that it is made from.
     is_straight: bool = False  # Between those.
 
 
@@ -53,19 +49,12 @@ class Shutter:
         """A prim below may scale its blur, so they reach a frame farther each way."""
         reach = max(abs(self.opens), abs(self.closes)) + 1
         near = Gf.Interval(self.frame - reach, self.frame + reach)
-        return frozenset(
-            Usd.Attribute.GetUnionedTimeSamplesInInterval(list(attributes), near)
-        )
+        return frozenset(Usd.Attribute.GetUnionedTimeSamplesInInterval(list(attributes), near))
 
-    def spans_for(
-        self, motion: Motion, close_enough: float, rounding: Sequence[float]
-    ) -> tuple[int, bool]:
+    def spans_for(self, motion: Motion, close_enough: float, rounding: Sequence[float]) -> tuple[int, bool]:
         """The fewest with which going straight from key to key stays close, or zero if nothing changes; and whether
         they are faithful. The motion gives several arrays, which are each good to their `rounding`."""
-        shares = (
-            (time - self.time_at(0)) / (self.closes - self.opens)
-            for time in motion.corners
-        )
+        shares = ((time - self.time_at(0)) / (self.closes - self.opens) for time in motion.corners)
         corners = sorted(share for share in shares if 1e-9 < share < 1 - 1e-9)
         start = motion.at(self.time_at(0))
         travel = numpy.zeros(len(start))
@@ -79,33 +68,21 @@ class Shutter:
         def miss_at(share: float, spans: int) -> float:
             key, weight = divmod(share * spans, 1)
             ends = zip(at(key / spans), at((key + 1) / spans), strict=True)
-            gaps = list(
-                map(
-                    _gap,
-                    at(share),
-                    (one + (other - one) * weight for one, other in ends),
-                )
-            )
+            gaps = list(map(_gap, at(share), (one + (other - one) * weight for one, other in ends)))
             noise = numpy.multiply(rounding, travel + [_gap(part, 0) for part in start])
-            return float(
-                numpy.nan_to_num(
-                    (gaps - noise) / numpy.where(travel > 0, travel, 1)
-                ).max()
-            )
+            return float(numpy.nan_to_num((gaps - noise) / numpy.where(travel > 0, travel, 1)).max())
+
+        def misses(spans: int) -> Iterator[float]:
+            probed = [] if motion.is_straight else sorted({0, spans // 2, spans - 1})
+            return (miss_at(share, spans) for share in (*corners, *((key + PROBE) / spans for key in probed)))
 
         at(1)
         for spans in SPANS:
-            probes = (
-                []
-                if motion.is_straight
-                else [
-                    (key + PROBE) / spans for key in sorted({0, spans // 2, spans - 1})
-                ]
-            )
-            limit = close_enough if spans < SPANS[-1] else TOO_FAR
-            if all(miss_at(share, spans) <= limit for share in (*corners, *probes)):
+            if all(miss <= close_enough for miss in misses(spans)):
                 return spans if travel.any() else 0, True
-        return SPANS[-1], False
+        # Slightly fewer do better than the most if their keys fall on the corners.
+        miss, spans = min((max(misses(spans), default=0), spans) for spans in SPANS[-3:])
+        return spans, miss <= TOO_FAR
 
 
 def _gap(one: Array, other: Array) -> float:

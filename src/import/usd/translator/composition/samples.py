@@ -10,15 +10,7 @@ PLACES = ("points", "positions")
 SPEEDS = ("velocities", "accelerations", "angularVelocities")
 # What else gives a shape, an instancer or a light its form.
 FORMS = (
-    *(
-        "orientations",
-        "orientationsf",
-        "scales",
-        "widths",
-        "primvars:widths",
-        "normals",
-        "primvars:normals",
-    ),
+    *("orientations", "orientationsf", "scales", "widths", "primvars:widths", "normals", "primvars:normals"),
     *("size", "radius", "radiusTop", "radiusBottom", "height", "width", "length"),
     *("inputs:radius", "inputs:width", "inputs:height", "inputs:length"),
 )
@@ -32,10 +24,7 @@ def value_near(attribute: Usd.Attribute, frame: float, time: float) -> Any:
     start, end = samples
     if (before := sample_like(attribute, frame, start)) is None or start == end:
         return before
-    before, after = (
-        numpy.asarray(before),
-        numpy.asarray(sample_like(attribute, frame, end)),
-    )
+    before, after = (numpy.asarray(before), numpy.asarray(sample_like(attribute, frame, end)))
     return before + (after - before) * ((time - start) / (end - start))
 
 
@@ -56,16 +45,11 @@ def sample_like(attribute: Usd.Attribute, frame: float, sampled: float) -> Any:
         pair = sibling.Get(frame) or (), sibling.Get(sampled) or ()
         return None if numpy.array_equal(*pair) else pair
 
-    if (ids := differing("ids")) and (len(own), len(other)) == (
-        len(ids[0]),
-        len(ids[1]),
-    ):
+    if (ids := differing("ids")) and (len(own), len(other)) == (len(ids[0]), len(ids[1])):
         _, here, there = numpy.intersect1d(ids[0], ids[1], return_indices=True)
         values = numpy.array(own)
         if here.size:
             values[here] = numpy.asarray(other)[there]
         return type(own).FromNumpy(values) if here.size else own
-    is_unlike = len(own) != len(other) or any(
-        map(differing, (*TOPOLOGY, f"{attribute.GetName()}:indices"))
-    )
+    is_unlike = len(own) != len(other) or any(map(differing, (*TOPOLOGY, f"{attribute.GetName()}:indices")))
     return own if is_unlike else other

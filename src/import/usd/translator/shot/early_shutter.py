@@ -43,12 +43,8 @@ class EarlyShutter:
             stream = Stream(nowhere)
             ahead = Context(Stage(request, stream), stream, request)
             framing = Framing(ahead, "")
-            walk = Traversal(ahead, self._settings.purposes).under(
-                ahead.stage.usd.GetPseudoRoot(), Scope()
-            )
-            if camera := next(
-                (prim for prim, _ in walk if prim.IsA(UsdGeom.Camera)), None
-            ):
+            walk = Traversal(ahead, self._settings.purposes).under(ahead.stage.usd.GetPseudoRoot(), Scope())
+            if camera := next((prim for prim, _ in walk if prim.IsA(UsdGeom.Camera)), None):
                 framing.offer(camera)
             framing.choose(self._settings)
             return framing.shutter()

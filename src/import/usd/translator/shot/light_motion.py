@@ -27,17 +27,10 @@ def own_stretch(context: Context, prim: Usd.Prim, scope: Scope, light: Any) -> B
 
     def stretch_at(at: Context) -> Array:
         get = LightInputs(at, prim, scope.visibility)
-        ratios = [
-            get(name) / light.sizes[name] if light.sizes.get(name) else 1.0
-            for name in names or ()
-        ]
+        ratios = [get(name) / light.sizes[name] if light.sizes.get(name) else 1.0 for name in names or ()]
         return numpy.diag([*ratios, 1.0])[None]
 
-    motion = (
-        change_of_form(context, prim, scope, stretch_at)
-        if names and not light.normalize
-        else None
-    )
+    motion = change_of_form(context, prim, scope, stretch_at) if names and not light.normalize else None
     return Batch(numpy.identity(4)[None], motion)
 
 
@@ -50,19 +43,14 @@ def steadied(light: Any, keys: Array) -> Array:
         keys[:, 3, :3] = 0
     volumes = numpy.array([Gf.Matrix4d(key).GetDeterminant3() for key in keys])
     lengths = abs(keys[:, :3, :3]).max(axis=2)
-    if (
-        not (volumes * volumes[0] > 0).all()
-        or (lengths.max(axis=0) > MOST_STRETCH * lengths.min(axis=0)).any()
-    ):
+    if not (volumes * volumes[0] > 0).all() or (lengths.max(axis=0) > MOST_STRETCH * lengths.min(axis=0)).any():
         keys[:, :3] = keys[len(keys) // 2, :3]
     return keys
 
 
 def motion_keys(placed: dict[str, Any], keys: Array) -> dict[str, Any]:
     """For the shot's light that has been placed by the first key."""
-    if (keys == keys[0]).all() or (
-        placed["type"] == "environment" and "image" not in placed
-    ):
+    if (keys == keys[0]).all() or (placed["type"] == "environment" and "image" not in placed):
         return {}
     place = numpy.identity(4)
     if len(positions := placed.get("positions", ())):
@@ -75,8 +63,7 @@ def motion_keys(placed: dict[str, Any], keys: Array) -> dict[str, Any]:
     turns = (keys[:, :3] != keys[0, :3]).any()
     return {
         "motion": [
-            {"position": (change - place)[3, :3].tolist()}
-            | ({"matrix": change[:3, :3].T.tolist()} if turns else {})
+            {"position": (change - place)[3, :3].tolist()} | ({"matrix": change[:3, :3].T.tolist()} if turns else {})
             for change in changes
         ]
     }
