@@ -29,6 +29,7 @@ class Replicator {
     std::span<const RegionVisits> retries;  // By incoming rays that had to leave again at once.
     Duration time;
     double guest_share;  // The part of `time` that went on rays from other workers.
+    bool is_first_pass = false;
   };
 
   Replicator(const WorkerContext& context, JobStats& stats, BlobFetcher& fetcher,
@@ -49,6 +50,11 @@ class Replicator {
   std::optional<ByteView> find_blob(const BlobId& id) const { return replica_cache_.find_blob(id); }
 
  private:
+  struct Fetch {
+    WorkerNumber server;
+    Instant since;
+  };
+
   ReplicaSize room() const;
   void put_first(const LoadedJob& job);
   void review_soon();
@@ -57,6 +63,7 @@ class Replicator {
   void publish();
   void evict();
   void drop(uint32_t region);
+  bool may_fetch_more() const;
   void buy();
   void finish(uint32_t region, FetchedReplica fetched);
 
@@ -82,7 +89,9 @@ class Replicator {
   uint64_t later_turns_ = 0;
   bool changed_ = false;  // Whether there are changes to publish.
   Instant last_told_;
-  size_t fetches_ = 0;
+  Instant first_job_since_;
+  Instant previewing_until_;
+  std::map<uint32_t, Fetch> fetches_;  // By region.
   CoalescingTimer next_review_;
   Lifetime lifetime_;
 };
