@@ -50,4 +50,5 @@ CPU seconds of one thread for 128 × 128 × 64 paths under a dome, the better of
 twice the vertices. So a cast that culls as well as a still one costs up to twice as much. Every row is within that.
 
 `bench/equal_noise.py motion` sets a fan, a flying head and a waving flag beside Cycles 4.5. The means are within 0.1% in red and green and
-0.7% in blue. The pictures differ by 0.0107 RMS, where their noise alone gives 0.0093. Ferry's variance for each sample is 2.9 times Cycles' there.
+0.7% in blue. The pictures differ by 0.0107 RMS, where their noise alone gives 0.0093. Ferry's variance for each sample is 2.9 times Cycles' there,
+and 1.9 times with the shutter closed. Time is stratified by itself, and not together with the choice of a light, which may be the rest.

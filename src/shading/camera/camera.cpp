@@ -64,19 +64,23 @@ Ray Camera::ray(uint32_t pixel_x, uint32_t pixel_y, Vec2f u_filter, Vec2f u_lens
   return ray_of(still_, in_pixels, u_lens);
 }
 
-// In pixels, to the right and up.
+// In pixels, to the right and up from the axis of the lens, so that no overscan changes its bits.
 Vec2<double> Camera::place_of(const View& view, Vec3d point) const {
   const Vec3d offset = point - view.position;
   const double depth = orthographic_ ? 1 : dot(offset, view.forward);
-  return {dot(offset, view.right) / (depth * view.pixel_size.x) + view.center.x,
-          dot(offset, view.up) / (depth * view.pixel_size.y) - view.center.y};
+  return {dot(offset, view.right) / (depth * view.pixel_size.x),
+          dot(offset, view.up) / (depth * view.pixel_size.y)};
 }
 
 Vec2f Camera::pace_of(Vec3d point, Vec3f velocity, float time) const {
   constexpr double kStep = 0x1p-16;
   constexpr double kFastest = 1e6;
   const auto place_after = [&](double step) {
-    return place_of(moves_ ? view_at(time + step) : still_, point + to_double(velocity) * step);
+    const Vec3d moved = point + to_double(velocity) * step;
+    if (!moves_) return place_of(still_, moved);
+    const auto shift = settings_.motion.at(time + step).shift;
+    return place_of(view_at(time + step), moved) -
+           Vec2<double>{shift[0] / settings_.pixel_aspect, shift[1]} * span_;
   };
   const Vec2<double> pace = (place_after(kStep) - place_after(0)) * (1 / kStep);
   return {to_float(clamp(pace.x, -kFastest, kFastest)),

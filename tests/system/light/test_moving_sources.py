@@ -37,9 +37,10 @@ class MovingSources(FerryTest):
         for parts in (
             (f"{half} {half} {CARD}",),
             (f'ObjectBegin "o" {half} {CARD} ObjectEnd {half} ObjectInstance "o"',),
-            (f"{half} {CARD}", at_the_end("Translate -0.5 0 0")),
+            (f"{half} {CARD}", half),  # A camera's transform moves the world.
         ):
             self.assert_covers(self.pbrt(*parts), 28 + 16 * TIMES, 36 + 16 * TIMES)
+        self.assert_covers(self.pbrt(f"{half} {CARD}", at_the_end("Translate -0.5 0 0")), 28, 36)
         width = 4 * abs(numpy.cos(numpy.radians(160 * TIMES)))
         self.assert_covers(self.pbrt(f"{at_the_end('Rotate 160 0 1 0')} {CARD}"), 32 - width, 32 + width)
 
