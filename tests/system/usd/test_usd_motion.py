@@ -3,6 +3,7 @@
 import math
 
 import numpy
+
 from harness import read_exr
 from test_usd_camera import (
     OPEN,
