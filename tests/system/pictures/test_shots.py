@@ -118,11 +118,11 @@ class Shots(FerryTest):
                 for variant in [without, *changed]:
                     shot = shot_of(variant)
                     with self.subTest(shot=shot):
-                        # A schema cannot multiply a light by the exposure, or say that a crop must fit the frame.
+                        # A schema cannot multiply a light by the exposure, fit a crop to the frame, or order two numbers.
                         if "lights" in shot and key in BLINDING and numpy.max(variant.get(key, 0)) > BLINDING[key]:
                             self.refusal(shot)
                             shot["camera"] = {"exposure": 1e-16}
-                        refusal = re.sub(".*lie inside the .* frame\n", "", self.refusal(shot))
+                        refusal = re.sub(".*(lie inside the .* frame|end before it begins)\n", "", self.refusal(shot))
                         self.assertEqual(VALIDATOR.is_valid(shot), not refusal, refusal)
 
     def test_an_environment_turns_counter_clockwise_from_above(self):

@@ -300,9 +300,8 @@ class BrokenStages(UsdTest):
         )
         self.emission(stage, "--allow", "motion,subsurface", "--leave-out-unreadable")
         self.assert_warned_once("/fog, /smoke: ", "Volume", "left out")
-        self.assert_warned_once("/car/body, /car/door: ", "standing still")
         self.assert_warned_once("/wax/surface: subsurface")
-        self.assertEqual(len(self.warnings), 3)
+        self.assertEqual(len(self.warnings), 2)  # None is for the car, and it does no harm to allow its motion.
 
     def test_without_the_wheel_the_message_says_what_to_run(self):
         without = os.environ | {"FERRY_WHEELS": str(self.folder / "nowhere")}

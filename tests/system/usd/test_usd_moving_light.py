@@ -5,7 +5,8 @@ import json
 import numpy
 
 from farm import FarmTest
-from harness import read_exr
+from harness import FERRY, read_exr
+from live_session import LiveSession, save_by_rename
 from test_usd_camera import SLIDE, TIMES, camera, card, covered, moved, settings
 from test_usd_motion import SLIDING, MotionTest, corners, morphing, sampled, sliders
 from usd_stages import BINDS, at, bound, glowing, material, prim
@@ -123,4 +124,16 @@ class OnAFarm(FarmTest, MotionTest):
         self.ferry("bake", stage, "-o", "cut", "--region-size", "16KB")
         self.start_farm(3, replicas="off")
         for scene in (stage, "cut"):
-            self.assert_farm_renders((scene, *shot), "here.exr")
+            job = self.assert_farm_renders((scene, *shot), "here.exr")["job"]
+        self.assertIn("equal bit for bit", self.ferry("verify", job).stdout)
+        self.ferry("refine", job, "--spp", 12, "-o", "refined.exr")
+        self.assert_same_image("refined.exr", self.reference("cut", *shot, "--spp", 12))
+
+        with LiveSession(FERRY, "cut", *shot, "--farm", self.farm.file, cwd=self.folder) as live:
+            live.await_end(1)
+            for edit, change in enumerate(({"shutter": 0.2}, {"shutter": 0.2, "clamp": 1}), 2):
+                save_by_rename(shot[1], json.dumps(look | change))
+                self.assertEqual(live.await_end(edit)["progress"]["trouble"], "")
+                self.write("live.exr", live.picture("exr", layer="frame")[1])
+                self.ferry("render", "cut", *shot, "--aovs", "light_groups", "-o", "here.exr")
+                self.assert_same_image("live.exr", "here.exr")

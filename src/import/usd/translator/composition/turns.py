@@ -30,7 +30,8 @@ def _matrix_of(operation: UsdGeom.XformOp, time: float) -> Gf.Matrix4d:
     if before == after or before is None or after is None:  # A value between two equal ones may be rounded.
         return operation.GetOpTransform(start)
     if operation.GetOpType() == UsdGeom.XformOp.TypeTransform:
-        if (turned := _turned(before, after, (time - start) / (end - start))) is not None:
+        turned = _turned(before, after, (time - start) / (end - start))
+        if turned is not None:
             return turned.GetInverse() if operation.IsInverseOp() else turned
     return operation.GetOpTransform(time)
 
