@@ -40,6 +40,7 @@ the commits that it cites.
 | [new-views](new-views.md) | Why was a new view slow on 400 workers? | Rays queued at hot servers before any replica came. They now return home, and replicas use all free memory. | `aerial` in 18.8 s, down from 28.2 |
 | [balance](balance.md) † | How is every worker kept busy? | By work stealing, with speculation on overdue pieces. | The busiest worker does 1.05 times the mean on `waterfront`, down from 1.62 |
 | [market](market.md) | Can `market` be made faster on 400 workers? | Hardly. Replicas for each row of workers lost on real machines, and three controllers were deleted. | 61.7 s, against an aim of 45 |
+| [eager-replicas](eager-replicas.md) | How does a worker come to hold its whole view? | A region enters each machine once, and is bought four times as soon. | A modelled `market` makes 0.25 hops a path, down from 1.8 |
 | [balancing-controllers](balancing-controllers.md) | Which balancing mechanisms pay? | Each was switched off in turn, and three were deleted. | Without assigned replicas `market` beside small jobs takes 13.9 s, not 7.8 |
 | [tunings](tunings.md) | Which figures steer batching, stealing, replicas and the order of jobs? | They are constants in the source, and this entry has them side by side. | - |
 
@@ -117,6 +118,8 @@ the commits that it cites.
 | [fireflies](fireflies.md) † | How are fireflies removed? | By a clamp, and by regularization. | The waterfront loses 4.4% of its light |
 | [denoising-on-the-farm](denoising-on-the-farm.md) | Who denoises a farm's image? | The workers, in blocks that the client deals. | Seams under one level of 255, with 80 pixels of overlap |
 | [thin-glass](thin-glass.md) | How does light pass a pane, in any order of regions? | A shadow ray notes the pane, and is then retraced in order. | n + 1 more rays through n panes, and no noise |
+| [depth-by-kind](depth-by-kind.md) | How can a path have hundreds of vertices without paying credit for them? | They spend 65,536ths of its last credit. | A path starts with 18 credits, and not 594 |
+| [subsurface](subsurface.md) | How does a walk under skin cross regions, overlaps and open edges? | Each step is a ray, guided by its weight and height alone. | A given noise in a quarter of Cycles' time |
 | [fog](fog.md) | How are fog, absorption and camera motion rendered with no bake? | Fog is a closed form, and every ray lights one point in it. | Within 0.4% of Mitsuba 3's mean |
 | [shadow-terminator](shadow-terminator.md) | How is a coarse mesh's shadow edge smoothed? | Only a shadow ray that the flat triangle would refuse is lifted. | 0.4% more instructions |
 | [layers](layers.md) | How do light groups, Cryptomatte and refinement stay exact? | Each is summed in integers, in rounds that all homes share. | A pixel keeps the 16 objects that it sees most |
