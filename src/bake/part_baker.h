@@ -1,9 +1,10 @@
 #pragma once
 
 #include "bake/source.h"
-#include "geometry/instance.h"
+#include "geometry/moving_instance.h"
 #include "scene/blobs.h"
 #include "scene/scene_part.h"
+#include "shading/lights/moving_rows.h"
 
 // Baking of what fits in memory, on the calling thread: for the generator, and for tests. Meshes
 // are in scene space, and of any size.
@@ -34,6 +35,7 @@ struct BakedPrototype {
   std::vector<EmissiveTriangle> lights;  // In object space, with instance zero.
   uint64_t emissive_triangles = 0;       // Among `lights` or not.
   bool is_cut = false;
+  std::vector<RowMotion> light_motions;  // Of those lights that deform, sorted by id.
 };
 
 BakedPrototype bake_prototype(AssetKey key, std::span<const Mesh> meshes, BlobSink& blobs);
@@ -45,8 +47,9 @@ BakedPrototype bake_cut_prototype(AssetKey key, std::span<const Mesh> meshes, ui
 
 // Cuts meshes and instances into regions of about `region_size` bytes at most. The result lists no
 // assets and does not count the prototypes' unique triangles: the caller adds those that it baked.
+// What moves gets no rows in the light table, and the scene's description must say `has_motion`.
 ScenePart bake_part(std::span<const Mesh> meshes, std::span<const Instance> instances,
                     std::span<const BakedPrototype> prototypes, uint64_t region_size,
-                    BlobSink& blobs);
+                    BlobSink& blobs, std::span<const MovingInstance> moving = {});
 
 }  // namespace ferry

@@ -3,6 +3,7 @@
 import numpy
 
 import random_grooms
+import random_movers
 from made_scenes import translate
 from random_scenes import RandomScene
 from usd_stages import BINDS, bound, material, prim, square
@@ -10,6 +11,7 @@ from usd_stages import BINDS, bound, material, prim, square
 # Each takes the stage and the path of a material that it must define. It returns that material, and a prim.
 MAKERS = [
     random_grooms.groom,
+    random_movers.mover,
 ]
 
 
@@ -22,7 +24,7 @@ class RandomStage(RandomScene):
     """Its shutter is open from time 0 to 1."""
 
     def write(self, wide):
-        camera = prim("Camera", "camera", "double shutter:open = 0", "double shutter:close = 0")
+        camera = prim("Camera", "camera", "double shutter:open = 0", "double shutter:close = 1")
         home = prim("Cube", "home", f"double size = {self.size}") if wide else ""
         source = self.folder / "random.usda"
         source.write_text("\n".join(["#usda 1.0", camera, home, *self.prims]))
@@ -46,6 +48,13 @@ class RandomStage(RandomScene):
     def override(self):
         change = super().override() | self.some_of(0.2, hair=self.chance(0.7), hair_melanin=self.share())
         return change | {"name": change["name"] if change["name"] == "*" else change["name"].replace("*", "/look")}
+
+    def light(self):
+        return super().light() | self.some_of(0.4, motion=random_movers.light_keys(self))
+
+    def make_shot(self):
+        shot = super().make_shot()
+        return shot | self.some_of(0.4, aovs=[*shot["aovs"], "motion"], shutter=self.one_of(0, 0.3, 0.7))
 
     def some_things(self):
         return "/thing_*"
