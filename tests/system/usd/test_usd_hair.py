@@ -56,6 +56,21 @@ class Curves(UsdTest):
     def coverage(self, *prims):
         return self.render(self.stage(*prims), spp=256, lights=[], bounces=0)["A"]
 
+    def test_a_sideways_move_ramps_the_coverage_of_each_form(self):
+        x = (numpy.arange(8 * PIXELS) + 0.5) / PIXELS
+
+        def share(start, end):
+            return (numpy.minimum(x + 0.5, end) - numpy.maximum(x - 0.5, start)).clip(0) / (end - start)
+
+        self.layer("shutter.usda", SHUTTER)
+        for places, expected in (({0: 2, 1: 6}, share(2, 6)), ({0: 2, 0.5: 6, 1: 5}, (share(2, 6) + share(5, 6)) / 2)):
+            samples = {time: [(place, -1, 0), (place, 5, 0)] for time, place in places.items()}
+            for form in ("", FLAT, RIBBON):
+                post = curves([samples[0]], 1, f"point3f[] points.timeSamples = {samples}", form)
+                stage = self.stage(post, metadata="subLayers = [@shutter.usda@]")
+                found = self.render(stage, spp=256, lights=[], bounces=0)["A"].mean(0)
+                numpy.testing.assert_allclose(found, expected, atol=0.004)
+
     def test_thin_crossing_hairs_let_through_what_beer_and_lambert_say(self):
         random = numpy.random.default_rng(1)
         middles, axes = random.uniform((-1, -1, -9), (9, 5, 9), (30000, 3)), random.normal(size=(30000, 3))
