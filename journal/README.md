@@ -116,7 +116,7 @@ the commits that it cites.
 | [fireflies](fireflies.md) † | How are fireflies removed? | By a clamp, and by regularization. | The waterfront loses 4.4% of its light |
 | [thin-glass](thin-glass.md) | How does light pass a pane, in any order of regions? | A shadow ray notes the pane, and is then retraced in order. | n + 1 more rays through n panes, and no noise |
 | [depth-by-kind](depth-by-kind.md) | How can a path have hundreds of vertices without paying credit for them? | They spend 65,536ths of its last credit. | A path starts with 18 credits, and not 594 |
-| [subsurface](subsurface.md) | How does a walk under skin cross regions, overlaps and open edges? | Each step is a ray, guided by its weight and height alone. | A given noise in a quarter of Cycles' time |
+| [subsurface](subsurface.md) | How does a walk under skin cross regions, overlaps and open edges? | Each step is a ray, guided by its weight and height alone. | A given noise in 0.7 of Cycles' time |
 | [fog](fog.md) | How are fog, absorption and camera motion rendered with no bake? | Fog is a closed form, and every ray lights one point in it. | Within 0.4% of Mitsuba 3's mean |
 | [shadow-terminator](shadow-terminator.md) | How is a coarse mesh's shadow edge smoothed? | Only a shadow ray that the flat triangle would refuse is lifted. | 0.4% more instructions |
 | [layers](layers.md) | How do light groups, Cryptomatte and refinement stay exact? | Each is summed in integers, in rounds that all homes share. | A pixel keeps the 16 objects that it sees most |

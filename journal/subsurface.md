@@ -36,16 +36,18 @@ Only the options in bold were built.
 
 ## Speed
 
-`bench/equal_noise.py skin --size 128 --spp 32`, one run, in CPU time on a busy machine. The head fills about half of the frame.
+`bench/equal_noise.py skin --size 160 --spp 128`, two runs, in CPU time on a busy machine. The head fills about half of the frame.
 
 | | µs a path | Relative variance | Mean |
 |---|---|---|---|
-| Ferry | 2.2 | 0.65 | 0.351, 0.257, 0.221 |
-| Cycles 4.5 | 11.3 | 0.51 | 0.341, 0.246, 0.211 |
+| Ferry | 2.45, 2.59 | 0.70 | 0.351, 0.257, 0.221 |
+| Cycles 4.5 | 4.51, 4.87 | 0.54 | 0.341, 0.246, 0.211 |
 
-That is a quarter of Cycles' time for the same noise. Steps that meet nothing are shaded eight at a time, with no surface, material or light. Each is still cast from the top
+That is 0.7 of Cycles' time for the same noise, where the aim was a half. Why a sample is noisier is not known. Steps that meet nothing are shaded eight at a time, with no surface, material or light. Each is still cast from the top
 of the tree. A lower bound on the distance to the nearest triangle would skip many casts and change no bit. It was not tried.
 
-## A wrong guess
+## Wrong guesses
+
+The first figure was 0.25, with Cycles at 11.3 µs. It had one thread, with which it takes far more CPU time a path than with two. The bench now uses two.
 
 A coat's darkening was at first worked out for the diffuse and the subsurface shares apart. It is not linear in the albedo, and a white furnace lost 7%.
