@@ -273,6 +273,7 @@ bool Leader::settle() {
 //
 // tests/simulator/leader_work_test.cpp holds a leader of the studio's size to these costs.
 void Leader::tick() {
+  membership_.set_needed_memory(library_.largest_geometry());
   membership_.review();
   if (!membership_.up().empty()) last_staffed_ = context_.runtime.now();
   context_.election.set_workers(membership_.count_heard());
@@ -376,6 +377,7 @@ void Leader::send_plan(Membership::Member& member) {
     member.last_padded = context_.runtime.now();
   }
   plan.set_farewell(member.said_goodbye);
+  plan.set_may_go(settled_ && member.may_go());
   if (!member.is_up()) plan.mutable_accusers()->Add(member.accusers.begin(), member.accusers.end());
   if (settled_ && member.recorded && member.sent < context_.plan.revision()) {
     const auto worker = static_cast<WorkerNumber>(member.record.number());

@@ -70,7 +70,8 @@ void Farm::start(Machine& machine) {
             .replicas = {scenario_.replica_percent / 100},
             .keep_unused = scenario_.has_janitor ? Janitor::kKeepUnused : 24h,
             .address = machine.name,
-            .on_leader = [&gateway](const Address& at) { gateway.set_leader(at); }},
+            .on_leader = [&gateway](const Address& at) { gateway.set_leader(at); },
+            .copies = scenario_.copies},
         node.process, node.transport, node.metadata);
     return;
   }

@@ -111,6 +111,8 @@ int main(int argc, char** argv) try {
                "Have one artist flood the farm, and check the shares");
   app.add_flag("--tight", options.first.tight,
                "Use a scene of instances that nearly fills the memory of the farm");
+  app.add_option("--copies", options.first.copies, "How many the farm keeps of everything")
+      ->check(CLI::Range(2, 3));
   app.add_flag("--rivals", options.first.rivals,
                "Have artists start together on two scenes that do not fit in memory together");
   app.add_flag("--hoarder", options.first.hoarder,

@@ -12,9 +12,11 @@ namespace {
 constexpr auto kWorker = Machine::Role::kWorker;
 constexpr auto kCoordinator = Machine::Role::kCoordinator;
 constexpr int kSlowness = 10;
-constexpr std::array kWideFaults = {Fault::kLoseRegion, Fault::kBlackout,     Fault::kPartition,
-                                    Fault::kOneWayCut,  Fault::kPacketLoss,   Fault::kBusyDisks,
-                                    Fault::kEtcdRewind, Fault::kRewindAndLoss};
+constexpr std::array kWideFaults = {Fault::kLoseRegion, Fault::kBlackout,      Fault::kPartition,
+                                    Fault::kOneWayCut,  Fault::kPacketLoss,    Fault::kBusyDisks,
+                                    Fault::kEtcdRewind, Fault::kRewindAndLoss, Fault::kMassLoss,
+                                    Fault::kReclaim,    Fault::kChurn};
+constexpr size_t kMostMachines = 100;
 
 }  // namespace
 
@@ -101,6 +103,9 @@ void Nemesis::inflict(Fault fault, Machine& worker, Machine& leader) {
       if (farm_.remaining(kCoordinator).size() > 1) return farm_.lose(leader);
       return crash(leader);
     case Fault::kLoseRegion: return lose_region();
+    case Fault::kMassLoss: return replace_many(false);
+    case Fault::kReclaim: return replace_many(true);
+    case Fault::kChurn: return churn(scenario_.workers);
     case Fault::kBlackout: return black_out();
     case Fault::kPauseWorker: return pause(worker);
     case Fault::kPauseLeader: return pause(leader);
@@ -243,6 +248,39 @@ void Nemesis::lose_worker(Machine& machine) {
     Machine& bought = farm_.add(kWorker);
     undo_after(a_while(), [this, &bought] { farm_.start(bought); });
   }
+}
+
+// The newcomer has another name, and an empty disk.
+void Nemesis::replace(Machine& machine) {
+  if (machine.gone) return;
+  last_upset_ = timeline_.now();
+  farm_.start(farm_.add(kWorker));
+  lose_worker(machine);
+  farm_.note_health();
+}
+
+// A quarter or a half of the workers go together, as spot machines do.
+void Nemesis::replace_many(bool with_notice) {
+  const float share = timeline_.random().chance(0.5f) ? 0.25f : 0.5f;
+  for (Machine* machine : farm_.remaining(kWorker)) {
+    if (!timeline_.random().chance(share) || farm_.machines().size() >= kMostMachines) continue;
+    const Task end = [this, machine] { replace(*machine); };
+    if (!with_notice || !machine->running) {
+      end();
+      continue;
+    }
+    timeline_.log(machine->name, "is given notice");
+    machine->running->process.run([this, machine, end] {
+      machine->running->worker->hand_over([this, end] { timeline_.after({}, end); });
+    });
+    trouble_until_undone(end);
+  }
+}
+
+void Nemesis::churn(uint32_t times) {
+  if (!raging_ || times == 0 || farm_.machines().size() >= kMostMachines) return;
+  replace(*farm_.remaining(kWorker).front());
+  timeline_.after(3s, [this, times] { churn(times - 1); });
 }
 
 // Takes down, at the same moment, every worker that holds one region.

@@ -41,6 +41,9 @@ class Nemesis {
   void crash_in_write(Machine& machine);
   void lose_worker(Machine& machine);
   void lose_region();
+  void replace(Machine& machine);
+  void replace_many(bool with_notice);
+  void churn(uint32_t times);
   void black_out();
   void pause(Machine& machine);
   void partition();

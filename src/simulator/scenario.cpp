@@ -50,6 +50,9 @@ Scenario draw(uint64_t seed) {
   // The promises outlast these only while the workers that have the copies are up.
   for (const Fault rare : {Fault::kEtcdRewind, Fault::kRewindAndLoss})
     scenario.faults.reset(static_cast<size_t>(rare));
+  // These too come only by name, since they would change the scenario that every seed stands for.
+  for (const Fault vast : {Fault::kMassLoss, Fault::kReclaim, Fault::kChurn})
+    scenario.faults.reset(static_cast<size_t>(vast));
   return scenario;
 }
 
@@ -141,6 +144,7 @@ Scenario Variation::scenario() const {
     drawn.memory = memory;
     drawn.generates_harbor = false;
   }
+  drawn.copies = copies;
   drawn.has_janitor = janitor;
   drawn.bakes = bakes;
   if (bakes) drawn.memory = max(drawn.memory, 64 * kMegabyte);
@@ -155,12 +159,13 @@ Scenario Variation::scenario() const {
 }
 
 std::string Variation::replay_command() const {
-  return fmt::format("ferry_simulator --verbose --seed {}{}{}{}{}{}{}{}{}{}{}", seed,
+  return fmt::format("ferry_simulator --verbose --seed {}{}{}{}{}{}{}{}{}{}{}{}", seed,
                      janitor ? " --janitor" : "", wrangler ? " --wrangler" : "",
                      bakes ? " --bakes" : "", flood ? " --flood" : "", tight ? " --tight" : "",
                      hoarder ? " --hoarder" : "", rivals ? " --rivals" : "",
                      workers > 0 ? fmt::format(" --workers {}", workers) : "",
                      faults.empty() ? "" : " --faults " + faults,
+                     copies != 2 ? fmt::format(" --copies {}", copies) : "",
                      memory > 0 ? fmt::format(" --memory {}", memory) : "");
 }
 

@@ -38,6 +38,9 @@ enum class Fault {
   kGarblingDisk,
   kEtcdRewind,
   kRewindAndLoss,
+  kMassLoss,
+  kReclaim,
+  kChurn,
 };
 inline constexpr auto kFaultNames = std::to_array<std::string_view>(
     {"kill-worker",  "kill-leader",  "crash-in-write", "lose-worker",   "lose-leader",
@@ -45,7 +48,8 @@ inline constexpr auto kFaultNames = std::to_array<std::string_view>(
      "one-way-cut",  "hermit",       "packet-loss",    "slow-worker",   "clock-skew",
      "etcd-outage",  "etcd-doubt",   "old-disk",       "empty-disk",    "full-disk",
      "corrupt-disk", "failing-disk", "outcast",        "fickle-client", "hung-disk",
-     "slow-disk",    "busy-disks",   "garbling-disk",  "etcd-rewind",   "rewind-and-loss"});
+     "slow-disk",    "busy-disks",   "garbling-disk",  "etcd-rewind",   "rewind-and-loss",
+     "mass-loss",    "reclaim",      "churn"});
 
 // The size of a world, its work, and what goes wrong in it. Every seed turns on different faults,
 // because a bug that needs a few of them is hidden by the noise of the rest.
@@ -60,6 +64,7 @@ struct Scenario {
   uint32_t workers = 1;
   uint32_t workers_per_domain = 1;
   uint32_t coordinators = 2;
+  uint32_t copies = 2;
   uint64_t memory = 0;
   Duration compute_time{};
   Duration disk_time{};
@@ -116,6 +121,7 @@ struct Variation {
   bool hoarder = false;
   // For scenes' turns. It found journal/bugs/rival-scenes-waste-work.md, and no rate was measured.
   bool rivals = false;
+  uint32_t copies = 2;
 };
 
 }  // namespace ferry::simulator

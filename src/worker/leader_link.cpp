@@ -20,6 +20,8 @@ LeaderLink::LeaderLink(WorkerContext& context, Handlers handlers)
     : context_(context), handlers_(std::move(handlers)), incarnation_(context.runtime.random()) {
   lifetime_.every(context.runtime, kBeatPeriod / 4, [this] {
     if (context_.runtime.now() - last_beat_ >= kBeatPeriod) beat();
+    if (may_go_) beat_soon();
+    if (context_.runtime.now() - last_plan_ >= kSlowCallTimeout) go();  // An election takes less.
   });
   beat_soon();
 }
@@ -34,6 +36,7 @@ void LeaderLink::receive(const Address& from, const pb::Plan& plan) {
   if (plan.term() < term_ || (plan.term() == term_ && plan.leadership() != leadership_)) return;
   if (!plan.refusal().empty()) return context_.options.on_refused(plan.refusal());
   if (plan.farewell() && on_farewell_) return on_farewell_();
+  if (plan.may_go()) go();
   const WorkerNumber number = context_.cluster.number;
   if (plan.revision() != 0 && number != kNoWorker && plan.number() != number)
     return start_afresh("the farm has given it another number");
@@ -81,6 +84,16 @@ void LeaderLink::touch_job(JobId job) {
 void LeaderLink::forget_job(JobId job) {
   jobs_.erase(job);
   deferred_.erase(job);
+}
+
+void LeaderLink::give_notice(std::function<void()> may_go) {
+  may_go_ = std::move(may_go);
+  if (term_ == 0) return go();
+  beat();
+}
+
+void LeaderLink::go() {
+  if (may_go_) context_.runtime.after({}, lifetime_.guard(std::exchange(may_go_, [] {})));
 }
 
 void LeaderLink::say_goodbye(std::function<void()> on_heard) {
@@ -134,6 +147,8 @@ void LeaderLink::beat() {
   self.set_incarnation(incarnation_);
   heartbeat.set_kernel(options.kernel);
   heartbeat.set_goodbye(on_farewell_ != nullptr);
+  heartbeat.set_has_notice(may_go_ != nullptr);
+  heartbeat.set_probe_microseconds(options.probe_microseconds);
   heartbeat.set_farm(context_.cluster.farm);
   heartbeat.set_term(term_);
   heartbeat.set_leadership(leadership_);

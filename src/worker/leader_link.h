@@ -43,10 +43,12 @@ class LeaderLink {
   // Whether no plan has come yet from the newest leader.
   bool awaits_first_plan() const { return revision_ == 0; }
 
+  void give_notice(std::function<void()> may_go);
   void say_goodbye(std::function<void()> on_heard);
 
  private:
   bool is_led() const;
+  void go();
   void start_afresh(const std::string& reason) const;
   void beat_soon();
   void beat();
@@ -68,6 +70,7 @@ class LeaderLink {
   Instant last_plan_;
   Instant early_beats_refilled_;
   Alarm next_beat_{context_.runtime, [this] { beat(); }};
+  std::function<void()> may_go_;       // Set once the worker has given notice.
   std::function<void()> on_farewell_;  // Set once the worker has said goodbye.
   Lifetime lifetime_;
 };

@@ -178,7 +178,7 @@ class Worker::Parts {
     for (const uint32_t gone : live_workers.gone()) peers.erase(static_cast<WorkerNumber>(gone));
     for (const pb::Peer& peer : live_workers.peers())
       peers[static_cast<WorkerNumber>(peer.number())] = {peer.address(), peer.session(),
-                                                         peer.drained()};
+                                                         peer.drained(), peer.is_no_relay()};
     bool any_lost = false;
     for (const auto& [number, peer] : context_.cluster.live_workers) {
       const auto now = peers.find(number);
@@ -317,6 +317,8 @@ Worker::Worker(WorkerOptions options, Runtime& runtime, Transport& transport, Di
     : parts_(std::make_unique<Parts>(std::move(options), runtime, transport, disk)) {}
 
 Worker::~Worker() = default;
+
+void Worker::hand_over(std::function<void()> done) { parts_->link().give_notice(std::move(done)); }
 
 void Worker::say_goodbye(std::function<void()> on_heard) {
   parts_->link().say_goodbye(std::move(on_heard));

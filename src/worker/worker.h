@@ -17,6 +17,9 @@ class Worker {
   Worker(WorkerOptions options, Runtime& runtime, Transport& transport, Disk& disk);
   ~Worker();
 
+  // Has the farm copy whatever only this worker has, or only those that are leaving. It calls back
+  // once that is done, or cannot be: no worker is staying, or there is no leader.
+  void hand_over(std::function<void()> done);
   // Tells the leader that this worker is about to stop, so that nobody waits for a timeout.
   // `on_heard` may never be called.
   void say_goodbye(std::function<void()> on_heard);

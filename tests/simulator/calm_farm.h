@@ -10,7 +10,7 @@ namespace ferry::simulator {
 // The real roles, with four workers, and no faults but those that a test makes.
 class CalmFarm : public ::testing::Test {
  protected:
-  CalmFarm() { run_for(5s); }
+  explicit CalmFarm(const Scenario& chosen = scenario()) : scenario_(chosen) { run_for(5s); }
 
   static Scenario scenario() {
     Scenario calm = Variation{.workers = 4, .faults = "none", .memory = 64 * kMegabyte}.scenario();
@@ -100,7 +100,7 @@ class CalmFarm : public ::testing::Test {
     return ask(request).worker();
   }
 
-  const Scenario scenario_ = scenario();
+  const Scenario scenario_;
   Sightings sightings_;
   Timeline timeline_{1, false};
   Farm farm_{timeline_, scenario_, sightings_};

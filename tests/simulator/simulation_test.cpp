@@ -37,6 +37,12 @@ TEST(Simulation, SurvivesLostWorkers) {
                        {kRetry, kShortOfCopies, kCrashInWrite, kReplica, kAssignedReplica});
 }
 
+TEST(Simulation, SurvivesMassLossAndChurn) {
+  for (const uint32_t copies : {2, 3})
+    expect_promises_kept({.faults = "mass-loss,reclaim,churn", .copies = copies}, 8,
+                         {kShortOfCopies, kFrame});
+}
+
 TEST(Simulation, SurvivesLostLeaders) {
   expect_promises_kept({.faults = "kill-leader,lose-leader,pause-leader,etcd-doubt,fickle-client"},
                        30, {kTakeover, kRepeatedSubmit});

@@ -14,6 +14,7 @@ import signal
 import subprocess
 import threading
 import time
+from collections.abc import Callable, Iterator
 
 from load import eventually
 from network import CLIENTS
@@ -22,6 +23,7 @@ from record import REFUSED
 from rules import HUNG_DISK_SECONDS, PAUSE_SECONDS, RESUME_SECONDS
 from workload import MAIN_SCENE, SCENES, SPECKS, thumbnail
 
+Act = Callable[..., Iterator[None]]
 Fault = collections.namedtuple("Fault", "act victims traits")
 FAULTS = {}
 ANYONE = ("worker", "worker", "worker", "leader", "leader", "etcd")
@@ -44,7 +46,7 @@ ROOMY = "needs more room for jobs than --limits may leave"
 OTHER_BUILD = "needs --other-ferry"
 
 
-def fault(victims, *traits):
+def fault(victims: tuple[str, ...], *traits: str) -> Callable[[Act], Act]:
     def register(act):
         name = act.__name__.replace("_", "-")
         FAULTS[name] = Fault(contextlib.contextmanager(act), victims, traits)

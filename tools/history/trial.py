@@ -26,7 +26,7 @@ from recorder import add_load_options, open_studio
 UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 
 fault(("worker",), ALONE, BY_NAME)(archive)
-for module in ("etcd_faults", "machine_faults", "message_faults", "probes"):
+for module in ("etcd_faults", "machine_faults", "message_faults", "probes", "spot_faults"):
     importlib.import_module(module)  # For the faults that it adds.
 
 

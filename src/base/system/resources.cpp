@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <climits>
 #include <ctime>
 #include <filesystem>
 #include <fstream>
@@ -17,12 +18,16 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Any ancestor of a group may limit it. A file that is absent or says "max" limits nothing.
+// Any ancestor of a group may limit it. A file that is absent or says "max" limits nothing. A quota
+// is followed by its period.
 uint64_t tightest_limit(const fs::path& mount, fs::path group, const char* file) {
   uint64_t tightest = UINT64_MAX;
   for (;; group = group.parent_path()) {
-    uint64_t limit = 0;
-    if (std::ifstream(mount / group / file) >> limit) tightest = std::min(tightest, limit);
+    std::ifstream text(mount / group / file);
+    if (uint64_t limit = 0; text >> limit) {
+      if (uint64_t period = 0; text >> period && period > 0) limit = (limit + period - 1) / period;
+      tightest = std::min(tightest, limit);
+    }
     if (group.empty()) return tightest;
   }
 }
@@ -42,30 +47,42 @@ uint64_t bytes_in_status(std::string_view label) {
 
 }  // namespace
 
-std::optional<MemoryCgroup> MemoryCgroup::of_this_process() {
+std::optional<MemoryCgroup> MemoryCgroup::of_this_process(const fs::path& root) {
   std::optional<MemoryCgroup> unified;
-  std::ifstream groups("/proc/self/cgroup");
+  std::ifstream groups(root / "proc/self/cgroup");
   // Each line is "number:controllers:/group". Version 2 names no controllers, and has those that
   // version 1 has not taken.
   for (std::string line; std::getline(groups, line);) {
     const size_t slash = line.find(":/");
     if (slash == std::string::npos) continue;
     const fs::path group = line.substr(slash + 2);
-    if (line.find("memory") < slash) return MemoryCgroup{"/sys/fs/cgroup/memory", group};
-    if (line.starts_with("0::")) unified = {"/sys/fs/cgroup", group, true};
+    if (line.find("memory") < slash) return MemoryCgroup{root / "sys/fs/cgroup/memory", group};
+    if (line.starts_with("0::")) unified = {root / "sys/fs/cgroup", group, true};
   }
   return unified;
 }
 
-std::optional<uint64_t> cgroup_memory_limit() {
-  const std::optional<MemoryCgroup> group = MemoryCgroup::of_this_process();
+std::optional<uint64_t> cgroup_memory_limit(const fs::path& root) {
+  const std::optional<MemoryCgroup> group = MemoryCgroup::of_this_process(root);
   if (!group) return std::nullopt;
-  const char* const file = group->is_version_2 ? "memory.max" : "memory.limit_in_bytes";
-  const uint64_t limit = tightest_limit(group->mount, group->name, file);
+  uint64_t limit = UINT64_MAX;
+  for (const char* file : {"memory.max", "memory.high", "memory.limit_in_bytes"})
+    limit = std::min(limit, tightest_limit(group->mount, group->name, file));
   return limit < machine_memory() ? std::optional(limit) : std::nullopt;
 }
 
 uint64_t memory_limit() { return cgroup_memory_limit().value_or(machine_memory()); }
+
+int cgroup_cores(const fs::path& root) {
+  uint64_t cores = INT_MAX;
+  std::ifstream groups(root / "proc/self/cgroup");
+  for (std::string line; std::getline(groups, line);) {
+    if (line.starts_with("0::/"))
+      cores = std::clamp<uint64_t>(
+          tightest_limit(root / "sys/fs/cgroup", line.substr(4), "cpu.max"), 1, cores);
+  }
+  return static_cast<int>(cores);
+}
 
 void raise_open_file_limit() {
   rlimit limit{};

@@ -9,7 +9,7 @@ namespace ferry {
 
 // The control group that counts a process's memory.
 struct MemoryCgroup {
-  static std::optional<MemoryCgroup> of_this_process();
+  static std::optional<MemoryCgroup> of_this_process(const std::filesystem::path& root = "/");
 
   std::filesystem::path folder() const { return mount / name; }
 
@@ -19,9 +19,12 @@ struct MemoryCgroup {
 };
 
 // The tightest limit of the control groups that the process is in, if the machine has more.
-std::optional<uint64_t> cgroup_memory_limit();
+// Version 2 throttles a process at `memory.high`, and kills it at `memory.max`.
+std::optional<uint64_t> cgroup_memory_limit(const std::filesystem::path& root = "/");
 // That, or the machine's memory.
 uint64_t memory_limit();
+// The tightest `cpu.max` of those groups, in cores, rounded up. It is INT_MAX if there is none.
+int cgroup_cores(const std::filesystem::path& root = "/");
 
 // To the most that is allowed. The usual 1,024 is too few for a node with hundreds of peers.
 void raise_open_file_limit();

@@ -36,6 +36,7 @@ struct CoordinatorCommand {
   Duration keep_unused = CoordinatorOptions().keep_unused;
   uint64_t library_memory = CoordinatorOptions().library_memory;
   JobLimits limits;
+  uint32_t copies = CoordinatorOptions().copies;
 };
 
 // A Gateway with a loop and a port of its own. Its methods may be called from any thread.
@@ -160,7 +161,8 @@ void run_coordinator(const CoordinatorCommand& command) {
                                    .keep_unused = command.keep_unused,
                                    .library_memory = command.library_memory,
                                    .address = transport.address(),
-                                   .on_leader = on_leader};
+                                   .on_leader = on_leader,
+                                   .copies = command.copies};
   Coordinator coordinator(options, runtime, transport, metadata);
   CoordinatorRegistry registry(options, runtime, metadata);
   std::optional<RevocationList> revocations;
@@ -233,6 +235,7 @@ void add_coordinator_command(CLI::App& program) {
   add_replicas_option(command, [options](const std::string& text) {
     options->replicas = ReplicaAllowance::parse(text);
   });
+  add_copies_option(command, [options](uint32_t copies) { options->copies = copies; });
   command
       .add_option(
           "--rotate-logs", options->logs,

@@ -34,6 +34,7 @@ void add_worker_options(CLI::App& command, FarmChanges& changes) {
       ->type_name("SIZE");
   add_number("--worker-threads", changes.worker_threads, kMaxThreads, "For each (default: 1)");
   add_replicas_option(command, [&changes](const std::string& text) { changes.replicas = text; });
+  add_copies_option(command, [&changes](uint32_t copies) { changes.copies = copies; });
   command.add_flag_function(
       "--cgroup,!--no-cgroup", [&changes](int64_t count) { changes.cgroups = count > 0; },
       "Have the kernel enforce each worker's cap, with a memory cgroup inside the caller's own");

@@ -2,11 +2,13 @@
 #include <sys/prctl.h>
 
 #include <fstream>
+#include <thread>
 
 #include "base/system/resources.h"
 #include "base/system/settled_bytes.h"
 #include "cli/commands/commands.h"
 #include "cli/ops/restart.h"
+#include "cli/ops/signals.h"
 #include "cli/options/node_options.h"
 #include "cli/options/options.h"
 #include "harbor/plan/harbor_plan.h"
@@ -19,6 +21,8 @@
 namespace ferry {
 namespace {
 
+constexpr Duration kTimeForGoodbye = 500ms;
+
 struct WorkerCommand {
   NodeOptions node{.listen = {"127.0.0.1", 7410}};
   std::string data_dir;
@@ -30,6 +34,7 @@ struct WorkerCommand {
   std::optional<uint64_t> memory = 512 * kMegabyte;  // If empty, the cgroup's limit is used.
   ThreadsOption threads;
   std::string domain = own_host_name();
+  std::chrono::seconds notice = 25s;  // Within the 30 s that most clouds and Kubernetes give.
 };
 
 // Under a hard cap, memory that is freed must be usable again, by any thread and for any purpose.
@@ -58,18 +63,37 @@ void tune_allocator(int threads, uint64_t memory) {
 }
 
 uint64_t memory_cap(const WorkerCommand& command) {
-  if (const std::optional<uint64_t> cap = command.memory ? command.memory : cgroup_memory_limit())
-    return *cap;
+  const std::optional<uint64_t> limit = cgroup_memory_limit();
+  if (command.memory || limit)
+    return std::min(command.memory.value_or(UINT64_MAX), limit.value_or(UINT64_MAX));
   throw BadInput(
       "--memory: no cgroup limits this process; set MemoryMax in its unit, or give a size");
+}
+
+void leave(Worker& worker, AsioRuntime& runtime, std::chrono::seconds notice) {
+  const auto stop = [&worker, &runtime] {
+    const auto end = [&runtime] {
+      runtime.flush_log();
+      std::_Exit(EXIT_SUCCESS);
+    };
+    worker.say_goodbye(end);
+    runtime.after(kTimeForGoodbye, end);
+  };
+  if (is_being_terminated() && notice > 0s) {
+    runtime.post([&worker, stop] { worker.hand_over(stop); });
+    await_another_interruption(notice);
+  }
+  runtime.post(stop);
+  std::this_thread::sleep_for(kTimeForGoodbye);
 }
 
 void run_worker(const WorkerCommand& command) {
   const uint64_t memory = memory_cap(command);
   check_worker_memory("--memory", memory);
   for (const std::string& coordinator : command.coordinators) HostPort::parse(coordinator);
-  const auto threads = static_cast<uint32_t>(command.threads.count());
-  tune_allocator(command.threads.count(), memory);
+  // More threads than its quota would have the kernel stop them all, the loop too, in every period.
+  const auto threads = static_cast<uint32_t>(std::min(command.threads.count(), cgroup_cores()));
+  tune_allocator(static_cast<int>(threads), memory);
 
   const NodeOptions& node = command.node;
   const std::optional<Bits256> key = node.farm_key();
@@ -77,7 +101,9 @@ void run_worker(const WorkerCommand& command) {
   LocalDisk disk(command.data_dir);
   TcpTransport transport(runtime, node.listen, node.advertised_host(node.listen),
                          {MemoryBudget(memory, threads).sockets, key, command.coordinators});
+  const double cpu_before = cpu_seconds_used();
   const uint64_t kernel = kernel_probe();
+  const double probe_seconds = cpu_seconds_used() - cpu_before;
 
   const auto give_up = [&runtime](const std::string& reason) {
     runtime.post([reason] { throw Failure("the farm refuses this worker: {}", reason); });
@@ -91,6 +117,7 @@ void run_worker(const WorkerCommand& command) {
                         give_up,
                         key ? TcpTransport::kTlsBytes : 0,
                         harbor_generator()};
+  options.probe_microseconds = static_cast<uint32_t>(1e6 * probe_seconds);
   options.on_new_identity = [&runtime](const std::string& reason) {
     runtime.post([&runtime, reason] {
       runtime.warn("starting afresh: {}", reason);
@@ -102,7 +129,7 @@ void run_worker(const WorkerCommand& command) {
   run_until_stopped(runtime,
                     fmt::format("at {}, with {} and {} thread(s); kernel {:016x}",
                                 transport.address(), format_size(memory), threads, kernel),
-                    [&worker] { worker.say_goodbye([] { std::_Exit(EXIT_SUCCESS); }); });
+                    [&] { leave(worker, runtime, command.notice); });
 }
 
 }  // namespace
@@ -122,7 +149,7 @@ void add_worker_command(CLI::App& program) {
       command, "--memory",
       [options](const std::string& text) { options->memory = parse_worker_memory(text); },
       "A cap on all that it keeps resident, page cache and socket buffers too. `cgroup` takes the "
-      "limit that systemd, Slurm or a container enforces")
+      "limit that systemd, Slurm or a container enforces, and no size passes that")
       ->type_name("SIZE|cgroup")
       ->default_str(format_size(*options->memory));
   options->threads.add_to(command);
@@ -131,6 +158,14 @@ void add_worker_command(CLI::App& program) {
                   "Workers with one label may fail together, so copies go to different ones "
                   "(default: the host name)")
       ->type_name("LABEL");
+  const auto take_notice = [options](const std::string& text) {
+    options->notice = std::chrono::seconds(parse_whole_number(text, 0, 3600));
+  };
+  add_parsed_option(
+      command, "--notice", take_notice,
+      "After SIGTERM, take at most this long to hand over what no worker that stays has")
+      ->type_name("SECONDS")
+      ->default_str(std::to_string(options->notice.count()));
   command.callback([options] { run_worker(*options); });
 }
 

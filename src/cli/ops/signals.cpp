@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <cerrno>
 #include <csignal>
 #include <cstdio>
 #include <mutex>
@@ -73,6 +74,15 @@ OnInterruption::OnInterruption(std::function<void()> action) {
 OnInterruption::~OnInterruption() {
   const std::lock_guard lock(action_mutex);
   interruption_action = nullptr;
+}
+
+bool is_being_terminated() { return interrupting_signal == SIGTERM; }
+
+void await_another_interruption(std::chrono::seconds longest) {
+  timespec until{};
+  clock_gettime(CLOCK_MONOTONIC, &until);
+  until.tv_sec += longest.count();
+  while (sem_clockwait(&interrupted, CLOCK_MONOTONIC, &until) != 0 && errno == EINTR) continue;
 }
 
 OnInterruption say_if_interrupted(std::string words) {

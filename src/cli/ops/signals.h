@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <string>
 
@@ -23,6 +24,11 @@ class OnInterruption {
   OnInterruption(const OnInterruption&) = delete;
   OnInterruption& operator=(const OnInterruption&) = delete;
 };
+
+// These are for such an action: whether it runs because of SIGTERM, and a wait that another of the
+// signals cuts short.
+bool is_being_terminated();
+void await_another_interruption(std::chrono::seconds longest);
 
 // Prints `words` to standard error, on a line of their own.
 [[nodiscard]] OnInterruption say_if_interrupted(std::string words);

@@ -1,18 +1,12 @@
 #include "cli/options/node_options.h"
 
-#include <thread>
-
 #include "base/system/notes.h"
 #include "cli/ops/signals.h"
 #include "cli/options/config_file.h"
 #include "cli/options/options.h"
 
 namespace ferry {
-namespace {
-
-constexpr auto kLastWordsTime = 500ms;
-
-}  // namespace
+namespace {}  // namespace
 
 HostPort parse_address(const std::string& text) {
   return HostPort::parse(text.find(':') == std::string::npos ? "127.0.0.1:" + text : text);
@@ -81,10 +75,7 @@ void run_until_stopped(AsioRuntime& runtime, const std::string& description,
   const OnInterruption stop([&] {
     runtime.info("stopping, as asked");
     runtime.flush_log();
-    if (last_words) {
-      runtime.post(last_words);
-      std::this_thread::sleep_for(kLastWordsTime);
-    }
+    if (last_words) last_words();
     std::_Exit(EXIT_SUCCESS);
   });
   runtime.info("started {}", description);

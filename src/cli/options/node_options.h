@@ -43,7 +43,7 @@ struct NodeOptions {
 
 // A node must survive being killed at any moment, so it needs no orderly shutdown. SIGTERM and
 // SIGINT end it with exit code 0, without waiting for its threads. Before that, `last_words` runs
-// on the loop for at most half a second.
+// on another thread than the loop.
 void run_until_stopped(AsioRuntime& runtime, const std::string& description,
                        const std::function<void()>& last_words = nullptr);
 

@@ -8,6 +8,7 @@
 
 #include "bake/bake_options.h"
 #include "base/error.h"
+#include "base/system/resources.h"
 #include "base/units.h"
 #include "coordinator/config/replica_allowance.h"
 #include "import/importer.h"
@@ -134,6 +135,15 @@ void add_replicas_option(CLI::App& command, std::function<void(const std::string
       ->type_name("on|off|N%");
 }
 
+void add_copies_option(CLI::App& command, std::function<void(uint32_t)> take) {
+  const auto parse = [take = std::move(take)](const std::string& text) {
+    take(static_cast<uint32_t>(parse_whole_number(text, 2, 3)));
+  };
+  add_parsed_option(command, "--copies", parse,
+                    "How many workers keep each part of a scene or an image (default: 2)")
+      ->type_name("2|3");
+}
+
 uint64_t parse_whole_number(std::string_view text, uint64_t least, uint64_t most) {
   uint64_t number = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
@@ -163,7 +173,7 @@ void ThreadsOption::add_to(CLI::App& command) {
 }
 
 int ThreadsOption::count() const {
-  return chosen_ > 0 ? chosen_ : tbb::info::default_concurrency();
+  return chosen_ > 0 ? chosen_ : std::min(tbb::info::default_concurrency(), cgroup_cores());
 }
 
 void ThreadsOption::run(const std::function<void()>& work) const {

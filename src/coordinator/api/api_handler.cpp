@@ -406,6 +406,7 @@ pb::FarmInfo ApiHandler::describe_farm() const {
   std::ranges::stable_sort(listed, {}, [](const Job* job) { return listing_order(job->record()); });
   for (const Job* job : listed) *farm.add_jobs() = board_.info(*job, false);
   *farm.mutable_room() = board_.room();
+  farm.set_backlog_thread_seconds(board_.backlog());
   farm.mutable_room()->set_record_bytes(context_.election.record_bytes());
   farm.mutable_room()->set_most_scenes(kMaxScenes);
   return farm;

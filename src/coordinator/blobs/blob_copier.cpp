@@ -153,7 +153,7 @@ void BlobCopier::visit(Round& round, const BlobId& id,
   bool wants_a_copy = false;
   for (const BlobTable::Copy& copy : copies) {
     if (round.counts.contains(copy.worker)) {
-      if (directory_.count_copies(id) >= membership_.wanted_copies()) continue;
+      if (directory_.count_copies(id) >= membership_.copies_to_leave(copy.worker)) continue;
       if (!context_.holds.is_needed(id) &&
           !(round.strays_are_needed && context_.holds.is_kept_as_a_stray(id)))
         continue;

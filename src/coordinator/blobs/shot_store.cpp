@@ -158,6 +158,12 @@ BlobLoss ShotStore::loss_of(const pb::JobRecord& job) const {
   return worst;
 }
 
+bool ShotStore::awaits(WorkerNumber worker) const {
+  return std::ranges::any_of(losses_, [&](const auto& loss) {
+    return std::ranges::count(directory_.possible_holders(loss.first), worker) > 0;
+  });
+}
+
 // Returns true if the blob is lost, or was until now.
 bool ShotStore::review_loss(const BlobId& id, const Blob& blob) {
   if (is_at_hand(id)) return losses_.erase(id) > 0;

@@ -45,6 +45,8 @@ class ShotStore {
   bool is_recorded(const BlobId& shot) const { return recorded_.has(shot); }
   // As of the last review of each of the job's blobs, but without those that have come back since.
   BlobLoss loss_of(const pb::JobRecord& job) const;
+  // Whether the worker may have a blob that is lost.
+  bool awaits(WorkerNumber worker) const;
 
   // This and the next two count the bytes of one copy.
   uint64_t bytes() const { return bytes_; }

@@ -49,6 +49,7 @@ class JobBoard {
   pb::JobInfo info(const Job& job, bool in_detail) const;
   ShotStore& shots() { return shots_; }
   pb::RoomInfo room() const { return retention_.info(); }
+  double backlog() const { return scheduler_.backlog(open_.jobs()); }
 
   // Starts a few of another kernel's unfinished jobs again. Each new job is
   // recorded in one transaction with the end of the old, and has its place in the queue, however

@@ -129,7 +129,8 @@ void OpenJobs::audit_some() {
     if (job.is_open()) continue;
     if (job.place() < first_accounted_) job.summarize_accounts();
     audit(job);
-    if (!job.needs_attention() || repairs_ >= kMostRepairWeight) continue;
+    if (!job.needs_attention() || repairs_ >= (job.is_urgent() ? 3 : 1) * kMostRepairWeight)
+      continue;
     const auto retry = retry_at_.find(number);
     if (retry != retry_at_.end() && context_.runtime.now() < retry->second) continue;
     open(job);

@@ -55,10 +55,16 @@ CopySet wanted_holders(const Thing& thing, std::span<const WorkerNumber> incumbe
   const auto is_a_source = [&](WorkerNumber one) {
     return membership.is_up(one) && thing.is_on(one);
   };
+  const auto will_keep_it = [&](WorkerNumber one) {
+    return membership.is_staying(one) && thing.is_on(one);
+  };
   CopySet set = membership.independent(incumbents, thing.copies, [&](WorkerNumber worker) {
     if (membership.can_write(worker)) return true;
-    if (membership.is_up(worker)) return membership.is_staying(worker) && thing.is_on(worker);
+    if (membership.is_staying(worker)) return thing.is_on(worker);
     if (!thing.awaits_the_absent) return false;
+    // One that has notice may only be restarting too, so its time goes to what no other has.
+    if (membership.is_up(worker))
+      return membership[worker].has_notice && std::ranges::any_of(incumbents, will_keep_it);
     return membership.is_worth_awaiting(worker, thing.is_on(worker)) ||
            (membership.is_briefly_down(worker) && thing.is_on(worker) &&
             std::ranges::none_of(incumbents, is_a_source));

@@ -69,16 +69,40 @@ void Drainer::review() {
     return !scene.is_readable() && (!scene.record().removed() || scene.is_pinned());
   }));
   const Instant now = context_.runtime.now();
-  if (membership_.leaving().empty()) return;
   if (membership_revision_ == membership_.revision() && now - last_review_ < kUpkeepPeriod) return;
   membership_revision_ = membership_.revision();
   last_review_ = now;
   for (const WorkerNumber worker : membership_.leaving())
     membership_.set_needed_for(worker, need_for(worker));
+  forget_one_of_the_dead();
+}
+
+// A farm that knows only two workers, or one domain, would settle for fewer copies. Any worker may
+// have records while etcd has forgotten some.
+void Drainer::forget_one_of_the_dead() {
+  if (membership_.known().size() <= CopySet::kMost || !membership_.can_take_new_data() ||
+      membership_.wanted_copies() < membership_.most_copies() || context_.may_lack_records ||
+      context_.farm.has_forgotten_scenes() || records_.is_handing_over())
+    return;
+  for (size_t left = membership_.size(); left > 0; --left) {
+    const auto worker = last_considered_ =
+        static_cast<WorkerNumber>((last_considered_ + 1) % membership_.size());
+    const Member& member = membership_[worker];
+    // A drain ends with its worker's record, and must outlast the work that it was for.
+    const Duration patience = member.record.draining() ? membership_.longest_wait() : kBootingTime;
+    if (membership_.seems_to_run(worker) || member.record.forgotten() ||
+        last_review_ - std::max(member.down_since, member.last_heard) < patience)
+      continue;
+    if (!need_for(worker).empty()) return;
+    context_.runtime.info("worker {} is {}", LogField("worker", member.record.name()),
+                          LogField("state", "forgotten"));
+    return membership_.forget(worker);
+  }
 }
 
 std::string Drainer::need_for(WorkerNumber worker) {
-  if (membership_[worker].reported == 0) return "it has yet to say what it has";
+  if (membership_.is_up(worker) && membership_[worker].reported == 0)
+    return "it has yet to say what it has";
   size_t regions = 0;
   size_t tiles = 0;
   for (const auto& entry : library_.scenes()) regions += entry.second.count_relying_on(worker);
@@ -86,6 +110,8 @@ std::string Drainer::need_for(WorkerNumber worker) {
   if (regions + tiles > 0)
     return fmt::format("{} regions and {} tiles are still to be copied", regions, tiles);
 
+  if (!membership_.is_up(worker))
+    return board_.shots().awaits(worker) ? "it may have a lost blob" : "";
   if (records_.relies_on(worker))
     return "its copies of the farm's records are still to be handed over";
   if (membership_[worker].unreported_below > 0) return "it has yet to say all that it has";

@@ -8,6 +8,8 @@ namespace ferry {
 // Drains workers, and forgets them. A drain moves nothing itself. The membership stops counting the
 // worker's copies, so the usual repairs run while the worker can still be read. The Drainer finds
 // out when those repairs are complete.
+//
+// A worker that has long been down is forgotten, once nothing is short of a copy that it may have.
 class Drainer {
  public:
   Drainer(LeaderContext& context, Membership& membership, BlobCopier& blobs,
@@ -27,6 +29,7 @@ class Drainer {
   void apply(const pb::WorkerChange& change, WorkerNumber worker);
   void check_can_drain(WorkerNumber worker) const;
   std::string need_for(WorkerNumber worker);
+  void forget_one_of_the_dead();
 
   LeaderContext& context_;
   Membership& membership_;
@@ -36,6 +39,7 @@ class Drainer {
   JobBoard& board_;
   uint64_t membership_revision_ = 0;
   Instant last_review_;
+  WorkerNumber last_considered_ = 0;  // For being forgotten.
 };
 
 }  // namespace ferry

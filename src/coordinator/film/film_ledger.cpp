@@ -73,7 +73,8 @@ uint32_t FilmLedger::best_count(const Tile& tile) const {
 void FilmLedger::deal() {
   std::vector<Patches::Home> homes;
   for (const WorkerNumber worker : membership_.homes())
-    homes.push_back({worker, min(membership_[worker].record.threads(), 1024U)});
+    homes.push_back(
+        {worker, min(membership_[worker].record.threads(), 1024U) * membership_.speed(worker)});
   if (homes.empty()) return;
   const std::vector<WorkerNumber> dealt = patches_.deal(homes);
   for (size_t place = 0; place < dealt.size(); ++place) {
@@ -295,14 +296,14 @@ size_t FilmLedger::count_relying_on(WorkerNumber worker, bool may_have_any) cons
   if (may_have_any) tiles.insert(patches_.order().begin(), patches_.order().end());
   return std::ranges::count_if(tiles, [&](uint32_t tile) {
     const auto is_own = [&](WorkerNumber other) { return other == worker; };
-    const uint32_t own = best_copy(tiles_[tile], is_own).samples;
-    return own > recorded_[tile] || ((may_have_any || own == recorded_[tile]) && is_short(tile));
+    if (best_copy(tiles_[tile], is_own).samples > recorded_[tile] &&
+        !membership_[worker].has_notice)
+      return true;
+    return (may_have_any ||
+            std::ranges::count(tiles_[tile].copies, Copy{worker, recorded_[tile]}) > 0) &&
+           recorded_[tile] > 0 &&
+           membership_.staying_copies_among(holders(tile)) < membership_.copies_to_leave(worker);
   });
-}
-
-bool FilmLedger::is_short(uint32_t tile) const {
-  return recorded_[tile] > 0 &&
-         membership_.staying_copies_among(holders(tile)) < membership_.wanted_copies();
 }
 
 bool FilmLedger::has_every_final_state() const {

@@ -124,7 +124,6 @@ class FilmLedger {
   // The best state that `worker` should fetch.
   Copy source_for(WorkerNumber worker, uint32_t tile) const;
   bool is_at_rest(uint32_t tile) const;
-  bool is_short(uint32_t tile) const;
 
   // Returns the refined job's best state of the tile, if that is ahead of this job's own.
   Copy inheritance(const FilmLedger* refined, uint32_t tile) const;

@@ -9,7 +9,7 @@
 namespace ferry {
 
 // Divides the image among the homes, as runs of tiles along a Hilbert curve, in proportion to their
-// threads. Work stealing makes up for tiles that cost more than others.
+// threads' speed. Work stealing makes up for tiles that cost more than others.
 //
 // A home's replicas and texture pages suit the patch that it has, so patches are sticky. When
 // workers come or go, each boundary stays where it was in this frame, or in the last frame of the
@@ -18,7 +18,7 @@ class Patches {
  public:
   struct Home {
     WorkerNumber worker = kNoWorker;
-    uint32_t threads = 1;
+    double threads = 1;  // Of the usual speed.
   };
 
   explicit Patches(const TileGrid& grid);

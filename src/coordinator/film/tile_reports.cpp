@@ -120,6 +120,7 @@ TileReports::Findings TileReports::audit(std::span<const uint32_t> recorded,
       findings.has_lost_tiles = true;
     } else if (!is_saved || tile.has_another_state) {
       findings.needs_repair = true;
+      findings.has_leaving_tiles |= !is_saved && copies == 0;
     } else if (tile.writable_copies > membership.most_copies() && membership.leaving().empty()) {
       findings.has_spare_copies = true;
     }

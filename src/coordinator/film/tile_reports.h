@@ -12,6 +12,7 @@ class TileReports {
   struct Findings {
     bool has_lost_tiles = false;
     bool has_spare_copies = false;
+    bool has_leaving_tiles = false;  // Some tile is only on workers that are leaving.
     // Whether some surviving tile has too few copies, or a state other than the recorded one.
     bool needs_repair = false;
   };

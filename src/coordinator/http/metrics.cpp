@@ -90,6 +90,7 @@ void add_worker(const pb::WorkerInfo& worker, Page& page) {
   page.gauge("ferry_worker_slow", name, worker.slow(), "Whether it is relieved for being slow.");
   page.gauge("ferry_worker_cannot_write", name, worker.cannot_write(),
              "Whether its disk is full or failing.");
+  page.gauge("ferry_worker_speed", name, worker.speed(), "Of each thread, against the usual.");
   page.gauge("ferry_worker_threads", name, worker.threads(), "That trace rays.");
   page.gauge("ferry_worker_memory_cap_bytes", name, worker.memory(), "Its --memory.");
   page.gauge("ferry_worker_disk_free_bytes", name, worker.free_bytes(), "Under its --data-dir.");
@@ -120,6 +121,8 @@ void add_scene(const pb::SceneInfo& scene, Page& page) {
   page.gauge("ferry_scene_held", name, scene.held(), "Whether the farm has all of it.");
   page.gauge("ferry_scene_bytes", name, scene.geometry_bytes() + scene.texture_bytes(),
              "Of one copy.");
+  page.gauge("ferry_scene_geometry_bytes", name, scene.geometry_bytes(),
+             "That the workers' memory must hold.");
   if (!scene.was_held()) return;
   page.gauge("ferry_scene_copies", name, scene.copies(), "That the farm can keep of it.");
   page.gauge("ferry_scene_regions_short_of_copies", name, scene.regions_short_of_copies(),
@@ -143,6 +146,8 @@ void add_queue(const pb::FarmInfo& farm, double now, Page& page) {
     if (job.state() == pb::JobInfo::QUEUED)
       longest_wait = std::max(longest_wait, now - job.submitted_at());
   }
+  page.gauge("ferry_backlog_thread_seconds", {}, farm.backlog_thread_seconds(),
+             "Of tracing that jobs still need, unless they are paused by request.");
   page.gauge("ferry_backlog_paths", {}, paths_left, "That unfinished jobs have yet to trace.");
   page.gauge("ferry_oldest_queued_job_seconds", {}, longest_wait, "Since it was submitted.");
 }

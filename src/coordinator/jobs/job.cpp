@@ -123,15 +123,22 @@ bool Job::has_lost_tiles() const {
   return findings_.has_lost_tiles && audited_at_ == membership_.copies_revision();
 }
 
-// A failing disk reports no state that it cannot read, but may have any that the others lack.
+// A failing disk reports no state that it cannot read, but may have any that the others lack. So
+// may a worker that went down before it reported.
 bool Job::may_have_more(WorkerNumber worker) const {
-  return membership_[worker].cannot_write || membership_[worker].has_unreadable_tiles;
+  const Member& member = membership_[worker];
+  return member.cannot_write || member.has_unreadable_tiles ||
+         (!member.is_up() && member.unreported_below > record_.number());
 }
 
 size_t Job::count_relying_on(WorkerNumber worker) const {
   if (is_open()) return film_->count_relying_on(worker, may_have_more(worker));
-  if (audited_at_ == membership_.copies_revision() && !findings_.needs_repair)
-    return may_have_more(worker) && findings_.has_lost_tiles ? 1 : 0;
+  const bool is_short = membership_.copies_to_leave(worker) < membership_.wanted_copies()
+                            ? findings_.has_leaving_tiles
+                            : findings_.needs_repair;
+  const bool may_have_the_lost =
+      findings_.has_lost_tiles && (may_have_more(worker) || !membership_.is_up(worker));
+  if (audited_at_ == membership_.copies_revision() && !is_short && !may_have_the_lost) return 0;
   return max<size_t>(reports_.count_on(worker), may_have_more(worker) ? 1 : 0);
 }
 

@@ -61,11 +61,13 @@ class Job {
   // Whether the last audit found a tile that must be copied or traced again, or has copies to
   // spare.
   bool needs_attention() const;
+  // Whether it found one that is only on workers that are leaving.
+  bool is_urgent() const { return findings_.has_leaving_tiles; }
   // Whether it has ended, and an audit has just found every tile on a worker that is up.
   bool is_at_hand() const {
     return audited_at_ == membership_.copies_revision() && !findings_.has_lost_tiles;
   }
-  // Counts the tiles for which a leaving worker may still be needed.
+  // Counts the tiles for which a worker that is leaving, or down, may still be needed.
   size_t count_relying_on(WorkerNumber worker) const;
   // Whether a drain waits for a tile that will not be traced again, and that only a failing disk
   // may have. Such a job expires as soon as it may, or that drain might never end.

@@ -21,6 +21,9 @@ struct Member {
   bool probed = false;   // Whether it has been probed since it was last heard.
   bool is_gone = false;  // Whether that probe found its process gone.
   bool said_goodbye = false;
+  bool has_notice =
+      false;  // It is about to be stopped, whether or not it has handed anything over.
+  bool is_released = false;  // It has notice, and nothing that it has could be handed over.
   std::optional<Instant>
       rivalled_at;  // When another address asked for its name, if not yet reported.
   // The leader's link to it has broken, and no plan has reached it since. Its plans are padded
@@ -66,7 +69,9 @@ struct Member {
   bool keeps_crashing(Instant now) const {
     return quick_restarts >= 3 && now - last_restart < kReliefTime;
   }
-  bool is_drained() const { return needed_for && needed_for->empty(); }
+  bool may_go() const { return is_released || (needed_for && needed_for->empty()); }
+  bool is_drained() const { return may_go() && !has_notice; }
+  bool can_inherit() const { return is_up() && !cannot_write && !has_notice; }
   MemoryBudget budget() const { return {record.memory(), record.threads()}; }
 };
 

@@ -74,10 +74,8 @@ Membership::Member* Membership::hear(const pb::Heartbeat& heartbeat) {
   member.has_unreadable_tiles = heartbeat.has_unreadable_tiles();
   member.metrics = heartbeat.metrics();
   member.clock_offset = heartbeat.unix_seconds() - context_.runtime.unix_seconds();
-  stragglers_.hear(number, claimed.threads(),
-                   {heartbeat.rays_traced(), Duration(heartbeat.busy_microseconds()),
-                    Duration(heartbeat.cpu_microseconds())},
-                   now);
+  speeds_.hear(number, heartbeat, now);
+  member.has_notice |= heartbeat.has_notice() && !member.is_drained();
   return &member;
 }
 
@@ -128,14 +126,14 @@ void Membership::admit(Member& member, const pb::WorkerRecord& claimed) {
   record.set_incarnation(claimed.incarnation());
   record.set_session(record.session() + 1);
   record.set_forgotten(false);
-  member.recorded = member.said_goodbye = false;
+  member.recorded = member.said_goodbye = member.has_notice = member.is_released = false;
   member.reported = member.sent = member.expected = 0;
   member.unreported_below = unreported_below_ = ~0U;
   member.quarantined_until = {};
   member.needed_for.reset();
   live_workers_changed_ = true;
   const auto number = static_cast<WorkerNumber>(record.number());
-  stragglers_.forget(number);
+  speeds_.forget(number);
   on_restart_(number);
   save(member);
 }
@@ -168,7 +166,6 @@ void Membership::forget(WorkerNumber worker) {
   member.former_incarnations.clear();
   member.unreachable.clear();
   live_workers_changed_ = true;
-  stragglers_.forget(worker);
   context_.history.write({{record_key(worker), member.record.SerializeAsString()}});
 }
 
@@ -192,18 +189,23 @@ bool Membership::judge_all() {
   Circumstances farm{last_review_};
   size_t crashing = 0;
   bool has_drains = false;
+  bool has_an_heir = false;
   for (Member& member : members_) {
     const bool was_up = member.is_up();
     farm.silence_limit = detector_.silence_limit(member);
     member.standing = judge(member, farm);
     if (member.keeps_crashing(farm.now)) ++crashing;
     has_drains |= member.record.draining();
+    has_an_heir |= member.can_inherit();
     if (member.is_up() == was_up) continue;
     context_.runtime.info("worker {} is {}", LogField("worker", member.record.name()),
                           LogField("state", was_up ? "down" : "up"));
-    if (was_up) member.down_since = farm.now;
+    if (!was_up) continue;
+    member.down_since = farm.now;
+    if (!member.is_straggler) speeds_.forget(static_cast<WorkerNumber>(member.record.number()));
   }
   farm.silence_limit = kMostSilence;
+  farm.has_an_heir = has_an_heir;
   farm.spares_the_draining =
       has_drains && can_spare([&](WorkerNumber one) { return members_[one].record.draining(); });
   // To relieve most of the farm would only overload the rest.
@@ -216,6 +218,8 @@ bool Membership::judge_all() {
         listed != member.standing && std::max(listed, member.standing) >= Standing::kLeaving;
     listed = member.standing;
     if (listed != Standing::kLeaving) member.needed_for.reset();
+    member.is_released =
+        member.has_notice && listed != Standing::kLeaving && listed != Standing::kSilent;
   }
   return has_changed;
 }
@@ -301,13 +305,13 @@ void Membership::review_absences() {
 void Membership::find_stragglers() {
   if (last_review_ < next_straggler_review_) return;
   next_straggler_review_ = last_review_ + kUpkeepPeriod;
-  if (const WorkerNumber worker = stragglers_.review(last_review_); worker != kNoWorker) {
+  for (const WorkerNumber worker : speeds_.review(last_review_, needed_memory_)) {
     context_.runtime.warn("worker {} is slow, and is relieved of its work",
                           LogField("worker", members_[worker].record.name()));
   }
   for (Member& member : members_)
     member.is_straggler =
-        stragglers_.is_slow(static_cast<WorkerNumber>(member.record.number()), last_review_);
+        speeds_.is_straggler(static_cast<WorkerNumber>(member.record.number()), last_review_);
 }
 
 bool Membership::spans_domains(std::span<const WorkerNumber> workers) const {
@@ -319,8 +323,7 @@ bool Membership::spans_domains(std::span<const WorkerNumber> workers) const {
 bool Membership::can_spare(const std::function<bool(WorkerNumber)>& is_spared) const {
   std::vector<WorkerNumber> all;
   for (const Member& member : members_) {
-    if (member.is_up() && !member.cannot_write)
-      all.push_back(static_cast<WorkerNumber>(member.record.number()));
+    if (member.can_inherit()) all.push_back(static_cast<WorkerNumber>(member.record.number()));
   }
   std::vector<WorkerNumber> rest = all;
   std::erase_if(rest, is_spared);
@@ -331,8 +334,10 @@ void Membership::list_live_workers() {
   for (Member& member : members_) {
     const pb::WorkerRecord& record = member.record;
     std::optional<pb::Peer>& listing = member.listing;
+    const bool relays = !member.has_notice && !member.is_straggler && !member.is_drained();
     const bool is_current = listing && listing->session() == record.session() &&
-                            listing->drained() == member.is_drained();
+                            listing->drained() == member.is_drained() &&
+                            listing->is_no_relay() != relays;
     if (member.is_up() ? is_current : !listing) continue;
     member.listing_revision = revision_;
     listing.reset();
@@ -341,6 +346,7 @@ void Membership::list_live_workers() {
     listing->set_address(record.address());
     listing->set_session(record.session());
     listing->set_drained(member.is_drained());
+    listing->set_is_no_relay(!relays);
   }
 }
 
@@ -424,6 +430,7 @@ pb::WorkerInfo Membership::info(WorkerNumber worker) const {
   info.set_free_bytes(context_.disks[worker].free);
   *info.mutable_disk_use() = member.disk_use;
   info.set_slow(is_relieved(worker));
+  info.set_speed(speed(worker));
   info.set_cannot_write(member.cannot_write);
   if (seems_to_run(worker)) {
     info.set_disk_wait_s(seconds(member.recent_disk_wait));

@@ -5,7 +5,7 @@
 #include "coordinator/membership/copy_set.h"
 #include "coordinator/membership/failure_detector.h"
 #include "coordinator/membership/ring.h"
-#include "coordinator/membership/stragglers.h"
+#include "coordinator/membership/speeds.h"
 
 namespace ferry {
 
@@ -37,6 +37,8 @@ class Membership {
   void set_draining(WorkerNumber worker, bool draining);
   void forget(WorkerNumber worker);
   void set_needed_for(WorkerNumber worker, std::string need);
+  // The geometry of the largest scene.
+  void set_needed_memory(uint64_t bytes) { needed_memory_ = bytes; }
   // Names the workers that get nowhere with some job, and says why.
   void set_hindered(const std::map<WorkerNumber, std::string>& workers);
 
@@ -55,6 +57,7 @@ class Membership {
   bool is_relieved(WorkerNumber worker) const {
     return standing(worker) == Standing::kRelieved || standing(worker) == Standing::kUnfit;
   }
+  double speed(WorkerNumber worker) const { return speeds_.weight(worker); }
   DiskLedger& disks() const { return context_.disks; }
   // Counts the workers whose heartbeats arrive, whether or not they are up.
   size_t count_heard() const;
@@ -75,7 +78,8 @@ class Membership {
   uint64_t copies_revision() const { return copies_revision_; }
   const std::vector<WorkerNumber>& up() const { return up_; }
   const std::vector<WorkerNumber>& writable() const { return writable_; }
-  // A worker that is up and draining is leaving, unless the farm cannot do without it for now.
+  // A worker that is up, and is draining or has notice, is leaving, unless the farm cannot do
+  // without it for now.
   const std::vector<WorkerNumber>& leaving() const { return leaving_; }
   // Whether the farm could do without these workers: two must remain, in two domains if it had two.
   bool can_spare(const std::function<bool(WorkerNumber)>& is_spared) const;
@@ -90,6 +94,10 @@ class Membership {
     return copies_ == 1 || writable_.size() < most_copies() ? copies_ : most_copies();
   }
   uint32_t most_copies() const { return context_.options.copies; }
+  // How many there must be elsewhere before this worker may go.
+  uint32_t copies_to_leave(WorkerNumber worker) const {
+    return is_up(worker) && members_[worker].has_notice ? 1 : wanted_copies();
+  }
   // For clients, to whom copies in one of the farm's several domains are one.
   uint32_t independent_copies() const { return is_in_one_domain() ? 1 : wanted_copies(); }
   // Existing data may live on with one copy, or in one failure domain. But a farm that has known
@@ -165,7 +173,8 @@ class Membership {
   std::vector<WorkerNumber> leaving_;
   Ring ring_;
   std::vector<WorkerNumber> homes_;
-  Stragglers stragglers_;
+  Speeds speeds_;
+  uint64_t needed_memory_ = 0;
   Instant next_straggler_review_;
   uint32_t copies_ = 2;
   Instant last_not_alone_;

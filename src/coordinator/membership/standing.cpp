@@ -13,7 +13,8 @@ Standing judge(const Member& member, const Circumstances& farm) {
   // It may go twice as long without a plan, because plans can be big and be queued.
   if (!member.recorded || farm.now - member.last_in_touch >= 2 * farm.silence_limit)
     return Standing::kSilent;
-  if (member.record.draining() && farm.spares_the_draining) return Standing::kLeaving;
+  if (member.has_notice ? farm.has_an_heir : member.record.draining() && farm.spares_the_draining)
+    return Standing::kLeaving;
 
   // Each return of a crashing worker would take tiles from the others, who would drop open units.
   const bool is_relieved = member.is_straggler || !member.hindrance.empty() ||
@@ -32,6 +33,7 @@ std::string trouble_of(const Member& member, Instant now) {
     case Standing::kStopped: return "it was stopped";
     default: break;
   }
+  if (member.has_notice) return "it is being stopped, and hands over its last copies";
   if (member.cannot_write) return "its disk is full or failing";
   if (member.recent_disk_wait >= kLeastDiskTimeout)
     return fmt::format("its disk is slow, as most are: a call has waited for {:.0f} s", wait);

@@ -28,6 +28,7 @@ enum class Standing : uint8_t {
 struct Circumstances {
   Instant now;
   Duration silence_limit{};
+  bool has_an_heir = false;  // Some worker could take the last copies of those that have notice.
   bool spares_the_draining = false;
   bool spares_the_crashing = false;
 };

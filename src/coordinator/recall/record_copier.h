@@ -19,6 +19,7 @@ class RecordCopier {
   void when_copied(Runtime::Task done);
   // Call it once a tick.
   void review();
+  bool is_handing_over() const { return is_due_ || round_; }
   // Whether a leaving worker's copies have yet to be handed over.
   bool relies_on(WorkerNumber leaver) const {
     return !relieved_.contains(leaver) && recall_.newest_on(leaver) != 0;

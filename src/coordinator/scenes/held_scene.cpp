@@ -110,17 +110,18 @@ uint64_t HeldScene::replica_bytes(WorkerNumber worker) const {
 // A copy that the worker has been told to fetch may arrive at any moment, so it counts as its own.
 size_t HeldScene::count_relying_on(WorkerNumber worker) const {
   if (!is_repaired()) return 0;
+  const bool is_up = membership_.is_up(worker);
+  const uint32_t copies = membership_.copies_to_leave(worker);
   std::vector<uint32_t> regions;
   std::ranges::set_union(copies_.reported_by(worker), copies_.regions_of(worker),
                          std::back_inserter(regions));
   const auto is_short = [&](uint32_t region) {
-    if (copies_.servers()[region] == kNoWorker && !copies_.is_whole_on(worker, region))
+    if (is_up && copies_.servers()[region] == kNoWorker && !copies_.is_whole_on(worker, region))
       return false;
-    return membership_.staying_copies_among(sound_holders(region)) < membership_.wanted_copies();
+    return membership_.staying_copies_among(sound_holders(region)) < copies;
   };
   const size_t count = std::ranges::count_if(regions, is_short);
-  return max<size_t>(
-      count, has_its_index() && staying_common_copies_ < membership_.wanted_copies() ? 1 : 0);
+  return max<size_t>(count, (has_its_index() || !is_up) && staying_common_copies_ < copies ? 1 : 0);
 }
 
 size_t HeldScene::review() {
@@ -484,6 +485,11 @@ pb::ScenePlan HeldScene::plan_for(WorkerNumber worker) const {
   plan.set_repair(is_repaired());
   const std::span<const uint32_t> regions = copies_.regions_of(worker);
   if (is_readable_) plan.mutable_regions()->Add(regions.begin(), regions.end());
+  for (const uint32_t region : plan.regions()) {
+    if (membership_.standing(copies_.servers()[region]) == Standing::kLeaving &&
+        !copies_.is_whole_on(worker, region))
+      plan.add_urgent(region);
+  }
   plan.set_replica_bytes(context_.options.replicas.most_bytes(record_.geometry_bytes()));
   return plan;
 }

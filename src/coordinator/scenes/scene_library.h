@@ -38,6 +38,11 @@ class SceneLibrary {
   bool is_kept(const std::string& name) const { return names_.is_kept(name); }
   std::vector<std::string> names_of(const std::string& id) const { return names_.of(id); }
   pb::SceneInfo info(const HeldScene& scene) const;
+  uint64_t largest_geometry() const {
+    uint64_t bytes = 0;
+    for (const auto& entry : scenes_) bytes = max(bytes, entry.second.record().geometry_bytes());
+    return bytes;
+  }
 
   // Lets a new leader find every scene's servers without changing anything. Returns true when done.
   bool survey();

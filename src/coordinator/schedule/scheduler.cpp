@@ -136,14 +136,28 @@ std::vector<Claim> Scheduler::claims_of(std::span<Job* const> wanting) const {
   std::vector<Claim> claims;
   for (const Job* job : wanting) {
     const pb::JobRecord& record = job->record();
-    const double usual =
-        seconds_a_path(effort_by_scene_.at(record.scene()), kUsualSecondsAPath, all_threads);
-    const double cost = seconds_a_path(job->effort(), usual, all_threads) / all_threads;
+    const double cost = cost_of_a_path(*job, all_threads) / all_threads;
     claims.push_back({record.number(), record.artist(), record.priority(),
                       cost * static_cast<double>(job->film().paths_left()),
                       cost * static_cast<double>(job->film().pixels_without_a_sample())});
   }
   return claims;
+}
+
+double Scheduler::cost_of_a_path(const Job& job, double threads) const {
+  const auto scene = effort_by_scene_.find(job.record().scene());
+  const Effort effort = scene != effort_by_scene_.end() ? scene->second : Effort{};
+  return seconds_a_path(job.effort(), seconds_a_path(effort, kUsualSecondsAPath, threads), threads);
+}
+
+double Scheduler::backlog(const std::map<uint32_t, Job*>& jobs) const {
+  const double all_threads = threads();
+  double backlog = 0;
+  for (const auto& [number, job] : jobs) {
+    if (job->needs_tracing() && (job->has_ended() || !job->record().paused()))
+      backlog += cost_of_a_path(*job, all_threads) * static_cast<double>(job->film().paths_left());
+  }
+  return backlog;
 }
 
 double Scheduler::threads() const {

@@ -17,6 +17,8 @@ class Scheduler {
 
   // Tells each open job whether it is traced or why not, and when it may end.
   void review(const std::map<uint32_t, Job*>& jobs);
+  // The seconds of a thread that the jobs still need. Those count too that wait for workers.
+  double backlog(const std::map<uint32_t, Job*>& jobs) const;
   void add_to_plan(uint64_t since, pb::Plan& plan) const;
 
  private:
@@ -35,6 +37,7 @@ class Scheduler {
   void charge(const std::map<uint32_t, Job*>& jobs);
   std::vector<Claim> claims_of(std::span<Job* const> wanting) const;
   double threads() const;
+  double cost_of_a_path(const Job& job, double threads) const;
   Waits waits_for_memory();
   void limit_jobs_per_artist(Waits& waits) const;
   Running choose_running(const Waits& waits) const;

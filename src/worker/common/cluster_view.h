@@ -16,6 +16,7 @@ struct ClusterView {
     Address address;
     uint32_t session = 0;
     bool drained = false;
+    bool is_no_relay = drained;
 
     friend bool operator==(const Peer&, const Peer&) = default;
   };

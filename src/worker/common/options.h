@@ -28,6 +28,7 @@ struct WorkerOptions {
   // Called, with the reason, once the worker has another number or farm than it began with. Its
   // tickets, routes and duties all name the old ones, so it must be started again, as after a kill.
   std::function<void(const std::string&)> on_new_identity;
+  uint32_t probe_microseconds = 0;  // The CPU time of kernel_probe(), which shows its cores' speed.
 };
 
 }  // namespace ferry

@@ -43,6 +43,8 @@ void BlobSync::apply(const pb::ScenePlan& plan) {
   Scene& scene = scenes_[plan.index().id()];
   scene.common = std::move(common);
   scene.repair = plan.repair();
+  if (!std::ranges::includes(scene.urgent, plan.urgent())) round_.clear();
+  scene.urgent.assign(plan.urgent().begin(), plan.urgent().end());
   if (!std::ranges::equal(scene.planned, plan.regions())) {
     // A repair is called off when the worker that it stood in for is back.
     if (!std::ranges::includes(plan.regions(), scene.planned)) round_.clear();
@@ -165,7 +167,7 @@ void BlobSync::update_report(const std::string& id, Scene& scene) {
 }
 
 // Starts at a random place in the list, so that unavailable blobs cannot starve the others.
-std::vector<pb::BlobRef> BlobSync::lacking() {
+std::vector<pb::BlobRef> BlobSync::lacking(bool only_urgent) {
   std::vector<Blob> blobs;
   const auto consider = [&](const std::vector<Blob>& wanted) {
     steps_ += wanted.size();
@@ -173,13 +175,18 @@ std::vector<pb::BlobRef> BlobSync::lacking() {
       if (!context_.blobs.has(blob.id)) blobs.push_back(blob);
     }
   };
-  visit_in_turn(scenes_, searched_to_, steps_, [&](const std::string&, const Scene& scene) {
-    if (!scene.repair) return;
-    consider(scene.common);
-    for (size_t i = 0; i < scene.regions.size(); ++i) {
-      if (!scene.is_whole[i]) consider(scene.regions[i].blobs);
-    }
-  });
+  std::string start_afresh;
+  visit_in_turn(
+      scenes_, only_urgent ? start_afresh : searched_to_, steps_,
+      [&](const std::string&, const Scene& scene) {
+        if (!scene.repair || (only_urgent && scene.urgent.empty())) return;
+        consider(scene.common);
+        for (size_t i = 0; i < scene.regions.size(); ++i) {
+          if (only_urgent && !std::ranges::binary_search(scene.urgent, scene.regions[i].region))
+            continue;
+          if (!scene.is_whole[i]) consider(scene.regions[i].blobs);
+        }
+      });
 
   std::vector<pb::BlobRef> chosen;
   std::set<BlobId> seen;
@@ -195,7 +202,9 @@ std::vector<pb::BlobRef> BlobSync::lacking() {
 void BlobSync::start_round() {
   if (context_.cluster.is_drained()) return;
   if (satisfied_ || fetching_ > 0 || context_.runtime.now() < next_round_) return;
-  const std::vector<pb::BlobRef> blobs = lacking();
+  // After a failure the others have a turn, in case the urgent ones cannot be had.
+  std::vector<pb::BlobRef> blobs = lacking(!had_failure_);
+  if (blobs.empty() && !had_failure_) blobs = lacking(false);
   satisfied_ = blobs.empty() && searched_to_.empty();
   if (blobs.empty()) return;
   ++fetching_;

@@ -36,6 +36,7 @@ class BlobSync {
   struct Scene {
     std::vector<Blob> common;  // The blobs that every worker holds. The index is first.
     std::vector<uint32_t> planned;
+    std::vector<uint32_t> urgent;  // Among those.
     bool repair = false;
     bool listed = false;    // Whether `regions` is up to date with `planned`.
     Instant next_listing;   // After a failure, so that other scenes have their turn.
@@ -56,7 +57,7 @@ class BlobSync {
   void notice_changes();
   void update_reports();
   void update_report(const std::string& id, Scene& scene);
-  std::vector<pb::BlobRef> lacking();
+  std::vector<pb::BlobRef> lacking(bool only_urgent);
   void start_round();
   void fetch_next();
 

@@ -4,6 +4,7 @@ import collections
 import os
 import pathlib
 import shutil
+import signal
 import time
 
 from farm import FarmTest
@@ -132,4 +133,27 @@ class Churn(CopiesTest):
             self.destroy(workers.pop())
             time.sleep(7)
         self.assertEqual(set(self.copies(workers)), blobs)
+        self.assert_farm_renders(("harbor", *DRAFT), self.reference(scene, *DRAFT))
+
+
+class Reclaims(CopiesTest):
+    def test_workers_that_are_terminated_together_hand_over_their_last_copies(self):
+        scene = self.make_harbor(size="10MB")
+        workers = self.start_farm(5).processes("worker")
+        self.ferry("push", scene, "--name", "harbor")
+        blobs = set(self.copies(workers))
+        self.assertNotEqual(set(self.copies(workers[:2])), blobs)
+        for worker in workers[2:]:
+            self.farm.signal(worker, signal.SIGTERM)
+        self.await_up(2)
+        self.assertEqual(set(self.copies(workers[:2])), blobs)
+        self.assert_farm_renders(("harbor", *DRAFT), self.reference(scene, *DRAFT))
+
+    def test_with_three_copies_any_two_workers_may_be_destroyed(self):
+        scene = self.make_harbor(size="10MB")
+        workers = self.start_farm(4, copies=3).processes("worker")
+        self.ferry("push", scene, "--name", "harbor")
+        self.assertEqual(min(self.copies(workers).values()), 3)
+        for worker in workers[:2]:
+            self.destroy(worker)
         self.assert_farm_renders(("harbor", *DRAFT), self.reference(scene, *DRAFT))

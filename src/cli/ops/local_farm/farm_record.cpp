@@ -31,7 +31,8 @@ std::optional<FarmRecord> FarmRecord::read(const std::filesystem::path& dir) {
     const Json json = Json::parse(read_file(path));
     FarmRecord farm{json.at("dir"),
                     {json.at("workers"), json.at("worker_memory"), json.at("worker_threads"),
-                     json.at("replicas"), json.at("cgroups"), json.contains("token")},
+                     json.at("replicas"), json.at("cgroups"), json.contains("token"),
+                     json.value("copies", FarmSettings().copies)},
                     json.at("port_blocks"),
                     json.at("etcd_peers"),
                     {json.at("coordinators"), json.value("ca", ""), json.value("token", "")}};
@@ -51,6 +52,7 @@ void FarmRecord::write() const {
                    {"worker_memory", settings.worker_memory},
                    {"worker_threads", settings.worker_threads},
                    {"replicas", settings.replicas},
+                   {"copies", settings.copies},
                    {"cgroups", settings.cgroups},
                    {"port_blocks", port_blocks},
                    {"etcd_peers", etcd_peers}});

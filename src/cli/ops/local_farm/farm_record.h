@@ -28,6 +28,7 @@ struct FarmSettings {
   // because a local farm listens only on loopback. Turn it on if the machine has other users, or to
   // try a studio's setup. The gain was not measured. See journal/security.md.
   bool secure = false;
+  uint32_t copies = 2;
 };
 
 struct FarmProcess {

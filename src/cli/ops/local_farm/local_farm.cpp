@@ -53,7 +53,8 @@ FarmSettings changed(const FarmSettings& before, const FarmChanges& changes) {
                            changes.worker_threads.value_or(before.worker_threads),
                            changes.replicas.value_or(before.replicas),
                            changes.cgroups.value_or(before.cgroups),
-                           changes.secure || before.secure};
+                           changes.secure || before.secure,
+                           changes.copies.value_or(before.copies)};
   if (after.secure != before.secure && before.workers > 0) {
     throw BadInput("--secure: this farm's etcd was founded without TLS; use another folder");
   }

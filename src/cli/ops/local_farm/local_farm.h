@@ -12,6 +12,7 @@ struct FarmChanges {
   std::optional<uint32_t> worker_threads;
   std::optional<std::string> replicas;
   std::optional<bool> cgroups;
+  std::optional<uint32_t> copies;
   bool secure = false;  // Only for a new farm.
 };
 

@@ -153,6 +153,7 @@ std::vector<RunningProcess> find_running(const std::function<bool(const Command&
 
 void stop_all(std::span<const RunningProcess> processes, std::chrono::milliseconds grace) {
   for (const RunningProcess& process : processes) {
+    process.signal(SIGINT);  // The whole farm stops, so no worker is to hand anything over.
     process.signal(SIGTERM);
     process.signal(SIGCONT);
   }

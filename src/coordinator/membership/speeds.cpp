@@ -1,0 +1,93 @@
+#include "coordinator/membership/speeds.h"
+
+#include <algorithm>
+
+#include "protocol/memory_budget.h"
+
+namespace ferry {
+namespace {
+
+constexpr Duration kMeasurement = 1500ms;
+// This much of the usual speed, or of its time, counts as all of it.
+constexpr double kNearlyAll = 0.8;
+constexpr double kSlowness = 4;  // Of a straggler.
+
+}  // namespace
+
+void Speeds::hear(WorkerNumber worker, const pb::Heartbeat& heartbeat, Instant now) {
+  Gauge& gauge = gauges_[worker];
+  if (now - gauge.since < kMeasurement) return;
+  const Totals totals{static_cast<double>(heartbeat.rays_traced()),
+                      seconds(Duration(heartbeat.busy_microseconds())),
+                      seconds(Duration(heartbeat.cpu_microseconds()))};
+  const uint32_t threads = heartbeat.worker().threads();
+  gauge.memory = MemoryBudget(heartbeat.worker().memory(), threads).scene;
+  if (const double busy = totals.busy - gauge.totals.busy; gauge.since != Instant{} && busy > 0) {
+    gauge.rays = max(0.0, totals.rays - gauge.totals.rays);
+    gauge.rate = gauge.rays / busy;
+    gauge.power = clamp((totals.cpu - gauge.totals.cpu) / busy, 0.0, 1.0) /
+                  max(heartbeat.probe_microseconds(), 1U);
+    gauge.is_saturated = busy >= kNearlyAll * threads * seconds(now - gauge.since);
+    gauge.is_judged = false;
+  }
+  gauge.since = now;
+  gauge.totals = totals;
+}
+
+// The median by rays, which no number of slow or idle workers can lower.
+double Speeds::usual(double Gauge::*figure) const {
+  std::vector<std::pair<double, double>> figures;
+  double half = 0;
+  for (const auto& [worker, gauge] : gauges_) {
+    figures.emplace_back(gauge.*figure, gauge.rays);
+    half += gauge.rays / 2;
+  }
+  std::ranges::sort(figures);
+  for (const auto& [value, rays] : figures) {
+    half -= rays;
+    if (half < 0) return value;
+  }
+  return 0;
+}
+
+std::vector<WorkerNumber> Speeds::review(Instant now, uint64_t needed_memory) {
+  const double usual_rate = usual(&Gauge::rate);
+  const double usual_power = usual(&Gauge::power);
+  std::vector<WorkerNumber> stragglers;
+  if (usual_rate == 0 || usual_power == 0) return stragglers;
+  uint64_t all_memory = 0;
+  uint64_t memory = 0;
+  for (const auto& [worker, gauge] : gauges_) {
+    all_memory += gauge.memory;
+    if (now >= gauge.relieved_until) memory += gauge.memory;
+  }
+  for (auto& [worker, gauge] : gauges_) {
+    if (gauge.is_judged) continue;
+    gauge.is_judged = true;
+    double ratio = max(gauge.rate / usual_rate, gauge.power / usual_power);
+    if (ratio >= kNearlyAll) ratio = 1;
+    if (ratio < 1 && !gauge.is_saturated) continue;
+    // One slow measurement may only be cold caches.
+    const double speed = max(ratio, gauge.last_ratio);
+    gauge.last_ratio = ratio;
+    if (speed == 1 || min(speed, gauge.weight) < kNearlyAll * kNearlyAll * max(speed, gauge.weight))
+      gauge.weight = speed;
+    if (speed * kSlowness >= 1 || now < gauge.relieved_until) continue;
+    if (memory - gauge.memory < needed_memory && memory < all_memory / 8 * 7) continue;
+    memory -= gauge.memory;
+    gauge.relieved_until = now + kReliefTime * (1 << min(gauge.reliefs++, 5U));
+    stragglers.push_back(worker);
+  }
+  return stragglers;
+}
+
+bool Speeds::is_straggler(WorkerNumber worker, Instant now) const {
+  return gauges_.contains(worker) && now < gauges_.at(worker).relieved_until;
+}
+
+// One that has stood still is given enough to be measured again.
+double Speeds::weight(WorkerNumber worker) const {
+  return gauges_.contains(worker) ? max(gauges_.at(worker).weight, 1 / (kSlowness * kSlowness)) : 1;
+}
+
+}  // namespace ferry

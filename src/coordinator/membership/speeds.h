@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+
+#include "coordinator/config/timing.h"
+#include "protocol/control.pb.h"
+
+namespace ferry {
+
+// Measures how fast each worker's threads are, against those that trace the farm's median ray.
+//
+// A worker is slower only as far as it both traces fewer rays and has less computing power: less
+// CPU time, or slower cores. Rays that are only costly would be as costly elsewhere. One that keeps
+// up with its work is left alone.
+//
+// A straggler would hold up the rays of all the others, so it is relieved of its work. It then
+// cannot be measured, and is tried again after a while, with exponential backoff.
+class Speeds {
+ public:
+  void hear(WorkerNumber worker, const pb::Heartbeat& heartbeat, Instant now);
+  void forget(WorkerNumber worker) { gauges_.erase(worker); }
+
+  // Returns the workers that have just been found to be stragglers. Beyond about an eighth of the
+  // farm, the rest must be left with `needed_memory` for geometry.
+  std::vector<WorkerNumber> review(Instant now, uint64_t needed_memory);
+
+  bool is_straggler(WorkerNumber worker, Instant now) const;
+  // What each of its threads counts for, which is one at most. It changes only for a difference
+  // that is large and lasts, so that the same tiles go to the same workers from job to job.
+  double weight(WorkerNumber worker) const;
+
+ private:
+  struct Totals {
+    double rays = 0;
+    double busy = 0;  // The seconds for which its threads had work.
+    double cpu = 0;   // And for which they ran.
+  };
+  struct Gauge {
+    uint64_t memory = 0;
+    // When the current measurement began, and the totals then.
+    Instant since;
+    Totals totals;
+
+    // The last measurement in which it had work.
+    double rays = 0;
+    double rate = 0;   // Rays a busy second.
+    double power = 0;  // Kernel probes a busy second.
+    bool is_saturated = false;
+    bool is_judged = true;
+
+    double last_ratio = 1;  // To the usual speed, at the judgement before.
+    double weight = 1;
+    uint32_t reliefs = 0;
+    Instant relieved_until;
+  };
+
+  double usual(double Gauge::*figure) const;
+
+  std::map<WorkerNumber, Gauge> gauges_;
+};
+
+}  // namespace ferry
