@@ -5,6 +5,11 @@
 #include <set>
 
 namespace ferry {
+namespace {
+
+constexpr double kPathsWorthASlowThread = 32'768;  // Eight pieces.
+
+}  // namespace
 
 FilmLedger::FilmLedger(const Membership& membership, const TileGrid& grid, uint32_t samples,
                        std::vector<uint32_t> recorded)
@@ -187,6 +192,17 @@ void FilmLedger::settle_keepers(std::vector<WorkerNumber>& stand_ins) {
       stand_ins[index] = keeper;
     }
   }
+}
+
+std::set<WorkerNumber> FilmLedger::too_slow_to_help() const {
+  double threads = 0;
+  for (const WorkerNumber home : membership_.homes()) threads += membership_[home].record.threads();
+  std::set<WorkerNumber> workers;
+  for (const WorkerNumber worker : membership_.up()) {
+    const double speed = membership_.speed(worker);
+    if (speed < 1 && speed * static_cast<double>(paths_left_) < kPathsWorthASlowThread * threads) workers.insert(worker);
+  }
+  return workers;
 }
 
 bool FilmLedger::shun(std::set<WorkerNumber> workers) {
@@ -422,11 +438,14 @@ std::vector<Backlog> FilmLedger::backlogs(std::span<const uint32_t> counts) cons
     if (pass < backlog.pass) std::tie(backlog.pass, backlog.tiles_in_pass) = std::pair(pass, 0);
     if (pass == backlog.pass) ++backlog.tiles_in_pass;
   }
+  const std::set<WorkerNumber> too_slow = too_slow_to_help();
   std::vector<Backlog> of_those_up;
   for (const WorkerNumber worker : membership_.up()) {
     Backlog& backlog = of_those_up.emplace_back(backlogs[worker]);
     backlog.worker = worker;
-    backlog.may_steal = membership_.is_staying(worker) && !membership_.is_relieved(worker);
+    const bool only_straggles = membership_[worker].is_straggler && membership_[worker].hindrance.empty();
+    backlog.may_steal = membership_.is_staying(worker) && !too_slow.contains(worker) &&
+                        (!membership_.is_relieved(worker) || (only_straggles && pixels_without_a_sample_ == 0));
   }
   return of_those_up;
 }

@@ -41,6 +41,8 @@ class FilmLedger {
   // The keepers that some unfinished tile waits for. Where a state has yet to be copied, that is
   // the keeper that lacks it, or else with `blames_sources` the worker that has it.
   std::set<WorkerNumber> laggards(bool blames_sources) const;
+  // The slower workers that would do so little of what is left that the others would wait for them.
+  std::set<WorkerNumber> too_slow_to_help() const;
   // From the next `mend` on, these workers keep unfinished tiles only if no other can. Returns true
   // if that is a change.
   bool shun(std::set<WorkerNumber> workers);

@@ -222,8 +222,9 @@ bool Job::review_keepers() {
     if (!was_ever_dealt()) dealt_at_ = now;
     // A job is admitted by the room of all the disks together. These keep no tiles, but still
     // steal.
-    cramped_ = context_.disks.cramped_by(2 * record_.film_bytes() * membership_.most_copies(),
+    left_out_ = context_.disks.cramped_by(2 * record_.film_bytes() * membership_.most_copies(),
                                          membership_.writable());
+    left_out_.merge(film_->too_slow_to_help());
     film_->deal();
     changed = true;
   }
@@ -231,7 +232,7 @@ bool Job::review_keepers() {
   dealt_to_ = tracing_ ? membership_.homes() : std::vector<WorkerNumber>{};
   if (tracing_) stalls_.review(*film_, effort());
   std::set<WorkerNumber> shunned = stalls_.shunned();
-  if (tracing_ && shunned.empty()) shunned = cramped_;
+  if (tracing_ && shunned.empty()) shunned = left_out_;
   changed |= film_->shun(std::move(shunned));
   if (changed) next_mending_ = now;
   if (now >= next_mending_ && (tracing_ || film_->is_started())) {

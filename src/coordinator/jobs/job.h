@@ -203,7 +203,7 @@ class Job {
   std::vector<BlobId> endangered_;  // As in JobPlan.
 
   std::vector<WorkerNumber> dealt_to_;
-  std::set<WorkerNumber> cramped_;  // As of the last dealing.
+  std::set<WorkerNumber> left_out_;  // They lacked room or speed for its tiles at the last dealing.
   Instant dealt_at_;                // When its tiles were first dealt.
   uint64_t membership_revision_ = 0;
   Instant next_mending_;  // It is Instant::max() while no keeper needs to be replaced.

@@ -7,16 +7,15 @@
 namespace ferry {
 namespace {
 
-constexpr Duration kMeasurement = 1500ms;
-// This much of the usual speed, or of its time, counts as all of it.
+// This much of the usual speed counts as all of it.
 constexpr double kNearlyAll = 0.8;
-constexpr double kSlowness = 4;  // Of a straggler.
+constexpr double kSlowness = 3;  // Of a straggler.
 
 }  // namespace
 
 void Speeds::hear(WorkerNumber worker, const pb::Heartbeat& heartbeat, Instant now) {
   Gauge& gauge = gauges_[worker];
-  if (now - gauge.since < kMeasurement) return;
+  if (now - gauge.since < kReportDelay) return;
   const Totals totals{static_cast<double>(heartbeat.rays_traced()),
                       seconds(Duration(heartbeat.busy_microseconds())),
                       seconds(Duration(heartbeat.cpu_microseconds()))};
@@ -27,7 +26,7 @@ void Speeds::hear(WorkerNumber worker, const pb::Heartbeat& heartbeat, Instant n
     gauge.rate = gauge.rays / busy;
     gauge.power = clamp((totals.cpu - gauge.totals.cpu) / busy, 0.0, 1.0) /
                   max(heartbeat.probe_microseconds(), 1U);
-    gauge.is_saturated = busy >= kNearlyAll * threads * seconds(now - gauge.since);
+    gauge.load = busy / threads / seconds(now - gauge.since);
     gauge.is_judged = false;
   }
   gauge.since = now;
@@ -66,13 +65,21 @@ std::vector<WorkerNumber> Speeds::review(Instant now, uint64_t needed_memory) {
     gauge.is_judged = true;
     double ratio = max(gauge.rate / usual_rate, gauge.power / usual_power);
     if (ratio >= kNearlyAll) ratio = 1;
-    if (ratio < 1 && !gauge.is_saturated) continue;
+    // Most of the CPU time of a worker that is nearly idle is not its threads'.
+    if (gauge.load < (ratio < 1 ? 0.5 : 0.1)) continue;
     // One slow measurement may only be cold caches.
     const double speed = max(ratio, gauge.last_ratio);
+    const double least = min(ratio, gauge.last_ratio);
     gauge.last_ratio = ratio;
-    if (speed == 1 || min(speed, gauge.weight) < kNearlyAll * kNearlyAll * max(speed, gauge.weight))
-      gauge.weight = speed;
-    if (speed * kSlowness >= 1 || now < gauge.relieved_until) continue;
+    const bool has_recovered = least == 1;
+    if (speed < kNearlyAll * kNearlyAll * gauge.weight) gauge.weight = speed;
+    if (has_recovered || gauge.weight < kNearlyAll * kNearlyAll * least) gauge.weight = least;
+    if (has_recovered) gauge.relieved_until = {};
+    if (speed * kSlowness >= 1) continue;
+    if (now < gauge.relieved_until) {
+      gauge.relieved_until = std::max(gauge.relieved_until, now + kReliefTime);
+      continue;
+    }
     if (memory - gauge.memory < needed_memory && memory < all_memory / 8 * 7) continue;
     memory -= gauge.memory;
     gauge.relieved_until = now + kReliefTime * (1 << min(gauge.reliefs++, 5U));
@@ -85,9 +92,8 @@ bool Speeds::is_straggler(WorkerNumber worker, Instant now) const {
   return gauges_.contains(worker) && now < gauges_.at(worker).relieved_until;
 }
 
-// One that has stood still is given enough to be measured again.
 double Speeds::weight(WorkerNumber worker) const {
-  return gauges_.contains(worker) ? max(gauges_.at(worker).weight, 1 / (kSlowness * kSlowness)) : 1;
+  return gauges_.contains(worker) ? max(gauges_.at(worker).weight, 0.01) : 1;
 }
 
 }  // namespace ferry

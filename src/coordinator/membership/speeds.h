@@ -13,8 +13,8 @@ namespace ferry {
 // CPU time, or slower cores. Rays that are only costly would be as costly elsewhere. One that keeps
 // up with its work is left alone.
 //
-// A straggler would hold up the rays of all the others, so it is relieved of its work. It then
-// cannot be measured, and is tried again after a while, with exponential backoff.
+// A straggler would hold up the rays of all the others, so it is relieved of its regions and tiles,
+// and only steals. If that gives no measurement, it is tried again later, with exponential backoff.
 class Speeds {
  public:
   void hear(WorkerNumber worker, const pb::Heartbeat& heartbeat, Instant now);
@@ -45,7 +45,7 @@ class Speeds {
     double rays = 0;
     double rate = 0;   // Rays a busy second.
     double power = 0;  // Kernel probes a busy second.
-    bool is_saturated = false;
+    double load = 0;  // The share of its threads' time in which they had work.
     bool is_judged = true;
 
     double last_ratio = 1;  // To the usual speed, at the judgement before.
