@@ -83,13 +83,15 @@ the commits that it cites.
 | [index-memory](index-memory.md) | Why did two of 1,000 workers pass their cap? | Most likely through an uncounted second copy of the index. | A peak of 78 MB, down from 115 |
 | [sockets-disk-and-allocator](sockets-disk-and-allocator.md) | What else counts against a memory cap? | Socket buffers, the page cache and the allocator, so each is bounded. | A direct read of 1 MB takes 161 to 304 µs, against 847 to 911 |
 | [shots-in-etcd](shots-in-etcd.md) | How does a job outlast every disk that had its shot? | etcd has the shot too, compressed. | 64 MB for all shots |
-| [stored-formats](stored-formats.md) | How does a released scene open in every later version? | Each blob has one format with optional sections, and released ones are read in place. | Nothing is rewritten, and ids stay |
+| [stored-formats](stored-formats.md) † | How does a released scene open in every later version? | Each blob has one format with optional sections, and released ones are read in place. | Nothing is rewritten, and ids stay |
+| [packed-regions](packed-regions.md) | How small can a region be, with every bit kept? | The leaves of a node share vertices, stored as differences of their bits. | 22 to 23 bytes a triangle, down from 31 to 39 |
 
 ## Finding hits
 
 | Entry | Question | Answer | Key number |
 |---|---|---|---|
 | [exact-hits](exact-hits.md) | How is a hit the same on every machine? | By Ferry's own triangle test, which no tree can change. | No leak in 12 M rays, against Embree's 13,538 |
+| [motion-blur](motion-blur.md) | How is what moves hit exactly, and quickly? | Evenly spaced keys, one blend, and boxes that move | - |
 | [wide-scenes](wide-scenes.md) | How do two places that are very far apart both keep their detail? | Meshes and lights are kept about anchors, and rays start between floats. | No wrong pixel at 4,000,000,000, against 7% to 23% at 4,000,000 before |
 | [regions-and-map](regions-and-map.md) † | How finely does the map describe a region? | With 16 tight boxes. | 2.5 MB for 6,400 regions |
 | [instances](instances.md) | How is an instanced scene divided? | Prototypes are cut into regions, and a ray carries up to four instances. | 20 GB of prototypes and 20 M instances on 64 workers of 1 GB |
@@ -182,6 +184,7 @@ the commits that it cites.
 | [baseline](baseline.md) † | Where did the untuned farm stand? | Imbalance cost most, and forwarding came second. | 3 to 24 times as long as one process |
 | [speed](speed.md) † | How does a farm of 32 compare with one process? | It comes close once its replicas are warm. | 1.16 to 1.33 times as long |
 | [real-machines](real-machines.md) † | Does it scale from 16 machines to 64? | Warm frames do, and first frames fall short. | 3.4 to 5.3 times as fast when warm |
+| [wide-runs](wide-runs.md) | How fast is the main job on 400 workers, beside 50a9a74? | Every run on real machines is listed. | |
 | [beside-cycles](beside-cycles.md) | How fast is the kernel beside Cycles? | Faster on the kitchen, with less noise. | 1.3 times Cycles 3.4 and 2.2 times 4.5, with every core busy |
 | [speed-by-turns](speed-by-turns.md) | What did the new seams cost, and the farm's fixes gain? | A local farm is faster than the release, and one process a little slower. | 12 to 33% less time; 2% more |
 | [speed-by-version](speed-by-version.md) | How fast was each build on real machines? | It gained until the correctness fixes, which lost it all again. | 24.7 s, then 12, then about 30 |
