@@ -200,7 +200,8 @@ std::set<WorkerNumber> FilmLedger::too_slow_to_help() const {
   std::set<WorkerNumber> workers;
   for (const WorkerNumber worker : membership_.up()) {
     const double speed = membership_.speed(worker);
-    if (speed < 1 && speed * static_cast<double>(paths_left_) < kPathsWorthASlowThread * threads) workers.insert(worker);
+    if (speed < 1 && speed * static_cast<double>(paths_left_) < kPathsWorthASlowThread * threads)
+      workers.insert(worker);
   }
   return workers;
 }
@@ -443,9 +444,11 @@ std::vector<Backlog> FilmLedger::backlogs(std::span<const uint32_t> counts) cons
   for (const WorkerNumber worker : membership_.up()) {
     Backlog& backlog = of_those_up.emplace_back(backlogs[worker]);
     backlog.worker = worker;
-    const bool only_straggles = membership_[worker].is_straggler && membership_[worker].hindrance.empty();
-    backlog.may_steal = membership_.is_staying(worker) && !too_slow.contains(worker) &&
-                        (!membership_.is_relieved(worker) || (only_straggles && pixels_without_a_sample_ == 0));
+    const bool only_straggles =
+        membership_[worker].is_straggler && membership_[worker].hindrance.empty();
+    backlog.may_steal =
+        membership_.is_staying(worker) && !too_slow.contains(worker) &&
+        (!membership_.is_relieved(worker) || (only_straggles && pixels_without_a_sample_ == 0));
   }
   return of_those_up;
 }

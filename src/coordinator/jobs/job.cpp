@@ -220,10 +220,9 @@ bool Job::review_keepers() {
   // A worker that has joined gets a patch. When one leaves, only its own tiles move.
   if (tracing_ && !std::ranges::includes(dealt_to_, membership_.homes())) {
     if (!was_ever_dealt()) dealt_at_ = now;
-    // A job is admitted by the room of all the disks together. These keep no tiles, but still
-    // steal.
+    // A job is admitted by the room of all the disks together, so a few may lack theirs.
     left_out_ = context_.disks.cramped_by(2 * record_.film_bytes() * membership_.most_copies(),
-                                         membership_.writable());
+                                          membership_.writable());
     left_out_.merge(film_->too_slow_to_help());
     film_->deal();
     changed = true;

@@ -204,7 +204,7 @@ class Job {
 
   std::vector<WorkerNumber> dealt_to_;
   std::set<WorkerNumber> left_out_;  // They lacked room or speed for its tiles at the last dealing.
-  Instant dealt_at_;                // When its tiles were first dealt.
+  Instant dealt_at_;                 // When its tiles were first dealt.
   uint64_t membership_revision_ = 0;
   Instant next_mending_;  // It is Instant::max() while no keeper needs to be replaced.
   bool unpublished_ = true;

@@ -45,7 +45,7 @@ class Speeds {
     double rays = 0;
     double rate = 0;   // Rays a busy second.
     double power = 0;  // Kernel probes a busy second.
-    double load = 0;  // The share of its threads' time in which they had work.
+    double load = 0;   // The share of its threads' time in which they had work.
     bool is_judged = true;
 
     double last_ratio = 1;  // To the usual speed, at the judgement before.

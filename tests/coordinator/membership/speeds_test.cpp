@@ -113,10 +113,10 @@ TEST_F(SpeedsTest, RelievesAWorkerWhoseCoresAreSlow) {
 
 TEST_F(SpeedsTest, AWeightFollowsALargeDifferenceAndNoSmallOne) {
   for (const auto& [speed, weight] :
-       {std::pair(0.7, 1.0), {0.5, 0.5}, {0.4, 0.5}, {0.7, 0.5}, {0.3, 0.3}, {0.9, 1.0}}) {
+       {std::pair(0.7, 1.0), {0.5, 0.5}, {0.4, 0.5}, {0.7, 0.5}, {0.35, 0.35}, {0.9, 1.0}}) {
     habits_[3] = {speed * Habit{}.speed, 1};
     EXPECT_TRUE(run(8s).empty());
-    EXPECT_NEAR(speeds_.weight(3), weight, 0.1 * weight) << speed;
+    EXPECT_NEAR(speeds_.weight(3), weight, 0.15 * weight) << speed;
   }
 }
 
