@@ -181,12 +181,8 @@ each other in the last 90 s.
 
 ## Stragglers
 
-A worker that always has work and gets through it four times more slowly than the median is **slow**, if its
-threads also
-get less than half the usual share of CPU time. A worker that gets its CPU time is never slow: its rays are just costly, and would
-be as costly elsewhere. A slow worker
-keeps its copies, but its rays and units go to the second holders for a minute, and for twice as long
-each time, up to 32 minutes. The comparison needs three workers with some work, and at most about one worker in eight is relieved.
+A worker that has work for half of its time, and twice in a row gets through it at under a third of the usual speed, is **slow** ([workers-come-and-go](workers-come-and-go.md)). A measurement takes a second.
+Unless it is measured again, its rays and units go to others for a minute, and for twice as long each time, up to 32 minutes.
 A worker in a **crash loop** is slow too: from its third restart, with under a minute between, until it has lasted for a minute. That is not done if most workers are in one.
 A worker whose disk is full, or has failed a write, is given no tiles and no new copies; after a
 failure it must pass 8 s of trial writes. Every blob, file of tile states and trial is read back once it is written, and one that differs

@@ -146,6 +146,7 @@ Scenario Variation::scenario() const {
   }
   drawn.copies = copies;
   drawn.has_janitor = janitor;
+  drawn.relights = relights;
   drawn.bakes = bakes;
   if (bakes) drawn.memory = max(drawn.memory, 64 * kMegabyte);
   drawn.has_wrangler = wrangler;
@@ -163,6 +164,7 @@ std::string Variation::replay_command() const {
                      janitor ? " --janitor" : "", wrangler ? " --wrangler" : "",
                      bakes ? " --bakes" : "", flood ? " --flood" : "", tight ? " --tight" : "",
                      hoarder ? " --hoarder" : "", rivals ? " --rivals" : "",
+                     relights ? " --relights" : "",
                      workers > 0 ? fmt::format(" --workers {}", workers) : "",
                      faults.empty() ? "" : " --faults " + faults,
                      copies != 2 ? fmt::format(" --copies {}", copies) : "",

@@ -9,6 +9,7 @@
 #include "protocol/terms.h"
 #include "scene/image_blob.h"
 #include "shading/shot/shot_json.h"
+#include "simulator/relight.h"
 
 namespace ferry::simulator {
 namespace {
@@ -58,6 +59,21 @@ Mesh crate(uint64_t id, Vec3f center, Vec3f half, Random& random) {
 Vec3f draw_spot(Random& random, float reach) {
   return {random.uniform(-reach, reach), random.uniform(0, reach / 4),
           random.uniform(-reach, reach)};
+}
+
+// Thick clear hairs that sway.
+Mesh tuft(uint32_t count, float reach) {
+  Random random(count);
+  Strands strands{.keys = 2, .counts = std::vector<uint32_t>(count, 3)};
+  for (uint32_t i = 0; i < 3 * count; ++i) {
+    const Vec3f step = draw_spot(random, 0.6f) + Vec3f{0, 0.6f, 0};
+    strands.points.push_back(
+        {i % 3 == 0 ? draw_spot(random, reach) : strands.points.back().position + step, 0.15f});
+  }
+  for (uint32_t i = 0; i < 3 * count; ++i)
+    strands.points.push_back({strands.points[i].position + draw_spot(random, 0.2f), 0.15f});
+  return {.material = std::make_shared<Material>(Material{.extras = {.hair = 1}}),
+          .strands = std::move(strands)};
 }
 
 std::vector<Mesh> crates(uint32_t count, float reach, Random& random) {
@@ -126,6 +142,7 @@ ToyScene bake_yard(std::string name, uint32_t crate_count, uint32_t mural_side) 
   std::vector<Mesh> meshes = crates(crate_count, kYardRadius, random);
   meshes.push_back(crate(crate_count + 1, {0, -0.5f, 0}, {12, 0.5f, 12}, random));
   meshes.push_back(crate(crate_count + 2, {0, 2, -10}, {12, 2, 0.5f}, random));
+  meshes.push_back(tuft(10, 2));
 
   const BakedPrototype small = bake_prototype(kSmallPrototype, crates(2, 1, random), scene.blobs);
   ScenePart whole = bake_part(meshes, scatter(kSmallPrototype, small.bounds, random), {&small, 1},
@@ -148,6 +165,8 @@ void pour_yard(SceneSink& sink) {
     sink.add_mesh(std::move(mesh), {}, 0, "a crate");
   }
   sink.add_mesh(crate(1, {0, -0.5f, 0}, {12, 0.5f, 12}, random), {}, 0, "the ground");
+  sink.add_mesh(tuft(6, 2), {}, 0, "a tuft");
+  sink.add_mesh(tuft(2, 1), {}, kCutPrototype, "a tuft");
   for (const auto& [key, count] : {std::pair(kSmallPrototype, 2), std::pair(kCutPrototype, 7)}) {
     for (Mesh& mesh : crates(count, 1, random)) sink.add_mesh(std::move(mesh), {}, key, "a stack");
     const Transform place = Transform::translate(to_double(draw_spot(random, kYardRadius)));
@@ -279,6 +298,12 @@ Shot draw_shot(const ToyScene& scene, uint32_t tiles, uint32_t rows, Random& ran
   shot.aovs.cryptomatte = shot.seed % 4 == 0;
   if (shot.seed % 3 == 0) shot.clamp = shot.seed % 2 == 0 ? 0.02 : 1;
   for (size_t i = 1; i < shot.lights.size(); ++i) shot.lights[i].group = std::to_string(i % 3);
+  return shot;
+}
+
+Shot draw_relight(Shot shot, Random& random, BlobShelf& images) {
+  shot.lights = draw_lights(random, images);
+  if (random.chance(0.5f)) move_lights(shot);
   return shot;
 }
 

@@ -66,8 +66,12 @@ void LeaderLink::receive(const Address& from, const pb::Plan& plan) {
 
 bool LeaderLink::is_led() const { return context_.runtime.now() - last_plan_ < kLeaderSilence; }
 
-void LeaderLink::start_afresh(const std::string& reason) const {
-  if (!on_farewell_) context_.options.on_new_identity(reason);
+// More plans may arrive before the process has ended.
+void LeaderLink::start_afresh(const std::string& reason) {
+  if (on_farewell_ || is_starting_afresh_) return;
+  is_starting_afresh_ = true;
+  if (may_go_) return go();  // A new process would not know that it has been told to stop.
+  context_.options.on_new_identity(reason);
 }
 
 void LeaderLink::touch_scene(const std::string& scene) {

@@ -49,7 +49,7 @@ class LeaderLink {
  private:
   bool is_led() const;
   void go();
-  void start_afresh(const std::string& reason) const;
+  void start_afresh(const std::string& reason);
   void beat_soon();
   void beat();
   void add_reports(pb::Heartbeat& heartbeat);
@@ -70,6 +70,7 @@ class LeaderLink {
   Instant last_plan_;
   Instant early_beats_refilled_;
   Alarm next_beat_{context_.runtime, [this] { beat(); }};
+  bool is_starting_afresh_ = false;
   std::function<void()> may_go_;       // Set once the worker has given notice.
   std::function<void()> on_farewell_;  // Set once the worker has said goodbye.
   Lifetime lifetime_;

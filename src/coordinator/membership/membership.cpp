@@ -227,7 +227,7 @@ bool Membership::judge_all() {
 void Membership::review() {
   last_review_ = context_.runtime.now();
   detector_.review();
-  find_stragglers();
+  review_speeds();
   bool has_changed = judge_all() || live_workers_changed_;
   live_workers_changed_ = false;
   review_absences();
@@ -302,16 +302,18 @@ void Membership::review_absences() {
   worth_awaiting_ = worth_awaiting;
 }
 
-void Membership::find_stragglers() {
-  if (last_review_ < next_straggler_review_) return;
-  next_straggler_review_ = last_review_ + kUpkeepPeriod;
+void Membership::review_speeds() {
+  if (last_review_ < next_speed_review_) return;
+  next_speed_review_ = last_review_ + kUpkeepPeriod;
   for (const WorkerNumber worker : speeds_.review(last_review_, needed_memory_)) {
     context_.runtime.warn("worker {} is slow, and is relieved of its work",
                           LogField("worker", members_[worker].record.name()));
   }
-  for (Member& member : members_)
-    member.is_straggler =
-        speeds_.is_straggler(static_cast<WorkerNumber>(member.record.number()), last_review_);
+  for (Member& member : members_) {
+    const auto worker = static_cast<WorkerNumber>(member.record.number());
+    member.is_straggler = speeds_.is_straggler(worker, last_review_);
+    traits_[worker].speed = speeds_.weight(worker);
+  }
 }
 
 bool Membership::spans_domains(std::span<const WorkerNumber> workers) const {

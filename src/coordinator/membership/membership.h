@@ -57,7 +57,7 @@ class Membership {
   bool is_relieved(WorkerNumber worker) const {
     return standing(worker) == Standing::kRelieved || standing(worker) == Standing::kUnfit;
   }
-  double speed(WorkerNumber worker) const { return speeds_.weight(worker); }
+  double speed(WorkerNumber worker) const { return traits_[worker].speed; }
   DiskLedger& disks() const { return context_.disks; }
   // Counts the workers whose heartbeats arrive, whether or not they are up.
   size_t count_heard() const;
@@ -146,13 +146,14 @@ class Membership {
   struct Traits {
     Standing standing = Standing::kSilent;
     uint32_t domain = 0;
+    double speed = 1;
   };
 
   bool judge_all();
   void list_by_standing();
   void list_domains();
   void review_absences();
-  void find_stragglers();
+  void review_speeds();
   WorkerNumber enroll(const std::string& name);
   uint32_t next_version() const;
   void save(const Member& member);
@@ -175,7 +176,7 @@ class Membership {
   std::vector<WorkerNumber> homes_;
   Speeds speeds_;
   uint64_t needed_memory_ = 0;
-  Instant next_straggler_review_;
+  Instant next_speed_review_;
   uint32_t copies_ = 2;
   Instant last_not_alone_;
   size_t domains_ = 0;          // Among the writable workers, as far as copies need them.

@@ -7,6 +7,7 @@
 #include "shading/shot/shot_json.h"
 #include "simulator/client.h"
 #include "simulator/load/subject.h"
+#include "simulator/relight.h"
 
 namespace ferry::simulator {
 namespace {
@@ -86,6 +87,8 @@ class LoadSimulation {
       for (const Address& address : {machine.name, machine.name + ":gateway"})
         packets_.add_node(address, machine.name, LinkSizes::of_coordinator());
     }
+    packets_.slow_down(farm_.remaining(Machine::Role::kWorker)[load_.workers / 2]->domain,
+                       load_.slow_port);
     farm_.network.make_wire = std::bind_front(&PacketNetwork::connect, &packets_);
   }
 
@@ -152,7 +155,7 @@ class LoadSimulation {
   uint32_t submit(const Shot& shot, const std::string& artist) {
     pb::ApiRequest request;
     pb::SubmitRequest& job = *request.mutable_submit();
-    job.set_request_key(std::to_string(shot.seed));
+    job.set_request_key(std::to_string(submits_++));
     job.set_artist(artist);
     job.set_scene(subject_.scene->name);
     job.set_shot(shot_to_json(shot));
@@ -170,11 +173,14 @@ class LoadSimulation {
     return shot;
   }
 
-  // Each frame is another artist's.
+  // Each frame is another artist's, unless it is the last one relit.
   uint32_t submit_final(const std::string& view, uint32_t samples) {
-    const uint32_t seed = next_seed_++;
-    return submit(shot_of(view, load_.width, load_.height, samples, seed),
-                  fmt::format("artist{}", seed));
+    if (view == "relit" && last_final_) {
+      move_lights(*last_final_);
+    } else {
+      last_final_ = shot_of(view, load_.width, load_.height, samples, next_seed_++);
+    }
+    return submit(*last_final_, fmt::format("artist{}", last_final_->seed));
   }
 
   void run_drafts() {
@@ -318,6 +324,8 @@ class LoadSimulation {
   std::vector<FrameReport> reports_;
   uint32_t round_ = 0;
   uint32_t next_seed_ = 0;
+  uint32_t submits_ = 0;
+  std::optional<Shot> last_final_;
   uint64_t longest_queue_ = 0;
 };
 

@@ -16,8 +16,8 @@ void add_options(CLI::App& app, LoadScenario& load) {
                                                              {"break-links", kBreakLinks}};
   app.option_defaults()->always_capture_default();
   app.add_option("rounds", load.rounds,
-                 "Frames, one after another: waterfront, aerial or market. Join with + those that "
-                 "are to run at once");
+                 "Frames, one after another: waterfront, aerial, market, or relit for the last "
+                 "with its lights moved. Join with + those that are to run at once");
   app.add_option("--seed", load.seed);
   app.add_option("--workers", load.workers)->check(CLI::Range(1, 4096));
   app.add_option("--workers-per-machine", load.workers_per_machine)->check(CLI::Range(1, 128));
@@ -30,6 +30,7 @@ void add_options(CLI::App& app, LoadScenario& load) {
   app.add_option("--packet-cost", ports.packet_microseconds, "In microseconds, at each machine");
   app.add_option("--kilobyte-cost", ports.kilobyte_microseconds, "The same");
   app.add_option("--queue", ports.queued_packets, "The packets that may wait at a machine");
+  app.add_option("--slow-port", load.slow_port, "One machine's packets take so many times as long");
   app.add_option("--harbor", load.harbor_bytes, "Really trace a harbor of this size, and its shots")
       ->transform(CLI::AsSizeValue(false));
   app.add_option("--width", load.width);
@@ -70,6 +71,8 @@ void print_json(const std::vector<FrameReport>& reports) {
                       {"paths", frame.paths},
                       {"cast_steps", frame.cast_steps},
                       {"rays", counters.rays()},
+                      {"reused_rays", counters.reused_rays()},
+                      {"stolen_paths", counters.stolen_paths()},
                       {"hops", counters.hops()},
                       {"messages", counters.messages()},
                       {"ray_bytes", counters.ray_bytes()},
