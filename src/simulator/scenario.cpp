@@ -160,7 +160,7 @@ Scenario Variation::scenario() const {
 }
 
 std::string Variation::replay_command() const {
-  return fmt::format("ferry_simulator --verbose --seed {}{}{}{}{}{}{}{}{}{}{}{}", seed,
+  return fmt::format("ferry_simulator --verbose --seed {}{}{}{}{}{}{}{}{}{}{}{}{}", seed,
                      janitor ? " --janitor" : "", wrangler ? " --wrangler" : "",
                      bakes ? " --bakes" : "", flood ? " --flood" : "", tight ? " --tight" : "",
                      hoarder ? " --hoarder" : "", rivals ? " --rivals" : "",
