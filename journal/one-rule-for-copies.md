@@ -47,7 +47,7 @@ images add few pairs.
 A ring alone does not last. A newcomer takes first copies from whoever has most, anywhere on the ring, so their second copies must follow. A join therefore moves three
 shares where it moved two, on farms of over nine workers.
 
-## Found on the way
+## What it costs the leader
 
-`OldImages.AreNotCopiedForARestart...` failed once timings moved. A restarted worker is down until etcd has its session, and has reported nothing, so a tick in
-those milliseconds had all its regions copied. It is now awaited.
+`leader_bench` (1,000 workers), old and new side by side on a busy machine, took 34,900 and 34,200 samples of CPU time, and a heap of 444 and 411 MB. The longest callback, in the election, was 86 and
+61 ms in two runs before, and 123 and 92 ms after. Its cause was not found.

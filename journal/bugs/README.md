@@ -25,6 +25,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`farm up --dir` cut a user's logs](farm-up-cuts-user-logs.md): `client/farm-up-cuts-user-logs`
 - [A file that had failed its check came back after a power loss, and counted as a copy](garbled-file-comes-back.md)
 - [Losses a few seconds apart destroy a scene](last-copies-wait-for-repair.md)
+- [A worker's quick restart could have regions copied](restart-copies-regions.md)
 - [The last resort made three etcd clusters](last-resort-splits-etcd.md): `operator/last-resort-splits-etcd`
 - [`ferry live` lost the page's changes if it could not print a warning](live-dies-with-its-terminal.md)
 - [`ferry live` dropped the page's changes at an editor's save](live-drops-page-changes.md): `client/live-drops-page-changes`

@@ -44,6 +44,7 @@ HeldScene::HeldScene(LeaderContext& context, const Membership& membership, pb::S
       last_reported_(context.runtime.now()),
       last_whole_(context.runtime.now()),
       shared_at_revision_(membership.revision()),
+      sharers_(hash_of_sharers(membership)),
       last_use_(context.runtime.now()),
       last_save_(context.runtime.now()),
       first_revision_(first_revision),
@@ -220,7 +221,9 @@ size_t HeldScene::review_shares() {
     if (is_awaited) return 0;
   }
   Placement placement = copies_.placement();
-  const size_t moves = level_shares(placement, copies_.sizes(), membership_);
+  const uint64_t sharers = hash_of_sharers(membership_);
+  const size_t moves = sharers == sharers_ ? 0 : level_shares(placement, copies_.sizes(), membership_);
+  sharers_ = moves == 0 ? sharers : 0;
   if (moves == 0) {
     shared_at_revision_ = membership_.revision();
   } else {

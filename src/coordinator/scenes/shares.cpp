@@ -148,6 +148,15 @@ std::vector<double> fair_shares(const Membership& membership, uint64_t bytes,
   return shares;
 }
 
+uint64_t hash_of_sharers(const Membership& membership) {
+  uint64_t hash = 0;
+  for (const WorkerNumber worker : membership.homes()) {
+    const pb::WorkerRecord& record = membership[worker].record;
+    hash = hash_of(hash, worker, record.version(), record.memory());
+  }
+  return hash;
+}
+
 size_t level_shares(Placement& placement, std::span<const uint64_t> sizes,
                     const Membership& membership) {
   std::map<WorkerNumber, uint64_t> held;

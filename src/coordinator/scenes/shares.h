@@ -12,6 +12,9 @@ namespace ferry {
 std::vector<double> fair_shares(const Membership& membership, uint64_t bytes,
                                 const std::map<WorkerNumber, uint64_t>& held = {});
 
+// Changes when there are other workers to share among, but not when one has only been restarted.
+uint64_t hash_of_sharers(const Membership& membership);
+
 // Brings each worker that has under half its share up to all of it, with runs of regions from the
 // workers that are furthest over theirs. It levels the first copies, which take the rays, or the
 // second copies if the first are level. A new holder is put ahead of the old ones, so
