@@ -50,4 +50,4 @@ shares where it moved two, on farms of over nine workers.
 ## What it costs the leader
 
 `leader_bench` (1,000 workers), old and new side by side on a busy machine, took 34,900 and 34,200 samples of CPU time, and a heap of 444 and 411 MB. The longest callback, in the election, was 86 and
-61 ms in two runs before, and 123 and 92 ms after. Its cause was not found.
+61 ms in two runs before, and 123 and 92 ms after. With no finished images it was 53 and 54 ms before, and 50 and 61 after. Its cause was not found.

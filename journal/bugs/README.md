@@ -25,7 +25,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`farm up --dir` cut a user's logs](farm-up-cuts-user-logs.md): `client/farm-up-cuts-user-logs`
 - [A file that had failed its check came back after a power loss, and counted as a copy](garbled-file-comes-back.md)
 - [Losses a few seconds apart destroy a scene](last-copies-wait-for-repair.md)
-- [A worker's quick restart could have regions copied](restart-copies-regions.md)
 - [The last resort made three etcd clusters](last-resort-splits-etcd.md): `operator/last-resort-splits-etcd`
 - [`ferry live` lost the page's changes if it could not print a warning](live-dies-with-its-terminal.md)
 - [`ferry live` dropped the page's changes at an editor's save](live-drops-page-changes.md): `client/live-drops-page-changes`
@@ -415,6 +414,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Taking back records undid a drain, if a worker's number had been given out again](take-back-undoes-drain.md)
 - [The copies of tiles that a repair leaves behind stay until their job expires](third-copies-of-tiles-stay.md)
 - [A quick restart has the worker's regions copied](quick-restart-copies-regions.md)
+- [The first restart after a push moves regions](restart-copies-regions.md)
 - [A small home sheds the same paths for ever](split-samples-leave-no-room.md)
 - [A removal between its push and its job made `ferry submit FILE` exit 2](tidy-defeats-submit.md)
 - [Many jobs on a tight farm of tiny workers shed half their work, and show no progress for minutes](tight-farm-sheds-its-work.md)

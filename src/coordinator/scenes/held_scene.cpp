@@ -222,7 +222,8 @@ size_t HeldScene::review_shares() {
   }
   Placement placement = copies_.placement();
   const uint64_t sharers = hash_of_sharers(membership_);
-  const size_t moves = sharers == sharers_ ? 0 : level_shares(placement, copies_.sizes(), membership_);
+  const size_t moves =
+      sharers == sharers_ ? 0 : level_shares(placement, copies_.sizes(), membership_);
   sharers_ = moves == 0 ? sharers : 0;
   if (moves == 0) {
     shared_at_revision_ = membership_.revision();

@@ -151,7 +151,7 @@ class HeldScene {
   Instant last_reported_;  // When it last lacked no report.
   Instant last_whole_;
   uint64_t shared_at_revision_;  // The membership's revision when shares were last level.
-  uint64_t sharers_;  // Their hash then.
+  uint64_t sharers_;             // Their hash then.
   uint64_t steady_revision_ = 0;
   Instant next_sharing_;
   Instant next_search_;
