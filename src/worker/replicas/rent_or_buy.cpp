@@ -72,16 +72,18 @@ void RentOrBuy::review(ReplicaSize limit) {
     if (size.fits(limit) && visits(region) >= price(size.copied)) candidates_.push_back(region);
   }
   std::ranges::stable_sort(candidates_, {}, [&](uint32_t region) { return worth(region); });
-  candidates_.erase(
-      candidates_.begin(),
-      candidates_.end() - std::min<ptrdiff_t>(kMaxCandidates, std::ssize(candidates_)));
+  // It costs much to find out that a candidate can displace nothing.
+  if (is_full_ && candidates_.size() > kMaxCandidates)
+    candidates_.erase(candidates_.begin(), candidates_.end() - kMaxCandidates);
 }
 
-std::optional<RentOrBuy::Purchase> RentOrBuy::next(ReplicaSize limit) {
+std::optional<RentOrBuy::Purchase> RentOrBuy::next(
+    ReplicaSize limit, const std::function<bool(uint32_t region)>& can_fetch) {
   std::vector<uint32_t> victims;
-  while (!candidates_.empty()) {
-    const uint32_t region = candidates_.back();
-    candidates_.pop_back();
+  for (auto place = candidates_.end(); place != candidates_.begin();) {
+    const uint32_t region = *--place;
+    if (!can_fetch(region)) continue;
+    place = candidates_.erase(place);
     if ((replica_cache_.size() + replica_cache_.size_of(region)).fits(limit))
       return Purchase{region};
     if (victims.empty()) victims = eviction_order();
