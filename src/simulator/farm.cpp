@@ -142,7 +142,8 @@ bool Farm::is_ailing(const Machine& machine) const {
     return entry.second.from.contains(machine.name) || entry.second.to.contains(machine.name);
   };
   return !machine.running || machine.running->process.is_paused() || !machine.disk.is_sound() ||
-         network.loss > 0 || etcd.doubt > 0 || std::ranges::any_of(network.cuts, is_cut);
+         machine.has_notice || network.loss > 0 || etcd.doubt > 0 ||
+         std::ranges::any_of(network.cuts, is_cut);
 }
 
 void Farm::note_health() {

@@ -42,6 +42,7 @@ struct Machine {
   uint64_t memory = 0;
   TracerFactory make_tracer;
   uint32_t starts = 0;
+  bool has_notice = false;  // It is about to be taken away, so no new copy on it is any use.
   bool is_retired = false;  // It was drained, and then stopped for good.
   bool gone = false;        // For good.
   Time suspect_until{};     // Till then, a leader may be right to do without it.

@@ -270,6 +270,7 @@ void Nemesis::replace_many(bool with_notice) {
       continue;
     }
     timeline_.log(machine->name, "is given notice");
+    machine->has_notice = true;
     machine->running->process.run([this, machine, end] {
       machine->running->worker->hand_over([this, end] { timeline_.after({}, end); });
     });
