@@ -70,7 +70,8 @@ void Farm::start(Machine& machine) {
             .replicas = {scenario_.replica_percent / 100},
             .keep_unused = scenario_.has_janitor ? Janitor::kKeepUnused : 24h,
             .address = machine.name,
-            .on_leader = [&gateway](const Address& at) { gateway.set_leader(at); }},
+            .on_leader = [&gateway](const Address& at) { gateway.set_leader(at); },
+            .copies = scenario_.copies},
         node.process, node.transport, node.metadata);
     return;
   }
@@ -141,7 +142,8 @@ bool Farm::is_ailing(const Machine& machine) const {
     return entry.second.from.contains(machine.name) || entry.second.to.contains(machine.name);
   };
   return !machine.running || machine.running->process.is_paused() || !machine.disk.is_sound() ||
-         network.loss > 0 || etcd.doubt > 0 || std::ranges::any_of(network.cuts, is_cut);
+         machine.has_notice || network.loss > 0 || etcd.doubt > 0 ||
+         std::ranges::any_of(network.cuts, is_cut);
 }
 
 void Farm::note_health() {

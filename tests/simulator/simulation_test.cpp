@@ -37,6 +37,12 @@ TEST(Simulation, SurvivesLostWorkers) {
                        {kRetry, kShortOfCopies, kCrashInWrite, kReplica, kAssignedReplica});
 }
 
+TEST(Simulation, SurvivesMassLossAndChurn) {
+  for (const uint32_t copies : {2, 3})
+    expect_promises_kept({.faults = "mass-loss,reclaim,churn", .copies = copies}, 8,
+                         {kShortOfCopies, kFrame});
+}
+
 TEST(Simulation, RelightsExactlyThroughFaults) {
   expect_promises_kept({.relights = true}, 10, {kFrame, kReuse, kSteal, kRetry});
 }

@@ -11,7 +11,7 @@ using FirstHops = std::array<WorkerNumber, 2>;
 
 // The relay grid keeps a worker's links to about 2√n. Workers are laid out in rows by number. Each
 // has links along its row and its column, and reaches any other through either corner where their
-// row and column cross. If neither corner is up and undrained, the first hop is `to` itself. The
+// row and column cross. If neither corner is up and may relay, the first hop is `to` itself. The
 // width is fixed, so a worker that joins or leaves moves no other, and a farm of one row is a full
 // mesh.
 inline FirstHops next_on_grid(const ClusterView& cluster, uint32_t columns, WorkerNumber to) {
@@ -19,7 +19,7 @@ inline FirstHops next_on_grid(const ClusterView& cluster, uint32_t columns, Work
     const auto relay = static_cast<WorkerNumber>(row_of - row_of % columns + column_of % columns);
     const auto peer = cluster.live_workers.find(relay);
     const bool is_fit =
-        relay != cluster.number && peer != cluster.live_workers.end() && !peer->second.drained;
+        relay != cluster.number && peer != cluster.live_workers.end() && !peer->second.is_no_relay;
     return is_fit ? relay : otherwise;
   };
   const WorkerNumber usual = corner(cluster.number, to, corner(to, cluster.number, to));
