@@ -36,9 +36,10 @@ included its hops; those two are estimates. Tracing alone takes 10.6 s of `water
 | 24 fetches in the first pass | 5.4; 3.8 | 16.2; 14.0 | 4.0; 3.9 |
 | Three, or on 200 workers four | 5.5; 3.4 | 16.9; 8.5 | 3.8; 3.3 |
 | One | 5.5; 2.8 | 17.0; 4.7 | 3.9; 3.2 |
+| Two, for 8 s at most, and overdue after 1 s (not committed) | 5.4; 3.8 | 21.5; 6.8 | |
 | One, and later passes held back (not committed) | 5.6; 2.7 | 16.9; 3.5 | |
 
-Holding passes back was left, since one late ray would idle a home.
+Holding passes back was left, since one late ray would idle a home. The restraint ends after 4 s, so it does nothing for the first preview of `market`.
 
 ## A hop
 
