@@ -6,11 +6,11 @@
 
 **Found by.** The simulator, when smaller regions shifted its timing.
 
-**Cause.** A restarted worker is down until etcd has recorded it, and the leader has already forgotten what it held. A review in those few milliseconds took it
-for an absent worker that never had the copies.
+**Cause.** There were two. A restarted worker is down until etcd has recorded it, and the leader has already forgotten what it held, so a review in those few milliseconds takes it
+for one that never had the copies. That was found by reading. And any change of membership had the shares levelled by count, though a push deals a few regions less evenly, by their bytes.
 
-**Fix.** A worker that is down and has not yet listed its disk is awaited as one that has them.
+**Fix.** A worker that is down and has not yet listed its disk is awaited as one that has them. Shares are levelled only if the workers, their memory or their shares have changed.
 
-**Test.** `simulator.OldImages.AreNotCopiedForARestartNorAreTheirScenesRegions`.
+**Test.** `simulator.OldImages.AreNotCopiedForARestartNorAreTheirScenesRegions` and `HaveNoRegionCopiedForARestartAtAnyMoment`.
 
 **Cost.** None.

@@ -44,6 +44,7 @@ HeldScene::HeldScene(LeaderContext& context, const Membership& membership, pb::S
       last_reported_(context.runtime.now()),
       last_whole_(context.runtime.now()),
       shared_at_revision_(membership.revision()),
+      level_shares_(hash_shares()),
       last_use_(context.runtime.now()),
       last_save_(context.runtime.now()),
       first_revision_(first_revision),
@@ -199,6 +200,16 @@ void HeldScene::note_forgotten_holders() {
   if (record_.forgotten_holders_size() != before) save();
 }
 
+uint64_t HeldScene::hash_shares() const {
+  uint64_t hash = 0;
+  for (const WorkerNumber worker : membership_.writable()) {
+    if (membership_.is_relieved(worker)) continue;
+    hash = hash_of(hash, worker, membership_[worker].budget().scene,
+                   copies_.regions_of(worker).size());
+  }
+  return hash;
+}
+
 // Rebalances regions onto new workers, one round at a time, and only while no copy is missing.
 size_t HeldScene::review_shares() {
   const Instant now = context_.runtime.now();
@@ -219,8 +230,11 @@ size_t HeldScene::review_shares() {
     if (is_awaited) return 0;
   }
   Placement placement = copies_.placement();
-  const size_t moves = level_shares(placement, copies_.sizes(), membership_);
+  // A push may deal less evenly than this would, and a mere restart is no reason to change that.
+  const size_t moves =
+      hash_shares() == level_shares_ ? 0 : level_shares(placement, copies_.sizes(), membership_);
   if (moves == 0) {
+    level_shares_ = hash_shares();
     shared_at_revision_ = membership_.revision();
   } else {
     context_.runtime.info("moving {} regions of scene {} to workers that have too few",

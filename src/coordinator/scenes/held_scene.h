@@ -124,6 +124,8 @@ class HeldScene {
   bool is_repaired() const { return record_.state() != pb::SceneRecord::UPLOADING; }
   void hold_unread_blobs();
   size_t review_copies();
+  // Of who may take regions, with their memory and how many each has.
+  uint64_t hash_shares() const;
   size_t review_shares();
   void review_assignees();
   void note_forgotten_holders();
@@ -151,6 +153,7 @@ class HeldScene {
   Instant last_reported_;  // When it last lacked no report.
   Instant last_whole_;
   uint64_t shared_at_revision_;  // The membership's revision when shares were last level.
+  uint64_t level_shares_;        // `hash_shares` at that time.
   uint64_t steady_revision_ = 0;
   Instant next_sharing_;
   Instant next_search_;
