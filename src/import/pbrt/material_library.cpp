@@ -23,16 +23,6 @@ Rgb absorption_for(Rgb reflectance, Rgb, Rgb) {
   return k;
 }
 
-// The colour of a deep medium, from its albedo for one scattering (van de Hulst's fit).
-Rgb deep_albedo(Rgb absorption, Rgb scattering, Rgb) {
-  Rgb albedo;
-  for (int i = 0; i < 3; ++i) {
-    const float s = safe_sqrt(absorption[i] / (absorption[i] + scattering[i]));
-    albedo[i] = (1 - s) * (1 - 0.139f * s) / (1 + 1.17f * s);
-  }
-  return albedo;
-}
-
 // The named glasses are known only by their index for green.
 bool disperses(const Parameter& index, const Context& context) {
   if (index.type != "spectrum") return false;
@@ -101,6 +91,8 @@ bool MaterialLibrary::build_exactly(Statement& statement, Surface& surface) {
         multiply(TextureUse::kColor, color(statement, "reflectance", 0.25f), scale);
     surface.diffuse_transmission =
         multiply(TextureUse::kColor, color(statement, "transmittance", 0.25f), scale);
+  } else if (type == "subsurface") {
+    add_subsurface(statement, surface);
   } else {
     return false;
   }
@@ -116,23 +108,9 @@ void MaterialLibrary::approximate(Statement& statement, Surface& surface) {
     surface.coverage = {};
     return;
   }
-  std::optional<Texture> albedo = find("reflectance");
-  if (type == "subsurface") {
-    statement.unsupported(context_, Unsupported::kSubsurface,
-                          " is approximated by a diffuse surface with a gloss");
-    if (const auto absorption = find("sigma_a"); absorption && !albedo) {
-      albedo = combine("deep albedo", TextureUse::kColor, deep_albedo, *absorption,
-                       color(statement, "sigma_s", 2.5f));
-    }
-    surface.base_color = albedo.value_or(Texture::constant(0.8f));
-    surface.specular_weight = kOne;
-    std::tie(surface.roughness, surface.anisotropy) = facets(statement, "");
-    surface.ior = ior(statement, "eta", 1.33f);
-  } else {
-    statement.unsupported(context_, Unsupported::kMaterials,
-                          " is approximated by a diffuse surface");
-    surface.base_color = albedo ? *albedo : color(statement, "Kd", 0.5f);
-  }
+  const std::optional<Texture> albedo = find("reflectance");
+  statement.unsupported(context_, Unsupported::kMaterials, " is approximated by a diffuse surface");
+  surface.base_color = albedo ? *albedo : color(statement, "Kd", 0.5f);
 }
 
 Surface MaterialLibrary::mixture(Statement& statement) {
