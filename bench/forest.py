@@ -1,5 +1,5 @@
 """Writes a forest as a pbrt scene: large prototypes of very uneven size, under many scattered and
-overlapping instances. At --scale 1 it bakes to 20 GB of prototypes under 20 million instances.
+overlapping instances. At --scale 1 it has 20 GB of prototypes, before packing, under 20 million instances.
 
 The source is a few hundred times smaller than that. A prototype is one file of leaves, placed many
 times within a crown, and the forest is a few files of instances, placed many times over the ground.
@@ -15,7 +15,7 @@ import numpy
 
 FULL_BYTES = 20e9
 FULL_INSTANCES = 20_000_000
-LEAF_BYTES = 106  # Two triangles, once they are baked.
+LEAF_BYTES = 106  # Two triangles, before they are packed.
 MOST_LEAVES_IN_A_FILE = 16384
 PLOT_FILES = 16
 SPACING = 1.6  # Between instances on average. A crown's radius is 0.5 to 2, so they overlap.

@@ -43,7 +43,7 @@ class Divides(ForestTest):
             self.assertLess(stats["hops"], 12 * stats["paths"])
 
     def test_the_hot_parts_of_a_narrow_view_get_replicas(self):
-        source, _ = self.bake_forest("forest")
+        source, _ = self.bake_forest("forest", scale=0.00165)
         shot = ("forest", "--shot", source.with_name("narrow.json"), "--resolution", "96x64", "--spp", 32)
         reference = self.reference(*shot)
         self.start_farm(4, memory="64MB", replicas="off")  # Each has room for 22 MB, of 24.
@@ -53,7 +53,7 @@ class Divides(ForestTest):
         self.assertLess(self.assert_farm_renders(shot, reference)["hops"], without["hops"] / 2)
 
     def test_thousands_of_small_prototypes_are_not_on_every_worker(self):
-        source, _ = self.bake_forest("small", scale=0.002, prototypes=2000, unevenness=4, instances=100_000)
+        source, _ = self.bake_forest("small", scale=0.0034, prototypes=2000, unevenness=4, instances=100_000)
         shot = ("small", "--shot", source.with_name("narrow.json"), *SIZE)
         self.start_farm(8, memory="52MB")  # Each has room for 16 MB, and the prototypes are 40 MB.
         self.assert_farm_renders(shot, self.reference(*shot))
@@ -66,7 +66,7 @@ class NearTheLimit(ForestTest):
         return sum(int(pathlib.Path(f"/proc/{w['pid']}/io").read_text().split()[1]) for w in workers)
 
     def test_losses_cost_reads_in_proportion_and_status_says_so(self):
-        _, info = self.bake_forest("forest", scale=0.004)
+        _, info = self.bake_forest("forest", scale=0.0066)
         shot = ("forest", "--resolution", "192x128", "--spp", 4)
         reference = self.reference(*shot)
         self.start_farm(3, memory="72MB", replicas="on")  # Each has room for 27 MB, of 94.
