@@ -7,6 +7,7 @@
 #include "geometry/bvh.h"
 #include "geometry/instance.h"
 #include "geometry/triangle.h"
+#include "scene/motion_arrays.h"
 #include "scene/primitives/curve_arrays.h"
 #include "shading/material/surface_parameters.h"
 #include "shading/material/texture_binding.h"
@@ -70,6 +71,7 @@ struct RegionArrays {
   Array<Vec3f> excesses;
 
   CurveArrays<Array> curves;
+  MotionArrays<Array> motion;
 
   bool is_extended() const { return !extras.empty(); }
 };
@@ -97,6 +99,12 @@ class Region : public RegionView {
 
   Vec3f excess_of(uint32_t instance) const {
     return excesses.empty() ? Vec3f{} : excesses[instance];
+  }
+  // Null if that instance, or cut one, stands still.
+  const InstanceMotion* motion_of(uint32_t place, bool is_cut) const {
+    if (motion.instances.empty()) return nullptr;
+    const InstanceMotion& own = motion.instances[(is_cut ? instances.size() : 0) + place];
+    return own.change.span.moves() ? &own : nullptr;
   }
   Instance instance(uint32_t place) const { return {instances[place], excess_of(place)}; }
   Instance cut_instance(uint32_t place) const {

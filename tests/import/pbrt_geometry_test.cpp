@@ -72,7 +72,7 @@ TEST_F(PbrtGeometry, RestoresAndNamesTransforms) {
   EXPECT_THAT(light<PointLight>(1).position, is_at(7, 0, 0));
   EXPECT_THAT(light<PointLight>(2).position, is_at(0, 0, 3));
   EXPECT_THAT(light<PointLight>(3).position, is_at(0, 0, 0));
-  EXPECT_THAT(warnings, ElementsAre(HasSubstr("scene.pbrt:6: motion")));
+  EXPECT_TRUE(warnings.empty());
 }
 
 TEST_F(PbrtGeometry, IncludeLeaksItsStateAndImportDoesNot) {

@@ -37,6 +37,7 @@ struct HitPrimitive {
 
   const Region* region;
   const Pose* pose;  // Null unless it is in an instance.
+  const Flow* flow;  // Null unless that is carried.
   Vec3f excess;      // Of that instance.
   uint32_t number;   // As in Hit::primitive.
   uint32_t kind;     // Its number in Primitives.
@@ -99,5 +100,6 @@ struct OwnClearance {
 // are. It fills in the point, the smooth normal, the bulge and, if asked, the coordinates.
 OwnClearance find_local(Triangles, const WideRay& rays, bool needs_uvs, Surfaces& surfaces);
 OwnClearance find_local(CurveSegments, const WideRay& rays, bool needs_uvs, Surfaces& surfaces);
+OwnClearance find_local(MovingTriangles, const WideRay& rays, bool needs_uvs, Surfaces& surfaces);
 
 }  // namespace ferry

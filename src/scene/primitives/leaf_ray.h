@@ -17,6 +17,7 @@ struct RayTraits {
   float time = 0;              // Within the shutter, from zero to one.
   bool leaves_fibre = false;   // See `meet` in geometry/curves/segment.h.
   bool passes_fibres = false;  // A walk under the skin ignores the roots of its hair.
+  bool needs_flow = false;     // It will give a motion vector.
 };
 
 // A ray as it comes to a leaf of any kind but plain triangles.
