@@ -2,7 +2,7 @@
 
 **Decision.** A sample whose rays all end in one turn is clamped by the thread that traces it. Only a sample that is split over turns goes home by
 itself, and it takes room there only until its pixel is final. A served region that no ray visits leaves its room to the replicas.
-**Date:** 2027-01-08. **Status:** in use. Neither change has run on more than one machine.
+**Date:** 2027-01-08. **Status:** in use. It has [run on 400 workers](wide-runs.md).
 
 ## The clamp
 

@@ -9,7 +9,7 @@
 **Cause.** There were two. A restarted worker is down until etcd has recorded it, and the leader has already forgotten what it held, so a review in those few milliseconds takes it
 for one that never had the copies. That was found by reading. And any change of membership had the shares levelled by count, though a push deals a few regions less evenly, by their bytes.
 
-**Fix.** A worker that is down and has not yet listed its disk is awaited as one that has them. Shares are levelled only if the workers, their memory or their shares have changed.
+**Fix.** A worker that is down and has not yet listed its disk is awaited as one that has them. The second cause has [its own entry](restart-copies-regions.md).
 
 **Test.** `simulator.OldImages.AreNotCopiedForARestartNorAreTheirScenesRegions` and `HaveNoRegionCopiedForARestartAtAnyMoment`.
 
