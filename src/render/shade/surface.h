@@ -20,7 +20,7 @@ inline Ray in_lane(const WideRay& rays, int lane) {
 struct HitPrimitive {
   HitPrimitive() = default;
   // `hit` must have been found in this geometry.
-  HitPrimitive(const SiteGeometry& geometry, const Hit& hit);
+  HitPrimitive(const SiteGeometry& geometry, const Hit& hit, const RayTraits& of_ray = {});
 
   template <typename Kind>
   bool is() const {
@@ -40,6 +40,7 @@ struct HitPrimitive {
   Vec3f excess;      // Of that instance.
   uint32_t number;   // As in Hit::primitive.
   uint32_t kind;     // Its number in Primitives.
+  RayTraits traits;  // Of the ray that hit it.
 };
 
 // Prefetches everything that Surfaces will read of these.
@@ -50,6 +51,12 @@ struct UvPoints {
   WideVec2 uv;
   WideVec3 u_gradient;
   WideVec3 v_gradient;
+};
+
+// As in CurveSurface.
+struct Fibres {
+  WideVec3 tangent;
+  WideVec3 round_normal;
 };
 
 // Eight hits on primitives of one kind, brought into the world. Each is worked out afresh from the
@@ -73,6 +80,7 @@ struct Surfaces {
   Floats bulge;
   UvPoints uvs;                        // Worked out only if some lane has textures or extras.
   std::optional<UvPoints> second_uvs;  // Only with `has_extras`.
+  std::optional<Fibres> fibres;        // Only on curves.
   PerLane<const RegionMaterial*> materials;
   PerLane<NameKey> objects;
   PerLane<std::span<const TextureBinding>> bindings;
@@ -88,5 +96,6 @@ struct OwnClearance {
 // Each kind of primitive has one, which works in the space of the regions' own numbers, as the rays
 // are. It fills in the point, the smooth normal, the bulge and, if asked, the coordinates.
 OwnClearance find_local(Triangles, const WideRay& rays, bool needs_uvs, Surfaces& surfaces);
+OwnClearance find_local(CurveSegments, const WideRay& rays, bool needs_uvs, Surfaces& surfaces);
 
 }  // namespace ferry
