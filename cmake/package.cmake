@@ -2,7 +2,7 @@
 set(deploy ${PROJECT_SOURCE_DIR}/deploy)
 set(doc share/doc/ferry)
 
-install(TARGETS ferry)
+install(TARGETS ferry ferry-vdb)
 install(FILES ${deploy}/ferry.toml DESTINATION /etc/ferry)
 install(DIRECTORY ${deploy}/systemd/ DESTINATION /lib/systemd/system)
 install(DIRECTORY ${deploy}/prometheus DESTINATION share/ferry)

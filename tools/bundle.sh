@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# bundle.sh BUILD DIST: gathers ferry and etcd, with all that they load, in the folder DIST.
+# bundle.sh BUILD DIST: gathers ferry, ferry-vdb and etcd, with all that they load, in the folder DIST.
 #
-#   ferry, etcd      the launcher (launcher.cpp), under each name
+#   NAME             the launcher (launcher.cpp), under each program's name
 #   programs/NAME    the real program
 #   loaders/NAME     the C library's loader, under the name that `top` is to show
 #   lib/             shared libraries
@@ -45,6 +45,7 @@ add_program() {
 }
 
 add_program "$build/ferry"
+add_program "$build/ferry-vdb"
 add_program "$(command -v etcd)"
 # The denoiser, which ferry may load later, asks for these parts of the C library by name.
 for library in /usr/lib/x86_64-linux-gnu/{libdl.so.2,libpthread.so.0}; do add_library "$library"; done

@@ -108,6 +108,7 @@ void AnchoredTally::add(const PlacedMesh& mesh, const MeshSpace& space) {
 
 void AnchoredTally::add(const AnchoredTally& other) {
   given += other.given;
+  bricks += other.bricks;
   emissive_given += other.emissive_given;
   triangles += other.triangles;
   emissive_triangles += other.emissive_triangles;

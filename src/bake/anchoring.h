@@ -104,6 +104,7 @@ struct AnchoredTally {
   // These three leave out the triangles that collapse.
   uint64_t triangles = 0;
   uint64_t emissive_triangles = 0;
+  uint64_t bricks = 0;  // Among `triangles`.
   Box bounds;
 };
 

@@ -110,7 +110,7 @@ uint64_t BakeTask::memory() const {
   if (kind == Kind::kTexture) return kChunkMemory + TextureEncoder::memory(shape);
   // Its coverage and its tiles, or else those and its blob.
   if (is_mask()) return kChunkMemory + 2 * texels_of(*this) + texels_of(*this) / 16;
-  const uint64_t room = room_of(*this);
+  const uint64_t room = room_of(*this) * items.heft();
   const uint64_t beside = kChunkMemory + most_records * kRecordMemory;
   if (kind == Kind::kPrototype) return beside + memory_to_bake_whole(room);
   // Triangles that share nothing, in regions that are half full.
@@ -122,7 +122,8 @@ uint64_t BakeTask::memory() const {
 uint64_t BakeTask::weight() const {
   if (kind == Kind::kGenerated) return generated_bytes;
   if (is_image()) return shape.blob_bytes();
-  return items.primitives() * kTypicalTriangleBytes + items.instances() * kTypicalInstanceBytes;
+  return items.primitives() * items.heft() * kTypicalTriangleBytes +
+         items.instances() * kTypicalInstanceBytes;
 }
 
 ScenePart run_task(const BakeTask& task, size_t chunks, const ChunkReader& read, BlobSink& blobs,

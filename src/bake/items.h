@@ -5,6 +5,7 @@
 #include <numeric>
 #include <vector>
 
+#include "bake/primitives/loose_brick.h"
 #include "bake/primitives/loose_segment.h"
 #include "bake/primitives/loose_triangle.h"
 #include "base/error.h"
@@ -15,11 +16,18 @@
 namespace ferry {
 
 // Each has an `index`, a `material` and a `mesh`. CONTRIBUTING.md shows how to add a kind.
-using LoosePrimitives = KindList<LooseTriangle, LooseSegment>;
+using LoosePrimitives = KindList<LooseTriangle, LooseSegment, LooseBrick>;
 using ItemKinds = LoosePrimitives::And<Instance>;
 
 template <typename T>
 concept LoosePrimitive = LoosePrimitives::kNumber<T> < LoosePrimitives::kCount;
+
+template <typename T>
+inline constexpr uint64_t kHeft = std::is_same_v<T, LooseBrick> ? kBrickHeft : 1;
+// The most bytes that an item has, for each unit of its heft.
+inline constexpr uint64_t kLargestItem = []<typename... T>(KindList<T...>) {
+  return std::max({sizeof(T) / kHeft<T>...});
+}(ItemKinds());
 
 // The index of a primitive that is named by its content. Its `mesh` is then a hash of that.
 inline constexpr uint32_t kUnnumbered = ~0U;
@@ -69,6 +77,9 @@ struct ItemCounts {
   uint64_t instances() const { return each.back(); }
   uint64_t primitives() const { return total() - instances(); }
   uint64_t total() const { return std::reduce(each.begin(), each.end()); }
+  uint64_t bricks() const { return each[ItemKinds::kNumber<LooseBrick>]; }
+  // Of each. Bricks share no space with other items.
+  uint64_t heft() const { return bricks() > 0 ? kBrickHeft : 1; }
   bool operator==(const ItemCounts&) const = default;
 
   std::array<uint64_t, ItemKinds::kCount> each{};
@@ -78,5 +89,9 @@ template <typename T>
 using ItemList = std::vector<T>;
 // They are numbered through, kind after kind.
 using Items = ItemKinds::Each<ItemList>;
+
+inline uint64_t heft_of(const Items& items) {
+  return items.of<LooseBrick>().size() == items.size() ? kBrickHeft : 1;
+}
 
 }  // namespace ferry

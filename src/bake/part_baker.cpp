@@ -43,7 +43,7 @@ struct Loosened {
 
 void add_instance(const Instance& instance, const BakedPrototype& prototype, ScenePart& part) {
   ++part.counts.instances;
-  part.counts.instanced_triangles += prototype.triangles;
+  part.counts.instanced_triangles += prototype.triangles - prototype.bricks;
   part.counts.emissive_triangles += prototype.emissive_triangles;
   if (prototype.lights.empty()) return;
   const LightPlacer place(instance);
@@ -104,6 +104,7 @@ Asset bake_mask(AssetKey key, const TexelImage& image, BlobSink& blobs) {
 BakedPrototype bake_prototype(AssetKey key, std::span<const Mesh> meshes, BlobSink& blobs) {
   Loosened loose(meshes);
   BakedPrototype prototype = bake_whole(key, loose.items, {loose.materials, blobs});
+  FERRY_ASSERT(prototype.bricks == 0);
   prototype.lights = std::move(loose.lights);
   prototype.emissive_triangles = loose.emissive_triangles;
   return prototype;
@@ -116,7 +117,9 @@ BakedPrototype bake_cut_prototype(AssetKey key, std::span<const Mesh> meshes, ui
                            .triangles = loose.items.size(),
                            .lights = std::move(loose.lights),
                            .emissive_triangles = loose.emissive_triangles,
-                           .is_cut = true};
+                           .is_cut = true,
+                           .bricks = loose.items.of<LooseBrick>().size()};
+  whole.counts.bricks += prototype.bricks;
   for (RegionSummary& part : bake_cell(loose.items, {}, {loose.materials, blobs, region_size})) {
     for (const Box& box : part.boxes) prototype.bounds.add(box);
     part.prototype = key;
@@ -133,10 +136,12 @@ ScenePart bake_part(std::span<const Mesh> meshes, std::span<const Instance> inst
   for (const BakedPrototype& prototype : prototypes) {
     context.prototypes[prototype.asset.key] = &prototype;
   }
-  ScenePart part{
-      .lights = std::move(loose.lights),
-      .counts = {.triangles = loose.items.size(), .emissive_triangles = loose.emissive_triangles},
-      .names = loose.materials.names()};
+  const uint64_t bricks = loose.items.of<LooseBrick>().size();
+  ScenePart part{.lights = std::move(loose.lights),
+                 .counts = {.triangles = loose.items.size() - bricks,
+                            .emissive_triangles = loose.emissive_triangles,
+                            .bricks = bricks},
+                 .names = loose.materials.names()};
   for (const Instance& instance : instances) {
     const auto prototype = context.prototypes.find(instance.prototype);
     FERRY_ASSERT(prototype != context.prototypes.end());

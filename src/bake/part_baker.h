@@ -1,5 +1,6 @@
 #pragma once
 
+#include "bake/primitives/loose_brick.h"
 #include "bake/source.h"
 #include "geometry/instance.h"
 #include "scene/blobs.h"
@@ -27,6 +28,10 @@ Asset bake_mask(AssetKey key, const TextureShape& shape, const PourTexels& pour,
 // A whole prototype is one blob, which is resident with the regions that use it. A cut one is made
 // into regions of its own, and has no `asset` or `assets`.
 struct BakedPrototype {
+  // Of each of its primitives, and of them all: see items.h.
+  uint64_t heft() const { return bricks > 0 ? kBrickHeft : 1; }
+  uint64_t weight() const { return triangles * heft(); }
+
   Asset asset;
   Box bounds;  // For Instance::place.
   uint64_t triangles = 0;
@@ -34,12 +39,14 @@ struct BakedPrototype {
   std::vector<EmissiveTriangle> lights;  // In object space, with instance zero.
   uint64_t emissive_triangles = 0;       // Among `lights` or not.
   bool is_cut = false;
+  uint64_t bricks = 0;  // In a volume, all of `triangles` are these.
 };
 
+// Not for a volume.
 BakedPrototype bake_prototype(AssetKey key, std::span<const Mesh> meshes, BlobSink& blobs);
 
-// Adds the prototype's parts to `whole`. The result's asset has only a key, and is not to be
-// listed.
+// Adds the prototype's parts, and its count of bricks, to `whole`. The result's asset has only a
+// key, and is not to be listed.
 BakedPrototype bake_cut_prototype(AssetKey key, std::span<const Mesh> meshes, uint64_t region_size,
                                   BlobSink& blobs, ScenePart& whole);
 

@@ -26,8 +26,7 @@ bool has_too_many_prototypes(const Items& items, std::span<const ItemPiece> piec
   for_each_piece<Instance>(items, pieces, [&](const Instance& instance, const Box&) {
     const BakedPrototype& prototype = *context.prototypes.at(instance.prototype);
     if (prototype.is_cut) return;
-    if (seen.insert(instance.prototype).second)
-      bytes += prototype.triangles * kTypicalTriangleBytes;
+    if (seen.insert(instance.prototype).second) bytes += prototype.weight() * kTypicalTriangleBytes;
     if (++instances <= kFewInstances) bytes_of_few = bytes;
   });
   return bytes / kCompanionAllowance > context.region_size && bytes > 2 * bytes_of_few;
@@ -40,7 +39,7 @@ std::optional<RegionSummary> bake_region(const Items& items, const Cell& cell,
   if (pieces.size() == 1 || cell.overlaps >= Cell::kMaxOverlaps) {
     return RegionBuilder(items, pieces, context).store();
   }
-  if (pieces.size() > most_region_items(context.region_size)) return std::nullopt;
+  if (pieces.size() > most_region_items(context.region_size / heft_of(items))) return std::nullopt;
   if (has_too_many_prototypes(items, pieces, context)) return std::nullopt;
   RegionBuilder builder(items, pieces, context);
   if (builder.expected_bytes() > context.region_size) return std::nullopt;
@@ -86,7 +85,7 @@ std::vector<RegionSummary> bake_cell(const Items& items, const Cell& cell,
 
 uint64_t memory_to_bake(uint64_t items, uint64_t region_size) {
   // A cell's pieces and those of its two sides, or the pieces and their ranks.
-  constexpr uint64_t kPerItem = ItemKinds::kLargest + sizeof(ItemPiece) * 5 / 2;
+  constexpr uint64_t kPerItem = kLargestItem + sizeof(ItemPiece) * 5 / 2;
   return items * kPerItem +
          min(items, most_region_items(region_size)) * RegionBuilder::kMemoryPerItem;
 }
@@ -99,13 +98,14 @@ BakedPrototype bake_whole(AssetKey key, const Items& items, const BakeContext& c
   RegionSummary region = RegionBuilder(items, pieces_of(items, {}), context).store();
   BakedPrototype prototype{.asset = {key, region.blob, region.bytes, AssetKind::kPrototype},
                            .triangles = items.size(),
-                           .assets = std::move(region.assets)};
+                           .assets = std::move(region.assets),
+                           .bricks = items.of<LooseBrick>().size()};
   for (const Box& box : region.boxes) prototype.bounds.add(box);
   return prototype;
 }
 
 uint64_t memory_to_bake_whole(uint64_t triangles) {
-  return triangles * (ItemKinds::kLargest + sizeof(ItemPiece) + RegionBuilder::kMemoryPerItem);
+  return triangles * (kLargestItem + sizeof(ItemPiece) + RegionBuilder::kMemoryPerItem);
 }
 
 }  // namespace ferry

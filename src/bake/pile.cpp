@@ -131,7 +131,7 @@ Scratch::Extent Scratch::find_room(uint32_t bytes) {
 Scratch::Extent Scratch::write(ByteView bytes, size_t record_words) {
   FERRY_ASSERT(bytes.size() <= kBatchBytes);
   Extent extent = find_room(static_cast<uint32_t>(bytes.size()));
-  const Bytes packed = extent.is_slot ? pack(bytes, record_words) : Bytes{};
+  const Bytes packed = extent.is_slot && record_words <= 64 ? pack(bytes, record_words) : Bytes{};
   if (!packed.empty() && packed.size() < bytes.size()) {
     extent.packed_sectors = static_cast<uint8_t>(packed.size() / kSectorBytes);
     bytes = packed;

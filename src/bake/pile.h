@@ -59,7 +59,7 @@ class Pile {
  public:
   static constexpr size_t kBatchRecords = kRecordsInBatch<T>;
   static constexpr size_t kWords = sizeof(T) / sizeof(uint32_t);
-  static_assert(PlainData<T> && alignof(T) % sizeof(uint32_t) == 0 && kWords <= 64);
+  static_assert(PlainData<T> && alignof(T) % sizeof(uint32_t) == 0);
 
   explicit Pile(Scratch& scratch) : scratch_(scratch) {}
 

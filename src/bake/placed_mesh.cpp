@@ -28,6 +28,12 @@ PlacedMesh::PlacedMesh(const Mesh& mesh, const Transform& transform, MaterialTab
 }
 
 void PlacedMesh::check(const std::string& place) const {
+  FERRY_ASSERT(bricks() == 0 ||
+               (transform_.linear == Transform().linear && transform_.translation == Vec3d{}));
+  if (!mesh_.voxels.look.is_sound()) {
+    throw BadInput("{}: a coefficient of the volume is not from 0 to {:g}", place,
+                   VolumeLook::kMostCoefficient);
+  }
   const size_t vertices = mesh_.positions.size();
   for (const size_t count : {mesh_.normals.size(), mesh_.uvs.size()}) {
     if (count == 0 || count == vertices) continue;
@@ -70,11 +76,18 @@ std::array<uint32_t, 3> PlacedMesh::vertices(size_t index) const {
 }
 
 std::array<Vec3d, 3> PlacedMesh::corners(size_t index) const {
+  if (index >= size() - bricks()) return outline_of(mesh_.voxels.bricks[index + bricks() - size()]);
   if (index >= mesh_.triangles.size())
     return outline_of(strands_.segment(index - mesh_.triangles.size()));
   const auto at = [&](uint32_t v) { return transform_.point(to_double(mesh_.positions[v])); };
   const auto [a, b, c] = vertices(index);
   return {at(a), at(b), at(c)};
+}
+
+LooseBrick PlacedMesh::brick(size_t index) const {
+  LooseBrick result{mesh_.voxels.bricks[index], mesh_.voxels.look, kUnnumbered, material_.number};
+  result.mesh = hash_of(hash_of_shape(result), material().fingerprint.low);
+  return result;
 }
 
 UnroundedTriangle PlacedMesh::triangle(size_t index) const {

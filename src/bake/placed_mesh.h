@@ -15,7 +15,8 @@ class PlacedMesh {
   PlacedMesh(const Mesh& mesh, const Transform& transform, MaterialTable& materials,
              const std::string& place);
 
-  size_t size() const { return mesh_.triangles.size() + strands_.size(); }
+  size_t size() const { return mesh_.triangles.size() + strands_.size() + bricks(); }
+  size_t bricks() const { return mesh_.voxels.bricks.size(); }
   size_t curve_segments() const { return strands_.size(); }
   const BakedMaterial& material() const { return material_.material; }
   Vec3d translation() const { return transform_.translation; }
@@ -27,6 +28,7 @@ class PlacedMesh {
   void for_each(auto visit) const {
     for (size_t index = 0; index < mesh_.triangles.size(); ++index) visit(triangle(index));
     for (size_t index = 0; index < strands_.size(); ++index) visit(strands_.segment(index));
+    for (size_t index = 0; index < bricks(); ++index) visit(brick(index));
   }
   // Rounds the primitives about `origin`, and hands over those that do not collapse, in spans of
   // one kind.
@@ -48,6 +50,7 @@ class PlacedMesh {
  private:
   void check(const std::string& place) const;
   std::array<uint32_t, 3> vertices(size_t index) const;
+  LooseBrick brick(size_t index) const;
   uint32_t normal(uint32_t vertex) const;
 
   const Mesh& mesh_;

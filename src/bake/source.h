@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "bake/strands.h"
+#include "bake/voxels.h"
 #include "base/hash.h"
 #include "base/math/transform.h"
 #include "base/system/stamp.h"
@@ -42,6 +43,7 @@ struct Mesh {
   std::string object;  // What it is a part of. If empty, that is named after the material.
   std::vector<Vec2f> second_uvs;  // One for each position, or none.
   Strands strands;                // They are always named by their content.
+  Voxels voxels;                  // So are these.
 };
 
 // Of all that an instance is, so that no edit renames another.

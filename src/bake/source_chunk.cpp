@@ -13,7 +13,7 @@ struct ChunkInstance {
 };
 
 ChunkInstance chunk_instance(const StoredInstance& instance, const BakedPrototype& prototype) {
-  return {instance, prototype.is_cut ? 0 : prototype.triangles};
+  return {instance, prototype.is_cut ? 0 : prototype.weight()};
 }
 
 bool is_sound(const Instance& instance) {

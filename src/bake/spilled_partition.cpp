@@ -88,7 +88,8 @@ void deal(Pile<T>& pile, const CellTree& tree, const SpilledCells& children, Bak
 // Deals a cell's items into the cells a few levels below it, and returns them in k-d order.
 SpilledCells divide(std::unique_ptr<SpilledCell> parent, uint64_t ample, uint64_t region_size,
                     Scratch& scratch, BakeBudget& budget) {
-  const CellTree tree = grow_tree(*parent, ample, region_size, budget);
+  const CellTree tree =
+      grow_tree(*parent, ample / parent->heft(), region_size / parent->heft(), budget);
   SpilledCells children;
   if (tree.leaves().size() == 1) {
     parent->most_distinct = tree.leaves()[0].most_items;
@@ -105,7 +106,7 @@ SpilledCells divide(std::unique_ptr<SpilledCell> parent, uint64_t ample, uint64_
 }
 
 bool is_settled(const SpilledCell& cell, uint64_t loadable) {
-  return cell.size() <= loadable || cell.most_distinct;
+  return cell.size() * cell.heft() <= loadable || cell.most_distinct;
 }
 
 // Replaces each cell of more than `loadable` items by smaller ones, several at a time.
@@ -131,7 +132,7 @@ SpilledCells divide_once(SpilledCells cells, uint64_t loadable, uint64_t region_
 SpilledCells divide_until_loadable(SpilledCells cells, uint64_t region_size, Scratch& scratch,
                                    BakeBudget& budget) {
   uint64_t total = 0;
-  for (const auto& cell : cells) total += cell->size();
+  for (const auto& cell : cells) total += cell->size() * cell->heft();
   const uint64_t loadable = loadable_items(total, region_size, budget.available());
   while (!std::ranges::all_of(cells, [&](const auto& c) { return is_settled(*c, loadable); })) {
     cells = divide_once(std::move(cells), loadable, region_size, scratch, budget);
@@ -158,7 +159,8 @@ std::vector<RegionSummary> bake_spilled(SpilledCells cells, const BakeContext& c
   const std::string what = building_regions(context.region_size);
   std::vector<std::vector<RegionSummary>> baked(cells.size());
   const auto describe = [&](size_t index) {
-    return BudgetedTask{memory_to_bake(cells[index]->room(), context.region_size), what};
+    return BudgetedTask{
+        memory_to_bake(cells[index]->room() * cells[index]->heft(), context.region_size), what};
   };
   run_within(budget, cells.size(), describe, [&](size_t index) {
     SpilledCell& spilled = *cells[index];

@@ -22,6 +22,7 @@ struct SpilledCell {
   void seal() {
     piles.for_each([](auto& pile) { pile.seal(); });
   }
+  uint64_t heft() const { return piles.of<LooseBrick>().size() > 0 ? kBrickHeft : 1; }
   uint64_t size() const { return piles.size(); }
   // How many `take_items` may hold at once.
   uint64_t room() const;

@@ -80,11 +80,29 @@ Split Split::choose(const Cell& cell, std::span<const ItemPiece> pieces) {
   std::array candidates = {candidate_on(0, sample), candidate_on(1, sample),
                            candidate_on(2, sample)};
   std::ranges::sort(candidates, {}, [](const Candidate& c) { return std::pair(-c.width, c.axis); });
+  const Split by_centers(candidates[0].axis, candidates[0].plane, false, cell.overlaps);
+  if (by_centers.has_sides_that_just_touch(sample)) return by_centers;
   for (const Candidate& candidate : candidates) {
     const Split split(candidate.axis, candidate.plane, true, cell.overlaps);
     if (split.separates(sample)) return split;
   }
-  return {candidates[0].axis, candidates[0].plane, false, cell.overlaps};
+  return by_centers;
+}
+
+// As the bricks of a volume do, which a plane would copy for nothing.
+bool Split::has_sides_that_just_touch(std::span<const ItemPiece> sample) const {
+  float end_of_lower = -kInfinity;
+  float start_of_upper = kInfinity;
+  for (const ItemPiece& piece : sample) {
+    const Box& box = piece.box;
+    if (box.lower[axis_] != std::floor(box.lower[axis_])) return false;
+    if (sends(piece, 0)) {
+      end_of_lower = max(end_of_lower, box.upper[axis_]);
+    } else {
+      start_of_upper = min(start_of_upper, box.lower[axis_]);
+    }
+  }
+  return end_of_lower == start_of_upper;
 }
 
 bool Split::separates(std::span<const ItemPiece> sample) const {

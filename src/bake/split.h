@@ -101,6 +101,7 @@ class Split {
       : axis_(axis), plane_(plane), clips_(clips), overlaps_(overlaps) {}
 
   bool separates(std::span<const ItemPiece> sample) const;
+  bool has_sides_that_just_touch(std::span<const ItemPiece> sample) const;
 
   int axis_;
   float plane_;

@@ -51,6 +51,7 @@ void add_to(Survey::Prototype& prototype, const AnchoredTally& tally) {
   BakedPrototype& baked = prototype.baked;
   baked.bounds.add(tally.bounds);
   baked.triangles += tally.triangles;
+  baked.bricks += tally.bricks;
   baked.emissive_triangles += tally.emissive_triangles;
 }
 
@@ -192,6 +193,7 @@ void Survey::add_mesh(const PlacedMesh& mesh, AssetKey key, const std::string& p
     if (detail.is_exceeded_by(at)) fine_meshes_.add({detail.tolerance(), key, {at.x, at.y, at.z}});
   };
   if (key == 0) {
+    FERRY_ASSERT(mesh.bricks() == 0);
     Intake& intake = intakes_.local();
     for (size_t index = 0; index < mesh.size(); ++index) {
       const std::array<Vec3d, 3> corners = mesh.corners(index);
@@ -207,7 +209,7 @@ void Survey::add_mesh(const PlacedMesh& mesh, AssetKey key, const std::string& p
     return;
   }
 
-  AnchoredTally tally;
+  AnchoredTally tally{.bricks = mesh.bricks()};
   const bool is_emitter = emits(mesh.material());
   for (size_t index = 0; index < mesh.size(); ++index) {
     const std::array<Vec3d, 3> corners = mesh.corners(index);
@@ -249,6 +251,7 @@ Bytes Survey::summary(Vec3d translation) const {
     const BakedPrototype& baked = prototype.baked;
     const AnchoredTally inner{.triangles = baked.triangles,
                               .emissive_triangles = baked.emissive_triangles,
+                              .bricks = baked.bricks,
                               .bounds = baked.bounds};
     listed.push_back(
         {key, inner, prototype.outlying, prototype.tolerance, prototype.needs_anchors ? 1U : 0U});
@@ -404,7 +407,7 @@ void Survey::seal(uint64_t region_size, BakeBudget& budget) {
                                             : min(largest_whole, region_size_ / kWholeAllowance);
   for (auto& [key, prototype] : prototypes_) {
     const bool is_of_world = prototype.anchor && prototype.parent == 0;
-    prototype.baked.is_cut = prototype.baked.triangles * kTypicalTriangleBytes >
+    prototype.baked.is_cut = prototype.baked.weight() * kTypicalTriangleBytes >
                              (is_of_world ? largest_whole_anchor : largest_whole);
   }
 
@@ -423,7 +426,7 @@ uint64_t Survey::largest_whole_prototype() const {
     uint64_t cost = 0;
     size_t larger_than_half = 0;
     for (const auto& [key, prototype] : prototypes_) {
-      const uint64_t bytes = prototype.baked.triangles * kTypicalTriangleBytes;
+      const uint64_t bytes = prototype.baked.weight() * kTypicalTriangleBytes;
       if (bytes > limit / 2) ++larger_than_half;
       if (bytes > limit) continue;
       // Its first copy divides like any region. The index names it once for each region that uses
@@ -437,7 +440,8 @@ uint64_t Survey::largest_whole_prototype() const {
 }
 
 uint64_t Survey::geometry_bytes() const {
-  return counts_.triangles * kTypicalTriangleBytes + counts_.instances * kTypicalInstanceBytes;
+  return (counts_.triangles + counts_.bricks * kBrickHeft) * kTypicalTriangleBytes +
+         counts_.instances * kTypicalInstanceBytes;
 }
 
 // They come out about two thirds full.

@@ -35,8 +35,9 @@ class Survey {
  public:
   struct Prototype {
     SceneCounts counts() const {
-      return {baked.triangles, instances, instances * baked.triangles,
-              instances * baked.emissive_triangles};
+      const uint64_t triangles = baked.triangles - baked.bricks;
+      return {triangles, instances, instances * triangles, instances * baked.emissive_triangles,
+              baked.bricks};
     }
     // For a message that says there is no room to.
     std::string baking_whole() const {

@@ -25,7 +25,8 @@ Rgb sum_about(std::span<const Rgb> field, int x, int y, int z) {
     for (int j = max(y - 1, 0); j <= min(y + 1, kBrickCells); ++j) {
       for (int k = max(z - 1, 0); k <= min(z + 1, kBrickCells); ++k) {
         const int weight = (i == x ? 2 : 1) * (j == y ? 2 : 1) * (k == z ? 2 : 1);
-        sum += without_negatives(field[BrickValues::place_of(i, j, k)]) * static_cast<float>(weight);
+        sum +=
+            without_negatives(field[BrickValues::place_of(i, j, k)]) * static_cast<float>(weight);
       }
     }
   }

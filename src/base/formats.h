@@ -15,11 +15,11 @@ inline constexpr std::string_view kImageTag = "FerryIm1";
 
 // What a client and a worker exchange in a bake. Only a client with the same can push a source.
 inline constexpr std::string_view kChunkTag = "FerrySc6";
-inline constexpr std::string_view kPartTag = "FerryPt4";
+inline constexpr std::string_view kPartTag = "FerryPt5";
 
 // What the readers of a source keep, and tell each other.
 inline constexpr std::string_view kSurveyTag = "FerrySv6";
-inline constexpr std::string_view kTallyTag = "FerryTa2";
+inline constexpr std::string_view kTallyTag = "FerryTa3";
 inline constexpr std::string_view kBundleTag = "FerryBu2";
 inline constexpr std::string_view kSampleTag = "FerrySa1";
 inline constexpr std::string_view kSumsTag = "FerrySu3";

@@ -12,7 +12,6 @@ namespace ferry {
 template <typename... Kinds>
 struct KindList {
   static constexpr size_t kCount = sizeof...(Kinds);
-  static constexpr size_t kLargest = std::max({sizeof(Kinds)...});
   template <typename Kind>
   static constexpr size_t kNumber = boost::mp11::mp_find<KindList, Kind>::value;
   template <typename Last>

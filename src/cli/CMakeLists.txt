@@ -9,5 +9,6 @@ target_compile_options(ferry_cli PRIVATE -O1)
 
 add_executable(ferry main.cpp)
 target_link_libraries(ferry PRIVATE ferry_cli)
+add_dependencies(ferry ferry-vdb)
 # main.cpp must run on any x86-64, to say that the rest cannot.
 target_compile_options(ferry PRIVATE -march=x86-64)

@@ -8,6 +8,12 @@ ferry_layer(import USES bake
   PRIVATE JPEG::JPEG meshoptimizer::meshoptimizer nlohmann_json::nlohmann_json ${OPENSUBDIV}
           PkgConfig::draco PkgConfig::OpenEXR PkgConfig::png TIFF::TIFF ZLIB::ZLIB)
 
+# OpenVDB is large, so only this program loads it.
+find_library(OPENVDB openvdb REQUIRED)
+add_executable(ferry-vdb vdb/reader/main.cpp)
+target_include_directories(ferry-vdb PRIVATE ${PROJECT_SOURCE_DIR}/src)
+target_link_libraries(ferry-vdb PRIVATE ${OPENVDB} PkgConfig::OpenEXR TBB::tbb)
+
 set(translator ${CMAKE_CURRENT_SOURCE_DIR}/usd/translator)
 file(GLOB_RECURSE modules CONFIGURE_DEPENDS RELATIVE ${translator} ${translator}/*.py)
 list(TRANSFORM modules PREPEND ${translator}/ OUTPUT_VARIABLE module_paths)

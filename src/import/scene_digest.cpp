@@ -32,6 +32,10 @@ void SceneDigest::add_mesh(Mesh mesh, const Transform& transform, AssetKey proto
               hash_records(mesh.uvs), hash_records(mesh.triangles));
   sum_ += mesh.second_uvs.empty() ? hash : hash_of(hash, hash_records(mesh.second_uvs));
   if (!mesh.strands.empty()) sum_ += hash_of(hash, mesh.strands.hash());
+  for (const Brick& brick : mesh.voxels.bricks) {
+    sum_ += hash_of(hash, hash_bytes(bytes_of(std::span(&brick, 1))),
+                    hash_bytes(bytes_of(std::span<const VolumeLook>(&mesh.voxels.look, 1))));
+  }
   if (mode_ == Mode::kPassEverything)
     behind_.add_mesh(std::move(mesh), transform, prototype, place);
 }

@@ -69,8 +69,14 @@ void advance(const Frame& frame, const ShadowRay& shadow, const Hit& hit, RaySin
       rest.step = {};
       return sink.launch(rest);
     }
-    if (hit.kind == Hit::Kind::kSheets) return sink.launch(retrace(shadow));
-    sink.add_light(shadow.key.pixel, admit(light_of(frame, shadow), frame.clamp));
+    Contribution light = light_of(frame, shadow);
+    if (hit.cut_threads() != 0) light.color *= share_left(hit.cut_threads());
+    if (hit.kind == Hit::Kind::kSheets) {
+      ShadowRay dimmed = shadow;
+      dimmed.light = light.color;
+      return sink.launch(retrace(dimmed));
+    }
+    sink.add_light(shadow.key.pixel, admit(light, frame.clamp));
   }
   sink.add_credit(shadow.key.pixel, Credit::parts_of(shadow.label));
 }

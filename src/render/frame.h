@@ -59,7 +59,8 @@ struct Frame {
   Credit credit{shot};
   bool has_fine_rays = grid.is_wide();
   bool has_media = media.dim();
-  bool has_ray_traits = false;  // Whether any of the scene's primitives reads RayTraits.
+  // Whether any of the scene's primitives reads RayTraits.
+  bool has_ray_traits = scene->counts().bricks > 0;
   // If not, no path has any `counted_lights`.
   bool has_unshaded_lights =
       objects.has_forks() || std::ranges::any_of(shot.lights, [](const Light& light) {

@@ -25,6 +25,11 @@ void for_each_section(auto& region, auto visit) {
   visit(region.extras, region.materials.size());
   visit(region.maths, region.bindings.size());
   CurveView::for_each_section(region.curves, visit);
+  visit(region.brick_nodes);
+  visit(region.bricks);
+  visit(region.volume_looks);
+  visit(region.brick_values);
+  visit(region.brick_tints);
 }
 
 void read_sections(SectionReader& reader, RegionView& region) {
@@ -46,6 +51,19 @@ void check_bindings(const Region& region, const SectionReader& reader) {
                        binding.normal_frame <= NormalFrame::kOfUvWithVUp,
                    "a texture is bound to nothing");
   }
+}
+
+void check_bricks(const Region& region, const SectionReader& reader) {
+  const auto is_sound = [&](const RegionBrick& brick) {
+    return brick.is_sound() && brick.surface < region.surfaces.size() &&
+           brick.look < region.volume_looks.size() &&
+           (brick.values == RegionBrick::kNone || brick.values < region.brick_values.size()) &&
+           (brick.tints == RegionBrick::kNone || brick.tints < region.brick_tints.size());
+  };
+  reader.require(is_sound_bvh(region.brick_nodes, region.bricks.size()) &&
+                     std::ranges::all_of(region.bricks, is_sound) &&
+                     std::ranges::all_of(region.volume_looks, &VolumeLook::is_sound),
+                 "a volume makes no sense");
 }
 
 void check(const Region& region, const SectionReader& reader) {
@@ -70,6 +88,7 @@ void check(const Region& region, const SectionReader& reader) {
           region.excesses.size() == region.instances.size() + region.cut_instances.size(),
       "its instances and their excesses differ in number");
   check_bindings(region, reader);
+  check_bricks(region, reader);
   check_curves(region.curves, region.surfaces.size(), reader);
 }
 

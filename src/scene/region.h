@@ -4,12 +4,14 @@
 
 #include "base/sections.h"
 #include "base/system/settled_bytes.h"
+#include "geometry/brick.h"
 #include "geometry/bvh.h"
 #include "geometry/instance.h"
 #include "geometry/triangle.h"
 #include "scene/primitives/curve_arrays.h"
 #include "shading/material/surface_parameters.h"
 #include "shading/material/texture_binding.h"
+#include "shading/media/volume_look.h"
 
 namespace ferry {
 
@@ -24,6 +26,16 @@ struct RegionTriangle {
   std::array<uint32_t, 3> vertices;
   uint32_t surface;
   uint32_t index;  // Within its mesh.
+};
+
+struct RegionBrick : BrickExtent {
+  static constexpr uint32_t kNone = ~0U;
+
+  uint32_t surface;
+  uint32_t index;
+  uint32_t look;
+  uint32_t values = kNone;
+  uint32_t tints = kNone;
 };
 
 // A mesh that has primitives in the region.
@@ -70,6 +82,12 @@ struct RegionArrays {
   Array<Vec3f> excesses;
 
   CurveArrays<Array> curves;
+
+  Array<BvhNode> brick_nodes;
+  Array<RegionBrick> bricks;  // In the order of the leaves.
+  Array<VolumeLook> volume_looks;
+  Array<BrickValues> brick_values;
+  Array<BrickTints> brick_tints;
 
   bool is_extended() const { return !extras.empty(); }
 };

@@ -32,6 +32,7 @@ void append(std::vector<T>& to, std::vector<T>& from) {
 }  // namespace
 
 SceneCounts& SceneCounts::operator+=(const SceneCounts& other) {
+  bricks += other.bricks;
   triangles += other.triangles;
   instances += other.instances;
   instanced_triangles += other.instanced_triangles;

@@ -54,6 +54,7 @@ struct SceneCounts {
   uint64_t instances = 0;
   uint64_t instanced_triangles = 0;  // As rendered, over all instances.
   uint64_t emissive_triangles = 0;   // As rendered, in the light table or not.
+  uint64_t bricks = 0;               // Unique ones. They are not among the triangles.
 
   SceneCounts& operator+=(const SceneCounts& other);
 };

@@ -16,6 +16,7 @@ namespace {
 constexpr AssetKey kMask = 1;
 constexpr AssetKey kSmallPrototype = 2;
 constexpr AssetKey kCutPrototype = 3;
+constexpr AssetKey kSmoke = 4;
 constexpr AssetKey kFirstTexture = 10;
 constexpr uint32_t kTextures = 5;
 constexpr uint64_t kRegionSize = 3 * kKilobyte;
@@ -74,6 +75,20 @@ Mesh tuft(uint32_t count, float reach) {
   return {.material = std::make_shared<Material>(Material{.extras = {.hair = 1}}),
           .strands = std::move(strands)};
 }
+
+// A row of bricks that scatter, glow, and are clearer to some colours.
+Mesh smoke() {
+  Random random(1);
+  Mesh mesh{.material = std::make_shared<Material>(),
+            .voxels = {{Rgb::gray(0.1f), {1, 0.8f, 0.5f}, Rgb::gray(0.1f), 0.5f}}};
+  std::vector<float> field(BrickValues::kCount);
+  for (const float x : {-8.0f, 0.0f, 8.0f}) {
+    for (float& value : field) value = random.uniform();
+    mesh.voxels.add({x, 0, 0}, field);
+  }
+  return mesh;
+}
+Transform place_of_smoke() { return Transform::scale({0.2, 0.2, 0.2}); }
 
 std::vector<Mesh> crates(uint32_t count, float reach, Random& random) {
   std::vector<Mesh> meshes;
@@ -151,6 +166,11 @@ ToyScene bake_yard(std::string name, uint32_t crate_count, uint32_t mural_side) 
   whole.join(bake_part({}, scatter(kCutPrototype, cut.bounds, random), {&cut, 1}, kRegionSize,
                        scene.blobs));
 
+  const BakedPrototype volume =
+      bake_cut_prototype(kSmoke, std::array{smoke()}, kRegionSize, scene.blobs, whole);
+  const Instance puff = Instance::place(kSmoke, kSmoke, volume.bounds, place_of_smoke()).value();
+  whole.join(bake_part({}, {&puff, 1}, {&volume, 1}, kRegionSize, scene.blobs));
+
   whole.assets = {small.asset};
   add_images(whole, mural_side, random, scene.blobs);
   add_index(scene, {std::move(whole), {}, {{"default", shot_to_json({})}}});
@@ -164,6 +184,8 @@ void pour_yard(SceneSink& sink) {
     sink.add_mesh(std::move(mesh), {}, 0, "a crate");
   }
   sink.add_mesh(crate(1, {0, -0.5f, 0}, {12, 0.5f, 12}, random), {}, 0, "the ground");
+  sink.add_mesh(smoke(), {}, kSmoke, "smoke");
+  sink.add_instance(kSmoke, kSmoke, place_of_smoke(), "smoke");
   sink.add_mesh(tuft(6, 2), {}, 0, "a tuft");
   sink.add_mesh(tuft(2, 1), {}, kCutPrototype, "a tuft");
   for (const auto& [key, count] : {std::pair(kSmallPrototype, 2), std::pair(kCutPrototype, 7)}) {

@@ -3,6 +3,7 @@
 import numpy
 
 import random_grooms
+import random_volumes
 from made_scenes import translate
 from random_scenes import RandomScene
 from usd_stages import BINDS, bound, material, prim, square
@@ -10,6 +11,7 @@ from usd_stages import BINDS, bound, material, prim, square
 # Each takes the stage and the path of a material that it must define. It returns that material, and a prim.
 MAKERS = [
     random_grooms.groom,
+    random_volumes.cloud,
 ]
 
 

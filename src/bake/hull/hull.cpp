@@ -88,10 +88,16 @@ Hull hull_of(const Mesh& mesh, const Transform& transform) {
   for (uint32_t vertex = 0; vertex < is_used.size(); ++vertex) {
     if (is_used[vertex]) used.push_back(vertex);
   }
-  const Hull of_strands = hull_of(mesh.strands);
-  return hull_of(used.size() + of_strands.size(), [&](size_t index) {
-    return index < used.size() ? place(used[index])
-                               : transform.point(of_strands[index - used.size()]);
+  Hull others = hull_of(mesh.strands);
+  for (const Brick& brick : mesh.voxels.bricks) {
+    const auto side = [&](int bit) { return bit != 0 ? brick.extent.size : 0; };
+    for (int corner = 0; corner < 8; ++corner) {
+      others.push_back(to_double(brick.extent.lower +
+                                 Vec3f{side(corner & 1), side(corner & 2), side(corner & 4)}));
+    }
+  }
+  return hull_of(used.size() + others.size(), [&](size_t index) {
+    return index < used.size() ? place(used[index]) : transform.point(others[index - used.size()]);
   });
 }
 

@@ -154,7 +154,8 @@ SourceGeometry::Visitor BakePlan::settling(Step step, auto take, Inventory* inve
     constexpr uint64_t kStride = 1 << 14;
     const uint64_t before = seen_.fetch_add(items);
     if (before % kStride + items < kStride) return;
-    const uint64_t total = survey_.counts().triangles + survey_.counts().instances;
+    const uint64_t total =
+        survey_.counts().triangles + survey_.counts().bricks + survey_.counts().instances;
     const double share = static_cast<double>(total + 1) / readers_.count();
     source_.on_progress(step, min(1.0, static_cast<double>(before) / share));
   };
@@ -276,7 +277,8 @@ void BakePlan::survey_anchors() {
 
 // A power of two, so that a scene that changes a little is still divided in the same places.
 uint64_t BakePlan::ample_items(uint64_t task_memory) const {
-  const uint64_t items = survey_.counts().triangles + survey_.counts().instances;
+  const uint64_t items = survey_.counts().triangles + survey_.counts().bricks * kBrickHeft +
+                         survey_.counts().instances;
   const uint64_t least = std::bit_floor(most_region_items(survey_.region_size()));
   uint64_t ample = max(least, min(kAmpleItems, std::bit_ceil(items / kLeastCells)));
   // A cell may turn out half as large again as its sample showed.
@@ -294,9 +296,10 @@ void BakePlan::divide(uint64_t task_memory, Inventory& inventory) {
   std::map<AssetKey, RankSample> samples;
   uint64_t in_world = survey_.counts().triangles + survey_.counts().instances;
   for (const auto& [key, prototype] : survey_.prototypes()) {
-    in_world -= prototype.baked.triangles;
+    in_world -= prototype.counts().triangles;
     if (!prototype.baked.is_cut) continue;
-    samples.try_emplace(key, Cell{}, prototype.baked.triangles, Split::kSampleSize, ample);
+    samples.try_emplace(key, Cell{}, prototype.baked.triangles, Split::kSampleSize,
+                        divide_up(ample, prototype.baked.heft()));
   }
   samples.try_emplace(0, Cell{}, in_world, Split::kSampleSize, ample);
   read_root(settling(Step::kSampling, [&]<typename T>(AssetKey key, std::span<const T> items) {
@@ -306,7 +309,9 @@ void BakePlan::divide(uint64_t task_memory, Inventory& inventory) {
   sample_files(samples, inventory);
 
   for (auto& [key, sample] : samples) {
-    add_space(key, CellTree(sample, ample, survey_.region_size(), kMostLevels));
+    const uint64_t heft = key == 0 ? 1 : survey_.find(key)->baked.heft();
+    add_space(key,
+              CellTree(sample, divide_up(ample, heft), survey_.region_size() / heft, kMostLevels));
   }
   for (const auto& [key, prototype] : survey_.prototypes()) {
     if (!prototype.baked.is_cut) add_space(key, std::nullopt);

@@ -30,7 +30,7 @@ Outboxes::Outboxes(std::span<const uint64_t> expected, uint64_t memory, const Su
   const uint64_t room = memory / max<size_t>(1, expected.size() - std::ranges::count(expected, 0));
   for (size_t task = 0; task < expected.size(); ++task) {
     if (expected[task] == 0) continue;
-    const uint64_t items = max(room / ItemKinds::kLargest, expected[task] / kAmpleChunks);
+    const uint64_t items = max(room / kLargestItem, expected[task] / kAmpleChunks);
     outboxes_[task].full = std::bit_floor(clamp<uint64_t>(items, kLeastChunkItems, kMaxChunkItems));
     outboxes_[task].unseen = static_cast<int64_t>(expected[task]);
   }

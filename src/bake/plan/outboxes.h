@@ -23,7 +23,7 @@ class Outboxes {
     std::unique_lock lock(outbox.mutex);
     if (--outbox.unseen < 0) return;
     outbox.waiting.of<T>().push_back(item);
-    if (outbox.unseen > 0 && outbox.waiting.size() < outbox.full) return;
+    if (outbox.unseen > 0 && outbox.waiting.size() * kHeft<T> < outbox.full) return;
     Items items = std::exchange(outbox.waiting, {});
     lock.unlock();
     hand_over(task, std::move(items));

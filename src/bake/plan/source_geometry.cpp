@@ -13,7 +13,7 @@ uint64_t bytes_held_by(const Mesh& mesh) {
   constexpr uint64_t kPerVertex = 40;
   constexpr uint64_t kPerMesh = 1024;
   return kPerMesh + mesh.positions.capacity() * kPerVertex + allocated_bytes(mesh.triangles) +
-         mesh.strands.bytes();
+         mesh.strands.bytes() + allocated_bytes(mesh.voxels.bricks);
 }
 
 uint64_t hash_of_primitives(const PlacedMesh& mesh, AssetKey prototype) {

@@ -83,7 +83,8 @@ void read_chunk(SectionReader& reader, std::vector<LooseBrick>& bricks) {
   bricks.reserve(records.size());
   for (const auto& [extent, look, has_tints, material, mesh] : records) {
     reader.require(extent.is_sound() && look.is_sound(), "a brick is wild");
-    Brick& brick = bricks.emplace_back(LooseBrick{{extent}, look, kUnnumbered, material, mesh}).brick;
+    Brick& brick =
+        bricks.emplace_back(LooseBrick{{extent}, look, kUnnumbered, material, mesh}).brick;
     if (!extent.is_uniform()) take(values, brick.values);
     if (has_tints != 0) take(tints, brick.tints);
   }

@@ -10,6 +10,9 @@ namespace ferry {
 
 class RegionDraft;
 
+// The baker counts items to bound bytes, and a brick counts as so many.
+inline constexpr uint64_t kBrickHeft = 48;
+
 struct LooseBrick {
   using Unrounded = LooseBrick;  // It stays in its grid's own space.
 

@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 
 #include "base/error.h"
@@ -17,6 +18,26 @@ File create_file_in_memory(const char* name) {
   if (descriptor < 0)
     throw Failure("cannot make a file in memory: {}", std::generic_category().message(errno));
   return {name, descriptor};
+}
+
+std::pair<File, File> create_pipe() {
+  constexpr int kPipeBytes = 1 << 20;
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0)
+    throw Failure("cannot make a pipe: {}", std::generic_category().message(errno));
+  fcntl(ends[0], F_SETPIPE_SZ, kPipeBytes);
+  return {File("a pipe", ends[0]), File("a pipe", ends[1])};
+}
+
+size_t read_fully(const File& pipe, std::span<uint8_t> into) {
+  size_t filled = 0;
+  while (filled < into.size()) {
+    const ssize_t count = read(pipe.descriptor(), &into[filled], into.size() - filled);
+    if (count < 0 && errno == EINTR) continue;
+    if (count <= 0) break;
+    filled += count;
+  }
+  return filled;
 }
 
 ChildProcess::ChildProcess(std::vector<std::string> command,

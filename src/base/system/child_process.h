@@ -13,6 +13,11 @@ namespace ferry {
 // A file that has no name on any disk, and is gone once it is closed.
 File create_file_in_memory(const char* name);
 
+// Returns the end for reading, and the end for writing.
+std::pair<File, File> create_pipe();
+// Returns how much it has filled, which is less only at the end.
+size_t read_fully(const File& pipe, std::span<uint8_t> into);
+
 // Another program, which is killed if it is still running when this is destroyed.
 class ChildProcess {
  public:

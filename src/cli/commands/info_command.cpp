@@ -103,6 +103,7 @@ Json describe(const ReadableScene& scene) {
       {"name", scene.name()},
       {"id", index.id().hex()},
       {"triangles", index.counts().triangles},
+      {"volume_bricks", index.counts().bricks},
       {"instances", index.counts().instances},
       {"instanced_triangles", index.counts().instanced_triangles},
       {"regions", index.regions().size()},

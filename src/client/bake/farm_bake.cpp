@@ -160,7 +160,7 @@ void FarmBake::check_room_for(std::span<const size_t> wanted) {
   for (const BakeTask& task : plan_->tasks()) {
     if (task.kind == BakeTask::Kind::kGenerated)
       scene.set_geometry_bytes(scene.geometry_bytes() +
-                               task.items.primitives() * kTypicalTriangleBytes);
+                               task.items.primitives() * task.items.heft() * kTypicalTriangleBytes);
   }
   for (const size_t index : wanted) {
     const BakeTask& task = plan_->tasks()[index];

@@ -49,6 +49,16 @@ void Prototypes::add_instances(const Record& record) {
   outer->nested.push_back({&prototype, std::move(transforms)});
 }
 
+void Prototypes::add_nested(const Record& record, const std::function<Transform(AssetKey)>& fill) {
+  Prototype& outer = open(record.fields()["into"]);
+  const std::string name = fmt::format("{:x} {}", outer.key, outer.nested.size());
+  Prototype& inner = prototypes_[name];
+  inner = {.key = hash_text(name) | 1, .has_meshes = true, .is_placed = true};
+  outer.nested.push_back({&inner, {fill(inner.key)}});
+  outer.depth = max(outer.depth, 1);
+  ++outer.instances;
+}
+
 void Prototypes::place(const Prototype& prototype, const Transform& to_world,
                        const std::string& place, const std::string& object) {
   const std::optional<Transform> solid = invertible(to_world);

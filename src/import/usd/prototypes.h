@@ -21,6 +21,9 @@ class Prototypes {
   // The key of the prototype that a record of geometry is for, or zero for the world.
   AssetKey receive_geometry(const Record& record);
   void add_instances(const Record& record);
+  // For a record that needs a prototype to itself. `fill` gives that its meshes, and returns where
+  // it stands in the record's own.
+  void add_nested(const Record& record, const std::function<Transform(AssetKey)>& fill);
 
  private:
   struct Prototype;

@@ -17,6 +17,7 @@
 //   material    a `key`, and `inputs` that are each a factor and textures        materials.h
 //   mesh        USD's own arrays, for the prototype `into` or else the world     geometry.h
 //   curves      likewise                                                         geometry.h
+//   volume      a field over OpenVDB grids, for the prototype `into`             volumes.h
 //   instances   `transforms` of a `prototype`, for the prototype `into` or else  prototypes.h
 //               the world
 //   question    something that the translator waits to be told                   questions.h

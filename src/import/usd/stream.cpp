@@ -9,6 +9,7 @@
 #include "import/usd/light_shapes.h"
 #include "import/usd/prototypes.h"
 #include "import/usd/questions.h"
+#include "import/usd/volumes.h"
 #include "shading/shot/shot_images.h"
 #include "shading/shot/shot_json.h"
 
@@ -61,6 +62,12 @@ class StreamReader {
       add_geometry(record, read_cage(record, materials_));
     } else if (kind == "curves") {
       add_geometry(record, read_curves(record, materials_));
+    } else if (kind == "volume") {
+      tasks_.finish();
+      prototypes_.add_nested(record, [&](AssetKey key) {
+        return blaming(record.place(),
+                       [&] { return pour_volume(record, key, work_memory_, sink_, warnings_); });
+      });
     } else if (kind == "instances") {
       prototypes_.add_instances(record);
     } else if (kind == "warning") {

@@ -1,8 +1,27 @@
 #include "import/usd/texel_program.h"
 
+#include "base/math/colorimetry.h"
 #include "base/math/elementary.h"
 
 namespace ferry::usd {
+namespace {
+
+Rgb tabled_blackbody(float kelvin) {
+  constexpr double kStep = 25;
+  static const std::vector<Rgb> kColors = [] {
+    std::vector<Rgb> colors;
+    for (int row = 0; kColdestKelvin + (row - 1) * kStep <= kHottestKelvin; ++row)
+      colors.push_back(color_of_temperature(min(kColdestKelvin + row * kStep, kHottestKelvin)));
+    return colors;
+  }();
+  const double place =
+      (clamp<double>(kelvin, kColdestKelvin, kHottestKelvin) - kColdestKelvin) / kStep;
+  const auto row = static_cast<size_t>(place);
+  const float share = to_float(place - std::floor(place));
+  return kColors[row] * (1 - share) + kColors[row + 1] * share;
+}
+
+}  // namespace
 
 TexelProgram::TexelProgram(const Json& steps, size_t image_count) {
   if (steps.size() == 0 || steps.size() > kMaxSteps)
@@ -22,7 +41,8 @@ TexelProgram::Step TexelProgram::read_step(const Json& json, size_t image_count)
                                                   {"min", kMin},
                                                   {"max", kMax},
                                                   {"floor", kFloor},
-                                                  {"at_least", kAtLeast}})};
+                                                  {"at_least", kAtLeast},
+                                                  {"blackbody", kBlackbody}})};
   const auto index_below = [](const Json& index, size_t count) {
     if (index.integer() >= count) index.fail("is out of range");
     return static_cast<uint32_t>(index.integer());
@@ -38,6 +58,8 @@ TexelProgram::Step TexelProgram::read_step(const Json& json, size_t image_count)
     step.offset = lanes(json["value"], 0);
   } else if (step.operation == kImage) {
     step.inputs[0] = index_below(json["image"], image_count);
+  } else if (step.operation == kBlackbody) {
+    step.inputs[0] = index_below(json["inputs"].at(0), steps_.size());
   } else if (step.operation == kLinear) {
     step.inputs[0] = index_below(json["inputs"].at(0), steps_.size());
     for (size_t row = 0; row < 4; ++row) step.matrix[row] = lanes(json["matrix"], 4 * row);
@@ -73,6 +95,8 @@ Rgb TexelProgram::operator()(std::span<const Rgba> texels) const {
         value = texels[first][lane];
       } else if (step.operation == Operation::kLinear) {
         for (int from = 0; from < 4; ++from) value += step.matrix[lane][from] * values[first][from];
+      } else if (step.operation == Operation::kBlackbody) {
+        value = lane < 3 ? tabled_blackbody(values[first][0])[lane] : 1;
       } else if (step.operation != Operation::kConstant) {
         value = apply(step.operation, values[first][lane], values[second][lane]);
       }

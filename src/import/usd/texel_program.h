@@ -32,6 +32,7 @@ class TexelProgram {
     kMax,
     kFloor,
     kAtLeast,
+    kBlackbody,
   };
   using Lanes = std::array<float, 4>;
 

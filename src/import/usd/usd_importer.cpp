@@ -21,27 +21,6 @@ ByteView usd_translator_archive();
 namespace {
 
 constexpr int kArchiveDescriptor = 3;
-constexpr int kPipeBytes = 1 << 20;
-
-// Returns the end for reading, and the end for writing.
-std::pair<File, File> create_pipe() {
-  std::array<int, 2> ends{};
-  if (pipe2(ends.data(), O_CLOEXEC) != 0)
-    throw Failure("cannot make a pipe: {}", std::generic_category().message(errno));
-  fcntl(ends[0], F_SETPIPE_SZ, kPipeBytes);
-  return {File("a pipe", ends[0]), File("a pipe", ends[1])};
-}
-
-size_t read_fully(const File& pipe, std::span<uint8_t> into) {
-  size_t filled = 0;
-  while (filled < into.size()) {
-    const ssize_t count = read(pipe.descriptor(), &into[filled], into.size() - filled);
-    if (count < 0 && errno == EINTR) continue;
-    if (count <= 0) break;
-    filled += count;
-  }
-  return filled;
-}
 
 // As translator/request.py takes it.
 std::string request_for(const std::filesystem::path& path, const ImportOptions& options,

@@ -205,6 +205,16 @@ Mesh tuft(CurveForm form, uint32_t keys, const Material& material) {
   return {.material = std::make_shared<Material>(material), .strands = std::move(strands)};
 }
 
+// One brick of thin, coloured smoke about the stones.
+Mesh haze(const VolumeLook& look) {
+  Random random(3);
+  std::vector<Rgb> field(BrickValues::kCount);
+  for (Rgb& value : field) value = {random.uniform(), random.uniform(), random.uniform()};
+  Mesh mesh{.material = std::make_shared<Material>(Material{"floor"}), .voxels = {look}};
+  mesh.voxels.add({0, -6, -4}, field);
+  return mesh;
+}
+
 Transform place_of(size_t number) {
   const size_t row = number / kColumns;
   return Transform::translate({2.0 * static_cast<double>(number % kColumns) - 4, 0.3,
@@ -253,6 +263,13 @@ std::vector<Mesh> ProbeScene::meshes() const {
   all.push_back(tuft(CurveForm::kFlat, 1, hair));
   all.push_back(
       tuft(CurveForm::kRibbon, 2, *std::ranges::find(materials, "leaf", &Material::name)));
+  all.push_back(haze({.absorption = {0.01f, 0.02f, 0.04f},
+                      .scattering = {0.12f, 0.1f, 0.04f},
+                      .emission = {0.02f, 0.01f, 0},
+                      .anisotropy = 0.6f,
+                      .glow_rate = 0.15f,
+                      .peak_time = 0.5f,
+                      .fade_rate = 1}));
   return all;
 }
 

@@ -139,8 +139,14 @@ Shot misty(Shot shot) {
   shot.camera.motion = {{{0.2, 0, 0}, {0, 0.1, 0}, {0.1, 0, 0}, 3, 0, 0.02, 1, {0.05, 0}},
                         {{{{0, 0.1, 0}, {0.2, 0, 0}, {0, 0, 0.1}, -2, 0, 0.04, 2, {0, 0.1}}, 0.4}}};
   shot.fog = {0.1, Rgb::gray(0.9f), 0.5f, 0.5, 2, {0.1, 1, 0}};
-  shot.materials = {
-      {.name = "*", .transmission_color = Rgb{0.3f, 0.6f, 0.9f}, .transmission_depth = 0.8f}};
+  shot.materials = {{.name = "*",
+                     .transmission_color = Rgb{0.3f, 0.6f, 0.9f},
+                     .transmission_depth = 0.8f,
+                     .volume_density = 8,
+                     .volume_emission = Rgb{2, 1, 1},
+                     .volume_color = Rgb{0.9f, 0.8f, 1},
+                     .volume_anisotropy = -0.3f}};
+  shot.volume_bounces = 1;
   return shot;
 }
 

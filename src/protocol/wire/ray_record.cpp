@@ -46,7 +46,7 @@ struct PathRecord {
   constexpr void describe(auto& part) {
     search.describe(part, false);
     part.always(path.key);
-    part.when(path.bounce > 0, low(path.bounce), path.ray.origin, path.ray.direction,
+    part.when(path.has_gone_on(), low(path.bounce), path.ray.origin, path.ray.direction,
               path.throughput, path.pdf, path.cone_width, path.cone_spread, path.receiver_normal);
     part.when(has_hit, hit.id, hit.shape, hit.distance, low(hit.site), low(hit.primitive));
     part.when(is_listed, low(hit.instance));
@@ -75,6 +75,7 @@ struct PathRecord {
     part.if_set(path.collisions);
     part.if_set(path.walks);
     part.when(path.retrace.label.has_small_credit);
+    part.if_set(path.crossings);
     part.when(path.leaves_fibre);
   }
 
@@ -100,6 +101,7 @@ struct ShadowRecord {
     part.if_set(shadow.step.lift, shadow.step.length);
     part.if_set(shadow.label.blockers);
     part.when(shadow.label.has_small_credit);
+    part.if_set(shadow.cut_threads);
     part.when(shadow.leaves_fibre);
   }
 
@@ -216,7 +218,8 @@ Cursor RayRecord::read(ByteReader& reader, PathRay& path, Hit& hit, CarriedInsta
   if (record.is_listed) hit.placement = Hit::Placement::kListed;
   if (hit.kind > Hit::Kind::kSky || hit.primitive_kind >= Primitives::kCount)
     throw ImpossibleRay("a ray's hit is of no known kind");
-  if (path.panes + path.minor_vertices() > min<uint32_t>(path.bounce, PathRay::kMostPanes))
+  if (path.crossings > kMostCrossings ||
+      path.panes + path.minor_vertices() > min<uint32_t>(path.bounce, PathRay::kMostPanes))
     throw ImpossibleRay("a ray has crossed too many panes");
   if (path.role >= PathRay::Role::kCount || path.lobe >= Sight::kCount)
     throw ImpossibleRay("a ray is of no known kind");

@@ -15,7 +15,10 @@ struct Cast {
   static Cast of_shadow(const ShadowRay& shadow, Cursor cursor = {}) {
     const Hit::Kind met = shadow.met_sheets ? Hit::Kind::kSheets : Hit::Kind::kNothing;
     const auto [ray, distance] = shadow.leg();
-    return {ray, {.distance = distance, .kind = met}, cursor, Goal::kAnyHit};
+    return {ray,
+            {.distance = distance, .primitive = shadow.cut_threads, .kind = met},
+            cursor,
+            Goal::kAnyHit};
   }
   // These two also pass through the objects that the frame's shot hides from such a ray.
   static Cast of_path(const Frame& frame, const PathRay& path, const Hit& so_far,

@@ -27,6 +27,9 @@ struct Hit {
 
   bool is_primitive() const { return kind == Kind::kPrimitive; }
   bool is_shot_light() const { return kind == Kind::kShotLight || kind == Kind::kClearLight; }
+  // Of a shadow ray, which names no primitive: see scene/primitives/bricks.h.
+  uint32_t& cut_threads() { return primitive; }
+  uint32_t cut_threads() const { return primitive; }
 
   TriangleId id = 0;
   float distance = kInfinity;

@@ -106,6 +106,7 @@ class Search {
   template <typename Kind>
   bool is_accepted(const OpenTree& tree, uint32_t primitive, float distance);
   void block();
+  void dim_by_bricks(const Region& region, BvhLink leaf, const LeafRay& leaf_ray);
 
   // These are in search_errands.cpp.
   void resume();

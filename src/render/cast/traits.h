@@ -18,12 +18,18 @@ inline RayTraits traits_of(const Frame& frame, RayKey key, const Ray& ray) {
 inline RayTraits traits_of(const Frame& frame, const PathRay& path) {
   RayTraits traits = traits_of(frame, path.key, path.ray);
   traits.leaves_fibre = path.leaves_fibre;
+  traits.seed += path.crossings;  // A short step may leave the origin where it was.
+  // A ray that is retraced has been dimmed by the volumes already.
+  if (path.role == PathRay::Role::kPath || path.role == PathRay::Role::kDirect)
+    traits.volumes = &frame.materials;
   return traits;
 }
 
 inline RayTraits traits_of(const Frame& frame, const ShadowRay& shadow) {
   RayTraits traits = traits_of(frame, shadow.key, shadow.leg().ray);
   traits.leaves_fibre = shadow.leaves_fibre;
+  traits.has_threads_apart = !shadow.label.is_indirect;
+  if (!shadow.is_stepping()) traits.volumes = &frame.materials;
   return traits;
 }
 

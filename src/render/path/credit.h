@@ -33,8 +33,9 @@ class Credit {
     const uint32_t minor = path.minor_vertices();
     const uint32_t of_a_fork = minor > 0 ? 1 : kWholeCredit;
     if (path.role == PathRay::Role::kDirect) return of_a_fork;
-    if (path.bounce == 0) return from_camera() * kWholeCredit;
-    return at_depth(path.depth()) * kWholeCredit - minor * kPartsPerMinorVertex +
+    const uint32_t spent = (minor + path.crossings) * kPartsPerMinorVertex;
+    if (path.bounce == 0) return from_camera() * kWholeCredit - spent;
+    return at_depth(path.depth()) * kWholeCredit - spent +
            (path.may_fork() ? forks_ * of_a_fork : 0);
   }
   // Of a shadow ray.
@@ -46,7 +47,7 @@ class Credit {
   // For two shadow rays, the vertex's own light, and a fork.
   static constexpr uint32_t kPartsPerMinorVertex = 4;
   // A last ray can still sample a light.
-  static_assert((kMostMinorVertices + 1) * kPartsPerMinorVertex <= kWholeCredit);
+  static_assert((kMostMinorVertices + kMostCrossings + 1) * kPartsPerMinorVertex <= kWholeCredit);
 
   uint32_t bounces_;
   uint32_t forks_;

@@ -103,7 +103,8 @@ struct PathRay {
   PassSplit passes;
   SolidStack solids;  // Those that it is inside.
   CountedLights counted_lights;
-  // How far behind its origin it last scattered, if it competes with light sampling.
+  // How far behind its origin it last scattered, if it competes with light sampling. Or else
+  // how far behind it left the camera.
   float behind = 0;
   Retrace retrace;
   // In 255ths: the share of its last scattering that was not diffuse, in the channel that had the
@@ -113,6 +114,7 @@ struct PathRay {
   uint8_t walks = 0;
   uint16_t fibres = 0;
   uint16_t collisions = 0;
+  uint16_t crossings = 0;     // The collisions that it went straight through. They are no vertices.
   bool leaves_fibre = false;  // As in RayTraits.
 
   // What it is to a light.
@@ -123,9 +125,11 @@ struct PathRay {
 
   // Whether other rays of its sample may have indirect light, besides those that come of this one.
   bool may_share_indirect_light() const {
-    return role == Role::kRetrace ? retrace.label.is_indirect : bounce > 1;
+    return role == Role::kRetrace ? retrace.label.is_indirect : bounce > (crossings > 0 ? 0 : 1);
   }
 
+  // Whether it is no longer just what `start_path` makes of its key.
+  constexpr bool has_gone_on() const { return bounce > 0 || crossings > 0; }
   Sight sight() const { return bounce == 0 ? Sight::kCamera : lobe; }
   // It both sees for its path and competes with shadow rays, so it forks where the two disagree.
   bool may_fork() const { return role == Role::kPath && counted_lights.are_shared(); }
@@ -189,6 +193,7 @@ struct ShadowRay {
   bool met_sheets = false;  // In the regions that it has searched so far: see panes.h.
   bool leaves_fibre = false;
   Step step;
+  uint32_t cut_threads = 0;  // By the volumes in those regions: see scene/primitives/bricks.h.
 };
 
 }  // namespace ferry

@@ -21,5 +21,7 @@ inline constexpr uint32_t kWalkNumbers = 3073;
 inline constexpr uint32_t kRoundingNumbers = 3074;
 // Those serve for 256 vertices and panes. A longer path takes a new set of groups for each 256.
 inline constexpr int kBitsOfNumbers = 12;
+// And so does one that has crossed a collision in a volume.
+inline constexpr int kBitsOfBounces = 8;
 
 }  // namespace ferry

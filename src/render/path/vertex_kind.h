@@ -23,5 +23,7 @@ inline uint32_t depth_limit(const Shot& shot, VertexKind kind) {
 }
 
 inline constexpr uint32_t kMostMinorVertices = kMaxHairBounces + kMaxVolumeBounces + kMaxBounces;
+// See PathRay::crossings.
+inline constexpr uint32_t kMostCrossings = 4095;
 
 }  // namespace ferry

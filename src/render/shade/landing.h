@@ -28,6 +28,7 @@ struct Landing {
     next.walks = path->walks + (kind == VertexKind::kWalk ? 1 : 0);
     next.fibres = path->fibres + (kind == VertexKind::kFibre ? 1 : 0);
     next.collisions = path->collisions + (kind == VertexKind::kCollision ? 1 : 0);
+    next.crossings = path->crossings;
     return next;
   }
 

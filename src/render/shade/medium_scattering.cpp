@@ -63,7 +63,7 @@ Mask MediumScattering::sample_lights(Texturing& texturing) const {
                           (light.pdf[lane] * chosen[lane].probability);
     const ShadowRay shadow{
         .ray = {points[lane].from.origin, direction, points[lane].from.excess},
-        .passes = passes(lane),
+        .passes = passes_in_medium(frame_, path),
         .distance = light.distance[lane],
         .light = in_lane(scattered_, lane) * frame_.colors(radiance) * to_float(factor)};
     if (!cast_shadow(frame_, shadow, {}, {origins[lane], radiance}, {texturing, lane},
@@ -96,7 +96,7 @@ void MediumScattering::sample_phase() const {
         ShortFloat(path.cone_width.value() + footprint_spread(frame_, path) * to_float(distance));
     next.cone_spread = ShortFloat(path.cone_spread.value() + kSpreadPerRoughness);
     next.unlinked = unlinked_;
-    next.passes = passes(lane);
+    next.passes = passes_in_medium(frame_, path);
     if (frame_.has_unshaded_lights) next.counted_lights = CountedLights::just_sampled();
     if (frame_.objects.has_forks()) next.lobe = Sight::kMedium;
   }
@@ -171,13 +171,6 @@ void MediumScattering::mix_with_phase(const PerLane<ChosenLight>& chosen,
       select(skies && light.pdf > 0,
              mix(light.pdf, gather([&](int lane) { return phases[lane]; }), Floats(kPhaseShare)),
              light.pdf);
-}
-
-// Light that a medium scatters straight to the camera has met no surface, so it counts as emission.
-PassSplit MediumScattering::passes(int lane) const {
-  const PathRay& path = *packet_.paths[lane];
-  if (path.bounce > 0 || !frame_.film.has_passes()) return path.passes;
-  return PassSplit::emission();
 }
 
 }  // namespace ferry

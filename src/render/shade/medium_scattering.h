@@ -4,6 +4,12 @@
 
 namespace ferry {
 
+// Light that a medium scatters straight to the camera has met no surface, so it counts as emission.
+inline PassSplit passes_in_medium(const Frame& frame, const PathRay& path) {
+  if (path.bounce > 0 || !frame.film.has_passes()) return path.passes;
+  return PassSplit::emission();
+}
+
 // What a medium adds along the rays of a packet, between their origins and where they have landed.
 //
 // Every ray is shaded at its landing, dimmed by the medium, and also lights one point in the medium
@@ -34,7 +40,6 @@ class MediumScattering {
                      float u) const;
   void mix_with_phase(const PerLane<ChosenLight>& chosen, const Receivers& receivers, Mask by_phase,
                       WideVec2 u, LightSamples& light) const;
-  PassSplit passes(int lane) const;
 
   const Frame& frame_;
   const Packet& packet_;

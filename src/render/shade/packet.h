@@ -29,6 +29,7 @@ struct Packet {
            gather([&](int lane) { return paths[lane]->ray.excess; })};
     distance = gather([&](int lane) { return landings[lane]->hit.distance; });
     bounce = gather(paths, &PathRay::bounce);
+    if (frame.has_ray_traits) crossings = gather(paths, &PathRay::crossings);
     vertices =
         gather([&](int lane) { return paths[lane]->scatterings() + paths[lane]->charged_panes; });
     may_scatter = has_bounces_left = is_within_limit(frame, VertexKind::kSurface);
@@ -66,7 +67,8 @@ struct Packet {
   }
   // The sampler's group for one kind of decision at this bounce.
   Words numbers(uint32_t first_group) const {
-    return first_group + ((bounce & 0xff) << 1) + (bounce >> 8 << kBitsOfNumbers);
+    return first_group + ((bounce & 0xff) << 1) + (bounce >> 8 << kBitsOfNumbers) +
+           (crossings << (kBitsOfNumbers + kBitsOfBounces));
   }
 
   // Russian roulette: the chance that a next ray which would carry this much is cast.
@@ -125,6 +127,7 @@ struct Packet {
   WideRay ray;
   Floats distance;
   Words bounce;
+  Words crossings;
   Words vertices;         // How often each has scattered, at any kind.
   Mask may_scatter;       // At its own kind of vertex.
   Mask has_bounces_left;  // For a surface, or the fog.

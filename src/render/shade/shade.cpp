@@ -1,6 +1,7 @@
 #include "render/shade/shade.h"
 
 #include "base/system/activity.h"
+#include "render/shade/collisions.h"
 #include "render/shade/panes.h"
 #include "render/shade/shade_packets.h"
 #include "render/shade/tangents.h"
@@ -86,7 +87,7 @@ Interval visible_span(const Frame& frame, const PathRay& path) {
 
 // Of what a ray from the camera has hit.
 float depth_of(const Frame& frame, const PathRay& path, float distance) {
-  const float along_ray = visible_span(frame, path).near + distance;
+  const float along_ray = visible_span(frame, path).near + (path.behind + distance);
   if (!frame.shot.planar_depth) return along_ray;
   return to_float(along_ray *
                   frame.camera.cosine_to_view(path.ray.direction, camera_time(frame, path.key)));
@@ -138,6 +139,10 @@ void Shader::shade(std::span<Landing> landings) {
   in_packets(
       by_stage_[kRetraced], VertexKind::kSurface,
       [this](const Packet& packet, const auto& primitives) { dim_shadows(packet, primitives); });
+  in_packets(by_stage_[kCollision], VertexKind::kCollision,
+             [this](Packet packet, const auto& bricks) {
+               through_media(packet, [&] { shade_collisions(packet, bricks); });
+             });
   in_batches(by_stage_[kShotLight], kLaneCount, [&](auto batch) {
     Packet packet(frame_, batch);
     through_media(packet, [&] { shade_shot_lights(packet); });
@@ -153,8 +158,9 @@ Shader::Stage Shader::classify(Landing& landing) const {
   const Hit& hit = landing.hit;
   if (frame_.camera.clips() && landing.path->bounce == 0) {
     const Interval span = visible_span(frame_, *landing.path);
-    if (hit.distance > span.far - span.near) landing.hit = {};
+    if (landing.path->behind + hit.distance > span.far - span.near) landing.hit = {};
   }
+  if (hit.is_primitive() && hit.primitive_kind == Primitives::kNumber<Bricks>) return kCollision;
   if (hit.is_primitive()) return hit.placement == Hit::Placement::kDirect ? kPrimitive : kInstanced;
   if (hit.is_shot_light()) return kShotLight;
   // If the landing has to wait for a page, this keeps its ray from being cast again.
@@ -274,6 +280,33 @@ void Shader::shade_primitives(Packet& packet, const PerLane<HitPrimitive>& primi
   SurfacePoints point = surfaces.point;
   meeting_.on_primitives(packet, primitives, surfaces_.parameters, point);
   scatter(packet, lacking || meeting_.lacking(), point, side_by_side(emissions), surfaces.objects);
+}
+
+void Shader::shade_collisions(Packet& packet, const PerLane<HitPrimitive>& bricks) {
+  const Collisions collisions(frame_, packet, bricks);
+  fork(frame_.objects, collisions.objects, packet);
+  const Mask stopped = packet.live && !collisions.go_on();
+  const Mask met = packet.live;
+  drop_held_out(frame_.objects, collisions.objects, packet);
+  for (const int lane : stopped && !packet.live) packet.result(lane).next.reset();
+
+  // No light sampling finds a glow, so it is the path's alone, and none of its fork's.
+  if (const Mask glowing = packet.live && !is_black(collisions.emission); any(glowing)) {
+    const WideRgb light = weighted_emission(frame_, packet, {collisions.emission});
+    for (const int lane : glowing) {
+      if (packet.paths[lane]->role == PathRay::Role::kPath)
+        add_emission(packet, lane, in_lane(light, lane), {});
+    }
+  }
+  for (const int lane : stopped&& packet.live&& packet.bounce == 0) {
+    const float stopping = max(max_component(in_lane(collisions.extinction, lane)), 0x1p-60f);
+    add_first_hit(*packet.landings[lane], in_lane(collisions.position, lane),
+                  in_lane(collisions.scattering, lane) / stopping,
+                  -in_lane(packet.ray.direction, lane), collisions.objects[lane]);
+  }
+  for (const int lane : collisions.sample_lights(texturing_))
+    packet.landings[lane]->reads = texturing_.reads_of(lane);
+  packet.live = packet.live || (met && !stopped);  // A holdout that is crossed leaves the fog.
 }
 
 // A path goes on through panes after its last bounce, since light sampling leaves it a share of the

@@ -25,6 +25,7 @@ class Shader {
     kPrimitive,
     kInstanced,
     kRetraced,
+    kCollision,
     kStageCount,
   };
 
@@ -42,6 +43,7 @@ class Shader {
                      PerLane<SurfaceExtras>& extras);
   void dim_shadows(const Packet& packet, const PerLane<HitPrimitive>& primitives);
   void shade_primitives(Packet& packet, const PerLane<HitPrimitive>& primitives);
+  void shade_collisions(Packet& packet, const PerLane<HitPrimitive>& bricks);
   void scatter(const Packet& packet, Mask lacking, const SurfacePoints& point,
                const Emissions& emission, const PerLane<NameKey>& objects);
   Floats cross_last_panes(const Packet& packet, Mask lanes, Mask glowing,

@@ -1,5 +1,6 @@
 #include "render/shade/surface.h"
 
+#include "render/path/impossible_ray.h"
 namespace ferry {
 namespace {
 
@@ -183,8 +184,12 @@ Surfaces::Surfaces(const PerLane<HitPrimitive>& primitives, const WideRay& rays,
   const bool needs_uvs = find_materials(primitives, *this);
   const Mask placed = gather([&](int lane) { return primitives[lane].pose != nullptr; });
   const auto find = [&](const WideRay& local_rays) {
-    return Primitives::with(hits[0].kind, [&]<typename Kind>() {
-      return find_local(Kind(), local_rays, needs_uvs, *this);
+    return Primitives::with(hits[0].kind, [&]<typename Kind>() -> OwnClearance {
+      if constexpr (std::is_same_v<Kind, Bricks>) {
+        throw ImpossibleRay("a ray has met a volume that it should have passed");
+      } else {
+        return find_local(Kind(), local_rays, needs_uvs, *this);
+      }
     });
   };
   OwnClearance own;

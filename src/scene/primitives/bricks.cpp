@@ -101,9 +101,8 @@ Rgb Bricks::tint(const Region& region, const Record& brick, Vec3f point) {
                                                const LeafRay& ray) {
   const Record& brick = region.bricks[stretch.brick];
   const VolumeLook own = look(region, brick, *ray.traits.volumes);
-  const float voxels_per_length = own.glow_rate > 0 ? length(ray.ray.ray.direction) : 0;
   Tracker tracker(region, stretch, ray,
-                  own.collision_rate(voxels_per_length) * own.presence_at(ray.traits.time));
+                  own.collision_rate(ray.ray.ray.direction) * own.presence_at(ray.traits.time));
   while (tracker.step()) {
     if (tracker.threshold() < brick.least || tracker.threshold() < tracker.field())
       return tracker.distance();

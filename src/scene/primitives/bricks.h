@@ -5,9 +5,9 @@
 
 namespace ferry {
 
-// A shadow ray's light is eight *threads* in each colour, and a volume cuts each by chance. A thread
-// that is cut twice is no darker, so the ray may meet bricks in any order, and any number of times.
-// A set of them has a byte for each colour.
+// A shadow ray's light is eight *threads* in each colour, and a volume cuts each by chance. A
+// thread that is cut twice is no darker, so the ray may meet bricks in any order, and any number of
+// times. A set of them has a byte for each colour.
 inline constexpr uint32_t kAllThreads = 0xffffff;
 
 inline Rgb share_left(uint32_t cut_threads) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/kinds.h"
+#include "scene/primitives/bricks.h"
 #include "scene/primitives/curve_segments.h"
 #include "scene/primitives/leaf_ray.h"
 #include "scene/primitives/triangles.h"
@@ -9,7 +10,7 @@ namespace ferry {
 
 // The kinds of leaf. A region has a tree for each, and traversal knows nothing else about them.
 // CONTRIBUTING.md shows how to add one. Hits travel with their numbers.
-using Primitives = KindList<Triangles, CurveSegments>;
+using Primitives = KindList<Triangles, CurveSegments, Bricks>;
 
 // Traversal has a loop of its own for plain triangles. Every other kind searches its own leaves:
 //

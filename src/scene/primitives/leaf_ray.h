@@ -5,6 +5,8 @@
 
 namespace ferry {
 
+class MaterialOverrides;
+
 enum class Goal : uint8_t {
   kClosestHit,  // The least (distance, id, shape), if it is no more than the hit so far.
   kAnyHit,      // Any strictly before the distance so far.
@@ -13,9 +15,12 @@ enum class Goal : uint8_t {
 // What a hit may depend on besides the ray's line. It never travels: each worker works it out from
 // the ray (render/cast/traits.h). It is all zero in a frame that has no use for it.
 struct RayTraits {
-  uint64_t seed = 0;          // For random choices. Each ray of each sample has its own.
-  float time = 0;             // Within the shutter, from zero to one.
-  bool leaves_fibre = false;  // See `meet` in geometry/curves/segment.h.
+  uint64_t seed = 0;  // For random choices. Each ray of each sample has its own.
+  float time = 0;     // Within the shutter, from zero to one.
+  // A shadow ray's threads (bricks.h) are cut one by one, which is slower and smoother.
+  bool has_threads_apart = false;
+  const MaterialOverrides* volumes = nullptr;  // The shot's. Without them a ray meets no volume.
+  bool leaves_fibre = false;                   // See `meet` in geometry/curves/segment.h.
 };
 
 // A ray as it comes to a leaf of any kind but plain triangles.

@@ -26,6 +26,10 @@ void MaterialOverrides::Entry::take(const MaterialOverride& above) {
   gives_anisotropy = gives_anisotropy || above.values.contains("anisotropy");
   transmission_color = above.transmission_color.value_or(transmission_color);
   transmission_depth = above.transmission_depth.value_or(transmission_depth);
+  volume_density = above.volume_density.value_or(volume_density);
+  volume_emission = above.volume_emission.value_or(volume_emission);
+  if (above.volume_color) volume_color = above.volume_color;
+  if (above.volume_anisotropy) volume_anisotropy = above.volume_anisotropy;
 }
 
 template <typename Record>
@@ -41,6 +45,8 @@ MaterialOverrides::MaterialOverrides(std::span<const MaterialOverride> overrides
                                      const ColorConversion& colors)
     : is_empty_(overrides.empty()) {
   for (const MaterialOverride& one : overrides) {
+    changes_volumes_ = changes_volumes_ || one.volume_density || one.volume_emission ||
+                       one.volume_color || one.volume_anisotropy;
     if (one.name == MaterialOverride::kEvery) {
       of_the_rest_.take(one);
       for (auto& entry : by_name_) entry.second.take(one);
@@ -81,6 +87,20 @@ void MaterialOverrides::apply(NameKey name, SurfaceExtras& extras) const {
   const Entry& entry = entry_of(name);
   entry.lay_over(extras, entry.extras);
   if (entry.gives_anisotropy) extras.anisotropy_model = AnisotropyModel::kOpenPbr;
+}
+
+VolumeLook MaterialOverrides::applied(NameKey name, VolumeLook look) const {
+  const Entry& entry = entry_of(name);
+  if (const std::optional<Rgb> albedo = entry.volume_color) {
+    const Rgb extinction = look.extinction();
+    look.scattering = extinction * *albedo;
+    look.absorption = extinction * Rgb{1 - albedo->r, 1 - albedo->g, 1 - albedo->b};
+  }
+  look.absorption = look.absorption * entry.volume_density;
+  look.scattering = look.scattering * entry.volume_density;
+  look.emission *= entry.volume_emission;
+  look.anisotropy = entry.volume_anisotropy.value_or(look.anisotropy);
+  return look;
 }
 
 Rgb MaterialOverrides::transmittance(Medium medium, float distance) const {

@@ -7,6 +7,7 @@
 #include "base/name_id.h"
 #include "shading/color_conversion.h"
 #include "shading/material/parameter_table.h"
+#include "shading/media/volume_look.h"
 
 namespace ferry {
 
@@ -38,6 +39,9 @@ class MaterialOverrides {
   // By Beer and Lambert's law. The distance may be infinite.
   Rgb transmittance(Medium medium, float distance) const;
 
+  bool changes_volumes() const { return changes_volumes_; }
+  VolumeLook applied(NameKey name, VolumeLook look) const;
+
  private:
   struct Entry {
     void take(const MaterialOverride& above);
@@ -51,6 +55,10 @@ class MaterialOverrides {
     Rgb transmission_color = Rgb::gray(1);
     float transmission_depth = 1;
     Medium medium = kClearMedium;
+    float volume_density = 1;
+    Rgb volume_emission = Rgb::gray(1);
+    std::optional<Rgb> volume_color;
+    std::optional<float> volume_anisotropy;
   };
 
   const Entry& entry_of(NameKey name) const;
@@ -59,6 +67,7 @@ class MaterialOverrides {
   bool is_empty_;
   bool makes_sheets_ = false;
   bool sets_extras_ = false;
+  bool changes_volumes_ = false;
   Entry of_the_rest_;
   std::map<NameKey, Entry> by_name_;
   std::vector<Rgb> absorptions_ = {Rgb{}};  // Of each medium, for a unit of length.

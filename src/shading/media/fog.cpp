@@ -1,6 +1,5 @@
 #include "shading/media/fog.h"
 
-#include "base/math/basis.h"
 #include "base/math/elementary.h"
 
 namespace ferry {
@@ -97,24 +96,6 @@ double opacity_of(double depth) { return min(depth * mean_decay(depth), 1.0); }
 double depth_of(double opacity) {
   if (opacity < kSmall) return opacity * (1 + opacity / 2 + opacity * opacity / 3);
   return -elementary::log(1 - opacity);
-}
-
-float PhaseFunction::value(Vec3f before, Vec3f after) const {
-  // This is 1 + g^2 - 2 g cos, in a form that does not cancel at the peak.
-  const float spread = length_squared(after - before * anisotropy);
-  return (1 - square(anisotropy)) / (4 * kPi * spread * std::sqrt(spread));
-}
-
-Vec3f PhaseFunction::sample(Vec3f before, Vec2f u) const {
-  // The usual inversion, multiplied out so that it holds where the anisotropy is zero.
-  const double g = anisotropy;
-  const double x = 2.0 * u.x - 1;
-  const double cosine =
-      (x + g) / (1 + g * x) + g * (1 - g * g) * (1 - x * x) / (2 * square(1 + g * x));
-  const auto sine = to_float(std::sqrt(max(0.0, 1 - cosine * cosine)));
-  const elementary::SinCos<float> around = elementary::sin_cos_turns(u.y);
-  return normalize(BasisOf<float>::around(before).to_world(
-      {sine * around.cos, sine * around.sin, to_float(cosine)}));
 }
 
 }  // namespace ferry

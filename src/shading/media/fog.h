@@ -3,18 +3,10 @@
 #include <span>
 
 #include "geometry/ray.h"
+#include "shading/media/phase_function.h"
 #include "shading/shot/shot.h"
 
 namespace ferry {
-
-// Henyey and Greenstein's phase function. It is its own density over the sphere. Both directions
-// point away from the camera.
-struct PhaseFunction {
-  float value(Vec3f before, Vec3f after) const;
-  Vec3f sample(Vec3f before, Vec2f u) const;
-
-  float anisotropy = 0;  // The mean cosine between the two.
-};
 
 // A shot's fog. It is uniform up to some height, and above that it ends or thins exponentially. All
 // that a ray needs of it has a closed form, so it belongs to no region and a ray carries nothing

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/math/rgb.h"
+#include "base/math/vector.h"
 
 namespace ferry {
 
@@ -13,9 +14,9 @@ struct VolumeLook {
   Rgb extinction() const { return absorption + scattering; }
   // A field that moves is several, each of which fades in and out about its own time.
   float presence_at(float time) const { return max(0.0f, 1 - abs(time - peak_time) * fade_rate); }
-  // For a unit of the field and of length, along a ray that crosses so many voxels in that length.
-  float collision_rate(float voxels_per_length) const {
-    return max(max_component(extinction()), glow_rate * voxels_per_length);
+  // For a unit of the field and of length, along a ray that has this direction among the voxels.
+  float collision_rate(Vec3f direction) const {
+    return max(max_component(extinction()), glow_rate > 0 ? glow_rate * length(direction) : 0.0f);
   }
 
   bool is_sound() const {

@@ -20,6 +20,10 @@ void describe(Is<MaterialOverride> auto& material, auto& field) {
   });
   field("transmission_color", material.transmission_color, kShare);
   field("transmission_depth", material.transmission_depth, kLength);
+  field("volume_density", material.volume_density, {0, 1e6});
+  field("volume_emission", material.volume_emission, {0, 1e6});
+  field("volume_color", material.volume_color, kShare);
+  field("volume_anisotropy", material.volume_anisotropy, {-0.99, 0.99});
 }
 
 }  // namespace ferry::shot_fields

@@ -25,6 +25,11 @@ struct MaterialOverride {
   // What is left of white light that has gone so far through solid glass. No baked glass absorbs.
   std::optional<Rgb> transmission_color;
   std::optional<float> transmission_depth;
+  // For the volumes that have this material. The first two are factors.
+  std::optional<float> volume_density;
+  std::optional<Rgb> volume_emission;
+  std::optional<Rgb> volume_color;
+  std::optional<float> volume_anisotropy;
 };
 
 }  // namespace ferry

@@ -156,7 +156,7 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
     const Cursor cursor = RayRecord::read(reader, path, hit, caster_.carried());
     check(*frame_, path);
     outbox_.note_crossing(attempt, path);
-    if (path.bounce == 0) path = start_path(*frame_, path.key);
+    if (!path.has_gone_on()) path = start_path(*frame_, path.key);
     if (cursor.site != kNoSite) {
       resume(attempt, path, Cast::of_path(*frame_, path, hit, cursor), paths_);
     } else if (hit.kind != Hit::Kind::kNothing) {
@@ -181,7 +181,7 @@ void BundleTracer::resume(Attempt attempt, const Record& record, const Cast& cas
 // An unborn path reaches its own home only after it has been deferred.
 void BundleTracer::resume_unborn(Attempt attempt, const PathRay& path) {
   std::optional<uint32_t> abroad;
-  if (path.bounce == 0 && outbox_.ticket(attempt).home == self_)
+  if (!path.has_gone_on() && outbox_.ticket(attempt).home == self_)
     abroad = first_region_if_abroad(path.ray);
   if (!abroad) return launch(attempt, path);
   retries_.count(*abroad);
@@ -274,6 +274,7 @@ void BundleTracer::settle_shadows() {
     ShadowRay& shadow = cast_shadows_.records[i];
     const Cast& cast = cast_shadows_.casts[i];
     if (cast.hit.kind == Hit::Kind::kSheets) shadow.met_sheets = true;
+    shadow.cut_threads = cast.hit.cut_threads();
     const Site next = cast.cursor.site;
     if (next == kNoSite) {
       advance(*frame_, shadow, cast.hit, Sink{*this, attempt});

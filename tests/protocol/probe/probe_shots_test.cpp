@@ -140,7 +140,6 @@ TEST(ProbeShots, EveryKeyOfAShotChangesTheProbeIfItIsLeftOut) {
       (shows ? seen : unseen).insert(name);
     }
   }
-  seen.insert("volume_bounces");  // The probe has no volume.
   std::erase_if(unseen, [&](const std::string& name) { return seen.contains(name); });
   EXPECT_EQ(unseen, std::set<std::string>{});
   EXPECT_EQ(kinds.size(), std::size(shot_fields::kLightTypes));

@@ -30,7 +30,7 @@ T with_random_fields(uint64_t seed) {
     record.lobe = Sight::kMedium;
     record.counted_lights.were_sampled = record.retrace.label.is_indirect = true;
     record.retrace.label.has_small_credit = true;
-    record.fibres = record.collisions = 0x3ff;
+    record.fibres = record.collisions = record.crossings = 0x3ff;
     record.panes = PathRay::kMostPanes - record.minor_vertices();
     record.bounce = kMaxBounces + PathRay::kMostPanes;
   } else {

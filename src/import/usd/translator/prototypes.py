@@ -22,6 +22,7 @@ from geometry.points import lacks_its_skeleton, points_of, rig_of, rigid_pose
 from geometry.primvars import Primvars, lacks
 from geometry.shapes import SEGMENTS, SHAPES, read_shape
 from geometry.spheres import read_spheres
+from geometry.volumes import Volume
 from shading.color_spaces import inherited_space
 from shading.looks import Looks
 from shot.lights import read_light, require_room_for_lights
@@ -141,6 +142,8 @@ class SceneWriter:
             yield Surface(prim, scope, [self._looks.of(prim, scope, may_vary=False)])
         elif kind in ("Sphere", "Points"):
             yield from self._spheres_of(prim, scope)
+        elif kind == "Volume":
+            yield self._volume_of(prim, scope)
         elif kind == "PointInstancer":
             yield from self._instances_of(prim, scope)
         elif loses_transform(prim):
@@ -164,6 +167,16 @@ class SceneWriter:
                 self._prototypes[key] = Space(key, has_geometry=True)
                 self._stream.write("mesh", place="a sphere", into=key, materials=[look.key], **alike.prototype())
             yield Copies(prim, scope, self._prototypes[key], alike.transforms())
+
+    def _volume_of(self, prim, scope):
+        records = list(Volume(self._context, self._primvars, prim, scope).records(self._looks.binding_of(prim)[0]))
+        # The key seeds the volume's noise, so it must not depend on the folder that the files are in.
+        key = digest("volume", [{**record, "grids": [(grid["name"], grid["grid"]) for grid in record["grids"]]} for record in records])
+        if key not in self._prototypes:
+            self._prototypes[key] = Space(key, has_geometry=bool(records))
+            for record in records:
+                self._stream.write("volume", place=str(prim.GetPath()), into=key, **record)
+        return Copies(prim, scope, self._prototypes[key])
 
     def _native_prototype(self, instance, scope):
         shared = instance.GetPrototype().GetPath()

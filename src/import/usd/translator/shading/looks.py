@@ -115,7 +115,7 @@ class Looks:
 
     def _write(self, material, surface, reader, emits_both_sides):
         place = str(material.GetPath()) if material else "/"
-        name = _name_of(material) if material else "default"
+        name = name_of(material) if material else "default"
         # It is a setting of the shot, which applies to every material of one name.
         absorption = surface.pop("absorption", None)
         if self._absorptions.setdefault(name, absorption) != absorption:
@@ -199,7 +199,7 @@ class _PrimvarReader:
         self._context.unsupported(self._gprim, "primvars", text)
 
 
-def _name_of(material):
+def name_of(material):
     """Its path in the layer that defines it, which every copy of an asset has in common."""
     specs = (spec for spec in material.GetPrim().GetPrimStack() if spec.specifier == Sdf.SpecifierDef)
     return str(next((spec.path for spec in specs), material.GetPath()).StripAllVariantSelections())

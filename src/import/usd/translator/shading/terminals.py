@@ -19,7 +19,7 @@ def read_material(material: UsdShade.Material, network: Network) -> Surface | No
     """None if it has no surface that Ferry can read. A preview stands in for a real surface only by leave."""
     unread: list[Unreadable] = []
     surface, chosen = None, ""
-    shaders = _shaders_of(material, network, "surface")
+    shaders = shaders_of(material, network, "surface")
     for context in sorted(shaders, key=lambda context: shaders[context].category == PREVIEW):
         try:
             surface, chosen = _read_surface(shaders[context]), context
@@ -39,7 +39,7 @@ def read_material(material: UsdShade.Material, network: Network) -> Surface | No
     passed_over = [shader.prim for shader in shaders.values() if shader.category not in SURFACES]
 
     def others(terminal: str) -> dict[str, Shader]:
-        found = _shaders_of(material, network, terminal)
+        found = shaders_of(material, network, terminal)
         return {context: shader for context, shader in found.items() if shader.prim not in passed_over}
 
     for terminal, kind, text in (
@@ -64,7 +64,7 @@ def _read_surface(shader: Shader) -> Surface:
     return SURFACES[shader.category](shader)
 
 
-def _shaders_of(material: UsdShade.Material, network: Network, terminal: str) -> dict[str, Shader]:
+def shaders_of(material: UsdShade.Material, network: Network, terminal: str) -> dict[str, Shader]:
     """By render context, in order of preference."""
     outputs = {}
     for output in material.GetOutputs():

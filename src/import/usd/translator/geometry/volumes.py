@@ -1,0 +1,88 @@
+"""Reads a Volume prim, with its fields and its material, as records for ../../volumes.h."""
+
+import os
+from collections.abc import Iterator
+from typing import Any
+
+from pxr import Usd, UsdLux, UsdShade
+
+from composition.assets import locate
+from composition.traversal import Scope
+from context import Context
+from geometry.primvars import Primvars
+from shading import values
+from shading.looks import name_of
+from shading.network import Network, Unreadable
+from shading.terminals import shaders_of
+from shading.volumes import PLAIN_ALBEDO, VOLUME_NODES, Term, Value, field, layers_of, plain_terms, terms_of
+
+VELOCITIES = ("velocity", "vel", "v")
+
+
+class Volume:
+    """It is also what its material reads primvars with. A field hides a primvar of the same name."""
+
+    def __init__(self, context: Context, primvars: Primvars, prim: Usd.Prim, scope: Scope) -> None:
+        self._context, self._primvars, self._prim, self._scope = context, primvars, prim, scope
+        links = (link for link in prim.GetRelationships() if link.GetNamespace() == "field")
+        self._fields = {link.GetBaseName(): targets[0] for link in links if (targets := link.GetForwardedTargets())}
+        others = [name for name in self._fields if name not in VELOCITIES]
+        self._density = others[0] if len(others) == 1 else next((name for name in others if name.lower() == "density"), "")
+
+    def __call__(self, name: str) -> Value:
+        if name in self._fields:
+            return field(name)
+        primvar = self._primvars.find(self._prim, name, self._scope, None)
+        return None if primvar is None else values.mean(values.lanes(primvar.values))
+
+    def text(self, name: str) -> Usd.Attribute | None:
+        return self._prim.GetAttribute(f"primvars:{name}") or None
+
+    def records(self, material: UsdShade.Material | None) -> Iterator[dict[str, Any]]:
+        if self._prim.HasAPI(UsdLux.LightAPI):
+            self._context.unsupported(self._prim, "lights", "a volume glows as its material says, without a light's controls")
+        for layer in layers_of(self._terms(material)) if self._fields else ():
+            grids = [self._grid(name) for name in layer.fields or [self._density or next(iter(self._fields))]]
+            if all(grids):
+                yield {
+                    "material": name_of(material or self._prim),
+                    "grids": grids,
+                    "anisotropy": layer.anisotropy,
+                    **({} if layer.fields and len(layer.steps) == 1 else {"steps": layer.steps}),
+                    **{name: color.tolist() for name, color in layer.coefficients.items()},
+                }
+
+    def _terms(self, material: UsdShade.Material | None) -> list[Term]:
+        shaders = shaders_of(material, Network(self._context, self, VOLUME_NODES), "volume") if material else {}
+        unread = []
+        for shader in shaders.values():
+            try:
+                return list(terms_of(shader))
+            except Unreadable as problem:
+                unread.append(problem.shader)
+        for shader in unread:
+            shader.unsupported("volumes", f"{shader.description} is drawn as plain smoke")
+        if material and not shaders:
+            self._context.warn(self._prim, "its material has no volume shader, so it is plain smoke")
+        if not self._density:
+            self._context.cannot_read(self._prim, "it has neither a volume shader nor a field named density", "volumes")
+            return []
+        color = self("displayColor")
+        albedo = values.lanes(PLAIN_ALBEDO) if color is None or values.is_node(color) else color.clip(0, 1)
+        return plain_terms(field(self._density), albedo)
+
+    def _grid(self, name: str) -> dict[str, Any] | None:
+        context = self._context
+        asset = context.stage.find(self._fields[name], needed_by=self._prim.GetPath())
+        if not asset or asset.GetTypeName() != "OpenVDBAsset":
+            context.cannot_read(self._prim, f"its field {name} is no OpenVDBAsset", "volumes")
+            return None
+        file = context.get(asset, "filePath")
+        if not file or not file.path:  # As in a frame before a simulation starts.
+            return None
+        if not file.resolvedPath:
+            context.cannot_read(self._prim, f"{file.path} is missing", "missing-files")
+            return None
+        grid, index = context.get(asset, "fieldName") or name, context.get(asset, "fieldIndex", 0)
+        label = context.stage.file_names.of(file.resolvedPath, os.path.basename(file.path))
+        return {**locate(file.resolvedPath), "name": label, "grid": f"{grid}[{index}]" if index > 0 else grid}

@@ -1,0 +1,133 @@
+#include "import/usd/volumes.h"
+
+#include "import/usd/texel_program.h"
+#include "import/usd/textures.h"
+#include "import/vdb/grid_reader.h"
+
+namespace ferry::usd {
+namespace {
+
+static_assert(vdb::kCubePoints == BrickValues::kCount);
+
+// A field that moves is baked at several times, and fades from each into the next.
+constexpr double kVoxelsPerSpan = 2;
+constexpr uint32_t kMostSpans = 16;
+constexpr double kMostVoxelsPerSpan = 8;
+
+vdb::GridName grid_of(const Json& json) {
+  open_file(json);  // It says why if that cannot be read.
+  return {json["path"].text(), json["offset"].integer_or(0), json["grid"].text()};
+}
+
+std::vector<vdb::GridName> grids_of(const Json& list) {
+  if (list.size() == 0 || list.size() > vdb::kMostFields)
+    list.fail("an input may read 1 to {} fields, and reads {}", vdb::kMostFields, list.size());
+  std::vector<vdb::GridName> grids;
+  for (const Json& json : list.elements()) grids.push_back(grid_of(json));
+  return grids;
+}
+
+class VolumeField {
+ public:
+  VolumeField(const Json& fields, uint64_t memory)
+      : grids_(grids_of(fields["grids"])), memory_(memory) {
+    if (fields["steps"]) program_.emplace(fields["steps"], grids_.size());
+    if (fields["velocity"]) velocity_ = grid_of(fields["velocity"]);
+  }
+
+  // In voxels a second.
+  double top_speed() const {
+    return velocity_ ? vdb::GridReader(grids_, velocity_, 0, memory_).header().top_speed : 0;
+  }
+
+  // Returns what places the voxels.
+  Transform pour(double seconds, const std::function<void(Voxels)>& take) const {
+    vdb::GridReader reader(grids_, seconds != 0 ? velocity_ : std::nullopt, seconds, memory_);
+    Voxels voxels;
+    while (const std::optional<vdb::Cube> cube = reader.next()) {
+      try {
+        add(*cube, reader, voxels);
+      } catch (const BadInput& error) {
+        throw BadInput("{}: {}", grids_[0].path, error.what());
+      }
+      if (voxels.bricks.size() == Voxels::kAmpleBricks) take(std::exchange(voxels, {}));
+    }
+    take(std::move(voxels));
+    return reader.to_world();
+  }
+
+ private:
+  void add(const vdb::Cube& cube, const vdb::GridReader& reader, Voxels& voxels) const {
+    const auto [x, y, z] = cube.lower;
+    const Vec3f lower{static_cast<float>(x), static_cast<float>(y), static_cast<float>(z)};
+    const auto size = static_cast<float>(cube.size);
+    const std::span<const float> floats = reader.floats();
+    if (!program_ && reader.header().channels[0] == 1)
+      return voxels.add(lower, floats.first(cube.points), size);
+
+    if (!std::ranges::all_of(floats, [](float value) { return std::isfinite(value); }))
+      throw BadInput("a voxel is not a number");
+    std::array<Rgb, vdb::kCubePoints> field;
+    for (size_t point = 0; point < cube.points; ++point) {
+      if (floats.last(cube.points)[point] == 0) continue;
+      std::array<Rgba, vdb::kMostFields> given;
+      for (size_t grid = 0, at = point; grid < grids_.size(); ++grid) {
+        const size_t channels = reader.header().channels[grid];
+        const size_t step = channels == 1 ? 0 : cube.points;
+        given[grid] = {{floats[at], floats[at + step], floats[at + 2 * step]},
+                       channels == 1 ? floats[at] : 1};
+        at += channels * cube.points;
+      }
+      field[point] = program_ ? (*program_)(given) : Rgb{given[0][0], given[0][1], given[0][2]};
+    }
+    voxels.add(lower, std::span(field).first(cube.points), size);
+  }
+
+  std::vector<vdb::GridName> grids_;
+  uint64_t memory_;
+  std::optional<TexelProgram> program_;  // Without one, the field is the one grid.
+  std::optional<vdb::GridName> velocity_;
+};
+
+}  // namespace
+
+Transform pour_volume(const Record& record, AssetKey prototype, uint64_t memory, SceneSink& sink,
+                      Warnings& warnings) {
+  const Json fields = record.fields();
+  const VolumeField field(fields, memory);
+  const auto material = std::make_shared<const Material>(Material{fields["material"].text()});
+  VolumeLook look{rgb_of(fields["absorption"]), rgb_of(fields["scattering"]),
+                  rgb_of(fields["emission"]),
+                  clamp(to_float(fields["anisotropy"].number()), -VolumeLook::kMostAnisotropy,
+                        VolumeLook::kMostAnisotropy)};
+  if (!is_black(look.emission)) {
+    GlowMeter meter;
+    field.pour(0, [&](const Voxels& voxels) {
+      for (const Brick& brick : voxels.bricks) meter.add(brick);
+    });
+    look.glow_rate = meter.rate();
+  }
+
+  const double opens = fields["opens"].number_or(0);
+  const double closes = fields["closes"].number_or(0);
+  const double travel = field.top_speed() * abs(closes - opens);
+  if (travel > kMostSpans * kMostVoxelsPerSpan) {
+    warnings.unsupported(Unsupported::kMotion, record.place(),
+                         fmt::format("a volume that moves by more than {} voxels blurs in steps",
+                                     kMostSpans * kMostVoxelsPerSpan));
+  }
+  const auto spans = static_cast<int>(min<double>(std::ceil(travel / kVoxelsPerSpan), kMostSpans));
+  look.fade_rate = static_cast<float>(spans);
+  Transform to_world;
+  for (int key = 0; key <= spans; ++key) {
+    look.peak_time = static_cast<float>(key) / max(look.fade_rate, 1.0f);
+    to_world = field.pour(opens + (closes - opens) * look.peak_time, [&](Voxels voxels) {
+      voxels.look = look;
+      sink.add_mesh({.material = material, .object = "/", .voxels = std::move(voxels)}, {},
+                    prototype, record.place());
+    });
+  }
+  return to_world;
+}
+
+}  // namespace ferry::usd

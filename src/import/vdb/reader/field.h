@@ -1,0 +1,153 @@
+#pragma once
+
+#include <functional>
+#include <unordered_map>
+
+#include "import/vdb/reader/grid_file.h"
+
+namespace ferry::vdb {
+
+using openvdb::Coord;
+// Three channels, which are equal in a grid of numbers, and then one if the voxel is active. It is
+// all zero in a voxel that is not.
+using Voxel = openvdb::Vec4s;
+
+// A grid of any type. A level set is the fog that fills it.
+class Field {
+ public:
+  static std::unique_ptr<Field> of(const openvdb::GridBase::Ptr& grid);
+  virtual ~Field() = default;
+
+  virtual const openvdb::math::Transform& transform() const = 0;
+  virtual uint32_t channels() const = 0;
+  // Visits boxes that hold all the active voxels.
+  virtual void cover(const std::function<void(const openvdb::CoordBBox&)>& visit) const = 0;
+  virtual double greatest_length() const = 0;
+
+  virtual Voxel at(Coord place) = 0;
+  // The side of a cube of the tree's, about that voxel, which has one value throughout.
+  virtual int tile_size(Coord place) = 0;
+  // Frees the voxels that have been read.
+  virtual void forget() = 0;
+
+  Voxel between(const openvdb::Vec3d& point) {
+    const Coord lower = Coord::floor(point);
+    const openvdb::Vec3s weights(point - lower.asVec3d());
+    Voxel sum(0);
+    for (int corner = 0; corner < 8; ++corner) {
+      const Coord step(corner & 1, corner >> 1 & 1, corner >> 2);
+      float weight = 1;
+      for (int axis = 0; axis < 3; ++axis)
+        weight *= step[axis] != 0 ? weights[axis] : 1 - weights[axis];
+      if (weight > 0) sum += at(lower + step) * weight;
+    }
+    return sum;
+  }
+};
+
+template <typename Grid>
+class FieldOf final : public Field {
+ public:
+  explicit FieldOf(typename Grid::Ptr grid)
+      : grid_(std::move(grid)),
+        accessor_(grid_->getConstAccessor()),
+        is_level_set_(!kHasVectors && grid_->getGridClass() == openvdb::GRID_LEVEL_SET) {}
+
+  const openvdb::math::Transform& transform() const override { return grid_->transform(); }
+  uint32_t channels() const override { return kHasVectors ? 3 : 1; }
+
+  void cover(const std::function<void(const openvdb::CoordBBox&)>& visit) const override {
+    for (auto leaf = grid_->tree().cbeginLeaf(); leaf; ++leaf) visit(leaf->getNodeBoundingBox());
+    for (auto tile = tiles(); tile; ++tile) {
+      if (voxel_of(*tile, tile.isValueOn())[3] != 0) visit(tile.getBoundingBox());
+    }
+  }
+
+  double greatest_length() const override {
+    double most = 0;
+    const auto note = [&](const auto& value) {
+      const double length = openvdb::Vec3d(voxel_of(*value, value.isValueOn()).getVec3()).length();
+      if (!std::isfinite(length)) throw Refusal("has a velocity that is not finite");
+      most = std::max(most, length);
+    };
+    for (auto leaf = grid_->tree().cbeginLeaf(); leaf; ++leaf) {
+      const Leaf copy(*leaf);
+      for (auto value = copy.cbeginValueOn(); value; ++value) note(value);
+    }
+    for (auto tile = tiles(); tile; ++tile) note(tile);
+    return most;
+  }
+
+  Voxel at(Coord place) override {
+    const Leaf* const leaf = accessor_.probeConstLeaf(place);
+    if (leaf == nullptr) return voxel_of(accessor_.getValue(place), accessor_.isValueOn(place));
+    if (leaf != last_) {
+      last_ = leaf;
+      last_values_ = copies_.try_emplace(leaf, *leaf).first->second.buffer().data();
+    }
+    const openvdb::Index offset = Leaf::coordToOffset(place);
+    return voxel_of(last_values_[offset], leaf->isValueOn(offset));
+  }
+
+  int tile_size(Coord place) override {
+    constexpr std::array kByDepth = {4096, 128, 8, 1};
+    return kByDepth.at(std::max(accessor_.getValueDepth(place), 0));
+  }
+
+  void forget() override {
+    copies_.clear();
+    last_ = nullptr;
+  }
+
+ private:
+  using Value = typename Grid::ValueType;
+  using Leaf = typename Grid::TreeType::LeafNodeType;
+  static constexpr bool kHasVectors = openvdb::VecTraits<Value>::IsVec;
+
+  auto tiles() const {
+    auto tile = grid_->tree().cbeginValueAll();
+    tile.setMaxDepth(decltype(tile)::LEAF_DEPTH - 1);
+    return tile;
+  }
+
+  Voxel voxel_of(const Value& value, bool is_active) const {
+    openvdb::Vec3s channels;
+    if constexpr (kHasVectors) {
+      channels = openvdb::Vec3s(value);
+    } else if (is_level_set_) {
+      is_active = value < 0;
+      const auto band = static_cast<float>(grid_->background());
+      channels = openvdb::Vec3s(std::min(-static_cast<float>(value) / band, 1.0f));
+    } else {
+      channels = openvdb::Vec3s(static_cast<float>(value));
+    }
+    return is_active ? Voxel(channels[0], channels[1], channels[2], 1) : Voxel(0);
+  }
+
+  const typename Grid::Ptr grid_;
+  typename Grid::ConstAccessor accessor_;
+  const bool is_level_set_;
+  // A leaf that has been read stays in memory. So only copies are read, which can be thrown away.
+  std::unordered_map<const Leaf*, Leaf> copies_;
+  const Leaf* last_ = nullptr;
+  const Value* last_values_ = nullptr;
+};
+
+inline std::unique_ptr<Field> Field::of(const openvdb::GridBase::Ptr& grid) {
+  const std::string its_grid = "its grid \"" + grid->getName() + "\" ";
+  if (!grid->transform().isLinear())
+    throw Refusal(its_grid + "is laid out in a frustum; resample it into a box");
+  std::unique_ptr<Field> field;
+  const auto attempt = [&]<typename Grid>(std::shared_ptr<Grid> typed) {
+    if (typed) field = std::make_unique<FieldOf<Grid>>(std::move(typed));
+  };
+  attempt(openvdb::gridPtrCast<openvdb::FloatGrid>(grid));
+  attempt(openvdb::gridPtrCast<openvdb::DoubleGrid>(grid));
+  attempt(openvdb::gridPtrCast<openvdb::Int32Grid>(grid));
+  attempt(openvdb::gridPtrCast<openvdb::Vec3SGrid>(grid));
+  attempt(openvdb::gridPtrCast<openvdb::Vec3DGrid>(grid));
+  if (!field) throw Refusal(its_grid + "holds " + grid->valueType() + ", and not numbers");
+  return field;
+}
+
+}  // namespace ferry::vdb

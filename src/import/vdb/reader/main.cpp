@@ -1,0 +1,222 @@
+// ferry-vdb: see ../wire.h. It is a program of its own, so that no worker loads OpenVDB, and a file
+// that crashes the library ends only this.
+#include <sys/resource.h>
+
+#include <bitset>
+#include <iostream>
+#include <map>
+#include <span>
+
+#include "import/vdb/reader/field.h"
+#include "import/vdb/wire.h"
+
+namespace ferry::vdb {
+namespace {
+
+template <typename T>
+void write(std::span<const T> records) {
+  if (std::fwrite(records.data(), sizeof(T), records.size(), stdout) != records.size())
+    std::_Exit(1);
+}
+
+// Goes through the fields a block at a time, and keeps only that block's voxels in memory.
+class Cutter {
+ public:
+  Cutter(std::vector<std::unique_ptr<Field>> fields, std::unique_ptr<Field> velocity,
+         double seconds)
+      : fields_(std::move(fields)),
+        velocity_(std::move(velocity)),
+        seconds_(seconds),
+        lattice_(fields_.at(0)->transform()) {
+    for (const auto& field : fields_) is_aligned_.push_back(field->transform() == lattice_);
+  }
+
+  void run() {
+    const Header header = describe();
+    write(std::span(&header, 1));
+    std::fflush(stdout);
+    travel_ = std::min<double>(header.top_speed * std::abs(seconds_), kMostTravel);
+    for (size_t i = 0; i < fields_.size(); ++i)
+      fields_[i]->cover([&](const openvdb::CoordBBox& box) { mark(cells_near(i, box)); });
+    for (const auto& [lower, cubes] : blocks_) {
+      cut(lower, kBlockCells, cubes);
+      for (const auto& field : fields_) field->forget();
+      if (velocity_) velocity_->forget();
+    }
+  }
+
+ private:
+  static constexpr int kBlockCells = 128;
+  static constexpr double kFarthest = 1 << 22;
+  using CubeSet = std::bitset<4096>;
+
+  static size_t place_in_block(Coord cube) {
+    return (cube.x() >> 3 & 15) << 8 | (cube.y() >> 3 & 15) << 4 | (cube.z() >> 3 & 15);
+  }
+  static Coord corner_of(Coord lower, int size, int corner) {
+    return lower.offsetBy((corner >> 2) * size, (corner >> 1 & 1) * size, (corner & 1) * size);
+  }
+
+  Header describe() const {
+    Header header{};
+    const openvdb::Mat4d matrix = lattice_.baseMap()->getAffineMap()->getMat4();
+    for (int i = 0; i < 12; ++i) header.to_world[i] = matrix(i / 3, i % 3);
+    for (size_t i = 0; i < fields_.size(); ++i) header.channels.at(i) = fields_[i]->channels();
+    const openvdb::Vec3d voxel = lattice_.voxelSize();
+    if (velocity_)
+      header.top_speed = velocity_->greatest_length() / std::min({voxel[0], voxel[1], voxel[2]});
+    return header;
+  }
+
+  // The cells of the lattice that some voxels of a field can reach.
+  openvdb::CoordBBox cells_near(size_t field, const openvdb::CoordBBox& voxels) const {
+    openvdb::BBoxd box(voxels.min().asVec3d() - 1.0, voxels.max().asVec3d() + 1.0);
+    if (!is_aligned_[field])
+      box = lattice_.worldToIndex(fields_[field]->transform().indexToWorld(box));
+    box.expand(travel_);
+    for (int axis = 0; axis < 3; ++axis) {
+      if (!(box.min()[axis] > -kFarthest && box.max()[axis] < kFarthest))
+        throw Refusal("has a voxel that is more than 4194304 from its grid's origin");
+    }
+    return {Coord::floor(box.min()), Coord::ceil(box.max()).offsetBy(-1)};
+  }
+
+  static void for_each_cube(const openvdb::CoordBBox& cells, int size, const auto& visit) {
+    const Coord first = cells.min() & -size;
+    for (int x = first.x(); x <= cells.max().x(); x += size) {
+      for (int y = first.y(); y <= cells.max().y(); y += size) {
+        for (int z = first.z(); z <= cells.max().z(); z += size) visit(Coord(x, y, z));
+      }
+    }
+  }
+
+  void mark(const openvdb::CoordBBox& cells) {
+    for_each_cube(cells, kBlockCells, [&](Coord lower) {
+      CubeSet& cubes = blocks_[lower];
+      openvdb::CoordBBox part = openvdb::CoordBBox::createCube(lower, kBlockCells);
+      if (cells.isInside(part)) {
+        cubes.set();
+      } else {
+        part.intersect(cells);
+        for_each_cube(part, kCubeCells, [&](Coord cube) { cubes.set(place_in_block(cube)); });
+      }
+    });
+  }
+
+  bool is_uniform(Coord lower, int size) const {
+    if (travel_ > 0) return false;
+    for (size_t i = 0; i < fields_.size(); ++i) {
+      Field& field = *fields_[i];
+      for (int corner = 0; corner < 8; ++corner) {
+        const Coord place = corner_of(lower, size, corner);
+        if (!is_aligned_[i] || field.tile_size(place) < size || field.at(place) != field.at(lower))
+          return false;
+      }
+    }
+    return true;
+  }
+
+  void cut(Coord lower, int size, const CubeSet& cubes) {
+    if (size == kCubeCells && !cubes[place_in_block(lower)]) return;
+    if (is_uniform(lower, size)) return write_cube(lower, size, 1);
+    if (size == kCubeCells) return write_cube(lower, size, kCubePoints);
+    for (int corner = 0; corner < 8; ++corner)
+      cut(corner_of(lower, size / 2, corner), size / 2, cubes);
+  }
+
+  // Where what is at a voxel was when the fields were saved.
+  openvdb::Vec3d source_of(Coord place) const {
+    const openvdb::Vec3d world = lattice_.indexToWorld(place);
+    const openvdb::Vec3d velocity(
+        velocity_->between(velocity_->transform().worldToIndex(world)).getVec3());
+    const openvdb::Vec3d back =
+        lattice_.worldToIndex(world - velocity * seconds_) - place.asVec3d();
+    return place.asVec3d() + back * std::min(1.0, kMostTravel / back.length());
+  }
+
+  void write_cube(Coord lower, int size, uint32_t points) {
+    floats_.clear();
+    std::array<float, kCubePoints> presence{};
+    std::array<Coord, kCubePoints> places;
+    std::array<openvdb::Vec3d, kCubePoints> sources;
+    for (int point = 0; point < static_cast<int>(points); ++point) {
+      places[point] = lower.offsetBy(point / 81, point / 9 % 9, point % 9);
+      sources[point] = travel_ > 0 ? source_of(places[point]) : places[point].asVec3d();
+    }
+    for (size_t i = 0; i < fields_.size(); ++i) {
+      Field& field = *fields_[i];
+      const bool is_direct = is_aligned_[i] && travel_ == 0;
+      const size_t first = floats_.size();
+      const size_t channels = field.channels();
+      floats_.resize(first + channels * points);
+      for (size_t point = 0; point < points; ++point) {
+        const Voxel voxel = is_direct ? field.at(places[point])
+                                      : field.between(field.transform().worldToIndex(
+                                            lattice_.indexToWorld(sources[point])));
+        for (size_t channel = 0; channel < channels; ++channel)
+          floats_[first + channel * points + point] = voxel.asPointer()[channel];
+        presence[point] = std::max(presence[point], voxel[3]);
+      }
+    }
+    if (*std::max_element(presence.begin(), presence.begin() + points) == 0) return;
+    floats_.insert(floats_.end(), presence.begin(), presence.begin() + points);
+    const Cube cube{{lower.x(), lower.y(), lower.z()}, size, points};
+    write(std::span(&cube, 1));
+    write<float>(floats_);
+  }
+
+  const std::vector<std::unique_ptr<Field>> fields_;
+  const std::unique_ptr<Field> velocity_;
+  const double seconds_;
+  const openvdb::math::Transform& lattice_;
+  std::vector<bool> is_aligned_;  // Whether each field's voxels are the lattice's.
+  double travel_ = 0;             // The furthest that anything moves, in voxels.
+  std::map<Coord, CubeSet> blocks_;
+  std::vector<float> floats_;
+};
+
+// `culprit` is kept at the name of what is being read.
+void run(std::span<char*> arguments, std::string& culprit) {
+  const rlim_t memory = std::stoull(arguments[0]);
+  const rlimit limit{memory, memory};
+  setrlimit(RLIMIT_DATA, &limit);
+  openvdb::initialize();
+  std::vector<std::unique_ptr<Field>> fields;
+  std::string files;
+  for (auto grid = arguments.subspan(3); !grid.empty(); grid = grid.subspan(3)) {
+    culprit = grid[0];
+    fields.push_back(Field::of(read_grid(grid[0], std::stoll(grid[1]), grid[2])));
+    if (!files.ends_with(culprit)) files += (files.empty() ? "" : " or ") + culprit;
+  }
+  culprit = files;
+  std::unique_ptr<Field> velocity;
+  if (fields.size() > std::stoul(arguments[2])) {
+    velocity = std::move(fields.back());
+    fields.pop_back();
+  }
+  Cutter(std::move(fields), std::move(velocity), std::stod(arguments[1])).run();
+}
+
+}  // namespace
+}  // namespace ferry::vdb
+
+int main(int count, char** arguments) {
+  if (count < 7 || count % 3 != 1) {
+    std::cerr << "ferry-vdb reads OpenVDB files for ferry, which starts it by itself\n";
+    return 1;
+  }
+  std::string culprit;
+  try {
+    ferry::vdb::run({arguments + 1, arguments + count}, culprit);
+    return std::fflush(stdout) == 0 ? 0 : 1;
+  } catch (const ferry::vdb::Refusal& refusal) {
+    std::cerr << culprit << ": " << refusal.what();
+  } catch (const std::bad_alloc&) {
+    std::cerr << culprit << ": needs more --memory, or is damaged";
+  } catch (const std::ios::failure&) {
+    std::cerr << culprit << ": is cut short";
+  } catch (const std::exception& error) {
+    std::cerr << culprit << ": is damaged: " << error.what();
+  }
+  return ferry::vdb::kExitForBadInput;
+}
