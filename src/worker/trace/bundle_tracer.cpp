@@ -65,6 +65,7 @@ BundleTracer::BundleTracer(const LoadedJob& job, WorkerNumber self)
       retries_(job.scene->index->regions().size()),
       caster_(map_, *this, visits_),
       shader_(*frame_, *this),
+      kept_(job.casts),
       outbox_(frame_->shot) {}
 
 uint64_t BundleTracer::memory() const {
@@ -72,7 +73,8 @@ uint64_t BundleTracer::memory() const {
   constexpr uint64_t kBytesPerRegion = sizeof(std::shared_ptr<void>) + 2 * sizeof(uint32_t);
   return sizeof(*this) + caster_.memory() + kBytesPerRegion * map_.region_count() +
          paths_.memory() + landed_.memory() + shadows_.memory() + cast_shadows_.memory() +
-         allocated_bytes(landings_) + outbox_.memory();
+         allocated_bytes(landings_) + outbox_.memory() + path_memo_.memory() +
+         shadow_memo_.memory();
 }
 
 TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& routes,
@@ -103,7 +105,11 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
   } catch (const Error& error) {
     discard_rays();
     output_ = lose_turn(bundles, error);
+    // A damaged ray may have left its hit there.
+    if (kept_ && dynamic_cast<const ImpossibleRay*>(&error) != nullptr) kept_->clear();
   }
+  output_.reused_paths = path_memo_.take_answered();
+  output_.reused_shadows = shadow_memo_.take_answered();
   regions_.let_go();
   caster_.set_top(nullptr);
   caster_.carried().clear();
@@ -160,6 +166,8 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
     if (cursor.site != kNoSite) {
       resume(attempt, path, Cast::of_path(*frame_, path, hit, cursor), paths_);
     } else if (hit.kind != Hit::Kind::kNothing) {
+      // Any other kind is what shading made of a hit that was then parked.
+      if (hit.is_primitive() && held_ == nullptr) path_memo_.keep(path, hit);
       land(attempt, path, hit);
     } else {
       resume_unborn(attempt, path);
@@ -209,13 +217,21 @@ void BundleTracer::run_waves_of(size_t least) {
       const auto [region, group] = waiting_.take_largest();
       admit(region, group);
     }
-    caster_.cast(shadows_.casts, paths_.casts);
+    cast_wave();
     settle_paths();
     settle_shadows();
     shade_landed();
     // The waves now hold only new rays. Clearing the table keeps it from growing through a turn.
     if (waiting_.size() == 0) caster_.carried().forget_hits();
   }
+}
+
+void BundleTracer::cast_wave() {
+  const std::span<Cast> shadows = shadow_memo_.recall(shadows_.records, shadows_.casts);
+  const std::span<Cast> paths = path_memo_.recall(paths_.records, paths_.casts);
+  caster_.cast(shadows, paths);
+  shadow_memo_.keep(shadows_.casts);
+  path_memo_.keep(paths_.casts);
 }
 
 // Reads the regions that rays wait for, the most wanted first. While regions are being evicted, a
