@@ -57,11 +57,11 @@ def build(folder: pathlib.Path) -> None:
     material = bpy.data.materials.new("white")
     material.use_nodes = True
     nodes = material.node_tree.nodes
-    nodes.remove(nodes["Principled BSDF"])
+    nodes.clear()
     volume = nodes.new("ShaderNodeVolumePrincipled")
     volume.inputs["Color"].default_value = (1, 1, 1, 1)
     volume.inputs["Anisotropy"].default_value = ANISOTROPY
-    material.node_tree.links.new(volume.outputs[0], nodes["Material Output"].inputs["Volume"])
+    material.node_tree.links.new(volume.outputs[0], nodes.new("ShaderNodeOutputMaterial").inputs["Volume"])
     bpy.context.object.data.materials.append(material)
 
 

@@ -2,6 +2,7 @@
 
 #include "import/parse_number.h"
 #include "import/pbrt/material_library.h"
+#include "import/pbrt/media.h"
 #include "import/pbrt/render_options.h"
 #include "import/pbrt/transform_directive.h"
 #include "import/pbrt/world_builder.h"
@@ -51,10 +52,14 @@ struct Block {
 // What turns statements into a scene.
 struct Builders {
   Builders(const Context& context, Definitions& definitions)
-      : textures(context, definitions), materials(context, definitions, textures), world(context) {}
+      : textures(context, definitions),
+        materials(context, definitions, textures),
+        media(context),
+        world(context) {}
 
   TextureLibrary textures;
   MaterialLibrary materials;
+  Media media;
   WorldBuilder world;
 };
 
@@ -155,7 +160,9 @@ class Interpreter {
       in_world_ = true;
       state_.to_world = coordinate_systems_["world"] = {};
       state_.active = {};
-      if (camera_is_in_a_medium_) report_medium(options_.camera->place());
+      if (builders_ && follows_media() && !cameras_medium_.empty() &&
+          !builders_->media.fill_world(cameras_medium_))
+        report_medium(options_.camera->place());
     } else if (directive == "Include") {
       include(lexer.take_string(), place);
     } else if (directive == "Import") {
@@ -194,9 +201,9 @@ class Interpreter {
     if (directive == "Shape") {
       ShapeArrays arrays(context_.scratch);
       Statement shape = read(kShape, &arrays);
+      if (builders_) fill_with_medium(shape, arrays);
       if (builders_) builders_->world.add_shape(shape, std::move(arrays), setting_for(shape));
       report_any_motion(place);
-      if (state_.inside_medium != state_.outside_medium) report_medium(place);
     } else if (directive == "ObjectInstance") {
       const std::string name = lexer.take_string();
       if (state_.prototype != 0) place.fail("an object cannot hold an instance of another");
@@ -297,7 +304,7 @@ class Interpreter {
       coordinate_systems_["camera"] = {*to_world,
                                        state_.to_world.end.inverse().value_or(*to_world)};
       report_any_motion(place);
-      camera_is_in_a_medium_ = !state_.outside_medium.empty();
+      cameras_medium_ = state_.outside_medium;
     } else if (directive == "Film") {
       options_.film = read();
     } else if (directive == "PixelFilter") {
@@ -313,7 +320,10 @@ class Interpreter {
     } else if (directive == "ColorSpace") {
       state_.color_space = find_color_space(lexer.take_string(), place);
     } else if (directive == "MakeNamedMedium") {
-      const Statement skipped(directive, lexer.take_string(), place, lexer);
+      Statement medium(directive, lexer.take_string(), place, lexer);
+      medium.set_color_space(state_.color_space);
+      if (state_.defaults[kMedium]) medium.inherit(*state_.defaults[kMedium]);
+      if (builders_) builders_->media.define(std::move(medium), state_.to_world.start);
     } else if (directive == "MediumInterface") {
       state_.inside_medium = state_.outside_medium = lexer.take_string();
       if (lexer.kind() == Lexer::Kind::kString) state_.outside_medium = lexer.take_string();
@@ -337,9 +347,22 @@ class Interpreter {
   }
 
   // pbrt itself ignores media under the integrators that have no volume scattering.
-  void report_medium(const Place& place) const {
+  bool follows_media() const {
     const std::string& integrator = options_.integrator.type();
-    if (integrator == "path" || integrator == "simplepath") return;
+    return integrator != "path" && integrator != "simplepath";
+  }
+
+  void fill_with_medium(Statement& shape, const ShapeArrays& arrays) const {
+    if (state_.inside_medium == state_.outside_medium || !follows_media()) return;
+    const bool may_fill =
+        state_.outside_medium.empty() && state_.prototype == 0 && !state_.to_world.moves() &&
+        (arrays.mesh.triangles.size() == 0 || arrays.highest_index < arrays.mesh.positions.size());
+    if (!may_fill || !builders_->media.fill_shape(state_.inside_medium, shape, arrays.mesh,
+                                                  state_.to_world.start))
+      report_medium(shape.place());
+  }
+
+  void report_medium(const Place& place) const {
     context_.unsupported(Unsupported::kVolumes, place, "its participating medium is left out");
   }
 
@@ -369,7 +392,7 @@ class Interpreter {
   std::map<std::string, CurrentTransform> coordinate_systems_;
   uint64_t definition_count_ = 0;
   bool in_world_ = false;
-  bool camera_is_in_a_medium_ = false;
+  std::string cameras_medium_;
 };
 
 }  // namespace

@@ -9,6 +9,7 @@ using Kind = Lexer::Kind;
 
 constexpr size_t kMaxParameters = 128;
 constexpr size_t kMaxNumbers = 4096;
+constexpr size_t kMaxGridValues = 1 << 24;
 constexpr size_t kMaxStrings = 16;
 
 Parameter read_declaration(Lexer& lexer) {
@@ -41,7 +42,7 @@ void for_each_value(Lexer& lexer, const Take& take) {
   lexer.advance();
 }
 
-void read_values(Lexer& lexer, Parameter& parameter) {
+void read_values(Lexer& lexer, Parameter& parameter, size_t most_numbers) {
   const auto keep = [&](auto& values, auto value, size_t limit) {
     if (values.size() < limit) return values.push_back(std::move(value));
     parameter.too_long = true;
@@ -56,7 +57,7 @@ void read_values(Lexer& lexer, Parameter& parameter) {
     } else if (is_text) {
       keep(parameter.strings, lexer.take_string(), kMaxStrings);
     } else {
-      keep(parameter.numbers, lexer.take_number(), kMaxNumbers);
+      keep(parameter.numbers, lexer.take_number(), most_numbers);
     }
   });
 }
@@ -161,7 +162,7 @@ Statement::Statement(std::string directive, std::string type, Place place, Lexer
     Parameter parameter = read_declaration(lexer);
     if (arrays && read_array(lexer, parameter, type_, *arrays)) continue;
     if (parameters_.size() == kMaxParameters) parameter.place.fail("too many parameters");
-    read_values(lexer, parameter);
+    read_values(lexer, parameter, directive_ == "MakeNamedMedium" ? kMaxGridValues : kMaxNumbers);
     parameters_.push_back(std::move(parameter));
   }
 }

@@ -1,5 +1,6 @@
 #include "import/vdb/grid_reader.h"
 
+#include <fmt/format.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -37,7 +38,8 @@ GridReader::GridReader(std::span<const GridName> fields, const std::optional<Gri
              {{STDOUT_FILENO, &pipe_.second.value()}, {STDERR_FILENO, &complaint_}}) {
   pipe_.second.reset();
   for (const GridName& field : fields) {
-    if (!files_.ends_with(field.path)) files_ += (files_.empty() ? "" : " or ") + field.path;
+    if (!files_.ends_with(field.path))
+      files_.append(files_.empty() ? "" : " or ").append(field.path);
   }
   if (!read(std::span(&header_, 1))) require_success();
 }

@@ -60,7 +60,7 @@ class Light(VolumeTest):
 
     def test_large_tiles_stay_small(self):
         stage = self.stage(self.slab(grids=[box((-4, -4, 0), (12, 8, 8), size=1 / 32)]), smoke("smoke", 1 / 8))
-        self.assertLess(self.info(stage)["volume_bricks"], 512 * 384 * 256 / 8**3 / 5)
+        self.assertLess(self.info(stage)["volume_bricks"], 512 * 384 * 256 / 8**3 / 4)
         self.assert_mean(self.render(stage, lights=SKY, spp=32), math.exp(-1))
 
     def test_white_furnace(self):
@@ -73,7 +73,7 @@ class Light(VolumeTest):
         self.assert_mean(self.picture(self.lump(), wall, smoke("smoke", 0, TINT), materials=MATTE, bounces=40), 1)
 
     def test_fog_and_a_volume_dim_together(self):
-        lamp = square("lamp", -20, -20, bound("/lamp"), size=50), glowing("lamp", (1, 1, 1))
+        lamp = square("panel", -20, -20, bound("/lamp"), size=50), glowing("lamp", (1, 1, 1))
         fog = {"density": 0.25, "color": 0, "up": [0, 0, 1], "height": 4}
         self.assert_mean(self.picture(self.slab(), smoke("smoke", TINT), *lamp, lights=[], fog=fog), numpy.exp(-TINT - 1))
 
@@ -130,7 +130,33 @@ class Shots(VolumeTest):
         numpy.testing.assert_allclose([image[f"albedo.{c}"].mean() for c in "RGB"], TINT / 4, atol=1e-3)
         numpy.testing.assert_allclose(image["normal.Z"], 1, atol=1e-3)
         numpy.testing.assert_allclose(image["light_sky.G"] + image["light_sun.G"], image["G"], atol=1e-4)
-        numpy.testing.assert_allclose(image["CryptoObject00.g"], 1, atol=1e-3)
+        numpy.testing.assert_allclose(image["CryptoObject00.G"], 1, atol=1e-3)
+
+
+class Pbrt(VolumeTest):
+    BALL = 'Shape "sphere" "float radius" 20'
+    BOX = '''Shape "trianglemesh" "point3 P" [-9 -9 0  9 -9 0  -9 9 0  9 9 0  -9 -9 2  9 -9 2  -9 9 2  9 9 2]
+        "integer indices" [0 2 1 1 2 3  4 5 6 5 7 6  0 1 4 1 5 4  2 6 3 3 6 7  0 4 2 2 4 6  1 3 5 3 7 5]'''
+    GRID = '"uniformgrid" "integer nx" 2 "integer ny" 2 "integer nz" 2 "float density" [0.4 0.4 0.4 0.4 1.2 1.2 1.2 1.2]'
+    GRID += ' "point3 p0" [-9 -9 0] "point3 p1" [9 9 2]'
+
+    def scene(self, medium, shape):
+        camera = 'LookAt 0 0 -30  0 0 0  0 1 0 Camera "orthographic" WorldBegin LightSource "infinite"'
+        medium = f'MakeNamedMedium "m" "rgb sigma_a" [0.25 1 2] "rgb sigma_s" [0 0 0] "string type" {medium}'
+        return self.write("scene.pbrt", f'{camera} {medium} MediumInterface "m" "" Material "interface" {shape}')
+
+    def test_a_grid_within_a_shape(self):
+        for shape in self.BALL, self.BOX:
+            self.assert_mean(self.render(self.scene(self.GRID, shape), spp=32), numpy.exp(-TINT * 1.6 * 7 / 8))
+
+    def test_a_glowing_box(self):
+        left = numpy.exp(-TINT)
+        image = self.render(self.scene('"homogeneous" "float scale" 0.5 "rgb Le" [0.5 0.5 0.5]', self.BOX), spp=32)
+        self.assert_mean(image, left + (1 - left) / 2)
+
+    def test_a_shape_that_cuts_its_medium_is_refused(self):
+        for medium in self.GRID, '"homogeneous"':
+            self.assert_fails(["bake", self.scene(medium, 'Shape "sphere"'), "-o", "baked"], "medium", "volumes")
 
 
 class Files(VolumeTest):

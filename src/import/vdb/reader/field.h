@@ -1,7 +1,9 @@
 #pragma once
 
 #include <functional>
-#include <unordered_map>
+#include <map>
+#include <optional>
+#include <utility>
 
 #include "import/vdb/reader/grid_file.h"
 
@@ -26,7 +28,7 @@ class Field {
 
   virtual Voxel at(Coord place) = 0;
   // The side of a cube of the tree's, about that voxel, which has one value throughout.
-  virtual int tile_size(Coord place) = 0;
+  virtual int tile_size(Coord place) const = 0;
   // Frees the voxels that have been read.
   virtual void forget() = 0;
 
@@ -50,7 +52,6 @@ class FieldOf final : public Field {
  public:
   explicit FieldOf(typename Grid::Ptr grid)
       : grid_(std::move(grid)),
-        accessor_(grid_->getConstAccessor()),
         is_level_set_(!kHasVectors && grid_->getGridClass() == openvdb::GRID_LEVEL_SET) {}
 
   const openvdb::math::Transform& transform() const override { return grid_->transform(); }
@@ -79,30 +80,49 @@ class FieldOf final : public Field {
   }
 
   Voxel at(Coord place) override {
-    const Leaf* const leaf = accessor_.probeConstLeaf(place);
-    if (leaf == nullptr) return voxel_of(accessor_.getValue(place), accessor_.isValueOn(place));
-    if (leaf != last_) {
-      last_ = leaf;
-      last_values_ = copies_.try_emplace(leaf, *leaf).first->second.buffer().data();
-    }
+    const Part& part = part_at(place);
+    if (!part.leaf) return part.tile;
     const openvdb::Index offset = Leaf::coordToOffset(place);
-    return voxel_of(last_values_[offset], leaf->isValueOn(offset));
+    return voxel_of(part.leaf->getValue(offset), part.leaf->isValueOn(offset));
   }
 
-  int tile_size(Coord place) override {
+  int tile_size(Coord place) const override {
     constexpr std::array kByDepth = {4096, 128, 8, 1};
-    return kByDepth.at(std::max(accessor_.getValueDepth(place), 0));
+    return kByDepth.at(std::max(grid_->tree().getValueDepth(place), 0));
   }
 
   void forget() override {
-    copies_.clear();
-    last_ = nullptr;
+    parts_.clear();
+    recent_ = {};
   }
 
  private:
   using Value = typename Grid::ValueType;
   using Leaf = typename Grid::TreeType::LeafNodeType;
   static constexpr bool kHasVectors = openvdb::VecTraits<Value>::IsVec;
+
+  // A leaf that has been read, or that an accessor has only seen, stays in memory. So only copies
+  // are read, which can be thrown away.
+  struct Part {
+    std::optional<Leaf> leaf;
+    Voxel tile{0};  // If there is no leaf.
+  };
+
+  const Part& part_at(Coord place) {
+    const Coord origin = place & ~7;
+    auto& recent = recent_[(place.x() >> 1 & 4) | (place.y() >> 2 & 2) | (place.z() >> 3 & 1)];
+    if (recent != nullptr && recent->first == origin) return recent->second;
+    const auto [entry, is_new] = parts_.try_emplace(origin);
+    recent = &*entry;
+    if (!is_new) return entry->second;
+    const auto& tree = grid_->constTree();
+    if (const Leaf* const leaf = tree.probeConstLeaf(origin)) {
+      entry->second.leaf.emplace(*leaf);
+    } else {
+      entry->second.tile = voxel_of(tree.getValue(origin), tree.isValueOn(origin));
+    }
+    return entry->second;
+  }
 
   auto tiles() const {
     auto tile = grid_->tree().cbeginValueAll();
@@ -125,16 +145,18 @@ class FieldOf final : public Field {
   }
 
   const typename Grid::Ptr grid_;
-  typename Grid::ConstAccessor accessor_;
   const bool is_level_set_;
-  // A leaf that has been read stays in memory. So only copies are read, which can be thrown away.
-  std::unordered_map<const Leaf*, Leaf> copies_;
-  const Leaf* last_ = nullptr;
-  const Value* last_values_ = nullptr;
+  std::map<Coord, Part> parts_;
+  std::array<const std::pair<const Coord, Part>*, 8> recent_{};
 };
 
 inline std::unique_ptr<Field> Field::of(const openvdb::GridBase::Ptr& grid) {
   const std::string its_grid = "its grid \"" + grid->getName() + "\" ";
+  // Nothing else in a file can show that its tree is damaged.
+  const auto count =
+      grid->getMetadata<openvdb::Int64Metadata>(openvdb::GridBase::META_FILE_VOXEL_COUNT);
+  if (count && std::cmp_not_equal(count->value(), grid->activeVoxelCount()))
+    throw std::runtime_error(its_grid + "does not have as many voxels as it says");
   if (!grid->transform().isLinear())
     throw Refusal(its_grid + "is laid out in a frustum; resample it into a box");
   std::unique_ptr<Field> field;

@@ -45,12 +45,13 @@ inline openvdb::GridBase::Ptr read_grid(const std::string& path, std::streamoff 
     file.setCopyMaxBytes(0);
     file.open();
     if (file.hasGrid(name)) return file.readGrid(name);
-    for (auto other = file.beginName(); other != file.endName(); ++other) others += " " + *other;
+    for (auto other = file.beginName(); other != file.endName(); ++other)
+      others.append(" ").append(*other);
   } else {
     const openvdb::GridPtrVecPtr grids = openvdb::io::Stream(bytes.seekg(offset), false).getGrids();
     for (const openvdb::GridBase::Ptr& grid : *grids) {
       if (grid->getName() == name) return grid;
-      others += " " + grid->getName();
+      others.append(" ").append(grid->getName());
     }
   }
   throw Refusal("has no grid \"" + name + "\"; it has:" + (others.empty() ? " none" : others));

@@ -1,6 +1,8 @@
 // ferry-vdb: see ../wire.h. It is a program of its own, so that no worker loads OpenVDB, and a file
 // that crashes the library ends only this.
+#include <sys/mman.h>
 #include <sys/resource.h>
+#include <tbb/global_control.h>
 
 #include <bitset>
 #include <iostream>
@@ -17,6 +19,18 @@ template <typename T>
 void write(std::span<const T> records) {
   if (std::fwrite(records.data(), sizeof(T), records.size(), stdout) != records.size())
     std::_Exit(1);
+}
+
+// The library maps its files, and does not say where.
+void drop_pages_of_files() {
+  std::ifstream mappings("/proc/self/maps");
+  for (std::string line; std::getline(mappings, line);) {
+    void* first = nullptr;
+    void* end = nullptr;
+    if (line.find(" r--s ") != std::string::npos &&
+        std::sscanf(line.c_str(), "%p-%p", &first, &end) == 2)
+      madvise(first, static_cast<char*>(end) - static_cast<char*>(first), MADV_DONTNEED);
+  }
 }
 
 // Goes through the fields a block at a time, and keeps only that block's voxels in memory.
@@ -42,6 +56,7 @@ class Cutter {
       cut(lower, kBlockCells, cubes);
       for (const auto& field : fields_) field->forget();
       if (velocity_) velocity_->forget();
+      drop_pages_of_files();
     }
   }
 
@@ -180,13 +195,14 @@ void run(std::span<char*> arguments, std::string& culprit) {
   const rlim_t memory = std::stoull(arguments[0]);
   const rlimit limit{memory, memory};
   setrlimit(RLIMIT_DATA, &limit);
+  const tbb::global_control one_thread(tbb::global_control::max_allowed_parallelism, 1);
   openvdb::initialize();
   std::vector<std::unique_ptr<Field>> fields;
   std::string files;
   for (auto grid = arguments.subspan(3); !grid.empty(); grid = grid.subspan(3)) {
     culprit = grid[0];
     fields.push_back(Field::of(read_grid(grid[0], std::stoll(grid[1]), grid[2])));
-    if (!files.ends_with(culprit)) files += (files.empty() ? "" : " or ") + culprit;
+    if (!files.ends_with(culprit)) files.append(files.empty() ? "" : " or ").append(culprit);
   }
   culprit = files;
   std::unique_ptr<Field> velocity;

@@ -39,9 +39,12 @@ class Volume:
         return self._prim.GetAttribute(f"primvars:{name}") or None
 
     def records(self, material: UsdShade.Material | None) -> Iterator[dict[str, Any]]:
+        if not self._fields:
+            self._context.cannot_read(self._prim, "a Volume that has no field cannot be rendered", "volumes")
+            return
         if self._prim.HasAPI(UsdLux.LightAPI):
             self._context.unsupported(self._prim, "lights", "a volume glows as its material says, without a light's controls")
-        for layer in layers_of(self._terms(material)) if self._fields else ():
+        for layer in layers_of(self._terms(material)):
             grids = [self._grid(name) for name in layer.fields or [self._density or next(iter(self._fields))]]
             if all(grids):
                 yield {
