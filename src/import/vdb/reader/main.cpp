@@ -2,7 +2,7 @@
 // that crashes the library ends only this.
 #include <sys/mman.h>
 #include <sys/resource.h>
-#include <tbb/global_control.h>
+#include <tbb/task_arena.h>
 
 #include <bitset>
 #include <iostream>
@@ -195,7 +195,6 @@ void run(std::span<char*> arguments, std::string& culprit) {
   const rlim_t memory = std::stoull(arguments[0]);
   const rlimit limit{memory, memory};
   setrlimit(RLIMIT_DATA, &limit);
-  const tbb::global_control one_thread(tbb::global_control::max_allowed_parallelism, 1);
   openvdb::initialize();
   std::vector<std::unique_ptr<Field>> fields;
   std::string files;
@@ -223,7 +222,10 @@ int main(int count, char** arguments) {
   }
   std::string culprit;
   try {
-    ferry::vdb::run({arguments + 1, arguments + count}, culprit);
+    // The stacks of more threads would count against its memory.
+    tbb::task_arena(1).execute([&] {
+      ferry::vdb::run({arguments + 1, arguments + count}, culprit);
+    });
     return std::fflush(stdout) == 0 ? 0 : 1;
   } catch (const ferry::vdb::Refusal& refusal) {
     std::cerr << culprit << ": " << refusal.what();
