@@ -138,6 +138,7 @@ void print_for_people(const Json& info) {
   row("Triangles", count("triangles") + " unique");
   row("Instances",
       fmt::format("{}, of {} triangles in all", count("instances"), count("instanced_triangles")));
+  if (info.at("volume_bricks") != 0) row("Volumes", count("volume_bricks") + " bricks of voxels");
   row("Regions", count("regions"));
   row("Geometry", fmt::format("{}, {:.1f} bytes a triangle", size("geometry_bytes"),
                               info.at("bytes_per_triangle").get<double>()));
