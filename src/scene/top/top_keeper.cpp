@@ -12,20 +12,21 @@ constexpr double kPriceOfNode = 60;
 // Any visit pays this much towards a top that suits the recent visits better.
 constexpr double kCreditOfVisit = 0.01;
 // All counts of visits are halved whenever they add up to this, which also bounds the top's size.
-constexpr uint64_t kMostRecentVisits = 32'000'000;
+constexpr uint64_t kMostRecentVisits = 16'000'000;
 // A region with fewer is left to the map.
 constexpr uint32_t kLeastVisits = 16;
 // The top has one branch for this many recent visits, and a few more for each region.
-constexpr double kVisitsPerBranch = 400;
+constexpr double kVisitsPerBranch = 200;
 constexpr uint32_t kLeastBranches = 8;
 // It has at most one for so many bytes of its regions, and for so many of memory.
 constexpr double kRegionBytesPerBranch = 1024;
 constexpr uint64_t kMemoryPerBranch = 8192;
 // A region also brings with it the pieces of the map that lie beside its own.
 constexpr uint64_t kMemoryPerRegion = 16 * kMemoryPerBranch;
+constexpr uint64_t kMemoryPerLeaf = 100 * sizeof(TopLeaf);
 
-std::vector<TreeTop::Choice> choose(std::span<const RegionVisits> hottest, RegionFinder& regions,
-                                    uint64_t memory) {
+std::vector<TreeTop::Choice> choose(const SceneIndex& scene, std::span<const RegionVisits> hottest,
+                                    RegionFinder& regions, uint64_t memory) {
   std::vector<TreeTop::Choice> choices;
   double visits = 0;
   double bytes = 0;
@@ -33,9 +34,9 @@ std::vector<TreeTop::Choice> choose(std::span<const RegionVisits> hottest, Regio
     if (choices.size() > memory / kMemoryPerRegion) break;
     const ResidentRegion* resident = regions.find(site);
     if (resident == nullptr) continue;
-    choices.push_back({site, &resident->geometry(), count});
+    choices.push_back({site, resident, count});
     visits += count;
-    bytes += static_cast<double>(resident->geometry().blob().size());
+    bytes += static_cast<double>(scene.regions()[site].bytes);
   }
   const double branches = std::min({visits / kVisitsPerBranch, bytes / kRegionBytesPerBranch,
                                     static_cast<double>(memory) / kMemoryPerBranch});
@@ -67,7 +68,8 @@ void TopKeeper::update(std::span<const RegionVisits> visits, uint64_t detours,
   lock.unlock();
 
   std::ranges::stable_sort(candidates, std::greater(), &RegionVisits::count);
-  auto top = std::make_shared<const TreeTop>(scene_.map(), choose(candidates, regions, memory));
+  auto top = std::make_shared<const TreeTop>(
+      scene_.map(), choose(scene_, candidates, regions, memory), memory / kMemoryPerLeaf);
 
   lock.lock();
   top_.swap(top);
