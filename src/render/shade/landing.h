@@ -5,6 +5,10 @@
 
 namespace ferry {
 
+inline bool is_collision(const Hit& hit) {
+  return hit.is_primitive() && hit.primitive_kind == Primitives::kNumber<Bricks>;
+}
+
 // A ray that has come to its end in the scene, on a primitive or in the sky. LightMeeting finds
 // out whether one of the shot's lights was in the way.
 struct Landing {

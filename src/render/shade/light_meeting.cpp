@@ -49,6 +49,11 @@ Hit LightMeeting::first_met(const PathRay& path, const Hit& in_scene) const {
   if (in_scene.is_shot_light()) return in_scene;  // It has been waiting for a page.
   Hit hit = with_shot_lights(frame_, path.ray, in_scene, path.kind(), path.unlinked);
   if (!hit.is_shot_light()) return hit;
+  // No light lies on a collision, however near the two are.
+  if (is_collision(in_scene)) {
+    if (!frame_.lights.is_opaque(light_of(hit).emitter)) hit.kind = Hit::Kind::kClearLight;
+    return hit.distance <= in_scene.distance ? hit : in_scene;
+  }
   if (goes_through(frame_, path.ray, light_of(hit), in_scene.distance))
     hit.kind = Hit::Kind::kClearLight;
   if (!in_scene.is_primitive() || hit.distance < in_scene.distance ||

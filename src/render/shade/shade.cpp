@@ -160,7 +160,7 @@ Shader::Stage Shader::classify(Landing& landing) const {
     const Interval span = visible_span(frame_, *landing.path);
     if (landing.path->behind + hit.distance > span.far - span.near) landing.hit = {};
   }
-  if (hit.is_primitive() && hit.primitive_kind == Primitives::kNumber<Bricks>) return kCollision;
+  if (is_collision(hit)) return kCollision;
   if (hit.is_primitive()) return hit.placement == Hit::Placement::kDirect ? kPrimitive : kInstanced;
   if (hit.is_shot_light()) return kShotLight;
   // If the landing has to wait for a page, this keeps its ray from being cast again.
