@@ -20,7 +20,8 @@ void check(const Frame& frame, const LightLabel& label) {
 
 void check(const Frame& frame, const PathRay& path) {
   for (const VertexKind kind : {VertexKind::kSurface, VertexKind::kFibre, VertexKind::kCollision}) {
-    if (path.depth(kind) > depth_limit(frame.shot, kind))
+    // A minor vertex may cast a shadow ray that is retraced, though the shot has no bounces.
+    if (path.role != PathRay::Role::kRetrace && path.depth(kind) > depth_limit(frame.shot, kind))
       throw ImpossibleRay("a ray has bounced too often");
   }
   if (!frame.objects.has_solids(path.solids))

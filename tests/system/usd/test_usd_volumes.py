@@ -6,6 +6,7 @@ import subprocess
 import numpy
 import pyopenvdb
 
+from farm import FarmTest
 from usd_stages import PIXELS, UsdTest, at, bound, colored, glowing, prim, shader, square
 from usd_volumes import box, grid, scaled, smoke, volume, volume_material
 
@@ -133,6 +134,21 @@ class Shots(VolumeTest):
         numpy.testing.assert_allclose(image["CryptoObject00.G"], 1, atol=1e-3)
 
 
+class OnAFarm(FarmTest, VolumeTest):
+    processors = 3
+
+    def test_a_pushed_grid_has_the_bits_of_one_process(self):
+        pane = prim("Xform", "pane", at(0, 0, 2), square("glass", -20, -20, bound("/glass"), size=50)), glowing("glass", (0, 0, 0))
+        stage = self.stage(self.lump(), smoke("smoke", 0.2, TINT * 3, 0.1, 0.5), WALL, *pane)
+        glass = {"name": "/glass", "transmission_weight": 1, "thin_walled": True, "roughness": 0}
+        self.start_farm(3, replicas="off")
+        self.ferry("push", stage, "--name", "lump", "--region-size", "8KB")
+        for shot in {"bounces": 0}, {"clamp": 0.5, "fog": {"density": 0.02}}:
+            self.render(stage, lights=SKY + SUN, materials=[glass], **shot)
+            self.ferry("submit", "lump", "--shot", "shot.json", "-o", "farm.exr")
+            self.ferry("diff", "out.exr", "farm.exr")
+
+
 class Pbrt(VolumeTest):
     BALL = 'Shape "sphere" "float radius" 20'
     BOX = '''Shape "trianglemesh" "point3 P" [-9 -9 0  9 -9 0  -9 9 0  9 9 0  -9 -9 2  9 -9 2  -9 9 2  9 9 2]
@@ -200,7 +216,7 @@ class Files(VolumeTest):
         for content in b"", b"not a grid" * 20, whole[:70], whole[: len(whole) // 2], whole[:-1], whole[:400] + b"\xff" * (len(whole) - 400):
             (self.folder / "lump.vdb").write_bytes(content)
             self.assert_fails(["bake", stage, "-o", "baked"], "lump.vdb")
-        for other, mention in (grid([[[math.nan]]]), "not a number"), (grid([[[1]]], "soot"), "it has: soot"):
+        for other, mention in (box((0, 0, 0), (0.5, 0.5, 0.5), math.nan), "not a number"), (grid([[[1]]], "soot"), "it has: soot"):
             pyopenvdb.write(str(self.folder / "lump.vdb"), grids=[other])
             self.assert_fails(["bake", stage, "-o", "baked"], "lump.vdb", mention)
         (self.folder / "lump.vdb").unlink()
