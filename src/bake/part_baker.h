@@ -2,9 +2,10 @@
 
 #include "bake/primitives/loose_brick.h"
 #include "bake/source.h"
-#include "geometry/instance.h"
+#include "geometry/moving_instance.h"
 #include "scene/blobs.h"
 #include "scene/scene_part.h"
+#include "shading/lights/moving_rows.h"
 
 // Baking of what fits in memory, on the calling thread: for the generator, and for tests. Meshes
 // are in scene space, and of any size.
@@ -39,7 +40,8 @@ struct BakedPrototype {
   std::vector<EmissiveTriangle> lights;  // In object space, with instance zero.
   uint64_t emissive_triangles = 0;       // Among `lights` or not.
   bool is_cut = false;
-  uint64_t bricks = 0;  // In a volume, all of `triangles` are these.
+  std::vector<RowMotion> light_motions;  // Of those lights that deform, sorted by id.
+  uint64_t bricks = 0;                   // In a volume, all of `triangles` are these.
 };
 
 // Not for a volume.
@@ -52,8 +54,9 @@ BakedPrototype bake_cut_prototype(AssetKey key, std::span<const Mesh> meshes, ui
 
 // Cuts meshes and instances into regions of about `region_size` bytes at most. The result lists no
 // assets and does not count the prototypes' unique triangles: the caller adds those that it baked.
+// What moves gets no rows in the light table, and the scene's description must say `has_motion`.
 ScenePart bake_part(std::span<const Mesh> meshes, std::span<const Instance> instances,
                     std::span<const BakedPrototype> prototypes, uint64_t region_size,
-                    BlobSink& blobs);
+                    BlobSink& blobs, std::span<const MovingInstance> moving = {});
 
 }  // namespace ferry

@@ -4,6 +4,7 @@
 #include "bake/hull/hull.h"
 #include "bake/items.h"
 #include "bake/material_table.h"
+#include "bake/mesh_spans.h"
 #include "bake/placed_strands.h"
 
 namespace ferry {
@@ -15,18 +16,25 @@ class PlacedMesh {
   PlacedMesh(const Mesh& mesh, const Transform& transform, MaterialTable& materials,
              const std::string& place);
 
-  size_t size() const { return mesh_.triangles.size() + strands_.size() + bricks(); }
+  bool moves() const { return !mesh_.later_keys.empty() || mesh_.strands.keys > 1; }
+  size_t size() const { return spans_.size() + strands_.size() + bricks(); }
   size_t bricks() const { return mesh_.voxels.bricks.size(); }
   size_t curve_segments() const { return strands_.size(); }
   const BakedMaterial& material() const { return material_.material; }
   Vec3d translation() const { return transform_.translation; }
-  Hull hull() const { return hull_of(mesh_, transform_); }
+  Hull hull() const;
   // The outline of each primitive, for a survey.
   std::array<Vec3d, 3> corners(size_t index) const;
   UnroundedTriangle triangle(size_t index) const;
   // Gives each primitive before it is rounded, kind after kind.
   void for_each(auto visit) const {
-    for (size_t index = 0; index < mesh_.triangles.size(); ++index) visit(triangle(index));
+    for (size_t index = 0; index < spans_.size(); ++index) {
+      if (const MeshSpans::Item item = spans_[index]; item.span.moves()) {
+        visit(moving_triangle(item));
+      } else {
+        visit(triangle(item.triangle));
+      }
+    }
     for (size_t index = 0; index < strands_.size(); ++index) visit(strands_.segment(index));
     for (size_t index = 0; index < bricks(); ++index) visit(brick(index));
   }
@@ -51,9 +59,11 @@ class PlacedMesh {
   void check(const std::string& place) const;
   std::array<uint32_t, 3> vertices(size_t index) const;
   LooseBrick brick(size_t index) const;
-  uint32_t normal(uint32_t vertex) const;
+  uint32_t normal(Vec3f given) const;
+  UnroundedMovingTriangle moving_triangle(MeshSpans::Item item) const;
 
   const Mesh& mesh_;
+  MeshSpans spans_;
   const Transform& transform_;
   MaterialTable::Entry material_;
   bool mirrors_;

@@ -8,6 +8,7 @@
 #include "geometry/bvh.h"
 #include "geometry/instance.h"
 #include "geometry/triangle.h"
+#include "scene/motion_arrays.h"
 #include "scene/primitives/curve_arrays.h"
 #include "shading/material/surface_parameters.h"
 #include "shading/material/texture_binding.h"
@@ -82,6 +83,7 @@ struct RegionArrays {
   Array<Vec3f> excesses;
 
   CurveArrays<Array> curves;
+  MotionArrays<Array> motion;
 
   Array<BvhNode> brick_nodes;
   Array<RegionBrick> bricks;  // In the order of the leaves.
@@ -115,6 +117,12 @@ class Region : public RegionView {
 
   Vec3f excess_of(uint32_t instance) const {
     return excesses.empty() ? Vec3f{} : excesses[instance];
+  }
+  // Null if that instance, or cut one, stands still.
+  const InstanceMotion* motion_of(uint32_t place, bool is_cut) const {
+    if (motion.instances.empty()) return nullptr;
+    const InstanceMotion& own = motion.instances[(is_cut ? instances.size() : 0) + place];
+    return own.change.span.moves() ? &own : nullptr;
   }
   Instance instance(uint32_t place) const { return {instances[place], excess_of(place)}; }
   Instance cut_instance(uint32_t place) const {

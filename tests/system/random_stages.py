@@ -3,6 +3,7 @@
 import numpy
 
 import random_grooms
+import random_movers
 import random_volumes
 from made_scenes import translate
 from random_scenes import RandomScene
@@ -11,6 +12,7 @@ from usd_stages import BINDS, bound, material, prim, square
 # Each takes the stage and the path of a material that it must define. It returns that material, and a prim.
 MAKERS = [
     random_grooms.groom,
+    random_movers.mover,
     random_volumes.cloud,
 ]
 
@@ -24,7 +26,7 @@ class RandomStage(RandomScene):
     """Its shutter is open from time 0 to 1."""
 
     def write(self, wide):
-        camera = prim("Camera", "camera", "double shutter:open = 0", "double shutter:close = 0")
+        camera = prim("Camera", "camera", "double shutter:open = 0", "double shutter:close = 1")
         home = prim("Cube", "home", f"double size = {self.size}") if wide else ""
         source = self.folder / "random.usda"
         source.write_text("\n".join(["#usda 1.0", camera, home, *self.prims]))
@@ -42,9 +44,19 @@ class RandomStage(RandomScene):
                 self.prims.append(prim("Xform", f"{name[1:]}_{copy}", placed(self.where @ self.place()), metadata=sharing))
             self.names.append(f"{name}*")
 
+    def subsurface(self):
+        return super().subsurface() | {"name": "*"}  # A stage's names are of objects, not of materials.
+
     def override(self):
         change = super().override() | self.some_of(0.2, hair=self.chance(0.7), hair_melanin=self.share())
         return change | {"name": change["name"] if change["name"] == "*" else change["name"].replace("*", "/look")}
+
+    def light(self):
+        return super().light() | self.some_of(0.4, motion=random_movers.light_keys(self))
+
+    def make_shot(self):
+        shot = super().make_shot()
+        return shot | self.some_of(0.4, aovs=[*shot["aovs"], "motion"], shutter=self.one_of(0, 0.3, 0.7))
 
     def some_things(self):
         return "/thing_*"

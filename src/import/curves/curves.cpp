@@ -66,6 +66,11 @@ void append(const Mesh& run, Cage& cage) {
   extend(cage.normals.values, run.normals);
   extend(cage.uvs.values, run.uvs);
   extend(cage.second_uvs.values, run.second_uvs);
+  cage.later_keys.resize(run.later_keys.size());
+  for (size_t key = 0; key < run.later_keys.size(); ++key) {
+    extend(cage.later_keys[key].positions, run.later_keys[key].positions);
+    extend(cage.later_keys[key].normals, run.later_keys[key].normals);
+  }
 }
 
 }  // namespace

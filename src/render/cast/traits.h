@@ -18,6 +18,8 @@ inline RayTraits traits_of(const Frame& frame, RayKey key, const Ray& ray) {
 inline RayTraits traits_of(const Frame& frame, const PathRay& path) {
   RayTraits traits = traits_of(frame, path.key, path.ray);
   traits.leaves_fibre = path.leaves_fibre;
+  traits.needs_flow = frame.shot.aovs.motion && path.bounce == 0;
+  traits.passes_fibres = path.role == PathRay::Role::kWalk;
   traits.seed += path.crossings;  // A short step may leave the origin where it was.
   // A ray that is retraced has been dimmed by the volumes already.
   if (path.role == PathRay::Role::kPath || path.role == PathRay::Role::kDirect)

@@ -7,6 +7,7 @@
 #include "render/path/sight.h"
 #include "render/path/solid_stack.h"
 #include "render/path/vertex_kind.h"
+#include "render/path/walk_state.h"
 #include "shading/lights/lights.h"
 
 // This file has the whole state of a path between two stages. These records are what travels
@@ -75,6 +76,7 @@ struct PathRay {
     // It has forked from its path, to gather the light that the path shares with light sampling.
     // It meets what shadow rays meet, and never scatters. See journal/object-visibility.md.
     kDirect,
+    kWalk,  // It is its path, on one step of a walk under a surface. It meets no light.
     kCount,
   };
 
@@ -116,6 +118,7 @@ struct PathRay {
   uint16_t collisions = 0;
   uint16_t crossings = 0;     // The collisions that it went straight through. They are no vertices.
   bool leaves_fibre = false;  // As in RayTraits.
+  WalkState walk;
 
   // What it is to a light.
   RayKind kind() const {
@@ -146,17 +149,18 @@ struct PathRay {
   // Whether `bounce` could count another pane or minor vertex.
   bool has_room_to_count() const { return panes + minor_vertices() < kMostPanes; }
 
-  // The point where it last scattered, as light sampling saw it.
+  // The point where it last scattered, as light sampling saw it, but for its time.
   Receiver receiver() const {
-    return receiver_at(from_last_vertex(), uint32_t{receiver_normal}, uint32_t{unlinked});
+    return receiver_at(from_last_vertex(), uint32_t{receiver_normal}, uint32_t{unlinked}, 0.0f);
   }
   Ray from_last_vertex() const { return behind == 0 ? ray : advanced(ray, -behind); }
 
   template <Real T>
-  static ReceiverOf<T> receiver_at(const RayOf<T>& from, auto packed_normal, auto unlinked) {
+  static ReceiverOf<T> receiver_at(const RayOf<T>& from, auto packed_normal, auto unlinked,
+                                   T time) {
     return {from.origin,
             select(packed_normal == 0, Vec3<T>{}, Octahedral<8>::decode(packed_normal)), unlinked,
-            from.excess};
+            from.excess, time};
   }
 };
 

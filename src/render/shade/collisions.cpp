@@ -53,7 +53,8 @@ Mask Collisions::sample_lights(Texturing& texturing) const {
   const std::array<Floats, 4> u = sampler_.draw(packet_.numbers(kLightNumbers));
   PerLane<LightOrigin> origins;
   const LightSamples light = frame_.lights.sample(
-      lanes, {onward_.origin, {}, unlinked_, onward_.excess}, {u[0], u[1]}, {u[2], u[3]}, origins);
+      lanes, {onward_.origin, {}, unlinked_, onward_.excess, packet_.times_for_lights(frame_)},
+      {u[0], u[1]}, {u[2], u[3]}, origins);
   const Floats phase = phase_value(anisotropy_, onward_.direction, light.direction);
   const Floats shared =
       select(light.is_delta, 1, mis_weight(light.pdf, ShortFloat::rounded(phase)));

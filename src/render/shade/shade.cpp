@@ -2,10 +2,12 @@
 
 #include "base/system/activity.h"
 #include "render/shade/collisions.h"
+#include "render/shade/motion_vectors.h"
 #include "render/shade/panes.h"
 #include "render/shade/shade_packets.h"
 #include "render/shade/tangents.h"
 #include "render/shade/vertices.h"
+#include "render/shade/walks.h"
 
 namespace ferry {
 namespace {
@@ -120,6 +122,8 @@ void Shader::shade(std::span<Landing> landings) {
     const PathRay& path = *landing.path;
     if (forks_within(frame_.objects, path)) {
       landing.scatter.forks = true;
+    } else if (path.role == PathRay::Role::kWalk) {
+      by_stage_[landing.hit.is_primitive() ? kStoppedStep : kFreeStep].push_back(&landing);
     } else if (path.role != PathRay::Role::kRetrace) {
       by_stage_[classify(landing)].push_back(&landing);
     } else if (landing.hit.is_primitive() && landing.hit.distance < path.retrace.distance) {
@@ -139,6 +143,8 @@ void Shader::shade(std::span<Landing> landings) {
   in_packets(
       by_stage_[kRetraced], VertexKind::kSurface,
       [this](const Packet& packet, const auto& primitives) { dim_shadows(packet, primitives); });
+  shade_free_steps(by_stage_[kFreeStep]);
+  shade_stopped_steps(by_stage_[kStoppedStep]);
   in_packets(by_stage_[kCollision], VertexKind::kCollision,
              [this](Packet packet, const auto& bricks) {
                through_media(packet, [&] { shade_collisions(packet, bricks); });
@@ -174,7 +180,8 @@ void Shader::shade_sky(const Packet& packet) {
   const Receivers from =
       PathRay::receiver_at(WideRay{gather(rays, &Ray::origin), {}, gather(rays, &Ray::excess)},
                            gather(packet.paths, &PathRay::receiver_normal),
-                           gather([&](int lane) { return packet.paths[lane]->unlinked; }));
+                           gather([&](int lane) { return packet.paths[lane]->unlinked; }),
+                           packet.times_for_lights(frame_));
   const Mask shown = frame_.shot.transparent_sky ? packet.live && 0 < packet.bounce : packet.live;
   const auto see = [&, this](const Emissions& seen, const LightTraits& traits) {
     const WideRgb light = weighted_emission(frame_, packet, seen);
@@ -211,6 +218,7 @@ void Shader::shade_shot_lights(Packet& packet) {
           {gather(points, &SurfacePoint::position), surfaces_.normal,
            gather(points, &SurfacePoint::clearance)},
           side_by_side(emissions), objects);
+  if (frame_.shot.aovs.motion) add_motion_vectors_of_lights(frame_, packet);
 }
 
 // Fills in `surfaces_`, and returns the lanes that lacked a texture page.
@@ -280,6 +288,7 @@ void Shader::shade_primitives(Packet& packet, const PerLane<HitPrimitive>& primi
   SurfacePoints point = surfaces.point;
   meeting_.on_primitives(packet, primitives, surfaces_.parameters, point);
   scatter(packet, lacking || meeting_.lacking(), point, side_by_side(emissions), surfaces.objects);
+  if (frame_.shot.aovs.motion) add_motion_vectors(frame_, packet, primitives);
 }
 
 void Shader::shade_collisions(Packet& packet, const PerLane<HitPrimitive>& bricks) {
@@ -304,6 +313,7 @@ void Shader::shade_collisions(Packet& packet, const PerLane<HitPrimitive>& brick
                   in_lane(collisions.scattering, lane) / stopping,
                   -in_lane(packet.ray.direction, lane), collisions.objects[lane]);
   }
+  if (frame_.shot.aovs.motion) add_motion_vectors(frame_, packet, bricks);
   for (const int lane : collisions.sample_lights(texturing_))
     packet.landings[lane]->reads = texturing_.reads_of(lane);
   packet.live = packet.live || (met && !stopped);  // A holdout that is crossed leaves the fog.
@@ -383,13 +393,19 @@ void Shader::scatter(const Packet& packet, Mask lacking, const SurfacePoints& po
     }
   }
 
-  if (any(bouncing)) {
-    const Vertices vertices(frame_, packet, bouncing, point, surfaces_,
-                            unlinked_from(frame_.objects, objects), unblocked_by(frame_, objects));
-    lacking = lacking || vertices.sample_lights(texturing_);
-    vertices.sample_bsdfs(glowing);
-  }
+  if (any(bouncing)) lacking = lacking || bounce(packet, bouncing, point, objects, glowing);
   for (const int lane : lacking) packet.landings[lane]->reads = texturing_.reads_of(lane);
+}
+
+// Casts the shadow rays and the next rays from `surfaces_`. Returns the lanes that lacked a page.
+Mask Shader::bounce(const Packet& packet, Mask lanes, const SurfacePoints& point,
+                    const PerLane<NameKey>& objects, Mask glowing) {
+  const Vertices vertices(frame_, packet, lanes, point, surfaces_,
+                          unlinked_from(frame_.objects, objects), unblocked_by(frame_, objects));
+  const Mask lacking = vertices.sample_lights(texturing_);
+  if (const Mask entering = vertices.sample_bsdfs(glowing); any(entering))
+    Walks::begin(frame_, packet, entering, {point, *surfaces_.extras, objects});
+  return lacking;
 }
 
 }  // namespace ferry

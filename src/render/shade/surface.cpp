@@ -138,6 +138,7 @@ void find_starts(SurfacePoints& point, const WideRay& rays, AnchorGrid grid,
 HitPrimitive::HitPrimitive(const SiteGeometry& geometry, const Hit& hit, const RayTraits& of_ray)
     : region(&geometry.region.geometry()),
       pose(nullptr),
+      flow(nullptr),
       number(hit.primitive),
       kind(hit.primitive_kind),
       traits(of_ray) {
@@ -145,6 +146,9 @@ HitPrimitive::HitPrimitive(const SiteGeometry& geometry, const Hit& hit, const R
   if (geometry.instance != nullptr) {
     pose = &geometry.instance->pose;
     excess = geometry.instance->excess;
+    flow = &geometry.instance->flow;
+    if (const uint32_t place = geometry.instance->place; place != CarriedInstance::kCut)
+      region = &geometry.region.prototype(region->instances[place].prototype);
   } else if (hit.placement == Hit::Placement::kListed) {
     const StoredInstance& instance = region->instances[hit.instance];
     pose = &instance.pose;

@@ -38,6 +38,7 @@ class CurveSegments {
 
   static bool search_leaf(const Region& region, uint32_t first, uint32_t count, const LeafRay& ray,
                           auto offer) {
+    if (ray.traits.passes_fibres) return false;
     const CurveView& curves = region.curves;
     for (const TimedCurveTree& timed : curves.trees.subspan(first, count)) {
       const KeyPair keys = KeyPair::at(ray.traits.time, timed.spans + 1);
@@ -69,6 +70,16 @@ class CurveSegments {
                   const RayTraits& traits) {
     const StoredSegment segment(region.curves, record.point);
     return uv(segment, surface(segment, ray, traits), uv_set);
+  }
+  static Vec3f velocity(const Region& region, const Record& record, const Ray& ray,
+                        const RayTraits& traits) {
+    const StoredSegment segment(region.curves, record.point);
+    const double along = surface(segment, ray, traits).along;
+    const auto point_at = [&](float time) {
+      const CurveSegment then = segment.at(time);
+      return blend(then.points[1], then.points[2], along);
+    };
+    return to_float(point_at(1) - point_at(0)) * static_cast<float>(segment.run().spans);
   }
   // The segments of a curve have no surface in common.
   static bool owns(const Region&, const Record&, const auto&...) { return true; }

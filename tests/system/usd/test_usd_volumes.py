@@ -106,6 +106,25 @@ class Light(VolumeTest):
         self.assert_mean(self.picture(source, *copies), math.exp(-1))
 
 
+class Motion(VolumeTest):
+    SHUTTER = 'over "camera" {\ndouble shutter:open = 0\ndouble shutter:close = 1\n}'
+
+    def assert_sweeps(self, *grids, body=""):
+        """A block, from x = 2 to 4, goes on by 2."""
+        block = self.slab(body, grids=[box((2, -1, 0), (4, 5, 0.5)), *grids])
+        self.layer("shutter.usda", self.SHUTTER)
+        stage = self.stage(block, smoke("smoke", 2), metadata="subLayers = [@./shutter.usda@]")
+        x = (numpy.arange(8 * PIXELS) + 0.5) / PIXELS
+        covered = (1 - abs(x - 4) / 2).clip(0) * (1 - math.exp(-1))
+        numpy.testing.assert_allclose(self.render(stage, lights=[], spp=256)["A"].mean(axis=0), covered, atol=0.025)
+
+    def test_a_moving_transform(self):
+        self.assert_sweeps(body=at(0, 0).replace(" = (0, 0, 0)", ".timeSamples = {0: (0, 0, 0), 1: (2, 0, 0)}"))
+
+    def test_a_grid_of_velocities(self):
+        self.assert_sweeps(box((0, -2, -1), (8, 6, 2), (48, 0, 0), "vel", size=0.5))
+
+
 class Shots(VolumeTest):
     def test_a_shot_changes_density_colour_and_glow(self):
         prims = self.slab(), smoke("smoke", 1)

@@ -9,6 +9,7 @@ from pxr import Usd, UsdLux, UsdShade
 from composition.assets import locate
 from composition.traversal import Scope
 from context import Context
+from geometry.movers import shutter_of
 from geometry.primvars import Primvars
 from shading import values
 from shading.looks import name_of
@@ -51,9 +52,19 @@ class Volume:
                     "material": name_of(material or self._prim),
                     "grids": grids,
                     "anisotropy": layer.anisotropy,
+                    **self._motion(),
                     **({} if layer.fields and len(layer.steps) == 1 else {"steps": layer.steps}),
                     **{name: color.tolist() for name, color in layer.coefficients.items()},
                 }
+
+    def _motion(self) -> dict[str, Any]:
+        """The times are in seconds from the frame."""
+        shutter = shutter_of(self._context, self._scope)
+        name = next((name for name in VELOCITIES if name in self._fields), None)
+        if not (shutter.is_open and name and (grid := self._grid(name))):
+            return {}
+        rate = self._context.stage.usd.GetTimeCodesPerSecond()
+        return {"velocity": grid, "opens": shutter.opens / rate, "closes": shutter.closes / rate}
 
     def _terms(self, material: UsdShade.Material | None) -> list[Term]:
         shaders = shaders_of(material, Network(self._context, self, VOLUME_NODES), "volume") if material else {}
