@@ -18,7 +18,7 @@ search regions in any order and a leaf twice, so a shadow ray can neither multip
 - **Colour and glow.** Rays collide at the rate of the densest colour, or at a rate that gives a glow about six collisions. The path then scatters or crosses, by chance. A crossing is
   no bounce, so a wall behind a flame keeps its depth and its alpha. It pays credit as a minor vertex does.
 - **Materials.** A shader is a sum of layers, each of which is one field times constant coefficients, with bricks of its own. The kernel knows one field, and no program.
-- **Velocity.** The field is moved in the bake, to keys that are two voxels apart. Each key is a layer that fades in and out with the ray's time, so the kernel pays one factor, and the scene a copy a key.
+- **Velocity.** The field is moved in the bake, to keys that are a voxel apart. Two apart failed the test of a swept edge. Each key is a layer that fades in and out with the ray's time, so the kernel pays one factor, and the scene a copy a key.
 - **The bake.** A brick is an item like a triangle, with the heft of 48, so that every bound in items still bounds bytes. Bricks are split by their centres, and none is stored twice.
 - **OpenVDB** is in a child program, which streams cubes. A file that crashes the library is a message.
 

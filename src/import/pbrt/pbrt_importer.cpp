@@ -355,8 +355,10 @@ class Interpreter {
 
   void fill_with_medium(Statement& shape, const ShapeArrays& arrays) const {
     if (state_.inside_medium == state_.outside_medium || !follows_media()) return;
+    const auto& [start, end] = state_.to_world;
     const bool may_fill =
-        state_.outside_medium.empty() && state_.prototype == 0 && !state_.to_world.moves() &&
+        state_.outside_medium.empty() && state_.prototype == 0 && start.linear == end.linear &&
+        start.translation == end.translation &&
         (arrays.mesh.triangles.size() == 0 || arrays.highest_index < arrays.mesh.positions.size());
     if (!may_fill || !builders_->media.fill_shape(state_.inside_medium, shape, arrays.mesh,
                                                   state_.to_world.start))

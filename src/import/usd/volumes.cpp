@@ -9,8 +9,7 @@ namespace {
 
 static_assert(vdb::kCubePoints == BrickValues::kCount);
 
-// A field that moves is baked at several times, and fades from each into the next.
-constexpr double kVoxelsPerSpan = 2;
+// A field that moves is baked at times a voxel apart, and fades from each into the next.
 constexpr uint32_t kMostSpans = 16;
 constexpr double kMostVoxelsPerSpan = 8;
 
@@ -116,7 +115,7 @@ Transform pour_volume(const Record& record, AssetKey prototype, uint64_t memory,
                          fmt::format("a volume that moves by more than {} voxels blurs in steps",
                                      kMostSpans * kMostVoxelsPerSpan));
   }
-  const auto spans = static_cast<int>(min<double>(std::ceil(travel / kVoxelsPerSpan), kMostSpans));
+  const auto spans = static_cast<int>(min<double>(std::ceil(travel), kMostSpans));
   look.fade_rate = static_cast<float>(spans);
   Transform to_world;
   for (int key = 0; key <= spans; ++key) {
