@@ -70,6 +70,7 @@ the commits that it cites.
 | [fault-costs](fault-costs.md) † | What did each fault cost on 32 workers? | Every fault stayed within its limit. | A killed worker retried 2.6% of the paths |
 | [job-numbers](job-numbers.md) | How does a restored farm avoid giving a number twice? | Each leader draws random runs of nine-digit numbers. | One chance in 900,000 for each run |
 | [one-rule-for-copies](one-rule-for-copies.md) | Where do copies go, and who counts the room? | One rule, one ledger and one standing; neighbours on a ring share copies. | 9 fatal partners for each worker, down from 32 to 136 |
+| [workers-come-and-go](workers-come-and-go.md) | What if workers are reclaimed, slow or dead? | They hand over last copies, are given work by their speed, and are forgotten. | Four slow workers: 1.7 s a frame, against 1.9 without them |
 | [last-copies](last-copies.md) | How soon is a lost copy made again? | At once, and the repair is undone if the worker returns. | 1.5 s, down from 10 |
 | [upgrades](upgrades.md) | What does an upgrade do to an unfinished job? | It starts again as a new job, to which the old one points. | - |
 
@@ -119,7 +120,7 @@ the commits that it cites.
 | [denoising-on-the-farm](denoising-on-the-farm.md) | Who denoises a farm's image? | The workers, in blocks that the client deals. | Seams under one level of 255, with 80 pixels of overlap |
 | [thin-glass](thin-glass.md) | How does light pass a pane, in any order of regions? | A shadow ray notes the pane, and is then retraced in order. | n + 1 more rays through n panes, and no noise |
 | [depth-by-kind](depth-by-kind.md) | How can a path have hundreds of vertices without paying credit for them? | They spend 65,536ths of its last credit. | A path starts with 18 credits, and not 594 |
-| [subsurface](subsurface.md) | How does a walk under skin cross regions, overlaps and open edges? | Each step is a ray, guided by its weight and height alone. | A given noise in a quarter of Cycles' time |
+| [subsurface](subsurface.md) | How does a walk under skin cross regions, overlaps and open edges? | Each step is a ray, guided by its weight and height alone. | A given noise in 0.7 of Cycles' time |
 | [fog](fog.md) | How are fog, absorption and camera motion rendered with no bake? | Fog is a closed form, and every ray lights one point in it. | Within 0.4% of Mitsuba 3's mean |
 | [shadow-terminator](shadow-terminator.md) | How is a coarse mesh's shadow edge smoothed? | Only a shadow ray that the flat triangle would refuse is lifted. | 0.4% more instructions |
 | [layers](layers.md) | How do light groups, Cryptomatte and refinement stay exact? | Each is summed in integers, in rounds that all homes share. | A pixel keeps the 16 objects that it sees most |

@@ -5,6 +5,11 @@
 #include <set>
 
 namespace ferry {
+namespace {
+
+constexpr double kPathsWorthASlowThread = 32'768;  // Eight pieces.
+
+}  // namespace
 
 FilmLedger::FilmLedger(const Membership& membership, const TileGrid& grid, uint32_t samples,
                        std::vector<uint32_t> recorded)
@@ -73,7 +78,8 @@ uint32_t FilmLedger::best_count(const Tile& tile) const {
 void FilmLedger::deal() {
   std::vector<Patches::Home> homes;
   for (const WorkerNumber worker : membership_.homes())
-    homes.push_back({worker, min(membership_[worker].record.threads(), 1024U)});
+    homes.push_back(
+        {worker, min(membership_[worker].record.threads(), 1024U) * membership_.speed(worker)});
   if (homes.empty()) return;
   const std::vector<WorkerNumber> dealt = patches_.deal(homes);
   for (size_t place = 0; place < dealt.size(); ++place) {
@@ -188,6 +194,18 @@ void FilmLedger::settle_keepers(std::vector<WorkerNumber>& stand_ins) {
   }
 }
 
+std::set<WorkerNumber> FilmLedger::too_slow_to_help() const {
+  double threads = 0;
+  for (const WorkerNumber home : membership_.homes()) threads += membership_[home].record.threads();
+  std::set<WorkerNumber> workers;
+  for (const WorkerNumber worker : membership_.up()) {
+    const double speed = membership_.speed(worker);
+    if (speed < 1 && speed * static_cast<double>(paths_left_) < kPathsWorthASlowThread * threads)
+      workers.insert(worker);
+  }
+  return workers;
+}
+
 bool FilmLedger::shun(std::set<WorkerNumber> workers) {
   if (workers == shunned_) return false;
   shunned_ = std::move(workers);
@@ -295,14 +313,14 @@ size_t FilmLedger::count_relying_on(WorkerNumber worker, bool may_have_any) cons
   if (may_have_any) tiles.insert(patches_.order().begin(), patches_.order().end());
   return std::ranges::count_if(tiles, [&](uint32_t tile) {
     const auto is_own = [&](WorkerNumber other) { return other == worker; };
-    const uint32_t own = best_copy(tiles_[tile], is_own).samples;
-    return own > recorded_[tile] || ((may_have_any || own == recorded_[tile]) && is_short(tile));
+    if (best_copy(tiles_[tile], is_own).samples > recorded_[tile] &&
+        !membership_[worker].has_notice)
+      return true;
+    return (may_have_any ||
+            std::ranges::count(tiles_[tile].copies, Copy{worker, recorded_[tile]}) > 0) &&
+           recorded_[tile] > 0 &&
+           membership_.staying_copies_among(holders(tile)) < membership_.copies_to_leave(worker);
   });
-}
-
-bool FilmLedger::is_short(uint32_t tile) const {
-  return recorded_[tile] > 0 &&
-         membership_.staying_copies_among(holders(tile)) < membership_.wanted_copies();
 }
 
 bool FilmLedger::has_every_final_state() const {
@@ -421,11 +439,16 @@ std::vector<Backlog> FilmLedger::backlogs(std::span<const uint32_t> counts) cons
     if (pass < backlog.pass) std::tie(backlog.pass, backlog.tiles_in_pass) = std::pair(pass, 0);
     if (pass == backlog.pass) ++backlog.tiles_in_pass;
   }
+  const std::set<WorkerNumber> too_slow = too_slow_to_help();
   std::vector<Backlog> of_those_up;
   for (const WorkerNumber worker : membership_.up()) {
     Backlog& backlog = of_those_up.emplace_back(backlogs[worker]);
     backlog.worker = worker;
-    backlog.may_steal = membership_.is_staying(worker) && !membership_.is_relieved(worker);
+    const bool only_straggles =
+        membership_[worker].is_straggler && membership_[worker].hindrance.empty();
+    backlog.may_steal =
+        membership_.is_staying(worker) && !too_slow.contains(worker) &&
+        (!membership_.is_relieved(worker) || (only_straggles && pixels_without_a_sample_ == 0));
   }
   return of_those_up;
 }
