@@ -44,7 +44,7 @@ All are single runs, in CPU time, on a busy machine of 32 cores.
 
 So Ferry reaches a given noise in **0.17** of Cycles' time. Cycles marches its shadow rays, which is smoother and far slower.
 
-**Roofline.** A path in such a cloud has about 37 rays. By a count of the steps, a ray needs about 7 nodes, 2 leaves, 3 bricks, 2 lookups and half a vertex's shading: some 1,200 instructions, or 0.15 µs
+**Roofline.** A path in such a cloud has about 37 rays. By estimate, a ray needs about 7 nodes, 2 leaves, 3 bricks, 2 lookups and half a vertex's shading: some 1,200 instructions, or 0.15 µs
 with no stall. That is 6 µs a path, so Ferry is at about a quarter of it. The profile: tracking shadows 26%, tracking paths 13%, the leaves' slab tests 12%, nodes and instances 21%, and shading and the rest 28%.
 Tracking is scalar, each step is a branch that cannot be predicted, and a lookup is a cache miss that nothing hides. Interleaving rays there, as the caster does for triangles, is the next step.
 
