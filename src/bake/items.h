@@ -5,6 +5,7 @@
 #include <numeric>
 #include <vector>
 
+#include "bake/primitives/loose_brick.h"
 #include "bake/primitives/loose_moving_triangle.h"
 #include "bake/primitives/loose_segment.h"
 #include "bake/primitives/loose_triangle.h"
@@ -16,19 +17,22 @@
 namespace ferry {
 
 // Each has an `index`, a `material` and a `mesh`. CONTRIBUTING.md shows how to add a kind.
-using LoosePrimitives = KindList<LooseTriangle, LooseSegment, LooseMovingTriangle>;
+using LoosePrimitives = KindList<LooseTriangle, LooseSegment, LooseMovingTriangle, LooseBrick>;
 using ItemKinds = LoosePrimitives::And<Instance>::And<MovingInstance>;
 
 template <typename T>
 concept LoosePrimitive = LoosePrimitives::kNumber<T> < LoosePrimitives::kCount;
 
-// The size of the largest item that a scene may have.
+template <typename T>
+inline constexpr uint64_t kHeft = std::is_same_v<T, LooseBrick> ? kBrickHeft : 1;
+
+// The size of the largest item that a scene may have, for each unit of its heft.
 inline uint64_t most_item_bytes(bool has_motion) {
   uint64_t most = 0;
   ItemKinds::for_each([&]<typename T>() {
     constexpr bool kMoves =
         std::is_same_v<T, LooseMovingTriangle> || std::is_same_v<T, MovingInstance>;
-    if (has_motion || !kMoves) most = max<uint64_t>(most, sizeof(T));
+    if (has_motion || !kMoves) most = max<uint64_t>(most, sizeof(T) / kHeft<T>);
   });
   return most;
 }
@@ -90,6 +94,9 @@ struct ItemCounts {
   }
   uint64_t primitives() const { return total() - instances(); }
   uint64_t total() const { return std::reduce(each.begin(), each.end()); }
+  uint64_t bricks() const { return each[ItemKinds::kNumber<LooseBrick>]; }
+  // Of each. Bricks share no space with other items.
+  uint64_t heft() const { return bricks() > 0 ? kBrickHeft : 1; }
   bool operator==(const ItemCounts&) const = default;
 
   std::array<uint64_t, ItemKinds::kCount> each{};
@@ -99,5 +106,9 @@ template <typename T>
 using ItemList = std::vector<T>;
 // They are numbered through, kind after kind.
 using Items = ItemKinds::Each<ItemList>;
+
+inline uint64_t heft_of(const Items& items) {
+  return items.of<LooseBrick>().size() == items.size() ? kBrickHeft : 1;
+}
 
 }  // namespace ferry

@@ -17,7 +17,8 @@ class PlacedMesh {
              const std::string& place);
 
   bool moves() const { return !mesh_.later_keys.empty() || mesh_.strands.keys > 1; }
-  size_t size() const { return spans_.size() + strands_.size(); }
+  size_t size() const { return spans_.size() + strands_.size() + bricks(); }
+  size_t bricks() const { return mesh_.voxels.bricks.size(); }
   size_t curve_segments() const { return strands_.size(); }
   const BakedMaterial& material() const { return material_.material; }
   Vec3d translation() const { return transform_.translation; }
@@ -35,6 +36,7 @@ class PlacedMesh {
       }
     }
     for (size_t index = 0; index < strands_.size(); ++index) visit(strands_.segment(index));
+    for (size_t index = 0; index < bricks(); ++index) visit(brick(index));
   }
   // Rounds the primitives about `origin`, and hands over those that do not collapse, in spans of
   // one kind.
@@ -56,6 +58,7 @@ class PlacedMesh {
  private:
   void check(const std::string& place) const;
   std::array<uint32_t, 3> vertices(size_t index) const;
+  LooseBrick brick(size_t index) const;
   uint32_t normal(Vec3f given) const;
   UnroundedMovingTriangle moving_triangle(MeshSpans::Item item) const;
 

@@ -34,6 +34,10 @@ void SceneDigest::add_mesh(Mesh mesh, const Transform& transform, AssetKey proto
   if (!mesh.strands.empty()) sum_ += hash_of(hash, mesh.strands.hash());
   for (uint64_t number = 0; const MeshKey& key : mesh.later_keys)
     sum_ += hash_of(hash, ++number, hash_records(key.positions), hash_records(key.normals));
+  for (const Brick& brick : mesh.voxels.bricks) {
+    sum_ += hash_of(hash, hash_bytes(bytes_of(std::span(&brick, 1))),
+                    hash_bytes(bytes_of(std::span<const VolumeLook>(&mesh.voxels.look, 1))));
+  }
   if (mode_ == Mode::kPassEverything)
     behind_.add_mesh(std::move(mesh), transform, prototype, place);
 }

@@ -4,6 +4,7 @@ import numpy
 
 import random_grooms
 import random_movers
+import random_volumes
 from made_scenes import translate
 from random_scenes import RandomScene
 from usd_stages import BINDS, bound, material, prim, square
@@ -12,6 +13,7 @@ from usd_stages import BINDS, bound, material, prim, square
 MAKERS = [
     random_grooms.groom,
     random_movers.mover,
+    random_volumes.cloud,
 ]
 
 

@@ -13,7 +13,7 @@ uint64_t bytes_held_by(const Mesh& mesh) {
   const uint64_t per_vertex = 40 + mesh.later_keys.size() * 2 * sizeof(Vec3f);
   constexpr uint64_t kPerMesh = 1024;
   return kPerMesh + mesh.positions.capacity() * per_vertex + allocated_bytes(mesh.triangles) +
-         mesh.strands.bytes();
+         mesh.strands.bytes() + allocated_bytes(mesh.voxels.bricks);
 }
 
 uint64_t hash_of_primitives(const PlacedMesh& mesh, AssetKey prototype) {

@@ -27,6 +27,7 @@ class Shader {
     kFreeStep,
     kStoppedStep,
     kRetraced,
+    kCollision,
     kStageCount,
   };
 
@@ -48,6 +49,7 @@ class Shader {
                      PerLane<SurfaceExtras>& extras);
   void dim_shadows(const Packet& packet, const PerLane<HitPrimitive>& primitives);
   void shade_primitives(Packet& packet, const PerLane<HitPrimitive>& primitives);
+  void shade_collisions(Packet& packet, const PerLane<HitPrimitive>& bricks);
   void scatter(const Packet& packet, Mask lacking, const SurfacePoints& point,
                const Emissions& emission, const PerLane<NameKey>& objects);
   Mask bounce(const Packet& packet, Mask lanes, const SurfacePoints& point,
