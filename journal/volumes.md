@@ -55,4 +55,5 @@ A like cloud of 172,000 bricks, from a file of 126 MB, bakes to 249 MB in 8 CPU 
 
 - That OpenVDB's delayed loading bounds memory. A leaf stays once it is read, and an accessor reads every leaf that it only passes. That cloud took 530 MB, and 90 MB once only copies of leaves were read.
 - That the library notices a damaged file. One whose tree was overwritten read as an empty grid. The reader now checks the grids' ends and their counts of voxels.
+- That a voxel can look back along its own velocity. Caches have none ahead of the smoke, and a moving box lost three fifths of its alpha. Velocities are now carried forward first.
 - That only surfaces reach the code for lights that lie on them. The random scenes found a collision within a light's margin.

@@ -119,6 +119,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A large seed with keys gave several frames the same noise](large-seed-stands-still.md)
 - [A clear light that was a rounding behind a pane was counted twice](light-behind-a-pane-counted-twice.md)
 - [With no bounces, a farm refused shadow rays that went through panes](retraced-ray-refused-at-no-bounces.md)
+- [Smoke that had velocities only where it was lost its mass](moving-smoke-loses-mass.md)
 - [A USD light's connections, and the glow of a mesh light's material, were ignored](light-inputs-ignored.md)
 - [Smooth-shaded boxes let daylight into a sealed room](light-leaks-into-sealed-room.md): `render/light-leaks-into-sealed-room`
 - [USD lights were changed or dropped in silence](lights-changed-in-silence.md): `import/lights-changed-in-silence`

@@ -124,6 +124,15 @@ class Motion(VolumeTest):
     def test_a_grid_of_velocities(self):
         self.assert_sweeps(box((0, -2, -1), (8, 6, 2), (48, 0, 0), "vel", size=0.5))
 
+    def test_velocities_that_are_kept_only_where_the_smoke_is(self):
+        self.assert_sweeps(box((2, -1, 0), (4, 5, 0.5), (48, 0, 0), "vel"))
+
+    def test_one_wild_velocity_is_refused(self):
+        self.layer("shutter.usda", self.SHUTTER)
+        wild = self.slab(grids=[box((0, 0, 0), (2, 2, 2)), grid([[[[1e9, 0, 0]]]], "vel")])
+        stage = self.stage(wild, smoke("smoke", 2), metadata="subLayers = [@./shutter.usda@]")
+        self.assert_fails(["bake", stage, "-o", "baked"], "motion", "128 voxels")
+
 
 class Shots(VolumeTest):
     def test_a_shot_changes_density_colour_and_glow(self):

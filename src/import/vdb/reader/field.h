@@ -24,7 +24,9 @@ class Field {
   virtual uint32_t channels() const = 0;
   // Visits boxes that hold all the active voxels.
   virtual void cover(const std::function<void(const openvdb::CoordBBox&)>& visit) const = 0;
-  virtual double greatest_length() const = 0;
+  // Visits each active voxel and tile.
+  using VisitValue = std::function<void(const openvdb::CoordBBox&, const Voxel&)>;
+  virtual void for_each_value(const VisitValue& visit) const = 0;
 
   virtual Voxel at(Coord place) = 0;
   // The side of a cube of the tree's, about that voxel, which has one value throughout.
@@ -64,19 +66,15 @@ class FieldOf final : public Field {
     }
   }
 
-  double greatest_length() const override {
-    double most = 0;
-    const auto note = [&](const auto& value) {
-      const double length = openvdb::Vec3d(voxel_of(*value, value.isValueOn()).getVec3()).length();
-      if (!std::isfinite(length)) throw Refusal("has a velocity that is not finite");
-      most = std::max(most, length);
-    };
+  void for_each_value(const VisitValue& visit) const override {
     for (auto leaf = grid_->tree().cbeginLeaf(); leaf; ++leaf) {
       const Leaf copy(*leaf);
-      for (auto value = copy.cbeginValueOn(); value; ++value) note(value);
+      for (auto value = copy.cbeginValueOn(); value; ++value)
+        visit({value.getCoord(), value.getCoord()}, voxel_of(*value, true));
     }
-    for (auto tile = tiles(); tile; ++tile) note(tile);
-    return most;
+    for (auto tile = tiles(); tile; ++tile) {
+      if (tile.isValueOn()) visit(tile.getBoundingBox(), voxel_of(*tile, true));
+    }
   }
 
   Voxel at(Coord place) override {

@@ -9,8 +9,7 @@
 #include <map>
 #include <span>
 
-#include "import/vdb/reader/field.h"
-#include "import/vdb/wire.h"
+#include "import/vdb/reader/flow.h"
 
 namespace ferry::vdb {
 namespace {
@@ -49,7 +48,11 @@ class Cutter {
     const Header header = describe();
     write(std::span(&header, 1));
     std::fflush(stdout);
-    travel_ = std::min<double>(header.top_speed * std::abs(seconds_), kMostTravel);
+    if (header.top_speed * seconds_ != 0) {
+      flow_.emplace(*velocity_, lattice_, seconds_).for_each_cube_reached([&](Coord cube) {
+        mark({cube, cube});
+      });
+    }
     for (size_t i = 0; i < fields_.size(); ++i)
       fields_[i]->cover([&](const openvdb::CoordBBox& box) { mark(cells_near(i, box)); });
     for (const auto& [lower, cubes] : blocks_) {
@@ -78,8 +81,14 @@ class Cutter {
     for (int i = 0; i < 12; ++i) header.to_world[i] = matrix(i / 3, i % 3);
     for (size_t i = 0; i < fields_.size(); ++i) header.channels.at(i) = fields_[i]->channels();
     const openvdb::Vec3d voxel = lattice_.voxelSize();
-    if (velocity_)
-      header.top_speed = velocity_->greatest_length() / std::min({voxel[0], voxel[1], voxel[2]});
+    if (!velocity_) return header;
+    if (velocity_->channels() != 3) throw Refusal("its grid of velocities does not hold vectors");
+    velocity_->for_each_value([&](const openvdb::CoordBBox&, const Voxel& value) {
+      const double speed =
+          openvdb::Vec3d(value.getVec3()).length() / std::min({voxel[0], voxel[1], voxel[2]});
+      if (!std::isfinite(speed)) throw Refusal("has a velocity that is not finite");
+      header.top_speed = std::max(header.top_speed, speed);
+    });
     return header;
   }
 
@@ -88,21 +97,7 @@ class Cutter {
     openvdb::BBoxd box(voxels.min().asVec3d() - 1.0, voxels.max().asVec3d() + 1.0);
     if (!is_aligned_[field])
       box = lattice_.worldToIndex(fields_[field]->transform().indexToWorld(box));
-    box.expand(travel_);
-    for (int axis = 0; axis < 3; ++axis) {
-      if (!(box.min()[axis] > -kFarthest && box.max()[axis] < kFarthest))
-        throw Refusal("has a voxel that is more than 4194304 from its grid's origin");
-    }
-    return {Coord::floor(box.min()), Coord::ceil(box.max()).offsetBy(-1)};
-  }
-
-  static void for_each_cube(const openvdb::CoordBBox& cells, int size, const auto& visit) {
-    const Coord first = cells.min() & -size;
-    for (int x = first.x(); x <= cells.max().x(); x += size) {
-      for (int y = first.y(); y <= cells.max().y(); y += size) {
-        for (int z = first.z(); z <= cells.max().z(); z += size) visit(Coord(x, y, z));
-      }
-    }
+    return cells_of(box);
   }
 
   void mark(const openvdb::CoordBBox& cells) {
@@ -119,7 +114,7 @@ class Cutter {
   }
 
   bool is_uniform(Coord lower, int size) const {
-    if (travel_ > 0) return false;
+    if (flow_) return false;
     for (size_t i = 0; i < fields_.size(); ++i) {
       Field& field = *fields_[i];
       for (int corner = 0; corner < 8; ++corner) {
@@ -139,16 +134,6 @@ class Cutter {
       cut(corner_of(lower, size / 2, corner), size / 2, cubes);
   }
 
-  // Where what is at a voxel was when the fields were saved.
-  openvdb::Vec3d source_of(Coord place) const {
-    const openvdb::Vec3d world = lattice_.indexToWorld(place);
-    const openvdb::Vec3d velocity(
-        velocity_->between(velocity_->transform().worldToIndex(world)).getVec3());
-    const openvdb::Vec3d back =
-        lattice_.worldToIndex(world - velocity * seconds_) - place.asVec3d();
-    return place.asVec3d() + back * std::min(1.0, kMostTravel / back.length());
-  }
-
   void write_cube(Coord lower, int size, uint32_t points) {
     floats_.clear();
     std::array<float, kCubePoints> presence{};
@@ -156,11 +141,11 @@ class Cutter {
     std::array<openvdb::Vec3d, kCubePoints> sources;
     for (int point = 0; point < static_cast<int>(points); ++point) {
       places[point] = lower.offsetBy(point / 81, point / 9 % 9, point % 9);
-      sources[point] = travel_ > 0 ? source_of(places[point]) : places[point].asVec3d();
+      sources[point] = flow_ ? flow_->source_of(places[point]) : places[point].asVec3d();
     }
     for (size_t i = 0; i < fields_.size(); ++i) {
       Field& field = *fields_[i];
-      const bool is_direct = is_aligned_[i] && travel_ == 0;
+      const bool is_direct = is_aligned_[i] && !flow_;
       const size_t first = floats_.size();
       const size_t channels = field.channels();
       floats_.resize(first + channels * points);
@@ -185,7 +170,7 @@ class Cutter {
   const double seconds_;
   const openvdb::math::Transform& lattice_;
   std::vector<bool> is_aligned_;  // Whether each field's voxels are the lattice's.
-  double travel_ = 0;             // The furthest that anything moves, in voxels.
+  std::optional<Flow> flow_;      // If anything moves.
   std::map<Coord, CubeSet> blocks_;
   std::vector<float> floats_;
 };
