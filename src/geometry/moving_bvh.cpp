@@ -79,7 +79,7 @@ struct Cluster {
     const Box swept = item.box.swept();
     const Vec3f slack = max(abs(swept.lower), abs(swept.upper)) * 0x1p-21f +
                         Vec3f{1, 1, 1} * (max_component(swept.extent()) * 0x1p-19f);
-    const auto grown = [&](const Box& box) { return Box{box.lower - slack, box.upper + slack}; };
+    const auto grown = [&](const Box& key) { return Box{key.lower - slack, key.upper + slack}; };
     const int count = max<int>(item.span.count, 1);
     const int start = item.span.number * NodeMotion::kTicks;
     return {item.span,
