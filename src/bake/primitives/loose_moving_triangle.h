@@ -20,7 +20,7 @@ struct BasicLooseMovingTriangle {
   TimeSpan span;  // It does not move if the triangle has collapsed.
   uint32_t index;
   uint32_t material;
-  std::array<uint32_t, sizeof(Real) / sizeof(float)> unused;
+  std::array<uint32_t, sizeof(Real) / sizeof(uint32_t)> unused;
   uint64_t mesh;  // Less the span's number, it is the same for all spans.
 };
 

@@ -13,7 +13,7 @@ namespace {
 
 TEST(Cgroups, TheTightestLimitOfAnyAncestorCounts) {
   const testing::TemporaryFolder folder;
-  const std::filesystem::path root = folder.path();
+  const std::filesystem::path& root = folder.path();
   const auto write = [&](const std::string& name, const std::string& text) {
     std::filesystem::create_directories((root / name).parent_path());
     std::ofstream(root / name) << text << "\n";
