@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "bake/strands.h"
+#include "bake/voxels.h"
 #include "base/hash.h"
 #include "base/math/transform.h"
 #include "base/system/stamp.h"
@@ -50,6 +51,7 @@ struct Mesh {
   std::vector<Vec2f> second_uvs;    // One for each position, or none.
   Strands strands;                  // They are always named by their content.
   std::vector<MeshKey> later_keys;  // None unless its triangles deform.
+  Voxels voxels;                    // They too are named by their content.
 };
 
 // Of all that an instance is, so that no edit renames another.

@@ -5,6 +5,10 @@
 
 namespace ferry {
 
+inline bool is_collision(const Hit& hit) {
+  return hit.is_primitive() && hit.primitive_kind == Primitives::kNumber<Bricks>;
+}
+
 // A ray that has come to its end in the scene, on a primitive or in the sky. LightMeeting finds
 // out whether one of the shot's lights was in the way.
 struct Landing {
@@ -28,6 +32,7 @@ struct Landing {
     next.walks = path->walks + (kind == VertexKind::kWalk ? 1 : 0);
     next.fibres = path->fibres + (kind == VertexKind::kFibre ? 1 : 0);
     next.collisions = path->collisions + (kind == VertexKind::kCollision ? 1 : 0);
+    next.crossings = path->crossings;
     return next;
   }
 

@@ -54,6 +54,12 @@ Hit LightMeeting::first_met(const PathRay& path, const Hit& in_scene) const {
   Hit hit = with_shot_lights(frame_, path.ray, in_scene, path.kind(), path.unlinked,
                              frame_.time_for_lights(path.key));
   if (!hit.is_shot_light()) return hit;
+  // No light lies on a collision, however near the two are.
+  if (is_collision(in_scene)) {
+    if (!frame_.lights.is_opaque(light_of(frame_, path, hit).emitter))
+      hit.kind = Hit::Kind::kClearLight;
+    return hit.distance <= in_scene.distance ? hit : in_scene;
+  }
   if (goes_through(frame_, path.ray, light_of(frame_, path, hit), in_scene.distance))
     hit.kind = Hit::Kind::kClearLight;
   if (!in_scene.is_primitive() || hit.distance < in_scene.distance ||
