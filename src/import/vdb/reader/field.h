@@ -72,8 +72,8 @@ class FieldOf final : public Field {
       most = std::max(most, length);
     };
     for (auto leaf = grid_->tree().cbeginLeaf(); leaf; ++leaf) {
-      const Leaf copy(*leaf);
-      for (auto value = copy.cbeginValueOn(); value; ++value) note(value);
+      const auto copy = std::make_unique<const Leaf>(*leaf);
+      for (auto value = copy->cbeginValueOn(); value; ++value) note(value);
     }
     for (auto tile = tiles(); tile; ++tile) note(tile);
     return most;
