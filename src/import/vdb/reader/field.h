@@ -68,8 +68,8 @@ class FieldOf final : public Field {
 
   void for_each_value(const VisitValue& visit) const override {
     for (auto leaf = grid_->tree().cbeginLeaf(); leaf; ++leaf) {
-      const Leaf copy(*leaf);
-      for (auto value = copy.cbeginValueOn(); value; ++value)
+      const auto copy = std::make_unique<const Leaf>(*leaf);
+      for (auto value = copy->cbeginValueOn(); value; ++value)
         visit({value.getCoord(), value.getCoord()}, voxel_of(*value, true));
     }
     for (auto tile = tiles(); tile; ++tile) {
