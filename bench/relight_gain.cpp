@@ -2,7 +2,7 @@
 // that has the whole scene. A tracer that keeps nothing and one that does take turns on the same
 // rows of a 4K frame, so that a busy machine slows both alike, and their sums are compared.
 //
-//   relight_gain BAKED_FOLDER SHOT TILES SAMPLES
+//   relight_gain BAKED_FOLDER SHOT TILES SAMPLES [CHANGES_AS_JSON]
 
 #include "base/system/resources.h"
 #include "base/system/settled_bytes.h"
@@ -127,6 +127,8 @@ void run(const std::vector<std::string>& args) {
   shot.bounces = 8;
   shot.clamp = 0;  // Only a home can clamp a sample that has waited for the disk.
 
+  if (args.size() > 4) shot = parse_shot(args[4], "the changes", shot);
+
   bench.compare("Cold", shot, nullptr);
   bench.compare("Control", shot, nullptr);
   const auto table = std::make_shared<CastTable>();
@@ -147,7 +149,9 @@ void run(const std::vector<std::string>& args) {
 
 int main(int argc, char** argv) {
   try {
-    if (argc != 5) throw ferry::BadInput("usage: relight_gain BAKED_FOLDER SHOT TILES SAMPLES");
+    if (argc != 5 && argc != 6)
+      throw ferry::BadInput(
+          "usage: relight_gain BAKED_FOLDER SHOT TILES SAMPLES [CHANGES_AS_JSON]");
     ferry::run({argv + 1, argv + argc});
   } catch (const std::exception& error) {
     fmt::print(stderr, "{}\n", error.what());

@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kLeastChunkBytes = 256;
 constexpr size_t kMostChunkBytes = 32 * kKilobyte;
 constexpr size_t kChunkOverhead = 64;
+static_assert(kLeastChunkBytes >= kChunkOverhead + CastRecord::kMostWords * sizeof(uint32_t));
 constexpr size_t kRecordsInABucket = 2;
 constexpr uint32_t kSpareShadows = 64;
 
@@ -24,18 +25,16 @@ const uint32_t* find_in(std::span<const uint32_t> words, auto is_wanted) {
 
 }  // namespace
 
-bool CastBlock::recall(const CastName& name, Hit& hit) const {
+std::optional<CastRecord> CastBlock::find(const CastName& name) const {
   const uint32_t* found = find_in(bucket_of(name.place), [&](CastRecord record) {
     return record.fingerprint() == name.fingerprint && record.place() == name.place;
   });
-  if (found != nullptr) hit = CastRecord(found).hit();
-  return found != nullptr;
+  if (found == nullptr) return std::nullopt;
+  return CastRecord(found);
 }
 
 // A record that cannot be overwritten loses its fingerprint, and the next sort drops it.
-bool CastBlock::replace(const CastName& name, const Hit& hit) {
-  std::array<uint32_t, CastRecord::kMostWords> buffer;
-  const CastRecord record(name, hit, buffer.data());
+bool CastBlock::replace(CastRecord record) {
   const uint32_t* found = find_in(bucket_of(record.place()), [&](CastRecord old) {
     return old.place() == record.place() && old.fingerprint() != 0;
   });

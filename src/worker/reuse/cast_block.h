@@ -16,16 +16,16 @@ class CastBlock {
     __builtin_prefetch(first);
     if (first != nullptr) __builtin_prefetch(first + 16);
   }
-  // Returns false if the answer is not among the sorted records.
-  bool recall(const CastName& name, Hit& hit) const;
+  // Only among the sorted records.
+  std::optional<CastRecord> find(const CastName& name) const;
   // Returns true if that has dealt with the record. Otherwise it is to be appended.
-  bool replace(const CastName& name, const Hit& hit);
+  bool replace(CastRecord record);
   // Returns false if the log needs another chunk first.
-  bool append(const CastName& name, const Hit& hit) {
-    if (log_.empty() || log_.back().size + CastRecord::kMostWords > log_.back().capacity)
+  bool append(const CastName& name, const auto& answer) {
+    if (log_.empty() || log_.back().size + CastRecord::room_for(answer) > log_.back().capacity)
       return false;
     Chunk& chunk = log_.back();
-    const CastRecord record(name, hit, &chunk.words[chunk.size]);
+    const CastRecord record(name, answer, &chunk.words[chunk.size]);
     chunk.size += record.words().size();
     ++records_;
     shadows_ += record.is_shadow() ? 1 : 0;

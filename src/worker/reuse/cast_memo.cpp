@@ -8,6 +8,10 @@ constexpr uint64_t kTrialsForAnAnswer = 8;
 
 bool is_on_trial(RayKey key) { return key.pixel.x % 32 == key.pixel.y % 32; }
 
+// A WalkMemo keeps those.
+bool is_step(const PathRay& path) { return path.role == PathRay::Role::kWalk; }
+bool is_step(const ShadowRay& /*shadow*/) { return false; }
+
 }  // namespace
 
 template <typename Record>
@@ -29,6 +33,7 @@ void CastMemo<Record>::name(std::span<const Record> rays) {
       std::is_same_v<Record, PathRay> || answered_trials_ * kTrialsForAnAnswer > trials_;
   names_.clear();
   for (uint32_t i = 0; i < rays.size(); ++i) {
+    if (is_step(rays[i])) continue;
     if ((wants_all || is_on_trial(rays[i].key)) && table_->covers(rays[i].key.sample))
       names_.push_back({CastName::of(rays[i]), i});
   }
@@ -79,7 +84,8 @@ void CastMemo<Record>::keep(std::span<Cast> casts) {
 
 template <typename Record>
 void CastMemo<Record>::keep(const Record& ray, const Hit& hit) {
-  if (table_ == nullptr || !table_->covers(ray.key.sample) || hit.site >= map_.region_count())
+  if (table_ == nullptr || is_step(ray) || !table_->covers(ray.key.sample) ||
+      hit.site >= map_.region_count())
     return;
   CastTable::Access(*table_, job_).keep(CastName::of(ray), hit, carried_.instance_of(hit, map_));
 }

@@ -23,10 +23,24 @@ void CastTable::Access::prefetch(const CastName& name) {
   if (block_ != nullptr) block_->prefetch(name);
 }
 
-bool CastTable::Access::recall(const CastName& name, Hit& hit, CarriedInstances& carried) {
+std::optional<CastRecord> CastTable::Access::find(const CastName& name) {
   enter(name.block);
   if (block_ != nullptr && block_->sorted_for != job_) sort_block();
-  if (block_ == nullptr || !block_->recall(name, hit)) return false;
+  return block_ == nullptr ? std::nullopt : block_->find(name);
+}
+
+bool CastTable::Access::recall(const CastName& name, Bytes& ray) {
+  const std::optional<CastRecord> record = find(name);
+  if (!record) return false;
+  ray.clear();
+  append(ray, record->ray());
+  return true;
+}
+
+bool CastTable::Access::recall(const CastName& name, Hit& hit, CarriedInstances& carried) {
+  const std::optional<CastRecord> record = find(name);
+  if (!record) return false;
+  hit = record->hit();
   if (hit.is_primitive() && hit.placement == Hit::Placement::kCarried)
     hit.instance = carried.add(shard_->instances.at(hit.instance));
   return true;
@@ -53,12 +67,6 @@ void CastTable::Access::sort_block() {
 
 void CastTable::Access::keep(const CastName& name, const Hit& hit,
                              const CarriedInstance* instance) {
-  enter(name.block);
-  if (block_ == nullptr) {
-    if (!table_.grow(*shard_, sizeof(Block) + kMapEntryBytes)) return;
-    block_ = &shard_->blocks[number_];
-    block_->sorted_for = job_;
-  }
   if (!hit.is_primitive() || hit.placement != Hit::Placement::kCarried) return store(name, hit);
   if (const auto number = instance != nullptr ? keep_instance(*instance) : std::nullopt) {
     Hit own = hit;
@@ -67,14 +75,26 @@ void CastTable::Access::keep(const CastName& name, const Hit& hit,
   }
 }
 
-void CastTable::Access::store(const CastName& name, const Hit& hit) {
-  if (block_->has_sorted() && block_->replace(name, hit)) return;
-  if (!block_->append(name, hit)) {
+void CastTable::Access::keep(const CastName& name, ByteView ray) {
+  if (CastRecord::room_for(ray) <= CastRecord::kMostWords) store(name, ray);
+}
+
+template <typename Answer>
+void CastTable::Access::store(const CastName& name, const Answer& answer) {
+  enter(name.block);
+  if (block_ == nullptr) {
+    if (!table_.grow(*shard_, sizeof(Block) + kMapEntryBytes)) return;
+    block_ = &shard_->blocks[number_];
+    block_->sorted_for = job_;
+  }
+  std::array<uint32_t, CastRecord::kMostWords> buffer;
+  if (block_->has_sorted() && block_->replace({name, answer, buffer.data()})) return;
+  if (!block_->append(name, answer)) {
     if (block_->bytes_to_sort() + 2 * block_->next_chunk_bytes() > table_.limit_ / kSortingShare ||
         !table_.grow(*shard_, block_->next_chunk_bytes()))
       return;
     block_->add_chunk();
-    block_->append(name, hit);
+    block_->append(name, answer);
   }
   if (name.sample >= table_.end_sample_ && !table_.is_full_) table_.end_sample_ = name.sample + 1;
 }

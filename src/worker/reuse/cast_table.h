@@ -30,6 +30,9 @@ class CastTable {
     bool recall(const CastName& name, Hit& hit, CarriedInstances& carried);
     // `instance` is null unless the hit is in a part of a cut prototype.
     void keep(const CastName& name, const Hit& hit, const CarriedInstance* instance);
+    // The same for a walk, whose answer is a RayRecord. It may come back with zeros after it.
+    bool recall(const CastName& name, Bytes& ray);
+    void keep(const CastName& name, ByteView ray);
 
    private:
     void enter(uint64_t block) {
@@ -37,7 +40,9 @@ class CastTable {
     }
     void switch_to(uint64_t block);
     void sort_block();
-    void store(const CastName& name, const Hit& hit);
+    std::optional<CastRecord> find(const CastName& name);
+    template <typename Answer>
+    void store(const CastName& name, const Answer& answer);
     std::optional<uint32_t> keep_instance(const CarriedInstance& instance);
 
     CastTable& table_;

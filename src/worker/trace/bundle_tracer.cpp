@@ -74,7 +74,7 @@ uint64_t BundleTracer::memory() const {
   return sizeof(*this) + caster_.memory() + kBytesPerRegion * map_.region_count() +
          paths_.memory() + landed_.memory() + shadows_.memory() + cast_shadows_.memory() +
          allocated_bytes(landings_) + outbox_.memory() + path_memo_.memory() +
-         shadow_memo_.memory();
+         shadow_memo_.memory() + walk_memo_.memory();
 }
 
 TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& routes,
@@ -108,7 +108,7 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
     // A damaged ray may have left its hit there.
     if (kept_ && dynamic_cast<const ImpossibleRay*>(&error) != nullptr) kept_->clear();
   }
-  output_.reused_paths = path_memo_.take_answered();
+  output_.reused_paths += path_memo_.take_answered();
   output_.reused_shadows = shadow_memo_.take_answered();
   regions_.let_go();
   caster_.set_top(nullptr);
@@ -202,6 +202,15 @@ void BundleTracer::resume_unborn(Attempt attempt, RayKey key, std::optional<Scou
 }
 
 void BundleTracer::launch(Attempt attempt, const PathRay& path, const Cursor& cursor) {
+  if (!WalkMemo::begins_a_walk(path)) return add_to_wave(attempt, path, cursor);
+  const PathRay next = walk_memo_.begin(path);
+  const uint32_t skipped = next.walk.step - path.walk.step;
+  output_.rays += skipped;
+  output_.reused_paths += skipped;
+  add_to_wave(attempt, next, cursor);
+}
+
+void BundleTracer::add_to_wave(Attempt attempt, const PathRay& path, const Cursor& cursor) {
   if (path.minor_vertices() > 0 && outbox_.size() >= kFullOutbox)
     return outbox_.forward(attempt, self_, path, Hit{}, Cursor{});
   ++output_.rays;
@@ -342,6 +351,7 @@ void BundleTracer::shade_landed() {
       if (const CarriedInstance* instance = caster_.carried().instance_of(landing.hit, map_))
         output_.parked.back().instance = *instance;
     } else {
+      if (WalkMemo::ends_a_walk(landing)) walk_memo_.end(*landing.path);
       advance(
           *frame_, landing,
           Sink{*this, landed_.attempts[i], instance_to_search_first(landing), landing.hit.site});

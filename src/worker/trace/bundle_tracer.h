@@ -3,6 +3,7 @@
 #include "render/cast/ray_caster.h"
 #include "render/shade/shade.h"
 #include "worker/reuse/cast_memo.h"
+#include "worker/reuse/walk_memo.h"
 #include "worker/trace/tracer.h"
 #include "worker/trace/waves.h"
 
@@ -41,6 +42,7 @@ class BundleTracer final : public Tracer, private ShadingSource, private RegionF
   void resume(Attempt attempt, const Record& record, const Cast& cast, Wave<Record>& wave);
   void resume_unborn(Attempt attempt, RayKey key, std::optional<Scouted>& last);
   void launch(Attempt attempt, const PathRay& path, const Cursor& cursor = {});
+  void add_to_wave(Attempt attempt, const PathRay& path, const Cursor& cursor);
   void launch(Attempt attempt, const ShadowRay& shadow, const Cursor& cursor);
   void run_waves_of(size_t least);
   void cast_wave();
@@ -78,6 +80,7 @@ class BundleTracer final : public Tracer, private ShadingSource, private RegionF
   const std::shared_ptr<CastTable> kept_;
   CastMemo<PathRay> path_memo_{kept_.get(), job_, map_, caster_.carried(), visits_};
   CastMemo<ShadowRay> shadow_memo_{kept_.get(), job_, map_, caster_.carried(), visits_};
+  WalkMemo walk_memo_{kept_.get(), job_, *frame_};
 
   const Routes* routes_ = nullptr;
   const HeldTexels* held_ = nullptr;

@@ -119,3 +119,15 @@ class OnOneWorker(RelightingTest):
         self.assertIn("100% of its rays were not cast again", self.ferry("explain", relit["job"]).stdout)
         self.assertEqual(self.render_both(lit_from(0, -2, 1) | {"seed": 9})["reused_rays"], 0)
         self.assertEqual(self.render_both(lit_from(0, -2, 1), "--artist", "another")["reused_rays"], 0)
+
+    def test_walks_are_skipped_but_for_their_last_steps(self):
+        self.start_farm(1, memory="256MB")
+        skin = {"name": "*", "subsurface_weight": 1, "subsurface_color": 0.9, "subsurface_radius": 0.02}
+        skin |= {"metalness": 0, "transmission_weight": 0, "thin_walled": False}
+        shot = {"camera": self.cut_scene(0).view(), "resolution": (48, 48), "spp": 4, "materials": [skin]}
+        first, relit = (
+            self.render_both(shot | {"lights": [{"type": "sphere", "center": center, "radius": 0.3, "radiance": 9}]})
+            for center in ((0, 2, 0), (1, -2, 1))
+        )
+        self.assertGreater(first["rays"], 15 * first["paths"])
+        self.assertGreater(relit["reused_rays"], 0.7 * relit["rays"])

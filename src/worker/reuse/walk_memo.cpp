@@ -1,0 +1,48 @@
+#include "worker/reuse/walk_memo.h"
+
+#include "protocol/wire/ray_record.h"
+
+namespace ferry {
+namespace {
+
+constexpr size_t kMostBegun = 4096;
+// A shorter walk is not worth its record, which is as long as four hits.
+constexpr uint32_t kLeastSteps = 3;
+
+}  // namespace
+
+PathRay WalkMemo::begin(const PathRay& first) {
+  if (table_ == nullptr || !table_->covers(first.key.sample)) return first;
+  // The last ray has the first one's passes too, so every field counts.
+  record_.clear();
+  RayRecord::write(record_, first, {}, {});
+  const uint64_t fingerprint = hash_bytes(record_, grid_);
+  if (table_->is_shared_by(job_) &&
+      CastTable::Access(*table_, job_).recall(CastName::of_walk(first, fingerprint), record_)) {
+    ByteReader reader(record_);
+    PathRay last;
+    Hit none;
+    RayRecord::read(reader, last, none, no_instances_);
+    return last;
+  }
+  entry_for(first.key) = {first.key, first.bounce, fingerprint};
+  return first;
+}
+
+void WalkMemo::end(const PathRay& last) {
+  if (begun_.empty() || last.walk.step < kLeastSteps) return;
+  Begun& begun = entry_for(last.key);
+  if (begun.key != last.key || begun.bounce != last.bounce || begun.fingerprint == 0) return;
+  record_.clear();
+  RayRecord::write(record_, last, {}, {});
+  CastTable::Access(*table_, job_).keep(CastName::of_walk(last, begun.fingerprint), record_);
+  begun = {};
+}
+
+// The paths of one turn nearly all get entries of their own.
+WalkMemo::Begun& WalkMemo::entry_for(RayKey key) {
+  begun_.resize(kMostBegun);
+  return begun_[(key.pixel.x + 32 * size_t{key.sample} + 1056 * size_t{key.pixel.y}) % kMostBegun];
+}
+
+}  // namespace ferry
