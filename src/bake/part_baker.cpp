@@ -27,7 +27,7 @@ struct Loosened {
       items.of<T>().insert(items.of<T>().end(), batch.begin(), batch.end());
       if (!emits(placed.material())) return;
       emissive_triangles += batch.size();
-      if constexpr (kCanBeTableLight<T>) {
+      if constexpr (std::is_same_v<T, LooseTriangle>) {
         for (const T& triangle : batch) {
           if (const auto light = light_of(triangle, placed.material())) lights.push_back(*light);
         }
@@ -41,10 +41,14 @@ struct Loosened {
   uint64_t emissive_triangles = 0;
 };
 
-void add_instance(const Instance& instance, const BakedPrototype& prototype, ScenePart& part) {
+void count_instance(const BakedPrototype& prototype, ScenePart& part) {
   ++part.counts.instances;
   part.counts.instanced_triangles += prototype.triangles;
   part.counts.emissive_triangles += prototype.emissive_triangles;
+}
+
+void add_instance(const Instance& instance, const BakedPrototype& prototype, ScenePart& part) {
+  count_instance(prototype, part);
   if (prototype.lights.empty()) return;
   const LightPlacer place(instance);
   for (const EmissiveTriangle& light : prototype.lights)
@@ -127,7 +131,7 @@ BakedPrototype bake_cut_prototype(AssetKey key, std::span<const Mesh> meshes, ui
 
 ScenePart bake_part(std::span<const Mesh> meshes, std::span<const Instance> instances,
                     std::span<const BakedPrototype> prototypes, uint64_t region_size,
-                    BlobSink& blobs) {
+                    BlobSink& blobs, std::span<const MovingInstance> moving) {
   Loosened loose(meshes);
   BakeContext context{loose.materials, blobs, region_size};
   for (const BakedPrototype& prototype : prototypes) {
@@ -144,6 +148,9 @@ ScenePart bake_part(std::span<const Mesh> meshes, std::span<const Instance> inst
   }
   part.trim_lights();
   loose.items.of<Instance>().assign(instances.begin(), instances.end());
+  for (const MovingInstance& instance : moving)
+    count_instance(*context.prototypes.at(instance.prototype), part);
+  loose.items.of<MovingInstance>().assign(moving.begin(), moving.end());
   part.regions = bake_cell(loose.items, {}, context);
   return part;
 }

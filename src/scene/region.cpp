@@ -25,6 +25,7 @@ void for_each_section(auto& region, auto visit) {
   visit(region.extras, region.materials.size());
   visit(region.maths, region.bindings.size());
   CurveView::for_each_section(region.curves, visit);
+  MotionArrays<ViewedArray>::for_each_section(region.motion, visit);
 }
 
 void read_sections(SectionReader& reader, RegionView& region) {
@@ -71,6 +72,7 @@ void check(const Region& region, const SectionReader& reader) {
       "its instances and their excesses differ in number");
   check_bindings(region, reader);
   check_curves(region.curves, region.surfaces.size(), reader);
+  check_motion(region, reader);
 }
 
 }  // namespace

@@ -41,7 +41,6 @@ TEST_F(PbrtUnsupported, WhatChangesAShapeOrALightIsCountedByKind) {
            {R"(Material "coateddiffuse" "rgb albedo" [1 0 0])", "materials=1"},
            {kTwoMaterials + R"(Material "mix" "string materials" ["a" "c"])", "materials=1"},
            {kFog + R"(MediumInterface "fog" "")", "volumes=1"},
-           {kMoves + kTriangle + "\n", "motion=2"},
            {R"(LightSource "projection" "string filename" "a.pfm")", "lights=1"},
            {R"(LightSource "infinite" "point3 portal" [0 0 0 1 0 0 1 1 0 0 1 0])", "lights=1"},
            {R"(AreaLightSource "diffuse" "float power" 1 Shape "trianglemesh"
@@ -62,7 +61,6 @@ TEST_F(PbrtUnsupported, WhatChangesAShapeOrALightIsCountedByKind) {
 TEST_F(PbrtUnsupported, SoIsWhatChangesTheWholePicture) {
   for (const auto& [text, expected] : std::vector<std::pair<std::string, std::string>>{
            {R"(Camera "spherical")", "camera=1"},
-           {kMoves + R"(Camera "perspective")", "motion=1"},
            {kFog + R"(MediumInterface "" "fog" Camera "perspective")", "volumes=1"},
            {R"(Film "spectral")", "spectral=1"},
            {R"(Film "rgb" "float whitebalance" 3000)", "color-spaces=1"},
@@ -81,7 +79,7 @@ TEST_F(PbrtUnsupported, WhatHasNoEffectIsNoError) {
            R"(WorldBegin Material "measured" Material "diffuse")",
            R"(WorldBegin Texture "t" "float" "imagemap" "string filename" "gone.png")",
            "WorldBegin ActiveTransform StartTime Scale 2 2 2 ActiveTransform EndTime Scale 2 2 2",
-           "WorldBegin AttributeBegin " + kMoves + "AttributeEnd",
+           "WorldBegin AttributeBegin " + kMoves + kTriangle + " AttributeEnd",
            R"(WorldBegin Material "dielectric" "spectrum eta" [300 1.5 800 1.5])",
            R"(WorldBegin Material "thindielectric" "spectrum eta" "glass-F11")",
            "WorldBegin " + kTwoMaterials + R"(Material "mix" "string materials" ["a" "d"])",

@@ -64,12 +64,18 @@ class Search {
   void open_map_node();
   void enter_site();
   void open_list_node(const BvhNode& node);
+  void open_moving_node(const NodeMotion& motion);
   void enter_instance(const StoredInstance& stored);
   void search_other_leaf();
   void turn();
   // Returns true if that ends the search.
   bool end_space();
 
+  // That of a region's tree which was just popped.
+  const BvhNode& node() const {
+    const OpenTree& tree = scene_->trees[stack_.last().tree];
+    return RegionTrees::nodes(*tree.region, tree.tree)[stack_.last().link.index()];
+  }
   const TriangleRay& ray() const { return space_->ray; }
   // The tree that a leaf of the top was copied from. If it has gone, the search goes on by the map.
   const OpenTree* source_tree(int32_t number) {
@@ -112,6 +118,7 @@ class Search {
     Rank rank = Rank::none();
   };
 
+  CrossedChildren cross_list_node(const BvhNode& node);
   void walk_from_root();
   bool open_member(int32_t number);
   void walk_map_instead();

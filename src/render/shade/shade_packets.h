@@ -1,5 +1,6 @@
 #pragma once
 
+#include "render/cast/traits.h"
 #include "render/shade/medium_scattering.h"
 #include "render/shade/shade.h"
 
