@@ -17,6 +17,10 @@ thread, and their sums are compared. Two that keep nothing differed by up to 3%.
 
 The bold row is the mean of two runs, and the others are one each. The last row's bytes are worked out from its records' least size.
 
+With [the one tree](one-tree.md) and packed regions, one more run gave 0.99, 0.97 and 0.96 for a new view; 1.60, 1.32 and 1.18 with the lights moved; 2.35, 1.54 and 1.27 tinted; and 74, 172 and 89 bytes a path.
+
+**Walks** under a surface are kept whole, as their last ray, which saves shading their steps as well. With every material of `waterfront` made skin of radius 0.03, a relight was 3.3 times as fast, for 6% of a new view and 304 bytes a path.
+
 **Why not vertices.** They relight 1.15 to 1.3 times as fast as hits. But a new view pays a tenth, and `market` at `wide` would need over 900 MB a worker, which its replicas need more. They also
 keep a copy of the shader's state, which every new lobe, curve or medium must extend, where a hit is opaque bytes. To record vertices only from the first relight on, in spare memory, was not tried.
 
@@ -35,6 +39,8 @@ change of colour only records them, and the second gains.
 - A quarter of the paths are stolen, and by whom is chance. So a thief asks for its old pieces by name. To send the hits to the keeper would have made every new view pay for the wire.
 - At first a thief remembered every piece that it took, also in relights. The stolen share then grew with each frame: 17, 28, 37 and 46%. Now only a piece's first tracer claims it.
 - In a relight a thief has done less of its own patch than its victim has, so stealing by shares would undo the claims. It then steals only from keepers that are a pass behind.
+- In the load simulator, 24 workers that really traced `waterfront` reused 53% of their rays in the first relight and 57% in the second, of a possible 61%. The frames took 1.17 and 1.08 s, against 1.51.
+- **The first relight after a cold frame gains much less:** 27% of the rays, on 8 workers. Rays that hopped then left their hits on other workers, and now stay at home, where replicas have come.
 
 ## Wrong guesses
 

@@ -251,6 +251,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Two odd stages ended in a Python traceback](usd-tracebacks.md)
 - [A viewer could run the leader out of memory](viewer-swells-leader.md): `security/viewer-swells-leader`
 - [A damaged errand could lead a ray out of a tree](errand-behind-its-ray.md)
+- [Kept hits lack their motion vectors](kept-hits-lack-motion-vectors.md)
 
 ## Fixed: hangs
 

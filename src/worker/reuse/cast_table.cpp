@@ -68,6 +68,7 @@ void CastTable::Access::sort_block() {
 void CastTable::Access::keep(const CastName& name, const Hit& hit,
                              const CarriedInstance* instance) {
   if (!hit.is_primitive() || hit.placement != Hit::Placement::kCarried) return store(name, hit);
+  enter(name.block);
   if (const auto number = instance != nullptr ? keep_instance(*instance) : std::nullopt) {
     Hit own = hit;
     own.instance = *number;

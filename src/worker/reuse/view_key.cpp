@@ -9,7 +9,7 @@ namespace {
 
 // No cast reads these, or anything that is made from them. Lights are looked at one by one, below.
 constexpr std::string_view kOfNoAccount[] = {
-    "lights", "groups", "spp", "clamp", "aovs", "planar_depth", "transparent_sky", "half_floats"};
+    "lights", "groups", "spp", "clamp", "planar_depth", "transparent_sky", "half_floats"};
 
 // The shot's lights are no part of the scene: shading meets them once a cast is over. What is left
 // is `shadowed_by`, whose lists the rays name by their numbers.
@@ -17,6 +17,7 @@ std::string what_casts_see_of(Light light) {
   const Light plain;
   light.name = plain.name;
   light.source = plain.source;
+  light.motion = plain.motion;
   light.group = plain.group;
   light.exposure = plain.exposure;
   light.temperature = plain.temperature;

@@ -6,8 +6,8 @@
 
 namespace ferry {
 
-// Keeps one tracer's random walks whole. A walk meets no light and gives none until it comes out, so
-// its first ray decides its last. A later frame goes straight from one to the other, and neither
+// Keeps one tracer's random walks whole. A walk meets no light and gives none until it comes out,
+// so its first ray decides its last. A later frame goes straight from one to the other, and neither
 // casts nor shades the steps between. A walk is kept if it ends on the tracer that began it.
 class WalkMemo {
  public:

@@ -24,14 +24,14 @@ TEST(ViewKey, OutlastsEditsOfTheLightsAndTheFilm) {
        {R"("lights": [{"type": "sphere", "center": [0, 1, 0], "radius": 1, "radiance": 3,
                        "exposure": 1, "casts_shadows": false, "illuminates": ["a"]}])",
         R"("groups": [{"name": "default", "gain": 2}])", R"("spp": 3)", R"("clamp": 3)",
-        R"("aovs": ["albedo"])", R"("transparent_sky": true)"})
+        R"("transparent_sky": true)"})
     EXPECT_EQ(key_with(edit), key_with("")) << edit;
 }
 
 TEST(ViewKey, ChangesWithWhatARayCanMeet) {
   for (const char* edit : {R"("objects": [{"name": "a", "visible": false}])",
                            R"("materials": [{"name": "a", "thin_walled": true}])", R"("seed": 1)",
-                           R"("filter": {"radius": 0})"})
+                           R"("aovs": ["motion"])", R"("filter": {"radius": 0})"})
     EXPECT_NE(key_with(edit), key_with("")) << edit;
   EXPECT_NE(view_key("ann", {1, 1}, {}), view_key("ann", {}, {}));
   EXPECT_NE(view_key("bob", {}, {}), view_key("ann", {}, {}));
