@@ -15,7 +15,7 @@ struct ChunkInstance {
 
 template <typename Stored>
 ChunkInstance<Stored> chunk_instance(const Stored& instance, const BakedPrototype& prototype) {
-  return {instance, prototype.is_cut ? 0 : prototype.triangles};
+  return {instance, prototype.is_cut ? 0 : prototype.weight()};
 }
 
 bool is_sound(const Instance& instance) {

@@ -20,12 +20,18 @@ inline RayTraits traits_of(const Frame& frame, const PathRay& path) {
   traits.leaves_fibre = path.leaves_fibre;
   traits.needs_flow = frame.shot.aovs.motion && path.bounce == 0;
   traits.passes_fibres = path.role == PathRay::Role::kWalk;
+  traits.seed += path.crossings;  // A short step may leave the origin where it was.
+  // A ray that is retraced has been dimmed by the volumes already.
+  if (path.role == PathRay::Role::kPath || path.role == PathRay::Role::kDirect)
+    traits.volumes = &frame.materials;
   return traits;
 }
 
 inline RayTraits traits_of(const Frame& frame, const ShadowRay& shadow) {
   RayTraits traits = traits_of(frame, shadow.key, shadow.leg().ray);
   traits.leaves_fibre = shadow.leaves_fibre;
+  traits.has_threads_apart = !shadow.label.is_indirect;
+  if (!shadow.is_stepping()) traits.volumes = &frame.materials;
   return traits;
 }
 

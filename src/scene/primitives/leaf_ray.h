@@ -5,6 +5,8 @@
 
 namespace ferry {
 
+class MaterialOverrides;
+
 enum class Goal : uint8_t {
   kClosestHit,  // The least (distance, id, shape), if it is no more than the hit so far.
   kAnyHit,      // Any strictly before the distance so far.
@@ -18,6 +20,9 @@ struct RayTraits {
   bool leaves_fibre = false;   // See `meet` in geometry/curves/segment.h.
   bool passes_fibres = false;  // A walk under the skin ignores the roots of its hair.
   bool needs_flow = false;     // It will give a motion vector.
+  // A shadow ray's threads (bricks.h) are cut one by one, which is slower and smoother.
+  bool has_threads_apart = false;
+  const MaterialOverrides* volumes = nullptr;  // The shot's. Without them a ray meets no volume.
 };
 
 // A ray as it comes to a leaf of any kind but plain triangles.

@@ -20,7 +20,8 @@ void check(const Frame& frame, const LightLabel& label) {
 
 void check(const Frame& frame, const PathRay& path) {
   for (const VertexKind kind : {VertexKind::kSurface, VertexKind::kFibre, VertexKind::kCollision}) {
-    if (path.depth(kind) > depth_limit(frame.shot, kind))
+    // A minor vertex may cast a shadow ray that is retraced, though the shot has no bounces.
+    if (path.role != PathRay::Role::kRetrace && path.depth(kind) > depth_limit(frame.shot, kind))
       throw ImpossibleRay("a ray has bounced too often");
   }
   if (!frame.objects.has_solids(path.solids))
@@ -163,11 +164,11 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
     const Cursor cursor = RayRecord::read(reader, path, hit, caster_.carried());
     check(*frame_, path);
     outbox_.note_crossing(attempt, path);
-    if (path.bounce == 0 && cursor.site == kNoSite && hit.kind == Hit::Kind::kNothing) {
+    if (!path.has_gone_on() && cursor.site == kNoSite && hit.kind == Hit::Kind::kNothing) {
       resume_unborn(attempt, path.key, last);
       continue;
     }
-    if (path.bounce == 0) path = start_path(*frame_, path.key);
+    if (!path.has_gone_on()) path = start_path(*frame_, path.key);
     if (cursor.site != kNoSite) {
       resume(attempt, path, Cast::of_path(*frame_, path, hit, cursor), paths_);
     } else if (hit.kind != Hit::Kind::kNothing) {
@@ -305,6 +306,7 @@ void BundleTracer::settle_shadows() {
     ShadowRay& shadow = cast_shadows_.records[i];
     const Cast& cast = cast_shadows_.casts[i];
     if (cast.hit.kind == Hit::Kind::kSheets) shadow.met_sheets = true;
+    shadow.cut_threads = cast.hit.cut_threads();
     const Site next = cast.cursor.site;
     if (next == kNoSite) {
       advance(*frame_, shadow, cast.hit, Sink{*this, attempt});

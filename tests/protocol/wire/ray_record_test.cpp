@@ -32,7 +32,7 @@ T with_random_fields(uint64_t seed) {
     record.retrace.label.has_small_credit = true;
     record.walk.step = WalkState::kMostSteps;
     record.walk.length = 0.123f;
-    record.fibres = record.collisions = 0x3ff;
+    record.fibres = record.collisions = record.crossings = 0x3ff;
     record.panes = PathRay::kMostPanes - record.minor_vertices();
     record.bounce = kMaxBounces + PathRay::kMostPanes;
   } else {
@@ -93,7 +93,7 @@ void expect_round_trip(const ShadowRay& shadow, Site site, size_t bytes) {
 
 TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
   const auto full = with_random_fields<PathRay>(1);
-  expect_round_trip(full, {}, 0, 116 + sizeof(WalkState));
+  expect_round_trip(full, {}, 0, 118 + sizeof(WalkState));
   const PathRay path{.ray = {full.ray.origin, full.ray.direction},
                      .key = full.key,
                      .bounce = kMaxBounces,
@@ -121,7 +121,7 @@ TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
 
 TEST(RayRecord, KeepsEveryBitOfAShadowRay) {
   const auto full = with_random_fields<ShadowRay>(2);
-  expect_round_trip(full, 6, 78);
+  expect_round_trip(full, 6, 82);
   ShadowRay shadow{.ray = {full.ray.origin, full.ray.direction},
                    .key = full.key,
                    .distance = kInfinity,
