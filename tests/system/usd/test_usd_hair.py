@@ -97,6 +97,12 @@ class Curves(UsdTest):
             with self.subTest(new):
                 self.assert_fails(["bake", self.stage(sound.replace(old, new)), "-o", "scene"], "/mane")
 
+    def test_so_is_damage_that_would_only_hide_or_straighten_it(self):
+        for bend, width in ("nan", 0.5), (2, -0.5):
+            points = f"point3f[] points = [(1, 0, 0), (1, 1, 0), ({bend}, 3, 0), (1, 4, 0)]"
+            mane = prim("BasisCurves", "mane", points, "int[] curveVertexCounts = [4]", f"float[] widths = [{width}]")
+            self.assert_fails(["bake", self.stage(mane), "-o", "scene"], "/mane")
+
 
 class Hair(UsdTest):
     def test_clear_hair_vanishes_under_a_white_sky_unless_its_bounces_run_out(self):

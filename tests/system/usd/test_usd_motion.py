@@ -198,6 +198,13 @@ class Coverage(MotionTest):
             32 + 16 * numpy.interp(TIMES, [0, 0.327, 1], [0, 1, 0]),
         )
 
+    def test_a_slow_copy_keeps_its_course_beside_a_fast_one(self):
+        rows = {time: [(x, 0, 0), (0, 1000 * time, 0)] for time, x in THERE_AND_BACK.items()}
+        both = instancer("it", rows[2], [0, 0], prim("Xform", "a", card()), more=sampled("point3f[] positions", rows))
+        alpha = self.picture(self.staged(both))
+        with self.known_bug("fast-copy-straightens-slow-ones"):
+            self.assert_middle_row(alpha, covered(TURNING_BACK - 4, TURNING_BACK + 4))
+
     def test_accelerations_bend_the_course(self):
         def speeds(count):
             return f"vector3f[] velocities = {[(0, 0, 0)] * count}\nvector3f[] accelerations = {[(PULL, 0, 0)] * count}"
@@ -456,3 +463,7 @@ class Shutters(MotionTest):
             ["render", stage, "-o", "out.exr"], "--allow motion", "/card", "65 keys"
         )
         self.picture(stage, "--allow", "motion")
+
+    def test_a_later_sample_that_is_not_a_number_is_refused(self):
+        for mover in morphing({2: 0, 3: math.nan}), card(0.25, moved({2: (0, 0, 0), 3: (4, math.nan, 0)})):
+            self.assert_fails(["bake", self.staged(mover), "-o", "scene"], "/card", "not finite")

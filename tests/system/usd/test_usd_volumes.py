@@ -216,6 +216,10 @@ class Files(VolumeTest):
         fire = volume_material("smoke", "token edf <- edf.out", nodes=[*nodes, shader("edf", "ND_uniform_edf", "color3f color <- fire.out")])
         self.assert_mean(self.picture(self.slab(grids=grids), fire, lights=[]), (0.885, 0.422, 0.136), 0.02)
 
+    def test_smoke_that_a_misnamed_field_would_hide_is_refused(self):
+        stage = self.stage(self.slab(grids=[grid([[[1]]], "Density")]), smoke("smoke", 1))
+        self.assert_fails(["bake", stage, "-o", "baked"], "/slab", "reads density", "are Density")
+
     def test_a_level_set_is_filled(self):
         ball = pyopenvdb.createLevelSetSphere(1.9, (4, 2, 0), 1 / 32)
         ball.name = "density"

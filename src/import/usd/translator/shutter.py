@@ -62,7 +62,8 @@ class Shutter:
         @functools.lru_cache(maxsize=4)
         def at(share: float) -> Sequence[Array]:
             parts = motion.at(self.time_at(share)) if share else start
-            numpy.fmax(travel, list(map(_gap, parts, start)), out=travel)
+            # What is not a number counts as moving, so that it gets into the keys, where it is refused.
+            numpy.maximum(travel, numpy.nan_to_num(list(map(_gap, parts, start)), nan=1), out=travel)
             return list(parts)
 
         def miss_at(share: float, spans: int) -> float:

@@ -12,6 +12,8 @@ def read_curves(context, primvars, prim, scope, looks):
     points = points_of(context, prim, scope)
     if not is_complete(context, prim, points, "curveVertexCounts"):
         return None
+    if not numpy.isfinite(points).all():
+        raise ValueError("a point of a curve is not finite")
     counts = context.indices(prim, "curveVertexCounts")
     basis = "linear" if context.get(prim, "type") == "linear" else context.get(prim, "basis")
     ends = context.get(prim, "wrap")
@@ -36,6 +38,9 @@ def read_curves(context, primvars, prim, scope, looks):
         context.unsupported(prim, "primvars", "a primvar whose size does not fit its curves gives its mean")
         return {"rate": "constant", "values": values.mean(axis=0)}
 
+    widths = fields_of(primvars.built_in(prim, "widths"))
+    if widths and (widths["values"] < 0).all():  # A taper may end a little below zero.
+        raise ValueError("its widths are negative")
     [look] = looks
     uv_sets = [
         primvars.texture_coordinates(prim, uvs, scope) if isinstance(uvs, str) else uvs for uvs in look.uv_sets
@@ -46,7 +51,7 @@ def read_curves(context, primvars, prim, scope, looks):
         "basis": basis,
         "ends": ends,
         "are_flat": any(context.get(prim, name) == "ribbon" for name in ("primvars:arnold:mode", "arnold:mode")),
-        "widths": fields_of(primvars.built_in(prim, "widths")),
+        "widths": widths,
         "normals": fields_of(primvars.built_in(prim, "normals")),
         **{field: fields_of(uvs) for field, uvs in zip(UV_FIELDS, uv_sets)},
     }

@@ -29,12 +29,16 @@ class Volume:
         self._fields = {link.GetBaseName(): targets[0] for link in links if (targets := link.GetForwardedTargets())}
         others = [name for name in self._fields if name not in VELOCITIES]
         self._density = others[0] if len(others) == 1 else next((name for name in others if name.lower() == "density"), "")
+        self._lacked: set[str] = set()
 
     def __call__(self, name: str) -> Value:
         if name in self._fields:
             return field(name)
         primvar = self._primvars.find(self._prim, name, self._scope, None)
-        return None if primvar is None else values.mean(values.lanes(primvar.values))
+        if primvar is None:
+            self._lacked.add(name)
+            return None
+        return values.mean(values.lanes(primvar.values))
 
     def text(self, name: str) -> Usd.Attribute | None:
         return self._prim.GetAttribute(f"primvars:{name}") or None
@@ -45,7 +49,11 @@ class Volume:
             return
         if self._prim.HasAPI(UsdLux.LightAPI):
             self._context.unsupported(self._prim, "lights", "a volume glows as its material says, without a light's controls")
-        for layer in layers_of(self._terms(material)):
+        layers = layers_of(self._terms(material))
+        if self._lacked and not layers:
+            lacked, fields = ", ".join(sorted(self._lacked)), ", ".join(self._fields)
+            self._context.cannot_read(self._prim, f"its material reads {lacked}, but its fields are {fields}", "volumes")
+        for layer in layers:
             grids = [self._grid(name) for name in layer.fields or [self._density or next(iter(self._fields))]]
             if all(grids):
                 yield {
