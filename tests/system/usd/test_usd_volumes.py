@@ -118,6 +118,14 @@ class Motion(VolumeTest):
         covered = (1 - abs(x - 4) / 2).clip(0) * (1 - math.exp(-1))
         numpy.testing.assert_allclose(self.render(stage, lights=[], spp=256)["A"].mean(axis=0), covered, atol=0.025)
 
+    def test_a_shot_closes_the_shutter_when_only_velocities_move(self):
+        block = self.slab(grids=[box((2, -1, 0), (4, 5, 0.5)), box((0, -2, -1), (8, 6, 2), (12, 0, 0), "vel", size=0.5)])
+        self.layer("shutter.usda", self.SHUTTER)
+        stage = self.stage(block, smoke("smoke", 2), metadata="subLayers = [@./shutter.usda@]")
+        alpha = self.render(stage, lights=[], shutter=0)["A"]
+        self.assertGreater(alpha[:, 4 * PIXELS - 1].mean(), 0.4)
+        self.assertEqual(alpha[:, 4 * PIXELS + 1 :].max(), 0)
+
     def test_a_moving_transform(self):
         self.assert_sweeps(body=at(0, 0).replace(" = (0, 0, 0)", ".timeSamples = {0: (0, 0, 0), 1: (2, 0, 0)}"))
 
@@ -203,6 +211,12 @@ class Files(VolumeTest):
     def test_the_sample_smoke_needs_no_allowance(self):
         image = self.render(self.sample_scene("usd/smoke/smoke.usda"), "--time", 3)
         self.assertGreater(image["A"].mean(), 0.01)
+
+    def test_two_copies_in_one_place_are_twice_as_dense(self):
+        copies = "point3f[] positions = [(0, 0, 0), (0, 0, 0)]", "int[] protoIndices = [0, 0]", "rel prototypes = <slab>"
+        image = self.picture(prim("PointInstancer", "both", *copies, self.slab()), smoke("smoke", 1))
+        with self.known_bug("coincident-smoke-counts-once"):
+            self.assert_mean(image, math.exp(-2))
 
     def test_a_grid_of_colours(self):
         colors = box((-2, -2, 1), (10, 6, 2), tuple(TINT))

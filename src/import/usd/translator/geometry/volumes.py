@@ -69,6 +69,8 @@ class Volume:
         """The times are in seconds from the frame."""
         shutter = shutter_of(self._context, self._scope)
         name = next((name for name in VELOCITIES if name in self._fields), None)
+        if name:
+            self._context.stage.is_animated = True
         if not (shutter.is_open and name and (grid := self._grid(name))):
             return {}
         rate = self._context.stage.usd.GetTimeCodesPerSecond()
