@@ -1,6 +1,6 @@
 # Skin that is far from the origin lets too much light through
 
-**Status:** open. **Kind:** wrong answer. **Reproductions:** its test.
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** its test.
 
 **How it showed.** An ear 7 mm thick, with mean free paths of 1, 0.5 and 0.25 mm, is lit from behind. In a set of some tens of metres it loses its red, and further out it glows. Nothing is said.
 
@@ -15,12 +15,12 @@
 
 **Found by.** An independent tester.
 
-**Cause.** [`mean_free_paths`](../../src/render/shade/walks.cpp) raises each channel's path to 128 times the clearance of the place, which grows with its distance from the origin.
+**Cause.** [`mean_free_paths`](../../src/render/shade/walks.cpp) raised each channel's path to 128 times the clearance of the place, which grows with its distance from the origin.
 The bake does not consider subsurface when it decides whether a scene must be [wide](../../docs/importing.md).
 
-**Fix.** None yet. The floor could be lower, or a mesh with subsurface could be given an origin of its own.
+**Fix.** A walk's rays are fine rays, which need a millionth of that clearance. The floor is now of theirs, and a walk starts no deeper than 1/128 of its shortest path.
 
-**Test.** `system.usd_far_skin.FarSkin`, which is marked as expected to fail.
+**Test.** `system.usd_far_skin.FarSkin`.
 
 **Cost.** None.
 

@@ -65,7 +65,8 @@ struct SurfacePointOf {
   // turns back starts so far back along the ray that came, where nothing can be between. See
   // journal/bugs/bounce-steps-through-sharp-fold.md.
   T retreat = 0;
-  bool is_thin = false;  // Floats may be too coarse for it, so every ray that leaves it is fine.
+  bool is_thin = false;   // Floats may be too coarse for it, so every ray that leaves it is fine.
+  T least_clearance = 0;  // What a fine ray needs.
 
   // A ray that cannot meet this surface again at its start.
   RayOf<T> spawn(Vec3<T> direction, bool fine = false) const {

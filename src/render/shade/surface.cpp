@@ -122,6 +122,7 @@ void find_starts(SurfacePoints& point, const WideRay& rays, AnchorGrid grid,
   const Floats distance = to_float(length(point.position - rays.start()));
   const Floats for_fine_ray = point.clearance * kFineness + own.for_size;
   const Floats facing = abs(dot(rays.direction, point.normal));
+  point.least_clearance = for_fine_ray;
   point.clearance = point.clearance + clearance_for_ties(point.normal, distance * facing, own.size);
   if (grid.is_wide())
     point.clearance = min(point.clearance, narrowed_clearance(for_fine_ray, distance, grid, own));

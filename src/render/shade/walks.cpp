@@ -6,18 +6,20 @@ namespace {
 constexpr float kAnisotropyUnit = 0x1p-15f;
 // A walk that promises less than this plays roulette.
 constexpr float kLeastPromise = 0.2f;
+// A walk starts a clearance deep, which must be little beside its steps.
+constexpr float kClearancesInAPath = 128;
 
 using ShortRgb = std::array<ShortFloat, 3>;
 
 ShortRgb shortened(Rgb c) { return {ShortFloat(c.r), ShortFloat(c.g), ShortFloat(c.b)}; }
 Rgb value_of(const ShortRgb& c) { return {c[0].value(), c[1].value(), c[2].value()}; }
 
-// A walk starts a clearance deep, which must be little beside its steps.
 WideRgb mean_free_paths(const WalkStarts& starts) {
   const WideRgb stated = saturate(gather(starts.extras, &SurfaceExtras::subsurface_radius_scale)) *
                          clamp(gather(starts.extras, &SurfaceExtras::subsurface_radius), 0, 1e6f);
   const Floats least =
-      max(max(128 * starts.point.clearance, max_component(stated) * 0x1p-10f), 1e-12f);
+      max(max(kClearancesInAPath * starts.point.least_clearance, max_component(stated) * 0x1p-10f),
+          1e-12f);
   return {max(stated.r, least), max(stated.g, least), max(stated.b, least)};
 }
 
@@ -35,13 +37,17 @@ PathRay& next_ray(Landing& landing, const PathRay& path) {
 }  // namespace
 
 void Walks::begin(const Frame& frame, const Packet& packet, Mask lanes, const WalkStarts& starts) {
+  const WideRgb free_paths = mean_free_paths(starts);
   const SubsurfaceMedium medium = SubsurfaceMedium::that_reflects(
-      gather(starts.extras, &SurfaceExtras::subsurface_color), mean_free_paths(starts),
+      gather(starts.extras, &SurfaceExtras::subsurface_color), free_paths,
       gather(starts.extras, &SurfaceExtras::subsurface_anisotropy));
   const Mask by_the_back = dot(packet.ray.direction, starts.point.normal) > 0;
   const WideVec3 outward = select(by_the_back, -starts.point.normal, starts.point.normal);
   const Words packed_outward = Octahedral<16>::encode(outward);
-  const WideRay start = starts.point.spawn(-outward, true);
+  SurfacePoints entry = starts.point;
+  const Floats shortest = min(min(free_paths.r, free_paths.g), free_paths.b);
+  entry.clearance = min(entry.clearance, shortest / kClearancesInAPath);
+  const WideRay start = entry.spawn(-outward, true);
   PerLane<const PathRay*> paths;
   paths.fill(&*packet.result(*lanes.begin()).next);
   for (const int lane : lanes) {

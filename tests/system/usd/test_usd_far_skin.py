@@ -17,5 +17,4 @@ class FarSkin(UsdTest):
     def test_an_ear_is_as_opaque_300_metres_from_the_origin(self):
         near, far = self.light_through_an_ear(0), self.light_through_an_ear(300)
         self.assertGreater(near, 0)
-        with self.known_bug("far-skin-is-too-clear"):
-            self.assertAlmostEqual(far / near, 1, delta=0.2)
+        self.assertAlmostEqual(far / near, 1, delta=0.2)
