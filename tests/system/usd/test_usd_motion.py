@@ -202,8 +202,7 @@ class Coverage(MotionTest):
         rows = {time: [(x, 0, 0), (0, 1000 * time, 0)] for time, x in THERE_AND_BACK.items()}
         both = instancer("it", rows[2], [0, 0], prim("Xform", "a", card()), more=sampled("point3f[] positions", rows))
         alpha = self.picture(self.staged(both))
-        with self.known_bug("fast-copy-straightens-slow-ones"):
-            self.assert_middle_row(alpha, covered(TURNING_BACK - 4, TURNING_BACK + 4))
+        self.assert_middle_row(alpha, covered(TURNING_BACK - 4, TURNING_BACK + 4))
 
     def test_accelerations_bend_the_course(self):
         def speeds(count):

@@ -53,11 +53,13 @@ class Shutter:
 
     def spans_for(self, motion: Motion, close_enough: float, rounding: Sequence[float]) -> tuple[int, bool]:
         """The fewest with which going straight from key to key stays close, or zero if nothing changes; and whether
-        they are faithful. The motion gives several arrays, which are each good to their `rounding`."""
+        they are faithful. The motion gives several arrays, which are each good to their `rounding`.
+        Their first axis is of copies, and each copy is judged by how far it goes itself."""
         shares = ((time - self.time_at(0)) / (self.closes - self.opens) for time in motion.corners)
         corners = sorted(share for share in shares if 1e-9 < share < 1 - 1e-9)
         start = motion.at(self.time_at(0))
-        travel = numpy.zeros(len(start))
+        sizes = numpy.array([_gap(part, 0) for part in start])
+        travel = numpy.zeros(sizes.shape)
 
         @functools.lru_cache(maxsize=4)
         def at(share: float) -> Sequence[Array]:
@@ -70,8 +72,8 @@ class Shutter:
             key, weight = divmod(share * spans, 1)
             ends = zip(at(key / spans), at((key + 1) / spans), strict=True)
             gaps = list(map(_gap, at(share), (one + (other - one) * weight for one, other in ends)))
-            noise = numpy.multiply(rounding, travel + [_gap(part, 0) for part in start])
-            return float(numpy.nan_to_num((gaps - noise) / numpy.where(travel > 0, travel, 1)).max())
+            noise = numpy.array(rounding)[:, None] * (travel + sizes)
+            return float(numpy.nan_to_num((gaps - noise) / numpy.where(travel > 0, travel, 1)).max(initial=0))
 
         def misses(spans: int) -> Iterator[float]:
             probed = [] if motion.is_straight else sorted({0, spans // 2, spans - 1})
@@ -86,8 +88,8 @@ class Shutter:
         return spans, miss <= TOO_FAR
 
 
-def _gap(one: Array, other: Array) -> float:
-    return float(numpy.abs(one - other).max(initial=0))
+def _gap(one: Array, other: Array) -> Array:
+    return numpy.abs(one - other).max(axis=tuple(range(1, one.ndim)), initial=0)
 
 
 def in_step(one: Array, other: Array) -> tuple[Array, Array]:

@@ -152,7 +152,7 @@ def with_keys(
         context,
         prim,
         shutter_of(context, scope),
-        motion,
+        _of_one_copy(motion),
         CLOSE_FOR_MANY,
         [FLOAT_ROUNDING] * 2,
     )
@@ -180,6 +180,12 @@ def with_keys(
                     "has_keys": True,
                 }
         yield fields
+
+
+def _of_one_copy(motion: Motion) -> Motion:
+    return dataclasses.replace(
+        motion, at=lambda time: [part[None] for part in motion.at(time)]
+    )
 
 
 def _spans_for(
