@@ -7,12 +7,11 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 ## Open
 
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
-- [Skin that is far from the origin lets too much light through](far-skin-is-too-clear.md)
-- [A fast copy straightens the courses of an instancer's slow ones](fast-copy-straightens-slow-ones.md)
 - [An instancer's copies of a volume count once if they lie in exactly one place](coincident-smoke-counts-once.md)
 
 ## Fixed: lost data
 
+- [Workers with notice left at once if the last one was restarting](notice-during-a-restart.md)
 - [Images expired because workers were late to start](absent-workers-expire-images.md): `coordinator/absent-workers-expire-images`
 - [`bake -o` deleted a user's scene.json and blobs/](bake-deletes-folder.md): `client/bake-deletes-folder`
 - [New work was acknowledged with both copies in one failure domain](copies-in-one-domain.md): `coordinator/one-domain-acknowledged`, `promises/copies-in-one-domain`
@@ -54,6 +53,8 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 - [Bad numbers and a misnamed field took away blur, hair or smoke without a word](bad-input-hides-blur-hair-and-smoke.md)
 - [A shot's `shutter` did nothing if only a grid of velocities moved](shutter-ignores-velocity-grids.md)
+- [Skin that is far from the origin lets too much light through](far-skin-is-too-clear.md)
+- [A fast copy straightens the courses of an instancer's slow ones](fast-copy-straightens-slow-ones.md)
 - [The saturated surfaces of an ACEScg stage were clipped to Rec. 709](acescg-colours-clipped.md)
 - [Anisotropic plastic gained energy, and anisotropic glass lost most of it](anisotropy-breaks-energy.md): `render/anisotropy-breaks-energy`
 - [The API took an override of a material that the scene lacked, and changed nothing](api-ignores-unknown-material.md)

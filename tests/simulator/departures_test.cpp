@@ -55,6 +55,17 @@ TEST_F(Departures, WorkersWithNoticeLeaveACopyOfEverythingToTheLastOne) {
   EXPECT_EQ(fewest_at_a_departure_, 1);
 }
 
+TEST_F(Departures, WorkersWithNoticeWaitForALastOneThatIsRestarting) {
+  const std::vector<Machine*> all = workers();
+  farm_.crash(*all[5], Farm::Crash::kKill);
+  run_for(4s);
+  for (Machine* machine : std::span(all).first(5)) give_notice(*machine);
+  run_for(1s);
+  farm_.start(*all[5]);
+  EXPECT_TRUE(run_until([&] { return workers().size() == 1; }, 10s));
+  EXPECT_EQ(fewest_at_a_departure_, 1);
+}
+
 TEST_F(Departures, NoticesThatComeOneByOneLoseNothingThoughTheLeaderDies) {
   const std::vector<Machine*> all = workers();
   for (Machine* machine : std::span(all).first(4)) {

@@ -190,14 +190,12 @@ bool Membership::judge_all() {
   Circumstances farm{last_review_};
   size_t crashing = 0;
   bool has_drains = false;
-  bool has_an_heir = false;
   for (Member& member : members_) {
     const bool was_up = member.is_up();
     farm.silence_limit = detector_.silence_limit(member);
     member.standing = judge(member, farm);
     if (member.keeps_crashing(farm.now)) ++crashing;
     has_drains |= member.record.draining();
-    has_an_heir |= member.can_inherit();
     if (member.is_up() == was_up) continue;
     context_.runtime.info("worker {} is {}", LogField("worker", member.record.name()),
                           LogField("state", was_up ? "down" : "up"));
@@ -206,7 +204,11 @@ bool Membership::judge_all() {
     if (!member.is_straggler) speeds_.forget(static_cast<WorkerNumber>(member.record.number()));
   }
   farm.silence_limit = kMostSilence;
-  farm.has_an_heir = has_an_heir;
+  farm.has_an_heir = std::ranges::any_of(members_, [&](const Member& member) {
+    return member.can_inherit() ||
+           (!member.has_notice && !member.said_goodbye &&
+            is_briefly_down(static_cast<WorkerNumber>(member.record.number())));
+  });
   farm.spares_the_draining =
       has_drains && can_spare([&](WorkerNumber one) { return members_[one].record.draining(); });
   // To relieve most of the farm would only overload the rest.
