@@ -9,7 +9,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [Skin that is far from the origin lets too much light through](far-skin-is-too-clear.md)
 - [A fast copy straightens the courses of an instancer's slow ones](fast-copy-straightens-slow-ones.md)
-- [An instancer's copies of a volume count once if they lie in exactly one place](coincident-smoke-counts-once.md)
 
 ## Fixed: lost data
 
@@ -125,6 +124,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A clear light that was a rounding behind a pane was counted twice](light-behind-a-pane-counted-twice.md)
 - [With no bounces, a farm refused shadow rays that went through panes](retraced-ray-refused-at-no-bounces.md)
 - [Smoke that had velocities only where it was lost its mass](moving-smoke-loses-mass.md)
+- [An instancer's copies of a volume count once if they lie in exactly one place](coincident-smoke-counts-once.md)
 - [A USD light's connections, and the glow of a mesh light's material, were ignored](light-inputs-ignored.md)
 - [Smooth-shaded boxes let daylight into a sealed room](light-leaks-into-sealed-room.md): `render/light-leaks-into-sealed-room`
 - [USD lights were changed or dropped in silence](lights-changed-in-silence.md): `import/lights-changed-in-silence`

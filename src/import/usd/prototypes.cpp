@@ -54,10 +54,19 @@ void Prototypes::add_nested(const Record& record, const std::function<Transform(
   Prototype& outer = open(record.fields()["into"]);
   const std::string name = fmt::format("{:x} {}", outer.key, outer.nested.size());
   Prototype& inner = prototypes_[name];
-  inner = {.key = hash_text(name) | 1, .has_meshes = true, .is_placed = true};
+  inner = {.key = hash_text(name) | 1, .has_meshes = true, .is_placed = true, .is_volume = true};
   outer.nested.push_back({&inner, {fill(inner.key)}, 1});
   outer.depth = max(outer.depth, 1);
   ++outer.instances;
+}
+
+uint64_t Prototypes::id_of_volume(uint64_t shared_id, const std::string& place) {
+  constexpr uint64_t kEntryBytes = 64;
+  if (memory_ < kEntryBytes)
+    throw BadInput("{}: the instances of volumes need more --memory", place);
+  memory_ -= kEntryBytes;
+  const uint64_t earlier = copies_of_volumes_[shared_id]++;
+  return earlier == 0 ? shared_id : hash_of(shared_id, earlier) | 1;
 }
 
 void Prototypes::place(const Prototype& prototype, const TransformKeys& to_world,
@@ -65,8 +74,9 @@ void Prototypes::place(const Prototype& prototype, const TransformKeys& to_world
   const std::optional<Course> solid = to_world.invertible_course();
   if (!solid) return;
   if (prototype.has_meshes) {
-    sink_.add_instance(instance_id(prototype.key, *solid, object), prototype.key, *solid, place,
-                       object);
+    const uint64_t id = instance_id(prototype.key, *solid, object);
+    sink_.add_instance(prototype.is_volume ? id_of_volume(id, place) : id, prototype.key, *solid,
+                       place, object);
   }
   for (const Nested& nested : prototype.nested) {
     for (size_t i = 0; i < nested.size(); ++i)

@@ -45,8 +45,10 @@ class Prototypes {
     int depth = 0;
     uint64_t instances = 0;  // How many instances its nested prototypes add up to.
     std::vector<Nested> nested;
+    bool is_volume = false;
   };
 
+  uint64_t id_of_volume(uint64_t shared_id, const std::string& place);
   Prototype& open(const Json& name);
   void place(const Prototype& prototype, const TransformKeys& to_world, const std::string& place,
              const std::string& object);
@@ -55,6 +57,8 @@ class Prototypes {
   uint64_t memory_;
   uint64_t instances_ = 0;
   std::map<std::string, Prototype> prototypes_;
+  // The baker takes instances with one id for one, but volumes in one place add up.
+  std::map<uint64_t, uint64_t> copies_of_volumes_;
 };
 
 }  // namespace ferry::usd

@@ -224,8 +224,7 @@ class Files(VolumeTest):
     def test_two_copies_in_one_place_are_twice_as_dense(self):
         copies = "point3f[] positions = [(0, 0, 0), (0, 0, 0)]", "int[] protoIndices = [0, 0]", "rel prototypes = <slab>"
         image = self.picture(prim("PointInstancer", "both", *copies, self.slab()), smoke("smoke", 1))
-        with self.known_bug("coincident-smoke-counts-once"):
-            self.assert_mean(image, math.exp(-2))
+        self.assert_mean(image, math.exp(-2))
 
     def test_a_grid_of_colours(self):
         colors = box((-2, -2, 1), (10, 6, 2), tuple(TINT))
