@@ -46,6 +46,7 @@ def coverage(history):
             "faults": len(history.of_kind("fault")),
             "commands": len(history.calls),
             "jobs": len(history.acknowledgements),
+            "that reused hits": len({call["job"] for call in history.calls if call.get("reused_rays")}),
         }
     )
     for call in history.calls:
@@ -70,6 +71,7 @@ def coverage(history):
     for call in history.images():
         spp = history.order(call)["spp"]
         counts["images"] += 1
+        counts["denoised by workers"] += bool(call.get("blocks_by_workers"))
         counts["partial tiles"] += sum(0 < (n or 0) < spp for n, _ in call["image"]["tiles"])
     return counts
 

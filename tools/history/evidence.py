@@ -1,6 +1,7 @@
 """What a record must hold before each rule can fail on it. A rule with nothing to look at has not
 been kept; it has not been judged."""
 
+from denoising import denoised_images
 from record import REFUSED
 from rules import NO_ROOM, described_images, hang_listings, last_sendings, listings_without_loss
 from rules import idle_submits, last_team, outage_statuses, restored_statuses
@@ -82,6 +83,11 @@ def needs(history):
         "live_sessions_follow": {"a live picture": any(call["verb"] == "live" for call in calls)},
         "upgrades_keep_jobs": {"an upgrade": bool(history.of_kind("upgraded"))},
         "workers_stay_under_caps": {"a memory cgroup": bool(history.of_kind("memory"))},
+        "departures_lose_nothing": {"workers that left together": bool(history.of_kind("departure"))},
+        "denoised_layers_are_whole": {
+            "a denoised image": bool(denoised_images(history)),
+            "one that workers denoised": any(call.get("blocks_by_workers") for call in calls),
+        },
     }
 
 

@@ -44,6 +44,7 @@ VOLUMES = "needs --volumes"
 CLOCKS = "needs --clocks"
 ROOMY = "needs more room for jobs than --limits may leave"
 OTHER_BUILD = "needs --other-ferry"
+THREE_COPIES = "needs --copies 3"
 
 
 def fault(victims: tuple[str, ...], *traits: str) -> Callable[[Act], Act]:

@@ -8,10 +8,11 @@ import threading
 import time
 
 from lighting import Lighter
+from menagerie import LIGHTINGS, VIEWS
 from record import BAD_INPUT, REFUSED
 from studio import UNKNOWN
 from workload import GROVE, LATE_HARBORS, MAIN_SCENE, PASSING_HARBORS, PROPS, SCENES, SHOTS, YARDS
-from workload import LATE_QUARRY, QUARRIES, choose_order, order_of, thumbnail
+from workload import LATE_QUARRY, MENAGERIE, QUARRIES, choose_order, order_of, thumbnail
 
 RESCUE_SECONDS = 45  # With no progress, after which scenes are pushed again.
 STALL_SECONDS = 120  # With no progress, after which the farm has hung.
@@ -25,7 +26,7 @@ def eventually(condition, seconds=STALL_SECONDS):
 
 def names_of(artists):
     """Everyone who calls, with that many who render and those with the other habits."""
-    return [f"artist-{number}" for number in range(artists + 14)] + ["auditor"]
+    return [f"artist-{number}" for number in range(artists + 20)] + ["auditor"]
 
 
 class Load:
@@ -53,6 +54,9 @@ class Load:
             habits += [self.doubt]
         others = {"live": self.light, "sequences": self.animate, "patient": self.endure}
         others["readers"] = functools.partial(self.visit, QUARRIES)
+        others["relights"] = functools.partial(self.relight, MAIN_SCENE)
+        others["menagerie"] = functools.partial(self.relight, MENAGERIE)
+        others["denoise"] = self.denoise
         habits += [habit for name, habit in others.items() if name in self.studio.clients]
         with concurrent.futures.ThreadPoolExecutor(len(habits)) as pool:
             people = [pool.submit(self.live, *person) for person in enumerate(habits)]
@@ -127,6 +131,26 @@ class Load:
     def light(self, artist, dice):
         Lighter(self.studio, artist, dice, self.over, STALL_SECONDS).work()
         self.over.wait(1)
+
+    def relight(self, scene, artist, dice):
+        """Keeps a view and its seed, and changes the lights, sometimes in mid-frame."""
+        studio, view = self.studio, dice.choice(["plain", *VIEWS])
+        if scene not in studio.scenes | studio.passing_scenes:
+            if not (studio.may_push and self.insist(lambda: studio.push(scene))):
+                self.over.wait(1)
+            return
+        for lighting in range(LIGHTINGS):
+            if not (job := self.place(dice, artist, order_of(dice, scene, f"{view}-{lighting}"))):
+                return
+            if dice.random() < 0.15 and not self.over.wait(dice.uniform(0, 0.5)):
+                studio.cancel(job)
+            self.see_through(job, dice)
+
+    def denoise(self, artist, dice):
+        """Fetches each frame several times, so that faults meet the denoisers at work."""
+        job = self.place(dice, artist, order_of(dice, MAIN_SCENE, "strip"))
+        while job and dice.random() < 0.8 and not self.over.wait(dice.uniform(0, 2)):
+            self.studio.wait_denoised(job, **{"kill_after": 100} | self.manner(dice, 2))
 
     def animate(self, artist, dice):
         """Runs a sequence again until it has all its frames."""

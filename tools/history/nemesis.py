@@ -96,11 +96,12 @@ class Nemesis:
         self.losses += 1
         return True
 
-    def short_of_copies(self, scenes, workers):
+    def short_of_copies(self, scenes, workers, copies=None):
         short, domains = {}, {worker["name"]: domain(worker) for worker in workers}
+        copies = copies or self.options.copies
         for scene in sorted(scenes):
             groups = holders(self.studio.materials.baked(scene), workers)
-            if count := sum(len({domains[name] for name in group}) < 2 for group in groups):
+            if count := sum(len({domains[name] for name in group}) < copies for group in groups):
                 short[scene] = count
         return short
 

@@ -1,5 +1,6 @@
 """The processes and disks of a local farm, for the nemesis to harm."""
 
+import itertools
 import os
 import pathlib
 import random
@@ -40,15 +41,19 @@ class Nodes(LocalFarm):
 
     def start(self, options):
         domains, isolated, limits = options.domains, options.isolated, options.limits
-        # With more replicas than a big scene would get, few rays would travel.
-        size = ("--workers", options.workers, "--worker-memory", "128MB", "--replicas", "2%")
+        size = ["--workers", options.workers, "--worker-memory", options.memory[0]]
+        size += ["--replicas", options.replicas, *["--copies=3"] * (options.copies == 3)]
         self.up(*size, *["--secure"] * options.secure, *["--cgroup"] * options.caps)
         self.all = self.record["processes"]
         self.stopped = set()
         self.limits = [f"{name}={value}" for name, value in zip(LIMIT_OPTIONS, limits or ())]
         for number, node in enumerate(self.processes("worker") if domains else []):
             node["command"][node["command"].index("--domain") + 1] = f"rack-{number % domains}"
-        self.is_altered = bool(limits or domains or options.clocks or options.other_ferry)
+        for node, memory in zip(self.processes("worker"), itertools.cycle(options.memory)):
+            if memory != options.memory[0]:
+                node["command"][node["command"].index("--memory") + 1] = memory
+                self.is_altered = True
+        self.is_altered |= bool(limits or domains or options.clocks or options.other_ferry)
         if isolated:
             for group, node in enumerate(self.all, FIRST_GROUP):
                 addresses = [option(node, name) for name in PORT_OPTIONS if name in node["command"]]

@@ -32,8 +32,11 @@ class References:
     def image(self, order):
         return self.load(order["scene"], order["shot"], order["spp"])
 
-    def render(self, scene, shot, spp):
-        options = self.materials.shot_options({"shot": shot, "spp": spp})
+    def denoised(self, order):
+        return self.load(order["scene"], order["shot"], order["spp"], "--denoise")["denoised"]
+
+    def render(self, scene, shot, spp, *finishing):
+        options = [*self.materials.shot_options({"shot": shot, "spp": spp}), *finishing]
         identity = str([FORMAT, self.kernel, self.scene_id(scene), options])
         identity = identity.replace(str(self.materials.folder), "")
         name = hashlib.sha256(identity.encode()).hexdigest()[:24]

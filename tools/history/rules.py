@@ -3,6 +3,7 @@
 import collections
 import math
 
+from denoising import denoised_layers_are_whole
 from load import scenes_short_of_copies
 from record import BAD_INPUT, REFUSED
 from studio import ENDED, SUBMITS
@@ -490,6 +491,14 @@ def finished_work_is_repaired(history, _):
                     yield call, f"job {call['job']} lost tiles {lost} with {loss['node']} alone"
 
 
+def departures_lose_nothing(history, _):
+    for event in history.of_kind("departure"):
+        if event["lost"]:
+            yield event, f"no worker that stays has some blobs of {event['lost']}"
+        if event["late"]:
+            yield event, f"{', '.join(event['late'])} outstayed the notice"
+
+
 def nodes_recover(history, _):
     for event in history.of_kind("died"):
         yield event, f"{event['node']} ended by itself, with {event['exit']}: {event['log']}"
@@ -527,6 +536,8 @@ RULES = [
     live_sessions_follow,
     upgrades_keep_jobs,
     workers_stay_under_caps,
+    departures_lose_nothing,
+    denoised_layers_are_whole,
 ]
 
 

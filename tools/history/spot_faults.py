@@ -1,11 +1,13 @@
 """Machines that come and go in numbers, as rented ones do. See faults.py for what a fault is."""
 
+import concurrent.futures
+import os
 import signal
 import time
 from collections.abc import Iterator
 from typing import Any
 
-from faults import ALONE, BY_NAME, DESTROYS, fault
+from faults import ALONE, BY_NAME, DESTROYS, FAULTS, THREE_COPIES, fault
 from load import eventually
 from nodes import domain, replace_contents
 
@@ -29,18 +31,75 @@ def destroy(nemesis: Any, workers: list[Node]) -> None:
         replace_contents(worker["data_dir"])
 
 
-@fault(("worker",), ALONE, DESTROYS, BY_NAME)
-def reclaim(nemesis: Any, _: Node) -> Iterator[None]:
-    """Half of the workers are sent SIGTERM, and lose their disks as they end. Nothing may be lost."""
+def record_departure(nemesis: Any, scenes: set[str], gone: list[Node], late: list[Node]) -> None:
+    """It goes by the files' names, so that it has looked before a push can hide a loss."""
+    staying = [worker for worker in nemesis.present("worker") if worker not in gone]
+    held = {name for worker in staying for name in os.listdir(f"{worker['data_dir']}/blobs")}
+    blobs = {scene: nemesis.studio.materials.baked(scene).glob("blobs/*/*") for scene in scenes}
+    lost = sorted(scene for scene in scenes if any(blob.name not in held for blob in blobs[scene]))
+    nemesis.record.add("departure", lost=lost, late=[worker["name"] for worker in late])
+
+
+def give_notice(nemesis: Any, workers: list[Node], leader: Node | None = None) -> Iterator[None]:
+    """Each is sent SIGTERM, and loses its disk as it ends. The record says what went with them."""
+    studio, nodes = nemesis.studio, nemesis.nodes
     nemesis.await_service()
-    workers = half_of_the_workers(nemesis)
+    scenes, jobs = studio.scenes.copy(), {*studio.open_jobs(), *list(studio.jobs.values())[-20:]}
+    # Two disks that went together earlier may have left tiles to be traced again.
+    jobs = {job for job in jobs if studio.status(job).get("status", {}).get("lost_tiles") == []}
+    start, leaving = studio.record.now(), list(workers)
     for worker in workers:
-        nemesis.nodes.stopped.add(worker["name"])
-        nemesis.nodes.signal(worker, signal.SIGTERM)
-    eventually(lambda: not any(map(nemesis.nodes.is_running, workers)), NOTICE_SECONDS)
-    destroy(nemesis, workers)
+        nodes.stopped.add(worker["name"])
+        nodes.signal(worker, signal.SIGTERM)
+        time.sleep(nemesis.dice.choice((0, 0, 0.2)) if leader else 0)
+    if leader:
+        with FAULTS["kill"].act(nemesis, leader):
+            time.sleep(0.5)
+
+    def all_have_ended() -> bool:
+        for worker in [one for one in leaving if nodes.has_let_go(one)]:
+            destroy(nemesis, [worker])
+            leaving.remove(worker)
+        return not leaving
+
+    eventually(all_have_ended, NOTICE_SECONDS)
+    destroy(nemesis, leaving)
+    with concurrent.futures.ThreadPoolExecutor(4, initializer=studio.become_auditor) as pool:
+        statuses = pool.map(studio.status, jobs)  # Before lost tiles can be traced again.
+        record_departure(nemesis, scenes, workers, leaving)
+        list(statuses)
+    studio.record.add("single loss", start=start, node="workers that had notice", jobs=sorted(jobs))
     yield
     for worker in workers:
+        nodes.restart(worker)
+
+
+@fault(("worker",), ALONE, DESTROYS, BY_NAME)
+def reclaim(nemesis: Any, _: Node) -> Iterator[None]:
+    """Half of the workers are given notice. Nothing may be lost."""
+    return give_notice(nemesis, half_of_the_workers(nemesis))
+
+
+@fault(("leader",), ALONE, DESTROYS, BY_NAME)
+def reclaim_and_election(nemesis: Any, leader: Node) -> Iterator[None]:
+    """All but two are, one soon after another, and then the leader is killed."""
+    nemesis.await_copies()
+    nemesis.losses += 1
+    workers = nemesis.present("worker")
+    return give_notice(nemesis, nemesis.dice.sample(workers, len(workers) - 2), leader)
+
+
+@fault(("worker",), THREE_COPIES, ALONE, DESTROYS, BY_NAME)
+def two_disks(nemesis: Any, _: Node) -> Iterator[None]:
+    """Two workers are destroyed together. That may take a new job's shot, but no scene."""
+    scenes, workers = nemesis.studio.scenes.copy(), nemesis.present("worker")
+    nemesis.await_repairs()
+    pair = nemesis.dice.sample(workers, 2)
+    nemesis.record.add("second loss")
+    destroy(nemesis, pair)
+    record_departure(nemesis, scenes, pair, [])
+    yield
+    for worker in pair:
         nemesis.nodes.restart(worker)
 
 

@@ -16,7 +16,7 @@ import python_client
 from bands import fetch_bands
 from tile_digests import digest_image
 from turnstile import Turnstile
-from workload import MAIN_SCENE, PANS, PAN_SAMPLES, SCENES, YARDS
+from workload import MAIN_SCENE, MENAGERIE, PANS, PAN_SAMPLES, SCENES, YARDS
 
 # Commands are given at most 30 s of patience, and an answer may take 30 s more.
 HANG_SECONDS = 150
@@ -82,7 +82,8 @@ class Studio:
         return [job for job in jobs if self.state(job) not in (*ENDED, UNKNOWN)]
 
     def push(self, scene, **how):
-        what = self.materials.recipe(scene) if scene in YARDS else [self.materials.baked(scene)]
+        is_source = scene in (*YARDS, MENAGERIE)
+        what = self.materials.recipe(scene) if is_source else [self.materials.baked(scene)]
         return self.send_scene("push", [*what, "--name", scene], scene, how)
 
     def generate(self, scene, **how):
@@ -199,6 +200,10 @@ class Studio:
     def wait(self, job, **how):
         return self.call("wait", [job], {"job": job}, makes_image=True, **how)
 
+    def wait_denoised(self, job, **how):
+        facts = {"job": job, "denoise": True}
+        return self.call("wait", [job, "--denoise"], facts, makes_image=True, **how)
+
     def verify(self, job, **how):
         return self.call("verify", [job, "--crops", 2, "--crop-size", 4], {"job": job}, **how)
 
@@ -267,11 +272,15 @@ class Studio:
         output = self.outputs / f"{next(self.serial)}.exr"
         if makes_image:
             command += ["-o", str(output)]
+        stats = output.with_suffix(".json")
+        command += ["--stats", str(stats)] * ("denoise" in facts)
         self.announce(verb)
         start = self.record.now()
         call = run_client(program + command, kill_after, self.materials.folder)
         call |= facts | {"verb": verb, "command": command}
         call |= {"start": start, "end": self.record.now()}
+        if "denoise" in facts and call["exit"] == 0:
+            call["blocks_by_workers"] = json.loads(stats.read_text())["blocks_denoised_by_workers"]
         return self.record.add("call", **read_answer(call | self.take_image(output)))
 
     def take_image(self, file):
@@ -311,6 +320,7 @@ def read_answer(call):
         call["stdout"] = ""
         if "job" in call:
             call["status"] = {name: answer[name] for name in answer if name not in UNUSED_FIELDS}
+            call["reused_rays"] = answer.get("counters", {}).get("reused_rays", 0)
         else:
             jobs = [{name: job[name] for name in LISTED_FIELDS} for job in answer["jobs"]]
             call["farm"] = answer | {"jobs": jobs}

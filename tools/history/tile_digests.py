@@ -21,7 +21,7 @@ def digest_image(data):
 
     The tiles are in rows, each as [count, digest]. The count is None unless all its pixels have the
     same whole number of samples, and the digest is "" if every bit of the tile is zero. The
-    attributes are digests too.
+    attributes are digests too. The layer `denoised` is in none of those, and gives each tile's mean.
     """
     try:
         file = io.BytesIO(data)
@@ -31,7 +31,8 @@ def digest_image(data):
     except (ValueError, KeyError, IndexError, struct.error, zlib.error) as error:
         return {"error": f"{type(error).__name__}: {error}"}
     width = window[2] - window[0]
-    tiles = []
+    is_exact = [not name.startswith("denoised.") for name in channels]
+    tiles, means = [], []
     for top, left in itertools.product(range(0, len(rows), TILE), range(0, width, TILE)):
         planes = [
             b"".join(
@@ -40,10 +41,19 @@ def digest_image(data):
             )
             for channel in range(len(channels))
         ]
-        bits = b"".join(planes)
+        bits = b"".join(itertools.compress(planes, is_exact))
+        if estimates := b"".join(plane for plane, exact in zip(planes, is_exact) if not exact):
+            means.append(displayed_mean(estimates))
         tiles.append([uniform_count(planes[samples]), digest(bits) if any(bits) else ""])
     attributes = {name: digest(value) for name, value in header.items() if name not in LAYOUT}
-    return {"window": window, "channels": channels, "attributes": attributes, "tiles": tiles}
+    channels = list(itertools.compress(channels, is_exact))
+    image = {"window": window, "channels": channels, "attributes": attributes, "tiles": tiles}
+    return image | ({"denoised": means} if means else {})
+
+
+def displayed_mean(floats):
+    lights = [abs(light) for (light,) in struct.iter_unpack("<f", floats)]
+    return sum((light / (1 + light)) ** (1 / 2.2) for light in lights) / len(lights)
 
 
 def digest(bits):

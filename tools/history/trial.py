@@ -14,7 +14,7 @@ import time
 from archive import archive
 from check import check
 from faults import ALONE, BY_NAME, CLOCKS, FAULTS, IN_MEMORY, ISOLATED, MIRRORED, OTHER_BUILD, VOLUMES
-from faults import ROOMY, fault
+from faults import ROOMY, THREE_COPIES, fault
 from load import Load, names_of, settle
 from mirror import can_mirror
 from nemesis import Nemesis
@@ -46,6 +46,7 @@ def obstacle(name, options):
         VOLUMES: options.volumes,
         CLOCKS: options.clocks,
         ROOMY: not options.limits,
+        THREE_COPIES: options.copies == 3,
         OTHER_BUILD: options.other_ferry,
     }
     traits = FAULTS[name.split(":")[0]].traits
@@ -56,6 +57,10 @@ def parse_options():
     parser = argparse.ArgumentParser(description=__doc__)
     add_load_options(parser)
     parser.add_argument("--workers", type=int, default=5)
+    parser.add_argument("--memory", nargs="+", default=["128MB"], help="the workers' caps, in turn")
+    # With more replicas than a big scene would get, few rays would travel.
+    parser.add_argument("--replicas", default="2%", help="as for `ferry farm up`")
+    parser.add_argument("--copies", type=int, choices=(2, 3), default=2, help="the same")
     parser.add_argument("--domains", type=int, help="failure domains (default: one for each worker)")
     parser.add_argument(
         "--faults",
@@ -84,6 +89,8 @@ def parse_options():
     named = options.faults + ([options.lasting] if options.lasting else [])
     if unknown := {name.split(":")[0] for name in named} - set(FAULTS):
         parser.error(f"there is no fault named {unknown.pop()}")
+    if options.caps and len(options.memory) > 1:
+        parser.error("--caps needs workers of one size")
     return options
 
 

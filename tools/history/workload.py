@@ -12,6 +12,8 @@ import struct
 import subprocess
 import threading
 
+from menagerie import LIGHTINGS, VIEWS, menagerie_source, write_relit_shots
+
 MAIN_SCENE = "harbor-0"
 SCENES = [f"harbor-{seed}" for seed in range(10)]
 # These come and go. The first shares blobs with those that stay, and the yards, which are pushed as
@@ -25,7 +27,8 @@ GROVE = "grove"
 PROPS = [f"prop-{edit}" for edit in range(4)]
 # Many files, for several readers to share. The last comes only once the faults are over.
 *QUARRIES, LATE_QUARRY = [f"quarry-{edit}" for edit in range(4)]
-SOURCES = [*YARDS, *PROPS, GROVE, *QUARRIES, LATE_QUARRY]
+MENAGERIE = "menagerie"
+SOURCES = [*YARDS, *PROPS, GROVE, *QUARRIES, LATE_QUARRY, MENAGERIE]
 # The farm meets these only once the faults are over. The first is pushed, and the second generated.
 LATE_HARBORS = ["harbor-11", "harbor-12"]
 HARBORS = SCENES + PASSING_HARBORS + LATE_HARBORS
@@ -42,6 +45,7 @@ SHOTS = {
     "yard": (70, 40, "--aovs cryptomatte", (4, 16)),
     "prop": (40, 24, "--bounces 2", (512,)),
     "grove": (96, 64, "--bounces 3", (4, 16)),
+    "strip": (460, 36, "--shot waterfront --bounces 2 --aovs albedo,normal", (1, 3)),  # Three blocks.
     "thumbnail": (16, 16, "--shot waterfront", (1,)),
 }
 # So few paths that each one is a large part of its frame.
@@ -56,7 +60,11 @@ KEEPSAKES = {
 LOOK_SAMPLES, PAN_SAMPLES = 6, 3
 LOOKS = {f"look-{n}": (96, 64, f"--shot {{folder}}/look-{n}.json", ()) for n in range(6)}
 PANS = {f"pan-{n}": (70, 40, f"--shot {{folder}}/pan.json --frames {n}", ()) for n in range(1, 7)}
-SHOTS |= SPECKS | KEEPSAKES | LOOKS | PANS
+RELIGHTS = {
+    f"{view}-{n}": (96, 64, f"--shot {{folder}}/{view}-{n}.json", (4, 12))
+    for view, n in itertools.product(VIEWS, range(LIGHTINGS))
+}
+SHOTS |= SPECKS | KEEPSAKES | LOOKS | PANS | RELIGHTS
 MAIN_SHOTS = ["waterfront", "market", "street", "aerial", "own-sky"]
 
 LAYERS = {
@@ -213,6 +221,8 @@ class Materials:
         (self.folder / "pan.json").write_text(json.dumps(PAN))
         for quarry in (*QUARRIES, LATE_QUARRY):
             write_quarry(self.folder, quarry)
+        (self.folder / f"{MENAGERIE}.pbrt").write_text(menagerie_source())
+        write_relit_shots(self.folder)
         if grove_megabytes:
             write_grove(self.folder, grove_megabytes)
 

@@ -35,6 +35,9 @@ class StatedReferences:
     def image(self, order):
         return image(order["spp"], order["spp"])
 
+    def denoised(self, _):
+        return [0.5, 0.25]
+
 
 def event(kind, start, **fields):
     return {"kind": kind, "start": start, "end": start + 0.5} | fields
@@ -546,6 +549,21 @@ class Rules(unittest.TestCase):
     def test_upgrades_keep_jobs(self):
         self.assert_allows({"upgrade": event("upgraded", 50, stranded=[])})
         self.assert_breaks("upgrades_keep_jobs", {"upgrade": event("upgraded", 50, stranded=[1])})
+
+    def test_departures_lose_nothing(self):
+        def departure(lost=(), late=()):
+            return {"departure": event("departure", 50, lost=lost, late=late)}
+
+        self.assert_allows(departure())
+        self.assert_breaks("departures_lose_nothing", departure(lost=["quay"]), departure(late=["w1"]))
+
+    def test_denoised_layers_are_whole(self):
+        def denoised(*means):
+            return {"wait/denoise": True, "wait/image/denoised": means}
+
+        self.assert_allows(denoised(0.505, 0.25))
+        wrong = denoised(0.5), denoised(0.5, 0.26), denoised(0.5, float("nan"))
+        self.assert_breaks("denoised_layers_are_whole", {"wait/denoise": True}, *wrong)
 
     def test_workers_stay_under_caps(self):
         def memory(kills):
