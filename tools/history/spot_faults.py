@@ -41,13 +41,13 @@ def record_departure(nemesis: Any, scenes: set[str], gone: list[Node], late: lis
 
 
 def give_notice(nemesis: Any, workers: list[Node], leader: Node | None = None) -> Iterator[None]:
-    """Each is sent SIGTERM, and loses its disk as it ends. The record says what went with them."""
+    """Each is sent SIGTERM, and then loses its disk. The record says what went with them."""
     studio, nodes = nemesis.studio, nemesis.nodes
     nemesis.await_service()
     scenes, jobs = studio.scenes.copy(), {*studio.open_jobs(), *list(studio.jobs.values())[-20:]}
     # Two disks that went together earlier may have left tiles to be traced again.
     jobs = {job for job in jobs if studio.status(job).get("status", {}).get("lost_tiles") == []}
-    start, leaving = studio.record.now(), list(workers)
+    start = studio.record.now()
     for worker in workers:
         nodes.stopped.add(worker["name"])
         nodes.signal(worker, signal.SIGTERM)
@@ -55,20 +55,15 @@ def give_notice(nemesis: Any, workers: list[Node], leader: Node | None = None) -
     if leader:
         with FAULTS["kill"].act(nemesis, leader):
             time.sleep(0.5)
-
-    def all_have_ended() -> bool:
-        for worker in [one for one in leaving if nodes.has_let_go(one)]:
-            destroy(nemesis, [worker])
-            leaving.remove(worker)
-        return not leaving
-
-    eventually(all_have_ended, NOTICE_SECONDS)
-    destroy(nemesis, leaving)
+    eventually(lambda: not any(map(nodes.is_running, workers)), NOTICE_SECONDS)
+    late = list(filter(nodes.is_running, workers))
+    nodes.kill_all(late)
     with concurrent.futures.ThreadPoolExecutor(4, initializer=studio.become_auditor) as pool:
         statuses = pool.map(studio.status, jobs)  # Before lost tiles can be traced again.
-        record_departure(nemesis, scenes, workers, leaving)
+        record_departure(nemesis, scenes, workers, late)
         list(statuses)
     studio.record.add("single loss", start=start, node="workers that had notice", jobs=sorted(jobs))
+    destroy(nemesis, workers)
     yield
     for worker in workers:
         nodes.restart(worker)

@@ -190,7 +190,7 @@ def write_grove(folder, megabytes):
     lines = ['LookAt 0 30 -70  0 0 0  0 1 0 Camera "perspective" "float fov" 50', "WorldBegin"]
     lines.append('LightSource "infinite" "rgb L" [1 1 1]')
     for kind in range(1, 13):
-        count = megabytes * 190 * kind  # A triangle bakes to about 70 bytes.
+        count = megabytes * 320 * kind  # A triangle bakes to about 45 bytes.
         write_cloud(folder / f"tree-{kind}.ply", count, dice)
         shape = f'Shape "plymesh" "string filename" "tree-{kind}.ply"'
         lines.append(f'ObjectBegin "{kind}" {shape} ObjectEnd')
