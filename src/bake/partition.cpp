@@ -26,8 +26,7 @@ bool has_too_many_prototypes(const Items& items, std::span<const ItemPiece> piec
   const auto count = [&](const Instance& instance, const Box&) {
     const BakedPrototype& prototype = *context.prototypes.at(instance.prototype);
     if (prototype.is_cut) return;
-    if (seen.insert(instance.prototype).second)
-      bytes += prototype.triangles * kTypicalTriangleBytes;
+    if (seen.insert(instance.prototype).second) bytes += prototype.weight() * kTypicalTriangleBytes;
     if (++instances <= kFewInstances) bytes_of_few = bytes;
   };
   for_each_piece<Instance>(items, pieces, count);
@@ -42,7 +41,7 @@ std::optional<RegionSummary> bake_region(const Items& items, const Cell& cell,
   if (pieces.size() == 1 || cell.overlaps >= Cell::kMaxOverlaps) {
     return RegionBuilder(items, pieces, context).store();
   }
-  if (pieces.size() > most_region_items(context.region_size)) return std::nullopt;
+  if (pieces.size() > most_region_items(context.region_size / heft_of(items))) return std::nullopt;
   if (has_too_many_prototypes(items, pieces, context)) return std::nullopt;
   RegionBuilder builder(items, pieces, context);
   if (builder.expected_bytes() > context.region_size) return std::nullopt;
@@ -101,7 +100,8 @@ BakedPrototype bake_whole(AssetKey key, const Items& items, const BakeContext& c
   RegionSummary region = RegionBuilder(items, pieces_of(items, {}), context).store();
   BakedPrototype prototype{.asset = {key, region.blob, region.bytes, AssetKind::kPrototype},
                            .triangles = items.size(),
-                           .assets = std::move(region.assets)};
+                           .assets = std::move(region.assets),
+                           .bricks = items.of<LooseBrick>().size()};
   for (const Box& box : region.boxes) prototype.bounds.add(box);
   return prototype;
 }

@@ -89,7 +89,8 @@ void deal(Pile<T>& pile, const CellTree& tree, const SpilledCells& children, Bak
 // Deals a cell's items into the cells a few levels below it, and returns them in k-d order.
 SpilledCells divide(std::unique_ptr<SpilledCell> parent, uint64_t ample, uint64_t region_size,
                     Scratch& scratch, BakeBudget& budget) {
-  const CellTree tree = grow_tree(*parent, ample, region_size, budget);
+  const CellTree tree =
+      grow_tree(*parent, ample / parent->heft(), region_size / parent->heft(), budget);
   SpilledCells children;
   if (tree.leaves().size() == 1) {
     parent->most_distinct = tree.leaves()[0].most_items;
@@ -106,7 +107,7 @@ SpilledCells divide(std::unique_ptr<SpilledCell> parent, uint64_t ample, uint64_
 }
 
 bool is_settled(const SpilledCell& cell, uint64_t loadable) {
-  return cell.size() <= loadable || cell.most_distinct;
+  return cell.size() * cell.heft() <= loadable || cell.most_distinct;
 }
 
 // Replaces each cell of more than `loadable` items by smaller ones, several at a time.
@@ -132,7 +133,7 @@ SpilledCells divide_once(SpilledCells cells, uint64_t loadable, uint64_t region_
 SpilledCells divide_until_loadable(SpilledCells cells, const BakeContext& context, Scratch& scratch,
                                    BakeBudget& budget) {
   uint64_t total = 0;
-  for (const auto& cell : cells) total += cell->size();
+  for (const auto& cell : cells) total += cell->size() * cell->heft();
   const uint64_t loadable = loadable_items(total, context, budget.available());
   while (!std::ranges::all_of(cells, [&](const auto& c) { return is_settled(*c, loadable); })) {
     cells = divide_once(std::move(cells), loadable, context.region_size, scratch, budget);
@@ -159,8 +160,9 @@ std::vector<RegionSummary> bake_spilled(SpilledCells cells, const BakeContext& c
   const std::string what = building_regions(context.region_size);
   std::vector<std::vector<RegionSummary>> baked(cells.size());
   const auto describe = [&](size_t index) {
-    return BudgetedTask{
-        memory_to_bake(cells[index]->room(), context.region_size, context.has_motion), what};
+    return BudgetedTask{memory_to_bake(cells[index]->room() * cells[index]->heft(),
+                                       context.region_size, context.has_motion),
+                        what};
   };
   run_within(budget, cells.size(), describe, [&](size_t index) {
     SpilledCell& spilled = *cells[index];

@@ -41,6 +41,7 @@ struct Packet {
            gather([&](int lane) { return paths[lane]->ray.excess; })};
     distance = gather([&](int lane) { return landings[lane]->hit.distance; });
     bounce = gather(paths, &PathRay::bounce);
+    if (frame.has_ray_traits) crossings = gather(paths, &PathRay::crossings);
     vertices =
         gather([&](int lane) { return paths[lane]->scatterings() + paths[lane]->charged_panes; });
     may_scatter = has_bounces_left = is_within_limit(frame, VertexKind::kSurface);
@@ -76,7 +77,9 @@ struct Packet {
   }
 
   WideSampler sampler(const Frame& frame) const { return sampler_of(frame, paths); }
-  Words numbers(uint32_t first_group) const { return numbers_at(bounce, first_group); }
+  Words numbers(uint32_t first_group) const {
+    return numbers_at(bounce, first_group) + (crossings << kBitsOfAPathsNumbers);
+  }
 
   // Russian roulette: the chance that a next ray which would carry this much is cast.
   Floats survival(const WideRgb& carried, Floats factor) const {
@@ -134,6 +137,7 @@ struct Packet {
   WideRay ray;
   Floats distance;
   Words bounce;
+  Words crossings;
   Words vertices;         // How often each has scattered, at any kind.
   Mask may_scatter;       // At its own kind of vertex.
   Mask has_bounces_left;  // For a surface, or the fog.
