@@ -349,6 +349,22 @@ No image was wrong. One of the six failures was [a link that dropped large packe
 With the finds of three other testers, 17 rows were broken at b876a6b9: P2, P7, P8, P13, P16, P20, P32, P34, P46, P48, P51, P57, P63, P68, P81, P82 and P84.
 [The bugs](bugs/README.md) behind them are fixed, but for the failures above and the known issues, which leave P2, P48, P81 and P82 broken. P49 and P86 were not judged.
 
+## Relights, long paths and departures
+
+P89 to P98 were drawn from the documents by a tester who had written none of the code. The trials ran on one machine, at a load of 55 to 95 on 32 cores.
+
+| Build | Seeds | Load and faults | Faults | Images |
+|---|---|---|---|---|
+| Several, just before 5cab04da | 901 to 906 | Relights, skin, hair, denoising, workers of 48 MB, three copies, the released farm; kills, pauses, lost disks, reclaims, churn | 51 | 4,876 |
+| 5cab04da | 907, 908 | Smoke and motion too, with secrets and caps | 19 | 1,653 |
+
+No image was wrong. Two trials broke rules by the checker's own mistakes: one ordered a shot that its scene lacked, and the other had no worker large enough for `generate`.
+
+By hand, the only worker that was to stay was restarted just as the other four were sent SIGTERM. They ended after 0.3 s, and took 106 regions with them.
+
+Two parts of the checker were weaker than they seemed. `reclaim` relied on a job's staying paused, but an artist who pushed the scene again would have hidden the loss, so it now looks at the disks.
+And packed regions had shrunk the grove by 40%.
+
 ## Planted bugs
 
 One trial each at 9270383, seed 1, 90 s, with the patches of `tests/planted`.
