@@ -7,6 +7,9 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 ## Open
 
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
+- [Skin that is far from the origin lets too much light through](far-skin-is-too-clear.md)
+- [A fast copy straightens the courses of an instancer's slow ones](fast-copy-straightens-slow-ones.md)
+- [An instancer's copies of a volume count once if they lie in exactly one place](coincident-smoke-counts-once.md)
 
 ## Fixed: lost data
 
@@ -49,6 +52,8 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: wrong answers
 
+- [Bad numbers and a misnamed field took away blur, hair or smoke without a word](bad-input-hides-blur-hair-and-smoke.md)
+- [A shot's `shutter` did nothing if only a grid of velocities moved](shutter-ignores-velocity-grids.md)
 - [The saturated surfaces of an ACEScg stage were clipped to Rec. 709](acescg-colours-clipped.md)
 - [Anisotropic plastic gained energy, and anisotropic glass lost most of it](anisotropy-breaks-energy.md): `render/anisotropy-breaks-energy`
 - [The API took an override of a material that the scene lacked, and changed nothing](api-ignores-unknown-material.md)
@@ -119,6 +124,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A large seed with keys gave several frames the same noise](large-seed-stands-still.md)
 - [A clear light that was a rounding behind a pane was counted twice](light-behind-a-pane-counted-twice.md)
 - [With no bounces, a farm refused shadow rays that went through panes](retraced-ray-refused-at-no-bounces.md)
+- [Smoke that had velocities only where it was lost its mass](moving-smoke-loses-mass.md)
 - [A USD light's connections, and the glow of a mesh light's material, were ignored](light-inputs-ignored.md)
 - [Smooth-shaded boxes let daylight into a sealed room](light-leaks-into-sealed-room.md): `render/light-leaks-into-sealed-room`
 - [USD lights were changed or dropped in silence](lights-changed-in-silence.md): `import/lights-changed-in-silence`
@@ -252,6 +258,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Two odd stages ended in a Python traceback](usd-tracebacks.md)
 - [A viewer could run the leader out of memory](viewer-swells-leader.md): `security/viewer-swells-leader`
 - [A damaged errand could lead a ray out of a tree](errand-behind-its-ray.md)
+- [Kept hits lack their motion vectors](kept-hits-lack-motion-vectors.md)
 
 ## Fixed: hangs
 

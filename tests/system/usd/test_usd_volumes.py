@@ -118,11 +118,28 @@ class Motion(VolumeTest):
         covered = (1 - abs(x - 4) / 2).clip(0) * (1 - math.exp(-1))
         numpy.testing.assert_allclose(self.render(stage, lights=[], spp=256)["A"].mean(axis=0), covered, atol=0.025)
 
+    def test_a_shot_closes_the_shutter_when_only_velocities_move(self):
+        block = self.slab(grids=[box((2, -1, 0), (4, 5, 0.5)), box((0, -2, -1), (8, 6, 2), (12, 0, 0), "vel", size=0.5)])
+        self.layer("shutter.usda", self.SHUTTER)
+        stage = self.stage(block, smoke("smoke", 2), metadata="subLayers = [@./shutter.usda@]")
+        alpha = self.render(stage, lights=[], shutter=0)["A"]
+        self.assertGreater(alpha[:, 4 * PIXELS - 1].mean(), 0.4)
+        self.assertEqual(alpha[:, 4 * PIXELS + 1 :].max(), 0)
+
     def test_a_moving_transform(self):
         self.assert_sweeps(body=at(0, 0).replace(" = (0, 0, 0)", ".timeSamples = {0: (0, 0, 0), 1: (2, 0, 0)}"))
 
     def test_a_grid_of_velocities(self):
         self.assert_sweeps(box((0, -2, -1), (8, 6, 2), (48, 0, 0), "vel", size=0.5))
+
+    def test_velocities_that_are_kept_only_where_the_smoke_is(self):
+        self.assert_sweeps(box((2, -1, 0), (4, 5, 0.5), (48, 0, 0), "vel"))
+
+    def test_one_wild_velocity_is_refused(self):
+        self.layer("shutter.usda", self.SHUTTER)
+        wild = self.slab(grids=[box((0, 0, 0), (2, 2, 2)), grid([[[[1e9, 0, 0]]]], "vel")])
+        stage = self.stage(wild, smoke("smoke", 2), metadata="subLayers = [@./shutter.usda@]")
+        self.assert_fails(["bake", stage, "-o", "baked"], "motion", "128 voxels")
 
 
 class Shots(VolumeTest):
@@ -204,6 +221,12 @@ class Files(VolumeTest):
         image = self.render(self.sample_scene("usd/smoke/smoke.usda"), "--time", 3)
         self.assertGreater(image["A"].mean(), 0.01)
 
+    def test_two_copies_in_one_place_are_twice_as_dense(self):
+        copies = "point3f[] positions = [(0, 0, 0), (0, 0, 0)]", "int[] protoIndices = [0, 0]", "rel prototypes = <slab>"
+        image = self.picture(prim("PointInstancer", "both", *copies, self.slab()), smoke("smoke", 1))
+        with self.known_bug("coincident-smoke-counts-once"):
+            self.assert_mean(image, math.exp(-2))
+
     def test_a_grid_of_colours(self):
         colors = box((-2, -2, 1), (10, 6, 2), tuple(TINT))
         image = self.picture(self.slab(grids=[colors]), smoke("smoke", 1, kind="vector3"), WALL, lights=SUN, materials=MATTE)
@@ -215,6 +238,10 @@ class Files(VolumeTest):
         nodes += [shader("fire", "ND_multiply_color3", "color3f in1 <- flame.out", "color3f in2 <- color.out")]
         fire = volume_material("smoke", "token edf <- edf.out", nodes=[*nodes, shader("edf", "ND_uniform_edf", "color3f color <- fire.out")])
         self.assert_mean(self.picture(self.slab(grids=grids), fire, lights=[]), (0.885, 0.422, 0.136), 0.02)
+
+    def test_smoke_that_a_misnamed_field_would_hide_is_refused(self):
+        stage = self.stage(self.slab(grids=[grid([[[1]]], "Density")]), smoke("smoke", 1))
+        self.assert_fails(["bake", stage, "-o", "baked"], "/slab", "reads density", "are Density")
 
     def test_a_level_set_is_filled(self):
         ball = pyopenvdb.createLevelSetSphere(1.9, (4, 2, 0), 1 / 32)
