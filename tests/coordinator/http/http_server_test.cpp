@@ -50,6 +50,7 @@ TEST(HttpServer, EveryRequestAndItsAnswerSurviveTheTrip) {
       {"leader {}", ""},
       {"watch { job: 7 etag: 4294967295 }", "job { etag: 1 }"},
       {"pixels { job: 7 tiles: [1, 2] }", "pixels { tile: 2 data: 'z' }"},
+      {"denoise { job: 7 worker: 'w' block { side: 2 exposure: 0.5 } }", "pixels { tile: 2 }"},
       {"tidy {}", "farm { term: 2 }"},
       {"farm {}", "farm { workers { up: true } }"},
       {"coordinator {}", "coordinator { term: 3 }"},
