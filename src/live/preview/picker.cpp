@@ -51,7 +51,8 @@ std::optional<Pick> Picker::pick(const Shot& shot, uint32_t x, uint32_t y) {
 
   const auto value = [&](const char* channel) { return assembler.image().channels.at(channel)[0]; };
   if (value("A") == 0) return std::nullopt;
-  const Ray ray = Camera(probe, probe.camera.position).ray(x, y, {0.5, 0.5}, {});
+  const Ray ray = Camera(probe, probe.camera.position)
+                      .ray(x, y, {0.5, 0.5}, {}, static_cast<float>(probe.shutter_range[0]));
   const auto object = std::bit_cast<NameId>(value("CryptoObject00.R"));
   return Pick{probe.camera.position + to_double(ray.origin) +
                   to_double(ray.direction) * double{value("depth.Z")},

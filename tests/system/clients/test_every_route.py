@@ -139,6 +139,8 @@ class Repeats(FarmTest):
         (draft,) = self.job_numbers()
         ferry("refine", draft, "--spp", 5, "-o", "final.exr")
         final = self.job_numbers()[1]
+        block = json.dumps({"worker": "worker-0", "block": {"side": 1}})
+        self.assertNotEqual(exchange(f"http://127.0.0.1:{echo.server_port}", "POST", f"/v1/jobs/{final}/denoise", block, {})[0], 500)
         held, dropped = (int(ferry("submit", "sail", *ENDLESS, "--detach")) for _ in range(2))
         ferry("cancel", dropped)
         for change in (("pause",), ("resume",), ("priority", 3), ("pause",), ("priority", 5)):
