@@ -364,7 +364,15 @@ TEST_F(Stalls, AWorkerThatWasCutOffDoesNotWaitOutTheBackoffOfItsCallsForPages) {
   run_for(37s);
   farm_.network.cuts.clear();
   run_for(2s);
-  EXPECT_TRUE(finishes(place(orders_.emplace_back("ann/again", orders_.front())), 5s));
+  const Artist& artist = place(orders_.emplace_back("ann/again", orders_.front()));
+  ASSERT_TRUE(run_until([&] { return artist.is_acknowledged(); }, 2s));
+  while (job_.state() != pb::JobInfo::DONE) {
+    const auto has_advanced = [&, before = job_.progress()] {
+      return job_.progress() > before || job_.state() == pb::JobInfo::DONE;
+    };
+    ASSERT_TRUE(run_until(has_advanced, 2s)) << "it stands still at " << job_.progress();
+  }
+  EXPECT_TRUE(finishes(artist, 2s));
 }
 
 TEST_F(Stalls, NoUploadTimesOutAfterTheGatewaysHaveLostPower) {
