@@ -65,7 +65,6 @@ class Cutter {
 
  private:
   static constexpr int kBlockCells = 128;
-  static constexpr double kFarthest = 1 << 22;
   using CubeSet = std::bitset<4096>;
 
   static size_t place_in_block(Coord cube) {
