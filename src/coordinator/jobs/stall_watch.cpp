@@ -65,10 +65,12 @@ void StallWatch::review(const FilmLedger& film, Effort effort) {
   if (idle_ >= doubled(kPatience, times_blamed_) && !is_only_slow(film)) blame(film);
 }
 
-// Finished pieces add up to units in the end, unless they are being traced over and over.
+// Finished pieces add up to units in the end, unless they are being traced over and over. Blame
+// throws them away, so the longer they have been adding up, the longer the next one may take.
 bool StallWatch::is_only_slow(const FilmLedger& film) const {
   const double finished = effort_.paths - paths_when_it_got_on_;
-  return troubles_.empty() && finished > 0 && runtime_.now() - came_home_at_ < kPatience &&
+  const Duration patience = std::max<Duration>(kPatience, idle_ / 3);
+  return troubles_.empty() && finished > 0 && runtime_.now() - came_home_at_ < patience &&
          finished < 2 * static_cast<double>(film.paths_left());
 }
 
