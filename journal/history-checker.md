@@ -357,12 +357,12 @@ P89 to P98 were drawn from the documents by a tester who had written none of the
 |---|---|---|---|---|
 | Several, just before 5cab04da | 901 to 906 | Relights, skin, hair, denoising, workers of 48 MB, three copies, the released farm; kills, pauses, lost disks, reclaims, churn | 51 | 4,876 |
 | 5cab04da | 907, 908 | Smoke and motion too, with secrets and caps | 19 | 1,653 |
-| 0428ad7c, on four cores | 911 to 915 | All of those, and drains, names, gateways, `live`, readers and sequences | 25 | 2,293 |
+| 5c613bb1, on four cores | 911 to 915 | All of those, and drains, names, gateways, `live`, readers and sequences | 25 | 2,293 |
 
-The verdicts are those of 0428ad7c, where no rule was broken. No image was ever wrong. Two early trials broke rules by the checker's own mistakes: one ordered a shot that its scene lacked, and the other had no worker large enough for `generate`.
+The verdicts are those of 5c613bb1, where no rule was broken. No image was ever wrong. Two early trials broke rules by the checker's own mistakes: one ordered a shot that its scene lacked, and the other had no worker large enough for `generate`.
 
 By hand, the only worker that was to stay was restarted just as the other four were sent SIGTERM. They ended after 0.3 s, and took 106 regions with them.
-At 0428ad7c they wait for it, and nothing is lost. There, too, 188 frames of 25 random scenes with subsurface were relit with no faults, and all were exact.
+At 5c613bb1 [they wait for it](bugs/notice-during-a-restart.md), and nothing is lost. There, too, 188 frames of 25 random scenes with subsurface were relit with no faults, and all were exact.
 
 Two parts of the checker were weaker than they seemed. `reclaim` relied on a job's staying paused, but an artist who pushed the scene again would have hidden the loss, so it now looks at the disks.
 And packed regions had shrunk the grove by 40%.
