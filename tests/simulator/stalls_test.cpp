@@ -2,6 +2,7 @@
 
 #include "protocol/memory_budget.h"
 #include "simulator/calm_farm.h"
+#include "store/byte_stream.h"
 #include "worker/trace/bundle_tracer.h"
 
 namespace ferry::simulator {
@@ -354,13 +355,33 @@ TEST_F(Stalls, AJobEndsThoughNoTwoWorkersCanReachEachOther) {
   EXPECT_TRUE(finishes(artist, 300s));
 }
 
+bool has_call_for_pages(ByteView batch, const Address& caller) {
+  const google::protobuf::LogSilencer quiet;
+  for (; batch.size() > sizeof(uint32_t); batch = batch.subspan(1)) {
+    ByteReader reader(batch);
+    const auto length = reader.get<uint32_t>();
+    const ByteView rest = reader.rest();
+    if (length > rest.size()) continue;
+    pb::Envelope letter;
+    if (letter.ParseFromArray(rest.data(), static_cast<int>(length)) && letter.from() == caller &&
+        letter.request().has_read_pages())
+      return true;
+  }
+  return false;
+}
+
 TEST_F(Stalls, AWorkerThatWasCutOffDoesNotWaitOutTheBackoffOfItsCallsForPages) {
-  order();
-  ASSERT_TRUE(run_until([&] { return worker(0).running->worker->queued_ray_bytes() > 0; }, 25s));
   Network::Hosts others;
   for (const Machine& machine : farm_.machines()) others.insert(machine.name);
   others.erase(worker(0).name);
-  farm_.network.cuts[0] = {others, {worker(0).name}};
+  // The cut comes between a call for pages and its answer.
+  farm_.network.meddler = [&](Bytes& message) {
+    if (has_call_for_pages(message, worker(0).name))
+      farm_.network.cuts[0] = {others, {worker(0).name}};
+  };
+  order();
+  ASSERT_TRUE(run_until([&] { return !farm_.network.cuts.empty(); }, 25s));
+  farm_.network.meddler = nullptr;
   run_for(37s);
   farm_.network.cuts.clear();
   run_for(2s);
