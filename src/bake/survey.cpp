@@ -143,8 +143,8 @@ AnchorGrid Survey::grid_for(AssetKey prototype, Vec3d translation) const {
 }
 
 int64_t Survey::spare_memory() const {
-  // Until the survey is sealed, a prototype also has its placings and a pile of triangles.
-  constexpr uint64_t kPrototypeMemory = 1000;
+  // Until the survey is sealed, a prototype also has its placings and a pile of each primitive.
+  constexpr uint64_t kPrototypeMemory = 1350;
   const uint64_t own = (materials.all().size() + images.size()) * kRecordMemory +
                        prototypes_seen_ * kPrototypeMemory;
   return static_cast<int64_t>(min<uint64_t>(memory_, INT64_MAX) - own - importers_tables_);
