@@ -22,11 +22,11 @@ class WithinMemory(FerryTest):
         return bake.info
 
     def test_a_scene_ten_times_the_memory(self):
-        info = self.bake_within(write_scene(self.folder, 19_000_000, files=8), 64)
+        info = self.bake_within(write_scene(self.folder, 34_000_000, files=8), 64)
         self.assertGreater(info["geometry_bytes"], 10 * 64 * MEGABYTE)
 
     def test_a_prototype_bigger_than_the_memory_comes_out_the_same(self):
-        source = write_scene(self.folder, 3_000_000, files=3, instanced=True)
+        source = write_scene(self.folder, 3_600_000, files=3, instanced=True)
         info = self.bake_within(source, 64)
         self.assertGreater(info["geometry_bytes"], 64 * MEGABYTE)
         ample = measure_bake(FERRY, source, self.folder / "baked", "--threads", 2)

@@ -212,7 +212,7 @@ class Bounded(FarmBakeTest):
         command = ["/usr/bin/time", "-f", "%M", FERRY, "push", source, *baking_memory(64)]
         pushed = subprocess.run([*command, "--farm", self.farm.file], capture_output=True, text=True)
         self.assertEqual(pushed.returncode, 0, pushed.stderr)
-        self.assertGreater(Cost.of(pushed.stderr).baked, 2.5 * 96 * MEGABYTE)
+        self.assertGreater(Cost.of(pushed.stderr).baked, 1.25 * 96 * MEGABYTE, "even once it is packed")
         self.assert_memory_under(int(pushed.stderr.split()[-1]) * 1024, 64 * MEGABYTE)
         self.assert_workers_stayed_under(96 * MEGABYTE)
         status = self.status(job)
