@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::chrono::seconds kPatience{10};
 
-// One ray from the middle of the lens through the middle of the pixel, in mid-shutter.
+// One ray from the middle of the lens through the middle of the pixel, as the shutter opens.
 Shot probe_of(const Shot& shot, uint32_t x, uint32_t y) {
   Shot probe{.camera = shot.camera,
              .filter = {PixelFilter::Shape::kBox, 0.01},
@@ -25,7 +25,8 @@ Shot probe_of(const Shot& shot, uint32_t x, uint32_t y) {
   // A holdout has nothing in any layer, but is a surface to aim at.
   for (auto& object : probe.objects) object.holdout.reset();
   probe.camera.lens_radius = 0;
-  probe.shutter_range.fill((probe.shutter_range[0] + probe.shutter_range[1]) / 2);
+  probe.camera.motion = {};
+  probe.shutter_range.fill(shot.shutter_range[0]);
   check_shot(probe, "the pixel to pick");
   return probe;
 }
@@ -51,8 +52,7 @@ std::optional<Pick> Picker::pick(const Shot& shot, uint32_t x, uint32_t y) {
 
   const auto value = [&](const char* channel) { return assembler.image().channels.at(channel)[0]; };
   if (value("A") == 0) return std::nullopt;
-  const Ray ray = Camera(probe, probe.camera.position)
-                      .ray(x, y, {0.5, 0.5}, {}, static_cast<float>(probe.shutter_range[0]));
+  const Ray ray = Camera(probe, probe.camera.position).ray(x, y, {0.5, 0.5}, {});
   const auto object = std::bit_cast<NameId>(value("CryptoObject00.R"));
   return Pick{probe.camera.position + to_double(ray.origin) +
                   to_double(ray.direction) * double{value("depth.Z")},
