@@ -8,7 +8,7 @@ import os
 
 import numpy
 from farm import FarmTest
-from harness import read_exr
+from harness import WHEELS, read_exr
 from made_scenes import MadeSceneTest
 from random_scenes import RandomScene
 from random_stages import RandomStage
@@ -59,10 +59,10 @@ class WithAnotherCompiler(RandomSceneTest):
     processors = 2
 
     def test_it_changes_no_bit(self):
-        program = self.clang_program()
+        clang = {"program": self.clang_program(), "env": os.environ | {"FERRY_WHEELS": str(WHEELS)}}
 
         def check(scene, shot):
-            self.ferry("render", scene.source, *shot, "--threads", 2, "-o", "out.exr", program=program)
+            self.ferry("render", scene.source, *shot, "--threads", 2, "-o", "out.exr", **clang)
             self.assert_same_bits("out.exr")
 
         self.for_each_scene(check)
