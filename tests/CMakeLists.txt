@@ -43,7 +43,7 @@ layer_test(import ferry_render PkgConfig::draco meshoptimizer::meshoptimizer)  #
 layer_test(harbor)
 layer_test(runtime)
 layer_test(net ferry_cli support_sockets)
-layer_test(store ferry_cli ferry_simulator)
+layer_test(store ferry_cli ferry_simulator PkgConfig::httplib)
 layer_test(protocol support_sockets)
 layer_test(worker support_storage)
 layer_test(coordinator ferry_client support_storage PkgConfig::httplib)

@@ -1,0 +1,45 @@
+#include "store/objects/open_store.h"
+
+#include <regex>
+
+#include "store/objects/folder_objects.h"
+#include "store/objects/s3_objects.h"
+#include "store/objects/threaded_store.h"
+
+namespace ferry {
+namespace {
+
+constexpr std::string_view kS3Scheme = "s3://";
+constexpr size_t kLongestS3Location = 512;
+
+std::unique_ptr<BlockingObjects> objects_at(const std::string& location) {
+  if (!location.starts_with(kS3Scheme)) return std::make_unique<FolderObjects>(location);
+  const std::string path = location.substr(kS3Scheme.size()) + '/';
+  const size_t slash = path.find('/');
+  return std::make_unique<S3Objects>(s3::Account::from_environment(), path.substr(0, slash),
+                                     path.substr(slash + 1));
+}
+
+}  // namespace
+
+std::string normal_store_location(const std::string& location) {
+  static const std::regex kS3Location(R"(s3://[a-z0-9][a-z0-9.-]{1,61}[a-z0-9](/[\w-][\w.-]*)*)");
+  const bool is_folder = !location.empty() && location.find(":/") == std::string::npos;
+  std::string normal = location;
+  if (is_folder) normal = std::filesystem::absolute(location).lexically_normal();
+  while (normal.size() > 1 && normal.ends_with('/')) normal.pop_back();
+  if (is_folder || (normal.size() <= kLongestS3Location && std::regex_match(normal, kS3Location))) {
+    return normal;
+  }
+  // The text is not quoted, since it may have a password in it.
+  throw BadInput(
+      "a store is a folder or s3://BUCKET/PREFIX, in at most {} letters, digits and '-_./'. Its "
+      "address and keys come from AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY",
+      kLongestS3Location);
+}
+
+std::unique_ptr<ObjectStore> open_object_store(AsioRuntime& runtime, const std::string& location) {
+  return std::make_unique<ThreadedStore>(runtime, objects_at(normal_store_location(location)));
+}
+
+}  // namespace ferry

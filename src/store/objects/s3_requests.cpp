@@ -1,0 +1,134 @@
+#include "store/objects/s3_requests.h"
+
+#include <curl/curl.h>
+
+#include "base/error.h"
+#include "base/units.h"
+#include "net/crypto.h"
+
+namespace ferry::s3 {
+namespace {
+
+constexpr uint64_t kLongestError = 64 * kKilobyte;
+constexpr long kBufferBytes = 128 * kKilobyte;
+
+std::string variable(const char* name, const std::string& otherwise = "") {
+  const char* value = std::getenv(name);
+  return value != nullptr && *value != '\0' ? value : otherwise;
+}
+
+struct Transfer {
+  static size_t receive(char* data, size_t /*one*/, size_t size, void* transfer) {
+    auto& self = *static_cast<Transfer*>(transfer);
+    if (self.body.size() + size > self.longest_body) return 0;
+    append(self.body, bytes_of(std::string_view(data, size)));
+    return size;
+  }
+
+  static int report(void* transfer, curl_off_t /*to_receive*/, curl_off_t received,
+                    curl_off_t /*to_send*/, curl_off_t sent) {
+    auto& self = *static_cast<Transfer*>(transfer);
+    if (received + sent != self.moved) ++self.progress.steps;
+    self.moved = received + sent;
+    return self.progress.is_abandoned ? 1 : 0;
+  }
+
+  CallProgress& progress;
+  uint64_t longest_body = 0;
+  Bytes body;
+  curl_off_t moved = 0;
+};
+
+auto headers_of(const Request& request, const Account& account) {
+  // The server checks the body against this hash, so it stores no bytes that changed on the way.
+  const std::string hash = to_hex(sha256(request.body.value_or(ByteView{})));
+  curl_slist* list = curl_slist_append(nullptr, ("x-amz-content-sha256: " + hash).c_str());
+  if (request.body) list = curl_slist_append(list, "content-type: application/octet-stream");
+  if (!account.session_token.empty()) {
+    list = curl_slist_append(list, ("x-amz-security-token: " + account.session_token).c_str());
+  }
+  return std::unique_ptr<curl_slist, void (*)(curl_slist*)>(list, curl_slist_free_all);
+}
+
+}  // namespace
+
+Account Account::from_environment() {
+  const std::string region = variable("AWS_REGION", variable("AWS_DEFAULT_REGION", "us-east-1"));
+  std::string endpoint =
+      variable("AWS_ENDPOINT_URL_S3",
+               variable("AWS_ENDPOINT_URL", "https://s3." + region + ".amazonaws.com"));
+  while (endpoint.ends_with('/')) endpoint.pop_back();
+  return {endpoint,
+          region,
+          variable("AWS_ACCESS_KEY_ID"),
+          variable("AWS_SECRET_ACCESS_KEY"),
+          variable("AWS_SESSION_TOKEN"),
+          variable("AWS_CA_BUNDLE")};
+}
+
+std::string escaped(const std::string& text) {
+  const std::unique_ptr<char, void (*)(void*)> result(curl_easy_escape(nullptr, text.c_str(), 0),
+                                                      curl_free);
+  return result.get();
+}
+
+Connections::Connections(Account account) : account_(std::move(account)) {
+  curl_global_init(CURL_GLOBAL_DEFAULT);
+}
+
+Response Connections::send(const Request& request, CallProgress& progress) {
+  Handle handle = take_handle();
+  const auto set = [&](CURLoption option, auto value) {
+    curl_easy_setopt(handle.get(), option, value);
+  };
+  Transfer transfer{progress, std::max(request.longest_answer, kLongestError)};
+  const auto headers = headers_of(request, account_);
+  set(CURLOPT_URL, (account_.endpoint + request.target).c_str());
+  set(CURLOPT_PROTOCOLS_STR, "http,https");
+  set(CURLOPT_DEFAULT_PROTOCOL, "https");
+  set(CURLOPT_CUSTOMREQUEST, request.method);
+  set(CURLOPT_HTTPHEADER, headers.get());
+  set(CURLOPT_AWS_SIGV4, ("aws:amz:" + account_.region + ":s3").c_str());
+  set(CURLOPT_USERNAME, account_.key_id.c_str());
+  set(CURLOPT_PASSWORD, account_.secret_key.c_str());
+  set(CURLOPT_NOSIGNAL, 1L);
+  set(CURLOPT_BUFFERSIZE, kBufferBytes);
+  set(CURLOPT_WRITEFUNCTION, &Transfer::receive);
+  set(CURLOPT_WRITEDATA, &transfer);
+  set(CURLOPT_XFERINFOFUNCTION, &Transfer::report);
+  set(CURLOPT_XFERINFODATA, &transfer);
+  set(CURLOPT_NOPROGRESS, 0L);
+  if (!account_.authorities_file.empty()) set(CURLOPT_CAINFO, account_.authorities_file.c_str());
+  if (request.body) {
+    // Given a null pointer, libcurl would read standard input.
+    set(CURLOPT_POSTFIELDS, request.body->empty() ? "" : text_of(*request.body).data());
+    set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body->size()));
+  }
+  if (const auto& range = request.range) {
+    set(CURLOPT_RANGE,
+        fmt::format("{}-{}", range->offset, range->offset + range->size - 1).c_str());
+    transfer.body.reserve(range->size);
+  }
+
+  // libcurl's longer message may quote the address, and so a password.
+  const CURLcode result = curl_easy_perform(handle.get());
+  if (result == CURLE_WRITE_ERROR) throw Failure("the server sent more than was asked for");
+  if (result != CURLE_OK) throw Failure("{}", curl_easy_strerror(result));
+  Response response{.body = std::move(transfer.body)};
+  curl_easy_getinfo(handle.get(), CURLINFO_RESPONSE_CODE, &response.status);
+
+  curl_easy_reset(handle.get());
+  const std::lock_guard lock(mutex_);
+  idle_.push_back(std::move(handle));
+  return response;
+}
+
+Connections::Handle Connections::take_handle() {
+  const std::lock_guard lock(mutex_);
+  if (idle_.empty()) return {curl_easy_init(), curl_easy_cleanup};
+  Handle handle = std::move(idle_.back());
+  idle_.pop_back();
+  return handle;
+}
+
+}  // namespace ferry::s3
