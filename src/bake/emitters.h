@@ -10,7 +10,10 @@
 
 namespace ferry {
 
-inline bool emits(const BakedMaterial& material) { return !is_black(material.parameters.emission); }
+// The light table cannot run a network, so a glow that one computes is left to the rays that hit it.
+inline bool emits(const BakedMaterial& material) {
+  return !is_black(material.parameters.emission) && !material.network.facts().stores_emission;
+}
 
 // Any other primitive that emits is found only by the rays that happen to hit it.
 template <typename T>

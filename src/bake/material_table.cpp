@@ -20,6 +20,18 @@ bool is_finite(const TextureBinding& binding) {
   return is_finite(Vec3f{corner.x, corner.y, binding.strength});
 }
 
+bool has_images_of_network(const Material& material) {
+  size_t images = 0;
+  for (const TextureBinding& binding : material.bindings) {
+    if (binding.target == TextureTarget::kNetwork) {
+      ++images;
+    } else if (images > 0 && binding.target != TextureTarget::kAlpha) {
+      return false;
+    }
+  }
+  return images == material.network.facts().images;
+}
+
 void check(const Material& material, const std::string& place) {
   const std::vector<TextureBinding>& bindings = material.bindings;
   if (!has_finite_words(material.parameters) || !has_finite_words(material.extras) ||
@@ -27,7 +39,10 @@ void check(const Material& material, const std::string& place) {
       !std::ranges::all_of(bindings, [](const TextureBinding& b) { return is_finite(b); })) {
     throw BadInput("{} has a number that is not finite", place);
   }
-  if (bindings.size() > Material::kMaxBindings)
+  const ObjectSpace& space = material.network.space;
+  if (!is_finite(space.origin) || !is_finite(space.to_object) || !has_images_of_network(material))
+    throw BadInput("{} has a shading network that makes no sense", place);
+  if (bindings.size() > Material::kMaxBindings + material.network.facts().images)
     throw BadInput("{} has more than {} textures", place, Material::kMaxBindings);
   if (!material.maths.empty() && material.maths.size() != bindings.size())
     throw BadInput("{} has math for only some of its textures", place);
@@ -58,6 +73,7 @@ BlobId fingerprint_of(NameKey name, NameKey object, const Material& material) {
   uint64_t hash = hash_bytes(bytes_of(std::span(&material.parameters, 1)), hash_of(name, object));
   if (material.extras != SurfaceExtras{}) hash = hash_bytes(bytes_in_use(material.extras), hash);
   if (!material.maths.empty()) hash = hash_bytes(bytes_of(material.maths), hash);
+  hash = material.network.hash(hash);
   return {hash, hash_bytes(bytes_of(material.bindings), hash)};
 }
 
@@ -65,7 +81,7 @@ BlobId fingerprint_of(NameKey name, NameKey object, const Material& material) {
 
 BakedMaterial::BakedMaterial(NameKey material, NameKey its_object, const Material& source,
                              std::string where)
-    : name(material), object(its_object), parameters(source.parameters), place(std::move(where)) {
+    : name(material), object(its_object), parameters(source.parameters), network(source.network), place(std::move(where)) {
   check(source, place);
   // Equal extras may differ in the sign of a zero, and must have the same bytes.
   if (source.extras != extras) extras = source.extras;
@@ -79,7 +95,7 @@ BakedMaterial::BakedMaterial(NameKey material, NameKey its_object, const Materia
       if (has_math) maths.push_back(source.maths[i]);
     }
   }
-  Material canonical{"", parameters, all_bindings(), maths, extras};
+  Material canonical{"", parameters, all_bindings(), maths, extras, network};
   if (has_math) canonical.maths.resize(canonical.bindings.size());
   fingerprint = fingerprint_of(name, object, canonical);
 }
@@ -91,21 +107,21 @@ std::vector<TextureBinding> BakedMaterial::all_bindings() const {
 }
 
 bool BakedMaterial::needs_uvs(uint8_t uv_set) const {
-  const auto reads_it = [&](const TextureBinding& binding) { return binding.uv_set == uv_set; };
-  return std::ranges::any_of(bindings, reads_it) ||
+  const auto reads_it = [&](const TextureBinding& binding) { return binding.uv_set == uv_set && binding.target != TextureTarget::kNetwork; };
+  return std::ranges::any_of(bindings, reads_it) || network.facts().reads_uvs(uv_set) ||
          (cut_out && reads_it(*cut_out) && (cut_out->texture != 0 || uv_set != 0)) ||
          (uv_set == 0 && may_be_anisotropic());
 }
 
 bool BakedMaterial::may_be_anisotropic() const {
-  return extras.is_anisotropic() || std::ranges::any_of(bindings, [](const TextureBinding& b) {
+  return extras.is_anisotropic() || network.facts().stores_anisotropy || std::ranges::any_of(bindings, [](const TextureBinding& b) {
            return b.target == TextureTarget::kAnisotropy ||
                   b.target == TextureTarget::kCoatAnisotropy;
          });
 }
 
 bool BakedMaterial::is_extended() const {
-  return extras != SurfaceExtras{} || !maths.empty() || needs_uvs(1) ||
+  return extras != SurfaceExtras{} || !maths.empty() || network.program || needs_uvs(1) ||
          std::ranges::any_of(bindings, [](auto& b) { return b.target > TextureTarget::kAlpha; });
 }
 

@@ -23,6 +23,7 @@ struct BakedMaterial {
   std::optional<TextureBinding> cut_out;
   std::vector<TextureMath> maths;  // One for each of `bindings`, or none if all would be plain.
   SurfaceExtras extras;
+  ShadingNetwork network;
   BlobId fingerprint;  // Of all the above.
   std::string place;   // Of a mesh that uses it, for messages.
 

@@ -3,6 +3,7 @@
 #include <unordered_map>
 
 #include "bake/material_table.h"
+#include "bake/network_list.h"
 #include "bake/numbering.h"
 #include "scene/primitives/triangle_packing.h"
 
@@ -39,6 +40,7 @@ class RegionDraft {
   RegionSurface surface_of(uint64_t mesh, uint32_t material_number);
 
   const MaterialTable& table_;
+  NetworkList networks_;
   Numbering<MeshAndMaterial> surfaces_{0};
   std::vector<const BakedMaterial*> used_;  // For each of the region's materials.
   // By a material's number in the table: a surface that has it, for any mesh.

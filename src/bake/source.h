@@ -12,11 +12,25 @@
 #include "base/system/stamp.h"
 #include "base/texel_image.h"
 #include "geometry/course.h"
+#include "scene/region_network.h"
 #include "shading/material/surface_parameters.h"
 #include "shading/material/texture_binding.h"
 
 // A scene before it is baked, as importers and the generator describe it.
 namespace ferry {
+
+// It runs at each hit, after the material's textures, and may set any parameter.
+struct ShadingNetwork {
+  ProgramFacts facts() const { return program ? program->facts() : ProgramFacts{}; }
+  // Leaves the seed as it is if there is no program.
+  uint64_t hash(uint64_t seed) const {
+    if (!program) return seed;
+    return hash_bytes(bytes_of(std::span(&space, 1)), hash_of(seed, program->hash()));
+  }
+
+  std::shared_ptr<const Program> program;
+  ObjectSpace space;
+};
 
 struct Material {
   std::string name;
@@ -26,8 +40,9 @@ struct Material {
   // math, because the light table and the hit test read them too.
   std::vector<TextureMath> maths;
   SurfaceExtras extras;
+  ShadingNetwork network;  // Its images have the target kNetwork, and follow all other textures.
 
-  static constexpr size_t kMaxBindings = 32;
+  static constexpr size_t kMaxBindings = 32;  // Besides the network's.
 };
 
 // A mesh's vertices at a later key (geometry/motion.h). It has as many of each as the mesh.
@@ -52,6 +67,9 @@ struct Mesh {
   Strands strands;                  // They are always named by their content.
   std::vector<MeshKey> later_keys;  // None unless its triangles deform.
   Voxels voxels;                    // They too are named by their content.
+  // More numbers for each position or point of a strand, in pairs. No sink reads them: see
+  // import/primvar_tables.h.
+  std::vector<std::vector<Vec2f>> primvars;
 };
 
 // Of all that an instance is, so that no edit renames another.

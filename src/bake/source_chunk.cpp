@@ -1,5 +1,6 @@
 #include "bake/source_chunk.h"
 
+#include "bake/network_list.h"
 #include "bake/numbering.h"
 #include "base/formats.h"
 #include "scene/region.h"
@@ -30,6 +31,9 @@ void add_materials(std::span<const uint64_t> numbers, const MaterialTable& table
   std::vector<TextureBinding> bindings;
   std::vector<SurfaceExtras> extras;
   std::vector<TextureMath> maths;
+  std::vector<RegionNetwork> networks;
+  std::vector<ProgramStep> steps;
+  NetworkList list;
   const bool is_extended = std::ranges::any_of(
       numbers, [&](uint64_t number) { return table[static_cast<uint32_t>(number)].is_extended(); });
   for (const uint64_t number : numbers) {
@@ -37,13 +41,15 @@ void add_materials(std::span<const uint64_t> numbers, const MaterialTable& table
     if (is_extended) material.append_extension(extras, maths);
     const std::vector<TextureBinding> own = material.all_bindings();
     materials.push_back({material.name, material.object, static_cast<uint32_t>(bindings.size()),
-                         static_cast<uint32_t>(own.size()), material.parameters});
+                         static_cast<uint32_t>(own.size()), material.parameters, list.add(material.network, networks, steps)});
     bindings.insert(bindings.end(), own.begin(), own.end());
   }
   writer.add(materials);
   writer.add(bindings);
   writer.add(extras);
   writer.add(maths);
+  writer.add(networks);
+  writer.add(steps);
 }
 
 }  // namespace
@@ -122,13 +128,17 @@ std::vector<uint32_t> ChunkDecoder::read_materials(SectionReader& reader) {
   const auto bindings = reader.next<TextureBinding>();
   const auto extras = reader.next<SurfaceExtras>();
   const auto maths = reader.next<TextureMath>();
+  const auto networks = reader.next<RegionNetwork>();
+  const auto steps = reader.next<ProgramStep>();
+  std::map<uint32_t, std::shared_ptr<const Program>> programs;  // By their first steps.
+  size_t listed_steps = 0;
   reader.require(
       extras.empty() || (extras.size() == materials.size() && maths.size() == bindings.size()),
       "its materials and their extras differ in number");
   std::vector<uint32_t> numbers;
   for (size_t i = 0; i < materials.size(); ++i) {
     const RegionMaterial& material = materials[i];
-    reader.require(material.binding_count <= Material::kMaxBindings &&
+    reader.require(material.binding_count <= Material::kMaxBindings + ProgramFacts::kMostLookups && material.network <= networks.size() &&
                        size_t{material.first_binding} + material.binding_count <= bindings.size(),
                    "a material's textures are not there");
     const auto own = [&]<typename T>(std::span<const T> all) {
@@ -140,11 +150,29 @@ std::vector<uint32_t> ChunkDecoder::read_materials(SectionReader& reader) {
       source.maths = own(maths);
       source.extras = extras[i];
     }
+    if (material.network != 0) {
+      const RegionNetwork& network = networks[material.network - 1];
+      std::shared_ptr<const Program>& program = programs[network.first_step];
+      if (!program) {
+        listed_steps += network.step_count;
+        reader.require(listed_steps <= steps.size() && network.facts_among(steps),
+                       "a shading network makes no sense");
+        const std::span<const ProgramStep> its = network.steps_among(steps);
+        program = shared(Program({its.begin(), its.end()}));
+      }
+      source.network = {program, network.space};
+    }
     numbers.push_back(
         materials_.intern({material.name, material.object, source, "a material"}).number);
     reader.require(has_room(), "it has too many materials");
   }
   return numbers;
+}
+
+std::shared_ptr<const Program> ChunkDecoder::shared(Program program) {
+  std::shared_ptr<const Program>& known = programs_[program.hash()];
+  if (!known) known = std::make_shared<const Program>(std::move(program));
+  return known;
 }
 
 const BakedPrototype& ChunkDecoder::note_prototype(AssetKey key, uint64_t whole_triangles) {

@@ -53,11 +53,13 @@ class ChunkDecoder {
   std::vector<Instance> read_instances(SectionReader& reader);
   std::vector<MovingInstance> read_moving_instances(SectionReader& reader);
   const BakedPrototype& note_prototype(AssetKey key, uint64_t whole_triangles);
+  std::shared_ptr<const Program> shared(Program program);
   bool has_room() const { return materials_.all().size() + prototypes_.size() <= most_records_; }
 
   size_t most_records_;
   MaterialTable materials_;
   std::map<AssetKey, BakedPrototype> prototypes_;
+  std::map<uint64_t, std::shared_ptr<const Program>> programs_;  // By their hashes.
   ItemDigest digest_;
 };
 

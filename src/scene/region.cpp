@@ -1,6 +1,7 @@
 #include "scene/region.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/formats.h"
 #include "scene/primitives/triangle_packing.h"
@@ -31,6 +32,8 @@ void for_each_section(auto& region, auto visit) {
   visit(region.volume_looks);
   visit(region.brick_values);
   visit(region.brick_tints);
+  visit(region.networks);
+  visit(region.program_steps);
 }
 
 void read_sections(SectionReader& reader, RegionView& region) {
@@ -51,6 +54,21 @@ void check_bindings(const Region& region, const SectionReader& reader) {
     reader.require(binding.target <= last && binding.channel < 4 && binding.uv_set < uv_sets &&
                        binding.normal_frame <= NormalFrame::kOfUvWithVUp,
                    "a texture is bound to nothing");
+  }
+}
+
+void check_networks(const Region& region, const SectionReader& reader) {
+  std::map<std::pair<uint32_t, uint32_t>, std::optional<ProgramFacts>> programs;
+  for (const RegionMaterial& material : region.materials) {
+    if (material.network == 0) continue;
+    reader.require(region.is_extended() && material.network <= region.networks.size(),
+                   "a material refers to a network that is not there");
+    const RegionNetwork& network = region.networks[material.network - 1];
+    std::optional<ProgramFacts>& facts = programs[{network.first_step, network.step_count}];
+    if (!facts) facts = network.facts_among(region.program_steps);
+    const size_t first_image = size_t{material.first_binding} + material.binding_count;
+    reader.require(facts && first_image + facts->images <= region.bindings.size(),
+                   "a shading network makes no sense");
   }
 }
 
@@ -89,6 +107,7 @@ void check(const Region& region, const SectionReader& reader) {
           region.excesses.size() == region.instances.size() + region.cut_instances.size(),
       "its instances and their excesses differ in number");
   check_bindings(region, reader);
+  check_networks(region, reader);
   check_bricks(region, reader);
   check_curves(region.curves, region.surfaces.size(), reader);
   check_motion(region, reader);

@@ -10,6 +10,7 @@
 #include "geometry/triangle.h"
 #include "scene/motion_arrays.h"
 #include "scene/primitives/curve_arrays.h"
+#include "scene/region_network.h"
 #include "shading/material/surface_parameters.h"
 #include "shading/material/texture_binding.h"
 #include "shading/media/volume_look.h"
@@ -53,9 +54,9 @@ struct RegionMaterial {
   NameKey name;
   NameKey object;
   uint32_t first_binding;
-  uint32_t binding_count;  // The cut-out is not among these.
+  uint32_t binding_count;  // Neither the cut-out nor a network's images are among these.
   SurfaceParameters parameters;
-  uint32_t unused = 0;
+  uint32_t network = 0;  // One more than its place among the region's, or zero for none.
 };
 static_assert(sizeof(RegionMaterial) == 28 + sizeof(SurfaceParameters));
 
@@ -90,6 +91,10 @@ struct RegionArrays {
   Array<VolumeLook> volume_looks;
   Array<BrickValues> brick_values;
   Array<BrickTints> brick_tints;
+
+  // Only in an extended region.
+  Array<RegionNetwork> networks;
+  Array<ProgramStep> program_steps;
 
   bool is_extended() const { return !extras.empty(); }
 };

@@ -157,18 +157,8 @@ TEST_F(GltfMaterial, VertexColoursPaintAMeshThatHasNoTextures) {
   import();
   EXPECT_THAT(sink->meshes[0].mesh.uvs, ElementsAre(Vec2f{1, 0.6f}, Vec2f{1, 0}, Vec2f{1, 0}));
   EXPECT_EQ(sink->meshes[0].mesh.second_uvs.at(2).x, 0.09f);
-  EXPECT_EQ(material().bindings.size(), 3);
+  EXPECT_EQ(material().bindings.size(), 0);
   EXPECT_THAT(warnings, ElementsAre());
-
-  import_material(R"({"pbrMetallicRoughness": {"baseColorTexture": {"index": 0}}})");
-  EXPECT_EQ(sink->meshes[0].mesh.uvs.at(1), (Vec2f{1, 0}));
-  const TexelImage palette = sink->textures.at(material().bindings.at(1).texture).load();
-  const Vec2f uv = sink->meshes[0].mesh.second_uvs.at(2) * static_cast<float>(palette.width);
-  const Rgb color = palette.at(static_cast<uint32_t>(uv.x), static_cast<uint32_t>(uv.y)).color;
-  EXPECT_EQ(color.r, 1);
-  EXPECT_NEAR(color.g, 0.2, 0.008);
-  EXPECT_NEAR(color.b, 0.03, 0.003);
-  EXPECT_THAT(warnings, ElementsAre(HasSubstr("vertex colours")));
 }
 
 TEST_F(GltfMaterial, SheenHasItsColourAndItsRoughnessFromAlpha) {
@@ -202,17 +192,17 @@ TEST_F(GltfMaterial, WhatIsApproximatedOrIgnoredIsSaidOnce) {
                                              HasSubstr("iridescence")));
 }
 
-TEST_F(GltfMaterial, VertexColoursMultiplyATextureThroughTheSecondSet) {
+TEST_F(GltfMaterial, VertexColoursMultiplyATextureThroughATable) {
   constexpr const char* kTextured =
       R"({"pbrMetallicRoughness": {"baseColorTexture": {"index": 0}}})";
   primitive()["attributes"]["COLOR_0"] = add_accessor<float>("VEC3", {1, 0, 0, 1, 0, 0, 1, 0, 0});
   import_material(kTextured);
   ASSERT_EQ(material().bindings.size(), 2);
-  EXPECT_TRUE(material().bindings[1].uv_set == 1);
-  const TexelImage palette = sink->textures.at(material().bindings[1].texture).load();
-  const Vec2f uv = sink->meshes[0].mesh.second_uvs.at(2) * static_cast<float>(palette.width);
-  EXPECT_EQ(palette.at(static_cast<uint32_t>(uv.x), static_cast<uint32_t>(uv.y)).color,
-            (Rgb{1, 0, 0}));
+  EXPECT_EQ(sink->meshes[0].mesh.uvs.at(1), (Vec2f{1, 0}));
+  const TexelImage table = sink->textures.at(material().bindings[1].texture).load();
+  const auto [column, row] = sink->meshes[0].mesh.second_uvs.at(2);
+  EXPECT_EQ(table.at(column, row)[0], 1);
+  EXPECT_EQ(table.at(column, row + 2)[0], 0);
   EXPECT_EQ(unsupported, "");
 
   primitive()["attributes"]["COLOR_0"] = add_accessor<float>("VEC3", std::vector<float>(9, 1));

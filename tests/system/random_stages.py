@@ -4,6 +4,7 @@ import numpy
 
 import random_grooms
 import random_movers
+import random_networks
 import random_volumes
 from made_scenes import translate
 from random_scenes import RandomScene
@@ -14,6 +15,7 @@ MAKERS = [
     random_grooms.groom,
     random_movers.mover,
     random_volumes.cloud,
+    random_networks.painted,
 ]
 
 

@@ -35,6 +35,7 @@ void check(const Curves& curves, const Spline& end) {
   }
   check_values("texture coordinates", curves.uvs);
   check_values("second texture coordinates", curves.second_uvs);
+  for (const Curves::Values<Vec2f>& pair : curves.primvars) check_values("primvars", pair);
 }
 
 // Where each batch starts, and where the last ends.
@@ -83,10 +84,9 @@ void tessellate(const Curves& curves, Workspace workspace, const MeshOutput& out
       const auto number = [&](size_t of) {
         return batches[of].values_before(Curves::Rate::kUniform);
       };
-      Mesh mesh{.material = curves.material,
-                .object = curves.object,
-                .strands = flatten(curves, batches[batch], number(next) - number(batch))};
+      Mesh mesh = flatten(curves, batches[batch], number(next) - number(batch));
       if (const char* flaw = mesh.strands.flaw()) throw BadInput("{}", flaw);
+      if (curves.tables != nullptr) mesh = curves.tables->tabulate(std::move(mesh));
       if (curves.are_lights || curves.displacement) {
         sweep(mesh, curves.displacement.has_value(), take);
       } else if (!mesh.strands.empty()) {

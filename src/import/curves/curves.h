@@ -1,5 +1,6 @@
 #pragma once
 
+#include "import/primvar_tables.h"
 #include "import/tessellation/cage.h"
 
 namespace ferry {
@@ -33,6 +34,8 @@ struct Curves {
   std::vector<Key> keys;
   Values<Vec2f> uvs;  // Without them, u runs along each curve and v across it.
   Values<Vec2f> second_uvs;
+  std::vector<Values<Vec2f>> primvars;  // In pairs.
+  const PrimvarTables* tables = nullptr;  // It takes those, if the material reads them.
   bool are_flat = false;  // Without normals they face each ray, where they would be round.
   bool are_lights = false;
 

@@ -1,5 +1,6 @@
 #include "import/curves/flattening.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "import/curves/bend.h"
@@ -22,7 +23,7 @@ double size_of(Vec2f value) { return max(abs(value.x), abs(value.y)); }
 class Flattener {
  public:
   Flattener(const Curves& curves, Spline first)
-      : curves_(curves), spline_(first), keys_(curves.keys.size()) {
+      : curves_(curves), spline_(first), primvars_(curves.primvars.size()), keys_(curves.keys.size()) {
     strands_.form = curves.are_flat ? CurveForm::kFlat : CurveForm::kRound;
     if (!curves.keys[0].normals.values.empty()) strands_.form = CurveForm::kRibbon;
     strands_.are_loops = curves.ends == Curves::Ends::kPeriodic;
@@ -30,7 +31,7 @@ class Flattener {
     strands_.keys = static_cast<uint32_t>(curves.keys.size());
   }
 
-  Strands flatten(size_t count) && {
+  Mesh flatten(size_t count) && {
     for (size_t i = 0; i < count; ++i, spline_ = spline_.next()) {
       if (spline_.spans() > 0) add_strand();
     }
@@ -38,7 +39,7 @@ class Flattener {
       strands_.points.insert(strands_.points.end(), key.points.begin(), key.points.end());
       strands_.across.insert(strands_.across.end(), key.across.begin(), key.across.end());
     }
-    return std::move(strands_);
+    return {.material = curves_.material, .object = curves_.object, .strands = std::move(strands_), .primvars = std::move(primvars_)};
   }
 
  private:
@@ -119,9 +120,13 @@ class Flattener {
 
     const size_t first = strands_.uvs.size();
     for (int64_t span = 0; span < spans; ++span) {
-      const double uneven =
+      double uneven =
           max(unevenness(widths, span) / widest,
               max(unevenness(curves_.uvs, span), unevenness(curves_.second_uvs, span)));
+      for (const Curves::Values<Vec2f>& pair : curves_.primvars) {
+        const double size = max(size_of(spline_.value(pair, span, 0.5, {})), 1.0);
+        uneven = max(uneven, unevenness(pair, span) / size);
+      }
       const double needed = max(turns_[span] / allowed, sqrt(uneven / kMostUnevenness));
       const auto segments = static_cast<int>(clamp(needed + 0.5, 1.0, kMostSegments));
       for (int i = 0; i < segments; ++i) add_point(first, span, 1.0 * i / segments);
@@ -140,6 +145,8 @@ class Flattener {
     strands_.uvs.push_back(spline_.value(curves_.uvs, span, t, {to_float(u), 0}));
     if (!curves_.second_uvs.values.empty())
       strands_.second_uvs.push_back(spline_.value(curves_.second_uvs, span, t, {}));
+    for (size_t pair = 0; pair < primvars_.size(); ++pair)
+      primvars_[pair].push_back(spline_.value(curves_.primvars[pair], span, t, {}));
     if (t == 1 && spline_.is_closed()) std::tie(span, t) = std::pair(0, 0.0);
     for (size_t number = 0; number < keys_.size(); ++number) {
       const Key& key = curves_.keys[number];
@@ -163,6 +170,7 @@ class Flattener {
     };
     drop(strands_.uvs);
     drop(strands_.second_uvs);
+    std::ranges::for_each(primvars_, drop);
     for (KeyPoints& key : keys_) {
       drop(key.points);
       drop(key.across);
@@ -172,13 +180,14 @@ class Flattener {
   const Curves& curves_;
   Spline spline_;
   Strands strands_;
+  std::vector<std::vector<Vec2f>> primvars_;
   std::vector<KeyPoints> keys_;
   std::vector<double> turns_;  // Of each span of the curve in hand.
 };
 
 }  // namespace
 
-Strands flatten(const Curves& curves, Spline first, size_t count) {
+Mesh flatten(const Curves& curves, Spline first, size_t count) {
   return Flattener(curves, first).flatten(count);
 }
 

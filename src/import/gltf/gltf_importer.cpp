@@ -6,6 +6,7 @@
 #include "import/gltf/scene_plan.h"
 #include "import/gltf/shot.h"
 #include "import/invertible.h"
+#include "import/primvar_tables.h"
 
 namespace ferry {
 namespace gltf {
@@ -23,7 +24,7 @@ uint32_t length_of(const PlannedInstances& instances) {
   return instances.array ? instances.array->count() : 1;
 }
 
-void pour_run(const PlannedMesh& planned, uint32_t first, uint32_t count, SceneSink& sink) {
+void pour_run(const PlannedMesh& planned, uint32_t first, uint32_t count, SceneSink& sink, const PrimvarTables& tables) {
   const std::optional<Transform> transform = invertible(planned.transform);
   if (!transform) return;
   Mesh mesh = planned.primitive.read(first, count);
@@ -33,10 +34,10 @@ void pour_run(const PlannedMesh& planned, uint32_t first, uint32_t count, SceneS
     for (Vec3f& position : later.positions) position += shift;
     mesh.later_keys.push_back({std::move(later.positions), std::move(later.normals)});
   }
-  sink.add_mesh(std::move(mesh), *transform, planned.prototype, planned.primitive.place());
+  sink.add_mesh(tables.tabulate(std::move(mesh)), *transform, planned.prototype, planned.primitive.place());
 }
 
-void pour_run(const PlannedInstances& planned, uint32_t first, uint32_t count, SceneSink& sink) {
+void pour_run(const PlannedInstances& planned, uint32_t first, uint32_t count, SceneSink& sink, const PrimvarTables&) {
   for (const Transform& local :
        planned.array ? planned.array->read(first, count) : std::vector<Transform>(1)) {
     if (const std::optional<Course> to_world = (planned.to_world * local).invertible_course()) {
@@ -48,10 +49,11 @@ void pour_run(const PlannedInstances& planned, uint32_t first, uint32_t count, S
 
 template <typename Item>
 void pour(const std::vector<Item>& items, SceneSink& sink, BoundedTasks& tasks) {
+  const PrimvarTables tables(sink);
   for (const Item& item : items) {
     for (uint32_t first = 0; first < length_of(item);) {
       const uint32_t count = min(kRunLength, length_of(item) - first);
-      tasks.run([&item, first, count, &sink] { pour_run(item, first, count, sink); });
+      tasks.run([&item, first, count, &sink, tables] { pour_run(item, first, count, sink, tables); });
       first += count;
     }
   }
@@ -66,7 +68,8 @@ bool defer(const PlannedMesh& planned, const Document& document, SceneSink& sink
   const std::optional<Transform> transform = invertible(planned.transform);
   // The JSON then stays in memory beside the bake.
   const bool has_room = document.memory() <= sink.importer_memory() / 16;
-  if (!has_room || !transform || primitive.is_posed() ||
+  const bool has_tables = primitive.material()->network.facts().images > 0;  // Those are textures.
+  if (!has_room || !transform || has_tables || primitive.is_posed() ||
       primitive.triangle_count() < kLeastDeferredTriangles) {
     return false;
   }

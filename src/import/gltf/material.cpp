@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "base/math/elementary.h"
 #include "import/texture.h"
+#include "import/gltf/vertex_colors.h"
 
 namespace ferry::gltf {
 namespace {
@@ -72,24 +73,16 @@ class MaterialReader {
       read_clearcoat();
       read_sheen();
     }
-    const Paint paint = has_vertex_colors ? bind_vertex_colors(is_unlit) : Paint::kNone;
     Material material{json_["name"].text_or(""), surface_, std::move(bindings_), {}, extras_};
-    return {std::make_shared<const Material>(std::move(material)), uv_sets_, has_vertex_colors,
-            paint, !cut_out_};
+    if (has_vertex_colors && uv_sets_.size() == 2) {
+      unsupported(Unsupported::kPrimvars, "vertex colours are ignored, since textures take both UV sets");
+      has_vertex_colors = false;
+    }
+    if (has_vertex_colors) tint_by_vertices(material, is_unlit ? "emission" : "base_color", !uv_sets_.empty());
+    return {std::make_shared<const Material>(std::move(material)), uv_sets_, has_vertex_colors, !cut_out_};
   }
 
  private:
-  Paint bind_vertex_colors(bool is_unlit) {
-    if (uv_sets_.empty() && !is_unlit) {
-      std::ranges::copy(textures_.bind_ramps(kBaseColor), std::back_inserter(bindings_));
-      return Paint::kRamps;
-    }
-    if (uv_sets_.size() >= (is_unlit ? 1 : 2)) return Paint::kNone;
-    bindings_.push_back(textures_.bind_palette(is_unlit ? kEmission : kBaseColor));
-    bindings_.back().uv_set = uv_sets_.size();
-    return Paint::kPalette;
-  }
-
   // Returns the new binding, if one was made.
   TextureBinding* bind(const Json& info, TextureTarget target, Channel channel = kRed,
                        const Textures::Recoding& recoding = {}) {

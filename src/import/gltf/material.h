@@ -4,14 +4,10 @@
 
 namespace ferry::gltf {
 
-// How a mesh's vertex colours reach its material, through the UV sets that the textures leave.
-enum class Paint { kNone, kPalette, kRamps };
-
 struct ImportedMaterial {
   std::shared_ptr<const Material> material;
   std::vector<uint64_t> uv_sets;  // The TEXCOORD sets that are its first and its second, if any.
   bool has_vertex_colors = false;
-  Paint paint = Paint::kNone;
   bool is_opaque = true;  // Whatever the alpha of those colours.
 };
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "import/vertex_colors.h"
+#include "import/gltf/vertex_colors.h"
 
 namespace ferry::gltf {
 namespace {
@@ -124,29 +124,16 @@ std::optional<Accessor> Primitive::attribute(const PrimitiveSource& source, cons
 
 void Primitive::find_colors(const PrimitiveSource& source, const ImportedMaterial& material,
                             Warnings& warnings) {
-  const auto report = [&](const std::string& text) {
-    warnings.unsupported(Unsupported::kPrimvars, place(), text);
-  };
-  if (material.paint == Paint::kNone)
-    return report("vertex colours are ignored, since textures take both UV sets");
   colors_ = attribute(source, json_["attributes"]["COLOR_0"], {"VEC3", "VEC4"});
-  if (material.paint == Paint::kPalette) palette_set_ = material.uv_sets.size();
-
-  const uint32_t channels = colors_->components();
+  if (colors_->components() < 4 || material.is_opaque) return;
   for (uint32_t first = 0; first < triangle_count(); first += kScanLength) {
-    const std::vector<uint32_t> corners =
-        read_corners(first, min(kScanLength, triangle_count() - first));
     Mesh mesh;
-    const std::vector<float> values = colors_->floats(renumber(corners, mesh));
-    for (const auto& triangle : mesh.triangles) {
-      for (const uint32_t corner : triangle) {
-        const float* color = &values[size_t{corner} * channels];
-        const float* other = &values[size_t{triangle[0]} * channels];
-        if (palette_set_ && !std::equal(color, color + 3, other, look_alike))
-          return report("vertex colours that vary over a triangle are replaced by their mean");
-        if (channels == 4 && !material.is_opaque && !look_alike(color[3], 1))
-          return report("the alpha of vertex colours is ignored");
-      }
+    const std::vector<float> values = colors_->floats(
+        renumber(read_corners(first, min(kScanLength, triangle_count() - first)), mesh));
+    for (size_t alpha = 3; alpha < values.size(); alpha += 4) {
+      if (look_alike(values[alpha], 1)) continue;
+      return warnings.unsupported(Unsupported::kPrimvars, place(),
+                                  "the alpha of vertex colours is ignored");
     }
   }
 }
@@ -201,11 +188,7 @@ Mesh Primitive::read(uint32_t first, uint32_t count) const {
     displace(mesh.second_uvs, target.uvs[1], target.weight, ids);
   }
   if (skin_) skin_->pose(mesh, ids, influences_);
-  if (palette_set_) {
-    paint_from_palette(mesh, colors_->floats(ids), colors_->components(), *palette_set_);
-  } else if (colors_) {
-    paint_from_ramps(mesh, colors_->floats(ids), colors_->components());
-  }
+  if (colors_) paint_vertices(mesh, colors_->floats(ids), colors_->components());
   return mesh;
 }
 

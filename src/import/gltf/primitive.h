@@ -59,7 +59,6 @@ class Primitive {
   std::optional<Accessor> normals_;
   UvSets uvs_;
   std::optional<Accessor> colors_;
-  std::optional<size_t> palette_set_;  // The UV set that they become, unless they take both.
   std::vector<MorphTarget> morph_targets_;
   std::shared_ptr<const Skin> skin_;
   std::vector<Skin::Influences> influences_;

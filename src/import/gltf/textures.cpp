@@ -4,7 +4,7 @@
 #include "import/gltf/extensions.h"
 #include "import/gltf/unique_keys.h"
 #include "import/padding.h"
-#include "import/vertex_colors.h"
+#include "import/texture.h"
 
 namespace ferry::gltf {
 namespace {
@@ -146,21 +146,6 @@ void Textures::add_image(AssetKey key, const Json& image, TextureTarget target,
   }
   add(udim_gap(key, name, target == TextureTarget::kNormal ? kFlatNormal : Rgba{}));
   sink_.add_set(key, std::move(tiles));
-}
-
-TextureBinding Textures::bind_palette(TextureTarget target) {
-  const ImageSource palette = palette_image();
-  sink_.add_texture(palette);
-  return {.texture = palette.key, .target = target};
-}
-
-std::vector<TextureBinding> Textures::bind_ramps(TextureTarget target) {
-  std::vector<TextureBinding> bindings;
-  for (const ColorRamp& ramp : color_ramps()) {
-    sink_.add_texture(ramp.pattern->source);
-    bindings.emplace_back(ramp.binding).target = target;
-  }
-  return bindings;
 }
 
 }  // namespace ferry::gltf

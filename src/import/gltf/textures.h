@@ -33,11 +33,6 @@ class Textures {
                                      const Recoding& recoding,
                                      const std::optional<Recoding>& cut_out);
 
-  // Binds the palette texture that stands in for vertex colours.
-  TextureBinding bind_palette(TextureTarget target);
-  // Or else the ramps, which take both UV sets.
-  std::vector<TextureBinding> bind_ramps(TextureTarget target);
-
  private:
   void add_image(AssetKey key, const Json& image, TextureTarget target, const Recoding& recoding,
                  const std::optional<Recoding>& cut_out);

@@ -70,6 +70,7 @@ void check_faces(const Cage& cage) {
   check_attribute(cage, "texture coordinate", cage.uvs);
   check_finite("a second texture coordinate", cage.second_uvs.values);
   check_attribute(cage, "second texture coordinate", cage.second_uvs);
+  for (const CornerValues<Vec2f>& pair : cage.primvars) check_attribute(cage, "primvar", pair);
   FERRY_ASSERT(!cage.parts.empty());
   if (cage.face_parts.empty()) return;
   check_count("faces' materials", cage.face_parts.size(), cage.face_sizes.size());

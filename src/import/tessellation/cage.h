@@ -33,6 +33,11 @@ struct Cage {
     if (attribute.values.empty()) return {};
     return attribute.values[(attribute.indices.empty() ? face_points : attribute.indices)[corner]];
   }
+  PrimvarPairs primvars_at(size_t corner) const {
+    PrimvarPairs pairs;
+    for (const CornerValues<Vec2f>& pair : primvars) pairs.push_back(at_corner(pair, corner));
+    return pairs;
+  }
   size_t key_count() const { return later_keys.size() + 1; }
   const std::vector<Vec3f>& points_at(size_t key) const {
     return key == 0 ? points : later_keys[key - 1].positions;
@@ -65,6 +70,7 @@ struct Cage {
 
   CornerValues<Vec2f> uvs;
   CornerValues<Vec2f> second_uvs;
+  std::vector<CornerValues<Vec2f>> primvars;  // In pairs, which are interpolated as uvs are.
   CornerValues<Vec3f> normals;  // Only for Scheme::kNone, which is faceted without them.
 
   std::vector<CagePart> parts;

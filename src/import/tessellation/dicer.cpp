@@ -249,7 +249,7 @@ class Dicer {
       return RunBuilder::Vertex{index < on_border ? borders[key * on_border + index]
                                                   : displaced(point, part, middle, heights),
                                 to_float(displaced_normal(point, part, middle, heights)), point.uv,
-                                point.second_uv};
+                                point.second_uv, point.primvars};
     });
   }
 

@@ -103,18 +103,23 @@ class LimitSurface final : public PatchSource {
     };
     Interpolant uvs = interpolant(cage_.uvs, topology_.uvs);
     Interpolant second_uvs = interpolant(cage_.second_uvs, topology_.second_uvs);
+    std::vector<Interpolant> primvars(cage_.primvars.size());
+    for (size_t pair = 0; pair < primvars.size(); ++pair)
+      primvars[pair] = interpolant(cage_.primvars[pair], topology_.primvars[pair]);
     return [points = Interpolant(of_points, cage_.points_at(key)), uvs = std::move(uvs),
-            second_uvs = std::move(second_uvs),
+            second_uvs = std::move(second_uvs), primvars = std::move(primvars),
             outward = cage_.left_handed ? -1.0 : 1.0](PatchPlace place) {
       const auto flat = [](Vec3d v) { return Vec2f{to_float(v.x), to_float(v.y)}; };
       const auto [position, du, dv] = points.at(place);
       const auto [uv, uv_du, uv_dv] = uvs.at(place);
+      PrimvarPairs pairs;
+      for (const Interpolant& pair : primvars) pairs.push_back(flat(pair.at(place)[0]));
       return PatchPoint{.position = position,
                         .tangents = {du, dv},
                         .normal = normalize_or(cross(du, dv), {}) * outward,
                         .uv = flat(uv),
                         .uv_tangents = {flat(uv_du), flat(uv_dv)},
-                        .second_uv = flat(second_uvs.at(place)[0])};
+                        .second_uv = flat(second_uvs.at(place)[0]), .primvars = pairs};
     };
   }
 

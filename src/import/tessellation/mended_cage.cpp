@@ -15,6 +15,7 @@ Cage without_faces(Cage cage) {
                      &cage.uvs.indices, &cage.second_uvs.indices, &cage.normals.indices}) {
     list->clear();
   }
+  for (CornerValues<Vec2f>& pair : cage.primvars) pair.indices.clear();
   return cage;
 }
 
@@ -29,6 +30,8 @@ void copy_face(const Cage& from, uint32_t face, std::span<const uint32_t> corner
   copy(from.face_points, to.face_points);
   copy(from.uvs.indices, to.uvs.indices);
   copy(from.second_uvs.indices, to.second_uvs.indices);
+  for (size_t pair = 0; pair < from.primvars.size(); ++pair)
+    copy(from.primvars[pair].indices, to.primvars[pair].indices);
   if (from.scheme == Cage::Scheme::kNone) copy(from.normals.indices, to.normals.indices);
 }
 
@@ -157,6 +160,7 @@ Cage welded_triangles(const Cage& cage) {
   };
   index_by_corner(result.uvs);
   index_by_corner(result.second_uvs);
+  std::ranges::for_each(result.primvars, index_by_corner);
   index_by_corner(result.normals);
   const std::vector<uint32_t> welded = first_alike(cage);
   for (uint32_t& point : result.face_points) point = welded[point];

@@ -14,6 +14,7 @@ struct PatchPoint {
   Vec2f uv;
   std::array<Vec2f, 2> uv_tangents;
   Vec2f second_uv;
+  PrimvarPairs primvars{};
 };
 
 // The undisplaced surface over one face.

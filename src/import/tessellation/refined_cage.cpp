@@ -171,6 +171,8 @@ RefinedCage::RefinedCage(const Cage& given)
   };
   cage.uvs = refine(given.uvs, topology.uvs);
   cage.second_uvs = refine(given.second_uvs, topology.second_uvs);
+  for (size_t pair = 0; pair < given.primvars.size(); ++pair)
+    cage.primvars.push_back(refine(given.primvars[pair], topology.primvars[pair]));
 }
 
 }  // namespace ferry

@@ -21,12 +21,15 @@ void RunBuilder::add(std::span<const Triangle> triangles, size_t count,
     for (uint32_t& corner : triangle) {
       uint32_t& place = places_in_run_[corner];
       if (place == kAbsent) {
-        const auto [position, normal, uv, second_uv] = vertex_at(corner, 0);
+        const auto [position, normal, uv, second_uv, primvars] = vertex_at(corner, 0);
         place = run_.positions.size();
         run_.positions.push_back(position);
         if (style_.has_normals) run_.normals.push_back(normal);
         if (style_.has_uvs) run_.uvs.push_back(uv);
         if (style_.has_second_uvs) run_.second_uvs.push_back(second_uv);
+        run_.primvars.resize(primvars.size());
+        for (size_t pair = 0; pair < primvars.size(); ++pair)
+          run_.primvars[pair].push_back(primvars[pair]);
         run_.later_keys.resize(style_.later_keys);
         for (size_t key = 1; MeshKey & later : run_.later_keys) {
           const Vertex moved = vertex_at(corner, key++);

@@ -1,13 +1,18 @@
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <span>
 
 #include "bake/source.h"
+#include "shading/network/primvar_layout.h"
 
 namespace ferry {
 
 // Takes runs of triangles, each with its material and object. Several threads may call it at once.
 using MeshOutput = std::function<void(Mesh)>;
+
+// Those of one point, as in Mesh::primvars.
+using PrimvarPairs = boost::container::static_vector<Vec2f, kMostPrimvarChannels / 2>;
 
 // Gathers triangles into runs that are small enough for every thread to hold one.
 class RunBuilder {
@@ -19,6 +24,7 @@ class RunBuilder {
     Vec3f normal;
     Vec2f uv;
     Vec2f second_uv;
+    PrimvarPairs primvars{};
   };
 
   struct Style {

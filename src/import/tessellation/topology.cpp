@@ -95,6 +95,8 @@ Topology::Topology(const Cage& cage)
   };
   add_channel(uvs);
   add_channel(second_uvs);
+  for (const CornerValues<Vec2f>& pair : cage.primvars) primvars.push_back(weld(cage, pair));
+  std::ranges::for_each(primvars, add_channel);
 
   far::TopologyDescriptor mesh;
   mesh.numVertices = static_cast<int>(cage.points.size());

@@ -13,6 +13,7 @@ struct Topology {
 
   CornerValues<Vec2f> uvs;
   CornerValues<Vec2f> second_uvs;
+  std::vector<CornerValues<Vec2f>> primvars;
   std::unique_ptr<OpenSubdiv::Far::TopologyRefiner> refiner;
 };
 

@@ -1,6 +1,7 @@
 #include "import/usd/geometry.h"
 
 #include "import/curves/spline.h"
+#include "import/invertible.h"
 
 namespace ferry::usd {
 namespace {
@@ -85,6 +86,23 @@ void split_keys(const Json& fields, Cage& cage) {
   cage.normals.values = block(cage.normals.values, 0, normal_blocks);
 }
 
+std::vector<Json> primvars_of(const Json& fields) {
+  if (fields["primvars"].size() > kMostPrimvarChannels / 2) fields["primvars"].fail("are too many");
+  return fields["primvars"].elements();
+}
+
+// A network that reads object space needs a material for each prim.
+CagePart part_for(const Record& record, CagePart part) {
+  if (!part.material->network.facts().reads_object_space()) return part;
+  const std::vector<Transform> given = record.array<Transform>(record.fields()["object_space"]);
+  const Transform to_outer = given.empty() ? Transform{} : invertible(given[0]).value_or(Transform{});
+  const auto material = std::make_shared<Material>(*part.material);
+  material->network.space = {to_outer.translation, to_float(to_outer.linear.inverse()),
+                             record.fields()["into"] ? 1U : 0U};
+  part.material = material;
+  return part;
+}
+
 // An instance gives its own name to all of its prototype, whose meshes need none.
 std::string object_of(const Json& fields) { return fields["into"] ? "/" : fields["place"].text(); }
 
@@ -105,9 +123,10 @@ Cage read_cage(const Record& record, const Materials& materials) {
   cage.holes = record.array<uint32_t>(fields["holes"]);
   cage.uvs = corner_values<Vec2f>(record, fields["uvs"]);
   cage.second_uvs = corner_values<Vec2f>(record, fields["second_uvs"]);
+  for (const Json& pair : primvars_of(fields)) cage.primvars.push_back(corner_values<Vec2f>(record, pair));
   cage.normals = corner_values<Vec3f>(record, fields["normals"]);
   split_keys(fields, cage);
-  for (const Json& key : fields["materials"].elements()) cage.parts.push_back(materials.find(key));
+  for (const Json& key : fields["materials"].elements()) cage.parts.push_back(part_for(record, materials.find(key)));
   if (cage.parts.empty()) fields["materials"].fail("is empty");
   cage.face_parts = record.array<uint32_t>(fields["face_parts"]);
   cage.object = object_of(fields);
@@ -118,7 +137,8 @@ Curves read_curves(const Record& record, const Materials& materials) {
   const Json fields = record.fields();
   using enum Curves::Basis;
   using enum Curves::Ends;
-  const CagePart& part = materials.find(fields["materials"].at(0));
+  const CagePart part = part_for(record, materials.find(fields["materials"].at(0)));
+  const bool glows = !is_black(part.material->parameters.emission) && !part.material->network.facts().stores_emission;
   Curves curves{
       .basis = choose<Curves::Basis>(fields["basis"], {{"linear", kLinear},
                                                        {"bezier", kBezier},
@@ -130,10 +150,11 @@ Curves read_curves(const Record& record, const Materials& materials) {
       .uvs = curve_values<Vec2f>(record, fields["uvs"]),
       .second_uvs = curve_values<Vec2f>(record, fields["second_uvs"]),
       .are_flat = fields["are_flat"].boolean_or(false),
-      .are_lights = !is_black(part.material->parameters.emission) || fields["light_shape"],
+      .are_lights = glows || fields["light_shape"],
       .material = part.material,
       .displacement = part.displacement,
       .object = object_of(fields)};
+  for (const Json& pair : primvars_of(fields)) curves.primvars.push_back(curve_values<Vec2f>(record, pair));
   read_keys(record, curves);
   return curves;
 }

@@ -1,38 +1,13 @@
 #include "import/usd/materials.h"
 
-#include "shading/color_space.h"
+#include "import/primvar_tables.h"
+#include "import/usd/programs.h"
 #include "shading/material/parameter_table.h"
+#include "shading/network/parameter_access.h"
 
 namespace ferry::usd {
-namespace {
 
 using enum TextureTarget;
-
-// For vertex colours that are kept in ACEScg. Each channel brings its share of those of Rec. 709.
-std::array<Layer, 3> wide_vertex_color_layers() {
-  std::array<Layer, 3> layers = vertex_color_layers();
-  for (uint8_t channel = 0; channel < 3; ++channel) {
-    Rgb primary;
-    primary[channel] = 1;
-    layers[channel].binding.channel = channel;
-    layers[channel].math = {.scale = to_rec709(primary, ColorSpace::kAcescg),
-                            .blend = channel == 0 ? TextureBlend::kMultiply : TextureBlend::kAdd,
-                            .is_gray = 1};
-  }
-  return layers;
-}
-
-// A colour keeps room for all of ACEScg, since shading clamps it in the shot's own space.
-Rgb bounded(Rgb value, const ParameterRules& rules, bool is_color, bool is_wide) {
-  float least = rules.least;
-  float most = rules.most;
-  if (rules.is_light && is_wide) least = -most;
-  if (is_color && !rules.is_light) std::tie(least, most) = std::pair(least - 1, most + 1);
-  for (int i = 0; i < 3; ++i) value[i] = clamp(value[i], least, most);
-  return value;
-}
-
-}  // namespace
 
 void Materials::add(const Record& record) {
   const Json fields = record.fields();
@@ -45,25 +20,19 @@ void Materials::add(const Record& record) {
     const Json input = inputs[parameter.name];
     if (!input) return;
     const ParameterRules& rules = parameter.rules;
-    const Rgb factor =
+    Rgb factor =
         bind(input, rules.target, Row::kIsColor ? TextureUse::kColor : TextureUse::kNumber,
              material, Row::kIsColor && !rules.is_light ? cut_out : std::nullopt);
-    const Rgb value = bounded(factor, rules, Row::kIsColor, input["is_wide"].boolean_or(false));
-    auto& member = parameter.in(material.parameters, material.extras);
-    if constexpr (Row::kIsColor) {
-      member = value;
-    } else if constexpr (Row::kIsFlag) {
-      member = value.r > 0 ? 1 : 0;
-    } else {
-      member = value.r;
-    }
+    if (rules.is_light && !input["is_wide"].boolean_or(false))
+      factor = {max(factor.r, 0.0f), max(factor.g, 0.0f), max(factor.b, 0.0f)};
+    store_parameter(parameter.row, factor, material.parameters, material.extras);
   });
   if (!is_black(material.parameters.emission) && fields["emits_both_sides"].boolean_or(false))
     material.parameters.emits_both_sides = 1;
   bind(inputs["normal"], kNormal, TextureUse::kCoverage, material);
   bind(inputs["base_normal"], kBaseNormal, TextureUse::kCoverage, material);
   bind_cut_out(inputs["alpha"], material);
-  if (fields["has_vertex_colors"].boolean_or(false)) bind_vertex_colors(fields, material);
+  if (fields["network"]) bind_network(fields["network"], material);
 
   if (std::ranges::all_of(material.maths, [](const TextureMath& m) { return m == TextureMath{}; }))
     material.maths.clear();
@@ -71,23 +40,20 @@ void Materials::add(const Record& record) {
                                       read_displacement(inputs["displacement"])};
 }
 
-// They are the base colour, unless the record names a colour, or up to three numbers.
-void Materials::bind_vertex_colors(const Json& fields, Material& material) {
-  std::vector<std::string> names;
-  for (const Json& name : fields["varying"].elements()) names.push_back(name.text());
-  if (names.empty()) names = {"base_color"};
-  if (names.size() > 3) fields["varying"].fail("has more than three names");
-  for_each_parameter([&]<typename Row>(const Row& parameter) {
-    const size_t place = std::ranges::find(names, parameter.name) - names.begin();
-    if (place == names.size()) return;
-    const bool is_wide = fields["inputs"][parameter.name]["is_wide"].boolean_or(false);
-    std::array layers = is_wide ? wide_vertex_color_layers() : vertex_color_layers();
-    if (!Row::kIsColor) layers[place].binding.channel = static_cast<uint8_t>(place);
-    for (size_t channel = 0; channel < layers.size(); ++channel) {
-      if (Row::kIsColor || channel == place)
-        bind(layers[channel], parameter.rules.target, material);
+void Materials::bind_network(const Json& network, Material& material) {
+  material.network.program = read_program(network["steps"]);
+  if (network["images"].size() != material.network.facts().images)
+    network["images"].fail("are not those that the steps read");
+  for (const Json& image : network["images"].elements()) {
+    if (const Json channels = image["channels"]) {
+      if (channels.integer() == 0 || channels.integer() > kMostPrimvarChannels)
+        channels.fail("is out of range");
+      material.bindings.push_back(primvar_table_binding(channels.integer()));
+      material.maths.emplace_back();
+    } else {
+      bind(textures_.read(image, image["is_color"].boolean_or(false) ? TextureUse::kColor : TextureUse::kNumber), kNetwork, material);
     }
-  });
+  }
 }
 
 const CagePart& Materials::find(const Json& key) const {
@@ -115,7 +81,7 @@ Rgb Materials::bind(const Json& input, TextureTarget target, TextureUse use, Mat
 void Materials::bind(const Layer& layer, TextureTarget target, Material& material) {
   add_images(*layer.pattern, target == kAlpha ? &SceneSink::add_mask : &SceneSink::add_texture,
              sink_);
-  material.bindings.emplace_back(layer.binding).target = layer.is_mix_weight ? kMixWeight : target;
+  material.bindings.emplace_back(layer.binding).target = target;
   material.maths.push_back(layer.math);
 }
 

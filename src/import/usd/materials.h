@@ -19,7 +19,7 @@ class Materials {
   Rgb bind(const Json& input, TextureTarget target, TextureUse use, Material& material,
            const std::optional<Layer>& cut_out = {});
   void bind(const Layer& layer, TextureTarget target, Material& material);
-  void bind_vertex_colors(const Json& fields, Material& material);
+  void bind_network(const Json& network, Material& material);
   void bind_cut_out(const Json& input, Material& material);
   std::optional<Displacement> read_displacement(const Json& input);
 

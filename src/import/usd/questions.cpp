@@ -1,6 +1,7 @@
 #include "import/usd/questions.h"
 
 #include "import/image_file.h"
+#include "import/usd/programs.h"
 #include "import/usd/textures.h"
 
 namespace ferry::usd {
@@ -36,6 +37,10 @@ json describe_image(const Json& file) {
 json answer(const Json& question) {
   if (const Json file = question["file"]) return describe_image(file);
   if (const Json name = question["name"]) return describe(find_source_space(name.text()));
+  if (const Json steps = question["steps"]) {
+    const Rgb value = run_on_texels(*read_program(steps), {});
+    return {value.r, value.g, value.b};
+  }
   SourceSpace space;
   for (size_t i = 0; i < space.primaries.size(); ++i)
     space.primaries[i] = static_cast<float>(question["primaries"].at(i).number());

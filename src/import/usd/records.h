@@ -14,7 +14,7 @@
 // body.
 //
 //   kind        what it holds                                                    read by
-//   material    a `key`, and `inputs` that are each a factor and textures        materials.h
+//   material    a `key`, `inputs` of a factor and textures, and a `network`      materials.h
 //   mesh        USD's own arrays, for the prototype `into` or else the world     geometry.h
 //   curves      likewise                                                         geometry.h
 //   volume      a field over OpenVDB grids, for the prototype `into`             volumes.h

@@ -61,7 +61,9 @@ class StreamReader {
     } else if (kind == "mesh") {
       add_geometry(record, read_cage(record, materials_));
     } else if (kind == "curves") {
-      add_geometry(record, read_curves(record, materials_));
+      Curves curves = read_curves(record, materials_);
+      curves.tables = &tables_;
+      add_geometry(record, std::move(curves));
     } else if (kind == "volume") {
       tasks_.finish();
       prototypes_.add_nested(record, [&](AssetKey key) {
@@ -138,7 +140,7 @@ class StreamReader {
                 prototype, memory, place = record.place()] {
       const MeshOutput output = [&](Mesh mesh) {
         if (light_shape) light_shapes_.add(*light_shape, mesh, transform);
-        sink_.add_mesh(std::move(mesh), transform, prototype, place);
+        sink_.add_mesh(tables_.tabulate(std::move(mesh)), transform, prototype, place);
       };
       blaming(place, [&] { tessellate(geometry, {memory, sink_.scratch()}, output); });
       promised_ -= memory;
@@ -148,6 +150,7 @@ class StreamReader {
   const uint64_t work_memory_;
   std::atomic<uint64_t> promised_ = 0;  // The memory reserved for tasks that have not ended.
   UdimSink sink_;
+  PrimvarTables tables_{sink_};
   Warnings& warnings_;
   Materials materials_;
   Prototypes prototypes_;

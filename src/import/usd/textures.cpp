@@ -1,8 +1,7 @@
 #include "import/usd/textures.h"
 
 #include "import/image_file.h"
-#include "import/usd/texel_program.h"
-#include "import/vertex_colors.h"
+#include "import/usd/programs.h"
 
 namespace ferry::usd {
 namespace {
@@ -32,12 +31,6 @@ Rgb rgb_of(const Json& numbers) {
   return {at(0), at(1), at(2)};
 }
 
-std::array<Layer, 3> vertex_color_layers() {
-  const auto layer = [](const ColorRamp& ramp) { return Layer{ramp.pattern, ramp.binding}; };
-  const auto [red, green, blue] = color_ramps();
-  return {layer(red), layer(green), layer(blue)};
-}
-
 ByteSource open_file(const Json& file) {
   const ByteSource whole = ByteSource::of_file(file["path"].text());
   if (!file["size"]) return whole;
@@ -48,12 +41,12 @@ ByteSource open_file(const Json& file) {
 TexelImage read_sky(const Json& file) {
   TexelImage image = decode_image(open_file(file), {.srgb = file["srgb"].boolean_or(true)});
   if (const Json steps = file["steps"]) {
-    const TexelProgram program(steps, 1);
+    const std::shared_ptr<const Program> program = read_program(steps);
     const TexelFormat format =
         file["is_wide"].boolean_or(false) ? TexelFormat::kWideRgbe : TexelFormat::kRgbe;
     for (uint32_t& texel : image.texels) {
       const Rgba value = decode_texel(image.format, texel);
-      texel = encode_texel(format, {program({&value, 1})});
+      texel = encode_texel(format, {run_on_texels(*program, {&value, 1})});
     }
     image.format = format;
   }
@@ -68,10 +61,11 @@ Layer Textures::read(const Json& json, TextureUse use) {
   for (const Json& image : images.elements()) sources.push_back(read_image(image));
   Texture texture = sources[0];
   if (const Json steps = json["steps"]) {
-    const TexelProgram program(steps, sources.size());
+    const std::shared_ptr<const Program> program = read_program(steps);
+    const auto run = [program](std::span<const Rgba> texels) { return run_on_texels(*program, texels); };
     if (json["is_field"].boolean_or(false)) use = TextureUse::kNumber;
     if (json["is_wide"].boolean_or(false)) use = TextureUse::kWideColor;
-    texture = combine(fmt::format("{:x}", program.hash()), use, program, sources);
+    texture = combine(fmt::format("{:x}", program->hash()), use, run, sources);
   }
 
   Layer layer{texture.pattern, texture.binding({})};
@@ -81,15 +75,6 @@ Layer Textures::read(const Json& json, TextureUse use) {
   if (aligned(sources)) layer.binding.wrap_v = wrap_of(images.at(0)["wraps"].at(1));
   if (texture.pattern->tiles.empty())
     layer.math.is_black_outside = json["is_black_outside"].boolean_or(false) ? 1 : 0;
-  if (const Json blend = json["blend"]) {
-    using enum TextureBlend;
-    layer.is_mix_weight = blend.text() == "weight";
-    layer.math.is_gray = json["is_gray"].boolean_or(false) ? 1 : 0;
-    layer.math.scale = rgb_of(json["scale"]);
-    layer.math.bias = rgb_of(json["bias"]);
-    layer.math.blend = choose<TextureBlend>(
-        blend, {{"multiply", kMultiply}, {"add", kAdd}, {"mix", kMix}, {"weight", kMultiply}});
-  }
   return layer;
 }
 

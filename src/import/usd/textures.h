@@ -16,7 +16,6 @@ struct Layer {
   std::shared_ptr<const Pattern> pattern;
   TextureBinding binding;  // It has no target yet.
   TextureMath math;
-  bool is_mix_weight = false;  // It is the weight of the next layer.
 };
 
 // Reads the layers that translator/shading/textures.py writes. Each image is opened once, however
@@ -32,9 +31,6 @@ class Textures {
 
   std::map<AssetKey, std::shared_ptr<const Pattern>> patterns_;
 };
-
-// Those of `color_ramps`.
-std::array<Layer, 3> vertex_color_layers();
 
 Rgb rgb_of(const Json& numbers);
 

@@ -1,6 +1,6 @@
 #include "import/usd/volumes.h"
 
-#include "import/usd/texel_program.h"
+#include "import/usd/programs.h"
 #include "import/usd/textures.h"
 #include "import/vdb/grid_reader.h"
 
@@ -30,7 +30,7 @@ class VolumeField {
  public:
   VolumeField(const Json& fields, uint64_t memory)
       : grids_(grids_of(fields["grids"])), memory_(memory) {
-    if (fields["steps"]) program_.emplace(fields["steps"], grids_.size());
+    if (fields["steps"]) program_ = read_program(fields["steps"]);
     if (fields["velocity"]) velocity_ = grid_of(fields["velocity"]);
   }
 
@@ -77,14 +77,14 @@ class VolumeField {
                        channels == 1 ? floats[at] : 1};
         at += channels * cube.points;
       }
-      field[point] = program_ ? (*program_)(given) : Rgb{given[0][0], given[0][1], given[0][2]};
+      field[point] = program_ ? run_on_texels(*program_, given) : Rgb{given[0][0], given[0][1], given[0][2]};
     }
     voxels.add(lower, std::span(field).first(cube.points), size);
   }
 
   std::vector<vdb::GridName> grids_;
   uint64_t memory_;
-  std::optional<TexelProgram> program_;  // Without one, the field is the one grid.
+  std::shared_ptr<const Program> program_;  // Without one, the field is the one grid.
   std::optional<vdb::GridName> velocity_;
 };
 

@@ -5,6 +5,7 @@
 #include "base/sampling/random.h"
 #include "protocol/probe/probe_shots.h"
 #include "scene/image_blob.h"
+#include "protocol/probe/probe_network.h"
 #include "shading/material/parameter_table.h"
 
 namespace ferry {
@@ -166,6 +167,7 @@ std::vector<Material> probe_materials() {
         .anisotropy = 0.8f,
         .anisotropy_model = AnisotropyModel::kGltf,
         .coat_color = kAmber}},
+      {"marble", {.coat_weight = 1}, {bind(kData, kNetwork)}, {}, {}, probe_network()},
       fur(),
       patchwork(),
       {"clay",

@@ -6,6 +6,13 @@ namespace ferry {
 namespace {
 
 constexpr float kMaxAnisotropy = 8;
+constexpr float kLeastCosine = 0x1p-8f;
+
+// A step across a ray, carried along it to the surface.
+[[gnu::always_inline]] inline WideVec3 carried(const WideVec3& across, const WideVec3& direction, const WideVec3& normal) {
+  const Floats facing = dot(direction, normal);
+  return across - direction * (dot(across, normal) / copysign(max(abs(facing), kLeastCosine), facing));
+}
 
 }  // namespace
 
@@ -31,12 +38,10 @@ float Footprint::width_in(const UvTransform& transform, const TextureShape& shap
 PerLane<Footprint> footprints_of(const RayCones& cones, const WideVec3& normal,
                                  const UvPoints& uvs) {
   const Floats facing = dot(cones.direction, normal);
-  const Floats cosine = max(abs(facing), 0x1p-8f);
+  const Floats cosine = max(abs(facing), kLeastCosine);
   const Floats side = cones.width / sqrt(cosine) * uv_density(uvs.u_gradient, uvs.v_gradient);
-  // A step across the ray, carried along it to the surface.
   const auto axis_for = [&](const WideVec3& across) {
-    const WideVec3 step =
-        across - cones.direction * (dot(across, normal) / copysign(cosine, facing));
+    const WideVec3 step = carried(across, cones.direction, normal);
     return WideVec2{dot(step, uvs.u_gradient), dot(step, uvs.v_gradient)} * cones.width;
   };
   const auto basis = BasisOf<Floats>::around(cones.direction);
@@ -46,6 +51,19 @@ PerLane<Footprint> footprints_of(const RayCones& cones, const WideVec3& normal,
   for (int lane = 0; lane < kLaneCount; ++lane)
     each[lane] = {side[lane], {in_lane(first, lane), in_lane(second, lane)}, cones.is_sharp[lane]};
   return each;
+}
+
+PerLane<Footprint> footprints_of(const WideVec2& first, const WideVec2& second, Mask is_sharp) {
+  const Floats side = uv_density({first.x, second.x, 0}, {first.y, second.y, 0});
+  PerLane<Footprint> each;
+  for (int lane = 0; lane < kLaneCount; ++lane)
+    each[lane] = {side[lane], {in_lane(first, lane), in_lane(second, lane)}, is_sharp[lane]};
+  return each;
+}
+
+std::array<WideVec3, 2> steps_across(const WideVec3& direction, const WideVec3& normal) {
+  const auto basis = BasisOf<Floats>::around(direction);
+  return {carried(basis.tangent, direction, normal), carried(basis.bitangent, direction, normal)};
 }
 
 Floats uv_density(const WideVec3& u_gradient, const WideVec3& v_gradient) {

@@ -31,6 +31,12 @@ struct Footprint {
 PerLane<Footprint> footprints_of(const RayCones& cones, const WideVec3& normal,
                                  const UvPoints& uvs);
 
+// Of ellipses with those conjugate diameters.
+PerLane<Footprint> footprints_of(const WideVec2& first, const WideVec2& second, Mask is_sharp);
+
+// Two steps of unit length across each ray, carried along it to the surface.
+std::array<WideVec3, 2> steps_across(const WideVec3& direction, const WideVec3& normal);
+
 // Texture coordinates for each unit of length, as the side of a square of the same area. A mapping
 // that is stretched far, or collapses to a line, has next to no area, and would read the finest
 // level from any distance. So the steeper coordinate sets a least value.

@@ -3,6 +3,7 @@
 #include "base/system/activity.h"
 #include "render/shade/collisions.h"
 #include "render/shade/motion_vectors.h"
+#include "render/shade/networks.h"
 #include "render/shade/panes.h"
 #include "render/shade/shade_packets.h"
 #include "render/shade/tangents.h"
@@ -224,8 +225,12 @@ void Shader::shade_shot_lights(Packet& packet) {
 // Fills in `surfaces_`, and returns the lanes that lacked a texture page.
 Mask Shader::apply_materials(const Packet& packet, const Surfaces& surfaces) {
   const Floats width = select(competing_on_sheets(frame_, packet, surfaces), 0, packet.cone_width);
-  const Mask lacking = texturing_.apply(
-      packet.live, surfaces, {packet.ray.direction, width, !packet.competes()}, surfaces_);
+  const RayCones cones{packet.ray.direction, width, !packet.competes()};
+  Mask lacking = texturing_.apply(packet.live, surfaces, cones, surfaces_);
+  if (surfaces.has_extras) {
+    lacking = lacking || apply_networks(packet.live, {surfaces, packet.ray, cones}, *frame_.scene,
+                                        texturing_, surfaces_);
+  }
   if (!frame_.materials.empty()) {
     for (const int lane : packet.live) {
       const Medium medium =

@@ -104,6 +104,24 @@ std::optional<Rgb> Texturing::look_up(int lane, const LightOrigin& place) {
   return decode(reads_.back()).value().color;
 }
 
+Mask Texturing::look_up(Mask lanes, const PerLane<const TextureBinding*>& bindings,
+                        const WideVec2& uv, const PerLane<Footprint>& footprints,
+                        PerLane<TexelPatch>& patches) {
+  size_t next = purposes_.size();
+  for (const int lane : lanes)
+    purposes_.push_back({bindings[lane], lane, in_lane(uv, lane), footprints[lane]});
+  read_the_rest();
+  uint32_t lacking = 0;
+  for (const int lane : lanes) {
+    if (const TexelRead& read = reads_[next++]; read.texels) {
+      patches[lane] = decode(read);
+    } else {
+      lacking |= 1U << lane;
+    }
+  }
+  return Mask::of_bits(lacking);
+}
+
 std::vector<TexelRead> Texturing::reads_of(int lane) const {
   std::vector<TexelRead> reads;
   for (size_t i = 0; i < reads_.size(); ++i) {

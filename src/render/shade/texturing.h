@@ -50,6 +50,10 @@ class Texturing {
   // At the finest level. Nothing if the page is lacking.
   std::optional<Rgb> look_up(int lane, const LightOrigin& place);
 
+  // One for each of those lanes. Returns the ones that lacked a page, and leaves their patches.
+  Mask look_up(Mask lanes, const PerLane<const TextureBinding*>& bindings, const WideVec2& uv,
+               const PerLane<Footprint>& footprints, PerLane<TexelPatch>& patches);
+
   std::vector<TexelRead> reads_of(int lane) const;
 
  private:

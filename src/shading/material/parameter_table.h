@@ -142,6 +142,15 @@ template <typename Record = void>
   (std::make_index_sequence<kParameterCount>());
 }
 
+// It is kParameterCount if there is no such parameter.
+constexpr size_t row_of_parameter(std::string_view name) {
+  size_t row = kParameterCount;
+  for_each_parameter([&](const auto& parameter) {
+    if (parameter.name == name) row = parameter.row;
+  });
+  return row;
+}
+
 // Calls `visit` with the colour or the number that a target names in a record, if any.
 template <typename Record>
 [[gnu::flatten]] void visit_target(TextureTarget target, Record& record, auto visit) {

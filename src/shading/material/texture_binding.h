@@ -38,6 +38,7 @@ enum class TextureTarget : uint8_t {
   kCoatColor,
   kMixWeight,   // Not a parameter: see TextureBlend::kMix.
   kBaseNormal,  // As kNormal, but the coat keeps the mesh's own normal.
+  kNetwork,     // An image of the material's program. A table's `strength` counts its channels.
 
   kOfFirstRow = 32,  // The other parameters follow, as parameter_table.h lists them.
 };

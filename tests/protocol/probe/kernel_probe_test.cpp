@@ -77,7 +77,7 @@ TEST(KernelProbe, ShowsATextureOnEveryTarget) {
     }
   }
   std::set<TextureTarget> all;
-  for (int i = 0; i <= static_cast<int>(TextureTarget::kBaseNormal); ++i)
+  for (int i = 0; i <= static_cast<int>(TextureTarget::kNetwork); ++i)
     all.insert(static_cast<TextureTarget>(i));
   for_each_parameter([&]<typename Row>(const Row& parameter) {
     if (!Row::kIsFlag) all.insert(parameter.rules.target);

@@ -86,4 +86,4 @@ class Approximations(MaterialTest):
             self.assertEqual(self.warnings, [])
             varying = 'texCoord2f[] primvars:st = [(0, 0), (1, 1)] (interpolation = "vertex")'
             self.render(self.stage(look, wearing(kind, varying)), "--allow", "primvars")
-            self.assert_warned_once("texture coordinates", "ignored")
+            self.assert_warned_once("ignored (allowed: primvars)")

@@ -178,10 +178,10 @@ class Wrapping(ImageTest):
         seen = self.albedo_of(texture(file), texture(file, "float4 bias = (0.1, 0.2, 0.3, 0)"))
         self.assert_row(seen, [AIM, BLACK, (0.7, 0.4, 0.4), (0.1, 0.2, 0.3)])
 
-    def test_an_edge_that_cannot_be_black_is_refused_only_where_uv_passes_it(self):
+    def test_a_glow_is_black_beyond_its_images_edges(self):
         look = emitting("m0", texture(self.file("a.exr", [[AIM]], wrapmodes="black,black")))
         self.assert_row(self.emission(self.row_of(look)), [AIM])
-        self.assertIn("--allow textures", self.refusal(self.row_of(look, uv_size=2)))
+        self.assert_row(self.emission(self.row_of(look, size=2, uv_size=2)), [AIM, BLACK])
 
 
 class Paths(ImageTest):

@@ -53,8 +53,7 @@ class Layering(MaterialTest):
         self.assertEqual(self.warnings, [])
 
         glow = "float emission = 1", "color3f emission_color <- set.out", "float coat <- half.out", f"color3f coat_color = {RED}"
-        self.assert_row(self.emission(self.row_of(material("m0", STANDARD, *glow, nodes=nodes)), "--allow", "shading-networks"), [(0.8, 0, 0)])
-        self.assert_warned_once("tint that a coat gives an emission is left out")
+        self.assert_row(self.emission(self.row_of(material("m0", STANDARD, *glow, nodes=nodes))), [(0.8 * 0.98, 0, 0)])
 
     def test_a_normal_map_lies_over_the_one_before_it(self):
         self.image("broad.exr", [[(0.8, 0.5, 0.9)]])
@@ -65,12 +64,11 @@ class Layering(MaterialTest):
         normals = self.normals(self.row_of(material("m0", STANDARD, "float3 normal <- b.out", nodes=nodes)))
         self.assert_row(normals, [(0.8, 0, 0.6)], tolerance=0.02)  # Their angles add up.
 
-    def test_a_normal_map_in_object_space_is_drawn_flat_by_leave(self):
+    def test_a_normal_map_in_object_space(self):
         self.image("n.exr", [[(0.8, 0.5, 0.9)]])
         nodes = image("n", "vector3"), shader("a", "ND_normalmap", "float3 in <- n.out", 'string space = "object"')
         stage = self.row_of(material("m0", STANDARD, "float3 normal <- a.out", nodes=nodes))
-        self.assert_row(self.normals(stage, "--allow", "textures"), [(0, 0, 1)])
-        self.assert_warned_once("not in tangent space")
+        self.assert_row(self.normals(stage), [(0.6, 0, 0.8)])
 
     def test_an_image_has_its_default_beyond_a_constant_edge(self):
         self.image("decal.exr", [[RED]])

@@ -89,25 +89,14 @@ class Nodes(MaterialTest):
         coat, glass = "float coat = 1", ("float transmission = 1", "float transmission_depth = 1")
         bumps = image("x", "vector3"), shader("y", "ND_normalmap", "float3 in <- x.out")
         unknown_name = shader("name", "ND_switch_filename"), shader("x", "ND_image_color3", "asset file <- name.out")
-        constant_uv = image("x", "color3", "float2 texcoord = (0.5, 0.5)")
         vector = "token outputs:mtlx:displacement.connect = <moved.outputs:out>", shader(
             "moved", "ND_displacement_displacementshader", "float3 displacement = (1, 0, 0)"
         )
-        beyond_one = (
-            image("x", "color3"),
-            image("mask", "float", "float2 uvtiling = (2, 2)"),
-            shader("twice", "ND_multiply_float", "float in1 <- mask.out", "float in2 = 2"),
-            shader("y", "ND_mix_color3", "color3f fg <- x.out", "float mix <- twice.out"),
-        )
         cases = {
-            "a mix's weight": (["color3f base_color <- y.out"], beyond_one),
-            "computed from the normal": (["color3f base_color <- normal.out"], [normal]),
             "scattering within glass": ([*glass, "color3f transmission_scatter = (1, 1, 1)"], []),
             "extra roughness": ([*glass, "float transmission_extra_roughness = 0.5"], []),
             "in its own direction": ([coat, "float specular_anisotropy = 1", "float coat_anisotropy = 1", "float coat_rotation = 0.2"], []),
-            "own normal map": ([coat, "float3 coat_normal <- y.out"], bumps),
             "file cannot come from": (["color3f base_color <- x.out"], unknown_name),
-            "not read from a set of uv": (["color3f base_color <- x.out"], [constant_uv]),
             "an image's layer": (["color3f base_color <- x.out"], [image("x", "color3", 'string layer = "a"')]),
             "by a vector": ([], vector),
         }

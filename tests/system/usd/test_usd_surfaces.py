@@ -70,7 +70,7 @@ class Contexts(SurfaceTest):
         for kind, surface, nodes in (
             ("renderer-nodes", ("PxrSurface",), []),
             ("osl", ("arnold:osl",), []),
-            ("shading-networks", ("ND_disney_principled",), []),
+            ("shading-networks", ("ND_undefined_surfaceshader",), []),
             ("hair", (CLOSURES, "token bsdf <- fibre.out"), [hair]),
         ):
             with self.subTest(kind):
@@ -89,7 +89,7 @@ class Contexts(SurfaceTest):
         self.assert_refused(self.row_of(loose), "materials", "/m0")
 
     def test_an_input_is_refused_only_where_it_has_an_effect(self):
-        glass, noise = "float transmission = 1", shader("noise", "ND_noise2d_color3")
+        glass, noise = "float transmission = 1", shader("noise", "ND_undefined_color3")
         for kind, inputs, cure in (
             ("spectral", [glass, "float transmission_dispersion = 50"], "bool thin_walled = 1"),
             ("spectral", ["float thin_film_thickness = 300"], "float specular = 0"),
@@ -264,16 +264,6 @@ class Closures(SurfaceTest):
             (*graph("ND_multiply_bsdfC", "token in1 <- metal.out", "color3f in2 = (1, 0.5, 1)"), (0, 0.25, 0.25)),
             (CLOSURES, "token bsdf <- glass.out", "bool thin_walled = 1", *nodes, BLUE),
         ], tolerance=0.01)  # fmt: skip
-
-    def test_layers_that_differ_in_roughness_are_refused(self):
-        nodes = [
-            shader(name, "ND_conductor_bsdf", f"float2 roughness = ({alpha}, {alpha})")
-            for name, alpha in (("a", 0.1), ("b", 0.5))
-        ]
-        nodes.append(shader("top", "ND_mix_bsdf", "token bg <- a.out", "token fg <- b.out", "float mix = 0.5"))
-        self.assert_refused(
-            self.row_of(material("m0", CLOSURES, "token bsdf <- top.out", nodes=nodes)), "shading-networks", "roughness"
-        )
 
     def test_blenders_transparent_shader_is_a_hole(self):
         """Blender 4.5 writes a white diffuse closure for it, and an opacity of zero for the whole mix."""

@@ -20,7 +20,7 @@ from geometry.movers import Batch, change_of_form, keys_of_copies, shutter_of, w
 from geometry.origins import recentered
 from geometry.points import lacks_its_skeleton, points_of, rig_of, rigid_pose
 from geometry.primvars import Primvars, lacks
-from geometry.shapes import SEGMENTS, SHAPES, read_shape
+from geometry.shapes import FLAT_SHAPES, SEGMENTS, SHAPES, read_shape
 from geometry.spheres import read_spheres
 from geometry.volumes import Volume
 from shading.color_spaces import inherited_space
@@ -141,7 +141,7 @@ class SceneWriter:
             looks = [self._looks.of(prim, scope, subset) for subset in shown_subsets(context, prim)]
             yield Surface(prim, scope, looks)
         elif kind in SHAPES:
-            yield Surface(prim, scope, [self._looks.of(prim, scope, may_vary=False)])
+            yield Surface(prim, scope, [self._looks.of(prim, scope, may_vary=kind in FLAT_SHAPES)])
         elif kind in ("Sphere", "Points"):
             yield from self._spheres_of(prim, scope)
         elif kind == "Volume":
@@ -156,7 +156,7 @@ class SceneWriter:
             yield Copies(prim, scope, Space("", lights=[(light, IN_PLACE)]), [own_stretch(context, prim, scope, light)])
 
     def _spheres_of(self, prim, scope):
-        look = self._looks.of(prim, scope, may_vary=False)
+        look = self._looks.of(prim, scope, may_vary=prim.IsA(UsdGeom.Points))
         spheres = read_spheres(self._context, self._primvars, prim, scope, look)
         if (variations := None if look.light else spheres.variations()) is None:
             if spheres.segments < SEGMENTS:
@@ -380,6 +380,7 @@ class SceneWriter:
             whole = dict(
                 points=points.astype(numpy.float32, copy=False),
                 transform=transform[:, :3],
+                **({"object_space": surface.scope.transform[:, :3]} if any(look.reads_object_space for look in surface.looks) else {}),
                 materials=[look.key for look in surface.looks],
                 **self._fields_for(surface, space),
                 **fields,
@@ -414,4 +415,4 @@ def _within(path: Sdf.Path, root: Sdf.Path) -> str:
 def _uv_sets_of(items):
     """As entries of a log of primvars. A point instancer may give a set to a prim that lacks it."""
     looks = ((item.prim, look) for item in items if isinstance(item, Surface) for look in item.looks)
-    return {(name, lacks(prim, name)) for prim, look in looks for name in look.uv_sets if isinstance(name, str)}
+    return {(name, lacks(prim, name)) for prim, look in looks for name in look.slots.direct + look.slots.tabled if isinstance(name, str)}

@@ -6,6 +6,7 @@ import re
 from collections.abc import Iterable
 from xml.etree import ElementTree
 
+import numpy
 from pxr import Ar, Sdf, Tf, UsdGeom
 
 from composition.materialx_xml import parse_document
@@ -21,6 +22,8 @@ TYPES = {
     "vector4": Sdf.ValueTypeNames.Float4,
     "color3": Sdf.ValueTypeNames.Color3f,
     "color4": Sdf.ValueTypeNames.Color4f,
+    "matrix33": Sdf.ValueTypeNames.Matrix3d,
+    "matrix44": Sdf.ValueTypeNames.Matrix4d,
     "filename": Sdf.ValueTypeNames.Asset,
     "string": Sdf.ValueTypeNames.String,
 }
@@ -75,9 +78,10 @@ def convert(path, meters_per_unit):
     try:
         elements = {element.get("name"): element for element in read_elements(path) if element.get("name")}
         units = units_of(elements.values(), meters_per_unit)
+        has_definitions = any(element.tag == "nodedef" for element in elements.values())
         for element in elements.values():
             if element.tag == "surfacematerial":
-                MaterialWriter(elements, units, materials, element)
+                MaterialWriter(elements, units, materials, element, path if has_definitions else "")
     except (ValueError, RecursionError) as error:
         raise StageError(f"{path}: {error}") from error
     return layer
@@ -135,7 +139,7 @@ def parse_value(kind, text, unit):
     if kind in ("integer", "float"):
         return int(numbers[0]) if kind == "integer" else numbers[0]
     vector = TYPES[kind].type.pythonClass
-    return vector(*numbers) if len(numbers) == vector.dimension else None
+    return vector(*numbers) if len(numbers) == numpy.prod(vector.dimension) else None
 
 
 def name_of(element: ElementTree.Element) -> str:
@@ -157,7 +161,8 @@ def identifier_of(element: ElementTree.Element) -> str:
 class MaterialWriter:
     """Writes one material, with a copy under it of every node and node graph that it uses."""
 
-    def __init__(self, elements, units, parent, element):
+    def __init__(self, elements, units, parent, element, defining_file):
+        self._defining_file = defining_file
         self._elements = elements
         self._units = units
         self._has_exposed_inputs = False
@@ -222,6 +227,8 @@ class MaterialWriter:
         shader = Sdf.PrimSpec(graph, name_of(element), Sdf.SpecifierDef, "Shader")
         identifier = Sdf.AttributeSpec(shader, "info:id", TOKEN, Sdf.VariabilityUniform)
         identifier.default = identifier_of(element)
+        if self._defining_file:
+            Sdf.AttributeSpec(shader, "info:mtlx:sourceAsset", TYPES["filename"]).default = self._defining_file
         ports = {name_of(port): port for port in element.iterfind("input")}
         # A surface's inputs belong to its material, which is where other layers override them.
         is_exposed = element.tag in INPUTS_OF_SURFACES and graph == self._material and not self._has_exposed_inputs

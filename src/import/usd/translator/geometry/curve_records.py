@@ -36,13 +36,15 @@ def in_records(groom: Fields) -> Iterator[Fields]:
         by_key = values.reshape(-1, totals[rate], *values.shape[1:])
         return by_key[:, done[rate] : done[rate] + sizes[rate]].reshape(-1, *values.shape[1:])
 
+    def own(given: Fields, sizes: dict[str, int]) -> Fields:
+        return given if given["rate"] == "constant" else given | {"values": part(given["rate"], given["values"], sizes)}
+
     for some in filter(len, numpy.split(counts, counts.cumsum(dtype=numpy.int64).searchsorted(marks))):
         ends = span_ends(some, groom["basis"], groom["ends"])
         sizes = {"vertex": int(some.sum()), "uniform": len(some), "varying": int(ends.sum())}
         fields = groom | {"counts": some, "points": part("vertex", groom["points"], sizes)}
-        for name in ("widths", "normals", "uvs", "second_uvs"):
-            if (given := groom.get(name)) and given["rate"] != "constant":
-                fields[name] = given | {"values": part(given["rate"], given["values"], sizes)}
+        fields |= {name: own(groom[name], sizes) for name in ("widths", "normals", "uvs", "second_uvs") if groom.get(name)}
+        fields["primvars"] = [own(pair, sizes) for pair in groom["primvars"]]
         yield fields
         for rate, size in sizes.items():
             done[rate] += size

@@ -42,9 +42,7 @@ def read_curves(context, primvars, prim, scope, looks):
     if widths and (widths["values"] < 0).all():  # A taper may end a little below zero.
         raise ValueError("its widths are negative")
     [look] = looks
-    uv_sets = [
-        primvars.texture_coordinates(prim, uvs, scope) if isinstance(uvs, str) else uvs for uvs in look.uv_sets
-    ]
+    direct, tabled = ([fields_of(primvars.of_slot(prim, slot, scope)) for slot in slots] for slots in (look.slots.direct, look.slots.tabled))
     return {
         "points": points,
         "counts": counts,
@@ -53,7 +51,8 @@ def read_curves(context, primvars, prim, scope, looks):
         "are_flat": any(context.get(prim, name) == "ribbon" for name in ("primvars:arnold:mode", "arnold:mode")),
         "widths": widths,
         "normals": fields_of(primvars.built_in(prim, "normals")),
-        **{field: fields_of(uvs) for field, uvs in zip(UV_FIELDS, uv_sets)},
+        **dict(zip(UV_FIELDS, direct)),
+        "primvars": [pair or {"rate": "constant", "values": numpy.zeros(2, numpy.float32)} for pair in tabled],
     }
 
 

@@ -1,5 +1,8 @@
 """A mesh, as the fields of its record. Ferry subdivides and triangulates it."""
 
+import functools
+import itertools
+
 import numpy
 from pxr import Sdf, Usd, UsdGeom
 
@@ -58,20 +61,20 @@ def read_mesh(context, primvars, prim, scope, looks):
         fields["normals"] = _posed_normals(context, prim, scope, faces, normals) if is_posed else normals
 
     used = range(len(looks)) if parts is None else numpy.unique(parts).tolist()
-    by_name = {}
 
-    def fitted(uv_set):
-        if not isinstance(uv_set, str):
-            return faces.fit(uv_set, 2)
-        if uv_set not in by_name:
-            by_name[uv_set] = faces.fit(primvars.texture_coordinates(prim, uv_set, scope), 2)
-        return by_name[uv_set]
+    @functools.cache
+    def fitted(slot):
+        return faces.fit(primvars.of_slot(prim, slot, scope), 2)
 
-    for number, field in enumerate(UV_FIELDS):
-        by_part = {
-            part: fitted(looks[part].uv_sets[number]) for part in used if len(looks[part].uv_sets) > number
-        }
-        fields[field] = faces.merge(by_part, parts)
+    def merged(slots):
+        """Of each part's list of slots."""
+        return [
+            faces.merge({part: fitted(slot) for part, slot in zip(used, row) if slot}, parts)
+            for row in itertools.zip_longest(*slots)
+        ]
+
+    fields |= zip(UV_FIELDS, merged([looks[part].slots.direct for part in used]))
+    fields["primvars"] = [pair or {} for pair in merged([looks[part].slots.tabled for part in used])]
     return fields
 
 

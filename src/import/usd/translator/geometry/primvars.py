@@ -7,7 +7,7 @@ import numpy
 from pxr import Sdf, Usd, UsdGeom
 
 from shading.color_spaces import space_of, to_rec709
-from shading.nodes import DEFAULT_UV
+from shading.library.geometry import DEFAULT_UV
 from shading.values import lanes
 
 UV_FIELDS = ("uvs", "second_uvs")  # Of a record.
@@ -115,10 +115,19 @@ class Primvars:
         name, is_for_material = entry
         return self.find(prim, name, scope) if is_for_material else self.inherited(prim, name)
 
-    def texture_coordinates(self, prim, name, scope):
-        if not (found := self.own_texture_coordinates(prim, name, scope)):
-            self._context.warn(prim, f'its material needs the texture coordinates "{name}", which it lacks')
-        return found
+    def of_slot(self, prim, slot, scope, has_default_uvs=False):
+        """Two numbers for each element (shading/programs/slots.py), or None."""
+        if isinstance(slot, str):
+            if not (found := self.own_texture_coordinates(prim, slot, scope)) and not has_default_uvs:
+                self._context.warn(prim, f'its material needs the texture coordinates "{slot}", which it lacks')
+            return found
+        sources = [(self.find(prim, name, scope).flattened(), number) for name, number in slot]
+        rows = numpy.zeros((min(source.count for source, _ in sources), 2), numpy.float32)
+        for place, (source, number) in enumerate(sources):
+            rows[:, place] = source.values[: len(rows), number]
+        if not numpy.isfinite(rows).all():
+            raise ValueError(f"the primvar {' or '.join(dict(slot))} has a value that is not finite")
+        return Primvar(sources[0][0].interpolation, rows)
 
     def own_texture_coordinates(self, prim, name, scope):
         """A prim that lacks the primvar of that name gives the first that is meant for textures."""

@@ -13,6 +13,7 @@ AXES = {"X": [2, 0, 1], "Y": [1, 2, 0], "Z": [0, 1, 2]}  # Each takes z to that 
 # A plane's width and length lie along these, and it faces the third.
 PLANE_AXES = {"X": [(0, 0, 1), (0, 1, 0)], "Y": [(1, 0, 0), (0, 0, 1)], "Z": [(1, 0, 0), (0, 1, 0)]}
 SQUARE = numpy.array([(0, 0), (1, 0), (1, 1), (0, 1)], numpy.float32)
+FLAT_SHAPES = ("Plane", "Cube")
 # Hydra's order of a plane's and a cube's points and faces, by which a stage gives them their uv.
 PLANE_CORNERS = {"X": [2, 1, 0, 3], "Y": [3, 2, 1, 0], "Z": [2, 3, 0, 1]}  # Of SQUARE.
 CUBE_POINTS = [(1, 1, 1), (-1, 1, 1), (-1, -1, 1), (1, -1, 1), (-1, -1, -1), (-1, 1, -1), (1, 1, -1), (1, -1, -1)]
@@ -100,11 +101,14 @@ def read_shape(context, primvars, prim, scope, look):
     """An image is wrapped around a shape that has no uv of its own."""
     fields = SHAPES[type_of(prim)](lambda name: context.get(prim, name))
     faces = Faces(context, prim, len(fields["points"]), fields["face_sizes"], fields["face_points"])
-    for field, name in zip(UV_FIELDS, look.uv_sets):
-        own = primvars.own_texture_coordinates(prim, name, scope)
-        if own and not own.is_constant and type_of(prim) not in ("Plane", "Cube"):
+
+    def fitted(slot):
+        own = primvars.of_slot(prim, slot, scope, has_default_uvs=True)
+        if own and not own.is_constant and type_of(prim) not in FLAT_SHAPES:
             text = "a round shape has no set points, so texture coordinates that vary are ignored"
-            context.unsupported(prim, "primvars", text)
-        elif fitted := faces.fit(own, 2):
-            fields[field] = fitted
+            return context.unsupported(prim, "primvars", text)
+        return faces.fit(own, 2)
+
+    fields |= {field: own for field, own in zip(UV_FIELDS, map(fitted, look.slots.direct)) if own}
+    fields["primvars"] = [fitted(slot) or {} for slot in look.slots.tabled]
     return fields

@@ -25,14 +25,15 @@ class Spheres:
 
     centres: numpy.ndarray
     radii: numpy.ndarray
-    uvs: dict  # By a record's field. A sphere has one uv all over. Without it, an image is wrapped around.
-    is_displaced: bool
+    # By a record's field, or else by their place among its `primvars`.
+    uvs: dict  # A sphere has one uv all over. Without it, an image is wrapped around.
+    keeps_radius: bool  # Whether scaling a sphere would change its look.
     motion: Motion | None = None  # Of the centres and radii of all the prim's spheres,
     members: numpy.ndarray | None = None  # among which these have those numbers.
 
     def variations(self):
         """Groups that differ only in place and scale, or None if there are too many."""
-        columns = [*self.uvs.values(), *([self.radii[:, None]] if self.is_displaced else [])]
+        columns = [*self.uvs.values(), *([self.radii[:, None]] if self.keeps_radius else [])]
         if not columns:
             return [self]
         kinds, kind_of = numpy.unique(numpy.concatenate(columns, axis=1), axis=0, return_inverse=True)
@@ -43,13 +44,13 @@ class Spheres:
     @property
     def traits(self):
         """Of a variation: all that its prototype depends on, besides the material."""
-        return self.radii[: int(self.is_displaced)].tolist() + [(field, uvs[0]) for field, uvs in self.uvs.items()]
+        return self.radii[: int(self.keeps_radius)].tolist() + [(field, uvs[0]) for field, uvs in self.uvs.items()]
 
     def prototype(self):
-        """Of a variation. Its radius is one, unless scaling it would scale a displacement."""
-        fields = sphere(float(self.radii[0]) if self.is_displaced else 1)
+        """Of a variation. Its radius is one, unless it must keep its own."""
+        fields = sphere(float(self.radii[0]) if self.keeps_radius else 1)
         count = len(fields["points"])
-        return fields | {field: {"values": uvs[:1].repeat(count, 0)} for field, uvs in self.uvs.items()}
+        return fields | self._some(slice(1))._uv_fields(count)
 
     def transforms(self, is_carried):
         """In batches, of the copies of that prototype."""
@@ -63,7 +64,7 @@ class Spheres:
     def _transforms_for(self, centres, radii):
         transforms = numpy.tile(numpy.identity(4), (len(centres), 1, 1))
         for axis in range(3):
-            transforms[:, axis, axis] = radii / numpy.where(self.radii, self.radii, numpy.inf) if self.is_displaced else radii
+            transforms[:, axis, axis] = radii / numpy.where(self.radii, self.radii, numpy.inf) if self.keeps_radius else radii
         transforms[:, 3, :3] = centres
         return transforms
 
@@ -93,13 +94,17 @@ class Spheres:
                 "face_sizes": numpy.tile(one["face_sizes"], count),
                 "face_points": (firsts + one["face_points"]).ravel(),
                 **{field: {"values": numpy.tile(one[field]["values"], (count, 1))} for field in ("normals", "uvs")},
-                **{field: {"values": uvs.repeat(len(offsets), 0)} for field, uvs in some.uvs.items()},
+                **some._uv_fields(len(offsets)),
             }
+
+    def _uv_fields(self, points_of_each):
+        fields = {field: {"values": uvs.repeat(points_of_each, 0)} for field, uvs in self.uvs.items()}
+        return {"primvars": [fields.pop(field) for field in self.uvs if field not in UV_FIELDS]} | fields
 
     def _some(self, chosen):
         uvs = {field: values[chosen] for field, values in self.uvs.items()}
         members = self.members[chosen] if self.motion else None
-        return Spheres(self.centres[chosen], self.radii[chosen], uvs, self.is_displaced, self.motion, members)
+        return Spheres(self.centres[chosen], self.radii[chosen], uvs, self.keeps_radius, self.motion, members)
 
 
 def read_spheres(context, primvars, prim, scope, look):
@@ -108,19 +113,20 @@ def read_spheres(context, primvars, prim, scope, look):
         return centres, numpy.broadcast_to(radii, len(centres))
 
     centres, radii = form_of(context)
-    uvs = {}
-    for field, name in zip(UV_FIELDS, look.uv_sets):
-        if not (primvar := primvars.own_texture_coordinates(prim, name, scope)):
+    uvs = dict.fromkeys(range(len(look.slots.tabled)), numpy.broadcast_to(numpy.float32(0), (len(centres), 2)))
+    keeps_radius = look.is_displaced or look.reads_object_space
+    for field, slot in [*zip(UV_FIELDS, look.slots.direct), *enumerate(look.slots.tabled)]:
+        if not (primvar := primvars.of_slot(prim, slot, scope, has_default_uvs=True)):
             continue
         if primvar.count in (1, len(centres)):
             uvs[field] = numpy.broadcast_to(primvar.flattened().values, (len(centres), 2))
         else:
-            context.unsupported(prim, "primvars", "texture coordinates that do not fit its spheres are ignored")
+            context.unsupported(prim, "primvars", "primvars that do not fit its spheres are ignored")
     if not (motion := change_of_form(context, prim, scope, form_of)):
-        return Spheres(centres, radii, uvs, look.is_displaced)
+        return Spheres(centres, radii, uvs, keeps_radius)
     # Every batch asks for the same few times.
     kept = functools.lru_cache(max(context.request.memory // (8 * centres.nbytes + 1), 8))(motion.at)
-    return Spheres(centres, radii, uvs, look.is_displaced, dataclasses.replace(motion, at=kept), numpy.arange(len(centres)))
+    return Spheres(centres, radii, uvs, keeps_radius, dataclasses.replace(motion, at=kept), numpy.arange(len(centres)))
 
 
 def _centres_and_radii(context, primvars, prim, scope):

@@ -14,6 +14,7 @@ from geometry.primvars import Primvars
 from shading import values
 from shading.looks import name_of
 from shading.network import Network, Unreadable
+from shading.programs.steps import within_limits
 from shading.terminals import shaders_of
 from shading.volumes import PLAIN_ALBEDO, VOLUME_NODES, Term, Value, field, layers_of, plain_terms, terms_of
 
@@ -38,7 +39,7 @@ class Volume:
         if primvar is None:
             self._lacked.add(name)
             return None
-        return values.mean(values.lanes(primvar.values))
+        return values.lanes(primvar.values).mean(axis=0)
 
     def text(self, name: str) -> Usd.Attribute | None:
         return self._prim.GetAttribute(f"primvars:{name}") or None
@@ -49,7 +50,8 @@ class Volume:
             return
         if self._prim.HasAPI(UsdLux.LightAPI):
             self._context.unsupported(self._prim, "lights", "a volume glows as its material says, without a light's controls")
-        layers = layers_of(self._terms(material))
+        with within_limits((material or self._prim).GetPath()):
+            layers = layers_of(self._terms(material))
         if self._lacked and not layers:
             lacked, fields = ", ".join(sorted(self._lacked)), ", ".join(self._fields)
             self._context.cannot_read(self._prim, f"its material reads {lacked}, but its fields are {fields}", "volumes")
@@ -61,7 +63,7 @@ class Volume:
                     "grids": grids,
                     "anisotropy": layer.anisotropy,
                     **self._motion(),
-                    **({} if layer.fields and len(layer.steps) == 1 else {"steps": layer.steps}),
+                    **({"steps": layer.steps} if layer.steps else {}),
                     **{name: color.tolist() for name, color in layer.coefficients.items()},
                 }
 
@@ -77,7 +79,7 @@ class Volume:
         return {"velocity": grid, "opens": shutter.opens / rate, "closes": shutter.closes / rate}
 
     def _terms(self, material: UsdShade.Material | None) -> list[Term]:
-        shaders = shaders_of(material, Network(self._context, self, VOLUME_NODES), "volume") if material else {}
+        shaders = shaders_of(material, Network(self._context, self, VOLUME_NODES, has_hits=False), "volume") if material else {}
         unread = []
         for shader in shaders.values():
             try:

@@ -2,8 +2,10 @@
 
 from shading import values
 from shading.definitions import FLAT
+from shading.directions import from_tangent
+from shading.library.geometry import DEFAULT_UV, texture_coordinates
 from shading.network import Shader
-from shading.nodes import DEFAULT_UV, LANES, look_up, texture_coordinates
+from shading.nodes import LANES, look_up
 from shading.parameters import Surface, Value
 from shading.values import add, multiply, subtract
 
@@ -14,7 +16,7 @@ def lambert_surface(shader: Shader) -> Surface:
     return {
         "base_color": multiply(shader.input("Kd", 0.7), shader.input("Kd_color", 1)),
         "alpha": values.dot(shader.input("opacity", 1), MEAN),
-        "normal": shader.input("normal", FLAT),
+        "normal": shader.direction("normal", FLAT),
     }
 
 
@@ -65,7 +67,7 @@ def normal_map(shader: Shader, _: str) -> Value:
     normal = subtract(multiply(color, 2), 1) if shader.setting("color_to_signed", True) else color
     strength = shader.constant("strength", 1)[0]
     signs = [-1 if shader.setting(f"invert_{axis}", False) else 1 for axis in "xyz"]
-    return multiply(normal, (signs[0] * strength, signs[1] * strength, signs[2]))
+    return from_tangent(multiply(normal, (signs[0] * strength, signs[1] * strength, signs[2])))
 
 
 def user_data(shader: Shader, output: str) -> Value:

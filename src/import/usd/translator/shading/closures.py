@@ -1,7 +1,8 @@
 """Reduces a graph of MaterialX's closures, under a `surface` node, to Ferry's material.
 
 A closure is some of Ferry's layers, each with the share of the surface that it covers. Mixing two closures mixes
-the layers of each kind, which is exact if they differ only in colour or in weight.
+the layers of each kind, which is exact if they differ only in colour or in weight. If they differ in more, each hit
+is one or the other, by chance.
 """
 
 import dataclasses
@@ -9,6 +10,7 @@ import re
 from collections.abc import Callable
 
 from shading import hair, values
+from shading.definitions import FLAT
 from shading.network import Shader, Unreadable
 from shading.parameters import (
     Surface,
@@ -23,12 +25,18 @@ from shading.parameters import (
     recolored,
     square,
     subsurface,
+    turns_of,
 )
 from shading.values import add, apply, divide, is_constant, is_node, mix, multiply, subtract
 
 TYPE_SUFFIX = re.compile(r"(_(bsdf|edf|vdf)[CF]?)+$", re.IGNORECASE)
 LINEAR = ("color", "weight", "edge", "reflection_tint")  # What a mix of two layers can blend exactly.
-DEEPEST = 32
+# The kinds of layer for all of which Ferry's material has just one of these.
+SHARED = {
+    **dict.fromkeys(("roughness", "anisotropy", "ior", "anisotropy_rotation"), ("metal", "glass", "specular")),
+    "normal": ("diffuse", "subsurface", "metal", "glass", "specular"),
+}
+COVERS = {"coat", "sheen", "fuzz", "hair"}  # Each acts on all the other layers.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -60,6 +68,10 @@ def closure_surface(shader: Shader) -> Surface:
     return surface
 
 
+def _kind_of(node: Shader) -> str:
+    return TYPE_SUFFIX.sub("", node.category)
+
+
 def _share(closure: Closure, kind: str) -> Value:
     return closure[kind].share if kind in closure else values.ZERO
 
@@ -77,22 +89,18 @@ class _Reader:
     def __init__(self, surface: Shader) -> None:
         self._surface = surface
         self._read: dict[str, Closure] = {}
-        self._depth = 0
 
     def read(self, shader: Shader, name: str) -> Closure:
-        node = shader.node_before(name)
-        if node is None:
+        before = shader.node_before(name)
+        if (node := before and before.unwrapped(lambda each: _kind_of(each) in CLOSURES)) is None:
             return {}
-        path = str(node.prim.GetPath())
-        if path not in self._read:
-            read = CLOSURES.get(TYPE_SUFFIX.sub("", node.category))
-            if read is None or self._depth == DEEPEST:
+        if (key := str(node.key)) not in self._read:
+            if _kind_of(node) not in CLOSURES:
                 raise Unreadable(node)
-            self._depth += 1
-            weight = node.input("weight", 1)
-            self._read[path] = {} if is_constant(weight, 0) else _scaled(read(self, node), weight)
-            self._depth -= 1
-        return self._read[path]
+            with node.network.visiting():
+                weight = node.input("weight", 1)
+                self._read[key] = {} if is_constant(weight, 0) else _scaled(CLOSURES[_kind_of(node)](self, node), weight)
+        return self._read[key]
 
     def refuse(self, text: str) -> None:
         self._surface.unsupported("shading-networks", text)
@@ -102,18 +110,11 @@ class _Reader:
         for kind in sorted(a.keys() & b.keys()):
             share = add(a[kind].share, b[kind].share)
             traits = {
-                name: self._blended(name, value, b[kind].traits[name], _ratio(b[kind].share, share))
+                name: mix(value, b[kind].traits[name], _ratio(b[kind].share, share))
                 for name, value in a[kind].traits.items()
             }
             both[kind] = Layer(share, traits)
         return both
-
-    def _blended(self, name: str, a: Value, b: Value, weight: Value) -> Value:
-        if are_equal(a, b):
-            return a
-        if name not in LINEAR:
-            self.refuse(f"closures that differ in {name.replace('_', ' ')} are drawn as one, with the mean of the two")
-        return mix(a, b, weight)
 
     def _shared(self, layers: Closure, kinds: tuple[str, ...], name: str) -> Surface:
         """A parameter that Ferry has once for several layers."""
@@ -148,13 +149,12 @@ class _Reader:
             "sheen_color": weighted("sheen", "color", whole),
             "specular_weight": weighted("specular", "weight", opaque),
         }
-        for name in ("roughness", "anisotropy", "ior"):
-            surface |= self._shared(layers, ("metal", "glass", "specular"), name)
+        for name, kinds in SHARED.items():
+            surface |= self._shared(layers, kinds, name)
         for name in ("diffuse_roughness", "classic_oren_nayar", "sheen_roughness", "fuzz_roughness"):
             surface |= self._shared(layers, ("diffuse", "sheen", "fuzz"), name)
         if "fuzz" in layers:
             surface |= {"fuzz_weight": _ratio(layers["fuzz"].share, whole), "fuzz_color": trait("fuzz", "color")}
-        surface |= self._shared(layers, ("diffuse", "subsurface", "metal", "glass", "specular"), "normal")
         if "subsurface" in layers:
             color, radius, anisotropy = (trait("subsurface", name) for name in ("color", "radius", "anisotropy"))
             weight = _ratio(layers["subsurface"].share, opaque)
@@ -169,7 +169,7 @@ class _Reader:
             surface |= {"coat_weight": weighted("coat", "weight", whole), "coat_darkening": values.ZERO}
             if not is_constant(trait("coat", "color"), 1):
                 self.refuse("the tint of a coat's own reflection is left out")
-            put_under_coat(surface, trait("coat", "normal"), self._surface)
+            put_under_coat(surface, trait("coat", "normal"))
         if "hair" in layers:
             if is_mixed := layers.keys() - {"hair", "emission", "hole"}:
                 self._surface.unsupported("hair", "hair that is mixed with other closures is drawn alone")
@@ -180,8 +180,8 @@ class _Reader:
 
 def _normal(node: Shader) -> Surface:
     """A constant one is the mesh's own."""
-    normal = node.input("normal")
-    return {"normal": normal if is_node(normal) else values.ZERO}
+    normal = node.direction("normal", FLAT)
+    return {"normal": normal if is_node(normal) else values.lanes(FLAT)}
 
 
 def _is_principled(node: Shader) -> bool:
@@ -200,9 +200,9 @@ def _facets(node: Shader) -> Surface:
         roughness, anisotropy = (along, values.ZERO) if node.is_from_blender else from_alphas(along, across)
     if not is_constant(node.input("thinfilm_thickness", 0), 0):
         node.unsupported("spectral", "a thin film is left out")
-    if not is_constant(anisotropy, 0) and node.constant("tangent", (1, 0, 0))[1] != 0:
-        node.unsupported("shading-networks", "a closure's own tangent is left out")
-    return {"roughness": roughness, "anisotropy": anisotropy} | _normal(node)
+    turns = values.ZERO if is_constant(anisotropy, 0) else turns_of(node.direction("tangent", (1, 0, 0)))
+    rotation = subtract(turns, apply("floor", turns))
+    return {"roughness": roughness, "anisotropy": anisotropy, "anisotropy_rotation": rotation} | _normal(node)
 
 
 def _diffuse(_: _Reader, node: Shader) -> Closure:
@@ -247,7 +247,7 @@ def _conductor(_: _Reader, node: Shader) -> Closure:
         )
     else:
         color, edge = conductor(
-            node.constant("ior", (0.183, 0.421, 1.373)), node.constant("extinction", (3.424, 2.346, 1.77))
+            node.input("ior", (0.183, 0.421, 1.373)), node.input("extinction", (3.424, 2.346, 1.77))
         )
     return {"metal": Layer(values.ONE, _facets(node) | {"color": color, "edge": edge})}
 
@@ -276,23 +276,70 @@ def _emission(_: _Reader, node: Shader) -> Closure:
     return {"emission": Layer(values.ONE, {"color": node.input("color", 1)})}
 
 
+def _unblendable(closure: Closure) -> dict[tuple[object, str], Value]:
+    """The traits of which no mean will do, each under the kinds that share it and its name."""
+    return {
+        _group_of(kind, name): value
+        for kind, layer in closure.items()
+        for name, value in layer.traits.items()
+        if name not in LINEAR
+    }
+
+
+def _group_of(kind: str, name: str) -> tuple[object, str]:
+    return SHARED[name] if kind in SHARED.get(name, ()) else kind, name
+
+
+def _clashes(a: Closure, b: Closure) -> dict[tuple[object, str], tuple[Value, Value]]:
+    first, second = _unblendable(a), _unblendable(b)
+    return {key: (value, second[key]) for key, value in first.items() if not are_equal(value, second.get(key, value))}
+
+
+def _either(reader: _Reader, back: Closure, front: Closure, is_front: Value) -> Closure:
+    chosen = {key: values.select(is_front, b, a) for key, (a, b) in _clashes(back, front).items()}
+
+    def part(closure: Closure, share: Value) -> Closure:
+        return {
+            kind: Layer(layer.share, {name: chosen.get(_group_of(kind, name), own) for name, own in layer.traits.items()})
+            for kind, layer in _scaled(closure, share).items()
+        }
+
+    return reader.summed(part(back, subtract(1, is_front)), part(front, is_front))
+
+
 def _mix(reader: _Reader, node: Shader) -> Closure:
     weight = node.input("mix", 0)
     back = {} if is_constant(weight, 1) else reader.read(node, "bg")
     front = {} if is_constant(weight, 0) else reader.read(node, "fg")
+    if back and front and (_clashes(back, front) or COVERS & (back | front).keys()):
+        if "hole" not in back | front:  # It becomes a cut-out, which has a chance of its own.
+            return _either(reader, back, front, node.network.chance(weight))
+        if _clashes(back, front):
+            reader.refuse("unlike closures that are mixed with a Transparent shader are drawn as their mean")
     return reader.summed(_scaled(back, subtract(1, weight)), _scaled(front, weight))
+
+
+def _covered(closure: Closure) -> Value:
+    base = add(add(_share(closure, "diffuse"), _share(closure, "translucent")), _share(closure, "subsurface"))
+    return add(add(_share(closure, "metal"), _share(closure, "glass")), apply("max", _share(closure, "specular"), base))
 
 
 def _add(reader: _Reader, node: Shader) -> Closure:
     first, second = reader.read(node, "in1"), reader.read(node, "in2")
     both = reader.summed(first, second)
-    covered = [_share(both, kind) for kind in ("metal", "glass")]
-    if both.keys() & {"metal", "glass", "subsurface"} and first and second:
-        base = add(add(_share(both, "diffuse"), _share(both, "translucent")), _share(both, "subsurface"))
-        total = add(add(*covered), apply("max", _share(both, "specular"), base))
-        if (total.bounds[1] if is_node(total) else total)[..., :3].max() > 1 + 1e-6:
-            reader.refuse("closures that add up to more than a whole surface are scaled down to one")
-            return _scaled(both, divide(1, apply("max", total, 1)))
+    clashes = _clashes(first, second)
+    if not (clashes or (both.keys() & {"metal", "glass", "subsurface"} and first and second)):
+        return both
+    total = _covered(both)
+    if clashes:
+        # Each is chosen as often as it covers the surface, and then covers as much as both did.
+        sizes = [add(_covered(one), _share(one, min(one))) if one.keys() <= COVERS else _covered(one) for one in (first, second)]
+        total = add(*sizes)
+        first, second = (_scaled(one, divide(total, size)) for one, size in zip((first, second), sizes, strict=True))
+        both = _either(reader, first, second, node.network.chance(divide(sizes[1], total)))
+    if (total.bounds[1] if is_node(total) else total)[:3].max() > 1 + 1e-6:
+        reader.refuse("closures that add up to more than a whole surface are scaled down to one")
+        return _scaled(both, divide(1, apply("max", total, 1)))
     return both
 
 

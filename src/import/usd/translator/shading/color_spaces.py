@@ -97,15 +97,6 @@ def to_ap1(color):
     return values.linear(source, matrix.round(12), offset.round(12))
 
 
-def needs_ap1(reflectances):
-    """Whether some are outside 0 to 1, and none would be in ACEScg."""
-
-    def fit(rows):
-        return -1e-4 <= rows[:, :3].min() and rows[:, :3].max() <= 1 + 1e-4
-
-    return not fit(reflectances) and fit(to_ap1(reflectances))
-
-
 def product_in_ap1(color: Any, tint: Any) -> Any:
     """The tint is a constant."""
     return to_rec709(values.multiply(to_ap1(color), numpy.maximum(to_ap1(tint), 0)), *ACESCG)

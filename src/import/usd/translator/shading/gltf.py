@@ -4,8 +4,10 @@ import math
 
 from shading import values
 from shading.definitions import GLTF_DEFAULTS
-from shading.network import Shader
-from shading.nodes import coordinates_input, image, placed
+from shading.directions import from_tangent
+from shading.library.geometry import coordinates_input
+from shading.network import DIRECTIONS, Shader
+from shading.nodes import image, placed
 from shading.parameters import Surface, Value, absorption, colored, from_alphas, put_under_coat, square
 from shading.values import apply, is_constant, multiply
 
@@ -14,7 +16,7 @@ OPAQUE, MASK = 0, 1  # The third alpha_mode blends.
 
 def gltf_surface(shader: Shader) -> Surface:
     def read(name: str) -> Value:
-        return shader.input(name, GLTF_DEFAULTS[name])
+        return (shader.direction if name.endswith(DIRECTIONS) else shader.input)(name, GLTF_DEFAULTS[name])
 
     color = read("base_color")
     surface = colored(color, color, square(color), read("metallic"), read("transmission"))
@@ -41,7 +43,7 @@ def gltf_surface(shader: Shader) -> Surface:
             "coat_roughness": read("clearcoat_roughness"),
             "coat_darkening": values.ZERO,
         }
-        put_under_coat(surface, read("clearcoat_normal"), shader)
+        put_under_coat(surface, read("clearcoat_normal"))
     if (mode := shader.setting("alpha_mode", OPAQUE)) != OPAQUE:
         surface["alpha"] = apply("at_least", read("alpha"), read("alpha_cutoff")) if mode == MASK else read("alpha")
     return surface
@@ -49,10 +51,10 @@ def gltf_surface(shader: Shader) -> Surface:
 
 def _texel(shader: Shader, kind: str, default: Value, order: int) -> Value:
     moves = {
-        "pivot": shader.constant("pivot", (0, 1)),
-        "scale": values.divide(1, shader.constant("scale", 1)),
-        "degrees": -shader.constant("rotate", 0)[0],
-        "offset": multiply(shader.constant("offset", 0), (-1, 1)),
+        "pivot": shader.input("pivot", (0, 1)),
+        "scale": values.divide(1, shader.input("scale", 1)),
+        "degrees": multiply(shader.input("rotate", 0), -1),
+        "offset": multiply(shader.input("offset", 0), (-1, 1)),
     }
     uv = placed(coordinates_input(shader, "texcoord"), is_reversed=bool(order), **moves)
     texel = image(shader, "out", uv=uv, kind=kind)
@@ -71,7 +73,7 @@ def gltf_color_image(shader: Shader, output: str) -> Value:
 
 def gltf_normal_map(shader: Shader, _: str) -> Value:
     texel = _texel(shader, "vector3", (0.5, 0.5, 1), shader.setting("operationorder", 0))
-    return values.subtract(multiply(texel, 2), 1)
+    return from_tangent(values.unit(values.subtract(multiply(texel, 2), 1)))
 
 
 NODES = {"gltf_image": gltf_image, "gltf_colorimage": gltf_color_image, "gltf_normalmap": gltf_normal_map}

@@ -6,8 +6,8 @@ Where those nodes feed it directly, their inputs become Ferry's parameters, so t
 import numpy
 
 from shading import values
-from shading.network import Shader
-from shading.parameters import Surface, Value, are_equal
+from shading.network import Link, Shader
+from shading.parameters import Surface, Value, are_equal, square
 from shading.values import add, apply, divide, multiply
 
 ROUGHNESS = "chiang_hair_roughness"
@@ -20,7 +20,6 @@ COLORS = (
     *("hair_color", "hair_transmittance", "hair_r_tint", "hair_tt_tint", "hair_trt_tint"),
     *(f"hair_{name}" for name in PIGMENTS),
 )
-FRACTIONS = ("hair_melanin", "hair_redness", "hair_roughness", "hair_radial_roughness")
 
 
 def hair_parameters(node: Shader) -> Surface:
@@ -36,12 +35,6 @@ def hair_parameters(node: Shader) -> Surface:
 
 def tinted(surface: Surface, factor: Value) -> Surface:
     return surface | {name: multiply(surface[name], factor) for name in COLORS if name.endswith("_tint")}
-
-
-def varying_parameters(surface: Surface) -> list[str]:
-    """Those that can ride in a prim's two sets of uv: one colour, or three numbers."""
-    varying = [name for name, value in surface.items() if not values.is_node(value) and value.ndim > 1]
-    return [name for name in COLORS if name in varying][:1] or [name for name in FRACTIONS if name in varying][:3]
 
 
 def _clear() -> Surface:
@@ -67,8 +60,8 @@ def _deepening(radial_roughness: Value) -> Value:
 def _roughness(node: Shader) -> Surface:
     before = node.node_before("roughness_R")
     if before is not None and before.category == ROUGHNESS:
-        sources = [source and source.GetPath() for source in (node.source(f"roughness_{lobe}") for lobe in LOBES)]
-        if sources == [before.prim.GetPath().AppendProperty(f"outputs:roughness_{lobe}") for lobe in LOBES]:
+        links = {name: node.source(name) for name in (f"roughness_{lobe}" for lobe in LOBES)}
+        if all(isinstance(link, Link) and (link.node.key, link.output) == (before.key, name) for name, link in links.items()):
             return {
                 "hair_roughness": before.input("longitudinal", 0.1),
                 "hair_radial_roughness": before.input("azimuthal", 0.2),
@@ -110,11 +103,6 @@ def _absorption(node: Shader, name: str, radial_roughness: Value, may_add: bool 
     return {"hair_transmittance": apply("power", 1 / numpy.e, node.input(name, 0))}
 
 
-def _untextured(node: Shader, name: str, default: Value) -> Value:
-    value = node.input(name, default)
-    return node.constant(name, default) if values.is_node(value) else value
-
-
 def _roughness_node(node: Shader, output: str) -> Value:
     lobe = output.removeprefix("roughness_")
     deviation = _deviation(node.constant("longitudinal", 0.1)[0].clip(0.001, 1))
@@ -123,14 +111,14 @@ def _roughness_node(node: Shader, output: str) -> Value:
 
 
 def _melanin_node(node: Shader, _: str) -> Value:
-    amount = numpy.log((1 - _untextured(node, "melanin_concentration", 0.25)).clip(1e-4, 1))
-    dark, red = (numpy.log(_untextured(node, *pigment).clip(1e-30, 1)) for pigment in PIGMENTS.items())
-    return amount * values.mix(dark, red, _untextured(node, "melanin_redness", 0.5))
+    amount = apply("log", values.clamp(values.subtract(1, node.input("melanin_concentration", 0.25)), 1e-4))
+    dark, red = (apply("log", values.clamp(node.input(*pigment), 1e-30)) for pigment in PIGMENTS.items())
+    return multiply(amount, values.mix(dark, red, node.input("melanin_redness", 0.5)))
 
 
 def _color_node(node: Shader, _: str) -> Value:
-    depth = numpy.log(_untextured(node, "color", 1).clip(0.001, 1))
-    return (depth / _deepening(_untextured(node, "azimuthal_roughness", 0.2))) ** 2
+    depth = apply("log", values.clamp(node.input("color", 1), 0.001))
+    return square(divide(depth, _deepening(node.input("azimuthal_roughness", 0.2))))
 
 
 NODES = {ROUGHNESS: _roughness_node, MELANIN: _melanin_node, COLOR: _color_node}

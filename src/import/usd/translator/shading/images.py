@@ -1,5 +1,6 @@
 """What an image's values mean: its colour space and its wrapping, from the stage or else from its header."""
 
+from collections.abc import Sequence
 from typing import Any
 
 import numpy.typing
@@ -99,13 +100,13 @@ def _unnamed_space(context: Context, attribute: Usd.Attribute, header: dict[str,
     return None, "rec709"
 
 
-def decoded(image: dict[str, Any], space: Space) -> Any:
-    """The texel of an image node with those fields, in linear Rec. 709."""
+def decoded(image: dict[str, Any], space: Space, coordinates: Sequence[Any] = ()) -> Any:
+    """The texel of an image node with those fields, in linear Rec. 709. It may have computed `coordinates`."""
     curve, primaries = space
     image = image | {"srgb": None if curve is None else curve == SRGB_CURVE}
     if primaries != "rec709":
         image["primaries"] = primaries
-    return to_rec709(values.Node("image", image=image), 1 if curve in (None, SRGB_CURVE) else curve, primaries)
+    return to_rec709(values.Node("image", coordinates, bool(coordinates), image=image), 1 if curve in (None, SRGB_CURVE) else curve, primaries)
 
 
 def light_image(context: Context, attribute: Usd.Attribute, luminance: Array) -> tuple[File | None, Array]:

@@ -1,12 +1,9 @@
 """OpenPBR and the standard surface, input by input. docs/usd-materials.md has the table."""
 
-import math
-
 from shading import values
 from shading.definitions import FIRST_STANDARD_INPUTS, FIRST_STANDARD_SURFACE, OPEN_PBR_INPUTS, STANDARD_INPUTS, Default
-from shading.inputs import is_encoded_exactly
-from shading.network import Shader
-from shading.nodes import LUMINANCE
+from shading.library.colors import LUMINANCE
+from shading.network import DIRECTIONS, Shader
 from shading.parameters import (
     Surface,
     Value,
@@ -21,6 +18,7 @@ from shading.parameters import (
     scaled_ior,
     square,
     subsurface,
+    turns_of,
 )
 from shading.values import add, apply, divide, is_constant, is_node, mix, multiply, subtract
 
@@ -119,7 +117,7 @@ class LayeredSurface:
             f"coat_{name}": self._read(f"coat_{name}") for name in ("weight", "color", "roughness", "ior")
         }
         self._surface["coat_anisotropy"] = self._read("coat_roughness_anisotropy")
-        put_under_coat(self._surface, self._read("geometry_coat_normal"), self._shader)
+        put_under_coat(self._surface, self._read("geometry_coat_normal"))
 
     def _add_anisotropy(self) -> None:
         """The base and the coat share one tangent."""
@@ -142,22 +140,11 @@ class LayeredSurface:
         self._surface["emits_both_sides"] = values.lanes(self._is_thin and not is_constant(emission, 0))
         if self._has_coat:
             passed = multiply(self._read("coat_color"), subtract(1, face_on(self._read("coat_ior"))))
-            self._refine(
-                "emission", multiply(emission, mix(1, passed, self._coat)), "the tint that a coat gives an emission"
-            )
-
-    def _refine(self, name: str, value: Value, what: str) -> None:
-        """A correction must not cost an input its images, or the way in which they are laid."""
-        has_new_mappings = is_node(value) and value.mappings != getattr(self._surface[name], "mappings", None)
-        if has_new_mappings and not is_encoded_exactly(value, name):
-            self._shader.unsupported("shading-networks", f"{what} is left out among images with different mappings")
-        else:
-            self._surface[name] = value
+            self._surface["emission"] = multiply(emission, mix(1, passed, self._coat))
 
     def _rotation(self, tangent: str, rotation: str) -> Value:
         """In turns. The standard surface's rotation is clockwise."""
-        x, y, *_ = self._constant(tangent)
-        turns = subtract(round(math.atan2(y, x) / math.tau, 9), self._read(rotation))
+        turns = subtract(turns_of(self._read(tangent)), self._read(rotation))
         return subtract(turns, apply("floor", turns))
 
     def _color(self, name: str) -> Value:
@@ -170,7 +157,8 @@ class LayeredSurface:
         return values.ONE
 
     def _read(self, name: str) -> Value:
-        return self._shader.input(*self.inputs[name])
+        read = self._shader.direction if name.endswith(DIRECTIONS) else self._shader.input
+        return read(*self.inputs[name])
 
     def _constant(self, name: str) -> Value:
         return self._shader.constant(*self.inputs[name])
@@ -207,7 +195,7 @@ class OpenPbr(LayeredSurface):
                     surface["glass_specular_weight"] = surface["specular_weight"]
             else:
                 ior = under_coat
-        self._refine("ior", scaled_ior(ior, weight), "the specular weight")
+        surface["ior"] = scaled_ior(ior, weight)
 
     def _add_coat(self) -> None:
         super()._add_coat()
@@ -215,11 +203,7 @@ class OpenPbr(LayeredSurface):
         if "roughness" in self._surface and self._has("coat_roughness") and not self._shader.is_from_blender:
             base, coat = (apply("power", self._surface[name], 4) for name in ("roughness", "coat_roughness"))
             both = apply("power", apply("min", add(base, multiply(coat, 2)), 1), 0.25)
-            self._refine(
-                "roughness",
-                mix(self._surface["roughness"], both, self._coat),
-                "the roughness that a coat gives its base",
-            )
+            self._surface["roughness"] = mix(self._surface["roughness"], both, self._coat)
 
 
 class StandardSurface(LayeredSurface):
@@ -249,10 +233,10 @@ class StandardSurface(LayeredSurface):
         """Its sheen lies on the diffuse layer alone, and has an alpha for its roughness."""
         if self._shader.is_from_blender:
             return super()._add_fuzz()
-        sheen = self._surface["sheen_color"] = multiply(self._read("fuzz_weight"), self._read("fuzz_color"))
+        sheen = multiply(self._read("fuzz_weight"), self._read("fuzz_color"))
         self._surface["sheen_roughness"] = apply("power", self._read("fuzz_roughness"), 0.5)
         diffuse = multiply(subtract(1, self._metalness), subtract(1, self._transmission))
-        self._refine("sheen_color", multiply(sheen, diffuse), "the lack of sheen on metal and glass")
+        self._surface["sheen_color"] = multiply(sheen, diffuse)
 
     def _opacity(self) -> Value:
         return values.dot(self._read("geometry_opacity"), LUMINANCE)
@@ -275,6 +259,4 @@ class StandardSurface(LayeredSurface):
         self._surface["coat_darkening"] = values.ZERO
         if "roughness" in self._surface and self._has("coat_affect_roughness"):
             amount = multiply(multiply(self._read("coat_affect_roughness"), self._coat), self._read("coat_roughness"))
-            self._refine(
-                "roughness", mix(self._surface["roughness"], 1, amount), "the roughness that a coat gives its base"
-            )
+            self._surface["roughness"] = mix(self._surface["roughness"], 1, amount)

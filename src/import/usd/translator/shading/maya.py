@@ -4,8 +4,10 @@ import math
 
 from shading import values
 from shading.definitions import FLAT
+from shading.library.colors import LUMINANCE
+from shading.library.geometry import coordinates_input, rotated
 from shading.network import Shader
-from shading.nodes import LUMINANCE, coordinates_input, image, rotated
+from shading.nodes import image
 from shading.parameters import Surface, Value
 from shading.values import add, apply, divide, is_constant, multiply, subtract
 
@@ -17,7 +19,7 @@ def lambert_surface(shader: Shader) -> Surface:
         "base_color": multiply(shader.input("diffuse", 0.8), shader.input("color", 0.5)),
         "emission": shader.input("incandescence", 0),
         "alpha": subtract(1, values.dot(shader.input("transparency", 0), LUMINANCE)),
-        "normal": shader.input("normalCamera", FLAT),
+        "normal": shader.direction("normalCamera", FLAT),
     }
 
 

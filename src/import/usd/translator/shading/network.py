@@ -1,21 +1,29 @@
 """Follows the connections of a material's shaders."""
 
+import contextlib
 import os
 import re
+from typing import NamedTuple
+from xml.etree.ElementTree import Element
 
-from pxr import Sdf, Usd, UsdShade
+from pxr import Gf, Sdf, Usd, UsdShade
 
 from composition.blender import blender_export_of
+from composition.materialx_layers import TYPES
 from composition.targets import load_targets
 from shading import values
 from shading.color_spaces import space_of, to_rec709
+from shading.directions import any_length, to_tangent, within_tangent_space
+from shading.node_graphs import attribute_for, by_name, find_definition, identifier_of
 from shading.nodes import LANES
+from shading.programs.lowering import folded
+from shading.programs.steps import TooLargeError
 from stream import blaming
 
 # What follows a node's category in the name of its definition, as in ND_multiply_color3FA.
 TYPE_SUFFIX = re.compile(
     r"_(float[234]?|color[34]|vector[234]?|integer|int|boolean|normal|point|string|filename|multioutput"
-    r"|surfaceshader|displacementshader)(FA|I|B|CF|VF|VV)?(?=_|$)"
+    r"|matrix33|matrix44|surfaceshader|displacementshader)(FA|I|B|CF|VF|VV|M3|M4)?(?=_|$)"
 )
 RELAYS = {"constant": "value", "dot": "in"}  # The nodes that only pass on an input.
 # Those that can give the text of a primvar, with the inputs for its name and for its default.
@@ -25,6 +33,9 @@ TEXT_READERS = {
     "UsdPrimvarReader": ("varname", "fallback"),
     "arnold:user_data": ("attribute", "default"),
 }
+MOST_NODES = 10000  # Of one material, counting those within the graphs that define others.
+DEEPEST = 256  # Of nodes that feed one another.
+GEOMETRY = {"P": "position", "N": "normal", "T": "tangent", "B": "bitangent", "V": "viewdirection", "U": "texcoord"}
 DIRECTIONS = ("normal", "tangent", "normalCamera")  # How the names of such inputs end.
 # The kind under which a shader that Ferry does not know is refused: the first whose pattern is in its id or its file.
 KINDS_OF_REFUSAL = {
@@ -86,32 +97,65 @@ def is_output(attribute):
     return attribute.GetName().startswith("outputs:")
 
 
-class Network:
-    """The nodes of one material on one surface. `find_primvar(name)` gives a value, or None, and `nodes`
-    is a table like that of nodes.py."""
+class Link(NamedTuple):
+    """An output of a node."""
 
-    def __init__(self, context, find_primvar, nodes):
+    node: "Shader"
+    output: str
+
+
+class Network:
+    """The nodes of one material on one prim. `find_primvar(name)` gives a value, or None, and `nodes`
+    is a table like that of nodes.py. The material of a volume `has_hits` on no surface."""
+
+    def __init__(self, context, find_primvar, nodes, has_hits=True):
         self._nodes = nodes
         self.context = context
         self.find_primvar = find_primvar
+        self._has_hits = has_hits
         self._outputs = {}
+        self._depth = self._visits = self._chances = 0
 
-    def evaluate(self, output, is_for_a_direction=False):
-        """The value of a shader's output, or None if it cannot be had."""
-        key = output.GetPath(), is_for_a_direction
+    @contextlib.contextmanager
+    def visiting(self):
+        """For each node that is read, so that no network passes the limits."""
+        self._visits += 1
+        if self._visits > MOST_NODES:
+            raise TooLargeError(f"has more than {MOST_NODES} nodes")
+        if self._depth == DEEPEST:
+            raise TooLargeError(f"has a chain of more than {DEEPEST} nodes")
+        self._depth += 1
+        try:
+            yield
+        finally:
+            self._depth -= 1
+
+    def chance(self, probability):
+        """One at that share of the hits, and zero at the rest. Each call is independent of the others."""
+        self._chances += 1
+        random = values.step("random", [], self._chances, needs_hit=True)
+        return values.subtract(1, values.apply("at_least", random, probability))
+
+    def evaluate(self, link):
+        """Its value, or None if that cannot be had."""
+        key = link.node.key, link.output, link.node.is_for_a_direction
         if key not in self._outputs:
             self._outputs[key] = None  # A node that feeds itself gets its input's default.
-            with blaming(output.GetPrimPath()):
-                shader = Shader(self, output.GetPrim(), is_for_a_direction)
-                self._outputs[key] = self._evaluate(shader, output.GetBaseName())
+            with blaming(link.node.prim.GetPath()), self.visiting():
+                value = self._evaluate(*link)
+            is_fixed = values.is_node(value) and not value.varies
+            self._outputs[key] = folded(value, self.context.stream.ask) if is_fixed else value
         return self._outputs[key]
 
     def _evaluate(self, shader, output):
-        if shader.category in self._nodes:
-            return self._nodes[shader.category](shader, output)
+        is_matrix = any(kind.startswith("matrix") for kind in shader.types)
+        if read := (is_matrix and self._nodes.get(f"{shader.category} of matrices")) or self._nodes.get(shader.category):
+            value = read(shader, output)
+            if self._has_hits or not values.is_node(value) or not (value.needs_hit or value.mappings):
+                return value
+        elif body := shader.body(output):
+            return body.input("in")
         shader.unsupported(shader.kind_of_refusal, f"{shader.description} is bypassed")
-        if shader.category == "heighttonormal":  # Its input is no normal.
-            return None
         passed_on = (shader.input(name) for name in ("in", "in1", "bg", "input", "input1", "normal"))
         return next((value for value in passed_on if value is not None), None)
 
@@ -123,9 +167,41 @@ class Shader:
         self.context = network.context
         self.prim = prim
         self._shader = UsdShade.Shader(prim)
-        self.identifier = self._shader.GetShaderId() or ""
-        self.category = TYPE_SUFFIX.split(self.identifier.removeprefix("ND_"))[0]
-        self.types = [kind for kind, _ in TYPE_SUFFIX.findall(self.identifier)]
+        self.key = prim.GetPath()
+        self._identify(self._shader.GetShaderId() or self._shader.GetSourceAssetSubIdentifier("mtlx") or "")
+
+    def _identify(self, identifier):
+        self.identifier = identifier
+        self.category = TYPE_SUFFIX.split(identifier.removeprefix("ND_"))[0]
+        self.types = [kind for kind, _ in TYPE_SUFFIX.findall(identifier.removeprefix("ND_"))]
+
+    @property
+    def defining_file(self):
+        """A .mtlx file that may have its definition."""
+        asset = self.context.get(self.prim, "info:mtlx:sourceAsset")
+        return asset.resolvedPath if asset else ""
+
+    def body(self, output="out"):
+        """If a graph defines the node, a relay whose input is that output of the graph."""
+        if not (self.identifier and (definition := find_definition(self.identifier, self._input_types(), self.defining_file))):
+            return None
+        if (port := definition.output(output)) is None:
+            return None
+        relay = Element("dot", name=f"output {output}", type=port.get("type", ""))
+        relay.append(Element("input", port.attrib, name="in"))
+        return GraphNode(self, definition, relay, self.is_for_a_direction)
+
+    def unwrapped(self, is_known):
+        """The node that does this one's work, as far as graphs define those that are not known."""
+        node = self
+        for _ in range(DEEPEST):
+            if node is None or is_known(node) or not (body := node if node.category == "dot" else node.body()):
+                return node
+            node = body.node_before("in")
+        raise TooLargeError(f"has a chain of more than {DEEPEST} nodes")
+
+    def _input_types(self):
+        return {port.GetBaseName(): str(port.GetTypeName()) for port in self._shader.GetInputs()}
 
     @property
     def is_from_blender(self):
@@ -150,16 +226,21 @@ class Shader:
     def unsupported(self, kind: str, text: str) -> None:
         self.context.unsupported(self.prim, kind, text)
 
-    def source(self, name):
-        return source_of(self.context, self._shader.GetInput(name))
+    def source(self, name, is_for_a_direction=False):
+        """What gives an input its value: a `Link`, an attribute or None."""
+        source = source_of(self.context, self._shader.GetInput(name))
+        if not source or not is_output(source):
+            return source
+        is_for_a_direction = is_for_a_direction or self.is_for_a_direction or name.endswith(DIRECTIONS)
+        return Link(Shader(self.network, source.GetPrim(), is_for_a_direction), source.GetBaseName())
 
     def is_connected(self, name):
-        source = self.source(name)
-        return bool(source) and is_output(source)
+        return isinstance(self.source(name), Link)
 
     def node_before(self, name):
         """The shader that is connected to an input, or None."""
-        return Shader(self.network, self.source(name).GetPrim(), self.is_for_a_direction) if self.is_connected(name) else None
+        source = self.source(name)
+        return source.node if isinstance(source, Link) else None
 
     def width(self, name, default):
         """How many numbers an input's type has."""
@@ -169,9 +250,9 @@ class Shader:
     def source_of_setting(self, name):
         """The attribute that holds an input that cannot vary over a surface, such as a name, or None."""
         source = self.source(name)
-        if not source or not is_output(source):
+        if not isinstance(source, Link):
             return source
-        node = Shader(self.network, source.GetPrim())
+        node = source.node
         if node.category in RELAYS:
             return node.source_of_setting(RELAYS[node.category])
         if node.category in TEXT_READERS:
@@ -187,10 +268,10 @@ class Shader:
     def input(self, name, default=None):
         """An input as a value (values.py), with any colour in linear Rec. 709."""
         source = self.source(name)
-        if source and is_output(source):
-            value = self.network.evaluate(source, self.is_for_a_direction or name.endswith(DIRECTIONS))
+        if isinstance(source, Link):
+            value = self.network.evaluate(source)
             # Arnold alone connects a colour to a number, and takes its mean.
-            is_whole = self.identifier.startswith("arnold:") and source.GetBaseName() not in LANES
+            is_whole = self.identifier.startswith("arnold:") and source.output not in LANES
             if value is not None and is_whole and self.width(name, 1) == 1:
                 value = values.dot(value, 1 / 3)
         else:
@@ -199,18 +280,70 @@ class Shader:
             return values.lanes(default)
         return value
 
+    def direction(self, name, default, is_in_the_world=True):
+        """An input that is a normal or a tangent, in tangent space. A constant one is left as it is."""
+        value = self.input(name, default)
+        if not values.is_node(value):
+            return value
+        own = to_tangent(value) if is_in_the_world and value.needs_hit else within_tangent_space(value)
+        return any_length(value if own is None else own)
+
     def constant(self, name, default):
-        """An input that Ferry cannot take from an image."""
+        """An input that cannot vary over a surface."""
         value = self.input(name, default)
         if values.is_node(value):
             self.unsupported("shading-networks", f"{name} cannot be a texture, so it has its default")
             return values.lanes(default)
-        return values.mean(value)
+        return value
 
     def _constant(self, source):
         value = self.context.value(source)
         if value is None:
             return None
+        if isinstance(value, (Gf.Matrix3d, Gf.Matrix4d)):
+            return tuple(values.lanes([*row, 0][:4]) for row in value)
         if space := space_of(self.context, source):
             return to_rec709(values.lanes(value), *space)
         return values.lanes(value)
+
+
+class GraphNode(Shader):
+    """An `element` of the graph that is the `definition` of an `outer` node."""
+
+    is_from_blender = False
+
+    def __init__(self, outer, definition, element, is_for_a_direction):
+        self.network, self.context, self.prim = outer.network, outer.context, outer.prim
+        self.is_for_a_direction = is_for_a_direction
+        self.key = f"{outer.key} {element.get('name')}"
+        self._outer, self._definition = outer, definition
+        self._ports = by_name(element.iterfind("input"))
+        self._identify(element.get("nodedef") or identifier_of(element.tag, element.get("type")))
+
+    @property
+    def defining_file(self):
+        return self._outer.defining_file
+
+    def _input_types(self):
+        return {name: str(TYPES.get(port.get("type"), "token")) for name, port in self._ports.items()}
+
+    def width(self, name, default):
+        return values.width_of(self._ports[name].get("type", "float")) if name in self._ports else default
+
+    def source(self, name, is_for_a_direction=False):
+        is_for_a_direction = is_for_a_direction or self.is_for_a_direction or name.endswith(DIRECTIONS)
+        if (port := self._ports.get(name)) is not None and (outer_name := port.get("interfacename")):
+            if given := self._outer.source(outer_name, is_for_a_direction):
+                return given
+            port = self._definition.inputs.get(outer_name)
+        if port is None:
+            return None
+        if geometry := port.get("defaultgeomprop"):
+            node = Element(GEOMETRY.get(geometry[0], geometry), name=f"default {geometry}", type="vector3")
+            node.append(Element("input", name="space", type="string", value=geometry[1:]))
+        elif (node := self._definition.nodes.get(port.get("nodename"))) is None:
+            if port.get("nodename"):
+                self.unsupported("materials", f'its definition lacks the node "{port.get("nodename")}", which is left out')
+            owner = self._definition.nodedef.get("name")
+            return attribute_for(owner, port.get("type"), port.get("value", ""), port.get("colorspace", ""))
+        return Link(GraphNode(self._outer, self._definition, node, is_for_a_direction), port.get("output", "out"))

@@ -49,12 +49,18 @@ def recolored(surface: Surface, name: str, change: Callable[[Value], Value]) -> 
     return colored(diffuse, metal, glass, surface["metalness"], surface["transmission_weight"])
 
 
-def put_under_coat(surface: Surface, coat_normal: Value, shader: Any) -> None:
+def put_under_coat(surface: Surface, coat_normal: Value) -> None:
     """A coat follows its base's normal map only if it is given that map too."""
     if values.is_node(surface.get("normal")) and not are_equal(coat_normal, surface["normal"]):
         surface["base_normal"] = surface.pop("normal")
     if values.is_node(coat_normal) and not values.is_node(surface.get("normal")):
-        shader.unsupported("materials", "a coat's own normal map is left out")
+        surface["coat_normal"] = coat_normal
+
+
+def turns_of(tangent: Value) -> Value:
+    """The angle of a direction in tangent space."""
+    turns = divide(apply("atan2", values.lane(tangent, 1), values.lane(tangent, 0)), 2 * numpy.pi)
+    return turns if values.is_node(turns) else turns.round(9)
 
 
 def face_on(ior: Value) -> Value:
@@ -88,29 +94,39 @@ def from_alphas(along: Value, across: Value) -> tuple[Value, Value]:
 
 
 def artistic_ior(reflectivity: Value, edge_color: Value) -> tuple[Value, Value]:
-    """A metal's index and extinction, from constant colours (Gulbrandsen 2014)."""
-    r = reflectivity.clip(0, 0.99)
-    n = values.mix((1 + r**0.5) / (1 - r**0.5), (1 - r) / (1 + r), edge_color.clip(0, 1))
-    return n, numpy.sqrt((((n + 1) ** 2 * r - (n - 1) ** 2) / (1 - r)).clip(0))
+    """A metal's index and extinction, from two colours (Gulbrandsen 2014)."""
+    r = values.clamp(reflectivity, 0, 0.99)
+    root = apply("power", r, 0.5)
+    n = values.mix(divide(add(1, root), subtract(1, root)), divide(subtract(1, r), add(1, r)), edge_color)
+    return n, apply("power", divide(subtract(multiply(square(add(n, 1)), r), square(subtract(n, 1))), subtract(1, r)), 0.5)
 
 
 def conductor(ior: Value, extinction: Value) -> tuple[Value, Value]:
-    """The colour face on, and the tint at 82 degrees, of a metal whose index is constant."""
-    eta = ior.clip(1e-6) + 1j * extinction
-    inner = numpy.sqrt(eta**2 - 1 + COS_82**2)
-    edge = sum(abs((outer - inner) / (outer + inner)) ** 2 for outer in (COS_82, eta**2 * COS_82)) / 2
-    color = abs((eta - 1) / (eta + 1)) ** 2
-    return color, (edge / (color + (1 - color) * (1 - COS_82) ** 5)).clip(0, 1)
+    """The colour face on, and the tint at 82 degrees, of a metal. A complex number is a pair of values."""
+
+    def reflectance(a: tuple[Value, Value], b: tuple[Value, Value]) -> Value:
+        over, under = (add(square(join(a[0], b[0])), square(join(a[1], b[1]))) for join in (subtract, add))
+        return divide(over, under)
+
+    ior = apply("max", ior, 1e-6)
+    real, imaginary = subtract(square(ior), square(extinction)), multiply(multiply(ior, extinction), 2)
+    shifted = add(real, COS_82**2 - 1)
+    size = apply("power", add(square(shifted), square(imaginary)), 0.5)
+    first, second = (apply("power", multiply(join(size, shifted), 0.5), 0.5) for join in (add, subtract))
+    outers = (COS_82, 0), (multiply(real, COS_82), multiply(imaginary, COS_82))
+    edge = multiply(add(*(reflectance(outer, (first, second)) for outer in outers)), 0.5)
+    color = reflectance((ior, extinction), (1, 0))
+    return color, values.clamp(divide(edge, values.mix(color, 1, (1 - COS_82) ** 5)))
 
 
 def edge_tint(reflectivity: Value, edge_color: Value) -> Value:
     """The tint at 82 degrees that stands for Gulbrandsen's edge colour. With images it is that of a bright metal."""
     if is_constant(edge_color, 1):
         return values.ONE
-    reflectivity = values.lanes(0.8) if values.is_node(reflectivity) else values.mean(reflectivity)
+    reflectivity = values.lanes(0.8) if values.is_node(reflectivity) else reflectivity
     if values.is_node(edge_color):
         return values.mix(edge_tint(reflectivity, values.ZERO), 1, edge_color)
-    return conductor(*artistic_ior(reflectivity, edge_color))[1]
+    return conductor(*artistic_ior(reflectivity, values.clamp(edge_color)))[1]
 
 
 def absorption(color: Value, depth: float) -> Surface:
@@ -124,11 +140,14 @@ def subsurface(weight: Value, color: Value, radius: Value, anisotropy: Value, is
     """`radius` is each channel's mean free path. Cycles' is 4 pi times that of the isotropic medium that is similar."""
     if is_from_blender:
         radius = multiply(radius, divide(subtract(1, anisotropy), 4 * numpy.pi))
-    longest = float((radius.bounds[1] if values.is_node(radius) else radius)[..., :3].max())
+    if values.is_node(radius) and radius.needs_hit:
+        longest = apply("max", values.lane(radius, 0), apply("max", values.lane(radius, 1), values.lane(radius, 2)))
+    else:
+        longest = values.lanes((radius.bounds[1] if values.is_node(radius) else radius)[:3].max())
     return {
         "subsurface_weight": weight,
         "subsurface_color": color,
-        "subsurface_radius": values.lanes(longest),
+        "subsurface_radius": longest,
         "subsurface_radius_scale": divide(radius, longest),
         "subsurface_anisotropy": anisotropy,
     }

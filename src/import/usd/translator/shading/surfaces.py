@@ -8,7 +8,8 @@ from shading.closures import closure_surface
 from shading.definitions import PREVIEW, PREVIEW_DEFAULTS
 from shading.gltf import gltf_surface
 from shading.layered import OpenPbr, StandardSurface
-from shading.network import Shader
+from shading.mixed_surfaces import mixed_surfaces
+from shading.network import Shader, Unreadable
 from shading.parameters import Surface, colored
 from shading.values import apply, is_constant, is_node, multiply, subtract
 
@@ -26,7 +27,8 @@ def preview_surface(shader):
 
     if shader.is_from_blender:
         shader.warn("Blender writes glass and sheen only if its exporter's MaterialX Network is on")
-    surface = {name: read(name) for name in ("roughness", "ior", "normal")}
+    surface = {name: read(name) for name in ("roughness", "ior")}
+    surface["normal"] = shader.direction("normal", PREVIEW_DEFAULTS["normal"], is_in_the_world=False)
     surface |= {"specular_weight": values.ONE, "emission": read("emissiveColor")}
     if not is_constant(read("clearcoat"), 0):
         surface |= {"coat_weight": read("clearcoat"), "coat_roughness": read("clearcoatRoughness")}
@@ -71,10 +73,39 @@ def unlit_surface(shader):
     return surface | pane | {"base_color": multiply(through, shader.input("transmission_color", 1))}
 
 
+def surface_within(shader):
+    """The shader itself if Ferry knows it, or else the surface that its definition ends in, or None."""
+    found = shader.unwrapped(lambda node: node.category in SURFACES)
+    return found if found and found.category in SURFACES else None
+
+
+def read_surface(shader):
+    if not (known := surface_within(shader)):
+        raise Unreadable(shader)
+    with shader.network.visiting():
+        return SURFACES[known.category](known)
+
+
+def mix_of_surfaces(shader):
+    def read(name):
+        node = shader.node_before(name)
+        return read_surface(node) if node else {"base_color": values.ZERO}
+
+    weight = values.clamp(shader.input("mix", 0))
+    if is_constant(weight, 0) or is_constant(weight, 1):
+        return read("fg" if weight[0] else "bg")
+    return mixed_surfaces(shader, read("bg"), read("fg"), weight)
+
+
 def displacement_of(shader):
     """The height that a material's displacement shader gives, or None."""
     if shader.category == PREVIEW:
         return shader.input("displacement", 0)
+    shader = shader.unwrapped(lambda node: node.category in (*SURFACES, "displacement")) or shader
+    if shader.category == "mix" and "displacementshader" in shader.types:
+        with shader.network.visiting():
+            heights = [node and displacement_of(node) for node in map(shader.node_before, ("bg", "fg"))]
+        return values.mix(*(0 if height is None else height for height in heights), shader.input("mix", 0))
     if shader.category in SURFACES:
         return None
     if shader.category != "displacement":
@@ -92,6 +123,7 @@ def displacement_of(shader):
 SURFACES = {
     PREVIEW: preview_surface,
     "surface": closure_surface,
+    "mix": mix_of_surfaces,
     "surface_unlit": unlit_surface,
     "gltf_pbr": gltf_surface,
     **dict.fromkeys(("open_pbr_surface", "arnold:openpbr_surface"), open_pbr_surface),

@@ -4,15 +4,20 @@ from pxr import UsdShade
 
 from shading import arnold, gltf, hair, maya, nodes, values
 from shading.definitions import PREVIEW
+from shading.library import colors, geometry, hex_tiles, maths, matrices, optics, patterns
 from shading.network import Network, Shader, Unreadable, source_of
 from shading.parameters import Surface
-from shading.surfaces import SURFACES, displacement_of
+from shading.surfaces import displacement_of, read_surface, surface_within
 
 # In order of preference. Those of other renderers come next, and the universal one last.
 RENDER_CONTEXTS = ("kma", "mtlx", "arnold")
 VIEWPORT_CONTEXT = "glslfx"
 OLD_TERMINALS = {"bxdf": "surface"}  # RenderMan's.
-NODES = nodes.NODES | gltf.NODES | maya.NODES | arnold.NODES | hair.NODES
+NODES = {
+    category: read
+    for module in (nodes, maths, matrices, colors, geometry, patterns, hex_tiles, optics, gltf, maya, arnold, hair)
+    for category, read in module.NODES.items()
+}
 
 
 def read_material(material: UsdShade.Material, network: Network) -> Surface | None:
@@ -22,7 +27,7 @@ def read_material(material: UsdShade.Material, network: Network) -> Surface | No
     shaders = shaders_of(material, network, "surface")
     for context in sorted(shaders, key=lambda context: shaders[context].category == PREVIEW):
         try:
-            surface, chosen = _read_surface(shaders[context]), context
+            surface, chosen = read_surface(shaders[context]), context
         except Unreadable as problem:
             unread.append(problem)
             continue
@@ -36,7 +41,7 @@ def read_material(material: UsdShade.Material, network: Network) -> Surface | No
         text = "a surface that is connected to no shader's output is drawn as displayColor"
         network.context.unsupported(material.GetPrim(), "materials", text)
     # Another renderer's shader may give its other terminals too, which then go with it.
-    passed_over = [shader.prim for shader in shaders.values() if shader.category not in SURFACES]
+    passed_over = [shader.prim for shader in shaders.values() if not surface_within(shader)]
 
     def others(terminal: str) -> dict[str, Shader]:
         found = shaders_of(material, network, terminal)
@@ -56,12 +61,6 @@ def read_material(material: UsdShade.Material, network: Network) -> Surface | No
         if height is not None and not values.is_constant(height, 0):
             surface["displacement"] = height
     return surface
-
-
-def _read_surface(shader: Shader) -> Surface:
-    if shader.category not in SURFACES:
-        raise Unreadable(shader)
-    return SURFACES[shader.category](shader)
 
 
 def shaders_of(material: UsdShade.Material, network: Network, terminal: str) -> dict[str, Shader]:

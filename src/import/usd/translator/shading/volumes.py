@@ -8,6 +8,7 @@ import numpy
 
 from shading import values
 from shading.network import Shader, Unreadable
+from shading.programs.lowering import baked_program
 from shading.terminals import NODES
 
 Value = Any  # As in values.py.
@@ -18,7 +19,7 @@ PLAIN_ALBEDO = 0.5  # As in Blender.
 
 
 class Unbounded(values.Node):
-    """The operation "field", or "blackbody". Unlike a texel, it may be any number."""
+    """The operation "field". Unlike a texel, it may be any number."""
 
     bounds: Any = (-values.UNBOUNDED * values.ONE, values.UNBOUNDED * values.ONE)
 
@@ -27,13 +28,18 @@ def field(name: str) -> Value:
     return Unbounded("field", name=name)
 
 
-VOLUME_NODES = NODES | {"blackbody": lambda shader, _: Unbounded("blackbody", [shader.input("temperature", 5000)])}
+def _blackbody(shader: Shader, _: str) -> Value:
+    """A fire has the colours of Ferry's lights, which follow Planck's law."""
+    return values.step("blackbody", [shader.input("temperature", 5000)], places=range(3))
+
+
+VOLUME_NODES = NODES | {"blackbody": _blackbody}
 
 
 @dataclasses.dataclass
 class Layer:
     fields: list[str]  # Those that the steps read, as their images.
-    steps: list[dict[str, Any]]  # For ../../texel_program.h.
+    steps: list[Any]  # For ../../programs.h. There are none if it is one field as it is.
     coefficients: dict[str, Any]
     anisotropy: float
 
@@ -84,8 +90,9 @@ def layers_of(terms: list[Term]) -> list[Layer]:
         source, factor = _factored(value)
         if not factor.any():
             continue
-        new = Layer([], [], {name: numpy.zeros(3) for name in COEFFICIENTS}, anisotropy)
-        _add_steps(source, new, {})
+        program = baked_program(source, 3, lambda node, lane: (node.details["name"], lane))
+        steps = [] if isinstance(source, Unbounded) else program["steps"]
+        new = Layer(program["images"], steps, {name: numpy.zeros(3) for name in COEFFICIENTS}, anisotropy)
         alike = (one for one in layers if (one.fields, one.steps) == (new.fields, new.steps))
         layer = next((one for one in alike if kind != "scattering" or one.anisotropy == anisotropy), new)
         layer.coefficients[kind] += factor
@@ -97,7 +104,7 @@ def layers_of(terms: list[Term]) -> list[Layer]:
 def _factored(value: Value) -> tuple[Value, Value]:
     """As a field, which is grey if it can be, and a colour that multiplies it."""
     if not values.is_node(value):
-        return values.ONE, numpy.maximum(values.mean(value)[:3], 0)
+        return values.ONE, numpy.maximum(value[:3], 0)
     source, matrix, offset = values.as_linear(value)
     rows = matrix[:3]
     factor = rows.sum(axis=1)
@@ -108,23 +115,3 @@ def _factored(value: Value) -> tuple[Value, Value]:
         if numpy.allclose(numpy.outer(factor, row), rows, rtol=1e-9, atol=0):
             return values.linear(source, [row] * 4), factor
     return value, numpy.ones(3)
-
-
-def _add_steps(value: Value, layer: Layer, numbers: dict[str, int]) -> int:
-    if not values.is_node(value):
-        layer.steps.append({"operation": "constant", "value": value.tolist()})
-        return len(layer.steps) - 1
-    if value.operation == "mix":
-        return _add_steps(values.expand_mix(*value.inputs), layer, numbers)
-    if value.key not in numbers:
-        if value.operation == "field":
-            step = {"operation": "image", "image": len(layer.fields)}
-            layer.fields.append(value.details["name"])
-        elif value.inputs:
-            step = {"operation": value.operation, "inputs": [_add_steps(one, layer, numbers) for one in value.inputs]}
-            step |= {name: array.ravel().tolist() for name, array in value.details.items()}
-        else:
-            raise ValueError("a volume has no texture coordinates, so its material cannot read an image")
-        numbers[value.key] = len(layer.steps)
-        layer.steps.append(step)
-    return numbers[value.key]

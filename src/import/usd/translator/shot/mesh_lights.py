@@ -51,7 +51,7 @@ def as_light(context: Context, gprim: Usd.Prim, scope: Scope, surface: Surface) 
         if subsets_of(context, gprim):  # All of their materials must lead to the same light.
             varies = mode != "independent"
         else:
-            varies = (is_tinted and (values.is_node(own) or own.ndim > 1)) or values.is_node(surface.get("alpha"))
+            varies = (is_tinted and values.is_node(own)) or values.is_node(surface.get("alpha"))
         if not varies:
             luminance = tinted_light(values.lanes(light.luminance), own)[:3] if is_tinted else light.luminance
             keys = light.keys | {"two_sided": bool(context.get(gprim, "doubleSided"))}

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "render/shade/networks.h"
+
+namespace ferry {
+
+// Gives a program the geometry of eight hits.
+class NetworkInputs {
+ public:
+  // `networks` has one for every lane, even for those whose results will not be used.
+  NetworkInputs(const NetworkHits& hits, const PerLane<const RegionNetwork*>& networks,
+                Vec3d origin_of_scene)
+      : hits_(hits), surfaces_(hits.surfaces), networks_(networks), origin_(origin_of_scene) {}
+
+  WideVec3 operator[](ProgramInput input) const;
+  // It depends on the ray alone, so a hit that is shaded again gets the same.
+  Floats random(uint16_t salt) const;
+
+ private:
+  WideVec3 object_position() const;
+  WideVec3 to_object(Vec3f direction) const;
+  WideVec3 bitangent() const;
+  WideVec3 step(int side) const;
+  WideVec3 coordinate(Floats value, const WideVec3& gradient) const;
+
+  const NetworkHits& hits_;
+  const Surfaces& surfaces_;
+  const PerLane<const RegionNetwork*>& networks_;
+  Vec3d origin_;
+  mutable std::optional<std::array<WideVec3, 2>> steps_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "render/shade/texturing.h"
+
+namespace ferry {
+
+// Eight rays that have landed on surfaces, as a shading network sees them.
+struct NetworkHits {
+  const Surfaces& surfaces;
+  const WideRay& rays;
+  const RayCones& cones;
+};
+
+// Runs the program of each of those lanes whose material has one, after its textures. Lanes that
+// have the same program run it together.
+//
+// Returns the lanes that lacked a page. Such a lookup gives zero, and the program goes on. So all
+// the pages that depend on no other are asked for at once, and a parked hit never grows.
+Mask apply_networks(Mask lanes, const NetworkHits& hits, const SceneIndex& scene,
+                    Texturing& texturing, TexturedSurfaces& result);
+
+}  // namespace ferry
