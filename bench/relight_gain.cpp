@@ -1,4 +1,4 @@
-// What kept hits gain under new lights, and what they cost a new view, on one thread of a worker
+// What kept hits and trails gain under new lights, and what they cost a new view, on one thread of a worker
 // that has the whole scene. A tracer that keeps nothing and one that does take turns on the same
 // rows of a 4K frame, so that a busy machine slows both alike, and their sums are compared.
 //
@@ -131,8 +131,15 @@ void run(const std::vector<std::string>& args) {
 
   bench.compare("Cold", shot, nullptr);
   bench.compare("Control", shot, nullptr);
-  const auto table = std::make_shared<CastTable>();
-  table->set_limit(kMemory);
+  const auto open = [] {
+    auto table = std::make_shared<CastTable>();
+    table->set_limit(kMemory, kMemory / 2);
+    return table;
+  };
+  const std::shared_ptr<CastTable> first = open();
+  bench.compare("First view", shot, first);
+  const std::shared_ptr<CastTable> table = open();
+  table->succeed(first);
   bench.compare("New view", shot, table);
   simulator::move_lights(shot);
   bench.compare("Lights moved", shot, table);

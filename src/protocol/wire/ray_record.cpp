@@ -243,11 +243,20 @@ Cursor RayRecord::read(ByteReader& reader, ShadowRay& shadow, CarriedInstances& 
   return cursor;
 }
 
+[[gnu::flatten]] void RayRecord::write_path(Bytes& out, const PathRay& path) {
+  PathRecord record{.path = path};
+  sparse::write(out, record);
+}
+
+[[gnu::flatten]] PathRay RayRecord::read_path(ByteView own_record) {
+  ByteReader reader(own_record);
+  PathRecord record;
+  sparse::read(reader, record);
+  return record.path;
+}
+
 [[gnu::flatten]] uint64_t RayRecord::fingerprint(const PathRay& path) {
   PathRecord record{.path = path};
-  record.path.passes = {};
-  record.path.unlinked = 0;
-  record.path.specular_share = 0;
   return sparse::hash(record);
 }
 

@@ -33,8 +33,12 @@ struct RayRecord {
   static Cursor read(ByteReader& reader, PathRay& path, Hit& hit, CarriedInstances& carried);
   static Cursor read(ByteReader& reader, ShadowRay& shadow, CarriedInstances& carried);
 
-  // A hash of all that can decide what a ray meets: every field that travels, but for a few that
-  // only say what becomes of its light.
+  // For a path that has gone on, with no hit, whose record stays in this process.
+  static void write_path(Bytes& out, const PathRay& path);
+  static PathRay read_path(ByteView own_record);
+
+  // A hash of every field that travels, but for those of a shadow ray that only say what becomes
+  // of its light.
   static uint64_t fingerprint(const PathRay& path);
   static uint64_t fingerprint(const ShadowRay& shadow);
 

@@ -21,6 +21,7 @@ struct Landing {
   // instead: shade it again when their pages have come.
   Scatter scatter;
   std::vector<TexelRead> reads;
+  std::pair<uint32_t, uint32_t> kept;  // The start and the size of its bytes in KeptSurfaces.
 
   // Begins the path's next ray, in the place of any other. The caller says how it was scattered.
   PathRay& scatter_on(VertexKind kind = VertexKind::kSurface) {

@@ -78,7 +78,7 @@ LightTraits LightMeeting::traits_of(const Hit& hit) const {
 
 void LightMeeting::clear() {
   twins_.clear();
-  lacking_ = 0;
+  lacking_ = met_ = 0;
 }
 
 AreaLightSurface LightMeeting::on_shot_light(const Landing& landing, int lane) {
@@ -137,6 +137,7 @@ float LightMeeting::add_twin_rows(const Landing& landing, int lane, const Landin
   float widest = place.point.clearance;
   for (auto [emission, origin, clearance] :
        twin_emitters(frame_, *landing.path, landing.hit, place)) {
+    met_ |= 1U << lane;
     widest = max(widest, clearance);
     if (origin.texture != nullptr) {
       const std::optional<Rgb> texel = texturing_.look_up(lane, origin);
@@ -149,6 +150,7 @@ float LightMeeting::add_twin_rows(const Landing& landing, int lane, const Landin
 }
 
 float LightMeeting::add_lying_light(const Landing& landing, int lane, const SurfacePoint& point) {
+  met_ |= 1U << lane;
   add_light(*landing.path, lane, *landing.lying_light);
   add_twin_lights(landing, lane, *landing.lying_light);
   const SurfacePoint on_light = point_on_light(frame_, landing.path->ray, *landing.lying_light);

@@ -36,6 +36,8 @@ class LightMeeting {
 
   std::span<const Twin> twins() const { return twins_; }
   Mask lacking() const { return Mask::of_bits(lacking_); }  // A twin's texture page.
+  // The lanes on whose primitive some emitter lies, even a black one.
+  Mask met() const { return Mask::of_bits(met_); }
 
  private:
   Hit first_met(const PathRay& path, const Hit& in_scene) const;
@@ -49,6 +51,7 @@ class LightMeeting {
   Texturing& texturing_;
   std::vector<Twin> twins_;
   uint32_t lacking_ = 0;
+  uint32_t met_ = 0;
 };
 
 }  // namespace ferry

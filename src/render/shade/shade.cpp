@@ -115,8 +115,10 @@ PathRay start_path(const Frame& frame, RayKey key) {
           .cone_spread = ShortFloat(frame.camera.pixel_spread())};
 }
 
-void Shader::shade(std::span<Landing> landings) {
+void Shader::shade(std::span<Landing> landings, KeptSurfaces* kept) {
   const ScopedActivity doing(Activity::kShading);
+  kept_ = kept;
+  samples_bsdfs_ = true;
   for (std::vector<Landing*>& list : by_stage_) list.clear();
   for (Landing& landing : landings) {
     const PathRay& path = *landing.path;
@@ -289,6 +291,9 @@ void Shader::shade_primitives(Packet& packet, const PerLane<HitPrimitive>& primi
   meeting_.on_primitives(packet, primitives, surfaces_.parameters, point);
   scatter(packet, lacking || meeting_.lacking(), point, side_by_side(emissions), surfaces.objects);
   if (frame_.shot.aovs.motion) add_motion_vectors(frame_, packet, primitives);
+  if (kept_ == nullptr) return;
+  kept_->add(packet, packet.live && !glowing && !meeting_.met(), {point, surfaces_, surfaces.objects},
+             frame_.objects.has_light_links() || frame_.has_unshaded_lights);
 }
 
 void Shader::shade_collisions(Packet& packet, const PerLane<HitPrimitive>& bricks) {
@@ -403,6 +408,7 @@ Mask Shader::bounce(const Packet& packet, Mask lanes, const SurfacePoints& point
   const Vertices vertices(frame_, packet, lanes, point, surfaces_,
                           unlinked_from(frame_.objects, objects), unblocked_by(frame_, objects));
   const Mask lacking = vertices.sample_lights(texturing_);
+  if (!samples_bsdfs_) return lacking;
   if (const Mask entering = vertices.sample_bsdfs(glowing); any(entering))
     Walks::begin(frame_, packet, entering, {point, *surfaces_.extras, objects});
   return lacking;

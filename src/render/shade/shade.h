@@ -1,5 +1,6 @@
 #pragma once
 
+#include "render/shade/kept_surfaces.h"
 #include "render/shade/light_meeting.h"
 
 // The stages that start a path and carry it on. Each is a pure function of the frame and the ray.
@@ -14,7 +15,12 @@ class Shader {
   Shader(const Frame& frame, ShadingSource& source)
       : frame_(frame), source_(source), texturing_(*frame.scene, source) {}
 
-  void shade(std::span<Landing> landings);
+  // If `kept` is given, it gets the surfaces of the landings that met no light of any kind. Their
+  // next rays would be the same under other lights.
+  void shade(std::span<Landing> landings, KeptSurfaces* kept = nullptr);
+  // Shades such landings again, each from its kept surface and its hit's distance. None of the
+  // shot's lights may be in their way. Their `scatter.next` is left to the caller.
+  void relight(std::span<Landing> landings, std::span<const uint8_t* const> kept);
 
  private:
   // `classify` sends each landing to one stage. The stage of a minor vertex is a member that is
@@ -49,6 +55,7 @@ class Shader {
                      PerLane<SurfaceExtras>& extras);
   void dim_shadows(const Packet& packet, const PerLane<HitPrimitive>& primitives);
   void shade_primitives(Packet& packet, const PerLane<HitPrimitive>& primitives);
+  void relight(Packet& packet, const PerLane<const uint8_t*>& kept);
   void shade_collisions(Packet& packet, const PerLane<HitPrimitive>& bricks);
   void scatter(const Packet& packet, Mask lacking, const SurfacePoints& point,
                const Emissions& emission, const PerLane<NameKey>& objects);
@@ -65,6 +72,8 @@ class Shader {
   Texturing texturing_;
   LightMeeting meeting_{frame_, source_, texturing_};
   TexturedSurfaces surfaces_;
+  KeptSurfaces* kept_ = nullptr;
+  bool samples_bsdfs_ = true;
   std::array<std::vector<Landing*>, kStageCount> by_stage_;
 };
 

@@ -3,6 +3,7 @@
 #include "base/sampling/sampler.h"
 #include "base/system/activity.h"
 #include "base/system/resources.h"
+#include "protocol/view.h"
 #include "shading/shot/shot_json.h"
 
 namespace ferry {
@@ -310,7 +311,10 @@ void JobLoader::build_frame(Job& job, const std::shared_ptr<LoadedScene>& scene)
       if (result.value && memory_.find(found->plan.scene()) == scene) {
         found->loaded.scene = scene;
         found->loaded.view = result.value->view;
-        found->loaded.casts = memory_.views().open(found->plan.artist(), result.value->view);
+        const Shot& shot = result.value->frame->shot;
+        const size_t workers = max<size_t>(context_.cluster.live_workers.size(), 1);
+        found->loaded.casts = memory_.views().open(found->plan.artist(), result.value->view,
+                                                   {view_of(shot), shot.window().area() * shot.samples / workers});
         keep_frame(*found, result.value->frame);
       }
     }

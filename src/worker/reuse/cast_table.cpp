@@ -6,6 +6,8 @@ namespace {
 // This part of the limit is left free, for a block that is being sorted.
 constexpr uint64_t kSortingShare = 8;
 constexpr uint64_t kMapEntryBytes = 48;
+// Each tracer leaves a chunk partly empty, so none is larger than this part of the room for trails.
+constexpr uint64_t kLeastChunks = 64;
 
 }  // namespace
 
@@ -55,7 +57,7 @@ void CastTable::Access::sort_block() {
   if (block_->log_bytes() == 0) return;
   table_.freed_bytes_ += before;
   const uint64_t loan = block_->bytes_to_sort();
-  if (table_.take_memory(*shard_, loan, table_.limit_)) {
+  if (table_.take_memory(shard_->bytes, loan, table_.limit_)) {
     block_->sort();
     table_.give_back(*shard_, before + loan - block_->bytes());
   } else {
@@ -121,11 +123,11 @@ bool CastTable::is_shared_by(uint32_t job) {
   return true;
 }
 
-bool CastTable::take_memory(Shard& shard, uint64_t bytes, uint64_t limit) {
+bool CastTable::take_memory(uint64_t& account, uint64_t bytes, uint64_t limit) {
   uint64_t before = bytes_;
   while (before + bytes <= limit) {
     if (!bytes_.compare_exchange_weak(before, before + bytes)) continue;
-    shard.bytes += bytes;
+    account += bytes;
     return true;
   }
   return false;
@@ -133,7 +135,7 @@ bool CastTable::take_memory(Shard& shard, uint64_t bytes, uint64_t limit) {
 
 bool CastTable::grow(Shard& shard, uint64_t bytes) {
   const uint64_t limit = limit_;
-  if (take_memory(shard, bytes, limit - limit / kSortingShare)) return true;
+  if (take_memory(shard.bytes, bytes, limit - limit / kSortingShare)) return true;
   if (!is_full_) is_full_ = true;
   return false;
 }
@@ -143,14 +145,60 @@ void CastTable::give_back(Shard& shard, uint64_t bytes) {
   bytes_ -= bytes;
 }
 
-void CastTable::set_limit(uint64_t bytes) {
+// The newest go first, as a frame's last samples do.
+void CastTable::drop_chunks_while(auto must_go) {
+  const std::lock_guard lock(chunks_mutex_);
+  while (!chunks_.empty() && must_go(*chunks_.rbegin()->second)) {
+    const size_t bytes = chunks_.extract(std::prev(chunks_.end())).mapped()->bytes;
+    chunk_bytes_ -= bytes;
+    bytes_ -= bytes;
+  }
+}
+
+std::shared_ptr<TrailChunk> CastTable::add_chunk(uint64_t terms, size_t wanted_bytes) {
+  drop_chunks_while([&](const TrailChunk& chunk) { return chunk.terms != terms; });
+  const uint64_t limit = limit_;
+  const size_t bytes = clamp(std::bit_floor(min(wanted_bytes, trail_limit_ / kLeastChunks)),
+                             TrailChunk::kLeastBytes, TrailChunk::kMostBytes);
+  std::unique_lock lock(chunks_mutex_);
+  // It leaves room for the names of its trails.
+  if (chunk_bytes_ + bytes > trail_limit_ ||
+      !take_memory(chunk_bytes_, bytes, limit - min(limit, limit / kSortingShare + bytes)))
+    return nullptr;
+  auto chunk = std::make_shared<TrailChunk>(next_chunk_++, terms, bytes);
+  chunks_.emplace(chunk->number, chunk);
+  const std::shared_ptr<CastTable> older = predecessor_.lock();
+  lock.unlock();
+  size_t freed = 0;
+  if (older) older->drop_chunks_while([&](const TrailChunk& last) {
+      freed += last.bytes;
+      return freed - last.bytes < bytes; });
+  chunk->populate();
+  return chunk;
+}
+
+void CastTable::succeed(const std::shared_ptr<CastTable>& older) {
+  const std::lock_guard lock(chunks_mutex_);
+  predecessor_ = older;
+}
+
+std::shared_ptr<TrailChunk> CastTable::find_chunk(uint32_t number) {
+  const std::lock_guard lock(chunks_mutex_);
+  const auto found = chunks_.find(number);
+  return found == chunks_.end() ? nullptr : found->second;
+}
+
+void CastTable::set_limit(uint64_t bytes, uint64_t for_trails) {
   if (bytes > limit_.exchange(bytes)) is_full_ = false;
+  trail_limit_ = for_trails;
+  drop_chunks_while([&](const TrailChunk&) { return bytes_ > bytes; });
   for (Shard& shard : shards_) {
     if (bytes_ > bytes) clear(shard);
   }
 }
 
 void CastTable::clear() {
+  drop_chunks_while([](const TrailChunk&) { return true; });
   for (Shard& shard : shards_) clear(shard);
 }
 

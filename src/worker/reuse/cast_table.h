@@ -1,11 +1,13 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <mutex>
 #include <unordered_map>
 
 #include "render/cast/carried_instances.h"
 #include "worker/reuse/cast_block.h"
+#include "worker/reuse/trail.h"
 
 namespace ferry {
 
@@ -58,11 +60,20 @@ class CastTable {
   // Notes that the job uses the table, and returns whether any other has.
   bool is_shared_by(uint32_t job);
 
+  bool keeps_trails() const { return trail_limit_ > 0; }
+  // A chunk for new trails, of at most about so many bytes, or null. Those of other terms are dropped.
+  std::shared_ptr<TrailChunk> add_chunk(uint64_t terms, size_t wanted_bytes);
+  // From now on each new chunk takes the place of as many bytes of that table's.
+  void succeed(const std::shared_ptr<CastTable>& older);
+  // Null if it has been dropped.
+  std::shared_ptr<TrailChunk> find_chunk(uint32_t number);
+
   uint64_t bytes() const { return bytes_; }
   // What sorting has freed since the last call. The allocator may still hold it.
   uint64_t take_freed_bytes() { return freed_bytes_.exchange(0); }
-  // It starts with no room. Answers are dropped at once if they take more than this.
-  void set_limit(uint64_t bytes);
+  // It starts with no room. Answers are dropped at once if they take more than this, and
+  // trails first. Trails get new chunks only within `for_trails` of it.
+  void set_limit(uint64_t bytes, uint64_t for_trails = 0);
   void clear();
 
  private:
@@ -81,12 +92,19 @@ class CastTable {
     uint64_t bytes = 0;
   };
 
-  bool take_memory(Shard& shard, uint64_t bytes, uint64_t limit);
+  bool take_memory(uint64_t& account, uint64_t bytes, uint64_t limit);
   bool grow(Shard& shard, uint64_t bytes);
   void give_back(Shard& shard, uint64_t bytes);
   void clear(Shard& shard);
+  void drop_chunks_while(auto must_go);
 
   std::array<Shard, kShards> shards_;
+  std::mutex chunks_mutex_;  // It guards the next four. A shard's may be held before it.
+  std::map<uint32_t, std::shared_ptr<TrailChunk>> chunks_;
+  std::weak_ptr<CastTable> predecessor_;
+  uint32_t next_chunk_ = 0;
+  uint64_t chunk_bytes_ = 0;
+  std::atomic<uint64_t> trail_limit_ = 0;
   std::atomic<uint64_t> bytes_ = 0;
   std::atomic<uint64_t> freed_bytes_ = 0;
   std::atomic<uint64_t> limit_ = 0;

@@ -16,6 +16,9 @@ constexpr uint64_t kFreeStep = 16 * kMegabyte;
 // A view leaves this part of its artist's share to the older ones, if they need it. That is enough
 // for the coarse frames of `ferry live`, which each come just before the fine one.
 constexpr uint64_t kOlderShare = 8;
+// A byte saves more time in a hit than in a trail. So trails have only the room that would be left if
+// all of a view were kept as hits.
+constexpr uint64_t kHitBytesPerPath = 100;
 
 uint64_t need_of(const auto& views) {
   uint64_t bytes = 0;
@@ -25,14 +28,23 @@ uint64_t need_of(const auto& views) {
 
 }  // namespace
 
-std::shared_ptr<CastTable> KeptViews::open(const std::string& artist, const ViewKey& key) {
-  if (const auto found = std::ranges::find(views_, key, &View::key); found != views_.end()) {
+std::shared_ptr<CastTable> KeptViews::open(const std::string& artist, const ViewKey& key, const Framing& framing) {
+  const auto found = std::ranges::find(views_, key, &View::key);
+  const auto edited = std::ranges::find_if(views_, [&](const View& view) {
+    return view.artist == artist && view.framing == framing && !view.is_in_use();
+  });
+  // An artist who comes back to a view is comparing it with another, and needs both.
+  const bool succeeds = found == views_.end() && edited != views_.end();
+  if (found != views_.end()) {
     views_.splice(views_.begin(), views_, found);
-    found->idle_since.reset();
   } else {
     views_.push_front({artist, key, std::make_shared<CastTable>()});
   }
-  return views_.front().table;
+  View& view = views_.front();
+  view.idle_since.reset();
+  view.framing = framing;
+  view.table->succeed(succeeds ? edited->table : nullptr);
+  return view.table;
 }
 
 uint64_t KeptViews::divide(uint64_t room) {
@@ -54,7 +66,8 @@ uint64_t KeptViews::divide(uint64_t room) {
     left -= more;
     const uint64_t limit = max<uint64_t>(view.share + more, sizeof(CastTable)) - sizeof(CastTable);
     has_freed_ |= limit < view.table->bytes();
-    view.table->set_limit(limit);
+    const uint64_t for_hits = view.most / 4 + view.framing.paths * kHitBytesPerPath;
+    view.table->set_limit(limit, view.most - min(view.most, for_hits));
     holes_ += view.table->take_freed_bytes();
   }
   has_freed_ |= holes_ > room / kMostStepShare;
@@ -68,7 +81,8 @@ uint64_t KeptViews::divide_among(std::span<View* const> views, uint64_t room) {
   for (size_t i = 0; i < views.size(); ++i) {
     const uint64_t left = i < kMostViewsOfAnArtist ? room - given : 0;
     const uint64_t for_older = min(need_of(views.subspan(i + 1)), left / kOlderShare);
-    given += views[i]->share = min(views[i]->need, left - for_older);
+    views[i]->most = left - for_older;
+    given += views[i]->share = min(views[i]->need, views[i]->most);
   }
   return given;
 }

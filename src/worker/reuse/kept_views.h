@@ -17,8 +17,16 @@ class KeptViews {
   static constexpr size_t kMostViewsOfAnArtist = 8;
   static constexpr Duration kLifetime = std::chrono::hours(1);
 
+  struct Framing {
+    std::string outlook;  // Views that have the same, and the same size, are edits of each other.
+    uint64_t paths = 0;   // About how many this worker will trace.
+
+    friend bool operator==(const Framing&, const Framing&) = default;
+  };
+
   // A view is in use for as long as the caller has its table. A new one has no room until `divide`.
-  std::shared_ptr<CastTable> open(const std::string& artist, const ViewKey& key);
+  // Its trails replace those of the artist's last view of which it is an edit.
+  std::shared_ptr<CastTable> open(const std::string& artist, const ViewKey& key, const Framing& framing);
 
   // Fits the tables into `room`, and returns how much of it they may take before the next call.
   // Those in use get only a step more than they have, so call it several times a second.
@@ -35,6 +43,8 @@ class KeptViews {
     ViewKey key;
     std::shared_ptr<CastTable> table;
     std::optional<Instant> idle_since;
+    Framing framing;
+    uint64_t most = 0;  // What its share could grow to.
     uint64_t need = 0;
     uint64_t share = 0;
   };

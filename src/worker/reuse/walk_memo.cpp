@@ -15,16 +15,11 @@ PathRay WalkMemo::begin(const PathRay& first) {
   if (table_ == nullptr || !table_->covers(first.key.sample)) return first;
   // The last ray has the first one's passes too, so every field counts.
   record_.clear();
-  RayRecord::write(record_, first, {}, {});
+  RayRecord::write_path(record_, first);
   const uint64_t fingerprint = hash_bytes(record_, grid_);
   if (table_->is_shared_by(job_) &&
-      CastTable::Access(*table_, job_).recall(CastName::of_walk(first, fingerprint), record_)) {
-    ByteReader reader(record_);
-    PathRay last;
-    Hit none;
-    RayRecord::read(reader, last, none, no_instances_);
-    return last;
-  }
+      CastTable::Access(*table_, job_).recall(CastName::of_walk(first, fingerprint), record_))
+    return RayRecord::read_path(record_);
   entry_for(first.key) = {first.key, first.bounce, fingerprint};
   return first;
 }
@@ -34,7 +29,7 @@ void WalkMemo::end(const PathRay& last) {
   Begun& begun = entry_for(last.key);
   if (begun.key != last.key || begun.bounce != last.bounce || begun.fingerprint == 0) return;
   record_.clear();
-  RayRecord::write(record_, last, {}, {});
+  RayRecord::write_path(record_, last);
   CastTable::Access(*table_, job_).keep(CastName::of_walk(last, begun.fingerprint), record_);
   begun = {};
 }

@@ -46,7 +46,6 @@ class WalkMemo {
   const uint64_t grid_;       // Lights that are far away can change it, and clearances with it.
   std::vector<Begun> begun_;  // A walk that loses its entry to another is not kept.
   Bytes record_;
-  CarriedInstances no_instances_;
 };
 
 }  // namespace ferry

@@ -34,9 +34,13 @@ void check(const Frame& frame, const PathRay& path) {
 }  // namespace
 
 struct BundleTracer::Sink {
-  void launch(const auto& ray) const {
-    tracer.launch(attempt, ray,
-                  own != nullptr ? tracer.caster_.start_in_instance(*own, part) : Cursor{});
+  Cursor cursor() const {
+    return own != nullptr ? tracer.caster_.start_in_instance(*own, part) : Cursor{};
+  }
+  void launch(const ShadowRay& shadow) const { tracer.launch(attempt, shadow, cursor()); }
+  void launch(const PathRay& path) const {
+    if (followed) return tracer.follow(attempt, path, followed);
+    tracer.launch(attempt, path, cursor(), {written});
   }
   void add_light(Pixel pixel, const Contribution& light) const {
     tracer.outbox_.add_light(attempt, pixel, light);
@@ -53,6 +57,9 @@ struct BundleTracer::Sink {
   // Unless it is null, new rays search this instance first. `part` is one of its prototype's.
   const CarriedInstance* own = nullptr;
   Site part = kNoSite;
+  // The step of a trail that the next ray leaves, if any.
+  TrailStep written;
+  TrailStep followed;
 };
 
 BundleTracer::BundleTracer(const LoadedJob& job, WorkerNumber self)
@@ -74,7 +81,7 @@ uint64_t BundleTracer::memory() const {
   constexpr uint64_t kBytesPerRegion = sizeof(std::shared_ptr<void>) + 2 * sizeof(uint32_t);
   return sizeof(*this) + caster_.memory() + kBytesPerRegion * map_.region_count() +
          paths_.memory() + landed_.memory() + shadows_.memory() + cast_shadows_.memory() +
-         allocated_bytes(landings_) + outbox_.memory() + path_memo_.memory() +
+         allocated_bytes(followers_, relit_, kept_surfaces_, landings_) + outbox_.memory() + path_memo_.memory() +
          shadow_memo_.memory() + walk_memo_.memory();
 }
 
@@ -103,13 +110,13 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
     output_.retries = retries_.take();
     scene_->regions.update_top(output_.visits, caster_.take_detours(), *this);
     output_.runs = outbox_.take();
+    path_memo_.end_turn(false);
   } catch (const Error& error) {
     discard_rays();
     output_ = lose_turn(bundles, error);
     // A damaged ray may have left its hit there.
     if (kept_ && dynamic_cast<const ImpossibleRay*>(&error) != nullptr) kept_->clear();
   }
-  output_.reused_paths += path_memo_.take_answered();
   output_.reused_shadows = shadow_memo_.take_answered();
   regions_.let_go();
   caster_.set_top(nullptr);
@@ -172,9 +179,7 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
     if (cursor.site != kNoSite) {
       resume(attempt, path, Cast::of_path(*frame_, path, hit, cursor), paths_);
     } else if (hit.kind != Hit::Kind::kNothing) {
-      // Any other kind is what shading made of a hit that was then parked.
-      if (hit.is_primitive() && held_ == nullptr) path_memo_.keep(path, hit);
-      land(attempt, path, hit);
+      land_guest(attempt, path, hit);
     } else {
       launch(attempt, path);
     }
@@ -193,29 +198,45 @@ void BundleTracer::resume(Attempt attempt, const Record& record, const Cast& cas
 }
 
 // An unborn path reaches its own home only after it has been deferred. As at its start, one sample
-// finds the way for its whole pixel.
+// finds the way for its whole pixel. One that waited for a page on its trail must use that here.
 void BundleTracer::resume_unborn(Attempt attempt, RayKey key, std::optional<Scouted>& last) {
-  if (outbox_.ticket(attempt).home == self_ && (!last || last->pixel != key.pixel))
+  if (outbox_.ticket(attempt).home == self_ && held_ == nullptr && (!last || last->pixel != key.pixel))
     last = Scouted{key.pixel, first_region_if_abroad(start_path(*frame_, key).ray)};
   if (!last || !last->abroad) return launch(attempt, start_path(*frame_, key));
   retries_.count(*last->abroad);
   outbox_.forward(attempt, routes_->workers[*last->abroad], PathRay{.key = key}, Hit{}, Cursor{});
 }
 
-void BundleTracer::launch(Attempt attempt, const PathRay& path, const Cursor& cursor) {
-  if (!WalkMemo::begins_a_walk(path)) return add_to_wave(attempt, path, cursor);
+void BundleTracer::launch(Attempt attempt, const PathRay& path, const Cursor& cursor, Lineage lineage) {
+  if (!WalkMemo::begins_a_walk(path)) return add_to_wave(attempt, path, cursor, lineage);
   const PathRay next = walk_memo_.begin(path);
   const uint32_t skipped = next.walk.step - path.walk.step;
   output_.rays += skipped;
   output_.reused_paths += skipped;
-  add_to_wave(attempt, next, cursor);
+  add_to_wave(attempt, next, cursor, {});
 }
 
-void BundleTracer::add_to_wave(Attempt attempt, const PathRay& path, const Cursor& cursor) {
-  if (path.minor_vertices() > 0 && outbox_.size() >= kFullOutbox)
-    return outbox_.forward(attempt, self_, path, Hit{}, Cursor{});
+void BundleTracer::add_to_wave(Attempt attempt, const PathRay& path, const Cursor& cursor, Lineage lineage) {
+  if (must_wait(path)) return outbox_.forward(attempt, self_, path, Hit{}, Cursor{});
   ++output_.rays;
-  paths_.add(attempt, path, Cast::of_path(*frame_, path, {}, cursor));
+  paths_.add(attempt, path, Cast::of_path(*frame_, path, {}, cursor), lineage);
+}
+
+bool BundleTracer::must_wait(const PathRay& path) const {
+  return path.minor_vertices() > 0 && outbox_.size() >= kFullOutbox;
+}
+
+void BundleTracer::follow(Attempt attempt, const PathRay& path, TrailStep from) {
+  if (must_wait(path)) return launch(attempt, path);
+  if (from.leaves_the_scene()) {
+    land(attempt, path, {}, {.is_recalled = true});
+  } else if (const TrailStep next = from.next(); next && path_memo_.reaches(path, next)) {
+    followers_.push_back({path, attempt, next});
+  } else {
+    return launch(attempt, path);
+  }
+  ++output_.rays;
+  ++output_.reused_paths;
 }
 
 void BundleTracer::launch(Attempt attempt, const ShadowRay& shadow, const Cursor& cursor) {
@@ -225,28 +246,45 @@ void BundleTracer::launch(Attempt attempt, const ShadowRay& shadow, const Cursor
 
 // Casts and shades until fewer than `least` paths, and fewer than `least` shadow rays, are left.
 void BundleTracer::run_waves_of(size_t least) {
-  while (paths_.size() + landed_.size() >= least || shadows_.size() >= least ||
+  while (paths_.size() + landed_.size() + followers_.size() >= least || shadows_.size() >= least ||
          waiting_.size() >= kMostWaiting) {
     const ScopedActivity doing(Activity::kTracing);
     if (waiting_.size() >= kMostWaiting) {
       const auto [region, group] = waiting_.take_largest();
       admit(region, group);
     }
+    recall_paths();
     cast_wave();
     settle_paths();
     settle_shadows();
+    relight_followers();
     shade_landed();
+    path_memo_.end_wave();
     // The waves now hold only new rays. Clearing the table keeps it from growing through a turn.
     if (waiting_.size() == 0) caster_.carried().forget_hits();
   }
 }
 
+// A hit's region is still needed, to shade it, and so is still worth a replica.
+void BundleTracer::recall_paths() {
+  const std::span<const PathMemo::Answer> answers = path_memo_.recall(paths_.records);
+  for (const auto& [i, name, hit, trail] : answers) {
+    caster_.carried().remove_errands_of(paths_.casts[i].cursor);
+    if (trail) {
+      followers_.push_back({paths_.records[i], paths_.attempts[i], trail});
+    } else {
+      if (hit.is_primitive()) visits_.count(hit.site);
+      land(paths_.attempts[i], paths_.records[i], hit, {paths_.lineages[i].from, true});
+    }
+  }
+  output_.reused_paths += answers.size();
+  if (answers.size() == paths_.size()) return paths_.clear();
+  for (size_t i = answers.size(); i-- > 0;) paths_.remove(answers[i].ray);
+}
+
 void BundleTracer::cast_wave() {
-  const std::span<Cast> shadows = shadow_memo_.recall(shadows_.records, shadows_.casts);
-  const std::span<Cast> paths = path_memo_.recall(paths_.records, paths_.casts);
-  caster_.cast(shadows, paths);
+  caster_.cast(shadow_memo_.recall(shadows_.records, shadows_.casts), paths_.casts);
   shadow_memo_.keep(shadows_.casts);
-  path_memo_.keep(paths_.casts);
 }
 
 // Reads the regions that rays wait for, the most wanted first. While regions are being evicted, a
@@ -287,7 +325,7 @@ void BundleTracer::settle_paths() {
     const Cast& cast = paths_.casts[i];
     const Site next = cast.cursor.site;
     if (next == kNoSite) {
-      land(paths_.attempts[i], paths_.records[i], cast.hit);
+      land(paths_.attempts[i], paths_.records[i], cast.hit, paths_.lineages[i]);
     } else if (route_to(next) == self_) {
       waiting_.group_to_join(next).paths.add(paths_.attempts[i], paths_.records[i], cast);
     } else {
@@ -340,35 +378,72 @@ void BundleTracer::forward(Attempt attempt, WorkerNumber to, const Record& recor
   carried.remove_errands_of(cast.cursor);
 }
 
-void BundleTracer::land(Attempt attempt, const PathRay& path, const Hit& hit) {
+void BundleTracer::land(Attempt attempt, const PathRay& path, const Hit& hit, Lineage lineage) {
   const Cast cast = Cast::of_path(path.ray, hit);
-  if (hit.is_primitive() && route_to(hit.site) != self_)
+  if (hit.is_primitive() && route_to(hit.site) != self_) {
+    path_memo_.keep(path, hit, lineage);
     return forward(attempt, route_to(hit.site), path, cast);
+  }
   const bool waits = hit.is_primitive() && find(hit.site) == nullptr;
-  (waits ? waiting_.group_to_join(hit.site).landed : landed_).add(attempt, path, cast);
+  (waits ? waiting_.group_to_join(hit.site).landed : landed_).add(attempt, path, cast, lineage);
+}
+
+// For a path that came with its hit.
+void BundleTracer::land_guest(Attempt attempt, const PathRay& path, const Hit& hit) {
+  const std::span<const PathMemo::Answer> answers = path_memo_.recall({&path, 1});
+  if (answers.empty() || !answers[0].trail)
+    return land(attempt, path, hit, {.is_recalled = !answers.empty()});
+  followers_.push_back({path, attempt, answers[0].trail});
+}
+
+void BundleTracer::relight_followers() {
+  std::swap(followers_, relit_);
+  followers_.clear();
+  landings_.clear();
+  kept_surfaces_.clear();
+  for (const auto& [path, attempt, step] : relit_) {
+    landings_.emplace_back(path, Hit{.distance = step.distance()});
+    kept_surfaces_.push_back(step.surface());
+    if (const TrailStep next = step.next()) next.prefetch();
+  }
+  shader_.relight(landings_, kept_surfaces_);
+  for (size_t i = 0; i < relit_.size(); ++i) {
+    Landing& landing = landings_[i];
+    if (landing.lacks_page()) {  // It is a light's. The ray will be launched again.
+      park(relit_[i].attempt, landing);
+    } else {
+      relit_[i].step.read_ray(landing.scatter.next);
+      advance(*frame_, landing,
+              Sink{.tracer = *this, .attempt = relit_[i].attempt, .followed = relit_[i].step});
+    }
+  }
 }
 
 void BundleTracer::shade_landed() {
   landings_.clear();
   for (size_t i = 0; i < landed_.size(); ++i)
     landings_.emplace_back(landed_.records[i], landed_.casts[i].hit);
-  shader_.shade(landings_);
+  shader_.shade(landings_, path_memo_.surfaces_to_keep());
   for (size_t i = 0; i < landed_.size(); ++i) {
     Landing& landing = landings_[i];
     if (landing.lacks_page()) {
-      outbox_.note_crossing(landed_.attempts[i], *landing.path);
-      output_.parked.push_back({outbox_.ticket(landed_.attempts[i]), *landing.path, landing.hit,
-                                std::move(landing.reads)});
-      if (const CarriedInstance* instance = caster_.carried().instance_of(landing.hit, map_))
-        output_.parked.back().instance = *instance;
-    } else {
-      if (WalkMemo::ends_a_walk(landing)) walk_memo_.end(*landing.path);
-      advance(
-          *frame_, landing,
-          Sink{*this, landed_.attempts[i], instance_to_search_first(landing), landing.hit.site});
+      park(landed_.attempts[i], landing);
+      continue;
     }
+    if (WalkMemo::ends_a_walk(landing)) walk_memo_.end(*landing.path);
+    const TrailStep step = path_memo_.keep(landing, landed_.casts[i].hit, landed_.lineages[i]);
+    advance(*frame_, landing,
+        Sink{*this, landed_.attempts[i], instance_to_search_first(landing), landing.hit.site, step});
   }
   landed_.clear();
+}
+
+void BundleTracer::park(Attempt attempt, Landing& landing) {
+  outbox_.note_crossing(attempt, *landing.path);
+  output_.parked.push_back(
+      {outbox_.ticket(attempt), *landing.path, landing.hit, std::move(landing.reads)});
+  if (const CarriedInstance* instance = caster_.carried().instance_of(landing.hit, map_))
+    output_.parked.back().instance = *instance;
 }
 
 // Returns the cut instance that was hit if the rays leaving it would otherwise hop at once, or
@@ -384,6 +459,8 @@ const CarriedInstance* BundleTracer::instance_to_search_first(const Landing& lan
 void BundleTracer::discard_rays() {
   paths_.clear();
   landed_.clear();
+  followers_.clear();
+  path_memo_.end_turn(true);
   shadows_.clear();
   waiting_ = {};
   outbox_.clear();

@@ -2,7 +2,8 @@
 
 #include "render/cast/ray_caster.h"
 #include "render/shade/shade.h"
-#include "worker/reuse/cast_memo.h"
+#include "worker/reuse/path_memo.h"
+#include "worker/reuse/shadow_memo.h"
 #include "worker/reuse/walk_memo.h"
 #include "worker/trace/tracer.h"
 #include "worker/trace/waves.h"
@@ -30,6 +31,12 @@ class BundleTracer final : public Tracer, private ShadingSource, private RegionF
  private:
   using Attempt = TraceOutbox::Attempt;
   struct Sink;
+  // A path that has come to a step of a trail.
+  struct Follower {
+    PathRay path;
+    Attempt attempt;
+    TrailStep step;
+  };
   struct Scouted {
     Pixel pixel;
     std::optional<uint32_t> abroad;
@@ -41,10 +48,13 @@ class BundleTracer final : public Tracer, private ShadingSource, private RegionF
   template <typename Record>
   void resume(Attempt attempt, const Record& record, const Cast& cast, Wave<Record>& wave);
   void resume_unborn(Attempt attempt, RayKey key, std::optional<Scouted>& last);
-  void launch(Attempt attempt, const PathRay& path, const Cursor& cursor = {});
-  void add_to_wave(Attempt attempt, const PathRay& path, const Cursor& cursor);
+  void launch(Attempt attempt, const PathRay& path, const Cursor& cursor = {}, Lineage lineage = {});
+  void add_to_wave(Attempt attempt, const PathRay& path, const Cursor& cursor, Lineage lineage);
+  bool must_wait(const PathRay& path) const;
+  void follow(Attempt attempt, const PathRay& path, TrailStep from);
   void launch(Attempt attempt, const ShadowRay& shadow, const Cursor& cursor);
   void run_waves_of(size_t least);
+  void recall_paths();
   void cast_wave();
   void admit(uint32_t region, const WaitingRoom::Group& group);
   void serve_waiting(uint64_t evictions_before);
@@ -55,8 +65,11 @@ class BundleTracer final : public Tracer, private ShadingSource, private RegionF
   void count_needs(const Cursor& cursor);
   template <typename Record>
   void forward(Attempt attempt, WorkerNumber to, const Record& record, const Cast& cast);
-  void land(Attempt attempt, const PathRay& path, const Hit& hit);
+  void land(Attempt attempt, const PathRay& path, const Hit& hit, Lineage lineage = {});
+  void land_guest(Attempt attempt, const PathRay& path, const Hit& hit);
+  void relight_followers();
   void shade_landed();
+  void park(Attempt attempt, Landing& landing);
   const CarriedInstance* instance_to_search_first(const Landing& landing);
   void discard_rays();
 
@@ -79,14 +92,17 @@ class BundleTracer final : public Tracer, private ShadingSource, private RegionF
   RayCaster caster_;
   Shader shader_;
   const std::shared_ptr<CastTable> kept_;
-  CastMemo<PathRay> path_memo_{kept_.get(), job_, map_, caster_.carried(), visits_};
-  CastMemo<ShadowRay> shadow_memo_{kept_.get(), job_, map_, caster_.carried(), visits_};
+  PathMemo path_memo_{kept_.get(), job_, *frame_, caster_.carried()};
+  ShadowMemo shadow_memo_{kept_.get(), job_, caster_.carried()};
   WalkMemo walk_memo_{kept_.get(), job_, *frame_};
 
   const Routes* routes_ = nullptr;
   const HeldTexels* held_ = nullptr;
   Wave<PathRay> paths_;
   Wave<PathRay> landed_;  // The paths whose hits are final, and wait to be shaded.
+  std::vector<Follower> followers_;
+  std::vector<Follower> relit_;  // The last wave of those.
+  std::vector<const uint8_t*> kept_surfaces_;
   std::vector<Landing> landings_;
   Wave<ShadowRay> shadows_;
   Wave<ShadowRay> cast_shadows_;  // The last wave of those, from which more may come.

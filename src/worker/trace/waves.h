@@ -4,6 +4,7 @@
 #include <map>
 
 #include "render/cast/ray_caster.h"
+#include "worker/reuse/path_memo.h"
 #include "worker/trace/trace_outbox.h"
 
 namespace ferry {
@@ -14,22 +15,31 @@ struct Wave {
   std::vector<Record> records;
   std::vector<TraceOutbox::Attempt> attempts;
   std::vector<Cast> casts;
+  std::vector<Lineage> lineages;  // Only of paths.
 
   size_t size() const { return casts.size(); }
-  size_t memory() const { return allocated_bytes(records, attempts, casts); }
-  void add(TraceOutbox::Attempt attempt, const Record& record, const Cast& cast) {
+  size_t memory() const { return allocated_bytes(records, attempts, casts, lineages); }
+  void add(TraceOutbox::Attempt attempt, const Record& record, const Cast& cast,
+           Lineage lineage = {}) {
     records.push_back(record);
     attempts.push_back(attempt);
     casts.push_back(cast);
+    if constexpr (std::is_same_v<Record, PathRay>) lineages.push_back(lineage);
   }
   void add(const Wave& other) {
     for (size_t i = 0; i < other.size(); ++i)
       add(other.attempts[i], other.records[i], other.casts[i]);
   }
+  // The last takes its place.
+  void remove(size_t i) {
+    const auto remove_from = [&](auto&... lists) { ((lists[i] = lists.back(), lists.pop_back()), ...); };
+    remove_from(records, attempts, casts, lineages);
+  }
   void clear() {
     records.clear();
     attempts.clear();
     casts.clear();
+    lineages.clear();
   }
 };
 

@@ -141,7 +141,7 @@ class KeptViewsTest : public ::testing::Test {
 
   // Returns the share of the frame's rays that were known.
   double render(const std::string& artist, uint64_t view, uint32_t rays = 2 * kRays) {
-    const std::shared_ptr<CastTable> table = views_.open(artist, {hash_text(artist), view});
+    const std::shared_ptr<CastTable> table = views_.open(artist, {hash_text(artist), view}, {});
     double known = 0;
     ++jobs_;
     for (uint32_t first = 0; first < rays; first += 1000) {

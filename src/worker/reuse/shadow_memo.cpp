@@ -1,4 +1,4 @@
-#include "worker/reuse/cast_memo.h"
+#include "worker/reuse/shadow_memo.h"
 
 namespace ferry {
 namespace {
@@ -8,14 +8,9 @@ constexpr uint64_t kTrialsForAnAnswer = 8;
 
 bool is_on_trial(RayKey key) { return key.pixel.x % 32 == key.pixel.y % 32; }
 
-// A WalkMemo keeps those.
-bool is_step(const PathRay& path) { return path.role == PathRay::Role::kWalk; }
-bool is_step(const ShadowRay& /*shadow*/) { return false; }
-
 }  // namespace
 
-template <typename Record>
-std::span<Cast> CastMemo<Record>::recall(std::span<const Record> rays, std::span<Cast> casts) {
+std::span<Cast> ShadowMemo::recall(std::span<const ShadowRay> rays, std::span<Cast> casts) {
   if (table_ == nullptr) return casts;
   open_.clear();
   copies_.clear();
@@ -27,20 +22,17 @@ std::span<Cast> CastMemo<Record>::recall(std::span<const Record> rays, std::span
   return copies_;
 }
 
-template <typename Record>
-void CastMemo<Record>::name(std::span<const Record> rays) {
+void ShadowMemo::name(std::span<const ShadowRay> rays) {
   const bool wants_all =
-      std::is_same_v<Record, PathRay> || answered_trials_ * kTrialsForAnAnswer > trials_;
+      answered_trials_ * kTrialsForAnAnswer > trials_;
   names_.clear();
   for (uint32_t i = 0; i < rays.size(); ++i) {
-    if (is_step(rays[i])) continue;
     if ((wants_all || is_on_trial(rays[i].key)) && table_->covers(rays[i].key.sample))
       names_.push_back({CastName::of(rays[i]), i});
   }
 }
 
-template <typename Record>
-void CastMemo<Record>::answer(std::span<const Record> rays, std::span<Cast> casts) {
+void ShadowMemo::answer(std::span<const ShadowRay> rays, std::span<Cast> casts) {
   CastTable::Access table(*table_, job_);
   for (const Named& named : names_) table.prefetch(named.name);
   uint32_t next = 0;
@@ -53,7 +45,8 @@ void CastMemo<Record>::answer(std::span<const Record> rays, std::span<Cast> cast
       continue;
     }
     answered_trials_ += trial;
-    finish(casts[named.cast]);
+    carried_.remove_errands_of(std::exchange(casts[named.cast].cursor, {}));
+    ++answered_;
     while (next < named.cast) open_.push_back(next++);
     ++next;
   }
@@ -61,36 +54,13 @@ void CastMemo<Record>::answer(std::span<const Record> rays, std::span<Cast> cast
   names_.resize(unanswered);
 }
 
-// The hit's region is still needed, to shade it, and so is still worth a replica.
-template <typename Record>
-void CastMemo<Record>::finish(Cast& cast) {
-  carried_.remove_errands_of(cast.cursor);
-  cast.cursor = {};
-  if (cast.hit.is_primitive()) visits_.count(cast.hit.site);
-  ++answered_;
-}
-
-template <typename Record>
-void CastMemo<Record>::keep(std::span<Cast> casts) {
+void ShadowMemo::keep(std::span<Cast> casts) {
   if (table_ == nullptr) return;
   for (size_t i = 0; i < copies_.size(); ++i) casts[open_[i]] = copies_[i];
   CastTable::Access table(*table_, job_);
   for (const auto& [name, i] : names_) {
-    const Hit& hit = casts[i].hit;
-    if (casts[i].cursor.site == kNoSite && hit.site < map_.region_count())
-      table.keep(name, hit, carried_.instance_of(hit, map_));
+    if (casts[i].cursor.site == kNoSite) table.keep(name, casts[i].hit, nullptr);
   }
 }
-
-template <typename Record>
-void CastMemo<Record>::keep(const Record& ray, const Hit& hit) {
-  if (table_ == nullptr || is_step(ray) || !table_->covers(ray.key.sample) ||
-      hit.site >= map_.region_count())
-    return;
-  CastTable::Access(*table_, job_).keep(CastName::of(ray), hit, carried_.instance_of(hit, map_));
-}
-
-template class CastMemo<PathRay>;
-template class CastMemo<ShadowRay>;
 
 }  // namespace ferry

@@ -1,30 +1,25 @@
 #pragma once
 
 #include "render/cast/cast.h"
-#include "scene/visit_counter.h"
 #include "worker/reuse/cast_table.h"
 
 namespace ferry {
 
-// Stands between one tracer and its caster, for one kind of ray. It answers the casts that a
-// CastTable knows, and gives the table what the caster finds for the rest. Afterwards a cast that
-// was answered looks just like one that the caster has finished.
+// Stands between one tracer's shadow rays and its caster. It answers the casts that a CastTable
+// knows, and gives the table what the caster finds for the rest. Afterwards a cast that was
+// answered looks just like one that the caster has finished.
 //
 // Shadow rays stay the same only if their lights do not move. So at first it deals only with those
 // of a few pixels, and with the rest once enough of those have been answered.
-template <typename Record>
-class CastMemo {
+class ShadowMemo {
  public:
   // With no table, every ray is cast.
-  CastMemo(CastTable* table, uint32_t job, const SceneMap& map, CarriedInstances& carried,
-           VisitCounter& visits)
-      : table_(table), job_(job), map_(map), carried_(carried), visits_(visits) {}
+  ShadowMemo(CastTable* table, uint32_t job, CarriedInstances& carried)
+      : table_(table), job_(job), carried_(carried) {}
 
   // Returns the casts that are left to do. Call `keep` with the same `casts` once they are done.
-  std::span<Cast> recall(std::span<const Record> rays, std::span<Cast> casts);
+  std::span<Cast> recall(std::span<const ShadowRay> rays, std::span<Cast> casts);
   void keep(std::span<Cast> casts);
-  // For an answer that another worker has found.
-  void keep(const Record& ray, const Hit& hit);
 
   // How many casts it has answered since the last call.
   uint64_t take_answered() { return std::exchange(answered_, 0); }
@@ -36,15 +31,12 @@ class CastMemo {
     uint32_t cast = 0;
   };
 
-  void name(std::span<const Record> rays);
-  void answer(std::span<const Record> rays, std::span<Cast> casts);
-  void finish(Cast& cast);
+  void name(std::span<const ShadowRay> rays);
+  void answer(std::span<const ShadowRay> rays, std::span<Cast> casts);
 
   CastTable* const table_;
   const uint32_t job_;
-  const SceneMap& map_;
   CarriedInstances& carried_;
-  VisitCounter& visits_;
   std::vector<Named> names_;    // The casts whose answers are to be kept.
   std::vector<uint32_t> open_;  // The casts that were not answered, unless none was.
   std::vector<Cast> copies_;    // Of those.

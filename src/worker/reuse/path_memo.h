@@ -1,0 +1,80 @@
+#pragma once
+
+#include "render/shade/kept_surfaces.h"
+#include "worker/reuse/cast_table.h"
+
+namespace ferry {
+
+// What a PathMemo needs to know of a path ray, from its launch until it has been shaded in that
+// turn.
+struct Lineage {
+  TrailStep from;           // The step that it left, if this turn wrote that.
+  bool is_recalled = false;  // Its hit is known already.
+};
+
+// Keeps what one tracer's paths have met, and recalls what earlier frames have kept. A vertex is
+// kept as a step of a trail if it met no light and the table has room for those, or else as a hit.
+class PathMemo {
+ public:
+  struct Answer {
+    uint32_t ray = 0;
+    CastName name;
+    Hit hit;  // Unless there is a trail.
+    TrailStep trail;
+  };
+
+  // With no table, nothing is kept.
+  PathMemo(CastTable* table, uint32_t job, const Frame& frame, CarriedInstances& carried)
+      : table_(table), job_(job), frame_(frame), carried_(carried) {}
+
+  // In the order of the rays. They last until the next call, and their steps until `end_turn`.
+  std::span<const Answer> recall(std::span<const PathRay> rays);
+  // Whether the ray still comes to that step, with none of this frame's lights in its way.
+  bool reaches(const PathRay& path, TrailStep step) const;
+
+  // For the shader to fill in. It is null if no trails are being written.
+  KeptSurfaces* surfaces_to_keep();
+  // `hit` is the landing's before it was shaded. Returns the step that its next ray leaves, if any.
+  TrailStep keep(const Landing& landing, const Hit& hit, Lineage lineage);
+  // For a hit that another worker is to shade.
+  void keep(const PathRay& path, const Hit& hit, Lineage lineage);
+  // Gives the table the hits. Call it before their instances are forgotten.
+  void end_wave();
+  // The same for the trails, which are dropped if the turn has failed.
+  void end_turn(bool has_failed);
+
+  size_t memory() const {
+    return allocated_bytes(answers_, hits_, starts_, ray_) + surfaces_.memory();
+  }
+
+ private:
+  using Unsaved = std::vector<std::pair<CastName, Hit>>;
+
+  uint64_t terms();
+  TrailStep find(TrailStart start);
+  TrailStep write(const Landing& landing, TrailStep from);
+  bool make_room(size_t bytes);
+  void save(Unsaved& answers);
+
+  CastTable* const table_;
+  const uint32_t job_;
+  const Frame& frame_;
+  CarriedInstances& carried_;
+  std::optional<uint64_t> terms_;
+  std::vector<Answer> answers_;
+  Unsaved hits_;
+  Unsaved starts_;
+  KeptSurfaces surfaces_;
+  Bytes ray_;
+
+  // The table may drop a chunk at any time, so a turn holds those that it uses.
+  std::vector<std::shared_ptr<TrailChunk>> held_;
+  std::weak_ptr<TrailChunk> own_;  // The chunk that is being filled.
+  TrailChunk* filling_ = nullptr;  // The same, once this turn holds it.
+  size_t filled_ = 0;
+  size_t all_bytes_ = 0;  // Of the chunks that it has had.
+  uint32_t resting_waves_ = 0;
+  bool is_writing_ = false;
+};
+
+}  // namespace ferry
