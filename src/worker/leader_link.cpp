@@ -23,7 +23,8 @@ LeaderLink::LeaderLink(WorkerContext& context, Handlers handlers)
   lifetime_.every(context.runtime, kBeatPeriod / 4, [this] {
     if (context_.runtime.now() - last_beat_ >= kBeatPeriod) beat();
     if (may_go_) beat_soon();
-    if (context_.runtime.now() - last_plan_ >= kSlowCallTimeout) go();  // An election takes less.
+    // An election takes less than this.
+    if (context_.runtime.now() - std::max(last_plan_, started_) >= kSlowCallTimeout) go();
   });
   beat_soon();
 }
@@ -94,7 +95,6 @@ void LeaderLink::forget_job(JobId job) {
 
 void LeaderLink::give_notice(std::function<void()> may_go) {
   may_go_ = std::move(may_go);
-  if (term_ == 0) return go();
   beat();
 }
 

@@ -66,6 +66,7 @@ class LeaderLink {
   std::map<JobId, uint64_t> jobs_;          // Likewise, but only until the change is acknowledged.
   std::set<JobId> deferred_;
   uint64_t last_page_ = 0;  // The sequence number that ended the last page of deferred reports.
+  const Instant started_ = context_.runtime.now();
   Instant last_beat_;
   Instant last_plan_;
   Instant early_beats_refilled_;

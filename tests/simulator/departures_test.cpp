@@ -66,6 +66,16 @@ TEST_F(Departures, WorkersWithNoticeWaitForALastOneThatIsRestarting) {
   EXPECT_EQ(fewest_at_a_departure_, 1);
 }
 
+TEST_F(Departures, WorkersWithNoticeThatHaveYetToHearALeaderHandOverToo) {
+  const std::vector<Machine*> all = workers();
+  for (Machine* machine : std::span(all).first(5)) {
+    restart(*machine);
+    give_notice(*machine);
+  }
+  EXPECT_TRUE(run_until([&] { return workers().size() == 1; }, 10s));
+  EXPECT_EQ(fewest_at_a_departure_, 1);
+}
+
 TEST_F(Departures, NoticesThatComeOneByOneLoseNothingThoughTheLeaderDies) {
   const std::vector<Machine*> all = workers();
   for (Machine* machine : std::span(all).first(4)) {
