@@ -1,6 +1,7 @@
-// What kept hits and trails gain under new lights, and what they cost a new view, on one thread of a worker
-// that has the whole scene. A tracer that keeps nothing and one that does take turns on the same
-// rows of a 4K frame, so that a busy machine slows both alike, and their sums are compared.
+// What kept hits and trails gain under new lights, and what they cost a new view, on one thread of
+// a worker that has the whole scene. A tracer that keeps nothing and one that does take turns on
+// the same rows of a 4K frame, so that a busy machine slows both alike, and their sums are
+// compared.
 //
 //   relight_gain BAKED_FOLDER SHOT TILES SAMPLES [CHANGES_AS_JSON]
 

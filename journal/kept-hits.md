@@ -1,7 +1,7 @@
 # What to keep between relights
 
 **Decision.** A worker keeps each cast's answer under a hash of its ray, and shades everything again. It keeps hits and not vertices. Thieves claim the pieces that they had.
-**Date:** 2027-01-08. **Status:** in use. These figures are from one busy machine.
+**Date:** 2027-01-08. **Status:** in use, and since joined by [trails](trails.md), which do keep vertices. These figures are from one busy machine.
 
 **The problem.** Under new lights with the same camera and seed, 98.5 to 100% of path rays keep their bits, and casting is 45% of a farm's time.
 

@@ -73,7 +73,8 @@ const uint8_t* get_changes(Record& record, const uint8_t* next) {
   for (size_t first = 0; first < sizeof(Record) / 4; first += kWordsInAGroup) {
     uint32_t changed = word_of(next, 0);
     for (next += 4; changed != 0; changed &= changed - 1, next += 4)
-      std::memcpy(reinterpret_cast<char*>(&record) + 4 * (first + std::countr_zero(changed)), next, 4);
+      std::memcpy(reinterpret_cast<char*>(&record) + 4 * (first + std::countr_zero(changed)), next,
+                  4);
   }
   return next;
 }

@@ -292,7 +292,8 @@ void Shader::shade_primitives(Packet& packet, const PerLane<HitPrimitive>& primi
   scatter(packet, lacking || meeting_.lacking(), point, side_by_side(emissions), surfaces.objects);
   if (frame_.shot.aovs.motion) add_motion_vectors(frame_, packet, primitives);
   if (kept_ == nullptr) return;
-  kept_->add(packet, packet.live && !glowing && !meeting_.met(), {point, surfaces_, surfaces.objects},
+  kept_->add(packet, packet.live && !glowing && !meeting_.met(),
+             {point, surfaces_, surfaces.objects},
              frame_.objects.has_light_links() || frame_.has_unshaded_lights);
 }
 

@@ -313,8 +313,9 @@ void JobLoader::build_frame(Job& job, const std::shared_ptr<LoadedScene>& scene)
         found->loaded.view = result.value->view;
         const Shot& shot = result.value->frame->shot;
         const size_t workers = max<size_t>(context_.cluster.live_workers.size(), 1);
-        found->loaded.casts = memory_.views().open(found->plan.artist(), result.value->view,
-                                                   {view_of(shot), shot.window().area() * shot.samples / workers});
+        found->loaded.casts =
+            memory_.views().open(found->plan.artist(), result.value->view,
+                                 {view_of(shot), shot.window().area() * shot.samples / workers});
         keep_frame(*found, result.value->frame);
       }
     }

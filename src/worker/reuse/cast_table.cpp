@@ -170,9 +170,11 @@ std::shared_ptr<TrailChunk> CastTable::add_chunk(uint64_t terms, size_t wanted_b
   const std::shared_ptr<CastTable> older = predecessor_.lock();
   lock.unlock();
   size_t freed = 0;
-  if (older) older->drop_chunks_while([&](const TrailChunk& last) {
+  if (older)
+    older->drop_chunks_while([&](const TrailChunk& last) {
       freed += last.bytes;
-      return freed - last.bytes < bytes; });
+      return freed - last.bytes < bytes;
+    });
   chunk->populate();
   return chunk;
 }

@@ -61,7 +61,8 @@ class CastTable {
   bool is_shared_by(uint32_t job);
 
   bool keeps_trails() const { return trail_limit_ > 0; }
-  // A chunk for new trails, of at most about so many bytes, or null. Those of other terms are dropped.
+  // A chunk for new trails, of at most about so many bytes, or null. Those of other terms are
+  // dropped.
   std::shared_ptr<TrailChunk> add_chunk(uint64_t terms, size_t wanted_bytes);
   // From now on each new chunk takes the place of as many bytes of that table's.
   void succeed(const std::shared_ptr<CastTable>& older);

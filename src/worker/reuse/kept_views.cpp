@@ -16,8 +16,8 @@ constexpr uint64_t kFreeStep = 16 * kMegabyte;
 // A view leaves this part of its artist's share to the older ones, if they need it. That is enough
 // for the coarse frames of `ferry live`, which each come just before the fine one.
 constexpr uint64_t kOlderShare = 8;
-// A byte saves more time in a hit than in a trail. So trails have only the room that would be left if
-// all of a view were kept as hits.
+// A byte saves more time in a hit than in a trail. So trails have only the room that would be left
+// if all of a view were kept as hits.
 constexpr uint64_t kHitBytesPerPath = 100;
 
 uint64_t need_of(const auto& views) {
@@ -28,7 +28,8 @@ uint64_t need_of(const auto& views) {
 
 }  // namespace
 
-std::shared_ptr<CastTable> KeptViews::open(const std::string& artist, const ViewKey& key, const Framing& framing) {
+std::shared_ptr<CastTable> KeptViews::open(const std::string& artist, const ViewKey& key,
+                                           const Framing& framing) {
   const auto found = std::ranges::find(views_, key, &View::key);
   const auto edited = std::ranges::find_if(views_, [&](const View& view) {
     return view.artist == artist && view.framing == framing && !view.is_in_use();

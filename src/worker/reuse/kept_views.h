@@ -26,7 +26,8 @@ class KeptViews {
 
   // A view is in use for as long as the caller has its table. A new one has no room until `divide`.
   // Its trails replace those of the artist's last view of which it is an edit.
-  std::shared_ptr<CastTable> open(const std::string& artist, const ViewKey& key, const Framing& framing);
+  std::shared_ptr<CastTable> open(const std::string& artist, const ViewKey& key,
+                                  const Framing& framing);
 
   // Fits the tables into `room`, and returns how much of it they may take before the next call.
   // Those in use get only a step more than they have, so call it several times a second.

@@ -91,10 +91,10 @@ TrailStep PathMemo::write(const Landing& landing, TrailStep from) {
   if (landing.scatter.next) RayRecord::write_path(ray_, *landing.scatter.next);
   const size_t bytes = TrailStep::kHeadBytes + surface.size() + ray_.size();
   if (!make_room(bytes)) {
- is_writing_ = false;
- resting_waves_ = kWavesOfRest;
- return {};
- }
+    is_writing_ = false;
+    resting_waves_ = kWavesOfRest;
+    return {};
+  }
   const TrailStep step(filling_->at(filled_), landing.hit.distance, surface, ray_);
   if (filling_->has(from)) {
     from.lead_to(step);

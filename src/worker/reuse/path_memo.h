@@ -8,7 +8,7 @@ namespace ferry {
 // What a PathMemo needs to know of a path ray, from its launch until it has been shaded in that
 // turn.
 struct Lineage {
-  TrailStep from;           // The step that it left, if this turn wrote that.
+  TrailStep from;            // The step that it left, if this turn wrote that.
   bool is_recalled = false;  // Its hit is known already.
 };
 

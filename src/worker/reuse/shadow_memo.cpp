@@ -23,8 +23,7 @@ std::span<Cast> ShadowMemo::recall(std::span<const ShadowRay> rays, std::span<Ca
 }
 
 void ShadowMemo::name(std::span<const ShadowRay> rays) {
-  const bool wants_all =
-      answered_trials_ * kTrialsForAnAnswer > trials_;
+  const bool wants_all = answered_trials_ * kTrialsForAnAnswer > trials_;
   names_.clear();
   for (uint32_t i = 0; i < rays.size(); ++i) {
     if ((wants_all || is_on_trial(rays[i].key)) && table_->covers(rays[i].key.sample))

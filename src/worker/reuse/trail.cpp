@@ -7,9 +7,9 @@
 namespace ferry {
 
 uint64_t terms_of_trails(const Frame& frame) {
-  uint64_t terms = hash_of(std::bit_cast<uint64_t>(double{frame.grid.spacing}),
-                           uint64_t{frame.lights.has_lobe_factors()},
-                           uint64_t{frame.has_unshaded_lights});
+  uint64_t terms =
+      hash_of(std::bit_cast<uint64_t>(double{frame.grid.spacing}),
+              uint64_t{frame.lights.has_lobe_factors()}, uint64_t{frame.has_unshaded_lights});
   const LinkSets receivers(frame.shot.lights, &Light::illuminates);
   for (const ObjectPatterns* list : receivers.lists()) {
     terms = hash_of(terms, list->size());
@@ -39,7 +39,10 @@ void TrailStep::read_ray(std::optional<PathRay>& ray) const {
 
 // It is aligned to its size, which is a power of two.
 TrailChunk::TrailChunk(uint32_t its_number, uint64_t its_terms, size_t its_bytes)
-    : number(its_number), terms(its_terms), bytes(its_bytes), memory_(2 * bytes),
+    : number(its_number),
+      terms(its_terms),
+      bytes(its_bytes),
+      memory_(2 * bytes),
       start_(static_cast<uint8_t*>(memory_.start()) +
              -reinterpret_cast<uintptr_t>(memory_.start()) % bytes) {}
 

@@ -70,8 +70,7 @@ class TrailChunk {
   static constexpr size_t kLeastBytes = 32 << 10;
   static constexpr size_t kMostBytes = 2 << 20;  // A huge page.
 
-  TrailChunk(uint32_t its_number, uint64_t its_terms, size_t its_bytes)
-;
+  TrailChunk(uint32_t its_number, uint64_t its_terms, size_t its_bytes);
 
   // Has the system give it all its memory at once, which costs far less than page by page.
   void populate();

@@ -81,8 +81,8 @@ uint64_t BundleTracer::memory() const {
   constexpr uint64_t kBytesPerRegion = sizeof(std::shared_ptr<void>) + 2 * sizeof(uint32_t);
   return sizeof(*this) + caster_.memory() + kBytesPerRegion * map_.region_count() +
          paths_.memory() + landed_.memory() + shadows_.memory() + cast_shadows_.memory() +
-         allocated_bytes(followers_, relit_, kept_surfaces_, landings_) + outbox_.memory() + path_memo_.memory() +
-         shadow_memo_.memory() + walk_memo_.memory();
+         allocated_bytes(followers_, relit_, kept_surfaces_, landings_) + outbox_.memory() +
+         path_memo_.memory() + shadow_memo_.memory() + walk_memo_.memory();
 }
 
 TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& routes,
@@ -200,14 +200,16 @@ void BundleTracer::resume(Attempt attempt, const Record& record, const Cast& cas
 // An unborn path reaches its own home only after it has been deferred. As at its start, one sample
 // finds the way for its whole pixel. One that waited for a page on its trail must use that here.
 void BundleTracer::resume_unborn(Attempt attempt, RayKey key, std::optional<Scouted>& last) {
-  if (outbox_.ticket(attempt).home == self_ && held_ == nullptr && (!last || last->pixel != key.pixel))
+  if (outbox_.ticket(attempt).home == self_ && held_ == nullptr &&
+      (!last || last->pixel != key.pixel))
     last = Scouted{key.pixel, first_region_if_abroad(start_path(*frame_, key).ray)};
   if (!last || !last->abroad) return launch(attempt, start_path(*frame_, key));
   retries_.count(*last->abroad);
   outbox_.forward(attempt, routes_->workers[*last->abroad], PathRay{.key = key}, Hit{}, Cursor{});
 }
 
-void BundleTracer::launch(Attempt attempt, const PathRay& path, const Cursor& cursor, Lineage lineage) {
+void BundleTracer::launch(Attempt attempt, const PathRay& path, const Cursor& cursor,
+                          Lineage lineage) {
   if (!WalkMemo::begins_a_walk(path)) return add_to_wave(attempt, path, cursor, lineage);
   const PathRay next = walk_memo_.begin(path);
   const uint32_t skipped = next.walk.step - path.walk.step;
@@ -216,7 +218,8 @@ void BundleTracer::launch(Attempt attempt, const PathRay& path, const Cursor& cu
   add_to_wave(attempt, next, cursor, {});
 }
 
-void BundleTracer::add_to_wave(Attempt attempt, const PathRay& path, const Cursor& cursor, Lineage lineage) {
+void BundleTracer::add_to_wave(Attempt attempt, const PathRay& path, const Cursor& cursor,
+                               Lineage lineage) {
   if (must_wait(path)) return outbox_.forward(attempt, self_, path, Hit{}, Cursor{});
   ++output_.rays;
   paths_.add(attempt, path, Cast::of_path(*frame_, path, {}, cursor), lineage);
@@ -433,7 +436,8 @@ void BundleTracer::shade_landed() {
     if (WalkMemo::ends_a_walk(landing)) walk_memo_.end(*landing.path);
     const TrailStep step = path_memo_.keep(landing, landed_.casts[i].hit, landed_.lineages[i]);
     advance(*frame_, landing,
-        Sink{*this, landed_.attempts[i], instance_to_search_first(landing), landing.hit.site, step});
+            Sink{*this, landed_.attempts[i], instance_to_search_first(landing), landing.hit.site,
+                 step});
   }
   landed_.clear();
 }

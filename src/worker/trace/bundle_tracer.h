@@ -48,7 +48,8 @@ class BundleTracer final : public Tracer, private ShadingSource, private RegionF
   template <typename Record>
   void resume(Attempt attempt, const Record& record, const Cast& cast, Wave<Record>& wave);
   void resume_unborn(Attempt attempt, RayKey key, std::optional<Scouted>& last);
-  void launch(Attempt attempt, const PathRay& path, const Cursor& cursor = {}, Lineage lineage = {});
+  void launch(Attempt attempt, const PathRay& path, const Cursor& cursor = {},
+              Lineage lineage = {});
   void add_to_wave(Attempt attempt, const PathRay& path, const Cursor& cursor, Lineage lineage);
   bool must_wait(const PathRay& path) const;
   void follow(Attempt attempt, const PathRay& path, TrailStep from);

@@ -32,7 +32,9 @@ struct Wave {
   }
   // The last takes its place.
   void remove(size_t i) {
-    const auto remove_from = [&](auto&... lists) { ((lists[i] = lists.back(), lists.pop_back()), ...); };
+    const auto remove_from = [&](auto&... lists) {
+      ((lists[i] = lists.back(), lists.pop_back()), ...);
+    };
     remove_from(records, attempts, casts, lineages);
   }
   void clear() {

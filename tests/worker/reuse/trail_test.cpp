@@ -8,7 +8,8 @@
 namespace ferry::testing {
 namespace {
 
-constexpr std::string_view kSun = R"("type": "distant", "direction": [-1, -3, -2], "irradiance": 2)";
+constexpr std::string_view kSun =
+    R"("type": "distant", "direction": [-1, -3, -2], "irradiance": 2)";
 constexpr std::string_view kBall = R"("type": "sphere", "radius": 2, "radiance": 3, "center": )";
 
 class TrailTest : public ::testing::Test {
@@ -26,10 +27,12 @@ class TrailTest : public ::testing::Test {
     const Shot shot = parse_shot(
         R"({"camera": {"position": [3, 6, 14], "look_at": [0, 0, 0], "fov": 70},
             "resolution": [32, 32], "aovs": ["albedo", "normal", "depth", "diffuse"], )" +
-            more + R"("lights": [{)" + light + "}]}", "the shot");
+            more + R"("lights": [{)" + light + "}]}",
+        "the shot");
     const auto frame = std::make_shared<Frame>(baked_.index(), shot, nullptr);
     const Traced plain = trace({.scene = scene_, .frame = frame});
-    const Traced kept = trace({.id = ++jobs_ << 32, .scene = scene_, .frame = frame, .casts = table_});
+    const Traced kept =
+        trace({.id = ++jobs_ << 32, .scene = scene_, .frame = frame, .casts = table_});
     EXPECT_TRUE(kept.sums == plain.sums) << light;
     EXPECT_EQ(kept.rays, plain.rays) << light;
     return static_cast<double>(kept.visits) / static_cast<double>(plain.visits);
@@ -73,7 +76,8 @@ TEST_F(TrailTest, FogIsLitAlongATrail) {
 }
 
 TEST_F(TrailTest, ALightMayComeIntoAPathsWayAndLeaveIt) {
-  for (const char* place : {"[0, 90, 0]", "[2, 4, 9]", R"([2, 4, 9], "opaque": false)", "[0, 1, 0]", "[0, 90, 0]"})
+  for (const char* place :
+       {"[0, 90, 0]", "[2, 4, 9]", R"([2, 4, 9], "opaque": false)", "[0, 1, 0]", "[0, 90, 0]"})
     render(std::string(kBall) + place);
 }
 

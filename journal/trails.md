@@ -1,0 +1,28 @@
+# Keeping vertices between relights: trails
+
+**Decision.** Where a worker has the room, it keeps each run of vertices that met no light as a trail, and a relight only samples the lights there. Other vertices stay [kept hits](kept-hits.md).
+**Date:** 2027-01-08. **Status:** in use. These figures are from one busy machine.
+
+**The problem.** With every hit kept, a relight of `waterfront` still took 5.0 µs a path on a local farm, against 7.2. Shadow rays were 37% of that and sampling the lights 9%. The rest was finding the hits (7%),
+surfaces and textures (15%), BSDF samples, camera rays, copies between stages, and the farm.
+
+**Method.** `build/relight_gain HARBOR SHOT 12 32`, on a harbor of 1 GB. Each cell is speed over a tracer that keeps nothing, for `waterfront` and `market`. Two such tracers differed by up to 5%.
+
+| Design | A new view | Sun, sky and balls moved | Tinted, with shadows kept | Bytes a path |
+|---|---|---|---|---|
+| Hits | 0.94 to 1.03, 0.95 | 1.63, 1.28 | 2.34, 1.73 | 75, 171 |
+| Trails, as first written | 0.83, 0.79 | 2.21, 2.23 | 3.92, 2.54 | 380, 961 |
+| In the memory of the view that was edited, with prefetched writes | 0.91 | 2.28 | 4.10 | 380 |
+
+**Why this gains more than the vertices of 0c8b7185.** Those were looked up one by one, and each sampled its BSDF again to make the next key. A trail is found once, by its first ray, and holds its rays. Steps are written
+in the order of the waves and read in the same order, so nothing is sorted but one name for each trail. A follower needs no region, so it never hops.
+
+**Why it is exact.** Each ray is still tested against the new lights, and one that meets any is cast and shaded as usual. A vertex that glows, or has an emitter lying on it, is never a step. Five things that lights do
+change every path: the grid, links, lobe factors, lights without shadows, and which baked emitters are dark. A hash of them marks each chunk, and other chunks are dropped.
+
+**Hits stay,** because a byte of them saves three times as much: 2.4 µs for 75 bytes, against 3.4 µs for 380. So trails get only what a whole view of hits would leave.
+
+## Wrong guesses
+
+- That huge pages would make fresh memory free. They take 0.03 ns a byte, against 0.55 for small ones. But this virtual machine's host takes free pages back, and those cost 2.5 ns a byte: 1 µs a path.
+  So a view that only differs from the last in its seed, materials or objects frees that one's trails as it goes. A view with a new camera still pays, until the worker's room has been full once.
