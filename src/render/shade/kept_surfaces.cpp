@@ -183,11 +183,11 @@ void Shader::relight(std::span<Landing> landings, std::span<const uint8_t* const
     std::ranges::transform(packet.landings, own.begin(), kept_of);
     through_media(packet, [&] { relight(packet, own); });
   };
-  const auto thin = std::ranges::partition(
-      list, [&](const Landing* landing) { return !is_thin(kept_of(landing)); });
+  const auto thin = std::partition(
+      list.begin(), list.end(), [&](const Landing* landing) { return !is_thin(kept_of(landing)); });
   samples_bsdfs_ = false;
-  in_batches({list.begin(), thin.begin()}, kLaneCount, relight_eight);
-  in_batches(thin, kLaneCount, relight_eight);
+  in_batches({list.begin(), thin}, kLaneCount, relight_eight);
+  in_batches({thin, list.end()}, kLaneCount, relight_eight);
 }
 
 void Shader::relight(Packet& packet, const PerLane<const uint8_t*>& kept) {
