@@ -43,6 +43,19 @@ WaitingWriters writers_to(WaitingPiles& piles) {
   return {std::in_place, [&]<typename T>() -> WaitingPile<T>& { return piles.of<T>(); }};
 }
 
+void settle_into(SpilledCell& cell, std::span<const UnplacedInstance> instances,
+                 const Survey& survey, auto show) {
+  ItemKinds::Each<PileWriter> writers(std::in_place,
+                                      [&]<typename T>() -> Pile<T>& { return cell.piles.of<T>(); });
+  for (const UnplacedInstance& unplaced : instances) {
+    survey.settle(unplaced, [&]<typename T>(const T& instance) {
+      show(instance);
+      writers.of<T>().add(instance);
+    });
+  }
+  writers.for_each([](auto& writer) { writer.flush(); });
+}
+
 }  // namespace
 
 // The scene waits on disk while it is surveyed. The world's primitives do so in double precision,
@@ -69,6 +82,7 @@ struct Baker::State {
   void anchor_deferred();
   void seal();
   void require_disk() const;
+  std::unique_ptr<SpilledCell> cell_of_nest(AssetKey key);
   // Stores the whole prototypes, adding them to `assets`, and returns the cells of the others.
   SpilledCells bake_prototypes(BakeContext& context, std::vector<Asset>& assets);
   // Moves the world into a cell in scene space.
@@ -137,12 +151,12 @@ bool Baker::defer(const MeshSource& source) {
 }
 
 void Baker::add_instance(uint64_t id, AssetKey prototype, const Course& to_world,
-                         const std::string& place, std::string_view object) {
-  UnplacedInstance::for_each(id, prototype, to_world, place, object,
+                         const std::string& place, std::string_view object, AssetKey nest) {
+  UnplacedInstance::for_each(id, prototype, to_world, place, object, nest,
                              [&](const UnplacedInstance& instance) {
                                state_->survey.materials.note_object(object);
                                state_->survey.add_instance(instance);
-                               state_->intakes.local().instances.add(instance);
+                               if (nest == 0) state_->intakes.local().instances.add(instance);
                              });
 }
 
@@ -266,12 +280,24 @@ void Baker::State::seal() {
   survey.seal(options.region_size, budget);
 }
 
+std::unique_ptr<SpilledCell> Baker::State::cell_of_nest(AssetKey key) {
+  auto cell = std::make_unique<SpilledCell>(scratch);
+  cell->prototype = key;
+  survey.nests().for_each_run(key, [&](std::span<const UnplacedInstance> run) {
+    settle_into(*cell, run, survey, [](const auto&) {});
+  });
+  cell->seal();
+  return cell;
+}
+
 SpilledCells Baker::State::bake_prototypes(BakeContext& context, std::vector<Asset>& assets) {
   SpilledCells cut;
   std::vector<std::pair<AssetKey, Survey::Prototype*>> whole;
   for (auto& [key, prototype] : survey.prototypes()) {
     context.prototypes[key] = &prototype.baked;
-    if (prototype.baked.is_cut) {
+    if (prototype.members > 0) {
+      cut.push_back(cell_of_nest(key));
+    } else if (prototype.baked.is_cut) {
       cut.push_back(std::move(prototypes.at(key).cell));
     } else {
       whole.emplace_back(key, &prototype);
@@ -319,16 +345,9 @@ std::unique_ptr<SpilledCell> Baker::State::settle(Inventory& inventory) {
   deferred = std::vector<MeshSource>();
 
   scan(instances, Scan::kConsume, budget, [&](std::span<const UnplacedInstance> batch) {
-    ItemKinds::Each<PileWriter> writers(
-        std::in_place, [&]<typename T>() -> Pile<T>& { return root->piles.of<T>(); });
-    for (const UnplacedInstance& unplaced : batch) {
-      survey.settle(unplaced, [&]<typename T>(const T& instance) {
-        inventory.add(std::span(&instance, 1));
-        writers.of<T>().add(instance);
-      });
-      inventory.add(unplaced);
-    }
-    writers.for_each([](auto& writer) { writer.flush(); });
+    settle_into(*root, batch, survey,
+                [&](const auto& instance) { inventory.add(std::span(&instance, 1)); });
+    for (const UnplacedInstance& unplaced : batch) inventory.add(unplaced);
   });
   root->seal();
   return root;

@@ -19,7 +19,8 @@ class Baker final : public SceneSink {
                 const std::string& place) override;
   bool defer(const MeshSource& source) override;
   void add_instance(uint64_t id, AssetKey prototype, const Course& to_world,
-                    const std::string& place, std::string_view object = {}) override;
+                    const std::string& place, std::string_view object = {},
+                    AssetKey nest = 0) override;
   void add_texture(ImageSource source) override;
   void add_mask(ImageSource source) override;
   std::string add_shot_image(const TexelImage& image) override;

@@ -13,8 +13,9 @@ constexpr uint64_t kLeastLights = 2;
 Inventory::Inventory(Survey& survey, BakeBudget& budget) : survey_(survey), budget_(budget) {
   const uint64_t share = light_share();
   for (const auto& [key, prototype] : survey.prototypes()) {
+    if (prototype.uses.in_world == 0) continue;
     const uint64_t quota =
-        min(prototype.baked.emissive_triangles, max(kLeastLights, share / prototype.instances));
+        min(prototype.baked.emissive_triangles, max(kLeastLights, share / prototype.uses.in_world));
     if (quota == 0) continue;
     prototype_lights_.try_emplace(key, quota);
     prototype_light_memory_ += LightTable::memory(quota, {}, survey.has_motion());
@@ -28,7 +29,7 @@ uint64_t Inventory::light_share() const {
   const auto rows_with = [&](uint64_t share) {
     uint64_t rows = 0;
     for (const auto& [key, prototype] : survey_.prototypes()) {
-      rows += min(share, prototype.instances * prototype.baked.emissive_triangles);
+      rows += min(share, prototype.uses.in_world * prototype.baked.emissive_triangles);
     }
     return rows;
   };

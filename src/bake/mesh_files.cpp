@@ -20,8 +20,8 @@ class MeshSink final : public SceneSink {
                 const std::string& place) override {
     take_(std::move(mesh), transform, prototype, place);
   }
-  void add_instance(uint64_t, AssetKey, const Course&, const std::string&,
-                    std::string_view) override {
+  void add_instance(uint64_t, AssetKey, const Course&, const std::string&, std::string_view,
+                    AssetKey) override {
     refuse();
   }
   void add_texture(ImageSource) override { refuse(); }

@@ -2,6 +2,7 @@
 
 #include "bake/emitters.h"
 #include "bake/field_mask.h"
+#include "bake/nests.h"
 #include "bake/partition.h"
 #include "bake/placed_mesh.h"
 #include "base/error.h"
@@ -43,7 +44,8 @@ struct Loosened {
 
 void count_instance(const BakedPrototype& prototype, ScenePart& part) {
   ++part.counts.instances;
-  part.counts.instanced_triangles += prototype.triangles - prototype.bricks;
+  part.counts.instanced_triangles +=
+      prototype.triangles - prototype.bricks + prototype.nested_triangles;
   part.counts.emissive_triangles += prototype.emissive_triangles;
 }
 
@@ -54,6 +56,14 @@ void add_instance(const Instance& instance, const BakedPrototype& prototype, Sce
   for (const EmissiveTriangle& light : prototype.lights)
     part.lights.push_back(place(light, {}).light);
   if (part.lights.size() > 2 * kMaxTableLights) part.trim_lights();
+}
+
+void add_parts(std::vector<RegionSummary> parts, BakedPrototype& prototype, ScenePart& whole) {
+  for (RegionSummary& part : parts) {
+    for (const Box& box : part.boxes) prototype.bounds.add(box);
+    part.prototype = prototype.asset.key;
+    whole.regions.push_back(std::move(part));
+  }
 }
 
 }  // namespace
@@ -124,11 +134,7 @@ BakedPrototype bake_cut_prototype(AssetKey key, std::span<const Mesh> meshes, ui
                            .is_cut = true,
                            .bricks = loose.items.of<LooseBrick>().size()};
   whole.counts.bricks += prototype.bricks;
-  for (RegionSummary& part : bake_cell(loose.items, {}, {loose.materials, blobs, region_size})) {
-    for (const Box& box : part.boxes) prototype.bounds.add(box);
-    part.prototype = key;
-    whole.regions.push_back(std::move(part));
-  }
+  add_parts(bake_cell(loose.items, {}, {loose.materials, blobs, region_size}), prototype, whole);
   return prototype;
 }
 
@@ -158,6 +164,26 @@ ScenePart bake_part(std::span<const Mesh> meshes, std::span<const Instance> inst
   loose.items.of<MovingInstance>().assign(moving.begin(), moving.end());
   part.regions = bake_cell(loose.items, {}, context);
   return part;
+}
+
+BakedPrototype bake_nest(AssetKey key, std::span<const Instance> instances,
+                         std::span<const BakedPrototype> prototypes, uint64_t region_size,
+                         BlobSink& blobs, ScenePart& whole,
+                         std::span<const MovingInstance> moving) {
+  const auto as_members = []<typename T>(std::span<const T> given) {
+    std::vector<T> members;
+    for (const T& instance : given) members.push_back(as_member(instance));
+    return members;
+  };
+  ScenePart own =
+      bake_part({}, as_members(instances), prototypes, region_size, blobs, as_members(moving));
+  BakedPrototype nest{.asset = {key},
+                      .emissive_triangles = own.counts.emissive_triangles,
+                      .is_cut = true,
+                      .nested_triangles = own.counts.instanced_triangles};
+  whole.counts.instances += own.counts.instances;
+  add_parts(std::move(own.regions), nest, whole);
+  return nest;
 }
 
 }  // namespace ferry

@@ -42,6 +42,7 @@ struct BakedPrototype {
   bool is_cut = false;
   std::vector<RowMotion> light_motions;  // Of those lights that deform, sorted by id.
   uint64_t bricks = 0;                   // In a volume, all of `triangles` are these.
+  uint64_t nested_triangles = 0;         // Those that `bake_nest` found its members to show.
 };
 
 // Not for a volume.
@@ -51,6 +52,12 @@ BakedPrototype bake_prototype(AssetKey key, std::span<const Mesh> meshes, BlobSi
 // key, and is not to be listed.
 BakedPrototype bake_cut_prototype(AssetKey key, std::span<const Mesh> meshes, uint64_t region_size,
                                   BlobSink& blobs, ScenePart& whole);
+
+// The same for a nest (nests.h), whose members are placed in its own space. It adds their count.
+BakedPrototype bake_nest(AssetKey key, std::span<const Instance> instances,
+                         std::span<const BakedPrototype> prototypes, uint64_t region_size,
+                         BlobSink& blobs, ScenePart& whole,
+                         std::span<const MovingInstance> moving = {});
 
 // Cuts meshes and instances into regions of about `region_size` bytes at most. The result lists no
 // assets and does not count the prototypes' unique triangles: the caller adds those that it baked.

@@ -7,6 +7,11 @@
 
 namespace ferry {
 
+inline double scale_of(const Transform& transform) {
+  const auto& [x, y, z] = transform.linear;
+  return max_component(Vec3d{length(x), length(y), length(z)});
+}
+
 // The ranges of the four columns of some transforms.
 struct Placings {
   void add(const Transform& transform) {
@@ -15,7 +20,7 @@ struct Placings {
     axes[1].add(y);
     axes[2].add(z);
     translations.add(transform.translation);
-    least_scale = min(least_scale, max_component(Vec3d{length(x), length(y), length(z)}));
+    least_scale = min(least_scale, scale_of(transform));
   }
 
   // Holds the box under every one of them, and no more if there is only one. It adds in the order

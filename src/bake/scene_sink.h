@@ -25,8 +25,11 @@ class SceneSink {
   virtual bool defer(const MeshSource&) { return false; }
   // `id` is not zero, and is the same only for copies: see `instance_id`. A prototype with no
   // triangles draws nothing. Without an `object`, its meshes keep their own.
+  // It goes into the world if `nest` is zero, and else into that prototype, which may have no
+  // meshes. Nothing in a nest has rows in the light table.
   virtual void add_instance(uint64_t id, AssetKey prototype, const Course& to_world,
-                            const std::string& place, std::string_view object = {}) = 0;
+                            const std::string& place, std::string_view object = {},
+                            AssetKey nest = 0) = 0;
 
   // Adding a key again does nothing. A mask's coverage is the image's alpha.
   virtual void add_texture(ImageSource source) = 0;

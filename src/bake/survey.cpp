@@ -63,10 +63,6 @@ void add_to(Survey::Prototype& prototype, const PrototypeSummary& more, const st
   prototype.needs_anchors = prototype.needs_anchors || more.needs_anchors != 0;
 }
 
-bool draws_nothing(const std::pair<const AssetKey, Survey::Prototype>& entry) {
-  return entry.second.instances == 0 || entry.second.baked.triangles == 0;
-}
-
 }  // namespace
 
 void Survey::Intake::add(const std::array<Vec3d, 3>& triangle) {
@@ -211,11 +207,15 @@ void Survey::add_mesh(const PlacedMesh& mesh, AssetKey key, const std::string& p
 
 void Survey::add_instance(const UnplacedInstance& instance) {
   const std::lock_guard lock(mutex_);
-  ++prototypes_[instance.prototype].instances;
+  Prototype& prototype = prototypes_[instance.prototype];
   prototypes_seen_ = prototypes_.size();
   if (instance.change.span.moves()) has_motion_ = true;
-  instance.for_each_transform(
-      [&](const Transform& one) { placings_[instance.prototype].add(one); });
+  if (instance.nest != 0) return nests_.add(instance);
+  const uint64_t count = prototype.uses.in_world + 1;
+  prototype.uses = {count, count, count};
+  Placings& placings = placings_[instance.prototype];
+  instance.for_each_transform([&](const Transform& one) { placings.add(one); });
+  prototype.least_scale = placings.least_scale;
   const uint64_t rank = hash_of(instance.id, 0);
   if (sampled_instances_.size() == kSampledInstances) {
     if (rank >= sampled_instances_.rbegin()->first) return;
@@ -292,32 +292,35 @@ void Survey::choose_spaces() {
   Intake all;
   for (const Intake& intake : intakes_) all.add(intake);
   bounds_of_hulls_ = hulls_.bounds_of(0);
+  count_uses_in_nests();
+  for (const auto& [key, prototype] : prototypes_)
+    join_hulls_if_costly(hulls_, key, prototype.uses.listed, scratch_);
+  outline_nests();
   for (const auto& [key, placings] : placings_) {
-    join_hulls_if_costly(hulls_, key, prototypes_.at(key).instances, scratch_);
     if (const Bounds own = hulls_.bounds_of(key); !own.empty())
       bounds_of_hulls_.add(placings.bounds_of(own));
   }
   for (auto& [key, prototype] : prototypes_) {
     if (!prototype.needs_anchors) {
       add_to(prototype, prototype.outlying);
-    } else if (prototype.instances > 0) {
+    } else if (prototype.uses.listed > 0) {
       anchors_of_[key];
       all.tolerated = {};
       all.least_tolerance =
-          min(all.least_tolerance, prototype.tolerance * min(placings_.at(key).least_scale, 1.0));
+          min(all.least_tolerance, prototype.tolerance * min(prototype.least_scale, 1.0));
     }
   }
-  for (const auto& entry : prototypes_) {
-    if (draws_nothing(entry)) continue;
-    const auto& [key, prototype] = entry;
+  for (const auto& [key, prototype] : prototypes_) {
+    if (prototype.draws_nothing()) continue;
+    all.counts += prototype.counts();
+    if (prototype.uses.in_world == 0) continue;
     const Bounds placed = placings_.at(key).bounds_of(widened(prototype.baked.bounds));
     all.bounds.add(placed);
-    all.add_detail(placed, prototype.tolerance * placings_.at(key).least_scale);
+    all.add_detail(placed, prototype.tolerance * prototype.least_scale);
     // One whose instances are all much nearer to zero would lose by an origin among the spoiled.
     if (2 * max_component(max(-placed.lower, placed.upper)) <
         max_component(abs(all.spoiled_bounds.lower)))
-      all.well_kept += prototype.baked.triangles;
-    all.counts += prototype.counts();
+      all.well_kept += prototype.baked.triangles + prototype.members;
   }
   placings_.clear();
   counts_ = all.counts;
@@ -359,7 +362,7 @@ void Survey::add_anchored(const MeshSpace& space, const AnchoredTally& tally,
   if (!prototype.anchor && space.parent != 0) anchors_of_.at(space.parent).push_back(space.key);
   prototype.anchor = space.origin;
   prototype.parent = space.parent;
-  prototype.instances = space.parent == 0 ? 1 : prototypes_.at(space.parent).instances;
+  prototype.uses = space.parent == 0 ? Uses{1, 1, 1} : prototypes_.at(space.parent).uses;
   add_to(prototype, tally);
   if (space.parent != 0) return;
   counts_.triangles -= tally.given;
@@ -378,7 +381,8 @@ std::vector<UnplacedInstance> Survey::anchor_instances() const {
 }
 
 void Survey::seal(uint64_t region_size, BakeBudget& budget) {
-  std::erase_if(prototypes_, draws_nothing);
+  std::erase_if(prototypes_, [](const auto& entry) { return entry.second.draws_nothing(); });
+  bound_nests();
   for (const auto& [key, prototype] : prototypes_) {
     if (prototype.anchor) counts_ += prototype.counts();
   }
@@ -391,8 +395,9 @@ void Survey::seal(uint64_t region_size, BakeBudget& budget) {
                                             : min(largest_whole, region_size_ / kWholeAllowance);
   for (auto& [key, prototype] : prototypes_) {
     const bool is_of_world = prototype.anchor && prototype.parent == 0;
-    prototype.baked.is_cut = prototype.baked.weight() * kTypicalTriangleBytes >
-                             (is_of_world ? largest_whole_anchor : largest_whole);
+    prototype.baked.is_cut =
+        prototype.members > 0 || prototype.baked.weight() * kTypicalTriangleBytes >
+                                     (is_of_world ? largest_whole_anchor : largest_whole);
   }
 
   release_free_memory();
@@ -412,11 +417,11 @@ uint64_t Survey::largest_whole_prototype() const {
     for (const auto& [key, prototype] : prototypes_) {
       const uint64_t bytes = prototype.baked.weight() * kTypicalTriangleBytes;
       if (bytes > limit / 2) ++larger_than_half;
-      if (bytes > limit) continue;
+      if (bytes > limit || prototype.members > 0) continue;
       // Its first copy divides like any region. The index names it once for each region that uses
       // it.
-      cost += bytes * (min(prototype.instances, kNominalWorkers) - 1) / kNominalWorkers +
-              sizeof(uint32_t) * min(prototype.instances, expected_regions());
+      cost += bytes * (min(prototype.uses.listed, kNominalWorkers) - 1) / kNominalWorkers +
+              sizeof(uint32_t) * min(prototype.uses.listed, expected_regions());
     }
     if (cost / kWholeAllowance <= region_size_ || larger_than_half > kMostCutPrototypes) break;
   }
@@ -439,6 +444,7 @@ const Survey::Prototype* Survey::find(AssetKey key) const {
 void Survey::with_prototypes(
     const UnplacedInstance& unplaced,
     const std::function<void(const UnplacedInstance&, const Prototype&)>& take) const {
+  if (unplaced.nest != 0 && find(unplaced.nest) == nullptr) return;
   if (const Prototype* prototype = find(unplaced.prototype)) take(unplaced, *prototype);
   const auto anchors = anchors_of_.find(unplaced.prototype);
   if (anchors == anchors_of_.end()) return;
@@ -460,13 +466,12 @@ void Survey::with_prototypes(
 Instance Survey::settle_start(const UnplacedInstance& unplaced, const Prototype& prototype) const {
   // The vertices of the world's meshes have been checked already.
   const bool is_checked = prototype.anchor && prototype.parent == 0;
-  if (const Bounds bounds = placed(widened(prototype.baked.bounds), unplaced.to_world);
-      !is_checked && (!is_in_range(bounds.lower) || !is_in_range(bounds.upper))) {
-    throw BadInput("{}: the instance reaches beyond {:g}", unplaced.place.data(), kMaxCoordinate);
-  }
+  if (!is_checked)
+    unplaced.require_in_range(placed(widened(prototype.baked.bounds), unplaced.to_world));
+  const Vec3d origin = unplaced.nest == 0 ? origin_ : Vec3d{};
   std::optional<Instance> instance = Instance::place(
       unplaced.id, unplaced.prototype, prototype.baked.bounds,
-      {unplaced.to_world.linear, unplaced.to_world.translation - origin_}, grid_.is_wide());
+      {unplaced.to_world.linear, unplaced.to_world.translation - origin}, grid_.is_wide());
   if (!instance) {
     throw BadInput("{}: the instance's transform is singular in single precision",
                    unplaced.place.data());

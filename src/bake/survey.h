@@ -8,36 +8,47 @@
 #include "bake/anchoring.h"
 #include "bake/hull/scene_hull.h"
 #include "bake/image_baker.h"
+#include "bake/nests.h"
 #include "bake/part_baker.h"
 #include "bake/placed_mesh.h"
 #include "bake/placings.h"
 #include "bake/unplaced_instance.h"
+#include "base/math/saturating.h"
 #include "geometry/anchor_grid.h"
 
 namespace ferry {
 
 // What must be known of a whole scene before any of it can be baked. It keeps no triangle and few
-// instances, and the order of the additions makes no difference.
+// of the world's instances, and the order of the additions makes no difference.
 class Survey {
  public:
+  // How many instances a prototype has. Each span of one that moves counts.
+  struct Uses {
+    uint64_t in_world = 0;
+    uint64_t listed = 0;  // There or in a nest.
+    uint64_t shown = 0;   // With the nests multiplied out.
+  };
   struct Prototype {
     SceneCounts counts() const {
       const uint64_t triangles = baked.triangles - baked.bricks;
-      return {triangles, instances, instances * triangles, instances * baked.emissive_triangles,
-              baked.bricks};
+      return {triangles, uses.listed, saturating_product(uses.shown, triangles),
+              saturating_product(uses.shown, baked.emissive_triangles), baked.bricks};
     }
     // For a message that says there is no room to.
     std::string baking_whole() const {
       return fmt::format("{}: baking this prototype whole, for its {} instances,", place,
-                         instances);
+                         uses.listed);
     }
+    bool draws_nothing() const { return uses.listed == 0 || baked.triangles + members == 0; }
 
     // The survey gives its bounds and counts, and decides whether it is cut. Later steps of a bake
     // fill in the rest.
     BakedPrototype baked;
-    uint64_t instances = 0;
-    std::string place;             // Of one of its meshes.
-    double tolerance = kInfinity;  // The least of its meshes', in its own space.
+    Uses uses;
+    double least_scale = kInfinity;  // With which it is shown.
+    uint64_t members = 0;            // If it is a nest.
+    std::string place;               // Of one of its meshes.
+    double tolerance = kInfinity;    // The least of its meshes', in its own space.
     // Its outlying meshes. They join `baked`, unless its own floats would spoil one of them.
     AnchoredTally outlying;
     bool needs_anchors = false;
@@ -47,7 +58,7 @@ class Survey {
   };
 
   // It refuses what takes its materials, images and prototypes, and the importer's tables, past
-  // that much memory. With no `scratch` folder, it also keeps its meshes' hulls in memory.
+  // that much memory. With no `scratch` folder, it also keeps hulls and nests in memory.
   explicit Survey(uint64_t memory = UINT64_MAX, std::optional<std::filesystem::path> scratch = {})
       : memory_(memory), scratch_(std::move(scratch)) {}
 
@@ -96,13 +107,18 @@ class Survey {
   // Null if it draws nothing.
   const Prototype* find(AssetKey key) const;
   const std::map<AssetKey, Asset>& shot_images() const { return shot_images_; }
+  const Nests& nests() const { return nests_; }
 
-  // Gives it in scene space, unless it draws nothing, and then an instance for each of its
-  // prototype's anchors. Each is an Instance or a MovingInstance. Throws BadInput with its place.
+  // Gives it in scene space or its nest's, unless it draws nothing, and then an instance for each
+  // of its prototype's anchors. Each is an Instance or a MovingInstance. Throws BadInput with its
+  // place.
   void settle(const UnplacedInstance& instance, auto take) const {
     with_prototypes(instance, [&](const UnplacedInstance& one, const Prototype& prototype) {
-      if (!one.change.span.moves()) return take(settle_start(one, prototype));
-      take(
+      const auto give = [&](const auto& settled) {
+        take(one.nest != 0 ? as_member(settled) : settled);
+      };
+      if (!one.change.span.moves()) return give(settle_start(one, prototype));
+      give(
           one.set_in_motion(settle_start(one, prototype), prototype.baked.bounds, grid_.is_wide()));
     });
   }
@@ -138,6 +154,10 @@ class Survey {
   Instance settle_start(const UnplacedInstance& instance, const Prototype& prototype) const;
   void require_room(const std::string& place) const;
   uint64_t largest_whole_prototype() const;
+  // These are in survey_nests.cpp.
+  void count_uses_in_nests();
+  void outline_nests();
+  void bound_nests();
 
   uint64_t memory_;
   std::optional<std::filesystem::path> scratch_;
@@ -154,6 +174,7 @@ class Survey {
   // For each prototype that needs anchors, the keys of those.
   std::map<AssetKey, std::vector<AssetKey>> anchors_of_;
   MeshHulls hulls_{scratch_};
+  Nests nests_{scratch_};
   Bounds bounds_of_hulls_;
   std::map<uint64_t, UnplacedInstance> sampled_instances_;  // By rank.
   Vec3d origin_;

@@ -26,6 +26,11 @@ std::optional<UnplacedInstance> UnplacedInstance::of(uint64_t id, AssetKey proto
   return instance;
 }
 
+void UnplacedInstance::require_in_range(const Bounds& bounds) const {
+  if (!is_in_range(bounds.lower) || !is_in_range(bounds.upper))
+    throw BadInput("{}: the instance reaches beyond {:g}", place.data(), kMaxCoordinate);
+}
+
 MovingInstance UnplacedInstance::set_in_motion(const Instance& start, const Box& object_bounds,
                                                bool is_wide) const {
   if (const auto instance = MovingInstance::of(start, change, object_bounds, is_wide))

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "bake/bounds.h"
 #include "bake/source.h"
 #include "geometry/moving_instance.h"
 
@@ -14,10 +15,14 @@ struct UnplacedInstance {
                                             std::string_view object, const PoseChange& change = {});
   // Gives those of a course that draw anything.
   static void for_each(uint64_t id, AssetKey prototype, const Course& to_world,
-                       const std::string& place, std::string_view object, auto take) {
+                       const std::string& place, std::string_view object, AssetKey nest,
+                       auto take) {
     const Course::Leg still{to_world.start()};
     for (const auto& [from, change] : to_world.moves() ? to_world.legs() : std::span(&still, 1)) {
-      if (const auto instance = of(id, prototype, from, place, object, change)) take(*instance);
+      std::optional<UnplacedInstance> instance = of(id, prototype, from, place, object, change);
+      if (!instance) continue;
+      instance->nest = nest;
+      take(*instance);
     }
   }
 
@@ -28,6 +33,8 @@ struct UnplacedInstance {
     const int steps = 1 + static_cast<int>(change.turns * 32);
     for (int step = 1; step <= steps; ++step) take(change.applied_to(to_world, 1.0 * step / steps));
   }
+  // Throws BadInput with its place, unless these bounds of it are.
+  void require_in_range(const Bounds& bounds) const;
   // As MovingInstance::of. Throws BadInput with its place.
   MovingInstance set_in_motion(const Instance& start, const Box& object_bounds, bool is_wide) const;
 
@@ -37,6 +44,7 @@ struct UnplacedInstance {
   NameKey object;
   std::array<char, 56> place;  // The end of it, padded with zeros.
   PoseChange change;
+  AssetKey nest = 0;  // If it is a member of one, `to_world` leads only into that.
 };
 
 }  // namespace ferry

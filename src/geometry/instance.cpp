@@ -31,13 +31,4 @@ std::optional<Instance> Instance::place(uint64_t id, uint64_t prototype, const B
   return instance;
 }
 
-void Instance::put_within(uint64_t outer_id, const Pose& outer, Vec3f outer_excess) {
-  const Vec3d position =
-      outer.to_world(outer_excess).point(to_double(pose.position) - to_double(excess));
-  id = hash_of(outer_id, id) | 1;
-  pose = {pose.to_object * outer.to_object, to_float(position),
-          outer.object != 0 ? outer.object : pose.object};
-  excess = {};
-}
-
 }  // namespace ferry

@@ -46,7 +46,7 @@ struct Pose {
 struct StoredInstance {
   uint64_t id;         // Not zero.
   uint64_t prototype;  // Its key.
-  Box bounds;          // In the world, padded.
+  Box bounds;          // In the world or its nest, padded.
   Pose pose;
 };
 static_assert(sizeof(StoredInstance) == 96);
@@ -60,10 +60,6 @@ struct Instance : StoredInstance {
   // is the union of the own boxes (triangle.h) of the prototype's triangles.
   static std::optional<Instance> place(uint64_t id, uint64_t prototype, const Box& object_bounds,
                                        const Transform& to_world, bool is_wide = false);
-
-  // It is listed in the prototype of another. This makes its id and pose those of one placement in
-  // the world, given the other's.
-  void put_within(uint64_t outer_id, const Pose& outer, Vec3f outer_excess);
 };
 static_assert(sizeof(Instance) == 112);
 

@@ -109,7 +109,8 @@ bool is_lit_by_emitters(const ImportedShot& imported, const ScenePart& scene) {
     const double area = length(cross(to_double(p[1] - p[0]), to_double(p[2] - p[0]))) / 2;
     total += area * average(light.emission) * light.mean_texture;
   }
-  if (total == 0) return false;
+  // Emitters that are too many for the table may all lie in nests, where they have no rows.
+  if (total == 0) return scene.counts.emissive_triangles > kMaxTableLights;
   // The table lists only so many.
   total *= static_cast<double>(scene.counts.emissive_triangles) /
            static_cast<double>(scene.lights.size());

@@ -43,9 +43,10 @@ void SceneDigest::add_mesh(Mesh mesh, const Transform& transform, AssetKey proto
 }
 
 void SceneDigest::add_instance(uint64_t id, AssetKey prototype, const Course& to_world,
-                               const std::string& place, std::string_view object) {
-  sum_ += hash_of(id, prototype, hash_record(to_world.start()));
-  if (mode_ == Mode::kPassEverything) behind_.add_instance(id, prototype, to_world, place, object);
+                               const std::string& place, std::string_view object, AssetKey nest) {
+  sum_ += hash_of(id ^ nest, prototype, hash_record(to_world.start()));
+  if (mode_ == Mode::kPassEverything)
+    behind_.add_instance(id, prototype, to_world, place, object, nest);
 }
 
 void SceneDigest::add_texture(ImageSource source) {

@@ -27,7 +27,7 @@ class SceneDigest final : public SceneSink {
   void add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
                 const std::string& place) override;
   void add_instance(uint64_t id, AssetKey prototype, const Course& to_world,
-                    const std::string& place, std::string_view object) override;
+                    const std::string& place, std::string_view object, AssetKey nest) override;
   void add_texture(ImageSource source) override;
   void add_mask(ImageSource source) override;
   std::string add_shot_image(const TexelImage& image) override {

@@ -24,8 +24,9 @@ class UdimSink final : public SceneSink {
                 const std::string& place) override;
   bool defer(const MeshSource& source) override;
   void add_instance(uint64_t id, AssetKey prototype, const Course& to_world,
-                    const std::string& place, std::string_view object = {}) override {
-    behind_.add_instance(id, prototype, to_world, place, object);
+                    const std::string& place, std::string_view object = {},
+                    AssetKey nest = 0) override {
+    behind_.add_instance(id, prototype, to_world, place, object, nest);
   }
   void add_texture(ImageSource source) override { behind_.add_texture(std::move(source)); }
   void add_mask(ImageSource source) override { behind_.add_mask(std::move(source)); }

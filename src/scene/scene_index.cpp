@@ -167,7 +167,7 @@ SceneIndex::SceneIndex(Bytes blob, const std::string& name)
   SectionReader reader(blob_, name);
   if (!released::convert(reader, stored_)) read_sections(reader, stored_);
   check(reader);
-  map_ = SceneMap(stored_.map, static_cast<uint32_t>(regions().size()), reader);
+  map_ = SceneMap(stored_.map, static_cast<uint32_t>(regions().size()), reader, grid().is_wide());
   if (hull().empty()) stored_.hull = corners_of_bounds_ = corners_of(bounds());
 
   assets_by_key_.resize(std::bit_ceil(assets().size() * 4 + 1));

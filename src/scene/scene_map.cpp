@@ -40,11 +40,13 @@ Box SceneMap::encode(const ScenePart& whole, SectionWriter& writer) {
   return bounds;
 }
 
-SceneMap::SceneMap(const Sections& sections, uint32_t region_count, const SectionReader& reader)
+SceneMap::SceneMap(const Sections& sections, uint32_t region_count, const SectionReader& reader,
+                   bool is_wide)
     : trees_(sections.trees),
       nodes_(sections.nodes),
       items_(sections.items),
-      region_trees_(region_count, kWorld) {
+      region_trees_(region_count, kWorld),
+      is_wide_(is_wide) {
   const auto require = [&](bool condition) { reader.require(condition, "its map leads nowhere"); };
   require(!trees_.empty() && nodes_.size() <= kMaxBvhItems && region_count <= kMaxSites);
   links_.reserve(nodes_.size());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/formats.h"
+#include "base/math/saturating.h"
 #include "base/sections.h"
 
 namespace ferry {
@@ -35,8 +36,8 @@ SceneCounts& SceneCounts::operator+=(const SceneCounts& other) {
   bricks += other.bricks;
   triangles += other.triangles;
   instances += other.instances;
-  instanced_triangles += other.instanced_triangles;
-  emissive_triangles += other.emissive_triangles;
+  instanced_triangles = saturating_sum(instanced_triangles, other.instanced_triangles);
+  emissive_triangles = saturating_sum(emissive_triangles, other.emissive_triangles);
   return *this;
 }
 

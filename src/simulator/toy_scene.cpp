@@ -18,6 +18,8 @@ constexpr AssetKey kMask = 1;
 constexpr AssetKey kSmallPrototype = 2;
 constexpr AssetKey kCutPrototype = 3;
 constexpr AssetKey kSmoke = 4;
+constexpr AssetKey kInnerNest = 5;
+constexpr AssetKey kOuterNest = 6;
 constexpr AssetKey kFirstTexture = 10;
 constexpr uint32_t kTextures = 5;
 constexpr uint64_t kRegionSize = 3 * kKilobyte;
@@ -201,7 +203,12 @@ void pour_yard(SceneSink& sink) {
         std::array{place * Transform::translate({1, 3, 0}) * Transform::rotate(40, {1, 0, 1}),
                    place * Transform::translate({0, 2, 0})});
     sink.add_instance(instance_id(key, fall), key, fall, "a falling stack");
+    sink.add_instance(instance_id(key, place), key, place, "a stack", {}, kInnerNest);
+    sink.add_instance(instance_id(key, fall), key, fall, "a falling stack", {}, kOuterNest);
   }
+  const Transform half = Transform::rotate(70, {0, 1, 0}) * Transform::scale({0.6, 0.8, 0.6});
+  sink.add_instance(kInnerNest, kInnerNest, half, "a small yard", {}, kOuterNest);
+  sink.add_instance(kOuterNest, kOuterNest, half, "a small yard");
   const auto painted = [&](AssetKey key, uint32_t side, TexelFormat format) {
     return ImageSource{key, "paint", 0, [image = noise(random, side, format)] { return image; }};
   };

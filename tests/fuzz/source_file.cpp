@@ -22,9 +22,9 @@ class SmallSink final : public SceneSink {
     baker_.add_mesh(std::move(mesh), transform, prototype, place);
   }
   void add_instance(uint64_t id, AssetKey prototype, const Course& to_world,
-                    const std::string& place, std::string_view object) override {
+                    const std::string& place, std::string_view object, AssetKey nest) override {
     spend(1);
-    baker_.add_instance(id, prototype, to_world, place, object);
+    baker_.add_instance(id, prototype, to_world, place, object, nest);
   }
   void add_texture(ImageSource source) override {
     spend(source.texels / 64);

@@ -48,7 +48,7 @@ class RecordingSink final : public SceneSink {
     meshes.insert(after, std::move(placed));
   }
   void add_instance(uint64_t id, AssetKey prototype, const Course& to_world, const std::string&,
-                    std::string_view /*object*/) override {
+                    std::string_view /*object*/, AssetKey) override {
     const std::lock_guard lock(mutex_);
     instances.emplace(id, PlacedInstance{prototype, to_world.start()});
   }

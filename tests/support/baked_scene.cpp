@@ -5,20 +5,22 @@
 namespace ferry::testing {
 namespace {
 
-void place_all(const SourceScene& source, AssetKey prototype, const Box& bounds,
-               std::vector<Instance>& instances) {
-  for (const Placement& placement : source.placements) {
-    if (placement.prototype != prototype) continue;
-    instances.push_back(
-        Instance::place(placement.id, prototype, bounds, placement.to_world).value());
+std::vector<Instance> place_all(std::span<const Placement> placements,
+                                std::span<const BakedPrototype> prototypes) {
+  std::vector<Instance> instances;
+  for (const BakedPrototype& prototype : prototypes) {
+    for (const auto& [id, key, to_world] : placements) {
+      if (key == prototype.asset.key)
+        instances.push_back(Instance::place(id, key, prototype.bounds, to_world).value());
+    }
   }
+  return instances;
 }
 
 }  // namespace
 
 BakedScene::BakedScene(const SourceScene& source, const Cut& cut) {
-  ScenePart whole = cut.cuts_prototypes ? bake_with_cut_prototypes(source, cut.region_size)
-                                        : bake_with_whole_prototypes(source, cut.region_size);
+  ScenePart whole = bake_geometry(source, cut);
   for (const auto& [key, image] : source.masks) {
     whole.assets.push_back(bake_mask(key, image, *this));
   }
@@ -29,27 +31,22 @@ BakedScene::BakedScene(const SourceScene& source, const Cut& cut) {
                                         "the test's scene");
 }
 
-ScenePart BakedScene::bake_with_whole_prototypes(const SourceScene& source, uint64_t region_size) {
-  std::vector<BakedPrototype> prototypes;
-  std::vector<Instance> instances;
-  for (const auto& [key, meshes] : source.prototypes) {
-    prototypes.push_back(bake_prototype(key, meshes, *this));
-    place_all(source, key, prototypes.back().bounds, instances);
-  }
-  ScenePart whole = bake_part(source.meshes, instances, prototypes, region_size, *this);
-  for (const BakedPrototype& prototype : prototypes) whole.assets.push_back(prototype.asset);
-  return whole;
-}
-
-ScenePart BakedScene::bake_with_cut_prototypes(const SourceScene& source, uint64_t region_size) {
+ScenePart BakedScene::bake_geometry(const SourceScene& source, const Cut& cut) {
   ScenePart parts;
   std::vector<BakedPrototype> prototypes;
-  std::vector<Instance> instances;
   for (const auto& [key, meshes] : source.prototypes) {
-    prototypes.push_back(bake_cut_prototype(key, meshes, region_size, *this, parts));
-    place_all(source, key, prototypes.back().bounds, instances);
+    if (cut.cuts_prototypes) {
+      prototypes.push_back(bake_cut_prototype(key, meshes, cut.region_size, *this, parts));
+    } else {
+      parts.assets.push_back(prototypes.emplace_back(bake_prototype(key, meshes, *this)).asset);
+    }
   }
-  ScenePart whole = bake_part(source.meshes, instances, prototypes, region_size, *this);
+  for (const auto& [key, members] : source.nests) {
+    prototypes.push_back(
+        bake_nest(key, place_all(members, prototypes), prototypes, cut.region_size, *this, parts));
+  }
+  ScenePart whole = bake_part(source.meshes, place_all(source.placements, prototypes), prototypes,
+                              cut.region_size, *this);
   whole.join(std::move(parts));
   return whole;
 }

@@ -20,6 +20,7 @@ struct SourceScene {
   std::vector<Placement> placements;
   std::map<AssetKey, TexelImage> masks;
   std::map<AssetKey, TexelImage> textures;
+  std::map<AssetKey, std::vector<Placement>> nests;  // One may hold those with lower keys.
 };
 
 // One of the many ways to cut a scene, none of which may change a hit.
@@ -41,8 +42,7 @@ class BakedScene final : public BlobSource, private BlobSink {
 
  private:
   BlobId put(ByteView blob) override;
-  ScenePart bake_with_whole_prototypes(const SourceScene& source, uint64_t region_size);
-  ScenePart bake_with_cut_prototypes(const SourceScene& source, uint64_t region_size);
+  ScenePart bake_geometry(const SourceScene& source, const Cut& cut);
 
   std::map<BlobId, Bytes> blobs_;
   std::shared_ptr<const SceneIndex> index_;

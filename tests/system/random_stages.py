@@ -1,9 +1,12 @@
 """Random scenes as USD stages, for what glTF cannot say. Their shots are those of random_scenes.py."""
 
+import copy
+
 import numpy
 
 import random_grooms
 import random_movers
+import random_nests
 import random_volumes
 from made_scenes import translate
 from random_scenes import RandomScene
@@ -39,10 +42,22 @@ class RandomStage(RandomScene):
             name = f"/thing_{number}"
             look, shape = self.one_of(*MAKERS)(self, f"{name}/look")
             self.prims.append(prim("Xform", name[1:], placed(self.where @ self.place()), bound(f"{name}/look"), look, shape, metadata=BINDS))
-            for copy in range(self.one_of(0, 0, 3)):
+            for twin in range(self.one_of(0, 0, 3)):
                 sharing = f"instanceable = true\nreferences = <{name}>"
-                self.prims.append(prim("Xform", f"{name[1:]}_{copy}", placed(self.where @ self.place()), metadata=sharing))
+                self.prims.append(prim("Xform", f"{name[1:]}_{twin}", placed(self.where @ self.place()), metadata=sharing))
             self.names.append(f"{name}*")
+        self.add_nest()
+
+    def add_nest(self):
+        """It has random numbers of its own."""
+        fork = copy.copy(self)
+        fork.random = numpy.random.Generator(self.random.bit_generator.jumped())
+        if fork.chance(0.5):
+            maker = fork.one_of(*MAKERS)
+            look, shape = maker(fork, "/thing_nest/look")
+            nest = random_nests.nest(fork, shape, may_add_cubes=maker is not random_volumes.cloud)
+            where = placed(self.where @ fork.place())
+            self.prims.append(prim("Xform", "thing_nest", where, bound("/thing_nest/look"), look, nest, metadata=BINDS))
 
     def subsurface(self):
         return super().subsurface() | {"name": "*"}  # A stage's names are of objects, not of materials.

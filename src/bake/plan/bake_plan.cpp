@@ -172,8 +172,8 @@ SourceGeometry::Visitor BakePlan::settling(Step step, auto take, Inventory* inve
     count(placed.size());
   };
   const auto take_instance = [this, count, show, inventory](const UnplacedInstance& given) {
-    survey_.settle(given, [&](const auto& instance) { show(0, std::span(&instance, 1)); });
-    if (inventory != nullptr) inventory->add(given);
+    survey_.settle(given, [&](const auto& instance) { show(given.nest, std::span(&instance, 1)); });
+    if (inventory != nullptr && given.nest == 0) inventory->add(given);
     count(1);
   };
   return {take_mesh, take_instance};
@@ -297,10 +297,10 @@ void BakePlan::divide(uint64_t task_memory, Inventory& inventory) {
   std::map<AssetKey, RankSample> samples;
   uint64_t in_world = survey_.counts().triangles + survey_.counts().instances;
   for (const auto& [key, prototype] : survey_.prototypes()) {
-    in_world -= prototype.counts().triangles;
+    in_world -= prototype.counts().triangles + prototype.members;
     if (!prototype.baked.is_cut) continue;
-    samples.try_emplace(key, Cell{}, prototype.baked.triangles, Split::kSampleSize,
-                        divide_up(ample, prototype.baked.heft()));
+    samples.try_emplace(key, Cell{}, prototype.baked.triangles + prototype.members,
+                        Split::kSampleSize, divide_up(ample, prototype.baked.heft()));
   }
   samples.try_emplace(0, Cell{}, in_world, Split::kSampleSize, ample);
   read_root(settling(Step::kSampling, [&]<typename T>(AssetKey key, std::span<const T> items) {

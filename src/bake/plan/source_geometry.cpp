@@ -26,7 +26,7 @@ uint64_t hash_of_primitives(const PlacedMesh& mesh, AssetKey prototype) {
 }
 
 uint64_t hash_of_instance(const UnplacedInstance& instance) {
-  return hash_of(instance.id, instance.prototype, instance.object,
+  return hash_of(instance.id, instance.prototype, instance.object, instance.nest,
                  hash_bytes(bytes_of(std::span(&instance.to_world, 1))),
                  hash_bytes(bytes_of(std::span(&instance.change, 1))));
 }
@@ -57,8 +57,8 @@ class SourceGeometry::Sink final : public SceneSink {
   }
 
   void add_instance(uint64_t id, AssetKey prototype, const Course& to_world,
-                    const std::string& place, std::string_view object) override {
-    UnplacedInstance::for_each(id, prototype, to_world, place, object,
+                    const std::string& place, std::string_view object, AssetKey nest) override {
+    UnplacedInstance::for_each(id, prototype, to_world, place, object, nest,
                                [&](const UnplacedInstance& instance) {
                                  if (listing_ != nullptr)
                                    listing_->survey.materials.note_object(object);

@@ -1,20 +1,56 @@
 #include "import/usd/prototypes.h"
 
 namespace ferry::usd {
+namespace {
 
-AssetKey Prototypes::receive_geometry(const Record& record) {
+constexpr uint64_t kEntryBytes = 64;
+
+AssetKey key_of_nest(const Prototype& prototype) { return hash_of(prototype.key, 1) | 1; }
+
+}  // namespace
+
+Prototype* Prototypes::receive_geometry(const Record& record) {
   const Json into = record.fields()["into"];
-  if (!into) return 0;
+  if (!into) return nullptr;
   Prototype& prototype = open(into);
   prototype.has_meshes = true;
-  return prototype.key;
+  return &prototype;
 }
 
-Prototypes::Prototype& Prototypes::open(const Json& name) {
+Prototype& Prototypes::open(const Json& name) {
   Prototype& prototype = prototypes_[name.text()];
   if (prototype.is_placed) name.fail("names a prototype that has been placed already");
   prototype.key = hash_text(name.text()) | 1;
   return prototype;
+}
+
+void Prototypes::close(Prototype& prototype) {
+  if (!prototype.is_placed) closed_.push_back(&prototype);
+  prototype.is_placed = true;
+}
+
+void Prototypes::charge_entry(const std::string& place, std::string_view what) {
+  if (memory_ < kEntryBytes) throw BadInput("{}: the instances {} need more --memory", place, what);
+  memory_ -= kEntryBytes;
+}
+
+Prototype::Copies Prototypes::keep(Prototype& prototype, std::span<const Transform> transforms,
+                                   size_t key_count) {
+  const Copies copies{&prototype, transforms_.size(), transforms.size() / key_count, key_count};
+  for (const Transform& transform : transforms) transforms_.push_back(transform);
+  return copies;
+}
+
+void Prototypes::for_each(const Copies& copies,
+                          const std::function<void(const TransformKeys&)>& take) const {
+  const size_t keys = copies.key_count;
+  const size_t most = divide_up(size_t{256}, keys) * keys;
+  for (size_t first = 0; first < copies.count * keys; first += most) {
+    const std::vector<Transform> some =
+        transforms_.read(copies.first_transform + first, min(most, copies.count * keys - first));
+    for (size_t i = 0; i < some.size(); i += keys)
+      take(TransformKeys(std::span(some).subspan(i, keys)));
+  }
 }
 
 void Prototypes::add_instances(const Record& record) {
@@ -22,66 +58,118 @@ void Prototypes::add_instances(const Record& record) {
   const auto found = prototypes_.find(fields["prototype"].text());
   if (found == prototypes_.end()) fields["prototype"].fail("names no prototype");
   Prototype& prototype = found->second;
-  prototype.is_placed = true;
-  Nested copies{&prototype, record.array<Transform>(fields["transforms"]),
-                fields["key_count"] ? fields["key_count"].integer() : 1};
-  if (!Course::may_have(copies.key_count) || copies.transforms.size() % copies.key_count != 0)
+  close(prototype);
+  const std::vector<Transform> transforms = record.array<Transform>(fields["transforms"]);
+  const size_t keys = fields["key_count"] ? fields["key_count"].integer() : 1;
+  if (!Course::may_have(keys) || transforms.size() % keys != 0)
     fields["key_count"].fail("does not fit the transforms");
-  const uint64_t each = prototype.instances + (prototype.has_meshes ? 1 : 0);
-  if (copies.size() == 0) return;
+  if (transforms.empty()) return;
 
-  Prototype* const outer = fields["into"] ? &open(fields["into"]) : nullptr;
-  uint64_t& total = outer != nullptr ? outer->instances : instances_;
-  if (each > (kMaxInstances - min(total, kMaxInstances)) / copies.size())
-    throw BadInput("{}: brings the instances to more than {}", record.place(), kMaxInstances);
-  total += each * copies.size();
-  if (outer == nullptr) {
-    for (size_t i = 0; i < copies.size(); ++i)
-      place(prototype, copies[i], record.place(), fields["place"].text());
+  if (fields["into"])
+    return add_copies(open(fields["into"]), keep(prototype, transforms, keys), record.place());
+  const Target world{record.place(), fields["place"].text()};
+  if (prototype.flat_instances() <= Prototype::kFewInstances) {
+    for (size_t i = 0; i < transforms.size(); i += keys)
+      place(prototype, TransformKeys(std::span(transforms).subspan(i, keys)), world);
     return;
   }
-
-  outer->depth = max(outer->depth, prototype.depth + 1);
-  if (outer->depth > kMaxDepth)
-    throw BadInput("{}: instances are nested more than {} deep", record.place(), kMaxDepth);
-  if (record.size() > memory_)
-    throw BadInput("{}: the instances within prototypes need more --memory", record.place());
-  memory_ -= record.size();
-  outer->nested.push_back(std::move(copies));
+  const Waiting waiting{keep(prototype, transforms, keys), world.place.size(), world.object.size()};
+  prototype.in_world += waiting.copies.count;
+  waiting_.add(bytes_of(std::span(&waiting, 1)));
+  waiting_.add(bytes_of(world.place));
+  waiting_.add(bytes_of(world.object));
 }
 
-void Prototypes::add_nested(const Record& record, const std::function<Transform(AssetKey)>& fill) {
+void Prototypes::add_copies(Prototype& outer, const Copies& copies, const std::string& place) {
+  const Prototype& inner = *copies.prototype;
+  outer.depth = max(outer.depth, inner.depth + 1);
+  if (outer.depth > kMaxDepth)
+    throw BadInput("{}: instances are nested more than {} deep", place, kMaxDepth);
+  if (inner.flat_instances() == 0) return;
+  charge_entry(place, "within prototypes");
+  outer.copies.push_back(copies);
+  outer.inner_instances += static_cast<double>(copies.count) * inner.flat_instances();
+  outer.holds_volumes = outer.holds_volumes || inner.holds_volumes || inner.is_volume;
+  if (outer.place.empty()) outer.place = place;
+}
+
+void Prototypes::add_volume(const Record& record, const std::function<Transform(AssetKey)>& fill) {
   Prototype& outer = open(record.fields()["into"]);
-  const std::string name = fmt::format("{:x} {}", outer.key, outer.nested.size());
-  Prototype& inner = prototypes_[name];
-  inner = {.key = hash_text(name) | 1, .has_meshes = true, .is_placed = true, .is_volume = true};
-  outer.nested.push_back({&inner, {fill(inner.key)}, 1});
-  outer.depth = max(outer.depth, 1);
-  ++outer.instances;
+  const std::string name = fmt::format("{:x} {}", outer.key, outer.copies.size());
+  const auto [entry, is_new] = prototypes_.try_emplace(name);
+  if (!is_new) record.fields()["into"].fail("names a prototype whose volume exists already");
+  Prototype& inner = entry->second;
+  inner.key = hash_text(name) | 1;
+  inner.has_meshes = inner.is_volume = true;
+  close(inner);
+  add_copies(outer, keep(inner, std::array{fill(inner.key)}, 1), record.place());
 }
 
-uint64_t Prototypes::id_of_volume(uint64_t shared_id, const std::string& place) {
-  constexpr uint64_t kEntryBytes = 64;
-  if (memory_ < kEntryBytes)
-    throw BadInput("{}: the instances of volumes need more --memory", place);
-  memory_ -= kEntryBytes;
-  const uint64_t earlier = copies_of_volumes_[shared_id]++;
-  return earlier == 0 ? shared_id : hash_of(shared_id, earlier) | 1;
+void Prototypes::finish() {
+  if (waiting_.size() == 0) return;
+  plan_nests(closed_);
+  for (const Prototype* prototype : closed_) {
+    if (prototype->is_nest)
+      place_members(*prototype, {}, {.place = prototype->place, .nest = key_of_nest(*prototype)});
+  }
+  for (uint64_t offset = 0; offset < waiting_.size();) {
+    const Waiting waiting = waiting_.read<Waiting>(offset, 1)[0];
+    offset += sizeof(waiting);
+    const auto next_text = [&](uint64_t size) {
+      const Bytes text = waiting_.read<uint8_t>(offset, size);
+      offset += size;
+      return std::string(text_of(text));
+    };
+    const Target world{next_text(waiting.place_size), next_text(waiting.object_size)};
+    const Prototype& prototype = *waiting.copies.prototype;
+    for_each(waiting.copies, [&](const TransformKeys& keys) {
+      place(prototype, keys, world);
+      if (prototype.holds_lifted) place_lifted(prototype, keys, world);
+    });
+  }
 }
 
-void Prototypes::place(const Prototype& prototype, const TransformKeys& to_world,
-                       const std::string& place, const std::string& object) {
-  const std::optional<Course> solid = to_world.invertible_course();
+void Prototypes::place(const Prototype& prototype, const TransformKeys& keys,
+                       const Target& target) {
+  if (prototype.is_nest) {
+    give(key_of_nest(prototype), prototype.holds_volumes, keys, target);
+  } else {
+    place_members(prototype, keys, target);
+  }
+}
+
+void Prototypes::place_members(const Prototype& prototype, const TransformKeys& keys,
+                               const Target& target) {
+  if (prototype.has_meshes && !prototype.is_lifted)
+    give(prototype.key, prototype.is_volume, keys, target);
+  for (const Copies& copies : prototype.copies) {
+    const Prototype& inner = *copies.prototype;
+    if (inner.holds_lifted && inner.members == 0) continue;
+    for_each(copies, [&](const TransformKeys& own) { place(inner, keys * own, target); });
+  }
+}
+
+void Prototypes::place_lifted(const Prototype& prototype, const TransformKeys& keys,
+                              const Target& target) {
+  if (prototype.is_lifted) give(prototype.key, false, keys, target);
+  for (const Copies& copies : prototype.copies) {
+    const Prototype& inner = *copies.prototype;
+    if (!inner.holds_lifted) continue;
+    for_each(copies, [&](const TransformKeys& own) { place_lifted(inner, keys * own, target); });
+  }
+}
+
+void Prototypes::give(AssetKey key, bool has_volumes, const TransformKeys& keys,
+                      const Target& target) {
+  const std::optional<Course> solid = keys.invertible_course();
   if (!solid) return;
-  if (prototype.has_meshes) {
-    const uint64_t id = instance_id(prototype.key, *solid, object);
-    sink_.add_instance(prototype.is_volume ? id_of_volume(id, place) : id, prototype.key, *solid,
-                       place, object);
+  uint64_t id = instance_id(key, *solid, target.object);
+  if (has_volumes) {
+    charge_entry(target.place, "of volumes");
+    if (const uint64_t earlier = copies_of_volumes_[id ^ target.nest]++; earlier > 0)
+      id = hash_of(id, earlier) | 1;
   }
-  for (const Nested& nested : prototype.nested) {
-    for (size_t i = 0; i < nested.size(); ++i)
-      this->place(*nested.prototype, to_world * nested[i], place, object);
-  }
+  sink_.add_instance(id, key, *solid, target.place, target.object, target.nest);
 }
 
 }  // namespace ferry::usd

@@ -2,61 +2,69 @@
 
 #include <map>
 
+#include "bake/hull/spool.h"
 #include "bake/scene_sink.h"
+#include "import/spill_array.h"
 #include "import/transform_keys.h"
+#include "import/usd/nest_plan.h"
 #include "import/usd/records.h"
 
 namespace ferry::usd {
 
-// The prototypes of a stream. USD's may hold instances of others, and Ferry's may not. So an
-// instance in the world becomes one for its prototype's own meshes, and one for each that is nested
-// in it. The geometry is still stored once, and memory goes only to each prototype's own list.
+// The prototypes of a stream. USD's may hold both meshes and instances, and each of Ferry's holds
+// one or the other. Whether a nest pays is known only at the end, so the instances that depend on
+// it wait on disk until then.
 class Prototypes {
  public:
   static constexpr int kMaxDepth = 32;
-  static constexpr uint64_t kMaxInstances = uint64_t{1} << 36;
 
   // It may keep `memory` for the lists.
-  Prototypes(SceneSink& sink, uint64_t memory) : sink_(sink), memory_(memory) {}
+  Prototypes(SceneSink& sink, uint64_t memory)
+      : sink_(sink), memory_(memory), scratch_(sink.scratch()) {}
 
-  // The key of the prototype that a record of geometry is for, or zero for the world.
-  AssetKey receive_geometry(const Record& record);
+  // The one that a record of geometry is for, or null for the world.
+  Prototype* receive_geometry(const Record& record);
   void add_instances(const Record& record);
-  // For a record that needs a prototype to itself. `fill` gives that its meshes, and returns where
-  // it stands in the record's own.
-  void add_nested(const Record& record, const std::function<Transform(AssetKey)>& fill);
+  // A volume needs a prototype to itself. `fill` gives that its meshes, and returns where it stands
+  // in the record's own.
+  void add_volume(const Record& record, const std::function<Transform(AssetKey)>& fill);
+  // Call it once all the meshes have been made.
+  void finish();
 
  private:
-  struct Prototype;
-  struct Nested {
-    size_t size() const { return transforms.size() / key_count; }
-    TransformKeys operator[](size_t instance) const {
-      return TransformKeys(std::span(transforms).subspan(instance * key_count, key_count));
-    }
-
-    const Prototype* prototype;
-    std::vector<Transform> transforms;  // All the keys of each instance in turn.
-    size_t key_count;
+  using Copies = Prototype::Copies;
+  // Where instances go.
+  struct Target {
+    std::string place;
+    std::string object;
+    AssetKey nest = 0;
   };
-  struct Prototype {
-    AssetKey key = 0;
-    bool has_meshes = false;
-    bool is_placed = false;  // It may then change no more, which rules out cycles.
-    int depth = 0;
-    uint64_t instances = 0;  // How many instances its nested prototypes add up to.
-    std::vector<Nested> nested;
-    bool is_volume = false;
+  // The two texts of its Target follow it.
+  struct Waiting {
+    Copies copies;
+    uint64_t place_size;
+    uint64_t object_size;
   };
 
-  uint64_t id_of_volume(uint64_t shared_id, const std::string& place);
   Prototype& open(const Json& name);
-  void place(const Prototype& prototype, const TransformKeys& to_world, const std::string& place,
-             const std::string& object);
+  void close(Prototype& prototype);
+  void charge_entry(const std::string& place, std::string_view what);
+  Copies keep(Prototype& prototype, std::span<const Transform> transforms, size_t key_count);
+  void add_copies(Prototype& outer, const Copies& copies, const std::string& place);
+  void for_each(const Copies& copies, const std::function<void(const TransformKeys&)>& take) const;
+
+  void place(const Prototype& prototype, const TransformKeys& keys, const Target& target);
+  void place_members(const Prototype& prototype, const TransformKeys& keys, const Target& target);
+  void place_lifted(const Prototype& prototype, const TransformKeys& keys, const Target& target);
+  void give(AssetKey key, bool has_volumes, const TransformKeys& keys, const Target& target);
 
   SceneSink& sink_;
   uint64_t memory_;
-  uint64_t instances_ = 0;
+  std::filesystem::path scratch_;
   std::map<std::string, Prototype> prototypes_;
+  std::vector<Prototype*> closed_;  // In that order.
+  SpillArray<Transform> transforms_{scratch_};
+  Spool waiting_{scratch_};
   // The baker takes instances with one id for one, but volumes in one place add up.
   std::map<uint64_t, uint64_t> copies_of_volumes_;
 };

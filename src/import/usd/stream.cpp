@@ -64,7 +64,7 @@ class StreamReader {
       add_geometry(record, read_curves(record, materials_));
     } else if (kind == "volume") {
       tasks_.finish();
-      prototypes_.add_nested(record, [&](AssetKey key) {
+      prototypes_.add_volume(record, [&](AssetKey key) {
         return blaming(record.place(),
                        [&] { return pour_volume(record, key, work_memory_, sink_, warnings_); });
       });
@@ -87,6 +87,7 @@ class StreamReader {
 
   ImportedShot finish(const Record& record) {
     tasks_.finish();
+    prototypes_.finish();
     const Json fields = record.fields();
     ImportedShot imported{.shot = parse_shot(fields["shot"].text(), record.place()),
                           .has_camera = fields["has_camera"].boolean_or(false),
@@ -125,7 +126,8 @@ class StreamReader {
   template <typename Geometry>
   void add_geometry(const Record& record, Geometry geometry) {
     const std::vector<Transform> given = record.array<Transform>(record.fields()["transform"]);
-    const AssetKey prototype = prototypes_.receive_geometry(record);
+    Prototype* const prototype = prototypes_.receive_geometry(record);
+    const AssetKey key = prototype != nullptr ? prototype->key : 0;
     const std::optional<Transform> transform = invertible(given.empty() ? Transform{} : given[0]);
     if (!transform) return;
 
@@ -135,10 +137,12 @@ class StreamReader {
     std::optional<uint64_t> light_shape;
     if (const Json number = record.fields()["light_shape"]) light_shape = number.integer();
     tasks_.run([this, light_shape, geometry = std::move(geometry), transform = *transform,
-                prototype, memory, place = record.place()] {
+                prototype, key, memory, place = record.place()] {
       const MeshOutput output = [&](Mesh mesh) {
         if (light_shape) light_shapes_.add(*light_shape, mesh, transform);
-        sink_.add_mesh(std::move(mesh), transform, prototype, place);
+        if (prototype != nullptr && !is_black(mesh.material->parameters.emission))
+          prototype->emits = true;
+        sink_.add_mesh(std::move(mesh), transform, key, place);
       };
       blaming(place, [&] { tessellate(geometry, {memory, sink_.scratch()}, output); });
       promised_ -= memory;

@@ -18,6 +18,7 @@ namespace ferry {
 namespace {
 
 constexpr AssetKey kPrototype = 100;
+constexpr AssetKey kNest = 110;
 constexpr uint64_t kRegionBytes = 4 * kKilobyte;  // So that rays cross several.
 constexpr uint64_t kPartBytes = kKilobyte;
 constexpr AnchorGrid kWideGrid{4};  // So that the lights have several anchors.
@@ -72,7 +73,14 @@ std::shared_ptr<const SceneIndex> bake(const ProbeScene& scene, AnchorGrid grid,
       anchors.push_back({light.id, anchor});
     }
   }
-  const ProbeMotion motion({prototypes.data(), ProbeScene::kPrototypes}, place, scene.spin, grid);
+  const std::span stones(prototypes.data(), ProbeScene::kPrototypes);
+  ProbeMotion motion(stones, place, scene.spin, grid);
+  prototypes.push_back(bake_nest(
+      kNest, {}, stones, kPartBytes, blobs, parts,
+      ProbeMotion(stones, Transform::translate({0, 0, 1.5}), scene.spin, grid).instances));
+  const ProbeMotion of_nest({&prototypes.back(), 1}, place * Transform::translate({1, 0, 0}),
+                            scene.spin, grid);
+  std::ranges::copy(of_nest.instances, std::back_inserter(motion.instances));
   ScenePart whole = bake_part(meshes, instances, prototypes, kRegionBytes, blobs, motion.instances);
   whole.join(std::move(parts));
   if (grid.is_wide()) whole.lights = std::move(lights);

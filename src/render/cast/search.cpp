@@ -103,12 +103,6 @@ Search::Space& Search::inner_space() {
     if (instance.bounds.empty() || inside.empty() || inside.near > stack_.limit()) return;
     if (cast_->traits.needs_flow) flow = motion->flow(instance.pose, cast_->traits.time);
   }
-  if (outer.depth > 0) {
-    if (outer.depth >= kMaxInstanceDepth)
-      throw BadInput("the scene is damaged: its instances are nested too deeply");
-    instance.put_within(outer.instance.id, outer.instance.pose, outer.instance.excess);
-    instance.bounds = {};
-  }
   Space& space = inner_space();
   space.instance = {instance.id,
                     instance.bounds,
@@ -116,7 +110,12 @@ Search::Space& Search::inner_space() {
                     instance.excess,
                     is_cut ? CarriedInstance::kCut : place,
                     flow};
-  space.ray.aim(instance.pose.in_object_space(world_.ray.ray, instance.excess));
+  if (outer.depth > 0) {
+    if (outer.depth >= kMaxInstanceDepth)
+      throw BadInput("the scene is damaged: its instances are nested too deeply");
+    space.instance.put_within(outer.instance, scene_->map.is_wide(), cast_->traits.needs_flow);
+  }
+  space.ray.aim(space.instance.in_object_space(world_.ray.ray));
   space.inside = {outer.inside.clamp(inside.near), outer.inside.clamp(inside.far)};
   space.placement = is_cut || outer.depth > 0 || motion != nullptr ? Hit::Placement::kCarried
                                                                    : Hit::Placement::kListed;

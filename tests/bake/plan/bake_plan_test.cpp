@@ -143,6 +143,51 @@ TEST(BakePlan, GivesTheBakersScene) {
   EXPECT_EQ(id_of(Planned({}, {}).bake()), id_of(Baked({}, {}).scene));
 }
 
+void add_members(TestScene& scene, AssetKey nest, AssetKey key, int count, double spread) {
+  Random random(nest + key);
+  for (int i = 0; i < count; ++i) {
+    const Transform start =
+        Transform::translate(Vec3d{random.uniform(0, 1), 0, random.uniform(0, 1)} * spread);
+    const Course course =
+        i % 8 == 7 ? Course(std::array{start, start * Transform::rotate(20, {0, 1, 0})}) : start;
+    scene.calls.emplace_back([=](SceneSink& sink) {
+      sink.add_instance(instance_id(key, course), key, course, "a member", {}, nest);
+    });
+  }
+}
+
+// Nest 62 is never placed, and 63 has nothing to draw.
+TEST(BakePlan, GivesTheBakersNests) {
+  for (const double spread : {100.0, 1e7}) {
+    TestScene scene;
+    scene.add(terrain(0, 3, {}, 1), {}, 50);
+    scene.add(terrain(0, 30, {}, 1), Transform::translate({spread, 0, 0}), 51);
+    add_members(scene, 60, 50, 2000, 10);
+    add_members(scene, 60, 51, 5, 10);
+    add_members(scene, 61, 60, 300, spread);
+    add_members(scene, 61, 63, 4, spread);
+    add_members(scene, 62, 50, 7, 10);
+    add_members(scene, 63, 52, 7, 10);
+    add_members(scene, 0, 61, 3, 100);
+    const SceneDescription baked = Baked(scene, kSmallRegions).scene;
+    EXPECT_EQ(baked.grid.is_wide(), spread > 100);
+    EXPECT_EQ(baked.whole.counts.instances, 2308);
+    EXPECT_EQ(baked.whole.counts.instanced_triangles, 900 * (2000 * 18 + 5 * 1800));
+    EXPECT_EQ(id_of(Planned(scene, kSmallRegions).bake()), id_of(baked));
+  }
+}
+
+TEST(BakePlan, RefusesNestsThatLieTooDeepOrInACircle) {
+  for (const AssetKey innermost : {kMaxInstanceDepth + 1, 1U}) {
+    TestScene scene;
+    scene.add(quad(0, 1), {}, kMaxInstanceDepth + 1);
+    for (AssetKey key = 0; key < kMaxInstanceDepth; ++key) add_members(scene, key, key + 1, 2, 1);
+    add_members(scene, kMaxInstanceDepth, innermost, 2, 1);
+    EXPECT_THAT([&] { Planned(scene, {}).bake(); },
+                ThrowsMessage<BadInput>(HasSubstr("more than 8 deep")));
+  }
+}
+
 // A source whose meshes and images are files, which count how often they are read.
 struct Files {
   void add_mesh(uint64_t version, const Mesh& mesh, const Transform& transform = {},

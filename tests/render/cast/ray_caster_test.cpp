@@ -221,6 +221,84 @@ TEST(RaysInAThicket, CarryFewErrandsAndStillFindTheirHits) {
   }
 }
 
+// Nests that overlap, as deep as they may lie, with cubes at every level.
+TEST(RaysInNests, HitWhatTheFlatSceneHasWhereverItIsCut) {
+  Random random(10);
+  SourceScene source;
+  for (uint64_t id = 1; id <= 3; ++id) {
+    source.prototypes[1].push_back(transformed(
+        cube(id),
+        Transform::translate(random_direction(random)) * Transform::scale({0.1, 0.1, 0.1})));
+  }
+  SourceScene flat = source;
+  const auto three_of = [&](AssetKey key) {
+    std::vector<Placement> placements;
+    for (uint64_t id = 1; id <= 3; ++id) {
+      placements.push_back(
+          {id, key,
+           Transform::translate(random_direction(random)) *
+               Transform::rotate(random.uniform(0, 360), random_direction(random)) *
+               Transform::scale({0.8, id == 1 ? -0.7 : 0.7, 0.75})});
+    }
+    placements.push_back({4, 1, {}});
+    return placements;
+  };
+  for (AssetKey key = 2; key <= kMaxInstanceDepth; ++key) source.nests[key] = three_of(key - 1);
+  source.placements = three_of(kMaxInstanceDepth);
+  for (std::vector<Placement> left = source.placements; !left.empty();) {
+    const Placement outer = left.back();
+    left.pop_back();
+    if (outer.prototype == 1) {
+      flat.placements.push_back({flat.placements.size() + 1, 1, outer.to_world});
+      continue;
+    }
+    for (const auto& [id, key, to_nest] : source.nests.at(outer.prototype))
+      left.push_back({id, key, outer.to_world * to_nest});
+  }
+
+  std::vector<Cast> rays(400);
+  for (Cast& cast : rays) {
+    const Vec3d origin = random_direction(random) * double{random.uniform(0, 4)};
+    const Ray ray = ray_through(origin, random_direction(random));
+    cast =
+        random.chance(0.7f) ? Cast::of_path(ray, {}) : Cast::of_shadow({.ray = ray, .distance = 2});
+  }
+  const auto cast_in = [&](const SourceScene& which) {
+    const BakedScene scene(which, {});
+    std::vector<Cast> casts = rays;
+    CastingMachine(scene).caster.cast(casts);
+    return casts;
+  };
+  const std::vector<Cast> expected = cast_in(source);
+  const std::vector<Cast> in_flat = cast_in(flat);
+  std::set<TriangleId> ids;
+  for (size_t i = 0; i < rays.size(); ++i) {
+    ASSERT_EQ(expected[i].hit.kind, in_flat[i].hit.kind) << "ray " << i;
+    if (!expected[i].hit.is_primitive()) continue;
+    EXPECT_NEAR(expected[i].hit.distance, in_flat[i].hit.distance, 1e-4);
+    ids.insert(expected[i].hit.id);
+  }
+  EXPECT_GT(ids.size(), 60);
+
+  for (const Cut cut : {Cut{kKilobyte / 2}, Cut{2 * kKilobyte, true}}) {
+    const BakedScene scene(source, cut);
+    for (const float replicas : {0.0f, 0.5f}) {
+      std::vector<Cast> casts = rays;
+      Farm farm(scene, 7, replicas, replicas > 0);
+      farm.cast(casts);
+      EXPECT_GT(farm.most_errands, Errand::kMostByChoice);
+      for (size_t i = 0; i < rays.size(); ++i) {
+        const Hit& hit = casts[i].hit;
+        ASSERT_EQ(casts[i].cursor.site, kNoSite) << "ray " << i;
+        ASSERT_EQ(hit.kind, expected[i].hit.kind) << "ray " << i;
+        if (!hit.is_primitive()) continue;
+        ASSERT_EQ(std::pair(hit.distance, hit.id),
+                  std::pair(expected[i].hit.distance, expected[i].hit.id));
+      }
+    }
+  }
+}
+
 std::string name_of(const ::testing::TestParamInfo<Cut>& cut) {
   return fmt::format("{}{}", cut.param.cuts_prototypes ? "Parts" : "Whole", cut.param.region_size);
 }
