@@ -18,7 +18,7 @@ Collapse::Costs Collapse::plan(size_t index) {
       left_lanes[lanes] = static_cast<uint8_t>(on_left);
     }
   }
-  costs[1] = costs[kWidth] + node.box.half_area();
+  costs[1] = costs[kWidth] + (rays_.empty() ? node.box.half_area() : rays_[index]);
   for (int lanes = 2; lanes < kWidth; ++lanes) {
     if (costs[lanes] <= costs[1]) continue;
     costs[lanes] = costs[1];

@@ -23,8 +23,10 @@ class Collapse {
     size_t count = 0;
   };
 
-  // The tree must outlive it.
-  explicit Collapse(const BinaryTree& tree) : tree_(tree), plans_(tree.nodes.size() / 2 + 1) {
+  // The tree must outlive it. If it is known how many rays cross each node, that takes the place of
+  // its area.
+  explicit Collapse(const BinaryTree& tree, std::vector<float> rays = {})
+      : tree_(tree), rays_(std::move(rays)), plans_(tree.nodes.size() / 2 + 1) {
     plan(0);
   }
 
@@ -47,6 +49,7 @@ class Collapse {
   void add_children(uint32_t index, int lanes, Children& children) const;
 
   const BinaryTree& tree_;
+  std::vector<float> rays_;
   std::vector<Plan> plans_;
 };
 

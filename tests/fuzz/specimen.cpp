@@ -115,7 +115,7 @@ void merge_all(const SceneIndex& scene, RegionCache& regions) {
   for (uint32_t region = 0; region < scene.regions().size(); ++region)
     visits.push_back({region, kVisitsToMerge});
   LoadingFinder finder(regions);
-  regions.update_top(visits, kVisitsToMerge, finder);
+  regions.update_top(visits, {kVisitsToMerge}, finder);
 }
 
 }  // namespace

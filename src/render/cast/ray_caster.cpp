@@ -49,6 +49,8 @@ void RayCaster::cast(std::span<Cast> casts, std::span<Cast> more) {
   scene_.hits.clear();
   run_with_best_instructions([&] { search_all(casts, more); });
   name_hits();
+  sample_rays(casts);
+  sample_rays(more);
 }
 
 inline void RayCaster::search_all(std::span<Cast> casts, std::span<Cast> more) {
@@ -139,6 +141,18 @@ void RayCaster::name_hits() {
   for (const auto& [cast, hit] : scene_.hits) hit.fetch();
   for (const auto& [cast, hit] : scene_.hits)
     cast->hit = hit.named(cast->hit.distance, cast->cursor.site != kNoSite);
+}
+
+void RayCaster::sample_rays(std::span<const Cast> casts) {
+  constexpr size_t kRaysPerSample = 251;
+  constexpr size_t kMostSamples = 256;  // Nobody may come for them.
+  std::vector<RaySegment>& rays = scene_.traffic.rays;
+  for (; rays_before_sample_ < casts.size(); rays_before_sample_ += kRaysPerSample) {
+    const Cast& cast = casts[rays_before_sample_];
+    if (rays.size() < kMostSamples)
+      rays.push_back({cast.ray.origin, cast.ray.direction, cast.hit.distance});
+  }
+  rays_before_sample_ -= casts.size();
 }
 
 // A ray in the top enters no region by its root. So the rays that pass through the first slot stand

@@ -32,7 +32,7 @@ class RayCaster {
   void set_top(std::shared_ptr<const TreeTop> top) { scene_.trees.set_top(std::move(top)); }
   bool has_top() const { return scene_.trees.has_top(); }
   // For TopKeeper, since this was last called.
-  uint64_t take_detours() { return std::exchange(scene_.detours, 0); }
+  Traffic take_traffic() { return std::exchange(scene_.traffic, {}); }
 
   // What the casts' hits and cursors refer to. The caller clears it when none of them is in use.
   CarriedInstances& carried() { return scene_.carried; }
@@ -47,9 +47,11 @@ class RayCaster {
  private:
   void search_all(std::span<Cast> casts, std::span<Cast> more);
   void name_hits();
+  void sample_rays(std::span<const Cast> casts);
   void sample_visit(size_t slots);
 
   uint64_t releases_ = 0;  // The finder's, at the last cast.
+  size_t rays_before_sample_ = 0;
   SearchedScene scene_;
   std::unique_ptr<Search[]> searches_;
   std::array<Site, 16>

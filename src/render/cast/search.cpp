@@ -25,7 +25,7 @@ void Search::enter_site() {
   if (resident == nullptr) return gaps.note_absent(box);
   gaps.note_searched(site);
   scene_->visits.count(site);
-  if (!gaps.is_resumed()) ++scene_->detours;
+  if (!gaps.is_resumed()) ++scene_->traffic.detours;
   enter_region(site, *resident, resident->geometry(), resident->trees());
 }
 
@@ -180,7 +180,7 @@ void Search::turn() {
 bool Search::open_member(int32_t number) {
   if (scene_->trees.open_member(number)) return true;
   // Only the map can rank a region that has gone. The hit so far is all that is kept.
-  ++scene_->detours;
+  ++scene_->traffic.detours;
   space_->gaps.start();
   errands_.resize(space_->first_errand);
   walk_map_instead();

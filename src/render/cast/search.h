@@ -4,6 +4,7 @@
 #include "render/cast/gaps.h"
 #include "render/cast/open_trees.h"
 #include "render/cast/ray_stack.h"
+#include "scene/top/top_keeper.h"
 #include "scene/visit_counter.h"
 
 namespace ferry {
@@ -45,7 +46,7 @@ struct SearchedScene {
   CarriedInstances carried{};
   // The hits of searches that have ended, which the caster must give to their casts.
   std::vector<std::pair<Cast*, UnnamedHit>> hits{};
-  uint64_t detours = 0;  // As TopKeeper counts them.
+  Traffic traffic{};
 };
 
 // One ray's search of all that is in memory, in steps, so that a caller can interleave rays. What

@@ -10,9 +10,12 @@ namespace {
 // Prices are in detours; journal/one-tree.md derives them. To build a node costs this many.
 constexpr double kPriceOfNode = 60;
 // Any visit pays this much towards a top that suits the recent visits better.
-constexpr double kCreditOfVisit = 0.01;
+constexpr double kCreditOfVisit = 0.05;
 // All counts of visits are halved whenever they add up to this, which also bounds the top's size.
 constexpr uint64_t kMostRecentVisits = 16'000'000;
+// So many rays are kept, of about the last so many that casters have told of.
+constexpr uint64_t kKeptRays = 1024;
+constexpr uint64_t kRecentRays = 16384;
 // A region with fewer is left to the map.
 constexpr uint32_t kLeastVisits = 16;
 // The top has one branch for this many recent visits, and a few more for each region.
@@ -57,19 +60,20 @@ void TopKeeper::drop() {
   top_ = nullptr;
 }
 
-void TopKeeper::update(std::span<const RegionVisits> visits, uint64_t detours,
+void TopKeeper::update(std::span<const RegionVisits> visits, const Traffic& traffic,
                        RegionFinder& regions, uint64_t memory) {
   std::unique_lock lock(mutex_);
-  note(visits, detours);
+  note(visits, traffic);
   if (is_building_ || credit_ < price()) return;
   const ScopedActivity activity(Activity::kLoading);
   is_building_ = true;
   std::vector<RegionVisits> candidates = hottest();
+  const std::vector<RaySegment> rays = rays_;
   lock.unlock();
 
   std::ranges::stable_sort(candidates, std::greater(), &RegionVisits::count);
   auto top = std::make_shared<const TreeTop>(
-      scene_.map(), choose(scene_, candidates, regions, memory), memory / kMemoryPerLeaf);
+      scene_.map(), choose(scene_, candidates, regions, memory), memory / kMemoryPerLeaf, rays);
 
   lock.lock();
   top_.swap(top);
@@ -77,8 +81,17 @@ void TopKeeper::update(std::span<const RegionVisits> visits, uint64_t detours,
   is_building_ = false;
 }
 
-void TopKeeper::note(std::span<const RegionVisits> visits, uint64_t detours) {
-  credit_ += static_cast<double>(detours);
+void TopKeeper::note(std::span<const RegionVisits> visits, const Traffic& traffic) {
+  for (const RaySegment& ray : traffic.rays) {
+    ++rays_seen_;
+    const uint64_t place = scramble(rays_seen_) % min(rays_seen_, kRecentRays);
+    if (rays_.size() < kKeptRays) {
+      rays_.push_back(ray);
+    } else if (place < kKeptRays) {
+      rays_[place] = ray;
+    }
+  }
+  credit_ += static_cast<double>(traffic.detours);
   for (const auto [region, count] : visits) {
     visits_[region] += count;
     recent_visits_ += count;

@@ -9,6 +9,12 @@
 
 namespace ferry {
 
+// What a caster tells of its rays, besides their visits.
+struct Traffic {
+  uint64_t detours = 0;          // The times that a ray went by the map for want of a better top.
+  std::vector<RaySegment> rays{};  // An even sample.
+};
+
 // Keeps a top that suits a scene's recent visits. It builds a new one once the rays have lost as
 // much time by the old one as that takes, so a short frame builds next to nothing. Time is counted
 // in visits, so nothing is forgotten between frames.
@@ -22,16 +28,15 @@ class TopKeeper {
   // Null until the first is built.
   std::shared_ptr<const TreeTop> top() const;
 
-  // Takes note of the visits, and builds a top if that is now paid for. `detours` counts the times
-  // that a ray went by the map for want of a better top. A top takes about a fiftieth of `memory`
-  // at most, and four times as much while it is built.
-  void update(std::span<const RegionVisits> visits, uint64_t detours, RegionFinder& regions,
+  // Takes note of both, and builds a top if that is now paid for. A top takes about a fiftieth of
+  // `memory` at most, and four times as much while it is built.
+  void update(std::span<const RegionVisits> visits, const Traffic& traffic, RegionFinder& regions,
               uint64_t memory);
   void drop();
 
  private:
   // The mutex must be held for these.
-  void note(std::span<const RegionVisits> visits, uint64_t detours);
+  void note(std::span<const RegionVisits> visits, const Traffic& traffic);
   double price() const;
   std::vector<RegionVisits> hottest() const;
 
@@ -41,6 +46,8 @@ class TopKeeper {
   std::shared_ptr<const TreeTop> top_;
   std::vector<uint32_t> visits_;  // Recent ones, for each region.
   uint64_t recent_visits_ = 0;
+  std::vector<RaySegment> rays_;  // An even sample of the recent ones.
+  uint64_t rays_seen_ = 0;
   double credit_ = 0;  // In detours.
   bool is_building_ = false;
 };

@@ -67,7 +67,8 @@ std::vector<Placed> worth_unpacking(const std::map<AssetKey, Placed>& placed) {
 
 }  // namespace
 
-TreeTop::TreeTop(const SceneMap& map, std::span<const Choice> choices, size_t most_leaves) {
+TreeTop::TreeTop(const SceneMap& map, std::span<const Choice> choices, size_t most_leaves,
+                 std::span<const RaySegment> rays) {
   std::vector<bool> is_chosen(map.region_count());
   std::map<uint32_t, std::vector<Branch>> branches;
   std::map<AssetKey, Placed> placed;
@@ -93,13 +94,13 @@ TreeTop::TreeTop(const SceneMap& map, std::span<const Choice> choices, size_t mo
     std::vector<Branch> own;
     open_branches(prototype, TreeLink::kNowhere, UINT32_MAX, own);
     unpack_leaves(prototype, TreeLink::kNowhere, own, SIZE_MAX);
-    prototypes_.push_back({each.prototype->key(), add_tree(std::move(own))});
+    prototypes_.push_back({each.prototype->key(), add_tree(std::move(own), {})});
   }
   std::ranges::sort(prototypes_, {}, &Prototype::key);
   for (uint32_t tree = 0; tree < map.trees().size(); ++tree) roots_.push_back(root_of(map, tree));
   for (auto& [tree, own] : branches) {
     add_others(map, map.trees()[tree], is_chosen, own);
-    roots_[tree] = add_tree(std::move(own));
+    roots_[tree] = add_tree(std::move(own), tree == SceneMap::kWorld ? rays : rays.first(0));
   }
   nodes_.shrink_to_fit();
   leaves_.shrink_to_fit();
@@ -121,13 +122,13 @@ void TreeTop::unpack_leaves(const Region& region, int32_t tree, std::span<Branch
   }
 }
 
-TreeLink TreeTop::add_tree(std::vector<Branch> branches) {
+TreeLink TreeTop::add_tree(std::vector<Branch> branches, std::span<const RaySegment> rays) {
   if (branches.empty()) return {};
   std::vector<Box> boxes;
   boxes.reserve(branches.size());
   for (const Branch& branch : branches) boxes.push_back(branch.box);
-  const BinaryTree tree = BinaryTree::build(boxes, 1, Heuristic::kUneven);
-  const Collapse collapse(tree);
+  BinaryTree tree = BinaryTree::build(boxes, 1, Heuristic::kUneven);
+  const Collapse collapse(tree, fit_to_rays(tree, rays));
 
   const auto link_to = [first = nodes_.size()](size_t place) {
     return TreeLink{BvhLink::to(static_cast<uint32_t>(first + place), 0), TreeLink::kTop};

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "base/sorted.h"
+#include "base/system/huge_allocator.h"
+#include "geometry/ray_fit.h"
 #include "scene/resident_region.h"
 #include "scene/scene_map.h"
 #include "scene/top/top_node.h"
@@ -28,8 +30,10 @@ class TreeTop {
     uint32_t tree;  // As RegionTrees numbers it.
   };
 
-  // It leaves out the last choices if there are too many to number.
-  TreeTop(const SceneMap& map, std::span<const Choice> choices, size_t most_leaves);
+  // It leaves out the last choices if there are too many to number. The world's tree is fitted to
+  // the rays.
+  TreeTop(const SceneMap& map, std::span<const Choice> choices, size_t most_leaves,
+          std::span<const RaySegment> rays = {});
 
   TreeLink root(uint32_t map_tree) const { return roots_[map_tree]; }
   // Null unless the top has all of that whole prototype.
@@ -49,10 +53,10 @@ class TreeTop {
   };
 
   void unpack_leaves(const Region& region, int32_t tree, std::span<Branch> branches, size_t most);
-  TreeLink add_tree(std::vector<Branch> branches);
+  TreeLink add_tree(std::vector<Branch> branches, std::span<const RaySegment> rays);
 
-  std::vector<TopNode> nodes_;
-  std::vector<TopLeaf> leaves_;
+  std::vector<TopNode, HugeAllocator<TopNode>> nodes_;
+  std::vector<TopLeaf, HugeAllocator<TopLeaf>> leaves_;
   std::vector<Prototype> prototypes_;
   std::vector<Member> members_;
   std::vector<TreeLink> roots_;

@@ -101,7 +101,7 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
     if (caster_.has_top()) output_.merged_rays = output_.rays;
     output_.visits = visits_.take();
     output_.retries = retries_.take();
-    scene_->regions.update_top(output_.visits, caster_.take_detours(), *this);
+    scene_->regions.update_top(output_.visits, caster_.take_traffic(), *this);
     output_.runs = outbox_.take();
   } catch (const Error& error) {
     discard_rays();

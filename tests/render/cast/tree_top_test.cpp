@@ -20,7 +20,7 @@ class Machine {
 
   void merge(float share, uint32_t branches, float share_gone, Random& random) {
     own_.build_top([&](Site) { return random.chance(share); }, branches,
-                   size_t{1} << random.below(16));
+                   size_t{1} << random.below(16), last_rays_);
     for (auto&& is_gone : is_gone_) is_gone = random.chance(share_gone);
   }
 
@@ -35,6 +35,9 @@ class Machine {
         own_.caster.cast({&cast, 1});
       }
     }
+    last_rays_.clear();
+    for (const Cast& cast : std::span(casts).first(casts.size() / 32))
+      last_rays_.push_back({cast.ray.origin, cast.ray.direction, cast.hit.distance});
     return casts;
   }
   RayCaster& caster() { return own_.caster; }
@@ -55,6 +58,7 @@ class Machine {
  private:
   CastingMachine own_;
   std::vector<bool> is_gone_;
+  std::vector<RaySegment> last_rays_;
 };
 
 struct Setting {
@@ -120,7 +124,7 @@ TEST_P(MergedHits, NeedNoMapWhenEveryRegionIsMerged) {
   for (const uint32_t branches : {1, 20, 100'000}) {
     machine_.merge(1, branches, 0, random_);
     check(machine_.cast(casts_));
-    EXPECT_EQ(machine_.caster().take_detours(), 0);
+    EXPECT_EQ(machine_.caster().take_traffic().detours, 0);
   }
 }
 

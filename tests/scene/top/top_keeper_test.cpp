@@ -32,7 +32,7 @@ class TopKeepers : public ::testing::Test {
         if (in_top.contains(site) != (machine_.find(site) != nullptr)) detours += count;
       }
       const auto before = keeper_.top();
-      keeper_.update(visits, detours, machine_, memory_);
+      keeper_.update(visits, {detours}, machine_, memory_);
       built += keeper_.top() != before ? 1 : 0;
     }
     return built;
