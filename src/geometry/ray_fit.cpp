@@ -104,7 +104,8 @@ class Crown {
       const BinaryTree::Node& node = tree.nodes[place];
       if (node.is_leaf()) continue;
       for (const uint32_t child : {node.left, node.left + 1}) {
-        const float share = tree.nodes[child].box.half_area() / max(node.box.half_area(), 0x1p-100f);
+        const float share =
+            tree.nodes[child].box.half_area() / max(node.box.half_area(), 0x1p-100f);
         rays[child] = rays[place] * share;
         subtrees.push_back(child);
       }

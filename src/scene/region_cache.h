@@ -102,7 +102,8 @@ class RegionCache {
 
   // The top for the rays of all threads, or null. See TopKeeper.
   std::shared_ptr<const TreeTop> top() const { return top_keeper_.top(); }
-  void update_top(std::span<const RegionVisits> visits, const Traffic& traffic, RegionFinder& regions) {
+  void update_top(std::span<const RegionVisits> visits, const Traffic& traffic,
+                  RegionFinder& regions) {
     top_keeper_.update(visits, traffic, regions, pool_->largest_budget_);
   }
   void drop_top() { top_keeper_.drop(); }

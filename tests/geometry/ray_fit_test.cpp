@@ -13,7 +13,8 @@ class RayFit : public ::testing::Test {
  protected:
   RayFit() {
     for (int i = 0; i < 20'000; ++i) {
-      const Vec3f corner = {random_.uniform(0, 100), random_.uniform(0, 2), random_.uniform(0, 100)};
+      const Vec3f corner = {random_.uniform(0, 100), random_.uniform(0, 2),
+                            random_.uniform(0, 100)};
       boxes_.push_back({corner, corner + abs(to_float(random_direction(random_)))});
     }
     tree_ = BinaryTree::build(boxes_, 1, Heuristic::kUneven);

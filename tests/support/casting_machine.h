@@ -35,7 +35,7 @@ class CastingMachine final : public RegionFinder {
   // Whether it is held or not.
   const ResidentRegion& region(Site site) { return reader_.get(site); }
   void build_top(const Sites& chosen, uint32_t branches, size_t most_leaves = 1000,
- std::span<const RaySegment> rays = {}) {
+                 std::span<const RaySegment> rays = {}) {
     std::vector<TreeTop::Choice> choices;
     for (Site site = 0; site < map.region_count(); ++site) {
       if (chosen(site)) choices.push_back({site, &region(site), branches});

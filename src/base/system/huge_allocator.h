@@ -21,7 +21,9 @@ struct HugeAllocator {
     if (bytes >= kPageBytes) madvise(start, bytes - bytes % kPageBytes, MADV_HUGEPAGE);
     return static_cast<T*>(start);
   }
-  void deallocate(T* start, size_t count) { operator delete(start, alignment_of(count * sizeof(T))); }
+  void deallocate(T* start, size_t count) {
+    operator delete(start, alignment_of(count * sizeof(T)));
+  }
   bool operator==(const HugeAllocator&) const = default;
 
  private:

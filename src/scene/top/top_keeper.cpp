@@ -10,7 +10,7 @@ namespace {
 // Prices are in detours; journal/one-tree.md derives them. To build a node costs this many.
 constexpr double kPriceOfNode = 60;
 // Any visit pays this much towards a top that suits the recent visits better.
-constexpr double kCreditOfVisit = 0.05;
+constexpr double kCreditOfVisit = 0.01;
 // All counts of visits are halved whenever they add up to this, which also bounds the top's size.
 constexpr uint64_t kMostRecentVisits = 16'000'000;
 // So many rays are kept, of about the last so many that casters have told of.

@@ -11,7 +11,7 @@ namespace ferry {
 
 // What a caster tells of its rays, besides their visits.
 struct Traffic {
-  uint64_t detours = 0;          // The times that a ray went by the map for want of a better top.
+  uint64_t detours = 0;            // The times that a ray went by the map for want of a better top.
   std::vector<RaySegment> rays{};  // An even sample.
 };
 
