@@ -192,7 +192,7 @@ class Geometry(NetworkTest):
     def test_the_frame_and_the_time(self):
         both = shader("y", "ND_combine3_color3", "float in1 <- frame.out", "float in2 <- time.out")
         stage = self.row_of(showing("m0", shader("frame", "ND_frame_float"), shader("time", "ND_time_float"), both))
-        self.assert_row(self.emission(stage, "--frames", 12), [(12, 0.5, 0)])
+        self.assert_row(self.emission(stage, "--time", 12), [(12, 0.5, 0)])
 
 
 class Mixes(NetworkTest):
