@@ -10,7 +10,8 @@
 
 namespace ferry {
 
-// The light table cannot run a network, so a glow that one computes is left to the rays that hit it.
+// The light table cannot run a network, so a glow that one computes is left to the rays that hit
+// it.
 inline bool emits(const BakedMaterial& material) {
   return !is_black(material.parameters.emission) && !material.network.facts().stores_emission;
 }

@@ -81,7 +81,11 @@ BlobId fingerprint_of(NameKey name, NameKey object, const Material& material) {
 
 BakedMaterial::BakedMaterial(NameKey material, NameKey its_object, const Material& source,
                              std::string where)
-    : name(material), object(its_object), parameters(source.parameters), network(source.network), place(std::move(where)) {
+    : name(material),
+      object(its_object),
+      parameters(source.parameters),
+      network(source.network),
+      place(std::move(where)) {
   check(source, place);
   // Equal extras may differ in the sign of a zero, and must have the same bytes.
   if (source.extras != extras) extras = source.extras;
@@ -107,14 +111,17 @@ std::vector<TextureBinding> BakedMaterial::all_bindings() const {
 }
 
 bool BakedMaterial::needs_uvs(uint8_t uv_set) const {
-  const auto reads_it = [&](const TextureBinding& binding) { return binding.uv_set == uv_set && binding.target != TextureTarget::kNetwork; };
+  const auto reads_it = [&](const TextureBinding& binding) {
+    return binding.uv_set == uv_set && binding.target != TextureTarget::kNetwork;
+  };
   return std::ranges::any_of(bindings, reads_it) || network.facts().reads_uvs(uv_set) ||
          (cut_out && reads_it(*cut_out) && (cut_out->texture != 0 || uv_set != 0)) ||
          (uv_set == 0 && may_be_anisotropic());
 }
 
 bool BakedMaterial::may_be_anisotropic() const {
-  return extras.is_anisotropic() || network.facts().stores_anisotropy || std::ranges::any_of(bindings, [](const TextureBinding& b) {
+  return extras.is_anisotropic() || network.facts().stores_anisotropy ||
+         std::ranges::any_of(bindings, [](const TextureBinding& b) {
            return b.target == TextureTarget::kAnisotropy ||
                   b.target == TextureTarget::kCoatAnisotropy;
          });

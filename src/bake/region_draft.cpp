@@ -24,8 +24,9 @@ RegionSurface RegionDraft::surface_of(uint64_t mesh, uint32_t material_number) {
     surface.material = static_cast<uint32_t>(contents.materials.size());
     contents.materials.push_back(
         {material.name, material.object, static_cast<uint32_t>(bindings.size()),
-         static_cast<uint32_t>(material.bindings.size()) - material.network.facts().images, material.parameters,
- networks_.add(material.network, contents.networks, contents.program_steps)});
+         static_cast<uint32_t>(material.bindings.size()) - material.network.facts().images,
+         material.parameters,
+         networks_.add(material.network, contents.networks, contents.program_steps)});
     bindings.insert(bindings.end(), material.bindings.begin(), material.bindings.end());
     surface.cut_out =
         material.cut_out ? static_cast<uint32_t>(bindings.size()) : RegionSurface::kOpaque;

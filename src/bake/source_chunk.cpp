@@ -41,7 +41,8 @@ void add_materials(std::span<const uint64_t> numbers, const MaterialTable& table
     if (is_extended) material.append_extension(extras, maths);
     const std::vector<TextureBinding> own = material.all_bindings();
     materials.push_back({material.name, material.object, static_cast<uint32_t>(bindings.size()),
-                         static_cast<uint32_t>(own.size()), material.parameters, list.add(material.network, networks, steps)});
+                         static_cast<uint32_t>(own.size()), material.parameters,
+                         list.add(material.network, networks, steps)});
     bindings.insert(bindings.end(), own.begin(), own.end());
   }
   writer.add(materials);
@@ -138,7 +139,8 @@ std::vector<uint32_t> ChunkDecoder::read_materials(SectionReader& reader) {
   std::vector<uint32_t> numbers;
   for (size_t i = 0; i < materials.size(); ++i) {
     const RegionMaterial& material = materials[i];
-    reader.require(material.binding_count <= Material::kMaxBindings + ProgramFacts::kMostLookups && material.network <= networks.size() &&
+    reader.require(material.binding_count <= Material::kMaxBindings + ProgramFacts::kMostLookups &&
+                       material.network <= networks.size() &&
                        size_t{material.first_binding} + material.binding_count <= bindings.size(),
                    "a material's textures are not there");
     const auto own = [&]<typename T>(std::span<const T> all) {

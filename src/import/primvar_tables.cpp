@@ -52,7 +52,8 @@ Layout lay_out_triangles(Mesh& mesh) {
       vertex = layout.sources.size() - 1;
     };
     std::array<uint32_t, 3>& first = mesh.triangles[next];
-    std::array<uint32_t, 3>& second = mesh.triangles[min<size_t>(next + 1, mesh.triangles.size() - 1)];
+    std::array<uint32_t, 3>& second =
+        mesh.triangles[min<size_t>(next + 1, mesh.triangles.size() - 1)];
     const std::array<uint32_t, 3> given = first;
     const std::optional<size_t> own = lone_corner(first, second);
     const std::optional<size_t> opposite = lone_corner(second, first);
@@ -121,11 +122,13 @@ Mesh PrimvarTables::tabulate(Mesh mesh) const {
   if (std::ranges::count(mesh.material->bindings, kOwnTable, &TextureBinding::texture) == 0)
     return mesh;
   const auto material = std::make_shared<Material>(*mesh.material);
-  TextureBinding& table = *std::ranges::find(material->bindings, kOwnTable, &TextureBinding::texture);
+  TextureBinding& table =
+      *std::ranges::find(material->bindings, kOwnTable, &TextureBinding::texture);
   const auto channels = static_cast<uint32_t>(table.strength);
 
   const bool has_strands = !mesh.strands.empty();
-  const auto [places, sources] = has_strands ? lay_out_strands(mesh.strands) : lay_out_triangles(mesh);
+  const auto [places, sources] =
+      has_strands ? lay_out_strands(mesh.strands) : lay_out_triangles(mesh);
   std::vector<Vec2f>& uvs = has_strands ? mesh.strands.second_uvs : mesh.second_uvs;
   uvs.clear();
   Place last{1, 1};

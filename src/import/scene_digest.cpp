@@ -19,7 +19,8 @@ uint64_t hash_records(const std::vector<T>& records) {
 
 // These hashes name prototypes, so what a scene does not use must not change them.
 uint64_t hash_material(const Material& material) {
-  const uint64_t hash = material.network.hash(hash_of(hash_record(material.parameters), hash_records(material.bindings)));
+  const uint64_t hash = material.network.hash(
+      hash_of(hash_record(material.parameters), hash_records(material.bindings)));
   if (material.maths.empty() && material.extras == SurfaceExtras{}) return hash;
   return hash_of(hash, hash_records(material.maths), hash_record(material.extras));
 }

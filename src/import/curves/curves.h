@@ -34,7 +34,7 @@ struct Curves {
   std::vector<Key> keys;
   Values<Vec2f> uvs;  // Without them, u runs along each curve and v across it.
   Values<Vec2f> second_uvs;
-  std::vector<Values<Vec2f>> primvars;  // In pairs.
+  std::vector<Values<Vec2f>> primvars;    // In pairs.
   const PrimvarTables* tables = nullptr;  // It takes those, if the material reads them.
   bool are_flat = false;  // Without normals they face each ray, where they would be round.
   bool are_lights = false;

@@ -23,7 +23,10 @@ double size_of(Vec2f value) { return max(abs(value.x), abs(value.y)); }
 class Flattener {
  public:
   Flattener(const Curves& curves, Spline first)
-      : curves_(curves), spline_(first), primvars_(curves.primvars.size()), keys_(curves.keys.size()) {
+      : curves_(curves),
+        spline_(first),
+        primvars_(curves.primvars.size()),
+        keys_(curves.keys.size()) {
     strands_.form = curves.are_flat ? CurveForm::kFlat : CurveForm::kRound;
     if (!curves.keys[0].normals.values.empty()) strands_.form = CurveForm::kRibbon;
     strands_.are_loops = curves.ends == Curves::Ends::kPeriodic;
@@ -39,7 +42,10 @@ class Flattener {
       strands_.points.insert(strands_.points.end(), key.points.begin(), key.points.end());
       strands_.across.insert(strands_.across.end(), key.across.begin(), key.across.end());
     }
-    return {.material = curves_.material, .object = curves_.object, .strands = std::move(strands_), .primvars = std::move(primvars_)};
+    return {.material = curves_.material,
+            .object = curves_.object,
+            .strands = std::move(strands_),
+            .primvars = std::move(primvars_)};
   }
 
  private:
@@ -120,9 +126,8 @@ class Flattener {
 
     const size_t first = strands_.uvs.size();
     for (int64_t span = 0; span < spans; ++span) {
-      double uneven =
-          max(unevenness(widths, span) / widest,
-              max(unevenness(curves_.uvs, span), unevenness(curves_.second_uvs, span)));
+      double uneven = max(unevenness(widths, span) / widest,
+                          max(unevenness(curves_.uvs, span), unevenness(curves_.second_uvs, span)));
       for (const Curves::Values<Vec2f>& pair : curves_.primvars) {
         const double size = max(size_of(spline_.value(pair, span, 0.5, {})), 1.0);
         uneven = max(uneven, unevenness(pair, span) / size);

@@ -24,7 +24,8 @@ uint32_t length_of(const PlannedInstances& instances) {
   return instances.array ? instances.array->count() : 1;
 }
 
-void pour_run(const PlannedMesh& planned, uint32_t first, uint32_t count, SceneSink& sink, const PrimvarTables& tables) {
+void pour_run(const PlannedMesh& planned, uint32_t first, uint32_t count, SceneSink& sink,
+              const PrimvarTables& tables) {
   const std::optional<Transform> transform = invertible(planned.transform);
   if (!transform) return;
   Mesh mesh = planned.primitive.read(first, count);
@@ -34,10 +35,12 @@ void pour_run(const PlannedMesh& planned, uint32_t first, uint32_t count, SceneS
     for (Vec3f& position : later.positions) position += shift;
     mesh.later_keys.push_back({std::move(later.positions), std::move(later.normals)});
   }
-  sink.add_mesh(tables.tabulate(std::move(mesh)), *transform, planned.prototype, planned.primitive.place());
+  sink.add_mesh(tables.tabulate(std::move(mesh)), *transform, planned.prototype,
+                planned.primitive.place());
 }
 
-void pour_run(const PlannedInstances& planned, uint32_t first, uint32_t count, SceneSink& sink, const PrimvarTables&) {
+void pour_run(const PlannedInstances& planned, uint32_t first, uint32_t count, SceneSink& sink,
+              const PrimvarTables&) {
   for (const Transform& local :
        planned.array ? planned.array->read(first, count) : std::vector<Transform>(1)) {
     if (const std::optional<Course> to_world = (planned.to_world * local).invertible_course()) {
@@ -53,7 +56,8 @@ void pour(const std::vector<Item>& items, SceneSink& sink, BoundedTasks& tasks) 
   for (const Item& item : items) {
     for (uint32_t first = 0; first < length_of(item);) {
       const uint32_t count = min(kRunLength, length_of(item) - first);
-      tasks.run([&item, first, count, &sink, tables] { pour_run(item, first, count, sink, tables); });
+      tasks.run(
+          [&item, first, count, &sink, tables] { pour_run(item, first, count, sink, tables); });
       first += count;
     }
   }

@@ -4,8 +4,8 @@
 
 #include "base/hash.h"
 #include "base/math/elementary.h"
-#include "import/texture.h"
 #include "import/gltf/vertex_colors.h"
+#include "import/texture.h"
 
 namespace ferry::gltf {
 namespace {
@@ -75,11 +75,14 @@ class MaterialReader {
     }
     Material material{json_["name"].text_or(""), surface_, std::move(bindings_), {}, extras_};
     if (has_vertex_colors && uv_sets_.size() == 2) {
-      unsupported(Unsupported::kPrimvars, "vertex colours are ignored, since textures take both UV sets");
+      unsupported(Unsupported::kPrimvars,
+                  "vertex colours are ignored, since textures take both UV sets");
       has_vertex_colors = false;
     }
-    if (has_vertex_colors) tint_by_vertices(material, is_unlit ? "emission" : "base_color", !uv_sets_.empty());
-    return {std::make_shared<const Material>(std::move(material)), uv_sets_, has_vertex_colors, !cut_out_};
+    if (has_vertex_colors)
+      tint_by_vertices(material, is_unlit ? "emission" : "base_color", !uv_sets_.empty());
+    return {std::make_shared<const Material>(std::move(material)), uv_sets_, has_vertex_colors,
+            !cut_out_};
   }
 
  private:

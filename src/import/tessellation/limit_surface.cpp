@@ -119,7 +119,8 @@ class LimitSurface final : public PatchSource {
                         .normal = normalize_or(cross(du, dv), {}) * outward,
                         .uv = flat(uv),
                         .uv_tangents = {flat(uv_du), flat(uv_dv)},
-                        .second_uv = flat(second_uvs.at(place)[0]), .primvars = pairs};
+                        .second_uv = flat(second_uvs.at(place)[0]),
+                        .primvars = pairs};
     };
   }
 

@@ -20,7 +20,8 @@ class FlatSurface final : public PatchSource {
       corners[i] = {.position = to_double(cage_.points_at(key)[cage_.face_points[corner]]),
                     .normal = normalize_or(to_double(cage_.normal_at(key, corner)), {}),
                     .uv = cage_.at_corner(cage_.uvs, corner),
-                    .second_uv = cage_.at_corner(cage_.second_uvs, corner), .primvars = cage_.primvars_at(corner)};
+                    .second_uv = cage_.at_corner(cage_.second_uvs, corner),
+                    .primvars = cage_.primvars_at(corner)};
     }
     return [corners, outward = cage_.left_handed ? -1.0 : 1.0](PatchPlace place) {
       const auto& [a, b, c] = corners;
@@ -29,7 +30,8 @@ class FlatSurface final : public PatchSource {
       const Vec3d dv = c.position - a.position;
       const Vec3d facet = normalize_or(cross(du, dv), {}) * outward;
       const auto blend = [&](Vec2f at_a, Vec2f at_b, Vec2f at_c) {
-        return at_a * to_float(1 - place[0] - place[1]) + at_b * to_float(place[0]) + at_c * to_float(place[1]);
+        return at_a * to_float(1 - place[0] - place[1]) + at_b * to_float(place[0]) +
+               at_c * to_float(place[1]);
       };
       PrimvarPairs primvars;
       for (size_t pair = 0; pair < a.primvars.size(); ++pair)
@@ -40,7 +42,8 @@ class FlatSurface final : public PatchSource {
           .normal = normalize_or(a.normal * (1 - u - v) + b.normal * u + c.normal * v, facet),
           .uv = a.uv + (b.uv - a.uv) * to_float(u) + (c.uv - a.uv) * to_float(v),
           .uv_tangents = {b.uv - a.uv, c.uv - a.uv},
-          .second_uv = blend(a.second_uv, b.second_uv, c.second_uv), .primvars = primvars};
+          .second_uv = blend(a.second_uv, b.second_uv, c.second_uv),
+          .primvars = primvars};
     };
   }
 
@@ -65,7 +68,8 @@ void output_polygons(const Cage& cage, const MeshOutput& output) {
     builder.add(triangles_of(cage, first, size), size, [&](uint32_t i, size_t key) {
       return RunBuilder::Vertex{cage.points_at(key)[cage.face_points[first + i]],
                                 cage.normal_at(key, first + i), cage.at_corner(cage.uvs, first + i),
-                                cage.at_corner(cage.second_uvs, first + i), cage.primvars_at(first + i)};
+                                cage.at_corner(cage.second_uvs, first + i),
+                                cage.primvars_at(first + i)};
     });
   };
   for_each_batch(faces.drawn.size(), kFacesPerBatch, SIZE_MAX, [&](size_t first, size_t end) {

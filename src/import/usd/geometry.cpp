@@ -95,7 +95,8 @@ std::vector<Json> primvars_of(const Json& fields) {
 CagePart part_for(const Record& record, CagePart part) {
   if (!part.material->network.facts().reads_object_space()) return part;
   const std::vector<Transform> given = record.array<Transform>(record.fields()["object_space"]);
-  const Transform to_outer = given.empty() ? Transform{} : invertible(given[0]).value_or(Transform{});
+  const Transform to_outer =
+      given.empty() ? Transform{} : invertible(given[0]).value_or(Transform{});
   const auto material = std::make_shared<Material>(*part.material);
   material->network.space = {to_outer.translation, to_float(to_outer.linear.inverse()),
                              record.fields()["into"] ? 1U : 0U};
@@ -123,10 +124,12 @@ Cage read_cage(const Record& record, const Materials& materials) {
   cage.holes = record.array<uint32_t>(fields["holes"]);
   cage.uvs = corner_values<Vec2f>(record, fields["uvs"]);
   cage.second_uvs = corner_values<Vec2f>(record, fields["second_uvs"]);
-  for (const Json& pair : primvars_of(fields)) cage.primvars.push_back(corner_values<Vec2f>(record, pair));
+  for (const Json& pair : primvars_of(fields))
+    cage.primvars.push_back(corner_values<Vec2f>(record, pair));
   cage.normals = corner_values<Vec3f>(record, fields["normals"]);
   split_keys(fields, cage);
-  for (const Json& key : fields["materials"].elements()) cage.parts.push_back(part_for(record, materials.find(key)));
+  for (const Json& key : fields["materials"].elements())
+    cage.parts.push_back(part_for(record, materials.find(key)));
   if (cage.parts.empty()) fields["materials"].fail("is empty");
   cage.face_parts = record.array<uint32_t>(fields["face_parts"]);
   cage.object = object_of(fields);
@@ -138,7 +141,8 @@ Curves read_curves(const Record& record, const Materials& materials) {
   using enum Curves::Basis;
   using enum Curves::Ends;
   const CagePart part = part_for(record, materials.find(fields["materials"].at(0)));
-  const bool glows = !is_black(part.material->parameters.emission) && !part.material->network.facts().stores_emission;
+  const bool glows = !is_black(part.material->parameters.emission) &&
+                     !part.material->network.facts().stores_emission;
   Curves curves{
       .basis = choose<Curves::Basis>(fields["basis"], {{"linear", kLinear},
                                                        {"bezier", kBezier},
@@ -154,7 +158,8 @@ Curves read_curves(const Record& record, const Materials& materials) {
       .material = part.material,
       .displacement = part.displacement,
       .object = object_of(fields)};
-  for (const Json& pair : primvars_of(fields)) curves.primvars.push_back(curve_values<Vec2f>(record, pair));
+  for (const Json& pair : primvars_of(fields))
+    curves.primvars.push_back(curve_values<Vec2f>(record, pair));
   read_keys(record, curves);
   return curves;
 }

@@ -20,9 +20,8 @@ void Materials::add(const Record& record) {
     const Json input = inputs[parameter.name];
     if (!input) return;
     const ParameterRules& rules = parameter.rules;
-    Rgb factor =
-        bind(input, rules.target, Row::kIsColor ? TextureUse::kColor : TextureUse::kNumber,
-             material, Row::kIsColor && !rules.is_light ? cut_out : std::nullopt);
+    Rgb factor = bind(input, rules.target, Row::kIsColor ? TextureUse::kColor : TextureUse::kNumber,
+                      material, Row::kIsColor && !rules.is_light ? cut_out : std::nullopt);
     if (rules.is_light && !input["is_wide"].boolean_or(false))
       factor = {max(factor.r, 0.0f), max(factor.g, 0.0f), max(factor.b, 0.0f)};
     store_parameter(parameter.row, factor, material.parameters, material.extras);
@@ -51,7 +50,9 @@ void Materials::bind_network(const Json& network, Material& material) {
       material.bindings.push_back(primvar_table_binding(channels.integer()));
       material.maths.emplace_back();
     } else {
-      bind(textures_.read(image, image["is_color"].boolean_or(false) ? TextureUse::kColor : TextureUse::kNumber), kNetwork, material);
+      bind(textures_.read(image, image["is_color"].boolean_or(false) ? TextureUse::kColor
+                                                                     : TextureUse::kNumber),
+           kNetwork, material);
     }
   }
 }

@@ -8,9 +8,10 @@ namespace {
 
 // In the order of ProgramInput, and of ProgramOutput.
 constexpr std::string_view kInputs[] = {
-    "position", "object_position", "normal", "tangent", "bitangent", "view",
-    "first_step", "second_step", "width", "to_object_x", "to_object_y", "to_object_z",
-    "u", "v", "second_u", "second_v", "instance_place"};
+    "position",    "object_position", "normal",      "tangent", "bitangent",
+    "view",        "first_step",      "second_step", "width",   "to_object_x",
+    "to_object_y", "to_object_z",     "u",           "v",       "second_u",
+    "second_v",    "instance_place"};
 static_assert(std::size(kInputs) == static_cast<size_t>(ProgramInput::kCount));
 constexpr std::string_view kOutputs[] = {"normal", "base_normal", "coat_normal"};
 

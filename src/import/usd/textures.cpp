@@ -62,7 +62,9 @@ Layer Textures::read(const Json& json, TextureUse use) {
   Texture texture = sources[0];
   if (const Json steps = json["steps"]) {
     const std::shared_ptr<const Program> program = read_program(steps);
-    const auto run = [program](std::span<const Rgba> texels) { return run_on_texels(*program, texels); };
+    const auto run = [program](std::span<const Rgba> texels) {
+      return run_on_texels(*program, texels);
+    };
     if (json["is_field"].boolean_or(false)) use = TextureUse::kNumber;
     if (json["is_wide"].boolean_or(false)) use = TextureUse::kWideColor;
     texture = combine(fmt::format("{:x}", program->hash()), use, run, sources);

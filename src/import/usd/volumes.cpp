@@ -77,7 +77,8 @@ class VolumeField {
                        channels == 1 ? floats[at] : 1};
         at += channels * cube.points;
       }
-      field[point] = program_ ? run_on_texels(*program_, given) : Rgb{given[0][0], given[0][1], given[0][2]};
+      field[point] =
+          program_ ? run_on_texels(*program_, given) : Rgb{given[0][0], given[0][1], given[0][2]};
     }
     voxels.add(lower, std::span(field).first(cube.points), size);
   }

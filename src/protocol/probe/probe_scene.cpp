@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "base/sampling/random.h"
+#include "protocol/probe/probe_network.h"
 #include "protocol/probe/probe_shots.h"
 #include "scene/image_blob.h"
-#include "protocol/probe/probe_network.h"
 #include "shading/material/parameter_table.h"
 
 namespace ferry {

@@ -9,9 +9,11 @@ constexpr float kMaxAnisotropy = 8;
 constexpr float kLeastCosine = 0x1p-8f;
 
 // A step across a ray, carried along it to the surface.
-[[gnu::always_inline]] inline WideVec3 carried(const WideVec3& across, const WideVec3& direction, const WideVec3& normal) {
+[[gnu::always_inline]] inline WideVec3 carried(const WideVec3& across, const WideVec3& direction,
+                                               const WideVec3& normal) {
   const Floats facing = dot(direction, normal);
-  return across - direction * (dot(across, normal) / copysign(max(abs(facing), kLeastCosine), facing));
+  return across -
+         direction * (dot(across, normal) / copysign(max(abs(facing), kLeastCosine), facing));
 }
 
 }  // namespace

@@ -37,8 +37,8 @@ Floats NetworkInputs::random(uint16_t salt) const {
     const auto words = std::bit_cast<std::array<uint64_t, 3>>(
         std::array{in_lane(hits_.rays.origin, lane), in_lane(hits_.rays.direction, lane)});
     const Vec3f excess = in_lane(hits_.rays.excess, lane);
-    return unit_float(
-        hash_of(words[0], words[1], words[2], bits_of(excess.x + excess.y + excess.z + 0.0f), salt));
+    return unit_float(hash_of(words[0], words[1], words[2],
+                              bits_of(excess.x + excess.y + excess.z + 0.0f), salt));
   });
 }
 
@@ -67,7 +67,8 @@ WideVec3 NetworkInputs::bitangent() const {
   const WideVec3& normal = surfaces_.smooth_normal;
   const WideVec3& gradient = surfaces_.uvs.v_gradient;
   WideVec3 otherwise = BasisOf<Floats>::around(normal).bitangent;
-  if (surfaces_.fibres) otherwise = normalize_or(cross(normal, surfaces_.fibres->tangent), otherwise);
+  if (surfaces_.fibres)
+    otherwise = normalize_or(cross(normal, surfaces_.fibres->tangent), otherwise);
   return normalize_or(gradient - normal * dot(gradient, normal), otherwise);
 }
 

@@ -43,8 +43,9 @@ class HitSurroundings final : public Surroundings {
     for (int lane = 0; lane < kLaneCount; ++lane) {
       const int own = lanes_[lane] ? lane : std::countr_zero(lanes_.bits());
       const RegionMaterial& material = *hits_.surfaces.materials[own];
-      bindings[lane] = &hits_.surfaces.hits[own]
-                            .region->bindings[material.first_binding + material.binding_count + image];
+      bindings[lane] =
+          &hits_.surfaces.hits[own]
+               .region->bindings[material.first_binding + material.binding_count + image];
     }
     return bindings;
   }
@@ -136,7 +137,8 @@ class HitSurroundings final : public Surroundings {
     WideVec3& kept = output == ProgramOutput::kCoatNormal ? result_.coat_normal : result_.normal;
     kept = select(lanes_, normal, kept);
     result_.bumped = result_.bumped || lanes_;
-    if (output != ProgramOutput::kNormal) result_.smoothly_coated = result_.smoothly_coated || lanes_;
+    if (output != ProgramOutput::kNormal)
+      result_.smoothly_coated = result_.smoothly_coated || lanes_;
   }
 
   const Mask lanes_;

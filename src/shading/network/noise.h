@@ -11,7 +11,8 @@ namespace ferry {
 template <size_t kSize>
 using NoisePoint = std::array<Floats, kSize>;
 
-// From 0 to 1, and constant within each cell of the whole numbers. It takes one to five coordinates.
+// From 0 to 1, and constant within each cell of the whole numbers. It takes one to five
+// coordinates.
 Floats cell_noise(std::span<const Floats> point);
 
 // From about -1 to 1. Fills one to three channels.

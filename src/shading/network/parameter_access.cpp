@@ -12,8 +12,8 @@ using AnyRowOf = std::variant<MaterialParameter<SurfaceParameters, Value>...,
                               MaterialParameter<SurfaceExtras, Value>...>;
 using AnyRow = AnyRowOf<float, uint32_t, Rgb>;
 
-constexpr auto kRows = std::apply(
-    [](const auto&... row) { return std::array{AnyRow(row)...}; }, kMaterialParameters);
+constexpr auto kRows =
+    std::apply([](const auto&... row) { return std::array{AnyRow(row)...}; }, kMaterialParameters);
 
 void with_row(size_t row, auto visit) { std::visit(visit, kRows[row]); }
 

@@ -10,14 +10,14 @@ namespace ferry {
 namespace {
 
 constexpr OperationShape kShapes[] = {
-    {"constant", 0, 1}, {"add", 2, 1},      {"subtract", 2, 1}, {"multiply", 2, 1},
-    {"divide", 2, 1},   {"min", 2, 1},      {"max", 2, 1},      {"power", 2, 1},
-    {"atan2", 2, 1},    {"at_least", 2, 1}, {"select", 3, 1},   {"floor", 1, 1},
-    {"sqrt", 1, 1},     {"log", 1, 1},      {"exp", 1, 1},      {"sin_cos", 1, 2},
-    {"blackbody", 1, 3}, {"perlin2", 2, 3}, {"perlin3", 3, 3},  {"cell", 5, 1},
-    {"worley2", 3, 6},  {"worley3", 4, 6},  {"flake", 4, 4},    {"input", 0, 3},
-    {"random", 0, 1},   {"load", 0, 3},     {"store", 3, 0},    {"texel", 0, 4},
-    {"look_up", 6, 4},  {"slope", 6, 8},    {"table", 3, 3}};
+    {"constant", 0, 1},  {"add", 2, 1},      {"subtract", 2, 1}, {"multiply", 2, 1},
+    {"divide", 2, 1},    {"min", 2, 1},      {"max", 2, 1},      {"power", 2, 1},
+    {"atan2", 2, 1},     {"at_least", 2, 1}, {"select", 3, 1},   {"floor", 1, 1},
+    {"sqrt", 1, 1},      {"log", 1, 1},      {"exp", 1, 1},      {"sin_cos", 1, 2},
+    {"blackbody", 1, 3}, {"perlin2", 2, 3},  {"perlin3", 3, 3},  {"cell", 5, 1},
+    {"worley2", 3, 6},   {"worley3", 4, 6},  {"flake", 4, 4},    {"input", 0, 3},
+    {"random", 0, 1},    {"load", 0, 3},     {"store", 3, 0},    {"texel", 0, 4},
+    {"look_up", 6, 4},   {"slope", 6, 8},    {"table", 3, 3}};
 static_assert(std::size(kShapes) == static_cast<size_t>(Operation::kTable) + 1);
 
 constexpr size_t kEmissionRow = row_of_parameter("emission");

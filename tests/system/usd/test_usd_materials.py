@@ -221,7 +221,7 @@ class MaterialX(MaterialTest):
                 (1.25, 1.5, 1.75),
             ),
             ("hsvadjust_color3", "color3f in <- x.out", "float3 amount = (0, 0.5, 2)", (1, 1.25, 1.5)),
-            ("noise2d_color3", "color3f in <- x.out", (0.25, 0.5, 0.75)),
+            ("undefined_color3", "color3f in <- x.out", (0.25, 0.5, 0.75)),
         ]
         for source in (
             shader("x", "ND_image_color3", "asset file = @value.exr@"),
@@ -239,7 +239,7 @@ class MaterialX(MaterialTest):
             emission = self.emission(self.stage(*prims), "--allow", "shading-networks")
             for y in range(3):
                 self.assert_row(emission, [case[-1] for case in cases[8 * y : 8 * y + 8]], y, tolerance=0.02)
-            self.assert_warned_once("/m17/y: ", "ND_noise2d_color3")
+            self.assert_warned_once("/m17/y: ", "ND_undefined_color3")
 
     def test_images_with_different_mappings_and_uv_sets_are_stacked(self):
         self.image("t.1001.exr", [[(1, 0.5, 0)]])

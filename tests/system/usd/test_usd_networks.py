@@ -6,6 +6,7 @@ import os
 import unittest.mock
 
 import numpy
+
 from test_usd_materials import SKY, STANDARD, MaterialTest
 from test_usd_surfaces import CLOSURES, sun
 from usd_stages import BINDS, BLUE, GREEN, PIXELS, RED, bound, material, prim, shader, square

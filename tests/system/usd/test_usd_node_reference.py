@@ -9,6 +9,7 @@ import re
 
 import numpy
 import OpenImageIO
+
 from usd_stages import UsdTest, bound, material, prim, shader, square
 
 CASES = [json.loads(line) for line in pathlib.Path(__file__).with_name("materialx_reference.jsonl").open()]
