@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/system/notes.h"
 
 namespace ferry {
 namespace {
@@ -99,6 +100,11 @@ FinishedJob await_job(FarmClient& farm, pb::JobInfo job, ImageAssembler* assembl
     }
     if (assembler == nullptr && job.state() == pb::JobInfo::DONE) fetchable(job);
     if (job.state() == pb::JobInfo::DONE && whole) return {std::move(job), *done_at};
+    if (job.awaits_store() && assembler != nullptr && whole) {
+      print_note("ferry: the image is complete, but job {} is not done: {}\n", job.job(),
+                 job.reason());
+      return {std::move(job), FarmClient::Clock::now()};
+    }
     on_news(job);
   }
 }

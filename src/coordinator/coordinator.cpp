@@ -3,13 +3,19 @@
 #include "coordinator/leader.h"
 #include "coordinator/released/records.h"
 #include "protocol/link_metrics.h"
+#include "protocol/stored/store_reader.h"
 
 namespace ferry {
 
 Coordinator::Coordinator(CoordinatorOptions options, Runtime& runtime, Transport& transport,
                          Metadata& metadata)
     : options_(std::move(options)), runtime_(runtime) {
+  store_ = std::make_unique<StoreLink>(runtime, options_.open_store);
+  store_reader_ = std::make_unique<StoreReader>(runtime, *store_, [this](const Address& address) {
+    report_doubt(*endpoint_, endpoint_->transport().address(), address);
+  });
   Endpoint::Handlers on_wire;
+  on_wire.call_store = std::bind_front(&StoreReader::serve, store_reader_.get());
   on_wire.on_request = [this](const pb::Request& request, const Endpoint::Respond& respond) {
     if (!leader_) return respond(error_response("this coordinator does not lead"));
     leader_->serve(request, respond);
@@ -53,8 +59,8 @@ void Coordinator::lead(const Election::Entries& entries) {
     term_of_gathering_ = election_->term() + 1;
     election_->start_over();
   };
-  leader_ =
-      std::make_unique<Leader>(options_, runtime_, *endpoint_, *election_, entries, start_over);
+  leader_ = std::make_unique<Leader>(options_, runtime_, *endpoint_, *election_, *store_, entries,
+                                     start_over);
 }
 
 void Coordinator::handle(pb::ApiRequest request, Reply::Answer answer) {

@@ -12,6 +12,8 @@ namespace ferry {
 class Election;
 class Endpoint;
 class Leader;
+class StoreLink;
+class StoreReader;
 struct Gathering;
 
 // The coordinator role: it stands for election, and runs a Leader while it holds the term. All its
@@ -32,6 +34,8 @@ class Coordinator {
 
   CoordinatorOptions options_;
   Runtime& runtime_;
+  std::unique_ptr<StoreLink> store_;
+  std::unique_ptr<StoreReader> store_reader_;
   std::unique_ptr<Endpoint> endpoint_;
   std::unique_ptr<Election> election_;
   std::unique_ptr<Leader> leader_;

@@ -29,7 +29,13 @@ FarmState load_farm(const CoordinatorOptions& options, Runtime& runtime,
   FarmState state(farm);
   if (farm.protocol() != kProtocolVersion || std::ranges::none_of(entries, needs_the_kernel))
     state.adopt_kernel(options.kernel);
+  if (!options.store.empty()) state.set_store(options.store);
   return state;
+}
+
+StoreCatalog open_catalog(const Runtime& runtime, const FarmState& farm, StoreLink& store) {
+  store.open(farm.store());
+  return StoreCatalog(runtime, farm.id(), farm.store().empty() ? nullptr : &store);
 }
 
 // Whether the answer to it tells a client that a change has been saved.
@@ -56,7 +62,7 @@ std::string describe_wait(const std::vector<WorkerNumber>& workers, const Member
 }  // namespace
 
 Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& endpoint,
-               Election& election, const Election::Entries& entries,
+               Election& election, StoreLink& store, const Election::Entries& entries,
                std::function<void(Gathering)> on_gathered)
     : context_{options,
                runtime,
@@ -64,17 +70,21 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
                election,
                load_farm(options, runtime, entries),
                {runtime, election, entries},
-               JobNumbers(runtime, entries)},
+               JobNumbers(runtime, entries),
+               open_catalog(runtime, context_.farm, store)},
       membership_(context_, entries, [this](WorkerNumber worker) { forget_worker(worker); }),
       recall_(context_, membership_, entries, std::move(on_gathered)),
       directory_(context_, membership_),
-      blob_gc_(context_, membership_, directory_),
+      blob_gc_(context_, membership_, directory_,
+               [this](const BlobId& id) { return board_.is_in_use(id); }),
       library_(context_, membership_, directory_, entries),
       board_(context_, membership_, directory_, library_, entries, [this] { review_jobs_soon(); }),
+      store_keeper_(context_, membership_, directory_, entries),
       drainer_(context_, membership_, blob_copier_, record_copier_, library_, board_),
       api_(context_, membership_, directory_, library_, board_, drainer_),
       elected_at_(runtime.now()) {
   for (const auto& entry : library_.scenes()) {
+    if (entry.second.is_shelved()) continue;
     for (const Holders& holders : entry.second.placement())
       membership_.add_vacancies_below(std::ranges::max(holders) + 1U);
   }
@@ -211,6 +221,12 @@ void Leader::serve(const pb::Request& request, const Endpoint::Respond& respond)
       last_upload_ = context_.runtime.now();
     return gateways_.serve(request.gateway(), respond);
   }
+  if (request.has_doubt_stored()) {
+    const std::string key = key_at(request.doubt_stored());
+    if (const auto part = StoreKeys::part_at(key)) context_.store.doubt(part->blob);
+    for (const auto& entry : board_.open_jobs()) entry.second->doubt_pack(key);
+    return respond({});
+  }
   if (!request.has_locate_blobs()) throw BadInput("a leader does not answer such a call");
   directory_.serve(request.locate_blobs(), respond);
 }
@@ -331,6 +347,8 @@ void Leader::review_storage() {
   renewal_.review();
   board_.restart_some();
   board_.review_storage(blob_copier_);
+  shelf_.review();
+  store_keeper_.review();
   blob_gc_.review();
   drainer_.review();
 }
@@ -385,6 +403,7 @@ void Leader::send_plan(Membership::Member& member) {
     plan.set_since(since);
     plan.set_revision(context_.plan.revision());
     plan.set_number(worker);
+    if (since == 0) plan.set_store(context_.farm.store());
     plan.set_session(member.record.session());
     if (membership_.revision() > since)
       *plan.mutable_live_workers() = membership_.live_workers(since);

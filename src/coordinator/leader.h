@@ -6,6 +6,8 @@
 #include "coordinator/recall/record_copier.h"
 #include "coordinator/recall/renewal.h"
 #include "coordinator/scenes/rollback_detector.h"
+#include "coordinator/scenes/scene_shelf.h"
+#include "coordinator/stored/store_keeper.h"
 
 namespace ferry {
 
@@ -15,7 +17,7 @@ namespace ferry {
 class Leader {
  public:
   Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& endpoint,
-         Election& election, const Election::Entries& entries,
+         Election& election, StoreLink& store, const Election::Entries& entries,
          std::function<void(Gathering)> on_gathered);
 
   // Whether the worker follows another leader of this farm, whose term is no older than this one's.
@@ -58,6 +60,8 @@ class Leader {
   SceneLibrary library_;
   JobBoard board_;
   Renewal renewal_{context_, library_, board_};
+  SceneShelf shelf_{context_, membership_, directory_, library_};
+  StoreKeeper store_keeper_;
   Drainer drainer_;
   ApiHandler api_;
   GatewayApi gateways_{context_, membership_, directory_, library_, board_, api_.bakes()};

@@ -14,13 +14,18 @@ namespace {
 constexpr uint64_t kKernel = 1;
 // A leader may shun a worker for this long after its trouble has ended.
 constexpr Duration kSuspicion = 30s;
-// The promised 30 s, by a clock that runs a tenth fast.
+// The promised 30 s, by a clock that runs a tenth fast. With a store it is a tenth of that.
 constexpr Duration kLoneWorkerPatience = 27s;
 
 }  // namespace
 
 Farm::Farm(Timeline& timeline, const Scenario& scenario, Sightings& sightings)
-    : timeline_(timeline), scenario_(scenario), sightings_(sightings), ledger_(timeline) {
+    : bucket(timeline),
+      timeline_(timeline),
+      scenario_(scenario),
+      sightings_(sightings),
+      ledger_(timeline) {
+  if (scenario.has_store) store_location = "bucket";
   network.latency = scenario.latency;
   network.bytes_per_second = scenario.bytes_per_second;
   etcd.latency = 2 * scenario.latency + scenario.disk_time;
@@ -57,9 +62,12 @@ void Farm::start(Machine& machine) {
       timeline_, network, etcd, machine,
       [this, &machine](const std::string& line) { hear(machine, line); });
   Machine::Running& node = *machine.running;
+  const OpenStore open_store = [this, &machine, &node](const std::string& /*location*/) {
+    return std::make_unique<SimulatedObjectStore>(timeline_, bucket, node.process, machine.name);
+  };
   if (machine.role == Machine::Role::kCoordinator) {
     node.gateway_transport.emplace(timeline_, network, node.process, machine.name + ":gateway");
-    Gateway& gateway = node.gateway.emplace(node.process, *node.gateway_transport);
+    Gateway& gateway = node.gateway.emplace(node.process, *node.gateway_transport, open_store);
     node.coordinator.emplace(
         CoordinatorOptions{
             .name = machine.name,
@@ -71,7 +79,9 @@ void Farm::start(Machine& machine) {
             .keep_unused = scenario_.has_janitor ? Janitor::kKeepUnused : 24h,
             .address = machine.name,
             .on_leader = [&gateway](const Address& at) { gateway.set_leader(at); },
-            .copies = scenario_.copies},
+            .copies = scenario_.copies,
+            .store = store_location,
+            .open_store = open_store},
         node.process, node.transport, node.metadata);
     return;
   }
@@ -94,6 +104,7 @@ void Farm::start(Machine& machine) {
   if (scenario_.relays)
     options.grid_columns = static_cast<uint32_t>(std::ceil(std::sqrt(scenario_.workers)));
   options.make_tracer = machine.make_tracer;
+  options.open_store = open_store;
   node.worker.emplace(std::move(options), node.process, node.transport, machine.disk);
 }
 
@@ -156,7 +167,9 @@ void Farm::note_health() {
   }
   if (!are_enough(sound)) last_cramped_ = now + 1s;
   if (sound.size() >= 2) last_in_company_ = now;
-  if (sound.size() < 2 && (scenario_.workers <= 2 || now - last_in_company_ >= kLoneWorkerPatience))
+  if (sound.size() < 2 &&
+      (scenario_.workers <= 2 ||
+       now - last_in_company_ >= kLoneWorkerPatience / (scenario_.has_store ? 10 : 1)))
     last_alone_ = now + 1s;
 }
 
@@ -168,11 +181,13 @@ bool Farm::are_enough(const Ledger::Disks& disks) const {
 }
 
 bool Farm::was_made_safe(Ledger::Item item) const {
+  if (bucket.has_but_for_faults(item)) return true;
   const Ledger::Disks disks = ledger_.holders_but_for_faults(item);
   return are_enough(disks) || (disks.size() > 1 && ledger_.first_synced(item) <= last_cramped_);
 }
 
 bool Farm::is_safe_without(uint32_t disk, Ledger::Item item) const {
+  if (bucket.has_but_for_faults(item)) return true;
   Ledger::Disks disks = ledger_.holders_but_for_faults(item);
   std::erase_if(disks,
                 [&](uint32_t other) { return other == disk || machines_[other].is_retired; });
@@ -184,7 +199,9 @@ bool Farm::was_made_alone(Ledger::Item item) const {
          ledger_.first_synced(item) <= last_alone_;
 }
 
-bool Farm::is_safe(Ledger::Item item) const { return are_enough(ledger_.holders(item)); }
+bool Farm::is_safe(Ledger::Item item) const {
+  return bucket.has_but_for_faults(item) || are_enough(ledger_.holders(item));
+}
 
 bool Farm::has_suffered(const BlobId& blob, Time since) const {
   if (ledger_.last_robbery(Ledger::blob(blob)) >= since) return true;
@@ -201,6 +218,7 @@ std::vector<std::string> Farm::holders(Ledger::Item item) const {
 }
 
 bool Farm::is_recoverable(Ledger::Item item) const {
+  if (bucket.has(item)) return true;
   const auto can_be_read = [&](const Machine& worker) {
     const auto is_cut_off = [&](const Machine& other) {
       return other.role == Machine::Role::kCoordinator &&
@@ -216,6 +234,7 @@ bool Farm::is_recoverable(Ledger::Item item) const {
 }
 
 bool Farm::is_at_hand(Ledger::Item item) const {
+  if (bucket.has(item)) return true;
   return std::ranges::any_of(ledger_.holders(item),
                              [&](uint32_t disk) { return machines_[disk].running != nullptr; });
 }
@@ -234,6 +253,9 @@ void Farm::hear(const Machine& machine, const std::string& line) {
   sightings_.note(Sighting::kQuarantine, says("cannot reach each other"));
   sightings_.note(Sighting::kSceneGone, says("leaves the farm"));
   sightings_.note(Sighting::kCollection, says("unused copies of blobs"));
+  sightings_.note(Sighting::kShelving, says("is left to the store"));
+  sightings_.note(Sighting::kDealing, says("is dealt to"));
+  sightings_.note(Sighting::kStoreCollection, says("images from the store"));
   sightings_.note(Sighting::kMove, says("that have too few"));
   sightings_.note(Sighting::kAssignedReplica, says("assigned replicas take"));
   sightings_.note(Sighting::kPageReferral, says("want its textures"));

@@ -4,6 +4,7 @@
 #include "coordinator/gateway/gateway.h"
 #include "simulator/disk.h"
 #include "simulator/metadata.h"
+#include "simulator/object_store.h"
 #include "simulator/scenario.h"
 #include "simulator/sightings.h"
 #include "worker/worker.h"
@@ -90,9 +91,11 @@ class Farm {
   // As `was_made_safe`, but neither that disk nor a retired one counts.
   bool is_safe_without(uint32_t disk, Ledger::Item item) const;
   std::vector<std::string> holders(Ledger::Item item) const;
-  // An intact copy: on any disk; on any but that of an outcast which no coordinator is sure to be
-  // able to read; on that of a worker that is running.
-  bool survives(Ledger::Item item) const { return !ledger_.holders(item).empty(); }
+  // An intact copy in the store, or: on any disk; on any but that of an outcast which no
+  // coordinator is sure to be able to read; on that of a worker that is running.
+  bool survives(Ledger::Item item) const {
+    return bucket.has(item) || !ledger_.holders(item).empty();
+  }
   bool is_recoverable(Ledger::Item item) const;
   bool is_at_hand(Ledger::Item item) const;
   // A running worker has a file of that name, and may not know that it is damaged.
@@ -100,6 +103,8 @@ class Farm {
 
   Network network;
   MetadataCluster etcd;
+  Bucket bucket;
+  std::string store_location;        // What coordinators are given when they start.
   const Machine* outcast = nullptr;  // A worker that the jobs must finish without.
   bool hears_lies = false;  // So a role that finds nonsense, or is turned away, has no bug.
   std::optional<Time> last_removal;  // When the janitor last asked for one.

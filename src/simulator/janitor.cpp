@@ -1,6 +1,7 @@
 #include "simulator/janitor.h"
 
 #include "coordinator/common/blob_holds.h"
+#include "protocol/stored/store_keys.h"
 
 namespace ferry::simulator {
 namespace {
@@ -83,6 +84,9 @@ void Janitor::clear_out() {
 }
 
 std::string Janitor::leftover() const {
+  for (const auto& [key, bytes] : farm_.bucket.objects()) {
+    if (StoreKeys::subject_of(key)) return key + " is still in the store";
+  }
   for (const Machine* machine : farm_.remaining(Machine::Role::kWorker)) {
     for (const auto& [name, file] : machine->disk.files()) {
       if (name.starts_with("blobs/") && !file.items.empty())

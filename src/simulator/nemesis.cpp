@@ -15,7 +15,7 @@ constexpr int kSlowness = 10;
 constexpr std::array kWideFaults = {Fault::kLoseRegion, Fault::kBlackout,      Fault::kPartition,
                                     Fault::kOneWayCut,  Fault::kPacketLoss,    Fault::kBusyDisks,
                                     Fault::kEtcdRewind, Fault::kRewindAndLoss, Fault::kMassLoss,
-                                    Fault::kReclaim,    Fault::kChurn};
+                                    Fault::kReclaim,    Fault::kChurn,         Fault::kLoseAll};
 constexpr size_t kMostMachines = 100;
 
 }  // namespace
@@ -106,6 +106,14 @@ void Nemesis::inflict(Fault fault, Machine& worker, Machine& leader) {
     case Fault::kMassLoss: return replace_many(false);
     case Fault::kReclaim: return replace_many(true);
     case Fault::kChurn: return churn(scenario_.workers);
+    case Fault::kLoseAll: return lose_all();
+    case Fault::kStoreDown:
+    case Fault::kStoreSlow:
+    case Fault::kStoreFull:
+    case Fault::kStoreDoubt:
+    case Fault::kStoreGarbling:
+    case Fault::kStoreCut:
+    case Fault::kStoreRot: return trouble_the_store(fault);
     case Fault::kBlackout: return black_out();
     case Fault::kPauseWorker: return pause(worker);
     case Fault::kPauseLeader: return pause(leader);
@@ -282,6 +290,42 @@ void Nemesis::churn(uint32_t times) {
   if (!raging_ || times == 0 || farm_.machines().size() >= kMostMachines) return;
   replace(*farm_.remaining(kWorker).front());
   timeline_.after(3s, [this, times] { churn(times - 1); });
+}
+
+// The farm is scaled to zero, and later up again.
+void Nemesis::lose_all() {
+  const std::vector<Machine*> workers = farm_.remaining(kWorker);
+  if (farm_.machines().size() + workers.size() > kMostMachines) return;
+  const Duration length = a_while();
+  for (Machine* machine : workers) {
+    undo_after(length + timeline_.spread(1ms, 8s),
+               [this, &bought = farm_.add(kWorker)] { farm_.start(bought); });
+    lose_worker(*machine);
+  }
+}
+
+void Nemesis::trouble_the_store(Fault fault) {
+  Bucket& bucket = farm_.bucket;
+  Random& random = timeline_.random();
+  const auto set_for_a_while = [this]<typename Value>(Value& setting, Value value) {
+    setting = value;
+    trouble_until_undone([&setting] { setting = {}; });
+  };
+  switch (fault) {
+    case Fault::kStoreDown:
+      return set_for_a_while(random.chance(0.5f) ? bucket.is_down : bucket.hangs, true);
+    case Fault::kStoreSlow: return set_for_a_while(bucket.delay, timeline_.spread(50ms, 8s));
+    case Fault::kStoreFull: return set_for_a_while(bucket.is_full, true);
+    case Fault::kStoreDoubt: return set_for_a_while(bucket.doubt, random.uniform(0.02f, 0.5f));
+    case Fault::kStoreGarbling:
+      return set_for_a_while(bucket.garbling, random.uniform(0.02f, 1.0f));
+    case Fault::kStoreCut: return set_for_a_while(bucket.cut_off, some_hosts());
+    default: break;
+  }
+  const float chance = random.uniform(0.01f, 0.2f);
+  for (const auto& entry : std::map(bucket.objects())) {
+    if (random.chance(chance)) bucket.spoil(entry.first);
+  }
 }
 
 // Takes down, at the same moment, every worker that holds one region.

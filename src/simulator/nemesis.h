@@ -44,6 +44,8 @@ class Nemesis {
   void replace(Machine& machine);
   void replace_many(bool with_notice);
   void churn(uint32_t times);
+  void lose_all();
+  void trouble_the_store(Fault fault);
   void black_out();
   void pause(Machine& machine);
   void partition();

@@ -12,7 +12,7 @@ namespace ferry::simulator {
 
 namespace {
 
-Scenario draw(uint64_t seed) {
+Scenario draw(uint64_t seed, bool has_store) {
   Random random(hash_of(seed));
   const auto pick = [&]<typename T>(std::initializer_list<T> choices) {
     return choices.begin()[random.below(choices.size())];
@@ -50,9 +50,12 @@ Scenario draw(uint64_t seed) {
   // The promises outlast these only while the workers that have the copies are up.
   for (const Fault rare : {Fault::kEtcdRewind, Fault::kRewindAndLoss})
     scenario.faults.reset(static_cast<size_t>(rare));
-  // These too come only by name, since they would change the scenario that every seed stands for.
-  for (const Fault vast : {Fault::kMassLoss, Fault::kReclaim, Fault::kChurn})
-    scenario.faults.reset(static_cast<size_t>(vast));
+  // Without a store the last ones come only by name, since they would change the scenario that
+  // every seed stands for.
+  for (fault = static_cast<size_t>(Fault::kMassLoss); !has_store && fault < kFaultNames.size();
+       ++fault)
+    scenario.faults.reset(fault);
+  scenario.has_store = has_store;
   return scenario;
 }
 
@@ -137,7 +140,7 @@ std::string Scenario::describe() const {
 }
 
 Scenario Variation::scenario() const {
-  Scenario drawn = draw(seed);
+  Scenario drawn = draw(seed, store);
   if (workers > 0) drawn.workers = workers;
   if (!faults.empty()) drawn.set_faults(faults);
   if (memory > 0) {
@@ -160,11 +163,11 @@ Scenario Variation::scenario() const {
 }
 
 std::string Variation::replay_command() const {
-  return fmt::format("ferry_simulator --verbose --seed {}{}{}{}{}{}{}{}{}{}{}{}{}", seed,
+  return fmt::format("ferry_simulator --verbose --seed {}{}{}{}{}{}{}{}{}{}{}{}{}{}", seed,
                      janitor ? " --janitor" : "", wrangler ? " --wrangler" : "",
                      bakes ? " --bakes" : "", flood ? " --flood" : "", tight ? " --tight" : "",
                      hoarder ? " --hoarder" : "", rivals ? " --rivals" : "",
-                     relights ? " --relights" : "",
+                     relights ? " --relights" : "", store ? " --store" : "",
                      workers > 0 ? fmt::format(" --workers {}", workers) : "",
                      faults.empty() ? "" : " --faults " + faults,
                      copies != 2 ? fmt::format(" --copies {}", copies) : "",

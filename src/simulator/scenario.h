@@ -41,15 +41,25 @@ enum class Fault {
   kMassLoss,
   kReclaim,
   kChurn,
+  kLoseAll,
+  kStoreDown,
+  kStoreSlow,
+  kStoreFull,
+  kStoreDoubt,
+  kStoreGarbling,
+  kStoreCut,
+  kStoreRot,
 };
 inline constexpr auto kFaultNames = std::to_array<std::string_view>(
-    {"kill-worker",  "kill-leader",  "crash-in-write", "lose-worker",   "lose-leader",
-     "lose-region",  "blackout",     "pause-worker",   "pause-leader",  "partition",
-     "one-way-cut",  "hermit",       "packet-loss",    "slow-worker",   "clock-skew",
-     "etcd-outage",  "etcd-doubt",   "old-disk",       "empty-disk",    "full-disk",
-     "corrupt-disk", "failing-disk", "outcast",        "fickle-client", "hung-disk",
-     "slow-disk",    "busy-disks",   "garbling-disk",  "etcd-rewind",   "rewind-and-loss",
-     "mass-loss",    "reclaim",      "churn"});
+    {"kill-worker",  "kill-leader",  "crash-in-write", "lose-worker",    "lose-leader",
+     "lose-region",  "blackout",     "pause-worker",   "pause-leader",   "partition",
+     "one-way-cut",  "hermit",       "packet-loss",    "slow-worker",    "clock-skew",
+     "etcd-outage",  "etcd-doubt",   "old-disk",       "empty-disk",     "full-disk",
+     "corrupt-disk", "failing-disk", "outcast",        "fickle-client",  "hung-disk",
+     "slow-disk",    "busy-disks",   "garbling-disk",  "etcd-rewind",    "rewind-and-loss",
+     "mass-loss",    "reclaim",      "churn",          "lose-all",       "store-down",
+     "store-slow",   "store-full",   "store-doubt",    "store-garbling", "store-cut",
+     "store-rot"});
 
 // The size of a world, its work, and what goes wrong in it. Every seed turns on different faults,
 // because a bug that needs a few of them is hidden by the noise of the rest.
@@ -83,6 +93,7 @@ struct Scenario {
   bool has_wrangler = false;
   bool has_flood = false;  // The first artist submits many jobs at once, and all use one scene.
   bool has_hoarder = false;
+  bool has_store = false;
   bool relights = false;
   bool is_tight = false;    // Every artist uses the grove, which nearly fills the farm.
   bool has_rivals = false;  // The artists use two scenes, which do not fit in memory together.
@@ -126,6 +137,9 @@ struct Variation {
   // For kept hits and claimed pieces: each frame is also ordered under other lights
   // (journal/kept-hits.md).
   bool relights = false;
+  // The farm has a store, and the seed also draws from its faults, mass loss and churn
+  // (journal/a-durable-store.md).
+  bool store = false;
 };
 
 }  // namespace ferry::simulator

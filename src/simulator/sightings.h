@@ -55,6 +55,11 @@ enum class Sighting {
   kCollection,
   kTurn,
   kNewIdentity,
+  kStoreTrouble,
+  kAwaitedStore,
+  kShelving,
+  kDealing,
+  kStoreCollection,
 };
 inline constexpr auto kSightingNames =
     std::to_array<std::string_view>({"a whole frame",
@@ -103,7 +108,12 @@ inline constexpr auto kSightingNames =
                                      "a scene leaving",
                                      "blobs being collected",
                                      "a scene waiting its turn",
-                                     "a worker starting afresh"});
+                                     "a worker starting afresh",
+                                     "a store in trouble",
+                                     "a frame that waits for the store",
+                                     "a shelved scene",
+                                     "a scene dealt out again",
+                                     "the store being collected"});
 
 struct Sightings {
   void note(Sighting sighting, bool seen = true) { counts[static_cast<size_t>(sighting)] += seen; }

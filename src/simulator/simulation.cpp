@@ -43,7 +43,7 @@ class Simulation {
     const Truth truth{timeline_, scenario_, farm_, nemesis_, orders_, sightings_};
     for (const auto check :
          {check_durability, check_exactness, check_counts, check_pauses, check_admission,
-          check_fairness, check_changes, check_drains, check_disks}) {
+          check_fairness, check_changes, check_drains, check_disks, check_store}) {
       promises_.push_back(check(truth));
     }
   }
@@ -86,8 +86,18 @@ class Simulation {
     });
     if (scenario_.has_hoarder) return fill_the_disks();
     if (!scenario_.has_janitor) return;
+    if (scenario_.has_store) have_the_store_listed();
     janitor_.clear_out();
     await(kTimeToRepair, [this] { return janitor_.leftover(); });
+  }
+
+  // Only a listing finds what a failed put has left, and a new leader need not wait an hour for
+  // one.
+  void have_the_store_listed() {
+    pass(1min);
+    Machine& leader = farm_.leader();
+    farm_.crash(leader, Farm::Crash::kKill);
+    farm_.start(leader);
   }
 
   // A leader that dies just after it has expired the jobs leaves their shots as strays.

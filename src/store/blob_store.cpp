@@ -28,6 +28,10 @@ bool has_byte(const Disk& disk, const std::string& file, uint64_t offset) {
 
 }  // namespace
 
+std::string damaged_on_arrival(const BlobId& id) {
+  return fmt::format("blob {} arrived damaged or incomplete", id.hex());
+}
+
 BlobStore::BlobStore(Disk& disk) : disk_(disk) {
   for (const Disk::Entry& entry : disk.list("incoming")) disk.remove("incoming/" + entry.name);
   for (const Disk::Entry& entry : disk.list("blobs")) {
@@ -172,7 +176,7 @@ void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, By
     const bool whole = offset == 0
                            ? BlobId::of(chunk) == id
                            : hash_file(partial, size, {}) == id && !has_byte(disk_, partial, size);
-    if (!whole) throw BadInput("{} arrived damaged or incomplete", name_of(id));
+    if (!whole) throw BadInput("{}", damaged_on_arrival(id));
     disk_.commit(partial, file_name(id));
   } catch (const Failure&) {
     ++write_failures_;

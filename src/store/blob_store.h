@@ -11,6 +11,9 @@
 
 namespace ferry {
 
+// The error for a blob whose bytes, as they were sent, are not those of its id.
+std::string damaged_on_arrival(const BlobId& id);
+
 // The blobs on a worker's disk. A blob is listed only once it has been checked against its id and
 // synced. It is unlisted as soon as a read finds it damaged, so that the farm replaces it. Any
 // thread may use the store. Methods that read, write, scrub or discard block and throw Errors, and

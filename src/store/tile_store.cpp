@@ -159,6 +159,7 @@ void TileStore::put(const TileStateName& name, State state) {
   unsynced_bytes_ += state->size();
   waiting_.push_back({name, std::move(state)});
   write_next();
+  on_put_(name);
 }
 
 void TileStore::write_next() {

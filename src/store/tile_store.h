@@ -24,6 +24,8 @@ class TileStore {
   // The state must have passed its check. It can be read at once, but counts as kept only when
   // `synced` lists it. If the disk refuses it, it is forgotten.
   void put(const TileStateName& name, State state);
+  // `on_put` is called for each new state, without waiting for the disk.
+  void watch(std::function<void(const TileStateName&)> on_put) { on_put_ = std::move(on_put); }
   // Answers with nothing if the state is not here, or is damaged, and then forgets it.
   void get(const TileStateName& name, std::function<void(State)> done);
 
@@ -98,6 +100,7 @@ class TileStore {
   Runtime& runtime_;
   Disk& disk_;
   std::function<void(uint64_t)> on_change_;
+  std::function<void(const TileStateName&)> on_put_ = [](const TileStateName&) {};
   Entries entries_;
   std::map<uint64_t, FileUse> files_;
   std::set<uint64_t> unreadable_;

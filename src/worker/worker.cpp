@@ -1,5 +1,6 @@
 #include "worker/worker.h"
 
+#include "protocol/stored/store_reader.h"
 #include "worker/bake/bake_service.h"
 #include "worker/denoise/denoise_service.h"
 #include "worker/jobs/known_jobs.h"
@@ -7,6 +8,8 @@
 #include "worker/status/caller_watch.h"
 #include "worker/status/disk_health.h"
 #include "worker/status/health.h"
+#include "worker/storage/blob_writer.h"
+#include "worker/storage/image_writer.h"
 #include "worker/storage/mark_keeper.h"
 #include "worker/storage/record_log.h"
 #include "worker/storage/scrubber.h"
@@ -36,7 +39,10 @@ class Worker::Parts {
                    },
                    [this](const Address& to, ByteView letter) { return router_.add(to, letter); },
                    [this] { router_.report_loss(); },
-                   [this](const Address& from, uint64_t call) { callers_.note_call(from, call); }}),
+                   [this](const Address& from, uint64_t call) { callers_.note_call(from, call); },
+                   [this](const Address& address, pb::Request request, Endpoint::Respond respond) {
+                     store_reader_.serve(address, std::move(request), std::move(respond));
+                   }}),
         context_{options_,
                  runtime,
                  endpoint_,
@@ -109,6 +115,7 @@ class Worker::Parts {
         return bakes_.receipts().serve(request.find_receipts(), respond);
       case pb::Request::kKeepCopies: return records_.keep(request.keep_copies(), respond);
       case pb::Request::kReadCopies: return records_.read(request.read_copies(), respond);
+      case pb::Request::kStoreBlobs: return blob_writer_.serve(request.store_blobs(), respond);
       case pb::Request::kPing: return respond(Health::echo(request.ping()));
       default: return storage_.serve(std::move(request), std::move(respond));
     }
@@ -129,6 +136,7 @@ class Worker::Parts {
     charge_jobs();
     ClusterView& cluster = context_.cluster;
     cluster.farm = plan.farm();
+    store_.open(plan.store());
     cluster.number = static_cast<WorkerNumber>(plan.number());
     cluster.session = static_cast<uint16_t>(plan.session());
     if (plan.has_live_workers()) apply(plan.live_workers(), plan.since() == 0);
@@ -152,6 +160,7 @@ class Worker::Parts {
       if (loader_.is_planned(job_number(job.job())) && !job.tracing()) link_.touch_job(job.job());
       loader_.apply(job);
       keeper_.apply(job);
+      image_writer_.apply(job);
       stealer_.apply(job);
     }
     loader_.review();
@@ -211,6 +220,7 @@ class Worker::Parts {
     for (const JobId job : changes.closed) {
       loader_.forget_job(job);
       keeper_.close_job(job);
+      image_writer_.close_job(job);
     }
     for (const JobId job : changes.expired) {
       keeper_.forget_job(job);
@@ -244,6 +254,7 @@ class Worker::Parts {
     heartbeat.set_blob_changes(blobs_.changes());
     *heartbeat.mutable_library_mark() = marks_.mark();
     records_.describe(heartbeat);
+    heartbeat.set_store_trouble(store_.trouble());
   }
 
   void report_all_jobs() {
@@ -279,6 +290,7 @@ class Worker::Parts {
     pb::JobReport report;
     report.set_job(job);
     keeper_.describe(job, report);
+    image_writer_.describe(job, report);
     if (link_.awaits_first_plan() && loader_.is_planned(job_number(job)))
       keeper_.describe_duties(job, report);
     rays_.describe(job_number(job), report);
@@ -296,6 +308,15 @@ class Worker::Parts {
   LeaderLink link_;
   WorkerStorage storage_;
   FilmKeeper keeper_;
+  StoreLink store_{context_.runtime, options_.open_store};
+  StoreReader store_reader_{context_.runtime, store_, [this](const Address& address) {
+                              report_doubt(endpoint_, context_.cluster.leader, address);
+                            }};
+  BlobWriter blob_writer_{context_, store_};
+  ImageWriter image_writer_{context_, store_, keeper_.store(), [this](JobId job, bool is_last) {
+                              link_.touch_job(job);
+                              if (is_last) link_.beat_now();
+                            }};
   PlannedScenes scenes_;
   SceneMemory memory_;
   Replicators replicators_;

@@ -43,6 +43,19 @@ TEST(Simulation, SurvivesMassLossAndChurn) {
                          {kShortOfCopies, kFrame});
 }
 
+TEST(Simulation, LosesNothingWithAStoreHoweverManyWorkersGo) {
+  expect_promises_kept({.faults = "mass-loss,reclaim,churn,lose-all,kill-leader", .store = true},
+                       10, {kFrame, kShelving, kDealing});
+}
+
+TEST(Simulation, KeepsThePromisesThroughTheFaultsOfAStore) {
+  expect_promises_kept({.store = true}, 20, {kFrame, kStoreTrouble, kAwaitedStore, kDealing});
+}
+
+TEST(Simulation, CollectsFromAStoreWhatIsRemovedAndNothingElse) {
+  expect_promises_kept({.janitor = true, .store = true}, 10, {kStoreCollection, kTakeover, kFrame});
+}
+
 TEST(Simulation, RelightsExactlyThroughFaults) {
   expect_promises_kept({.relights = true}, 10, {kFrame, kReuse, kSteal, kRetry});
 }

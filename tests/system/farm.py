@@ -20,14 +20,15 @@ class FarmTest(FerryTest):
 
     farm = None
 
-    def start_farm(self, workers, threads=1, memory="128MB", replicas="2%", secure=False, copies=2):
+    def start_farm(self, workers, threads=1, memory="128MB", replicas="2%", secure=False, copies=2, store=None):
         """By default the tests' small scenes are copied no more freely than a big one would be."""
         if self.farm:
             self.farm.down()
         folder = self.folder / f"farm-{len(list(self.folder.glob('farm-*')))}"
         self.farm = self.enterContext(LocalFarm(FERRY, folder))
         size = ("--workers", workers, "--worker-threads", threads, "--worker-memory", memory)
-        self.farm.up(*size, "--copies", copies, "--replicas", replicas, *(["--secure"] if secure else []))
+        extras = (["--secure"] if secure else []) + (["--store", store] if store else [])
+        self.farm.up(*size, "--copies", copies, "--replicas", replicas, *extras)
         self.addCleanup(self.show_logs_if_failed, self.farm)
         return self.farm
 

@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import pathlib
+import shutil
 import signal
 import socket
 import ssl
@@ -37,6 +38,7 @@ class LocalFarm:
         self.folder = pathlib.Path(folder)
         self.file = self.folder / "farm.json"
         self.restarted = []
+        self.added = []
         self.claims = contextlib.ExitStack()
 
     def __enter__(self):
@@ -76,6 +78,8 @@ class LocalFarm:
         wait_until(is_ours, f"the ports from {block}")
 
     def down(self):
+        for process in self.added:
+            self.kill(process)
         if self.file.exists():
             self.manage("down")
         while self.restarted:
@@ -150,6 +154,26 @@ class LocalFarm:
             )
         self.restarted.append(started)
         process["pid"] = started.pid
+
+    def add_worker(self, name, **options):
+        """Starts a new machine, like the first but for these options. Returns its process."""
+        folder = self.folder / name
+        command = list(self.processes("worker")[0]["command"])
+        options = {"name": name, "domain": name, "listen": "127.0.0.1:0", "data-dir": folder} | options
+        for option, value in options.items():
+            command[command.index(f"--{option}") + 1] = str(value)
+        process = {"name": name, "command": command, "data_dir": folder, "log": f"{folder}.log"}
+        self.restart(process)
+        self.added.append(process)
+        return process
+
+    def destroy(self, *processes):
+        """The machines go together, with their disks."""
+        for process in processes:
+            self.signal(process, signal.SIGSTOP)
+        for process in processes:
+            self.kill(process)
+            shutil.rmtree(process["data_dir"])
 
     def cpu_seconds(self):
         """For each worker that is alive, what it has used since it started."""

@@ -14,6 +14,7 @@
 #include "net/web/client.h"
 #include "protocol/probe/kernel_probe.h"
 #include "store/etcd_metadata.h"
+#include "store/objects/open_store.h"
 
 namespace ferry {
 namespace {
@@ -37,6 +38,7 @@ struct CoordinatorCommand {
   uint64_t library_memory = CoordinatorOptions().library_memory;
   JobLimits limits;
   uint32_t copies = CoordinatorOptions().copies;
+  std::string store;
 };
 
 // A Gateway with a loop and a port of its own. Its methods may be called from any thread.
@@ -65,7 +67,7 @@ class GatewayThread {
  private:
   AsioRuntime runtime_;
   TcpTransport transport_;
-  Gateway gateway_{runtime_, transport_};
+  Gateway gateway_{runtime_, transport_, std::bind_front(open_object_store, std::ref(runtime_))};
   std::thread loop_;
 };
 
@@ -153,16 +155,19 @@ void run_coordinator(const CoordinatorCommand& command) {
     leads = at == transport.address();
     gateway.set_leader(at);
   };
-  const CoordinatorOptions options{.name = node.name,
-                                   .url = url,
-                                   .kernel = kernel,
-                                   .limits = command.limits,
-                                   .replicas = command.replicas,
-                                   .keep_unused = command.keep_unused,
-                                   .library_memory = command.library_memory,
-                                   .address = transport.address(),
-                                   .on_leader = on_leader,
-                                   .copies = command.copies};
+  const CoordinatorOptions options{
+      .name = node.name,
+      .url = url,
+      .kernel = kernel,
+      .limits = command.limits,
+      .replicas = command.replicas,
+      .keep_unused = command.keep_unused,
+      .library_memory = command.library_memory,
+      .address = transport.address(),
+      .on_leader = on_leader,
+      .copies = command.copies,
+      .store = command.store,
+      .open_store = std::bind_front(open_object_store, std::ref(runtime))};
   Coordinator coordinator(options, runtime, transport, metadata);
   CoordinatorRegistry registry(options, runtime, metadata);
   std::optional<RevocationList> revocations;
@@ -236,6 +241,7 @@ void add_coordinator_command(CLI::App& program) {
     options->replicas = ReplicaAllowance::parse(text);
   });
   add_copies_option(command, [options](uint32_t copies) { options->copies = copies; });
+  add_store_option(command, [options](const std::string& store) { options->store = store; });
   command
       .add_option(
           "--rotate-logs", options->logs,

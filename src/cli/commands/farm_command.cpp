@@ -60,6 +60,7 @@ void add_farm_command(CLI::App& program) {
   CLI::App& up = *farm.add_subcommand("up", "Start etcd, two coordinators and the workers");
   add_dir_option(up, options->dir);
   add_worker_options(up, options->changes);
+  add_store_option(up, [options](const std::string& store) { options->changes.store = store; });
   up.add_flag(
       "--secure", options->changes.secure,
       "Make secrets in DIR/secrets, and run as a farm of many machines does, with a key, TLS "

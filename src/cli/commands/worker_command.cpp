@@ -18,6 +18,7 @@
 #include "protocol/memory_budget.h"
 #include "protocol/probe/kernel_probe.h"
 #include "store/local_disk.h"
+#include "store/objects/open_store.h"
 #include "worker/worker.h"
 
 namespace ferry {
@@ -127,6 +128,7 @@ void run_worker(const WorkerCommand& command) {
       restart_this_process();
     });
   };
+  options.open_store = std::bind_front(open_object_store, std::ref(runtime));
   if (Denoiser::is_installed()) options.denoise = denoise_in_a_process;
   Worker worker(std::move(options), runtime, transport, disk);
   run_until_stopped(runtime,

@@ -267,7 +267,7 @@ void check_copies(const pb::FarmInfo& farm, Findings& findings) {
       findings.problem(
           "copies", fmt::format("{} regions of {} have none", scene.lost_regions(), name),
           "Its jobs wait. Bring back the workers that are down, or push the scene again");
-    } else if (scene.regions_short_of_copies() > 0 || scene.copies() < 2) {
+    } else if (!scene.stored() && (scene.regions_short_of_copies() > 0 || scene.copies() < 2)) {
       findings.warning("copies", fmt::format("some regions of {} have only one", name),
                        "They are copied by themselves, if a worker in another domain has room");
     }
@@ -286,7 +286,16 @@ void check_copies(const pb::FarmInfo& farm, Findings& findings) {
       },
       findings);
   if (findings.all().size() == before)
-    findings.fine("copies", fmt::format("two of everything, in {} scene(s)", farm.scenes_size()));
+    findings.fine("copies", fmt::format("{} of everything, in {} scene(s)",
+                                        farm.has_store() ? "enough" : "two", farm.scenes_size()));
+}
+
+void check_store(const pb::StoreInfo& store, Findings& findings) {
+  if (store.trouble().empty())
+    return findings.fine(
+        "store", fmt::format("{} has {}", store.location(), format_size(store.blob_bytes())));
+  findings.problem("store", fmt::format("{}: {}", store.location(), store.trouble()),
+                   "Pushes, and the ends of jobs, wait for it. See docs/store.md");
 }
 
 void check_jobs(const pb::FarmInfo& farm, Findings& findings) {
@@ -422,7 +431,11 @@ Findings check_farm(const std::vector<Visit>& visits) {
   }
   check_workers(leader->farm(), findings);
   check_twins(*leader, findings);
-  check_domains(leader->farm(), findings);
+  if (leader->farm().has_store()) {
+    check_store(leader->farm().store(), findings);
+  } else {
+    check_domains(leader->farm(), findings);
+  }
   check_copies(leader->farm(), findings);
   check_jobs(leader->farm(), findings);
   check_room(leader->farm().room(), findings);

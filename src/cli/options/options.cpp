@@ -15,6 +15,7 @@
 #include "import/parse_number.h"
 #include "protocol/memory_budget.h"
 #include "render/image/image_output.h"
+#include "store/objects/open_store.h"
 
 namespace ferry {
 namespace {
@@ -142,6 +143,16 @@ void add_copies_option(CLI::App& command, std::function<void(uint32_t)> take) {
   add_parsed_option(command, "--copies", parse,
                     "How many workers keep each part of a scene or an image (default: 2)")
       ->type_name("2|3");
+}
+
+void add_store_option(CLI::App& command, std::function<void(const std::string&)> take) {
+  const auto parse = [take = std::move(take)](const std::string& text) {
+    take(normal_store_location(text));
+  };
+  add_parsed_option(command, "--store", parse,
+                    "Keep scenes and finished images in this shared folder or S3 bucket, so that "
+                    "any number of workers may be lost. The farm remembers it")
+      ->type_name("DIR|s3://BUCKET[/PREFIX]");
 }
 
 uint64_t parse_whole_number(std::string_view text, uint64_t least, uint64_t most) {

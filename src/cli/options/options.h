@@ -35,6 +35,7 @@ void add_import_options(CLI::App& command, ImportOptions& options);
 // --replicas. `take` gets a text that ReplicaAllowance can parse.
 void add_replicas_option(CLI::App& command, std::function<void(const std::string&)> take);
 void add_copies_option(CLI::App& command, std::function<void(uint32_t)> take);
+void add_store_option(CLI::App& command, std::function<void(const std::string&)> take);
 
 // Decimal digits alone, from `least` to `most`. Throws BadInput.
 uint64_t parse_whole_number(std::string_view text, uint64_t least, uint64_t most);

@@ -11,6 +11,12 @@ namespace {
 
 constexpr Duration kUploadTime = 5min;
 
+void check_size(const pb::BlobRef& image, uint64_t bytes) {
+  if (bytes != image.bytes())
+    throw BadInput("the image {} has {} bytes, and the request says {}", image.id(), bytes,
+                   image.bytes());
+}
+
 }  // namespace
 
 struct ApiHandler::Submission {
@@ -198,7 +204,7 @@ void ApiHandler::check_names(const Submission& submission, const std::shared_ptr
 void ApiHandler::refine(const pb::SubmitRequest& request, const Reply& reply) {
   if (const pb::JobRecord* twin = board_.twin_of(outline_of(request)))
     return show_job(twin->number(), reply);
-  membership_.require_writers();
+  if (!context_.store.exists()) membership_.require_writers();
   const Job& finished = board_.find(request.refines());
   if (const uint32_t successor = finished.record().restarted_as(); successor != 0)
     throw BadInput("job {} was {}; refine that one", request.refines(),
@@ -211,7 +217,11 @@ void ApiHandler::refine(const pb::SubmitRequest& request, const Reply& reply) {
   }
   pb::JobRecord record = new_refinement_record(request, finished);
   for (const BlobId& id : job_blobs(record)) {
-    if (directory_.has_enough_copies(id)) continue;
+    const bool is_saved = context_.store.exists()
+                              ? context_.store.has(id) || board_.shots().is_recorded(id)
+                              : directory_.has_enough_copies(id);
+    if (is_saved) continue;
+    context_.store.want(id);
     if (!directory_.is_complete() || !directory_.holders(id).empty() ||
         board_.shots().is_recorded(id))
       throw NotYetKnown("the shot of job {} is being copied", request.refines());
@@ -243,11 +253,17 @@ Reply ApiHandler::holding_blobs(const pb::JobRecord& record, const Reply& reply)
   }));
 }
 
-// A job is recorded only after all that it needs has been synced on two workers.
+// With a store, a job can wait for its first worker, if etcd has its shot.
+void ApiHandler::require_workers_for(const Submission& submission) const {
+  if (!context_.store.exists() || !submission.packed) membership_.require_writers();
+}
+
+// A job is recorded only after all that it needs has been synced on two workers, or else is in the
+// store or in etcd.
 void ApiHandler::secure_blobs(const Submission& submission, const Reply& reply) {
   const pb::JobRecord& record = submission.record;
   if (board_.twin_of(record) == nullptr) {
-    membership_.require_writers();
+    require_workers_for(submission);
     // Nothing is stored for a job that would be refused, unless an accepted one has lost it.
     if (!board_.awaits_shot(blob_id(record.shot()))) board_.check_room(record);
   }
@@ -260,25 +276,45 @@ void ApiHandler::secure_blobs(const Submission& submission, const Reply& reply) 
     const std::set own(own_images.begin(), own_images.end());
     for (const pb::BlobRef& image : submission.record.images()) {
       if (!own.contains(blob_id(image))) continue;
+      if (context_.store.has(blob_id(image))) {
+        check_size(image, context_.store.find(blob_id(image))->bytes);
+        continue;
+      }
       const auto& [workers, bytes] = vouchers[blob_id(image)];
       if (!workers.empty() && bytes != image.bytes()) return settle_size(image, reply);
+      if (context_.store.exists()) {
+        if (!workers.empty() || !context_.store.is_listed()) continue;
+        membership_.require_writers();
+      }
       if (membership_.copies_among(workers) >= membership_.copies()) continue;
       directory_.require_room_for(image);
       *response.add_wanted()->mutable_blob() = image;
     }
-    if (response.wanted().empty()) return store_shot(submission, reply);
-    reply.send(std::move(response));
+    if (!response.wanted().empty()) return reply.send(std::move(response));
+    await_storing(submission, own_images, context_.runtime.now() + kCallTimeout, reply);
   };
   directory_.confirm(own_images, BlobDirectory::Proof::kListed, reply.catching(judge));
+}
+
+void ApiHandler::await_storing(const Submission& submission, std::vector<BlobId> images,
+                               Instant until, const Reply& reply) {
+  StoreCatalog& store = context_.store;
+  std::erase_if(images, [&](const BlobId& id) { return !store.exists() || store.has(id); });
+  if (images.empty()) return store_shot(submission, reply);
+  for (const BlobId& id : images) store.want(id);
+  store.require_headway();
+  if (context_.runtime.now() >= until)
+    throw NotYetKnown("the store has yet to take the shot's images");
+  context_.runtime.after(kLeaderTick, lifetime_.guard(reply.catching([=, this] {
+    await_storing(submission, images, until, reply);
+  })));
 }
 
 // A holder and the request differ about an image's size, and either may be wrong.
 void ApiHandler::settle_size(const pb::BlobRef& image, const Reply& reply) {
   const auto judge = [image, reply](BlobDirectory::Vouchers vouchers) {
     const auto& [workers, bytes] = vouchers[blob_id(image)];
-    if (!workers.empty() && bytes != image.bytes())
-      throw BadInput("the image {} has {} bytes, and the request says {}", image.id(), bytes,
-                     image.bytes());
+    if (!workers.empty()) check_size(image, bytes);
     reply.try_again(fmt::format("a copy of the image {} has another size, and is yet to be checked",
                                 image.id()));
   };
@@ -287,13 +323,16 @@ void ApiHandler::settle_size(const pb::BlobRef& image, const Reply& reply) {
 
 void ApiHandler::store_shot(const Submission& submission, const Reply& reply) {
   // A worker may have gone while the holders of the images were asked.
-  if (board_.twin_of(submission.record) == nullptr) membership_.require_writers();
+  if (board_.twin_of(submission.record) == nullptr) require_workers_for(submission);
   const auto record_job = [this, submission, reply](const std::string& error) {
     if (!error.empty()) return reply.try_again(error);
     const pb::JobRecord* twin = board_.twin_of(submission.record);
     if (twin != nullptr) return show_job(twin->number(), reply);
     show_job(board_.add(submission.record, submission.shot, submission.packed), reply);
   };
+  if (context_.store.exists() && submission.packed &&
+      membership_.writable().size() < membership_.copies())
+    return record_job("");
   directory_.store_common(submission.shot, submission.record.shot(), reply.catching(record_job));
 }
 
@@ -406,6 +445,13 @@ pb::FarmInfo ApiHandler::describe_farm() const {
   std::ranges::stable_sort(listed, {}, [](const Job* job) { return listing_order(job->record()); });
   for (const Job* job : listed) *farm.add_jobs() = board_.info(*job, false);
   *farm.mutable_room() = board_.room();
+  if (context_.store.exists()) {
+    pb::StoreInfo& store = *farm.mutable_store();
+    store.set_location(context_.farm.store());
+    store.set_trouble(context_.store.trouble);
+    store.set_blobs(context_.store.blobs());
+    store.set_blob_bytes(context_.store.blob_bytes());
+  }
   farm.set_backlog_thread_seconds(board_.backlog());
   farm.mutable_room()->set_record_bytes(context_.election.record_bytes());
   farm.mutable_room()->set_most_scenes(kMaxScenes);

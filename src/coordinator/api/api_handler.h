@@ -35,6 +35,9 @@ class ApiHandler {
                    const pb::BlobRef& index, const Reply& reply);
   void secure_blobs(const Submission& submission, const Reply& reply);
   void settle_size(const pb::BlobRef& image, const Reply& reply);
+  void require_workers_for(const Submission& submission) const;
+  void await_storing(const Submission& submission, std::vector<BlobId> images, Instant until,
+                     const Reply& reply);
   void store_shot(const Submission& submission, const Reply& reply);
   Reply holding_blobs(const pb::JobRecord& record, const Reply& reply);
   void remove(const pb::ApiRequest& request, const Reply& reply);

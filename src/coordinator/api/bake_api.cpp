@@ -18,7 +18,8 @@ uint64_t bytes_of_lost_regions(SceneLibrary& library) {
   uint64_t bytes = 0;
   for (const auto& [id, scene] : library.scenes()) {
     const pb::SceneRecord& record = scene.record();
-    if (!record.was_held() || !scene.is_readable()) continue;
+    if (!record.was_held() || !scene.is_readable() || scene.can_be_fetched() || scene.is_shelved())
+      continue;
     bytes += (record.geometry_bytes() + record.texture_bytes()) / max(record.regions(), 1U) *
              scene.lost_regions().size();
   }

@@ -49,7 +49,11 @@ void set_payer(pb::UploadTarget& target, const std::string& artist, double times
 
 }  // namespace
 
-void GatewayApi::serve(const pb::GatewayQuery& query, const Endpoint::Respond& respond) {
+void GatewayApi::serve(const pb::GatewayQuery& query, const Endpoint::Respond& send) {
+  const Endpoint::Respond respond = [send, store = context_.farm.store()](pb::Response response) {
+    response.mutable_gateway()->set_store(store);
+    send(std::move(response));
+  };
   refusals_to(respond).catching([&] {
     switch (query.query_case()) {
       case pb::GatewayQuery::kLocateTiles: return locate_tiles(query.locate_tiles(), respond);
@@ -79,7 +83,7 @@ bool GatewayApi::are_final(const pb::LocateTiles& request) const {
   const std::vector<uint32_t>& recorded = job.film().recorded();
   return std::ranges::all_of(request.tiles(), [&](uint32_t tile) {
     return tile < recorded.size() && recorded[tile] == job.shot().samples &&
-           !job.film().holders(tile).empty();
+           (job.film().is_stored(tile) || !job.film().holders(tile).empty());
   });
 }
 
@@ -112,6 +116,17 @@ pb::Response GatewayApi::tile_locations(const pb::LocateTiles& request) const {
     location.set_samples(recorded[tile]);
     for (const WorkerNumber holder : job.film().holders(tile))
       location.add_holders(membership_[holder].record.address());
+    if (location.holders_size() < 2 && recorded[tile] == job.shot().samples &&
+        job.film().is_stored(tile)) {
+      const Address pack = job.film().address_in_store(tile);
+      if (!pack.empty()) location.add_holders(pack);
+      const std::string& trouble = context_.store.trouble;
+      if (location.holders().empty() && trouble.empty())
+        throw NotYetKnown("the image is being listed in the store");
+      if (location.holders().empty())
+        throw RefusedForNow("only the store has tile {}, and that is in trouble: {}", tile,
+                            trouble);
+    }
     if (!location.holders().empty()) continue;
     require_fetchable();
     throw RefusedForNow("tile {} has lost both its copies, and must be traced again", tile);
@@ -135,6 +150,11 @@ void GatewayApi::locate_blob(const pb::LocateBlob& request, const Endpoint::Resp
   const HeldScene& scene = found->second;
   if (request.region() >= scene.record().regions())
     throw BadInput("the scene has no region {}", request.region());
+  if (scene.sound_holders(request.region()).empty() && context_.store.exists()) {
+    pb::LocateBlob by_id;
+    by_id.set_id(request.id());
+    return locate_blob(by_id, respond);
+  }
   pb::Response response;
   for (const WorkerNumber holder : scene.sound_holders(request.region()))
     response.mutable_gateway()->add_sources(membership_[holder].record.address());

@@ -18,7 +18,7 @@ class GatewayApi {
         board_(board),
         bakes_(bakes) {}
 
-  void serve(const pb::GatewayQuery& query, const Endpoint::Respond& respond);
+  void serve(const pb::GatewayQuery& query, const Endpoint::Respond& send);
 
  private:
   void locate_tiles(const pb::LocateTiles& request, const Endpoint::Respond& respond);

@@ -3,7 +3,9 @@
 namespace ferry {
 
 uint32_t JobWatcher::etag_of(const Job& job) {
-  return static_cast<uint32_t>(hash_bytes(bytes_of(job.film().recorded()), job.record().ending()));
+  const uint64_t state =
+      job.is_held_up_by_the_store() ? ~uint64_t{0} : static_cast<uint64_t>(job.record().ending());
+  return static_cast<uint32_t>(hash_bytes(bytes_of(job.film().recorded()), state));
 }
 
 void JobWatcher::watch(const pb::WatchRequest& request, const Reply& reply) {

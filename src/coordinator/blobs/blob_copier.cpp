@@ -28,7 +28,7 @@ WorkerNumber BlobCopier::outcast_with(const BlobId& id) const {
 bool BlobCopier::mend(const pb::BlobRef& blob, Need need, const Archive& archive) {
   const BlobId id = blob_id(blob);
   const BlobDirectory::Workers holders = directory_.holders(id);
-  const bool is_carried = holders.empty();
+  const bool is_carried = holders.empty() && (archive || !context_.store.find(id));
   const WorkerNumber from = is_carried && !archive ? outcast_with(id) : kNoWorker;
   if (transfers_.contains(id) || (is_carried && !archive && from == kNoWorker)) return true;
   const CopySet wanted = wanted_holders(
@@ -153,14 +153,17 @@ void BlobCopier::visit(Round& round, const BlobId& id,
   bool wants_a_copy = false;
   for (const BlobTable::Copy& copy : copies) {
     if (round.counts.contains(copy.worker)) {
-      if (directory_.count_copies(id) >= membership_.copies_to_leave(copy.worker)) continue;
+      if (directory_.count_copies(id) >= membership_.copies_to_leave(copy.worker) ||
+          context_.store.has(id))
+        continue;
       if (!context_.holds.is_needed(id) &&
           !(round.strays_are_needed && context_.holds.is_kept_as_a_stray(id)))
         continue;
       ++round.relying[copy.worker];
       wants_a_copy |= is_overdue;
     } else if (!membership_.is_up(copy.worker) && std::ranges::count(outcasts_, copy.worker) > 0) {
-      wants_a_copy |= directory_.holders(id).empty() && context_.holds.is_needed(id);
+      wants_a_copy |=
+          directory_.holders(id).empty() && context_.holds.is_needed(id) && !context_.store.has(id);
     }
   }
   if (wants_a_copy) round.wanting.push_back(id);

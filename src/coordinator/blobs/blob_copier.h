@@ -7,9 +7,9 @@ namespace ferry {
 // Brings a blob to its wanted holders when no plan does that: a job's shot or image, a blob of a
 // scene whose index is lost, or one whose only copy is where no worker can fetch it.
 //
-// The new holder fetches it from a worker that is up, if any has it. Otherwise the leader carries
-// it: from an archive, or from an outcast, which is a worker that runs but has long been down. It
-// carries one blob at a time from each, which keeps its loop free for heartbeats.
+// The new holder fetches it from a worker that is up, or from the store. Otherwise the leader
+// carries it: from an archive, or from an outcast, which is a worker that runs but has long been
+// down. It carries one blob at a time from each, which keeps its loop free for heartbeats.
 class BlobCopier {
  public:
   // Reads a blob from a holder that is no worker, and never leaves, as etcd is for shots.

@@ -91,6 +91,8 @@ std::vector<Address> BlobDirectory::sources(const BlobId& id) const {
   for (size_t i = 0; i < min(kSourcesGiven, workers.size()); ++i) {
     addresses.push_back(membership_[workers[(start + i) % workers.size()]].record.address());
   }
+  if (const std::optional<StoredBlob> stored = context_.store.find(id))
+    addresses.push_back(address_in_store(context_.store.keys().of(*stored)));
   return addresses;
 }
 
@@ -154,6 +156,7 @@ void BlobDirectory::locate(std::vector<BlobId> ids, WithLocations done) {
         const size_t count = min(kMaxIdsPerCall, ids.size() - next);
         for (const BlobId& id : std::span(ids).subspan(next, count)) {
           for (const WorkerNumber worker : holders(id)) found.emplace_back(id, worker);
+          if (context_.store.has(id)) found.emplace_back(id, BlobLocations::kTheStore);
         }
         next += count;
         if (count > 0) return count;

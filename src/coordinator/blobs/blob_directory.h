@@ -42,9 +42,13 @@ class BlobDirectory {
   // Returns the holders that are up.
   Workers holders(const BlobId& id) const;
   bool has_copy(const BlobId& id, WorkerNumber worker) const { return table_.has_copy(id, worker); }
+  bool has_a_source(const BlobId& id) const {
+    return !holders(id).empty() || context_.store.find(id);
+  }
   // Returns the workers, up or down, that may have a copy for all that this leader knows.
   Workers possible_holders(const BlobId& id) const;
-  // Returns the addresses of a few holders, in a random order that spreads the load.
+  // Returns the addresses of a few holders, in a random order that spreads the load, and then that
+  // of the copy in the store.
   std::vector<Address> sources(const BlobId& id) const;
   // Returns up to the farm's copies of the holders that are staying, in different domains if
   // possible.

@@ -10,8 +10,12 @@ constexpr size_t kMaxWitnesses = 128;
 
 }  // namespace
 
-BlobGc::BlobGc(LeaderContext& context, const Membership& membership, BlobDirectory& directory)
-    : context_(context), membership_(membership), directory_(directory) {
+BlobGc::BlobGc(LeaderContext& context, const Membership& membership, BlobDirectory& directory,
+               IsInUse is_in_use)
+    : context_(context),
+      membership_(membership),
+      directory_(directory),
+      is_in_use_(std::move(is_in_use)) {
   end_sweep();
 }
 
@@ -19,6 +23,14 @@ void BlobGc::review() {
   context_.blob_steps += context_.holds.advance();
   if (const Instant ripening = context_.holds.last_ripening(); ripening > last_start_)
     due_ = std::min(due_, ripening);
+  if (context_.runtime.now() >= next_look_) {
+    next_look_ = context_.runtime.now() + kUpkeepPeriod;
+    evicts_ = context_.store.exists() && context_.store.trouble.empty() &&
+              (context_.disks.is_short() || context_.disks.is_any_crowded(membership_.up()));
+    if (evicts_ &&
+        (context_.disks.is_short() || context_.disks.last_eviction() + kLeastSilence > last_start_))
+      due_ = {};
+  }
   if (workers_left_ == 0 && context_.runtime.now() >= std::max(due_, not_before_)) start_sweep();
   if (pages_.empty()) return;
   take_offer(pages_.front());
@@ -56,7 +68,9 @@ void BlobGc::judge(WorkerNumber worker, const pb::Offer& offer) {
   if (spare.size() >= kMaxIdsPerCall) verdict.next_page_after = spare.back();
   std::map<WorkerNumber, std::vector<BlobId>> questions;
   for (const BlobId& id : spare) {
-    if (context_.holds.is_garbage(id) && !context_.may_lack_records) {
+    const bool makes_way = evicts_ && context_.store.has(id) && !is_in_use_(id);
+    if (makes_way) context_.disks.note_eviction();
+    if (makes_way || (context_.holds.is_garbage(id) && !context_.may_lack_records)) {
       verdict.condemned.push_back(id);
     } else if (const auto witnesses = directory_.witnesses(id, worker);
                witnesses.size() == membership_.most_copies() && questions.size() < kMaxWitnesses &&

@@ -7,10 +7,16 @@ namespace ferry {
 // Collects garbage on the workers' disks. A sweep visits one worker a tick, and the worker offers a
 // page of the blobs that its plan does not want. The leader has two kinds deleted: garbage, which
 // nothing holds (BlobHolds), and surplus, for which enough other workers vouch after the offer.
-// docs/protocol.md shows why this never deletes a needed copy.
+// While the disks lack room, so is whatever the store has. docs/protocol.md shows why this never
+// deletes a needed copy.
 class BlobGc {
  public:
-  BlobGc(LeaderContext& context, const Membership& membership, BlobDirectory& directory);
+  // Whether a blob that no plan has is the shot or an image of an unfinished job.
+  using IsInUse = std::function<bool(const BlobId&)>;
+
+  BlobGc(
+      LeaderContext& context, const Membership& membership, BlobDirectory& directory,
+      IsInUse is_in_use = [](const BlobId&) { return false; });
 
   // Call it once a tick.
   void review();
@@ -43,6 +49,9 @@ class BlobGc {
   LeaderContext& context_;
   const Membership& membership_;
   BlobDirectory& directory_;
+  const IsInUse is_in_use_;
+  bool evicts_ = false;
+  Instant next_look_;
   std::deque<Page> pages_;  // The pages that have not been asked for yet.
   size_t workers_left_ = 0;
   size_t copies_taken_ = 0;  // The copies condemned in the current sweep.

@@ -48,6 +48,10 @@ size_t BlobTable::scan(size_t shard, const Visit& visit) {
 
 BlobLocations::BlobLocations(std::vector<Entry> entries) : entries_(std::move(entries)) {
   std::ranges::stable_sort(entries_, {}, &Entry::first);
+  for (const auto& [id, holder] : entries_) {
+    if (holder == kTheStore) stored_.push_back(id);
+  }
+  std::erase_if(entries_, [](const Entry& entry) { return entry.second == kTheStore; });
 }
 
 std::vector<WorkerNumber> BlobLocations::holders(const BlobId& id) const {

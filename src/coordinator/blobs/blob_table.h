@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <span>
 #include <unordered_map>
@@ -46,13 +47,17 @@ class BlobTable {
 class BlobLocations {
  public:
   using Entry = std::pair<BlobId, WorkerNumber>;
+  static constexpr WorkerNumber kTheStore = kNoWorker;
 
   explicit BlobLocations(std::vector<Entry> entries);
 
   std::vector<WorkerNumber> holders(const BlobId& id) const;
 
+  bool is_stored(const BlobId& id) const { return std::ranges::binary_search(stored_, id); }
+
  private:
   std::vector<Entry> entries_;  // Sorted by blob.
+  std::vector<BlobId> stored_;
 };
 
 }  // namespace ferry

@@ -34,6 +34,7 @@ void ShotStore::add(const pb::JobRecord& job) {
     const auto [entry, is_new] = blobs_.try_emplace(id, Blob{bytes});
     if (is_new) bytes_ += bytes;
     entry->second.jobs.emplace(place_of(job), job.number());
+    entry->second.is_for_the_store |= !job.transient() || id != blob_id(job.shot());
   }
   Blob& shot = blobs_.at(blob_id(job.shot()));
   shot.is_shot = true;
@@ -146,7 +147,7 @@ void ShotStore::erase_unowned_records() {
 }
 
 bool ShotStore::is_at_hand(const BlobId& id) const {
-  return recorded_.has(id) || !directory_.holders(id).empty();
+  return recorded_.has(id) || context_.store.has(id) || !directory_.holders(id).empty();
 }
 
 BlobLoss ShotStore::loss_of(const pb::JobRecord& job) const {
@@ -172,7 +173,10 @@ bool ShotStore::review_loss(const BlobId& id, const Blob& blob) {
   const BlobDirectory::Workers awaited = directory_.possible_holders(id);
   // A worker that is only behind with its listing is no reason to start the wait again.
   const auto is_down = [&](WorkerNumber worker) { return !membership_.is_up(worker); };
-  if (std::ranges::any_of(awaited, is_down) || context_.may_lack_records) loss.last_hope = now;
+  const bool may_be_stored =
+      context_.store.exists() && (!context_.store.is_listed() || context_.store.find(id));
+  if (std::ranges::any_of(awaited, is_down) || context_.may_lack_records || may_be_stored)
+    loss.last_hope = now;
   loss.is_final = (awaited.empty() && now - loss.last_hope >= kTimeToTurnUp) ||
                   now - loss.since >= membership_.longest_wait();
   const std::string what = fmt::format(
@@ -180,6 +184,11 @@ bool ShotStore::review_loss(const BlobId& id, const Blob& blob) {
   if (loss.is_final) {
     loss.why =
         fmt::format("{} was lost with every disk that had it; submit the same shot again", what);
+  } else if (may_be_stored) {
+    loss.why = fmt::format(
+        "no worker that is up has {}, and the store has not given it; it waits for that, or for "
+        "the same shot to be submitted again",
+        what);
   } else if (awaited.empty()) {
     loss.why =
         fmt::format("no worker that is up has {}, nor any other; submit the same shot again", what);
@@ -226,7 +235,11 @@ void ShotStore::review(BlobCopier& copier, const IsUnfinished& is_unfinished,
     if (context_.runtime.now() >= blob.next_recording && !is_recording_ && !recorded_.has(id) &&
         !losses_.contains(id) && blob.is_needed(is_unfinished))
       record_from_a_worker(blob_ref(id, blob.bytes), is_unfinished);
+    const bool is_stored = context_.store.has(id);
+    if (!is_stored && blob.is_for_the_store && !directory_.holders(id).empty())
+      context_.store.want(id);
     if (directory_.count_copies(id) < membership_.wanted_copies() &&
+        (!is_stored || blob.is_needed(is_unfinished)) &&
         !mend(id, blob, blob.is_needed(is_unfinished), copier))
       return;
     reviewed_to_ = id;

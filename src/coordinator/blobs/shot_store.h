@@ -43,6 +43,9 @@ class ShotStore {
   void record(const BlobId& shot, const RecordedShots::Packed& packed,
               const IsUnfinished& is_unfinished);
   bool is_recorded(const BlobId& shot) const { return recorded_.has(shot); }
+  bool is_needed(const BlobId& id, const IsUnfinished& is_unfinished) const {
+    return blobs_.contains(id) && blobs_.at(id).is_needed(is_unfinished);
+  }
   // As of the last review of each of the job's blobs, but without those that have come back since.
   BlobLoss loss_of(const pb::JobRecord& job) const;
   // Whether the worker may have a blob that is lost.
@@ -67,11 +70,12 @@ class ShotStore {
 
     uint64_t bytes = 0;
     bool is_shot = false;
+    bool is_for_the_store = false;            // All are, but the shots of transient jobs.
     std::string artist;                       // Of a shot's latest job.
     Instant next_recording = Instant::max();  // When to try, if etcd is to have it and does not.
     std::set<std::pair<uint32_t, uint32_t>> jobs;  // Their places and numbers.
   };
-  // A blob that neither etcd nor any worker that is up has.
+  // A blob that neither etcd, the store nor any worker that is up has.
   struct Loss : BlobLoss {
     Instant since;
     Instant last_hope;  // When some worker last might have had it.

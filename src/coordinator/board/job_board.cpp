@@ -243,6 +243,10 @@ bool JobBoard::is_unfinished(uint32_t number) const {
   return job != jobs_.end() ? !job->second.has_ended() : being_recorded_.contains(number);
 }
 
+bool JobBoard::is_in_use(const BlobId& id) const {
+  return shots_.is_needed(id, std::bind_front(&JobBoard::is_unfinished, this));
+}
+
 void JobBoard::review_storage(BlobCopier& copier) {
   expire();
   list_.review();
@@ -254,6 +258,11 @@ void JobBoard::review_storage(BlobCopier& copier) {
 }
 
 void JobBoard::review() {
+  for (const auto& [number, job] : open_.jobs()) {
+    if (job->needs_tracing() && job->is_of_this_version() &&
+        (job->has_ended() || !job->record().paused()))
+      library_.scenes().at(job->record().scene()).demand();
+  }
   scheduler_.review(open_.jobs());
   review_in_turn(true, kTracedTilesPerTick, traced_cursor_);
   review_in_turn(false, kUntracedTilesPerTick, untraced_cursor_);
@@ -293,6 +302,11 @@ void JobBoard::expire() {
   last_expiry_ = context_.runtime.now();
   forget_one_set_aside();
   retention_.claim_room(being_recorded_);
+  // Workers delete the tiles of any job that is not listed.
+  for (const uint32_t number : retention_.images_in_the_way()) {
+    jobs_.at(number).evict();
+    list_.remove(jobs_.at(number).id());
+  }
   std::vector<uint32_t> expired = retention_.review();
   expired.resize(min(expired.size(), kMaxExpiredAtOnce));
   for (const uint32_t number : expired) forget(number);
@@ -302,7 +316,8 @@ void JobBoard::expire() {
     return job != jobs_.end() && job->second.has_ended() &&
            retention_.kept_for(job->second) == Duration{};
   };
-  expired = library_.jobs_in_the_way(is_past_its_time, retention_.are_disks_crowded());
+  expired = library_.jobs_in_the_way(is_past_its_time,
+                                     !context_.store.exists() && retention_.are_disks_crowded());
   expired.resize(min(expired.size(), kMaxExpiredAtOnce));
   for (const uint32_t number : expired) forget(number);
 }

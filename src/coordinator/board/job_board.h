@@ -36,6 +36,8 @@ class JobBoard {
   // Whether that is so of an open job with this shot.
   bool awaits_shot(const BlobId& shot) const;
 
+  // Whether an unfinished job has brought this blob.
+  bool is_in_use(const BlobId& id) const;
   // Throws NoRoom or BadInput. A job can use the place in the queue of the job that it supersedes.
   void check_room(const pb::JobRecord& record) const;
   // Numbers the job and starts to write it to etcd, in one transaction with the cancellation of the

@@ -50,6 +50,7 @@ void OpenJobs::make_room() {
 void OpenJobs::open(Job& job) {
   const uint32_t number = job.record().number();
   if (!open_.emplace(number, &job).second) return;
+  if (job.is_evicted()) list_.add(job.id());
   job.open();
   stays_[number].repair_deadline = context_.runtime.now() + kRepairTime;
   list_.set_open(number, true);

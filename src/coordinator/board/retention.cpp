@@ -66,17 +66,44 @@ JobLimits Retention::limits(const Workers& workers) const {
   JobLimits limits = context_.options.limits;
   limits.leader_bytes = context_.memory.room_for_jobs(context_.options, membership_.known().size());
   std::optional<uint64_t> room = spare_room(workers);
-  if (!room) return limits;
+  if (!room || context_.store.exists()) return limits;
   *room += shots_.bytes();
   for (const auto& entry : jobs_) *room += entry.second.has_ended() ? image_bytes(entry.second) : 0;
   limits.image_bytes = min(limits.image_bytes, *room);
-  // Second copies are spread evenly, so the smallest worker sets the limit.
-  const size_t copies = min<size_t>(workers.size(), membership_.most_copies());
-  for (const WorkerNumber worker : workers) {
-    limits.tiles =
-        min(limits.tiles, membership_[worker].budget().kept_tiles * workers.size() / copies);
-  }
+  limits.tiles = min(limits.tiles, most_kept_tiles(workers));
   return limits;
+}
+
+// Second copies are spread evenly, so the smallest worker sets the limit.
+uint64_t Retention::most_kept_tiles(const Workers& workers) const {
+  const size_t copies = min<size_t>(workers.size(), membership_.most_copies());
+  uint64_t tiles = UINT64_MAX;
+  for (const WorkerNumber worker : workers)
+    tiles = min(tiles, membership_[worker].budget().kept_tiles * workers.size() / copies);
+  return tiles;
+}
+
+// The older half go if room is lacking, and any that fill over half of the workers' records.
+std::vector<uint32_t> Retention::images_in_the_way() {
+  if (!context_.store.exists()) return {};
+  std::vector<const Job*> cached;
+  uint64_t tiles = 0;
+  for (const auto& [number, job] : jobs_) {
+    if (!job.has_ended() || job.is_on_disks()) tiles += tiles_of(job);
+    if (!job.is_open() && job.is_on_disks() && job.is_stored()) cached.push_back(&job);
+  }
+  std::ranges::sort(cached, {}, [](const Job* job) { return job->record().ending_order(); });
+  DiskLedger& disks = context_.disks;
+  const bool lacks_room = disks.is_short() || disks.is_any_crowded(membership_.up());
+  const uint64_t most_tiles = most_kept_tiles(membership_.writable()) / 2;
+  std::vector<uint32_t> numbers;
+  for (const Job* job : cached) {
+    if (tiles <= most_tiles && !(lacks_room && 2 * numbers.size() < cached.size())) break;
+    numbers.push_back(job->record().number());
+    tiles -= tiles_of(*job);
+    disks.note_eviction();
+  }
+  return numbers;
 }
 
 bool Retention::are_many_absent(Duration least) const {
@@ -171,9 +198,21 @@ void Retention::check_room_for(const pb::JobRecord& record,
     inherited_tiles = old->second.record().tiles();
   check_room(tenants, record.artist(), bytes, record.tiles(), limits(membership_.writable()),
              inherited_tiles);
+  if (context_.store.exists()) {
+    uint64_t tiles = 0;
+    for (const auto& [number, job] : jobs_)
+      tiles += job.is_stored() || number == record.supersedes() ? 0 : tiles_of(job);
+    if (tiles + record.tiles() > most_kept_tiles(membership_.writable()))
+      throw NoRoom(
+          fmt::format("the workers lack the memory to keep its {} tiles beside the {} that the "
+                      "store does not have",
+                      record.tiles(), tiles));
+  }
   // That counts the room of images which are past their time, but a job must have it beforehand.
   const uint64_t needed = unfinished_bytes(arriving) + bytes;
   if (const uint64_t spare = spare_room(membership_.writable()).value_or(needed); needed > spare) {
+    if (context_.store.exists())
+      context_.disks.confirm_shortage(record.request_key(), membership_.writable());
     context_.disks.want(2 * copies() * (needed - spare));
     throw NoRoom("the disks have no room for its images and shots until older ones have gone");
   }
@@ -266,13 +305,14 @@ void Retention::make_way(std::span<const Job* const> old, std::vector<uint32_t>&
   uint64_t freeable = 0;
   uint64_t tiles = 0;
   for (const auto& [number, job] : jobs_) {
-    if (!going.contains(number) && (!job.has_ended() || job.is_at_hand())) tiles += tiles_of(job);
+    if (!going.contains(number) && !job.is_stored() && (!job.has_ended() || job.is_at_hand()))
+      tiles += tiles_of(job);
   }
   for (const Job* job : old) {
     const uint64_t bytes = copies() * bytes_of(*job);
     if (going.contains(job->record().number())) {
       wanted = excess(wanted, bytes);
-    } else if (job->is_at_hand()) {
+    } else if (job->is_at_hand() && !job->is_stored()) {
       candidates.push_back(job);
       freeable += bytes;
     }

@@ -17,6 +17,9 @@ namespace ferry {
 // Jobs are admitted by the room of the workers that can write now. But the farm is half full only
 // if it would be with all its workers, since those that are down may be late to boot. If they stay
 // away, an image expires only when its room is wanted, and if that frees room on those that are up.
+//
+// With a store, what the workers have of a finished image is only a cache. Images are then kept by
+// the stated limits alone, and the disks limit only the jobs that are unfinished.
 class Retention {
  public:
   Retention(LeaderContext& context, const Membership& membership,
@@ -33,6 +36,8 @@ class Retention {
   void claim_room(const std::map<uint32_t, pb::JobRecord>& arriving);
   // Returns the jobs that should expire now.
   std::vector<uint32_t> review();
+  // Returns the closed jobs whose images the workers should leave to the store.
+  std::vector<uint32_t> images_in_the_way();
   // Whether blobs take half of the disks, or something has just been refused for want of room.
   bool are_disks_crowded() const;
   pb::RoomInfo info() const;
@@ -44,6 +49,7 @@ class Retention {
   Workers workers_expected(Duration absence) const;
   bool are_many_absent(Duration least) const;
   bool do_disks_mislead() const;
+  uint64_t most_kept_tiles(const Workers& workers) const;
   JobLimits limits(const Workers& workers) const;
   JobLimits limits_of_the_whole_farm() const;
   std::optional<uint64_t> spare_room(const Workers& workers) const;

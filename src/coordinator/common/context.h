@@ -9,6 +9,7 @@
 #include "coordinator/common/logbook.h"
 #include "coordinator/common/plan_clock.h"
 #include "coordinator/common/refusals.h"
+#include "coordinator/common/store_catalog.h"
 #include "coordinator/election/election.h"
 #include "protocol/terms.h"
 #include "protocol/wire/endpoint.h"
@@ -27,6 +28,7 @@ struct LeaderContext {
   FarmState farm;
   History history{runtime, election};
   JobNumbers numbers{runtime};
+  StoreCatalog store{runtime};
   // Whether a worker may yet bring back records that etcd has forgotten. Meanwhile nothing is
   // deleted for want of a record. Recall decides it.
   bool may_lack_records = false;

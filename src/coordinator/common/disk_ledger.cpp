@@ -80,6 +80,15 @@ DiskLedger::Shortage DiskLedger::shortage_of(const std::map<WorkerNumber, uint64
   return worst;
 }
 
+bool DiskLedger::is_any_crowded(Workers workers) const {
+  std::map<uint64_t, double> used;
+  for (const WorkerNumber worker : workers)
+    used[disks_[worker].volume] += static_cast<double>(disks_[worker].used);
+  return std::ranges::any_of(workers, [&](WorkerNumber worker) {
+    return room(worker, Need::kNew) < used[disks_[worker].volume] / 4;
+  });
+}
+
 void DiskLedger::confirm_shortage(const std::string& subject, Workers workers) {
   const Instant now = runtime_.now();
   std::erase_if(shortages_, [&](const auto& entry) { return now - entry.second > kMostSilence; });
@@ -87,7 +96,9 @@ void DiskLedger::confirm_shortage(const std::string& subject, Workers workers) {
   const auto is_stale = [&](WorkerNumber worker) {
     return disks_[worker].measured_at < since + kReportDelay;
   };
-  if (now - since < kMostSilence / 2 && std::ranges::any_of(workers, is_stale))
+  note_shortage();
+  const bool makes_way = now - last_eviction_ < 2 * kLeastSilence;
+  if (now - since < kMostSilence / 2 && (makes_way || std::ranges::any_of(workers, is_stale)))
     throw NotYetKnown("the disks are being measured again");
   shortages_.erase(subject);
 }

@@ -79,6 +79,16 @@ class DiskLedger {
   // call.
   void confirm_shortage(const std::string& subject, Workers workers);
 
+  // Whether copies of what the store has should make way: a shortage is being confirmed, or the
+  // disk of one of these workers is nearly full of the farm's data.
+  bool is_short() const { return runtime_.now() - last_shortage_ < kReportingTime; }
+  bool is_any_crowded(Workers workers) const;
+  void note_shortage() { last_shortage_ = runtime_.now(); }
+  // Notes that some are doing so. No shortage is confirmed until the disks have had time to show
+  // it.
+  void note_eviction() { last_eviction_ = runtime_.now(); }
+  Instant last_eviction() const { return last_eviction_; }
+
   // No worker or failure domain counts for more than all the others, since copies are kept apart.
   // One that is down has the room that it last reported, and one that was never heard any amount.
   uint64_t room_for_jobs(Workers workers) const;
@@ -100,6 +110,8 @@ class DiskLedger {
 
   const Runtime& runtime_;
   std::vector<Disk> disks_ = std::vector<Disk>(kMaxWorkers);
+  Instant last_shortage_;
+  Instant last_eviction_;
   uint64_t wanted_ = 0;
   Instant last_lack_ = Instant::min();
   std::map<std::string, Instant> shortages_;  // When each was first seen.

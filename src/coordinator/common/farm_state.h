@@ -25,6 +25,15 @@ class FarmState {
   }
   std::string serialized() const { return record_.SerializeAsString(); }
 
+  // The location of its store, or an empty string.
+  const std::string& store() const { return record_.store(); }
+  void set_store(const std::string& location) {
+    if (location != store()) record_.clear_store_is_marked();
+    record_.set_store(location);
+  }
+  bool store_is_marked() const { return record_.store_is_marked(); }
+  void note_store_marked() { record_.set_store_is_marked(true); }
+
   // The next job's place in the order of submission.
   uint32_t next_job() const { return record_.next_job(); }
   void raise_next_job(uint32_t place) { record_.set_next_job(std::max(next_job(), place)); }

@@ -4,6 +4,7 @@
 #include "coordinator/config/replica_allowance.h"
 #include "coordinator/config/timing.h"
 #include "net/transport.h"
+#include "store/objects/object_store.h"
 
 namespace ferry {
 
@@ -24,6 +25,11 @@ struct CoordinatorOptions {
   // With three, any two workers may be lost together. That takes half as much disk again, so choose
   // it where machines vanish in groups. See journal/one-rule-for-copies.md.
   uint32_t copies = 2;
+  // With a store, any number of workers may be lost. It is off because somebody must provide one,
+  // so give it wherever machines are rented. Empty means the one that the farm has, if any. See
+  // journal/a-durable-store.md.
+  std::string store;
+  OpenStore open_store;
 };
 
 }  // namespace ferry

@@ -54,6 +54,11 @@ inline constexpr Duration kReliefTime = 60s;
 // A trouble's effects have passed: a lone worker has got on, and spare copies have been collected.
 inline constexpr Duration kRecoveryTime = 90s;
 
+// ---- The store.
+
+// It is listed again, in case it has lost something. While something is missing that is sooner.
+inline constexpr Duration kListingPeriod = 1h;
+
 // ---- A leader's silence. All but the first grow by twice what etcd has lately taken.
 
 inline constexpr Duration kLeaderBeat = 350ms;

@@ -67,7 +67,7 @@ CopySet wanted_holders(const Thing& thing, std::span<const WorkerNumber> incumbe
       return membership[worker].has_notice && std::ranges::any_of(incumbents, will_keep_it);
     return membership.is_worth_awaiting(worker, thing.is_on(worker)) ||
            (membership.is_briefly_down(worker) && thing.is_on(worker) &&
-            std::ranges::none_of(incumbents, is_a_source));
+            !membership.has_a_store() && std::ranges::none_of(incumbents, is_a_source));
   });
   while (set.size() < thing.copies) {
     WorkerNumber next = draw_partner(thing, set, membership);

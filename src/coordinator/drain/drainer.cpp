@@ -53,7 +53,7 @@ void Drainer::check_can_drain(WorkerNumber worker) const {
   for (const WorkerNumber other : membership_.writable())
     memory += goes(other) ? 0 : membership_[other].budget().scene;
   for (const auto& [id, scene] : library_.scenes()) {
-    if (scene.record().geometry_bytes() <= memory) continue;
+    if (scene.record().geometry_bytes() <= memory || scene.can_do_without_workers()) continue;
     throw RefusedForNow(
         "without {}, the workers would have {} of memory for geometry, and scene {} has {}; add a "
         "worker first",

@@ -72,6 +72,7 @@ FilmLedger::Copy FilmLedger::best_copy(const Tile& tile, Accepts accepts) const 
 }
 
 uint32_t FilmLedger::best_count(const Tile& tile) const {
+  if (is_stored(static_cast<uint32_t>(&tile - tiles_.data()))) return samples_;
   return best_copy(tile, [](WorkerNumber) { return true; }).samples;
 }
 
@@ -140,6 +141,7 @@ bool FilmLedger::mend(bool wait_for_the_absent, uint64_t state_bytes) {
   bool changed = false;
   for (uint32_t place = 0; place < tiles_.size(); ++place) {
     Tile& tile = tiles_[patches_.order()[place]];
+    if (is_stored(patches_.order()[place])) continue;
     const auto is_fit = [&](WorkerNumber worker) {
       return membership_.standing(worker) == Standing::kWorking && !shunned_.contains(worker);
     };
@@ -217,7 +219,7 @@ std::set<WorkerNumber> FilmLedger::laggards(bool blames_sources) const {
   for (uint32_t index = 0; index < tiles_.size(); ++index) {
     const Tile& tile = tiles_[index];
     const Copy best = best_copy(tile, [](WorkerNumber) { return true; });
-    if (recorded_[index] == samples_ && best.samples == samples_) continue;
+    if (is_stored(index) || (recorded_[index] == samples_ && best.samples == samples_)) continue;
     const auto lacks_it = [&](WorkerNumber keeper) {
       return best.samples > 0 && std::ranges::count(tile.copies, Copy{keeper, best.samples}) == 0;
     };
@@ -239,6 +241,8 @@ std::set<WorkerNumber> FilmLedger::laggards(bool blames_sources) const {
 // again.
 FilmLedger::Copy FilmLedger::source_for(WorkerNumber worker, uint32_t tile) const {
   const Copy best = best_copy(tiles_[tile], [&](WorkerNumber other) { return other != worker; });
+  // A state with no source is never fetched, and not traced either.
+  if (is_stored(tile)) return {kNoWorker, samples_};
   if (!shunned_.contains(best.worker)) return best;
   const Copy sound = best_copy(tiles_[tile], [&](WorkerNumber other) {
     return other != worker && (other == tiles_[tile].keepers[0] || !shunned_.contains(other));
@@ -251,6 +255,7 @@ FilmLedger::Copy FilmLedger::source_for(WorkerNumber worker, uint32_t tile) cons
 std::vector<uint32_t> FilmLedger::recordable() const {
   std::vector<uint32_t> counts = recorded_;
   for (size_t index = 0; index < tiles_.size(); ++index) {
+    if (is_stored(static_cast<uint32_t>(index))) counts[index] = samples_;
     for (const Copy& one : tiles_[index].copies) {
       if (one.samples <= counts[index] || !membership_.is_staying(one.worker)) continue;
       const auto is_twin = [&](const Copy& other) {
@@ -302,7 +307,7 @@ std::vector<WorkerNumber> FilmLedger::holders(uint32_t tile) const {
 std::vector<uint32_t> FilmLedger::lost_tiles() const {
   std::vector<uint32_t> lost;
   for (uint32_t tile = 0; tile < tiles_.size(); ++tile) {
-    if (recorded_[tile] > 0 && holders(tile).empty()) lost.push_back(tile);
+    if (recorded_[tile] > 0 && !is_stored(tile) && holders(tile).empty()) lost.push_back(tile);
   }
   return lost;
 }
@@ -312,6 +317,7 @@ size_t FilmLedger::count_relying_on(WorkerNumber worker, bool may_have_any) cons
   if (worker < reports_.size()) tiles.insert(reports_[worker].begin(), reports_[worker].end());
   if (may_have_any) tiles.insert(patches_.order().begin(), patches_.order().end());
   return std::ranges::count_if(tiles, [&](uint32_t tile) {
+    if (is_stored(tile)) return false;
     const auto is_own = [&](WorkerNumber other) { return other == worker; };
     if (best_copy(tiles_[tile], is_own).samples > recorded_[tile] &&
         !membership_[worker].has_notice)
@@ -341,8 +347,13 @@ double FilmLedger::share_done(const std::vector<uint32_t>& counts) const {
 FilmLedger::Copy FilmLedger::inheritance(const FilmLedger* refined, uint32_t tile) const {
   if (refined == nullptr) return {};
   const auto anyone = [](WorkerNumber) { return true; };
-  const Copy theirs = refined->best_copy(refined->tiles_.at(tile), anyone);
-  return theirs.samples > best_copy(tiles_[tile], anyone).samples ? theirs : Copy{};
+  Copy theirs = refined->best_copy(refined->tiles_.at(tile), anyone);
+  // Samples can be traced again, so no keeper waits for a store that is in trouble.
+
+  if (theirs.samples < refined->samples_ && refined->is_stored(tile) &&
+      refined->stored_->can_be_read())
+    theirs = {kNoWorker, refined->samples_};
+  return theirs.samples > best_count(tiles_[tile]) ? theirs : Copy{};
 }
 
 // Whether both keepers have the recorded state, and nobody has any other state.
@@ -352,8 +363,17 @@ bool FilmLedger::is_at_rest(uint32_t index) const {
     return recorded_[index] == 0 || std::ranges::count(tile.copies, keeper, &Copy::worker) > 0;
   };
   const auto is_recorded = [&](const Copy& copy) { return copy.samples == recorded_[index]; };
-  return std::ranges::all_of(tile.keepers, is_served) &&
-         std::ranges::all_of(tile.copies, is_recorded);
+  const bool is_safe =
+      stored_ != nullptr ? is_stored(index) : std::ranges::all_of(tile.keepers, is_served);
+  return is_safe && std::ranges::all_of(tile.copies, is_recorded);
+}
+
+WorkerNumber FilmLedger::storer_of(uint32_t tile) const {
+  if (stored_ == nullptr || is_stored(tile)) return kNoWorker;
+  const CopySet& keepers = tiles_[tile].keepers;
+  const auto* const able =
+      std::ranges::find_if(keepers, std::bind_front(&Membership::reaches_the_store, &membership_));
+  return able != keepers.end() ? *able : keepers[0];
 }
 
 void FilmLedger::publish(const FilmLedger* refined, uint64_t revision, bool is_traced) {
@@ -365,6 +385,7 @@ void FilmLedger::publish(const FilmLedger* refined, uint64_t revision, bool is_t
   counts.reserve(tiles_.size());
   for (const Tile& tile : tiles_) counts.push_back(best_count(tile));
   room_.clear();
+  inherited_packs_.clear();
   for (const uint32_t index : patches_.order()) {
     Tile& tile = tiles_[index];
     promise_room(tile);
@@ -372,13 +393,20 @@ void FilmLedger::publish(const FilmLedger* refined, uint64_t revision, bool is_t
     const Copy inherited = inheritance(refined, index);
     const bool inherits = inherited.samples > 0;
     if (!is_traced && !inherits && !has_spares && is_at_rest(index)) continue;
+    const WorkerNumber storer = storer_of(index);
+    uint32_t pack = 0;
+    if (inherits && inherited.worker == kNoWorker)
+      pack = static_cast<uint32_t>(
+                 hash_text(inherited_packs_[index] = refined->address_in_store(index))) |
+             1;
     const auto tell = [&](WorkerNumber worker, pb::TilePlan::Duty duty, WorkerNumber partner) {
       if (worker == kNoWorker) return;
       std::vector<Duty>& duties = all_duties[worker];
       if (!duties.empty() && duties.back().tile == index) return;
       duties.push_back({index, duty, partner, recorded_[index],
                         inherits ? inherited : source_for(worker, index), inherits,
-                        has_spares && duty == pb::TilePlan::NONE && membership_.can_write(worker)});
+                        has_spares && duty == pb::TilePlan::NONE && membership_.can_write(worker),
+                        worker == storer, pack});
     };
     tell(tile.keepers[0], pb::TilePlan::FIRST, tile.keepers[1]);
     for (const WorkerNumber keeper : tile.keepers)
@@ -474,6 +502,8 @@ void FilmLedger::plan_for(WorkerNumber worker, uint64_t since, pb::JobPlan& plan
     tile.set_source(duty.best.worker);
     tile.set_inherited(duty.inherited);
     tile.set_is_spare(duty.is_spare);
+    tile.set_is_to_store(duty.is_to_store);
+    if (duty.pack != 0) tile.set_source_in_store(inherited_packs_.at(duty.tile));
   }
 }
 

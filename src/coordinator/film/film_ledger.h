@@ -5,6 +5,7 @@
 
 #include "coordinator/film/patches.h"
 #include "coordinator/film/steal_targets.h"
+#include "coordinator/film/stored_image.h"
 #include "coordinator/membership/membership.h"
 
 namespace ferry {
@@ -17,6 +18,14 @@ class FilmLedger {
   // `recorded` is empty, or has a count for each tile.
   FilmLedger(const Membership& membership, const TileGrid& grid, uint32_t samples,
              std::vector<uint32_t> recorded);
+
+  // The store is then a holder too. A tile that it has needs no keeper.
+  void set_stored_image(const StoredImage* image) { stored_ = image; }
+  bool is_stored(uint32_t tile) const { return stored_ != nullptr && stored_->has(tile); }
+  // Returns an empty address unless the tile's pack is known.
+  Address address_in_store(uint32_t tile) const {
+    return is_stored(tile) ? stored_->address_of(tile) : Address();
+  }
 
   // Replaces the worker's tile states with those in its new report.
   void hear(WorkerNumber worker, const pb::JobReport& report);
@@ -53,7 +62,10 @@ class FilmLedger {
   // Two O(1) tests that save calls to `recordable`. While they are false, it cannot give every tile
   // its first sample, or its last.
   bool may_have_a_preview() const { return states_ >= tiles_.size() * membership_.copies(); }
-  bool may_be_done() const { return final_states_ >= tiles_.size() * membership_.copies(); }
+  bool may_be_done() const {
+    if (stored_ != nullptr) return stored_->is_whole();
+    return final_states_ >= tiles_.size() * membership_.copies();
+  }
   void set_recorded(std::vector<uint32_t> counts);
   // The first call notes the states that an earlier leader may have shown, and that are not
   // recorded. Each call forgets those that have since been recorded or lost.
@@ -102,6 +114,8 @@ class FilmLedger {
     Copy best;
     bool inherited;
     bool is_spare;
+    bool is_to_store;
+    uint32_t pack;  // A hash of its entry in `inherited_packs_`, or zero.
 
     friend bool operator==(const Duty&, const Duty&) = default;
   };
@@ -126,6 +140,8 @@ class FilmLedger {
   // The best state that `worker` should fetch.
   Copy source_for(WorkerNumber worker, uint32_t tile) const;
   bool is_at_rest(uint32_t tile) const;
+  // The keeper that is to put the tile's final state in the store, if any is.
+  WorkerNumber storer_of(uint32_t tile) const;
 
   // Returns the refined job's best state of the tile, if that is ahead of this job's own.
   Copy inheritance(const FilmLedger* refined, uint32_t tile) const;
@@ -138,6 +154,8 @@ class FilmLedger {
   uint32_t samples_;
   Patches patches_;
   std::vector<Tile> tiles_;
+  const StoredImage* stored_ = nullptr;
+  std::map<uint32_t, Address> inherited_packs_;  // For the tiles that inherit from the store.
   std::set<WorkerNumber> shunned_;
   uint64_t state_bytes_ = 0;
   DiskLedger::Promise room_{membership_.disks()};  // For the states that keepers have yet to fetch.

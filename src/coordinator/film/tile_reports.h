@@ -22,6 +22,7 @@ class TileReports {
   // Calls back with each worker's last report, which has only the states.
   void replay(const std::function<void(WorkerNumber, const pb::JobReport&)>& hear) const;
   size_t count_on(WorkerNumber worker) const;
+  bool empty() const { return live_bytes_ == 0; }
 
   // Finds lost tiles and missing copies, in O(states). A briefly absent worker still counts as a
   // copy, except during a drain, which must know that the leaving worker is not needed.

@@ -31,7 +31,8 @@ void BlobReader::send(const pb::DownloadRequest& request, const Reply& reply) {
       [this, read = read_for(request), copy = request.copy(), reply](std::vector<Address> sources) {
         // The leader lists holders in any order. Sorting makes each value of `copy` mean a
         // different one.
-        std::ranges::sort(sources);
+        std::ranges::sort(sources, {},
+                          [](const Address& one) { return std::pair(is_in_the_store(one), one); });
         std::rotate(sources.begin(),
                     sources.begin() + static_cast<ptrdiff_t>(copy % sources.size()), sources.end());
         read_from_any(std::move(sources), read, reply);
@@ -65,7 +66,7 @@ void BlobReader::locate(const pb::LocateBlob& blob, const Reply& reply, const Wi
         std::vector<Address> sources(found.sources().begin(), found.sources().end());
         if (sources.empty()) throw RefusedForNow("no worker that is up has the blob");
         if (holders_.size() >= kMostRegionsRemembered) holders_.clear();
-        if (region) holders_[*region] = sources;
+        if (region && !is_in_the_store(sources.back())) holders_[*region] = sources;
         then(std::move(sources));
       });
 }

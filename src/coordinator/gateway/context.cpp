@@ -1,19 +1,26 @@
 #include "coordinator/gateway/context.h"
 
+#include "protocol/wire/blob_transfer.h"
+
 namespace ferry {
 namespace {
 
-Endpoint::Handlers refusing_all_calls() {
+Endpoint::Handlers refusing_all_calls(StoreReader* store) {
   return {
       .on_request = [](const pb::Request&,
                        const Endpoint::Respond&) { throw BadInput("a gateway takes no calls"); },
-      .on_notice = [](const pb::Envelope&) {}};
+      .on_notice = [](const pb::Envelope&) {},
+      .call_store = std::bind_front(&StoreReader::serve, store)};
 }
 
 }  // namespace
 
-GatewayContext::GatewayContext(Runtime& own_runtime, Transport& transport)
-    : runtime(own_runtime), endpoint(own_runtime, transport, refusing_all_calls()) {}
+GatewayContext::GatewayContext(Runtime& own_runtime, Transport& transport, OpenStore open_store)
+    : runtime(own_runtime),
+      endpoint(own_runtime, transport, refusing_all_calls(&store_reader_)),
+      store_(own_runtime, std::move(open_store)),
+      store_reader_(own_runtime, store_,
+                    [this](const Address& address) { report_doubt(endpoint, leader_, address); }) {}
 
 void GatewayContext::set_leader(const Address& leader) {
   if (!leader_.empty() && leader_ != leader) endpoint.hang_up(leader_);
@@ -26,9 +33,10 @@ void GatewayContext::ask_leader(pb::GatewayQuery query, const Reply& reply, With
   const Duration timeout = query.has_locate_tiles() ? Reply::kTimeout : kCallTimeout;
   pb::Request request;
   *request.mutable_gateway() = std::move(query);
-  const auto hear = [reply, then = std::move(then)](pb::Response response) {
+  const auto hear = [this, reply, then = std::move(then)](pb::Response response) {
     if (!response.error().empty())
       return reply.try_again("the leader cannot be asked: " + response.error());
+    store_.open(response.gateway().store());
     if (response.gateway().refusal().empty()) return then(std::move(*response.mutable_gateway()));
     pb::ApiResponse refusal;
     if (!refusal.ParseFromString(response.gateway().refusal()))

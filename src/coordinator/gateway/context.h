@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/common/reply.h"
+#include "protocol/stored/store_reader.h"
 #include "protocol/terms.h"
 #include "protocol/wire/endpoint.h"
 
@@ -11,7 +12,7 @@ class GatewayContext {
  public:
   using WithAnswer = std::function<void(pb::GatewayAnswer)>;
 
-  GatewayContext(Runtime& runtime, Transport& transport);
+  GatewayContext(Runtime& runtime, Transport& transport, OpenStore open_store);
 
   // Calls that are waiting for the former leader fail at once.
   void set_leader(const Address& leader);
@@ -24,6 +25,8 @@ class GatewayContext {
 
  private:
   Address leader_;
+  StoreLink store_;
+  StoreReader store_reader_;
 };
 
 }  // namespace ferry

@@ -7,7 +7,8 @@
 
 namespace ferry {
 
-Gateway::Gateway(Runtime& runtime, Transport& transport) : context_(runtime, transport) {}
+Gateway::Gateway(Runtime& runtime, Transport& transport, OpenStore open_store)
+    : context_(runtime, transport, std::move(open_store)) {}
 
 void Gateway::handle(pb::ApiRequest request, Reply::Answer answer) {
   const Reply reply = pending_.add(std::move(answer));

@@ -15,7 +15,7 @@ namespace ferry {
 // Stop the runtime and its pools before destroying it.
 class Gateway {
  public:
-  Gateway(Runtime& runtime, Transport& transport);
+  Gateway(Runtime& runtime, Transport& transport, OpenStore open_store = nullptr);
 
   // The address at which the leader listens to nodes.
   void set_leader(const Address& leader) { context_.set_leader(leader); }

@@ -65,6 +65,7 @@ struct ImageApi::Gathering {
   uint64_t bytes = 0;         // Of `response`.
   std::optional<Instant> wanted_until;
   bool is_over = false;
+  std::string failure = "the keepers of some tiles do not answer";
 
   void finish() {
     is_over = true;
@@ -271,8 +272,7 @@ void ImageApi::ask_holders(const std::shared_ptr<Gathering>& gathering,
     read.add_samples(tile.samples());
   }
   if (requests.empty()) return gathering->finish();
-  if (gathering->round++ == kTileRounds)
-    return gathering->reply.try_again("the keepers of some tiles do not answer");
+  if (gathering->round++ == kTileRounds) return gathering->reply.try_again(gathering->failure);
   gathering->calls = requests.size();
   for (auto& [keeper, request] : requests) {
     if (gathering->proof) *request.mutable_proof() = *gathering->proof;
@@ -306,7 +306,9 @@ void ImageApi::ask_for_tiles(const Address& keeper, pb::ReadTiles request,
   const auto next_round = [this, gathering] { gather(gathering); };
   const Duration timeout = timeout_of_round(gathering->round);
   tiles_.read(
-      keeper, std::move(request), timeout, [this, gathering, next_round](pb::Response response) {
+      keeper, std::move(request), timeout,
+      [this, gathering, next_round, is_stored = is_in_the_store(keeper)](pb::Response response) {
+        if (is_stored && !response.error().empty()) gathering->failure = response.error();
         make_room(gathering, response.ByteSizeLong());
         if (gathering->is_over) return;
         const size_t wanted = gathering->tiles.size();

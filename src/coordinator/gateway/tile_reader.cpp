@@ -41,13 +41,14 @@ void TileReader::advance(const Address& keeper) {
     *request.mutable_read_tiles() = std::move(next.request);
     auto done = [this, keeper, &line, tiles, timeout = next.timeout,
                  reply = std::move(next.reply)](pb::Response response) {
-      line.tiles_asked -= tiles;
       if (!response.error().empty()) fail_waiting(line, timeout, response);
+      line.tiles_asked -= tiles;
       advance(keeper);
       reply(std::move(response));
     };
     endpoint_.call(keeper, std::move(request), next.timeout, lifetime_.guard(std::move(done)));
   }
+  if (line.tiles_asked == 0 && is_in_the_store(keeper)) lines_.erase(keeper);
 }
 
 }  // namespace ferry

@@ -160,6 +160,12 @@ void add_room(const pb::RoomInfo& room, Page& page) {
   page.gauge("ferry_image_limit_bytes", {}, room.most_image_bytes(), "The most that it keeps.");
 }
 
+void add_store(const pb::StoreInfo& store, Page& page) {
+  page.gauge("ferry_store_trouble", {}, store.trouble().empty() ? 0 : 1,
+             "Whether some node cannot use the store.");
+  page.gauge("ferry_store_blob_bytes", {}, store.blob_bytes(), "Of scenes and shots in the store.");
+}
+
 void add_logbook(const pb::Logbook& logbook, Page& page) {
   for (const auto& [ending, count] : {std::pair("done", logbook.done()),
                                       {"cancelled", logbook.cancelled()},
@@ -187,6 +193,7 @@ std::string metrics_page(const pb::ApiResponse& answer) {
   for (const pb::SceneInfo& scene : farm.scenes()) add_scene(scene, page);
   add_queue(farm, coordinator.unix_seconds(), page);
   add_room(farm.room(), page);
+  add_store(farm.store(), page);
   add_logbook(coordinator.logbook(), page);
   return page.text();
 }

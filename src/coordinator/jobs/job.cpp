@@ -27,6 +27,12 @@ Shot stand_in_shot(const pb::JobRecord& record) {
           .samples = max(record.samples(), 1U)};
 }
 
+std::vector<BlobId> held_by(const pb::JobRecord& record, const StoreCatalog& store) {
+  std::vector<BlobId> ids = job_blobs(record);
+  if (store.exists()) ids.push_back(image_id(record.id()));
+  return ids;
+}
+
 Shot recorded_shot(const pb::JobRecord& record) {
   if (record.format() > kRecordFormat) throw BadInput("its record is of a later format");
   if (record.film_format() != FilmLayout::kFormat)
@@ -46,7 +52,7 @@ Job::Job(LeaderContext& context, const Membership& membership, const BlobDirecto
       directory_(directory),
       scene_(scene),
       id_(record.id()),
-      blobs_(context.holds.hold_shot(job_blobs(record), record.transient())),
+      blobs_(context.holds.hold_shot(held_by(record, context.store), record.transient())),
       record_(record),
       intended_(record),
       counts_(counts),
@@ -84,16 +90,30 @@ void Job::open() {
       membership_, film_tiles(shot_->window()), shot_->samples,
       decode_counts(counts_, film_tiles(shot_->window()).count(), record_.least_samples()));
   reports_.replay(std::bind_front(&FilmLedger::hear, film_.get()));
+  is_evicted_ = false;
+  if (is_for_the_store()) {
+    const auto note_change = [this] {
+      ++states_revision_;
+      unpublished_ = unrecorded_ = true;
+      audited_at_ = 0;
+      if (!tracing_) next_mending_ = {};
+    };
+    image_ = std::make_unique<StoredImage>(context_, id_, film_->recorded().size(),
+                                           record_.is_stored(), note_change);
+    film_->set_stored_image(image_.get());
+  }
   membership_revision_ = 0;
 }
 
 bool Job::can_close() const {
-  return has_ended() && !tracing_ && !intended_counts_ && !(needs_tracing() && obstacle().empty());
+  return has_ended() && !tracing_ && !intended_counts_ &&
+         intended_.is_stored() == record_.is_stored() && !(needs_tracing() && obstacle().empty());
 }
 
 void Job::close() {
   FERRY_ASSERT(is_open() && can_close());
   film_.reset();
+  image_.reset();
   shot_.reset();
   view_ = std::string();
   stuck_.clear();
@@ -110,11 +130,13 @@ bool Job::is_due_for_audit() const {
 void Job::audit() {
   findings_ =
       reports_.audit(decode_counts(counts_, record_.tiles(), record_.least_samples()), membership_);
+  if (is_stored()) findings_ = {.has_spare_copies = findings_.has_spare_copies};
   audited_at_ = membership_.copies_revision();
 }
 
 bool Job::needs_attention() const {
   return findings_.needs_repair || findings_.has_spare_copies ||
+         (has_ended() && is_for_the_store() && !is_stored()) ||
          (findings_.has_lost_tiles && record_.ending() == pb::JobRecord::DONE);
 }
 
@@ -133,6 +155,7 @@ bool Job::may_have_more(WorkerNumber worker) const {
 
 size_t Job::count_relying_on(WorkerNumber worker) const {
   if (is_open()) return film_->count_relying_on(worker, may_have_more(worker));
+  if (is_stored()) return 0;
   const bool is_short = membership_.copies_to_leave(worker) < membership_.wanted_copies()
                             ? findings_.has_leaving_tiles
                             : findings_.needs_repair;
@@ -149,7 +172,7 @@ bool Job::holds_up_a_drain() const {
 }
 
 void Job::hear(WorkerNumber worker, const pb::JobReport& report) {
-  if (reports_.hear(worker, report)) {
+  if (!is_evicted_ && reports_.hear(worker, report)) {
     if (is_open()) film_->hear(worker, report);
     ++states_revision_;
     unpublished_ = unrecorded_ = true;
@@ -158,6 +181,9 @@ void Job::hear(WorkerNumber worker, const pb::JobReport& report) {
   accounts_.hear(worker, report);
   if (!is_open()) return;
   if (!has_ended()) film_->adopt_keepers(worker, report);
+  for (const std::string& pack : report.packs()) {
+    if (image_) image_->add(pack);
+  }
   stalls_.hear(worker, report);
   stuck_.erase(worker);
   if (!report.waiting_for().empty()) stuck_.insert(worker);
@@ -200,6 +226,7 @@ bool Job::review(const Job* refined) {
   }
   const bool records = unrecorded_ && !intended_counts_ && may_record();
   if (records) record_counts();
+  if (image_) review_stored_image();
   return publishes || records;
 }
 
@@ -272,7 +299,8 @@ void Job::record_counts() {
   if (!previewed && !done && !is_time_to_record()) return;
 
   if (previewed) intended_.set_previewed_at(context_.runtime.unix_seconds());
-  if (done && !is_ending()) intend_ending(pb::JobRecord::DONE);
+  intended_.set_is_stored(done && is_stored());
+  if (done && !is_ending() && (!image_ || is_stored())) intend_ending(pb::JobRecord::DONE);
   intended_.set_counted_at(context_.runtime.unix_seconds());
   intended_.set_least_samples(least);
   intended_.set_progress(film_->share_done(counts));
@@ -371,6 +399,7 @@ void Job::restate() {
 }
 
 bool Job::needs_tracing() const {
+  if (awaits_the_store()) return false;
   return !has_ended() || (record_.ending() == pb::JobRecord::DONE && lacks_final_states_);
 }
 
@@ -430,10 +459,12 @@ pb::JobInfo Job::info(bool in_detail) const {
     case pb::JobRecord::FAILED: info.set_state(pb::JobInfo::FAILED); break;
     default:
       info.set_state(is_paused() ? pb::JobInfo::PAUSED
-                     : tracing_ || (!scene_.is_whole() && film_->is_started())
+                     : tracing_ || awaits_the_store() || (!scene_.is_whole() && film_->is_started())
                          ? pb::JobInfo::RUNNING
                          : pb::JobInfo::QUEUED);
   }
+  info.set_stored(record_.is_stored() && is_stored());
+  info.set_awaits_store(is_held_up_by_the_store());
   info.set_artist(record_.artist());
   info.set_priority(record_.priority());
   info.set_scene(record_.scene());

@@ -73,6 +73,19 @@ class Job {
   // may have. Such a job expires as soon as it may, or that drain might never end.
   bool holds_up_a_drain() const;
 
+  // Whether the store has its finished image.
+  bool is_stored() const;
+  void doubt_pack(const std::string& key);
+  // Whether all its samples are recorded, and it will be done once the store has them.
+  bool awaits_the_store() const;
+  // Whether it has done so for a while, and the store is in trouble.
+  bool is_held_up_by_the_store() const;
+  // Whether workers have some of its tiles.
+  bool is_on_disks() const { return !reports_.empty(); }
+  // Forgets the workers' copies of a closed job's tiles, which they have been told to delete.
+  void evict();
+  bool is_evicted() const { return is_evicted_; }
+
   // Replaces lost keepers, records new counts, and ends the job once they are final. `refined` is
   // the job that this one refines, or null. Returns true if it went over all the tiles, which is
   // the only costly part.
@@ -150,6 +163,8 @@ class Job {
   static constexpr const char* kNotYetPlaced = "it is about to be given its place";
 
   bool has_lost_tiles() const;
+  bool is_for_the_store() const;
+  void review_stored_image();
   bool may_have_more(WorkerNumber worker) const;
   bool review_keepers();
   double seconds_left() const;
@@ -183,6 +198,8 @@ class Job {
   pb::JobRecord intended_;  // What `record_` will be once the writes under way have committed.
   TileReports reports_;
   std::unique_ptr<FilmLedger> film_;
+  std::unique_ptr<StoredImage> image_;  // While it is open, if it is for the store.
+  bool is_evicted_ = false;
   pb::CountsRecord counts_;                          // The counts as etcd has them.
   std::optional<pb::CountsRecord> intended_counts_;  // While they are being written.
   uint64_t audited_at_ = 0;  // Membership::copies_revision at the last audit.

@@ -11,6 +11,7 @@ bool Job::lacks_a_blob() const {
 }
 
 bool Job::is_paused() const {
+  if (awaits_the_store()) return false;
   return !has_ended() && (record_.paused() || !is_of_this_version() || scene_.is_missing_blobs() ||
                           lacks_a_blob() || (scene_.is_whole() && membership_.writable().empty()));
 }
@@ -55,7 +56,7 @@ std::string Job::obstacle() const {
   if (scene_.is_missing_blobs() && lacks_a_blob())
     return fmt::format("{}. Besides, {}", scene_.describe_loss(), loss_.why);
   if (!scene_.is_whole())
-    return scene_.is_missing_blobs() ? scene_.describe_loss() : "waiting for the workers to report";
+    return scene_.is_missing_blobs() ? scene_.describe_loss() : scene_.describe_wait();
   if (membership_.writable().empty()) return "no worker is up that can write to its disk";
   if (lacks_a_blob()) return loss_.why;
   if (stalls_.is_resting()) return stalls_.reason();
@@ -78,6 +79,11 @@ std::string Job::reason() const {
     const std::string why = loss_.why.empty() ? obstacle() : loss_.why;
     return "some tiles have lost both their copies, and must be traced again" +
            (why.empty() ? "" : ": " + why);
+  }
+  if (awaits_the_store()) {
+    const std::string& trouble = context_.store.trouble;
+    return "it has all its samples, and waits for the store to take them" +
+           (trouble.empty() ? "" : ": " + trouble);
   }
   if (!needs_tracing()) return "";
   if (!tracing_ || !waiting_for_.empty()) return waiting_for_;

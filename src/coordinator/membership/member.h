@@ -41,6 +41,7 @@ struct Member {
   std::map<uint64_t, uint64_t> charged_bytes{};  // By the hash of an artist's name.
   bool cannot_write = false;
   bool has_unreadable_tiles = false;
+  std::string store_trouble;
   Duration disk_wait{};
   Duration recent_disk_wait{};
   bool disk_rests = false;

@@ -72,6 +72,8 @@ Membership::Member* Membership::hear(const pb::Heartbeat& heartbeat) {
     member.charged_bytes[heartbeat.charged_artists(i)] = heartbeat.charged_bytes(i);
   member.cannot_write = heartbeat.cannot_write();
   member.has_unreadable_tiles = heartbeat.has_unreadable_tiles();
+  if (member.store_trouble.empty() != heartbeat.store_trouble().empty()) ++copies_revision_;
+  member.store_trouble = fmt::format("{:.500}", heartbeat.store_trouble());
   member.metrics = heartbeat.metrics();
   member.clock_offset = heartbeat.unix_seconds() - context_.runtime.unix_seconds();
   speeds_.hear(number, heartbeat, now);
@@ -238,8 +240,9 @@ void Membership::review() {
 
   // A lone worker may only be the first to come back after a power loss or a partition.
   if (writable_.size() != 1) last_not_alone_ = last_review_;
-  const bool alone = writable_.size() == 1 &&
-                     (numbers_.size() <= 2 || last_review_ - last_not_alone_ >= kMostSilence);
+  const Duration patience = has_a_store() ? kLeastSilence : kMostSilence;
+  const bool alone =
+      writable_.size() == 1 && (numbers_.size() <= 2 || last_review_ - last_not_alone_ >= patience);
   has_changed |= alone != (copies_ == 1);
   copies_ = alone ? 1 : 2;
 
@@ -403,8 +406,8 @@ uint32_t Membership::staying_copies_among(std::span<const WorkerNumber> workers)
 
 uint64_t Membership::state_hash(WorkerNumber worker) const {
   uint64_t state = is_up(worker) ? static_cast<uint64_t>(standing(worker)) : 0;
-  for (const bool flag :
-       {is_briefly_down(worker), is_worth_awaiting(worker), members_[worker].record.forgotten()})
+  for (const bool flag : {is_briefly_down(worker), is_worth_awaiting(worker),
+                          members_[worker].record.forgotten(), reaches_the_store(worker)})
     state = 2 * state + (flag ? 1 : 0);
   return hash_of(state, traits_[worker].domain, min<size_t>(domains_, most_copies()),
                  wanted_copies());

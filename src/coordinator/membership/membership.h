@@ -59,6 +59,10 @@ class Membership {
   }
   double speed(WorkerNumber worker) const { return traits_[worker].speed; }
   DiskLedger& disks() const { return context_.disks; }
+  bool has_a_store() const { return context_.store.exists(); }
+  bool reaches_the_store(WorkerNumber worker) const {
+    return members_[worker].store_trouble.empty();
+  }
   // Counts the workers whose heartbeats arrive, whether or not they are up.
   size_t count_heard() const;
   bool seems_to_run(WorkerNumber worker) const { return detector_.seems_to_run(members_[worker]); }
@@ -99,11 +103,17 @@ class Membership {
     return is_up(worker) && members_[worker].has_notice ? 1 : wanted_copies();
   }
   // For clients, to whom copies in one of the farm's several domains are one.
-  uint32_t independent_copies() const { return is_in_one_domain() ? 1 : wanted_copies(); }
+  uint32_t independent_copies() const {
+    if (has_a_store()) return max(2U, wanted_copies());
+    return is_in_one_domain() ? 1 : wanted_copies();
+  }
   // Existing data may live on with one copy, or in one failure domain. But a farm that has known
   // two workers, or two domains, never acknowledges a new job or scene on one. `require_writers`
-  // throws RefusedForNow in that case.
-  bool can_take_new_data() const { return has_enough_writers() && !is_in_one_domain(); }
+  // throws RefusedForNow in that case. With a store, one worker is enough.
+  bool can_take_new_data() const {
+    if (has_a_store()) return !writable_.empty();
+    return has_enough_writers() && !is_in_one_domain();
+  }
   void require_writers() const;
   bool spans_domains(std::span<const WorkerNumber> workers) const;
   // Whether copies on these two count as two: they differ in domain, if more than one can write.

@@ -86,6 +86,7 @@ void HeldScene::require_readable() const {
 }
 
 void HeldScene::hear(WorkerNumber worker, const pb::SceneReport& report) {
+  if (is_shelved() && report.ByteSizeLong() > 0) return;
   copies_.hear(worker, {report.whole_regions().begin(), report.whole_regions().end()},
                report.is_listing() || !is_readable_);
   if (report.has_common_blobs() == with_common_.contains(worker)) return;
@@ -110,8 +111,9 @@ uint64_t HeldScene::replica_bytes(WorkerNumber worker) const {
 
 // A copy that the worker has been told to fetch may arrive at any moment, so it counts as its own.
 size_t HeldScene::count_relying_on(WorkerNumber worker) const {
-  if (!is_repaired()) return 0;
   const bool is_up = membership_.is_up(worker);
+  if (!is_repaired() || can_do_without_workers() || is_shelved() || (is_stored() && !is_up))
+    return 0;
   const uint32_t copies = membership_.copies_to_leave(worker);
   std::vector<uint32_t> regions;
   std::ranges::set_union(copies_.reported_by(worker), copies_.regions_of(worker),
@@ -126,7 +128,8 @@ size_t HeldScene::count_relying_on(WorkerNumber worker) const {
 }
 
 size_t HeldScene::review() {
-  if (!is_readable_) return survey();
+  review_demand();
+  if (!is_readable_ || is_shelved()) return survey();
   size_t work = review_copies();
   work += review_shares();
   if (saved_revision_ != copies_.revision() && !awaits_saving_ &&
@@ -165,7 +168,10 @@ size_t HeldScene::review_copies() {
   if (is_repaired()) work += copies_.mend(kMendingPerReview);
   work += survey();
   note_forgotten_holders();
-  if (record_.state() == pb::SceneRecord::COPYING && is_fully_copied() &&
+  const bool is_safe = context_.store.exists()
+                           ? store_check_.has_passed(context_.store) && is_whole()
+                           : is_fully_copied();
+  if (record_.state() == pb::SceneRecord::COPYING && is_safe &&
       (record_.was_held() || membership_.can_take_new_data())) {
     if (!knows_its_blobs() && !unread_blobs_) hold_unread_blobs();
     record_.set_state(pb::SceneRecord::HELD);
@@ -176,8 +182,8 @@ size_t HeldScene::review_copies() {
 }
 
 size_t HeldScene::find_lost_regions(const BlobDirectory& directory) {
-  if (!known_blobs_ || !record_.was_held() || !is_readable_ || !is_missing_blobs() ||
-      context_.runtime.now() < next_search_)
+  if (!known_blobs_ || !record_.was_held() || is_shelved() || !is_readable_ ||
+      !is_missing_blobs() || context_.runtime.now() < next_search_)
     return 0;
   const size_t first = min(searched_, lost_regions().size());
   const size_t count = min(kMaxIdsPerCall, lost_regions().size() - first);
@@ -204,8 +210,8 @@ void HeldScene::note_forgotten_holders() {
 // Rebalances regions onto new workers, one round at a time, and only while no copy is missing.
 size_t HeldScene::review_shares() {
   const Instant now = context_.runtime.now();
-  if (shared_at_revision_ == membership_.revision() || !is_held() || !copies_.is_mended() ||
-      now < next_sharing_)
+  if (shared_at_revision_ == membership_.revision() || !is_held() || !is_whole() ||
+      !copies_.is_mended() || now < next_sharing_)
     return 0;
   next_sharing_ = now + kCostlyPeriod;
   // Wait for a steady membership, so that workers that join together get their shares together.
@@ -387,7 +393,8 @@ bool HeldScene::awaits_reports() const {
 }
 
 bool HeldScene::is_missing_blobs() const {
-  return !is_whole() && !awaits_reports() && context_.runtime.now() - last_whole_ >= kReportingTime;
+  return !is_whole() && !can_be_fetched() && !awaits_reports() &&
+         context_.runtime.now() - last_whole_ >= kReportingTime;
 }
 
 std::string HeldScene::describe_loss() const {
@@ -396,6 +403,12 @@ std::string HeldScene::describe_loss() const {
                        record_.name());
   }
   const std::string remedy = "the job resumes when a copy is back, or the scene is pushed again";
+  if (record_.is_stored()) {
+    return fmt::format(
+        "the store has lost {} blob(s) of scene {}, or returns wrong bytes for them, and no worker "
+        "that is up has them; {}",
+        store_check_.lost(), record_.name(), remedy);
+  }
   if (lost_regions().empty())
     return fmt::format("no worker that is up has the index and images of scene {}; {}",
                        record_.name(), remedy);
@@ -437,6 +450,13 @@ pb::SceneInfo HeldScene::info() const {
       static_cast<double>(lost_regions().size() + copies_.count_short_of_copies()) /
       static_cast<double>(2 * copies_.placement().size() + 1);
   info.set_progress(is_held() && is_fully_copied() ? 1 : min(0.99, 1 - missing));
+  if (context_.store.exists()) {
+    const double unstored = static_cast<double>(store_check_.lacking().value_or(record_.blobs())) /
+                            static_cast<double>(record_.blobs() + 1);
+    info.set_progress(is_held() ? 1 : min(0.99, 1 - (missing + unstored) / 2));
+  }
+  info.set_stored(is_stored());
+  info.set_shelved(is_shelved());
   // A disk that takes no more still has its copies.
   const bool has_two = membership_.independent_copies() < 2 && staying_common_copies_ >= 2 &&
                        copies_.are_all_in_two_domains();
@@ -452,8 +472,8 @@ pb::SceneInfo HeldScene::info() const {
   info.set_removed(record_.removed());
   info.set_used_at(record_.used_at());
   info.mutable_jobs()->Add(pins_.begin(), pins_.end());
-  if (!is_readable_) {
-    info.set_unreadable(describe_loss());
+  if (!is_readable_) info.set_unreadable(describe_loss());
+  if (!is_readable_ || can_be_fetched()) {
     info.clear_lost_regions();
     info.clear_regions_short_of_copies();
   }
@@ -461,6 +481,7 @@ pb::SceneInfo HeldScene::info() const {
 }
 
 void HeldScene::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const {
+  if (is_shelved()) return;
   if (max(revision_, copies_.revision_for(worker)) > since) *plan.add_scenes() = plan_for(worker);
   // A new leader must also say that a scene which the last one traced is traced no more.
   if (servers_revision_ > since || since == 0) {
@@ -490,9 +511,10 @@ pb::ScenePlan HeldScene::plan_for(WorkerNumber worker) const {
   const std::span<const uint32_t> regions = copies_.regions_of(worker);
   if (is_readable_) plan.mutable_regions()->Add(regions.begin(), regions.end());
   for (const uint32_t region : plan.regions()) {
-    if (membership_.standing(copies_.servers()[region]) == Standing::kLeaving &&
-        !copies_.is_whole_on(worker, region))
-      plan.add_urgent(region);
+    const bool is_urgent =
+        membership_.standing(copies_.servers()[region]) == Standing::kLeaving ||
+        ((is_in_demand_ || !is_stored()) && copies_.fetcher_of(region) == worker);
+    if (is_urgent && !copies_.is_whole_on(worker, region)) plan.add_urgent(region);
   }
   plan.set_replica_bytes(context_.options.replicas.most_bytes(record_.geometry_bytes()));
   return plan;

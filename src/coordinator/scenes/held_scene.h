@@ -6,6 +6,7 @@
 #include "coordinator/scenes/footprint.h"
 #include "coordinator/scenes/hot_region_balancer.h"
 #include "coordinator/scenes/region_copies.h"
+#include "coordinator/scenes/store_check.h"
 #include "protocol/server_table.h"
 
 namespace ferry {
@@ -44,7 +45,7 @@ class HeldScene {
 
   // Replaces holders that are down without the usual wait, because a client is here with the blobs.
   // Returns false if some region has nowhere to be copied to.
-  bool replace_absent_holders() { return copies_.replace_absent_holders(); }
+  bool replace_absent_holders() { return is_shelved() || copies_.replace_absent_holders(); }
   // Moves the scene to the state COPYING, from which `review` moves it on to HELD.
   void await_copies();
   void set_traced(bool traced);
@@ -98,10 +99,41 @@ class HeldScene {
   const Holders& holders(uint32_t region) const { return copies_.placement()[region]; }
   // Returns the region's holders that are up and have all its blobs.
   Holders sound_holders(uint32_t region) const { return copies_.sound_holders(region); }
+  // ---- On a farm with a store. These are in held_scene_store.cpp.
+
+  // Has the store given what it lacks. Returns how many blobs it looked at.
+  size_t review_store(const BlobDirectory& directory);
+  // Whether the store has all of it, as far as is known.
+  bool is_stored() const { return record_.is_stored() && store_check_.lacking().value_or(0) == 0; }
+  // Whether the store has had all of it, and whatever that lacks now is on a worker.
+  bool can_be_fetched() const {
+    return is_readable_ && record_.is_stored() && store_check_.lost() == 0;
+  }
+  // Whether a push of it can be acknowledged.
+  bool is_saved() const;
+  // Call it at each review of a job that is to be traced.
+  void demand();
+  bool is_in_demand() const { return is_in_demand_; }
+  bool can_do_without_workers() const { return is_stored() && !is_in_demand_; }
+  // How long it is since workers that are up had all of it, or may have had.
+  Duration time_since_whole() const;
+  // A shelved scene has no holders, and is in no plan.
+  bool is_shelved() const { return record_.is_shelved(); }
+  void shelve();
+  // Gives every region new holders. It takes the scene off the shelf.
+  void deal(const Placement& placement);
+  bool has_regions_on(WorkerNumber worker) const { return !copies_.regions_of(worker).empty(); }
+  // Why it cannot be taken off the shelf, for people.
+  void set_holdup(std::string why) { holdup_ = std::move(why); }
+  // What a job waits for while the scene is not whole, and lacks no blob.
+  std::string describe_wait() const;
+
   // Whether every blob of the scene has a copy on a live worker.
   bool is_whole() const { return is_readable_ && lost_regions().empty() && common_copies_ > 0; }
   bool has_its_index() const { return common_copies_ > 0; }
-  bool is_held() const { return record_.state() == pb::SceneRecord::HELD && is_whole(); }
+  bool is_held() const {
+    return record_.state() == pb::SceneRecord::HELD && (is_whole() || can_be_fetched());
+  }
   // Whether every blob has all its copies, on workers that are up and staying.
   bool is_fully_copied() const;
   // Whether it has just ceased to be whole, and only for want of reports that are about to come.
@@ -125,6 +157,7 @@ class HeldScene {
   void hold_unread_blobs();
   size_t review_copies();
   size_t review_shares();
+  void review_demand();
   void review_assignees();
   void note_forgotten_holders();
   void publish_servers();
@@ -171,11 +204,16 @@ class HeldScene {
   std::string shortage_;
   bool fullness_is_stale_ = false;
   Instant fullness_at_;
+  StoreCheck store_check_;
+  bool is_in_demand_ = false;
+  Instant last_demand_;
+  std::string holdup_;
+
   std::set<uint32_t> pins_;
   bool expects_a_job_ = false;
   Instant last_use_;
   Instant last_save_;
-  const uint64_t first_revision_;
+  uint64_t first_revision_;
 
   uint64_t membership_revision_ = 0;
   uint64_t revision_;  // When the part of the plan that all workers get last changed.

@@ -337,6 +337,7 @@ bool mend_holders(Holders& holders, uint32_t region, uint64_t region_bytes,
 
 void encode_placement(const Placement& placement, pb::SceneRecord& record) {
   record.clear_placement();
+  if (record.is_shelved()) return;
   for (const Holders& holders : placement) {
     record.add_placement(static_cast<uint32_t>(holders.size()));
     for (const WorkerNumber holder : holders) record.add_placement(holder);
@@ -344,6 +345,7 @@ void encode_placement(const Placement& placement, pb::SceneRecord& record) {
 }
 
 Placement decode_placement(const pb::SceneRecord& record) {
+  if (record.is_shelved()) return Placement(min<size_t>(record.regions(), kMaxPlacedRegions));
   Placement placement;
   for (auto next = record.placement().begin(); next != record.placement().end();) {
     const auto count = static_cast<std::ptrdiff_t>(*next++);

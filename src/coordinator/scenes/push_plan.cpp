@@ -22,7 +22,7 @@ pb::ApiResponse list_wanted(const SceneIndex& scene, const Placement& placement,
   std::set<BlobId> listed;
   const auto consider = [&](const BlobId& blob, uint64_t bytes, const Holders& holders) {
     if (response.wanted_size() >= kMaxWanted || !locations.holders(blob).empty() ||
-        !listed.insert(blob).second)
+        locations.is_stored(blob) || !listed.insert(blob).second)
       return;
     pb::WantedBlob& wanted = *response.add_wanted();
     *wanted.mutable_blob() = blob_ref(blob, bytes);
@@ -168,6 +168,13 @@ const Placement& PlacementChoice::best_that_fits(const Membership& membership) c
   if (has_capacity(sticky_burdens_, membership)) return sticky_;
   check_capacity(fresh_burdens_, membership);
   return fresh_;
+}
+
+const Placement& PlacementChoice::best_for_the_disks(const Membership& membership) const {
+  if (has_capacity(sticky_burdens_, membership)) return sticky_;
+  return has_capacity(fresh_burdens_, membership) || !has_disk_for(sticky_burdens_, membership)
+             ? fresh_
+             : sticky_;
 }
 
 pb::ApiResponse needs_of(const SceneIndex& scene, const Placement& placement,

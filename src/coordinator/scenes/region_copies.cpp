@@ -138,6 +138,17 @@ Holders RegionCopies::sound_holders(uint32_t region) const {
   return sound;
 }
 
+WorkerNumber RegionCopies::fetcher_of(uint32_t region) const {
+  if (servers_[region] != kNoWorker || !context_.store.exists()) return kNoWorker;
+  WorkerNumber fetcher = kNoWorker;
+  for (const WorkerNumber holder : placement_[region]) {
+    if (!membership_.can_write(holder)) continue;
+    if (membership_.reaches_the_store(holder)) return holder;
+    if (fetcher == kNoWorker) fetcher = holder;
+  }
+  return fetcher;
+}
+
 bool RegionCopies::are_all_in_two_domains() const {
   for (uint32_t region = 0; region < placement_.size(); ++region) {
     Holders sound = sound_holders(region);
@@ -182,6 +193,8 @@ void RegionCopies::survey(uint32_t region, Holders& sound) {
   });
   if (server == sound.end()) server = sound.begin();
   servers_[region] = sound.empty() ? kNoWorker : *server;
+  if (const WorkerNumber fetcher = fetcher_of(region); fetcher != kNoWorker)
+    holding(fetcher).revision = context_.plan.stamp();
   if (is_short_[region]) --short_of_copies_;
   is_short_[region] = membership_.staying_copies_among(sound) < membership_.wanted_copies();
   if (is_short_[region]) ++short_of_copies_;

@@ -56,6 +56,9 @@ class RegionCopies {
   bool are_all_in_two_domains() const;
 
   const std::vector<WorkerNumber>& servers() const { return servers_; }
+  // The one holder that is to take a region from the store, or kNoWorker if a worker has it. The
+  // others fetch it from that one.
+  WorkerNumber fetcher_of(uint32_t region) const;
   // The regions that have no server.
   const std::vector<uint32_t>& lost() const { return lost_; }
   // How many of those have a holder that is up, and has yet to say whether it has them.

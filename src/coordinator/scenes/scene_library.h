@@ -40,9 +40,14 @@ class SceneLibrary {
   pb::SceneInfo info(const HeldScene& scene) const;
   uint64_t largest_geometry() const {
     uint64_t bytes = 0;
-    for (const auto& entry : scenes_) bytes = max(bytes, entry.second.record().geometry_bytes());
+    for (const auto& [id, scene] : scenes_) {
+      if (!scene.is_shelved()) bytes = max(bytes, scene.record().geometry_bytes());
+    }
     return bytes;
   }
+
+  // Call it when a scene has been put on the shelf, or taken off it.
+  void note_shelving() { catalog_revision_ = context_.plan.stamp_urgent(); }
 
   // Lets a new leader find every scene's servers without changing anything. Returns true when done.
   bool survey();

@@ -46,6 +46,7 @@ std::string scene_state(const pb::SceneInfo& scene) {
   if (!scene.unreadable().empty()) return "from another version; push it again";
   if (scene.lost_regions() > 0) return fmt::format("{} regions lost", scene.lost_regions());
   if (!scene.held()) return percent(scene.progress()) + " there";
+  if (scene.stored()) return scene.shelved() ? "in the store" : "held, and in the store";
   if (scene.regions_short_of_copies() > 0) {
     return fmt::format("held, {} regions short of a copy", scene.regions_short_of_copies());
   }
@@ -72,6 +73,15 @@ std::string report_etcd(const pb::FarmInfo& farm) {
         member.refusal().empty() ? "is down" : "refuses the leader: " + member.refusal());
   }
   return lines;
+}
+
+std::string report_store(const pb::FarmInfo& farm) {
+  if (!farm.has_store()) return "";
+  const pb::StoreInfo& store = farm.store();
+  if (!store.trouble().empty())
+    return fmt::format("The store at {} is in trouble: {}.\n", store.location(), store.trouble());
+  return fmt::format("The store at {} has {} of scenes and shots.\n", store.location(),
+                     format_size(store.blob_bytes()));
 }
 
 std::string report_workers(const pb::FarmInfo& farm) {
@@ -148,11 +158,11 @@ std::string report_scenes(const pb::FarmInfo& farm) {
 }
 
 std::string report_farm(const pb::FarmInfo& farm) {
-  return fmt::format("{} leads (term {}); {} of {} workers are up.\n{}\n{}\n{}\n{}\n{}",
-                     farm.leader(), farm.term(),
-                     std::ranges::count_if(farm.workers(), &pb::WorkerInfo::up),
-                     farm.workers_size(), report_etcd(farm), report_workers(farm),
-                     report_scenes(farm), report_jobs(farm), report_room(farm));
+  return fmt::format(
+      "{} leads (term {}); {} of {} workers are up.\n{}\n{}\n{}\n{}\n{}", farm.leader(),
+      farm.term(), std::ranges::count_if(farm.workers(), &pb::WorkerInfo::up), farm.workers_size(),
+      report_etcd(farm) + report_store(farm), report_workers(farm), report_scenes(farm),
+      report_jobs(farm), report_room(farm));
 }
 
 std::string report_job(const pb::JobInfo& job) {

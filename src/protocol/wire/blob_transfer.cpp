@@ -1,5 +1,6 @@
 #include "protocol/wire/blob_transfer.h"
 
+#include "store/blob_store.h"
 #include "store/byte_stream.h"
 
 namespace ferry {
@@ -16,6 +17,14 @@ struct Download : std::enable_shared_from_this<Download> {
     requested = taken = 0;
     arrived.clear();
     request_more();
+  }
+
+  // A worker finds its own damage by scrubbing, but only a reader can find the store's.
+  void give_up_on_source(const std::string& error) {
+    const Address& source = route.sources[next_source - 1];
+    if (is_in_the_store(source) && error == damaged_on_arrival(blob_id(blob)))
+      report_doubt(endpoint, source, source);
+    try_next_source(error);
   }
 
   void request_more() {
@@ -47,7 +56,7 @@ struct Download : std::enable_shared_from_this<Download> {
       return try_next_source("a chunk has the wrong size");
     sink(offset, std::move(*response.mutable_data()),
          [self = shared_from_this(), end](const std::string& error) {
-           if (!error.empty()) return self->try_next_source(error);
+           if (!error.empty()) return self->give_up_on_source(error);
            if (end == self->blob.bytes()) return self->done("");
            ++self->taken;
            self->request_more();
@@ -109,10 +118,10 @@ void download_into(Endpoint& endpoint, const pb::BlobRef& blob, BlobRoute route,
     if (bytes.size() < blob.bytes()) return resume("");
     runtime.offload(
         Runtime::Pool::kCompute, [&bytes, blob] { return BlobId::of(bytes) == blob_id(blob); },
-        [&bytes, id = blob.id(), resume](const Result<bool>& is_sound) {
+        [&bytes, id = blob_id(blob), resume](const Result<bool>& is_sound) {
           if (is_sound.value.value_or(false)) return resume("");
           bytes.clear();
-          resume(fmt::format("blob {} arrived damaged", id));
+          resume(damaged_on_arrival(id));
         });
   };
   stream_blob(endpoint, blob, std::move(route), keep, std::move(done));
@@ -131,6 +140,12 @@ void download_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Addr
 void upload_blob(Endpoint& endpoint, const Address& to, const pb::BlobRef& name,
                  const std::shared_ptr<const Bytes>& blob, const TransferDone& done) {
   upload_from(endpoint, to, name, blob, 0, done);
+}
+
+void report_doubt(Endpoint& endpoint, const Address& to, const Address& address) {
+  pb::Request request;
+  request.set_doubt_stored(address);
+  endpoint.call(to, std::move(request), kCallTimeout, [](const pb::Response&) {});
 }
 
 std::string pack_ids(const std::vector<BlobId>& ids) { return std::string(text_of(bytes_of(ids))); }

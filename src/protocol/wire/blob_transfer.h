@@ -40,6 +40,9 @@ void download_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Addr
 void upload_blob(Endpoint& endpoint, const Address& to, const pb::BlobRef& name,
                  const std::shared_ptr<const Bytes>& blob, const TransferDone& done);
 
+// Says that what is at this address in the store is missing or damaged.
+void report_doubt(Endpoint& endpoint, const Address& to, const Address& address);
+
 // These two convert between ids and the packed bytes that calls carry. A partial id is ignored.
 std::string pack_ids(const std::vector<BlobId>& ids);
 std::vector<BlobId> unpack_ids(const std::string& packed);

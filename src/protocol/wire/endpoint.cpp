@@ -76,7 +76,14 @@ void Endpoint::send_in_pieces(const Address& to, ByteView envelope) {
 void Endpoint::call(const Address& to, pb::Request request, Duration timeout, Reply reply) {
   pb::Envelope envelope = enclose(std::move(request));
   const uint64_t number = envelope.call();
-  notify((calls_[number] = {to, std::move(reply)}).to, std::move(envelope));
+  const Address& callee = (calls_[number] = {to, std::move(reply)}).to;
+  if (is_in_the_store(callee) && handlers_.call_store) {
+    timeout = std::max(timeout, kSlowCallTimeout);  // It is the last resort.
+    handlers_.call_store(callee, std::move(*envelope.mutable_request()),
+                         std::bind_front(&Endpoint::finish, this, number));
+  } else {
+    notify(callee, std::move(envelope));
+  }
   runtime_.after(timeout, [this, number] { time_out(number); });
 }
 
@@ -125,7 +132,9 @@ void Endpoint::repeat_by(Repetition& repetition, Instant time) {
 
 void Endpoint::time_out(uint64_t call) {
   if (const auto found = calls_.find(call); found != calls_.end())
-    finish(call, error_response(found->second.to + " did not answer in time"));
+    finish(call,
+           error_response((is_in_the_store(found->second.to) ? "the store" : found->second.to) +
+                          " did not answer in time"));
 }
 
 void Endpoint::send_batch(const Address& to, Bytes batch) {

@@ -14,6 +14,10 @@ namespace ferry {
 inline constexpr Duration kCallTimeout = 5s;
 inline constexpr Duration kSlowCallTimeout = 10s;
 
+// What the farm's store has is read like what a worker has, at an address that ends with its key.
+inline constexpr std::string_view kStoreScheme = "store/";
+inline bool is_in_the_store(const Address& address) { return address.starts_with(kStoreScheme); }
+
 // A node's RPC layer, over a Transport. It carries one-way notices, calls with replies, and batches
 // of rays. Every message has a checksum, because TCP's is too weak for a frame's volume of traffic.
 // A message that fails it, or cannot be parsed, is dropped as if lost. A node may address itself.
@@ -33,6 +37,8 @@ class Endpoint {
     std::function<bool(const Address&, ByteView)> carry;
     std::function<void()> on_damaged;  // A peer's message has failed its checksum.
     std::function<void(const Address& from, uint64_t number)> on_call;  // Before `on_request`.
+    // Answers this node's own calls to addresses in the store.
+    std::function<void(const Address&, pb::Request, Respond)> call_store;
   };
 
   Endpoint(Runtime& runtime, Transport& transport, Handlers handlers);

@@ -48,5 +48,7 @@ std::unique_ptr<Promise> check_changes(const Truth& truth);
 std::unique_ptr<Promise> check_drains(const Truth& truth);
 // A disk that hangs is named within 15 s, and one that is only slow or busy never is.
 std::unique_ptr<Promise> check_disks(const Truth& truth);
+// A store has every scene, image of a shot and finished image, from before it is acknowledged.
+std::unique_ptr<Promise> check_store(const Truth& truth);
 
 }  // namespace ferry::simulator

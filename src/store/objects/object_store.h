@@ -60,4 +60,6 @@ class ObjectStore {
   virtual void remove(std::string key, Done done) = 0;
 };
 
+using OpenStore = std::function<std::unique_ptr<ObjectStore>(const std::string& location)>;
+
 }  // namespace ferry

@@ -6,6 +6,7 @@
 #include "bake/bake_task.h"
 #include "net/transport.h"
 #include "protocol/control.pb.h"
+#include "store/objects/object_store.h"
 
 namespace ferry {
 
@@ -33,6 +34,7 @@ struct WorkerOptions {
   uint32_t probe_microseconds = 0;  // The CPU time of kernel_probe(), which shows its cores' speed.
   // Begins to denoise a block, off the worker's own threads. It is empty if the library is missing.
   std::function<std::future<pb::Response>(pb::DenoiseInput)> denoise;
+  OpenStore open_store;  // For a farm that has a store.
 };
 
 }  // namespace ferry

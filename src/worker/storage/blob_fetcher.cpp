@@ -173,12 +173,13 @@ BlobRoute BlobFetcher::route_through(Sources sources, uint32_t depth) const {
 }
 
 bool BlobFetcher::is_up(const Address& worker) const {
-  return context_.cluster.number_of(worker) != kNoWorker;
+  return context_.cluster.number_of(worker) != kNoWorker || is_in_the_store(worker);
 }
 
 void BlobFetcher::ask_for_referral(const pb::BlobRef& blob, Sources holders, const Routed& done) {
   std::erase_if(holders, [&](const Address& holder) { return !is_up(holder); });
-  if (holders.empty()) return context_.runtime.after({}, [done] { done({}); });
+  if (holders.empty() || is_in_the_store(holders[0]))
+    return context_.runtime.after({}, [done, holders] { done({holders}); });
   pb::Request request;
   request.mutable_find_peers()->set_blob(blob.id());
   request.mutable_find_peers()->set_asker(context_.cluster.number);

@@ -11,7 +11,8 @@ namespace ferry {
 // Fetches blobs from other workers, into memory or onto this worker's disk. However many workers
 // want a blob, its holder sends it only twice, and refers the others to each other (ReferralTree).
 // A worker passes each chunk on as it arrives in memory, or the whole blob once it is on disk. If
-// its parent in the tree fails, it tries the next ancestor, and in the end every holder.
+// its parent in the tree fails, it tries the next ancestor, and in the end every holder. The store
+// is the last of those.
 //
 // Each holder has a tree of its own, so two workers may each be the other's ancestor. A worker
 // therefore keeps only deeper workers waiting for a chunk, and so no wait goes round in a circle.

@@ -12,6 +12,8 @@ constexpr size_t kBlobsPerRound = 512;
 constexpr Duration kPauseAfterFailure = 1s;
 // A scene is never split, so this may be passed by one scene.
 constexpr uint64_t kStepsAtOnce = 16'384;
+// So many workers take from the store what all need. The rest wait for them, but not for ever.
+constexpr int kSeeds = 8;
 
 // Visits the scenes that come after `cursor`, and then the others, until the budget is spent.
 void visit_in_turn(auto& scenes, std::string& cursor, const uint64_t& steps, const auto& visit) {
@@ -41,9 +43,13 @@ void BlobSync::apply(const pb::ScenePlan& plan) {
   std::vector<Blob> common{{blob_id(plan.index()), plan.index().bytes()}};
   for (const pb::BlobRef& image : plan.images()) common.push_back({blob_id(image), image.bytes()});
   Scene& scene = scenes_[plan.index().id()];
+  if (scene.common.empty()) scene.came_at = context_.runtime.now();
   scene.common = std::move(common);
   scene.repair = plan.repair();
-  if (!std::ranges::includes(scene.urgent, plan.urgent())) round_.clear();
+  if (!std::ranges::includes(scene.urgent, plan.urgent())) {
+    round_.clear();
+    if (!had_failure_) next_round_ = {};
+  }
   scene.urgent.assign(plan.urgent().begin(), plan.urgent().end());
   if (!std::ranges::equal(scene.planned, plan.regions())) {
     // A repair is called off when the worker that it stood in for is back.
@@ -166,34 +172,45 @@ void BlobSync::update_report(const std::string& id, Scene& scene) {
   on_change_(id);
 }
 
+bool BlobSync::is_a_seed() const {
+  const auto& workers = context_.cluster.live_workers;
+  return std::ssize(workers) <= kSeeds ||
+         context_.cluster.number < std::next(workers.begin(), kSeeds)->first;
+}
+
 // Starts at a random place in the list, so that unavailable blobs cannot starve the others.
-std::vector<pb::BlobRef> BlobSync::lacking(bool only_urgent) {
+std::vector<BlobSync::Fetch> BlobSync::lacking(bool only_urgent) {
   std::vector<Blob> blobs;
-  const auto consider = [&](const std::vector<Blob>& wanted) {
+  std::set<BlobId> firsts;
+  const auto consider = [&](const std::vector<Blob>& wanted, bool may_be_first) {
     steps_ += wanted.size();
     for (const Blob& blob : wanted) {
-      if (!context_.blobs.has(blob.id)) blobs.push_back(blob);
+      if (context_.blobs.has(blob.id)) continue;
+      blobs.push_back(blob);
+      if (may_be_first) firsts.insert(blob.id);
     }
   };
   std::string start_afresh;
-  visit_in_turn(
-      scenes_, only_urgent ? start_afresh : searched_to_, steps_,
-      [&](const std::string&, const Scene& scene) {
-        if (!scene.repair || (only_urgent && scene.urgent.empty())) return;
-        consider(scene.common);
-        for (size_t i = 0; i < scene.regions.size(); ++i) {
-          if (only_urgent && !std::ranges::binary_search(scene.urgent, scene.regions[i].region))
-            continue;
-          if (!scene.is_whole[i]) consider(scene.regions[i].blobs);
-        }
-      });
+  visit_in_turn(scenes_, only_urgent ? start_afresh : searched_to_, steps_,
+                [&](const std::string&, const Scene& scene) {
+                  if (!scene.repair || (only_urgent && scene.urgent.empty())) return;
+                  consider(scene.common,
+                           is_a_seed() || context_.runtime.now() - scene.came_at >= kCallTimeout);
+                  for (size_t i = 0; i < scene.regions.size(); ++i) {
+                    if (scene.is_whole[i]) continue;
+                    const bool is_urgent =
+                        std::ranges::binary_search(scene.urgent, scene.regions[i].region);
+                    if (is_urgent || !only_urgent) consider(scene.regions[i].blobs, is_urgent);
+                  }
+                });
 
-  std::vector<pb::BlobRef> chosen;
+  std::vector<Fetch> chosen;
   std::set<BlobId> seen;
   const size_t start = blobs.empty() ? 0 : context_.runtime.random() % blobs.size();
   for (size_t i = 0; i < blobs.size() && chosen.size() < kBlobsPerRound; ++i) {
     const Blob& blob = blobs[(start + i) % blobs.size()];
-    if (seen.insert(blob.id).second) chosen.push_back(blob_ref(blob.id, blob.bytes));
+    if (seen.insert(blob.id).second)
+      chosen.push_back({blob_ref(blob.id, blob.bytes), firsts.contains(blob.id)});
   }
   return chosen;
 }
@@ -203,14 +220,22 @@ void BlobSync::start_round() {
   if (context_.cluster.is_drained()) return;
   if (satisfied_ || fetching_ > 0 || context_.runtime.now() < next_round_) return;
   // After a failure the others have a turn, in case the urgent ones cannot be had.
-  std::vector<pb::BlobRef> blobs = lacking(!had_failure_);
+  std::vector<Fetch> blobs = lacking(!had_failure_);
   if (blobs.empty() && !had_failure_) blobs = lacking(false);
   satisfied_ = blobs.empty() && searched_to_.empty();
   if (blobs.empty()) return;
   ++fetching_;
   had_failure_ = false;
-  fetcher_.locate(blobs, [this, blobs](std::vector<BlobFetcher::Sources> sources) {
-    for (size_t i = 0; i < blobs.size(); ++i) round_.push_back({blobs[i], std::move(sources[i])});
+  std::vector<pb::BlobRef> names(blobs.size());
+  std::ranges::transform(blobs, names.begin(), &Fetch::blob);
+  fetcher_.locate(names, [this, blobs](std::vector<BlobFetcher::Sources> sources) {
+    for (size_t i = 0; i < blobs.size(); ++i) {
+      if (blobs[i].may_be_first || sources[i].empty() || !is_in_the_store(sources[i][0]))
+        round_.emplace_back(blobs[i]).sources = std::move(sources[i]);
+    }
+    // Other workers are taking them all from the store.
+    if (round_.empty())
+      next_round_ = context_.runtime.now() + context_.cluster.stretched(kPauseAfterFailure / 5);
     fetching_ = fetcher_.copies_at_once();
     for (int left = fetching_; left > 0; --left) fetch_next();
   });

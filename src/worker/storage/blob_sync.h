@@ -38,6 +38,7 @@ class BlobSync {
     std::vector<uint32_t> planned;
     std::vector<uint32_t> urgent;  // Among those.
     bool repair = false;
+    Instant came_at;
     bool listed = false;    // Whether `regions` is up to date with `planned`.
     Instant next_listing;   // After a failure, so that other scenes have their turn.
     bool was_read = false;  // Whether it has tried to read the index, even if in vain.
@@ -49,6 +50,7 @@ class BlobSync {
   };
   struct Fetch {
     pb::BlobRef blob;
+    bool may_be_first = false;  // Whether to take it from the store, if no worker has it.
     std::vector<Address> sources;
   };
 
@@ -57,7 +59,8 @@ class BlobSync {
   void notice_changes();
   void update_reports();
   void update_report(const std::string& id, Scene& scene);
-  std::vector<pb::BlobRef> lacking(bool only_urgent);
+  std::vector<Fetch> lacking(bool only_urgent);
+  bool is_a_seed() const;
   void start_round();
   void fetch_next();
 
@@ -79,6 +82,7 @@ class BlobSync {
   std::deque<Fetch> round_;
   int fetching_ = 0;  // The number of calls under way for this round.
   bool had_failure_ = false;
+
   Instant next_round_;
   Lifetime lifetime_;
 };

@@ -1,7 +1,7 @@
 #include "worker/tiles/film_keeper.h"
 
 #include "base/system/activity.h"
-#include "worker/tiles/developing.h"
+#include "protocol/wire/developing.h"
 
 namespace ferry {
 namespace {
@@ -12,12 +12,6 @@ constexpr size_t kMaxWaitingReads = 1024;
 constexpr uint64_t kMostBytesARead = 4 * kMegabyte;
 constexpr Duration kTimeARead = 1s;
 constexpr int kLeastTilesARead = 4;
-
-pb::Response as_they_are(std::span<const TileStore::State> states) {
-  pb::Response response;
-  for (const TileStore::State& state : states) response.add_states(state->data(), state->size());
-  return response;
-}
 
 }  // namespace
 
@@ -211,7 +205,7 @@ void FilmKeeper::read(const pb::ReadTiles& request, const Endpoint::Respond& res
   const Instant began = context_.runtime.now();
   const auto count_one = countdown(count, [this, request, states, finish, count, began] {
     pace_reads(count, context_.runtime.now() - began);
-    if (!needs_developing(request)) return finish({as_they_are(*states)});
+    if (!needs_developing(request)) return finish({develop_states(*states, request)});
     context_.runtime.offload(
         Runtime::Pool::kDisk, [request, states] { return develop_states(*states, request); },
         finish);
@@ -256,9 +250,10 @@ void FilmKeeper::fetch_wanted() {
       const pb::TilePlan* plan = plan_of(job, next->second);
       const Address* holder =
           plan != nullptr ? context_.cluster.address_of(plan->source()) : nullptr;
+      if (plan != nullptr && !plan->source_in_store().empty()) holder = &plan->source_in_store();
       if (holder != nullptr && plan->best() > store_.highest(job, next->second)) {
         const JobId owner = plan->inherited() ? films_.at(job).refines : job;
-        if (source != nullptr && (source != holder || read.job() != owner)) break;
+        if (source != nullptr && (*source != *holder || read.job() != owner)) break;
         source = holder;
         read.set_job(owner);
         read.add_tiles(plan->tile());

@@ -3,7 +3,6 @@
 import json
 import pathlib
 import signal
-import socket
 
 from farm import FarmTest
 from local_farm import wait_until
@@ -23,16 +22,7 @@ class MembershipTest(FarmTest):
 
     def add_worker(self, name, **options):
         """As the first, but for these options. Returns its process."""
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            listen = f"127.0.0.1:{free.getsockname()[1]}"
-        folder = self.farm.folder / name
-        command = list(self.farm.processes("worker")[0]["command"])
-        options = {"name": name, "domain": name, "listen": listen, "data-dir": folder} | options
-        for option, value in options.items():
-            command[command.index(f"--{option}") + 1] = str(value)
-        process = {"name": name, "command": command, "data_dir": folder, "log": f"{folder}.log"}
-        self.farm.restart(process)
-        self.addCleanup(self.farm.kill, process)
+        process = self.farm.add_worker(name, **options)
         wait_until(lambda: (self.worker(name) or {}).get("up"), f"{name} to join")
         return process
 

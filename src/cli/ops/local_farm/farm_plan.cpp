@@ -142,6 +142,8 @@ void plan_farm(FarmRecord& farm, const std::string& ferry, const PortBlocks& por
                  {"--etcd", with_commas(etcd_urls)},
                  {"--replicas", farm.settings.replicas},
                  {"--rotate-logs", farm.dir + "/logs"}});
+    if (!farm.settings.store.empty())
+      add_options(coordinator.command, {{"--store", farm.settings.store}});
     if (farm.settings.copies != FarmSettings().copies)
       add_options(coordinator.command, {{"--copies", std::to_string(farm.settings.copies)}});
   }

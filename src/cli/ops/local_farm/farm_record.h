@@ -29,6 +29,7 @@ struct FarmSettings {
   // try a studio's setup. The gain was not measured. See journal/security.md.
   bool secure = false;
   uint32_t copies = 2;
+  std::string store;  // As in CoordinatorOptions.
 };
 
 struct FarmProcess {

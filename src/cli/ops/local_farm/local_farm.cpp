@@ -54,7 +54,8 @@ FarmSettings changed(const FarmSettings& before, const FarmChanges& changes) {
                            changes.replicas.value_or(before.replicas),
                            changes.cgroups.value_or(before.cgroups),
                            changes.secure || before.secure,
-                           changes.copies.value_or(before.copies)};
+                           changes.copies.value_or(before.copies),
+                           changes.store.value_or(before.store)};
   if (after.secure != before.secure && before.workers > 0) {
     throw BadInput("--secure: this farm's etcd was founded without TLS; use another folder");
   }
@@ -223,6 +224,7 @@ FarmRecord start_local_farm(const fs::path& folder, const FarmChanges& changes) 
   const File lock = lock_farm(dir);
   FarmRecord farm = FarmRecord::read(dir).value_or(FarmRecord{dir});
   farm.settings = changed(farm.settings, changes);
+  if (changes.store && changes.store->starts_with('/')) fs::create_directories(*changes.store);
   stop_processes(farm, dir);
   wait_for_etcd_addresses(farm);
   farm.dir = dir;

@@ -13,6 +13,7 @@ struct FarmChanges {
   std::optional<std::string> replicas;
   std::optional<bool> cgroups;
   std::optional<uint32_t> copies;
+  std::optional<std::string> store;
   bool secure = false;  // Only for a new farm.
 };
 

@@ -10,8 +10,8 @@ inline bool needs_developing(const pb::ReadTiles& request) {
   return request.has_proof() || !request.pixels_of_shot().empty();
 }
 
-// Turns tile states into the proofs or pixels that the request asks for. It is too slow to run on
-// the loop.
+// Answers with tile states in the form that the request asks for. If it needs developing, that is
+// too slow to run on the loop.
 pb::Response develop_states(std::span<const TileStore::State> states, const pb::ReadTiles& request);
 
 }  // namespace ferry

@@ -1,4 +1,4 @@
-#include "worker/tiles/developing.h"
+#include "protocol/wire/developing.h"
 
 #include "base/system/activity.h"
 #include "protocol/terms.h"
@@ -20,6 +20,12 @@ void for_each_tile(std::span<const TileStore::State> states, const Shot& shot,
     add_tile_state(*state, sums);
     visit(name, sums);
   }
+}
+
+pb::Response as_they_are(std::span<const TileStore::State> states) {
+  pb::Response response;
+  for (const TileStore::State& state : states) response.add_states(state->data(), state->size());
+  return response;
 }
 
 pb::Response as_proofs(std::span<const TileStore::State> states, const pb::ProofOrder& order) {
@@ -50,6 +56,7 @@ pb::Response as_pixels(std::span<const TileStore::State> states, const std::stri
 
 pb::Response develop_states(std::span<const TileStore::State> states,
                             const pb::ReadTiles& request) {
+  if (!needs_developing(request)) return as_they_are(states);
   const ScopedActivity doing(Activity::kFilm);
   if (request.has_proof()) return as_proofs(states, request.proof());
   return as_pixels(states, request.pixels_of_shot());

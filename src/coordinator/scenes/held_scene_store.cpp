@@ -1,0 +1,87 @@
+// The parts of HeldScene that only a farm with a store has.
+
+#include "coordinator/scenes/held_scene.h"
+
+namespace ferry {
+
+size_t HeldScene::review_store(const BlobDirectory& directory) {
+  if (!is_readable_ || !context_.store.is_listed()) return 0;
+  if (!known_blobs_) {
+    const BlobId index = blob_id(record_.index());
+    store_check_.judge_by_index(context_.store.has(index), !directory.holders(index).empty());
+  }
+  const size_t work =
+      known_blobs_ ? store_check_.advance(known_blobs_->ids, context_, directory) : 0;
+  if (!record_.is_stored() && store_check_.has_passed(context_.store)) {
+    record_.set_is_stored(true);
+    if (record_.state() == pb::SceneRecord::HELD) save();
+  }
+  if (record_.is_stored() && store_check_.lost() > 0) context_.store.look_again();
+  return work;
+}
+
+// While a new leader cannot list the store, the word of an earlier one stands.
+bool HeldScene::is_saved() const {
+  if (!context_.store.exists()) return is_held() && is_fully_copied();
+  if (!context_.store.is_listed())
+    return is_held() && record_.is_stored() && !context_.store.trouble.empty();
+  return is_held() && store_check_.has_passed(context_.store);
+}
+
+void HeldScene::demand() {
+  last_demand_ = context_.runtime.now();
+  review_demand();
+}
+
+// A push is a demand too.
+void HeldScene::review_demand() {
+  const Instant now = context_.runtime.now();
+  const bool is_being_pushed = record_.state() != pb::SceneRecord::HELD;
+  const bool is_in_demand =
+      context_.store.exists() && (is_being_pushed || now - last_demand_ < kReportingTime);
+  if (is_in_demand != is_in_demand_ && !is_whole()) revision_ = context_.plan.stamp_urgent();
+  is_in_demand_ = is_in_demand;
+}
+
+Duration HeldScene::time_since_whole() const {
+  return is_whole() || awaits_reports() ? Duration{} : context_.runtime.now() - last_whole_;
+}
+
+void HeldScene::shelve() {
+  record_.set_is_shelved(true);
+  copies_.move_to(Placement(record_.regions()));
+  for (size_t worker = 0; worker < membership_.size(); ++worker)
+    forget_worker(static_cast<WorkerNumber>(worker));
+  survey();
+  server_log_ = {};  // The workers forget their tables with the scene.
+  save();
+}
+
+void HeldScene::deal(const Placement& placement) {
+  revision_ = context_.plan.stamp_urgent();
+  if (is_shelved()) {
+    first_revision_ = servers_revision_ = revision_;
+    for (const WorkerNumber worker : membership_.up()) copies_.hear(worker, {});
+  }
+  record_.set_is_shelved(false);
+  holdup_.clear();
+  copies_.move_to(placement);
+  survey();
+  note_use();
+  save();
+}
+
+std::string HeldScene::describe_wait() const {
+  if (!can_be_fetched() || awaits_reports()) return "waiting for the workers to report";
+  if (membership_.writable().empty()) return "no worker is up that can write to its disk";
+  std::string why = context_.store.trouble;
+  if (!why.empty()) {
+    why = ", which is in trouble: " + why;
+  } else if (is_shelved() && !holdup_.empty()) {
+    why = ", but " + holdup_;
+  }
+  return fmt::format("waiting for {} of the {} regions of scene {} to come from the store{}",
+                     lost_regions().size(), record_.regions(), record_.name(), why);
+}
+
+}  // namespace ferry

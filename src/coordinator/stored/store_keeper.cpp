@@ -1,0 +1,72 @@
+#include "coordinator/stored/store_keeper.h"
+
+namespace ferry {
+namespace {
+
+std::shared_ptr<const Bytes> shared_bytes(std::string_view text) {
+  return std::make_shared<const Bytes>(text.begin(), text.end());
+}
+
+}  // namespace
+
+StoreKeeper::StoreKeeper(LeaderContext& context, const Membership& membership,
+                         const BlobDirectory& directory, const Election::Entries& entries)
+    : context_(context),
+      membership_(membership),
+      collector_(context, entries),
+      filler_(context, membership, directory, collector_) {
+  if (context.store.exists()) mark();
+}
+
+void StoreKeeper::mark() {
+  if (context_.farm.store_is_marked()) {
+    lister_.review();
+    return probe();
+  }
+  const auto hear = [this](const ObjectStore::Answer& answer) {
+    const Runtime::Task again = lifetime_.guard([this] { mark(); });
+    if (!answer.ok()) return context_.runtime.after(kCostlyPeriod, again);
+    context_.farm.note_store_marked();
+    context_.election.write({{FarmState::kKey, context_.farm.serialized()}}, again);
+  };
+  context_.store.link().put(context_.store.keys().marker(),
+                            shared_bytes("This folder is a Ferry farm's.\n"),
+                            lifetime_.guard(hear));
+}
+
+// So that an operator hears of trouble before an artist does.
+void StoreKeeper::probe() {
+  const auto hear = [this](const ObjectStore::Answer& answer) {
+    context_.runtime.after(answer.ok() ? kRepairDelay : kCostlyPeriod,
+                           lifetime_.guard([this] { probe(); }));
+  };
+  context_.store.link().put(context_.store.keys().probe(),
+                            shared_bytes(std::to_string(context_.runtime.random())),
+                            lifetime_.guard(hear));
+}
+
+// A listing that overlapped a deletion could show a blob that has gone, so those two take turns.
+void StoreKeeper::review() {
+  if (!context_.store.exists()) return;
+  review_trouble();
+  if (!context_.farm.store_is_marked()) return;
+  filler_.review();
+  if (!collector_.is_busy()) lister_.review();
+  if (!lister_.is_busy()) collector_.review();
+}
+
+void StoreKeeper::review_trouble() {
+  std::string trouble = context_.store.link().trouble();
+  for (const WorkerNumber worker : membership_.up()) {
+    const Member& member = membership_[worker];
+    if (trouble.empty() && !member.store_trouble.empty())
+      trouble = fmt::format("{} (says {})", member.store_trouble, member.record.name());
+  }
+  if (trouble.empty() && !context_.store.trouble.empty())
+    context_.runtime.info("the store works again");
+  if (!trouble.empty() && context_.store.trouble.empty())
+    context_.runtime.warn("the store is in trouble: {}", trouble);
+  context_.store.trouble = std::move(trouble);
+}
+
+}  // namespace ferry

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "coordinator/stored/store_collector.h"
+#include "coordinator/stored/store_filler.h"
+#include "coordinator/stored/store_lister.h"
+
+namespace ferry {
+
+// Looks after the farm's store: marks it, tests it, and has it listed, filled and collected.
+class StoreKeeper {
+ public:
+  StoreKeeper(LeaderContext& context, const Membership& membership, const BlobDirectory& directory,
+              const Election::Entries& entries);
+
+  // Call it once a tick, once all that etcd has is held.
+  void review();
+
+ private:
+  void mark();
+  void probe();
+  void review_trouble();
+
+  LeaderContext& context_;
+  const Membership& membership_;
+  StoreCollector collector_;
+  StoreLister lister_{context_, collector_};
+  StoreFiller filler_;
+  Lifetime lifetime_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "coordinator/common/context.h"
+
+namespace ferry {
+
+// What backups have pinned in the store (StoreKeys::pins). A backup opens its pin before it reads
+// etcd. So if a reading shows no open pin, no backup needs what was garbage before, unless it is
+// pinned.
+class StorePins {
+ public:
+  explicit StorePins(LeaderContext& context) : context_(context) {}
+
+  // `done` gets false if a pin is open, or cannot be read.
+  void read(const std::function<void(bool are_known)>& done) { list("", {}, done); }
+  // As of the last reading.
+  bool has(const BlobId& id) const;
+
+ private:
+  using Done = std::function<void(bool)>;
+
+  void list(const std::string& after, std::set<std::string> keys, const Done& done);
+  void fetch(std::set<std::string> keys, const Done& done);
+
+  LeaderContext& context_;
+  std::set<std::string> keys_;
+  // Those of all the pins, sorted.
+  std::shared_ptr<const std::vector<BlobId>> ids_ = std::make_shared<std::vector<BlobId>>();
+  Lifetime lifetime_;
+};
+
+}  // namespace ferry

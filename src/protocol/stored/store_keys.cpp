@@ -1,0 +1,95 @@
+#include "protocol/stored/store_keys.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+
+namespace ferry {
+namespace {
+
+constexpr uint64_t kMostBlobBytes = 1024 * kGigabyte;
+
+// Takes the fields of a key in turn. It checks nothing: a key is sound if it can be made again from
+// what was read.
+class Fields {
+ public:
+  explicit Fields(std::string_view key) : rest_(key) {}
+
+  bool empty() const { return rest_.empty(); }
+  std::string_view text() {
+    const std::string_view field = rest_.substr(0, rest_.find_first_of("/-."));
+    rest_.remove_prefix(min(field.size() + 1, rest_.size()));
+    return field;
+  }
+  template <typename Number = uint64_t>
+  Number number() {
+    const std::string_view digits = text();
+    Number value = 0;
+    std::from_chars(digits.begin(), digits.end(), value, 16);
+    return value;
+  }
+
+ private:
+  std::string_view rest_;
+};
+
+}  // namespace
+
+uint64_t Pack::bytes() const {
+  uint64_t all = 0;
+  for (const Tile& tile : tiles) all += tile.bytes;
+  return all;
+}
+
+StoreKeys::StoreKeys(uint64_t farm) : folder_(fmt::format("{:016x}/", farm)) {}
+
+StoreKeys StoreKeys::around(std::string_view key) { return StoreKeys(Fields(key).number()); }
+
+std::string StoreKeys::of(const StoredBlob& blob, uint64_t part) const {
+  return fmt::format("{0}{1:.2}/{1}-{2:016x}-{3:x}-{4:x}", blobs(), blob.id.hex(), blob.generation,
+                     blob.bytes, part);
+}
+
+std::string StoreKeys::image(JobId job) const { return fmt::format("{}{:016x}/", images(), job); }
+
+std::string StoreKeys::of(const Pack& pack) const {
+  std::string key = image(pack.job);
+  for (const Pack::Tile& tile : pack.tiles) key += fmt::format("{:x}.{:x}-", tile.tile, tile.bytes);
+  key.pop_back();
+  return key;
+}
+
+std::string StoreKeys::pin(const std::string& name, ByteView ids) const {
+  return fmt::format("{}{}.{}", pins(), name, BlobId::of(ids).hex());
+}
+
+std::optional<StoreKeys::Part> StoreKeys::part_at(std::string_view key) {
+  Fields fields(key.substr(key.rfind('/') + 1));
+  const BlobId id = BlobId::parse(fields.text()).value_or(BlobId{});
+  const Part part{{id, fields.number(), fields.number()}, fields.number()};
+  if (part.blob.bytes > kMostBlobBytes || part.number >= part.blob.parts() ||
+      around(key).of(part.blob, part.number) != key)
+    return std::nullopt;
+  return part;
+}
+
+std::optional<Pack> StoreKeys::pack_at(std::string_view key) {
+  const StoreKeys keys = around(key);
+  if (!key.starts_with(keys.images())) return std::nullopt;
+  Fields fields(key.substr(keys.images().size()));
+  Pack pack{fields.number()};
+  while (!fields.empty() && pack.tiles.size() < Pack::kMostTiles)
+    pack.tiles.push_back({fields.number<uint32_t>(), fields.number<uint32_t>()});
+  if (pack.tiles.empty() || std::ranges::count(pack.tiles, 0U, &Pack::Tile::bytes) > 0 ||
+      keys.of(pack) != key)
+    return std::nullopt;
+  return pack;
+}
+
+std::optional<BlobId> StoreKeys::subject_of(std::string_view key) {
+  if (const std::optional<Part> part = part_at(key)) return part->blob.id;
+  if (const std::optional<Pack> pack = pack_at(key)) return image_id(pack->job);
+  return std::nullopt;
+}
+
+}  // namespace ferry

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/terms.h"
+#include "protocol/wire/endpoint.h"
+
+namespace ferry {
+
+// One upload of a blob, which has an object for each part. No two uploads have the same generation,
+// so a deletion that is delayed can never hit a blob that has been stored again.
+struct StoredBlob {
+  static constexpr uint64_t kPartBytes = 4 * kBlobChunkBytes;
+
+  uint64_t parts() const { return max<uint64_t>(1, divide_up(bytes, kPartBytes)); }
+  uint64_t bytes_of_part(uint64_t part) const { return min(kPartBytes, bytes - part * kPartBytes); }
+
+  BlobId id;
+  uint64_t generation = 0;
+  uint64_t bytes = 0;
+
+  friend auto operator<=>(const StoredBlob&, const StoredBlob&) = default;
+};
+
+// An object that has the final states of a few tiles, end to end. Its key lists them, so a listing
+// is the index of an image. Two packs with the same key have the same bytes.
+struct Pack {
+  static constexpr size_t kMostTiles = 16;  // The key must fit in the name of a file.
+
+  struct Tile {
+    uint32_t tile = 0;
+    uint32_t bytes = 0;
+  };
+
+  uint64_t bytes() const;
+
+  JobId job = 0;
+  std::vector<Tile> tiles;
+};
+
+// What stands for a job's image wherever blobs are held, pinned or collected.
+inline BlobId image_id(JobId job) { return {job, 0}; }
+
+inline Address address_in_store(const std::string& key) { return std::string(kStoreScheme) + key; }
+inline std::string key_at(const Address& address) {
+  return address.substr(min(address.size(), kStoreScheme.size()));
+}
+
+// The keys of one farm's objects, which are all in a folder of its own. docs/store.md lists them.
+class StoreKeys {
+ public:
+  struct Part {
+    StoredBlob blob;
+    uint64_t number = 0;
+  };
+
+  explicit StoreKeys(uint64_t farm);
+
+  // It shows that this is the farm's store, and not the empty place where that should be mounted.
+  std::string marker() const { return folder_ + "marker"; }
+  std::string probe() const { return folder_ + "probe"; }
+
+  std::string blobs() const { return folder_ + "blobs/"; }
+  std::string of(const StoredBlob& blob, uint64_t part = 0) const;
+
+  std::string images() const { return folder_ + "images/"; }
+  std::string image(JobId job) const;
+  std::string of(const Pack& pack) const;
+
+  // A pin has the packed ids of blobs and images that must not be collected. One whose key does not
+  // end with the hash of its content, such as an open one, stops all collection.
+  std::string pins() const { return folder_ + "pins/"; }
+  std::string open_pin(const std::string& name) const { return pins() + name + ".open"; }
+  std::string pin(const std::string& name, ByteView ids) const;
+
+  // These return nothing for any other kind of key.
+  static std::optional<Part> part_at(std::string_view key);
+  static std::optional<Pack> pack_at(std::string_view key);
+  // The id by which a part or a pack is pinned.
+  static std::optional<BlobId> subject_of(std::string_view key);
+  // The keys of the farm that has this one.
+  static StoreKeys around(std::string_view key);
+
+ private:
+  std::string folder_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,111 @@
+#include "protocol/stored/store_link.h"
+
+#include "base/utf8.h"
+
+namespace ferry {
+namespace {
+
+constexpr Duration kMarkerLifetime = 10s;
+// A trouble is told once it has lasted for the first of these, and until it is as old as the
+// second.
+constexpr Duration kBlip = 1500ms;
+constexpr Duration kTroubleLifetime = 10s;
+
+}  // namespace
+
+void StoreLink::open(const std::string& location) {
+  if (location.empty() || !open_) return;
+  std::unique_ptr<ObjectStore>& store = stores_[location];
+  try {
+    if (!store) store = open_(location);
+  } catch (const Error& error) {
+    why_closed_ = error.what();
+  }
+  if (store_ != store.get()) marker_seen_ = {};
+  store_ = store.get();
+}
+
+void StoreLink::put(std::string key, std::shared_ptr<const Bytes> bytes, Done done) {
+  submit(key, {&writing_, std::bind_front(&ObjectStore::put, store_, key, bytes), std::move(done)});
+}
+
+void StoreLink::get(std::string key, std::optional<Range> range, Done done) {
+  submit(key, {&reading_, std::bind_front(&ObjectStore::get, store_, key, range), std::move(done)});
+}
+
+void StoreLink::list(std::string prefix, std::string after, Done done) {
+  submit(prefix,
+         {&reading_, std::bind_front(&ObjectStore::list, store_, prefix, after), std::move(done)});
+}
+
+void StoreLink::remove(std::string key, Done done) {
+  submit(key, {&removing_, std::bind_front(&ObjectStore::remove, store_, key), std::move(done)});
+}
+
+void StoreLink::submit(const std::string& key, Call call) {
+  if (store_ == nullptr) {
+    call.make = [this](const Done& done) {
+      runtime_.after({}, [done, why = why_closed_] { done({Status::kRefused, why}); });
+    };
+    return start(std::move(call));
+  }
+  const std::string marker = StoreKeys::around(key).marker();
+  if (key == marker || runtime_.now() - marker_seen_ < kMarkerLifetime)
+    return start(std::move(call));
+  awaiting_the_marker_.push_back(std::move(call));
+  if (awaiting_the_marker_.size() > 1) return;
+  const auto go_on = [this, marker](Answer answer) {
+    if (answer.ok()) marker_seen_ = runtime_.now();
+    if (answer.status == Status::kMissing)
+      answer = {Status::kRefused,
+                fmt::format("it lacks {}, so it is not mounted, or is not the farm's", marker)};
+    for (Call& waiting : std::exchange(awaiting_the_marker_, {})) {
+      if (answer.ok()) {
+        start(std::move(waiting));
+      } else {
+        note(*waiting.trouble, answer.error);
+        waiting.done(answer);
+      }
+    }
+  };
+  start({nullptr, std::bind_front(&ObjectStore::get, store_, marker, std::nullopt), go_on});
+}
+
+void StoreLink::start(Call call) {
+  if (under_way_++ == 0) last_progress_ = runtime_.now();
+  call.make([this, trouble = call.trouble, done = std::move(call.done)](Answer answer) {
+    answer.error = as_utf8(answer.error.substr(0, 400));
+    if (!answer.ok() && answer.error.empty()) answer.error = "it failed, and gave no reason";
+    if (trouble != nullptr)
+      note(*trouble, answer.ok() || answer.status == Status::kMissing ? "" : answer.error);
+    done(std::move(answer));
+    --under_way_;
+    last_progress_ = runtime_.now();
+  });
+}
+
+void StoreLink::note(Trouble& trouble, const std::string& why) {
+  if (!why.empty() && (trouble.why.empty() || last_progress_ - trouble.last > kTroubleLifetime)) {
+    trouble.since = last_progress_;
+    runtime_.warn("a call to the store has failed: {}", why);
+  }
+  trouble.why = why;
+  trouble.last = runtime_.now();
+}
+
+void StoreLink::note_damage(const std::string& key) {
+  damage_ = {fmt::format("it has lost {}, or returns wrong bytes for it", key), {}, runtime_.now()};
+}
+
+std::string StoreLink::trouble() const {
+  const Instant now = runtime_.now();
+  for (const Trouble* trouble : {&writing_, &reading_, &damage_, &removing_}) {
+    if (!trouble->why.empty() && trouble->last - trouble->since >= kBlip &&
+        now - trouble->last < kTroubleLifetime)
+      return trouble->why;
+  }
+  if (under_way_ == 0 || now - last_progress_ < kCallTimeout) return {};
+  return fmt::format("it has not answered for {:.0f} s", seconds(now - last_progress_));
+}
+
+}  // namespace ferry

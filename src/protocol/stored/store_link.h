@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/stored/store_keys.h"
+#include "store/objects/object_store.h"
+
+namespace ferry {
+
+// A node's way to the farm's store, whose location it learns only from the farm. It keeps track of
+// what goes wrong. It makes no call unless it has lately seen the farm's marker, or a folder that
+// is not mounted would seem to take objects, and to have lost all the others.
+class StoreLink final : public ObjectStore {
+ public:
+  StoreLink(Runtime& runtime, OpenStore open) : runtime_(runtime), open_(std::move(open)) {}
+
+  // An empty location changes nothing.
+  void open(const std::string& location);
+
+  void put(std::string key, std::shared_ptr<const Bytes> bytes, Done done) override;
+  void get(std::string key, std::optional<Range> range, Done done) override;
+  void list(std::string prefix, std::string after, Done done) override;
+  void remove(std::string key, Done done) override;
+
+  void note_damage(const std::string& key);
+  // What has been going wrong for a few seconds, for people, or an empty string.
+  std::string trouble() const;
+
+ private:
+  struct Trouble {
+    std::string why;
+    Instant since;
+    Instant last;
+  };
+  struct Call {
+    Trouble* trouble;
+    std::function<void(Done)> make;
+    Done done;
+  };
+
+  void submit(const std::string& key, Call call);
+  void start(Call call);
+  void note(Trouble& trouble, const std::string& why);
+
+  Runtime& runtime_;
+  const OpenStore open_;
+  // One that the farm has moved from is kept, since its calls must still end.
+  std::map<std::string, std::unique_ptr<ObjectStore>> stores_;
+  ObjectStore* store_ = nullptr;
+  std::string why_closed_ = "this node has not been told where the store is";
+  Instant marker_seen_;
+  std::vector<Call> awaiting_the_marker_;
+  size_t under_way_ = 0;
+  Instant last_progress_;  // When a call last ended, or began on an idle link.
+  Trouble reading_;
+  Trouble writing_;
+  Trouble removing_;
+  Trouble damage_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,139 @@
+#include "protocol/stored/store_reader.h"
+
+#include "protocol/wire/blob_transfer.h"
+#include "protocol/wire/developing.h"
+#include "store/byte_stream.h"
+
+namespace ferry {
+namespace {
+
+using Status = ObjectStore::Status;
+
+constexpr size_t kCallsAtOnce = 16;
+// S3 fails a few calls as a matter of course, and asks that they be repeated.
+constexpr uint32_t kAttempts = 4;
+constexpr Duration kFirstPause = 50ms;
+
+// Returns nothing if a state is damaged. `tiles` are those that the bytes have.
+std::optional<pb::Response> answer_from(ByteView bytes, std::span<const Pack::Tile> tiles,
+                                        const pb::ReadTiles& request) {
+  std::vector<TileStore::State> states;
+  for (ByteReader reader(bytes); const Pack::Tile& tile : tiles) {
+    const ByteView state = reader.take(tile.bytes);
+    const auto asked = std::ranges::find(request.tiles(), tile.tile);
+    if (asked == request.tiles().end()) continue;
+    const uint32_t samples = request.samples(static_cast<int>(asked - request.tiles().begin()));
+    if (check_tile_state(state) != TileStateName{request.job(), tile.tile, samples})
+      return std::nullopt;
+    states.push_back(std::make_shared<const Bytes>(state.begin(), state.end()));
+  }
+  return develop_states(states, request);
+}
+
+}  // namespace
+
+void StoreReader::serve(const Address& address, pb::Request request, Endpoint::Respond respond) {
+  waiting_.push_back(std::make_shared<Call>(
+      Call{address, std::move(request), std::move(respond), runtime_.now()}));
+  next_start_.start(runtime_, {}, [this] { start_waiting(); });
+}
+
+void StoreReader::start_waiting() {
+  // Their callers have timed out.
+  while (!waiting_.empty() && runtime_.now() - waiting_.front()->made_at > kChunkTimeout)
+    waiting_.pop_front();
+  for (; !waiting_.empty() && under_way_ < kCallsAtOnce; waiting_.pop_front()) {
+    ++under_way_;
+    attempt(waiting_.front());
+  }
+}
+
+void StoreReader::attempt(const Shared& call) {
+  const pb::Request& request = call->request;
+  const std::string key = key_at(call->address);
+  call->response.Clear();
+  if (request.has_doubt_stored()) {
+    doubt(call->address);
+    return finish(call, {});
+  }
+  if (const auto pack = StoreKeys::pack_at(key);
+      pack && request.read_tiles().tiles_size() == request.read_tiles().samples_size())
+    return read_tiles(call, *pack);
+  const StoredBlob blob = StoreKeys::part_at(key).value_or(StoreKeys::Part{}).blob;
+  uint64_t offset = request.read_range().offset();
+  uint64_t bytes = request.read_range().bytes();
+  if (request.has_read_blob()) {
+    // A reader that is wrong about the size would take a sound blob for damaged.
+    if (request.read_blob().blob().bytes() != blob.bytes)
+      return finish(call,
+                    error_response(fmt::format("blob {} has {} bytes", blob.id.hex(), blob.bytes)));
+    offset = request.read_blob().offset();
+    bytes = min(kBlobChunkBytes, blob.bytes - offset);
+  }
+  if (offset > blob.bytes || bytes > min(kBlobChunkBytes, blob.bytes - offset))
+    return finish(call, error_response(fmt::format("blob {} has no such range", blob.id.hex())));
+  read_range(call, blob, offset, offset + bytes);
+}
+
+void StoreReader::read_range(const Shared& call, const StoredBlob& blob, uint64_t offset,
+                             uint64_t end) {
+  if (offset == end) return finish(call, std::move(call->response));
+  const uint64_t part = offset / StoredBlob::kPartBytes;
+  const uint64_t next = min(end, (part + 1) * StoredBlob::kPartBytes);
+  store_.get(StoreKeys::around(key_at(call->address)).of(blob, part),
+             ObjectStore::Range{offset % StoredBlob::kPartBytes, next - offset},
+             [=, this](const ObjectStore::Answer& answer) {
+               if (!answer.ok()) return fail(call, answer);
+               call->response.mutable_data()->append(text_of(answer.bytes));
+               read_range(call, blob, next, end);
+             });
+}
+
+void StoreReader::read_tiles(const Shared& call, const Pack& pack) {
+  const auto is_asked_for = [&](const Pack::Tile& tile) {
+    return std::ranges::count(call->request.read_tiles().tiles(), tile.tile) > 0;
+  };
+  const auto first = std::ranges::find_if(pack.tiles, is_asked_for);
+  if (first == pack.tiles.end()) return finish(call, {});
+  const Pack before{pack.job, {pack.tiles.begin(), first}};
+  const Pack read{
+      pack.job, {first, std::find_if(pack.tiles.rbegin(), pack.tiles.rend(), is_asked_for).base()}};
+
+  const auto conclude = [this, call](Result<std::optional<pb::Response>> result) {
+    if (!result.value) return finish(call, error_response(result.error));
+    if (!*result.value) return fail(call, {Status::kMissing, "a tile's state is damaged"});
+    finish(call, std::move(**result.value));
+  };
+  store_.get(key_at(call->address), ObjectStore::Range{before.bytes(), read.bytes()},
+             [=, this](ObjectStore::Answer answer) {
+               if (!answer.ok()) return fail(call, answer);
+               runtime_.offload(
+                   Runtime::Pool::kDisk,
+                   [bytes = std::move(answer.bytes), read, request = call->request.read_tiles()] {
+                     return answer_from(bytes, read.tiles, request);
+                   },
+                   conclude);
+             });
+}
+
+void StoreReader::fail(const Shared& call, const ObjectStore::Answer& answer) {
+  if (++call->failures < kAttempts && answer.status != Status::kRefused &&
+      runtime_.now() - call->made_at < kSlowCallTimeout)
+    return runtime_.after(backed_off(kFirstPause, call->failures - 1),
+                          [this, call] { attempt(call); });
+  if (answer.status == Status::kMissing) doubt(call->address);
+  finish(call, error_response("the store: " + answer.error));
+}
+
+void StoreReader::doubt(const Address& address) {
+  store_.note_damage(key_at(address));
+  on_doubt_(address);
+}
+
+void StoreReader::finish(const Shared& call, pb::Response response) {
+  --under_way_;
+  next_start_.start(runtime_, {}, [this] { start_waiting(); });
+  call->respond(std::move(response));
+}
+
+}  // namespace ferry

@@ -1,0 +1,107 @@
+#include "worker/storage/blob_writer.h"
+
+namespace ferry {
+namespace {
+
+// Fewer than the store's link makes at once, so that a frame's tiles need not wait behind a push.
+constexpr size_t kUploadsAtOnce = 8;
+constexpr uint32_t kAttempts = 4;
+
+}  // namespace
+
+void BlobWriter::serve(const pb::StoreOrders& request, const Endpoint::Respond& respond) {
+  decltype(ordered_) ordered;
+  for (const pb::StoreOrder& order : request.orders()) {
+    const std::pair name(blob_id(order.blob()), order.generation());
+    if (const auto known = ordered_.find(name); known != ordered_.end()) {
+      ordered.insert(*known);
+      continue;
+    }
+    const uint64_t bytes = context_.blobs.find_size(name.first).value_or(0);
+    waiting_.push_back(ordered[name] =
+                           std::make_shared<Upload>(Upload{{name.first, name.second, bytes}}));
+  }
+  ordered_ = std::move(ordered);
+  respond_ = respond;
+  deadline_.ring_by(context_.runtime.now() + 1s);
+  start_waiting();
+  answer_if_half_done();
+}
+
+void BlobWriter::start_waiting() {
+  std::erase_if(waiting_, [](const std::weak_ptr<Upload>& upload) { return upload.expired(); });
+  for (; !waiting_.empty() && under_way_ < kUploadsAtOnce; waiting_.pop_front()) {
+    const Shared upload = waiting_.front().lock();
+    const uint64_t bytes = upload->blob.bytes_of_part(0);
+    if (under_way_ > 0 && bytes_in_hand_ + bytes > context_.budget.sending) return;
+    ++under_way_;
+    bytes_in_hand_ += bytes;
+    read_part(upload);
+  }
+}
+
+void BlobWriter::read_part(const Shared& upload) {
+  const auto read = [&blobs = context_.blobs, &upload = *upload] {
+    const StoredBlob& blob = upload.blob;
+    Bytes bytes(blob.bytes_of_part(upload.part));
+    blobs.read_part(blob.id, upload.part * StoredBlob::kPartBytes, bytes);
+    upload.hasher.add(bytes);
+    if (upload.part + 1 == blob.parts() && upload.hasher.id() != blob.id)
+      blobs.reject_copy(blob.id);
+    return std::make_shared<const Bytes>(std::move(bytes));
+  };
+  context_.runtime.offload(Runtime::Pool::kDisk, read,
+                           [this, upload](const Result<std::shared_ptr<const Bytes>>& part) {
+                             if (!part.value) return finish(upload, part.error);
+                             put_part(upload, *part.value, 0);
+                           });
+}
+
+// A put that has failed may still take effect. So the last part is put only once, or a blob that
+// has been collected could come back whole while a deletion of it is still on its way.
+void BlobWriter::put_part(const Shared& upload, const std::shared_ptr<const Bytes>& bytes,
+                          uint32_t failures) {
+  if (!ordered_.contains({upload->blob.id, upload->blob.generation}))
+    return finish(upload, "it is no longer wanted");
+  const auto go_on = [=, this](const ObjectStore::Answer& answer) {
+    const bool is_last = upload->part + 1 == upload->blob.parts();
+    if (is_last || (!answer.ok() && failures + 1 == kAttempts)) return finish(upload, answer.error);
+    if (!answer.ok()) {
+      return context_.runtime.after(backed_off(200ms, failures),
+                                    [=, this] { put_part(upload, bytes, failures + 1); });
+    }
+    ++upload->part;
+    read_part(upload);
+  };
+  store_.put(StoreKeys(context_.cluster.farm).of(upload->blob, upload->part), bytes, go_on);
+}
+
+void BlobWriter::finish(const Shared& upload, const std::string& error) {
+  upload->outcome = error;
+  --under_way_;
+  bytes_in_hand_ -= upload->blob.bytes_of_part(0);
+  start_waiting();
+  answer_if_half_done();
+}
+
+// The leader then sends more, while the other half keeps the link busy.
+void BlobWriter::answer_if_half_done() {
+  const auto has_ended = [](const auto& entry) { return entry.second->outcome.has_value(); };
+  if (2 * std::ranges::count_if(ordered_, has_ended) >= std::ssize(ordered_)) answer();
+}
+
+void BlobWriter::answer() {
+  if (!respond_) return;
+  pb::Response response;
+  for (const auto& [name, upload] : ordered_) {
+    if (!upload->outcome) continue;
+    pb::StoreOrder& order = *response.add_stored();
+    *order.mutable_blob() = blob_ref(upload->blob.id, upload->blob.bytes);
+    order.set_generation(upload->blob.generation);
+    order.set_error(*upload->outcome);
+  }
+  deadline_.unset();
+  std::exchange(respond_, nullptr)(std::move(response));
+}
+
+}  // namespace ferry
