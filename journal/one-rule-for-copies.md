@@ -26,7 +26,7 @@ What is not one: each kind still walks its own things, because what makes a walk
 reports, and blobs a scan of the directory. One table of all things would have 40 million rows for tiles alone. The keepers of records use the rule's test
 of independence but not the ring, since every change of keepers costs a handover, and the lowest numbers change least.
 
-A durable store fits as a `BlobCopier::Archive`, which etcd is for shots, and as a lower `Thing::copies` for what it has.
+A durable store was expected to fit as a `BlobCopier::Archive`, and as a lower `Thing::copies`. [It did neither](a-durable-store.md).
 
 The design review hoped for 1,800 lines, with a store that is the only home of blobs and without recall. With both kept, the first draft was 162 lines
 *longer* than what it replaced, the ring and a third copy included. Most lines were the cases that fault tests had found, and those all stay. The result has

@@ -44,6 +44,13 @@ groups:
         annotations:
           summary: Some nodes run another version. Finish the upgrade.
 
+      - alert: FerryStoreInTrouble
+        expr: max(ferry_store_trouble) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Some node cannot use the farm's store. `ferry doctor farm` says why.
+
       - alert: FerryRegionsLost
         expr: max by (scene) (ferry_scene_regions_lost) > 0
         for: 2m

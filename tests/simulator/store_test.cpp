@@ -137,7 +137,7 @@ TEST_F(Store, AFrameIsTracedWhileItIsDownAndIsDoneOnlyAfterwards) {
 TEST_F(Store, APushIsRefusedWhileItIsFull) {
   bucket_.is_full = true;
   const Artist& artist = order();
-  ASSERT_TRUE(run_until([&] { return refused_pushes_ > 0; }, 20s));
+  ASSERT_TRUE(run_until([&] { return refused_pushes_ > 0; }, 40s));
   EXPECT_THAT(ask_about_the_farm().store().trouble(), HasSubstr("it is full"));
   bucket_.is_full = false;
   EXPECT_TRUE(finishes(artist, 30s));
@@ -208,7 +208,9 @@ TEST_F(Store, CollectionSparesWhatIsPinnedAndWhatIsAnotherFarms) {
   run_for(10s);
   bucket_.garbling = 0;
   run_for(1min);
-  EXPECT_THAT(keys(), ::testing::ElementsAre(foreign, all[0], all.back()));
+  std::vector<std::string> spared = {foreign, all[0]};
+  std::ranges::copy_if(all, std::back_inserter(spared), [&](const std::string& key) { return key.starts_with(own.images()); });
+  EXPECT_EQ(keys(), spared);
 
   bucket_.remove(pin);
   run_for(2min);
@@ -219,8 +221,8 @@ TEST_F(Store, NoLeaderReliesOnWhatAnEarlierOneMayYetDelete) {
   ASSERT_TRUE(finishes(order(), 30s));
   const std::vector<std::string> old = keys();
   remove_everything();
-  while (!farm_.etcd.entries().contains("condemned")) timeline_.step();
   bucket_.refuses_removals = true;
+  run_for(20s);
   restart_coordinators([] {});
   ASSERT_TRUE(finishes(order(), 30s));
   ASSERT_TRUE(bucket_.objects().contains(old[0]));

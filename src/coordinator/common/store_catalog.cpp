@@ -1,6 +1,7 @@
 #include "coordinator/common/store_catalog.h"
 
 #include "coordinator/config/timing.h"
+#include "coordinator/common/refusals.h"
 
 namespace ferry {
 
@@ -24,9 +25,10 @@ void StoreCatalog::want(const BlobId& id) {
 }
 
 void StoreCatalog::require_headway() const {
-  if (!trouble.empty() && runtime_.now() - last_headway_ >= kRepairDelay &&
-      (!is_listed() || runtime_.now() - last_want_ < kRepairDelay))
-    throw RefusedForNow("the store takes nothing: {}; the same command will resume", trouble);
+  if (trouble.empty() || (is_listed() && runtime_.now() - last_want_ >= kRepairDelay)) return;
+  const Duration wait = runtime_.now() - last_headway_;
+  if (wait >= kMostSilence) throw RefusedForNow("the store takes nothing: {}; the same command will resume", trouble);
+  if (wait >= kLeastSilence) throw NotYetKnown("the store takes nothing: {}", trouble);
 }
 
 std::optional<StoredBlob> StoreCatalog::add(const StoredBlob& blob) {

@@ -45,7 +45,8 @@ class StoreCatalog {
   void want(const BlobId& id);
   // Asks for another listing, since something seems to be missing.
   void look_again() { wants_a_listing = true; }
-  // Throws RefusedForNow if what is wanted has long been waiting for a store that is in trouble.
+  // Throws NotYetKnown if what is wanted waits for a store that is in trouble, so that the client
+  // can say why. In the end it throws RefusedForNow.
   void require_headway() const;
 
   // Returns the older of the two copies, if the blob had another.

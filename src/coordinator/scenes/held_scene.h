@@ -122,7 +122,8 @@ class HeldScene {
   void shelve();
   // Gives every region new holders. It takes the scene off the shelf.
   void deal(const Placement& placement);
-  bool has_regions_on(WorkerNumber worker) const { return !copies_.regions_of(worker).empty(); }
+  // How many workers serve some region, or are to take one from the store.
+  size_t count_first_holders() const;
   // Why it cannot be taken off the shelf, for people.
   void set_holdup(std::string why) { holdup_ = std::move(why); }
   // What a job waits for while the scene is not whole, and lacks no blob.

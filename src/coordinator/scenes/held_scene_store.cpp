@@ -2,6 +2,8 @@
 
 #include "coordinator/scenes/held_scene.h"
 
+#include "coordinator/scenes/shares.h"
+
 namespace ferry {
 
 size_t HeldScene::review_store(const BlobDirectory& directory) {
@@ -65,10 +67,18 @@ void HeldScene::deal(const Placement& placement) {
   }
   record_.set_is_shelved(false);
   holdup_.clear();
+  sharers_ = hash_of_sharers(membership_);
   copies_.move_to(placement);
   survey();
   note_use();
   save();
+}
+
+size_t HeldScene::count_first_holders() const {
+  std::vector<bool> is_first(size_t{kNoWorker} + 1);
+  for (uint32_t region = 0; region < record_.regions(); ++region)
+    is_first[min(copies_.servers()[region], copies_.fetcher_of(region))] = true;
+  return std::ranges::count_if(membership_.writable(), [&](WorkerNumber one) { return is_first[one]; });
 }
 
 std::string HeldScene::describe_wait() const {

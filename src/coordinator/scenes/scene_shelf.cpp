@@ -38,12 +38,11 @@ bool SceneShelf::is_worth_keeping(const HeldScene& scene) const {
 }
 
 // Whether over an eighth of the workers have joined too late to be given a share of it.
-bool SceneShelf::has_missed_many(const HeldScene& scene) const {
-  const auto is_idle = [&](WorkerNumber worker) { return !scene.has_regions_on(worker); };
-  return 8 * std::ranges::count_if(membership_.writable(), is_idle) >
-             std::ssize(membership_.writable()) &&
-         !scene.awaits_reports() &&
-         dealings_.at(scene.record().index().id()).sharers != hash_of_sharers(membership_);
+bool SceneShelf::has_missed_many(const HeldScene& scene) {
+  Dealing& dealing = dealings_.at(scene.record().index().id());
+  dealing.next_try = context_.runtime.now() + kUpkeepPeriod;
+  return !scene.awaits_reports() && dealing.sharers != hash_of_sharers(membership_) &&
+         8 * scene.count_first_holders() < 7 * min<size_t>(membership_.writable().size(), scene.record().regions());
 }
 
 // The scene that was used last stays, unless something is about to be refused.

@@ -27,7 +27,7 @@ class SceneShelf {
   };
 
   bool is_worth_keeping(const HeldScene& scene) const;
-  bool has_missed_many(const HeldScene& scene) const;
+  bool has_missed_many(const HeldScene& scene);
   void make_room();
   void shelve(HeldScene& scene);
   void begin_to_deal(const HeldScene& scene);

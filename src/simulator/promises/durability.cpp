@@ -59,7 +59,7 @@ class Durability final : public Promise {
       const bool needs_no_worker =
           truth_.scenario.has_store &&
           (truth_.farm.bucket.has_but_for_faults(Ledger::blob(entry.first)) ||
-           truth_.farm.etcd.entries().contains(fmt::format("shots/{}/last", entry.first.hex())));
+           truth_.farm.etcd.entries().contains(fmt::format("/ferry/data/shots/{}/last", entry.first.hex())));
       if (!needs_no_worker && !truth_.farm.was_kept_apart(Ledger::blob(entry.first)))
         throw Violation("blob {} of {} was never synced in two domains", entry.first.hex(), whose);
     }
