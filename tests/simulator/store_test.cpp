@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "simulator/calm_farm.h"
 #include "protocol/stored/store_keys.h"
 #include "protocol/wire/blob_transfer.h"
+#include "simulator/calm_farm.h"
 
 namespace ferry::simulator {
 namespace {
@@ -209,7 +209,8 @@ TEST_F(Store, CollectionSparesWhatIsPinnedAndWhatIsAnotherFarms) {
   bucket_.garbling = 0;
   run_for(1min);
   std::vector<std::string> spared = {foreign, all[0]};
-  std::ranges::copy_if(all, std::back_inserter(spared), [&](const std::string& key) { return key.starts_with(own.images()); });
+  std::ranges::copy_if(all, std::back_inserter(spared),
+                       [&](const std::string& key) { return key.starts_with(own.images()); });
   EXPECT_EQ(keys(), spared);
 
   bucket_.remove(pin);

@@ -173,6 +173,7 @@ class LocalFarm:
             self.signal(process, signal.SIGSTOP)
         for process in processes:
             self.kill(process)
+        for process in processes:
             shutil.rmtree(process["data_dir"])
 
     def cpu_seconds(self):

@@ -78,7 +78,8 @@ size_t HeldScene::count_first_holders() const {
   std::vector<bool> is_first(size_t{kNoWorker} + 1);
   for (uint32_t region = 0; region < record_.regions(); ++region)
     is_first[min(copies_.servers()[region], copies_.fetcher_of(region))] = true;
-  return std::ranges::count_if(membership_.writable(), [&](WorkerNumber one) { return is_first[one]; });
+  return std::ranges::count_if(membership_.writable(),
+                               [&](WorkerNumber one) { return is_first[one]; });
 }
 
 std::string HeldScene::describe_wait() const {

@@ -42,7 +42,8 @@ bool SceneShelf::has_missed_many(const HeldScene& scene) {
   Dealing& dealing = dealings_.at(scene.record().index().id());
   dealing.next_try = context_.runtime.now() + kUpkeepPeriod;
   return !scene.awaits_reports() && dealing.sharers != hash_of_sharers(membership_) &&
-         8 * scene.count_first_holders() < 7 * min<size_t>(membership_.writable().size(), scene.record().regions());
+         8 * scene.count_first_holders() <
+             7 * min<size_t>(membership_.writable().size(), scene.record().regions());
 }
 
 // The scene that was used last stays, unless something is about to be refused.
