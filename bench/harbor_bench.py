@@ -28,10 +28,20 @@ SIZES = {
     "wide": ("100GB", "500M", 400, 1, "3.5GB", "3840x2160", 64),
     "studio": ("1.5TB", "2G", 400, 4, "16GB", "3840x2160", 256),
 }
+# These have the harbor with --production.
+PRODUCTION_SIZES = {"wide-production": SIZES["wide"], "production": SIZES["studio"]}
+SIZES |= PRODUCTION_SIZES
 SHOTS = ("waterfront", "aerial", "street", "market")
-SHOT_HELP = f"one of {', '.join(SHOTS)}, then any of ,resolution=WxH ,spp=N ,bounces=N ,fov=DEGREES"
+PRODUCTION_SHOTS = ("regatta", "tavern", "fur", "cloud", "grove")
+SHOT_HELP = f"one of {', '.join(SHOTS + PRODUCTION_SHOTS)}, then any of ,resolution=WxH ,spp=N ,bounces=N ,fov=DEGREES"
 # A worker that uses less of a core than this is neither copying nor checking its disk.
 IDLE_LOAD = 0.04
+
+
+def recipe_of(size: str, harbor: str, triangles: str) -> tuple[str, ...]:
+    """The arguments of `ferry generate`."""
+    production = ["--production"] if size in PRODUCTION_SIZES else []
+    return ("harbor", "--size", harbor, "--triangles", triangles, *production)
 
 
 def make_parser(description, replicas=("on", "off")):
@@ -75,7 +85,7 @@ class Frame:
         shot, *changes = text.split(",")
         frame = Frame(shot, options.resolution, options.spp, options.bounces)
         with contextlib.suppress(TypeError, ValueError):
-            if shot in SHOTS or options.scene:
+            if shot in SHOTS + PRODUCTION_SHOTS or options.scene:
                 return dataclasses.replace(frame, **dict(change.split("=") for change in changes))
         raise RuntimeError(f"'{text}' is not {SHOT_HELP}")
 
@@ -90,7 +100,7 @@ class Bench:
         self.folder = folder
         self.pushed = False
         self.scene = f"bench-{options.scene.name if options.scene else options.size}"
-        self.recipe = ("harbor", "--size", options.harbor, "--triangles", options.triangles)
+        self.recipe = recipe_of(options.size, options.harbor, options.triangles)
         self.threads = ("--threads", options.threads) if options.threads else ()
         self.settings = {key: getattr(options, key) for key in ("size", *SETTINGS, "replicas")}
         if options.scene:

@@ -14,7 +14,7 @@ import tempfile
 import threading
 import time
 
-from harbor_bench import ROOT, SIZES, relight
+from harbor_bench import PRODUCTION_SHOTS, ROOT, SIZES, recipe_of, relight
 
 OUTDOOR_SHOTS = ("aerial", "street", "waterfront")
 ARTISTS = 6
@@ -107,7 +107,7 @@ class MainJob:
     def step_generate(self):
         term = json.loads(self.ferry("status", "--json"))["term"]
         started = time.monotonic()
-        recipe = ("harbor", "--size", self.harbor, "--triangles", self.triangles)
+        recipe = recipe_of(self.options.size, self.harbor, self.triangles)
         self.ferry("generate", *recipe, "--name", self.scene)
         elections = json.loads(self.ferry("status", "--json"))["term"] - term
         print(f"Generated in {time.monotonic() - started:.0f} s, with {elections} elections")
@@ -129,6 +129,19 @@ class MainJob:
     def step_market(self):
         for _ in range(self.options.repeats):
             self.render(f"market, {self.options.spp or self.spp} samples", self.new_shot("market"))
+
+    def step_working(self):
+        """A working frame has a sixteenth of a final's paths."""
+        width, height = map(int, self.resolution.split("x"))
+        size = (f"{width // 2}x{height // 2}", (self.options.spp or self.spp) // 4)
+        for name in self.options.shots:
+            self.render(f"{name}, working frame of a new view", self.new_shot(name), size=size)
+            for _ in range(1, self.options.repeats):
+                self.render(f"{name}, working frame again", self.new_shot(name), size=size)
+
+    def step_finals(self):
+        for name in self.options.shots * self.options.repeats:
+            self.render(f"{name}, final", self.new_shot(name))
 
     def step_denoised(self):
         size = (self.resolution, (self.options.spp or self.spp) // 4)
@@ -192,6 +205,7 @@ def main():
     add("--out", type=pathlib.Path, required=True, help="the folder for figures and explanations")
     add("--images", type=pathlib.Path, help="the folder for shots and images (default: --out)")
     add("--repeats", type=int, default=3)
+    add("--shots", nargs="+", default=PRODUCTION_SHOTS, help="for the steps `working` and `finals`")
     add("--spp", type=int, help="in place of the size's own")
     add("--label", default="fault", help="what the report calls the frame of the step `fault`")
     add("--crops", type=int, default=4, help="for the step `verify` to check in each frame")

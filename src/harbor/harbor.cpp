@@ -1,36 +1,30 @@
 #include "harbor/harbor.h"
 
 #include <algorithm>
+#include <map>
 #include <mutex>
 #include <variant>
 
 #include "bake/hull/hull.h"
-#include "bake/part_baker.h"
 #include "base/error.h"
 #include "harbor/market/hall.h"
+#include "harbor/modelling/baking.h"
 #include "harbor/plan/budget.h"
 #include "harbor/plan/lots.h"
+#include "harbor/production/production.h"
+#include "harbor/production/stage.h"
 #include "harbor/shots/shots.h"
 #include "harbor/town/props.h"
-#include "scene/image_blob.h"
 
 namespace ferry {
 namespace {
 
 using namespace harbor;
 
-constexpr uint32_t kMinTextureSide = 16;
-// The image, its blob and a level in the making fit, beside what the meshes left of the heap.
-constexpr uint32_t kMaxPaintedSide = 1536;
 constexpr size_t kMostLoosePoints = 12'000;
 
 AssetKey sky_key(uint32_t hour) { return kLeafMaskKey + 1 + hour; }
 AssetKey prop_key(uint32_t prop) { return sky_key(kHourCount) + prop; }
-
-class DiscardedBlobs final : public BlobSink {
- public:
-  BlobId put(ByteView blob) override { return BlobId::of(blob); }
-};
 
 std::vector<BakedPrototype> bake_props(const Budget& budget, BlobSink& blobs) {
   std::vector<BakedPrototype> props;
@@ -55,19 +49,16 @@ void store_shared(const Budget& budget, uint64_t seed, ScenePart& part, BlobSink
   }
   for (uint32_t hour = 0; hour < kHourCount; ++hour) {
     const Sky& sky = sky_at(static_cast<Hour>(hour));
-    const Bytes blob = encode_image_blob(paint_sky(sky, budget.sky_width, hash_of(seed, hour)));
-    part.assets.push_back({sky_key(hour), blobs.put(blob), blob.size(), AssetKind::kShotImage});
+    part.assets.push_back(
+        bake_sky(sky_key(hour), sky, budget.sky_width, hash_of(seed, hour), blobs));
   }
 }
 
 std::vector<Instance> place_props(const Model& model, std::span<const BakedPrototype> props) {
   std::vector<Instance> instances;
   for (const auto& [prop, frame] : model.placements()) {
-    const BakedPrototype& prototype = props[static_cast<size_t>(prop)];
-    instances.push_back(Instance::place(hash_of(model.id(), instances.size()) | 1,
-                                        prototype.asset.key, prototype.bounds,
-                                        {to_double(frame.axes), to_double(frame.origin)})
-                            .value());
+    instances.push_back(instance_of(props[static_cast<size_t>(prop)], frame,
+                                    hash_of(model.id(), instances.size())));
   }
   return instances;
 }
@@ -94,32 +85,6 @@ uint64_t estimate_geometry_bytes(const Model& model) {
   return bytes;
 }
 
-// The largest side at which a texture's blob fits in `bytes`.
-uint32_t side_within(double bytes) {
-  uint32_t side = kMinTextureSide;
-  for (uint32_t step = 1024; step > 0; step /= 2) {
-    const uint32_t larger = side + step;
-    if (larger <= kMaxPaintedSide && TextureShape{larger, larger}.blob_bytes() <= bytes)
-      side = larger;
-  }
-  return side;
-}
-
-// Shares `bytes` out by weight. The heaviest go first, so that what they cannot take passes on.
-void store_textures(std::vector<Swatch> swatches, double bytes, ScenePart& part, BlobSink& blobs) {
-  std::ranges::stable_sort(swatches, std::greater(),
-                           [](const Swatch& s) { return texture_weight(s.finish); });
-  double weight_left = 0;
-  for (const Swatch& swatch : swatches) weight_left += texture_weight(swatch.finish);
-  for (const Swatch& swatch : swatches) {
-    const double weight = texture_weight(swatch.finish);
-    const uint32_t side = side_within(bytes * weight / weight_left);
-    part.assets.push_back(bake_texture(swatch.key, paint_texture(swatch, side), blobs));
-    bytes -= part.assets.back().bytes;
-    weight_left -= weight;
-  }
-}
-
 using Plot = std::variant<Cell, Hall::Section>;
 
 // The cells along their curve, with the hall's sections where that first reaches the market.
@@ -141,11 +106,56 @@ Model model_plot(const CityPlan& plan, const Plot& plot, const Budget& budget) {
                        [&](Model& model) { add_hall_section(model, Hall(plan), section); });
 }
 
+// A cell of sea with no boats, where the production's stage stands.
+Model model_cleared(const Lot& lot, const Budget& budget) {
+  return Model::within(lot.triangles, lot.seed(), budget.texture_variants, [&](Model& model) {
+    add_water(model, lot);
+    add_surroundings(model, lot);
+  });
+}
+
+bool is_under_the_stage(const Plot& plot) {
+  const Cell* cell = std::get_if<Cell>(&plot);
+  return cell != nullptr && kStageWaters.contains(*cell);
+}
+
+// The production's own series follow these.
+enum : uint32_t { kCitySeries, kClearedSeries, kFirstExtraSeries };
+
+// Each series is spread evenly through the list, so that any run of it has its share of every kind
+// of thing, and is a few runs of neighbours.
+std::vector<HarborPart> list_parts(std::span<const Plot> plots, const Budget& budget,
+                                   std::span<const Series> extras) {
+  std::multimap<double, HarborPart> parts;
+  for (uint32_t number = 0; number < plots.size(); ++number) {
+    const bool is_cleared = !extras.empty() && is_under_the_stage(plots[number]);
+    parts.emplace((number + 0.5) / plots.size(),
+                  HarborPart{is_cleared ? kClearedSeries : kCitySeries, number, budget.part_bytes,
+                             budget.part_triangles});
+  }
+  for (uint32_t series = kFirstExtraSeries; const Series& extra : extras) {
+    for (uint32_t number = 0; number < extra.count; ++number) {
+      const uint64_t bytes = extra.bytes / extra.count + 1;
+      parts.emplace((number + 0.5) / extra.count,
+                    HarborPart{series, number, bytes, bytes / kBytesPerTriangle, extra.moves});
+    }
+    ++series;
+  }
+  std::vector<HarborPart> in_order;
+  in_order.reserve(parts.size());
+  for (const auto& entry : parts) in_order.push_back(entry.second);
+  return in_order;
+}
+
 }  // namespace
 
 struct Harbor::State {
   explicit State(const HarborOptions& options)
-      : budget(Budget::of(options)), plan(budget.side, options.seed), plots(lay_out_parts(plan)) {}
+      : budget(Budget::of(options)),
+        plan(budget.side, options.seed),
+        plots(lay_out_parts(plan)),
+        production(options.production ? plan_production(options, budget, plan) : Production{}),
+        parts(list_parts(plots, budget, production.series)) {}
 
   // Every part needs their bounds.
   std::span<const BakedPrototype> props() const {
@@ -165,6 +175,8 @@ struct Harbor::State {
   const Budget budget;
   const CityPlan plan;
   const std::vector<Plot> plots;
+  const Production production;
+  const std::vector<HarborPart> parts;
 
  private:
   mutable std::once_flag props_once_;
@@ -174,23 +186,27 @@ struct Harbor::State {
 
 Harbor::Harbor(const HarborOptions& options) : state_(std::make_shared<State>(options)) {}
 
-uint32_t Harbor::part_count() const { return static_cast<uint32_t>(state_->plots.size()); }
-
-uint64_t Harbor::triangles() const {
-  return uint64_t{part_count()} * state_->budget.part_triangles;
-}
+std::span<const HarborPart> Harbor::parts() const { return state_->parts; }
 
 ScenePart Harbor::make_part(uint32_t index, BlobSink& blobs) const {
   FERRY_ASSERT(index < part_count());
   const Budget& budget = state_->budget;
+  const uint32_t series = parts()[index].series;
+  const uint32_t number = parts()[index].number;
+  if (series >= kFirstExtraSeries)
+    return state_->production.series[series - kFirstExtraSeries].make_part(number, blobs);
 
   ScenePart part;
   std::vector<Swatch> swatches;
   double bytes_left = budget.part_bytes;
   {  // This scope frees the meshes before the textures are made.
-    Model model = model_plot(state_->plan, state_->plots[index], budget);
+    const Plot& plot = state_->plots[number];
+    Model model =
+        series == kClearedSeries
+            ? model_cleared({state_->plan, std::get<Cell>(plot), budget.part_triangles}, budget)
+            : model_plot(state_->plan, plot, budget);
     model.spend(budget.part_triangles);
-    model.name(fmt::format("plot {}", index));
+    model.name(fmt::format("plot {}", number));
     part = bake_part(model.meshes(), place_props(model, state_->props()), state_->props(),
                      budget.region_size, blobs);
     part.hull = hull_of(model, state_->prop_hulls());
@@ -198,19 +214,20 @@ ScenePart Harbor::make_part(uint32_t index, BlobSink& blobs) const {
     bytes_left -= estimate_geometry_bytes(model);
   }
   store_textures(std::move(swatches), bytes_left, part, blobs);
-  if (index == 0) store_shared(budget, state_->plan.seed(), part, blobs);
+  if (number == 0) store_shared(budget, state_->plan.seed(), part, blobs);
   return part;
 }
 
 SceneDescription Harbor::describe(ScenePart whole) const {
   std::array<BlobId, kHourCount> skies;
-  for (uint32_t hour = 0; hour < kHourCount; ++hour) {
-    const auto sky = std::ranges::find(whole.assets, sky_key(hour), &Asset::key);
-    FERRY_ASSERT(sky != whole.assets.end());
-    skies[hour] = sky->blob;
-  }
+  for (uint32_t hour = 0; hour < kHourCount; ++hour) skies[hour] = find_sky(whole, sky_key(hour));
   whole.hull = ferry::hull_of(whole.hull);
-  return {std::move(whole), {}, make_shots(state_->plan, state_->budget.part_triangles, skies)};
+  SceneDescription scene = {
+      std::move(whole), {}, make_shots(state_->plan, state_->budget.part_triangles, skies)};
+  if (state_->production.series.empty()) return scene;
+  scene.has_motion = true;
+  std::ranges::move(state_->production.shots(scene.whole), std::back_inserter(scene.shots));
+  return scene;
 }
 
 }  // namespace ferry

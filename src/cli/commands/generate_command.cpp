@@ -118,7 +118,7 @@ void add_generate_command(CLI::App& program) {
   command.add_option("-o,--output", options->output, "The folder to make")
       ->type_name("DIR")
       ->excludes(name, farm);
-  add_size_option(command, "--size", harbor.size, "Of the whole scene, from 10MB up");
+  add_size_option(command, "--size", harbor.size, "Of the whole city, from 10MB up");
   add_count_option(command, "--triangles", harbor.triangles,
                    "Unique triangles; by default, as many as suit the size");
   add_parsed_option(
@@ -128,10 +128,22 @@ void add_generate_command(CLI::App& program) {
       ->type_name("N");
   add_size_option(command, "--region-size", harbor.region_size,
                   "By default, chosen from the size of the geometry");
+  CLI::Option* production = command.add_flag(
+      "--production", harbor.production,
+      "Add an animation's furry crowd, woods, smoke and cloud, which grow with the size");
+  add_parsed_option(
+      command, "--time",
+      [&harbor](const std::string& text) {
+        harbor.frame = static_cast<uint32_t>(parse_whole_number(text, 0, kLastHarborFrame));
+      },
+      "The production's frame, at 24 a second (default: 0)")
+      ->type_name("N")
+      ->needs(production);
   options->threads.add_to(command);
   command.footer(
       "The same options make the same scene on any machine. Its shots are waterfront, aerial,\n"
-      "street, market and dusk.");
+      "street, market and dusk. With --production it also has regatta, tavern, fur, cloud and "
+      "grove.");
   command.callback([options] { generate(*options); });
 }
 

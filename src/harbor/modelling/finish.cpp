@@ -34,8 +34,13 @@ constexpr auto kRecipes = std::to_array<Recipe>({
     {"gloss", 1, 0.3f},
     {"glass", 1, 0.12f},
     {"leaves", 0, 0.6f},
+    {"leaf", 0.6f, 0.4f},
+    {"skin", 0.6f, 0.42f},
+    {"eye", 1, 0.08f},
+    {"fur", 0, 0},
+    {"brass", 1, 0.3f},
 });
-static_assert(kRecipes.size() == static_cast<size_t>(Finish::kLeaves) + 1);
+static_assert(kRecipes.size() == static_cast<size_t>(Finish::kBrass) + 1);
 
 const Recipe& recipe_of(Finish finish) { return kRecipes[static_cast<size_t>(finish)]; }
 
@@ -51,6 +56,18 @@ std::vector<TextureBinding> bind_texture(Finish finish, AssetKey texture) {
   if (finish == Finish::kWater) return {{texture, transform, 0.13f, TextureTarget::kNormal}};
   return {{texture, transform, 1, TextureTarget::kBaseColor},
           {texture, transform, recipe.relief, TextureTarget::kBump, 3}};
+}
+
+SurfaceExtras extras_of(const Look& look) {
+  if (look.finish == Finish::kFur) {
+    return {
+        .hair = 1, .hair_color = look.tint, .hair_roughness = 0.4f, .hair_radial_roughness = 0.6f};
+  }
+  if (look.finish != Finish::kSkin) return {};
+  return {.subsurface_weight = 1,
+          .subsurface_color = look.tint,
+          .subsurface_radius = 0.004f,
+          .subsurface_radius_scale = {1, 0.4f, 0.3f}};
 }
 
 }  // namespace
@@ -72,8 +89,13 @@ std::shared_ptr<const Material> make_material(const Look& look, AssetKey texture
     surface.base_color = look.tint * 0.8f;
     surface.diffuse_transmission = look.tint * look.tint * 0.2f;
   }
+  if (look.finish == Finish::kLeaf) {
+    surface.base_color = look.tint * 0.55f;
+    surface.diffuse_transmission = look.tint * Rgb{0.45f, 0.45f, 0.3f};
+  }
+  if (look.finish == Finish::kBrass) surface.metalness = 1;
   return std::make_shared<Material>(
-      Material{recipe.name, surface, bind_texture(look.finish, texture)});
+      Material{recipe.name, surface, bind_texture(look.finish, texture), {}, extras_of(look)});
 }
 
 TexelImage paint_texture(const Swatch& swatch, uint32_t side) {

@@ -23,7 +23,12 @@ enum class Finish : uint8_t {
   kMatte,
   kGloss,
   kGlass,
-  kLeaves,
+  kLeaves,  // A card that shows a spray of them.
+  kLeaf,
+  kSkin,
+  kEye,
+  kFur,
+  kBrass,
 };
 
 struct Look {

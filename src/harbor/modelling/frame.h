@@ -2,6 +2,7 @@
 
 #include "base/math/elementary.h"
 #include "base/math/transform.h"
+#include "base/sampling/random.h"
 
 namespace ferry::harbor {
 
@@ -31,11 +32,23 @@ struct Frame {
     const auto [s, c] = elementary::sin_cos_turns(turns);
     return {axes * Matrix3f{{1, 0, 0}, {0, c, s}, {0, -s, c}}, origin};
   }
+  // About z, from x toward y.
+  Frame leaned(float turns) const {
+    const auto [s, c] = elementary::sin_cos_turns(turns);
+    return {axes * Matrix3f{{c, s, 0}, {-s, c, 0}, {0, 0, 1}}, origin};
+  }
   // From the left end of one wall of a rectangle to that of the next, going counter-clockwise.
   Frame around_corner(float wall_length) const { return moved({wall_length, 0, 0}).turned(0.25f); }
 };
 
 inline float sine(float turns) { return elementary::sin_cos_turns(turns).sin; }
 inline float cosine(float turns) { return elementary::sin_cos_turns(turns).cos; }
+
+// In the outer half of the unit ball.
+inline Vec3f random_in_ball(Random& random) {
+  const Frame frame = Frame{}.turned(random.uniform());
+  const float y = random.uniform(-1, 1);
+  return frame.point({safe_sqrt(1 - y * y), y, 0}) * std::sqrt(random.uniform(0.3f, 1));
+}
 
 }  // namespace ferry::harbor

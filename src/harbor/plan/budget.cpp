@@ -2,7 +2,6 @@
 
 #include "bake/part_baker.h"
 #include "base/error.h"
-#include "base/math/elementary.h"
 #include "harbor/market/hall.h"
 
 namespace ferry::harbor {
@@ -28,22 +27,9 @@ constexpr uint64_t kMaxPartBytes = 48 * kMegabyte;
 constexpr uint64_t kMinPartTriangles = 3000;
 // Geometry takes up to 48 before it is packed, and the rest leaves room for textures.
 constexpr uint64_t kMinBytesPerTriangle = 60;
-constexpr uint64_t kBytesPerTriangle = 44;
 // The sky at dusk is left out. Counting it would shrink the textures, and so change the pictures
 // that benchmarks compare.
 constexpr uint64_t kBudgetedSkies = 4;
-
-// Along straight lines between kSizes, on logarithmic axes.
-uint64_t usual_triangles(uint64_t bytes) {
-  size_t upper = 1;
-  while (upper + 1 < kSizes.size() && kSizes[upper].bytes < bytes) ++upper;
-  const auto log_ratio = [](double a, double b) { return elementary::log2(a / b); };
-  const Size& a = kSizes[upper - 1];
-  const Size& b = kSizes[upper];
-  const double t = log_ratio(bytes, a.bytes) / log_ratio(b.bytes, a.bytes);
-  return static_cast<uint64_t>(
-      a.triangles * elementary::exp2(t * log_ratio(b.triangles, a.triangles)) + 0.5);
-}
 
 uint64_t parts_of(int side) {
   return square<uint64_t>(side) + Hall(CityPlan(side, 0)).section_count();
@@ -66,7 +52,8 @@ Budget Budget::of(const HarborOptions& options) {
     throw BadInput("a harbor's size is from {} to {}, not {}", format_size(kSizes[0].bytes),
                    format_size(kMaxSize), format_size(size));
   }
-  const uint64_t triangles = options.triangles != 0 ? options.triangles : usual_triangles(size);
+  const uint64_t triangles =
+      options.triangles != 0 ? options.triangles : count_at_size(size, kSizes, &Size::triangles);
   const uint64_t least = parts_of(side_for(size, 0)) * kMinPartTriangles;
   const uint64_t most = size / kMinBytesPerTriangle;
   if (triangles < least || triangles > most) {

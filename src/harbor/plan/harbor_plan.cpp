@@ -1,7 +1,7 @@
 #include "harbor/plan/harbor_plan.h"
 
+#include <deque>
 #include <mutex>
-#include <optional>
 
 #include "base/error.h"
 
@@ -13,36 +13,52 @@ static_assert(Harbor::kPartMemory <= kGeneratorMemory);
 // The places in a task's recipe.
 enum RecipeField : size_t { kSize, kTriangles, kSeed, kPart };
 
+// What is in the place kPart. The frame of a part that stands still is zero, so that a farm makes
+// it once for all frames.
+struct PartName {
+  uint64_t number : 32;
+  uint64_t series : 8;
+  uint64_t frame : 24;
+};
+
 HarborOptions options_of(const BakeTask& task) {
-  return {task.recipe[kSize], task.recipe[kTriangles], task.recipe[kSeed], task.region_size};
+  const auto name = std::bit_cast<PartName>(task.recipe[kPart]);
+  return {task.recipe[kSize], task.recipe[kTriangles], task.recipe[kSeed],
+          task.region_size,   name.series != 0,        static_cast<uint32_t>(name.frame)};
 }
 
-// All the parts of a harbor need its props, which a Harbor bakes once. So the last one is kept.
-class LastHarbor {
+// All the parts of a harbor need its props, which a Harbor bakes once. So the last are kept.
+class LastHarbors {
  public:
   Harbor with(const HarborOptions& options) {
     const std::lock_guard lock(mutex_);
-    if (!harbor_ || options != options_) harbor_ = Harbor(options);
-    options_ = options;
-    return *harbor_;
+    for (const auto& [known, harbor] : harbors_) {
+      if (known == options) return harbor;
+    }
+    harbors_.emplace_back(options, Harbor(options));
+    if (harbors_.size() > kKept) harbors_.pop_front();
+    return harbors_.back().second;
   }
 
  private:
+  // One plan's tasks name the plain city, what stands still in the production, and its frame.
+  static constexpr size_t kKept = 3;
+
   std::mutex mutex_;
-  HarborOptions options_;
-  std::optional<Harbor> harbor_;
+  std::deque<std::pair<HarborOptions, Harbor>> harbors_;
 };
 
 }  // namespace
 
 HarborPlan::HarborPlan(const HarborOptions& options) : harbor_(options) {
-  const uint32_t count = harbor_.part_count();
-  for (uint32_t part = 0; part < count; ++part) {
-    tasks_.push_back({.region_size = options.region_size,
-                      .recipe = {options.size, options.triangles, options.seed, part},
-                      .kind = BakeTask::Kind::kGenerated,
-                      .items = {{harbor_.triangles() / count}},
-                      .generated_bytes = options.size / count});
+  for (const HarborPart& part : harbor_.parts()) {
+    const PartName name = {part.number, part.series, part.moves ? options.frame : 0};
+    tasks_.push_back(
+        {.region_size = options.region_size,
+         .recipe = {options.size, options.triangles, options.seed, std::bit_cast<uint64_t>(name)},
+         .kind = BakeTask::Kind::kGenerated,
+         .items = {{part.triangles}},
+         .generated_bytes = part.bytes});
   }
 }
 
@@ -53,11 +69,15 @@ SceneDescription HarborPlan::join(std::span<const ScenePart> parts) const {
 }
 
 Generator harbor_generator() {
-  return [last = std::make_shared<LastHarbor>()](const BakeTask& task, BlobSink& blobs) {
+  return [last = std::make_shared<LastHarbors>()](const BakeTask& task, BlobSink& blobs) {
     const Harbor harbor = last->with(options_of(task));
-    const uint64_t part = task.recipe[kPart];
-    if (part >= harbor.part_count()) throw BadInput("the harbor has no part {}", part);
-    return harbor.make_part(static_cast<uint32_t>(part), blobs);
+    const auto name = std::bit_cast<PartName>(task.recipe[kPart]);
+    const std::span<const HarborPart> parts = harbor.parts();
+    const auto part = std::ranges::find_if(parts, [&](const HarborPart& each) {
+      return each.series == name.series && each.number == name.number;
+    });
+    if (part == parts.end()) throw BadInput("the harbor has no part {}", task.recipe[kPart]);
+    return harbor.make_part(static_cast<uint32_t>(part - parts.begin()), blobs);
   };
 }
 

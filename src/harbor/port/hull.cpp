@@ -38,8 +38,7 @@ void add_hull(Model& model, const Frame& frame, const Hull& hull) {
   const int stations = model.by_detail({6, 12, 20, 32, 48});
   const float waterline = (kDraught + 0.14f * hull.freeboard) / (kDraught + hull.freeboard);
   const std::array<float, 5> seams = {0, waterline, 0.72f, 0.86f, 1};
-  const std::array<Look, 4> strakes = {Look{Finish::kSteel, {0.3f, 0.05f, 0.03f}}, hull.sides,
-                                       hull.stripe, hull.sides};
+  const std::array<Look, 4> strakes = {hull.bottom, hull.sides, hull.stripe, hull.sides};
   for (const float side : {1.0f, -1.0f}) {
     for (size_t i = 0; i < strakes.size(); ++i) {
       model.sheet(strakes[i], frame, stations, 1 + model.detail() / 2, [&](float s, float t) {

@@ -18,6 +18,7 @@ struct Hull {
   Look sides;
   Look stripe;
   Look deck;
+  Look bottom = {Finish::kSteel, {0.3f, 0.05f, 0.03f}};
 
   // On the starboard side.
   Vec3f rail(float along) const;

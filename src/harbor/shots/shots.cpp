@@ -58,37 +58,16 @@ constexpr std::array<Sky, kHourCount> kSkies = {{
      .cloud_shade = {0.01f, 0.04f, 0.11f}},
 }};
 
-Shot outdoors(Hour hour, const BlobId& image, Vec3f position, Vec3f look_at, double fov) {
-  const Sky& sky = sky_at(hour);
-  Shot shot = {.camera = {.position = rounded(position),
-                          .look_at = rounded(look_at),
-                          .fov = fov,
-                          .fov_axis = CameraSettings::FovAxis::kHorizontal},
-               .lights = {{"sky", EnvironmentLight{.image = blob_reference(image)}, "sky"}},
-               .width = 1920,
-               .height = 1080,
-               .samples = 64,
-               .bounces = 8,
-               .clamp = kClamp,
-               .regularize = true};
-  if (!is_black(sky.sunlight)) {
-    shot.lights.push_back(
-        {"sun", DistantLight{rounded(-normalize(sky.toward_sun)), sky.sunlight, kSunDiameter},
-         "sun"});
-  }
-  return shot;
-}
-
 Shot waterfront(const BlobId& sky) {
-  return outdoors(kGoldenHour, sky, {-4, 6.5f, 156}, {60, 16.5f, 0}, 57);
+  return outdoors(sky_at(kGoldenHour), sky, {-4, 6.5f, 156}, {60, 16.5f, 0}, 57);
 }
 
 Shot aerial(const CityPlan& plan, const BlobId& sky) {
   const float width = plan.width();
   const float depth = plan.town_depth();
   const Vec3f target = plan.on_ground({0.03f * width, 0, -0.27f * depth - 24});
-  return outdoors(kAfternoon, sky, target + Vec3f{0.22f, 0.4f, 0.85f} * mix(width, depth, 0.5f),
-                  target, 62);
+  return outdoors(sky_at(kAfternoon), sky,
+                  target + Vec3f{0.22f, 0.4f, 0.85f} * mix(width, depth, 0.5f), target, 62);
 }
 
 void light_windows(Shot& shot, const Lot& lot) {
@@ -107,8 +86,8 @@ void light_windows(Shot& shot, const Lot& lot) {
 Shot street(const CityPlan& plan, uint64_t lot_triangles, const BlobId& sky) {
   const Vec3f up_the_hill = plan.on_ground(plan.corner({0, -2}));
   const Vec3f start = plan.on_ground(mix(plan.corner({0, 0}), plan.corner({0, -1}), 0.27f));
-  Shot shot =
-      outdoors(kNight, sky, start + Vec3f{-0.8f, 1.7f, 0}, up_the_hill + Vec3f{0, 2, 0}, 66);
+  Shot shot = outdoors(sky_at(kNight), sky, start + Vec3f{-0.8f, 1.7f, 0},
+                       up_the_hill + Vec3f{0, 2, 0}, 66);
   shot.clamp = kClampAtNight;
   // As baked, the cobbles would glint with hundreds of distant lamps, which few samples find.
   shot.materials = {{"cobbles", {{"roughness", 0.65f}, {"specular_weight", 0.7f}}}};
@@ -133,14 +112,14 @@ Shot street(const CityPlan& plan, uint64_t lot_triangles, const BlobId& sky) {
 Shot market(const CityPlan& plan, const BlobId& sky) {
   const Hall hall(plan);
   const Vec3f position = hall.floor().point({hall.length() - 2, 4.6f, hall.span() / 2 + 1.5f});
-  Shot shot = outdoors(kNoon, sky, position, position + Vec3f{-40, 8, -8}, 76);
+  Shot shot = outdoors(sky_at(kNoon), sky, position, position + Vec3f{-40, 8, -8}, 76);
   for (const Vec2f hook : hall.hooks())
     shot.lights.push_back(lamp("lamps", hall.bulb_under(hook), {38, 32, 25}));
   return shot;
 }
 
 Shot dusk(const CityPlan& plan, uint64_t lot_triangles, const BlobId& sky) {
-  Shot shot = outdoors(kDusk, sky, {-3, 3.6f, 150}, {60, 20, 0}, 60.5);
+  Shot shot = outdoors(sky_at(kDusk), sky, {-3, 3.6f, 150}, {60, 20, 0}, 60.5);
   // This puts the afterglow on the left, and a few clouds around the moon.
   std::get<EnvironmentLight>(shot.lights.front().source).to_world =
       to_double(Frame{}.turned(0.135f).axes);
@@ -151,6 +130,26 @@ Shot dusk(const CityPlan& plan, uint64_t lot_triangles, const BlobId& sky) {
 }  // namespace
 
 const Sky& sky_at(Hour hour) { return kSkies[hour]; }
+
+Shot outdoors(const Sky& sky, const BlobId& image, Vec3f position, Vec3f look_at, double fov) {
+  Shot shot = {.camera = {.position = rounded(position),
+                          .look_at = rounded(look_at),
+                          .fov = fov,
+                          .fov_axis = CameraSettings::FovAxis::kHorizontal},
+               .lights = {{"sky", EnvironmentLight{.image = blob_reference(image)}, "sky"}},
+               .width = 1920,
+               .height = 1080,
+               .samples = 64,
+               .bounces = 8,
+               .clamp = kClamp,
+               .regularize = true};
+  if (!is_black(sky.sunlight)) {
+    shot.lights.push_back(
+        {"sun", DistantLight{rounded(-normalize(sky.toward_sun)), sky.sunlight, kSunDiameter},
+         "sun"});
+  }
+  return shot;
+}
 
 std::vector<NamedShot> make_shots(const CityPlan& plan, uint64_t lot_triangles,
                                   const std::array<BlobId, kHourCount>& skies) {

@@ -1,7 +1,10 @@
 #include "harbor/shots/sky.h"
 
+#include <algorithm>
+
 #include "harbor/modelling/frame.h"
 #include "harbor/modelling/noise.h"
+#include "scene/image_blob.h"
 
 namespace ferry::harbor {
 namespace {
@@ -23,12 +26,12 @@ Rgb radiance(const Sky& sky, Vec3f direction, uint64_t seed) {
   if (cover == 0) return clear;
   const float beyond = fractal_noise(at.x + 0.2f * sun.x, at.z + 0.2f * sun.z, 3, seed);
   const Rgb cloud = mix(sky.cloud_shade, sky.cloud_light, ramp(-0.1f, 0.08f, density - beyond));
-  return mix(clear, cloud + glow, 0.9f * cover);
+  return mix(clear, cloud + glow, sky.cloud_opacity * cover);
 }
 
 }  // namespace
 
-TexelImage paint_sky(const Sky& sky, uint32_t width, uint64_t seed) {
+Asset bake_sky(AssetKey key, const Sky& sky, uint32_t width, uint64_t seed, BlobSink& blobs) {
   TexelImage image = {width, width / 2, TexelFormat::kRgbe, {}};
   for (uint32_t y = 0; y < image.height; ++y) {
     const auto [ring, height] = elementary::sin_cos_turns((y + 0.5f) / width);
@@ -38,7 +41,14 @@ TexelImage paint_sky(const Sky& sky, uint32_t width, uint64_t seed) {
           encode_texel(image.format, {radiance(sky, {ring * s, height, -ring * c}, seed)}));
     }
   }
-  return image;
+  const Bytes blob = encode_image_blob(image);
+  return {key, blobs.put(blob), blob.size(), AssetKind::kShotImage};
+}
+
+BlobId find_sky(const ScenePart& whole, AssetKey key) {
+  const auto sky = std::ranges::find(whole.assets, key, &Asset::key);
+  FERRY_ASSERT(sky != whole.assets.end());
+  return sky->blob;
 }
 
 }  // namespace ferry::harbor

@@ -1,7 +1,8 @@
 #pragma once
 
 #include "base/math/vector.h"
-#include "base/texel_image.h"
+#include "scene/blobs.h"
+#include "scene/scene_part.h"
 
 namespace ferry::harbor {
 
@@ -14,9 +15,12 @@ struct Sky {
   Rgb glow;  // Around the sun.
   Rgb cloud_light;
   Rgb cloud_shade;
+  float cloud_opacity = 0.9f;
 };
 
 // A latitude-longitude map, half as high as it is wide.
-TexelImage paint_sky(const Sky& sky, uint32_t width, uint64_t seed);
+Asset bake_sky(AssetKey key, const Sky& sky, uint32_t width, uint64_t seed, BlobSink& blobs);
+// It must have been baked.
+BlobId find_sky(const ScenePart& whole, AssetKey key);
 
 }  // namespace ferry::harbor

@@ -15,12 +15,6 @@ struct Species {
   Rgb green;
 };
 
-Vec3f random_in_ball(Random& random) {
-  const Frame frame = Frame{}.turned(random.uniform());
-  const float y = random.uniform(-1, 1);
-  return frame.point({safe_sqrt(1 - y * y), y, 0}) * std::sqrt(random.uniform(0.3f, 1));
-}
-
 void add_tree(Model& model, const Species& species) {
   constexpr Look kBark = {Finish::kMatte, {0.17f, 0.12f, 0.08f}};
   Random random(species.boughs);
