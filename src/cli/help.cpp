@@ -20,6 +20,7 @@ constexpr std::string_view kExamples[] = {
     "ferry bake day.pbrt night.pbrt -o city --memory 8GB",
     "ferry generate harbor --size 200MB -o harbor",
     "ferry generate harbor --size 20GB --name harbor",
+    "ferry generate harbor --size 2GB --production --time 12 --name regatta",
     "ferry info kitchen",
     "ferry info kitchen --verify --json",
     "ferry shot harbor --shot street > night.json",

@@ -74,7 +74,8 @@ Generator harbor_generator() {
     const auto name = std::bit_cast<PartName>(task.recipe[kPart]);
     const std::span<const HarborPart> parts = harbor.parts();
     const auto part = std::ranges::find_if(parts, [&](const HarborPart& each) {
-      return each.series == name.series && each.number == name.number;
+      return each.series == name.series && each.number == name.number &&
+             (each.moves || name.frame == 0);
     });
     if (part == parts.end()) throw BadInput("the harbor has no part {}", task.recipe[kPart]);
     return harbor.make_part(static_cast<uint32_t>(part - parts.begin()), blobs);

@@ -58,8 +58,8 @@ Shot in_the_tavern(const BlobId& sky) {
 }
 
 Shot fur(Vec3f head, const BlobId& sky) {
-  const Frame about = Frame{stage().axes, head}.turned(0.19f);
-  Shot shot = view(sky, about.point({0, 0.05f, 1.1f}), about.point({0, -0.005f, 0}), 23);
+  const Frame about = Frame{stage().axes, head}.turned(0.23f);
+  Shot shot = view(sky, about.point({0, 0.05f, 1.1f}), about.point({0, -0.02f, 0}), 22);
   focus(shot, about.point({0, 0, 0.18f}), 0.002);
   return shot;
 }
@@ -70,8 +70,11 @@ Shot cloud(Vec3f base, const BlobId& sky) {
 }
 
 Shot grove(Vec3f glade, const BlobId& sky) {
-  Shot shot = view(sky, glade + Vec3f{0, 2.2f, 0}, glade + Vec3f{10, 3.8f, 0.5f}, 66);
-  shot.camera.exposure = 2;
+  Sky noon = kSky;  // The evening's sun would not reach the ground.
+  noon.toward_sun.y = 1.1f;
+  noon.sunlight = {5.2f, 4.5f, 3.3f};
+  Shot shot = outdoors(noon, sky, glade + Vec3f{0, 11, 0}, glade + Vec3f{0, 8.7f, -10}, 46);
+  shot.camera.exposure = 1.6;
   return shot;
 }
 

@@ -3,6 +3,7 @@
 import json
 
 import numpy
+
 from farm import ALL_AOVS, FarmTest
 from harness import FerryTest, read_exr
 

@@ -181,7 +181,7 @@ float furriness_of_face(Vec3f d) {
   const Vec3f from_mouth = {d.x - across * kMouthReach,
                             d.y - clamp(d.y, lower_lip(across), upper_lip(across)), min(d.z, 0.0f)};
   const float clearance = min(min(to_eye, to_nose), length(from_mouth));
-  return 0.2f * ramp(0, 0.06f, clearance) + 0.8f * ramp(0.05f, 0.6f, clearance);
+  return 0.28f * ramp(0, 0.07f, clearance) + 0.72f * ramp(0.05f, 0.6f, clearance);
 }
 
 void add_body(Model& model, const Mouse& mouse, double time) {

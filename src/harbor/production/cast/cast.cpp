@@ -36,8 +36,8 @@ struct Lead {
 constexpr auto kLeads = std::to_array<Lead>({
     {kPodium, 0.075f, 1, Act::kWaving},
     {{1.62f, kTerraceLevel, -3.5f}, -0.04f, 0.98f, Act::kCheering},
-    {{-1.86f, kTerraceLevel, -3.7f}, 0.13f, 1, Act::kCheering},
-    {{-1.72f, kTerraceLevel, -4.75f}, 0.1f, 1.02f, Act::kToasting},
+    {{-1.95f, kTerraceLevel, -3.7f}, 0.13f, 1, Act::kCheering},
+    {{-2.04f, kTerraceLevel, -4.85f}, 0.1f, 1.02f, Act::kToasting},
     {{1.3f, kTerraceLevel, -4.6f}, 0.02f, 0.66f, Act::kCheering},
 });
 
@@ -130,7 +130,7 @@ Cast::Cast(const Amounts& amounts, uint64_t seed) {
     // They leave the side toward the door free.
     const float around = 0.24f + 0.13f * static_cast<float>((2 * i + 2) % kSeatsAtATable);
     const Frame place =
-        tavern().moved(kTables[i / kSeatsAtATable]).turned(around).moved({0, 0, 0.98f});
+        tavern().moved(kTables[i / kSeatsAtATable]).turned(around - 0.05f).moved({0, 0, 0.98f});
     add(place.turned(0.5f - 0.35f * (around - 0.5f)).scaled(random.uniform(0.9f, 1.12f)),
         i % 4 == 3 ? Act::kCheering : Act::kToasting);
   }

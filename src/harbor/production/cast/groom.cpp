@@ -111,7 +111,7 @@ std::vector<Mesh> grow_hairs(const Mouse& mouse, uint64_t first, uint64_t end, d
       for (float t = 0; const Vec3f point : shape_hair(root, furriness, mouse.seed, random)) {
         const Vec3f lag = before[root.limb].point(point) - now[root.limb].point(point);
         strands.points.push_back({bones[root.limb].point(point) + lag * (furriness * t * t),
-                                  min(radius, 0.02f * furriness) * (1 - 0.85f * t * t)});
+                                  min(radius, 0.03f * furriness) * (1 - 0.85f * t * t)});
         t += 1.0f / kHairSegments;
       }
     }

@@ -26,7 +26,7 @@ Gesture gesture_of(Act act, float beat) {
               {-0.06f, -0.06f}};
     case Act::kWaving:
       return {
-          0.015f * square(swing), 0, 0.01f * swing, {0.3f + 0.03f * swing, 0.15f}, {-0.08f, 0.07f}};
+          0.015f * square(swing), 0, 0.01f * swing, {0.3f + 0.03f * swing, 0.11f}, {-0.08f, 0.07f}};
     case Act::kRowing:
       return {0, 0.04f * swing, 0, {0.05f, 0.05f}, {0.2f + 0.04f * swing, 0.2f + 0.04f * swing}};
     case Act::kToasting: break;

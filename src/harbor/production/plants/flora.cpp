@@ -7,11 +7,11 @@
 namespace ferry::harbor {
 namespace {
 
-constexpr Look kBark = {Finish::kMatte, {0.2f, 0.15f, 0.11f}};
+constexpr Look kBark = {Finish::kMatte, {0.3f, 0.23f, 0.17f}};
 constexpr Rgb kMeadowGreen = {0.3f, 0.52f, 0.08f};
 // In the order of Plant: of a tree's leaves, and a flower's petals.
-constexpr std::array<Rgb, kPlantCount> kColors = {{{0.22f, 0.48f, 0.07f},
-                                                   {0.5f, 0.68f, 0.1f},
+constexpr std::array<Rgb, kPlantCount> kColors = {{{0.32f, 0.6f, 0.09f},
+                                                   {0.6f, 0.76f, 0.12f},
                                                    {0.92f, 0.42f, 0.05f},
                                                    {1, 0.66f, 0.8f},
                                                    {0.42f, 0.6f, 0.1f},
@@ -52,12 +52,12 @@ void add_twig(Model& model, Rgb color, Random& random) {
   for (int shoot = 0; shoot < kShoots; ++shoot) {
     const Frame along = Frame{}.turned(0.382f * shoot).leaned(random.uniform(-0.05f, 0.09f));
     const float reach = random.uniform(0.28f, 0.44f);
-    model.pole(kBark, along, {}, {reach, 0, 0}, 0.004f, 0.002f);
+    model.pole(kBark, along, {}, {reach, 0, 0}, 0.003f, 0.001f);
     for (int leaf = 0; leaf < kOnAShoot; ++leaf) {
       const Frame stalk = along.moved({reach * (leaf + 4) / (kOnAShoot + 3), 0, 0})
                               .rolled(random.uniform(-0.12f, 0.12f))
                               .turned(leaf % 2 == 0 ? 0.15f : -0.15f);
-      const Frame blade = stalk.rolled(random.uniform(-0.1f, 0.1f)).scaled(0.07f);
+      const Frame blade = stalk.rolled(random.uniform(-0.1f, 0.1f)).scaled(0.08f);
       add_leaf(model, leaf_look(color, random), blade, 0.55f);
     }
   }
@@ -120,6 +120,16 @@ void add_branch(Model& model, Vec3f from, Vec3f to, float radius) {
   }
 }
 
+// The nearest twig that is well inside this one, or else the middle.
+Vec3f fork_for(Vec3f tip, std::span<const Frame> twigs) {
+  Vec3f fork;
+  for (const Frame& twig : twigs) {
+    if (length(twig.origin) < 0.85f * length(tip) && length(twig.origin - tip) < length(fork - tip))
+      fork = twig.origin;
+  }
+  return fork;
+}
+
 void add_trunk(Model& model, float height) {
   model.sheet(kBark, {}, 24, 24, [&](float s, float t) {
     const Vec3f out = {sine(s), 0, cosine(s)};
@@ -165,10 +175,10 @@ class Nursery {
   }
 
   // Evenly over a dome, as a sunflower's seeds lie, and a little way in and out.
-  Vec3f on_dome(int number, int count, Vec3f radii) {
+  Vec3f on_dome(int number, int count, Vec3f radii, float innermost) {
     const float y = 1 - 1.5f * (number + 0.5f) / count;
     const Vec3f direction = Frame{}.turned(0.382f * number).point({safe_sqrt(1 - y * y), y, 0});
-    return direction * radii * random_.uniform(0.6f, 1.1f);
+    return direction * radii * random_.uniform(innermost, 1.1f);
   }
 
   BakedPrototype bough(Rgb color) {
@@ -177,9 +187,11 @@ class Nursery {
     Model wood = new_model(1);
     std::vector<Frame> twigs;
     for (int i = 0; i < Flora::kTwigs; ++i) {
-      twigs.push_back(tossed(on_dome(i, Flora::kTwigs, {1.35f, 0.8f, 1.35f}), 0.09f, random_));
-      add_branch(wood, {}, twigs.back().origin, 0.014f);
+      twigs.push_back(
+          tossed(on_dome(i, Flora::kTwigs, {1.35f, 0.9f, 1.35f}, 0.35f), 0.11f, random_));
     }
+    for (const Frame& frame : twigs)
+      add_branch(wood, fork_for(frame.origin, twigs), frame.origin, 0.011f);
     return nest(wood, whole(twig), twigs);
   }
 
@@ -189,7 +201,8 @@ class Nursery {
     add_trunk(wood, kCrownHeight + 2);
     std::vector<Frame> boughs;
     for (int i = 0; i < Flora::kBoughs; ++i) {
-      const Vec3f tip = on_dome(i, Flora::kBoughs, {4.4f, 5.6f, 4.4f}) + Vec3f{0, kCrownHeight, 0};
+      const Vec3f tip =
+          on_dome(i, Flora::kBoughs, {4.4f, 5.6f, 4.4f}, 0.6f) + Vec3f{0, kCrownHeight, 0};
       boughs.push_back(tossed(tip, 0.04f, random_));
       add_branch(wood, {0, 0.62f * tip.y, 0}, tip, 0.08f);
     }

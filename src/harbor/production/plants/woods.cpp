@@ -12,9 +12,11 @@ constexpr uint64_t kPlantBytes = 120;
 constexpr int kTreesAlongATile = 6;
 constexpr float kNorthShore = 720;
 constexpr float kBeach = 16;
+constexpr float kGladeRadius = 15;
+constexpr float kBareTrunk = 3.5f;
 
 Plant tree_at(Vec2f spot, uint64_t seed, Random& random) {
-  if (random.chance(0.2f)) return random.chance(0.6f) ? Plant::kMaple : Plant::kCherry;
+  if (random.chance(0.3f)) return random.chance(0.6f) ? Plant::kMaple : Plant::kCherry;
   return random.chance(fractal_noise(spot.x / 40, spot.y / 40, 1, seed)) ? Plant::kBeech
                                                                          : Plant::kLime;
 }
@@ -66,10 +68,12 @@ std::vector<Planting> Woods::plant(Vec2f corner, uint64_t count, Random& random)
     for (int column = 0; column < kTreesAlongATile; ++column) {
       const Vec2f place = {column + random.uniform(0.15f, 0.85f),
                            row + random.uniform(0.15f, 0.85f)};
-      Vec2f spot = corner + place * (kTileSide / kTreesAlongATile);
-      const float from_ride = spot.y - width() / 2;
-      if (std::abs(from_ride) < 4.5f) spot.y = width() / 2 + std::copysign(4.5f, from_ride);
-      add(tree_at(spot, seed_, random), spot, 1);
+      const Vec2f spot = corner + place * (kTileSide / kTreesAlongATile);
+      const float from_glade = length(on_ground(spot.x, spot.y) - glade());
+      const bool is_bush = from_glade < kGladeRadius || random.chance(0.25f);
+      add(tree_at(spot, seed_, random), spot,
+          is_bush ? mix(0.1f, 0.5f, ramp(4, 24, from_glade)) : 1);
+      if (is_bush) plantings.back().frame = plantings.back().frame.moved({0, -kBareTrunk, 0});
     }
   }
   // Where they are few they are larger, so that they still cover the ground.

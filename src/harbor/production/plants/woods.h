@@ -13,7 +13,7 @@ class Woods {
  public:
   Woods(uint64_t plants, uint64_t seed);
 
-  // On the ground in the middle, at the start of a narrow ride that runs along +x.
+  // On the ground in the middle, where the trees are only bushes.
   Vec3f glade() const { return on_ground(width() / 2, width() / 2); }
 
   Series tiles(const std::shared_ptr<const Flora>& flora, uint64_t region_size) const;
