@@ -58,6 +58,14 @@ void add_instance(const Instance& instance, const BakedPrototype& prototype, Sce
   if (part.lights.size() > 2 * kMaxTableLights) part.trim_lights();
 }
 
+BakeContext context_of(const MaterialTable& materials, std::span<const BakedPrototype> prototypes,
+                       uint64_t region_size, BlobSink& blobs) {
+  BakeContext context{materials, blobs, region_size};
+  for (const BakedPrototype& prototype : prototypes)
+    context.prototypes[prototype.asset.key] = &prototype;
+  return context;
+}
+
 void add_parts(std::vector<RegionSummary> parts, BakedPrototype& prototype, ScenePart& whole) {
   for (RegionSummary& part : parts) {
     for (const Box& box : part.boxes) prototype.bounds.add(box);
@@ -142,10 +150,7 @@ ScenePart bake_part(std::span<const Mesh> meshes, std::span<const Instance> inst
                     std::span<const BakedPrototype> prototypes, uint64_t region_size,
                     BlobSink& blobs, std::span<const MovingInstance> moving) {
   Loosened loose(meshes);
-  BakeContext context{loose.materials, blobs, region_size};
-  for (const BakedPrototype& prototype : prototypes) {
-    context.prototypes[prototype.asset.key] = &prototype;
-  }
+  const BakeContext context = context_of(loose.materials, prototypes, region_size, blobs);
   const uint64_t bricks = loose.items.of<LooseBrick>().size();
   ScenePart part{.lights = std::move(loose.lights),
                  .counts = {.triangles = loose.items.size() - bricks,
@@ -162,6 +167,9 @@ ScenePart bake_part(std::span<const Mesh> meshes, std::span<const Instance> inst
   for (const MovingInstance& instance : moving)
     count_instance(*context.prototypes.at(instance.prototype), part);
   loose.items.of<MovingInstance>().assign(moving.begin(), moving.end());
+  const auto fit = [&](auto& one) { one = context.prototypes.at(one.prototype)->fitted(one); };
+  std::ranges::for_each(loose.items.of<Instance>(), fit);
+  std::ranges::for_each(loose.items.of<MovingInstance>(), fit);
   part.regions = bake_cell(loose.items, {}, context);
   return part;
 }
@@ -170,19 +178,26 @@ BakedPrototype bake_nest(AssetKey key, std::span<const Instance> instances,
                          std::span<const BakedPrototype> prototypes, uint64_t region_size,
                          BlobSink& blobs, ScenePart& whole,
                          std::span<const MovingInstance> moving) {
-  const auto as_members = []<typename T>(std::span<const T> given) {
-    std::vector<T> members;
-    for (const T& instance : given) members.push_back(as_member(instance));
-    return members;
+  const MaterialTable none;
+  const BakeContext context = context_of(none, prototypes, region_size, blobs);
+  const auto envelope = std::make_shared<Envelope>();
+  Items members;
+  ScenePart own;
+  const auto add = [&]<typename T>(const T& instance) {
+    const BakedPrototype& inner = *context.prototypes.at(instance.prototype);
+    envelope->add(members.of<T>().emplace_back(as_member(inner.fitted(instance))),
+                  inner.envelope.get());
+    count_instance(inner, own);
   };
-  ScenePart own =
-      bake_part({}, as_members(instances), prototypes, region_size, blobs, as_members(moving));
+  std::ranges::for_each(instances, add);
+  std::ranges::for_each(moving, add);
   BakedPrototype nest{.asset = {key},
                       .emissive_triangles = own.counts.emissive_triangles,
                       .is_cut = true,
-                      .nested_triangles = own.counts.instanced_triangles};
+                      .nested_triangles = own.counts.instanced_triangles,
+                      .envelope = envelope};
   whole.counts.instances += own.counts.instances;
-  add_parts(std::move(own.regions), nest, whole);
+  add_parts(bake_cell(members, {}, context), nest, whole);
   return nest;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "bake/hull/envelope.h"
 #include "bake/primitives/loose_brick.h"
 #include "bake/source.h"
 #include "geometry/moving_instance.h"
@@ -32,6 +33,10 @@ struct BakedPrototype {
   // Of each of its primitives, and of them all: see items.h.
   uint64_t heft() const { return bricks > 0 ? kBrickHeft : 1; }
   uint64_t weight() const { return triangles * heft(); }
+  // An Instance or a MovingInstance of it, with bounds as tight as are known.
+  auto fitted(const auto& instance) const {
+    return envelope ? envelope->fitted(instance, bounds) : instance;
+  }
 
   Asset asset;
   Box bounds;  // For Instance::place.
@@ -40,9 +45,10 @@ struct BakedPrototype {
   std::vector<EmissiveTriangle> lights;  // In object space, with instance zero.
   uint64_t emissive_triangles = 0;       // Among `lights` or not.
   bool is_cut = false;
-  std::vector<RowMotion> light_motions;  // Of those lights that deform, sorted by id.
-  uint64_t bricks = 0;                   // In a volume, all of `triangles` are these.
-  uint64_t nested_triangles = 0;         // Those that `bake_nest` found its members to show.
+  std::vector<RowMotion> light_motions;      // Of those lights that deform, sorted by id.
+  uint64_t bricks = 0;                       // In a volume, all of `triangles` are these.
+  uint64_t nested_triangles = 0;             // Those that `bake_nest` found its members to show.
+  std::shared_ptr<const Envelope> envelope;  // Only a nest has one.
 };
 
 // Not for a volume.

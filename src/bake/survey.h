@@ -115,7 +115,8 @@ class Survey {
   void settle(const UnplacedInstance& instance, auto take) const {
     with_prototypes(instance, [&](const UnplacedInstance& one, const Prototype& prototype) {
       const auto give = [&](const auto& settled) {
-        take(one.nest != 0 ? as_member(settled) : settled);
+        const auto fitted = prototype.baked.fitted(settled);
+        take(one.nest != 0 ? as_member(fitted) : fitted);
       };
       if (!one.change.span.moves()) return give(settle_start(one, prototype));
       give(

@@ -78,6 +78,7 @@ void Survey::bound_nests() {
     if (find(key) == nullptr) continue;
     struct Sum {
       Box bounds;
+      Envelope envelope;
       uint64_t members = 0;
       double area = 0;
     } all;
@@ -87,7 +88,8 @@ void Survey::bound_nests() {
         const auto inner = crossings.find(member.prototype);
         const double weight = (1 + (inner != crossings.end() ? inner->second : 0)) /
                               max<double>(member.change.span.count, 1);
-        settle(member, [&](const Instance& instance) {
+        settle(member, [&](const auto& instance) {
+          sum.envelope.add(instance, find(instance.prototype)->baked.envelope.get());
           sum.bounds.add(instance.bounds);
           ++sum.members;
           sum.area += area_of(instance.bounds) * weight;
@@ -95,6 +97,7 @@ void Survey::bound_nests() {
       }
       const std::lock_guard lock(mutex_);
       all.bounds.add(sum.bounds);
+      all.envelope.add(sum.envelope);
       all.members += sum.members;
       all.area += sum.area;
     });
@@ -102,8 +105,10 @@ void Survey::bound_nests() {
       prototypes_.erase(key);
       continue;
     }
-    prototypes_.at(key).baked.bounds = all.bounds;
-    prototypes_.at(key).members = all.members;
+    Prototype& nest = prototypes_.at(key);
+    nest.baked.bounds = all.bounds;
+    nest.baked.envelope = std::make_shared<Envelope>(all.envelope);
+    nest.members = all.members;
     crossings[key] = all.area / area_of(all.bounds);
     if (crossings[key] > kMostCrossings) {
       throw BadInput(

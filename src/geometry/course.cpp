@@ -179,7 +179,7 @@ Transform Course::at(double time) const {
 }
 
 // It looks at some times, and allows for how far a point can bend away between two of them.
-SweptBox::SweptBox(const Course::Leg& leg, const Box& box) {
+SweptBox::SweptBox(const Course::Leg& leg, const Box& box, const Extent& extent) {
   const Vec3d middle = (to_double(box.lower) + to_double(box.upper)) / 2.0;
   const Vec3d half = (to_double(box.upper) - to_double(box.lower)) / 2.0;
   const auto half_under = [&](const Matrix3d& m) {
@@ -195,6 +195,7 @@ SweptBox::SweptBox(const Course::Leg& leg, const Box& box) {
     const Matrix3d unturned = leg.from.linear * one_plus(to_double(leg.change.growth), weight);
     reach = max(reach, reach_under(now.linear));
     radius = max(radius, length(abs(unturned * middle + arm) + half_under(unturned)));
+    if (extent) return extent(now);
     return std::pair(now.point(middle) - half_under(now.linear),
                      now.point(middle) + half_under(now.linear));
   };

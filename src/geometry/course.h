@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "base/math/elementary.h"
@@ -91,7 +92,11 @@ class Course {
 
 // Holds a box of the object's space all along a leg.
 struct SweptBox {
-  SweptBox(const Course::Leg& leg, const Box& box);
+  // The lower and upper corners of some shape under a transform.
+  using Extent = std::function<std::pair<Vec3d, Vec3d>(const Transform&)>;
+
+  // Given the extent of a shape within the box, it holds only that.
+  SweptBox(const Course::Leg& leg, const Box& box, const Extent& extent = {});
 
   // At the two ends. Their blend holds it in between.
   std::array<Vec3d, 2> lower;

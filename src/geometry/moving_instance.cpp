@@ -45,17 +45,20 @@ Flow InstanceMotion::flow(const Pose& pose, float time) const {
           {along({1, 0, 0}), along({0, 1, 0}), along({0, 0, 1})}};
 }
 
-std::optional<MovingInstance> MovingInstance::of(const Instance& start, const PoseChange& change,
-                                                 const Box& object_bounds, bool is_wide) {
-  if (!change.is_sound()) return std::nullopt;
-  const SweptBox swept({start.pose.to_world(start.excess), change}, object_bounds);
-  // It covers the rounding of a pose, and of a ray in object space.
+MovingBox MovingInstance::bounds_of(const SweptBox& swept, const PoseChange& change) {
   const Vec3d slack = Vec3d{1, 1, 1} * (swept.reach * 0x1p-17 + change.most_shift() * 0x1p-20);
   const auto at_end = [&](size_t end) {
     return padded(
         padded(padded({to_float(swept.lower[end] - slack), to_float(swept.upper[end] + slack)})));
   };
-  MovingInstance instance{start, {change, {at_end(0), at_end(1)}, is_wide ? 1U : 0U}};
+  return {at_end(0), at_end(1)};
+}
+
+std::optional<MovingInstance> MovingInstance::of(const Instance& start, const PoseChange& change,
+                                                 const Box& object_bounds, bool is_wide) {
+  if (!change.is_sound()) return std::nullopt;
+  const SweptBox swept({start.pose.to_world(start.excess), change}, object_bounds);
+  MovingInstance instance{start, {change, bounds_of(swept, change), is_wide ? 1U : 0U}};
   instance.bounds = instance.motion.bounds.swept();
   for (const Vec3f corner : {instance.bounds.lower, instance.bounds.upper}) {
     if (!is_finite(corner) || max_component(abs(corner)) > 2 * kMaxCoordinate) return std::nullopt;

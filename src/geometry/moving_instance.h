@@ -39,6 +39,8 @@ struct MovingInstance : Instance {
   // As Instance::place, for one that has been placed at the start of its span.
   static std::optional<MovingInstance> of(const Instance& start, const PoseChange& change,
                                           const Box& object_bounds, bool is_wide = false);
+  // They cover the rounding of a pose, and of a ray in object space.
+  static MovingBox bounds_of(const SweptBox& swept, const PoseChange& change);
 
   InstanceMotion motion;
 };
