@@ -157,6 +157,14 @@ Json schema_of(Rule rule) {
   }
 }
 
+// The lights are a list, or changes by name. The keys of a change depend on the scene's light.
+void allow_names(Json& lights) {
+  const Json change = {{"type", {"object", "null"}},
+                       {"not", {{"type", "object"}, {"required", {"type"}}}}};
+  lights["type"] = {"array", "object"};
+  lights["additionalProperties"]["anyOf"] = {{{"$ref", "#/properties/lights/items"}}, change};
+}
+
 // What the guide says of each key of one table, or of one type of light.
 using Meanings = std::map<std::string, std::string>;
 
@@ -223,6 +231,7 @@ int main(int count, char** arguments) {
                   "One frame of it. See shots.md, which also has keyed values, and the rules that "
                   "relate one key to another."}};
   schema.update(schema_of<Shot>({}));
+  allow_names(schema["properties"]["lights"]);
   std::ifstream guide(arguments[1]);
   add_meanings(schema, read_tables(guide));
   return std::ofstream(arguments[2]) << laid_out(schema) << std::endl ? 0 : 1;

@@ -61,6 +61,9 @@ class FarmClient {
   // Connects to every gateway in the background, so that the first bulk data need not wait.
   void expect_bulk_data() { gateways_.probe_all(); }
 
+  // The URL of the coordinator that the next request will go to.
+  std::string presumed_leader();
+
   static pb::ApiResponse accepted(pb::ApiResponse response);
 
  private:
@@ -85,7 +88,6 @@ class FarmClient {
                                        std::chrono::milliseconds timeout);
   void suspect(const std::string& url);
   bool is_suspect(const std::string& url);
-  std::string presumed_leader();
   void pass_over(const std::string& url, const std::string& hint);
   Connection take_connection(const std::string& url);
   void keep_connection(const std::string& url, Connection connection);

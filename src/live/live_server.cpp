@@ -75,7 +75,22 @@ constexpr std::pair<std::string_view, Action> kActions[] = {
     {"revert", [](Session& session, const Json&) { session.revert(); }},
     {"region",
      [](Session& session, const Json& request) { session.set_region(region_in(request)); }},
-    {"solo", [](Session& session, const Json& request) { session.solo(request.at("groups")); }},
+    {"solo",
+     [](Session& session, const Json& request) {
+       session.solo(request.value("groups", Json::array()), request.value("light", uint64_t{0}));
+     }},
+    {"find",
+     [](Session& session, const Json& request) { session.find_lights(request.at("text")); }},
+    {"add",
+     [](Session& session, const Json& request) {
+       const std::array<double, 3> target = request.at("target");
+       session.add_light(request.at("type"), {target[0], target[1], target[2]});
+     }},
+    {"copy",
+     [](Session& session, const Json& request) { session.copy_light(request.at("light")); }},
+    {"delete",
+     [](Session& session, const Json& request) { session.delete_light(request.at("light")); }},
+    {"final", [](Session& session, const Json&) { session.submit_final(); }},
     {"save",
      [](Session& session, const Json& request) { session.save(request.value("name", "")); }},
     {"snapshot", [](Session& session, const Json&) { session.take_snapshot(); }},

@@ -1,6 +1,7 @@
 #include "live/screen.h"
 
 #include "protocol/view.h"
+#include "shading/lights/light_groups.h"
 
 namespace ferry {
 namespace {
@@ -26,6 +27,19 @@ void darken_all_but(const std::set<std::string>& soloed, Shot& shot) {
 }
 
 }  // namespace
+
+void darken_all_but_light(size_t index, Shot& shot) {
+  Light& light = shot.lights[index];
+  const std::string old_group(LightGroups::name_of(light));
+  std::string own_group = "solo";
+  for (const Mix groups = mix_of(shot); groups.contains(own_group);) own_group += '-';
+  light.group = own_group;
+  for (GroupSetting& setting : shot.groups) {
+    if (setting.name == old_group) setting.name = own_group;
+  }
+  shot.aovs.light_groups = false;
+  darken_all_but({own_group}, shot);
+}
 
 void Screen::prepare(Edit& edit) {
   std::erase_if(soloed_, [groups = mix_of(edit.whole.shot)](const std::string& group) {

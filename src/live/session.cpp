@@ -1,9 +1,12 @@
 #include "live/session.h"
 
 #include "base/system/file.h"
+#include "client/uploads.h"
 #include "live/shot_file/json_text.h"
+#include "live/shot_file/light_edits.h"
 #include "live/shot_summary.h"
 #include "shading/lights/light_groups.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry {
 namespace {
@@ -11,7 +14,9 @@ namespace {
 namespace fs = std::filesystem;
 using Json = nlohmann::json;
 
-constexpr size_t kLongestFileName = 100;
+constexpr size_t kLongestFileName = 255;
+// The page waits for a final to be acknowledged, which may take an election.
+constexpr std::chrono::seconds kFinalPatience{15};
 
 std::string first_text_of(const fs::path& file) {
   if (const fs::path folder = fs::absolute(file).parent_path(); !fs::is_directory(folder))
@@ -36,12 +41,11 @@ bool lies_in(const PixelRect& rect, const Shot& shot) {
 // The page may name a shot file in the same folder, and nothing else.
 void check_file_name(const std::string& name) {
   const auto is_plain = [](unsigned char letter) {
-    return (letter < 0x80 && std::isalnum(letter) != 0) || letter == '-' || letter == '_' ||
-           letter == '.';
+    return letter >= ' ' && letter != '/' && letter != '\\';
   };
   if (name.size() > kLongestFileName || !name.ends_with(".json") || name.starts_with('.') ||
       !std::ranges::all_of(name, is_plain)) {
-    throw BadInput("a name must be of letters, digits, '.', '-' and '_', and end in .json");
+    throw BadInput("a name must end in .json, and have no slash, and no dot at its start");
   }
 }
 
@@ -62,18 +66,24 @@ Session::Print flattened(Screen::Layer layer, const Mix& mix) {
 
 }  // namespace
 
-Session::Session(FarmClient& farm, Options options)
-    : options_(std::move(options)),
+Session::Session(const FarmClient::Options& farm, Options options)
+    : farm_({farm.farm, farm.patience,
+             [this, print = farm.on_trouble](const std::string& trouble) {
+               print(trouble);
+               tell_of_trouble(trouble);
+             }}),
+      options_(std::move(options)),
       file_(options_.file, first_text_of(options_.file)),
       saved_(file_.text(), options_.read_shot(file_.text()).shot),
-      picker_(farm, options_.order, options_.objects),
-      previewer_(farm, options_.order,
+      picker_(farm_, options_.order, options_.objects),
+      previewer_(farm_, options_.order,
                  {.on_picture =
                       [this](const Edit& edit, Picture picture, bool is_region) {
                         const std::lock_guard lock(mutex_);
                         if (screen_.show(edit, std::move(picture), is_region)) announce();
                       },
                   .on_news = std::bind_front(&Session::take_news, this)}) {
+  farm_.expect_bulk_data();
   if (options_.view) {
     const ColorSpace space = options_.read_shot(file_.text()).shot.color_space;
     display_ = std::make_unique<DisplayTable>(*options_.view, space);
@@ -97,6 +107,11 @@ Json Session::state() const {
       {"changes", copy_.changes()},
       {"region", nullptr},
       {"solo", screen_.soloed()},
+      {"soloed_light", soloed_light_},
+      {"newest_light", light_ids_.newest()},
+      {"sought", sought_},
+      {"final", final_},
+      {"file_has_gone", has_file_gone_},
       {"progress", progress_},
       {"pictures", {{"frame", describe(screen_.frame())}, {"region", describe(screen_.region())}}},
       {"snapshots", Json::array()}};
@@ -127,7 +142,12 @@ std::vector<std::string> Session::poll_file() {
 }
 
 void Session::read_file_if_saved() try {
-  if (!file_.poll() && !options_.poll_named_files()) return;
+  const bool is_saved = file_.poll().has_value();
+  if (has_file_gone_ != file_.has_gone()) {
+    has_file_gone_ = !has_file_gone_;
+    announce();
+  }
+  if (!is_saved && !options_.poll_named_files()) return;
   options_.forget_named_files();
   const std::string& text = file_.text();
   const Shot shot = options_.read_shot(text).shot;
@@ -200,10 +220,52 @@ void Session::set_region(std::optional<PixelRect> region) {
   render();
 }
 
-void Session::solo(std::set<std::string> groups) {
+void Session::solo(std::set<std::string> groups, uint64_t light) {
   const std::lock_guard lock(mutex_);
+  if (light != 0) groups.clear();
   screen_.solo(std::move(groups));
-  if (!shot_.shot.aovs.light_groups) return render();
+  const bool needs_only_a_mix = shot_.shot.aovs.light_groups && light == soloed_light_;
+  soloed_light_ = light;
+  if (!needs_only_a_mix) return render();
+  announce();
+}
+
+void Session::find_lights(std::string text) {
+  const std::lock_guard lock(mutex_);
+  sought_ = std::move(text);
+  summary_ = summarize_shot(shot_.shot, copy_, light_ids_, sought_);
+  announce();
+}
+
+void Session::add_light(const std::string& type, Vec3d target) {
+  const std::lock_guard lock(mutex_);
+  sought_.clear();
+  adopt_text(with_new_light(copy_.text(), shot_.shot, type, target));
+}
+
+void Session::copy_light(uint64_t id) {
+  const std::lock_guard lock(mutex_);
+  sought_.clear();
+  adopt_text(with_copied_light(copy_.text(), shot_.shot, light_ids_.index_of(id)));
+}
+
+void Session::delete_light(uint64_t id) {
+  const std::lock_guard lock(mutex_);
+  adopt_text(without_light(copy_.text(), shot_.shot, light_ids_.index_of(id), read_));
+}
+
+void Session::submit_final() {
+  std::unique_lock lock(mutex_);
+  const LoadedShot final = options_.read_final(copy_.text());
+  lock.unlock();
+  pb::SubmitRequest request = options_.order;
+  request.set_request_key(draw_request_key());
+  request.set_shot_name(options_.final_name);
+  request.set_shot(shot_to_json(final.shot));
+  FarmClient farm({.farm = farm_.options().farm, .patience = kFinalPatience});
+  const uint32_t job = submit_job(farm, std::move(request), *final.files).job();
+  lock.lock();
+  final_ = {{"job", job}, {"url", fmt::format("{}/#/jobs/{}", farm.presumed_leader(), job)}};
   announce();
 }
 
@@ -283,7 +345,7 @@ void Session::adopt(WorkingCopy copy) {
   shot_ = std::move(next);
   light_ids_.follow(copy_.lights_in(copy), shot_.shot.lights.size());
   copy_ = std::move(copy);
-  summary_ = summarize_shot(shot_.shot, copy_, light_ids_);
+  summary_ = summarize_shot(shot_.shot, copy_, light_ids_, sought_);
   is_unsaved_ = text != saved_.text();
   render();
 }
@@ -295,8 +357,14 @@ void Session::adopt_undoably(WorkingCopy copy, const std::string& gesture) {
   gesture_ = gesture;
 }
 
+void Session::adopt_text(const std::string& text) {
+  adopt_undoably(WorkingCopy(text, read_(text)), "");
+}
+
 void Session::render() {
   Edit edit{++edit_, shot_, region_};
+  if (!light_ids_.has(soloed_light_)) soloed_light_ = 0;
+  if (soloed_light_ != 0) darken_all_but_light(light_ids_.index_of(soloed_light_), edit.whole.shot);
   screen_.prepare(edit);
   previewer_.render(std::move(edit));
   progress_ = {{"job", 0}, {"done", 0}, {"is_over", false}, {"trouble", ""}};
@@ -311,6 +379,14 @@ void Session::take_news(const Edit& edit, const Previewer::News& news) {
                          {"trouble", news.trouble}};
   if (edit.number != edit_ || progress == progress_) return;
   progress_ = progress;
+  announce();
+}
+
+void Session::tell_of_trouble(const std::string& trouble) {
+  // `close` holds the lock while it waits for the thread that is in trouble.
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock.owns_lock() || progress_["is_over"]) return;
+  progress_["trouble"] = trouble;
   announce();
 }
 

@@ -25,6 +25,9 @@ class Session {
     std::string scene_name;
     NameList objects;
     std::optional<OcioTransform> view;
+    // Like `read_shot`, but without what the command's options change.
+    std::function<LoadedShot(std::string_view text)> read_final;
+    std::string final_name;
   };
 
   // A picture, and all that is needed to develop it without holding the session up.
@@ -34,7 +37,7 @@ class Session {
   };
 
   // Starts to render. Throws BadInput if the file is not a valid shot.
-  Session(FarmClient& farm, Options options);
+  Session(const FarmClient::Options& farm, Options options);
 
   // All that the page shows but the pixels. Its "version" rises with each change.
   nlohmann::json state() const;
@@ -58,7 +61,15 @@ class Session {
   void undo();
   void revert();
   void set_region(std::optional<PixelRect> region);
-  void solo(std::set<std::string> groups);
+  // Shows only these groups, or only the light with this id, or all if there are neither.
+  void solo(std::set<std::string> groups, uint64_t light);
+  // Lists only the lights whose labels have this text.
+  void find_lights(std::string text);
+  void add_light(const std::string& type, Vec3d target);
+  void copy_light(uint64_t id);
+  void delete_light(uint64_t id);
+  // Queues the shot, with its unsaved changes, as an ordinary job that outlasts the session.
+  void submit_final();
   // Writes the file; or, given a name, a new file beside it.
   void save(const std::string& name);
   void take_snapshot();
@@ -79,15 +90,19 @@ class Session {
 
   void adopt(WorkingCopy copy);
   void adopt_undoably(WorkingCopy copy, const std::string& gesture);
+  void adopt_text(const std::string& text);
   void render();
   void read_file_if_saved();
   void warn_of(std::string notice);
   // Writes the working copy to a new file beside the shot's, and returns its path.
   std::filesystem::path rescue_changes() const;
   void take_news(const Edit& edit, const Previewer::News& news);
+  // Shows why the farm does not answer, until there is news of the job.
+  void tell_of_trouble(const std::string& trouble);
   const Snapshot& snapshot(uint32_t id) const;
   void announce();
 
+  FarmClient farm_;
   const Options options_;
   std::unique_ptr<const DisplayTable> display_;
   const WorkingCopy::Read read_ = [this](const std::string& text) {
@@ -99,6 +114,7 @@ class Session {
 
   FileWatcher file_;
   std::string file_error_;
+  bool has_file_gone_ = false;
   std::string notice_;  // Of changes that a save in the editor has dropped or overruled.
   std::vector<std::string> warnings_;
   WorkingCopy saved_;  // The last valid text of the file.
@@ -107,7 +123,10 @@ class Session {
   LightIds light_ids_;
   std::string gesture_;
   LoadedShot shot_;  // What `copy_` means.
+  std::string sought_;
   nlohmann::json summary_;
+  uint64_t soloed_light_ = 0;
+  nlohmann::json final_;  // The last that was submitted.
   bool is_unsaved_ = false;
   std::optional<PixelRect> region_;
   uint64_t edit_ = 0;

@@ -1,5 +1,9 @@
 #include "live/shot_summary.h"
 
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/predicate.hpp>
+
 #include "shading/lights/light_groups.h"
 #include "shading/shot/shot_json.h"
 
@@ -26,9 +30,24 @@ Json summarize_light(Light light, size_t index, const WorkingCopy& copy, const L
   return summary;
 }
 
+// A light goes by its name, and by its place in the list too unless no other has that name.
+std::vector<std::string> labels_of(const Shot& shot) {
+  std::map<std::string_view, size_t> counts;
+  for (const Light& light : shot.lights) ++counts[light.name];
+  std::vector<std::string> labels(shot.lights.size());
+  for (size_t index = 0; index < labels.size(); ++index) {
+    const std::string& name = shot.lights[index].name;
+    const bool is_its_own = !name.empty() && counts[name] == 1;
+    labels[index] = is_its_own ? name : fmt::format("{} {}", name.empty() ? "light" : name, index);
+  }
+  return labels;
+}
+
 }  // namespace
 
-Json summarize_shot(const Shot& shot, const WorkingCopy& copy, const LightIds& ids) {
+Json summarize_shot(const Shot& shot, const WorkingCopy& copy, const LightIds& ids,
+                    const std::string& sought) {
+  const std::vector<std::string> labels = labels_of(shot);
   std::map<std::string, Json> groups;
   const auto group_named = [&](std::string_view name) -> Json* {
     if (groups.size() == kMostGroups && !groups.contains(std::string(name))) return nullptr;
@@ -44,10 +63,12 @@ Json summarize_shot(const Shot& shot, const WorkingCopy& copy, const LightIds& i
   group_named(LightGroups::kDefault);
   for (size_t index = 0; index < shot.lights.size(); ++index) {
     Json* group = group_named(LightGroups::name_of(shot.lights[index]));
-    if (group == nullptr) continue;
+    if (group == nullptr || !boost::icontains(labels[index], sought)) continue;
     (*group)["count"] = (*group)["count"].get<size_t>() + 1;
-    if ((*group)["lights"].size() < kMostLightsOfAGroup)
-      (*group)["lights"].push_back(summarize_light(shot.lights[index], index, copy, ids));
+    Json& listed = (*group)["lights"];
+    if (listed.size() >= kMostLightsOfAGroup && ids.of(index) != ids.newest()) continue;
+    listed.push_back(summarize_light(shot.lights[index], index, copy, ids));
+    listed.back()["label"] = labels[index];
   }
   for (const GroupSetting& setting : shot.groups) {
     if (Json* group = group_named(setting.name))

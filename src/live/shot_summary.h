@@ -6,7 +6,9 @@
 namespace ferry {
 
 // What the page needs of a shot in order to set its controls: the size, the camera, and each group
-// with its gain, its tint and its first few lights. It stays small however many lights there are.
-nlohmann::json summarize_shot(const Shot& shot, const WorkingCopy& copy, const LightIds& ids);
+// with its gain, its tint and the first few of its lights whose labels have `sought`. It stays
+// small however many lights there are.
+nlohmann::json summarize_shot(const Shot& shot, const WorkingCopy& copy, const LightIds& ids,
+                              const std::string& sought);
 
 }  // namespace ferry

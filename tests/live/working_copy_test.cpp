@@ -218,13 +218,14 @@ TEST(WorkingCopy, TheEditorWinsWithTheValueOfAnEarlierFileToo) {
 }
 
 TEST(WorkingCopy, AnUndoneLightOrGroupOutlastsAnotherEditOfItsList) {
-  for (const char* text : {"{}", R"({"lights": [{"type": "environment"}]})"}) {
-    const Json shot = after_undoing_past_a_save(text, R"({"lights": {"0": {"exposure": 1}}})",
-                                                R"({"lights": {"0": {"exposure": 2}}})",
-                                                "/lights/-", R"({"type": "environment"})");
-    EXPECT_EQ(shot["lights"].size(), 2);
-    EXPECT_EQ(shot["lights"][0]["exposure"], 1);
-  }
+  const auto after_adding = [](const char* text, const char* path) {
+    return after_undoing_past_a_save(text, R"({"lights": {"0": {"exposure": 1}}})",
+                                     R"({"lights": {"0": {"exposure": 2}}})", path, R"({"type": "environment"})")["lights"];
+  };
+  EXPECT_EQ(after_adding(R"({"lights": [{"type": "environment"}]})", "/lights/-"),
+    Json::parse(R"([{"type": "environment", "exposure": 1}, {"type": "environment"}])"));
+  EXPECT_EQ(after_adding("{}", "/lights/sky"),
+    Json::parse(R"({"bulb": {"exposure": 1}, "sky": {"type": "environment"}})"));
   EXPECT_EQ(after_undoing_past_a_save(R"({"groups": [{"name": "default", "gain": 2}]})", "{}",
                                       R"({"groups": {"default": {"gain": 3}}})", "/groups/0/tint",
                                       "[1, 0, 0]"),

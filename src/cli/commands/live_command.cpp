@@ -46,8 +46,8 @@ SceneOutline find_scene(const LiveOptions& options) {
 Session::Options session_options(const LiveOptions& options, const SceneOutline& scene) {
   const std::filesystem::path file = options.shot.file(scene.shots);
   const auto files = std::make_shared<ShotFileCache>();
-  const auto read_shot = [&, file, files](std::string_view text) {
-    LoadedShot loaded{options.shot.read(text, scene.shots)};
+  const auto read = [&, file, files](const ShotOptions& given, std::string_view text) {
+    LoadedShot loaded{given.read(text, scene.shots)};
     scene.check(loaded.shot, file);
     loaded.files = files->load(loaded.shot, file.parent_path());
     return loaded;
@@ -57,15 +57,18 @@ Session::Options session_options(const LiveOptions& options, const SceneOutline&
   order.set_scene_name(scene.name);
   order.set_artist(options.artist.name());
   // With another name than `ferry submit` would give it, --supersede does not take it for a try.
-  order.set_shot_name(ChosenShot{.name = file, .is_from_file = true}.label() + " (live)");
+  const std::string label = ChosenShot{.name = file, .is_from_file = true}.label();
+  order.set_shot_name(label + " (live)");
   return {file,
-          read_shot,
+          std::bind_front(read, std::cref(options.shot)),
           [files] { return files->poll(); },
           [files] { files->stop_watching(); },
           std::move(order),
           std::filesystem::path(options.scene).filename(),
           scene.names.objects,
-          options.finishing.view()};
+          options.finishing.view(),
+          [read, file](std::string_view text) { return read(ShotOptions(file), text); },
+          label};
 }
 
 [[noreturn]] void serve(Session& session, LiveServer& server, const std::filesystem::path& file) {
@@ -83,9 +86,8 @@ Session::Options session_options(const LiveOptions& options, const SceneOutline&
 void live(const LiveOptions& options) {
   check_import_options(options.scene, options.import);
   const SceneOutline scene = find_scene(options);
-  FarmClient farm = options.farm.connect(FarmOption::Waiting::kForEver);
-  farm.expect_bulk_data();
-  Session session(farm, session_options(options, scene));
+  Session session(options.farm.connect(FarmOption::Waiting::kForEver).options(),
+                  session_options(options, scene));
   LiveServer server(session, options.port);
   const auto close = [&] {
     if (const std::string note = session.close(); !note.empty()) print_note("\n{}\n", note);

@@ -36,6 +36,10 @@ Shot named_shot(std::span<const NamedShot> scene_shots, const std::string& name)
 // shot file, which overrides the scene's default shot.
 class ShotOptions {
  public:
+  ShotOptions() = default;
+  // As if only --shot had been given.
+  explicit ShotOptions(std::string shot) : shot_(std::move(shot)) {}
+
   // This object must outlive the parsing of the command line.
   void add_to(CLI::App& command);
 

@@ -12,12 +12,14 @@ namespace fs = std::filesystem;
 // Two saves within one tick of a file system's clock may leave the same stamp. So for this long
 // after a change, the text itself is compared.
 constexpr std::chrono::seconds kCoarsestTick{2};
+constexpr std::chrono::seconds kLongestSave{2};
 
 }  // namespace
 
 std::optional<std::string> FileWatcher::poll() {
   struct stat status {};
   if (::stat(path_.c_str(), &status) != 0 || status.st_size == 0) return std::nullopt;
+  seen_at_ = Clock::now();
   const std::array<int64_t, 4> stamp = {static_cast<int64_t>(status.st_ino), status.st_size,
                                         status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
   if (stamp != stamp_) {
@@ -31,6 +33,8 @@ std::optional<std::string> FileWatcher::poll() {
   text_ = text_of(bytes);
   return text_;
 }
+
+bool FileWatcher::has_gone() const { return seen_at_ && Clock::now() - *seen_at_ > kLongestSave; }
 
 void FileWatcher::save(std::string text) {
   const fs::path target = fs::weakly_canonical(path_);

@@ -19,6 +19,8 @@ class FileWatcher {
   // Returns the file's text if it has changed. A file that is missing or empty is taken to be in
   // the middle of a save, and so unchanged. Throws an Error if the file cannot be read.
   std::optional<std::string> poll();
+  // Whether it was there, and has since been missing or empty for longer than a save takes.
+  bool has_gone() const;
   // Writes the file whole, with the permissions that it has, and through any link to it.
   void save(std::string text);
 
@@ -33,6 +35,7 @@ class FileWatcher {
   std::string text_;
   std::array<int64_t, 4> stamp_{};  // The file's inode and size, and when it last changed.
   Clock::time_point stamped_at_;
+  std::optional<Clock::time_point> seen_at_;
 };
 
 }  // namespace ferry

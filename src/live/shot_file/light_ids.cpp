@@ -17,14 +17,20 @@ void LightIds::follow(const ItemMatches& places, size_t count) {
   ids_ = std::move(ids);
 }
 
+bool LightIds::has(uint64_t id) const { return std::ranges::find(ids_, id) != ids_.end(); }
+
+size_t LightIds::index_of(uint64_t id) const {
+  if (!has(id)) throw BadInput("that light is no longer in the shot");
+  return std::ranges::find(ids_, id) - ids_.begin();
+}
+
 nlohmann::json LightIds::by_index(nlohmann::json patch) const {
   if (!patch.contains("lights_by_id")) return patch;
   const nlohmann::json by_id = std::move(patch["lights_by_id"]);
   patch.erase("lights_by_id");
   for (const auto& light : by_id.items()) {
-    const auto found = std::ranges::find(ids_, std::strtoull(light.key().c_str(), nullptr, 10));
-    if (found == ids_.end()) throw BadInput("that light is no longer in the shot");
-    patch["lights"][std::to_string(found - ids_.begin())] = light.value();
+    const size_t index = index_of(std::strtoull(light.key().c_str(), nullptr, 10));
+    patch["lights"][std::to_string(index)] = light.value();
   }
   return patch;
 }

@@ -11,6 +11,10 @@ class LightIds {
   // The list now has `count` lights, and `places` says where those of the last one are.
   void follow(const ItemMatches& places, size_t count);
   uint64_t of(size_t index) const { return ids_.at(index); }
+  bool has(uint64_t id) const;
+  // Throws BadInput if the light has gone.
+  size_t index_of(uint64_t id) const;
+  uint64_t newest() const { return last_; }
   // Turns a patch's `lights_by_id` into the `lights` of WorkingCopy::change. Throws BadInput if one
   // of them has gone.
   nlohmann::json by_index(nlohmann::json patch) const;

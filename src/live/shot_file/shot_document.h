@@ -13,6 +13,9 @@ const nlohmann::json& member(const nlohmann::json& object, const std::string& ke
 nlohmann::json::json_pointer at_first_key(const nlohmann::json& document,
                                           nlohmann::json::json_pointer path);
 
+// Whether a file can change the light of that name by its name.
+inline bool can_be_a_key(const std::string& name) { return !name.empty() && name != "keys"; }
+
 // Of the last item with that name, which is the one that counts.
 std::optional<size_t> index_of_name(const nlohmann::json& list, const nlohmann::json& name);
 

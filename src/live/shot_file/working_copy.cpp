@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "live/shot_file/json_text.h"
+#include "live/shot_file/light_edits.h"
 #include "live/shot_file/shot_document.h"
 #include "shading/shot/keyframes.h"
 #include "shading/shot/shot_json.h"
@@ -18,6 +19,15 @@ using Path = Json::json_pointer;
 
 // What the page can change.
 constexpr std::array kParts{"camera", "lights", "groups"};
+// Where a base's document has the file's `lights`, if those are changes by name and not a list.
+constexpr const char* kByName = "lights by name";
+
+// The text of a document from which the parts that are left to the scene have been erased.
+std::string file_text_of(Json values) {
+  if (values.contains(kByName)) values.emplace("lights", values[kByName]);
+  values.erase(kByName);
+  return to_json_text(values);
+}
 
 // What the page shows of a document, which is each animated value at its first key.
 Json still_of(const Json& document) {
@@ -86,15 +96,43 @@ void set_groups(std::string& text, const Json& document, const Json& changes) {
   }
 }
 
+bool have_their_own_names(const Json& changes, const Json& lights) {
+  for (const auto& change : changes.items()) {
+    const std::string name = lights[std::stoul(change.key())].value("name", "");
+    const auto has_it = [&](const Json& light) { return member(light, "name") == name; };
+    if (!can_be_a_key(name) || std::count_if(lights.begin(), lights.end(), has_it) > 1)
+      return false;
+  }
+  return true;
+}
+
+void set_lights_by_name(std::string& text, const Json& document, const Json& changes) {
+  const Json file = {{"lights", member(document, kByName)}};
+  if (file["lights"].is_null() && !changes.empty()) set_json_text(text, Path("/lights"), "{}");
+  for (const auto& change : changes.items()) {
+    const std::string name = document["lights"][std::stoul(change.key())]["name"];
+    if (!file["lights"].contains(name)) set_json_text(text, Path("/lights") / name, "{}");
+    set_values(text, file, Path("/lights") / name, change.value());
+  }
+}
+
 }  // namespace
 
 WorkingCopy::WorkingCopy(std::string text, const Shot& shot) {
   Base base{.document = parse_json_text(text)};
   base.text = std::move(text);
-  const std::string complete = shot_to_json(shot);
+  if (member(base.document, "lights").is_object()) {
+    base.document[kByName] = base.document["lights"];
+    base.document.erase("lights");
+  }
+  const auto text_of_part = [&](const std::string& key) -> std::string {
+    if (key == "camera") return "{}";
+    if (key == "lights") return listed_lights(shot, member(base.document, kByName));
+    return std::string(json_text_at(shot_to_json({.groups = shot.groups}), Path() / key));
+  };
   for (const std::string key : kParts) {
     if (base.document.contains(key)) continue;
-    base.inherited[key] = key == "camera" ? "{}" : json_text_at(complete, Path() / key);
+    base.inherited[key] = text_of_part(key);
     base.document[key] = Json::parse(base.inherited[key]);
   }
   base_ = std::make_shared<const Base>(std::move(base));
@@ -128,7 +166,13 @@ bool WorkingCopy::rebase(const WorkingCopy& saved, const std::string& text, cons
     drop_changes_that_conflict(still_of(saved.base_->document), still_of(edited.base_->document));
   if (base_->text == saved.base_->text) return carry_changes_to(text, read);
 
-  const JsonMerge merge(saved.base_->document, base_->document, edited.base_->document, winner);
+  // To have no change for a light is not to have deleted the file's, so those merge key by key.
+  Json ours = base_->document;
+  for (const auto& [name, change] : member(saved.base_->document, kByName).items()) {
+    ours.emplace(kByName, Json::object());
+    if (change.is_object() && !change.contains("type")) ours[kByName].emplace(name, Json::object());
+  }
+  const JsonMerge merge(saved.base_->document, ours, edited.base_->document, winner);
   Json values = merge.result();
   // A part that either side has left to the scene is written out only if the merge has changed it.
   for (const char* part : kParts) {
@@ -143,7 +187,7 @@ bool WorkingCopy::rebase(const WorkingCopy& saved, const std::string& text, cons
       values.erase(part);
   }
   std::string merged = text;
-  set_json_values(merged, to_json_text(values));
+  set_json_values(merged, file_text_of(std::move(values)));
   const bool fits = merged == text || is_valid(merged, read);
   return carry_changes_to(fits ? merged : text, read) && fits && merge.is_complete();
 }
@@ -263,7 +307,7 @@ void WorkingCopy::take_back_to(const WorkingCopy& saved, const Json& patch) {
   Json values = base.document;
   for (const auto& part : base.inherited) values.erase(part.first);
   base.text = saved.base_->text;
-  set_json_values(base.text, to_json_text(values));
+  set_json_values(base.text, file_text_of(std::move(values)));
   base_ = std::make_shared<const Base>(std::move(base));
 }
 
@@ -277,12 +321,20 @@ void WorkingCopy::take_layout_of(const WorkingCopy& other) {
 std::string WorkingCopy::text() const {
   std::string text = base_->text;
   const Json& document = base_->document;
+  const Json& lights = member(changes_, "lights");
+  const bool goes_by_name =
+      base_->inherited.contains("lights") && have_their_own_names(lights, document["lights"]);
   for (const auto& [key, value] : base_->inherited) {
-    if (changes_.contains(key)) set_json_text(text, Path() / key, value);
+    if (changes_.contains(key) && !(key == "lights" && goes_by_name))
+      set_json_text(text, Path() / key, value);
   }
   set_values(text, document, Path("/camera"), member(changes_, "camera"));
-  for (const auto& light : member(changes_, "lights").items())
-    set_values(text, document, Path("/lights") / light.key(), light.value());
+  if (goes_by_name) {
+    set_lights_by_name(text, document, lights);
+  } else {
+    for (const auto& light : lights.items())
+      set_values(text, document, Path("/lights") / light.key(), light.value());
+  }
   set_groups(text, document, member(changes_, "groups"));
   return text;
 }
@@ -299,10 +351,15 @@ ItemMatches WorkingCopy::lights_in(const WorkingCopy& other) const {
 
 Json WorkingCopy::stated_light(size_t index) const {
   const Json& document = base_->document;
-  const Path path = at_first_key(document, Path("/lights") / index);
   Json light;
-  for (const auto& value : document[path].items())
-    light[value.key()] = document[at_first_key(document, path / value.key())];
+  const auto take_values = [&](const Path& object) {
+    const Path path = at_first_key(document, object);
+    for (const auto& value : document[path].items())
+      light[value.key()] = document[at_first_key(document, path / value.key())];
+  };
+  take_values(Path("/lights") / index);
+  if (const Path named = Path() / kByName / light.value("name", ""); document.contains(named))
+    take_values(named);
   for (const auto& value : member(member(changes_, "lights"), std::to_string(index)).items())
     light[value.key()] = value.value();
   return light;

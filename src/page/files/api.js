@@ -20,8 +20,11 @@ export class Refusal extends Error {
   }
 }
 
+class Offline extends Error {}
+
 let coordinators = [];
 let unanswered = 0;
+let hasFailed = false;  // Whether the last request got no answer.
 let lastHeard = performance.now();
 
 export function sleep(milliseconds) {
@@ -63,6 +66,9 @@ function followLeader({leader_url: leader, message}) {
 // that shows whether the coordinator lives.
 async function keepTakingPulse() {
   for (;; await sleep(RETRY_MS)) {
+    if (unanswered > 0 && !navigator.onLine && hasFailed) {
+      tellOfLink('This browser is offline. What is shown may be out of date.');
+    }
     if (unanswered === 0 || document.hidden || !navigator.onLine) lastHeard = performance.now();
     if (performance.now() - lastHeard < PULSE_MS) continue;
     try {
@@ -102,7 +108,10 @@ export async function tryAsking(path, signal, body) {
   signal.throwIfAborted();
   const reply = await exchange(path, body);
   signal.throwIfAborted();
-  if (reply === null) return null;
+  hasFailed = reply === null;
+  // A change must not take effect hours later, when the browser is back.
+  if (hasFailed && body && !navigator.onLine) throw new Offline();
+  if (hasFailed) return null;
   if (reply.answer.status === 'UNAVAILABLE') {
     followLeader(reply.answer);
     return null;
@@ -128,8 +137,9 @@ export async function ask(path, signal, body) {
 // Shows a refusal until it is dismissed. What was abandoned is no fault, and all else is a bug.
 export function complain(error) {
   if (error.name === 'AbortError') return;
-  if (!(error instanceof Refusal)) throw error;
-  show(document.getElementById('refusal'), `The farm says: ${error.message}.`,
+  if (!(error instanceof Refusal || error instanceof Offline)) throw error;
+  show(document.getElementById('refusal'),
+      error instanceof Offline ? 'This browser is offline, so that was given up.' : `The farm says: ${error.message}.`,
       h('button', {onclick: dismissComplaint}, 'Dismiss'));
 }
 

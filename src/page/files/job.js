@@ -1,7 +1,7 @@
 // One job: its frame as it refines, and beside that its state and what can be done to it. When another
 // try supersedes the job, the view goes on to that one.
 
-import {ask, complain, lookAtFarm, poll} from './api.js';
+import {Refusal, ask, complain, lookAtFarm, poll} from './api.js';
 import {facts, h, meter, show} from './dom.js';
 import {download} from './download.js';
 import {Film, Grid, TILE_SIDE} from './film.js';
@@ -219,8 +219,8 @@ class JobView {
       this.#showPanel();
     };
     tell(0);
-    await download(this.#job, this.#grid, AbortSignal.any([this.#signal, failed.signal]), tell)
-        .catch(complain);
+    // It goes on if the view is left.
+    await download(this.#job, this.#grid, failed.signal, tell).catch(complain);
     failed.abort();
     tell(null);
   }
@@ -266,7 +266,12 @@ export function jobView(main, signal, number) {
   let follows;
   poll(FARM_PERIOD_MS, signal, () => lookAtFarm(signal));
   poll(JOB_PERIOD_MS, signal, async () => {
-    let job = await ask(`/v1/jobs/${number}`, signal);
+    let job = await ask(`/v1/jobs/${number}`, signal).catch((error) => {
+      if (view || !(error instanceof Refusal)) throw error;
+      show(main, h('p', {class: 'card empty'}, sentence(error.message), ' ',
+          h('a', {class: 'link', href: '#/queue'}, 'Back to the queue')));
+    });
+    if (!job) return;
     follows ??= job.next_try === 0 && job.restarted_as === 0;
     // One that has expired has nothing to show but its successor.
     if (job.restarted_as > 0 && (follows || !job.scene)) {

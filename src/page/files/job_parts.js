@@ -20,24 +20,33 @@ export function outlookOf(job) {
   return job.ends_in_s > 0 ? `${duration(job.ends_in_s)} left` : '';
 }
 
+// Changes go one at a time, so that each of some quick taps builds on the last. This gives the job that the last left.
+let lastChange = Promise.resolve();
+
 // Buttons for a job that has not ended. `onChange` gets the job as the farm then has it.
 export function controls(job, signal, onChange) {
-  const post = (path, body) => {
+  const post = (path, bodyFor) => {
     dismissComplaint();
-    ask(`/v1/jobs/${job.job}${path}`, signal, body).then(onChange, complain);
+    lastChange = lastChange.then((last) => {
+      const newest = last?.job === job.job && last.version > job.version ? last : job;
+      const answer = ask(`/v1/jobs/${job.job}${path}`, signal, bodyFor(newest));
+      answer.then(onChange, complain);
+      return answer.catch(() => null);
+    });
   };
-  const change = (fields) => () => post('', {...fields, version: job.version});
+  const change = (fieldsFor) => () => post('', (newest) => ({...fieldsFor(newest), version: newest.version}));
+  const step = (by) => change(({priority}) => ({priority: priority + by}));
   const cancel = () => {
     if (confirm(`Cancel job ${job.job}, ${titleOf(job)}? Its samples will be lost.`)) {
-      post('/cancel', {});
+      post('/cancel', () => ({}));
     }
   };
   const paused = job.paused_by_request;
   return h('span', {class: 'controls'},
       h('span', {class: 'choice'},
-          h('button', {title: 'Lower priority', onclick: change({priority: job.priority - 1})}, '−'),
+          h('button', {title: 'Lower priority', onclick: step(-1)}, '−'),
           h('span', {title: 'Its priority among its artist’s jobs'}, job.priority),
-          h('button', {title: 'Raise priority', onclick: change({priority: job.priority + 1})}, '+')),
-      h('button', {class: 'pause', onclick: change({paused: !paused})}, paused ? 'Resume' : 'Pause'),
+          h('button', {title: 'Raise priority', onclick: step(1)}, '+')),
+      h('button', {class: 'pause', onclick: change(() => ({paused: !paused}))}, paused ? 'Resume' : 'Pause'),
       h('button', {class: 'danger', onclick: cancel}, 'Cancel'));
 }

@@ -96,6 +96,7 @@ export function regionsView(main, signal, asked) {
   let cells = [];
   let measure = 'visits';
   let pointed = -1;
+  let hasLooked = false;
 
   function arrange() {
     if (!atlas) return;
@@ -137,7 +138,8 @@ export function regionsView(main, signal, asked) {
             h('div', {class: 'frame'}, h('canvas', {onpointermove: point})),
             h('footer', {class: 'dim'}, readout())),
         h('aside', {}, h('h1', {}, 'Regions'), h('div', {class: 'scenes'}, scenes.map(link)),
-            atlas ? figures(scene, atlas) : h('p', {class: 'dim'}, 'No scene to show yet.')));
+            atlas ? figures(scene, atlas) :
+                h('p', {class: 'dim'}, asked && hasLooked ? 'The farm has no such scene.' : 'No scene to show yet.')));
   }
 
   render();
@@ -149,12 +151,13 @@ export function regionsView(main, signal, asked) {
     const farm = await lookAtFarm(signal);
     scenes = farm.scenes.filter((scene) => scene.was_held && !scene.removed && !scene.unreadable);
     const id = asked || scene?.id || farm.jobs.at(-1)?.scene;
-    const chosen = scenes.find((one) => one.id === id) ?? scenes[0];
+    const chosen = scenes.find((one) => one.id === id) ?? (asked ? null : scenes[0]);
     if (chosen) {
       const news = await ask(`/v1/scenes/${chosen.id}/regions`, signal);
       if (chosen.id !== scene?.id) pointed = -1;
       [scene, atlas] = [chosen, {...news, visits: news.visits.map(Number)}];
     }
+    hasLooked = true;
     render();
     arrange();
   });

@@ -125,7 +125,7 @@ std::optional<std::string> following_the_scene(std::string_view text, const std:
 
   if (file.contains("camera") && printed.contains("camera"))
     file["camera"] = edits_in(file["camera"], printed["camera"]);
-  if (file.contains("lights") && printed.contains("lights")) {
+  if (file.contains("lights") && file["lights"].is_array() && printed.contains("lights")) {
     const Json base = file.value("base", Json());
     const Json scene =
         Json::parse(shot_to_file_text(base.is_string() ? find_base(base) : defaults));

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/units.h"
 #include "shading/lights/aim.h"
@@ -171,11 +172,15 @@ class ObjectReader {
   // A misspelt key also causes a missing one, and the misspelling is the more useful to report.
   void finish() const {
     if (place_.is_recorded()) return;
+    refuse_unknown_keys();
+    if (!missing_.empty()) place_.fail("needs \"{}\"", missing_);
+  }
+
+  void refuse_unknown_keys() const {
     for (auto item = json_.begin(); item != json_.end(); ++item) {
       if (std::ranges::find(known_, item.key()) != known_.end()) continue;
       place_.fail("unknown key \"{:.40}\"; the keys are {}", item.key(), fmt::join(known_, ", "));
     }
-    if (!missing_.empty()) place_.fail("needs \"{}\"", missing_);
   }
 
  private:
@@ -276,6 +281,11 @@ void read_turn(ObjectReader& object, const Place& place, EnvironmentLight& envir
     environment.to_world = Transform::rotate(degrees, {0, 1, 0}).linear * environment.to_world;
 }
 
+void read_keys(ObjectReader& object, const Place& place, Light& light) {
+  shot_fields::describe(light, object);
+  std::visit([&](auto& source) { read_turn(object, place, source); }, light.source);
+}
+
 void read(const Json& json, const Place& place, Light& light) {
   static const std::array<decltype(Light::source), std::size(shot_fields::kLightTypes)> kDefaults =
       {PointLight{},
@@ -293,9 +303,41 @@ void read(const Json& json, const Place& place, Light& light) {
   // A profile has its own falloff, so no cone cuts it unless the shot gives one.
   if (auto* spot = std::get_if<SpotLight>(&light.source); spot != nullptr && json.contains("ies"))
     spot->inner_angle = spot->outer_angle = 180;
-  shot_fields::describe(light, object);
-  std::visit([&](auto& source) { read_turn(object, place, source); }, light.source);
+  read_keys(object, place, light);
   object.finish();
+}
+
+// Each of `changes` is for the lights of one name: null, a whole light, or some of their keys.
+void change_by_name(const Json& changes, const Place& place, std::vector<Light>& lights) {
+  std::set<std::string> found;
+  const auto apply = [&](const std::string& name, const Json& change, Light& light) {
+    const Place its_place = place / name;
+    if (change.contains("type")) {
+      light = {};
+      light.name = name;
+      return read(change, its_place, light);
+    }
+    ObjectReader object(change, its_place);
+    read_keys(object, its_place, light);
+    object.refuse_unknown_keys();
+  };
+  for (Light& light : std::exchange(lights, {})) {
+    if (const auto change = changes.find(light.name); change != changes.end()) {
+      const bool is_first = found.insert(light.name).second;
+      if (change->is_null() || (change->contains("type") && !is_first)) continue;
+      apply(change.key(), *change, light);
+    }
+    lights.push_back(std::move(light));
+  }
+  for (const auto& [name, change] : changes.items()) {
+    if (found.contains(name) || change == Json::object()) continue;
+    if (!change.contains("type")) {
+      place.fail(R"(the scene has no light "{:.200}"; `ferry shot SCENE` lists them, and a new )"
+                 R"(one needs a "type")",
+                 name);
+    }
+    apply(name, change, lights.emplace_back());
+  }
 }
 
 // A value that a file with a shutter gives is no longer the one whose motion the scene knew.
@@ -352,13 +394,17 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
     }
   };
   Json document = parse_strict_json(json, source, {"lights", take_light});
-  // Those of the lights have been taken, so a list here would be one that was keyed whole.
-  if (document.is_object() && document.contains("lights") && !document["lights"].is_array())
+  // These are a list that is keyed whole, and a lone light.
+  if (document.contains("lights") && document["lights"].is_object() &&
+ (document["lights"].contains("keys") || document["lights"].value("type", Json()).is_string()))
     wrong_kind(document["lights"], place / "lights", "a list");
   if (document.is_object() && document.contains("keys"))
     (place / "keys").fail("a whole shot cannot have keys; give them to the values that change");
   const Json keyed_camera = document.is_object() ? document.value("camera", Json()) : Json();
   if (frame) document = at_frame(document, *frame, place);
+  const bool has_named_lights = document.contains("lights") && document["lights"].is_object();
+  const Json named_lights = has_named_lights ? std::move(document["lights"]) : Json();
+  if (has_named_lights) document.erase("lights");
   ObjectReader object(document, place);
   std::optional<std::string> base;
   object("base", base, {});
@@ -379,6 +425,7 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
     follow_keys(keyed_camera, *frame + shutter, place / "camera", shot);
   object.finish();
   if (document.contains("lights")) shot.lights = std::move(lights);
+  if (has_named_lights) change_by_name(named_lights, place / "lights", shot.lights);
   check_shot(shot, source);
   return shot;
 }

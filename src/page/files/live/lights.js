@@ -7,7 +7,6 @@ import {add, dot, length, normalize, rounded, scale, subtract} from './vectors.j
 const DIRECTION_KEYS = {spot: 'direction', distant: 'direction', disk: 'normal'};
 
 export const placeOf = (light) => light.center ?? light.position;
-export const labelOf = (light) => light.name || `${light.type} ${light.index}`;
 const isShapedSphere = (light) =>
   light.type === 'sphere' && ['cone_angle', 'cone_softness', 'focus', 'ies'].some((key) => light[key]);
 export const canAim = (light) => light.type in DIRECTION_KEYS || light.type === 'rectangle' || isShapedSphere(light);

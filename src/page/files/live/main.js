@@ -4,8 +4,8 @@ import {choice, h, meter, show} from '../dom.js';
 import {sentence} from '../format.js';
 import {listenForKeys} from '../keys.js';
 import {project} from './camera.js';
-import {labelOf, placeOf} from './lights.js';
-import {panel, toggleSolo} from './panel.js';
+import {placeOf} from './lights.js';
+import {panel, toggleSolo, toggleSoloOfLight} from './panel.js';
 import {Pictures} from './pictures.js';
 import {Pointer} from './pointer.js';
 import {act, follow, session} from './session.js';
@@ -52,7 +52,7 @@ function describeStage() {
     const isChosen = light.id === view.lightId;
     const at = (isChosen || isAiming) && placeOf(light) && project(camera, resolution, placeOf(light));
     const isInView = at && at.x >= 0 && at.y >= 0 && at.x <= resolution[0] && at.y <= resolution[1];
-    return isInView ? {...at, isChosen, label: labelOf(light)} : [];
+    return isInView ? {...at, isChosen, label: light.label} : [];
   });
   // The mark of a pick stays on its point when the camera moves.
   const picked = view.pick?.position ? project(camera, resolution, view.pick.position) : view.pick;
@@ -87,14 +87,22 @@ function update(fields) {
   redraw();
 }
 
+const hasSolo = () => session.state.solo.length > 0 || session.state.soloed_light > 0;
+const soloNote = () => hasSolo() ? ', with all its lights: a solo is only for looking' : '';
+
+async function submitFinal() {
+  tell('sending the final to the queue', 'running');
+  if (await act('final')) tell(`the final is job ${session.state.final.job}${soloNote()}`, 'done');
+}
+
 async function save() {
-  if (await act('save')) tell(`saved ${session.state.file}`, 'done');
+  if (await act('save')) tell(`saved ${session.state.file}${soloNote()}`, 'done');
 }
 
 async function saveCopy() {
   const typed = prompt('Save a copy beside the shot file, as:', session.state.file.replace(/(\.json)?$/, '-2.json'));
   const name = typed?.replace(/(\.json)?$/, '.json');
-  if (typed && await act('save', {name})) tell(`saved ${name}`, 'done');
+  if (typed && await act('save', {name})) tell(`saved ${name}${soloNote()}`, 'done');
 }
 
 function chooseNextLight(step) {
@@ -107,17 +115,17 @@ function chooseNextLight(step) {
 }
 
 function clear() {
-  const {region, solo} = session.state;
-  if (region) act('region', {region: null});
-  if (solo.length > 0) act('solo', {groups: []});
+  if (session.state.region) act('region', {region: null});
+  if (hasSolo()) act('solo', {groups: []});
   update({tool: 'camera', compared: [], pick: null});
 }
 
 function showNotices() {
-  const {file_error: fileError, notice, progress} = session.state ?? {};
+  const {file, file_error: fileError, file_has_gone: hasGone, notice, progress} = session.state ?? {};
   const notices = [
     session.trouble && {text: session.trouble, kind: 'failed'},
     fileError && {text: `\`${fileError}\``, kind: 'failed'},
+    hasGone && {text: `\`${file}\` is missing or empty. Save writes it again`, kind: 'paused'},
     notice && {text: notice, kind: 'paused'},
     progress?.trouble && {text: progress.trouble, kind: 'paused'},
     view.notice,
@@ -135,6 +143,9 @@ function redraw() {
   show(element('title'), state.scene, h('span', {class: 'dim'}, '/'), state.file,
       state.unsaved && h('span', {class: 'badge paused'}, 'unsaved'));
   show(element('file'),
+      h('span', {}, state.final !== null &&
+          h('a', {class: 'link', href: state.final.url, target: '_blank', rel: 'noreferrer'}, `Job ${state.final.job}`)),
+      button('Send final', 'Queue the whole shot as it is now, at the file’s own size and samples', submitFinal),
       button('Undo', 'Ctrl+Z', () => act('undo'), !state.can_undo),
       button('Revert', 'Go back to what the file says', () => act('revert'), !state.unsaved),
       button('Save a copy…', 'Ctrl+Shift+S', saveCopy),
@@ -161,6 +172,8 @@ const BINDINGS = [
     const group = session.state.shot.groups[key - 1];
     if (group) toggleSolo(group.name);
   }],
+  [['o'], 'Solo the chosen light', () => view.light && toggleSoloOfLight(view.light)],
+  [['/'], 'Find a light by its name', () => element('find').focus()],
   [['s'], 'Take a snapshot', () => act('snapshot')],
   [['w'], 'Wipe against the last snapshot', () => snapshots.toggleLatest()],
   [['x'], 'Flip between the two sides of the wipe', () => update({wipe: view.wipe < 1 ? 1 : 0})],

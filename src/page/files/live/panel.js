@@ -1,13 +1,13 @@
 // The controls beside the frame: the camera, the mixer with each group's lights, and the last pick.
 
 import {facts, h} from '../dom.js';
-import {labelOf} from './lights.js';
 import {act, change, isPending, newGesture, session} from './session.js';
 import {length, rounded, subtract} from './vectors.js';
 
 const MOST_STOPS = 6;
 // Groups with no more lights than this list them at once.
 const FEW_LIGHTS = 6;
+const NEW_TYPES = ['point', 'spot', 'distant', 'sphere', 'disk', 'rectangle'];
 
 const signed = (stops) => `${stops > 0 ? '+' : ''}${stops.toFixed(1)}`;
 const factorOf = (stops) => Number((2 ** stops).toPrecision(4));
@@ -71,7 +71,19 @@ function cameraControls({camera}, changes) {
           {min: 2, max: 140, step: 0.5, place: camera.fov, text: `${Math.round(camera.fov)}°`})));
 }
 
-function lightControls(light, changes) {
+export function toggleSoloOfLight({id}) {
+  act('solo', {light: session.state.soloed_light === id ? 0 : id});
+}
+
+// The light that the request makes becomes the chosen one.
+async function makeLight(route, request, group, view, redraw) {
+  if (!await act(route, request)) return;
+  view.lightId = session.state.newest_light;
+  view.opened.set(group || 'default', true);
+  redraw();
+}
+
+function lightControls(light, changes, view, redraw) {
   const subject = (keys) => ({lights_by_id: {[light.id]: keys}});
   const {exposure = 0, temperature, rotation = 0} = light;
   const toggle = (label, key) => h('button', {class: 'small', 'aria-pressed': String(light[key] ?? true),
@@ -85,7 +97,13 @@ function lightControls(light, changes) {
           {min: -180, max: 180, step: 1, place: (rotation + 540) % 360 - 180, text: `${rotation}°`})),
       h('div', {class: 'controls'}, toggle('Visible', 'visible_to_camera'), toggle('Shadows', 'casts_shadows'),
           light.index in (changes.lights ?? {}) &&
-              h('button', {class: 'small', onclick: () => change(subject(null))}, 'Reset')));
+              h('button', {class: 'small', onclick: () => change(subject(null))}, 'Reset')),
+      h('div', {class: 'controls'},
+          h('button', {class: 'small', 'aria-pressed': String(session.state.soloed_light === light.id),
+            onclick: () => toggleSoloOfLight(light)}, 'Solo'),
+          h('button', {class: 'small', onclick: () => makeLight('copy', {light: light.id}, light.group, view, redraw)},
+              'Duplicate'),
+          h('button', {class: 'small', onclick: () => act('delete', {light: light.id})}, 'Delete')));
 }
 
 // Shows that group alone, or all groups again if it was alone already.
@@ -100,9 +118,9 @@ function toggleAmongSoloed(name) {
   act('solo', {groups: solo.includes(name) ? solo.filter((other) => other !== name) : [...solo, name]});
 }
 
-function groupControls(group, {solo, changes}, view, redraw) {
+function groupControls(group, {solo, changes, sought}, view, redraw) {
   const subject = (keys) => ({groups: {[group.name]: keys}});
-  const isOpen = view.opened.get(group.name) ?? group.count <= FEW_LIGHTS;
+  const isOpen = sought !== '' || (view.opened.get(group.name) ?? group.count <= FEW_LIGHTS);
   const toggleList = () => {
     view.opened.set(group.name, !isOpen);
     redraw();
@@ -111,8 +129,8 @@ function groupControls(group, {solo, changes}, view, redraw) {
     h('button', {key: light.id, class: 'item', 'aria-pressed': String(light.id === view.lightId), onclick: () => {
       view.lightId = light.id === view.lightId ? null : light.id;
       redraw();
-    }}, labelOf(light), h('span', {class: 'dim'}, light.type)),
-    light.id === view.lightId && lightControls(light, changes),
+    }}, light.label, h('span', {class: 'dim'}, light.type)),
+    light.id === view.lightId && lightControls(light, changes, view, redraw),
   ];
   const unlisted = group.count - group.lights.length;
   return h('div', {key: group.name, class: `group ${solo.length > 0 && !solo.includes(group.name) ? 'silent' : ''}`},
@@ -125,7 +143,7 @@ function groupControls(group, {solo, changes}, view, redraw) {
           h('button', {class: 'small', title: `Solo ${group.name}`, 'aria-pressed': String(solo.includes(group.name)),
             onclick: ({shiftKey}) => (shiftKey ? toggleAmongSoloed : toggleSolo)(group.name)}, 'S')),
       h('div', {class: 'list'}, isOpen && [group.lights.map(listed),
-        unlisted > 0 && h('p', {class: 'dim'}, `and ${unlisted.toLocaleString('en')} more`)]));
+        unlisted > 0 && h('p', {class: 'dim'}, `and ${unlisted.toLocaleString('en')} more, which can be found by name`)]));
 }
 
 function pickFacts({object, position, normal}, camera) {
@@ -139,10 +157,24 @@ function pickFacts({object, position, normal}, camera) {
   ]));
 }
 
+// A new light is aimed at what was picked, or else at the middle of the frame.
+function lightTools({sought, shot}, view, redraw) {
+  const add = ({target: list}) => {
+    makeLight('add', {type: list.value, target: view.pick?.position ?? shot.camera.look_at}, '', view, redraw);
+    list.value = '';
+  };
+  const typed = document.activeElement.id === 'find' ? document.activeElement.value : sought;
+  return h('span', {class: 'controls'},
+      h('input', {id: 'find', type: 'search', placeholder: 'Find', 'aria-label': 'Find a light', '.value': typed,
+        oninput: ({target}) => act('find', {text: target.value})}),
+      h('select', {'aria-label': 'Add a light', onchange: add},
+          h('option', {value: ''}, 'Add…'), NEW_TYPES.map((type) => h('option', {}, type))));
+}
+
 export function panel(state, view, redraw) {
   return [
     cameraControls(state.shot, state.changes),
-    h('section', {id: 'mixer'}, h('h2', {}, 'Lights'),
+    h('section', {id: 'mixer'}, h('h2', {}, 'Lights', lightTools(state, view, redraw)),
         state.shot.groups.map((group) => groupControls(group, state, view, redraw))),
     Boolean(view.pick?.object) && pickFacts(view.pick, state.shot.camera),
   ];

@@ -2,7 +2,7 @@
 // asks the farm what is there.
 
 import {centerOn, dolly, orbit, pan} from './camera.js';
-import {aim, labelOf, placeHighlight} from './lights.js';
+import {aim, placeHighlight} from './lights.js';
 import {Refusal, act, ask, change, complain, currentCamera, newGesture, session} from './session.js';
 
 // Distances in the page's pixels.
@@ -124,7 +124,7 @@ export class Pointer {
       if (tool === 'camera') return;
       if (!light) throw new Refusal('choose a light in the list first');
       const keys = (tool === 'aim' ? aim : placeHighlight)(light, pick, currentCamera());
-      if (!keys) throw new Refusal(`${labelOf(light)} cannot be ${tool === 'aim' ? 'aimed' : 'moved'}`);
+      if (!keys) throw new Refusal(`${light.label} cannot be ${tool === 'aim' ? 'aimed' : 'moved'}`);
       change({lights_by_id: {[light.id]: keys}});
     });
   }
