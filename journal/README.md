@@ -29,6 +29,7 @@ the commits that it cites.
 | [texture-pages](texture-pages.md) | Fetch a texture page, or send the hit to it? | Fetch the page, and park the hit meanwhile. | 0.07 hops a path on `street`, against 1.27 |
 | [typed-rays](typed-rays.md) | How does a ray gain a field? | Each field has one meaning, and only the codec packs them, from one list. | Room for 63 parts, and an unused one costs no byte |
 | [kept-hits](kept-hits.md) | What is kept between relights? | Each cast's answer, under a hash of its ray. | 1.2 to 1.6 times as fast with every light moved, for 4 to 7% of a new view |
+| [trails](trails.md) | What more is kept, where there is room? | Runs of shaded vertices, under their first ray. | 2.2 times as fast with every light moved |
 | [packets-and-windows](packets-and-windows.md) | Why did links crawl on 400 workers? | They kept packets of 2 KB, and BBR throttled them. Packets grow again, and links use Reno. | A p99 delay of 0.7 s on one machine, down from 13.5 |
 | [clamp-by-turn](clamp-by-turn.md) | Why did a clamp leave workers idle? | Open pieces kept every sample. A sample is clamped where it is traced, unless it is split. | A simulated cold frame idles 9%, down from 26% |
 
@@ -98,8 +99,10 @@ the commits that it cites.
 | [motion-blur](motion-blur.md) | How is what moves hit exactly, and quickly? | Evenly spaced keys, one blend, and boxes that move | 1.3 to 1.9 times the time of a still scene |
 | [wide-scenes](wide-scenes.md) | How do two places that are very far apart both keep their detail? | Meshes and lights are kept about anchors, and rays start between floats. | No wrong pixel at 4,000,000,000, against 7% to 23% at 4,000,000 before |
 | [regions-and-map](regions-and-map.md) † | How finely does the map describe a region? | With 16 tight boxes. | 2.5 MB for 6,400 regions |
+| [nested-instances](nested-instances.md) | What does a forest cost? | A cut prototype may list instances, eight deep, and a ray carries one composed pose. | 10¹¹ leaves in 117 KB |
 | [instances](instances.md) † | How is an instanced scene divided? | Prototypes are cut into regions, and a ray carries up to four instances. | 20 GB of prototypes and 20 M instances on 64 workers of 1 GB |
 | [one-tree](one-tree.md) | Can one caster serve every ray, with no copy of the regions? | Yes: a small top over the regions where they lie. An absent region is a leaf. | No spare memory is needed; warm frames in one large process take 0.9 to 1.2 times as long |
+| [fitted-top](fitted-top.md) | Why does a ray open twice as many nodes in the harbor as in the kitchen? | A build by area ignores the view. The top is now fitted to a sample of the rays. | A quarter to a half fewer nodes in a worker's patch; casts take 0.84 to 0.94 of the time |
 | [merged-tree](merged-tree.md) † | Must a ray that stays at home pay for the map? | No: hot regions are copied into one tree in spare memory. | 1.45 to 2.14 times as fast in one process, and 1.16 on a short draft |
 | [many-rays-at-once](many-rays-at-once.md) † | How are waits for memory hidden? | 64 rays are in flight, and each step is prefetched. | 1.07 to 1.58 times as fast |
 | [huge-pages](huge-pages.md) | Can regions use huge pages under a cap? | Yes, until the cache first evicts. | 1.05 times as fast on the kitchen |

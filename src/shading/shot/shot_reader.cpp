@@ -396,7 +396,7 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
   Json document = parse_strict_json(json, source, {"lights", take_light});
   // These are a list that is keyed whole, and a lone light.
   if (document.contains("lights") && document["lights"].is_object() &&
- (document["lights"].contains("keys") || document["lights"].value("type", Json()).is_string()))
+      (document["lights"].contains("keys") || document["lights"].value("type", Json()).is_string()))
     wrong_kind(document["lights"], place / "lights", "a list");
   if (document.is_object() && document.contains("keys"))
     (place / "keys").fail("a whole shot cannot have keys; give them to the values that change");
