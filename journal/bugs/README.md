@@ -329,6 +329,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: other broken promises
 
+- [The pages said nothing when something was amiss](pages-say-nothing.md)
 - [A USD material that absorbs could not be named by its path](absorbing-glass-cannot-be-named.md)
 - [Bad input that only a worker found gave exit 1](bad-input-exits-1-on-a-farm.md)
 - [A bad upload was answered as a fault of the farm](bad-upload-blames-the-farm.md)
