@@ -72,6 +72,7 @@ the commits that it cites.
 | [job-numbers](job-numbers.md) | How does a restored farm avoid giving a number twice? | Each leader draws random runs of nine-digit numbers. | One chance in 900,000 for each run |
 | [one-rule-for-copies](one-rule-for-copies.md) | Where do copies go, and who counts the room? | One rule, one ledger and one standing; neighbours on a ring share copies. | 9 fatal partners for each worker, down from 32 to 136 |
 | [folders-and-buckets](folders-and-buckets.md) | How does a node talk to a store that may hang? | By blocking calls on threads that nobody joins, with libcurl for S3. | A call ends after 20 s with no progress |
+| [a-durable-store](a-durable-store.md) | How does a farm outlast all its workers? | A folder or a bucket is the last source of every blob and finished tile. | All workers destroyed, and no image lost |
 | [workers-come-and-go](workers-come-and-go.md) | What if workers are reclaimed, slow or dead? | They hand over last copies, are given work by their speed, and are forgotten. | Four slow workers: 1.7 s a frame, against 1.9 without them |
 | [last-copies](last-copies.md) | How soon is a lost copy made again? | At once, and the repair is undone if the worker returns. | 1.5 s, down from 10 |
 | [upgrades](upgrades.md) | What does an upgrade do to an unfinished job? | It starts again as a new job, to which the old one points. | - |
@@ -155,6 +156,7 @@ the commits that it cites.
 | [refusing-wrong-pictures](refusing-wrong-pictures.md) | What if Ferry cannot render what a file asks for? | It exits 2, unless `--allow` names each kind. | 24 kinds |
 | [material-definitions](material-definitions.md) | How do USD's surface shaders keep their definitions? | The translator does the arithmetic, and the material gains only what it could not say. | Under 1% more instructions in a render |
 | [printed-shots](printed-shots.md) | How does a printed shot follow an animated file? | It has a checksum of each value, and those that still match follow the scene. | - |
+| [lights-by-name](lights-by-name.md) | How does a shot change one light of an animated scene? | `lights` may be an object, by name. | |
 
 ## Clients and operations
 
@@ -194,6 +196,7 @@ the commits that it cites.
 | Entry | Question | Answer | Key number |
 |---|---|---|---|
 | [harbor](harbor.md) † | What scene do the benchmarks use? | A generated city whose parts all have the same budget. | From 10 MB to 1.5 TB |
+| [production-harbor](production-harbor.md) | How do workers of 48 MB make a groom or a grid of gigabytes? | As series of small parts, of which only those that move name the frame. | 100 M hairs and 10^10 voxels |
 | [baseline](baseline.md) † | Where did the untuned farm stand? | Imbalance cost most, and forwarding came second. | 3 to 24 times as long as one process |
 | [speed](speed.md) † | How does a farm of 32 compare with one process? | It comes close once its replicas are warm. | 1.16 to 1.33 times as long |
 | [real-machines](real-machines.md) † | Does it scale from 16 machines to 64? | Warm frames do, and first frames fall short. | 3.4 to 5.3 times as fast when warm |
