@@ -232,6 +232,7 @@ void Baker::State::deal_to_prototypes(WaitingPile<T>& pile, Scan mode) {
       Share& share = shares.try_emplace(space.key, Share{space}).first->second;
       share.tally.add(outline_of(primitive), emits(survey.materials[primitive.material]), space);
       share.primitives.push_back(rounded(primitive, space.origin));
+      share.primitives.back().material = survey.materials.about(space.origin, primitive.material);
       if (is_collapsed(share.primitives.back())) share.primitives.pop_back();
     }
     for (auto& [key, share] : shares) {

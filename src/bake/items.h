@@ -11,6 +11,7 @@
 #include "bake/primitives/loose_triangle.h"
 #include "base/error.h"
 #include "base/kinds.h"
+#include "geometry/instance_number.h"
 #include "geometry/moving_instance.h"
 
 // The things that the baker deals into regions. It knows nothing of one but its box and its rank.
@@ -49,7 +50,12 @@ uint64_t rank_of(const T& primitive) {
   return (hash_of(triangle_id(0, primitive.mesh, primitive.index)) & ~uint64_t{1}) |
          uint64_t{std::is_same_v<T, LooseSegment>};
 }
-inline uint64_t rank_of(const Instance& instance) { return hash_of(instance.id, 0) & ~uint64_t{1}; }
+// An id that holds a number has too few bits left to tell all instances apart.
+inline uint64_t rank_of(const Instance& instance) {
+  const uint64_t rest =
+      number_in(instance.id) ? hash_bytes(bytes_of(std::span(&instance.pose, 1))) : 0;
+  return hash_of(instance.id, rest) & ~uint64_t{1};
+}
 
 // Things with one name are one thing, however often the source gives it. This sorts them by name.
 template <typename T, typename Name>

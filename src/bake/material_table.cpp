@@ -128,7 +128,7 @@ bool BakedMaterial::may_be_anisotropic() const {
 }
 
 bool BakedMaterial::is_extended() const {
-  return extras != SurfaceExtras{} || !maths.empty() || network.program || needs_uvs(1) ||
+  return extras != SurfaceExtras{} || !maths.empty() || !network.empty() || needs_uvs(1) ||
          std::ranges::any_of(bindings, [](auto& b) { return b.target > TextureTarget::kAlpha; });
 }
 
@@ -152,6 +152,15 @@ MaterialTable::Entry MaterialTable::intern(const Material& material, std::string
   names_.materials.add(material.name);
   names_.objects.add(object);
   return entries_.emplace(key, entry).first->second;
+}
+
+uint32_t MaterialTable::about(Vec3d origin, uint32_t number) {
+  const BakedMaterial& given = materials_[number];
+  if (given.network.space.is_in_prototype == 0 || origin == Vec3d{}) return number;
+  BakedMaterial moved = given;
+  moved.network.space.origin = given.network.space.origin - origin;
+  moved.fingerprint.high = moved.network.hash(given.fingerprint.high);
+  return intern(std::move(moved)).number;
 }
 
 void MaterialTable::note_object(std::string_view object) {

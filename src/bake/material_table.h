@@ -47,9 +47,11 @@ class MaterialTable {
     const BakedMaterial& material;
   };
 
-  // These four, and looking up a number, are safe from many threads. Interning throws BadInput.
+  // These five, and looking up a number, are safe from many threads. Interning throws BadInput.
   Entry intern(const Material& material, std::string_view object, const std::string& place);
   Entry intern(BakedMaterial material);
+  // The material for a mesh that is rounded about `origin`, and not about the zero of its prototype.
+  uint32_t about(Vec3d origin, uint32_t number);
   // Records the name of an object that no mesh is a part of.
   void note_object(std::string_view object);
   // Records the names of meshes that another process read.

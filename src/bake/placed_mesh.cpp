@@ -18,6 +18,7 @@ PlacedMesh::PlacedMesh(const Mesh& mesh, const Transform& transform, MaterialTab
                        const std::string& place)
     : mesh_(mesh),
       transform_(transform),
+      materials_(materials),
       material_(materials.intern(mesh.material ? *mesh.material : kPlain, mesh.object, place)),
       mirrors_(transform.mirrors()),
       keeps_uvs_(!mesh.uvs.empty() && (material().needs_uvs(0) || material().extras.hair != 0)),

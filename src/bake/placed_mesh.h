@@ -42,11 +42,13 @@ class PlacedMesh {
   // one kind.
   void settle(Vec3d origin, auto take) const {
     LoosePrimitives::Each<ItemList> batches;
+    const uint32_t material = materials_.about(origin, material_.number);
     for_each([&](const auto& unrounded) {
       using T = decltype(rounded(unrounded, origin));
       std::vector<T>& batch = batches.of<T>();
       if (batch.empty()) batch.reserve(min(size(), kRecordsInBatch<T>));
-      if (is_collapsed(batch.emplace_back(rounded(unrounded, origin)))) batch.pop_back();
+      batch.emplace_back(rounded(unrounded, origin)).material = material;
+      if (is_collapsed(batch.back())) batch.pop_back();
       if (batch.size() < kRecordsInBatch<T>) return;
       take(std::span<const T>(batch));
       batch.clear();
@@ -65,6 +67,7 @@ class PlacedMesh {
   const Mesh& mesh_;
   MeshSpans spans_;
   const Transform& transform_;
+  MaterialTable& materials_;
   MaterialTable::Entry material_;
   bool mirrors_;
   bool keeps_uvs_;

@@ -19,16 +19,24 @@
 // A scene before it is baked, as importers and the generator describe it.
 namespace ferry {
 
-// It runs at each hit, after the material's textures, and may set any parameter.
 struct ShadingNetwork {
-  ProgramFacts facts() const { return program ? program->facts() : ProgramFacts{}; }
-  // Leaves the seed as it is if there is no program.
+  bool empty() const { return !program && !cut_out; }
+  // Those of `program`, with the inputs of both.
+  ProgramFacts facts() const {
+    ProgramFacts all = program ? program->facts() : ProgramFacts{};
+    if (cut_out) all.inputs |= cut_out->facts().inputs;
+    return all;
+  }
+  // An empty one leaves the seed as it is.
   uint64_t hash(uint64_t seed) const {
-    if (!program) return seed;
-    return hash_bytes(bytes_of(std::span(&space, 1)), hash_of(seed, program->hash()));
+    if (empty()) return seed;
+    return hash_of(hash_bytes(bytes_of(std::span(&space, 1)), seed), program ? program->hash() : 0,
+                   cut_out ? cut_out->hash() : 0);
   }
 
+  // It runs at each hit, after the material's textures, and may set any parameter.
   std::shared_ptr<const Program> program;
+  std::shared_ptr<const Program> cut_out;  // As in RegionNetwork.
   ObjectSpace space;
 };
 

@@ -131,8 +131,18 @@ std::vector<uint32_t> ChunkDecoder::read_materials(SectionReader& reader) {
   const auto maths = reader.next<TextureMath>();
   const auto networks = reader.next<RegionNetwork>();
   const auto steps = reader.next<ProgramStep>();
-  std::map<uint32_t, std::shared_ptr<const Program>> programs;  // By their first steps.
+  std::map<StepRange, std::shared_ptr<const Program>> programs;
   size_t listed_steps = 0;
+  const auto program_of = [&](StepRange range) {
+    if (range.count > 0 && !programs.contains(range)) {
+      listed_steps += range.count;
+      reader.require(listed_steps <= steps.size() && range.facts_among(steps),
+                     "a shading network makes no sense");
+      const std::span<const ProgramStep> own = range.among(steps);
+      programs[range] = shared(Program({own.begin(), own.end()}));
+    }
+    return programs[range];
+  };
   reader.require(
       extras.empty() || (extras.size() == materials.size() && maths.size() == bindings.size()),
       "its materials and their extras differ in number");
@@ -154,15 +164,7 @@ std::vector<uint32_t> ChunkDecoder::read_materials(SectionReader& reader) {
     }
     if (material.network != 0) {
       const RegionNetwork& network = networks[material.network - 1];
-      std::shared_ptr<const Program>& program = programs[network.first_step];
-      if (!program) {
-        listed_steps += network.step_count;
-        reader.require(listed_steps <= steps.size() && network.facts_among(steps),
-                       "a shading network makes no sense");
-        const std::span<const ProgramStep> its = network.steps_among(steps);
-        program = shared(Program({its.begin(), its.end()}));
-      }
-      source.network = {program, network.space};
+      source.network = {program_of(network.program), program_of(network.cut_out), network.space};
     }
     numbers.push_back(
         materials_.intern({material.name, material.object, source, "a material"}).number);

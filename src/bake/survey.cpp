@@ -454,7 +454,8 @@ void Survey::with_prototypes(
     UnplacedInstance outlier = unplaced;
     const TimeSpan span = unplaced.change.span;
     outlier.id = MovingInstance::id_in(
-        span, hash_of(MovingInstance::id_outside(span, unplaced.id), key) | 1);
+        span, with_number(hash_of(MovingInstance::id_outside(span, unplaced.id), key) | 1,
+                          number_in(unplaced.id)));
     outlier.prototype = key;
     outlier.to_world.translation = unplaced.to_world.point(prototype->anchor.value());
     if (span.moves())

@@ -10,7 +10,7 @@ namespace ferry {
 namespace {
 
 constexpr AssetKey kOwnTable = 2;  // The key of a real image is odd.
-constexpr uint32_t kUsualWidth = 128;
+constexpr uint32_t kUsualWidth = 126;
 
 struct Place {
   uint32_t column;
@@ -82,8 +82,8 @@ Layout lay_out_triangles(Mesh& mesh) {
 
 Layout lay_out_strands(const Strands& strands) {
   const uint32_t width = max(kUsualWidth, std::ranges::max(strands.counts));
-  if (width > kMaxTextureSide)
-    throw BadInput("a curve with so many primvars may have {} segments", kMaxTextureSide - 1);
+  if (width >= kMaxTextureSide)
+    throw BadInput("a curve with so many primvars may have {} segments", kMaxTextureSide - 2);
   Layout layout;
   Place next{};
   for (const uint32_t count : strands.counts) {
@@ -94,6 +94,22 @@ Layout lay_out_strands(const Strands& strands) {
     }
   }
   return layout;
+}
+
+// The width and the texels of a table. It has a spare column, so that each place starts a square.
+std::pair<uint32_t, std::vector<float>> fill(std::span<const Place> places, uint32_t channels,
+                                             auto value_at) {
+  Place last{};
+  for (const auto [column, row] : places) last = {max(last.column, column), max(last.row, row)};
+  const size_t width = last.column + 2;
+  std::vector<float> values(width * 2 * (last.row / 2 + 1) * channels);
+  for (size_t i = 0; i < places.size(); ++i) {
+    for (uint32_t channel = 0; channel < channels; ++channel) {
+      values[texture_row_of(places[i].row, channel, channels) * width + places[i].column] =
+          value_at(i, channel);
+    }
+  }
+  return {width, std::move(values)};
 }
 
 }  // namespace
@@ -131,24 +147,27 @@ Mesh PrimvarTables::tabulate(Mesh mesh) const {
       has_strands ? lay_out_strands(mesh.strands) : lay_out_triangles(mesh);
   std::vector<Vec2f>& uvs = has_strands ? mesh.strands.second_uvs : mesh.second_uvs;
   uvs.clear();
-  Place last{1, 1};
-  for (const auto [column, row] : places) {
+  for (const auto [column, row] : places)
     uvs.push_back({static_cast<float>(column), static_cast<float>(row)});
-    last = {max(last.column, column), max(last.row, row)};
-  }
-  const size_t width = last.column + 1;
-  std::vector<float> values(width * 2 * (last.row / 2 + 1) * channels);
-  for (uint32_t channel = 0; channel < min<size_t>(channels, 2 * pairs.size()); ++channel) {
-    const std::vector<Vec2f>& pair = pairs[channel / 2];
-    for (size_t i = 0; i < places.size() && !pair.empty(); ++i) {
-      const auto [first, second] = pair.at(sources[i]);
-      values[texture_row_of(places[i].row, channel, channels) * width + places[i].column] =
-          channel % 2 == 0 ? first : second;
-    }
-  }
+  const auto [width, values] =
+      fill(places, channels, [&, &sources = sources](size_t place, uint32_t channel) {
+        if (channel / 2 >= pairs.size() || pairs[channel / 2].empty()) return 0.0f;
+        const auto [first, second] = pairs[channel / 2].at(sources[place]);
+        return channel % 2 == 0 ? first : second;
+      });
   table.texture = add(width, values);
   mesh.material = material;
   return mesh;
+}
+
+AssetKey PrimvarTables::add_instances(std::span<const float> rows, uint32_t channels) const {
+  std::vector<Place> places(rows.size() / channels);
+  for (uint32_t number = 0; number < places.size(); ++number)
+    places[number] = {number % kInstancesInRow, number / kInstancesInRow};
+  const auto [width, values] = fill(places, channels, [&](size_t number, uint32_t channel) {
+    return rows[number * channels + channel];
+  });
+  return add(width, values);
 }
 
 AssetKey PrimvarTables::add(uint32_t width, std::span<const float> values) const {

@@ -17,11 +17,13 @@ class PrimvarTables {
   // If the mesh's material has such a binding, the result has a material that names its table, and
   // its second set of uv has its places in that. Primvars that the mesh lacks are zero.
   Mesh tabulate(Mesh mesh) const;
-  // Returns the key of a new texture of floats.
-  AssetKey add(uint32_t width, std::span<const float> values) const;
+  // `rows` has so many channels for each instance in turn. Returns the key of their table.
+  AssetKey add_instances(std::span<const float> rows, uint32_t channels) const;
 
  private:
   struct Spool;
+
+  AssetKey add(uint32_t width, std::span<const float> values) const;
 
   SceneSink& sink_;
   std::shared_ptr<Spool> spool_;

@@ -58,17 +58,21 @@ void check_bindings(const Region& region, const SectionReader& reader) {
 }
 
 void check_networks(const Region& region, const SectionReader& reader) {
-  std::map<std::pair<uint32_t, uint32_t>, std::optional<ProgramFacts>> programs;
+  std::map<StepRange, std::optional<ProgramFacts>> known;
+  const auto facts_of = [&](StepRange steps) {
+    if (!known.contains(steps)) known[steps] = steps.facts_among(region.program_steps);
+    return known[steps];
+  };
   for (const RegionMaterial& material : region.materials) {
     if (material.network == 0) continue;
     reader.require(region.is_extended() && material.network <= region.networks.size(),
                    "a material refers to a network that is not there");
     const RegionNetwork& network = region.networks[material.network - 1];
-    std::optional<ProgramFacts>& facts = programs[{network.first_step, network.step_count}];
-    if (!facts) facts = network.facts_among(region.program_steps);
+    const std::optional<ProgramFacts> facts = facts_of(network.program);
     const size_t first_image = size_t{material.first_binding} + material.binding_count;
-    reader.require(facts && first_image + facts->images <= region.bindings.size(),
-                   "a shading network makes no sense");
+    reader.require(
+        facts && facts_of(network.cut_out) && first_image + facts->images <= region.bindings.size(),
+        "a shading network makes no sense");
   }
 }
 

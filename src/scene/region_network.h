@@ -16,21 +16,28 @@ struct ObjectSpace {
 };
 static_assert(sizeof(ObjectSpace) == 64);
 
-// A material's shading network. Its program's images follow the material's own bindings.
-struct RegionNetwork {
-  // Nothing unless its steps are among those, and are a sound program.
+// Some of a region's steps.
+struct StepRange {
+  // Nothing unless they are among those, and are a sound program.
   std::optional<ProgramFacts> facts_among(std::span<const ProgramStep> all) const {
-    if (size_t{first_step} + step_count > all.size()) return std::nullopt;
-    return ProgramFacts::of(steps_among(all));
+    if (size_t{first} + count > all.size()) return std::nullopt;
+    return ProgramFacts::of(among(all));
   }
-  std::span<const ProgramStep> steps_among(std::span<const ProgramStep> all) const {
-    return all.subspan(first_step, step_count);
+  std::span<const ProgramStep> among(std::span<const ProgramStep> all) const {
+    return all.subspan(first, count);
   }
+  friend auto operator<=>(const StepRange&, const StepRange&) = default;
 
-  ObjectSpace space;
-  uint32_t first_step = 0;
-  uint32_t step_count = 0;
+  uint32_t first = 0;
+  uint32_t count = 0;
 };
-static_assert(sizeof(RegionNetwork) == 72);
+
+// A material's shading network. Either program may be empty.
+struct RegionNetwork {
+  ObjectSpace space;
+  StepRange program;  // Its images follow the material's own bindings.
+  StepRange cut_out;  // From the presence that the cut-out's binding gives, to the true one.
+};
+static_assert(sizeof(RegionNetwork) == 80);
 
 }  // namespace ferry

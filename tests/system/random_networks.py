@@ -7,7 +7,7 @@ from usd_stages import material, prim, shader
 
 RATES = ("constant", "uniform", "vertex", "faceVarying")
 SOURCES = [
-    *(("ND_geompropvalue_vector3", f'string geomprop = "{rate}"') for rate in RATES),
+    *(("ND_geompropvalue_vector3", f'string geomprop = "{rate}"') for rate in RATES * 2),
     *((f"ND_{name}_vector3", f'string space = "{space}"') for name in ("position", "normal", "tangent") for space in ("object", "world")),
     ("ND_texcoord_vector3",),
     ("ND_viewdirection_vector3",),
@@ -39,20 +39,23 @@ def network(stage, name):
         inputs = [f"float3 {port} <- {earlier()}" for port in fed] + [f"asset {port} = @network.png@" for port in files]
         nodes.append(shader(f"n{len(nodes)}", identifier, *inputs))
 
+    cut_out = stage.one_of([], [], ["float geometry_opacity <- holes.out"])
+
     def surface(called):
         ports = ["color3f base_color", "float specular_roughness", "float base_metalness", "float coat_weight"]
         ports += ["float transmission_weight", "float emission_luminance", "float specular_roughness_anisotropy"]
         inputs = [f"{port} <- {earlier()}" for port in ports if stage.chance(0.4)]
         inputs += [f"float3 geometry_{port} <- bump.out" for port in ("normal", "coat_normal") if stage.chance(0.3)]
-        return shader(called, "ND_open_pbr_surface_surfaceshader", *inputs)
+        return shader(called, "ND_open_pbr_surface_surfaceshader", *inputs, *cut_out)
 
     nodes += [shader("bump", "ND_bump_vector3", f"float height <- {earlier()}"), surface("a"), surface("b")]
+    nodes.append(shader("holes", stage.one_of("ND_cellnoise3d_float", "ND_worleynoise2d_float")))
     weight = stage.one_of("= 0", "= 0.5", "<- n1.out")
     return material(name, "ND_mix_surfaceshader", "token bg <- a.out", "token fg <- b.out", f"float mix {weight}", nodes=nodes)
 
 
 def painted(stage, look):
-    """Sixteen points, as a grid of faces, as strands, or by themselves."""
+    """Sixteen points, as a grid of faces, as strands, or by themselves. They may have instances, each with a primvar of its own."""
     grid = numpy.stack([*numpy.meshgrid(*[numpy.linspace(-1, 1, 4)] * 2), stage.random.normal(0, 0.2, (4, 4))], -1)
     corners = [first + step for first in (0, 1, 2, 4, 5, 6, 8, 9, 10) for step in (0, 1, 5, 4)]
     scheme = f'uniform token subdivisionScheme = "{stage.one_of("none", "catmullClark")}"'
@@ -66,4 +69,10 @@ def painted(stage, look):
     for rate, count in zip(RATES, counts, strict=False):
         rows = list(map(tuple, stage.random.random((count, 3)).tolist()))
         body.append(f'float3[] primvars:{rate} = {rows} (interpolation = "{rate}")')
-    return network(stage, look.rpartition("/")[2]), prim(kind, "painted", *body)
+    shape = prim(kind, "painted", *body)
+    if kind != "Points" and stage.chance(0.3):
+        places, rows = (list(map(tuple, stage.random.uniform(-1, 1, (20, 3)).tolist())) for _ in range(2))
+        arrays = f"point3f[] positions = {places}\nint[] protoIndices = {[0] * 20}\nfloat3[] scales = {[(0.3,) * 3] * 20}"
+        own = f'float3[] primvars:constant = {rows} (interpolation = "vertex")'
+        shape = prim("PointInstancer", "many", arrays, own, "rel prototypes = <painted>", shape.replace(":constant", ":other"))
+    return network(stage, look.rpartition("/")[2]), shape

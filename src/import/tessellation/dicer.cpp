@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/units.h"
+#include "import/tessellation/computed_height.h"
 #include "import/tessellation/dicing_rates.h"
 #include "import/tessellation/height_store.h"
 
@@ -263,7 +264,8 @@ class Dicer {
   static Vec3f displaced(const PatchPoint& point, const CagePart& part, Vec2f middle,
                          HeightReader& heights) {
     const std::optional<Displacement>& by = part.displacement;
-    const double height = by ? heights.height(*by, point.uv, by->tile_at(point.uv, middle)) : 0;
+    const double height =
+        by ? height_near(point, 0, 0, *by, by->tile_at(point.uv, middle), heights) : 0;
     return to_float(point.position + point.normal * height);
   }
 
@@ -279,9 +281,9 @@ class Dicer {
       const double rate = clamp<double>(
           rates_.segments(displacement, length(point.tangents[i]), point.uv_tangents[i]), 1,
           DicingRates::kMostForDisplacement);
-      const Vec2f half_step = point.uv_tangents[i] * to_float(0.5 / rate);
-      const double rise = heights.height(displacement, point.uv + half_step, tile) -
-                          heights.height(displacement, point.uv - half_step, tile);
+      const float half_step = to_float(0.5 / rate);
+      const double rise = height_near(point, i, half_step, displacement, tile, heights) -
+                          height_near(point, i, -half_step, displacement, tile, heights);
       level[i] = point.tangents[i] - point.normal * dot(point.tangents[i], point.normal);
       sloped[i] = level[i] + point.normal * (rise * rate);
     }

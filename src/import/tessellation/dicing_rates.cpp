@@ -1,8 +1,10 @@
 #include "import/tessellation/dicing_rates.h"
 
+#include <algorithm>
 #include <set>
 
 #include "base/math/box.h"
+#include "import/tessellation/computed_height.h"
 
 namespace ferry {
 namespace {
@@ -34,6 +36,12 @@ DicingRates::DicingRates(const Cage& cage, const FaceList& faces)
   Box box;
   for (const uint32_t point : cage.face_points) box.add(cage.points[point]);
   size_ = length(to_double(box.upper) - to_double(box.lower));
+
+  const auto is_computed = [](const CagePart& part) {
+    return part.displacement && part.displacement->program;
+  };
+  if (std::ranges::any_of(cage.parts, is_computed))
+    computed_edge_ = edge_length_without_image(cage);
 
   double triangles = 0;
   std::set<const ImageSource*> images;
@@ -74,8 +82,9 @@ int DicingRates::of_twist(const std::array<Vec3d, 4>& corners) const {
 
 double DicingRates::segments(const Displacement& displacement, double length, Vec2f uv_step) const {
   if (displacement.edge_length > 0) return length / displacement.edge_length;
-  return length_of(displacement.binding.transform.vector(uv_step)) * displacement.texels_across() *
-         segments_per_texel_;
+  const double for_image = length_of(displacement.binding.transform.vector(uv_step)) *
+                           displacement.texels_across() * segments_per_texel_;
+  return displacement.program ? max(for_image, length / computed_edge_) : for_image;
 }
 
 // With n segments, the distance from a chord falls as 1 / n^2 and the turn along one as 1 / n.

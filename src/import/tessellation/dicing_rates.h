@@ -31,6 +31,7 @@ class DicingRates {
 
   bool is_curved_;
   double size_ = 0;                // The diagonal of the cage's box.
+  double computed_edge_ = 0;       // For a displacement that has a program.
   double segments_per_texel_ = 1;  // Fewer, if there would be too many triangles.
 };
 

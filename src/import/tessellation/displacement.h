@@ -12,6 +12,9 @@ struct Displacement {
   TextureBinding binding;
   float offset = 0;
   double edge_length = 0;  // Of the triangles. With zero, they are about as large as texels.
+  // If there is one, it makes the true height of that. Zero is at `origin` in its object space.
+  std::shared_ptr<const Program> program;
+  Vec3d origin;
 
   // Along one side of its largest image.
   double texels_across() const;

@@ -112,15 +112,19 @@ class LimitSurface final : public PatchSource {
       const auto flat = [](Vec3d v) { return Vec2f{to_float(v.x), to_float(v.y)}; };
       const auto [position, du, dv] = points.at(place);
       const auto [uv, uv_du, uv_dv] = uvs.at(place);
-      PrimvarPairs pairs;
-      for (const Interpolant& pair : primvars) pairs.push_back(flat(pair.at(place)[0]));
-      return PatchPoint{.position = position,
-                        .tangents = {du, dv},
-                        .normal = normalize_or(cross(du, dv), {}) * outward,
-                        .uv = flat(uv),
-                        .uv_tangents = {flat(uv_du), flat(uv_dv)},
-                        .second_uv = flat(second_uvs.at(place)[0]),
-                        .primvars = pairs};
+      const auto [second, second_du, second_dv] = second_uvs.at(place);
+      PatchPoint point{.position = position,
+                       .tangents = {du, dv},
+                       .normal = normalize_or(cross(du, dv), {}) * outward,
+                       .uv = flat(uv),
+                       .uv_tangents = {flat(uv_du), flat(uv_dv)},
+                       .second_uv = flat(second),
+                       .second_uv_tangents = {flat(second_du), flat(second_dv)}};
+      for (const Interpolant& pair : primvars) {
+        const auto [value, along_u, along_v] = pair.at(place);
+        point.add_primvars(flat(value), flat(along_u), flat(along_v));
+      }
+      return point;
     };
   }
 

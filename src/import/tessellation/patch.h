@@ -8,13 +8,21 @@ namespace ferry {
 using PatchPlace = std::array<double, 2>;
 
 struct PatchPoint {
+  void add_primvars(Vec2f pair, Vec2f along_u, Vec2f along_v) {
+    primvars.push_back(pair);
+    primvar_tangents[0].push_back(along_u);
+    primvar_tangents[1].push_back(along_v);
+  }
+
   Vec3d position;
   std::array<Vec3d, 2> tangents;  // The position's derivatives along the two parameters.
   Vec3d normal;                   // Outward and of unit length, or zero where there is none.
   Vec2f uv;
   std::array<Vec2f, 2> uv_tangents;
   Vec2f second_uv;
+  std::array<Vec2f, 2> second_uv_tangents{};
   PrimvarPairs primvars{};
+  std::array<PrimvarPairs, 2> primvar_tangents{};
 };
 
 // The undisplaced surface over one face.

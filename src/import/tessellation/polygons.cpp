@@ -30,20 +30,21 @@ class FlatSurface final : public PatchSource {
       const Vec3d dv = c.position - a.position;
       const Vec3d facet = normalize_or(cross(du, dv), {}) * outward;
       const auto blend = [&](Vec2f at_a, Vec2f at_b, Vec2f at_c) {
-        return at_a * to_float(1 - place[0] - place[1]) + at_b * to_float(place[0]) +
-               at_c * to_float(place[1]);
+        return at_a + (at_b - at_a) * to_float(place[0]) + (at_c - at_a) * to_float(place[1]);
       };
-      PrimvarPairs primvars;
-      for (size_t pair = 0; pair < a.primvars.size(); ++pair)
-        primvars.push_back(blend(a.primvars[pair], b.primvars[pair], c.primvars[pair]));
-      return PatchPoint{
+      PatchPoint point{
           .position = a.position + du * u + dv * v,
           .tangents = {du, dv},
           .normal = normalize_or(a.normal * (1 - u - v) + b.normal * u + c.normal * v, facet),
-          .uv = a.uv + (b.uv - a.uv) * to_float(u) + (c.uv - a.uv) * to_float(v),
+          .uv = blend(a.uv, b.uv, c.uv),
           .uv_tangents = {b.uv - a.uv, c.uv - a.uv},
           .second_uv = blend(a.second_uv, b.second_uv, c.second_uv),
-          .primvars = primvars};
+          .second_uv_tangents = {b.second_uv - a.second_uv, c.second_uv - a.second_uv}};
+      for (size_t i = 0; i < a.primvars.size(); ++i) {
+        point.add_primvars(blend(a.primvars[i], b.primvars[i], c.primvars[i]),
+                           b.primvars[i] - a.primvars[i], c.primvars[i] - a.primvars[i]);
+      }
+      return point;
     };
   }
 

@@ -93,6 +93,8 @@ std::vector<Json> primvars_of(const Json& fields) {
 
 // A network that reads object space needs a material for each prim.
 CagePart part_for(const Record& record, CagePart part) {
+  const std::vector<Vec3d> origin = record.array<Vec3d>(record.fields()["origin"]);
+  if (part.displacement && !origin.empty()) part.displacement->origin = origin[0];
   if (!part.material->network.facts().reads_object_space()) return part;
   const std::vector<Transform> given = record.array<Transform>(record.fields()["object_space"]);
   const Transform to_outer =

@@ -6,8 +6,16 @@
 #include "shading/network/parameter_access.h"
 
 namespace ferry::usd {
+namespace {
 
 using enum TextureTarget;
+
+uint32_t channels_of(const Json& count) {
+  if (count.integer() == 0 || count.integer() > kMostPrimvarChannels) count.fail("is out of range");
+  return count.integer();
+}
+
+}  // namespace
 
 void Materials::add(const Record& record) {
   const Json fields = record.fields();
@@ -39,20 +47,26 @@ void Materials::add(const Record& record) {
                                       read_displacement(inputs["displacement"])};
 }
 
+void Materials::add_instance_table(const Record& record, const PrimvarTables& tables) {
+  const Json fields = record.fields();
+  instance_tables_[fields["key"].text()] =
+      tables.add_instances(record.array<float>(fields["values"]), channels_of(fields["channels"]));
+}
+
 void Materials::bind_network(const Json& network, Material& material) {
   material.network.program = read_program(network["steps"]);
   if (network["images"].size() != material.network.facts().images)
     network["images"].fail("are not those that the steps read");
   for (const Json& image : network["images"].elements()) {
     if (const Json channels = image["channels"]) {
-      if (channels.integer() == 0 || channels.integer() > kMostPrimvarChannels)
-        channels.fail("is out of range");
-      material.bindings.push_back(primvar_table_binding(channels.integer()));
+      material.bindings.push_back(primvar_table_binding(channels_of(channels)));
+      if (const Json key = image["key"]) {
+        if (!instance_tables_.contains(key.text())) key.fail("names no table");
+        material.bindings.back().texture = instance_tables_.at(key.text());
+      }
       material.maths.emplace_back();
     } else {
-      bind(textures_.read(image, image["is_color"].boolean_or(false) ? TextureUse::kColor
-                                                                     : TextureUse::kNumber),
-           kNetwork, material);
+      bind(textures_.read(image, TextureUse::kNumber), kNetwork, material);
     }
   }
 }
@@ -89,7 +103,8 @@ void Materials::bind(const Layer& layer, TextureTarget target, Material& materia
 void Materials::bind_cut_out(const Json& input, Material& material) {
   const size_t others = material.bindings.size();
   const float presence = saturate(bind(input, kAlpha, TextureUse::kCoverage, material)).r;
-  if (presence == 1) return;
+  if (input["steps"]) material.network.cut_out = read_program(input["steps"]);
+  if (presence == 1 && !input["steps"]) return;
   if (material.bindings.size() == others) {
     material.bindings.push_back({.target = kAlpha});
     material.maths.emplace_back();
@@ -100,12 +115,16 @@ void Materials::bind_cut_out(const Json& input, Material& material) {
 std::optional<Displacement> Materials::read_displacement(const Json& input) {
   if (!input) return std::nullopt;
   const Json json = input["layers"].at(0);
+  const std::shared_ptr<const Program> program =
+      input["steps"] ? read_program(input["steps"]) : nullptr;
   if (!json) {
     return Displacement{.image = udim_gap(1, "a constant height", {}),
-                        .offset = rgb_of(input["factor"]).r};
+                        .offset = rgb_of(input["factor"]).r,
+                        .program = program};
   }
   const Layer layer = textures_.read(json, TextureUse::kNumber);
-  Displacement displacement{.image = layer.pattern->source, .binding = layer.binding};
+  Displacement displacement{
+      .image = layer.pattern->source, .binding = layer.binding, .program = program};
   for (const auto& [number, tile] : layer.pattern->tiles) displacement.tiles[number] = tile->source;
   return displacement;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "import/primvar_tables.h"
 #include "import/tessellation/cage.h"
 #include "import/usd/textures.h"
 
@@ -11,6 +12,7 @@ class Materials {
   explicit Materials(UdimSink& sink) : sink_(sink) {}
 
   void add(const Record& record);
+  void add_instance_table(const Record& record, const PrimvarTables& tables);
   // The material that a record's field names. Throws BadInput if it has not arrived.
   const CagePart& find(const Json& key) const;
 
@@ -26,6 +28,7 @@ class Materials {
   UdimSink& sink_;
   Textures textures_;
   std::map<std::string, CagePart> materials_;
+  std::map<std::string, AssetKey> instance_tables_;
 };
 
 }  // namespace ferry::usd

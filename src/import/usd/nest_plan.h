@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "bake/source.h"
+#include "geometry/instance_number.h"
 
 namespace ferry::usd {
 
@@ -18,6 +19,7 @@ struct Prototype {
     uint64_t first_transform;
     uint64_t count;
     uint64_t key_count;
+    InstanceNumber first_number;
   };
 
   // One that comes to no more instances than this is never a nest.

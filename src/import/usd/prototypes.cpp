@@ -7,6 +7,11 @@ constexpr uint64_t kEntryBytes = 64;
 
 AssetKey key_of_nest(const Prototype& prototype) { return hash_of(prototype.key, 1) | 1; }
 
+InstanceNumber after(InstanceNumber first, size_t count) {
+  if (!first) return std::nullopt;
+  return *first + count;
+}
+
 }  // namespace
 
 Prototype* Prototypes::receive_geometry(const Record& record) {
@@ -35,21 +40,23 @@ void Prototypes::charge_entry(const std::string& place, std::string_view what) {
 }
 
 Prototype::Copies Prototypes::keep(Prototype& prototype, std::span<const Transform> transforms,
-                                   size_t key_count) {
-  const Copies copies{&prototype, transforms_.size(), transforms.size() / key_count, key_count};
+                                   size_t key_count, InstanceNumber first_number) {
+  const Copies copies{&prototype, transforms_.size(), transforms.size() / key_count, key_count,
+                      first_number};
   for (const Transform& transform : transforms) transforms_.push_back(transform);
   return copies;
 }
 
 void Prototypes::for_each(const Copies& copies,
-                          const std::function<void(const TransformKeys&)>& take) const {
+                          const std::function<void(const Placing&)>& take) const {
   const size_t keys = copies.key_count;
   const size_t most = divide_up(size_t{256}, keys) * keys;
   for (size_t first = 0; first < copies.count * keys; first += most) {
     const std::vector<Transform> some =
         transforms_.read(copies.first_transform + first, min(most, copies.count * keys - first));
     for (size_t i = 0; i < some.size(); i += keys)
-      take(TransformKeys(std::span(some).subspan(i, keys)));
+      take({TransformKeys(std::span(some).subspan(i, keys)),
+            after(copies.first_number, (first + i) / keys)});
   }
 }
 
@@ -64,16 +71,21 @@ void Prototypes::add_instances(const Record& record) {
   if (!Course::may_have(keys) || transforms.size() % keys != 0)
     fields["key_count"].fail("does not fit the transforms");
   if (transforms.empty()) return;
+  InstanceNumber first;
+  if (fields["first_number"]) first = fields["first_number"].integer();
 
   if (fields["into"])
-    return add_copies(open(fields["into"]), keep(prototype, transforms, keys), record.place());
+    return add_copies(open(fields["into"]), keep(prototype, transforms, keys, first),
+                      record.place());
   const Target world{record.place(), fields["place"].text()};
   if (prototype.flat_instances() <= Prototype::kFewInstances) {
     for (size_t i = 0; i < transforms.size(); i += keys)
-      place(prototype, TransformKeys(std::span(transforms).subspan(i, keys)), world);
+      place(prototype,
+            {TransformKeys(std::span(transforms).subspan(i, keys)), after(first, i / keys)}, world);
     return;
   }
-  const Waiting waiting{keep(prototype, transforms, keys), world.place.size(), world.object.size()};
+  const Waiting waiting{keep(prototype, transforms, keys, first), world.place.size(),
+                        world.object.size()};
   prototype.in_world += waiting.copies.count;
   waiting_.add(bytes_of(std::span(&waiting, 1)));
   waiting_.add(bytes_of(world.place));
@@ -102,7 +114,7 @@ void Prototypes::add_volume(const Record& record, const std::function<Transform(
   inner.key = hash_text(name) | 1;
   inner.has_meshes = inner.is_volume = true;
   close(inner);
-  add_copies(outer, keep(inner, std::array{fill(inner.key)}, 1), record.place());
+  add_copies(outer, keep(inner, std::array{fill(inner.key)}, 1, {}), record.place());
 }
 
 void Prototypes::finish() {
@@ -122,46 +134,45 @@ void Prototypes::finish() {
     };
     const Target world{next_text(waiting.place_size), next_text(waiting.object_size)};
     const Prototype& prototype = *waiting.copies.prototype;
-    for_each(waiting.copies, [&](const TransformKeys& keys) {
-      place(prototype, keys, world);
-      if (prototype.holds_lifted) place_lifted(prototype, keys, world);
+    for_each(waiting.copies, [&](const Placing& placing) {
+      place(prototype, placing, world);
+      if (prototype.holds_lifted) place_lifted(prototype, placing, world);
     });
   }
 }
 
-void Prototypes::place(const Prototype& prototype, const TransformKeys& keys,
-                       const Target& target) {
+void Prototypes::place(const Prototype& prototype, const Placing& placing, const Target& target) {
   if (prototype.is_nest) {
-    give(key_of_nest(prototype), prototype.holds_volumes, keys, target);
+    give(key_of_nest(prototype), prototype.holds_volumes, placing, target);
   } else {
-    place_members(prototype, keys, target);
+    place_members(prototype, placing, target);
   }
 }
 
-void Prototypes::place_members(const Prototype& prototype, const TransformKeys& keys,
+void Prototypes::place_members(const Prototype& prototype, const Placing& placing,
                                const Target& target) {
   if (prototype.has_meshes && !prototype.is_lifted)
-    give(prototype.key, prototype.is_volume, keys, target);
+    give(prototype.key, prototype.is_volume, placing, target);
   for (const Copies& copies : prototype.copies) {
     const Prototype& inner = *copies.prototype;
     if (inner.holds_lifted && inner.members == 0) continue;
-    for_each(copies, [&](const TransformKeys& own) { place(inner, keys * own, target); });
+    for_each(copies, [&](const Placing& own) { place(inner, placing * own, target); });
   }
 }
 
-void Prototypes::place_lifted(const Prototype& prototype, const TransformKeys& keys,
+void Prototypes::place_lifted(const Prototype& prototype, const Placing& placing,
                               const Target& target) {
-  if (prototype.is_lifted) give(prototype.key, false, keys, target);
+  if (prototype.is_lifted) give(prototype.key, false, placing, target);
   for (const Copies& copies : prototype.copies) {
     const Prototype& inner = *copies.prototype;
     if (!inner.holds_lifted) continue;
-    for_each(copies, [&](const TransformKeys& own) { place_lifted(inner, keys * own, target); });
+    for_each(copies, [&](const Placing& own) { place_lifted(inner, placing * own, target); });
   }
 }
 
-void Prototypes::give(AssetKey key, bool has_volumes, const TransformKeys& keys,
+void Prototypes::give(AssetKey key, bool has_volumes, const Placing& placing,
                       const Target& target) {
-  const std::optional<Course> solid = keys.invertible_course();
+  const std::optional<Course> solid = placing.keys.invertible_course();
   if (!solid) return;
   uint64_t id = instance_id(key, *solid, target.object);
   if (has_volumes) {
@@ -169,7 +180,8 @@ void Prototypes::give(AssetKey key, bool has_volumes, const TransformKeys& keys,
     if (const uint64_t earlier = copies_of_volumes_[id ^ target.nest]++; earlier > 0)
       id = hash_of(id, earlier) | 1;
   }
-  sink_.add_instance(id, key, *solid, target.place, target.object, target.nest);
+  sink_.add_instance(with_number(id, placing.number), key, *solid, target.place, target.object,
+                     target.nest);
 }
 
 }  // namespace ferry::usd

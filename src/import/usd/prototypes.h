@@ -32,6 +32,15 @@ class Prototypes {
   void finish();
 
  private:
+  // Where an instance stands, and which primvars it has.
+  struct Placing {
+    Placing operator*(const Placing& inner) const {
+      return {keys * inner.keys, inner.number ? inner.number : number};
+    }
+
+    TransformKeys keys;
+    InstanceNumber number;
+  };
   using Copies = Prototype::Copies;
   // Where instances go.
   struct Target {
@@ -49,14 +58,15 @@ class Prototypes {
   Prototype& open(const Json& name);
   void close(Prototype& prototype);
   void charge_entry(const std::string& place, std::string_view what);
-  Copies keep(Prototype& prototype, std::span<const Transform> transforms, size_t key_count);
+  Copies keep(Prototype& prototype, std::span<const Transform> transforms, size_t key_count,
+              InstanceNumber first_number);
   void add_copies(Prototype& outer, const Copies& copies, const std::string& place);
-  void for_each(const Copies& copies, const std::function<void(const TransformKeys&)>& take) const;
+  void for_each(const Copies& copies, const std::function<void(const Placing&)>& take) const;
 
-  void place(const Prototype& prototype, const TransformKeys& keys, const Target& target);
-  void place_members(const Prototype& prototype, const TransformKeys& keys, const Target& target);
-  void place_lifted(const Prototype& prototype, const TransformKeys& keys, const Target& target);
-  void give(AssetKey key, bool has_volumes, const TransformKeys& keys, const Target& target);
+  void place(const Prototype& prototype, const Placing& placing, const Target& target);
+  void place_members(const Prototype& prototype, const Placing& placing, const Target& target);
+  void place_lifted(const Prototype& prototype, const Placing& placing, const Target& target);
+  void give(AssetKey key, bool has_volumes, const Placing& placing, const Target& target);
 
   SceneSink& sink_;
   uint64_t memory_;

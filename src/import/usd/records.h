@@ -20,6 +20,7 @@
 //   volume      a field over OpenVDB grids, for the prototype `into`             volumes.h
 //   instances   `transforms` of a `prototype`, for the prototype `into` or else  prototypes.h
 //               the world
+//   instance_table  primvars of instances, which have a `first_number` in it     materials.h
 //   question    something that the translator waits to be told                   questions.h
 //   warning     a `text`
 //   unsupported a `text`, and `what`, which is the name of a kind in ../unsupported.h

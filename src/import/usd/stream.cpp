@@ -58,6 +58,8 @@ class StreamReader {
     const std::string& kind = record.kind();
     if (kind == "material") {
       blaming(record.place(), [&] { materials_.add(record); });
+    } else if (kind == "instance_table") {
+      blaming(record.place(), [&] { materials_.add_instance_table(record, tables_); });
     } else if (kind == "mesh") {
       add_geometry(record, read_cage(record, materials_));
     } else if (kind == "curves") {

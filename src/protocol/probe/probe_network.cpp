@@ -32,7 +32,13 @@ ShadingNetwork probe_network() {
   const int leaning = writer.add(kAdd, {normal, writer.add(kMultiply, {shade, operands[3]})});
   writer.add(kStore, {leaning, normal + 1, normal + 2},
              static_cast<uint16_t>(ProgramOutput::kCoatNormal));
+
+  ProgramWriter cut_out;
+  const int presence =
+      cut_out.add(kMax, {cut_out.input(ProgramInput::kSecondU), cut_out.constant(0.8f)});
+  cut_out.add(kStore, {presence, presence, presence});
   return {std::make_shared<const Program>(std::move(writer).finish()),
+          std::make_shared<const Program>(std::move(cut_out).finish()),
           {{0.5, 1, 2}, {{2, 1, 0}, {0, 3, 1}, {1, 0, 2}}, 1}};
 }
 

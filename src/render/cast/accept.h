@@ -1,5 +1,6 @@
 #pragma once
 
+#include "render/cast/computed_presence.h"
 #include "render/cast/hit.h"
 #include "render/cast/object_rules.h"
 #include "scene/primitives/kinds.h"
@@ -63,7 +64,8 @@ inline bool is_sheet(const Region& region, const RegionSurface& surface,
 
 template <typename Kind>
 [[gnu::noinline, gnu::flatten]] bool is_cut_out(const Query& query, const TriangleRay& object_ray,
-                                                const Whereabouts& where, uint32_t primitive) {
+                                                const Whereabouts& where, uint32_t primitive,
+                                                float distance) {
   const Region& region = *where.region;
   const auto& record = Kind::records(region)[primitive];
   const TextureBinding& cut_out = region.bindings[region.surfaces[record.surface].cut_out];
@@ -73,6 +75,9 @@ template <typename Kind>
     presence *= where.resident->mask(cut_out.texture)
                     .coverage(cut_out.transform.point(uv), cut_out.wrap_u, cut_out.wrap_v);
   }
+  if (!region.networks.empty()) [[unlikely]]
+    presence =
+        computed_presence<Kind>(region, record, object_ray.ray, *query.traits, distance, presence);
   // Neighbours must not each have a chance to stop the ray.
   if (presence > 0 && presence < 1 && !Kind::owns(region, record, object_ray, *query.traits))
     return true;
@@ -106,7 +111,7 @@ Verdict accept(const Query& query, const TriangleRay& object_ray, const Whereabo
     return Verdict::kPass;
   }
   if (surface.cut_out != RegionSurface::kOpaque &&
-      is_cut_out<Kind>(query, object_ray, where, primitive)) {
+      is_cut_out<Kind>(query, object_ray, where, primitive, distance)) {
     return Verdict::kPass;
   }
   const bool is_dimmed = query.goal == Goal::kAnyHit && is_sheet(region, surface, query.filter);

@@ -1,5 +1,7 @@
 #include "render/cast/carried_instances.h"
 
+#include "geometry/instance_number.h"
+
 namespace ferry {
 
 [[gnu::flatten]] void CarriedInstance::put_within(const CarriedInstance& outer, bool is_wide,
@@ -7,7 +9,7 @@ namespace ferry {
   const Transform to_world = outer.pose.to_world(outer.excess);
   const Vec3d offset = to_world.linear * (to_double(pose.position) - to_double(excess));
   const Vec3d position = to_world.translation + offset;
-  id = hash_of(outer.id, id) | 1;
+  id = with_number(hash_of(outer.id, id) | 1, number_in(number_in(id) ? id : outer.id));
   bounds = {};
   pose = {pose.to_object * outer.pose.to_object, to_float(position),
           outer.pose.object != 0 ? outer.pose.object : pose.object};

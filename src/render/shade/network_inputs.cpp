@@ -1,20 +1,28 @@
 #include "render/shade/network_inputs.h"
 
 #include "base/math/basis.h"
+#include "geometry/instance_number.h"
+#include "shading/network/primvar_layout.h"
 
 namespace ferry {
+namespace {
+
+Vec2f uv_of_a_corner(const HitPrimitive& hit, uint8_t set) {
+  if (hit.is<Triangles>()) return hit.as<Triangles>().packed.uvs(set)[0];
+  return MovingTriangles::uvs(*hit.region, hit.as<MovingTriangles>(), set)[0];
+}
+
+}  // namespace
 
 WideVec3 NetworkInputs::operator[](ProgramInput input) const {
   using enum ProgramInput;
-  const UvPoints& uvs = surfaces_.uvs;
-  const UvPoints& second = *surfaces_.second_uvs;
   switch (input) {
     case kPosition: return to_float(surfaces_.point.position + widen(origin_));
     case kObjectPosition: return object_position();
     case kNormal: return surfaces_.smooth_normal;
     case kTangent: {
       const WideVec3 along = cross(bitangent(), surfaces_.smooth_normal);
-      return select(dot(along, uvs.u_gradient) < 0, -along, along);
+      return select(dot(along, surfaces_.uvs.u_gradient) < 0, -along, along);
     }
     case kBitangent: return bitangent();
     case kView: return hits_.rays.direction;
@@ -24,10 +32,11 @@ WideVec3 NetworkInputs::operator[](ProgramInput input) const {
     case kToObjectX: return to_object({1, 0, 0});
     case kToObjectY: return to_object({0, 1, 0});
     case kToObjectZ: return to_object({0, 0, 1});
-    case kU: return coordinate(uvs.uv.x, uvs.u_gradient);
-    case kV: return coordinate(uvs.uv.y, uvs.v_gradient);
-    case kSecondU: return coordinate(second.uv.x, second.u_gradient);
-    case kSecondV: return coordinate(second.uv.y, second.v_gradient);
+    case kU: return coordinate(0, false);
+    case kV: return coordinate(0, true);
+    case kSecondU: return coordinate(1, false);
+    case kSecondV: return coordinate(1, true);
+    case kInstancePlace: return instance_place();
     default: return {};
   }
 }
@@ -77,8 +86,26 @@ WideVec3 NetworkInputs::step(int side) const {
   return (*steps_)[side];
 }
 
-WideVec3 NetworkInputs::coordinate(Floats value, const WideVec3& gradient) const {
-  return {value, dot(gradient, step(0)), dot(gradient, step(1))};
+WideVec3 NetworkInputs::coordinate(uint8_t set, bool is_v) const {
+  const UvPoints& uvs = set == 0 ? surfaces_.uvs : *surfaces_.second_uvs;
+  const WideVec3& gradient = is_v ? uvs.v_gradient : uvs.u_gradient;
+  WideVec2 uv = uvs.uv;
+  // A blend of three equal corners may be a rounding off, and the number of a face must not be.
+  if (const Mask is_level = max_component(abs(gradient)) == 0; any(is_level) && !surfaces_.fibres) {
+    uv = gather([&](int lane) {
+      return is_level[lane] ? uv_of_a_corner(surfaces_.hits[lane], set) : in_lane(uvs.uv, lane);
+    });
+  }
+  return {is_v ? uv.y : uv.x, dot(gradient, step(0)), dot(gradient, step(1))};
+}
+
+WideVec3 NetworkInputs::instance_place() const {
+  return gather([&](int lane) {
+    const HitPrimitive& hit = surfaces_.hits[lane];
+    const uint32_t number = hit.pose != nullptr ? number_in(*hit.instance_id).value_or(0) : 0;
+    const uint32_t row = number / kInstancesInRow;
+    return Vec3f{static_cast<float>(number % kInstancesInRow), static_cast<float>(row), 0};
+  });
 }
 
 }  // namespace ferry

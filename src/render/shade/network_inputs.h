@@ -21,7 +21,8 @@ class NetworkInputs {
   WideVec3 to_object(Vec3f direction) const;
   WideVec3 bitangent() const;
   WideVec3 step(int side) const;
-  WideVec3 coordinate(Floats value, const WideVec3& gradient) const;
+  WideVec3 coordinate(uint8_t set, bool is_v) const;
+  WideVec3 instance_place() const;
 
   const NetworkHits& hits_;
   const Surfaces& surfaces_;

@@ -117,7 +117,10 @@ class HitSurroundings final : public Surroundings {
     const Mask is_upper = within.x >= within.y;
     const Floats along_u = select(is_upper, at(1) - at(0), at(3) - at(2));
     const Floats along_v = select(is_upper, at(3) - at(1), at(2) - at(0));
-    put({at(0) + along_u * within.x + along_v * within.y, along_u, along_v}, out);
+    // From a corner of its own row, so that a strand or an instance owes nothing to the other row.
+    const Floats start =
+        select(is_upper, at(0) + along_v * within.y, at(2) + along_v * (within.y - 1));
+    put({start + along_u * within.x, along_u, along_v}, out);
   }
 
   void load(uint16_t row, std::span<Floats> out) const {
@@ -171,7 +174,7 @@ Mask apply_networks(Mask lanes, const NetworkHits& hits, const SceneIndex& scene
   for (const int lane : Bits(waiting)) {
     const Region& region = *surfaces.hits[lane].region;
     networks[lane] = &region.networks[surfaces.materials[lane]->network - 1];
-    programs[lane] = networks[lane]->steps_among(region.program_steps);
+    programs[lane] = networks[lane]->program.among(region.program_steps);
   }
   const NetworkInputs inputs(hits, networks, scene.origin());
   result.coat_normal = surfaces.smooth_normal;

@@ -146,6 +146,7 @@ HitPrimitive::HitPrimitive(const SiteGeometry& geometry, const Hit& hit, const R
   FERRY_ASSERT(hit.is_primitive() && hit.site == geometry.site);
   if (geometry.instance != nullptr) {
     pose = &geometry.instance->pose;
+    instance_id = &geometry.instance->id;
     excess = geometry.instance->excess;
     flow = &geometry.instance->flow;
     if (const uint32_t place = geometry.instance->place; place != CarriedInstance::kCut)
@@ -153,6 +154,7 @@ HitPrimitive::HitPrimitive(const SiteGeometry& geometry, const Hit& hit, const R
   } else if (hit.placement == Hit::Placement::kListed) {
     const StoredInstance& instance = region->instances[hit.instance];
     pose = &instance.pose;
+    instance_id = &instance.id;
     excess = region->excess_of(hit.instance);
     region = &geometry.region.prototype(instance.prototype);
   }

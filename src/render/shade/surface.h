@@ -36,12 +36,13 @@ struct HitPrimitive {
   }
 
   const Region* region;
-  const Pose* pose;  // Null unless it is in an instance.
-  const Flow* flow;  // Null unless that is carried.
-  Vec3f excess;      // Of that instance.
-  uint32_t number;   // As in Hit::primitive.
-  uint32_t kind;     // Its number in Primitives.
-  RayTraits traits;  // Of the ray that hit it.
+  const Pose* pose;             // Null unless it is in an instance.
+  const Flow* flow;             // Null unless that is carried.
+  const uint64_t* instance_id;  // Only with a pose.
+  Vec3f excess;                 // Of that instance.
+  uint32_t number;              // As in Hit::primitive.
+  uint32_t kind;                // Its number in Primitives.
+  RayTraits traits;             // Of the ray that hit it.
 };
 
 inline constexpr size_t kMostPrefetched = 64;

@@ -14,6 +14,9 @@ namespace ferry {
 
 inline constexpr uint32_t kMostPrimvarChannels = 16;
 
+// A table of instances has their numbers (geometry/instance_number.h) in rows of this length.
+inline constexpr uint32_t kInstancesInRow = 512;
+
 inline uint32_t texture_row_of(uint32_t row, uint32_t channel, uint32_t channels) {
   return 2 * (row / 2 * channels + channel) + row % 2;
 }

@@ -9,7 +9,7 @@ import numpy
 
 from test_usd_materials import SKY, STANDARD, MaterialTest
 from test_usd_surfaces import CLOSURES, sun
-from usd_stages import BINDS, BLUE, GREEN, PIXELS, RED, bound, material, prim, shader, square
+from usd_stages import BINDS, BLUE, GREEN, PIXELS, RED, at, bound, material, prim, shader, square
 
 # Of the middle of each pixel.
 X, Y = numpy.meshgrid((numpy.arange(8 * PIXELS) + 0.5) / PIXELS, 4 - (numpy.arange(4 * PIXELS) + 0.5) / PIXELS)
@@ -77,6 +77,10 @@ class Primvars(NetworkTest):
             pixels = self.seen(showing("m", *sum_of("vertex", "varying", "corner", "face")), self.wall(scheme))
             self.assert_picture(pixels, X / 8 + Y / 4, (X + Y) / 12, 5 * (X // 1 % 2))
 
+    def test_the_number_of_a_face_is_exact(self):
+        whole = shader("y", "ND_floor_vector3", "float3 in <- face.out")
+        self.assert_picture(self.seen(showing("m", reading("face"), whole), self.wall(FLAT)), 0, 0, 5 * (X // 1 % 2))
+
     def test_maths_follows_the_interpolation(self):
         squared = shader("y", "ND_multiply_vector3", "float3 in1 <- mask.out", "float3 in2 <- mask.out")
         card = square("s", 0, 0, bound("/m"), primvar("float", "mask", "vertex", [0, 1, 1, 0]), size=8)
@@ -116,6 +120,61 @@ class Primvars(NetworkTest):
         middles = numpy.hypot(X % 1 - 0.5, Y % 1 - 0.5) < 0.3
         self.assert_picture(self.seen(showing("m", *sum_of("a", "b")), dots, spp=4), X // 1, Y // 1, 1, where=middles)
 
+        self.assertEqual(self.info("stage.usda")["instances"], 32)
+
+    def test_each_instance_has_its_own_at_whichever_level_it_is_given(self):
+        def instancer(name, places, prototype, *body):
+            arrays = f"point3f[] positions = {places}\nint[] protoIndices = {[0] * len(places)}"
+            return prim("PointInstancer", name, arrays, "rel prototypes = <one>", prototype, *body)
+
+        def numbered(places):
+            return primvar("float3", "y", "vertex", places)
+
+        def grid(columns, rows, step):
+            return [(x * step, y * step, 0) for y in range(rows) for x in range(columns)]
+
+        look, pixel = showing("m", reading("y")), square("one", 0, 0, bound("/m"), size=1 / 8)
+        every, cells, within = grid(64, 32, 1 / 8), grid(8, 4, 1), grid(8, 8, 1 / 8)
+        for stage, expected in (
+            (instancer("all", every, pixel, numbered(every)), (X - 1 / 16, Y - 1 / 16)),
+            (instancer("all", cells, instancer("one", within, pixel), numbered(cells)), (X // 1, Y // 1)),
+            (instancer("all", cells, instancer("one", within, pixel, numbered(within))), (X % 1 - 1 / 16, Y % 1 - 1 / 16)),
+        ):
+            self.assert_picture(self.seen(look, stage, spp=1), *expected, 0, tolerance=1e-6)
+
+
+class CutOutsAndDisplacements(NetworkTest):
+    ACROSS = shader("p", "ND_position_vector3"), shader("x", "ND_dotproduct_vector3", "float3 in1 <- p.out", "float3 in2 = (0.125, 0, 0)")
+
+    def displaced(self, *nodes):
+        link = "token outputs:mtlx:displacement.connect = <moved.outputs:out>"
+        return material("m", STANDARD, nodes=[link, shader("moved", "ND_displacement_float", "float displacement <- y.out"), *nodes])
+
+    def test_a_cut_out_reads_its_place_a_primvar_and_an_image(self):
+        self.image("top.png", [[(255,) * 3], [(128,) * 3]])
+        nodes = [*self.ACROSS, reading("wear", "float"), shader("image", "ND_image_float", "asset file = @top.png@")]
+        nodes.append(shader("y", "ND_ifgreater_float", "float value1 <- x.out", "float value2 <- wear.out", "float in1 <- image.out"))
+        look = material("m", "ND_surface_unlit", "float opacity <- y.out", nodes=nodes)
+        card = square("s", -8, -6, bound("/m"), primvar("float", "wear", "vertex", [3, 1, 1, 3]), size=16)
+        alpha = self.render(self.stage(look, card), lights=[], bounces=0, spp=16)["A"]
+        quarters = [alpha[rows, columns].mean() for rows in (slice(12), slice(20, 32)) for columns in (slice(32), slice(32, 64))]
+        numpy.testing.assert_allclose(quarters, [0, 1, 0, 0.5], atol=0.02)
+
+    def test_a_displacement_reads_its_place_or_primvars(self):
+        squared = shader("y", "ND_multiply_float", "float in1 <- x.out", "float in2 <- x.out")
+        both = reading("a"), reading("b"), shader("y", "ND_dotproduct_vector3", "float3 in1 <- a.out", "float3 in2 <- b.out")
+        rows = [(0, 0, 0), (2 / 3, 2 / 3, 1 / 3), (2 / 3, 2 / 3, 1 / 3), (0, 0, 0)]
+        card = square("s", 0, 0, bound("/m"), *(primvar("float3", name, "vertex", rows) for name in "ab"), size=8)
+        for nodes, mesh in (((*self.ACROSS, squared), card), (both, card), (both, card.replace(FLAT, ""))):
+            image = self.render(self.stage(self.displaced(*nodes), mesh), aovs=["position", "normal"], lights=[], spp=16)
+            found = numpy.stack([image["position.Z"], image["normal.X"] / image["normal.Z"]], -1)
+            self.assert_picture(found, (X / 8) ** 2, -X / 32)
+
+    def test_neither_can_read_what_only_a_hit_has(self):
+        facing = shader("y", "ND_facingratio_float")
+        for what, look in (("displacement", self.displaced(facing)), ("cut-out", material("m", STANDARD, "color3f opacity <- y.out", nodes=[facing]))):
+            self.assert_fails(["info", self.stage(look, square("s", 0, 0, bound("/m")))], f"/m: a {what}", "--allow shading-networks")
+
 
 class Geometry(NetworkTest):
     # A quarter turn, and a stretch along what was y.
@@ -144,6 +203,12 @@ class Geometry(NetworkTest):
             plain = prim("Xform", "plain", self.POSE, look, card.replace("(6, 6, 0), (0, 6, 0)", "(6, 4, 0), (0, 4, 0)"))
             with self.subTest(node):
                 self.assert_picture(self.seen(asset, copy, plain), *expected)
+
+    def test_object_space_far_from_the_zero_of_a_prototype(self):
+        look = showing("m", shader("y", "ND_position_vector3"))
+        asset = prim("Xform", "asset", square("near", 0, 0, bound("/m")), square("far", 3e8, 0, bound("/m"), size=8), specifier="class")
+        copy = prim("Xform", "copy", at(-3e8, 0), bound("/m"), metadata=f"{BINDS}\ninstanceable = true\nreferences = </asset>")
+        self.assert_picture(self.seen(look, asset.replace(bound("/m"), ""), copy), X, Y, 0)
 
     def test_a_noise_of_the_rest_position_goes_with_the_surface(self):
         rest = primvar("float3", "rest", "vertex", [(0, 0, 0), (4, 0, 0), (4, 4, 0), (0, 4, 0)])
@@ -221,6 +286,20 @@ class Mixes(NetworkTest):
         nodes = shader("a", *back), shader("b", *front)
         mixed = material("m0", "ND_mix_surfaceshader", "token bg <- a.out", "token fg <- b.out", "float mix = 0.6", nodes=nodes)
         self.assert_mean_of(mixed, material("m1", *back), material("m2", *front), 0.6)
+
+    def test_lamas_nodes_and_a_layer_of_schlicks(self):
+        red, smooth = shader("red", "ND_lama_diffuse", "color3f color = (0.8, 0, 0)"), "float2 roughness = (0, 0)"
+        glass = shader("glass", "ND_lama_dielectric", "color3f absorptionColor = (1, 2, 4)", "float absorptionRadius = 2")
+        layer = shader("top", "ND_generalized_schlick_bsdf", "color3f color0 = (0.25, 0.25, 0.25)", smooth), red
+        layer += (shader("both", "ND_layer_bsdf", "token top <- top.out", "token base <- red.out"),)
+        stage = self.row_of(
+            material("m0", "ND_lama_surface", "token materialFront <- red.out", nodes=[red]),
+            material("m1", CLOSURES, "token bsdf <- both.out", nodes=layer),
+            material("m2", "ND_lama_surface", "token materialFront <- glass.out", nodes=[glass]),
+        )
+        self.assert_row(self.render(stage, lights=SKY, spp=256).rgb, [(0.8, 0, 0), (0.85, 0.25, 0.25)])
+        [inside] = self.shot(stage)["materials"]
+        numpy.testing.assert_allclose(-numpy.log(inside["transmission_color"]) / inside["transmission_depth"], (0.5, 1, 2), rtol=1e-4)
 
     def test_a_coat_reflects_about_a_normal_of_its_own(self):
         leaning = shader("n", "ND_normalmap_float", f"float3 in = ({0.5 + math.sin(0.3) / 2}, 0.5, {0.5 + math.cos(0.3) / 2})")

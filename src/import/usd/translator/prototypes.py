@@ -14,10 +14,11 @@ from composition.targets import load_bindings, load_inherited_bindings
 from composition.traversal import compose, is_projective
 from geometry.curve_records import in_records
 from geometry.curves import read_curves
+from geometry.instance_tables import fit_a_table, write_tables
 from geometry.instancers import MOST_VARIATIONS, PointInstancer
 from geometry.meshes import read_mesh, shown_subsets
 from geometry.movers import Batch, change_of_form, keys_of_copies, shutter_of, with_keys
-from geometry.origins import recentered
+from geometry.origins import origin_of, recentered
 from geometry.points import lacks_its_skeleton, points_of, rig_of, rigid_pose
 from geometry.primvars import Primvars, lacks
 from geometry.shapes import FLAT_SHAPES, SEGMENTS, SHAPES, read_shape
@@ -53,6 +54,7 @@ class Space:
     # part is a Space, under what follows the instance's path in its name.
     parts: dict = dataclasses.field(default_factory=dict)
     visibility: dict = dataclasses.field(default_factory=dict)  # Of a part.
+    has_numbers: bool = False  # Whether some instances within it have a table of primvars. An instance has just one.
     drawn: list = dataclasses.field(default_factory=list)  # The paths of what it draws, from the root on.
 
 
@@ -76,6 +78,7 @@ class Copies:
     # Of a point instancer, what follows its path in the names of these instances, and then in those of their parts.
     tag: str = ""
     way_to_parts: str = ""
+    first_number: int | None = None  # In the table of their primvars.
 
 
 class SceneWriter:
@@ -158,17 +161,39 @@ class SceneWriter:
     def _spheres_of(self, prim, scope):
         look = self._looks.of(prim, scope, may_vary=prim.IsA(UsdGeom.Points))
         spheres = read_spheres(self._context, self._primvars, prim, scope, look)
+        if not look.light and spheres.variations() is None and (numbered := self._numbered_spheres(prim, scope, look, spheres)):
+            yield from numbered
+            return
         if (variations := None if look.light else spheres.variations()) is None:
             if spheres.segments < SEGMENTS:
                 text = "so many points differ in uv, or in size under a displacement, that their spheres are coarser"
                 self._context.unsupported(prim, "geometry", text)
             yield Surface(prim, scope, [look])
         for alike in variations or ():
-            key = digest("sphere", look.key, *alike.traits)
-            if key not in self._prototypes:
-                self._prototypes[key] = Space(key, has_geometry=True)
-                self._stream.write("mesh", place="a sphere", into=key, materials=[look.key], **alike.prototype())
-            yield Copies(prim, scope, self._prototypes[key], alike.transforms(bool(scope.motion)))
+            yield self._copies_of_sphere(prim, scope, look, alike)
+
+    def _copies_of_sphere(self, prim, scope, look, alike, first_number=None):
+        key = digest("sphere", look.key, *alike.traits)
+        if key not in self._prototypes:
+            self._prototypes[key] = Space(key, has_geometry=True)
+            self._stream.write("mesh", place="a sphere", into=key, materials=[look.key], **alike.prototype())
+        return Copies(prim, scope, self._prototypes[key], alike.transforms(bool(scope.motion)), first_number=first_number)
+
+    def _numbered_spheres(self, prim, scope, look, spheres):
+        """Points that differ only in primvars are instances of one sphere, with a table. It is None for any others."""
+        names = {name for slot in look.slots.direct + look.slots.tabled if not isinstance(slot, str) for name, _ in slot}
+        columns = {name: self._primvars.find(prim, name, scope).flattened().values for name in names}
+        if look.is_displaced or look.has_cut_out or not fit_a_table(columns) or any(len(rows) != len(spheres.centres) for rows in columns.values()):
+            return None
+        copies = []
+        for members, primvars in write_tables(self._context, prim, numpy.arange(len(spheres.centres)), columns):
+            inner = _given(scope, Sdf.Path.emptyPath, primvars)
+            look = self._looks.of(prim, inner)
+            variations = read_spheres(self._context, self._primvars, prim, inner, look).some(members).variations()
+            if len(variations or ()) != 1:
+                return None
+            copies.append(self._copies_of_sphere(prim, scope, look, *variations, first_number=0))
+        return copies
 
     def _volume_of(self, prim, scope):
         records = list(Volume(self._context, self._primvars, prim, scope).records(self._looks.binding_of(prim)[0]))
@@ -196,28 +221,39 @@ class SceneWriter:
                 self._context.note_lights_under(self._context.stage.usd.GetPrimAtPath(path))
                 continue
 
-            def prototype_for(member, scope=scope):
-                given = {name: (path, value) for name, value in instancer.primvars_of(member).items()}
-                inner = dataclasses.replace(scope, instance_primvars=scope.instance_primvars | given)
-                return self._point_prototype(prim.GetPath(), path, inner)
+            yield from self._copies_of(prim, scope, instancer, path, members)
 
-            # Which primvars a material reads may depend on their values.
-            names, read = None, frozenset()
-            while read != names:
-                names = read
-                groups, is_exact = instancer.variations(members, names)
-                prototypes = [prototype_for(group[0]) for group in groups]
-                read = names.union(*(prototype.primvars for prototype in prototypes))
-            if not is_exact:
-                text = f"its instances' primvars are rounded to {MOST_VARIATIONS} values for each prototype"
-                self._context.unsupported(prim, "primvars", text)
-            if instancer.misfits & names:
-                self._context.cannot_read(prim, "a primvar that is read does not fit its instances", "primvars")
-            for group, prototype in zip(groups, prototypes):
-                for tag, given, alike in alike_instances(self._context, prim, group):
-                    own = dataclasses.replace(scope, visibility=scope.visibility.given(given, prim.GetPath()))
-                    shown = prototype_for(group[0], own) if given and prototype.lights else prototype
-                    yield Copies(prim, own, shown, instancer.transforms_of(alike), tag, _within(path, prim.GetPath()))
+    def _copies_of(self, prim, scope, instancer, path, members):
+        """Of one of a point instancer's prototypes. It is copied for each few values of the primvars that it reads, or else those go in a table."""
+
+        def prototype_for(primvars, scope=scope):
+            return self._point_prototype(prim.GetPath(), path, _given(scope, path, primvars))
+
+        def tabled(columns):
+            in_order = numpy.concatenate([alike for _, _, alike in alike_instances(self._context, prim, members)])
+            return [(some, instancer.primvars_of(some[0]) | own) for some, own in write_tables(self._context, prim, in_order, columns)]
+
+        # Which primvars a material reads may depend on their values.
+        names, read, prototypes = None, frozenset(), []
+        while read != names:
+            names = read
+            groups, is_exact = instancer.variations(members, names)
+            is_taken = any(given.table for _, given in scope.instance_primvars.values()) or any(one.has_numbers for one in prototypes)
+            has_table = not is_exact and not is_taken and fit_a_table(instancer.varying(names))
+            groups = tabled(instancer.varying(names)) if has_table else [(group, instancer.primvars_of(group[0])) for group in groups]
+            prototypes = [prototype_for(primvars) for _, primvars in groups]
+            read = names.union(*(prototype.primvars for prototype in prototypes))
+        if not is_exact and not has_table:
+            text = f"its instances' primvars are rounded to {MOST_VARIATIONS} values for each prototype"
+            self._context.unsupported(prim, "primvars", text)
+        if instancer.misfits & names:
+            self._context.cannot_read(prim, "a primvar that is read does not fit its instances", "primvars")
+        for (group, primvars), prototype in zip(groups, prototypes):
+            for tag, given, alike in alike_instances(self._context, prim, group):
+                own = dataclasses.replace(scope, visibility=scope.visibility.given(given, prim.GetPath()))
+                shown = prototype_for(primvars, own) if given and prototype.lights else prototype
+                first_number = int((group == alike[0]).argmax()) if has_table else None
+                yield Copies(prim, own, shown, instancer.transforms_of(alike), tag, _within(path, prim.GetPath()), first_number)
 
     def _point_prototype(self, instancer, path, scope):
         root = self._context.stage.find(path, needed_by=instancer)
@@ -270,7 +306,7 @@ class SceneWriter:
 
         def values_of(entries):
             found = (self._primvars.find_again(root, entry, scope) for entry in sorted(entries))
-            return digest([primvar and primvar.values[0] for primvar in found])
+            return digest([primvar and (primvar.table or primvar.values[0]) for primvar in found])
 
         # A collection can bind a material to any prim of any one instance.
         if (entries := self._last_read.get(traits)) and not scope.binds_collections:
@@ -321,7 +357,9 @@ class SceneWriter:
         with blaming(item.prim.GetPath()):
             if isinstance(item, Copies):
                 self._write_copies(item, space)
-            elif item.scope.motion and keys_of_copies(self._context, item.prim, item.scope, *ONE_COPY).shape[1] > 1:
+            elif (space is self.world and any(look.needs_prototype for look in item.looks)) or (
+                item.scope.motion and keys_of_copies(self._context, item.prim, item.scope, *ONE_COPY).shape[1] > 1
+            ):
                 self._write_copies(self._as_prototype(item, space), space)
             else:
                 self._write_surface(item, space, self._add_light_on(item, space))
@@ -376,11 +414,12 @@ class SceneWriter:
         for geometry in with_keys(self._context, surface.prim, surface.scope, lambda at: self._geometries_of(surface, at)):
             if fields and "key_count" in geometry:
                 self._context.unsupported(surface.prim, "motion", "a mesh light that has controls does not deform")
+            if any(look.reads_object_space for look in surface.looks):
+                geometry |= {"object_space": surface.scope.transform[:, :3], "origin": origin_of(geometry["points"]).astype(float)}
             points, transform = recentered(geometry.pop("points"), surface.scope.transform)
             whole = dict(
                 points=points.astype(numpy.float32, copy=False),
                 transform=transform[:, :3],
-                **({"object_space": surface.scope.transform[:, :3]} if any(look.reads_object_space for look in surface.looks) else {}),
                 materials=[look.key for look in surface.looks],
                 **self._fields_for(surface, space),
                 **fields,
@@ -395,16 +434,24 @@ class SceneWriter:
     def _write_copies(self, copies, space):
         prototype = copies.prototype
         parts = [None] * prototype.has_geometry + list(prototype.parts.items())
+        space.has_numbers |= prototype.has_numbers or copies.first_number is not None
+        numbers = {} if copies.first_number is None else {"first_number": copies.first_number}
         for batch in copies.transforms if parts or prototype.lights else ():
             transforms = keys_of_copies(self._context, copies.prim, copies.scope, batch)
             for part in parts:
                 key, fields = (part[1] if part else prototype).key, self._fields_for(copies, space, part)
-                self._stream.write("instances", prototype=key, key_count=transforms.shape[1], transforms=transforms[..., :3], **fields)
+                self._stream.write("instances", prototype=key, key_count=transforms.shape[1], transforms=transforms[..., :3], **fields, **numbers)
+            numbers = {name: number + len(transforms) for name, number in numbers.items()}
             for light, transform in prototype.lights:
                 require_room_for_lights(self._context, (len(space.lights) + len(transforms)) * (1 + transforms.shape[1] // 16))
                 if light.links and prototype.instance:
                     light = light.for_instance(prototype.instance, copies.prim.GetPath())
                 space.lights += [(light, placed) for placed in compose(*in_step(transform, transforms))]
+
+
+def _given(scope, prototype: Sdf.Path, primvars: dict):
+    """The scope within a prototype to which its instance gives those primvars."""
+    return dataclasses.replace(scope, instance_primvars=scope.instance_primvars | {name: (prototype, one) for name, one in primvars.items()})
 
 
 def _within(path: Sdf.Path, root: Sdf.Path) -> str:

@@ -9,6 +9,7 @@ from pxr import Gf, Usd, UsdGeom
 from composition.samples import sample_like
 from composition.targets import load_targets
 from geometry.movers import Batch, change_of_form, shutter_of
+from geometry.primvars import Primvar
 
 MOST_VARIATIONS = 16  # Of one prototype of one instancer. Each is a copy of the geometry.
 COPIES_A_BATCH = 1 << 12  # A matrix takes ten times the room of a position, so few are made at once.
@@ -114,15 +115,17 @@ class PointInstancer:
         return type(array).FromNumpy(numpy.asarray(array)[batch])
 
     def primvars_of(self, member):
-        return {name: values[member % len(values)] for name, values in self._primvars.items()}
+        return {name: Primvar("constant", values[member % len(values)][None]) for name, values in self._primvars.items()}
+
+    def varying(self, names):
+        """Those of its primvars that have a row for each instance."""
+        return {name: values for name, values in self._primvars.items() if name in names and len(values) > 1}
 
     def variations(self, members, names):
         """Divides instances into groups by their values of some primvars, and returns the groups and whether
         each has only equal values. A group's first member stands for it, and the first group's is the first.
         """
-        columns = [
-            values[members] for name, values in self._primvars.items() if name in names and len(values) > 1
-        ]
+        columns = [values[members] for values in self.varying(names).values()]
         if not columns:
             return [members], True
         rows = numpy.concatenate(columns, axis=1)

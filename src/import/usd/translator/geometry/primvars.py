@@ -11,6 +11,7 @@ from shading.library.geometry import DEFAULT_UV
 from shading.values import lanes
 
 UV_FIELDS = ("uvs", "second_uvs")  # Of a record.
+OF_INSTANCES = "instance"  # The interpolation of a primvar that is in a table: see instance_tables.py.
 TEXT = "the text of "  # Before a name, it asks for a path or a string, and not for numbers.
 
 
@@ -20,6 +21,7 @@ class Primvar:
     values: numpy.ndarray  # A row for each value.
     indices: numpy.ndarray | None = None
     attribute: Usd.Attribute | None = None  # Of a text. Its one row then only tells it from others.
+    table: dict | None = None  # Its `key` and `channels`, and the `first` of those that is this primvar's.
 
     @property
     def is_constant(self):
@@ -98,11 +100,11 @@ class Primvars:
             return self._read_text(UsdGeom.PrimvarsAPI(prim).FindPrimvarWithInheritance(name.removeprefix(TEXT)))
         primvar = UsdGeom.PrimvarsAPI(prim).FindPrimvarWithInheritance(name)
         if name in scope.instance_primvars:
-            prototype, value = scope.instance_primvars[name]
+            prototype, given = scope.instance_primvars[name]
             if not (
                 primvar and primvar.HasAuthoredValue() and primvar.GetAttr().GetPath().HasPrefix(prototype)
             ):
-                return Primvar("constant", value[None])
+                return given
         return self.read(primvar)
 
     def inherited(self, prim, name):
@@ -141,6 +143,9 @@ class Primvars:
             ):
                 found = found or self.read(other)
         if found is None or found.values.shape[1] < 2:
+            return None
+        if found.table:
+            self._context.unsupported(prim, "primvars", f'"{name}" differs among too many instances to be a default set of uv, so it is zero')
             return None
         if named is None and name != DEFAULT_UV:
             text = f'it lacks the texture coordinates "{name}", so its first set takes their place'

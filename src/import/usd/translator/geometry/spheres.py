@@ -39,7 +39,7 @@ class Spheres:
         kinds, kind_of = numpy.unique(numpy.concatenate(columns, axis=1), axis=0, return_inverse=True)
         if len(kinds) > MOST_VARIATIONS:
             return None
-        return [self._some(kind_of.ravel() == kind) for kind in range(len(kinds))]
+        return [self.some(kind_of.ravel() == kind) for kind in range(len(kinds))]
 
     @property
     def traits(self):
@@ -50,11 +50,11 @@ class Spheres:
         """Of a variation. Its radius is one, unless it must keep its own."""
         fields = sphere(float(self.radii[0]) if self.keeps_radius else 1)
         count = len(fields["points"])
-        return fields | self._some(slice(1))._uv_fields(count)
+        return fields | self.some(slice(1))._uv_fields(count)
 
     def transforms(self, is_carried):
         """In batches, of the copies of that prototype."""
-        for some in map(self._some, batches_of(len(self.centres), is_carried or bool(self.motion))):
+        for some in map(self.some, batches_of(len(self.centres), is_carried or bool(self.motion))):
             motion = self.motion and dataclasses.replace(self.motion, at=some._transforms_at)
             yield Batch(some._transforms_for(some.centres, some.radii), motion)
 
@@ -85,7 +85,7 @@ class Spheres:
         shown = numpy.arange(len(self.radii)) if self.motion else numpy.flatnonzero(self.radii)
         step = FACES_A_MESH // len(one["face_sizes"])
         for first in range(0, len(shown), step):
-            some = self._some(shown[first : first + step])
+            some = self.some(shown[first : first + step])
             count = len(some.centres)
             firsts = numpy.arange(count, dtype=numpy.uint32)[:, None] * len(offsets)
             yield {
@@ -101,7 +101,7 @@ class Spheres:
         fields = {field: {"values": uvs.repeat(points_of_each, 0)} for field, uvs in self.uvs.items()}
         return {"primvars": [fields.pop(field) for field in self.uvs if field not in UV_FIELDS]} | fields
 
-    def _some(self, chosen):
+    def some(self, chosen):
         uvs = {field: values[chosen] for field, values in self.uvs.items()}
         members = self.members[chosen] if self.motion else None
         return Spheres(self.centres[chosen], self.radii[chosen], uvs, self.keeps_radius, self.motion, members)

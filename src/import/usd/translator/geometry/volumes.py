@@ -24,6 +24,8 @@ VELOCITIES = ("velocity", "vel", "v")
 class Volume:
     """It is also what its material reads primvars with. A field hides a primvar of the same name."""
 
+    tabled = ()
+
     def __init__(self, context: Context, primvars: Primvars, prim: Usd.Prim, scope: Scope) -> None:
         self._context, self._primvars, self._prim, self._scope = context, primvars, prim, scope
         links = (link for link in prim.GetRelationships() if link.GetNamespace() == "field")
@@ -39,6 +41,8 @@ class Volume:
         if primvar is None:
             self._lacked.add(name)
             return None
+        if primvar.table:
+            self._context.unsupported(self._prim, "primvars", "a primvar that differs among so many instances of a volume is zero")
         return values.lanes(primvar.values).mean(axis=0)
 
     def text(self, name: str) -> Usd.Attribute | None:

@@ -15,6 +15,7 @@ from shading.network import Shader, Unreadable
 from shading.parameters import (
     Surface,
     Value,
+    absorption,
     are_equal,
     as_in_open_pbr,
     colored,
@@ -30,7 +31,7 @@ from shading.parameters import (
 from shading.values import add, apply, divide, is_constant, is_node, mix, multiply, subtract
 
 TYPE_SUFFIX = re.compile(r"(_(bsdf|edf|vdf)[CF]?)+$", re.IGNORECASE)
-LINEAR = ("color", "weight", "edge", "reflection_tint")  # What a mix of two layers can blend exactly.
+LINEAR = ("color", "weight", "edge", "reflection_tint", "is_schlick")  # What a mix of two layers can blend exactly.
 # The kinds of layer for all of which Ferry's material has just one of these.
 SHARED = {
     **dict.fromkeys(("roughness", "anisotropy", "ior", "anisotropy_rotation"), ("metal", "glass", "specular")),
@@ -45,9 +46,11 @@ class Layer:
     traits: Surface
 
 
-# By kind: diffuse, translucent, subsurface, specular, metal, glass, coat, sheen, fuzz, hair and emission. Two more are
-# for Blender's files: hole for its Transparent shader, and principled for the share whose opacity it exports.
+# By kind: diffuse, translucent, subsurface, specular, metal, glass, coat, sheen, fuzz, hair, emission and medium.
+# Two more are for Blender's files: hole for its Transparent shader, and principled for the share
+# whose opacity it exports.
 Closure = dict[str, Layer]
+MARKS = ("hole", "principled")
 
 
 def closure_surface(shader: Shader) -> Surface:
@@ -151,8 +154,8 @@ class _Reader:
         }
         for name, kinds in SHARED.items():
             surface |= self._shared(layers, kinds, name)
-        for name in ("diffuse_roughness", "classic_oren_nayar", "sheen_roughness", "fuzz_roughness"):
-            surface |= self._shared(layers, ("diffuse", "sheen", "fuzz"), name)
+        for name in ("diffuse_roughness", "classic_oren_nayar", "sheen_roughness", "fuzz_roughness", "schlick_specular"):
+            surface |= self._shared(layers, ("diffuse", "sheen", "fuzz", "specular"), name)
         if "fuzz" in layers:
             surface |= {"fuzz_weight": _ratio(layers["fuzz"].share, whole), "fuzz_color": trait("fuzz", "color")}
         if "subsurface" in layers:
@@ -164,6 +167,10 @@ class _Reader:
         if "glass" in layers:
             surface["glass_specular_weight"] = trait("glass", "weight")
             surface["glass_specular_color"] = trait("glass", "reflection_tint")
+            if is_node(coefficient := trait("glass", "absorption")):
+                self.refuse("an absorption that varies is left out")
+            elif (most := float(coefficient[:3].max())) > 0:
+                surface |= absorption(apply("exp", -coefficient / most), 1 / most)
         if "coat" in layers:
             surface |= {f"coat_{name}": trait("coat", name) for name in ("roughness", "anisotropy", "ior")}
             surface |= {"coat_weight": weighted("coat", "weight", whole), "coat_darkening": values.ZERO}
@@ -233,8 +240,8 @@ def _dielectric(_: _Reader, node: Shader) -> Closure:
     mode, tint = node.setting("scatter_mode", "R"), node.input("tint", 1)
     traits = _facets(node) | {"ior": node.input("ior", 1.5)}
     if mode == "R":
-        return {"specular": Layer(values.ONE, traits | {"color": tint, "weight": values.ONE})}
-    traits |= {"weight": values.lanes(mode == "RT"), "reflection_tint": tint}
+        return {"specular": Layer(values.ONE, traits | {"color": tint, "weight": values.ONE, "schlick_specular": values.ZERO})}
+    traits |= {"weight": values.lanes(mode == "RT"), "reflection_tint": tint, "absorption": values.ZERO}
     return {"glass": Layer(values.ONE, traits | {"color": tint if _is_principled(node) else square(tint)})}
 
 
@@ -249,16 +256,21 @@ def _conductor(_: _Reader, node: Shader) -> Closure:
         color, edge = conductor(
             node.input("ior", (0.183, 0.421, 1.373)), node.input("extinction", (3.424, 2.346, 1.77))
         )
-    return {"metal": Layer(values.ONE, _facets(node) | {"color": color, "edge": edge})}
+    return {"metal": Layer(values.ONE, _facets(node) | {"color": color, "edge": edge, "is_schlick": values.ZERO})}
 
 
 def _schlick(_: _Reader, node: Shader) -> Closure:
     is_plain = is_constant(node.input("color90", 1), 1) and is_constant(node.input("exponent", 5), 5)
     if not is_plain or node.setting("scatter_mode", "R") != "R":
         raise Unreadable(node)
-    return {
-        "metal": Layer(values.ONE, _facets(node) | {"color": node.input("color0", 1), "edge": node.input("color82", 1)})
-    }
+    traits = {"color": node.input("color0", 1), "edge": node.input("color82", 1), "is_schlick": values.ONE}
+    return {"metal": Layer(values.ONE, _facets(node) | traits)}
+
+
+def _medium(_: _Reader, node: Shader) -> Closure:
+    if not is_constant(node.input("scattering", 0), 0):
+        node.unsupported("volumes", "scattering within glass is left out")
+    return {"medium": Layer(values.ONE, {"color": node.input("absorption", 0)})}
 
 
 def _sheen(_: _Reader, node: Shader) -> Closure:
@@ -312,10 +324,16 @@ def _mix(reader: _Reader, node: Shader) -> Closure:
     back = {} if is_constant(weight, 1) else reader.read(node, "bg")
     front = {} if is_constant(weight, 0) else reader.read(node, "fg")
     if back and front and (_clashes(back, front) or COVERS & (back | front).keys()):
-        if "hole" not in back | front:  # It becomes a cut-out, which has a chance of its own.
-            return _either(reader, back, front, node.network.chance(weight))
-        if _clashes(back, front):
-            reader.refuse("unlike closures that are mixed with a Transparent shader are drawn as their mean")
+        # What gives the cut-out is blended, since that has a chance of its own.
+        solid = [subtract(1, _share(side, "hole")) for side in (back, front)]
+        marks = [{kind: side[kind] for kind in MARKS if kind in side} for side in (back, front)]
+        whole = mix(solid[0], solid[1], weight)
+        back, front = (
+            _scaled({kind: layer for kind, layer in side.items() if kind not in MARKS}, _ratio(whole, own))
+            for side, own in zip((back, front), solid, strict=True)
+        )
+        either = _either(reader, back, front, node.network.chance(multiply(weight, _ratio(solid[1], whole))))
+        return either | reader.summed(_scaled(marks[0], subtract(1, weight)), _scaled(marks[1], weight))
     return reader.summed(_scaled(back, subtract(1, weight)), _scaled(front, weight))
 
 
@@ -365,6 +383,15 @@ def _layer(reader: _Reader, node: Shader) -> Closure:
     above = node.node_before("top")
     if above is not None and _is_principled(above):
         base = base | {"principled": Layer(values.ONE, {})}
+    if "medium" in base:
+        inside = {"absorption": multiply(base["medium"].traits["color"], base["medium"].share)}
+        return top | {kind: Layer(top[kind].share, top[kind].traits | inside) for kind in top.keys() & {"glass"}}
+    if top.keys() == {"metal"} and not base.keys() & {"specular", "metal", "glass"}:
+        own = top["metal"].traits
+        if is_constant(own["is_schlick"], 1) and is_constant(own["edge"], 1):
+            own = {name: own[name] for name in own.keys() - {"edge", "is_schlick"}}
+            own |= {"ior": values.lanes(1.5), "weight": values.ONE, "schlick_specular": values.ONE}
+            top = {"specular": Layer(top["metal"].share, own)}
     if not top or top.keys() <= {"sheen", "fuzz"} - base.keys():
         return base | top
     if top.keys() != {"specular"} or "coat" in base:
@@ -398,6 +425,8 @@ CLOSURES: dict[str, Callable[[_Reader, Shader], Closure]] = {
     "sheen": _sheen,
     "chiang_hair": _hair,
     "uniform": _emission,
+    "absorption": _medium,
+    "anisotropic": _medium,
     "mix": _mix,
     "add": _add,
     "multiply": _multiply,

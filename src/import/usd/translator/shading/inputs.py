@@ -7,6 +7,7 @@ from shading.color_spaces import clipped_light, is_beyond_rec709
 from shading.directions import from_tangent
 from shading.library.geometry import DEFAULT_UV
 from shading.programs.hit_program import HitProgram
+from shading.programs.point_program import PointProgram
 from shading.programs.slots import MOST_UV_SETS, OF_UV, Slots, slots_for
 
 USES = {
@@ -32,6 +33,7 @@ class Encoded:
     slots: Slots = Slots()
     bounded_images: list = dataclasses.field(default_factory=list)  # They are right only within their edges.
     reads_object_space: bool = False
+    needs_prototype: bool = False  # A ray that is being cast knows only the space of the prototype that it is in.
     left_out: list = dataclasses.field(default_factory=list)  # The names of inputs.
 
 
@@ -47,16 +49,18 @@ def encode_inputs(surface, is_for_acescg, leaves_edges, needs_tangents):
 
 
 def _encode_inputs(surface, is_for_acescg, leaves_edges, needs_tangents, most_uv_sets):
-    inputs, uv_sets, program = {}, [], None
+    inputs, uv_sets, program, at_points = {}, [], None, {}
     result = Encoded({"inputs": inputs})
     for name in sorted(surface, key=lambda name: (*FIRST_INPUTS, name).index(name)):
         use = USES.get(name, textures.NUMBER)
         encoded = _encode(surface[name], name, is_for_acescg)
+        can_be_run = use not in (textures.MASK, textures.HEIGHT)
+        if not encoded and not can_be_run and (own := PointProgram(surface[name], use == textures.MASK)).can_run():
+            at_points[name], encoded = own, _encode(own.image, name, is_for_acescg)
         layers = encoded.get("layers", ()) if encoded else ()
         images = [image for layer in layers for image in layer["images"]]
         needed = list(dict.fromkeys([*uv_sets, *(image["primvar"] for image in images)]))
         bounded = [image for layer in layers for image in _clamped_images(layer)]
-        can_be_run = use not in (textures.MASK, textures.HEIGHT)
         if encoded and len(needed) <= most_uv_sets and not (bounded and leaves_edges and can_be_run):
             inputs[name], uv_sets = encoded, needed
             result.bounded_images += bounded
@@ -70,7 +74,9 @@ def _encode_inputs(surface, is_for_acescg, leaves_edges, needs_tangents, most_uv
         else:
             result.left_out.append(name)
 
-    channels, geometry = program.needs() if program else (set(), set())
+    at_points = {name: own for name, own in at_points.items() if name in inputs}
+    needs = [one.needs() for one in (program, *at_points.values()) if one]
+    channels, geometry = (set().union(*(need[part] for need in needs)) for part in (0, 1))
     reads_tangents = any(name.endswith("tangent") for name in geometry)
     result.reads_object_space = any("object" in name for name in geometry)
     of_program = sorted(channel.name for channel in channels if channel.interpolation == OF_UV)
@@ -78,6 +84,13 @@ def _encode_inputs(surface, is_for_acescg, leaves_edges, needs_tangents, most_uv
     result.slots = slots_for(uv_sets or first, channels)
     if program:
         result.fields["network"] = program.fields(result.slots)
+    for name, own in at_points.items():
+        if own.fits(result.slots):
+            inputs[name]["steps"] = own.fields(result.slots)["steps"]
+            result.needs_prototype |= name == "alpha" and bool(own.needs()[1])
+        else:
+            del inputs[name]
+            result.left_out.append(name)
     return result if len(uv_sets) <= len(result.slots.direct) else None
 
 

@@ -30,6 +30,8 @@ class Look:
     is_displaced: bool
     bounded_images: tuple = ()  # They should be black beyond their edges, and are clamped.
     reads_object_space: bool = False
+    needs_prototype: bool = False
+    has_cut_out: bool = False  # One that varies.
     light: object = None  # That of the shot which lies on the prim.
 
     @property
@@ -70,14 +72,15 @@ class Looks:
 
     def _look_of(self, gprim: Usd.Prim, scope: Scope, subset: Usd.Prim | None, may_vary: bool, leaves_edges: bool) -> Look:
         material, _ = self.binding_of(subset or gprim)
-        traits = (material and material.GetPath(), self._context.get(gprim, "doubleSided", False), gprim.IsA(UsdGeom.Curves), leaves_edges)
+        tabled = frozenset(name for name, (_, given) in scope.instance_primvars.items() if given.table)
+        traits = (material and material.GetPath(), tabled, self._context.get(gprim, "doubleSided", False), gprim.IsA(UsdGeom.Curves), leaves_edges)
         is_light = is_mesh_light(gprim)
 
         def find(name):
             primvar = self._primvars.find(gprim, name, scope, subset)
             if primvar is None and material:
                 primvar = self._primvars.constant(material.GetPrim(), name)
-            if primvar is None or primvar.is_constant:
+            if primvar is None or primvar.is_constant or primvar.table:
                 return primvar
             if (primvar.values == primvar.values[0]).all():
                 return Primvar("constant", primvar.values[:1])
@@ -87,17 +90,17 @@ class Looks:
             return Primvar("constant", primvar.flattened().values.mean(axis=0, keepdims=True))
 
         def key_for(names):
-            forms = [one and (one.values if one.is_constant else (one.interpolation, one.values.shape[1])) for one in map(find, names)]
+            forms = [one and (one.values if one.is_constant else (one.interpolation, one.values.shape[1], one.table)) for one in map(find, names)]
             return None if is_light else (traits, digest(forms))
 
         if traits in self._primvars_read and (look := self._known.get(key_for(self._primvars_read[traits]))):
             return look
-        reader = _PrimvarReader(find)
+        reader = _PrimvarReader(find, tabled)
         with within_limits((material or gprim).GetPath()):
             surface, light = self._read(material, reader), None
             if is_light:
                 surface, light = as_light(self._context, gprim, scope, surface)
-            look = dataclasses.replace(self._write(material, surface, *traits[1:]), light=light)
+            look = dataclasses.replace(self._write(material, surface, *traits[2:]), light=light)
         # Which primvars are read may depend on their values, so the list may grow.
         names = self._primvars_read[traits] = sorted({*self._primvars_read.get(traits, ()), *reader.names})
         if key := key_for(names):
@@ -126,7 +129,7 @@ class Looks:
         encoded = encode_inputs(surface, self._context.renders_in_acescg, leaves_edges, "hair" in surface and not is_on_curves)
         for left_out in encoded.left_out:
             what = "cut-out" if left_out == "alpha" else left_out
-            self._context.stream.unsupported(place, "shading-networks", f"a {what} that does not fold to one image is left out")
+            self._context.stream.unsupported(place, "shading-networks", f"a {what} that reads more than one texture, its primvars and its place in object space is left out")
         if is_on_curves and encoded.slots.tabled and "displacement" in surface:
             self._context.stream.unsupported(place, "primvars", "displaced curves have no room for so many primvars, which are zero")
 
@@ -135,14 +138,16 @@ class Looks:
         if key not in self._written:
             self._written.add(key)
             self._context.stream.write("material", key=key, place=place, **fields)
-        return Look(key, encoded.slots, "displacement" in surface, tuple(encoded.bounded_images), encoded.reads_object_space)
+        has_cut_out = getattr(surface.get("alpha"), "needs_hit", False)
+        return Look(key, encoded.slots, "displacement" in surface, tuple(encoded.bounded_images), encoded.reads_object_space, encoded.needs_prototype, has_cut_out)
 
 
 class _PrimvarReader:
     """Gives a network the primvars of one prim."""
 
-    def __init__(self, find):
+    def __init__(self, find, tabled):
         self._find = find
+        self.tabled = tabled  # The names of those that are in a table of instances.
         self.names = []
 
     def __call__(self, name):
@@ -150,7 +155,7 @@ class _PrimvarReader:
         primvar = self._find(name)
         if primvar is None or primvar.is_constant:
             return primvar and values.lanes(primvar.values[0])
-        node = values.Node("primvar", needs_hit=True, name=name, interpolation=primvar.interpolation)
+        node = values.Node("primvar", needs_hit=True, name=name, interpolation=primvar.interpolation, table=primvar.table)
         width = primvar.values.shape[1]
         return values.lane(node, 0) if width == 1 else values.join(node, width, values.ONE)
 

@@ -23,7 +23,7 @@ from stream import blaming
 # What follows a node's category in the name of its definition, as in ND_multiply_color3FA.
 TYPE_SUFFIX = re.compile(
     r"_(float[234]?|color[34]|vector[234]?|integer|int|boolean|normal|point|string|filename|multioutput"
-    r"|matrix33|matrix44|surfaceshader|displacementshader)(FA|I|B|CF|VF|VV|M3|M4)?(?=_|$)"
+    r"|matrix33|matrix44|material|surfaceshader|displacementshader)(FA|I|B|CF|VF|VV|M3|M4)?(?=_|$)"
 )
 RELAYS = {"constant": "value", "dot": "in"}  # The nodes that only pass on an input.
 # Those that can give the text of a primvar, with the inputs for its name and for its default.

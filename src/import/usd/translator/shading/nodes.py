@@ -81,7 +81,7 @@ def image(shader, _, uv=None, kind=None, wraps=None, default=None):
 def primvar(name_input, default_input):
     def read(shader, _):
         name = str(shader.setting(name_input, ""))
-        if shader.types[0] in ("float2", "vector2"):
+        if shader.types[0] in ("float2", "vector2") and name not in shader.network.find_primvar.tabled:
             return texture_coordinates(name or DEFAULT_UV)
         value = shader.network.find_primvar(name) if name else None
         return shader.input(default_input, 0) if value is None else value

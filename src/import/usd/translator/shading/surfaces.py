@@ -86,6 +86,16 @@ def read_surface(shader):
         return SURFACES[known.category](known)
 
 
+def front_of(material):
+    """Of a material that a graph ends in, as Lama's does."""
+    front, back = map(material.node_before, ("surfaceshader", "backsurfaceshader"))
+    if not front:
+        raise Unreadable(material)
+    if back and (back.category != "surface" or back.is_connected("bsdf") or back.is_connected("edf")):
+        material.unsupported("materials", "a material's second surface, for the back, is left out")
+    return read_surface(front)
+
+
 def mix_of_surfaces(shader):
     def read(name):
         node = shader.node_before(name)
@@ -124,6 +134,7 @@ SURFACES = {
     PREVIEW: preview_surface,
     "surface": closure_surface,
     "mix": mix_of_surfaces,
+    "surfacematerial": front_of,
     "surface_unlit": unlit_surface,
     "gltf_pbr": gltf_surface,
     **dict.fromkeys(("open_pbr_surface", "arnold:openpbr_surface"), open_pbr_surface),

@@ -44,7 +44,7 @@ class Node:
     - "step": see `step`;
     - "image": the texel of `image`, at its input or else at the texture coordinates that it names;
     - "uv": the texture coordinates that are in the primvar `primvar`;
-    - "primvar": one that has a `name`, and varies by an `interpolation`;
+    - "primvar": one that has a `name`, and varies by an `interpolation`, or among instances by a `table`;
     - "derivative": how its input changes along one `side` of a ray's footprint;
     - "from_tangent": see directions.py.
 

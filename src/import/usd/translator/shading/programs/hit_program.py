@@ -56,6 +56,9 @@ class HitProgram:
         details = node.details
         if node.operation == "uv":
             return self._channel(OF_UV, details["primvar"], lane) if lane < 2 else 0.0
+        if node.operation == "primvar" and (table := details["table"]):
+            place, name = self._input("instance_place")[:2], json.dumps({key: table[key] for key in ("key", "channels")})
+            return self._expressions.call("table", *place, float(table["first"] + lane), detail=name)[0]
         if node.operation == "primvar":
             return self._channel(details["interpolation"], details["name"], lane)
         if node.operation == "from_tangent":

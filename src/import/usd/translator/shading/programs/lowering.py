@@ -11,10 +11,12 @@ Value = Any
 
 
 class Lowering:
-    """It knows all arithmetic. `leaf` gives a lane of any other node, such as an image."""
+    """It knows all arithmetic. `leaf` gives a lane of any other node, such as an image, and of one that `is_leaf`."""
 
-    def __init__(self, expressions: Expressions, leaf: Callable[[Value, int], Number]) -> None:
-        self._expressions, self._leaf = expressions, leaf
+    def __init__(
+        self, expressions: Expressions, leaf: Callable[[Value, int], Number], is_leaf: Callable[[Value], bool] = lambda _: False
+    ) -> None:
+        self._expressions, self._leaf, self._is_leaf = expressions, leaf, is_leaf
         self._known: dict[tuple[str, int], Number] = {}
 
     def lanes(self, value: Value, count: int) -> list[Number]:
@@ -24,7 +26,7 @@ class Lowering:
         if not values.is_node(value):
             return float(value[lane])
         if (value.key, lane) not in self._known:
-            self._known[value.key, lane] = self._lower(value, lane)
+            self._known[value.key, lane] = (self._leaf if self._is_leaf(value) else self._lower)(value, lane)
         return self._known[value.key, lane]
 
     def _lower(self, node: Value, lane: int) -> Number:
