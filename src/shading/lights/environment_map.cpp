@@ -1,5 +1,7 @@
 #include "shading/lights/environment_map.h"
 
+#include <numeric>
+
 #include "base/error.h"
 #include "base/math/packing.h"
 #include "shading/lights/light_controls.h"
@@ -10,6 +12,8 @@ namespace {
 constexpr uint32_t kMaxCells = 1 << 18;
 constexpr uint32_t kMaxCellsAcross = 2048;
 constexpr uint32_t kLeastCellsAcross = 32;
+// How far a coarser grid may raise the mean square of a sample.
+constexpr double kMostLoss = 1.02;
 
 // The integral of a tent that spans [-1, 1], from zero.
 double tent_up_to(double x) {
@@ -22,6 +26,27 @@ Matrix3d without_scale(const Matrix3d& m) {
   const Matrix3d unit{m.x / longest, m.y / longest, m.z / longest};
   const double scale = elementary::pow(std::abs(unit.determinant()), -1.0 / 3);
   return {unit.x * scale, unit.y * scale, unit.z * scale};
+}
+
+// Joins cells for as long as that adds next to no noise. The grid of a smooth sky then stays in the
+// processor's cache. See journal/cost-of-a-path.md.
+GridDistribution coarsest_fit(std::span<const double> weights, uint32_t columns, uint32_t rows) {
+  const double total = std::accumulate(weights.begin(), weights.end(), 0.0);
+  const uint32_t widest = std::bit_floor(min(columns, rows) / kLeastCellsAcross);
+  for (uint32_t side = std::gcd(widest, std::gcd(columns, rows)); side > 1; side /= 2) {
+    std::vector<double> sums(weights.size() / square(side));
+    std::vector<double> squares(sums.size());
+    for (size_t i = 0; i < weights.size(); ++i) {
+      const size_t cell = i / columns / side * (columns / side) + i % columns / side;
+      sums[cell] += weights[i];
+      squares[cell] += square(weights[i]);
+    }
+    double mean_square = 0;
+    for (size_t cell = 0; cell < sums.size(); ++cell)
+      mean_square += sums[cell] > 0 ? squares[cell] * square(side) / sums[cell] : 0;
+    if (mean_square <= kMostLoss * total) return {sums, columns / side, rows / side};
+  }
+  return {weights, columns, rows};
 }
 
 }  // namespace
@@ -53,7 +78,8 @@ EnvironmentMap::EnvironmentMap(const EnvironmentLight& light,
   const double reduction =
       min(1.0, std::sqrt(kMaxCells / static_cast<double>(image_->texels.size())));
   const auto cells_across = [&](uint32_t texels) {
-    return clamp(static_cast<uint32_t>(texels * reduction), kLeastCellsAcross, kMaxCellsAcross);
+    const auto cells = static_cast<uint32_t>(texels * reduction);
+    return clamp(reduction < 1 ? cells / 8 * 8 : cells, kLeastCellsAcross, kMaxCellsAcross);
   };
   const uint32_t columns = cells_across(image_->width);
   const uint32_t rows = cells_across(image_->height);
@@ -78,7 +104,7 @@ EnvironmentMap::EnvironmentMap(const EnvironmentLight& light,
       }
     }
   }
-  distribution_ = GridDistribution(weights, columns, rows);
+  distribution_ = coarsest_fit(weights, columns, rows);
 }
 
 Words EnvironmentMap::texels_at(Floats x, Floats y) const {
