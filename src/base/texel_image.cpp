@@ -1,5 +1,7 @@
 #include "base/texel_image.h"
 
+#include <immintrin.h>
+
 #include "base/math/acescg.h"
 #include "base/math/elementary.h"
 #include "base/math/packing.h"
@@ -21,6 +23,7 @@ class SrgbTable {
     }
   }
 
+  const float* values() const { return values_.data(); }
   float decode(uint32_t code) const { return values_[code & 0xff]; }
   uint32_t encode(float linear) const {
     linear = clamp(linear, 0.0f, 1.0f);
@@ -96,8 +99,18 @@ uint32_t encode_texel(TexelFormat format, Rgba value) {
 Rgba decode_texel(TexelFormat format, uint32_t texel) { return decode(format, texel); }
 
 std::array<Rgba, 4> decode_texels(TexelFormat format, const std::array<uint32_t, 4>& texels) {
-  return {decode(format, texels[0]), decode(format, texels[1]), decode(format, texels[2]),
-          decode(format, texels[3])};
+  // Each is made whole in a register, since that is how it will be read.
+  std::array<Rgba, 4> values;
+  if (format == TexelFormat::kSrgb8 || format == TexelFormat::kLinear8) {
+    const float* curve = format == TexelFormat::kSrgb8 ? kSrgb.values() : kLinearValues.data();
+    for (int i = 0; const uint32_t texel : texels) {
+      values[i++] = std::bit_cast<Rgba>(_mm_setr_ps(curve[texel & 0xff], curve[texel >> 8 & 0xff],
+                                        curve[texel >> 16 & 0xff], decode_linear(texel >> 24)));
+    }
+    return values;
+  }
+  for (int i = 0; const uint32_t texel : texels) values[i++] = decode(format, texel);
+  return values;
 }
 
 }  // namespace ferry

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "geometry/simd.h"
 
 namespace ferry {
 namespace {
@@ -58,6 +59,17 @@ bool PageCache::read(const BlobId& texture, const TexelQuad& quad, Texels& texel
     texels = {load(words[places[0]]), load(words[places[1]]), load(words[places[2]]),
               load(words[places[3]])};
   });
+}
+
+void PageCache::prefetch_entry(const BlobId& texture, const TexelQuad& quad) const {
+  prefetch(&index_[Key::of(texture, quad.page.offset).low & index_mask_]);
+}
+
+void PageCache::prefetch_texels(const BlobId& texture, const TexelQuad& quad) const {
+  const uint32_t slot = find(Key::of(texture, quad.page.offset));
+  if (slot == kNoSlot) return;
+  prefetch(&used_[slot]);
+  for (const uint32_t place : quad.places()) prefetch(&pages_[slot][place]);
 }
 
 std::optional<uint32_t> PageCache::word(const BlobId& blob, uint32_t offset, uint32_t place) const {

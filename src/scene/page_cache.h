@@ -27,6 +27,11 @@ class PageCache {
   std::optional<uint32_t> word(const BlobId& blob, uint32_t offset, uint32_t place) const;
   bool copy(const BlobId& texture, uint32_t offset, std::span<uint8_t> page) const;
 
+  // A read waits for memory twice. To spare many reads that, call the first of these for them all,
+  // and then the second.
+  void prefetch_entry(const BlobId& texture, const TexelQuad& quad) const;
+  void prefetch_texels(const BlobId& texture, const TexelQuad& quad) const;
+
   // The page must have passed its checksum.
   void insert(const BlobId& texture, uint32_t offset, ByteView page);
   // Frees memory at once. Does nothing if the cache is already that small.

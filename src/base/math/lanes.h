@@ -83,6 +83,17 @@ template <typename Record, typename Member>
   return gather([&](int lane) { return records[lane]->*member; });
 }
 
+// Each lane takes the value of the lane that `from` names.
+inline Floats shuffled(Floats values, Words from) {
+  return Floats(_mm256_permutevar8x32_ps(values.native(), from.native()));
+}
+inline Mask shuffled(Mask mask, Words from) {
+  return Mask(shuffled(Floats(mask.native()), from).native());
+}
+inline WideVec2 shuffled(const WideVec2& v, Words from) {
+  return {shuffled(v.x, from), shuffled(v.y, from)};
+}
+
 // Rows become columns.
 inline PerLane<Floats> transposed(const PerLane<Floats>& rows) {
   PerLane<Floats> quarters;
@@ -104,6 +115,14 @@ inline PerLane<Floats> transposed(const PerLane<Floats>& rows) {
     columns[i + 4] = Floats(_mm256_permute2f128_ps(top, bottom, 0x31));
   }
   return columns;
+}
+
+// Gathers eight words at once, from where `row_at(lane)` points.
+[[gnu::always_inline, gnu::flatten]] inline PerLane<Floats> columns_of(auto row_at) {
+  const auto row = [&](int lane) {
+    return Floats(_mm256_loadu_ps(reinterpret_cast<const float*>(row_at(lane))));
+  };
+  return transposed({row(0), row(1), row(2), row(3), row(4), row(5), row(6), row(7)});
 }
 
 }  // namespace ferry

@@ -9,27 +9,26 @@ constexpr float kMaxAnisotropy = 8;
 
 }  // namespace
 
-float Footprint::width_in(const UvTransform& transform, const TextureShape& shape) const {
-  if (!is_sharp) return side;
-  const auto in_texels = [&](Vec2f axis) {
-    const Vec2f v = transform.vector(axis);
-    return Vec2<double>{double{v.x} * shape.width, double{v.y} * shape.height};
+[[gnu::flatten]] Floats Footprints::widths_in(const WideVec2& u_axis, const WideVec2& v_axis, Words width, Words height) const {
+  if (!any(is_sharp)) return side;
+  const auto in_texels = [&](const WideVec2& axis) {
+    const WideVec2 v = u_axis * axis.x + v_axis * axis.y;
+    return Vec2<Doubles>{to_double(v.x) * to_double(width), to_double(v.y) * to_double(height)};
   };
-  const Vec2<double> a = in_texels(axes[0]);
-  const Vec2<double> b = in_texels(axes[1]);
-  const double area = std::abs(cross(a, b));
-  const double mean_square = (a.x * a.x + a.y * a.y + b.x * b.x + b.y * b.y) / 2;
-  const double longest_squared =
-      mean_square + std::sqrt(max(0.0, square(mean_square) - square(area)));
-  const double texels_per_unit_area =
-      std::abs(double{cross(transform.u_axis, transform.v_axis)}) * shape.width * shape.height;
-  const double narrowest = area / std::sqrt(longest_squared * texels_per_unit_area);
+  const Vec2<Doubles> a = in_texels(axes[0]);
+  const Vec2<Doubles> b = in_texels(axes[1]);
+  const Doubles area = abs(cross(a, b));
+  const Doubles mean_square = (a.x * a.x + a.y * a.y + b.x * b.x + b.y * b.y) / 2;
+  const Doubles longest_squared = mean_square + safe_sqrt(square(mean_square) - square(area));
+  const Doubles texels_per_unit_area =
+      abs(to_double(cross(u_axis, v_axis))) * to_double(width) * to_double(height);
+  const Doubles narrowest = area / sqrt(longest_squared * texels_per_unit_area);
   // Rounding must not take a round footprint that just fits a level to the next.
-  return narrowest > 0 ? min(side, to_float(narrowest * (1 + 0x1p-10))) : 0;
+  return select(is_sharp, select(narrowest > 0, min(side, to_float(narrowest * (1 + 0x1p-10))), 0),
+                side);
 }
 
-PerLane<Footprint> footprints_of(const RayCones& cones, const WideVec3& normal,
-                                 const UvPoints& uvs) {
+Footprints footprints_of(const RayCones& cones, const WideVec3& normal, const UvPoints& uvs) {
   const Floats facing = dot(cones.direction, normal);
   const Floats cosine = max(abs(facing), 0x1p-8f);
   const Floats side = cones.width / sqrt(cosine) * uv_density(uvs.u_gradient, uvs.v_gradient);
@@ -40,12 +39,7 @@ PerLane<Footprint> footprints_of(const RayCones& cones, const WideVec3& normal,
     return WideVec2{dot(step, uvs.u_gradient), dot(step, uvs.v_gradient)} * cones.width;
   };
   const auto basis = BasisOf<Floats>::around(cones.direction);
-  const WideVec2 first = axis_for(basis.tangent);
-  const WideVec2 second = axis_for(basis.bitangent);
-  PerLane<Footprint> each;
-  for (int lane = 0; lane < kLaneCount; ++lane)
-    each[lane] = {side[lane], {in_lane(first, lane), in_lane(second, lane)}, cones.is_sharp[lane]};
-  return each;
+  return {side, {axis_for(basis.tangent), axis_for(basis.bitangent)}, cones.is_sharp};
 }
 
 Floats uv_density(const WideVec3& u_gradient, const WideVec3& v_gradient) {

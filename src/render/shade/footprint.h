@@ -12,24 +12,21 @@ struct RayCones {
   Mask is_sharp;  // It comes straight from the camera or a mirror.
 };
 
-// What one lookup may average, in a mesh's texture coordinates. A new one reads the finest level.
+// What eight lookups may average, in a mesh's texture coordinates. New ones read the finest level.
 //
 // A lookup blurs equally in all directions, while a cone covers an ellipse. For a sharp ray it is
 // therefore only as wide as that ellipse is narrow, and the pixel's samples average the rest.
-struct Footprint {
-  Footprint scaled(float share) const {
-    return {side * share, {axes[0] * share, axes[1] * share}, is_sharp};
-  }
-  // The side of the square that `locate_texels` should be given for that image.
-  float width_in(const UvTransform& transform, const TextureShape& shape) const;
+struct Footprints {
+  // The sides of the squares that `locate_texels` should be given for images of those sizes, laid
+  // on the mesh along those axes.
+  Floats widths_in(const WideVec2& u_axis, const WideVec2& v_axis, Words width, Words height) const;
 
-  float side = 0;             // Of a square about as large as the ellipse.
-  std::array<Vec2f, 2> axes;  // Conjugate diameters of the ellipse.
-  bool is_sharp = false;
+  Floats side;                   // Of a square about as large as the ellipse.
+  std::array<WideVec2, 2> axes;  // Conjugate diameters of the ellipse.
+  Mask is_sharp;
 };
 
-PerLane<Footprint> footprints_of(const RayCones& cones, const WideVec3& normal,
-                                 const UvPoints& uvs);
+Footprints footprints_of(const RayCones& cones, const WideVec3& normal, const UvPoints& uvs);
 
 // Texture coordinates for each unit of length, as the side of a square of the same area. A mapping
 // that is stretched far, or collapses to a line, has next to no area, and would read the finest

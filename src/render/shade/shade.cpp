@@ -60,11 +60,13 @@ bool drop_held_out(const ObjectRules& rules, const PerLane<NameKey>& objects, Pa
 
 // Light sampling reads a sheet's textures at their finest, so a ray that competes with it must too.
 // Otherwise one would find a pane where the other found rough glass, and both would take the light.
-Mask competing_on_sheets(const Frame& frame, const Packet& packet, const Surfaces& surfaces) {
-  return packet.competes() && gather([&](int lane) {
-           return is_sheet(*surfaces.hits[lane].region, surfaces.hits[lane].surface(),
-                           frame.objects.shadow_filter(0));
-         });
+RayCones cones_of(const Frame& frame, const Packet& packet, const Surfaces& surfaces) {
+  const ObjectFilter* filter = frame.objects.shadow_filter(0);
+  const Mask sheets = gather([&](int lane) {
+    return is_sheet(*surfaces.hits[lane].region, surfaces.hits[lane].surface(), filter);
+  });
+  return {packet.ray.direction, select(packet.competes() && sheets, 0, packet.cone_width),
+          !packet.competes()};
 }
 
 Words unlinked_from(const ObjectRules& rules, const PerLane<NameKey>& objects) {
@@ -136,19 +138,16 @@ void Shader::shade(std::span<Landing> landings) {
   by_stage_[kPrimitive].insert(by_stage_[kPrimitive].end(), by_stage_[kInstanced].begin(),
                                by_stage_[kInstanced].end());
 
-  in_packets(by_stage_[kPrimitive], VertexKind::kSurface,
-             [this](Packet packet, const auto& primitives) {
-               through_media(packet, [&] { shade_primitives(packet, primitives); });
-             });
-  in_packets(
-      by_stage_[kRetraced], VertexKind::kSurface,
-      [this](const Packet& packet, const auto& primitives) { dim_shadows(packet, primitives); });
+  in_packets<SurfaceHits>(by_stage_[kPrimitive], VertexKind::kSurface, [this](SurfaceHits& hits) {
+    through_media(hits.packet, [&] { shade_primitives(hits); });
+  });
+  in_packets<SurfaceHits>(by_stage_[kRetraced], VertexKind::kSurface,
+                          [this](const SurfaceHits& hits) { dim_shadows(hits); });
   shade_free_steps(by_stage_[kFreeStep]);
   shade_stopped_steps(by_stage_[kStoppedStep]);
-  in_packets(by_stage_[kCollision], VertexKind::kCollision,
-             [this](Packet packet, const auto& bricks) {
-               through_media(packet, [&] { shade_collisions(packet, bricks); });
-             });
+  in_packets<Hits>(by_stage_[kCollision], VertexKind::kCollision, [this](Hits& hits) {
+    through_media(hits.packet, [&] { shade_collisions(hits.packet, hits.primitives); });
+  });
   in_batches(by_stage_[kShotLight], kLaneCount, [&](auto batch) {
     Packet packet(frame_, batch);
     through_media(packet, [&] { shade_shot_lights(packet); });
@@ -221,11 +220,29 @@ void Shader::shade_shot_lights(Packet& packet) {
   if (frame_.shot.aovs.motion) add_motion_vectors_of_lights(frame_, packet);
 }
 
+// Fills in `primitives_`. The spare lanes of the last packet repeat its first.
+void Shader::find_primitives(std::span<Landing* const> batch) {
+  source_.release_geometry();
+  const std::span packets(primitives_.data(), divide_up<size_t>(batch.size(), kLaneCount));
+  for (size_t i = 0; i < batch.size(); ++i) {
+    std::construct_at(&packets[i / kLaneCount][i % kLaneCount], source_.geometry_of(batch[i]->hit),
+                      batch[i]->hit);
+  }
+  for (size_t i = 0; i < batch.size(); ++i)
+    packets[i / kLaneCount][i % kLaneCount].traits = traits_of(frame_, *batch[i]->path);
+  for (size_t i = batch.size(); i % kLaneCount != 0; ++i)
+    packets.back()[i % kLaneCount] = packets.back()[0];
+  prefetch_surfaces(packets);
+}
+
+Texturing::Request Shader::request_texels(const Packet& packet, const Surfaces& surfaces) {
+  return texturing_.request(packet.live, surfaces, cones_of(frame_, packet, surfaces));
+}
+
 // Fills in `surfaces_`, and returns the lanes that lacked a texture page.
-Mask Shader::apply_materials(const Packet& packet, const Surfaces& surfaces) {
-  const Floats width = select(competing_on_sheets(frame_, packet, surfaces), 0, packet.cone_width);
-  const Mask lacking = texturing_.apply(
-      packet.live, surfaces, {packet.ray.direction, width, !packet.competes()}, surfaces_);
+Mask Shader::apply_materials(const Packet& packet, const Surfaces& surfaces,
+                             Texturing::Request texels) {
+  const Mask lacking = texturing_.apply(texels, packet.live, surfaces, surfaces_);
   if (!frame_.materials.empty()) {
     for (const int lane : packet.live) {
       const Medium medium =
@@ -251,10 +268,11 @@ void Shader::finish_extras(const Packet& packet, const Surfaces& surfaces,
 
 // Nothing opaque is in the way of a retraced shadow ray. It can still land on something that is no
 // sheet, such as its own light, since each pane moves it a little. That dims nothing.
-void Shader::dim_shadows(const Packet& packet, const PerLane<HitPrimitive>& primitives) {
-  texturing_.clear();
-  const Surfaces surfaces(primitives, packet.ray, frame_.grid, frame_.materials.sets_extras());
-  const Mask lacking = apply_materials(packet, surfaces);
+void Shader::dim_shadows(const SurfaceHits& hits) {
+  const Packet& packet = hits.packet;
+  const Surfaces& surfaces = hits.surfaces;
+  texturing_.begin_packet();
+  const Mask lacking = apply_materials(packet, surfaces, hits.texels);
   for (const int lane : packet.live) {
     SurfaceParameters& surface = surfaces_.parameters[lane];
     if (surface.thin_walled != 0 || surfaces.materials[lane]->parameters.thin_walled != 0) continue;
@@ -266,11 +284,13 @@ void Shader::dim_shadows(const Packet& packet, const PerLane<HitPrimitive>& prim
   for (const int lane : lacking) packet.landings[lane]->reads = texturing_.reads_of(lane);
 }
 
-void Shader::shade_primitives(Packet& packet, const PerLane<HitPrimitive>& primitives) {
-  const Surfaces surfaces(primitives, packet.ray, frame_.grid, frame_.materials.sets_extras());
+void Shader::shade_primitives(SurfaceHits& hits) {
+  Packet& packet = hits.packet;
+  const Surfaces& surfaces = hits.surfaces;
+  const PerLane<HitPrimitive>& primitives = hits.primitives;
   fork(frame_.objects, surfaces.objects, packet);
   if (!drop_held_out(frame_.objects, surfaces.objects, packet)) return;
-  Mask lacking = apply_materials(packet, surfaces);
+  Mask lacking = apply_materials(packet, surfaces, hits.texels);
   if (const Mask hair = surfaces_.extras ? is_hair(*surfaces_.extras) : false; any(hair))
     packet.make_minor(frame_, hair, VertexKind::kFibre);
   if (frame_.shot.regularize) regularize(frame_, packet, surfaces_);

@@ -31,6 +31,9 @@ class Shader {
     kStageCount,
   };
 
+  struct Hits;
+  struct SurfaceHits;
+
   Stage classify(Landing& landing) const;
   template <typename Shade>
   void through_media(Packet& packet, Shade shade_landings);
@@ -40,15 +43,15 @@ class Shader {
   Mask come_out(const Packet& packet, Mask lanes, const Surfaces& surfaces);
   void shade_sky(const Packet& packet);
   void shade_shot_lights(Packet& packet);
-  template <typename Shade>
+  template <typename Prepared, typename Shade>
   void in_packets(std::span<Landing*> landings, VertexKind kind, Shade shade_packet);
-  template <typename Shade>
-  void with_primitives(std::span<Landing* const> batch, VertexKind kind, Shade shade_packet);
-  Mask apply_materials(const Packet& packet, const Surfaces& surfaces);
+  void find_primitives(std::span<Landing* const> batch);
+  Texturing::Request request_texels(const Packet& packet, const Surfaces& surfaces);
+  Mask apply_materials(const Packet& packet, const Surfaces& surfaces, Texturing::Request texels);
   void finish_extras(const Packet& packet, const Surfaces& surfaces,
                      PerLane<SurfaceExtras>& extras);
-  void dim_shadows(const Packet& packet, const PerLane<HitPrimitive>& primitives);
-  void shade_primitives(Packet& packet, const PerLane<HitPrimitive>& primitives);
+  void dim_shadows(const SurfaceHits& hits);
+  void shade_primitives(SurfaceHits& hits);
   void shade_collisions(Packet& packet, const PerLane<HitPrimitive>& bricks);
   void scatter(const Packet& packet, Mask lacking, const SurfacePoints& point,
                const Emissions& emission, const PerLane<NameKey>& objects);
@@ -64,6 +67,7 @@ class Shader {
   ShadingSource& source_;
   Texturing texturing_;
   LightMeeting meeting_{frame_, source_, texturing_};
+  std::array<PerLane<HitPrimitive>, kPacketsAtOnce> primitives_;
   TexturedSurfaces surfaces_;
   std::array<std::vector<Landing*>, kStageCount> by_stage_;
 };

@@ -7,9 +7,6 @@
 // How each of the Shader's stages divides its landings into packets.
 namespace ferry {
 
-// Whose surfaces are fetched from memory together.
-inline constexpr size_t kPacketsAtOnce = 4;
-
 void in_batches(std::span<Landing* const> list, size_t size, auto use) {
   for (size_t first = 0; first < list.size(); first += size)
     use(list.subspan(first, min(list.size() - first, size)));
@@ -18,7 +15,7 @@ void in_batches(std::span<Landing* const> list, size_t size, auto use) {
 // Shades a packet's landings, and whatever its rays met on their way there.
 template <typename Shade>
 void Shader::through_media(Packet& packet, Shade shade_landings) {
-  texturing_.clear();
+  texturing_.begin_packet();
   meeting_.clear();
   if (frame_.has_media) packet.cross(frame_.media);
   shade_landings();
@@ -33,33 +30,46 @@ void Shader::through_media(Packet& packet, Shade shade_landings) {
   }
 }
 
-// A packet has one kind of primitive.
-template <typename Shade>
+// Eight landings on primitives of one kind.
+struct Shader::Hits {
+  Hits(Shader& shader, std::span<Landing* const> landings, VertexKind kind,
+       const PerLane<HitPrimitive>& found)
+      : packet(shader.frame_, landings, kind), primitives(found) {}
+
+  Packet packet;
+  const PerLane<HitPrimitive>& primitives;
+};
+
+// The same, with their surfaces found and their texels asked for.
+struct Shader::SurfaceHits : Hits {
+  SurfaceHits(Shader& shader, std::span<Landing* const> landings, VertexKind kind,
+              const PerLane<HitPrimitive>& found)
+      : Hits(shader, landings, kind, found),
+        surfaces(found, packet.ray, shader.frame_.grid, shader.frame_.materials.sets_extras()),
+        texels(shader.request_texels(packet, surfaces)) {}
+
+  const Surfaces surfaces;
+  const Texturing::Request texels;
+};
+
+// `shade_packet` takes a `Prepared`, which is one of those two. A batch's are all made before any is
+// shaded, so that they wait for memory together.
+template <typename Prepared, typename Shade>
 void Shader::in_packets(std::span<Landing*> landings, VertexKind kind, Shade shade_packet) {
+  const auto shade_batch = [&](std::span<Landing* const> batch) __attribute__((noinline)) {
+    find_primitives(batch);
+    texturing_.clear();
+    boost::container::static_vector<Prepared, kPacketsAtOnce> packets;
+    in_batches(batch, kLaneCount, [&](std::span<Landing* const> some) {
+      packets.emplace_back(*this, some, kind, primitives_[packets.size()]);
+    });
+    for (Prepared& prepared : packets) shade_packet(prepared);
+  };
   Primitives::by_kind(
       landings, [](const Landing* landing) { return landing->hit.primitive_kind; },
       [&]<typename>(std::span<Landing*> own) {
-        in_batches(own, kPacketsAtOnce * kLaneCount,
-                   [&](auto batch) { with_primitives(batch, kind, shade_packet); });
+        in_batches(own, kPacketsAtOnce * kLaneCount, shade_batch);
       });
-}
-
-template <typename Shade>
-void Shader::with_primitives(std::span<Landing* const> batch, VertexKind kind, Shade shade_packet) {
-  source_.release_geometry();
-  std::array<HitPrimitive, kPacketsAtOnce * kLaneCount> primitives;
-  for (size_t i = 0; i < batch.size(); ++i)
-    primitives[i] = HitPrimitive(source_.geometry_of(batch[i]->hit), batch[i]->hit,
-                                 traits_of(frame_, *batch[i]->path));
-  prefetch_surfaces(std::span(primitives).first(batch.size()));
-  const HitPrimitive* next = primitives.data();
-  in_batches(batch, kLaneCount, [&](auto some) {
-    PerLane<HitPrimitive> own;
-    for (size_t lane = 0; lane < kLaneCount; ++lane)
-      own[lane] = next[lane < some.size() ? lane : 0];
-    next += kLaneCount;
-    shade_packet(Packet(frame_, some, kind), own);
-  });
 }
 
 }  // namespace ferry

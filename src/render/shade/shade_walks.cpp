@@ -33,8 +33,8 @@ void Shader::shade_free_steps(std::span<Landing*> landings) const {
 }
 
 void Shader::shade_stopped_steps(std::span<Landing*> landings) {
-  in_packets(landings, VertexKind::kSurface, [this](Packet packet, const auto& primitives) {
-    meet_boundaries(packet, primitives);
+  in_packets<Hits>(landings, VertexKind::kSurface, [this](Hits& hits) {
+    meet_boundaries(hits.packet, hits.primitives);
   });
 }
 
@@ -46,7 +46,7 @@ void Shader::meet_boundaries(Packet& packet, const PerLane<HitPrimitive>& primit
   const Mask by_the_back = dot(packet.ray.direction, surfaces.point.normal) > 0;
   // From here on the surface is seen face on, from the side where the walk would come out.
   packet.ray.direction = select(by_the_back, -surfaces.point.normal, surfaces.point.normal);
-  const Mask lacking = apply_materials(packet, surfaces);
+  const Mask lacking = apply_materials(packet, surfaces, request_texels(packet, surfaces));
 
   const auto where = [&](auto is_so) {
     return gather(

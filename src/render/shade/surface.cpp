@@ -156,37 +156,45 @@ HitPrimitive::HitPrimitive(const SiteGeometry& geometry, const Hit& hit, const R
     excess = region->excess_of(hit.instance);
     region = &geometry.region.prototype(instance.prototype);
   }
-  Primitives::with(kind, [&]<typename Kind>() { Kind::fetch_leaf(*region, number); });
 }
 
-void prefetch_surfaces(std::span<const HitPrimitive> hits) {
-  for (const HitPrimitive& hit : hits) {
-    Primitives::with(hit.kind,
-                     [&]<typename Kind>() { Kind::fetch_surface(*hit.region, hit.as<Kind>()); });
-  }
-  // A packed triangle's surface takes some decoding, so it is found only once.
-  FERRY_ASSERT(hits.size() <= kMostPrefetched);
-  std::array<const RegionSurface*, kMostPrefetched> surfaces;
-  for (size_t i = 0; i < hits.size(); ++i) {
-    surfaces[i] = &hits[i].surface();
-    prefetch(surfaces[i]);
-  }
-  const auto material_of = [&](size_t i) -> const RegionMaterial& {
-    return hits[i].region->materials[surfaces[i]->material];
+const RegionSurface& HitPrimitive::find_surface() const {
+  return region
+      ->surfaces[Primitives::with(kind, [&]<typename Kind>() { return as<Kind>().surface; })];
+}
+
+// Each loop follows one link of the chain for all the hits, so that their waits overlap.
+[[gnu::flatten]] void prefetch_surfaces(std::span<PerLane<HitPrimitive>> packets) {
+  const auto for_each_hit = [&](auto fetch) {
+    for (PerLane<HitPrimitive>& packet : packets) {
+#pragma GCC unroll 1
+      for (HitPrimitive& hit : packet) fetch(hit);
+    }
   };
-  for (size_t i = 0; i < hits.size(); ++i) {
-    const RegionMaterial& material = material_of(i);
-    prefetch(&material);
-    prefetch(&material.parameters.transmission_weight);
-    prefetch(&material.parameters.emits_both_sides);
-  }
-  for (size_t i = 0; i < hits.size(); ++i) {
-    const RegionMaterial& material = material_of(i);
-    const TextureBinding* first = hits[i].region->bindings.data() + material.first_binding;
+  Primitives::with(packets[0][0].kind, [&]<typename Kind>() {
+    for_each_hit([](const HitPrimitive& hit) {
+      Kind::fetch_leaf(*hit.region, hit.number);
+      prefetch(&hit.region->bindings);
+      prefetch(&hit.region->extras);
+    });
+    for_each_hit([](const HitPrimitive& hit) { Kind::fetch_surface(*hit.region, hit.as<Kind>()); });
+    for_each_hit([](HitPrimitive& hit) {
+      hit.known_surface = &hit.region->surfaces[hit.as<Kind>().surface];
+      prefetch(hit.known_surface);
+    });
+  });
+  const auto material_of = [](const HitPrimitive& hit) -> const RegionMaterial& {
+    return hit.region->materials[hit.known_surface->material];
+  };
+  for_each_hit(
+      [&](const HitPrimitive& hit) { prefetch_all<sizeof(RegionMaterial)>(&material_of(hit)); });
+  for_each_hit([&](const HitPrimitive& hit) {
+    const RegionMaterial& material = material_of(hit);
+    const TextureBinding* first = hit.region->bindings.data() + material.first_binding;
     prefetch(first);
     prefetch(first + material.binding_count / 2);
     prefetch(first + material.binding_count);
-  }
+  });
 }
 
 Surfaces::Surfaces(const PerLane<HitPrimitive>& primitives, const WideRay& rays, AnchorGrid grid,

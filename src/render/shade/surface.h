@@ -31,9 +31,9 @@ struct HitPrimitive {
     return Kind::records(*region)[number];
   }
   const RegionSurface& surface() const {
-    return region
-        ->surfaces[Primitives::with(kind, [&]<typename Kind>() { return as<Kind>().surface; })];
+    return known_surface != nullptr ? *known_surface : find_surface();
   }
+  const RegionSurface& find_surface() const;
 
   const Region* region;
   const Pose* pose;  // Null unless it is in an instance.
@@ -42,12 +42,14 @@ struct HitPrimitive {
   uint32_t number;   // As in Hit::primitive.
   uint32_t kind;     // Its number in Primitives.
   RayTraits traits;  // Of the ray that hit it.
+  const RegionSurface* known_surface = nullptr;  // A packed triangle's takes some decoding.
 };
 
-inline constexpr size_t kMostPrefetched = 64;
+// Whose surfaces are fetched from memory together.
+inline constexpr size_t kPacketsAtOnce = 8;
 
-// Prefetches everything that Surfaces will read of these.
-void prefetch_surfaces(std::span<const HitPrimitive> hits);
+// Prefetches everything that Surfaces will read of these primitives, which are of one kind.
+void prefetch_surfaces(std::span<PerLane<HitPrimitive>> packets);
 
 // One set of texture coordinates at eight hits, and how they change over the surface.
 struct UvPoints {

@@ -11,6 +11,9 @@ struct TexelRead {
   std::optional<Texels> texels;  // Empty until its page has been available.
 };
 
+// Fills in the reads whose pages are in the cache. They wait for memory together.
+void read_cached(const PageCache& pages, const SceneIndex& scene, std::span<TexelRead> reads);
+
 // Where a path's texels come from. Each thread has its own.
 class TexelSource {
  public:
@@ -36,16 +39,27 @@ struct TexturedSurfaces {
   WideVec3 round_normal;                         // Only for hair: see `find_fibres`.
 };
 
-// Makes the lookups of eight hits together, and remembers them for any hit that lacks a page.
+// Makes the lookups of several packets together, and remembers them for any hit that lacks a page.
 class Texturing {
  public:
+  // The places of one packet's lookups among them all.
+  struct Request {
+    size_t first = 0;
+    size_t end = 0;
+  };
+
   Texturing(const SceneIndex& scene, TexelSource& source) : scene_(scene), source_(source) {}
 
-  // Forgets the last eight hits.
+  // Forgets all requests.
   void clear();
+  // Works out which texels the surfaces' bindings need, but reads none until some are applied.
+  Request request(Mask lanes, const Surfaces& surfaces, const RayCones& cones);
+
+  // The rest are about one packet, from this call to the next.
+  void begin_packet();
 
   // Returns the lanes that lacked a page; all their other lookups were made.
-  Mask apply(Mask lanes, const Surfaces& surfaces, const RayCones& cones, TexturedSurfaces& result);
+  Mask apply(Request request, Mask lanes, const Surfaces& surfaces, TexturedSurfaces& result);
 
   // At the finest level. Nothing if the page is lacking.
   std::optional<Rgb> look_up(int lane, const LightOrigin& place);
@@ -56,20 +70,25 @@ class Texturing {
   struct Purpose {
     const TextureBinding* binding;
     int lane;
-    Vec2f uv;
-    Footprint footprint;
+  };
+  // Where each lane looks.
+  struct Places {
+    WideVec2 uv;
+    Footprints footprints;
   };
 
-  void start_extras(Mask lanes, const Surfaces& surfaces, const RayCones& cones,
-                    TexturedSurfaces& result);
-  // Makes a read for each purpose that has none yet.
+  // Makes a read for each purpose that has none yet. `places` has one for each set of coordinates.
+  void locate_the_rest(std::span<const Places> places);
   void read_the_rest();
   TexelPatch decode(const TexelRead& read) const;
 
   const SceneIndex& scene_;
   TexelSource& source_;
-  std::vector<TexelRead> reads_;
+  std::vector<TexelRead> reads_;   // Those of the requests, and then the packet's later ones.
   std::vector<Purpose> purposes_;  // Of each read.
+  size_t requested_ = 0;
+  size_t tried_ = 0;
+  Request applied_;
 };
 
 }  // namespace ferry

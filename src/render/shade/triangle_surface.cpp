@@ -3,13 +3,21 @@
 namespace ferry {
 namespace {
 
-// `toward` has the gradients of the second and third corners' weights.
-UvPoints find_uvs(const PerLane<std::array<Vec2f, 3>>& decoded, const WideVec3& weights,
-                  const std::array<WideVec3, 2>& toward) {
+using CornerUvs = std::array<WideVec2, 3>;
+
+// `uvs_of(hit)` gives those of one triangle's corners.
+CornerUvs gather_uvs(const Surfaces& surfaces, auto uvs_of) {
+  PerLane<std::array<Vec2f, 3>> decoded;
+  for (int lane = 0; lane < kLaneCount; ++lane) decoded[lane] = uvs_of(surfaces.hits[lane]);
   const auto at_corner = [&](int corner) {
     return gather([&](int lane) { return decoded[lane][corner]; });
   };
-  const std::array uvs = {at_corner(0), at_corner(1), at_corner(2)};
+  return {at_corner(0), at_corner(1), at_corner(2)};
+}
+
+// `toward` has the gradients of the second and third corners' weights.
+UvPoints find_uvs(const CornerUvs& uvs, const WideVec3& weights,
+                  const std::array<WideVec3, 2>& toward) {
   return {interpolate(uvs, weights),
           toward[0] * (uvs[1].x - uvs[0].x) + toward[1] * (uvs[2].x - uvs[0].x),
           toward[0] * (uvs[1].y - uvs[0].y) + toward[1] * (uvs[2].y - uvs[0].y)};
@@ -25,8 +33,8 @@ Floats bulge_at(const WideVec3& weights, const CornersOf<Floats>& corners,
          weights.y * weights.z * bend(1, 2);
 }
 
-// `normal_at(corner)` may read the geometric normal. `uvs_of(hit, set)` gives those of the corners.
-OwnClearance find_on_triangles(const CornersOf<Floats>& corners, auto normal_at, auto uvs_of,
+// `normal_at(corner)` may read the geometric normal. `uvs_in(set)` gives CornerUvs.
+OwnClearance find_on_triangles(const CornersOf<Floats>& corners, auto normal_at, auto uvs_in,
                                const WideRay& rays, bool needs_uvs, Surfaces& surfaces) {
   const Vec3<Doubles> weights = barycentric_weights(rays, corners);
   const Vec3<Doubles> edge1 = to_double(corners[1]) - to_double(corners[0]);
@@ -56,11 +64,7 @@ OwnClearance find_on_triangles(const CornersOf<Floats>& corners, auto normal_at,
   const std::array toward = {
       select(isnormal(squared), to_float(cross(edge2, area) / squared), WideVec3{}),
       select(isnormal(squared), to_float(cross(area, edge1) / squared), WideVec3{})};
-  const auto in_set = [&](uint8_t set) {
-    PerLane<std::array<Vec2f, 3>> decoded;
-    for (int lane = 0; lane < kLaneCount; ++lane) decoded[lane] = uvs_of(surfaces.hits[lane], set);
-    return find_uvs(decoded, to_float(weights), toward);
-  };
+  const auto in_set = [&](uint8_t set) { return find_uvs(uvs_in(set), to_float(weights), toward); };
   surfaces.uvs = in_set(0);
   if (surfaces.has_extras) [[unlikely]]
     surfaces.second_uvs = in_set(1);
@@ -75,29 +79,31 @@ WideVec3 normal_or_flat(Words packed, const Surfaces& surfaces) {
 
 [[gnu::flatten]] OwnClearance find_local(Triangles, const WideRay& rays, bool needs_uvs,
                                          Surfaces& surfaces) {
-  const PerLane<HitPrimitive>& triangles = surfaces.hits;
-  std::array<PerLane<RegionVertex>, 3> vertices;
+  // A corner's row has its position, a zero, the two halves of its normal, and u and v.
+  using Row = float __attribute__((vector_size(sizeof(Floats))));
+  PerLane<std::array<Row, 3>> rows;
+#pragma GCC unroll 1
   for (int lane = 0; lane < kLaneCount; ++lane) {
-    const PackedTriangle triangle = triangles[lane].as<Triangles>().packed;
-    const std::array<uint32_t, 3> normals = triangle.normals();
-    const std::array positions = {std::bit_cast<RegionVertex>(triangle.position(0)),
-                                  std::bit_cast<RegionVertex>(triangle.position(1)),
-                                  std::bit_cast<RegionVertex>(triangle.position(2))};
-    for (int corner = 0; corner < 3; ++corner) {
-      vertices[corner][lane] = positions[corner];
-      vertices[corner][lane].normal = normals[corner];
-    }
+    const PackedTriangle triangle = surfaces.hits[lane].as<Triangles>().packed;
+    const std::array attributes = triangle.of_corners(Attribute::kNormalLow);
+    for (int corner = 0; corner < 3; ++corner)
+      rows[lane][corner] = _mm256_setr_m128(triangle.position(corner), Float4(attributes[corner]));
   }
   CornersOf<Floats> corners;
   std::array<Words, 3> packed_normals;
+  CornerUvs uvs;
   for (int corner = 0; corner < 3; ++corner) {
-    corners[corner] = gather(vertices[corner], &RegionVertex::position);
-    packed_normals[corner] = gather(vertices[corner], &RegionVertex::normal);
+    const auto [x, y, z, zero, low, high, u, v] =
+        columns_of([&](int lane) { return &rows[lane][corner]; });
+    corners[corner] = {x, y, z};
+    packed_normals[corner] = bits_of(low) | bits_of(high) << 16;
+    uvs[corner] = {u, v};
   }
+  const auto second_uvs = [](const HitPrimitive& hit) { return hit.as<Triangles>().packed.uvs(1); };
   return find_on_triangles(
       corners, [&](int corner) { return normal_or_flat(packed_normals[corner], surfaces); },
-      [](const HitPrimitive& hit, uint8_t set) { return hit.as<Triangles>().packed.uvs(set); },
-      rays, needs_uvs, surfaces);
+      [&](uint8_t set) { return set == 0 ? uvs : gather_uvs(surfaces, second_uvs); }, rays,
+      needs_uvs, surfaces);
 }
 
 [[gnu::flatten]] OwnClearance find_local(MovingTriangles, const WideRay& rays, bool needs_uvs,
@@ -122,10 +128,12 @@ WideVec3 normal_or_flat(Words packed, const Surfaces& surfaces) {
     };
     return normalize_or(blend(normal(0), normal(1), weight), surfaces.point.normal);
   };
-  const auto uvs_of = [](const HitPrimitive& hit, uint8_t set) {
-    return MovingTriangles::uvs(*hit.region, hit.as<MovingTriangles>(), set);
+  const auto uvs_in = [&](uint8_t set) {
+    return gather_uvs(surfaces, [&](const HitPrimitive& hit) {
+      return MovingTriangles::uvs(*hit.region, hit.as<MovingTriangles>(), set);
+    });
   };
-  return find_on_triangles({position_at(0), position_at(1), position_at(2)}, normal_at, uvs_of,
+  return find_on_triangles({position_at(0), position_at(1), position_at(2)}, normal_at, uvs_in,
                            rays, needs_uvs, surfaces);
 }
 

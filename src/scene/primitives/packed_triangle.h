@@ -97,17 +97,18 @@ class PackedTriangle {
 
   uint32_t surface() const { return of_triangle(Attribute::kSurface); }
   uint32_t index() const { return of_triangle(Attribute::kIndex); }
+  // Four attributes of each corner, from that one on.
+  using FourWords = uint32_t __attribute__((vector_size(16)));
+  [[gnu::always_inline]] std::array<FourWords, 3> of_corners(Attribute first) const;
   // As in RegionVertex.
   std::array<uint32_t, 3> normals() const {
-    const auto low = of_corners(Attribute::kNormalLow);
-    const auto high = of_corners(Attribute::kNormalHigh);
-    return {low[0] | high[0] << 16, low[1] | high[1] << 16, low[2] | high[2] << 16};
+    const auto [a, b, c] = of_corners(Attribute::kNormalLow);
+    return {a[0] | a[1] << 16, b[0] | b[1] << 16, c[0] | c[1] << 16};
   }
   std::array<Vec2f, 3> uvs(uint8_t uv_set) const {
-    using Three = std::array<float, 3>;
-    const auto u = std::bit_cast<Three>(of_corners(uv_set ? Attribute::kSecondU : Attribute::kU));
-    const auto v = std::bit_cast<Three>(of_corners(uv_set ? Attribute::kSecondV : Attribute::kV));
-    return {Vec2f{u[0], v[0]}, Vec2f{u[1], v[1]}, Vec2f{u[2], v[2]}};
+    const auto [a, b, c] = of_corners(uv_set ? Attribute::kSecondU : Attribute::kU);
+    const auto uv = [](FourWords w) { return Vec2f{float_of_bits(w[0]), float_of_bits(w[1])}; };
+    return {uv(a), uv(b), uv(c)};
   }
 
  private:
@@ -147,15 +148,45 @@ class PackedTriangle {
   uint32_t of_triangle(Attribute attribute) const {
     return column(attribute).at(columns(), words_to_header(*word_) - 1);
   }
-  std::array<uint32_t, 3> of_corners(Attribute attribute) const {
-    if (static_cast<int>(attribute) >= header().columns) return {};
-    const PackedColumn values = column(attribute);
-    return {values.at(columns(), vertex(0)), values.at(columns(), vertex(1)),
-            values.at(columns(), vertex(2))};
-  }
 
   const uint32_t* word_;
 };
+
+// As PackedColumn::at, with a column in each lane. One that is left out is read as zeros.
+inline std::array<PackedTriangle::FourWords, 3> PackedTriangle::of_corners(Attribute first) const {
+  using Longs = uint64_t __attribute__((vector_size(32)));
+  const uint8_t* const bits = columns();
+  const auto four = Longs(_mm256_maskload_epi64(
+      reinterpret_cast<const long long*>(bits) + static_cast<int>(first),
+      _mm256_set1_epi64x(header().columns - static_cast<int>(first)) > __m256i{0, 1, 2, 3}));
+  const Longs start = four >> 32 & 0xffff;
+  const Longs value_bits = four >> 48 & 0xff;
+  const Longs key_bits = four >> 56;
+  const auto times = [](Longs a, Longs b) {
+    return Longs(_mm256_mul_epu32(__m256i(a), __m256i(b)));
+  };
+  const auto fields = [&](Longs from, Longs width) __attribute__((always_inline)) {
+    auto bytes = std::bit_cast<std::array<uint64_t, 4>>(from >> 3);
+    asm("" : "+m"(bytes));  // Loading them costs less than taking them out of the vector.
+    const auto word = [&](int lane) {
+      uint64_t found;
+      std::memcpy(&found, bits + bytes[lane], PackedColumn::kReadBytes);
+      return found;
+    };
+    return Longs{word(0), word(1), word(2), word(3)} >> (from & 7) & ~(~Longs{} << width);
+  };
+  std::array<FourWords, 3> corners;
+#pragma GCC unroll 3
+  for (int corner = 0; corner < 3; ++corner) {
+    const Longs item = Longs{} + vertex(corner);
+    const Longs key =
+        fields(start - key_bits - times(item, key_bits), key_bits) | (item & Longs(key_bits == 0));
+    const Longs values = four + fields(start + times(key, value_bits), value_bits);
+    corners[corner] = FourWords(_mm256_castsi256_si128(
+        _mm256_permutevar8x32_epi32(__m256i(values), _mm256_setr_epi32(0, 2, 4, 6, 0, 0, 0, 0))));
+  }
+  return corners;
+}
 
 inline std::array<Point8, 3> PackedTriangle::lanes(uint32_t count) const {
   const ClusterHeader& cluster = header();

@@ -414,11 +414,10 @@ SiteGeometry BundleTracer::geometry_of(const Hit& hit) {
 }
 
 void BundleTracer::read(std::span<TexelRead> reads) {
+  read_cached(scene_->pages, *frame_->scene, reads);
+  if (held_ == nullptr) return;
   for (auto& [asset, quad, texels] : reads) {
-    const bool found =
-        scene_->pages.read(frame_->scene->assets()[asset].asset.blob, quad, texels.emplace()) ||
-        (held_ != nullptr && held_->read(asset, quad, *texels));
-    if (!found) texels.reset();
+    if (!texels && !held_->read(asset, quad, texels.emplace())) texels.reset();
   }
 }
 
