@@ -35,6 +35,13 @@ struct Frame {
     const auto [x, y] = sampler_pixel(key.pixel);
     return {shot.seed, x, y, key.sample};
   }
+  // For `key_at(lane)`.
+  WideSampler samplers_of(auto key_at) const {
+    const auto [left, top] = shot.overscan_in_use();
+    const Words pixels = gather([&](int lane) { return std::bit_cast<uint32_t>(key_at(lane).pixel); });
+    return {shot.seed, (pixels - left) & 0xffff, ((pixels >> 16) - top) & 0xffff,
+            gather([&](int lane) { return key_at(lane).sample; })};
+  }
 
   // When all the rays of a sample are cast, as in geometry/motion.h.
   float time_of(RayKey key) const {
@@ -42,6 +49,7 @@ struct Frame {
     const double share = sampler_of(key).draw(kShutterNumbers)[0];
     return min(to_float(blend(opens, closes, share)), kOneMinusEpsilon);
   }
+  float time_for_camera(RayKey key) const { return camera.moves() ? time_of(key) : 0; }
   float time_for_lights(RayKey key) const { return lights.move() ? time_of(key) : 0; }
   // The point where a path last scattered, as light sampling saw it.
   Receiver receiver_of(const PathRay& path) const {

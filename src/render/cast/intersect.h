@@ -19,6 +19,7 @@ Hit with_shot_lights(const Frame& frame, const Ray& ray, const Hit& hit,
 inline bool arrives(const Frame& frame, const ShadowRay& shadow, const Hit& hit) {
   if (hit.kind == Hit::Kind::kBlocked || (shadow.is_stepping() && hit.kind == Hit::Kind::kSheets))
     return false;
+  if (frame.lights.areas().size() == 0) return true;
   const auto [ray, distance] = shadow.leg();
   return !frame.lights.occludes(ray, distance, frame.time_for_lights(shadow.key)) ||
          !frame.objects.shot_lights_block(shadow.label.blockers);

@@ -37,6 +37,21 @@ bool meets_next(const Frame& frame, const Ray& ray, AreaLightHit light, AreaLigh
 
 }  // namespace
 
+void LightMeeting::screen(std::span<const Landing> landings) {
+  met_.assign(divide_up(landings.size(), LightProbe::kMostAtOnce), 0);
+  if (frame_.lights.areas().size() == 0) return;
+  for (uint64_t& met : met_) {
+    std::array<LightProbe, LightProbe::kMostAtOnce> probes;
+    const size_t count = min(landings.size(), probes.size());
+    for (size_t i = 0; i < count; ++i) {
+      const PathRay& path = *landings[i].path;
+      probes[i] = {&path.ray, landings[i].hit.distance, frame_.time_for_lights(path.key)};
+    }
+    met = screen_for_lights(frame_.lights.areas(), {probes.data(), count});
+    landings = landings.subspan(count);
+  }
+}
+
 void LightMeeting::meet_shot_lights(Landing& landing) const {
   const Hit hit = first_met(*landing.path, landing.hit);
   if (hit.kind == Hit::Kind::kShotLight && landing.hit.is_primitive() &&

@@ -3,6 +3,7 @@
 #include "render/cast/traits.h"
 #include "render/shade/packet.h"
 #include "render/shade/twin_emitters.h"
+#include "shading/lights/light_screen.h"
 
 namespace ferry {
 
@@ -21,7 +22,12 @@ class LightMeeting {
   LightMeeting(const Frame& frame, ShadingSource& source, Texturing& texturing)
       : frame_(frame), source_(source), texturing_(texturing) {}
 
-  // The stage before shading. Gives the landing the light that comes before its hit, or lies on it.
+  // The stage before shading. It finds the few landings that need `meet_shot_lights`.
+  void screen(std::span<const Landing> landings);
+  bool is_met(size_t landing) const {
+    return (met_[landing / LightProbe::kMostAtOnce] >> landing % LightProbe::kMostAtOnce & 1) != 0;
+  }
+  // Gives the landing the light that comes before its hit, or lies on it.
   void meet_shot_lights(Landing& landing) const;
   // Of what a hit emits.
   LightTraits traits_of(const Hit& hit) const;
@@ -47,6 +53,7 @@ class LightMeeting {
   const Frame& frame_;
   ShadingSource& source_;
   Texturing& texturing_;
+  std::vector<uint64_t> met_;
   std::vector<Twin> twins_;
   uint32_t lacking_ = 0;
 };

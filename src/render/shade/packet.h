@@ -16,10 +16,7 @@ inline float footprint_spread(const Frame& frame, const PathRay& path) {
 }
 
 inline WideSampler sampler_of(const Frame& frame, const PerLane<const PathRay*>& paths) {
-  return {frame.shot.seed,
-          gather([&](int lane) { return frame.sampler_pixel(paths[lane]->key.pixel).x; }),
-          gather([&](int lane) { return frame.sampler_pixel(paths[lane]->key.pixel).y; }),
-          gather([&](int lane) { return paths[lane]->key.sample; })};
+  return frame.samplers_of([&](int lane) { return paths[lane]->key; });
 }
 
 // The sampler's group for one kind of decision at that bounce.

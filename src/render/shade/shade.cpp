@@ -79,14 +79,10 @@ Words unblocked_by(const Frame& frame, const PerLane<NameKey>& objects) {
   return gather([&](int lane) { return frame.objects.unblocked(objects[lane]); });
 }
 
-float camera_time(const Frame& frame, RayKey key) {
-  return frame.camera.moves() ? frame.time_of(key) : 0;
-}
-
 // Of a ray from the camera, which starts at the near plane.
 Interval visible_span(const Frame& frame, const PathRay& path) {
   if (!frame.camera.clips()) return {0, kInfinity};
-  return frame.camera.visible_span(path.ray.direction, camera_time(frame, path.key));
+  return frame.camera.visible_span(path.ray.direction, frame.time_for_camera(path.key));
 }
 
 // Of what a ray from the camera has hit.
@@ -94,32 +90,15 @@ float depth_of(const Frame& frame, const PathRay& path, float distance) {
   const float along_ray = visible_span(frame, path).near + (path.behind + distance);
   if (!frame.shot.planar_depth) return along_ray;
   return to_float(along_ray *
-                  frame.camera.cosine_to_view(path.ray.direction, camera_time(frame, path.key)));
+                  frame.camera.cosine_to_view(path.ray.direction, frame.time_for_camera(path.key)));
 }
 
 }  // namespace
 
-PathRay start_path(const Frame& frame, RayKey key) {
-  const ScopedActivity doing(Activity::kShading);
-  const std::array<float, 4> u = frame.sampler_of(key).draw(kCameraNumbers);
-  const float time = camera_time(frame, key);
-  Ray ray = frame.camera.ray(key.pixel.x, key.pixel.y, {u[0], u[1]}, {u[2], u[3]}, time);
-  float width = frame.camera.pixel_width();
-  if (frame.camera.clips()) {
-    const float near = frame.camera.visible_span(ray.direction, time).near;
-    ray = advanced(ray, near);
-    width += frame.camera.pixel_spread() * near;
-  }
-  return {.ray = ray,
-          .key = key,
-          .throughput = Throughput(Rgb::gray(1)),
-          .cone_width = ShortFloat(width),
-          .cone_spread = ShortFloat(frame.camera.pixel_spread())};
-}
-
 void Shader::shade(std::span<Landing> landings) {
   const ScopedActivity doing(Activity::kShading);
   for (std::vector<Landing*>& list : by_stage_) list.clear();
+  meeting_.screen(landings);
   for (Landing& landing : landings) {
     const PathRay& path = *landing.path;
     if (forks_within(frame_.objects, path)) {
@@ -127,7 +106,7 @@ void Shader::shade(std::span<Landing> landings) {
     } else if (path.role == PathRay::Role::kWalk) {
       by_stage_[landing.hit.is_primitive() ? kStoppedStep : kFreeStep].push_back(&landing);
     } else if (path.role != PathRay::Role::kRetrace) {
-      by_stage_[classify(landing)].push_back(&landing);
+      by_stage_[classify(landing, meeting_.is_met(&landing - landings.data()))].push_back(&landing);
     } else if (landing.hit.is_primitive() && landing.hit.distance < path.retrace.distance) {
       by_stage_[kRetraced].push_back(&landing);
     } else {
@@ -158,8 +137,8 @@ void Shader::shade(std::span<Landing> landings) {
   });
 }
 
-Shader::Stage Shader::classify(Landing& landing) const {
-  meeting_.meet_shot_lights(landing);
+Shader::Stage Shader::classify(Landing& landing, bool meets_a_light) const {
+  if (meets_a_light) meeting_.meet_shot_lights(landing);
   const Hit& hit = landing.hit;
   if (frame_.camera.clips() && landing.path->bounce == 0) {
     const Interval span = visible_span(frame_, *landing.path);

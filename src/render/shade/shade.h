@@ -1,11 +1,10 @@
 #pragma once
 
 #include "render/shade/light_meeting.h"
+#include "render/shade/path_starts.h"
 
-// The stages that start a path and carry it on. Each is a pure function of the frame and the ray.
+// The stages that carry a path on. Each is a pure function of the frame and the ray.
 namespace ferry {
-
-PathRay start_path(const Frame& frame, RayKey key);
 
 // Shades eight landings of a kind at once, so it is best given hundreds. What comes of each does
 // not depend on the others. Each thread has its own.
@@ -34,7 +33,7 @@ class Shader {
   struct Hits;
   struct SurfaceHits;
 
-  Stage classify(Landing& landing) const;
+  Stage classify(Landing& landing, bool meets_a_light) const;
   template <typename Shade>
   void through_media(Packet& packet, Shade shade_landings);
   void shade_free_steps(std::span<Landing*> landings) const;

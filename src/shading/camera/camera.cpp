@@ -58,10 +58,13 @@ Camera::View Camera::view_at(double time) const {
 
 Ray Camera::ray(uint32_t pixel_x, uint32_t pixel_y, Vec2f u_filter, Vec2f u_lens,
                 float time) const {
-  const Vec2f offset = filter_.offset(u_filter);
-  const Vec2<double> in_pixels{pixel_x + 0.5 + offset.x, pixel_y + 0.5 + offset.y};
-  if (moves_) return ray_of(view_at(time), in_pixels, u_lens);
-  return ray_of(still_, in_pixels, u_lens);
+  const Vec2<double> pixel{static_cast<double>(pixel_x), static_cast<double>(pixel_y)};
+  if (moves_) return ray_of(view_at(time), pixel, u_filter, u_lens);
+  return ray_of(still_, pixel, u_filter, u_lens);
+}
+
+[[gnu::flatten]] RayOf<Floats> Camera::rays(Words pixel_x, Words pixel_y, WideVec2 u_filter, WideVec2 u_lens) const {
+  return ray_of(still_, {to_double(pixel_x), to_double(pixel_y)}, u_filter, u_lens);
 }
 
 // In pixels, to the right and up from the axis of the lens, so that no overscan changes its bits.
@@ -99,17 +102,24 @@ Interval Camera::visible_span(Vec3f direction, float time) const {
           settings_.far_clip > 0 ? to_float(settings_.far_clip / cosine) : kInfinity};
 }
 
-inline Ray Camera::ray_of(const View& view, Vec2<double> in_pixels, Vec2f u_lens) const {
-  const Vec3d on_film = view.right * ((in_pixels.x - view.center.x) * view.pixel_size.x) -
-                        view.up * ((in_pixels.y - view.center.y) * view.pixel_size.y);
-  Vec3d origin = orthographic_ ? view.position + on_film : view.position;
-  Vec3d direction = orthographic_ ? view.forward : view.forward + on_film;
+template <Real T>
+RayOf<T> Camera::ray_of(const View& view, Vec2<DoubleOf<T>> pixel, Vec2<T> u_filter, Vec2<T> u_lens) const {
+  using Double = DoubleOf<T>;
+  const auto as_wide = [](Vec3d v) { return Vec3<Double>{v.x, v.y, v.z}; };
+  const auto [position, forward, right, up] = std::array{
+      as_wide(view.position), as_wide(view.forward), as_wide(view.right), as_wide(view.up)};
+  const Vec2<T> offset = filter_.offset(u_filter);
+  const Vec3<Double> on_film =
+      right * ((pixel.x + 0.5 + to_double(offset.x) - view.center.x) * view.pixel_size.x) -
+      up * ((pixel.y + 0.5 + to_double(offset.y) - view.center.y) * view.pixel_size.y);
+  Vec3<Double> origin = orthographic_ ? position + on_film : position;
+  Vec3<Double> direction = orthographic_ ? forward : forward + on_film;
   if (view.lens_radius > 0) {
-    const Vec2f on_disk = sample_disk(u_lens);
-    const Vec3d on_lens =
-        (view.right * double{on_disk.x} + view.up * double{on_disk.y}) * view.lens_radius;
+    const Vec2<T> on_disk = sample_disk(u_lens);
+    const Vec3<Double> on_lens =
+        (right * to_double(on_disk.x) + up * to_double(on_disk.y)) * Double(view.lens_radius);
     origin += on_lens;
-    direction = direction * view.focus_distance - on_lens;
+    direction = direction * Double(view.focus_distance) - on_lens;
   }
   return ray_from(origin, to_float(normalize(direction)), has_fine_rays_);
 }

@@ -18,6 +18,8 @@ class Camera {
 
   // The direction has unit length. `time` runs from 0 to 1 while the shutter is open.
   Ray ray(uint32_t pixel_x, uint32_t pixel_y, Vec2f u_filter, Vec2f u_lens, float time = 0) const;
+  // The same for eight, of a camera that stands still.
+  RayOf<Floats> rays(Words pixel_x, Words pixel_y, WideVec2 u_filter, WideVec2 u_lens) const;
 
   // How fast a point of scene space crosses the frame, to the right and up, in pixels. Both that
   // and its velocity are for the whole of the time from 0 to 1.
@@ -49,7 +51,8 @@ class Camera {
 
   View view_at(double time) const;
   Vec2<double> place_of(const View& view, Vec3d point) const;
-  Ray ray_of(const View& view, Vec2<double> in_pixels, Vec2f u_lens) const;
+  template <Real T>
+  RayOf<T> ray_of(const View& view, Vec2<DoubleOf<T>> pixel, Vec2<T> u_filter, Vec2<T> u_lens) const;
 
   PixelFilterSampler filter_;
   CameraSettings settings_;

@@ -1,7 +1,6 @@
 #include "shading/camera/pixel_filter.h"
 
 #include "base/math/elementary.h"
-#include "base/math/wide.h"
 
 namespace ferry {
 namespace {
@@ -27,14 +26,20 @@ PixelFilterSampler::PixelFilterSampler(const PixelFilter& filter)
   for (float& share : integral_) share /= total;
 }
 
-float PixelFilterSampler::along_axis(float u) const {
-  const float share = std::abs(2 * u - 1);
+std::array<float, 3> PixelFilterSampler::step_of(float share) const {
   int step = -1;
   for (int first = 0; first < kSteps; first += kLaneCount) {
     step += std::popcount((Floats(_mm256_loadu_ps(&integral_[first])) <= share).bits());
   }
-  const float within = (share - integral_[step]) / (integral_[step + 1] - integral_[step]);
-  return std::copysign((static_cast<float>(step) + within) * (radius_ / kSteps), u - 0.5f);
+  return {static_cast<float>(step), integral_[step], integral_[step + 1]};
+}
+
+std::array<Floats, 3> PixelFilterSampler::step_of(Floats share) const {
+  Words step = 0;
+  // A lane that is true holds minus one.
+  for (int i = 1; i < kSteps; ++i) step = step - bits_of(Floats((integral_[i] <= share).native()));
+  return {to_float(step), gather([&](int lane) { return integral_[step[lane]]; }),
+          gather([&](int lane) { return integral_[step[lane] + 1]; })};
 }
 
 }  // namespace ferry

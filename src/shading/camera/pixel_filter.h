@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/math/lanes.h"
 #include "shading/shot/shot.h"
 
 namespace ferry {
@@ -12,12 +13,24 @@ class PixelFilterSampler {
  public:
   explicit PixelFilterSampler(const PixelFilter& filter);
 
-  Vec2f offset(Vec2f u) const { return {along_axis(u.x), along_axis(u.y)}; }
+  template <Real T>
+  Vec2<T> offset(Vec2<T> u) const {
+    return {along_axis(u.x), along_axis(u.y)};
+  }
 
  private:
   static constexpr int kSteps = 64;
 
-  float along_axis(float u) const;
+  // The step in which a share lies, and the integral at its ends.
+  std::array<float, 3> step_of(float share) const;
+  std::array<Floats, 3> step_of(Floats share) const;
+
+  template <Real T>
+  T along_axis(T u) const {
+    const T share = abs(2 * u - 1);
+    const auto [step, low, high] = step_of(share);
+    return copysign((step + (share - low) / (high - low)) * (radius_ / kSteps), u - 0.5f);
+  }
 
   float radius_;
   // The share of half the profile that lies within step / kSteps of the radius.

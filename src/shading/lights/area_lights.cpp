@@ -8,9 +8,6 @@
 namespace ferry {
 namespace {
 
-// How far behind a blocker to look for lights that it does not shade.
-constexpr float kBeyondMargins = 1 + 0x1p-6f;
-
 // What the light tree divides an emitter's intensity by, given the centre and extent of its box.
 double assumed_squared_distance(Vec3f center, Vec3f half_extent) {
   const double radius = length(to_double(half_extent));
@@ -32,6 +29,18 @@ auto AreaLights::with_shape(uint32_t emitter, Use use) const {
   return use(triangles_[flat - disks_.size()]);
 }
 
+std::optional<float> AreaLights::distance_to(uint32_t emitter, const Ray& ray, const SlabRay& slab,
+                                             float limit, float time) const {
+  if (course_of(emitter) != nullptr) [[unlikely]]
+    return intersect_moving(ray, emitter, time);
+  return with_shape(emitter, [&](auto& shape) -> std::optional<float> {
+    // A shadow ray ends inside the tree's rounded box of its light, but mostly outside this one.
+    const Interval inside = slab.cross(about_zero(shape.box(), anchor(emitter)));
+    if (inside.empty() || inside.near > limit) return std::nullopt;
+    return shape.intersect(ray.about(anchor(emitter)));
+  });
+}
+
 // Calls `visit(hit)`, which returns a Walk, for at least every hit up to `limit`.
 template <typename Visit>
 Walk AreaLights::visit_hits(const Ray& ray, float time, const float& limit, Visit visit) const {
@@ -39,17 +48,8 @@ Walk AreaLights::visit_hits(const Ray& ray, float time, const float& limit, Visi
   const SlabRay slab(ray);
   return walk_bvh(bvh_.nodes, slab, limit, [&](uint32_t place, uint32_t /*count*/) {
     const uint32_t emitter = bvh_.order[place];
-    if (course_of(emitter) != nullptr) [[unlikely]] {
-      const std::optional<float> distance = intersect_moving(ray, emitter, time);
-      return distance ? visit(AreaLightHit{*distance, emitter, time}) : Walk::kContinue;
-    }
-    return with_shape(emitter, [&](auto& shape) {
-      // A shadow ray ends inside the tree's rounded box of its light, but mostly outside this one.
-      const Interval inside = slab.cross(about_zero(shape.box(), anchor(emitter)));
-      if (inside.empty() || inside.near > limit) return Walk::kContinue;
-      const std::optional<float> distance = shape.intersect(ray.about(anchor(emitter)));
-      return distance ? visit(AreaLightHit{*distance, emitter, time}) : Walk::kContinue;
-    });
+    const std::optional<float> distance = distance_to(emitter, ray, slab, limit, time);
+    return distance ? visit(AreaLightHit{*distance, emitter, time}) : Walk::kContinue;
   });
 }
 
@@ -220,23 +220,40 @@ std::optional<LightSample> AreaLights::sample_pattern(uint32_t emitter, const Re
 
 LightSamples AreaLights::sample_shapes(Mask lanes, Words emitters, const Receivers& receivers,
                                        WideVec2 u) const {
-  const Mask round = lanes && emitters < first_triangle();
-  if (!any(round)) return sample_triangles(lanes, emitters, receivers, u);
-  const LightSamples samples = sample_each(round, [&](int lane) {
-    return sample_round(emitters[lane], in_lane(receivers, lane).about(anchor(emitters[lane])),
-                        in_lane(u, lane));
-  });
-  if (!any(lanes && !round)) return samples;
-  return select(round, samples, sample_triangles(lanes && !round, emitters, receivers, u));
+  const Mask spheres = lanes && emitters < static_cast<uint32_t>(spheres_.size());
+  const Mask disks = lanes && !spheres && emitters < first_triangle();
+  const Mask triangles = lanes && !spheres && !disks;
+  LightSamples samples =
+      any(triangles) ? sample_triangles(triangles, emitters, receivers, u) : LightSamples{};
+  if (any(spheres))
+    samples = select(spheres, sample_spheres(spheres, emitters, receivers, u), samples);
+  if (!any(disks)) return samples;
+  const auto sample_lane = [&](int lane) {
+    return sample_disk(emitters[lane], in_lane(receivers, lane).about(anchor(emitters[lane])),
+                       in_lane(u, lane));
+  };
+  return select(disks, sample_each(disks, sample_lane), samples);
 }
 
-std::optional<LightSample> AreaLights::sample_round(uint32_t emitter, const Receiver& receiver,
-                                                    Vec2f u) const {
+LightSamples AreaLights::sample_spheres(Mask lanes, Words emitters, const Receivers& receivers,
+                                        WideVec2 u) const {
+  emitters = select(lanes, emitters, 0);
+  PerLane<const EmitterSphere*> spheres;
+  PerLane<const Finish*> finishes;
+  for (int lane = 0; lane < kLaneCount; ++lane) {
+    spheres[lane] = &spheres_[emitters[lane]];
+    finishes[lane] = &finishes_[finish_of_[emitters[lane]]];
+  }
+  const auto points = EmitterSphere::sample(spheres, receivers.about(gather(finishes, &Finish::anchor)),
+                                            u, gather(finishes, &Finish::two_sided));
+  return {points.direction, points.distance, gather(finishes, &Finish::radiance), points.pdf};
+}
+
+std::optional<LightSample> AreaLights::sample_disk(uint32_t emitter, const Receiver& receiver,
+                                                   Vec2f u) const {
   const Finish& finish = finishes_[finish_of_[emitter]];
   const std::optional<ShapeSample> point =
-      emitter < spheres_.size()
-          ? spheres_[emitter].sample(receiver, u, finish.two_sided)
-          : disks_[emitter - spheres_.size()].sample(receiver, u, finish.two_sided);
+      disks_[emitter - spheres_.size()].sample(receiver, u, finish.two_sided);
   if (!point) return std::nullopt;
   return LightSample{point->direction, point->distance, finish.radiance, point->pdf};
 }

@@ -29,6 +29,9 @@ struct AreaLightSurface {
 // a direction, given its emitter.
 class AreaLights {
  public:
+  // How far behind a blocker to look for lights that it does not shade.
+  static constexpr float kBeyondMargins = 1 + 0x1p-6f;
+
   // Takes the area lights from among `lights`, and as a sphere each spot's ball that shows.
   AreaLights(std::span<const Light> lights, const LightControls& controls, Vec3d scene_origin,
              AnchorGrid grid, LightFiles& files, const LightImageLoader& load);
@@ -53,6 +56,11 @@ class AreaLights {
   // Of the lights at rest.
   LightSamples sample(Mask lanes, Words emitters, const Receivers& receivers, WideVec2 u) const;
 
+  // A leaf has one emitter.
+  const Bvh& tree() const { return bvh_; }
+  // Nothing if the ray misses that emitter. One that is beyond `limit` may count as missed.
+  std::optional<float> distance_to(uint32_t emitter, const Ray& ray, const SlabRay& slab,
+                                   float limit, float time) const;
   // The hit is the least (distance, emitter), unless something at `limit` would shade it.
   std::optional<AreaLightHit> intersect(const Ray& ray, float limit, RayKind kind,
                                         LinkMask unlinked, float time) const;
@@ -95,8 +103,9 @@ class AreaLights {
   // `plain` is the sample of its shape, with a pdf of zero if there is none.
   std::optional<LightSample> sample_pattern(uint32_t emitter, const Receiver& receiver, Vec2f u,
                                             LightSample plain) const;
-  std::optional<LightSample> sample_round(uint32_t emitter, const Receiver& receiver,
-                                          Vec2f u) const;
+  LightSamples sample_spheres(Mask lanes, Words emitters, const Receivers& receivers,
+                              WideVec2 u) const;
+  std::optional<LightSample> sample_disk(uint32_t emitter, const Receiver& receiver, Vec2f u) const;
   LightSamples sample_triangles(Mask lanes, Words emitters, const Receivers& receivers,
                                 WideVec2 u) const;
 

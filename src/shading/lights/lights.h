@@ -69,6 +69,7 @@ class Lights {
                      const WideVec3& direction) const;
 
   // The shot's area lights, as geometry. Rays have unit directions.
+  const AreaLights& areas() const { return areas_; }
   std::optional<AreaLightHit> intersect(const Ray& ray, float limit = kInfinity,
                                         RayKind kind = RayKind::kSpread, LinkClass unlinked = 0,
                                         float time = 0) const {

@@ -27,7 +27,9 @@ struct EmitterSphere {
   double radius;
   float anchor_margin = 0;
 
-  std::optional<ShapeSample> sample(const Receiver& receiver, Vec2f u, bool two_sided) const;
+  // Of a sphere in each lane. Where there is no sample the pdf is zero.
+  static ShapeSampleOf<Floats> sample(const PerLane<const EmitterSphere*>& spheres,
+                                      const Receivers& receivers, WideVec2 u, Mask two_sided);
   float pdf(const Receiver& receiver, Vec3f direction, float distance) const;
   double solid_angle(Vec3f eye) const;
   EmitterBounds bounds(bool two_sided) const;  // For a radiance of one.

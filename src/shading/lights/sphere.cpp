@@ -5,66 +5,83 @@ namespace ferry {
 namespace {
 
 // Where a ray comes closest to a point, and the square of how close.
+template <Real T>
 struct Approach {
-  Approach(Vec3d to_center, Vec3f ray_direction) {
-    const Vec3d direction = to_double(ray_direction);
+  using Double = DoubleOf<T>;
+
+  Approach(Vec3<Double> to_center, Vec3<T> ray_direction) {
+    const Vec3<Double> direction = to_double(ray_direction);
     inverse_speed_squared = 1 / length_squared(direction);
     distance = dot(to_center, direction) * inverse_speed_squared;
     miss_squared = length_squared(to_center - direction * distance);
   }
 
-  double half_chord(double radius) const {
-    return std::sqrt(max(0.0, radius * radius - miss_squared) * inverse_speed_squared);
+  Double half_chord(Double radius) const {
+    return sqrt(max(Double(0), radius * radius - miss_squared) * inverse_speed_squared);
   }
 
-  double inverse_speed_squared;  // A float direction is not quite of unit length.
-  double distance;
-  double miss_squared;
+  Double inverse_speed_squared;  // A float direction is not quite of unit length.
+  Double distance;
+  Double miss_squared;
 };
 
+template <typename Member>
+Member member_of(const EmitterSphere& sphere, Member EmitterSphere::*member) {
+  return sphere.*member;
+}
+auto member_of(const PerLane<const EmitterSphere*>& spheres, auto member) {
+  return gather(spheres, member);
+}
+
+template <Real T>
 struct SphereView {
-  SphereView(const EmitterSphere& sphere, Vec3f eye)
-      : to_center(sphere.center - to_double(eye)),
-        distance(length(to_center)),
-        radius(sphere.radius),
-        margin(shadow_margin(abs(sphere.center) + Vec3d{radius, 0, 0}, to_center,
-                             double{sphere.anchor_margin})) {}
+  using Double = DoubleOf<T>;
 
-  bool is_outside() const { return distance > radius + 2 * margin; }
-  bool is_inside() const { return distance < radius - 2 * margin; }
-
-  float cone_versine() const {
-    const double sin_squared = square(radius / distance);
-    return static_cast<float>(sin_squared / (1 + std::sqrt(1 - sin_squared)));
+  template <typename Spheres>
+  SphereView(const Spheres& spheres, Vec3<T> eye) : radius(member_of(spheres, &EmitterSphere::radius)) {
+    const Vec3<Double> center = member_of(spheres, &EmitterSphere::center);
+    to_center = center - to_double(eye);
+    distance = length(to_center);
+    margin = shadow_margin(abs(center) + Vec3<Double>{radius, 0, 0}, to_center,
+                           to_double(member_of(spheres, &EmitterSphere::anchor_margin)));
   }
 
-  float shadow_distance(Vec3f direction) const {
-    const Approach approach(to_center, direction);
-    if (is_outside()) return to_float(approach.distance - approach.half_chord(radius + margin));
-    return to_float(approach.distance + approach.half_chord(radius - margin));
+  auto is_outside() const { return distance > radius + 2 * margin; }
+  auto is_inside() const { return distance < radius - 2 * margin; }
+
+  T cone_versine() const {
+    const Double sin_squared = square(radius / distance);
+    return to_float(sin_squared / (1 + sqrt(1 - sin_squared)));
   }
 
-  Vec3d to_center;
-  double distance;
-  double radius;
-  double margin;
+  T shadow_distance(Vec3<T> direction) const {
+    const Approach<T> approach(to_center, direction);
+    const Double half_chord = approach.half_chord(radius + select(is_outside(), margin, -margin));
+    return to_float(approach.distance + select(is_outside(), -half_chord, half_chord));
+  }
+
+  Double radius;
+  Vec3<Double> to_center;
+  Double distance;
+  Double margin;
 };
 
 }  // namespace
 
-std::optional<ShapeSample> EmitterSphere::sample(const Receiver& receiver, Vec2f u,
-                                                 bool two_sided) const {
-  const SphereView view(*this, receiver.position);
-  if (view.is_outside()) {
-    const float versine = view.cone_versine();
-    const Vec3f direction =
-        Basis::around(to_float(view.to_center / view.distance)).to_world(sample_cone(u, versine));
-    return ShapeSample{direction, view.shadow_distance(direction), 1 / (2 * kPi * versine)};
+[[gnu::flatten]] ShapeSampleOf<Floats> EmitterSphere::sample(const PerLane<const EmitterSphere*>& spheres,
+                                      const Receivers& receivers, WideVec2 u, Mask two_sided) {
+  const SphereView view(spheres, receivers.position);
+  const Mask outside = view.is_outside();
+  const Floats versine = view.cone_versine();
+  const auto cone = BasisOf<Floats>::around(to_float(view.to_center / view.distance));
+  WideVec3 direction = select(outside, cone.to_world(sample_cone(u, versine)), WideVec3{});
+  Floats pdf = select(outside, 1 / (2 * kPi * versine), 0);
+  const Mask inside = two_sided && view.is_inside();
+  if (any(inside)) {
+    direction = select(inside, sample_facing_lobe(receivers, u), direction);
+    pdf = select(inside, facing_lobe_pdf(receivers, direction), pdf);
   }
-  if (!two_sided || !view.is_inside()) return std::nullopt;
-  const Vec3f direction = sample_facing_lobe(receiver, u);
-  return ShapeSample{direction, view.shadow_distance(direction),
-                     facing_lobe_pdf(receiver, direction)};
+  return {direction, select(outside || inside, view.shadow_distance(direction), 0), pdf};
 }
 
 float EmitterSphere::pdf(const Receiver& receiver, Vec3f direction, float /*distance*/) const {

@@ -122,23 +122,26 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
 // Once one pixel starts here, the rest of the range is assumed to, so local paths pay nothing.
 void BundleTracer::start_paths(Attempt attempt, const PathRange& range) {
   const ScopedActivity doing(Activity::kTracing);
-  std::optional<uint32_t> abroad;
-  for (uint32_t index = range.first_path; index < range.first_path + range.paths; ++index) {
+  const auto key_at = [&](uint32_t index) {
     const uint32_t place = index / range.samples;
     const Pixel pixel{static_cast<uint16_t>(range.tile.x0 + place % range.tile.width()),
                       static_cast<uint16_t>(range.tile.y0 + place / range.tile.width())};
-    const RayKey key{pixel, static_cast<uint16_t>(range.first_sample + index % range.samples)};
-    if (range.samples > 1 &&
-        (index == range.first_path || (abroad && key.sample == range.first_sample)))
+    return RayKey{pixel, static_cast<uint16_t>(range.first_sample + index % range.samples)};
+  };
+  uint32_t index = range.first_path;
+  const uint32_t end = index + range.paths;
+  for (std::optional<uint32_t> abroad; range.samples > 1 && index < end; ++index) {
+    const RayKey key = key_at(index);
+    if (index == range.first_path || key.sample == range.first_sample)
       abroad = first_region_if_abroad(start_path(*frame_, key).ray);
-    if (abroad) {
-      visits_.count(*abroad);
-      outbox_.forward(attempt, routes_->workers[*abroad], PathRay{.key = key}, Hit{}, Cursor{});
-    } else {
-      launch(attempt, start_path(*frame_, key));
-      run_waves_of(RayCaster::kWaveSize);
-    }
+    if (!abroad) break;
+    visits_.count(*abroad);
+    outbox_.forward(attempt, routes_->workers[*abroad], PathRay{.key = key}, Hit{}, Cursor{});
   }
+  for_each_start(*frame_, index, end, key_at, [&](const PathRay& path) {
+    launch(attempt, path);
+    run_waves_of(RayCaster::kWaveSize);
+  });
 }
 
 std::optional<uint32_t> BundleTracer::first_region_if_abroad(const Ray& ray) {
