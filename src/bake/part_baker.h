@@ -1,5 +1,6 @@
 #pragma once
 
+#include "bake/hull/envelope.h"
 #include "bake/primitives/loose_brick.h"
 #include "bake/source.h"
 #include "geometry/moving_instance.h"
@@ -32,6 +33,10 @@ struct BakedPrototype {
   // Of each of its primitives, and of them all: see items.h.
   uint64_t heft() const { return bricks > 0 ? kBrickHeft : 1; }
   uint64_t weight() const { return triangles * heft(); }
+  // An Instance or a MovingInstance of it, with bounds as tight as are known.
+  auto fitted(const auto& instance) const {
+    return envelope ? envelope->fitted(instance, bounds) : instance;
+  }
 
   Asset asset;
   Box bounds;  // For Instance::place.
@@ -40,8 +45,10 @@ struct BakedPrototype {
   std::vector<EmissiveTriangle> lights;  // In object space, with instance zero.
   uint64_t emissive_triangles = 0;       // Among `lights` or not.
   bool is_cut = false;
-  std::vector<RowMotion> light_motions;  // Of those lights that deform, sorted by id.
-  uint64_t bricks = 0;                   // In a volume, all of `triangles` are these.
+  std::vector<RowMotion> light_motions;      // Of those lights that deform, sorted by id.
+  uint64_t bricks = 0;                       // In a volume, all of `triangles` are these.
+  uint64_t nested_triangles = 0;             // Those that `bake_nest` found its members to show.
+  std::shared_ptr<const Envelope> envelope;  // Only a nest has one.
 };
 
 // Not for a volume.
@@ -51,6 +58,12 @@ BakedPrototype bake_prototype(AssetKey key, std::span<const Mesh> meshes, BlobSi
 // key, and is not to be listed.
 BakedPrototype bake_cut_prototype(AssetKey key, std::span<const Mesh> meshes, uint64_t region_size,
                                   BlobSink& blobs, ScenePart& whole);
+
+// The same for a nest (nests.h), whose members are placed in its own space. It adds their count.
+BakedPrototype bake_nest(AssetKey key, std::span<const Instance> instances,
+                         std::span<const BakedPrototype> prototypes, uint64_t region_size,
+                         BlobSink& blobs, ScenePart& whole,
+                         std::span<const MovingInstance> moving = {});
 
 // Cuts meshes and instances into regions of about `region_size` bytes at most. The result lists no
 // assets and does not count the prototypes' unique triangles: the caller adds those that it baked.

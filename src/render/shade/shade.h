@@ -1,5 +1,6 @@
 #pragma once
 
+#include "render/shade/kept_surfaces.h"
 #include "render/shade/light_meeting.h"
 #include "render/shade/path_starts.h"
 
@@ -13,7 +14,12 @@ class Shader {
   Shader(const Frame& frame, ShadingSource& source)
       : frame_(frame), source_(source), texturing_(*frame.scene, source) {}
 
-  void shade(std::span<Landing> landings);
+  // If `kept` is given, it gets the surfaces of the landings that met no light of any kind. Their
+  // next rays would be the same under other lights.
+  void shade(std::span<Landing> landings, KeptSurfaces* kept = nullptr);
+  // Shades such landings again, each from its kept surface and its hit's distance. None of the
+  // shot's lights may be in their way. Their `scatter.next` is left to the caller.
+  void relight(std::span<Landing> landings, std::span<const uint8_t* const> kept);
 
  private:
   // `classify` sends each landing to one stage. The stage of a minor vertex is a member that is
@@ -51,6 +57,7 @@ class Shader {
                      PerLane<SurfaceExtras>& extras);
   void dim_shadows(const SurfaceHits& hits);
   void shade_primitives(SurfaceHits& hits);
+  void relight(Packet& packet, const PerLane<const uint8_t*>& kept);
   void shade_collisions(Packet& packet, const PerLane<HitPrimitive>& bricks);
   void scatter(const Packet& packet, Mask lacking, const SurfacePoints& point,
                const Emissions& emission, const PerLane<NameKey>& objects);
@@ -68,6 +75,8 @@ class Shader {
   LightMeeting meeting_{frame_, source_, texturing_};
   std::array<PerLane<HitPrimitive>, kPacketsAtOnce> primitives_;
   TexturedSurfaces surfaces_;
+  KeptSurfaces* kept_ = nullptr;
+  bool samples_bsdfs_ = true;
   std::array<std::vector<Landing*>, kStageCount> by_stage_;
 };
 
