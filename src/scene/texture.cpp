@@ -190,8 +190,9 @@ TexelPatch TexelPatch::decode(TexelFormat format, const TexelQuad& quad, const T
 
 Rgba TexelPatch::value() const {
   using Channels = float __attribute__((vector_size(sizeof(Rgba))));
-  const auto [a, b, c, d] = std::bit_cast<std::array<Channels, 4>>(corners);
-  return std::bit_cast<Rgba>(mix(mix(a, b, fraction.x), mix(c, d, fraction.x), fraction.y));
+  const auto at = [&](int corner) { return std::bit_cast<Channels>(corners[corner]); };
+  return std::bit_cast<Rgba>(
+      mix(mix(at(0), at(1), fraction.x), mix(at(2), at(3), fraction.x), fraction.y));
 }
 
 Vec2f TexelPatch::gradient(int channel) const {

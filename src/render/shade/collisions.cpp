@@ -79,7 +79,8 @@ Mask Collisions::sample_lights(Texturing& texturing) const {
                            .passes = passes_in_medium(frame_, path),
                            .distance = light.distance[lane],
                            .light = in_lane(arriving, lane) * weight};
-    if (!cast_shadow(frame_, shadow, path.solids, {origin, in_lane(light.radiance, lane)},
+    packet_.result(lane).shadows.push_back(shadow);
+    if (!finish_shadow(frame_, path.solids, {origin, in_lane(light.radiance, lane)},
                      {texturing, lane}, *packet_.landings[lane]))
       lacking |= 1U << lane;
   }

@@ -38,9 +38,9 @@ bool meets_next(const Frame& frame, const Ray& ray, AreaLightHit light, AreaLigh
 }  // namespace
 
 void LightMeeting::screen(std::span<const Landing> landings) {
-  met_.assign(divide_up(landings.size(), LightProbe::kMostAtOnce), 0);
+  screened_.assign(divide_up(landings.size(), LightProbe::kMostAtOnce), 0);
   if (frame_.lights.areas().size() == 0) return;
-  for (uint64_t& met : met_) {
+  for (uint64_t& met : screened_) {
     std::array<LightProbe, LightProbe::kMostAtOnce> probes;
     const size_t count = min(landings.size(), probes.size());
     for (size_t i = 0; i < count; ++i) {

@@ -24,8 +24,8 @@ class LightMeeting {
 
   // The stage before shading. It finds the few landings that need `meet_shot_lights`.
   void screen(std::span<const Landing> landings);
-  bool is_met(size_t landing) const {
-    return (met_[landing / LightProbe::kMostAtOnce] >> landing % LightProbe::kMostAtOnce & 1) != 0;
+  bool may_meet_lights(size_t landing) const {
+    return (screened_[landing / LightProbe::kMostAtOnce] >> landing % LightProbe::kMostAtOnce & 1) != 0;
   }
   // Gives the landing the light that comes before its hit, or lies on it.
   void meet_shot_lights(Landing& landing) const;
@@ -55,7 +55,7 @@ class LightMeeting {
   const Frame& frame_;
   ShadingSource& source_;
   Texturing& texturing_;
-  std::vector<uint64_t> met_;
+  std::vector<uint64_t> screened_;
   std::vector<Twin> twins_;
   uint32_t lacking_ = 0;
   uint32_t met_ = 0;

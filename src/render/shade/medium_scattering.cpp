@@ -71,7 +71,8 @@ Mask MediumScattering::sample_lights(Texturing& texturing) const {
         .passes = passes_in_medium(frame_, path),
         .distance = light.distance[lane],
         .light = in_lane(scattered_, lane) * frame_.colors(radiance) * to_float(factor)};
-    if (!cast_shadow(frame_, shadow, {}, {origins[lane], radiance}, {texturing, lane},
+    packet_.result(lane).shadows.push_back(shadow);
+    if (!finish_shadow(frame_, {}, {origins[lane], radiance}, {texturing, lane},
                      *packet_.landings[lane]))
       lacking |= 1U << lane;
   }

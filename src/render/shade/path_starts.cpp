@@ -5,18 +5,18 @@
 namespace ferry {
 namespace {
 
-// `ray` leaves the lens.
-void start_along(const Frame& frame, RayKey key, Ray ray, float time, PathRay& path) {
-  float width = frame.camera.pixel_width();
-  if (frame.camera.clips()) {
-    const float near = frame.camera.visible_span(ray.direction, time).near;
-    ray = advanced(ray, near);
-    width += frame.camera.pixel_spread() * near;
-  }
+// `set_ray` writes the ray that leaves the lens.
+void start(const Frame& frame, RayKey key, float time, PathRay& path, auto set_ray) {
   static const PathRay kWhite{.throughput = Throughput(Rgb::gray(1))};
   path = kWhite;
-  path.ray = ray;
   path.key = key;
+  set_ray(path.ray);
+  float width = frame.camera.pixel_width();
+  if (frame.camera.clips()) {
+    const float near = frame.camera.visible_span(path.ray.direction, time).near;
+    path.ray = advanced(path.ray, near);
+    width += frame.camera.pixel_spread() * near;
+  }
   path.cone_width = ShortFloat(width);
   path.cone_spread = ShortFloat(frame.camera.pixel_spread());
 }
@@ -28,7 +28,9 @@ PathRay start_path(const Frame& frame, RayKey key) {
   const std::array<float, 4> u = frame.sampler_of(key).draw(kCameraNumbers);
   const float time = frame.time_for_camera(key);
   PathRay path;
-  start_along(frame, key, frame.camera.ray(key.pixel.x, key.pixel.y, {u[0], u[1]}, {u[2], u[3]}, time), time, path);
+  start(frame, key, time, path, [&](Ray& ray) {
+    ray = frame.camera.ray(key.pixel.x, key.pixel.y, {u[0], u[1]}, {u[2], u[3]}, time);
+  });
   return path;
 }
 
@@ -44,7 +46,7 @@ PathRay start_path(const Frame& frame, RayKey key) {
                                          gather([&](int lane) { return keys[lane].pixel.y; }),
                                          {u[0], u[1]}, {u[2], u[3]});
   for (const int lane : Mask::first(paths.size()))
-    start_along(frame, keys[lane], in_lane(rays, lane), 0, paths[lane]);
+    start(frame, keys[lane], 0, paths[lane], [&](Ray& ray) { copy_lane(rays, lane, ray); });
 }
 
 }  // namespace ferry

@@ -22,20 +22,21 @@ inline Contribution light_of(const Frame& frame, const ShadowRay& shadow) {
           frame.clamp.mark(shadow.key.sample, shadow.label.is_indirect)};
 }
 
-// Completes a shadow ray that starts within `solids`, and carries the light as if nothing lay
-// between. It applies the light's texture and controls, and what the ray travels through. The
-// landing then casts it, unless it is black or its light casts no shadows. Returns false if a page
+// Completes the landing's last shadow ray, which starts within `solids`, and carries the light as
+// if nothing lay between. It applies the light's texture and controls, and what the ray travels
+// through. It drops the ray if that is black, or its light casts no shadows. Returns false if a page
 // was lacking.
-[[gnu::always_inline]] inline bool cast_shadow(const Frame& frame, ShadowRay shadow,
-                                               SolidStack solids, SampledLight light,
+[[gnu::always_inline]] inline bool finish_shadow(const Frame& frame, SolidStack solids, SampledLight light,
                                                LaneTexturing textures, Landing& landing) {
+  ShadowRay& shadow = landing.scatter.shadows.back();
   const LightTraits& traits = light.origin.traits;
   shadow.key = landing.path->key;
   shadow.label = {traits.group, landing.path->scatterings() > 0, traits.blockers};
+  bool has_page = true;
   if (light.origin.texture != nullptr) {
     const std::optional<Rgb> texel = textures.texturing.look_up(textures.lane, light.origin);
-    if (!texel) return false;
-    shadow.light *= frame.colors.tint(*texel, light.radiance);
+    has_page = texel.has_value();
+    shadow.light = has_page ? shadow.light * frame.colors.tint(*texel, light.radiance) : Rgb{};
   }
   if (frame.has_media && traits.casts_shadows) {
     const auto [unabsorbed, unscattered] =
@@ -43,13 +44,10 @@ inline Contribution light_of(const Frame& frame, const ShadowRay& shadow) {
     shadow.light *= unabsorbed * unscattered;
   }
 
-  if (is_black(shadow.light)) return true;
-  if (traits.casts_shadows) {
-    landing.scatter.shadows.push_back(shadow);
-  } else {
-    landing.scatter.add_light(light_of(frame, shadow));
-  }
-  return true;
+  const bool is_lit = !is_black(shadow.light);
+  if (is_lit && !traits.casts_shadows) landing.scatter.add_light(light_of(frame, shadow));
+  if (!is_lit || !traits.casts_shadows) landing.scatter.shadows.pop_back();
+  return has_page;
 }
 
 }  // namespace ferry

@@ -15,6 +15,12 @@ inline WideRay widen(const Ray& ray) {
 inline Ray in_lane(const WideRay& rays, int lane) {
   return {in_lane(rays.origin, lane), in_lane(rays.direction, lane), in_lane(rays.excess, lane)};
 }
+// The same, in place. A ray that was built apart and then copied would stall on its narrow stores.
+inline void copy_lane(const WideRay& rays, int lane, Ray& ray) {
+  ray.origin = in_lane(rays.origin, lane);
+  ray.direction = in_lane(rays.direction, lane);
+  ray.excess = in_lane(rays.excess, lane);
+}
 
 // Where the primitive of a hit lies in memory.
 struct HitPrimitive {

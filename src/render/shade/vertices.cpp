@@ -282,11 +282,12 @@ Mask Vertices::sample_lights(Texturing& texturing) const {
       split_into_passes(lit, wi, [&] { return bsdf.value / on_diffuse; });
   uint32_t lacking = 0;
   for (const int lane : lit && !is_black(arriving)) {
-    ShadowRay shadow{.ray = in_lane(rays, lane),
-                     .passes = passes[lane],
-                     .distance = light.distance[lane],
-                     .light = in_lane(arriving, lane),
-                     .leaves_fibre = hair_[lane]};
+    ShadowRay& shadow = packet_.result(lane).shadows.emplace_back();
+    copy_lane(rays, lane, shadow.ray);
+    shadow.passes = passes[lane];
+    shadow.distance = light.distance[lane];
+    shadow.light = in_lane(arriving, lane);
+    shadow.leaves_fibre = hair_[lane];
     if (lifted[lane])
       shadow.step = {static_cast<uint16_t>(lift[lane]), bulge_[lane] * (1 - 0x1p-16f)};
     if (moved[lane]) aim_again(shadow, in_lane(near_side, lane).start());
@@ -297,7 +298,7 @@ Mask Vertices::sample_lights(Texturing& texturing) const {
       origins[lane].traits.blockers = ObjectRules::kEveryObject;
     }
     const SolidStack solids = frame_.has_media ? solids_toward(lane, wi.z[lane]) : SolidStack{};
-    if (!cast_shadow(frame_, shadow, solids, {origins[lane], in_lane(light.radiance, lane)},
+    if (!finish_shadow(frame_, solids, {origins[lane], in_lane(light.radiance, lane)},
                      {texturing, lane}, *packet_.landings[lane]))
       lacking |= 1U << lane;
   }
@@ -348,7 +349,7 @@ Mask Vertices::sample_bsdfs(Mask glowing) const {
     PathRay& next = packet_.scatter_on(lane);
     next.specular_share = static_cast<uint8_t>(specular[lane]);
     next.leaves_fibre = hair_[lane];
-    next.ray = in_lane(rays, lane);
+    copy_lane(rays, lane, next.ray);
     next.throughput = throughput[lane];
     next.pdf = ShortFloat(sample.pdf[lane]);
     next.cone_width = ShortFloat(packet_.cone_width[lane]);

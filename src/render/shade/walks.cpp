@@ -123,10 +123,11 @@ void Walks::step_on(Mask lanes, const WideRay& from, const WideRgb& weight, Mask
   u[2] = u[2] / survival;
   const auto [direction, length] = step.sample(from.direction, u);
   const WideRgb carried = weight / survival;
+  const WideRay rays{from.origin, direction, from.excess};
   const Mask rises = height <= 0 && height + length * dot(direction, way_out_.direction) > 0;
   for (const int lane : lanes&& may_go_on&& u[2] < 1 && isfinite(length)) {
     PathRay& next = next_ray(*landings_[lane], *paths_[lane]);
-    next.ray = {in_lane(from.origin, lane), in_lane(direction, lane), in_lane(from.excess, lane)};
+    copy_lane(rays, lane, next.ray);
     WalkState& walk = next.walk;
     walk.weight = in_lane(carried, lane);
     walk.length = length[lane];

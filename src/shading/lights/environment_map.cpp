@@ -13,7 +13,7 @@ constexpr uint32_t kMaxCells = 1 << 18;
 constexpr uint32_t kMaxCellsAcross = 2048;
 constexpr uint32_t kLeastCellsAcross = 32;
 // How far a coarser grid may raise the mean square of a sample.
-constexpr double kMostLoss = 1.02;
+constexpr double kMostLoss = 1.04;
 
 // The integral of a tent that spans [-1, 1], from zero.
 double tent_up_to(double x) {

@@ -1,5 +1,7 @@
 #include "shading/lights/light_tree.h"
 
+#include <boost/container/static_vector.hpp>
+
 #include "base/bytes.h"
 #include "base/math/elementary.h"
 #include "geometry/simd.h"
@@ -72,15 +74,23 @@ struct ChildBoxes {
   Floats farthest;
 };
 
+// How a receiver lies to each child's cone of normals.
+struct Bearings {
+  // `cos_off_axis` is toward the receiver, which sees a box's radius at an angle of sine `sin_reach`.
+  Bearings(const LightNode& node, Floats cos_off_axis, Floats sin_reach)
+      : reach{select(sin_reach < 1, Angles::other_leg(sin_reach), -1), select(sin_reach < 1, sin_reach, 0)},
+        off_axis(Angles::of_cosine(kCosineSlack + cos_off_axis)),
+        spread(Angles::of_cosine(decode(node.cos_spread))) {}
+
+  Angles reach;
+  Angles off_axis;
+  Angles spread;
+};
+
 // A guess at the cosine at which light leaves each child. It is zero only if none can.
-// `cos_off_axis` is toward the receiver, which sees a box's radius at an angle of sine `sin_reach`.
-Floats cos_emitted(const LightNode& node, Floats cos_off_axis, Floats sin_reach) {
-  const Mask is_outside = sin_reach < 1;
-  const Angles reach = {select(is_outside, Angles::other_leg(sin_reach), -1),
-                        select(is_outside, sin_reach, 0)};
-  const Angles from_center = Angles::of_cosine(kCosineSlack + cos_off_axis)
-                                 .reduced_by(Angles::of_cosine(decode(node.cos_spread)));
-  const Floats at_best = from_center.reduced_by(reach).cos;
+Floats cos_emitted(const LightNode& node, const Bearings& bearings) {
+  const Angles from_center = bearings.off_axis.reduced_by(bearings.spread);
+  const Floats at_best = from_center.reduced_by(bearings.reach).cos;
   const Floats guess = max(0, from_center.cos) * 0.75f + at_best * 0.25f;
   return select(at_best >= decode(node.cos_fade), max(kTiny, guess), 0);
 }
@@ -100,17 +110,24 @@ Floats cos_received(const Receiver& receiver, const ChildBoxes& boxes) {
 
 // A guess at each child's irradiance, which is zero only where none of its light can arrive. The
 // mean of 1 / distance^2 along a line from near to far is 1 / (near * far).
-Floats importance_of_children(const LightNode& node, const Receiver& receiver) {
-  const ChildBoxes boxes(node, receiver.position);
-  const Floats intensity = decode(node.intensity);
-  const Floats inverse_distance = 1 / boxes.distance;
-  const Floats emitted =
-      cos_emitted(node, -(dot(decode(node.axis), boxes.center) * inverse_distance),
-                  boxes.radius * inverse_distance);
-  const Floats received = cos_received(receiver, boxes);
-  const Floats importance = intensity / (boxes.nearest * boxes.farthest) * (emitted * received);
-  return select(min(min(intensity, emitted), received) > 0, max(kTiny, importance), 0);
-}
+struct Importances {
+  Importances(const LightNode& node, const Receiver& receiver, const ChildBoxes& boxes)
+      : intensity(decode(node.intensity)),
+        received(cos_received(receiver, boxes)),
+        unaimed(intensity / (boxes.nearest * boxes.farthest)),
+        bearings(node, -(dot(decode(node.axis), boxes.center) * (1 / boxes.distance)),
+                 boxes.radius * (1 / boxes.distance)) {}
+
+  Floats value(const LightNode& node) const {
+    const Floats emitted = cos_emitted(node, bearings);
+    return select(min(min(intensity, emitted), received) > 0, max(kTiny, unaimed * (emitted * received)), 0);
+  }
+
+  Floats intensity;
+  Floats received;
+  Floats unaimed;
+  Bearings bearings;
+};
 
 // The same for a segment: the integral of 1 / distance^2 along it, times the cosine where that is
 // best, and less for what the fog hides. Places are measured along the segment's line from where
@@ -135,8 +152,8 @@ Floats importance_of_children(const LightNode& node, const LightSegment& segment
       min(max(select(across > 0, along * squared_gap / across, first), first), last);
   const Floats nearest = min(max(0, first), last);
   const Floats emitted =
-      cos_emitted(node, max(cosine_at(peak), max(cosine_at(first), cosine_at(last))),
-                  radius / distance_to(nearest));
+      cos_emitted(node, {node, max(cosine_at(peak), max(cosine_at(first), cosine_at(last))),
+                  radius / distance_to(nearest)});
 
   const Floats gap = sqrt(squared_gap + square(radius / 2));
   const Floats angle = elementary::atan2(gap * segment.length, square(gap) + first * last);
@@ -207,10 +224,18 @@ class Lottery {
 
 [[gnu::flatten]] PerLane<Floats> LightTree::importances(Mask lanes, Words nodes,
                                                         const Receivers& receivers) const {
+  // One lane's roots and divisions make a chain too long for the processor to overlap with the next
+  // lane's. So it is cut in three.
+  boost::container::static_vector<ChildBoxes, kLaneCount> boxes;
+  for (const int lane : lanes)
+    boxes.emplace_back(nodes_[nodes[lane]], in_lane(receivers.position, lane));
+  boost::container::static_vector<Importances, kLaneCount> begun;
+  for (const int lane : lanes)
+    begun.emplace_back(nodes_[nodes[lane]], in_lane(receivers, lane), boxes[begun.size()]);
   PerLane<Floats> of_lane;
-  for (const int lane : lanes) {
+  for (size_t i = 0; const int lane : lanes) {
     const LightNode& node = nodes_[nodes[lane]];
-    of_lane[lane] = importance_of_children(node, in_lane(receivers, lane));
+    of_lane[lane] = begun[i++].value(node);
     if (node.shaped_lanes != 0) [[unlikely]]
       of_lane[lane] =
           min(of_lane[lane] * shaping_of_children(node, in_lane(receivers.position, lane)),

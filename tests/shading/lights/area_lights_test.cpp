@@ -1,4 +1,5 @@
 #include "shading/lights/light_fixtures.h"
+#include "shading/lights/light_screen.h"
 
 namespace ferry::testing {
 namespace {
@@ -182,9 +183,19 @@ TEST(AreaLights, TheHitIsTheNearestOfMany) {
     const auto hit = lights.intersect(ray);
     ASSERT_EQ(hit ? hit->distance : kInfinity, nearest.first);
     ASSERT_EQ(lights.occludes(ray, 6), nearest.first < 6);
+    const std::array<LightProbe, 3> probes = {{{&ray, 1, 0}, {&ray, kInfinity, 0}, {&ray, nearest.first, 0}}};
+    ASSERT_EQ(screen_for_lights(lights.areas(), probes), hit ? 0b110 : 0);
     if (!hit) continue;
     ASSERT_EQ(lights.surface(kMote, ray.direction, *hit).reflectance.r, nearest.second / 300.0f);
   }
+}
+
+TEST(AreaLights, TheScreenPassesEveryRayThroughThousandsInARow) {
+  std::vector<LightSource> sources;
+  for (int i = 0; i < 3000; ++i) sources.emplace_back(AreaLight{SphereShape{{0, 2.0 + i, 0}, 0.3}, kWhite});
+  const Ray ray{{}, {0, 1, 0}};
+  const std::vector<LightProbe> probes(LightProbe::kMostAtOnce, {&ray, kInfinity, 0});
+  EXPECT_EQ(screen_for_lights(make_lights(sources).areas(), probes), UINT64_MAX);
 }
 
 TEST(AreaLights, TheFirstOfTwoCoincidentLightsIsHit) {

@@ -83,6 +83,13 @@ TEST_P(EachMapping, SamplesFollowThePdfUnderAnyMatrix) {
   EXPECT_TRUE(samples_match_pdf(environment(GetParam(), image, squash), kFloor));
 }
 
+TEST_P(EachMapping, ASmoothImageIsSampledFairlyThroughASmallGrid) {
+  const TexelImage image = paint(1024, 512, [](int x, int y) { return 100 + x / 4 + y; });
+  const Lights lights = environment(GetParam(), image);
+  EXPECT_LT(lights.resident_bytes(), image.texels.size() * 4 + 30'000);
+  EXPECT_TRUE(samples_match_pdf(lights, kMote));
+}
+
 TEST_P(EachMapping, AnEvenImageIsAUniformSky) {
   for (const uint32_t size : {1, 100}) {
     const Lights lights = environment(GetParam(), paint(size, size, [](int, int) { return 2; }));
