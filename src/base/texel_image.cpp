@@ -104,8 +104,9 @@ std::array<Rgba, 4> decode_texels(TexelFormat format, const std::array<uint32_t,
   if (format == TexelFormat::kSrgb8 || format == TexelFormat::kLinear8) {
     const float* curve = format == TexelFormat::kSrgb8 ? kSrgb.values() : kLinearValues.data();
     for (int i = 0; const uint32_t texel : texels) {
-      values[i++] = std::bit_cast<Rgba>(_mm_setr_ps(curve[texel & 0xff], curve[texel >> 8 & 0xff],
-                                        curve[texel >> 16 & 0xff], decode_linear(texel >> 24)));
+      values[i++] =
+          std::bit_cast<Rgba>(_mm_setr_ps(curve[texel & 0xff], curve[texel >> 8 & 0xff],
+                                          curve[texel >> 16 & 0xff], decode_linear(texel >> 24)));
     }
     return values;
   }

@@ -38,7 +38,8 @@ struct Frame {
   // For `key_at(lane)`.
   WideSampler samplers_of(auto key_at) const {
     const auto [left, top] = shot.overscan_in_use();
-    const Words pixels = gather([&](int lane) { return std::bit_cast<uint32_t>(key_at(lane).pixel); });
+    const Words pixels =
+        gather([&](int lane) { return std::bit_cast<uint32_t>(key_at(lane).pixel); });
     return {shot.seed, (pixels - left) & 0xffff, ((pixels >> 16) - top) & 0xffff,
             gather([&](int lane) { return key_at(lane).sample; })};
   }

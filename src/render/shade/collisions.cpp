@@ -81,7 +81,7 @@ Mask Collisions::sample_lights(Texturing& texturing) const {
                            .light = in_lane(arriving, lane) * weight};
     packet_.result(lane).shadows.push_back(shadow);
     if (!finish_shadow(frame_, path.solids, {origin, in_lane(light.radiance, lane)},
-                     {texturing, lane}, *packet_.landings[lane]))
+                       {texturing, lane}, *packet_.landings[lane]))
       lacking |= 1U << lane;
   }
   return Mask::of_bits(lacking);

@@ -9,7 +9,8 @@ constexpr float kMaxAnisotropy = 8;
 
 }  // namespace
 
-[[gnu::flatten]] Floats Footprints::widths_in(const WideVec2& u_axis, const WideVec2& v_axis, Words width, Words height) const {
+[[gnu::flatten]] Floats Footprints::widths_in(const WideVec2& u_axis, const WideVec2& v_axis,
+                                              Words width, Words height) const {
   if (!any(is_sharp)) return side;
   const auto in_texels = [&](const WideVec2& axis) {
     const WideVec2 v = u_axis * axis.x + v_axis * axis.y;

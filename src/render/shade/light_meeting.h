@@ -25,7 +25,8 @@ class LightMeeting {
   // The stage before shading. It finds the few landings that need `meet_shot_lights`.
   void screen(std::span<const Landing> landings);
   bool may_meet_lights(size_t landing) const {
-    return (screened_[landing / LightProbe::kMostAtOnce] >> landing % LightProbe::kMostAtOnce & 1) != 0;
+    return (screened_[landing / LightProbe::kMostAtOnce] >> landing % LightProbe::kMostAtOnce &
+            1) != 0;
   }
   // Gives the landing the light that comes before its hit, or lies on it.
   void meet_shot_lights(Landing& landing) const;

@@ -73,7 +73,7 @@ Mask MediumScattering::sample_lights(Texturing& texturing) const {
         .light = in_lane(scattered_, lane) * frame_.colors(radiance) * to_float(factor)};
     packet_.result(lane).shadows.push_back(shadow);
     if (!finish_shadow(frame_, {}, {origins[lane], radiance}, {texturing, lane},
-                     *packet_.landings[lane]))
+                       *packet_.landings[lane]))
       lacking |= 1U << lane;
   }
   return Mask::of_bits(lacking);

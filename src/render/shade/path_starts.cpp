@@ -34,7 +34,8 @@ PathRay start_path(const Frame& frame, RayKey key) {
   return path;
 }
 
-[[gnu::flatten]] void start_paths(const Frame& frame, const PerLane<RayKey>& keys, std::span<PathRay> paths) {
+[[gnu::flatten]] void start_paths(const Frame& frame, const PerLane<RayKey>& keys,
+                                  std::span<PathRay> paths) {
   if (frame.camera.moves()) {
     for (const int lane : Mask::first(paths.size())) paths[lane] = start_path(frame, keys[lane]);
     return;

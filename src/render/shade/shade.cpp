@@ -108,7 +108,8 @@ void Shader::shade(std::span<Landing> landings, KeptSurfaces* kept) {
     } else if (path.role == PathRay::Role::kWalk) {
       by_stage_[landing.hit.is_primitive() ? kStoppedStep : kFreeStep].push_back(&landing);
     } else if (path.role != PathRay::Role::kRetrace) {
-      by_stage_[classify(landing, meeting_.may_meet_lights(&landing - landings.data()))].push_back(&landing);
+      by_stage_[classify(landing, meeting_.may_meet_lights(&landing - landings.data()))].push_back(
+          &landing);
     } else if (landing.hit.is_primitive() && landing.hit.distance < path.retrace.distance) {
       by_stage_[kRetraced].push_back(&landing);
     } else {

@@ -52,8 +52,8 @@ struct Shader::SurfaceHits : Hits {
   const Texturing::Request texels;
 };
 
-// `shade_packet` takes a `Prepared`, which is one of those two. A batch's are all made before any is
-// shaded, so that they wait for memory together.
+// `shade_packet` takes a `Prepared`, which is one of those two. A batch's are all made before any
+// is shaded, so that they wait for memory together.
 template <typename Prepared, typename Shade>
 void Shader::in_packets(std::span<Landing*> landings, VertexKind kind, Shade shade_packet) {
   const auto shade_batch = [&](std::span<Landing* const> batch) __attribute__((noinline)) {

@@ -33,9 +33,8 @@ void Shader::shade_free_steps(std::span<Landing*> landings) const {
 }
 
 void Shader::shade_stopped_steps(std::span<Landing*> landings) {
-  in_packets<Hits>(landings, VertexKind::kSurface, [this](Hits& hits) {
-    meet_boundaries(hits.packet, hits.primitives);
-  });
+  in_packets<Hits>(landings, VertexKind::kSurface,
+                   [this](Hits& hits) { meet_boundaries(hits.packet, hits.primitives); });
 }
 
 void Shader::meet_boundaries(Packet& packet, const PerLane<HitPrimitive>& primitives) {

@@ -24,10 +24,11 @@ inline Contribution light_of(const Frame& frame, const ShadowRay& shadow) {
 
 // Completes the landing's last shadow ray, which starts within `solids`, and carries the light as
 // if nothing lay between. It applies the light's texture and controls, and what the ray travels
-// through. It drops the ray if that is black, or its light casts no shadows. Returns false if a page
-// was lacking.
-[[gnu::always_inline]] inline bool finish_shadow(const Frame& frame, SolidStack solids, SampledLight light,
-                                               LaneTexturing textures, Landing& landing) {
+// through. It drops the ray if that is black, or its light casts no shadows. Returns false if a
+// page was lacking.
+[[gnu::always_inline]] inline bool finish_shadow(const Frame& frame, SolidStack solids,
+                                                 SampledLight light, LaneTexturing textures,
+                                                 Landing& landing) {
   ShadowRay& shadow = landing.scatter.shadows.back();
   const LightTraits& traits = light.origin.traits;
   shadow.key = landing.path->key;

@@ -42,12 +42,12 @@ struct HitPrimitive {
   const RegionSurface& find_surface() const;
 
   const Region* region;
-  const Pose* pose;  // Null unless it is in an instance.
-  const Flow* flow;  // Null unless that is carried.
-  Vec3f excess;      // Of that instance.
-  uint32_t number;   // As in Hit::primitive.
-  uint32_t kind;     // Its number in Primitives.
-  RayTraits traits;  // Of the ray that hit it.
+  const Pose* pose;                              // Null unless it is in an instance.
+  const Flow* flow;                              // Null unless that is carried.
+  Vec3f excess;                                  // Of that instance.
+  uint32_t number;                               // As in Hit::primitive.
+  uint32_t kind;                                 // Its number in Primitives.
+  RayTraits traits;                              // Of the ray that hit it.
   const RegionSurface* known_surface = nullptr;  // A packed triangle's takes some decoding.
 };
 

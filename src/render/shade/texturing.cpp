@@ -22,8 +22,10 @@ Floats footprint_shares(const PerLane<const TextureBinding*>& bindings, Mask is_
 
 void read_cached(const PageCache& pages, const SceneIndex& scene, std::span<TexelRead> reads) {
   const auto assets = scene.assets();
-  for (const TexelRead& read : reads) pages.prefetch_entry(assets[read.asset].asset.blob, read.quad);
-  for (const TexelRead& read : reads) pages.prefetch_texels(assets[read.asset].asset.blob, read.quad);
+  for (const TexelRead& read : reads)
+    pages.prefetch_entry(assets[read.asset].asset.blob, read.quad);
+  for (const TexelRead& read : reads)
+    pages.prefetch_texels(assets[read.asset].asset.blob, read.quad);
   for (auto& [asset, quad, texels] : reads) {
     if (!pages.read(assets[asset].asset.blob, quad, texels.emplace())) texels.reset();
   }

@@ -299,7 +299,7 @@ Mask Vertices::sample_lights(Texturing& texturing) const {
     }
     const SolidStack solids = frame_.has_media ? solids_toward(lane, wi.z[lane]) : SolidStack{};
     if (!finish_shadow(frame_, solids, {origins[lane], in_lane(light.radiance, lane)},
-                     {texturing, lane}, *packet_.landings[lane]))
+                       {texturing, lane}, *packet_.landings[lane]))
       lacking |= 1U << lane;
   }
   return Mask::of_bits(lacking);

@@ -63,7 +63,8 @@ Ray Camera::ray(uint32_t pixel_x, uint32_t pixel_y, Vec2f u_filter, Vec2f u_lens
   return ray_of(still_, pixel, u_filter, u_lens);
 }
 
-[[gnu::flatten]] RayOf<Floats> Camera::rays(Words pixel_x, Words pixel_y, WideVec2 u_filter, WideVec2 u_lens) const {
+[[gnu::flatten]] RayOf<Floats> Camera::rays(Words pixel_x, Words pixel_y, WideVec2 u_filter,
+                                            WideVec2 u_lens) const {
   return ray_of(still_, {to_double(pixel_x), to_double(pixel_y)}, u_filter, u_lens);
 }
 
@@ -103,7 +104,8 @@ Interval Camera::visible_span(Vec3f direction, float time) const {
 }
 
 template <Real T>
-RayOf<T> Camera::ray_of(const View& view, Vec2<DoubleOf<T>> pixel, Vec2<T> u_filter, Vec2<T> u_lens) const {
+RayOf<T> Camera::ray_of(const View& view, Vec2<DoubleOf<T>> pixel, Vec2<T> u_filter,
+                        Vec2<T> u_lens) const {
   using Double = DoubleOf<T>;
   const auto as_wide = [](Vec3d v) { return Vec3<Double>{v.x, v.y, v.z}; };
   const auto [position, forward, right, up] = std::array{

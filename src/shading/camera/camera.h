@@ -52,7 +52,8 @@ class Camera {
   View view_at(double time) const;
   Vec2<double> place_of(const View& view, Vec3d point) const;
   template <Real T>
-  RayOf<T> ray_of(const View& view, Vec2<DoubleOf<T>> pixel, Vec2<T> u_filter, Vec2<T> u_lens) const;
+  RayOf<T> ray_of(const View& view, Vec2<DoubleOf<T>> pixel, Vec2<T> u_filter,
+                  Vec2<T> u_lens) const;
 
   PixelFilterSampler filter_;
   CameraSettings settings_;

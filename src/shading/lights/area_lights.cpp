@@ -244,8 +244,9 @@ LightSamples AreaLights::sample_spheres(Mask lanes, Words emitters, const Receiv
     spheres[lane] = &spheres_[emitters[lane]];
     finishes[lane] = &finishes_[finish_of_[emitters[lane]]];
   }
-  const auto points = EmitterSphere::sample(spheres, receivers.about(gather(finishes, &Finish::anchor)),
-                                            u, gather(finishes, &Finish::two_sided));
+  const auto points =
+      EmitterSphere::sample(spheres, receivers.about(gather(finishes, &Finish::anchor)), u,
+                            gather(finishes, &Finish::two_sided));
   return {points.direction, points.distance, gather(finishes, &Finish::radiance), points.pdf};
 }
 

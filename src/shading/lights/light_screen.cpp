@@ -22,7 +22,8 @@ constexpr auto kLanesOf = [] {
 // Nodes or leaves, each with a ray that enters it.
 struct Visits {
   void add(uint32_t ray, Words its_links, uint32_t lanes) {
-    const Floats kept = shuffled(float_of_bits(its_links), Words(widen_bytes(kLanesOf[lanes].data())));
+    const Floats kept =
+        shuffled(float_of_bits(its_links), Words(widen_bytes(kLanesOf[lanes].data())));
     std::memset(&rays[size], static_cast<int>(ray), kLaneCount);
     std::memcpy(&links[size].bits, &kept, sizeof(kept));
     size += std::popcount(lanes);
@@ -35,7 +36,8 @@ struct Visits {
 
 }  // namespace
 
-[[gnu::flatten]] uint64_t screen_for_lights(const AreaLights& lights, std::span<const LightProbe> probes) {
+[[gnu::flatten]] uint64_t screen_for_lights(const AreaLights& lights,
+                                            std::span<const LightProbe> probes) {
   const Bvh& tree = lights.tree();
   if (tree.nodes.empty()) return 0;
   Visits nodes;
@@ -45,7 +47,9 @@ struct Visits {
     std::construct_at(&slabs[ray], *probes[ray].ray);
     nodes.add(ray, 0, 1);
   }
-  const auto reach_of = [&](uint32_t ray) { return probes[ray].limit * AreaLights::kBeyondMargins; };
+  const auto reach_of = [&](uint32_t ray) {
+    return probes[ray].limit * AreaLights::kBeyondMargins;
+  };
 
   for (size_t i = 0; i < nodes.size; ++i) {
     if (max(nodes.size, leaves.size) > kMostVisits) return ~uint64_t{0};

@@ -76,9 +76,11 @@ struct ChildBoxes {
 
 // How a receiver lies to each child's cone of normals.
 struct Bearings {
-  // `cos_off_axis` is toward the receiver, which sees a box's radius at an angle of sine `sin_reach`.
+  // `cos_off_axis` is toward the receiver, which sees a box's radius at an angle of sine
+  // `sin_reach`.
   Bearings(const LightNode& node, Floats cos_off_axis, Floats sin_reach)
-      : reach{select(sin_reach < 1, Angles::other_leg(sin_reach), -1), select(sin_reach < 1, sin_reach, 0)},
+      : reach{select(sin_reach < 1, Angles::other_leg(sin_reach), -1),
+              select(sin_reach < 1, sin_reach, 0)},
         off_axis(Angles::of_cosine(kCosineSlack + cos_off_axis)),
         spread(Angles::of_cosine(decode(node.cos_spread))) {}
 
@@ -120,7 +122,8 @@ struct Importances {
 
   Floats value(const LightNode& node) const {
     const Floats emitted = cos_emitted(node, bearings);
-    return select(min(min(intensity, emitted), received) > 0, max(kTiny, unaimed * (emitted * received)), 0);
+    return select(min(min(intensity, emitted), received) > 0,
+                  max(kTiny, unaimed * (emitted * received)), 0);
   }
 
   Floats intensity;
@@ -153,7 +156,7 @@ Floats importance_of_children(const LightNode& node, const LightSegment& segment
   const Floats nearest = min(max(0, first), last);
   const Floats emitted =
       cos_emitted(node, {node, max(cosine_at(peak), max(cosine_at(first), cosine_at(last))),
-                  radius / distance_to(nearest)});
+                         radius / distance_to(nearest)});
 
   const Floats gap = sqrt(squared_gap + square(radius / 2));
   const Floats angle = elementary::atan2(gap * segment.length, square(gap) + first * last);

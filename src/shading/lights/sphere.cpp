@@ -38,7 +38,8 @@ struct SphereView {
   using Double = DoubleOf<T>;
 
   template <typename Spheres>
-  SphereView(const Spheres& spheres, Vec3<T> eye) : radius(member_of(spheres, &EmitterSphere::radius)) {
+  SphereView(const Spheres& spheres, Vec3<T> eye)
+      : radius(member_of(spheres, &EmitterSphere::radius)) {
     const Vec3<Double> center = member_of(spheres, &EmitterSphere::center);
     to_center = center - to_double(eye);
     distance = length(to_center);
@@ -68,8 +69,9 @@ struct SphereView {
 
 }  // namespace
 
-[[gnu::flatten]] ShapeSampleOf<Floats> EmitterSphere::sample(const PerLane<const EmitterSphere*>& spheres,
-                                      const Receivers& receivers, WideVec2 u, Mask two_sided) {
+[[gnu::flatten]] ShapeSampleOf<Floats> EmitterSphere::sample(
+    const PerLane<const EmitterSphere*>& spheres, const Receivers& receivers, WideVec2 u,
+    Mask two_sided) {
   const SphereView view(spheres, receivers.position);
   const Mask outside = view.is_outside();
   const Floats versine = view.cone_versine();

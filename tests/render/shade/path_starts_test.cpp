@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/units.h"
 #include "shading/shot/shot_json.h"
 #include "support/baked_scene.h"
 #include "support/hostile_scene.h"

@@ -183,8 +183,11 @@ TEST(AreaLights, TheHitIsTheNearestOfMany) {
     const auto hit = lights.intersect(ray);
     ASSERT_EQ(hit ? hit->distance : kInfinity, nearest.first);
     ASSERT_EQ(lights.occludes(ray, 6), nearest.first < 6);
-    const std::array<LightProbe, 3> probes = {{{&ray, 1, 0}, {&ray, kInfinity, 0}, {&ray, nearest.first, 0}}};
-    ASSERT_EQ(screen_for_lights(lights.areas(), probes), hit ? 0b110 : 0);
+    const std::array<LightProbe, 3> probes = {
+        {{&ray, 1, 0}, {&ray, kInfinity, 0}, {&ray, nearest.first, 0}}};
+    const uint64_t screened = screen_for_lights(lights.areas(), probes);
+    ASSERT_EQ(screened >> 1, hit ? 0b11 : 0);
+    ASSERT_TRUE((screened & 1) != 0 ? nearest.first < 3 : !lights.intersect(ray, 1));
     if (!hit) continue;
     ASSERT_EQ(lights.surface(kMote, ray.direction, *hit).reflectance.r, nearest.second / 300.0f);
   }
@@ -192,7 +195,8 @@ TEST(AreaLights, TheHitIsTheNearestOfMany) {
 
 TEST(AreaLights, TheScreenPassesEveryRayThroughThousandsInARow) {
   std::vector<LightSource> sources;
-  for (int i = 0; i < 3000; ++i) sources.emplace_back(AreaLight{SphereShape{{0, 2.0 + i, 0}, 0.3}, kWhite});
+  for (int i = 0; i < 3000; ++i)
+    sources.emplace_back(AreaLight{SphereShape{{0, 2.0 + i, 0}, 0.3}, kWhite});
   const Ray ray{{}, {0, 1, 0}};
   const std::vector<LightProbe> probes(LightProbe::kMostAtOnce, {&ray, kInfinity, 0});
   EXPECT_EQ(screen_for_lights(make_lights(sources).areas(), probes), UINT64_MAX);
