@@ -51,7 +51,7 @@ class HitSurroundings final : public Surroundings {
   }
 
   PerLane<TexelPatch> read(const PerLane<const TextureBinding*>& bindings, const WideVec2& uv,
-                           const PerLane<Footprint>& footprints) {
+                           const Footprints& footprints) {
     PerLane<TexelPatch> patches{};
     lacking_ = lacking_ || texturing_.look_up(lanes_, bindings, uv, footprints, patches);
     return patches;
@@ -163,9 +163,7 @@ bool are_equal(std::span<const ProgramStep> a, std::span<const ProgramStep> b) {
 Mask apply_networks(Mask lanes, const NetworkHits& hits, const SceneIndex& scene,
                     Texturing& texturing, TexturedSurfaces& result) {
   const Surfaces& surfaces = hits.surfaces;
-  uint32_t waiting = (lanes && 0 < gather(surfaces.materials, &RegionMaterial::network)).bits();
-  if (waiting == 0) return false;
-
+  uint32_t waiting = lanes.bits();
   const ScopedActivity doing(Activity::kTextures);
   static constexpr RegionNetwork kNone{};
   PerLane<const RegionNetwork*> networks;

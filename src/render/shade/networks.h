@@ -11,8 +11,12 @@ struct NetworkHits {
   const RayCones& cones;
 };
 
-// Runs the program of each of those lanes whose material has one, after its textures. Lanes that
-// have the same program run it together.
+inline Mask with_networks(const Surfaces& surfaces) {
+  return surfaces.has_extras ? 0 < gather(surfaces.materials, &RegionMaterial::network) : false;
+}
+
+// Runs the program of each of those lanes, after its textures. Lanes that have the same program run
+// it together.
 //
 // Returns the lanes that lacked a page. Such a lookup gives zero, and the program goes on. So all
 // the pages that depend on no other are asked for at once, and a parked hit never grows.
