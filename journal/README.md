@@ -148,6 +148,8 @@ the commits that it cites.
 | [gltf-look](gltf-look.md) | How does a glTF file look right at once? | It gets default lights, and its units pass unchanged. | Within 0.001 of Cycles' mean on one sample scene |
 | [area-lights-in-shots](area-lights-in-shots.md) | Are pbrt's area lights baked? | No: they go in the shot. | Moving one changes 130 KB, against 2.5 MB |
 | [coated-colours](coated-colours.md) | Why was coated orange redder than pbrt's? | pbrt is spectral, so the importer fits a spectrum. | Luminance 1.004 of pbrt's, down from 1.040 |
+| [networks](networks.md) | How does a MaterialX network run at each hit? | As a straight list of steps on single numbers, for eight hits at once. | 1,240 cases agree with MaterialX's GLSL |
+| [primvars](primvars.md) | Where do primvars lie? | In the two sets of uv, or else in a texture that the second points into. | No record grew |
 | [udim-and-tx](udim-and-tx.md) | When is a UDIM tile chosen? | At import, by cutting triangles at tile borders. | 5% more triangles on a ball over 100 tiles |
 | [tessellation](tessellation.md) | How fine are subdivision surfaces and displacement? | As their own curvature needs, one face at a time, with no camera. | 38 M triangles in 67 MB |
 | [curves](curves.md) | How are hairs stored and hit? | As straight segments with a hit in closed form, under boxes that turn and move with them. | 352 bytes a moving hair; equal noise in 0.34 to 0.39 of Cycles' time |

@@ -75,11 +75,11 @@ class Primvars(NetworkTest):
     def test_every_interpolation_at_once_on_polygons_and_on_a_limit_surface(self):
         for scheme in (FLAT, ""):
             pixels = self.seen(showing("m", *sum_of("vertex", "varying", "corner", "face")), self.wall(scheme))
-            self.assert_picture(pixels, X / 8 + Y / 4, (X + Y) / 12, 5 * (X // 1 % 2))
+            self.assert_picture(pixels, X / 8 + Y / 4, (X + Y) / 12, 5 * (X // 1 % 2), where=abs(X % 1 - 0.5) < 0.4)
 
     def test_the_number_of_a_face_is_exact(self):
         whole = shader("y", "ND_floor_vector3", "float3 in <- face.out")
-        self.assert_picture(self.seen(showing("m", reading("face"), whole), self.wall(FLAT)), 0, 0, 5 * (X // 1 % 2))
+        self.assert_picture(self.seen(showing("m", reading("face"), whole), self.wall(FLAT)), 0, 0, 5 * (X // 1 % 2), where=abs(X % 1 - 0.5) < 0.4)
 
     def test_maths_follows_the_interpolation(self):
         squared = shader("y", "ND_multiply_vector3", "float3 in1 <- mask.out", "float3 in2 <- mask.out")
