@@ -34,7 +34,9 @@ class Worker::Parts {
                      health_.note_broken(peer);
                      router_.on_broken(peer);
                    },
-                   [this](const Address& to, ByteView letter) { return router_.add(to, letter); },
+                   [this](const Address& to, ByteView letter, bool is_urgent) {
+                     return router_.add(to, letter, is_urgent);
+                   },
                    [this] { router_.report_loss(); },
                    [this](const Address& from, uint64_t call) { callers_.note_call(from, call); }}),
         context_{options_,
@@ -62,7 +64,7 @@ class Worker::Parts {
         stealer_(context_, loader_, scheduler_, [this] { rays_.wake(); }),
         home_(context_, stats_, loader_, scheduler_, stealer_, inbox_, [this] { rays_.wake(); }),
         rays_(context_, stats_, loader_, memory_.pages(), router_, inbox_, home_, replicators_),
-        page_server_(context_, memory_.pages()),
+        page_server_(context_, memory_.pages(), rays_.pages()),
         bakes_(context_, disk, broker_),
         denoising_(context_, broker_,
                    [this](const pb::ReadTiles& read, const Endpoint::Respond& respond) {

@@ -6,6 +6,7 @@
 #include "simulator/disk.h"
 #include "simulator/toy_scene.h"
 #include "worker/storage/worker_storage.h"
+#include "worker/textures/page_server.h"
 #include "worker/tiles/home.h"
 
 namespace ferry::testing {
@@ -85,6 +86,21 @@ struct WorkerParts {
     return {piece.rect(shot), job().frame->film.channel_count()};
   }
 
+  // It needs the first page of a texture.
+  ParkedHit parked_hit(uint32_t attempt) const {
+    const auto assets = scene.index->assets();
+    const auto texture = std::ranges::find(assets, AssetKind::kTexture,
+                                           [](const auto& record) { return record.asset.kind; });
+    TexelRead read{static_cast<uint32_t>(texture - assets.begin())};
+    PerLane<const TextureShape*> shapes;
+    shapes.fill(&texture->asset.shape);
+    const TextureBinding binding;
+    PerLane<const TextureBinding*> bindings;
+    bindings.fill(&binding);
+    read.quad = locate_texels(shapes, bindings, {}, {}).front();
+    return {.ticket = {.job = kJobNumber, .attempt = attempt}, .reads = {read}};
+  }
+
   World& world;
   const simulator::ToyScene& scene = simulator::toy_scenes().front();
   Shot shot;
@@ -94,7 +110,8 @@ struct WorkerParts {
   simulator::Ledger ledger{world.timeline};
   simulator::SimulatedDisk disk;
   BlobStore blobs{disk};
-  // If a test sets this, it answers the calls for texture pages.
+  // If a test sets one of these two, it answers the calls for texture pages.
+  PageServer* page_server = nullptr;
   std::function<pb::Response(const pb::ReadPages&)> serve_pages;
   Duration time_for_pages{};
   size_t steals_heard = 0;
@@ -103,6 +120,7 @@ struct WorkerParts {
       transport,
       {[this](pb::Request request, const Endpoint::Respond& respond) {
          if (request.has_read_pages()) {
+           if (page_server != nullptr) return page_server->serve(request.read_pages(), respond);
            return process.after(
                time_for_pages,
                [respond, pages = serve_pages(request.read_pages())] { respond(pages); });
@@ -114,7 +132,7 @@ struct WorkerParts {
        [this](const pb::Envelope& notice) { scheduler.receive(notice.traced_piece()); },
        {},
        {},
-       [](const Address&, ByteView) { return false; }}};
+       [](const Address&, ByteView, bool) { return false; }}};
   WorkerContext context{options, process, endpoint, blobs, {options.memory, 1}};
   JobStats stats{1};
   WorkerStorage storage{context, [](const std::string&) { return nullptr; },

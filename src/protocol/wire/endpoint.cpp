@@ -58,7 +58,8 @@ void Endpoint::notify(const Address& to, pb::Envelope notice) {
   payload.reserve(notice.ByteSizeLong() + 16);
   payload.resize(notice.GetCachedSize());
   notice.SerializeWithCachedSizesToArray(payload.data());
-  if (notice.in_batch() && handlers_.carry && handlers_.carry(to, payload)) return;
+  if (notice.in_batch() && handlers_.carry && handlers_.carry(to, payload, notice.is_urgent()))
+    return;
   if (notice.has_plan() && payload.size() > kPieceBytes) return send_in_pieces(to, payload);
   send(to, Kind::kEnvelope, std::move(payload));
 }
@@ -81,9 +82,10 @@ void Endpoint::call(const Address& to, pb::Request request, Duration timeout, Re
 }
 
 void Endpoint::call_in_batch(const Address& to, pb::Request request, Duration timeout,
-                             std::function<bool()> is_still_wanted, Reply reply) {
+                             std::function<bool()> is_still_wanted, Reply reply, bool is_urgent) {
   pb::Envelope envelope = enclose(std::move(request));
   envelope.set_in_batch(true);
+  envelope.set_is_urgent(is_urgent);
   Call& call = calls_[envelope.call()];
   call = {to, std::move(reply),
           Repetition{std::move(envelope), timeout, std::move(is_still_wanted), runtime_.now()}};
@@ -209,10 +211,12 @@ void Endpoint::dispatch(pb::Envelope envelope) {
     return;
   }
   const Respond respond = [this, to = envelope.from(), call = envelope.call(),
-                           in_batch = envelope.in_batch()](pb::Response response) {
+                           in_batch = envelope.in_batch(),
+                           is_urgent = envelope.is_urgent()](pb::Response response) {
     pb::Envelope answer;
     answer.set_call(call);
     answer.set_in_batch(in_batch);
+    answer.set_is_urgent(is_urgent);
     *answer.mutable_response() = std::move(response);
     notify(to, std::move(answer));
   };

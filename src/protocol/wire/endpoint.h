@@ -30,7 +30,7 @@ class Endpoint {
     std::function<void(ByteView)> on_batch;
     std::function<void(const Address&)> on_broken;
     // Queues a letter, which is an envelope that travels in a batch. Returns false if it cannot.
-    std::function<bool(const Address&, ByteView)> carry;
+    std::function<bool(const Address&, ByteView, bool is_urgent)> carry;
     std::function<void()> on_damaged;  // A peer's message has failed its checksum.
     std::function<void(const Address& from, uint64_t number)> on_call;  // Before `on_request`.
   };
@@ -47,7 +47,7 @@ class Endpoint {
   // Silence does not fail it while `is_still_wanted`, since the peer may only be busy. It is sent
   // again after `timeout`, with exponential backoff, and a reply to any of its copies ends it.
   void call_in_batch(const Address& to, pb::Request request, Duration timeout,
-                     std::function<bool()> is_still_wanted, Reply reply);
+                     std::function<bool()> is_still_wanted, Reply reply, bool is_urgent = false);
   void send_batch(const Address& to, Bytes batch);
   void open_letter(ByteView letter);
   // Gives a node up for lost: fails the calls to it, and drops what waits to be sent. The other

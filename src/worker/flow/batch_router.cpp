@@ -51,18 +51,19 @@ size_t BatchRouter::add(WorkerNumber to, const Run& run) {
   const size_t before = parcel.size();
   run.write(parcel.runs);
   const size_t added = parcel.size() - before;
-  parcel.is_urgent |= std::ranges::count(urgent_jobs_, run.ticket.job) > 0;
+  parcel.is_urgent |=
+      run.ticket.pass() == 0 || std::ranges::count(urgent_jobs_, run.ticket.job) > 0;
   note_added(parcel.link, added, parcel.is_urgent);
   return added;
 }
 
-bool BatchRouter::add(const Address& to, ByteView letter) {
+bool BatchRouter::add(const Address& to, ByteView letter, bool is_urgent) {
   const WorkerNumber number = cluster_.number_of(to);
   if (number == kNoWorker) return false;
   Parcel& parcel = open_parcel(number);
   put_with_length(parcel.letters, letter);
-  // A call does not say which job it is for, so it is urgent if any job is.
-  parcel.is_urgent |= !urgent_jobs_.empty();
+  // A call does not say which job it is for, so it is also urgent if any job is.
+  parcel.is_urgent |= is_urgent || !urgent_jobs_.empty();
   note_added(parcel.link, sizeof(uint32_t) + letter.size(), parcel.is_urgent);
   return true;
 }
@@ -105,7 +106,7 @@ void BatchRouter::note_added(WorkerNumber peer, size_t bytes, bool is_urgent) {
   Link& link = links_[peer];
   const bool is_due_sooner = link.bytes == 0 || (is_urgent && !link.is_urgent);
   link.is_urgent |= is_urgent;
-  if (is_due_sooner) look_by(due(link));
+  if (is_due_sooner) look_by(due(link), is_urgent);
   link.bytes += bytes;
   bytes_ += bytes;
   if (link.bytes >= kFullBatchBytes) flush(peer);
@@ -225,6 +226,7 @@ void BatchRouter::flush(WorkerNumber peer) {
   batch.reserve(link.bytes + kKilobyte);
   for (const WorkerNumber to : std::exchange(link.parcels, {})) pack(to, batch);
   bytes_ -= std::exchange(link.bytes, 0);
+  if (link.is_urgent) link.last_urgent = runtime_.now();
   link.is_urgent = false;
   link.last_sent = runtime_.now();
   link.told = spacing();
@@ -297,12 +299,16 @@ Duration BatchRouter::spacing(const IdleShare& idle_share, bool is_in_a_hurry) c
 
 Instant BatchRouter::due(const Link& link) const {
   const Duration own = link.is_urgent ? spacing() : spacing(idle_share_, is_in_a_hurry_);
-  return link.last_sent + std::max(own, link.asked);
+  const Instant usual = link.last_sent + std::max(own, link.asked);
+  if (!link.is_urgent) return usual;
+  const FlushPolicy policy{.links = links_.size(), .round_trip = round_trip_};
+  return std::min(usual, link.last_urgent + policy.urgent_spacing());
 }
 
 // Schedules `look`. Looks are spaced out, so that one wake-up of the loop sends several batches.
-void BatchRouter::look_by(Instant time) {
+void BatchRouter::look_by(Instant time, bool is_urgent) {
   const Instant now = runtime_.now();
+  if (is_urgent && time <= now) return next_look_.ring_by(now);
   next_look_.ring_by(
       std::clamp(std::max(time, last_look_ + spacing() / 8), now, now + kReviewPeriod));
 }

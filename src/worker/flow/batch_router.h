@@ -13,7 +13,9 @@ namespace ferry {
 // the sender's spacing, and measures the round trip.
 //
 // A parcel is urgent if it has a run of an urgent job. Its link is then paced as if only the urgent
-// jobs were running, so that a draft's rays do not wait as long as a final's.
+// jobs were running, so that a draft's rays do not wait as long as a final's. The runs and calls of
+// a first pass are urgent too. An urgent batch is spaced only from the last urgent one, so the last
+// few rays of a preview or a frame do not wait at all.
 //
 // A parcel is relayed once at most, on the grid of relay_grid.h. It avoids a congested relay, since
 // nearly every home has rays that would wait there.
@@ -34,7 +36,7 @@ class BatchRouter {
   // Queues a run, and returns the number of bytes that it adds.
   size_t add(WorkerNumber to, const Run& run);
   // Queues a small call or reply. Returns false if no live worker has that address.
-  bool add(const Address& to, ByteView letter);
+  bool add(const Address& to, ByteView letter, bool is_urgent);
   // Sends the worker's parcel now and directly, unless that would open too many links.
   void send_at_once(WorkerNumber to);
   void receive(ByteView batch);
@@ -72,6 +74,7 @@ class BatchRouter {
     size_t bytes = 0;
     bool is_urgent = false;  // Whether any of its parcels is urgent.
     Instant last_sent;
+    Instant last_urgent;                   // When an urgent batch was last sent.
     Instant last_used;                     // When a parcel last crossed it, in either direction.
     Duration asked{};                      // The spacing between batches that the peer asked for.
     Duration told{};                       // The spacing that this worker last asked of the peer.
@@ -96,7 +99,7 @@ class BatchRouter {
   Duration spacing() const;  // The shortest spacing, which is the one told to peers.
   Duration spacing(const IdleShare& idle_share, bool is_in_a_hurry) const;
   Instant due(const Link& link) const;
-  void look_by(Instant time);
+  void look_by(Instant time, bool is_urgent = false);
   void look();
 
   Runtime& runtime_;

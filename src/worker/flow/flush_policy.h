@@ -35,6 +35,12 @@ struct FlushPolicy {
     return std::max(Duration(static_cast<int64_t>(1e6 * affordable)),
                     std::min(kRoundTripsApart * round_trip, kLongestSpacing));
   }
+
+  // The most time between two urgent batches on a link, however busy either end is.
+  Duration urgent_spacing() const {
+    constexpr int64_t kUrgentRate = 1600;
+    return std::max<Duration>(Duration(1s) * static_cast<int64_t>(links) / kUrgentRate, round_trip);
+  }
 };
 
 // The share of the last 50 ms or so in which a worker had nothing to trace.

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/system/activity.h"
+#include "worker/textures/page_proxies.h"
 
 namespace ferry {
 namespace {
@@ -17,6 +18,10 @@ constexpr Duration kLongWait = 30s;
 // A page is given up once it has failed this many times, over at least kTimeout.
 constexpr int kMaxFailures = 4;
 constexpr Duration kPauseAfterAFailure = 100ms;
+// A server that has declined a call is reached through proxies for this long.
+constexpr Duration kBusyTime = 10s;
+// The memory of a page that a peer waits for, with its share of that peer's call.
+constexpr size_t kBytesForAPeersPage = 512;
 
 PageName page_of(const LoadedJob& job, const TexelRead& read) {
   const Asset& texture = job.frame->scene->assets()[read.asset].asset;
@@ -66,9 +71,22 @@ void PageFetcher::place(ParkedHit hit) {
     awaited = &entry->second;
     awaited->job = hit.ticket.job;
     awaited->asset = read.asset;
+    awaited->is_urgent |= hit.ticket.pass() == 0;
   }
   if (awaited == nullptr) return ready_.push_back(std::move(hit));
   awaited->hits.push_back(std::move(hit));
+}
+
+void PageFetcher::want_for_a_peer(const PageName& page, WorkerNumber server, bool is_urgent,
+                                  Runtime::Task done) {
+  if (waiting_peers_ * kBytesForAPeersPage >= context_.budget.referrals()) return done();
+  const auto [entry, is_new] = wanted_.try_emplace(page);
+  if (is_new) unasked_.push_back(page);
+  Wanted& wanted = entry->second;
+  wanted.server = server;
+  wanted.is_urgent |= is_urgent;
+  wanted.peers.push_back(std::move(done));
+  ++waiting_peers_;
 }
 
 std::shared_ptr<PageFetcher::Ready> PageFetcher::take_ready(size_t most) {
@@ -102,12 +120,11 @@ void PageFetcher::ask_more() {
   const size_t most_out = kPagesOutPerThread * context_.options.threads;
   do {
     for (const PageName& name : std::exchange(unasked_, {})) {
-      const Wanted& wanted = wanted_.at(name);
+      Wanted& wanted = wanted_.at(name);
+      choose_mode(name, wanted);
       const WorkerNumber source = source_of(wanted);
       if (context_.cluster.address_of(source) != nullptr) {
         queues_.add({source, wanted.mode}, name);
-      } else if (wanted.mode == pb::ReadPages::IF_CACHED) {
-        fail(name);
       } else {
         give_up(name);
       }
@@ -121,8 +138,29 @@ void PageFetcher::ask_more() {
   } while (!unasked_.empty());
 }
 
+bool PageFetcher::is_busy(WorkerNumber server) const {
+  const auto declined = declined_at_.find(server);
+  return declined != declined_at_.end() && context_.runtime.now() - declined->second < kBusyTime;
+}
+
+// A page that has failed once is asked of its server alone.
+void PageFetcher::choose_mode(const PageName& name, Wanted& wanted) const {
+  if (wanted.mode == pb::ReadPages::MUST_SERVE) return;
+  const WorkerNumber server = server_of(wanted);
+  wanted.mode = pb::ReadPages::MAY_DECLINE;
+  if (!is_busy(server) && wanted.peers.empty()) return;
+  wanted.proxy = proxy_for(name, context_.cluster, context_.options.grid_columns);
+  const bool is_last_hop = wanted.proxy == kNoWorker || wanted.proxy == server ||
+                           server == context_.cluster.number || server == kNoWorker;
+  wanted.mode = is_last_hop ? pb::ReadPages::MUST_SERVE : pb::ReadPages::AS_PROXY;
+}
+
 WorkerNumber PageFetcher::source_of(const Wanted& wanted) const {
-  if (wanted.mode == pb::ReadPages::IF_CACHED) return wanted.referral;
+  return wanted.mode == pb::ReadPages::AS_PROXY ? wanted.proxy : server_of(wanted);
+}
+
+WorkerNumber PageFetcher::server_of(const Wanted& wanted) const {
+  if (wanted.job == 0) return wanted.server;
   const LoadedJob* job = loader_.ready(wanted.job);
   return job == nullptr ? kNoWorker
                         : (*job->servers)[job->frame->scene->assets()[wanted.asset].home];
@@ -144,24 +182,35 @@ void PageFetcher::call(const PageQueues::Call& call) {
   const auto [source, mode] = call.source;
   const Address* address = context_.cluster.address_of(source);
   if (address == nullptr || has_moved(call)) return take_back(call);
+  if (mode == pb::ReadPages::MAY_DECLINE && is_busy(source)) return take_back(call);
   pb::Request request;
-  request.mutable_read_pages()->set_names(std::string(text_of(bytes_of(call.pages))));
-  request.mutable_read_pages()->set_asker(context_.cluster.number);
-  request.mutable_read_pages()->set_mode(mode);
+  pb::ReadPages& read = *request.mutable_read_pages();
+  read.set_names(std::string(text_of(bytes_of(call.pages))));
+  read.set_asker(context_.cluster.number);
+  read.set_mode(mode);
+  bool is_urgent = false;
+  for (const PageName& name : call.pages) {
+    const Wanted& wanted = wanted_.at(name);
+    is_urgent |= wanted.is_urgent;
+    if (mode == pb::ReadPages::AS_PROXY) read.add_servers(server_of(wanted));
+  }
+  read.set_is_urgent(is_urgent);
   const auto asked = asked_.insert(
       asked_.end(), {call, *address, wanted_.at(call.pages.front()).job, context_.runtime.now()});
   const Duration timeout = context_.cluster.stretched(kTimeout);
-  // Only a referred peer is given up for its silence, since there is still the server to ask.
+  // Only a proxy is given up for its silence, since there is still the server to ask.
   const auto is_still_wanted = [this, asked, timeout] {
-    return !has_moved(asked->call) && (asked->call.source.second != pb::ReadPages::IF_CACHED ||
+    return !has_moved(asked->call) && (asked->call.source.second != pb::ReadPages::AS_PROXY ||
                                        context_.runtime.now() - asked->at < timeout);
   };
-  context_.endpoint.call_in_batch(*address, std::move(request), timeout, is_still_wanted,
-                                  [this, asked](const pb::Response& response) {
-                                    const Asked answered = std::move(*asked);
-                                    asked_.erase(asked);
-                                    hear(answered, response);
-                                  });
+  context_.endpoint.call_in_batch(
+      *address, std::move(request), timeout, is_still_wanted,
+      [this, asked](const pb::Response& response) {
+        const Asked answered = std::move(*asked);
+        asked_.erase(asked);
+        hear(answered, response);
+      },
+      is_urgent);
 }
 
 void PageFetcher::hear(const Asked& asked, const pb::Response& response) {
@@ -176,26 +225,30 @@ void PageFetcher::hear(const Asked& asked, const pb::Response& response) {
 
 void PageFetcher::finish(const PageQueues::Call& call, const pb::Response& response) {
   const ScopedActivity doing(Activity::kPaging);
-  if (!response.error().empty() && has_moved(call)) {
+  const bool is_declined =
+      call.source.second == pb::ReadPages::MAY_DECLINE && !response.pages_left_out().empty();
+  if (is_declined) declined_at_[call.source.first] = context_.runtime.now();
+  if (is_declined || (!response.error().empty() && has_moved(call))) {
     take_back(call);
   } else {
     queues_.finish(call);
-    take_reply(call.pages, response);
+    take_reply(call, response);
   }
   ask_more();
   handlers_.on_change();
 }
 
-void PageFetcher::take_reply(const std::vector<PageName>& pages, const pb::Response& response) {
+void PageFetcher::take_reply(const PageQueues::Call& call, const pb::Response& response) {
   if (!response.error().empty())
     context_.runtime.warn("cannot get texture pages: {}", response.error());
   ByteView rest = bytes_of(response.data());
-  auto referral = response.referrals().begin();
-  for (size_t i = 0; i < pages.size(); ++i) {
-    const PageName& name = pages[i];
+  auto left_out = response.pages_left_out().begin();
+  for (size_t i = 0; i < call.pages.size(); ++i) {
+    const PageName& name = call.pages[i];
     if (response.malformed_page() == text_of(bytes_of(std::span(&name, 1)))) condemn(name);
-    if (referral != response.referrals().end() && referral->page() == i) {
-      follow_referral(name, static_cast<WorkerNumber>(referral++->worker()));
+    if (left_out != response.pages_left_out().end() && *left_out == i) {
+      ++left_out;
+      fail(name);
       continue;
     }
     const ByteView page = rest.first(min<size_t>(name.bytes, rest.size()));
@@ -215,13 +268,9 @@ void PageFetcher::condemn(const PageName& name) {
   }
 }
 
-// A page follows one referral at most.
-void PageFetcher::follow_referral(const PageName& name, WorkerNumber peer) {
-  Wanted& wanted = wanted_.at(name);
-  if (wanted.mode != pb::ReadPages::MAY_REFER) return fail(name);
-  wanted.mode = pb::ReadPages::IF_CACHED;
-  wanted.referral = peer;
-  unasked_.push_front(name);
+void PageFetcher::tell_peers(Wanted& wanted) {
+  waiting_peers_ -= wanted.peers.size();
+  for (const Runtime::Task& done : std::exchange(wanted.peers, {})) done();
 }
 
 void PageFetcher::accept(const PageName& name, ByteView page) {
@@ -235,13 +284,19 @@ void PageFetcher::accept(const PageName& name, ByteView page) {
     }
     place(std::move(hit));
   }
+  tell_peers(wanted);
 }
 
 void PageFetcher::fail(const PageName& name) {
   Wanted& wanted = wanted_.at(name);
   const Instant now = context_.runtime.now();
-  // A miss at a referred peer is not a failure, since that peer may have evicted the page.
-  if (wanted.mode != pb::ReadPages::IF_CACHED && wanted.failures++ == 0) wanted.first_failure = now;
+  // A proxy's failure does not count, since the server may still have the page. If the server
+  // fails, peers ask it for themselves, since they may know of another by now.
+  if (wanted.mode != pb::ReadPages::AS_PROXY) {
+    if (wanted.job == 0) return give_up(name);
+    tell_peers(wanted);
+    if (wanted.failures++ == 0) wanted.first_failure = now;
+  }
   wanted.mode = pb::ReadPages::MUST_SERVE;
   if (wanted.failures >= kMaxFailures &&
       now - wanted.first_failure >= context_.cluster.stretched(kTimeout))
@@ -250,7 +305,8 @@ void PageFetcher::fail(const PageName& name) {
 }
 
 void PageFetcher::give_up(const PageName& name) {
-  const Wanted& wanted = wanted_.at(name);
+  Wanted& wanted = wanted_.at(name);
+  tell_peers(wanted);
   std::set<Ticket> lost;
   for (const ParkedHit& hit : wanted.hits) {
     release(hit);

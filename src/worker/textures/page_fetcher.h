@@ -12,11 +12,11 @@
 namespace ferry {
 
 // Fetches the texture pages that parked hits wait for. A page comes from the server of the region
-// that its texture is stored with, which may be this worker, or from a peer to which that server
-// refers. A page is requested once however many hits want it, and a hit waits only for its own
-// pages. Every hit becomes ready or is reported lost, unless its job stops. A source that is busy
-// or silent only delays hits: they are lost only if their page has been refused repeatedly for
-// seconds.
+// that its texture is stored with, which may be this worker, or, if that server is too busy,
+// through the proxies of page_proxies.h. A page is requested once however many hits want it, and a
+// hit waits only for its own pages. Every hit becomes ready or is reported lost, unless its job
+// stops. A source that is busy or silent only delays hits: they are lost only if their page has
+// been refused repeatedly for seconds.
 class PageFetcher {
  public:
   // Hits of one job that can now be shaded.
@@ -35,6 +35,12 @@ class PageFetcher {
               PageCache& cache, Handlers handlers);
 
   void park(std::vector<ParkedHit> hits);
+  // Fetches a page into the cache for a peer whose proxy this worker is. `done` is called once,
+  // when the page is there or has failed, and at once if too many wait already. Then call
+  // `ask_more`.
+  void want_for_a_peer(const PageName& page, WorkerNumber server, bool is_urgent,
+                       Runtime::Task done);
+  void ask_more();
   // Returns up to `most` hits of one job that is ready, or null if there are none.
   std::shared_ptr<Ready> take_ready(size_t most);
   // Reports a source that has kept the job waiting for very long.
@@ -45,13 +51,16 @@ class PageFetcher {
 
  private:
   struct Wanted {
-    uint32_t job = 0;    // The job for which the page is fetched.
+    uint32_t job = 0;    // The job for which the page is fetched, or zero if only peers want it.
     uint32_t asset = 0;  // The texture's number in that job's scene.
+    WorkerNumber server = kNoWorker;  // As a peer has named it.
+    bool is_urgent = false;
     int failures = 0;
     Instant first_failure;
-    pb::ReadPages::Mode mode = pb::ReadPages::MAY_REFER;
-    WorkerNumber referral = kNoWorker;  // The peer to ask, in the mode IF_CACHED.
+    pb::ReadPages::Mode mode = pb::ReadPages::MAY_DECLINE;
+    WorkerNumber proxy = kNoWorker;  // The peer to ask, in the mode AS_PROXY.
     std::vector<ParkedHit> hits;
+    std::vector<Runtime::Task> peers;
   };
   struct Asked {
     PageQueues::Call call;
@@ -62,16 +71,18 @@ class PageFetcher {
 
   void release(const ParkedHit& hit);
   void place(ParkedHit hit);
-  void ask_more();
+  bool is_busy(WorkerNumber server) const;
+  void choose_mode(const PageName& name, Wanted& wanted) const;
+  WorkerNumber server_of(const Wanted& wanted) const;
   WorkerNumber source_of(const Wanted& wanted) const;
   bool has_moved(const PageQueues::Call& call) const;
   void take_back(const PageQueues::Call& call);
   void call(const PageQueues::Call& call);
   void hear(const Asked& asked, const pb::Response& response);
   void finish(const PageQueues::Call& call, const pb::Response& response);
-  void take_reply(const std::vector<PageName>& pages, const pb::Response& response);
+  void take_reply(const PageQueues::Call& call, const pb::Response& response);
   void condemn(const PageName& name);
-  void follow_referral(const PageName& name, WorkerNumber peer);
+  void tell_peers(Wanted& wanted);
   void accept(const PageName& name, ByteView page);
   void fail(const PageName& name);
   void give_up(const PageName& name);
@@ -86,6 +97,8 @@ class PageFetcher {
   PageQueues queues_;
   std::list<Asked> asked_;  // The calls that are out, the oldest first.
   std::deque<ParkedHit> ready_;
+  std::map<WorkerNumber, Instant> declined_at_;  // When each server was last too busy.
+  size_t waiting_peers_ = 0;
   size_t hits_ = 0;
   size_t memory_ = 0;
 };

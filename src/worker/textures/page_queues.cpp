@@ -3,8 +3,11 @@
 namespace ferry {
 namespace {
 
-// A holder queues calls in two modes, MAY_REFER and MUST_SERVE, so each mode gets half its queue.
-size_t most_calls_to_a_source(size_t workers) {
+// A holder queues calls in two modes, MAY_DECLINE and MUST_SERVE, so each mode gets half its queue.
+// A proxy is asked only by its own row and column of the relay grid.
+size_t most_calls_to(const PageQueues::Source& source, size_t workers) {
+  constexpr size_t kAskersOfAProxy = 64;
+  if (source.second == pb::ReadPages::AS_PROXY) workers = min(workers, kAskersOfAProxy);
   return max<size_t>(PageQueues::kMaxCallsAtAHolder / 2 / max<size_t>(workers, 1), 1);
 }
 
@@ -21,7 +24,7 @@ std::optional<PageQueues::Call> PageQueues::start(size_t workers) {
     last_ = next != changed_.end() ? *next : *changed_.begin();
     Call call{last_};
     Queue& queue = queues_.at(call.source);
-    if (queue.waiting.empty() || queue.calls >= most_calls_to_a_source(workers)) {
+    if (queue.waiting.empty() || queue.calls >= most_calls_to(call.source, workers)) {
       changed_.erase(call.source);
       if (queue.calls == 0) queues_.erase(call.source);
       continue;

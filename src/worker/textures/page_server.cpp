@@ -33,25 +33,20 @@ std::span<uint8_t> PageServer::Call::room_for(const PageName& name, size_t place
 
 void PageServer::serve(const pb::ReadPages& request, Endpoint::Respond respond) {
   const ScopedActivity doing(Activity::kPaging);
+  if (request.mode() == pb::ReadPages::AS_PROXY) return serve_as_proxy(request, std::move(respond));
   const uint64_t key = hash_of(hash_text(request.names()), request.asker(), request.mode());
   if (const auto repeated = waiting_by_key_.find(key); repeated != waiting_by_key_.end()) {
     repeated->second->respond = std::move(respond);
     return;
   }
-  Call call{.key = key, .respond = std::move(respond)};
+  Call call{.key = key, .names = names_in(request), .respond = std::move(respond)};
   call.insists = request.mode() == pb::ReadPages::MUST_SERVE;
-  uint32_t place = 0;
-  for (const PageName& name : names_in(request)) {
-    if (const std::optional<WorkerNumber> source = refer(request, name)) {
-      pb::PageReferral& referral = *call.response.add_referrals();
-      referral.set_page(place);
-      referral.set_worker(*source);
-    } else {
-      call.names.push_back(name);
-    }
-    ++place;
+  if (!call.insists && request.asker() != context_.cluster.number && declines(call.names)) {
+    pb::Response response;
+    for (uint32_t place = 0; place < call.names.size(); ++place) response.add_pages_left_out(place);
+    return call.respond(std::move(response));
   }
-  if (call.names.empty() || !is_link_full()) {
+  if (!is_link_full()) {
     Call at_once = call;
     fill_from_cache(at_once);
     if (at_once.lacking.empty()) return answer(at_once);
@@ -64,29 +59,57 @@ void PageServer::serve(const pb::ReadPages& request, Endpoint::Respond respond) 
   context_.runtime.after(kGathering, [this] { start_reading(); });
 }
 
-// Returns the peer to refer the asker to, kNoWorker for a miss, or nothing to serve the page here.
-std::optional<WorkerNumber> PageServer::refer(const pb::ReadPages& request, const PageName& name) {
-  const auto asker = static_cast<WorkerNumber>(request.asker());
-  if (asker == context_.cluster.number) return std::nullopt;
-  if (request.mode() == pb::ReadPages::IF_CACHED) {
-    const bool has = cache_.contains(name.texture, name.offset);
-    return has && !is_link_full() ? std::nullopt : std::optional(kNoWorker);
-  }
+// A call that is not declined is charged to the allowance.
+bool PageServer::declines(std::span<const PageName> names) {
   const Instant now = context_.runtime.now();
-  const Duration debt = std::max(allowance_spent_until_ - now, Duration{});
-  std::vector<WorkerNumber> ancestors;
-  if (request.mode() == pb::ReadPages::MAY_REFER && debt > kAllowancePeriod)
-    ancestors = referrals_.refer(hash_of(name.texture.low, name.offset), asker, now);
-  if (ancestors.empty() || context_.cluster.address_of(ancestors.front()) == nullptr) {
-    const Duration price =
-        kAllowancePeriod * name.bytes / static_cast<int64_t>(context_.budget.sending);
-    allowance_spent_until_ = now + std::min(debt + price, 2 * kAllowancePeriod);
-    return std::nullopt;
+  if (allowance_spent_until_ - now > kAllowancePeriod) {
+    if (now - last_declined_ > 1min)
+      context_.runtime.info("many workers want its textures, so they pass them on to each other");
+    last_declined_ = now;
+    return true;
   }
-  if (now - last_referral_ > 1min)
-    context_.runtime.info("many workers want its textures, so it refers them to each other");
-  last_referral_ = now;
-  return ancestors.front();
+  int64_t bytes = 0;
+  for (const PageName& name : names)
+    bytes += cache_.contains(name.texture, name.offset) ? name.bytes : 0;
+  allowance_spent_until_ = std::max(allowance_spent_until_, now) +
+                           kAllowancePeriod * bytes / static_cast<int64_t>(context_.budget.sending);
+  return false;
+}
+
+void PageServer::serve_as_proxy(const pb::ReadPages& request, Endpoint::Respond respond) {
+  const std::vector<PageName> names = names_in(request);
+  if (request.servers_size() != std::ssize(names)) throw BadInput("a page has no server");
+  const Runtime::Task count_one =
+      countdown(names.size() + 1,
+                [this, names, respond = std::move(respond)] { answer_from_cache(names, respond); });
+  auto next_server = request.servers().begin();
+  for (const PageName& name : names) {
+    const auto server = static_cast<WorkerNumber>(*next_server++);
+    if (cache_.contains(name.texture, name.offset)) {
+      count_one();
+    } else {
+      fetcher_.want_for_a_peer(name, server, request.is_urgent(), count_one);
+    }
+  }
+  count_one();
+  fetcher_.ask_more();
+}
+
+// A page that is left out costs its busy server a call, so a proxy bears twice the usual backlog.
+void PageServer::answer_from_cache(std::span<const PageName> names,
+                                   const Endpoint::Respond& respond) const {
+  const bool has_room = context_.endpoint.transport().backlog() <= 2 * context_.budget.sending;
+  pb::Response response;
+  std::array<uint8_t, kMaxPageBytes> room{};
+  for (uint32_t place = 0; place < names.size(); ++place) {
+    const std::span page(room.data(), names[place].bytes);
+    if (has_room && cache_.copy(names[place].texture, names[place].offset, page)) {
+      response.mutable_data()->append(text_of(page));
+    } else {
+      response.add_pages_left_out(place);
+    }
+  }
+  respond(std::move(response));
 }
 
 void PageServer::fill_from_cache(Call& call) const {
@@ -175,13 +198,10 @@ void PageServer::read_lacking(const BlobStore& blobs, std::vector<Call>& calls) 
 }
 
 void PageServer::answer(Call& call) {
-  if (call.error.empty()) {
-    call.response.set_data(std::move(call.pages));
-  } else {
-    call.response = error_response(call.error);
-    call.response.set_malformed_page(call.malformed);
-  }
-  call.respond(std::move(call.response));
+  pb::Response response = error_response(call.error);
+  if (call.error.empty()) response.set_data(std::move(call.pages));
+  response.set_malformed_page(call.malformed);
+  call.respond(std::move(response));
 }
 
 }  // namespace ferry

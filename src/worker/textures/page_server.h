@@ -6,7 +6,7 @@
 #include "protocol/wire/page_name.h"
 #include "scene/page_cache.h"
 #include "worker/common/context.h"
-#include "worker/storage/referral_tree.h"
+#include "worker/textures/page_fetcher.h"
 
 namespace ferry {
 
@@ -15,12 +15,13 @@ namespace ferry {
 // ask at once, only a few answers are in memory. A call that is repeated while it waits keeps its
 // place, and is answered once.
 //
-// While it serves more than its allowance, it refers each asker of a page to its parent in that
-// page's ReferralTree. A referral costs the asker a round trip, so otherwise it makes none.
+// Once it has sent more than its allowance of pages that it had sent before, it declines calls, and
+// their askers turn to proxies (page_proxies.h). Those cost a page that nobody else wants two more
+// hops, so otherwise it declines none. It also answers the calls that reach this worker as a proxy.
 class PageServer {
  public:
-  PageServer(const WorkerContext& context, PageCache& cache)
-      : context_(context), cache_(cache), referrals_(context.budget.referrals()) {}
+  PageServer(const WorkerContext& context, PageCache& cache, PageFetcher& fetcher)
+      : context_(context), cache_(cache), fetcher_(fetcher) {}
 
   void serve(const pb::ReadPages& request, Endpoint::Respond respond);
 
@@ -29,7 +30,6 @@ class PageServer {
     uint64_t key = 0;  // A hash of the request.
     std::vector<PageName> names;
     Endpoint::Respond respond;
-    pb::Response response;  // It has the referrals. Referred pages are not in `names`.
     std::string pages;
     // Cache misses, and their offsets in `pages`.
     std::vector<std::pair<PageName, size_t>> lacking;
@@ -44,7 +44,9 @@ class PageServer {
   static void read_lacking(const BlobStore& blobs, std::vector<Call>& calls);
   static void answer(Call& call);
 
-  std::optional<WorkerNumber> refer(const pb::ReadPages& request, const PageName& name);
+  bool declines(std::span<const PageName> names);
+  void serve_as_proxy(const pb::ReadPages& request, Endpoint::Respond respond);
+  void answer_from_cache(std::span<const PageName> names, const Endpoint::Respond& respond) const;
   void fill_from_cache(Call& call) const;
   bool is_link_full() const;
   void start_reading();
@@ -52,9 +54,9 @@ class PageServer {
 
   const WorkerContext& context_;
   PageCache& cache_;
-  ReferralTree referrals_;
+  PageFetcher& fetcher_;
   Instant allowance_spent_until_;
-  Instant last_referral_;
+  Instant last_declined_;
   std::deque<Call> waiting_;
   std::unordered_map<uint64_t, Call*> waiting_by_key_;
   bool is_under_way_ = false;  // Whether a disk read or a timer is pending.

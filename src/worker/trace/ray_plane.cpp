@@ -17,8 +17,6 @@ constexpr size_t kRaysPerThreadBehindAnUrgentJob = 64;
 constexpr Duration kTroubleMemory = 30s;
 // A turn costs two wake-ups and starts with cold caches, so turns of few rays are spaced out.
 constexpr Duration kShortTurnSpacing = 4ms;
-// An artist waits for the first pass, so a worker hurries for this long after tracing some of it.
-constexpr Duration kPreviewHurry = 500ms;
 
 // The jobs that are ready, in the order in which to take their work.
 std::vector<uint32_t> previews_first(const JobLoader& loader, auto has_first_pass_work) {
@@ -121,10 +119,9 @@ void RayPlane::pump() {
                           urgent_turns_ == 0 && !home_.has_deferred_urgent_rays());
 }
 
-// Whether delay to rays and pages would delay an artist, or soon idle a thread.
+// Whether delay to rays and pages would soon idle a thread.
 bool RayPlane::is_in_a_hurry() const {
-  return context_.runtime.now() - last_preview_turn_ < kPreviewHurry ||
-         pages_.waiting_memory() > context_.budget.parked_rays() / 2;
+  return pages_.waiting_memory() > context_.budget.parked_rays() / 2;
 }
 
 Wait RayPlane::cause_of_waiting() const {
@@ -155,7 +152,6 @@ bool RayPlane::start_turn() {
   if (!may_park || !inbox_.has_rays(1, lineup)) return false;
   if (!inbox_.has_rays(kPathsPerTurn, lineup) && !may_start_short_turn()) return false;
   std::vector<Bundle> bundles = inbox_.take(rays_of, lineup);
-  if (bundles.front().pass() == 0) last_preview_turn_ = context_.runtime.now();
   const LoadedJob& job = *loader_.ready(bundles.front().job());
   trace(job, std::move(bundles), nullptr);
   return true;

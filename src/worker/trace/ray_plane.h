@@ -29,6 +29,7 @@ class RayPlane {
   // Reports whatever keeps the job's rays from being traced here.
   void describe(uint32_t job, pb::JobReport& report) const;
 
+  PageFetcher& pages() { return pages_; }
   const ThreadMeter& meter() const { return meter_; }
   const WaitSeconds& waits() { return meter_.waits(context_.runtime.now()); }
   uint64_t queued_bytes() const { return inbox_.memory() + home_.deferred_bytes(); }
@@ -71,7 +72,6 @@ class RayPlane {
   CoalescingTimer pump_now_;
   CoalescingTimer pump_later_;
   Instant next_short_turn_;
-  Instant last_preview_turn_;
   std::set<uint32_t> stray_jobs_;    // Jobs that had rays here but no plan at the last look.
   std::map<uint32_t, Loss> losses_;  // The last of each job.
   Lifetime lifetime_;

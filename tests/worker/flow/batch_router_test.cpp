@@ -32,8 +32,8 @@ class LiveWorkers {
                           router.receive(batch);
                         },
                     .on_broken = [this](const Address& peer) { router.on_broken(peer); },
-                    .carry = [this](const Address& to,
-                                    ByteView letter) { return router.add(to, letter); }}),
+                    .carry = [this](const Address& to, ByteView letter,
+                                    bool is_urgent) { return router.add(to, letter, is_urgent); }}),
           cluster{.farm = 1, .number = number, .lineup = {1}},
           router(process, endpoint, cluster, {8 * kMegabyte, 1, columns}, [this](const Run& run) {
             bytes_from[run.ticket.home] += run.records.size();
@@ -64,8 +64,11 @@ class LiveWorkers {
     }
   }
 
+  // The rays are not of the first pass.
   void send(WorkerNumber from, WorkerNumber to, size_t bytes) {
-    if (from != to) nodes[from].router.add(to, {{.home = from}, RunKind::kRays, Bytes(bytes)});
+    if (from != to)
+      nodes[from].router.add(to,
+                             {{.age = kAgesInAPass, .home = from}, RunKind::kRays, Bytes(bytes)});
   }
   void call(WorkerNumber from, WorkerNumber to) {
     nodes[from].endpoint.call_in_batch(
@@ -183,11 +186,37 @@ TEST(BatchRouter, AnUrgentRunOvertakesOnBusyWorkersAndTheOthersStayBatched) {
   const uint64_t sent = sender.messages_sent();
   // The last worker shares neither row nor column with the first, so a relay must hurry too.
   for (WorkerNumber mark = 100; mark < 110; ++mark) {
-    sender.add(24, {{.job = kDraft, .home = mark}, RunKind::kRays, Bytes(50)});
+    sender.add(24, {{.job = kDraft, .age = kAgesInAPass, .home = mark}, RunKind::kRays, Bytes(50)});
     talk(20ms);
     EXPECT_EQ(live_workers.nodes[24].bytes_from[mark], 50);
   }
   EXPECT_LE(sender.messages_sent() - sent, 10 + 8);
+}
+
+TEST(BatchRouter, TheLastRaysAndCallsOfAFirstPassDoNotWaitOnBusyWorkers) {
+  LiveWorkers live_workers(25, kGrid);
+  for (LiveWorkers::Node& node : live_workers.nodes) node.router.set_activity(false, false);
+  live_workers.talk_with_all(200ms);
+  int answers = 0;
+  for (WorkerNumber mark = 100; mark < 110; ++mark) {
+    live_workers.nodes[0].router.add(24, {{.home = mark}, RunKind::kRays, Bytes(50)});
+    live_workers.nodes[0].endpoint.call_in_batch(
+        "24", {}, 1h, [] { return true; }, [&](const pb::Response&) { ++answers; }, true);
+    live_workers.talk_with_all(20ms);
+    EXPECT_EQ(live_workers.nodes[24].bytes_from[mark], 50);
+    EXPECT_EQ(answers, mark - 99);
+  }
+}
+
+TEST(BatchRouter, AWholeFirstPassIsStillBatched) {
+  LiveWorkers live_workers(64, kMesh);
+  for (LiveWorkers::Node& node : live_workers.nodes) node.router.set_activity(false, false);
+  for (int step = 0; step < 500; ++step) {
+    for (WorkerNumber to = 1; to < 64; ++to)
+      live_workers.nodes[0].router.add(to, {{}, RunKind::kRays, Bytes(50)});
+    live_workers.pass(2ms);
+  }
+  EXPECT_LE(live_workers.nodes[0].router.messages_sent(), 2000);
 }
 
 TEST(BatchRouter, IdleSendersDoNotSwampABusyReceiver) {

@@ -24,19 +24,7 @@ class PageFetcherTest : public ::testing::Test {
     };
   }
 
-  ParkedHit hit_of_attempt(uint32_t attempt) const {
-    const auto assets = worker_.scene.index->assets();
-    const auto texture = std::ranges::find(assets, AssetKind::kTexture,
-                                           [](const auto& record) { return record.asset.kind; });
-    TexelRead read{static_cast<uint32_t>(texture - assets.begin())};
-    PerLane<const TextureShape*> shapes;
-    shapes.fill(&texture->asset.shape);
-    const TextureBinding binding;
-    PerLane<const TextureBinding*> bindings;
-    bindings.fill(&binding);
-    read.quad = locate_texels(shapes, bindings, {}, {}).front();
-    return {.ticket = {.job = WorkerParts::kJobNumber, .attempt = attempt}, .reads = {read}};
-  }
+  ParkedHit hit_of_attempt(uint32_t attempt) const { return worker_.parked_hit(attempt); }
 
   World world_;
   WorkerParts server_{world_, 0};
@@ -124,15 +112,19 @@ TEST_F(PageFetcherTest, LetsGoOfTheHitsThatWaitForASilentServerWhenTheirJobEnds)
   EXPECT_EQ(fetcher_.waiting_memory(), 0);
 }
 
-TEST_F(PageFetcherTest, GoesBackToTheServerIfThePeerThatItNamedIsSilent) {
+TEST_F(PageFetcherTest, GoesBackToTheServerIfItsProxyIsSilent) {
+  for (const WorkerNumber worker : {0, 1})
+    worker_.context.cluster.live_workers.at(worker).is_no_relay = true;
   server_.serve_pages = [serve = server_.serve_pages](const pb::ReadPages& request) {
     if (request.mode() == pb::ReadPages::MUST_SERVE) return serve(request);
     pb::Response response;
-    response.add_referrals()->set_worker(2);
+    response.add_pages_left_out(0);
     return response;
   };
   fetcher_.park({hit_of_attempt(1)});
-  world_.run_for(3s);
+  world_.run_for(1s);
+  EXPECT_EQ(fetcher_.take_ready(10), nullptr);
+  world_.run_for(2s);
   EXPECT_NE(fetcher_.take_ready(10), nullptr);
 }
 

@@ -5,15 +5,15 @@
 namespace ferry {
 namespace {
 
-constexpr PageQueues::Source kHot{1, pb::ReadPages::MAY_REFER};
-constexpr PageQueues::Source kOther{2, pb::ReadPages::MAY_REFER};
+constexpr PageQueues::Source kHot{1, pb::ReadPages::MAY_DECLINE};
+constexpr PageQueues::Source kOther{2, pb::ReadPages::MAY_DECLINE};
 
 TEST(PageQueues, TheCallsOfAWholeFarmFitInOneHoldersQueue) {
   for (const size_t workers : {1, 32, 400, 1000, 2048}) {
     PageQueues queues;
     size_t calls = 0;
     for (uint32_t page = 0; page < 10'000; ++page) {
-      queues.add({1, page % 2 == 0 ? pb::ReadPages::MAY_REFER : pb::ReadPages::MUST_SERVE},
+      queues.add({1, page % 2 == 0 ? pb::ReadPages::MAY_DECLINE : pb::ReadPages::MUST_SERVE},
                  {.offset = page});
       while (queues.start(workers)) ++calls;
     }

@@ -7,66 +7,121 @@
 namespace ferry::testing {
 namespace {
 
-constexpr WorkerNumber kWorkers = 400;
-constexpr uint32_t kPages = 32;
+struct PagingWorker : WorkerParts {
+  PagingWorker(World& its_world, WorkerNumber number, uint64_t cap = kGigabyte)
+      : WorkerParts(its_world, number, cap) {
+    page_server = &server;
+  }
 
-// Every other worker asks the holder for the same pages. Returns how many pages each worker is then
-// to send.
-std::map<WorkerNumber, uint32_t> ask_for_all(Duration apart) {
+  PageFetcher fetcher{context, stats, loader, memory.pages(), {[] {}, [](const Ticket&) {}, {}}};
+  PageServer server{context, memory.pages(), fetcher};
+};
+
+pb::ReadPages request_for(std::span<const PageName> pages, WorkerNumber asker) {
+  pb::ReadPages request;
+  request.set_names(std::string(text_of(bytes_of(pages))));
+  request.set_asker(asker);
+  return request;
+}
+
+// Asks for one cached page again and again. Returns how many calls were answered with it.
+int count_served(PagingWorker& holder, int calls, Duration apart) {
+  const std::vector<PageName> pages(kMaxPagesInACall, {{1, 2}, 0, kMaxPageBytes});
+  holder.memory.pages().insert(pages[0].texture, 0, Bytes(kMaxPageBytes));
+  int served = 0;
+  for (int call = 0; call < calls; ++call) {
+    holder.server.serve(request_for(pages, 1),
+                        [&](const pb::Response& reply) { served += reply.data().empty() ? 0 : 1; });
+    holder.world.run_for(apart);
+  }
+  return served;
+}
+
+TEST(PageServer, DeclinesOnlyPastItsAllowance) {
   World world;
-  WorkerParts holder(world, 0);
-  // So small a worker has an allowance of about a megabyte.
-  WorkerContext context{
-      holder.options, holder.process, holder.endpoint, holder.blobs, {72 * kMegabyte, 1}};
-  std::map<WorkerNumber, ClusterView::Peer> peers;
-  for (WorkerNumber peer = 0; peer < kWorkers; ++peer)
-    peers[peer] = {WorkerParts::address_of(peer)};
-  context.cluster.set_live_workers(peers);
-
-  PageCache cache(kMegabyte);
-  std::vector<PageName> pages;
-  for (uint32_t offset = 0; offset < kPages; ++offset) {
-    pages.push_back({{1, 2}, offset, kMaxPageBytes});
-    cache.insert(pages.back().texture, offset, Bytes(kMaxPageBytes));
-  }
-  PageServer server(context, cache);
-  std::map<WorkerNumber, uint32_t> sent;
-  for (WorkerNumber asker = 1; asker < kWorkers; ++asker) {
-    pb::ReadPages request;
-    request.set_names(std::string(text_of(bytes_of(pages))));
-    request.set_asker(asker);
-    request.set_mode(pb::ReadPages::MAY_REFER);
-    server.serve(request, [&](const pb::Response& response) {
-      sent[0] += response.data().size() / kMaxPageBytes;
-      for (const pb::PageReferral& referral : response.referrals()) ++sent[referral.worker()];
-    });
-    world.run_for(apart);
-  }
-  return sent;
+  PagingWorker holder(world, 0, 72 * kMegabyte);  // Its allowance is about a megabyte.
+  EXPECT_EQ(count_served(holder, 400, 1s), 400);
+  EXPECT_LT(count_served(holder, 400, 1ms), 20);
 }
 
-TEST(PageServer, AHolderWithinItsAllowanceServesEveryone) {
-  EXPECT_EQ(ask_for_all(1s)[0], (kWorkers - 1) * kPages);
+// Twenty-five workers in five rows. Worker 0 has the textures, and is too busy.
+class PageProxies : public ::testing::Test {
+ protected:
+  static constexpr WorkerNumber kWorkers = 25;
+
+  PageProxies() {
+    std::map<WorkerNumber, ClusterView::Peer> peers;
+    for (WorkerNumber peer = 0; peer < kWorkers; ++peer)
+      peers[peer] = {.address = WorkerParts::address_of(peer), .is_no_relay = peer == 0};
+    for (WorkerNumber number = 0; number < kWorkers; ++number) {
+      PagingWorker& worker = workers_.emplace_back(world_, number);
+      worker.options.grid_columns = 5;
+      worker.context.cluster.set_live_workers(peers);
+      worker.trace(row_of_tiles(1, 1), {});
+    }
+    workers_[0].page_server = nullptr;
+    workers_[0].serve_pages = [this](const pb::ReadPages& request) {
+      pb::Response response;
+      if (request.mode() == pb::ReadPages::MAY_DECLINE) {
+        response.add_pages_left_out(0);
+      } else if (++demands_ > demands_to_fail_) {
+        const auto name = ByteReader(bytes_of(request.names())).get<PageName>();
+        response.mutable_data()->append(
+            text_of(workers_[0].blobs.read_range(name.texture, name.offset, name.bytes)));
+      }
+      return response;
+    };
+  }
+
+  // Returns how many of the others get the page that they all want.
+  int count_supplied() {
+    for (WorkerNumber number = 1; number < kWorkers; ++number)
+      workers_[number].fetcher.park({workers_[number].parked_hit(1)});
+    world_.run_for(1s);
+    return static_cast<int>(std::ranges::count_if(
+        workers_, [](PagingWorker& worker) { return worker.fetcher.take_ready(1) != nullptr; }));
+  }
+
+  World world_;
+  std::deque<PagingWorker> workers_;
+  int demands_ = 0;
+  int demands_to_fail_ = 0;
+};
+
+TEST_F(PageProxies, ABusyServerSendsAPageOnceHoweverManyWorkersWantIt) {
+  EXPECT_EQ(count_supplied(), kWorkers - 1);
+  EXPECT_EQ(demands_, 1);
 }
 
-TEST(PageServer, AHotHolderSpreadsMostOfItsLoadOverManyPeers) {
-  std::map<WorkerNumber, uint32_t> sent = ask_for_all(1ms);
-  EXPECT_LT(sent.extract(0).mapped(), kWorkers * kPages / 20);
-  for (const auto& [peer, pages] : sent) EXPECT_LE(pages, 2 * kPages) << peer;
+TEST_F(PageProxies, AllGetAPageThatItsOwnerFailedToGet) {
+  demands_to_fail_ = 3;
+  EXPECT_EQ(count_supplied(), kWorkers - 1);
+}
+
+TEST(PageServer, AProxyWaitsForOnlyAsManyPagesAsItHasRoomFor) {
+  World world;
+  PagingWorker proxy(world, 1, 72 * kMegabyte);
+  constexpr uint32_t kCalls = 10'000;
+  uint32_t left_out = 0;
+  for (uint32_t offset = 0; offset < kCalls; ++offset) {
+    pb::ReadPages request = request_for(std::array{PageName{{1, 2}, offset, kMaxPageBytes}}, 0);
+    request.set_mode(pb::ReadPages::AS_PROXY);
+    request.add_servers(2);
+    proxy.server.serve(request,
+                       [&](const pb::Response& reply) { left_out += reply.pages_left_out_size(); });
+  }
+  EXPECT_GT(left_out, kCalls - 2000);
+  EXPECT_LT(left_out, kCalls - 500);
 }
 
 TEST(PageServer, ACallThatIsRepeatedWhileItWaitsIsAnsweredOnceAndCrowdsNobodyOut) {
   World world;
-  WorkerParts holder(world, 0);
-  PageCache cache(kMegabyte);
-  PageServer server(holder.context, cache);
+  PagingWorker holder(world, 0);
   const std::vector<PageName> pages{{{1, 2}, 0, kMaxPageBytes}};
   std::map<WorkerNumber, int> answers;
   const auto ask = [&](WorkerNumber asker) {
-    pb::ReadPages request;
-    request.set_names(std::string(text_of(bytes_of(pages))));
-    request.set_asker(asker);
-    server.serve(request, [&answers, asker](const pb::Response&) { ++answers[asker]; });
+    holder.server.serve(request_for(pages, asker),
+                        [&answers, asker](const pb::Response&) { ++answers[asker]; });
   };
   for (int copy = 0; copy < 10'000; ++copy) ask(1);
   ask(2);
