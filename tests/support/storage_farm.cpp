@@ -37,8 +37,9 @@ StorageNode::StorageNode(World& world, simulator::Ledger& ledger, WorkerNumber n
   context.cluster.number = number;
 }
 
-StorageFarm::StorageFarm(WorkerNumber workers, const Stock& stock)
-    : endpoint_(leader_.process, transport_,
+StorageFarm::StorageFarm(WorkerNumber workers, const Stock& stock, WorkerNumber in_a_domain)
+    : in_a_domain_(in_a_domain),
+      endpoint_(leader_.process, transport_,
                 {[this](const pb::Request& request, const Endpoint::Respond& respond) {
                   directory.serve(request.locate_blobs(), respond);
                 }}),
@@ -76,7 +77,7 @@ void StorageFarm::hear(WorkerNumber worker) {
   pb::WorkerRecord& record = *heartbeat.mutable_worker();
   record.set_name(name_of(worker));
   record.set_address(name_of(worker));
-  record.set_domain(name_of(worker));
+  record.set_domain(name_of(worker / in_a_domain_));
   record.set_memory(kGigabyte);
   record.set_threads(1);
   record.set_incarnation(incarnations_[worker]);

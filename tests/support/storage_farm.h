@@ -60,8 +60,8 @@ class StorageFarm {
  public:
   using Stock = std::function<std::vector<BlobId>(WorkerNumber)>;
 
-  // It returns when all the workers are up, each in a failure domain of its own.
-  explicit StorageFarm(WorkerNumber workers, const Stock& stock = {});
+  // It returns when all the workers are up, so many to each failure domain.
+  explicit StorageFarm(WorkerNumber workers, const Stock& stock = {}, WorkerNumber in_a_domain = 1);
 
   StorageNode& operator[](WorkerNumber worker) { return *nodes_[worker]; }
   void kill(WorkerNumber worker) { nodes_[worker].reset(); }
@@ -83,6 +83,7 @@ class StorageFarm {
   void hear(WorkerNumber worker);
   void tick();
 
+  const WorkerNumber in_a_domain_;
   simulator::Ledger ledger_{world.timeline};
   Candidate leader_{world, "leader"};
   simulator::SimulatedTransport transport_{world.timeline, world.network, leader_.process,

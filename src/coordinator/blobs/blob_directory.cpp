@@ -17,6 +17,7 @@ struct BlobDirectory::Storing {
   pb::BlobRef name;
   TransferDone done;
   uint32_t copies = 0;
+  bool is_new_data = false;  // If so, it must not settle for one domain because another is lost.
   Workers asked;
   Workers synced;
   size_t answers = 0;
@@ -233,7 +234,8 @@ void BlobDirectory::store_common(const std::shared_ptr<const Bytes>& blob, const
                                  const TransferDone& done) {
   const CopySet workers = choose_holders(name);
   if (workers.size() < membership_.copies()) return done("too few workers can write");
-  const auto storing = std::make_shared<Storing>(Storing{blob, name, done, membership_.copies()});
+  const auto storing = std::make_shared<Storing>(
+      Storing{blob, name, done, membership_.copies(), membership_.can_take_new_data()});
   for (const WorkerNumber worker : workers) upload(storing, worker);
   hedge_later(storing, kMostHedges);
 }
@@ -249,7 +251,8 @@ void BlobDirectory::upload(const std::shared_ptr<Storing>& storing, WorkerNumber
     } else {
       storing->failure = fmt::format("worker {}: {}", membership_[worker].record.name(), error);
     }
-    const bool is_saved = membership_.copies_among(storing->synced) >= storing->copies;
+    const bool is_saved = membership_.copies_among(storing->synced) >= storing->copies &&
+                          (!storing->is_new_data || membership_.can_take_new_data());
     storing->is_over = is_saved || ++storing->answers == storing->asked.size();
     if (is_saved) return catch_up(storing->synced, [storing](bool) { storing->done(""); });
     if (storing->is_over) storing->done(storing->failure);

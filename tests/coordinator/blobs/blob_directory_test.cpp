@@ -58,6 +58,23 @@ TEST(BlobDirectory, ASubmitAsksOnlyTheHoldersAndBelievesOnlyThem) {
   EXPECT_EQ(farm.count_calls(pb::Request::kListBlobs), listings);
 }
 
+TEST(BlobDirectory, AShotIsNotSavedInOneDomainBecauseTheOtherWasLostMeanwhile) {
+  StorageFarm farm(3, {}, 2);
+  farm.run_for(1s);
+  for (const WorkerNumber worker : {0, 1, 2}) farm[worker].process.pause();
+  const auto shot = std::make_shared<const Bytes>(noise(10));
+  std::optional<std::string> error;
+  farm.directory.store_common(shot, blob_ref(BlobId::of(*shot), shot->size()),
+                              [&](const std::string& found) { error = found; });
+  farm.run_for(1200ms);
+  farm.kill(2);
+  ASSERT_TRUE(farm.run_until([&] { return !farm.membership.is_up(2); }));
+  for (const WorkerNumber worker : {0, 1}) farm[worker].process.resume();
+  ASSERT_TRUE(farm.run_until([&] { return error.has_value(); }));
+  EXPECT_EQ(farm.count_copies(BlobId::of(*shot)), 2);
+  EXPECT_NE(*error, "");
+}
+
 // The studio's scene on a thousand workers. A step takes under a microsecond.
 TEST(BlobDirectory, NoTickOfTheLeaderGrowsWithTheBlobs) {
   constexpr WorkerNumber kWorkers = 1000;
