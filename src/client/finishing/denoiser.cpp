@@ -23,6 +23,8 @@ constexpr int kScratchMegabytes = 1024;
 constexpr uint32_t kMargin = 16;
 
 constexpr std::string_view kColor = "color";
+// For the guides, the library's smaller networks take half the time and are as good.
+constexpr int kBalancedQuality = 5;
 
 struct Input {
   const char* role;  // "color", "albedo" or "normal".
@@ -108,6 +110,7 @@ struct Denoiser::Library {
     set_filter_bool(filter.get(), "hdr", inputs.front().role == kColor);
     set_filter_bool(filter.get(), "cleanAux", inputs.size() > 1);
     set_filter_int(filter.get(), "maxMemoryMB", kScratchMegabytes);
+    if (inputs.front().role != kColor) set_filter_int(filter.get(), "quality", kBalancedQuality);
     if (exposure > 0) set_filter_float(filter.get(), "inputScale", exposure);
     commit_filter(filter.get());
     execute_filter(filter.get());

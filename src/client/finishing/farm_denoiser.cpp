@@ -15,7 +15,8 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = FarmClient::Clock;
 
-constexpr size_t kLanes = 16;
+// A block mostly waits for the round trips of a busy machine.
+constexpr size_t kLanes = 48;
 // A smaller block would be nearly all surroundings.
 constexpr uint32_t kLeastSide = 3;
 // After so many rounds in which every worker has failed, and no block has come, the client gives

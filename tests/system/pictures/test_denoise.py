@@ -67,7 +67,8 @@ class Denoise(PictureTest):
             numpy.pad(values, ((16, 16), (16, 16), (0, 0)), "reflect")
             for values in (image.rgb, layer(image, "albedo"), normal)
         )
-        guides = {"alb": self.by_intel(alb=albedo), "nrm": self.by_intel(nrm=normal)}
+        balanced = ("--quality", "balanced")
+        guides = {"alb": self.by_intel(*balanced, alb=albedo), "nrm": self.by_intel(*balanced, nrm=normal)}
         expected = self.by_intel("--clean_aux", hdr=color, **guides)[16:-16, 16:-16]
         numpy.testing.assert_allclose(layer(image, "denoised"), expected, rtol=1e-4)
 
