@@ -40,6 +40,8 @@ Dialler::Dialler(AsioRuntime& runtime, NameCache& names, const LinkSizes& sizes,
     : runtime_(runtime),
       names_(names),
       sizes_(sizes.outgoing),
+      links_kept_open_(
+          std::clamp<size_t>(sizes.socket_bytes / kMegabyte, kLinksKeptOpen, 5 * kLinksKeptOpen)),
       queues_(size_t{2} * sizes_.buffer_bytes, sizes.all_outgoing),
       tls_(tls),
       first_late_(runtime, [this] { count_late_messages(); }) {
@@ -309,7 +311,7 @@ void Dialler::fail_stalled() {
 
 // The peer has all that such a link was given, so there is nothing to report.
 void Dialler::close_unused() {
-  for (auto next = links_.begin(); next != links_.end() && links_.size() > kLinksKeptOpen;) {
+  for (auto next = links_.begin(); next != links_.end() && links_.size() > links_kept_open_;) {
     const auto entry = next++;
     if (entry->second.idle_sweeps * kSweepPeriod <= kPatience) continue;
     queues_.forget(entry->second.socket.native_handle());

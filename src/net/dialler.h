@@ -19,6 +19,7 @@ namespace ferry {
 // node with many links closes those that it has not used for a while.
 class Dialler {
  public:
+  // A node keeps more, up to five times as many, if it has a megabyte of sockets' memory for each.
   static constexpr size_t kLinksKeptOpen = 100;
 
   // `tls` is null on a farm without secrets.
@@ -80,6 +81,7 @@ class Dialler {
   AsioRuntime& runtime_;
   NameCache& names_;
   const LinkSizes::End sizes_;
+  const size_t links_kept_open_;
   SendQueues queues_;
   const LinkTls* const tls_;
   std::function<void(const Address&)> on_broken_;

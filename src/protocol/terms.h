@@ -59,9 +59,6 @@ constexpr std::chrono::milliseconds heartbeat_spacing(size_t workers) {
   return std::chrono::milliseconds(min<size_t>(400, 20 + workers / 2));
 }
 
-// Forwarding a ray, with the waiting that it causes, costs about as much as copying this many bytes
-// of a region. See journal/eager-replicas.md.
-inline constexpr uint64_t kRentBytes = 1024;
 // How often a worker says where it has been sending rays, and the leader acts on it.
 constexpr std::chrono::milliseconds traffic_period(size_t workers) {
   return std::chrono::milliseconds(100 + 3 * workers);

@@ -9,6 +9,14 @@ namespace {
 
 constexpr double kPathsWorthASlowThread = 32'768;  // Eight pieces.
 
+// The order of the patches. Neighbours need the same replicas and steal from each other, so the
+// workers of one machine or rack are put together.
+std::vector<WorkerNumber> by_domain(std::vector<WorkerNumber> workers,
+                                    const Membership& membership) {
+  std::ranges::stable_sort(workers, {}, std::bind_front(&Membership::domain_number, &membership));
+  return workers;
+}
+
 }  // namespace
 
 FilmLedger::FilmLedger(const Membership& membership, const TileGrid& grid, uint32_t samples,
@@ -77,7 +85,7 @@ uint32_t FilmLedger::best_count(const Tile& tile) const {
 
 void FilmLedger::deal() {
   std::vector<Patches::Home> homes;
-  for (const WorkerNumber worker : membership_.homes())
+  for (const WorkerNumber worker : by_domain(membership_.homes(), membership_))
     homes.push_back(
         {worker, min(membership_[worker].record.threads(), 1024U) * membership_.speed(worker)});
   if (homes.empty()) return;
@@ -424,7 +432,7 @@ void FilmLedger::count_what_is_left(std::span<const uint32_t> counts) {
   }
 }
 
-// The result is in the order of the patches, because `deal` gives them out by worker number.
+// The result is in the order of the patches.
 std::vector<Backlog> FilmLedger::backlogs(std::span<const uint32_t> counts) const {
   std::vector<Backlog> backlogs(membership_.size());
   for (uint32_t index = 0; index < tiles_.size(); ++index) {
@@ -441,7 +449,7 @@ std::vector<Backlog> FilmLedger::backlogs(std::span<const uint32_t> counts) cons
   }
   const std::set<WorkerNumber> too_slow = too_slow_to_help();
   std::vector<Backlog> of_those_up;
-  for (const WorkerNumber worker : membership_.up()) {
+  for (const WorkerNumber worker : by_domain(membership_.up(), membership_)) {
     Backlog& backlog = of_those_up.emplace_back(backlogs[worker]);
     backlog.worker = worker;
     const bool only_straggles =

@@ -29,7 +29,8 @@ class Patches {
   // Starts from the boundaries of an earlier frame of the same view.
   void inherit(const Patches& earlier);
 
-  // Returns the home of each tile in `order`. `homes` must be sorted, and not empty.
+  // Returns the home of each tile in `order`. `homes` must not be empty, and must keep their order
+  // from one call to the next.
   std::vector<WorkerNumber> deal(std::span<const Home> homes);
 
  private:

@@ -105,6 +105,8 @@ class Membership {
   // throws RefusedForNow in that case.
   bool can_take_new_data() const { return has_enough_writers() && !is_in_one_domain(); }
   void require_writers() const;
+  // The lowest number of a worker in its failure domain.
+  uint32_t domain_number(WorkerNumber worker) const { return traits_[worker].domain; }
   bool spans_domains(std::span<const WorkerNumber> workers) const;
   // Whether copies on these two count as two: they differ in domain, if more than one can write.
   bool are_apart(WorkerNumber a, WorkerNumber b) const {

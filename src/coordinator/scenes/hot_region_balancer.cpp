@@ -4,6 +4,8 @@
 #include <numeric>
 #include <set>
 
+#include "protocol/replica_price.h"
+
 namespace ferry {
 namespace {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "protocol/terms.h"
+#include "protocol/replica_price.h"
 
 namespace ferry {
 namespace {

@@ -154,6 +154,7 @@ void Replicator::review() {
       for (const WorkerNumber server : *servers)
         served.push_back(server == context_.cluster.number);
       replica_cache_.set_served(served);
+      for (const uint32_t region : replica_cache_.needless()) drop(region);
       changed_ = true;
     }
     scene_->served_bytes = served_bytes_in_use();
@@ -193,14 +194,13 @@ void Replicator::publish() {
 }
 
 // Replicas of other views stay, so that their artists find them warm. But cold replicas are evicted
-// down to half of the room, because texture pages can use that memory.
+// down to half of the room if texture pages can use that memory.
 void Replicator::evict() {
-  for (const uint32_t region : replica_cache_.needless()) drop(region);
   const ReplicaSize limit = room();
-  const ReplicaSize half{limit.copied / 2, limit.resident};
-  if (replica_cache_.size().fits(half)) return;
+  const ReplicaSize for_cold{limit.copied / (memory_.are_pages_crowded() ? 2 : 1), limit.resident};
+  if (replica_cache_.size().fits(for_cold)) return;
   for (const uint32_t region : policy_.eviction_order()) {
-    if (replica_cache_.size().fits(policy_.is_cold(region) ? half : limit)) break;
+    if (replica_cache_.size().fits(policy_.is_cold(region) ? for_cold : limit)) break;
     drop(region);
   }
 }
@@ -252,7 +252,7 @@ void Replicator::finish(uint32_t region, FetchedReplica fetched) {
   fetches_.erase(region);
   if (std::ranges::count(context_.cluster.lineup, first_job_) > 0)
     stats_.counters(first_job_).replica_bytes += fetched.bytes_from_peers;
-  if (fetched.region) {
+  if (fetched.region && !replica_cache_.is_served(region)) {
     replica_cache_.fill(region, std::move(fetched.region));
     changed_ = true;
   } else {

@@ -35,6 +35,8 @@ class SceneMemory {
   void add(std::shared_ptr<LoadedScene> scene);
   // Returns null if the scene is not loaded.
   std::shared_ptr<LoadedScene> find(const std::string& scene) const;
+  // Whether the texture pages have nearly filled their own share.
+  bool are_pages_crowded() const { return pages_.resident_bytes() > budget_.pages / 8 * 7; }
   PageCache& pages() { return pages_; }
   KeptViews& views() { return views_; }
 

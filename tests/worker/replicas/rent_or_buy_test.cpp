@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "protocol/replica_price.h"
 #include "protocol/terms.h"
 #include "scene/region_cache.h"
 #include "support/hostile_scene.h"
