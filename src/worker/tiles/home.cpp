@@ -352,7 +352,10 @@ void Home::defer(Tasks::iterator task, const Run& run) {
   Holding& holding = holdings_[run.ticket.job];
   if (2 * (deferred_bytes() + run.records.size()) > free_ray_memory())
     window_.note_crowding(credit_out_, task->second.attempt.has_long_paths());
-  if (run.records.size() > free_ray_memory()) return restart(task, &JobCounters::shed_paths, true);
+  if (run.records.size() > free_ray_memory()) {
+    window_.note_return(task->second.attempt.credit_out());
+    return restart(task, &JobCounters::shed_paths, true);
+  }
   holding.deferred[run.ticket.pass()].add({run.ticket, RunKind::kRays, run.records});
   ++task->second.deferred_runs;
   next_release_.start(context_.runtime, kReleasePeriod, [this] { release_deferred(); });

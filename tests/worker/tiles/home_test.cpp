@@ -177,6 +177,22 @@ TEST_F(HomeTest, ShedsAnAttemptWhoseReturnedRaysDoNotFit) {
   EXPECT_EQ(counters_.shed_paths, out.range.paths);
 }
 
+TEST_F(HomeTest, AHomeThatShedsAgainAndAgainStartsFewerPathsEachTime) {
+  WorkerParts small(world_, 1, 48 * kMegabyte);
+  Shot shot = row_of_tiles(1, 1);
+  shot.bounces = 30;
+  small.trace(shot, {0});
+  uint64_t before = kTileSide * kTileSide;
+  for (int time = 0; time < 3; ++time) {
+    const std::vector<Started> started = start_paths(small);
+    ASSERT_LT(count_paths(started), before);
+    before = count_paths(started);
+    const Bytes too_many(small.home.free_ray_memory() + 1);
+    small.home.receive({started.at(0).ticket, RunKind::kReturned, too_many});
+    world_.run_for(1s);
+  }
+}
+
 TEST_F(HomeTest, ASmallHomeBeginsWithNoMoreCreditOutThanItCouldStore) {
   WorkerParts small(world_, 1, 48 * kMegabyte);
   Shot shot = row_of_tiles(4, 256);
