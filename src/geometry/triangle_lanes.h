@@ -10,6 +10,13 @@ struct HitLanes {
   Mask is_hit;
 };
 
+// The Float4 `at(lane)` in each lane.
+[[gnu::always_inline]] inline WideVec3 gather_points(auto at) {
+  const auto pair = [&](int lane) { return _mm256_setr_m128(at(lane), at(lane + 4)); };
+  const Point8 points = Point8::of_pairs(pair(0), pair(1), pair(2), pair(3));
+  return {Floats(points.axis[0]), Floats(points.axis[1]), Floats(points.axis[2])};
+}
+
 // Steps 2 and 3 of the exact hit, for eight pairs of a ray and a triangle. The operations are those
 // of `cross_own_box` and `hit_distance`, in the same order, so the bits are too. The pairs are
 // given by `ray(lane)` and `coordinate(lane, corner, axis)`.
@@ -27,11 +34,7 @@ struct HitLanes {
     return WideVec3{along(0), along(1), along(2)};
   };
   const auto of_rays = [&](auto vector) {
-    const auto pair = [&](int lane) {
-      return _mm256_setr_m128(vector(ray(lane)), vector(ray(lane + 4)));
-    };
-    const Point8 points = Point8::of_pairs(pair(0), pair(1), pair(2), pair(3));
-    return WideVec3{Floats(points.axis[0]), Floats(points.axis[1]), Floats(points.axis[2])};
+    return gather_points([&](int lane) { return vector(ray(lane)); });
   };
   const WideVec3 a = corner(0), b = corner(1), c = corner(2);
   const WideVec3 origin = of_rays([](const TriangleRay& own) { return own.slab.origin; });

@@ -56,7 +56,7 @@ struct Neighbours {
     weights[0] = kWhole - weights[1];
   }
 
-  size_t nearest() const { return texels[weights[1] < weights[0] ? 0 : 1]; }
+  size_t nearest() const { return texels[2 * weights[1] / kWhole]; }
 
   std::array<size_t, 2> texels;
   std::array<uint32_t, 2> weights;
@@ -139,6 +139,7 @@ void AlphaMask::read_layout(uint64_t size, const std::string& name) {
                        ? tile.value <= 255
                        : tile.kind <= Tile::kSoft && tile.offset() + tile.bytes() <= stored,
                    "a tile lies outside its texels");
+    if (tile.kind == Tile::kEven ? !is_hard(static_cast<uint8_t>(tile.value)) : tile.kind == Tile::kSoft) is_all_hard_ = false;
   }
 }
 
@@ -156,16 +157,21 @@ inline uint8_t AlphaMask::byte(uint64_t offset) const {
 inline uint8_t AlphaMask::texel(size_t x, size_t y) const {
   const size_t number = y / kTileSide * tiles_across(header_.width) + x / kTileSide;
   const Tile tile = Tile::of(word(tiles_ + number * sizeof(uint32_t)));
-  const uint64_t first = texels_ + tile.offset();
   const size_t place = y % kTileSide * kTileSide + x % kTileSide;
-  if (tile.kind == Tile::kEven) return static_cast<uint8_t>(tile.value);
-  if (tile.kind == Tile::kSoft) return byte(first + place);
-  return (byte(first + place / 8) >> place % 8 & 1) != 0 ? 255 : 0;
+  // No branch could predict the kind. An even tile reads the start of the blob, for nothing.
+  const size_t bit = place << 3 * (tile.kind >> 1);
+  const uint8_t stored = byte((texels_ + tile.offset() + bit / 8) * ((tile.kind + 1) >> 1));
+  const std::array<uint8_t, 3> by_kind = {static_cast<uint8_t>(tile.value),
+                                          static_cast<uint8_t>((stored >> bit % 8 & 1) * 255), stored};
+  return by_kind[tile.kind];
 }
 
 float AlphaMask::coverage(Vec2f point, Wrap wrap_u, Wrap wrap_v) const {
   const Neighbours x(point.x, header_.width, wrap_u);
   const Neighbours y(point.y, header_.height, wrap_v);
+  // To cut the blend of four hard texels at a half would wear away fine dots and lines.
+  const auto nearest = [&] { return static_cast<float>(texel(x.nearest(), y.nearest()) & 1); };
+  if (header_.threshold == 0 && is_all_hard_) return nearest();
   uint32_t sum = 0;
   bool are_hard = true;
   for (int corner = 0; corner < 4; ++corner) {
@@ -174,8 +180,7 @@ float AlphaMask::coverage(Vec2f point, Wrap wrap_u, Wrap wrap_v) const {
     are_hard = are_hard && is_hard(value);
   }
   if (header_.threshold != 0) return sum < header_.threshold ? 0 : 1;
-  // To cut their blend at a half would wear away fine dots and lines.
-  if (are_hard) return texel(x.nearest(), y.nearest()) == 0 ? 0 : 1;
+  if (are_hard) return nearest();
   return static_cast<float>(sum) / square(Neighbours::kWhole) / 255;
 }
 

@@ -46,6 +46,7 @@ class AlphaMask {
   Bytes blob_;
   std::optional<PagedBlob> paged_;
   Header header_;
+  bool is_all_hard_ = true;
   uint64_t tiles_ = 0;  // Where these two sections start.
   uint64_t texels_ = 0;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "render/cast/cut_outs.h"
 #include "render/cast/hit.h"
 #include "render/cast/object_rules.h"
 #include "scene/primitives/kinds.h"
@@ -70,12 +71,11 @@ template <typename Kind>
   float presence = cut_out.strength;
   if (cut_out.texture != 0) {
     const Vec2f uv = Kind::uv(region, record, object_ray.ray, cut_out.uv_set, *query.traits);
-    presence *= where.resident->mask(cut_out.texture)
-                    .coverage(cut_out.transform.point(uv), cut_out.wrap_u, cut_out.wrap_v);
+    presence = presence_at(uv, cut_out, where.resident->mask(cut_out.texture));
   }
+  if (presence >= 1) return false;
   // Neighbours must not each have a chance to stop the ray.
-  if (presence > 0 && presence < 1 && !Kind::owns(region, record, object_ray, *query.traits))
-    return true;
+  if (!(presence > 0) || !Kind::owns(region, record, object_ray, *query.traits)) return true;
   const Ray& ray = *query.ray;
   auto words = std::bit_cast<std::array<uint64_t, 3>>(std::array{ray.origin, ray.direction});
   if (is_fine(ray)) words[0] ^= hash_bytes(bytes_of(std::span(&ray.excess, 1)));

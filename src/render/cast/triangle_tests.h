@@ -22,7 +22,8 @@ struct Arrival {
 class TriangleTests {
  public:
   void run(std::span<const Arrival> packed, std::span<const Arrival> unpacked) {
-    const size_t in_reach = find_distances(test_edges(packed, unpacked));
+    size_t in_reach = find_distances(test_edges(packed, unpacked));
+    if (see_through_ != 0) in_reach = read_masks(in_reach);
     for (size_t i = 0; i < in_reach; ++i) {
       const Leaf& leaf = leaves_[candidates_[i] / 8];
       const uint32_t lane = candidates_[i] % 8;
@@ -35,6 +36,8 @@ class TriangleTests {
 
  private:
   static_assert(kMaxLeafItems == 8);
+  static constexpr uint32_t kDropped = 1U << 31;
+  static constexpr size_t kMostMasked = 2 * kRaysAtOnce;
   using LeafCorners = std::array<Point8, 3>;
 
   struct alignas(64) Leaf {
@@ -50,9 +53,11 @@ class TriangleTests {
   size_t test_edges(std::span<const Arrival> packed, std::span<const Arrival> unpacked) {
     size_t count = 0;
     int kept = 0;
+    see_through_ = 0;
     const auto test = [&](Search& search, const LeafCorners& corners, TreeLink source,
                           uint32_t see_through) {
       const TriangleRay& ray = search.ray();
+      see_through_ |= see_through;
       leaves_[kept] = {&search, &ray, &corners, source, see_through, search.stack().limit()};
       const uint32_t passed =
           _bzhi_u32(pass_edges(ray, corners[0], corners[1], corners[2]), source.link.count());
@@ -64,7 +69,7 @@ class TriangleTests {
       const PackedTriangle first(&arrival.at<uint32_t>());
       const TreeLink to = arrival.search->stack().last();
       corners_[kept] = first.lanes(to.link.count());
-      test(*arrival.search, corners_[kept], to, first.see_through(kMaxLeafItems));
+      test(*arrival.search, corners_[kept], to, first.see_through(to.link.count()));
     }
     for (const Arrival& arrival : unpacked) {
       const auto& leaf = arrival.at<TopLeaf>();
@@ -94,10 +99,57 @@ class TriangleTests {
     return kept;
   }
 
+  // Drops the candidates that a mask cuts out for certain, and makes opaque those that it keeps for
+  // certain. The others, and any that find no room here, are left to `accept`.
+  size_t read_masks(size_t count) {
+    std::array<uint32_t, kMostMasked> places;
+    size_t see_through = 0;
+    for (uint32_t i = 0; i < count && see_through < places.size(); ++i) {
+      places[see_through] = i;
+      see_through += leaves_[candidates_[i] / 8].see_through >> candidates_[i] % 8 & 1;
+    }
+
+    std::array<bool, kMostMasked> are_sheets;
+    size_t masked = 0;
+    for (const uint32_t place : std::span(places).first(see_through)) {
+      const Leaf& leaf = leaves_[candidates_[place] / 8];
+      const OpenTree* const tree = leaf.search->source_tree(leaf.source.tree);
+      if (tree == nullptr) continue;
+      const Region& region = *tree->region;
+      const uint32_t& word = region.triangle_words[leaf.source.link.index() + candidates_[place] % 8];
+      const RegionSurface& surface = region.surfaces[PackedTriangle(&word).surface()];
+      if (surface.cut_out == RegionSurface::kOpaque) continue;
+      const TextureBinding& cut_out = region.bindings[surface.cut_out];
+      if (cut_out.texture == 0) continue;
+      masked_[masked] = {leaf.ray, &word, &cut_out, &tree->resident->mask(cut_out.texture)};
+      are_sheets[masked] = region.is_sheet(surface);
+      places[masked++] = place;
+    }
+    find_uvs({masked_.data(), masked});
+
+    for (size_t i = 0; i < masked; ++i) {
+      const float presence = presence_at(masked_[i].uv, *masked_[i].cut_out, *masked_[i].mask);
+      uint32_t& candidate = candidates_[places[i]];
+      const uint32_t is_opaque = uint32_t{presence >= 1} & uint32_t{!are_sheets[i]};
+      leaves_[candidate / 8].see_through ^= is_opaque << candidate % 8;
+      candidate |= kDropped * uint32_t{!(presence > 0)};
+    }
+    size_t kept = 0;
+    for (size_t first = 0; first < count; first += 8) {
+      const __m256i some = load_words(&candidates_[first]);
+      const uint32_t mask = _bzhi_u32(~mask_of(some), min<uint32_t>(count - first, 8));
+      store_lanes(_mm256_castps_si256(_mm256_loadu_ps(&distances_[first])), mask, &distances_[kept]);
+      kept += store_lanes(some, mask, &candidates_[kept]);
+    }
+    return kept;
+  }
+
+  uint32_t see_through_ = 0;  // Those of all the leaves.
   std::array<Leaf, kRaysAtOnce> leaves_;
   std::array<LeafCorners, kRaysAtOnce> corners_;
   std::array<uint32_t, kRaysAtOnce * 8 + 8> candidates_;  // Each is a leaf's place and a lane.
   std::array<float, kRaysAtOnce * 8 + 8> distances_;
+  std::array<MaskedHit, kMostMasked> masked_;
 };
 
 }  // namespace ferry
