@@ -99,19 +99,31 @@ inline CrossedChildren children_between(const BvhNode& node, Float8 near, Float8
           _mm256_or_si256(_mm256_castps_si256(_mm256_cmp_ps(near, far, _CMP_NLE_UQ)), absent)};
 }
 
-// SlabRay::cross for eight boxes, keeping those that the ray is in anywhere from `from` to `limit`.
-inline CrossedChildren cross_children(const BvhNode& node, const SlabRay& ray, float limit,
-                                      float from = 0) {
+struct Intervals {
+  Float8 near, far;
+};
+
+// SlabRay::cross for the eight boxes of `planes(axis, side)`, from `from` to `limit`.
+inline Intervals cross_boxes(const SlabRay& ray, float from, float limit, auto planes) {
   Float8 near = broadcast(from);
   Float8 far = broadcast(limit);
 #pragma GCC unroll 3
   for (int axis = 0; axis < 3; ++axis) {
     const auto distance_to = [&](size_t side) {
-      return node.planes_at(axis, node.planes[axis][side].data()) - broadcast(ray.origin[axis]);
+      return planes(axis, side) - broadcast(ray.origin[axis]);
     };
     near = max8(distance_to(ray.near_side[axis]) * broadcast(ray.near_scale[axis]), near);
     far = min8(distance_to(size_t{ray.near_side[axis]} ^ 1) * broadcast(ray.far_scale[axis]), far);
   }
+  return {near, far};
+}
+
+// Keeps the children that the ray is in anywhere from `from` to `limit`.
+inline CrossedChildren cross_children(const BvhNode& node, const SlabRay& ray, float limit,
+                                      float from = 0) {
+  const auto [near, far] = cross_boxes(ray, from, limit, [&](int axis, size_t side) {
+    return node.planes_at(axis, node.planes[axis][side].data());
+  });
   return children_between(node, near, far);
 }
 

@@ -26,8 +26,7 @@ void OpenTrees::set_top(std::shared_ptr<const TreeTop> top) {
   if (!top_) return;
   const size_t count = kBelowZero + TreeLink::kFirstMember + top_->members().size();
   if (count > trees_.size()) trees_.resize(count, mark(Step::kTurning));
-  zero()[TreeLink::kTop].records = {OpenTree::Records::of(top_->nodes().data(), Step::kTopNode),
-                                    OpenTree::Records::of(top_->leaves().data(), Step::kTopLeaf)};
+  zero()[TreeLink::kTop].open(top_->nodes().data(), top_->leaves().data());
 }
 
 bool OpenTrees::open_member(int32_t number) {

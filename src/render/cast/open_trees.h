@@ -38,6 +38,11 @@ struct alignas(64) OpenTree {
     }
     static Records without_memory(Step step) { return {"", 0, 0, step}; }
 
+    template <typename Record>
+    const Record& at(BvhLink link) const {
+      return *reinterpret_cast<const Record*>(first + size_t{link.index()} * stride);
+    }
+
     const char* first;
     uint32_t stride;
     uint8_t fetch_stride;
@@ -47,6 +52,10 @@ struct alignas(64) OpenTree {
   // The region is the resident one's own, or one of its prototypes.
   void open(Site own_site, const ResidentRegion& own_resident, const Region& own_region,
             uint32_t own_tree);
+  void open(const TopNode* nodes, const TopLeaf* leaves) {
+    records = {Records::of(nodes, Step::kTopNode), Records::of(leaves, Step::kTopLeaf)};
+  }
+  const Records& records_of(BvhLink link) const { return records[link.is_leaf() ? 1 : 0]; }
 
   std::array<Records, 2> records;  // By BvhLink::is_leaf.
   const ResidentRegion* resident = nullptr;
@@ -80,9 +89,9 @@ class OpenTrees {
     return top_ ? top_->root_of_prototype(key) : nullptr;
   }
   // The link itself, unless it leads to an unpacked copy.
-  TreeLink source_of(TreeLink to) const {
-    if (to.tree != TreeLink::kTop || !to.link.is_leaf()) return to;
-    return top_->leaves()[to.link.index()].source;
+  TreeLink source_of(TreeLink to) {
+    const OpenTree::Records& records = zero()[to.tree].records_of(to.link);
+    return records.step == Step::kTopLeaf ? records.at<TopLeaf>(to.link).source : to;
   }
 
   // Links' numbers count from here. It moves only when the top changes.

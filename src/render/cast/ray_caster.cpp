@@ -23,8 +23,8 @@ class Round {
   // Takes a search to its next link, without a branch, and prefetches what that leads to.
   void advance(Search& search, const OpenTree* trees) {
     const auto [link, tree] = search.stack().pop();
-    const OpenTree::Records& records = trees[tree].records[link.is_leaf() ? 1 : 0];
-    const char* const record = records.first + size_t{link.index()} * records.stride;
+    const OpenTree::Records& records = trees[tree].records_of(link);
+    const char* const record = &records.at<char>(link);
     const size_t apart = records.fetch_stride;
     add(records.step, {&search, record});
 #pragma GCC unroll 4
@@ -60,12 +60,17 @@ inline void RayCaster::search_all(std::span<Cast> casts, std::span<Cast> more) {
   Round* now = &rounds[0];
   Round* next = &rounds[1];
 
-  const size_t count = casts.size() + more.size();
-  const size_t slots = min(count, kRaysAtOnce);
-  size_t started = 0;
+  const size_t slots = min(casts.size() + more.size(), kRaysAtOnce);
+  beams_.clear(scene_.trees);
+  Beams::Start from{};
   const auto start = [&](Search& search) {
-    search.start(started < casts.size() ? casts[started] : more[started - casts.size()]);
-    ++started;
+    if (from.casts == 0) {
+      if (casts.empty()) std::swap(casts, more);
+      from = beams_.start_of(casts, scene_.trees);
+    }
+    search.start(casts.front(), from.root);
+    casts = casts.subspan(1);
+    --from.casts;
   };
   const auto advance = [&](Step step) {
     for (const Arrival& arrival : now->at(step)) next->advance(*arrival.search, trees);
@@ -125,7 +130,7 @@ inline void RayCaster::search_all(std::span<Cast> casts, std::span<Cast> more) {
     advance(Step::kTriangles);
     for (const Arrival& arrival : now->at(Step::kEndOfSpace)) {
       if (arrival.search->end_space()) {
-        if (started == count) {
+        if (casts.empty() && more.empty()) {
           --busy;
           continue;
         }
@@ -177,7 +182,7 @@ Cursor RayCaster::start_in_instance(const CarriedInstance& instance, Site part) 
 
 size_t RayCaster::memory() const {
   // Each search also has a few spaces and errands.
-  return 2 * kRaysAtOnce * sizeof(Search) + scene_.trees.memory() + scene_.carried.memory() +
+  return 2 * kRaysAtOnce * sizeof(Search) + beams_.memory() + scene_.trees.memory() + scene_.carried.memory() +
          allocated_bytes(scene_.hits);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "render/cast/beams.h"
 #include "render/cast/cast_meter.h"
 #include "render/cast/intersect.h"
 #include "render/cast/search.h"
@@ -56,6 +57,7 @@ class RayCaster {
   std::unique_ptr<Search[]> searches_;
   std::array<Site, 16>
       sampled_sites_{};  // Some that the ray in the first slot has been counted in.
+  Beams beams_;
   CastMeter meter_;
 };
 

@@ -130,10 +130,6 @@ class alignas(64) RayStack {
   alignas(64) static constexpr std::array<uint32_t, 16> kOrderShifts = {
       0, 4, 8, 12, 16, 20, 24, 28, 28, 24, 20, 16, 12, 8, 4, 0};
 
-  struct Intervals {
-    Float8 near, far;
-  };
-
   // SlabRay::cross for eight boxes. Both signs are turned, which changes no bit, so that the planes
   // can be subtracted straight from memory.
   [[gnu::always_inline]] Intervals cross(auto planes) const {

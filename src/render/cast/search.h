@@ -57,8 +57,8 @@ class Search {
   void join(SearchedScene& scene, size_t slot);
 
   // The cast must outlive the search, which updates it with the result. Throws ImpossibleRay if its
-  // cursor does not fit the scene.
-  void start(Cast& cast);
+  // cursor does not fit the scene. A new ray walks the world from `root`.
+  void start(Cast& cast, TreeLink root);
   RayStack& stack() { return stack_; }
 
   // Each of these takes the step to the link that was just popped.
@@ -120,7 +120,8 @@ class Search {
   };
 
   CrossedChildren cross_list_node(const BvhNode& node);
-  void walk_from_root();
+  void walk_from(TreeLink root);
+  void walk_from_root() { walk_from(scene_->trees.root(space_->map_tree)); }
   bool open_member(int32_t number);
   void walk_map_instead();
   void enter_region(Site site, const ResidentRegion& resident, const Region& region,
@@ -165,7 +166,7 @@ class Search {
   Cursor running_;               // The site and `clear` of the errand that is being run.
 };
 
-inline void Search::start(Cast& cast) {
+inline void Search::start(Cast& cast, TreeLink root) {
   cast_ = &cast;
   space_ = outermost_ = &world_;
   distance_ = cast.hit.distance;
@@ -178,14 +179,14 @@ inline void Search::start(Cast& cast) {
   stack_.clear();
   if (cast.cursor.site != kNoSite) return resume();
   stack_.aim(world_.ray, distance_);
-  walk_from_root();
+  walk_from(root);
 }
 
-inline void Search::walk_from_root() {
+inline void Search::walk_from(TreeLink root) {
   space_->gaps.start();
   space_->first_errand = static_cast<uint32_t>(errands_.size());
   stack_.push({.tree = OpenTrees::kEndOfSpace});
-  stack_.push(scene_->trees.root(space_->map_tree));
+  stack_.push(root);
 }
 
 inline void Search::aim_at(Space& space) {

@@ -1,6 +1,13 @@
 #include "scene/top/top_node.h"
 
+#include "scene/primitives/packed_triangle.h"
+
 namespace ferry {
+
+TopLeaf TopLeaf::of(TreeLink source, const uint32_t* first_word) {
+  const PackedTriangle first(first_word);
+  return {source, first.see_through(source.link.count()), first.lanes(source.link.count())};
+}
 
 // Children are ordered by how far their centres lie along the octant's diagonal. Any order finds
 // the same hit, so the keys may be rounded, and those of empty lanes may be anything.

@@ -114,8 +114,7 @@ void TreeTop::unpack_leaves(const Region& region, int32_t tree, std::span<Branch
     if (to.tree != tree || !to.link.is_leaf()) continue;
     if (to.link.bits != last.bits) {
       if (leaves_.size() >= most) return;
-      const PackedTriangle first(&region.triangle_words[to.link.index()]);
-      leaves_.push_back({to, first.see_through(to.link.count()), first.lanes(to.link.count())});
+      leaves_.push_back(TopLeaf::of(to, &region.triangle_words[to.link.index()]));
       last = to.link;
     }
     to = {BvhLink::to(static_cast<uint32_t>(leaves_.size() - 1), last.count()), TreeLink::kTop};
