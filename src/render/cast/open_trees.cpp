@@ -43,6 +43,18 @@ bool OpenTrees::open_member(int32_t number) {
 void OpenTrees::close_members() {
   for (const int32_t number : open_members_) zero()[number] = mark(Step::kTurning);
   open_members_.clear();
+  ++closings_;
+}
+
+OpenTrees::Prototype OpenTrees::find_prototype(AssetKey key, const OpenTree& list) const {
+  const Companion& companion = *list.resident->find(key);
+  Prototype found{.key = key, .closings = closings_, .trees = companion.trees()};
+  if (found.trees != 0) {
+    found.first_tree.open(list.site, *list.resident, *companion.prototype(),
+                          std::countr_zero(found.trees));
+  }
+  if (const TreeLink* root = top_ ? top_->root_of_prototype(key) : nullptr) found.root = *root;
+  return found;
 }
 
 }  // namespace ferry

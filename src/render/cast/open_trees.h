@@ -61,7 +61,10 @@ struct alignas(64) OpenTree {
   const ResidentRegion* resident = nullptr;
   const Region* region = nullptr;
   Site site = kNoSite;
-  uint32_t tree = 0;  // As RegionTrees numbers it.
+  uint8_t tree = 0;  // As RegionTrees numbers it.
+  // These spare a ray a look at the region, which is seldom in the cache.
+  bool has_emitters = false;
+  bool has_plain_instances = false;  // None moves, and none has an excess.
 };
 
 // One caster's table of the trees that links name. It looks for a member of the top only when a ray
@@ -85,8 +88,19 @@ class OpenTrees {
   TreeLink root(uint32_t map_tree) const {
     return top_ ? top_->root(map_tree) : root_of(map_, map_tree);
   }
-  const TreeLink* root_of_prototype(AssetKey key) const {
-    return top_ ? top_->root_of_prototype(key) : nullptr;
+  // A whole prototype, as any region that lists it has it.
+  struct Prototype {
+    OpenTree first_tree;
+    AssetKey key;
+    uint64_t closings = 0;  // It is void once the members have been closed again.
+    uint32_t trees;         // As RegionTrees::mask.
+    TreeLink root;          // In the top, or else nowhere.
+  };
+  const Prototype& prototype(AssetKey key, const OpenTree& list) {
+    Prototype& known = prototypes_[key % prototypes_.size()];
+    if (known.closings != closings_ || known.key != key) [[unlikely]]
+      known = find_prototype(key, list);
+    return known;
   }
   // The link itself, unless it leads to an unpacked copy.
   TreeLink source_of(TreeLink to) {
@@ -106,11 +120,15 @@ class OpenTrees {
  private:
   static constexpr size_t kBelowZero = -kMoreTrees + (kMaxInstanceDepth + 1) * kRaysAtOnce;
 
+  Prototype find_prototype(AssetKey key, const OpenTree& list) const;
+
   const SceneMap& map_;
   RegionFinder& regions_;
   std::shared_ptr<const TreeTop> top_;
   std::vector<OpenTree> trees_;
   std::vector<int32_t> open_members_;
+  uint64_t closings_ = 1;
+  std::array<Prototype, 64> prototypes_{};
 };
 
 inline void OpenTree::open(Site own_site, const ResidentRegion& own_resident,
@@ -118,7 +136,10 @@ inline void OpenTree::open(Site own_site, const ResidentRegion& own_resident,
   resident = &own_resident;
   region = &own_region;
   site = own_site;
-  tree = own_tree;
+  tree = static_cast<uint8_t>(own_tree);
+  has_emitters = resident->has_emitters();
+  has_plain_instances =
+      tree >= Primitives::kCount && region->motion.instances.empty() && region->excesses.empty();
   records[0] = Records::of(RegionTrees::nodes(*region, tree).data(),
                            tree == RegionTrees::kCutInstances ? Step::kListNode : Step::kNode);
   if (const auto motions = RegionTrees::motions(*region, tree); !motions.empty())

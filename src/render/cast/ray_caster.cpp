@@ -69,6 +69,7 @@ inline void RayCaster::search_all(std::span<Cast> casts, std::span<Cast> more) {
       from = beams_.start_of(casts, scene_.trees);
     }
     search.start(casts.front(), from.root);
+    prefetch_all<sizeof(Cast)>(&casts[min<size_t>(casts.size() - 1, 4)]);
     casts = casts.subspan(1);
     --from.casts;
   };

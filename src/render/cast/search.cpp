@@ -36,11 +36,15 @@ void Search::walk_map_instead() {
   stack_.push(root_of(scene_->map, space_->map_tree));
 }
 
+inline void Search::push_later_trees(uint32_t trees) {
+  if (const uint32_t later = trees & (trees - 1); later != 0)
+    stack_.push({BvhLink::to(later, 0), OpenTrees::kMoreTrees});
+}
+
 void Search::enter_region(Site site, const ResidentRegion& resident, const Region& region,
                           uint32_t trees) {
   if (trees == 0) return;
-  if (const uint32_t more = trees & (trees - 1); more != 0)
-    stack_.push({BvhLink::to(more, 0), OpenTrees::kMoreTrees});
+  push_later_trees(trees);
   scene_->trees[space_->own_tree].open(site, resident, region, std::countr_zero(trees));
   stack_.push({.tree = space_->own_tree});
 }
@@ -78,6 +82,25 @@ Search::Space& Search::inner_space() {
   return *space_->inner;
 }
 
+// Gives the space's instance its excess, and its pose at the ray's time. False if the ray then misses.
+[[gnu::noinline]] bool Search::pose_instance(const OpenTree& list, uint32_t place, Space& space,
+                                             Interval& inside) {
+  const bool is_cut = list.tree == RegionTrees::kCutInstances;
+  Instance instance = is_cut ? list.region->cut_instance(place) : list.region->instance(place);
+  if (const InstanceMotion* const motion = list.region->motion_of(place, is_cut)) {
+    motion->move(instance, cast_->traits.time);
+    inside = ray().slab.cross(instance.bounds);
+    if (instance.bounds.empty() || inside.empty() || inside.near > stack_.limit()) return false;
+    if (cast_->traits.needs_flow)
+      space.instance.flow = motion->flow(instance.pose, cast_->traits.time);
+    space.instance.bounds = instance.bounds;
+    space.instance.pose = instance.pose;
+    space.placement = Hit::Placement::kCarried;
+  }
+  space.instance.excess = instance.excess;
+  return true;
+}
+
 // An instance that straddles regions is listed in each, under a clipped box. It is searched whole,
 // but only from the box in which the ray enters it.
 [[gnu::flatten]] void Search::enter_instance(const StoredInstance& stored) {
@@ -94,22 +117,16 @@ Search::Space& Search::inner_space() {
     if (rank >= outer.gaps.horizon()) return outer.gaps.cut_short(list.site, rank);
   }
 
-  Instance instance = is_cut ? list.region->cut_instance(place) : list.region->instance(place);
-  const InstanceMotion* const motion = list.region->motion_of(place, is_cut);
-  Flow flow;
-  if (motion != nullptr) [[unlikely]] {
-    motion->move(instance, cast_->traits.time);
-    inside = outer.ray.slab.cross(instance.bounds);
-    if (instance.bounds.empty() || inside.empty() || inside.near > stack_.limit()) return;
-    if (cast_->traits.needs_flow) flow = motion->flow(instance.pose, cast_->traits.time);
-  }
   Space& space = inner_space();
-  space.instance = {instance.id,
-                    instance.bounds,
-                    instance.pose,
-                    instance.excess,
-                    is_cut ? CarriedInstance::kCut : place,
-                    flow};
+  CarriedInstance& instance = space.instance;
+  instance.id = stored.id;
+  instance.bounds = stored.bounds;
+  instance.pose = stored.pose;
+  instance.excess = {};
+  instance.place = is_cut ? CarriedInstance::kCut : place;
+  instance.flow = {};
+  space.placement = is_cut || outer.depth > 0 ? Hit::Placement::kCarried : Hit::Placement::kListed;
+  if (!list.has_plain_instances && !pose_instance(list, place, space, inside)) return;
   if (outer.depth > 0) {
     if (outer.depth >= kMaxInstanceDepth)
       throw BadInput("the scene is damaged: its instances are nested too deeply");
@@ -117,8 +134,6 @@ Search::Space& Search::inner_space() {
   }
   space.ray.aim(space.instance.in_object_space(world_.ray.ray));
   space.inside = {outer.inside.clamp(inside.near), outer.inside.clamp(inside.far)};
-  space.placement = is_cut || outer.depth > 0 || motion != nullptr ? Hit::Placement::kCarried
-                                                                   : Hit::Placement::kListed;
   space.depth = outer.depth + 1;
   space.has_sites = is_cut;
   aim_at(space);
@@ -128,13 +143,17 @@ Search::Space& Search::inner_space() {
     space.rank = rank;
     return walk_from_root();
   }
-  const Companion& prototype = *list.resident->find(stored.prototype);
   stack_.push({.tree = OpenTrees::kEndOfSpace});
-  enter_region(list.site, *list.resident, *prototype.prototype(), prototype.trees());
-  if (const TreeLink* root = scene_->trees.root_of_prototype(stored.prototype)) {
-    stack_.pop();
-    stack_.push(*root);
-  }
+  const OpenTrees::Prototype& prototype = scene_->trees.prototype(stored.prototype, list);
+  if (prototype.trees == 0) return;
+  push_later_trees(prototype.trees);
+  OpenTree& own = scene_->trees[space.own_tree];
+  own = prototype.first_tree;
+  own.resident = list.resident;
+  own.site = list.site;
+  own.has_emitters = list.has_emitters;
+  stack_.push({prototype.root.link,
+               prototype.root.tree == TreeLink::kNowhere ? space.own_tree : prototype.root.tree});
 }
 
 void Search::search_other_leaf() {
@@ -218,7 +237,7 @@ bool Search::open_member(int32_t number) {
   cast_->hit.distance = distance_;
   if (!has_unnamed_hit_) return true;
   if (cast_->needs_every_id || cast_->cursor.site != kNoSite ||
-      hit_.where.resident->has_emitters()) {
+      hit_.may_emit) {
     scene_->hits.emplace_back(cast_, hit_);
   } else {
     cast_->hit = hit_.unnamed(distance_);

@@ -27,14 +27,15 @@ struct UnnamedHit {
             .primitive = primitive,
             .instance = where.instance,
             .kind = Hit::Kind::kPrimitive,
-            .primitive_kind = static_cast<uint8_t>(kind),
+            .primitive_kind = kind,
             .placement = where.placement,
             .is_own = true};
   }
 
   Whereabouts where;
   uint32_t primitive;
-  uint32_t kind;
+  uint8_t kind;
+  bool may_emit;
 };
 
 // What all the searches of one caster share.
@@ -126,7 +127,9 @@ class Search {
   void walk_map_instead();
   void enter_region(Site site, const ResidentRegion& resident, const Region& region,
                     uint32_t trees);
+  void push_later_trees(uint32_t trees);
   Space& inner_space();
+  bool pose_instance(const OpenTree& list, uint32_t place, Space& space, Interval& inside);
   void aim_at(Space& space);
   Whereabouts whereabouts(const OpenTree& tree) const;
   template <typename Kind>
@@ -212,7 +215,7 @@ bool Search::offer(const OpenTree& tree, uint32_t primitive, float distance, boo
     return true;
   }
   has_unnamed_hit_ = true;
-  hit_ = {whereabouts(tree), primitive, Primitives::kNumber<Kind>};
+  hit_ = {whereabouts(tree), primitive, Primitives::kNumber<Kind>, tree.has_emitters};
   hit_space_ = space_;
   // The limit is never less than that of an outer space, so it serves for those as well.
   stack_.cut_at(space_->inside.unclamped_limit(distance));

@@ -129,26 +129,28 @@ TreeLink TreeTop::add_tree(std::vector<Branch> branches, std::span<const RaySegm
   BinaryTree tree = BinaryTree::build(boxes, 1, Heuristic::kUneven);
   const Collapse collapse(tree, fit_to_rays(tree, rays));
 
-  const auto link_to = [first = nodes_.size()](size_t place) {
-    return TreeLink{BvhLink::to(static_cast<uint32_t>(first + place), 0), TreeLink::kTop};
+  // Siblings lie side by side, and a small subtree in one page of memory.
+  std::vector<std::pair<size_t, uint32_t>> pending;  // Wide node, binary node.
+  const auto add_node = [&](uint32_t source) {
+    pending.emplace_back(nodes_.size(), source);
+    nodes_.emplace_back();
+    return TreeLink{BvhLink::to(static_cast<uint32_t>(nodes_.size() - 1), 0), TreeLink::kTop};
   };
-  // The binary node of each wide one, breadth first, so that the hottest lie together.
-  std::vector<uint32_t> sources = {0};
-  for (size_t next = 0; next < sources.size(); ++next) {
-    TopNode& node = nodes_.emplace_back();
+  const TreeLink root = add_node(0);
+  while (!pending.empty()) {
+    const auto [place, source] = pending.back();
+    pending.pop_back();
+    TopNode node;
     int lane = 0;
-    for (const uint32_t index : collapse.children_of(sources[next])) {
+    for (const uint32_t index : collapse.children_of(source)) {
       const BinaryTree::Node& child = tree.nodes[index];
-      if (child.is_leaf()) {
-        node.set_child(lane++, branches[tree.order[child.first_item]]);
-      } else {
-        node.set_child(lane++, {child.box, link_to(sources.size())});
-        sources.push_back(index);
-      }
+      node.set_child(lane++, child.is_leaf() ? branches[tree.order[child.first_item]]
+                                             : Branch{child.box, add_node(index)});
     }
     node.set_orders();
+    nodes_[place] = node;
   }
-  return link_to(0);
+  return root;
 }
 
 }  // namespace ferry
