@@ -1,5 +1,6 @@
 #pragma once
 
+#include "render/cast/ray_stack.h"
 #include "scene/region_finder.h"
 #include "scene/region_trees.h"
 #include "scene/top/tree_top.h"
@@ -72,9 +73,9 @@ struct alignas(64) OpenTree {
 class OpenTrees {
  public:
   // These have no memory, and mark a place on a ray's stack.
-  static constexpr int32_t kEndOfSpace = -1;
-  static constexpr int32_t kEndOfSite = -2;
-  static constexpr int32_t kMoreTrees = -3;  // The link's index has a bit for each.
+  static constexpr int32_t kEndOfSpace = RayStack::kSpilled - 1;
+  static constexpr int32_t kEndOfSite = kEndOfSpace - 1;
+  static constexpr int32_t kMoreTrees = kEndOfSite - 1;  // The link's index has a bit for each.
   // Each ray has one for each space that it is in, for a region that it enters by the root.
   static constexpr int32_t own_tree(size_t slot, size_t level) {
     return kMoreTrees - 1 - static_cast<int32_t>(level * kRaysAtOnce + slot);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <algorithm>
-#include <memory>
+#include <vector>
 
 #include "geometry/triangle.h"
 #include "scene/top/top_node.h"
@@ -13,9 +13,9 @@ namespace ferry {
 // different rays. See journal/many-rays-at-once.md.
 class alignas(64) RayStack {
  public:
-  RayStack() { links_ = first_.data(); }
-  RayStack(const RayStack&) = delete;
-  RayStack& operator=(const RayStack&) = delete;
+  // A stack that is full spills its oldest links to the heap. This tree marks their place, and
+  // whoever pops it must call `refill`.
+  static constexpr int32_t kSpilled = -1;
 
   void aim(const TriangleRay& ray, float limit) {
     // Each store also covers the first word of the next, so their order matters.
@@ -31,25 +31,26 @@ class alignas(64) RayStack {
   bool is_empty() const { return size_ == 0; }
   // Adds a link that `cut_at` never removes.
   void push(TreeLink to) {
-    uint32_t* const top = make_room();
-    const size_t room = room_;
-    ++size_;
-    top[0] = to.link.bits;
-    top[room] = static_cast<uint32_t>(to.tree);
-    top[2 * room] = 0;
+    make_room();
+    put(size_++, to);
   }
   TreeLink pop() {
     --size_;
     return last();
   }
   void unpop() { ++size_; }
+  [[gnu::noinline, gnu::cold]] void refill() {
+    const Spill& spill = spills_[last().link.bits];
+    for (size_t row = 0; row < kRows; ++row) std::ranges::copy(spill[row], rows_[row].begin());
+    size_ = kSpillSize;
+    cut_at(limit());
+  }
   // The link that was just popped, and the distance at which the ray enters it, rounded down.
   TreeLink last() const {
-    const uint32_t* const top = links_ + size_;
-    return {{top[0]}, static_cast<int32_t>(top[room_])};
+    return {{rows_[kLinks][size_]}, static_cast<int32_t>(rows_[kTrees][size_])};
   }
   float last_entry() const {
-    return std::bit_cast<float>((links_ + size_)[2 * size_t{room_}] & ~CrossedChildren::kLaneBits);
+    return std::bit_cast<float>(rows_[kKeys][size_] & ~CrossedChildren::kLaneBits);
   }
 
   // These push the children that the ray enters.
@@ -86,27 +87,25 @@ class alignas(64) RayStack {
     numbers_[kLimit] = limit;
     const __m256i last_key =
         _mm256_set1_epi32(std::bit_cast<int32_t>(limit) | CrossedChildren::kLaneBits);
-    const size_t room = room_;
-    uint32_t* const bottom = links_;
-    const uint32_t* const top = bottom + size_;
-    uint32_t* kept = bottom;
-    for (const uint32_t* next = bottom; next < top; next += 8) {
-      const uint32_t beyond = mask_of(_mm256_cmpgt_epi32(load_words(next + 2 * room), last_key));
-      const uint32_t mask = _bzhi_u32(~beyond, min<uint32_t>(top - next, 8));
+    size_t kept = 0;
+    for (size_t next = 0, size = size_; next < size; next += 8) {
+      const uint32_t beyond = mask_of(_mm256_cmpgt_epi32(load_words(&rows_[kKeys][next]), last_key));
+      const uint32_t mask = _bzhi_u32(~beyond, min<uint32_t>(size - next, 8));
       const __m256i lanes = widen_bytes(kLanesOfMask[mask].data());
 #pragma GCC unroll 3
-      for (size_t row = 0; row < 3; ++row) {
-        store_words(_mm256_permutevar8x32_epi32(load_words(next + row * room), lanes),
-                    kept + row * room);
-      }
+      for (auto& row : rows_)
+        store_words(_mm256_permutevar8x32_epi32(load_words(&row[next]), lanes), &row[kept]);
       kept += std::popcount(mask);
     }
-    size_ = static_cast<uint32_t>(kept - bottom);
+    size_ = kept;
   }
 
  private:
   static constexpr size_t kOrigin = 0, kNearScale = 3, kFarScale = 6, kLimit = 9;
-  static constexpr uint32_t kFirstRoom = 32;
+  // The rows have the links, their trees, and the bits of their entry distances.
+  static constexpr size_t kLinks = 0, kTrees = 1, kKeys = 2, kRows = 3;
+  static constexpr size_t kRoom = 48, kSpillSize = kRoom / 2;
+  using Spill = std::array<std::array<uint32_t, kSpillSize>, kRows>;
 
   struct Octant {
     // Where the eight planes start, among a node's 48, that the ray meets first and last.
@@ -147,38 +146,41 @@ class alignas(64) RayStack {
 
   // The first lanes count, as many as `mask` has bits.
   void push_lanes(__m256i links, __m256i trees, __m256i keys, uint32_t mask) {
-    uint32_t* const top = make_room();
-    const size_t room = room_;
+    make_room();
+    const size_t top = size_;
     size_ += std::popcount(mask);
-    store_words(links, top);
-    store_words(trees, top + room);
-    store_words(keys, top + 2 * room);
+    store_words(links, &rows_[kLinks][top]);
+    store_words(trees, &rows_[kTrees][top]);
+    store_words(keys, &rows_[kKeys][top]);
+  }
+  void put(size_t place, TreeLink to) {
+    rows_[kLinks][place] = to.link.bits;
+    rows_[kTrees][place] = static_cast<uint32_t>(to.tree);
+    rows_[kKeys][place] = 0;
   }
 
-  // Makes room for eight more, and returns where they go. The trees' depth bounds the size.
-  uint32_t* make_room() {
-    if (size_ + 8 > room_) [[unlikely]]
-      grow();
-    return links_ + size_;
+  // For eight more. The trees' depth bounds the spills.
+  void make_room() {
+    if (size_ > kRoom - 8) [[unlikely]]
+      spill();
   }
-  [[gnu::noinline, gnu::cold]] void grow() {
-    const size_t room = room_;
-    auto larger = std::make_unique<uint32_t[]>(6 * room);
-    for (size_t row = 0; row < 3; ++row)
-      std::copy_n(links_ + row * room, room, &larger[2 * row * room]);
-    grown_ = std::move(larger);
-    links_ = grown_.get();
-    room_ *= 2;
+  [[gnu::noinline, gnu::cold]] void spill() {
+    const bool is_first = static_cast<int32_t>(rows_[kTrees][0]) != kSpilled;
+    const uint32_t number = is_first ? 0 : rows_[kLinks][0] + 1;
+    spills_.resize(number + 1);
+    for (size_t row = 0; row < kRows; ++row) {
+      std::copy_n(rows_[row].begin(), kSpillSize, spills_[number][row].begin());
+      std::copy_n(&rows_[row][kSpillSize], size_ - kSpillSize, &rows_[row][1]);
+    }
+    size_ -= kSpillSize - 1;
+    put(0, {{number}, kSpilled});
   }
 
   std::array<float, 10> numbers_;
   Octant octant_;
-  // Three rows of `room_` words: the links, their trees, and the bits of their entry distances.
-  uint32_t* links_;
-  uint32_t size_ = 0;
-  uint32_t room_ = kFirstRoom;
-  std::array<uint32_t, 3 * kFirstRoom> first_;
-  std::unique_ptr<uint32_t[]> grown_;
+  size_t size_ = 0;
+  alignas(64) std::array<std::array<uint32_t, kRoom>, kRows> rows_;
+  std::vector<Spill> spills_;
 };
 
 }  // namespace ferry

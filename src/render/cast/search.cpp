@@ -31,7 +31,9 @@ void Search::enter_site() {
 
 // Forgets what is left of this space's walk.
 void Search::walk_map_instead() {
-  while (stack_.pop().tree != OpenTrees::kEndOfSpace) continue;
+  while (stack_.pop().tree != OpenTrees::kEndOfSpace) {
+    if (stack_.last().tree == RayStack::kSpilled) stack_.refill();
+  }
   stack_.push({.tree = OpenTrees::kEndOfSpace});
   stack_.push(root_of(scene_->map, space_->map_tree));
 }
@@ -187,6 +189,8 @@ void Search::turn() {
   const auto [link, tree] = stack_.last();
   if (tree == OpenTrees::kEndOfSite) {
     end_site();
+  } else if (tree == RayStack::kSpilled) {
+    stack_.refill();
   } else if (tree == OpenTrees::kMoreTrees) {
     const OpenTree& last = scene_->trees[space_->own_tree];
     enter_region(last.site, *last.resident, *last.region, link.index());

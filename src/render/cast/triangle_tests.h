@@ -53,6 +53,7 @@ class TriangleTests {
   size_t test_edges(std::span<const Arrival> packed, std::span<const Arrival> unpacked) {
     size_t count = 0;
     int kept = 0;
+    std::array<uint32_t, kRaysAtOnce> passes;
     see_through_ = 0;
     const auto test = [&](Search& search, const LeafCorners& corners, TreeLink source,
                           uint32_t see_through) {
@@ -61,8 +62,7 @@ class TriangleTests {
       leaves_[kept] = {&search, &ray, &corners, source, see_through, search.stack().limit()};
       const uint32_t passed =
           _bzhi_u32(pass_edges(ray, corners[0], corners[1], corners[2]), source.link.count());
-      const __m256i all = _mm256_set1_epi32(kept * 8) | _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7);
-      count += store_lanes(all, passed, &candidates_[count]);
+      passes[kept] = passed;
       kept += passed != 0 ? 1 : 0;
     };
     for (const Arrival& arrival : packed) {
@@ -74,6 +74,11 @@ class TriangleTests {
     for (const Arrival& arrival : unpacked) {
       const auto& leaf = arrival.at<TopLeaf>();
       test(*arrival.search, leaf.corners, leaf.source, leaf.see_through);
+    }
+    __m256i all = _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7);
+    for (const uint32_t passed : std::span(passes).first(kept)) {
+      count += store_lanes(all, passed, &candidates_[count]);
+      all = _mm256_add_epi32(all, _mm256_set1_epi32(8));
     }
     return count;
   }

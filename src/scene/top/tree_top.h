@@ -1,7 +1,6 @@
 #pragma once
 
 #include "base/sorted.h"
-#include "base/system/huge_allocator.h"
 #include "geometry/ray_fit.h"
 #include "scene/resident_region.h"
 #include "scene/scene_map.h"
@@ -55,8 +54,8 @@ class TreeTop {
   void unpack_leaves(const Region& region, int32_t tree, std::span<Branch> branches, size_t most);
   TreeLink add_tree(std::vector<Branch> branches, std::span<const RaySegment> rays);
 
-  std::vector<TopNode, HugeAllocator<TopNode>> nodes_;
-  std::vector<TopLeaf, HugeAllocator<TopLeaf>> leaves_;
+  std::vector<TopNode> nodes_;
+  std::vector<TopLeaf> leaves_;
   std::vector<Prototype> prototypes_;
   std::vector<Member> members_;
   std::vector<TreeLink> roots_;

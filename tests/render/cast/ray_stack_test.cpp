@@ -44,7 +44,21 @@ TEST(RayStack, TakesTheChildrenOfATopNodeInOrderFromEveryOctant) {
   }
 }
 
-TEST(RayStack, GrowsAndReachesEveryBoxWithinAFallingLimit) {
+TEST(RayStack, GivesBackAllThatItSpillsInOrder) {
+  RayStack stack;
+  stack.aim(TriangleRay(Ray{{}, {1, 0, 0}}), 1);
+  std::vector<int32_t> expected;
+  for (int32_t next = 0; const size_t size : {1000, 300, 700, 0, 100, 0}) {
+    while (expected.size() < size) stack.push({.tree = expected.emplace_back(next++)});
+    for (; expected.size() > size; expected.pop_back()) {
+      while (stack.pop().tree == RayStack::kSpilled) stack.refill();
+      ASSERT_EQ(stack.last().tree, expected.back());
+    }
+  }
+  EXPECT_TRUE(stack.is_empty());
+}
+
+TEST(RayStack, ReachesEveryBoxWithinAFallingLimit) {
   Random random(2);
   std::vector<Box> boxes;
   for (int i = 0; i < 10'000; ++i) {
@@ -60,6 +74,10 @@ TEST(RayStack, GrowsAndReachesEveryBoxWithinAFallingLimit) {
     stack.aim(ray, kInfinity);
     for (stack.push({.tree = kTree}); !stack.is_empty();) {
       const auto [link, tree] = stack.pop();
+      if (tree == RayStack::kSpilled) {
+        stack.refill();
+        continue;
+      }
       ASSERT_EQ(tree, kTree);
       if (!link.is_leaf()) stack.open(bvh.nodes[link.index()]);
       if (link.is_leaf()) ++visits[bvh.order[link.index()]];

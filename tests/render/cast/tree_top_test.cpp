@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <ranges>
 #include <set>
 #include <unordered_map>
 
@@ -82,6 +83,23 @@ class MergedHits : public ::testing::TestWithParam<Setting> {
                     triangles[random_.below(triangles.size())], 3 * setting_.scale, random_);
       casts_.push_back(Cast::of_path(ray, {}));
     }
+    make_half_shadow_rays();
+  }
+
+  // A few of the rays are each replaced by many from its origin, in nearly its direction.
+  void spread_into_beams() {
+    const std::vector<Cast> middles = std::exchange(casts_, {});
+    for (const Cast& middle : std::span(middles).first(140)) {
+      const double spread = std::ldexp(1.0, -9 - static_cast<int>(random_.below(20)));
+      for (uint32_t count = 20 + random_.below(80); count > 0; --count) {
+        const Vec3f aside = to_float(random_direction(random_) * spread) * middle.ray.direction;
+        casts_.push_back(Cast::of_path({middle.ray.origin, middle.ray.direction + aside}, {}));
+      }
+    }
+    make_half_shadow_rays();
+  }
+
+  void make_half_shadow_rays() {
     closest_ = plain_.cast(casts_);
     for (size_t i = 0; i < casts_.size(); i += 2) {
       const float distance = closest_[i].hit.distance;
@@ -90,11 +108,11 @@ class MergedHits : public ::testing::TestWithParam<Setting> {
     }
   }
 
-  void check(std::span<const Cast> outcomes) {
-    for (size_t i = 0; i < casts_.size(); ++i) {
-      const Hit& hit = outcomes[i].hit;
+  void check(std::span<const Cast> outcomes, size_t first = 0) {
+    for (size_t i = first; i < first + outcomes.size(); ++i) {
+      const Hit& hit = outcomes[i - first].hit;
       const Hit& expected = closest_[i].hit;
-      ASSERT_EQ(outcomes[i].cursor.site, kNoSite) << "ray " << i;
+      ASSERT_EQ(outcomes[i - first].cursor.site, kNoSite) << "ray " << i;
       if (casts_[i].goal == Goal::kAnyHit) {
         ASSERT_EQ(hit.kind == Hit::Kind::kBlocked, expected.distance < casts_[i].hit.distance)
             << "ray " << i;
@@ -142,6 +160,17 @@ TEST_P(MergedHits, EqualThePlainOnesWhenMergedRegionsHaveLeftMemory) {
   }
 }
 
+TEST_P(MergedHits, EqualThePlainOnesInBeams) {
+  spread_into_beams();
+  for (const auto& [share, share_gone] : {std::pair{1.0f, 0.0f}, {0.7f, 0.0f}, {0.9f, 0.3f}}) {
+    machine_.merge(share, 1 + random_.below(60), share_gone, random_);
+    for (size_t first = 0; first < casts_.size(); first += RayCaster::kWaveSize) {
+      const auto wave = casts_ | std::views::drop(first) | std::views::take(RayCaster::kWaveSize);
+      check(machine_.cast({wave.begin(), wave.end()}), first);
+    }
+  }
+}
+
 TEST_P(MergedHits, AreTheSameWithoutAvx512) {
   machine_.merge(0.7f, 20, 0, random_);
   may_use_avx512 = false;
@@ -159,6 +188,44 @@ INSTANTIATE_TEST_SUITE_P(
                       Setting{"Tiny", {2 * kKilobyte}, {}, 1e-5, 25},
                       Setting{"Huge", {2 * kKilobyte, true}, {1e6, 0, 0}, 1e6, 25}),
     ::testing::PrintToStringParamName());
+
+TEST(Beams, SpareTheRaysOfAPixelManyOfTheirSteps) {
+  const BakedScene scene({.meshes = {lumpy_ball(1, 100)}}, {16 * kKilobyte});
+  CastingMachine machine(scene);
+  machine.build_top(CastingMachine::all, 20);
+  const auto steps_of = [&](size_t rays) {
+    std::vector casts(rays, Cast::of_path(ray_through({3, 4, 5}, {0.1, 0, 0}), {}));
+    machine.caster.meter().reset();
+    machine.caster.cast(casts);
+    return machine.caster.meter().steps();
+  };
+  const uint64_t together = steps_of(64);
+  EXPECT_LT(together, 64 * steps_of(1) * 2 / 3);
+}
+
+TEST(TreeTop, LeadsToThePlainHitsInAPileThatOverflowsTheStacks) {
+  Random random(3);
+  Mesh pile = cube(1);
+  pile.normals.clear();
+  pile.uvs.clear();
+  for (int i = 0; i < 100'000; ++i) {
+    const auto first = static_cast<uint32_t>(pile.positions.size());
+    for (const Vec3d corner : {Vec3d{9, 0, 0}, {0, 9, 0}, {0, 0, 9}})
+      pile.positions.push_back(to_float(corner + random_direction(random)));
+    pile.triangles.push_back({first, first + 1, first + 2});
+  }
+  const BakedScene scene({.meshes = {pile}}, {});
+  std::vector<Cast> casts(8);
+  for (Cast& cast : casts)
+    cast = Cast::of_path(ray_through(Vec3d{6, 6, 6} + random_direction(random), {}), {});
+  Machine machine(scene);
+  const std::vector<Cast> plain = machine.cast(casts);
+  for (const float share_gone : {0.0f, 1.0f}) {
+    machine.merge(1, 100'000, share_gone, random);
+    const std::vector<Cast> merged = machine.cast(casts);
+    for (size_t i = 0; i < casts.size(); ++i) EXPECT_EQ(merged[i].hit.id, plain[i].hit.id);
+  }
+}
 
 TEST(TreeTop, UnpacksNoMoreLeavesThanItMayAndWholePrototypesOnlyIfTheyFit) {
   const SourceScene source = hostile_scene({});
