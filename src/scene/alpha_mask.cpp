@@ -139,7 +139,9 @@ void AlphaMask::read_layout(uint64_t size, const std::string& name) {
                        ? tile.value <= 255
                        : tile.kind <= Tile::kSoft && tile.offset() + tile.bytes() <= stored,
                    "a tile lies outside its texels");
-    if (tile.kind == Tile::kEven ? !is_hard(static_cast<uint8_t>(tile.value)) : tile.kind == Tile::kSoft) is_all_hard_ = false;
+    if (tile.kind == Tile::kEven ? !is_hard(static_cast<uint8_t>(tile.value))
+                                 : tile.kind == Tile::kSoft)
+      is_all_hard_ = false;
   }
 }
 
@@ -162,7 +164,8 @@ inline uint8_t AlphaMask::texel(size_t x, size_t y) const {
   const size_t bit = place << 3 * (tile.kind >> 1);
   const uint8_t stored = byte((texels_ + tile.offset() + bit / 8) * ((tile.kind + 1) >> 1));
   const std::array<uint8_t, 3> by_kind = {static_cast<uint8_t>(tile.value),
-                                          static_cast<uint8_t>((stored >> bit % 8 & 1) * 255), stored};
+                                          static_cast<uint8_t>((stored >> bit % 8 & 1) * 255),
+                                          stored};
   return by_kind[tile.kind];
 }
 

@@ -108,7 +108,8 @@ TreeLink Beams::unpacked(TreeLink to, OpenTrees& trees) {
   const OpenTree::Records& records = trees[to.tree].records_of(to.link);
   if (records.step != Step::kTriangleWords || leaves_.size() == kMostLeaves) return to;
   leaves_.push_back(TopLeaf::of(to, &records.at<uint32_t>(to.link)));
-  return {BvhLink::to(static_cast<uint32_t>(leaves_.size() - 1), to.link.count()), TreeLink::kBeams};
+  return {BvhLink::to(static_cast<uint32_t>(leaves_.size() - 1), to.link.count()),
+          TreeLink::kBeams};
 }
 
 TreeLink Beams::chain() {

@@ -9,7 +9,8 @@ namespace ferry {
     const size_t count = min<size_t>(hits.size() - first, kLaneCount);
     const auto hit = [&](size_t lane) -> MaskedHit& { return hits[first + min(lane, count - 1)]; };
     const auto corner = [&](int which) {
-      return gather_points([&](int lane) { return PackedTriangle(hit(lane).word).position(which); });
+      return gather_points(
+          [&](int lane) { return PackedTriangle(hit(lane).word).position(which); });
     };
     const RayOf<Floats> rays{gather_points([&](int lane) { return hit(lane).ray->slab.origin; }),
                              gather_points([&](int lane) { return hit(lane).ray->direction; }),

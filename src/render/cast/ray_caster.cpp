@@ -183,8 +183,8 @@ Cursor RayCaster::start_in_instance(const CarriedInstance& instance, Site part) 
 
 size_t RayCaster::memory() const {
   // Each search also has a few spaces and errands.
-  return 2 * kRaysAtOnce * sizeof(Search) + beams_.memory() + scene_.trees.memory() + scene_.carried.memory() +
-         allocated_bytes(scene_.hits);
+  return 2 * kRaysAtOnce * sizeof(Search) + beams_.memory() + scene_.trees.memory() +
+         scene_.carried.memory() + allocated_bytes(scene_.hits);
 }
 
 }  // namespace ferry

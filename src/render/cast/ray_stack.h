@@ -89,7 +89,8 @@ class alignas(64) RayStack {
         _mm256_set1_epi32(std::bit_cast<int32_t>(limit) | CrossedChildren::kLaneBits);
     size_t kept = 0;
     for (size_t next = 0, size = size_; next < size; next += 8) {
-      const uint32_t beyond = mask_of(_mm256_cmpgt_epi32(load_words(&rows_[kKeys][next]), last_key));
+      const uint32_t beyond =
+          mask_of(_mm256_cmpgt_epi32(load_words(&rows_[kKeys][next]), last_key));
       const uint32_t mask = _bzhi_u32(~beyond, min<uint32_t>(size - next, 8));
       const __m256i lanes = widen_bytes(kLanesOfMask[mask].data());
 #pragma GCC unroll 3

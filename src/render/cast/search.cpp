@@ -84,7 +84,8 @@ Search::Space& Search::inner_space() {
   return *space_->inner;
 }
 
-// Gives the space's instance its excess, and its pose at the ray's time. False if the ray then misses.
+// Gives the space's instance its excess, and its pose at the ray's time. False if the ray then
+// misses.
 [[gnu::noinline]] bool Search::pose_instance(const OpenTree& list, uint32_t place, Space& space,
                                              Interval& inside) {
   const bool is_cut = list.tree == RegionTrees::kCutInstances;
@@ -240,8 +241,7 @@ bool Search::open_member(int32_t number) {
   }
   cast_->hit.distance = distance_;
   if (!has_unnamed_hit_) return true;
-  if (cast_->needs_every_id || cast_->cursor.site != kNoSite ||
-      hit_.may_emit) {
+  if (cast_->needs_every_id || cast_->cursor.site != kNoSite || hit_.may_emit) {
     scene_->hits.emplace_back(cast_, hit_);
   } else {
     cast_->hit = hit_.unnamed(distance_);

@@ -121,7 +121,8 @@ class TriangleTests {
       const OpenTree* const tree = leaf.search->source_tree(leaf.source.tree);
       if (tree == nullptr) continue;
       const Region& region = *tree->region;
-      const uint32_t& word = region.triangle_words[leaf.source.link.index() + candidates_[place] % 8];
+      const uint32_t& word =
+          region.triangle_words[leaf.source.link.index() + candidates_[place] % 8];
       const RegionSurface& surface = region.surfaces[PackedTriangle(&word).surface()];
       if (surface.cut_out == RegionSurface::kOpaque) continue;
       const TextureBinding& cut_out = region.bindings[surface.cut_out];
@@ -143,7 +144,8 @@ class TriangleTests {
     for (size_t first = 0; first < count; first += 8) {
       const __m256i some = load_words(&candidates_[first]);
       const uint32_t mask = _bzhi_u32(~mask_of(some), min<uint32_t>(count - first, 8));
-      store_lanes(_mm256_castps_si256(_mm256_loadu_ps(&distances_[first])), mask, &distances_[kept]);
+      store_lanes(_mm256_castps_si256(_mm256_loadu_ps(&distances_[first])), mask,
+                  &distances_[kept]);
       kept += store_lanes(some, mask, &candidates_[kept]);
     }
     return kept;

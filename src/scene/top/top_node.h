@@ -10,7 +10,7 @@ struct TreeLink {
   // The numbers of the trees. Those below zero are a caster's own.
   static constexpr int32_t kNowhere = 0;
   static constexpr int32_t kTop = 1;
-  static constexpr int32_t kMap = 2;  // The index of a leaf is a site.
+  static constexpr int32_t kMap = 2;    // The index of a leaf is a site.
   static constexpr int32_t kBeams = 3;  // Each caster's own, with nodes like the top's.
   static constexpr int32_t kFirstMember = 4;
 
@@ -48,7 +48,9 @@ struct alignas(64) TopNode {
   // Call it once all the children are set.
   void set_orders();
   // Or have the rays of this one's octant take the first lane first.
-  void keep_order(const SlabRay& ray) { orders.fill(ray.near_side[2] == 0 ? 0x01234567 : 0x76543210); }
+  void keep_order(const SlabRay& ray) {
+    orders.fill(ray.near_side[2] == 0 ? 0x01234567 : 0x76543210);
+  }
 
   std::array<std::array<std::array<float, kWidth>, 2>, 3> planes;  // [axis][lower, upper][child]
   std::array<uint32_t, kWidth> links;

@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include <ranges>
 #include <set>
 #include <unordered_map>
 
@@ -165,7 +164,8 @@ TEST_P(MergedHits, EqualThePlainOnesInBeams) {
   for (const auto& [share, share_gone] : {std::pair{1.0f, 0.0f}, {0.7f, 0.0f}, {0.9f, 0.3f}}) {
     machine_.merge(share, 1 + random_.below(60), share_gone, random_);
     for (size_t first = 0; first < casts_.size(); first += RayCaster::kWaveSize) {
-      const auto wave = casts_ | std::views::drop(first) | std::views::take(RayCaster::kWaveSize);
+      const auto wave =
+          std::span(casts_).subspan(first, min(RayCaster::kWaveSize, casts_.size() - first));
       check(machine_.cast({wave.begin(), wave.end()}), first);
     }
   }
