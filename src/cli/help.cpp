@@ -65,6 +65,9 @@ constexpr std::string_view kExamples[] = {
     "ferry drain render12",
     "ferry drain render12 --undo",
     "ferry forget render12",
+    "ferry backup",
+    "ferry backup --list",
+    "ferry restore 20270108-020000-3fa2",
     "ferry doctor farm --farm farm.json",
     "ferry doctor worker --config /etc/ferry/ferry.toml",
 

@@ -106,7 +106,7 @@ void define_program(CLI::App& program) {
   add_group(program, "For those who run a farm",
             {add_farm_command, add_secrets_command, add_token_command, add_etcd_command,
              add_coordinator_command, add_worker_command, add_drain_command, add_forget_command,
-             add_doctor_command});
+             add_backup_commands, add_doctor_command});
   add_group(program, "For everyone", {add_completion_command});
 }
 

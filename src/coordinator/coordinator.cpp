@@ -2,6 +2,7 @@
 
 #include "coordinator/leader.h"
 #include "coordinator/released/records.h"
+#include "coordinator/stored/restorer.h"
 #include "protocol/link_metrics.h"
 #include "protocol/stored/store_reader.h"
 
@@ -44,6 +45,7 @@ Coordinator::Coordinator(CoordinatorOptions options, Runtime& runtime, Transport
   };
   on_vote.on_deposed = [this] {
     leader_.reset();
+    restorer_.reset();
     pending_.turn_away_all("this coordinator no longer leads");
   };
   election_ =
@@ -53,6 +55,10 @@ Coordinator::Coordinator(CoordinatorOptions options, Runtime& runtime, Transport
 Coordinator::~Coordinator() = default;
 
 void Coordinator::lead(const Election::Entries& entries) {
+  if (entries.contains(Restorer::kKey)) {
+    restorer_ = std::make_unique<Restorer>(options_, runtime_, *election_, *store_, entries);
+    return;
+  }
   released::refuse_unreleased_records(entries);
   const auto start_over = [this](Gathering gathering) {
     gathering_ = std::make_unique<Gathering>(std::move(gathering));
@@ -73,6 +79,7 @@ void Coordinator::handle(pb::ApiRequest request, Reply::Answer answer) {
           response.set_leader_url(election_->leader_url());
         answer(std::move(response));
       });
+  if (restorer_) return reply.try_again("a backup is being restored");
   if (!leader_) return reply.try_again("this coordinator does not lead");
   // Unknown fields could be of any size, and parts of a request are copied into etcd.
   request.DiscardUnknownFields();

@@ -12,6 +12,7 @@ namespace ferry {
 class Election;
 class Endpoint;
 class Leader;
+class Restorer;
 class StoreLink;
 class StoreReader;
 struct Gathering;
@@ -39,6 +40,7 @@ class Coordinator {
   std::unique_ptr<Endpoint> endpoint_;
   std::unique_ptr<Election> election_;
   std::unique_ptr<Leader> leader_;
+  std::unique_ptr<Restorer> restorer_;
   // What its last leader gathered from the workers, and the one term in which that is up to date.
   std::unique_ptr<Gathering> gathering_;
   uint64_t term_of_gathering_ = 0;

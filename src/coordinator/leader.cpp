@@ -238,6 +238,8 @@ void Leader::handle(const pb::ApiRequest& request, const Reply& reply) {
   }
   if (!may_answer()) return reply.try_again("the new leader is waiting for the workers to report");
   if (recall_.expects_news()) return reply.try_again("it is taking back what etcd has forgotten");
+  if (request.has_backups() || request.has_change_backup())
+    return reply.catching([&] { backups_.handle(request, reply); })();
   if (!is_an_order(request)) return api_.handle(request, reply);
   api_.handle(request, Reply(lifetime_.guard([this, reply](pb::ApiResponse response) {
                 if (response.status() != pb::ApiResponse::OK)

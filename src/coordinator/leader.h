@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/api/api_handler.h"
+#include "coordinator/api/backup_api.h"
 #include "coordinator/api/gateway_api.h"
 #include "coordinator/blobs/blob_gc.h"
 #include "coordinator/recall/record_copier.h"
@@ -64,6 +65,7 @@ class Leader {
   StoreKeeper store_keeper_;
   Drainer drainer_;
   ApiHandler api_;
+  BackupApi backups_{context_, library_, board_, store_keeper_.backups()};
   GatewayApi gateways_{context_, membership_, directory_, library_, board_, api_.bakes()};
 
   bool is_loaded_ = false;  // Heartbeats are ignored until all the jobs are loaded.

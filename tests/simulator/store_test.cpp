@@ -194,7 +194,7 @@ TEST_F(Store, CollectionSparesWhatIsPinnedAndWhatIsAnotherFarms) {
   const std::string foreign = StoreKeys(1).of(StoreKeys::part_at(all[0]).value().blob);
   bucket_.put(foreign, bucket_.objects().at(all[0]));
 
-  bucket_.put(own.open_pin("nightly"), {});
+  bucket_.put(own.pins_of("nightly") + "torn", {});
   remove_everything();
   run_for(1min);
   EXPECT_EQ(keys().size(), all.size() + 1);
@@ -203,7 +203,7 @@ TEST_F(Store, CollectionSparesWhatIsPinnedAndWhatIsAnotherFarms) {
       pack_ids({StoreKeys::subject_of(all[0]).value(), StoreKeys::subject_of(all.back()).value()});
   const std::string pin = own.pin("nightly", bytes_of(ids));
   bucket_.put(pin, {ids.begin(), ids.end()});
-  bucket_.remove(own.open_pin("nightly"));
+  bucket_.remove(own.pins_of("nightly") + "torn");
   bucket_.garbling = 1;
   run_for(10s);
   bucket_.garbling = 0;

@@ -35,6 +35,7 @@ void add_pause_commands(CLI::App& program);
 void add_priority_command(CLI::App& program);
 void add_drain_command(CLI::App& program);
 void add_forget_command(CLI::App& program);
+void add_backup_commands(CLI::App& program);
 void add_doctor_command(CLI::App& program);
 void add_completion_command(CLI::App& program);
 

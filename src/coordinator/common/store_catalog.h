@@ -66,6 +66,7 @@ class StoreCatalog {
   uint64_t blob_bytes() const { return blob_bytes_; }
 
   std::string trouble;  // For people: what goes wrong between some node and the store.
+  std::string claim;    // The key of the farm's own, if it has been restored.
   std::set<BlobId> wanted;
   std::map<BlobId, uint64_t> arriving;  // The generations that workers have been told to put.
   bool wants_a_listing = false;

@@ -1,5 +1,7 @@
 #include "coordinator/stored/store_keeper.h"
 
+#include "coordinator/stored/restorer.h"
+
 namespace ferry {
 namespace {
 
@@ -14,7 +16,9 @@ StoreKeeper::StoreKeeper(LeaderContext& context, const Membership& membership,
     : context_(context),
       membership_(membership),
       collector_(context, entries),
-      filler_(context, membership, directory, collector_) {
+      filler_(context, membership, directory, collector_),
+      backups_(context, entries) {
+  if (entries.contains(Restorer::kClaimKey)) context.store.claim = entries.at(Restorer::kClaimKey);
   if (context.store.exists()) mark();
 }
 
@@ -36,6 +40,7 @@ void StoreKeeper::mark() {
 
 // So that an operator hears of trouble before an artist does.
 void StoreKeeper::probe() {
+  check_claims();
   const auto hear = [this](const ObjectStore::Answer& answer) {
     context_.runtime.after(answer.ok() ? kRepairDelay : kCostlyPeriod,
                            lifetime_.guard([this] { probe(); }));
@@ -45,6 +50,15 @@ void StoreKeeper::probe() {
                             lifetime_.guard(hear));
 }
 
+void StoreKeeper::check_claims() {
+  const auto hear = [this](const ObjectStore::Answer& claims) {
+    if (claims.ok())
+      is_superseded_ =
+          !claims.entries.empty() && claims.entries.front().key != context_.store.claim;
+  };
+  context_.store.link().list(context_.store.keys().claims(), "", lifetime_.guard(hear));
+}
+
 // A listing that overlapped a deletion could show a blob that has gone, so those two take turns.
 void StoreKeeper::review() {
   if (!context_.store.exists()) return;
@@ -52,11 +66,16 @@ void StoreKeeper::review() {
   if (!context_.farm.store_is_marked()) return;
   filler_.review();
   if (!collector_.is_busy()) lister_.review();
-  if (!lister_.is_busy()) collector_.review();
+  if (lister_.is_busy()) return;
+  backups_.review();
+  if (backups_.under_way().empty() && is_superseded_ == false) collector_.review();
 }
 
 void StoreKeeper::review_trouble() {
   std::string trouble = context_.store.link().trouble();
+  if (is_superseded_ == true)
+    trouble =
+        "this farm has been restored on other machines, which may delete what it stores; stop it";
   for (const WorkerNumber worker : membership_.up()) {
     const Member& member = membership_[worker];
     if (trouble.empty() && !member.store_trouble.empty())

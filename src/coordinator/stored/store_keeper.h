@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/stored/backup_maker.h"
 #include "coordinator/stored/store_collector.h"
 #include "coordinator/stored/store_filler.h"
 #include "coordinator/stored/store_lister.h"
@@ -14,10 +15,12 @@ class StoreKeeper {
 
   // Call it once a tick, once all that etcd has is held.
   void review();
+  BackupMaker& backups() { return backups_; }
 
  private:
   void mark();
   void probe();
+  void check_claims();
   void review_trouble();
 
   LeaderContext& context_;
@@ -25,6 +28,9 @@ class StoreKeeper {
   StoreCollector collector_;
   StoreLister lister_{context_, collector_};
   StoreFiller filler_;
+  BackupMaker backups_;
+  // Whether a farm that was restored has taken over the folder. Unset until the store has said.
+  std::optional<bool> is_superseded_;
   Lifetime lifetime_;
 };
 

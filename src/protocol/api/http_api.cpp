@@ -39,6 +39,8 @@ constexpr Route kRoutes[] = {
      kAnyToken},
     {"POST", "/v1/scenes/{scene}/remove", Request::kRemove, 0, kSmallBody, kOwnSceneName},
     {"POST", "/v1/farm/tidy", Request::kTidy, Response::kFarmFieldNumber, kSmallBody, kOperator},
+    {"GET", "/v1/backups", Request::kBackups, 0, 0, kAnyToken},
+    {"POST", "/v1/backups/{backup}", Request::kChangeBackup, 0, kSmallBody, kOperator},
     {"POST", "/v1/jobs", Request::kSubmit, 0, 2 * kMaxSubmittedShotBytes, kArtist},
     {"GET", "/v1/jobs/{job}", Request::kJob, Response::kJobFieldNumber, 0, kAnyToken},
     {"GET", "/v1/jobs/{job}/watch", Request::kWatch, Response::kJobFieldNumber, 0, kAnyToken},

@@ -63,6 +63,30 @@ std::string StoreKeys::pin(const std::string& name, ByteView ids) const {
   return fmt::format("{}{}.{}", pins(), name, BlobId::of(ids).hex());
 }
 
+std::string StoreKeys::backup(const std::string& name) const {
+  return fmt::format("{}{:.16}.{}", kBackups, folder_, name);
+}
+
+bool StoreKeys::is_a_backups_name(std::string_view name) {
+  const auto is_plain = [](unsigned char letter) {
+    return (letter < 0x80 && std::isalnum(letter) != 0) || letter == '-' || letter == '_';
+  };
+  return !name.empty() && name.size() <= 64 && std::ranges::all_of(name, is_plain);
+}
+
+std::string StoreKeys::claim_after(std::string_view latest, const std::string& backup) const {
+  const uint32_t place = Fields(latest.substr(latest.rfind('/') + 1)).number<uint32_t>() - 1;
+  return fmt::format("{}{:08x}.{}", claims(), place, backup);
+}
+
+std::optional<StoreKeys::Backup> StoreKeys::backup_at(std::string_view key) {
+  Fields fields(key.substr(key.rfind('/') + 1));
+  Backup backup{fields.number(), std::string(fields.text())};
+  if (!is_a_backups_name(backup.name) || StoreKeys(backup.farm).backup(backup.name) != key)
+    return std::nullopt;
+  return backup;
+}
+
 std::optional<StoreKeys::Part> StoreKeys::part_at(std::string_view key) {
   Fields fields(key.substr(key.rfind('/') + 1));
   const BlobId id = BlobId::parse(fields.text()).value_or(BlobId{});

@@ -56,6 +56,14 @@ class StoreKeys {
     uint64_t number = 0;
   };
 
+  struct Backup {
+    uint64_t farm = 0;
+    std::string name;
+  };
+
+  // All farms share this folder, so that a new one can find the backups of any.
+  static constexpr std::string_view kBackups = "backups/";
+
   explicit StoreKeys(uint64_t farm);
 
   // It shows that this is the farm's store, and not the empty place where that should be mounted.
@@ -70,14 +78,21 @@ class StoreKeys {
   std::string of(const Pack& pack) const;
 
   // A pin has the packed ids of blobs and images that must not be collected. One whose key does not
-  // end with the hash of its content, such as an open one, stops all collection.
+  // end with the hash of its content stops all collection.
   std::string pins() const { return folder_ + "pins/"; }
-  std::string open_pin(const std::string& name) const { return pins() + name + ".open"; }
+  std::string pins_of(const std::string& name) const { return pins() + name + "."; }
   std::string pin(const std::string& name, ByteView ids) const;
+
+  std::string backup(const std::string& name) const;
+  static bool is_a_backups_name(std::string_view name);
+  // Each restore claims the folder. A later claim sorts before an earlier one.
+  std::string claims() const { return folder_ + "claims/"; }
+  std::string claim_after(std::string_view latest, const std::string& backup) const;
 
   // These return nothing for any other kind of key.
   static std::optional<Part> part_at(std::string_view key);
   static std::optional<Pack> pack_at(std::string_view key);
+  static std::optional<Backup> backup_at(std::string_view key);
   // The id by which a part or a pack is pinned.
   static std::optional<BlobId> subject_of(std::string_view key);
   // The keys of the farm that has this one.

@@ -50,7 +50,8 @@ void StoreLink::submit(const std::string& key, Call call) {
     return start(std::move(call));
   }
   const std::string marker = StoreKeys::around(key).marker();
-  if (key == marker || runtime_.now() - marker_seen_ < kMarkerLifetime)
+  if (key == marker || key.starts_with(StoreKeys::kBackups) ||
+      runtime_.now() - marker_seen_ < kMarkerLifetime)
     return start(std::move(call));
   awaiting_the_marker_.push_back(std::move(call));
   if (awaiting_the_marker_.size() > 1) return;

@@ -20,7 +20,7 @@ SAIL = """LookAt 0 0 5 0 0 0 0 1 0 Camera "perspective" WorldBegin LightSource "
 Shape "trianglemesh" "point3 P" [-1 -1 0 1 -1 0 %s 1 0] "integer indices" [0 1 2]
 """
 # From docs/security.md. Anyone with a token may get, and an artist may post anything else.
-FOR_OPERATORS = ("/v1/farm/tidy", "/v1/workers/{worker}")
+FOR_OPERATORS = ("/v1/farm/tidy", "/v1/workers/{worker}", "/v1/backups/{backup}")
 FOR_OWNERS = ("/v1/jobs/{job}", "/v1/jobs/{job}/cancel")
 
 
@@ -65,7 +65,7 @@ class Roles(FarmTest):
         self.ferry("pause", job)
         viewer, artist = self.token("eve", "viewer"), self.token("bob", "artist")
         forged = artist[:-2] + ("aa" if artist[-2:] != "aa" else "bb")
-        values = {"job": job, "scene": self.status(job)["scene"], "worker": "worker-0", "band": 0}
+        values = {"job": job, "scene": self.status(job)["scene"], "worker": "worker-0", "band": 0, "backup": "b"}
         routes = json.loads((ROOT / "docs/openapi.json").read_text())["paths"]
         for route, method in ((route, m.upper()) for route in routes for m in routes[route]):
             if route == "/":

@@ -1,0 +1,78 @@
+#include <fmt/chrono.h>
+
+#include "base/system/notes.h"
+#include "base/units.h"
+#include "cli/commands/commands.h"
+#include "cli/options/farm_option.h"
+
+namespace ferry {
+namespace {
+
+struct BackupOptions {
+  FarmOption farm;
+  std::string name;
+  bool list = false;
+};
+
+pb::ApiResponse list_backups(FarmClient& farm) {
+  pb::ApiRequest request;
+  request.mutable_backups();
+  return farm.call(request);
+}
+
+void change_backup(FarmClient& farm, const std::string& name, pb::BackupChange::Action action) {
+  pb::ApiRequest request;
+  request.mutable_change_backup()->set_backup(name);
+  request.mutable_change_backup()->set_action(action);
+  farm.call(request);
+}
+
+void back_up(const BackupOptions& options) {
+  FarmClient farm = options.farm.connect();
+  const pb::ApiResponse listed = list_backups(farm);
+  if (options.list) {
+    for (const pb::BackupInfo& backup : listed.backups()) {
+      fmt::print("{}  {:>8}  of {}\n", backup.backup(), format_size(backup.bytes()),
+                 backup.is_own() ? "this farm" : fmt::format("farm {:016x}", backup.farm()));
+    }
+  } else if (!options.name.empty()) {
+    change_backup(farm, options.name, pb::BackupChange::REMOVE);
+    if (std::ranges::count(listed.backups(), options.name, &pb::BackupInfo::backup) == 0)
+      throw BadInput("the store has no backup {}", options.name);
+    print_note("Backup {} is removed.\n", options.name);
+  } else {
+    const std::string name = fmt::format("{:%Y%m%d-%H%M%S}-{:04x}", fmt::gmtime(std::time(nullptr)),
+                                         draw_change_key() % 0x10000);
+    change_backup(farm, name, pb::BackupChange::MAKE);
+    fmt::print("{}\n", name);
+  }
+}
+
+}  // namespace
+
+void add_backup_commands(CLI::App& program) {
+  const auto options = std::make_shared<BackupOptions>();
+  CLI::App& backup = *program.add_subcommand("backup", "Put a farm's records in its store");
+  CLI::Option* list = backup.add_flag("--list", options->list, "List the store's backups instead");
+  backup.add_option("--remove", options->name, "Remove this backup instead")
+      ->type_name("NAME")
+      ->excludes(list);
+  options->farm.add_to(backup);
+  backup.footer(
+      "It prints the backup's name. Until that is removed, the store keeps all that it has now.");
+  backup.callback([options] { back_up(*options); });
+
+  CLI::App& restore = *program.add_subcommand("restore", "Make a new farm go on from a backup");
+  restore.add_option("BACKUP", options->name, "As `ferry backup --list` names it")
+      ->type_name("NAME")
+      ->required();
+  options->farm.add_to(restore);
+  restore.footer("The farm must be empty, and have the same --store. The old one must be stopped.");
+  restore.callback([options] {
+    FarmClient farm = options->farm.connect(FarmOption::Waiting::kForEver);
+    change_backup(farm, options->name, pb::BackupChange::RESTORE);
+    print_note("The farm has the scenes, jobs and images of backup {}.\n", options->name);
+  });
+}
+
+}  // namespace ferry
