@@ -12,11 +12,13 @@ constexpr Duration kTimeToWatch = 5 * kRepairDelay / 2;
 }  // namespace
 
 void BackupApi::handle(const pb::ApiRequest& request, const Reply& reply) {
+  if (!context_.store.exists() && request.has_backups()) return reply.send({});
   if (!context_.store.exists())
     throw BadInput("a backup is kept in the farm's store, and this farm has none; see --store");
   if (request.has_change_backup() &&
       !StoreKeys::is_a_backups_name(request.change_backup().backup()))
     throw BadInput("a backup's name has 1 to 64 letters, digits, '-' and '_'");
+  if (request.has_change_backup()) require_an_idle_maker();
   list(std::string(StoreKeys::kBackups), {}, reply, [=, this](const Entries& backups) {
     context_.election.confirm(reply.catching([=, this] { dispatch(request, backups, reply); }));
   });
@@ -38,7 +40,7 @@ void BackupApi::dispatch(const pb::ApiRequest& request, const Entries& backups,
     if (backup->name == name) named.push_back(*backup);
   }
   if (request.has_backups()) return reply.send(std::move(all));
-  if (!maker_.under_way().empty()) throw NotYetKnown("backup {} is being made", maker_.under_way());
+  require_an_idle_maker();
 
   const StoreKeys& keys = context_.store.keys();
   const bool is_own = std::ranges::count(named, context_.farm.id(), &StoreKeys::Backup::farm) > 0;
@@ -119,6 +121,11 @@ void BackupApi::check_and_restore(const std::string& key, const Reply& reply) {
             Runtime::Pool::kCompute, [bytes = std::move(backup.bytes)] { decode_snapshot(bytes); },
             lifetime_.guard(reply.catching(begin)));
       }));
+}
+
+// A listing that overlaps its work may lack a backup that it has made.
+void BackupApi::require_an_idle_maker() const {
+  if (!maker_.under_way().empty()) throw NotYetKnown("backup {} is being made", maker_.under_way());
 }
 
 void BackupApi::require_an_empty_farm() const {

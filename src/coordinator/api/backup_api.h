@@ -27,6 +27,7 @@ class BackupApi {
   void remove(std::vector<std::string> keys, const Reply& reply);
   void restore(const StoreKeys::Backup& backup, const Reply& reply);
   void check_and_restore(const std::string& key, const Reply& reply);
+  void require_an_idle_maker() const;
   void require_an_empty_farm() const;
   void list(const std::string& prefix, Entries entries, const Reply& reply,
             const std::function<void(const Entries&)>& then);

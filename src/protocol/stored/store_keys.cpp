@@ -80,8 +80,8 @@ std::string StoreKeys::claim_after(std::string_view latest, const std::string& b
 }
 
 std::optional<StoreKeys::Backup> StoreKeys::backup_at(std::string_view key) {
-  Fields fields(key.substr(key.rfind('/') + 1));
-  Backup backup{fields.number(), std::string(fields.text())};
+  Backup backup{Fields(key.substr(key.rfind('/') + 1)).number(),
+                std::string(key.substr(key.rfind('.') + 1))};
   if (!is_a_backups_name(backup.name) || StoreKeys(backup.farm).backup(backup.name) != key)
     return std::nullopt;
   return backup;

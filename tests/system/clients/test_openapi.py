@@ -137,7 +137,7 @@ class RealAnswers(FarmTest):
 
     def test_who_may_is_as_it_says(self):
         scene, operators_job = self.finish_a_job()
-        values = {"job": operators_job, "scene": scene, "worker": "nobody", "band": 0}
+        values = {"job": operators_job, "scene": scene, "worker": "nobody", "band": 0, "backup": "b"}
         allowed = {
             "viewer": "Any token may",
             "artist": "Any token may|An artist or an operator may|or an artist, whose",
