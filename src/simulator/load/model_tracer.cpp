@@ -1,6 +1,7 @@
 #include "simulator/load/model_tracer.h"
 
 #include "simulator/load/model_textures.h"
+#include "worker/reuse/cast_table.h"
 
 namespace ferry::simulator {
 namespace {
@@ -12,6 +13,11 @@ Pixel row_of(Pixel pixel) {
   return {static_cast<uint16_t>(pixel.x - pixel.x % TrafficModel::kCellSide), pixel.y};
 }
 
+// The share of a path's time that a trail saves. What is left depends on where the new shadows fall.
+double relight_saving(Pixel pixel) {
+  return 0.4 + 0.03 * static_cast<double>(hash_of(pixel.x / 128, pixel.y / 128) % 11);
+}
+
 }  // namespace
 
 ModelTracer::ModelTracer(const LoadedJob& job, WorkerNumber self, Process& process,
@@ -19,6 +25,7 @@ ModelTracer::ModelTracer(const LoadedJob& job, WorkerNumber self, Process& proce
     : job_(job_number(job.id)),
       frame_(job.frame),
       scene_(job.scene),
+      kept_(job.casts),
       model_(TrafficModel::of(frame_->shot)),
       self_(self),
       process_(process),
@@ -32,7 +39,8 @@ TraceOutput ModelTracer::trace(std::span<const Bundle> bundles, const Routes& ro
   if (work_.meets_impossible_rays)
     return lose_turn(bundles, ImpossibleRay("the model has damaged a ray"));
   routes_ = &routes;
-  steps_ = 0;
+  steps_ = relit_steps_ = 0;
+  spared_steps_ = 0;
   last_row_.reset();
   for (const Bundle& bundle : bundles) {
     bundle.for_each_share([&](const Ticket& ticket, ByteView records) {
@@ -45,13 +53,14 @@ TraceOutput ModelTracer::trace(std::span<const Bundle> bundles, const Routes& ro
   }
   const size_t hops = outbox_.forwarded();
   process_.spend(Duration(static_cast<int64_t>(
-      kTurnMicroseconds + static_cast<double>(steps_) * model_.step_microseconds() +
+      kTurnMicroseconds + (static_cast<double>(steps_) - spared_steps_) * model_.step_microseconds() +
       static_cast<double>(hops) * kHopMicroseconds)));
   return {.runs = outbox_.take(),
           .parked = std::exchange(parked_, {}),
           .visits = visits_.take(),
           .retries = retries_.take(),
-          .rays = steps_};
+          .rays = steps_,
+ .reused_paths = relit_steps_};
 }
 
 void ModelTracer::start_paths(Attempt attempt, const PathRange& range) {
@@ -65,24 +74,42 @@ void ModelTracer::start_paths(Attempt attempt, const PathRange& range) {
     if (const std::tuple row(row_of(pixel), range.first_sample); last_row_ != row) {
       last_row_ = row;
       last_routes_.clear();
+      is_relit_ = was_traced_here(row_of(pixel), range.first_sample);
       const Stretch start{0, model_.first_region(frame_->shot, pixel)};
       for (uint32_t i = 0; i < range.samples; ++i)
         last_routes_.push_back(begin(pixel, static_cast<uint16_t>(range.first_sample + i), start));
     }
     uint32_t credit = 0;
+    uint32_t steps = 0;
     for (; path < min(end, (place + 1) * range.samples); ++path) {
       const uint32_t i = path - place * range.samples;
-      steps_ += last_routes_[i].steps;
+      steps += last_routes_[i].steps;
       credit +=
           whole_credit -
           forward(attempt, pixel, static_cast<uint16_t>(range.first_sample + i), last_routes_[i]);
     }
     if (credit > 0) outbox_.add_credit(attempt, pixel, credit * kWholeCredit);
+    steps_ += steps;
+    if (!is_relit_) continue;
+    relit_steps_ += steps;
+    spared_steps_ += steps * relight_saving(pixel);
   }
 }
 
+// One ray in the view's real table stands for a row of a cell.
+bool ModelTracer::was_traced_here(Pixel pixel, uint32_t first_sample) const {
+  if (!kept_) return false;
+  const CastName name = CastName::of(PathRay{.key = {pixel, static_cast<uint16_t>(first_sample)}});
+  CastTable::Access table(*kept_, job_);
+  CarriedInstances none;
+  Hit hit;
+  if (kept_->is_shared_by(job_) && table.recall(name, hit, none)) return true;
+  table.keep(name, hit, nullptr);
+  return false;
+}
+
 ModelTracer::Stretch ModelTracer::begin(Pixel pixel, uint16_t sample, const Stretch& start) {
-  if (const auto textures = frame_->scene->assets(); !textures.empty()) {
+  if (const auto textures = frame_->scene->assets(); !textures.empty() && !is_relit_) {
     const TexelRead read = model_texel_read(row_of(pixel), sample);
     if (!scene_->pages.contains(textures[read.asset].asset.blob, read.quad.page.offset))
       return {.region = start.region, .lacks_page = true};

@@ -34,6 +34,7 @@ class ModelTracer final : public Tracer {
   };
 
   void start_paths(Attempt attempt, const PathRange& range);
+  bool was_traced_here(Pixel pixel, uint32_t first_sample) const;
   Stretch begin(Pixel pixel, uint16_t sample, const Stretch& start);
   void resume_paths(Attempt attempt, ByteView records);
   // Follows a path from `start` until it ends or leaves. Its visits count for so many `paths`.
@@ -44,6 +45,7 @@ class ModelTracer final : public Tracer {
   const uint32_t job_;
   const std::shared_ptr<const Frame> frame_;
   const std::shared_ptr<LoadedScene> scene_;
+  const std::shared_ptr<CastTable> kept_;
   const TrafficModel& model_;
   const WorkerNumber self_;
   Process& process_;
@@ -53,11 +55,14 @@ class ModelTracer final : public Tracer {
   TraceOutbox outbox_;
   std::vector<ParkedHit> parked_;
   CastMeter meter_;
+  const Routes* routes_ = nullptr;
   // The routes of the last row of a cell that was started in this turn, by sample.
   std::optional<std::tuple<Pixel, uint32_t>> last_row_;
   std::vector<Stretch> last_routes_;
-  const Routes* routes_ = nullptr;
+  bool is_relit_ = false;  // That row.
   uint64_t steps_ = 0;  // In this turn.
+  uint64_t relit_steps_ = 0;
+  double spared_steps_ = 0;  // What the time that those saved is worth.
 };
 
 }  // namespace ferry::simulator
