@@ -38,9 +38,8 @@ uint64_t machine_memory() {
 
 uint64_t bytes_in_status(std::string_view label) {
   std::ifstream status("/proc/self/status");
-  for (std::string word; status >> word;) {
-    uint64_t kilobytes = 0;
-    if (word == label && status >> kilobytes) return kilobytes * kKilobyte;
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with(label)) return std::stoull(line.substr(label.size())) * kKilobyte;
   }
   return 0;
 }

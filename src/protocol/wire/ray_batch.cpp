@@ -136,20 +136,34 @@ bool ResultMerger::take(Bytes& records) {
   return true;
 }
 
+ResultMerger::ClampedSample& ResultMerger::find_sample(uint32_t sample_in_tile) {
+  for (size_t place = scramble(sample_in_tile);; ++place) {
+    ClampedSample& sample = samples_[place & (samples_.size() - 1)];
+    if (sample.last == 0 || clamped_[sample.last - 1].sample_in_tile == sample_in_tile)
+      return sample;
+  }
+}
+
 // A split sample's record is one more than its number, its pixel's place, and then all its sums. A
 // zero ends the list.
 void ResultMerger::merge_samples() {
   const ScopedActivity doing(Activity::kFilm);
   if (clamped_.empty()) return split_.clear();
-  std::ranges::sort(clamped_, {}, &ClampedLight::sample_in_tile);
-  std::ranges::sort(split_);
+  samples_.assign(std::bit_ceil(4 * clamped_.size()), {});
+  for (uint32_t i = 0; i < clamped_.size(); ++i)
+    clamped_[i].previous = std::exchange(find_sample(clamped_[i].sample_in_tile).last, i + 1);
+  for (const uint32_t split : split_) {
+    ClampedSample& sample = find_sample(split);
+    sample.is_split = sample.last != 0;
+  }
   std::array<Sum, FilmLayout::kMaxChannels> sums;
-  for (auto next = clamped_.begin(); next != clamped_.end();) {
-    const ClampedLight& first = *next;
+  for (const ClampedLight& first : clamped_) {
+    if (first.previous != 0) continue;
+    const ClampedSample sample = find_sample(first.sample_in_tile);
     std::fill_n(sums.begin(), clamp_.channel_count(), 0);
-    for (; next != clamped_.end() && next->sample_in_tile == first.sample_in_tile; ++next)
-      clamp_.add_light(next->light, sums.data());
-    if (std::ranges::binary_search(split_, first.sample_in_tile)) {
+    for (uint32_t i = sample.last; i != 0; i = clamped_[i - 1].previous)
+      clamp_.add_light(clamped_[i - 1].light, sums.data());
+    if (sample.is_split) {
       put_varints<1>(split_records_, {first.light.clamped_sample});
       put(split_records_, place_of(first.pixel));
       for (uint32_t i = 0; i < clamp_.channel_count(); ++i) put_sum(split_records_, sums[i]);

@@ -63,7 +63,8 @@ class ResultMerger {
   // Appends the records, and starts afresh. Returns false if there were none.
   bool take(Bytes& records);
   size_t memory() const {
-    return allocated_bytes(sums_, credits_, channels_, touched_, clamped_, split_, split_records_);
+    return allocated_bytes(sums_, credits_, channels_, touched_, clamped_, samples_, split_,
+                           split_records_);
   }
 
  private:
@@ -71,6 +72,11 @@ class ResultMerger {
     uint32_t sample_in_tile;
     Pixel pixel;
     Contribution light;
+    uint32_t previous = 0;  // Of the same sample, counted from one.
+  };
+  struct ClampedSample {
+    uint32_t last = 0;  // Of its lights, likewise.
+    bool is_split = false;
   };
 
   // `add(sums)` adds to the pixel's sums, and returns how many channels it spans.
@@ -80,6 +86,7 @@ class ResultMerger {
   uint32_t sample_in_tile(Pixel pixel, uint32_t sample) const {
     return uint32_t{place_of(pixel)} << 16 | sample;
   }
+  ClampedSample& find_sample(uint32_t sample_in_tile);
   void merge_samples();
 
   PixelRect window_;
@@ -90,6 +97,7 @@ class ResultMerger {
   std::vector<uint8_t> channels_;  // How many of each pixel's channels are in use.
   std::vector<uint16_t> touched_;
   std::vector<ClampedLight> clamped_;
+  std::vector<ClampedSample> samples_;  // A hash table of those lights.
   std::vector<uint32_t> split_;
   Bytes split_records_;
   Mattes mattes_;

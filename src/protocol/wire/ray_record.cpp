@@ -41,8 +41,12 @@ struct Progress {
   bool has_instances = false;
 };
 
-// Each `describe` is the one list of a record's fields: see sparse_record.h.
+// Each `describe` is the one list of a record's fields: see sparse_record.h. A ray is a
+// reference when it is read or written, since a copy would cost more than the rest.
+template <typename Path = PathRay&>
 struct PathRecord {
+  using Whole = PathRecord<PathRay>;
+
   constexpr void describe(auto& part) {
     search.describe(part, false);
     part.always(path.key);
@@ -81,13 +85,16 @@ struct PathRecord {
   }
 
   Progress search;
-  PathRay path;
+  Path path;
   Hit hit{.kind = Hit::Kind::kPrimitive};
   bool has_hit = false;
   bool is_listed = false;
 };
 
+template <typename Shadow = ShadowRay&>
 struct ShadowRecord {
+  using Whole = ShadowRecord<ShadowRay>;
+
   constexpr void describe(auto& part) {
     search.describe(part, true);
     part.always(shadow.key, shadow.ray.origin, shadow.ray.direction, shadow.light);
@@ -107,11 +114,13 @@ struct ShadowRecord {
   }
 
   Progress search;
-  ShadowRay shadow{.distance = kInfinity};
+  Shadow shadow;
 };
 
 // It follows a ray that is among the instances of cut prototypes.
 struct InstancesRecord {
+  using Whole = InstancesRecord;
+
   constexpr void describe(auto& part) {
     part.when(has_errand_after);
     part.when(has_hit, hit.id, hit.pose);
@@ -129,6 +138,8 @@ struct InstancesRecord {
 };
 
 struct ErrandRecord {
+  using Whole = ErrandRecord;
+
   constexpr void describe(auto& part) {
     CarriedInstance& instance = errand.instance;
     part.when(has_errand_after);
@@ -146,6 +157,12 @@ struct ErrandRecord {
   bool has_errand_after = false;
   Errand errand;
 };
+
+// A list of fields is for reading too, but nothing that writes or hashes them changes any.
+template <typename Record>
+Record& to_list(const Record& ray) {
+  return const_cast<Record&>(ray);
+}
 
 void write_instances(Bytes& out, const Cursor& cursor, RayRecord::Instances instances) {
   InstancesRecord record{!instances.errands.empty(), instances.hit != nullptr, cursor.own_instance};
@@ -178,8 +195,8 @@ void read_instances(ByteReader& reader, CarriedInstances& carried, Cursor& curso
 }
 
 size_t measure_one(ByteView records) {
-  size_t size = (records[0] & kIsShadow) != 0 ? sparse::kSizesOf<ShadowRecord>.measure(records)
-                                              : sparse::kSizesOf<PathRecord>.measure(records);
+  size_t size = (records[0] & kIsShadow) != 0 ? sparse::kSizesOf<ShadowRecord<>>.measure(records)
+                                              : sparse::kSizesOf<PathRecord<>>.measure(records);
   if ((records[0] & kHasInstances) == 0) return size;
   size_t last = size;
   size += sparse::kSizesOf<InstancesRecord>.measure(records.subspan(size));
@@ -194,8 +211,8 @@ size_t measure_one(ByteView records) {
 
 void RayRecord::write(Bytes& out, const PathRay& path, const Hit& hit, Cursor cursor,
                       Instances instances) {
-  PathRecord record{Progress::of(cursor, instances), path, hit, hit.kind != Hit::Kind::kNothing,
-                    hit.placement == Hit::Placement::kListed};
+  PathRecord<> record{Progress::of(cursor, instances), to_list(path), hit,
+                      hit.kind != Hit::Kind::kNothing, hit.placement == Hit::Placement::kListed};
   // The number of a carried instance means nothing to another tracer.
   if (!record.is_listed) record.hit.instance = 0;
   sparse::write(out, record);
@@ -203,7 +220,7 @@ void RayRecord::write(Bytes& out, const PathRay& path, const Hit& hit, Cursor cu
 }
 
 void RayRecord::write(Bytes& out, const ShadowRay& shadow, Cursor cursor, Instances instances) {
-  ShadowRecord record{Progress::of(cursor, instances), shadow};
+  ShadowRecord<> record{Progress::of(cursor, instances), to_list(shadow)};
   sparse::write(out, record);
   if (record.search.has_instances) write_instances(out, cursor, instances);
 }
@@ -214,9 +231,9 @@ bool RayRecord::is_shadow(const ByteReader& reader) {
 
 Cursor RayRecord::read(ByteReader& reader, PathRay& path, Hit& hit, CarriedInstances& carried) {
   FERRY_ASSERT(!is_shadow(reader));
-  PathRecord record;
+  path = {};
+  PathRecord<> record{.path = path};
   sparse::read(reader, record);
-  path = record.path;
   hit = record.has_hit ? record.hit : Hit{};
   if (record.is_listed) hit.placement = Hit::Placement::kListed;
   if (hit.kind > Hit::Kind::kSky || hit.primitive_kind >= Primitives::kCount)
@@ -235,33 +252,32 @@ Cursor RayRecord::read(ByteReader& reader, PathRay& path, Hit& hit, CarriedInsta
 
 Cursor RayRecord::read(ByteReader& reader, ShadowRay& shadow, CarriedInstances& carried) {
   FERRY_ASSERT(is_shadow(reader));
-  ShadowRecord record;
+  shadow = {.distance = kInfinity};
+  ShadowRecord<> record{.shadow = shadow};
   sparse::read(reader, record);
-  shadow = record.shadow;
   Cursor cursor = record.search.cursor();
   if (Hit none; record.search.has_instances) read_instances(reader, carried, cursor, none);
   return cursor;
 }
 
 [[gnu::flatten]] void RayRecord::write_path(Bytes& out, const PathRay& path) {
-  PathRecord record{.path = path};
+  PathRecord<> record{.path = to_list(path)};
   sparse::write(out, record);
 }
 
-[[gnu::flatten]] PathRay RayRecord::read_path(ByteView own_record) {
+[[gnu::flatten]] void RayRecord::read_path(ByteView own_record, PathRay& blank) {
   ByteReader reader(own_record);
-  PathRecord record;
+  PathRecord<> record{.path = blank};
   sparse::read(reader, record);
-  return record.path;
 }
 
 [[gnu::flatten]] uint64_t RayRecord::fingerprint(const PathRay& path) {
-  PathRecord record{.path = path};
+  PathRecord<> record{.path = to_list(path)};
   return sparse::hash(record);
 }
 
 [[gnu::flatten]] uint64_t RayRecord::fingerprint(const ShadowRay& shadow) {
-  ShadowRecord record{.shadow = shadow};
+  ShadowRecord<ShadowRay> record{.shadow = shadow};
   record.shadow.light = {};
   record.shadow.passes = {};
   record.shadow.label.group = 0;

@@ -35,7 +35,7 @@ struct RayRecord {
 
   // For a path that has gone on, with no hit, whose record stays in this process.
   static void write_path(Bytes& out, const PathRay& path);
-  static PathRay read_path(ByteView own_record);
+  static void read_path(ByteView own_record, PathRay& blank);
 
   // A hash of every field that travels, but for those of a shadow ray that only say what becomes
   // of its light.

@@ -14,6 +14,8 @@
 // The record starts with a bit for each part that may be left out, seven to a byte, and an eighth
 // says that another byte follows. So list the commonest first; those that come after a record's
 // last part cost it nothing. The reader does not touch the fields of a part that was left out.
+//
+// The type may refer to some of its fields. Its `Whole` is the type that has them all in itself.
 namespace ferry::sparse {
 
 using Parts = uint64_t;  // A bit for each.
@@ -94,6 +96,15 @@ class Sizes {
   int count_ = 0;
 };
 
+template <size_t kBytes>
+uint64_t any_bits(const char* bytes) {
+  constexpr size_t kFirst = std::bit_floor(std::min(kBytes, sizeof(uint64_t)));
+  uint64_t word = 0;
+  std::memcpy(&word, bytes, kFirst);
+  if constexpr (kBytes > kFirst) word |= any_bits<kBytes - kFirst>(bytes + kFirst);
+  return word;
+}
+
 struct Writer {
   void always(auto&&... fields) {
     ((std::memcpy(next, address_of(fields), kSizeOfAll<decltype(fields)>),
@@ -101,10 +112,7 @@ struct Writer {
      ...);
   }
   void if_set(auto&&... fields) {
-    static constexpr std::array<char, kSizeOfAll<decltype(fields)...>> kZeros{};
-    when(((std::memcmp(address_of(fields), kZeros.data(), kSizeOfAll<decltype(fields)>) != 0) ||
-          ...),
-         fields...);
+    when((any_bits<kSizeOfAll<decltype(fields)>>(address_of(fields)) | ...) != 0, fields...);
   }
   void when(bool condition, auto&&... fields) {
     if (condition) always(fields...);
@@ -145,9 +153,10 @@ struct Hasher {
   template <size_t kBytes>
   void add(const char* bytes) {
     uint64_t word = 0;
-    std::memcpy(&word, bytes, std::min(kBytes, sizeof word));
+    constexpr size_t kFirst = std::bit_floor(std::min(kBytes, sizeof word));
+    std::memcpy(&word, bytes, kFirst);
     sum += __uint128_t{word} * scramble(++count);
-    if constexpr (kBytes > sizeof word) add<kBytes - sizeof word>(bytes + sizeof word);
+    if constexpr (kBytes > kFirst) add<kBytes - kFirst>(bytes + kFirst);
   }
 
   __uint128_t sum = 0;
@@ -162,11 +171,11 @@ uint64_t hash(Record& record) {
 }
 
 template <typename Record>
-inline constexpr Sizes kSizesOf{Record{}};
+inline constexpr Sizes kSizesOf{typename Record::Whole{}};
 
 template <typename Record>
 [[gnu::flatten]] void write(Bytes& out, Record& record) {
-  std::array<uint8_t, sizeof(Parts) + 1 + sizeof(Record)> buffer;
+  std::array<uint8_t, sizeof(Parts) + 1 + sizeof(typename Record::Whole)> buffer;
   uint8_t* const fields = &buffer[sizeof(Parts) + 1];
   Writer writer{fields};
   record.describe(writer);

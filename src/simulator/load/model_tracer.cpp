@@ -13,7 +13,8 @@ Pixel row_of(Pixel pixel) {
   return {static_cast<uint16_t>(pixel.x - pixel.x % TrafficModel::kCellSide), pixel.y};
 }
 
-// The share of a path's time that a trail saves. What is left depends on where the new shadows fall.
+// The share of a path's time that a trail saves. What is left depends on where the new shadows
+// fall.
 double relight_saving(Pixel pixel) {
   return 0.4 + 0.03 * static_cast<double>(hash_of(pixel.x / 128, pixel.y / 128) % 11);
 }
@@ -52,15 +53,16 @@ TraceOutput ModelTracer::trace(std::span<const Bundle> bundles, const Routes& ro
     });
   }
   const size_t hops = outbox_.forwarded();
-  process_.spend(Duration(static_cast<int64_t>(
-      kTurnMicroseconds + (static_cast<double>(steps_) - spared_steps_) * model_.step_microseconds() +
-      static_cast<double>(hops) * kHopMicroseconds)));
+  process_.spend(Duration(static_cast<int64_t>(kTurnMicroseconds +
+                                               (static_cast<double>(steps_) - spared_steps_) *
+                                                   model_.step_microseconds() +
+                                               static_cast<double>(hops) * kHopMicroseconds)));
   return {.runs = outbox_.take(),
           .parked = std::exchange(parked_, {}),
           .visits = visits_.take(),
           .retries = retries_.take(),
           .rays = steps_,
- .reused_paths = relit_steps_};
+          .reused_paths = relit_steps_};
 }
 
 void ModelTracer::start_paths(Attempt attempt, const PathRange& range) {

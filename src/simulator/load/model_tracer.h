@@ -60,7 +60,7 @@ class ModelTracer final : public Tracer {
   std::optional<std::tuple<Pixel, uint32_t>> last_row_;
   std::vector<Stretch> last_routes_;
   bool is_relit_ = false;  // That row.
-  uint64_t steps_ = 0;  // In this turn.
+  uint64_t steps_ = 0;     // In this turn.
   uint64_t relit_steps_ = 0;
   double spared_steps_ = 0;  // What the time that those saved is worth.
 };

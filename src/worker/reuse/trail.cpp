@@ -34,7 +34,7 @@ TrailStep::TrailStep(uint8_t* start, float distance, ByteView surface, ByteView 
 void TrailStep::read_ray(std::optional<PathRay>& ray) const {
   const Head own = head();
   if (own.ray_bytes == 0) return ray.reset();
-  ray = RayRecord::read_path({surface() + own.surface_bytes, own.ray_bytes});
+  RayRecord::read_path({surface() + own.surface_bytes, own.ray_bytes}, ray.emplace());
 }
 
 // It is aligned to its size, which is a power of two.

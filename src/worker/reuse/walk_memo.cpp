@@ -18,8 +18,11 @@ PathRay WalkMemo::begin(const PathRay& first) {
   RayRecord::write_path(record_, first);
   const uint64_t fingerprint = hash_bytes(record_, grid_);
   if (table_->is_shared_by(job_) &&
-      CastTable::Access(*table_, job_).recall(CastName::of_walk(first, fingerprint), record_))
-    return RayRecord::read_path(record_);
+      CastTable::Access(*table_, job_).recall(CastName::of_walk(first, fingerprint), record_)) {
+    PathRay last;
+    RayRecord::read_path(record_, last);
+    return last;
+  }
   entry_for(first.key) = {first.key, first.bounce, fingerprint};
   return first;
 }

@@ -53,10 +53,16 @@ void JobProfiles::charge(std::span<const uint32_t> jobs, Instant now, const Runt
   }
 }
 
-void JobProfiles::count_visits(uint32_t job, uint32_t region, uint64_t visits) {
+// Most regions get a few of a turn's visits, and could never be among the hottest.
+void JobProfiles::count_visits(uint32_t job, std::span<const RegionVisits> of_a_turn) {
+  constexpr uint64_t kLeastShare = 512;
   Profile& profile = profiles_[job];
-  profile.all_visits += visits;
-  profile.visits[region] += visits;
+  uint64_t all = 0;
+  for (const RegionVisits& visits : of_a_turn) all += visits.count;
+  profile.all_visits += all;
+  for (const auto [region, count] : of_a_turn) {
+    if (count * kLeastShare >= all) profile.visits[region] += count;
+  }
 }
 
 pb::JobProfile JobProfiles::report(uint32_t job) const {

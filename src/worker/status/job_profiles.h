@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "protocol/explanation.pb.h"
+#include "scene/visit_counter.h"
 #include "worker/status/thread_meter.h"
 
 namespace ferry {
@@ -23,7 +24,7 @@ class JobProfiles {
   void charge(std::span<const uint32_t> jobs, Instant now, const Runtime::Usage& usage,
               const WaitSeconds& waits);
   void count_turn(uint32_t job, Duration length) { profiles_[job].unshared += length; }
-  void count_visits(uint32_t job, uint32_t region, uint64_t visits);
+  void count_visits(uint32_t job, std::span<const RegionVisits> of_a_turn);
   void forget(uint32_t job) { profiles_.erase(job); }
 
   pb::JobProfile report(uint32_t job) const;

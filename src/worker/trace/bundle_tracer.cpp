@@ -80,9 +80,10 @@ uint64_t BundleTracer::memory() const {
   // The reader of regions and the two counters each have an entry for every region.
   constexpr uint64_t kBytesPerRegion = sizeof(std::shared_ptr<void>) + 2 * sizeof(uint32_t);
   return sizeof(*this) + caster_.memory() + kBytesPerRegion * map_.region_count() +
-         paths_.memory() + landed_.memory() + shadows_.memory() + cast_shadows_.memory() +
-         allocated_bytes(followers_, relit_, kept_surfaces_, landings_) + outbox_.memory() +
-         path_memo_.memory() + shadow_memo_.memory() + walk_memo_.memory();
+         paths_.memory() + cast_paths_.memory() + landed_.memory() + shadows_.memory() +
+         cast_shadows_.memory() +
+         allocated_bytes(followers_, relit_, kept_surfaces_, landings_, arrivals_) +
+         outbox_.memory() + path_memo_.memory() + shadow_memo_.memory() + walk_memo_.memory();
 }
 
 TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& routes,
@@ -222,7 +223,8 @@ void BundleTracer::add_to_wave(Attempt attempt, const PathRay& path, const Curso
                                Lineage lineage) {
   if (must_wait(path)) return outbox_.forward(attempt, self_, path, Hit{}, Cursor{});
   ++output_.rays;
-  paths_.add(attempt, path, Cast::of_path(*frame_, path, {}, cursor), lineage);
+  paths_.add(attempt, path, InPlace([&] { return Cast::of_path(*frame_, path, {}, cursor); }),
+             lineage);
 }
 
 bool BundleTracer::must_wait(const PathRay& path) const {
@@ -244,7 +246,7 @@ void BundleTracer::follow(Attempt attempt, const PathRay& path, TrailStep from) 
 
 void BundleTracer::launch(Attempt attempt, const ShadowRay& shadow, const Cursor& cursor) {
   ++output_.rays;
-  shadows_.add(attempt, shadow, Cast::of_shadow(*frame_, shadow, cursor));
+  shadows_.add(attempt, shadow, InPlace([&] { return Cast::of_shadow(*frame_, shadow, cursor); }));
 }
 
 // Casts and shades until fewer than `least` paths, and fewer than `least` shadow rays, are left.
@@ -258,9 +260,11 @@ void BundleTracer::run_waves_of(size_t least) {
     }
     recall_paths();
     cast_wave();
-    settle_paths();
+    std::swap(paths_, cast_paths_);
+    paths_.clear();
     settle_shadows();
     relight_followers();
+    settle_paths();
     shade_landed();
     path_memo_.end_wave();
     // The waves now hold only new rays. Clearing the table keeps it from growing through a turn.
@@ -324,19 +328,34 @@ void BundleTracer::requeue(const Wave<Record>& wave) {
 }
 
 void BundleTracer::settle_paths() {
-  for (size_t i = 0; i < paths_.size(); ++i) {
-    const Cast& cast = paths_.casts[i];
+  landings_.clear();
+  arrivals_.clear();
+  for (size_t i = 0; i < cast_paths_.size(); ++i) {
+    const Attempt attempt = cast_paths_.attempts[i];
+    const PathRay& path = cast_paths_.records[i];
+    const Cast& cast = cast_paths_.casts[i];
     const Site next = cast.cursor.site;
-    if (next == kNoSite) {
-      land(paths_.attempts[i], paths_.records[i], cast.hit, paths_.lineages[i]);
+    if (next == kNoSite && can_shade(cast.hit)) {
+      add_landing(cast_paths_, i);
+    } else if (next == kNoSite) {
+      land(attempt, path, cast.hit);
     } else if (route_to(next) == self_) {
-      waiting_.group_to_join(next).paths.add(paths_.attempts[i], paths_.records[i], cast);
+      waiting_.group_to_join(next).paths.add(attempt, path, cast);
     } else {
       count_needs(cast.cursor);
-      forward(paths_.attempts[i], route_to(next), paths_.records[i], cast);
+      forward(attempt, route_to(next), path, cast);
     }
   }
-  paths_.clear();
+  for (size_t i = 0; i < landed_.size(); ++i) add_landing(landed_, i);
+}
+
+bool BundleTracer::can_shade(const Hit& hit) {
+  return !hit.is_primitive() || (route_to(hit.site) == self_ && find(hit.site) != nullptr);
+}
+
+void BundleTracer::add_landing(const Wave<PathRay>& wave, size_t i) {
+  landings_.emplace_back(wave.records[i], wave.casts[i].hit);
+  arrivals_.push_back({wave.attempts[i], &wave.casts[i].hit, &wave.lineages[i]});
 }
 
 void BundleTracer::settle_shadows() {
@@ -382,13 +401,12 @@ void BundleTracer::forward(Attempt attempt, WorkerNumber to, const Record& recor
 }
 
 void BundleTracer::land(Attempt attempt, const PathRay& path, const Hit& hit, Lineage lineage) {
-  const Cast cast = Cast::of_path(path.ray, hit);
-  if (hit.is_primitive() && route_to(hit.site) != self_) {
-    path_memo_.keep(path, hit, lineage);
-    return forward(attempt, route_to(hit.site), path, cast);
-  }
-  const bool waits = hit.is_primitive() && find(hit.site) == nullptr;
-  (waits ? waiting_.group_to_join(hit.site).landed : landed_).add(attempt, path, cast, lineage);
+  const InPlace cast([&] { return Cast::of_path(path.ray, hit); });
+  if (can_shade(hit)) return landed_.add(attempt, path, cast, lineage);
+  if (route_to(hit.site) == self_)
+    return waiting_.group_to_join(hit.site).landed.add(attempt, path, cast);
+  path_memo_.keep(path, hit, lineage);
+  forward(attempt, route_to(hit.site), path, cast);
 }
 
 // For a path that came with its hit.
@@ -423,21 +441,18 @@ void BundleTracer::relight_followers() {
 }
 
 void BundleTracer::shade_landed() {
-  landings_.clear();
-  for (size_t i = 0; i < landed_.size(); ++i)
-    landings_.emplace_back(landed_.records[i], landed_.casts[i].hit);
   shader_.shade(landings_, path_memo_.surfaces_to_keep());
-  for (size_t i = 0; i < landed_.size(); ++i) {
+  for (size_t i = 0; i < landings_.size(); ++i) {
     Landing& landing = landings_[i];
+    const auto [attempt, hit, lineage] = arrivals_[i];
     if (landing.lacks_page()) {
-      park(landed_.attempts[i], landing);
+      park(attempt, landing);
       continue;
     }
     if (WalkMemo::ends_a_walk(landing)) walk_memo_.end(*landing.path);
-    const TrailStep step = path_memo_.keep(landing, landed_.casts[i].hit, landed_.lineages[i]);
+    const TrailStep step = path_memo_.keep(landing, *hit, *lineage);
     advance(*frame_, landing,
-            Sink{*this, landed_.attempts[i], instance_to_search_first(landing), landing.hit.site,
-                 step});
+            Sink{*this, attempt, instance_to_search_first(landing), landing.hit.site, step});
   }
   landed_.clear();
 }

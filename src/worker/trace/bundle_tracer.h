@@ -37,6 +37,12 @@ class BundleTracer final : public Tracer, private ShadingSource, private RegionF
     Attempt attempt;
     TrailStep step;
   };
+  // Whose a landing is, and its hit before it was shaded.
+  struct Arrival {
+    Attempt attempt;
+    const Hit* hit;
+    const Lineage* lineage;
+  };
   struct Scouted {
     Pixel pixel;
     std::optional<uint32_t> abroad;
@@ -67,6 +73,8 @@ class BundleTracer final : public Tracer, private ShadingSource, private RegionF
   template <typename Record>
   void forward(Attempt attempt, WorkerNumber to, const Record& record, const Cast& cast);
   void land(Attempt attempt, const PathRay& path, const Hit& hit, Lineage lineage = {});
+  bool can_shade(const Hit& hit);
+  void add_landing(const Wave<PathRay>& wave, size_t i);
   void land_guest(Attempt attempt, const PathRay& path, const Hit& hit);
   void relight_followers();
   void shade_landed();
@@ -100,11 +108,13 @@ class BundleTracer final : public Tracer, private ShadingSource, private RegionF
   const Routes* routes_ = nullptr;
   const HeldTexels* held_ = nullptr;
   Wave<PathRay> paths_;
-  Wave<PathRay> landed_;  // The paths whose hits are final, and wait to be shaded.
+  Wave<PathRay> cast_paths_;  // The last wave of those, which are shaded where they lie.
+  Wave<PathRay> landed_;      // Other paths whose hits are final.
   std::vector<Follower> followers_;
   std::vector<Follower> relit_;  // The last wave of those.
   std::vector<const uint8_t*> kept_surfaces_;
   std::vector<Landing> landings_;
+  std::vector<Arrival> arrivals_;  // Of each.
   Wave<ShadowRay> shadows_;
   Wave<ShadowRay> cast_shadows_;  // The last wave of those, from which more may come.
   WaitingRoom waiting_;

@@ -6,9 +6,6 @@
 namespace ferry {
 namespace {
 
-// A turn on a compute thread is a few milliseconds' work.
-constexpr size_t kRaysPerTurn = 2048;
-constexpr size_t kPathsPerTurn = 1024;
 // At each hop, an urgent job's ray waits for the turns that are under way. So the jobs behind it
 // take turns of this size. With more threads they are larger, or the loop could not keep up.
 constexpr size_t kRaysBehindAnUrgentJob = 256;
@@ -142,18 +139,18 @@ bool RayPlane::has_room_to_park() const {
 bool RayPlane::start_turn() {
   const bool may_park = has_room_to_park();
   const auto has_pieces = [&](const LoadedJob& job) { return home_.has_first_pass_work(job.id); };
-  if (may_park) home_.feed(kPathsPerTurn, previews_first(loader_, has_pieces));
+  if (may_park) home_.feed(paths_in_a_turn(), previews_first(loader_, has_pieces));
   const std::vector<uint32_t> lineup = previews_first(
       loader_, [&](const LoadedJob& job) { return inbox_.has_first_pass(job_number(job.id)); });
   const auto rays_of = [&](uint32_t job) { return rays_in_a_turn(job, lineup); };
-  if (const std::shared_ptr<PageFetcher::Ready> parked = pages_.take_ready(kRaysPerTurn)) {
+  if (const std::shared_ptr<PageFetcher::Ready> parked = pages_.take_ready(2 * paths_in_a_turn())) {
     const uint32_t job = parked->hits.job();
     trace(*loader_.ready(job),
           may_park ? inbox_.take(rays_of, std::array{job}) : std::vector<Bundle>(), parked);
     return true;
   }
   if (!may_park || !inbox_.has_rays(1, lineup)) return false;
-  if (!inbox_.has_rays(kPathsPerTurn, lineup) && !may_start_short_turn()) return false;
+  if (!inbox_.has_rays(TurnSize::kShort, lineup) && !may_start_short_turn()) return false;
   std::vector<Bundle> bundles = inbox_.take(rays_of, lineup);
   if (bundles.front().pass() == 0) last_preview_turn_ = context_.runtime.now();
   const LoadedJob& job = *loader_.ready(bundles.front().job());
@@ -161,11 +158,18 @@ bool RayPlane::start_turn() {
   return true;
 }
 
+size_t RayPlane::paths_in_a_turn() const {
+  const std::vector<uint32_t>& lineup = context_.cluster.lineup;
+  if (lineup.size() != 1 || home_.is_urgent(lineup[0]) || is_in_a_hurry()) return TurnSize::kShort;
+  return last_job_ == lineup[0] ? turn_size_.when_long() : TurnSize::kShort;
+}
+
 size_t RayPlane::rays_in_a_turn(uint32_t job, std::span<const uint32_t> lineup) const {
   const auto is_urgent = [&](uint32_t other) { return home_.is_urgent(other); };
-  if (std::none_of(lineup.begin(), std::ranges::find(lineup, job), is_urgent)) return kRaysPerTurn;
+  if (std::none_of(lineup.begin(), std::ranges::find(lineup, job), is_urgent))
+    return 2 * paths_in_a_turn();
   return clamp<size_t>(kRaysPerThreadBehindAnUrgentJob * context_.options.threads,
-                       kRaysBehindAnUrgentJob, kRaysPerTurn);
+                       kRaysBehindAnUrgentJob, 2 * TurnSize::kShort);
 }
 
 bool RayPlane::may_start_short_turn() {
@@ -209,6 +213,8 @@ void RayPlane::trace(const LoadedJob& job, std::vector<Bundle> bundles,
         meter_.end_turn(context_.runtime.now(), taken, result.value->rays);
         const Duration busy = meter_.busy(context_.runtime.now());
         const Duration time = busy - std::exchange(busy_noted_, busy);
+        last_job_ = job_number(job.id);
+        turn_size_.note(taken, time);
         if (Replicator* replicator = replicators_.find(job.scene->index->id().hex())) {
           replicator->note({job, loader_.is_first_of_its_scene(job), *routes, result.value->visits,
                             result.value->retries, time, guest_share, is_first_pass});
@@ -231,10 +237,10 @@ void RayPlane::finish_turn(const LoadedJob& job, const Routes& routes, TraceOutp
   counters.reused_rays += output.reused_paths + output.reused_shadows;
   counters.reused_shadow_rays += output.reused_shadows;
   stats_.profiles().count_turn(job_number(job.id), length);
-  for (const auto [region, count] : output.visits) {
-    if (routes.workers[region] == context_.cluster.number)
-      stats_.profiles().count_visits(job_number(job.id), region, count);
-  }
+  std::erase_if(output.visits, [&](RegionVisits visits) {
+    return routes.workers[visits.region] != context_.cluster.number;
+  });
+  stats_.profiles().count_visits(job_number(job.id), output.visits);
   if (output.error_is_final) {
     loader_.refuse(job.id, output.error);
   } else if (!output.error.empty()) {

@@ -7,6 +7,7 @@
 #include "worker/textures/page_fetcher.h"
 #include "worker/tiles/home.h"
 #include "worker/trace/tracer_pool.h"
+#include "worker/trace/turn_size.h"
 
 namespace ferry {
 
@@ -47,6 +48,7 @@ class RayPlane {
   Wait cause_of_waiting() const;
   bool has_room_to_park() const;
   bool start_turn();
+  size_t paths_in_a_turn() const;
   size_t rays_in_a_turn(uint32_t job, std::span<const uint32_t> lineup) const;
   bool may_start_short_turn();
   void trace(const LoadedJob& job, std::vector<Bundle> bundles,
@@ -66,6 +68,8 @@ class RayPlane {
   TracerPool tracers_;
   ThreadMeter meter_;
   CongestionControl congestion_;
+  TurnSize turn_size_{context_.budget.tracers / context_.options.threads};
+  std::optional<uint32_t> last_job_;  // Whose turn ended last.
   Duration busy_noted_{};
   uint32_t urgent_turns_ = 0;  // How many of the turns under way are of urgent jobs.
   CoalescingTimer pump_now_;

@@ -9,6 +9,16 @@
 
 namespace ferry {
 
+// Has `emplace_back` build a value where it is to lie. To copy one that was just built, field by
+// field, stalls the processor.
+template <typename Make>
+struct InPlace {
+  explicit InPlace(Make maker) : make(maker) {}
+  operator std::invoke_result_t<Make>() const { return make(); }
+
+  Make make;
+};
+
 // Rays of any attempts that take their next step together.
 template <typename Record>
 struct Wave {
@@ -19,11 +29,12 @@ struct Wave {
 
   size_t size() const { return casts.size(); }
   size_t memory() const { return allocated_bytes(records, attempts, casts, lineages); }
-  void add(TraceOutbox::Attempt attempt, const Record& record, const Cast& cast,
+  // `cast` is a Cast, or an InPlace that makes one.
+  void add(TraceOutbox::Attempt attempt, const Record& record, const auto& cast,
            Lineage lineage = {}) {
     records.push_back(record);
     attempts.push_back(attempt);
-    casts.push_back(cast);
+    casts.emplace_back(cast);
     if constexpr (std::is_same_v<Record, PathRay>) lineages.push_back(lineage);
   }
   void add(const Wave& other) {

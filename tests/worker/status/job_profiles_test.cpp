@@ -55,7 +55,8 @@ TEST(JobProfiles, JobsShareTheTimeAsTheyDidTheTurns) {
 
 TEST(JobProfiles, OnlyTheHottestRegionsAreReportedOrOutliveTheJob) {
   JobProfiles profiles(1);
-  for (uint32_t region = 1; region <= 1000; ++region) profiles.count_visits(1, region, region);
+  for (uint32_t region = 1; region <= 1000; ++region)
+    profiles.count_visits(1, std::array{RegionVisits{region, region}});
   const pb::JobProfile running = profiles.report(1);
   EXPECT_EQ(running.visits(), 500500);
   ASSERT_EQ(running.hot_regions_size(), JobProfiles::kHotRegions);
