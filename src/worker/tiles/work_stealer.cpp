@@ -55,7 +55,7 @@ void WorkStealer::look_for_work(std::span<const Rank> wishes) {
     note_pass(job, own_pass);
     // The leader suggests nobody to a worker that is slow or leaving.
     if (own_pass == 0 || suggested_[job].empty()) continue;
-    if (claim(job)) return;
+    if (claim(job, own_pass)) return;
     if (const std::optional<WorkerNumber> worker = choose_victim(job, own_pass))
       return ask({job, *worker}, own_pass);
   }
@@ -71,21 +71,22 @@ void WorkStealer::note_pass(JobId job, uint32_t own_pass) {
   view.samples = max(view.samples, begun);
 }
 
-// Returns false if the job has no claims left.
-bool WorkStealer::claim(JobId job) {
+// Returns false if the job has no claims left in this worker's pass.
+bool WorkStealer::claim(JobId job, uint32_t own_pass) {
+  const Shot& shot = loader_.ready_by_id(job)->frame->shot;
   std::deque<Piece>& claims = past_of(job).claims;
   // A keeper that has left a request unanswered for so long is not worth waiting for.
   while (!claims.empty() &&
          (!is_wanted(claims.front()) || being_asked_.contains({job, claims.front().keeper})))
     claims.pop_front();
-  if (claims.empty()) return false;
+  if (claims.empty() || pass_of(claims.front().first_sample, shot.samples) > own_pass) return false;
   const WorkerNumber keeper = claims.front().keeper;
   pb::Steal steal;
   for (; !claims.empty() && claims.front().keeper == keeper &&
          steal.paths() < kPathsPerThread * context_.options.threads;
        claims.pop_front()) {
     claims.front().write(*steal.add_claims());
-    steal.set_paths(steal.paths() + claims.front().paths(loader_.ready_by_id(job)->frame->shot));
+    steal.set_paths(steal.paths() + claims.front().paths(shot));
   }
   send({job, keeper}, steal);
   return true;

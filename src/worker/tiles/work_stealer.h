@@ -14,7 +14,7 @@ namespace ferry {
 // asks earlier victims in the same view, because it already has the replicas and texture pages that
 // their tiles need. Then it asks the victims that the leader suggests.
 //
-// Under new lights a piece is cheapest where it was last traced. So the thief first claims the very
+// Under new lights a piece is cheapest where it was last traced. So in each pass the thief first claims the very
 // pieces that it had, and takes others only from keepers that are a whole pass behind.
 class WorkStealer {
  public:
@@ -50,7 +50,7 @@ class WorkStealer {
   };
 
   void note_pass(JobId job, uint32_t own_pass);
-  bool claim(JobId job);
+  bool claim(JobId job, uint32_t own_pass);
   std::optional<WorkerNumber> choose_victim(JobId job, uint32_t own_pass);
   void ask(const Victim& victim, uint32_t own_pass);
   void send(const Victim& victim, const pb::Steal& steal);
