@@ -30,6 +30,7 @@ the commits that it cites.
 | [typed-rays](typed-rays.md) | How does a ray gain a field? | Each field has one meaning, and only the codec packs them, from one list. | Room for 63 parts, and an unused one costs no byte |
 | [kept-hits](kept-hits.md) | What is kept between relights? | Each cast's answer, under a hash of its ray. | 1.2 to 1.6 times as fast with every light moved, for 4 to 7% of a new view |
 | [trails](trails.md) | What more is kept, where there is room? | Runs of shaded vertices, under their first ray. | 2.2 times as fast with every light moved |
+| [long-turns](long-turns.md) | What does the farm add to a path? | Long turns in mid-frame, and fewer copies. | The loop took 13 to 17% of the CPU time |
 | [packets-and-windows](packets-and-windows.md) | Why did links crawl on 400 workers? | They kept packets of 2 KB, and BBR throttled them. Packets grow again, and links use Reno. | A p99 delay of 0.7 s on one machine, down from 13.5 |
 | [clamp-by-turn](clamp-by-turn.md) | Why did a clamp leave workers idle? | Open pieces kept every sample. A sample is clamped where it is traced, unless it is split. | A simulated cold frame idles 9%, down from 26% |
 

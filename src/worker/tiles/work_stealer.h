@@ -14,8 +14,9 @@ namespace ferry {
 // asks earlier victims in the same view, because it already has the replicas and texture pages that
 // their tiles need. Then it asks the victims that the leader suggests.
 //
-// Under new lights a piece is cheapest where it was last traced. So in each pass the thief first claims the very
-// pieces that it had, and takes others only from keepers that are a whole pass behind.
+// Under new lights a piece is cheapest where it was last traced. So in each pass the thief first
+// claims the very pieces that it had, and takes others only from keepers that are a whole pass
+// behind.
 class WorkStealer {
  public:
   // `wake` is called when a piece has come, or it is time to ask again.
