@@ -31,6 +31,7 @@ the commits that it cites.
 | [typed-rays](typed-rays.md) | How does a ray gain a field? | Each field has one meaning, and only the codec packs them, from one list. | Room for 63 parts, and an unused one costs no byte |
 | [kept-hits](kept-hits.md) | What is kept between relights? | Each cast's answer, under a hash of its ray. | 1.2 to 1.6 times as fast with every light moved, for 4 to 7% of a new view |
 | [trails](trails.md) | What more is kept, where there is room? | Runs of shaded vertices, under their first ray. | 2.2 times as fast with every light moved |
+| [long-turns](long-turns.md) | What does the farm add to a path? | Long turns in mid-frame, and fewer copies. | The loop took 13 to 17% of the CPU time |
 | [packets-and-windows](packets-and-windows.md) | Why did links crawl on 400 workers? | They kept packets of 2 KB, and BBR throttled them. Packets grow again, and links use Reno. | A p99 delay of 0.7 s on one machine, down from 13.5 |
 | [clamp-by-turn](clamp-by-turn.md) | Why did a clamp leave workers idle? | Open pieces kept every sample. A sample is clamped where it is traced, unless it is split. | A simulated cold frame idles 9%, down from 26% |
 
@@ -73,6 +74,8 @@ the commits that it cites.
 | [job-numbers](job-numbers.md) | How does a restored farm avoid giving a number twice? | Each leader draws random runs of nine-digit numbers. | One chance in 900,000 for each run |
 | [one-rule-for-copies](one-rule-for-copies.md) | Where do copies go, and who counts the room? | One rule, one ledger and one standing; neighbours on a ring share copies. | 9 fatal partners for each worker, down from 32 to 136 |
 | [folders-and-buckets](folders-and-buckets.md) | How does a node talk to a store that may hang? | By blocking calls on threads that nobody joins, with libcurl for S3. | A call ends after 20 s with no progress |
+| [backups](backups.md) | How is a farm carried to new machines? | A leader stores the records that it read at its election; an empty farm restores them. | One election |
+| [a-durable-store](a-durable-store.md) | How does a farm outlast all its workers? | A folder or a bucket is the last source of every blob and finished tile. | All workers destroyed, and no image lost |
 | [workers-come-and-go](workers-come-and-go.md) | What if workers are reclaimed, slow or dead? | They hand over last copies, are given work by their speed, and are forgotten. | Four slow workers: 1.7 s a frame, against 1.9 without them |
 | [last-copies](last-copies.md) | How soon is a lost copy made again? | At once, and the repair is undone if the worker returns. | 1.5 s, down from 10 |
 | [upgrades](upgrades.md) | What does an upgrade do to an unfinished job? | It starts again as a new job, to which the old one points. | - |
@@ -104,6 +107,8 @@ the commits that it cites.
 | [instances](instances.md) † | How is an instanced scene divided? | Prototypes are cut into regions, and a ray carries up to four instances. | 20 GB of prototypes and 20 M instances on 64 workers of 1 GB |
 | [one-tree](one-tree.md) | Can one caster serve every ray, with no copy of the regions? | Yes: a small top over the regions where they lie. An absent region is a leaf. | No spare memory is needed; warm frames in one large process take 0.9 to 1.2 times as long |
 | [fitted-top](fitted-top.md) | Why does a ray open twice as many nodes in the harbor as in the kitchen? | A build by area ignores the view. The top is now fitted to a sample of the rays. | A quarter to a half fewer nodes in a worker's patch; casts take 0.84 to 0.94 of the time |
+| [beams](beams.md) | Can the camera rays of a pixel share their walk? | Yes: one beam lists what they may meet, and the one caster does the rest. | Casts take 0.94 to 0.98 of the time outdoors |
+| [leaner-steps](leaner-steps.md) | How near are the caster's steps to what the core can do? | Nodes are near. Cut-outs, instances and the stack were not. | 3 to 8% of a cast each |
 | [merged-tree](merged-tree.md) † | Must a ray that stays at home pay for the map? | No: hot regions are copied into one tree in spare memory. | 1.45 to 2.14 times as fast in one process, and 1.16 on a short draft |
 | [many-rays-at-once](many-rays-at-once.md) † | How are waits for memory hidden? | 64 rays are in flight, and each step is prefetched. | 1.07 to 1.58 times as fast |
 | [huge-pages](huge-pages.md) | Can regions use huge pages under a cap? | Yes, until the cache first evicts. | 1.05 times as fast on the kitchen |
@@ -117,6 +122,7 @@ the commits that it cites.
 | [material](material.md) | How is a layered material evaluated? | In closed form, with no random walk. | Within 4% of a walk for a smooth coat |
 | [material-extras](material-extras.md) | How are sheen, anisotropy and a second UV set added at no cost to other scenes? | In arrays that only an extended region stores. | 0.2% more instructions at most, and the same bytes |
 | [eight-hits-at-once](eight-hits-at-once.md) | Can shading use SIMD and keep its bits? | Yes, with one hit in each lane. | Whole frames 1.22 to 1.30 times as fast |
+| [cost-of-a-path](cost-of-a-path.md) | What is left when the profile of shading is flat? | Waits for memory, copies of records, and work done a lane at a time. | A quarter off all but casting |
 | [light-tree](light-tree.md) | How is one light chosen from 100,000? | By a tree that weighs each cluster's mean light, and not a bound on it. | Noise of 0.22, down from 1.04 |
 | [light-shaping](light-shaping.md) | How are IES profiles and gobos sampled? | The last node of the light tree weighs each spot by its true beam. | Noise of 0.04 under 169 downlights, down from 0.16 |
 | [linking](linking.md) | How are lights linked to objects, and objects hidden, with no bake? | By one filter in the hit test, and a light tree for each list of objects. | Under 1% more instructions in a shot that links nothing |

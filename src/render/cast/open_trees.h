@@ -1,5 +1,6 @@
 #pragma once
 
+#include "render/cast/ray_stack.h"
 #include "scene/region_finder.h"
 #include "scene/region_trees.h"
 #include "scene/top/tree_top.h"
@@ -38,6 +39,11 @@ struct alignas(64) OpenTree {
     }
     static Records without_memory(Step step) { return {"", 0, 0, step}; }
 
+    template <typename Record>
+    const Record& at(BvhLink link) const {
+      return *reinterpret_cast<const Record*>(first + size_t{link.index()} * stride);
+    }
+
     const char* first;
     uint32_t stride;
     uint8_t fetch_stride;
@@ -47,12 +53,19 @@ struct alignas(64) OpenTree {
   // The region is the resident one's own, or one of its prototypes.
   void open(Site own_site, const ResidentRegion& own_resident, const Region& own_region,
             uint32_t own_tree);
+  void open(const TopNode* nodes, const TopLeaf* leaves) {
+    records = {Records::of(nodes, Step::kTopNode), Records::of(leaves, Step::kTopLeaf)};
+  }
+  const Records& records_of(BvhLink link) const { return records[link.is_leaf() ? 1 : 0]; }
 
   std::array<Records, 2> records;  // By BvhLink::is_leaf.
   const ResidentRegion* resident = nullptr;
   const Region* region = nullptr;
   Site site = kNoSite;
-  uint32_t tree = 0;  // As RegionTrees numbers it.
+  uint8_t tree = 0;  // As RegionTrees numbers it.
+  // These spare a ray a look at the region, which is seldom in the cache.
+  bool has_emitters = false;
+  bool has_plain_instances = false;  // None moves, and none has an excess.
 };
 
 // One caster's table of the trees that links name. It looks for a member of the top only when a ray
@@ -60,9 +73,9 @@ struct alignas(64) OpenTree {
 class OpenTrees {
  public:
   // These have no memory, and mark a place on a ray's stack.
-  static constexpr int32_t kEndOfSpace = -1;
-  static constexpr int32_t kEndOfSite = -2;
-  static constexpr int32_t kMoreTrees = -3;  // The link's index has a bit for each.
+  static constexpr int32_t kEndOfSpace = RayStack::kSpilled - 1;
+  static constexpr int32_t kEndOfSite = kEndOfSpace - 1;
+  static constexpr int32_t kMoreTrees = kEndOfSite - 1;  // The link's index has a bit for each.
   // Each ray has one for each space that it is in, for a region that it enters by the root.
   static constexpr int32_t own_tree(size_t slot, size_t level) {
     return kMoreTrees - 1 - static_cast<int32_t>(level * kRaysAtOnce + slot);
@@ -76,13 +89,24 @@ class OpenTrees {
   TreeLink root(uint32_t map_tree) const {
     return top_ ? top_->root(map_tree) : root_of(map_, map_tree);
   }
-  const TreeLink* root_of_prototype(AssetKey key) const {
-    return top_ ? top_->root_of_prototype(key) : nullptr;
+  // A whole prototype, as any region that lists it has it.
+  struct Prototype {
+    OpenTree first_tree;
+    AssetKey key;
+    uint64_t closings = 0;  // It is void once the members have been closed again.
+    uint32_t trees;         // As RegionTrees::mask.
+    TreeLink root;          // In the top, or else nowhere.
+  };
+  const Prototype& prototype(AssetKey key, const OpenTree& list) {
+    Prototype& known = prototypes_[key % prototypes_.size()];
+    if (known.closings != closings_ || known.key != key) [[unlikely]]
+      known = find_prototype(key, list);
+    return known;
   }
   // The link itself, unless it leads to an unpacked copy.
-  TreeLink source_of(TreeLink to) const {
-    if (to.tree != TreeLink::kTop || !to.link.is_leaf()) return to;
-    return top_->leaves()[to.link.index()].source;
+  TreeLink source_of(TreeLink to) {
+    const OpenTree::Records& records = zero()[to.tree].records_of(to.link);
+    return records.step == Step::kTopLeaf ? records.at<TopLeaf>(to.link).source : to;
   }
 
   // Links' numbers count from here. It moves only when the top changes.
@@ -97,11 +121,15 @@ class OpenTrees {
  private:
   static constexpr size_t kBelowZero = -kMoreTrees + (kMaxInstanceDepth + 1) * kRaysAtOnce;
 
+  Prototype find_prototype(AssetKey key, const OpenTree& list) const;
+
   const SceneMap& map_;
   RegionFinder& regions_;
   std::shared_ptr<const TreeTop> top_;
   std::vector<OpenTree> trees_;
   std::vector<int32_t> open_members_;
+  uint64_t closings_ = 1;
+  std::array<Prototype, 64> prototypes_{};
 };
 
 inline void OpenTree::open(Site own_site, const ResidentRegion& own_resident,
@@ -109,7 +137,10 @@ inline void OpenTree::open(Site own_site, const ResidentRegion& own_resident,
   resident = &own_resident;
   region = &own_region;
   site = own_site;
-  tree = own_tree;
+  tree = static_cast<uint8_t>(own_tree);
+  has_emitters = resident->has_emitters();
+  has_plain_instances =
+      tree >= Primitives::kCount && region->motion.instances.empty() && region->excesses.empty();
   records[0] = Records::of(RegionTrees::nodes(*region, tree).data(),
                            tree == RegionTrees::kCutInstances ? Step::kListNode : Step::kNode);
   if (const auto motions = RegionTrees::motions(*region, tree); !motions.empty())

@@ -3,6 +3,7 @@
 #include "render/cast/traits.h"
 #include "render/shade/packet.h"
 #include "render/shade/twin_emitters.h"
+#include "shading/lights/light_screen.h"
 
 namespace ferry {
 
@@ -21,7 +22,13 @@ class LightMeeting {
   LightMeeting(const Frame& frame, ShadingSource& source, Texturing& texturing)
       : frame_(frame), source_(source), texturing_(texturing) {}
 
-  // The stage before shading. Gives the landing the light that comes before its hit, or lies on it.
+  // The stage before shading. It finds the few landings that need `meet_shot_lights`.
+  void screen(std::span<const Landing> landings);
+  bool may_meet_lights(size_t landing) const {
+    return (screened_[landing / LightProbe::kMostAtOnce] >> landing % LightProbe::kMostAtOnce &
+            1) != 0;
+  }
+  // Gives the landing the light that comes before its hit, or lies on it.
   void meet_shot_lights(Landing& landing) const;
   // Of what a hit emits.
   LightTraits traits_of(const Hit& hit) const;
@@ -49,6 +56,7 @@ class LightMeeting {
   const Frame& frame_;
   ShadingSource& source_;
   Texturing& texturing_;
+  std::vector<uint64_t> screened_;
   std::vector<Twin> twins_;
   uint32_t lacking_ = 0;
   uint32_t met_ = 0;
