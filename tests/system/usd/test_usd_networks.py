@@ -349,6 +349,11 @@ class Definitions(NetworkTest):
         with unittest.mock.patch.dict(os.environ, PXR_MTLX_PLUGIN_SEARCH_PATHS=str(self.folder)):
             self.assert_row(self.emission(stage), [BLUE, GREEN])
 
+    def test_a_program_that_is_larger_than_a_region_does_not_have_its_mesh_cut(self):
+        stage = self.row_of(showing("m0", shader("y", "ND_fractal3d_vector4", "int octaves = 30")))
+        self.ferry("bake", stage, "-o", "baked", "--region-size", "4KB")
+        self.assertEqual(self.info("baked")["regions"], 1)
+
     def test_a_network_past_a_limit_is_refused_by_name(self):
         def chain(count, identifier, port, *inputs):
             names = ["y", *(f"n{i}" for i in range(count - 1)), "start"]
