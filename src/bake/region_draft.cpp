@@ -42,9 +42,9 @@ bool RegionDraft::needs_second_uvs() const {
 uint64_t RegionDraft::bytes() const {
   // A cell that was cut to make room for a program would only have it on both sides.
   const size_t free_steps = min(contents.program_steps.size(), 2 * ProgramFacts::kMostValues);
-  return bytes_of_records(contents) - free_steps * sizeof(ProgramStep) + bytes_of(unpacked.triangles).size() +
-         bytes_of(unpacked.vertices).size() + bytes_of(unpacked.uvs).size() +
-         bytes_of(unpacked.second_uvs).size();
+  return bytes_of_records(contents) - free_steps * sizeof(ProgramStep) +
+         bytes_of(unpacked.triangles).size() + bytes_of(unpacked.vertices).size() +
+         bytes_of(unpacked.uvs).size() + bytes_of(unpacked.second_uvs).size();
 }
 
 void RegionDraft::extend() {

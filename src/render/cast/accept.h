@@ -1,17 +1,17 @@
 #pragma once
 
 #include "render/cast/computed_presence.h"
-    =======
+== == == =
 #include "render/cast/cut_outs.h"
-    >>>>>>> main
+             >>>>>>> main
 #include "render/cast/hit.h"
 #include "render/cast/object_rules.h"
 #include "scene/primitives/kinds.h"
 #include "scene/resident_region.h"
 
-    // This file decides whether a primitive that a ray passes through stops it, for every traversal
-    // and every kind. The answer is the same in whichever region the two meet.
-    namespace ferry {
+             // This file decides whether a primitive that a ray passes through stops it, for every
+             // traversal and every kind. The answer is the same in whichever region the two meet.
+             namespace ferry {
 
   // What a ray is looking for.
   struct Query {
